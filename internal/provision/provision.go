@@ -1,0 +1,27 @@
+// Package provision defines how the coordinator rents and releases gateway VMs.
+package provision
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+// ErrNoCapacity means that the region has no VM to rent now. Nothing was started or billed.
+var ErrNoCapacity = errors.New("no VM is available in the region")
+
+// Provisioner starts and stops gateways. Calls are idempotent, may be concurrent, and may block until
+// their context ends. The provider terminates a VM at its lease deadline without being asked.
+type Provisioner interface {
+	// StartGateway rents a VM until launch's lease deadline. It does not wait for the VM to boot.
+	// After an error other than ErrNoCapacity, the VM may be running.
+	StartGateway(ctx context.Context, launch *hopcopyv1.Launch) error
+	// ExtendLease moves a running VM's lease deadline forward.
+	ExtendLease(ctx context.Context, gatewayID string, deadline time.Time) error
+	// StopGateway returns nil once the VM is no longer billed.
+	StopGateway(ctx context.Context, gatewayID string) error
+	// ListGateways returns the IDs of the VMs that are booting or running.
+	ListGateways(ctx context.Context) ([]string, error)
+}

@@ -1,0 +1,35 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Errors are classified by the caller's next action. An error that matches none of these and is not an
+// *ObjectError is transient, and the caller retries it.
+var (
+	// ErrNotFound means that the object, metadata file or root does not exist.
+	ErrNotFound = errors.New("not found")
+	// ErrExists means that a conditional create found an existing file.
+	ErrExists = errors.New("already exists")
+	// ErrChanged means that the object no longer has the listed version. The object fails.
+	ErrChanged = errors.New("object changed after it was listed")
+	// ErrIncomplete means that parts are missing. The caller lists the parts and sends the rest.
+	ErrIncomplete = errors.New("staged parts do not cover the object")
+	// ErrCorrupt means that content does not match its checksum. The caller writes it again.
+	ErrCorrupt = errors.New("checksum mismatch")
+	// ErrFenced means that the writer may no longer publish. The gateway stops.
+	ErrFenced = errors.New("writer is fenced")
+	// ErrUnavailable means that the store is full, read-only or denies access. The job pauses.
+	ErrUnavailable = errors.New("store is unavailable")
+)
+
+// ObjectError is a permanent failure of one key. Other keys are not affected.
+type ObjectError struct {
+	Key string
+	Err error
+}
+
+func (e *ObjectError) Error() string { return fmt.Sprintf("%q: %v", e.Key, e.Err) }
+
+func (e *ObjectError) Unwrap() error { return e.Err }

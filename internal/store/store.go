@@ -1,0 +1,150 @@
+// Package store defines the contract of an object store, shaped like multipart object storage.
+// Package storetest checks every back end against it. All methods are safe for concurrent use.
+package store
+
+import (
+	"context"
+	"io/fs"
+	"iter"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// MetadataDirectory holds all of hopcopy's own files in a store. At the top level it is never data.
+const MetadataDirectory = ".hopcopy"
+
+// Kind is the type of an object.
+type Kind uint8
+
+const (
+	// KindFile is a regular file or a bucket object.
+	KindFile Kind = iota
+	// KindSymlink is a symbolic link. Its content is its target, and it is never followed.
+	KindSymlink
+	// KindDirectory is an empty directory. Its key ends in "/" and it has no content.
+	KindDirectory
+)
+
+// Version is a short opaque token that changes whenever an object's content may have changed.
+type Version string
+
+// Object describes one version of an object.
+type Object struct {
+	// Key is a slash-separated sequence of arbitrary bytes, relative to the store's root.
+	Key     string
+	Size    units.Bytes
+	Version Version
+	Kind    Kind
+	// Mode holds permission bits. It is zero in a store that has none.
+	Mode    fs.FileMode
+	ModTime time.Time
+}
+
+// Attributes holds a bucket object's content type, content encoding and user metadata. It is nil for a file.
+type Attributes map[string]string
+
+// Store is a source, a destination or a work store.
+type Store interface {
+	// List yields, in byte order and in bounded memory, the objects whose keys follow startAfter.
+	// A key that cannot be listed or copied, such as an unreadable directory or a socket, is yielded in
+	// order with an *ObjectError, and the listing continues. Any other error ends the listing.
+	// A missing root is ErrNotFound.
+	List(ctx context.Context, startAfter string) iter.Seq2[Object, error]
+	// Stat describes the current version of key.
+	Stat(ctx context.Context, key string) (Object, error)
+	// ReadRange fills buffer from offset. It returns ErrChanged unless all bytes are of object.Version.
+	ReadRange(ctx context.Context, object Object, offset units.Bytes, buffer []byte) (Attributes, error)
+	// OpenWriter creates the root if needed and returns the writer of one gateway incarnation.
+	// It returns ErrFenced after FenceWriter for that gateway or FinishJob for that job.
+	OpenWriter(ctx context.Context, jobID, gatewayID string) (Writer, error)
+	// FenceWriter ensures that the gateway publishes nothing more, even if it is frozen inside a call.
+	// Its durable parts remain.
+	FenceWriter(ctx context.Context, jobID, gatewayID string) error
+	// FinishJob fences all present and future writers of the job and removes its staged data.
+	FinishJob(ctx context.Context, jobID string) error
+	Metadata
+	Close() error
+}
+
+// Metadata stores small files under MetadataDirectory. Names are slash-separated.
+// Writes are atomic, durable on return, and create the root if needed.
+type Metadata interface {
+	ReadMetadata(ctx context.Context, name string) ([]byte, error)
+	WriteMetadata(ctx context.Context, name string, content []byte) error
+	// CreateMetadata is WriteMetadata that returns ErrExists instead of replacing a file.
+	CreateMetadata(ctx context.Context, name string, content []byte) error
+	// ListMetadata yields, in byte order, the full names of all files below directory, which may be missing.
+	ListMetadata(ctx context.Context, directory string) iter.Seq2[string, error]
+	// DeleteMetadata removes a file, or a directory and all below it. A missing name is not an error.
+	DeleteMetadata(ctx context.Context, name string) error
+}
+
+// Writer publishes objects. It publishes only bytes that it has verified against their checksums.
+// Calls are idempotent, durable on return, and do not retain content. Concurrent calls share syncs.
+type Writer interface {
+	// PutObjects publishes whole objects and returns one result for each.
+	// A non-nil error applies to the whole batch, of which any subset may be published.
+	PutObjects(ctx context.Context, objects []WholeObject) ([]PutResult, error)
+	// PutPart stages one part. Any writer of the job may write any part of an upload.
+	PutPart(ctx context.Context, upload Upload, part Part, content []byte) error
+	// ListParts returns the staged parts in offset order, without duplicates.
+	ListParts(ctx context.Context, upload Upload) ([]Part, error)
+	// CompleteUpload publishes the object if intact parts cover it exactly. Otherwise it discards the corrupt
+	// parts and returns ErrIncomplete, as it also does when the upload has already been completed.
+	CompleteUpload(ctx context.Context, upload Upload) (Version, checksum.Digest, error)
+	// AbortUpload discards the staged parts.
+	AbortUpload(ctx context.Context, upload Upload) error
+	Close() error
+}
+
+// WholeObject is a source object with its content.
+type WholeObject struct {
+	Source     Object
+	Attributes Attributes
+	Checksum   checksum.Digest
+	Content    []byte
+}
+
+// PutResult is the version of a published object, or the reason why that object alone was not published.
+type PutResult struct {
+	Version Version
+	Err     error
+}
+
+// Upload is a source object of at least two parts. Its identity is (job, key, source version, PartSize).
+type Upload struct {
+	Source Object
+	// Attributes is set for PutPart only.
+	Attributes Attributes
+	// PartSize is a power of two. Only the last part is shorter.
+	PartSize units.Bytes
+}
+
+// Part is an aligned range of an upload, with its BLAKE3 chaining value.
+type Part struct {
+	Offset units.Bytes
+	Length units.Bytes
+	Digest checksum.Digest
+}
+
+// Usage is the billable work of store requests that are about to be made.
+type Usage struct {
+	// Writes counts put and list requests, and Reads counts get and head requests.
+	Writes, Reads int64
+	// BytesWritten and BytesRead count object content.
+	BytesWritten, BytesRead units.Bytes
+}
+
+// AdmitFunc is called before every billable request, retries included. It may block, and its error cancels
+// the request. A directory reports the requests that a bucket would need for the same call.
+type AdmitFunc func(ctx context.Context, usage Usage) error
+
+// Options configures a back end.
+type Options struct {
+	// Region is the declared region of the store, or empty if it is not to be checked.
+	Region string
+	// Admit may be nil.
+	Admit AdmitFunc
+}

@@ -1,0 +1,68 @@
+// Package units defines the quantities that hopcopy computes with: bytes, rates, money and prices.
+package units
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Bytes is a size or an offset in bytes.
+type Bytes int64
+
+// Decimal and binary multiples of a byte.
+const (
+	KB  Bytes = 1e3
+	MB  Bytes = 1e6
+	GB  Bytes = 1e9
+	TB  Bytes = 1e12
+	KiB Bytes = 1 << 10
+	MiB Bytes = 1 << 20
+	GiB Bytes = 1 << 30
+	TiB Bytes = 1 << 40
+)
+
+// ParseBytes parses a size with an optional unit, such as "100TB" or "4GiB".
+func ParseBytes(text string) (Bytes, error) {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size > math.MaxInt64 {
+		return 0, fmt.Errorf("invalid size %q: expected a non-negative number with a unit, such as 100TB or 4GiB", text)
+	}
+	return Bytes(size), nil
+}
+
+// Gigabytes returns the size in units of 10^9 bytes.
+func (b Bytes) Gigabytes() float64 { return float64(b) / float64(GB) }
+
+func (b Bytes) String() string { return humanize.SIWithDigits(float64(b), 2, "B") }
+
+// Gbps is a rate in 10^9 bits per second.
+type Gbps float64
+
+// ComputeRate returns the rate at which size is transferred in duration.
+func ComputeRate(size Bytes, duration time.Duration) Gbps {
+	if duration <= 0 {
+		return 0
+	}
+	return Gbps(size.Gigabytes() * 8 / duration.Seconds())
+}
+
+// BytesPerSecond returns the rate in bytes per second.
+func (r Gbps) BytesPerSecond() float64 { return float64(r) * float64(GB) / 8 }
+
+// BytesIn returns the size transferred at this rate in duration.
+func (r Gbps) BytesIn(duration time.Duration) Bytes {
+	return Bytes(r.BytesPerSecond() * duration.Seconds())
+}
+
+func (r Gbps) String() string { return fmt.Sprintf("%.4g Gbps", float64(r)) }
+
+// ConvertSeconds converts seconds to a duration, saturating at the largest duration.
+func ConvertSeconds(seconds float64) time.Duration {
+	if seconds >= time.Duration(math.MaxInt64).Seconds() {
+		return math.MaxInt64
+	}
+	return time.Duration(seconds * float64(time.Second))
+}
