@@ -1,0 +1,85 @@
+// Package buffer provides pooled, reference-counted byte buffers for chunks.
+package buffer
+
+import (
+	"fmt"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// headroom is added to every size class, so a power-of-two payload with a small header
+	// stays in the payload's class.
+	headroom = 4 << 10
+	// stepBits gives 2^stepBits size classes per doubling, which bounds unused capacity at 12.5%.
+	stepBits = 3
+	// minStepShift is log2 of the smallest difference between two size classes.
+	minStepShift = 12
+)
+
+var pools [bits.UintSize << stepBits]sync.Pool
+
+// A Buffer is a byte slice that returns to a pool when its last reference is released.
+// Retain and Release are safe for concurrent use. The contents and the length must not be
+// modified while the buffer is shared.
+type Buffer struct {
+	data           []byte
+	classIndex     int
+	referenceCount atomic.Int32
+}
+
+// Get returns a buffer of length size with one reference. Its contents are unspecified.
+func Get(size int) *Buffer {
+	classIndex, capacity := selectClass(size)
+	b, ok := pools[classIndex].Get().(*Buffer)
+	if !ok {
+		b = &Buffer{data: make([]byte, capacity), classIndex: classIndex}
+	}
+	b.data = b.data[:size]
+	b.referenceCount.Store(1)
+	return b
+}
+
+// selectClass returns the smallest size class that holds size bytes.
+func selectClass(size int) (classIndex, capacity int) {
+	if size <= headroom {
+		return 0, headroom
+	}
+	lastOffset := size - headroom - 1
+	shift := max(bits.Len(uint(lastOffset))-stepBits-1, minStepShift)
+	stepCount := lastOffset>>shift + 1
+	return (shift-minStepShift)<<stepBits + stepCount, stepCount<<shift + headroom
+}
+
+// Bytes returns the contents, which are valid until the caller releases its reference.
+func (b *Buffer) Bytes() []byte { return b.data }
+
+// Len returns the length of the contents.
+func (b *Buffer) Len() int { return len(b.data) }
+
+// Truncate shortens the contents to size bytes. It panics if size exceeds the current length.
+func (b *Buffer) Truncate(size int) {
+	if size > len(b.data) {
+		panic(fmt.Sprintf("buffer: Truncate size %d exceeds length %d", size, len(b.data)))
+	}
+	b.data = b.data[:size]
+}
+
+// Retain adds a reference and returns b. The caller must already hold one.
+func (b *Buffer) Retain() *Buffer {
+	if b.referenceCount.Add(1) <= 1 {
+		panic("buffer: Retain after the last Release")
+	}
+	return b
+}
+
+// Release drops one reference.
+func (b *Buffer) Release() {
+	switch referenceCount := b.referenceCount.Add(-1); {
+	case referenceCount == 0:
+		pools[b.classIndex].Put(b)
+	case referenceCount < 0:
+		panic("buffer: Release without a reference")
+	}
+}
