@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// moneyFlag is an optional dollar amount.
+type moneyFlag struct {
+	nanodollars *int64
+}
+
+func (f *moneyFlag) Set(text string) error {
+	amount, err := units.ParseMoney(text)
+	f.nanodollars = proto.Int64(int64(amount))
+	return err
+}
+
+func (f *moneyFlag) String() string {
+	if f.nanodollars == nil {
+		return ""
+	}
+	return units.Money(*f.nanodollars).String()
+}
+
+func (f *moneyFlag) Type() string { return "USD" }
+
+// constraintFlags holds the constraint and planning flags that plan and cp share.
+type constraintFlags struct {
+	maxCost         moneyFlag
+	minGbps         float64
+	deadline        time.Duration
+	strategy        string
+	reserveFraction float64
+	allowRegions    []string
+	denyRegions     []string
+	compression     string
+}
+
+func addConstraintFlags(command *cobra.Command) *constraintFlags {
+	f := &constraintFlags{}
+	flags := command.Flags()
+	flags.Var(&f.maxCost, "max-cost", "copy as fast as possible for at most this many US dollars")
+	flags.Float64Var(&f.minGbps, "min-gbps", 0, "copy as cheaply as possible at this `rate` or faster")
+	flags.DurationVar(&f.deadline, "deadline", 0, "copy as cheaply as possible within this time, such as 4h30m")
+	flags.StringVar(&f.strategy, "strategy", "multicast", "multicast, unicast or direct")
+	flags.Float64Var(&f.reserveFraction, "reserve", 0, "`fraction` of the cost kept for overhead and retries (default automatic)")
+	flags.StringArrayVar(&f.allowRegions, "allow-region", nil, "relay only through regions that match this `glob` (repeatable)")
+	flags.StringArrayVar(&f.denyRegions, "deny-region", nil, "never use regions that match this `glob` (repeatable)")
+	flags.StringVar(&f.compression, "compress", "auto", "auto or off")
+	command.MarkFlagsOneRequired("max-cost", "min-gbps", "deadline")
+	return f
+}
+
+// buildSpec returns a job specification without locations.
+func (f *constraintFlags) buildSpec(command *cobra.Command) (*hopcopyv1.JobSpec, error) {
+	flags := command.Flags()
+	switch {
+	case f.compression != "auto" && f.compression != "off":
+		return nil, wrapExitCode(exitUsage, fmt.Errorf("--compress is %q, expected auto or off", f.compression))
+	case flags.Changed("min-gbps") && f.minGbps <= 0:
+		return nil, wrapExitCode(exitUsage, fmt.Errorf("--min-gbps is %v, expected a positive rate", f.minGbps))
+	case flags.Changed("deadline") && f.deadline <= 0:
+		return nil, wrapExitCode(exitUsage, fmt.Errorf("--deadline is %v, expected a positive duration", f.deadline))
+	}
+	spec := &hopcopyv1.JobSpec{
+		MaxCostNanodollars: f.maxCost.nanodollars,
+		MinGbps:            f.minGbps,
+		DeadlineSeconds:    f.deadline.Seconds(),
+		Strategy:           f.strategy,
+		AllowRegions:       f.allowRegions,
+		DenyRegions:        f.denyRegions,
+		DisableCompression: f.compression == "off",
+	}
+	if flags.Changed("reserve") {
+		spec.ReserveFraction = &f.reserveFraction
+	}
+	return spec, nil
+}

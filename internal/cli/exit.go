@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"errors"
+
+	"connectrpc.com/connect"
+)
+
+const (
+	exitDone    = 0
+	exitFailed  = 1
+	exitUsage   = 2
+	exitRefused = 3
+	exitPaused  = 4
+)
+
+// exitError is an error that selects the process's exit code.
+type exitError struct {
+	code int
+	err  error
+}
+
+func (e *exitError) Error() string { return e.err.Error() }
+
+func (e *exitError) Unwrap() error { return e.err }
+
+// wrapExitCode attaches an exit code to err. It returns nil if err is nil.
+func wrapExitCode(code int, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &exitError{code: code, err: err}
+}
+
+func getExitCode(err error) int {
+	if exit, ok := errors.AsType[*exitError](err); ok {
+		return exit.code
+	}
+	if code := connect.CodeOf(err); code == connect.CodeInvalidArgument || code == connect.CodeNotFound {
+		return exitUsage
+	}
+	return exitFailed
+}

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"encoding/json"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+
+	"github.com/spf13/cobra"
+)
+
+// printResult prints document as JSON under --json, and otherwise calls printText.
+// Tab-separated cells that printText writes are aligned in columns.
+func (o *globalOptions) printResult(command *cobra.Command, document any, printText func(io.Writer)) error {
+	if o.json {
+		encoder := json.NewEncoder(command.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(document)
+	}
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	printText(table)
+	return table.Flush()
+}
+
+// escapeText replaces characters that a terminal would interpret, other than newline and tab, with Go escapes.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if character == '\n' || character == '\t' || unicode.IsGraphic(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return escaped.String()
+}

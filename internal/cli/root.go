@@ -1,0 +1,87 @@
+// Package cli implements the hopcopy command line.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// globalOptions holds the flags that every command accepts.
+type globalOptions struct {
+	stateDirectory   string
+	profileDirectory string
+	scale            float64
+	json             bool
+}
+
+// Run executes one command line and returns the process's exit code.
+func Run(arguments []string, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	// After the first signal the default handlers are restored, so a second signal ends the process.
+	context.AfterFunc(ctx, stop)
+
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	hasStarted := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		if err := command.ValidateRequiredFlags(); err != nil {
+			return err
+		}
+		err := command.ValidateFlagGroups()
+		hasStarted = err == nil
+		return err
+	}
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitDone
+	}
+	fmt.Fprintln(stderr, "hopcopy:", escapeText(err.Error()))
+	if !hasStarted {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		return exitUsage
+	}
+	return getExitCode(err)
+}
+
+func newRootCommand() *cobra.Command {
+	options := &globalOptions{}
+	root := &cobra.Command{
+		Use:   "hopcopy",
+		Short: "Copy large datasets between cloud regions through relays, under a cost cap",
+		Long: "hopcopy copies a dataset from one cloud region to several others through rented relay gateways:\n" +
+			"as fast as a dollar cap allows, or as cheaply as a speed floor allows.\n\n" +
+			"Exit codes: 0 done, 1 failed, 2 invalid input, 3 refused, 4 paused.",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(&options.stateDirectory, "state-dir", "", "`directory` of the local cluster (default ~/.local/state/hopcopy)")
+	flags.StringVar(&options.profileDirectory, "profile", "", "profile `directory` (default: the built-in modelled profile)")
+	flags.Float64Var(&options.scale, "scale", 1, "multiply the profile's rates and hourly prices by this `factor`")
+	flags.BoolVar(&options.json, "json", false, "print one JSON document on stdout")
+	root.AddCommand(
+		newVersionCommand(options),
+	)
+	return root
+}
+
+// newGroupCommand returns a command that only holds subcommands and rejects unknown ones.
+func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
