@@ -1,0 +1,130 @@
+package profile
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// cell converts one field of a row from and to text.
+type cell struct {
+	parse  func(text string, delimiter rune) error
+	format func() string
+}
+
+var (
+	namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN:._-]{0,127}$`)
+	// ambiguousNumberPattern matches a number whose comma is either a decimal or a thousands separator.
+	ambiguousNumberPattern = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}$`)
+	commaGroupedPattern    = regexp.MustCompile(`^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$`)
+	pointGroupedPattern    = regexp.MustCompile(`^[1-9]\d{0,2}(\.\d{3})+,\d+$`)
+)
+
+func bindText(field *string) cell {
+	return cell{
+		parse:  func(text string, _ rune) error { *field = text; return nil },
+		format: func() string { return *field },
+	}
+}
+
+// bindName accepts identifiers that are safe in locations, globs, node IDs and terminal output.
+func bindName(field *string) cell {
+	name := bindText(field)
+	name.parse = func(text string, _ rune) error {
+		if !namePattern.MatchString(text) {
+			return errors.New(`expected at most 128 letters, digits and ":._-", starting with a letter or digit`)
+		}
+		*field = text
+		return nil
+	}
+	return name
+}
+
+func bindNumber[Number ~float64](field *Number, minimum, maximum float64) cell {
+	return cell{
+		parse: func(text string, delimiter rune) error {
+			value, err := parseNumber(text, delimiter, minimum, maximum)
+			*field = Number(value)
+			return err
+		},
+		format: func() string {
+			if float64(*field) == 0 && minimum > 0 {
+				return ""
+			}
+			return formatNumber(float64(*field))
+		},
+	}
+}
+
+// bindQuantity stores the cell's value times unit. With a unit of 1 the value must be an integer.
+func bindQuantity[Integer ~int | ~int64](field *Integer, unit Integer, maximum float64) cell {
+	return cell{
+		parse: func(text string, delimiter rune) error {
+			value, err := parseNumber(text, delimiter, 0, maximum)
+			if unit == 1 && value != math.Trunc(value) {
+				return errors.New("expected an integer")
+			}
+			*field = Integer(math.Round(value * float64(unit)))
+			return err
+		},
+		format: func() string { return formatNumber(float64(*field) / float64(unit)) },
+	}
+}
+
+// volumeUnit is the meaning of "gb" in the prices and volumes of one row.
+type volumeUnit struct{ isBinary bool }
+
+// getGigabytes returns the size of the unit in GB.
+func (u *volumeUnit) getGigabytes() float64 {
+	if u.isBinary {
+		return units.GiB.Gigabytes()
+	}
+	return 1
+}
+
+func (u *volumeUnit) convertPrice(price units.USDPerGB) units.USDPerGB {
+	return price / units.USDPerGB(u.getGigabytes())
+}
+
+func (u *volumeUnit) convertVolume(volume units.Bytes) units.Bytes {
+	return units.Bytes(math.Round(float64(volume) * u.getGigabytes()))
+}
+
+func (u *volumeUnit) bindColumn() column {
+	return column{"unit", optional, cell{
+		parse: func(text string, _ rune) error {
+			if u.isBinary = strings.EqualFold(text, "GiB"); !u.isBinary && !strings.EqualFold(text, "GB") {
+				return errors.New("expected GB or GiB")
+			}
+			return nil
+		},
+		format: func() string { return "GB" },
+	}}
+}
+
+// parseNumber reads a number as a spreadsheet formats it. Semicolon-delimited files use a decimal comma.
+func parseNumber(text string, delimiter rune, minimum, maximum float64) (float64, error) {
+	text = strings.TrimSpace(strings.Trim(text, "$"))
+	switch {
+	case ambiguousNumberPattern.MatchString(text):
+		if delimiter != ';' {
+			return 0, fmt.Errorf("the comma is ambiguous; write %s or %s", strings.Replace(text, ",", ".", 1), strings.Replace(text, ",", "", 1))
+		}
+	case commaGroupedPattern.MatchString(text):
+		text = strings.ReplaceAll(text, ",", "")
+	case pointGroupedPattern.MatchString(text):
+		text = strings.ReplaceAll(text, ".", "")
+	}
+	value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+	if err != nil || math.IsNaN(value) || value < minimum || value > maximum {
+		return 0, fmt.Errorf("expected a number from %s to %s", formatNumber(minimum), formatNumber(maximum))
+	}
+	return value, nil
+}
+
+func formatNumber(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
