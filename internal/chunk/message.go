@@ -1,0 +1,50 @@
+package chunk
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// SealCall seals a request that is valid only for the destination at destinationIndex.
+func (k *Key) SealCall(destinationIndex int, request proto.Message) ([]byte, ID, error) {
+	return k.sealMessage(binding{purpose: purposeCall, destinationIndex: destinationIndex}, request)
+}
+
+// OpenCall decodes the result of SealCall into request.
+func (k *Key) OpenCall(destinationIndex int, sealed []byte, request proto.Message) (ID, error) {
+	return k.openMessage(binding{purpose: purposeCall, destinationIndex: destinationIndex}, sealed, request)
+}
+
+// SealReply seals a reply that is valid only as that destination's answer to the call or chunk requestID.
+func (k *Key) SealReply(destinationIndex int, requestID ID, reply proto.Message) ([]byte, error) {
+	sealed, _, err := k.sealMessage(binding{purposeReply, destinationIndex, requestID}, reply)
+	return sealed, err
+}
+
+// OpenReply decodes the result of SealReply into reply.
+func (k *Key) OpenReply(destinationIndex int, requestID ID, sealed []byte, reply proto.Message) error {
+	_, err := k.openMessage(binding{purposeReply, destinationIndex, requestID}, sealed, reply)
+	return err
+}
+
+func (k *Key) sealMessage(context binding, message proto.Message) ([]byte, ID, error) {
+	sealed := make([]byte, prefixSize, prefixSize+proto.Size(message)+tagSize)
+	sealed, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(sealed, message)
+	if err != nil {
+		return nil, ID{}, fmt.Errorf("encode %s: %w", proto.MessageName(message), err)
+	}
+	sealed = append(sealed, make([]byte, tagSize)...)
+	return sealed, k.sealInPlace(context, sealed, prefixSize), nil
+}
+
+func (k *Key) openMessage(context binding, sealed []byte, message proto.Message) (ID, error) {
+	plaintext, id, err := k.decrypt(context, nil, sealed, prefixSize)
+	if err != nil {
+		return ID{}, err
+	}
+	if err := proto.Unmarshal(plaintext, message); err != nil {
+		return ID{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return id, nil
+}
