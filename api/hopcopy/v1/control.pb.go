@@ -596,8 +596,10 @@ type Topology struct {
 	MaxChunkBytes int64 `protobuf:"varint,9,opt,name=max_chunk_bytes,json=maxChunkBytes,proto3" json:"max_chunk_bytes,omitempty"`
 	// Lost gateways of this region, which must be fenced in the destination stores.
 	FencedGatewayIds []string `protobuf:"bytes,10,rep,name=fenced_gateway_ids,json=fencedGatewayIds,proto3" json:"fenced_gateway_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The remaining budget does not cover uncompressed chunks, so a CPU-bound source must still compress.
+	RequireCompression bool `protobuf:"varint,11,opt,name=require_compression,json=requireCompression,proto3" json:"require_compression,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -698,6 +700,13 @@ func (x *Topology) GetFencedGatewayIds() []string {
 		return x.FencedGatewayIds
 	}
 	return nil
+}
+
+func (x *Topology) GetRequireCompression() bool {
+	if x != nil {
+		return x.RequireCompression
+	}
+	return false
 }
 
 type OutgoingLink struct {
@@ -2042,7 +2051,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\fbuffer_bytes\x18\x05 \x01(\x03R\vbufferBytes\x12.\n" +
 	"\x13write_request_price\x18\x06 \x01(\x03R\x11writeRequestPrice\x12,\n" +
 	"\x12read_request_price\x18\a \x01(\x03R\x10readRequestPrice\x12(\n" +
-	"\x10finished_job_ids\x18\b \x03(\tR\x0efinishedJobIds\"\xbb\x03\n" +
+	"\x10finished_job_ids\x18\b \x03(\tR\x0efinishedJobIds\"\xec\x03\n" +
 	"\bTopology\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rsource_region\x18\x02 \x01(\tR\fsourceRegion\x12/\n" +
@@ -2054,7 +2063,8 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x13max_in_flight_bytes\x18\b \x01(\x03R\x10maxInFlightBytes\x12&\n" +
 	"\x0fmax_chunk_bytes\x18\t \x01(\x03R\rmaxChunkBytes\x12,\n" +
 	"\x12fenced_gateway_ids\x18\n" +
-	" \x03(\tR\x10fencedGatewayIds\"\x9a\x01\n" +
+	" \x03(\tR\x10fencedGatewayIds\x12/\n" +
+	"\x13require_compression\x18\v \x01(\bR\x12requireCompression\"\x9a\x01\n" +
 	"\fOutgoingLink\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\n" +
