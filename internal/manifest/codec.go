@@ -1,0 +1,108 @@
+package manifest
+
+import (
+	"io/fs"
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/recordfile"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// segmentFormat is specified in docs/formats.md.
+var segmentFormat = recordfile.Format{Magic: "HCSG", Version: 1}
+
+const typicalEntryBytes = 64
+
+// EncodeSegment serializes a segment of at most recordfile.MaxRecords entries.
+func EncodeSegment(segment Segment) []byte {
+	writer := recordfile.NewWriter(len(segment.Entries) * typicalEntryBytes)
+	if segment.PublishLast {
+		writer.WriteUint(1)
+	} else {
+		writer.WriteUint(0)
+	}
+	previous := newBaseEntry()
+	for i := range segment.Entries {
+		writeEntry(writer, previous, &segment.Entries[i])
+		previous = &segment.Entries[i]
+	}
+	return segmentFormat.Encode(writer, len(segment.Entries))
+}
+
+// DecodeSegment is the inverse of EncodeSegment. It returns recordfile.ErrCorrupt for invalid content.
+func DecodeSegment(content []byte) (Segment, error) {
+	reader, entryCount, err := segmentFormat.Decode(content)
+	if err != nil {
+		return Segment{}, err
+	}
+	segment := Segment{PublishLast: reader.ReadUint(1) == 1, Entries: make([]Entry, entryCount)}
+	previous := newBaseEntry()
+	for i := range segment.Entries {
+		readEntry(reader, previous, &segment.Entries[i])
+		previous = &segment.Entries[i]
+	}
+	if err := reader.Finish(); err != nil {
+		return Segment{}, err
+	}
+	return segment, nil
+}
+
+// newBaseEntry returns the entry against which the first entry is delta-encoded.
+func newBaseEntry() *Entry { return &Entry{Object: store.Object{ModTime: time.Unix(0, 0)}} }
+
+func writeEntry(writer *recordfile.Writer, previous, entry *Entry) {
+	writer.WriteDelta(previous.Key, entry.Key)
+	writer.WriteUint(uint64(entry.Kind))
+	writer.WriteUint(uint64(entry.Mode))
+	writer.WriteUint(uint64(entry.Role))
+	writer.WriteUint(uint64(entry.NeedMask))
+	writer.WriteUint(uint64(entry.AdoptMask))
+	writer.WriteText(entry.Failure)
+	writer.WriteInt(entry.ModTime.Unix() - previous.ModTime.Unix())
+	writer.WriteUint(uint64(entry.ModTime.Nanosecond()))
+	writer.WriteText(string(entry.Version))
+	writer.WriteUint(uint64(entry.Size))
+	if entry.Role == RoleRange {
+		writer.WriteUint(uint64(entry.Offset))
+		writer.WriteUint(uint64(entry.Length))
+	}
+	if entry.AdoptMask != 0 {
+		writer.WriteFixed(entry.Checksum[:])
+		for destinationIndex := range IterateMask(entry.AdoptMask) {
+			writer.WriteText(string(entry.AdoptedVersions[destinationIndex]))
+		}
+	}
+}
+
+func readEntry(reader *recordfile.Reader, previous, entry *Entry) {
+	entry.Key = reader.ReadDelta(previous.Key)
+	entry.Kind = store.Kind(reader.ReadUint(uint64(store.KindDirectory)))
+	entry.Mode = fs.FileMode(reader.ReadUint(math.MaxUint32))
+	entry.Role = Role(reader.ReadUint(uint64(RoleCompletion)))
+	entry.NeedMask = uint32(reader.ReadUint(math.MaxUint32))
+	entry.AdoptMask = uint32(reader.ReadUint(math.MaxUint32))
+	entry.Failure = reader.ReadText()
+	seconds := previous.ModTime.Unix() + reader.ReadInt()
+	if modTime := time.Unix(seconds, int64(reader.ReadUint(uint64(time.Second-1)))); !modTime.IsZero() {
+		entry.ModTime = modTime
+	}
+	entry.Version = store.Version(reader.ReadText())
+	entry.Size = units.Bytes(reader.ReadUint(math.MaxInt64))
+	switch entry.Role {
+	case RoleWhole:
+		entry.Length = entry.Size
+	case RoleRange:
+		entry.Offset = units.Bytes(reader.ReadUint(uint64(entry.Size)))
+		entry.Length = units.Bytes(reader.ReadUint(uint64(entry.Size - entry.Offset)))
+	}
+	if entry.AdoptMask != 0 {
+		reader.ReadFixed(entry.Checksum[:])
+		entry.AdoptedVersions = make([]store.Version, bits.Len32(entry.AdoptMask))
+		for destinationIndex := range IterateMask(entry.AdoptMask) {
+			entry.AdoptedVersions[destinationIndex] = store.Version(reader.ReadText())
+		}
+	}
+}

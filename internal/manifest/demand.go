@@ -1,0 +1,140 @@
+package manifest
+
+import (
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// Upper bounds on the bytes that accompany payload on one link. They exclude overhead that is proportional to the
+// stream (TLS records and packet headers), and a bucket object's attributes, which a listing does not reveal.
+const (
+	// ObjectHeaderBytes covers an object's checksum, size, kind, mode, time and field tags in a chunk or call.
+	// Its key and source version are counted at their real lengths.
+	ObjectHeaderBytes = 72
+	// AcknowledgementBytes covers one destination version and its field tags in an acknowledgement.
+	AcknowledgementBytes = 48
+	// ReceiptBytes covers a receipt's checksum, size, kind, destination version and field lengths.
+	ReceiptBytes = 96
+	// ChunkFramingBytes covers a chunk's route header, seal, frames, credits and acknowledgement envelope.
+	ChunkFramingBytes = 512
+	// CallFramingBytes covers the envelopes of a call and its reply.
+	CallFramingBytes = 512
+)
+
+// uploadRequestCount is the number of requests that create an upload, list its parts and complete it.
+const uploadRequestCount = 3
+
+// maskDemand accumulates the demand of one set of destinations.
+type maskDemand struct {
+	*hopcopyv1.Demand
+	// packedBytes counts the content and headers of objects that share chunks.
+	packedBytes units.Bytes
+	packedCount int64
+	hasReceipts bool
+}
+
+// demandSet holds one demand per mask, in order of first use.
+type demandSet []*maskDemand
+
+// Summarize returns the coordinator's description of the segment, without its digest.
+func (o Output) Summarize(layout Layout, destinationCount int) *hopcopyv1.Segment {
+	summary := &hopcopyv1.Segment{
+		Index: o.Index, DependencyCount: o.DependencyCount, PublishLast: o.PublishLast,
+		Listed: &hopcopyv1.Volume{}, Failed: &hopcopyv1.Volume{},
+	}
+	for range destinationCount {
+		summary.Unchanged = append(summary.Unchanged, &hopcopyv1.Volume{})
+	}
+	var demands demandSet
+	for i := range o.Entries {
+		entry := &o.Entries[i]
+		if entry.Role != RoleRange {
+			countListed(summary, entry)
+		}
+		if entry.NeedMask != 0 {
+			demands.getDemand(entry.NeedMask).addTransfer(layout, entry)
+		}
+		if entry.AdoptMask != 0 {
+			demands.getDemand(entry.AdoptMask).addReceipt(entry)
+		}
+	}
+	for _, demand := range demands {
+		demand.addFraming(layout)
+		summary.Demands = append(summary.Demands, demand.Demand)
+	}
+	if summary.HasWork = len(demands) > 0; summary.HasWork {
+		demands[0].ReadRequests++ // The segment file itself.
+	}
+	return summary
+}
+
+func countListed(summary *hopcopyv1.Segment, entry *Entry) {
+	addObject(summary.Listed, entry.Size)
+	if entry.Failure != "" {
+		addObject(summary.Failed, entry.Size)
+		return
+	}
+	for destinationIndex, unchanged := range summary.Unchanged {
+		if (entry.NeedMask|entry.AdoptMask)&(1<<destinationIndex) == 0 {
+			addObject(unchanged, entry.Size)
+		}
+	}
+}
+
+func addObject(volume *hopcopyv1.Volume, size units.Bytes) {
+	volume.Objects++
+	volume.Bytes += int64(size)
+}
+
+func (s *demandSet) getDemand(mask uint32) *maskDemand {
+	for _, demand := range *s {
+		if demand.DestinationMask == mask {
+			return demand
+		}
+	}
+	demand := &maskDemand{Demand: &hopcopyv1.Demand{DestinationMask: mask, Payload: &hopcopyv1.Volume{}}}
+	*s = append(*s, demand)
+	return demand
+}
+
+func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
+	headerBytes := int64(len(entry.Key) + len(entry.Version) + ObjectHeaderBytes)
+	isMultipart := layout.IsMultipart(entry.Size)
+	requestCount := int64(1)
+	if isMultipart {
+		requestCount = int64(divideRoundingUp(entry.Length, layout.PartSize(entry.Size)))
+		d.OverheadBytes += requestCount * (headerBytes + ChunkFramingBytes)
+	} else {
+		d.packedBytes += entry.Size + units.Bytes(headerBytes)
+		d.packedCount++
+	}
+	d.Payload.Bytes += int64(entry.Length)
+	d.ReadRequests += requestCount
+	d.WriteRequests += requestCount
+	if entry.Role == RoleRange {
+		return
+	}
+	if isMultipart {
+		d.WriteRequests += uploadRequestCount
+		d.OverheadBytes += CallFramingBytes
+	}
+	d.Payload.Objects++
+	d.OverheadBytes += headerBytes + AcknowledgementBytes
+	d.addReceipt(entry)
+}
+
+func (d *maskDemand) addReceipt(entry *Entry) {
+	d.OverheadBytes += int64(len(entry.Key) + len(entry.Version) + ReceiptBytes)
+	d.hasReceipts = true
+}
+
+// addFraming adds the costs that entries share: packed chunks and the receipt file.
+func (d *maskDemand) addFraming(layout Layout) {
+	// Objects are packed in order, so any two consecutive chunks together exceed the chunk size.
+	chunkCount := min(d.packedCount, int64(2*d.packedBytes/layout.ChunkBytes)+1)
+	d.OverheadBytes += chunkCount * ChunkFramingBytes
+	if d.hasReceipts {
+		d.OverheadBytes += CallFramingBytes
+		d.WriteRequests++
+	}
+}

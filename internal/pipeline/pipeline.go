@@ -1,0 +1,113 @@
+// Package pipeline runs the stages of a stream concurrently, in order and in bounded memory.
+package pipeline
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync"
+)
+
+// Stream passes its values to emit, one at a time, and stops at the first error, which it returns.
+type Stream[T any] func(ctx context.Context, emit func(T) error) error
+
+// StreamSlice returns a stream of values.
+func StreamSlice[T any](values []T) Stream[T] {
+	return func(_ context.Context, emit func(T) error) error {
+		for _, value := range values {
+			if err := emit(value); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// Batch groups consecutive values. A batch ends when it has maxCount values or their total size reaches targetSize.
+func Batch[T any](input Stream[T], maxCount, targetSize int, getSize func(T) int) Stream[[]T] {
+	return func(ctx context.Context, emit func([]T) error) error {
+		var batch []T
+		totalSize := 0
+		err := input(ctx, func(value T) error {
+			batch = append(batch, value)
+			if totalSize += getSize(value); len(batch) < maxCount && totalSize < targetSize {
+				return nil
+			}
+			full := batch
+			batch, totalSize = make([]T, 0, len(full)), 0
+			return emit(full)
+		})
+		if err != nil || len(batch) == 0 {
+			return err
+		}
+		return emit(batch)
+	}
+}
+
+type result[T any] struct {
+	value T
+	err   error
+}
+
+// Map applies transform concurrently to at most window values ahead of the consumer, and preserves their order.
+// An error is returned after the values that precede it. No goroutine outlives the stream.
+func Map[In, Out any](input Stream[In], window int, transform func(context.Context, In) (Out, error)) Stream[Out] {
+	return func(ctx context.Context, emit func(Out) error) error {
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+
+		futures := make(chan chan result[Out], window)
+		var inputErr error
+		workers.Go(func() {
+			defer close(futures)
+			inputErr = input(ctx, func(value In) error {
+				future := make(chan result[Out], 1)
+				select {
+				case futures <- future:
+					workers.Go(func() {
+						output, err := transform(ctx, value)
+						future <- result[Out]{output, err}
+					})
+				case <-ctx.Done():
+				}
+				return ctx.Err()
+			})
+		})
+		for future := range futures {
+			output := <-future
+			if output.err != nil {
+				return output.err
+			}
+			if err := emit(output.value); err != nil {
+				return err
+			}
+		}
+		return inputErr
+	}
+}
+
+// Prefetch runs input in its own goroutine, at most window values ahead of the consumer.
+func Prefetch[T any](input Stream[T], window int) Stream[T] {
+	return Map(input, window, func(_ context.Context, value T) (T, error) { return value, nil })
+}
+
+var errStopped = errors.New("iteration stopped by the consumer")
+
+// Iterate adapts the stream to an iterator. An error is the last element.
+func (s Stream[T]) Iterate(ctx context.Context) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		stopped := false
+		err := s(ctx, func(value T) error {
+			if stopped = !yield(value, nil); stopped {
+				return errStopped
+			}
+			return nil
+		})
+		if err != nil && !stopped {
+			var zero T
+			yield(zero, err)
+		}
+	}
+}

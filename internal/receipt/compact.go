@@ -1,0 +1,85 @@
+package receipt
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strconv"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/pipeline"
+	"github.com/hopcopy/hopcopy/internal/recordfile"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+const (
+	// maxRunCount is the number of earlier runs at which Compact merges them.
+	maxRunCount        = 8
+	compactWriteWindow = 8
+)
+
+// Compact merges the runs that precede pass into one, if there are at least maxRunCount. The owner calls it after
+// CheckPass. The files of pass remain, so CheckPass can be repeated.
+//
+// The output sorts directly after the newest input and holds only winning receipts, so any subset of its files
+// leaves the table's content unchanged. The inputs are deleted only after the output is complete.
+// An input that disappears, as under a concurrent compaction, ends the call with ErrLost before any deletion.
+func Compact(ctx context.Context, destination store.Metadata, pass *hopcopyv1.Pass) error {
+	table, err := OpenTable(ctx, destination)
+	if err != nil {
+		return err
+	}
+	passPrefix := formatRunDirectory(pass.GetStartUnixNanos(), 0, "")
+	table.runs = slices.DeleteFunc(table.runs, func(r run) bool { return r.directory >= passPrefix })
+	if len(table.runs) < maxRunCount {
+		return nil
+	}
+	table.handleLoss = func(_ string, cause error) error { return cause }
+	outputDirectory, err := formatMergedDirectory(table.runs[len(table.runs)-1])
+	if err != nil {
+		return err
+	}
+	writes := pipeline.Map(groupIntoFiles(table.mergeRuns(""), outputDirectory), compactWriteWindow,
+		func(ctx context.Context, file fileContent) (struct{}, error) {
+			return struct{}{}, writeReceipts(ctx, destination, file.name, file.receipts)
+		})
+	if err := writes(ctx, func(struct{}) error { return nil }); err != nil {
+		return fmt.Errorf("compact receipts: %w", err)
+	}
+	for _, input := range table.runs {
+		if err := destination.DeleteMetadata(ctx, input.directory); err != nil {
+			return fmt.Errorf("delete compacted run %s: %w", input.directory, err)
+		}
+	}
+	return nil
+}
+
+// formatMergedDirectory returns a unique run name with the start time of newest and the next generation.
+func formatMergedDirectory(newest run) (string, error) {
+	fields := fileNamePattern.FindStringSubmatch(newest.files[0].name)
+	startUnixNanos, err := strconv.ParseInt(fields[1], 10, 64)
+	if err != nil {
+		return "", fmt.Errorf("parse the start time of run %s: %w", newest.directory, err)
+	}
+	generation, _ := strconv.Atoi(fields[2]) // The pattern admits six digits only.
+	return formatRunDirectory(startUnixNanos, generation+1, "merged."+rand.Text()), nil
+}
+
+func groupIntoFiles(receipts pipeline.Stream[locatedReceipt], runDirectory string) pipeline.Stream[fileContent] {
+	return func(ctx context.Context, emit func(fileContent) error) error {
+		countText := func(r locatedReceipt) int {
+			return len(r.Key) + len(r.JobID) + len(r.SourceVersion) + len(r.DestinationVersion)
+		}
+		var fileCount uint64
+		batches := pipeline.Batch(receipts, recordfile.MaxRecords, recordfile.TargetTextBytes, countText)
+		return batches(ctx, func(batch []locatedReceipt) error {
+			file := fileContent{formatFileName(runDirectory, fileCount), make([]Receipt, len(batch))}
+			for i := range batch {
+				file.receipts[i] = *batch[i].Receipt
+			}
+			fileCount++
+			return emit(file)
+		})
+	}
+}

@@ -1,0 +1,32 @@
+package receipt
+
+import (
+	"context"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const markerName = "complete.json"
+
+// Marker states that a job verified every object of its source at this destination.
+type Marker struct {
+	// FormatVersion and CompletionTime are set by WriteMarker.
+	FormatVersion  int         `json:"format_version"`
+	CompletionTime time.Time   `json:"completion_time"`
+	JobID          string      `json:"job_id"`
+	Objects        int64       `json:"objects"`
+	Bytes          units.Bytes `json:"bytes"`
+}
+
+// WriteMarker stores the completion marker. It is the last file that a job writes.
+func WriteMarker(ctx context.Context, destination store.Metadata, marker Marker) error {
+	marker.FormatVersion, marker.CompletionTime = documentVersion, time.Now().UTC()
+	return writeDocument(ctx, destination.WriteMetadata, markerName, marker)
+}
+
+// ReadMarker returns the completion marker, or nil if there is none.
+func ReadMarker(ctx context.Context, destination store.Metadata) (*Marker, error) {
+	return readDocument[Marker](ctx, destination, markerName)
+}
