@@ -1,0 +1,54 @@
+package listing
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// hashMemory bounds the read buffers of all hashes in progress on one store.
+	hashMemory = 64 * units.MiB
+	// store.HashObject holds between minHashBuffer and maxHashBuffer, depending on the object's size.
+	minHashBuffer = 2 * units.MiB
+	maxHashBuffer = 16 * units.MiB
+	// objectConcurrency is the number of objects that one call works on at a time.
+	objectConcurrency = 16
+)
+
+// hasher hashes the objects of one store in bounded memory, however many calls are in progress.
+type hasher struct {
+	objects store.Store
+	memory  *semaphore.Weighted
+}
+
+func newHasher(objects store.Store) *hasher {
+	return &hasher{objects, semaphore.NewWeighted(int64(hashMemory))}
+}
+
+func (h *hasher) hashObject(ctx context.Context, object store.Object) (checksum.Digest, error) {
+	weight := int64(min(max(object.Size, minHashBuffer), maxHashBuffer))
+	if err := h.memory.Acquire(ctx, weight); err != nil {
+		return checksum.Digest{}, err
+	}
+	defer h.memory.Release(weight)
+	return store.HashObject(ctx, h.objects, object)
+}
+
+// runConcurrently calls process for each index below count, and returns the first error.
+func runConcurrently(ctx context.Context, count int, process func(ctx context.Context, index int) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(objectConcurrency)
+	for index := 0; index < count && groupCtx.Err() == nil; index++ {
+		group.Go(func() error { return process(groupCtx, index) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,147 @@
+package listing
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// inspection collects what the destination holds of one source entry.
+type inspection struct {
+	entry *manifest.Entry
+	// published is zero unless the destination has an object of the entry's key, size and kind.
+	published store.Object
+	result    *hopcopyv1.InspectedObject
+}
+
+// InspectObjects returns the checksums of published objects, from valid receipts or by hashing them in place.
+// If the request has a layout, it also returns the staged parts.
+func (r *Responder) InspectObjects(ctx context.Context, request *hopcopyv1.InspectObjectsRequest) (*hopcopyv1.InspectObjectsResponse, error) {
+	segment, err := manifest.DecodeSegment(request.GetSegment())
+	if err != nil {
+		return nil, fmt.Errorf("decode the objects to inspect: %w", err)
+	}
+	results := make([]*hopcopyv1.InspectedObject, len(segment.Entries))
+	inspections := make([]inspection, len(segment.Entries))
+	err = runConcurrently(ctx, len(inspections), func(ctx context.Context, i int) error {
+		results[i] = &hopcopyv1.InspectedObject{Index: uint32(i)}
+		inspections[i] = inspection{entry: &segment.Entries[i], result: results[i]}
+		return ignoreObjectFailure(r.locateContent(ctx, &inspections[i], request.Layout))
+	})
+	if err != nil {
+		return nil, err
+	}
+	if request.Layout != nil {
+		r.discardTable() // The job has written receipts since the table was opened.
+	}
+	published := slices.DeleteFunc(inspections, func(i inspection) bool { return i.published.Key == "" })
+	if err := r.resolveChecksums(ctx, published); err != nil {
+		return nil, err
+	}
+	return &hopcopyv1.InspectObjectsResponse{Objects: slices.DeleteFunc(results, func(o *hopcopyv1.InspectedObject) bool {
+		return len(o.Checksum) == 0 && len(o.StagedExtents) == 0
+	})}, nil
+}
+
+// locateContent lists parts before it stats the key, so an upload that completes in between is seen at least once.
+func (r *Responder) locateContent(ctx context.Context, inspected *inspection, partLayout *hopcopyv1.PartLayout) error {
+	source := inspected.entry.Object
+	layout := manifest.Layout{ChunkBytes: units.Bytes(partLayout.GetChunkBytes()), HasBucket: partLayout.GetHasBucket()}
+	if partLayout != nil && layout.IsMultipart(source.Size) {
+		parts, err := r.listParts(ctx, store.Upload{Source: source, PartSize: layout.PartSize(source.Size)})
+		if err != nil {
+			return fmt.Errorf("list the staged parts of %q: %w", source.Key, err)
+		}
+		inspected.result.StagedExtents = mergeParts(parts, inspected.entry)
+	}
+	object, err := r.destination.Stat(ctx, source.Key)
+	if err == nil && object.Size == source.Size && object.Kind == source.Kind {
+		inspected.published = object
+	}
+	return err
+}
+
+// mergeParts joins adjacent parts. For a range entry it omits the parts of other ranges.
+func mergeParts(parts []store.Part, entry *manifest.Entry) []*hopcopyv1.StagedExtent {
+	var extents []*hopcopyv1.StagedExtent
+	end := units.Bytes(-1)
+	for _, part := range parts {
+		if entry.Role == manifest.RoleRange && (part.Offset < entry.Offset || part.Offset >= entry.Offset+entry.Length) {
+			continue
+		}
+		if part.Offset != end {
+			extents = append(extents, &hopcopyv1.StagedExtent{Offset: int64(part.Offset)})
+		}
+		extents[len(extents)-1].Length += int64(part.Length)
+		end = part.Offset + part.Length
+	}
+	return extents
+}
+
+func (r *Responder) resolveChecksums(ctx context.Context, inspections []inspection) error {
+	if len(inspections) == 0 {
+		return nil
+	}
+	table, err := r.getTable(ctx)
+	if err != nil {
+		return err
+	}
+	keys := make([]string, len(inspections))
+	for i := range inspections {
+		keys[i] = inspections[i].entry.Key
+	}
+	receipts, err := table.LookupKeys(ctx, keys)
+	if err != nil {
+		return err
+	}
+	return runConcurrently(ctx, len(inspections), func(ctx context.Context, i int) error {
+		return ignoreObjectFailure(r.resolveChecksum(ctx, &inspections[i], &receipts[i]))
+	})
+}
+
+func (r *Responder) resolveChecksum(ctx context.Context, inspected *inspection, stored *receipt.Receipt) (err error) {
+	digest := stored.Checksum
+	switch {
+	case stored.MatchesObject(inspected.published):
+		inspected.result.HasSourceVersion = stored.SourceVersion == inspected.entry.Version
+	case inspected.entry.Role == manifest.RoleRange:
+		// While a range is open, the published object is an older version. Each range would hash all of it again.
+		return nil
+	default:
+		if digest, err = r.hasher.hashObject(ctx, inspected.published); err != nil {
+			return err
+		}
+	}
+	inspected.result.Checksum, inspected.result.Version = digest[:], []byte(inspected.published.Version)
+	return nil
+}
+
+// getTable returns the cached receipt table. A stale table is safe: a missing receipt only causes a hash in place.
+func (r *Responder) getTable(ctx context.Context) (table *receipt.Table, err error) {
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	if r.table == nil {
+		r.table, err = receipt.OpenTable(ctx, r.destination)
+	}
+	return r.table, err
+}
+
+func (r *Responder) discardTable() {
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	r.table = nil
+}
+
+// ignoreObjectFailure treats a destination object that is missing, changing or unreadable as absent.
+func ignoreObjectFailure(err error) error {
+	if isObjectFailure(err) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,113 @@
+package listing
+
+import (
+	"context"
+	"fmt"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+// match is what a destination's inventory says about a source object.
+type match uint8
+
+const (
+	// matchNone means that the destination has no object of the same key, size and kind.
+	matchNone match = iota
+	// matchIdentity means that it has one, but only checksums can tell whether the content is equal.
+	matchIdentity
+	// matchProvenance means that it has a copy of this source version, with a valid receipt.
+	matchProvenance
+)
+
+type pageResult struct {
+	page *hopcopyv1.ListInventoryResponse
+	err  error
+}
+
+// sendPage blocks until the consumer takes result or ctx ends.
+func sendPage(ctx context.Context, pages chan<- pageResult, result pageResult) error {
+	select {
+	case pages <- result:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// receivePage is the counterpart of sendPage.
+func receivePage(ctx context.Context, pages <-chan pageResult) (*hopcopyv1.ListInventoryResponse, error) {
+	select {
+	case result := <-pages:
+		return result.page, result.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// inventoryReader is the source's view of one destination's inventory.
+type inventoryReader struct {
+	pages chan pageResult
+	page  *hopcopyv1.ListInventoryResponse
+	// offset follows the last matched fingerprint. Both sides are in key order, so the next match is usually there.
+	offset int
+	// offsets maps identities to offsets in the page. It is built on the first miss.
+	offsets map[uint32]uint32
+}
+
+func newInventoryReader() *inventoryReader {
+	return &inventoryReader{pages: make(chan pageResult), offsets: map[uint32]uint32{}}
+}
+
+// fetchPages stays one page ahead of matchObject, until the last page, an error or the end of ctx.
+func (r *inventoryReader) fetchPages(ctx context.Context, destination Destination, salt uint64) {
+	request := &hopcopyv1.ListInventoryRequest{Limit: firstPageLimit, Salt: salt}
+	for request != nil {
+		page, err := destination.ListInventory(ctx, request)
+		if length := len(page.GetFingerprints()); length%fingerprintSize != 0 {
+			err = fmt.Errorf("inventory page has %d bytes, expected a multiple of %d", length, fingerprintSize)
+		}
+		if sendPage(ctx, r.pages, pageResult{page, err}) != nil || err != nil {
+			return
+		}
+		request = buildNextRequest(request, page)
+	}
+}
+
+// matchObject looks up a source object. The keys of successive calls ascend.
+func (r *inventoryReader) matchObject(ctx context.Context, key string, source fingerprint) (match, error) {
+	for r.page == nil || len(r.page.LastKey) > 0 && key > string(r.page.LastKey) {
+		page, err := receivePage(ctx, r.pages)
+		if err != nil {
+			return matchNone, err
+		}
+		r.page, r.offset = page, 0
+		clear(r.offsets)
+	}
+	if !r.seekIdentity(source.identity) {
+		return matchNone, nil
+	}
+	stored := decodeFingerprint(r.page.Fingerprints[r.offset:])
+	r.offset += fingerprintSize
+	if stored.provenance != 0 && stored == source {
+		return matchProvenance, nil
+	}
+	return matchIdentity, nil
+}
+
+// seekIdentity moves offset to a fingerprint with the given identity, if the page has one.
+func (r *inventoryReader) seekIdentity(identity uint32) bool {
+	encoded := r.page.Fingerprints
+	if r.offset < len(encoded) && decodeFingerprint(encoded[r.offset:]).identity == identity {
+		return true
+	}
+	if len(r.offsets) == 0 {
+		for offset := 0; offset < len(encoded); offset += fingerprintSize {
+			r.offsets[decodeFingerprint(encoded[offset:]).identity] = uint32(offset)
+		}
+	}
+	offset, found := r.offsets[identity]
+	if found {
+		r.offset = int(offset)
+	}
+	return found
+}

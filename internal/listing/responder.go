@@ -1,0 +1,191 @@
+package listing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/pipeline"
+	"github.com/hopcopy/hopcopy/internal/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// ListPartsFunc returns the staged parts of one of the job's uploads, like store.Writer.ListParts.
+type ListPartsFunc func(ctx context.Context, upload store.Upload) ([]store.Part, error)
+
+// Responder implements Destination on a store. It never writes, and its state is only a cache.
+type Responder struct {
+	destination store.Store
+	listParts   ListPartsFunc
+	hasher      *hasher
+
+	// lifetime ends at Close. A scan outlives the request that started it, because it prepares the next page.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
+	scanMutex sync.Mutex
+	scan      *inventoryScan
+
+	tableMutex sync.Mutex
+	table      *receipt.Table
+}
+
+// inventoryScan is a running listing of the destination.
+type inventoryScan struct {
+	pages chan pageResult
+	stop  func()
+	// nextRequest asks for the page that the scan is preparing.
+	nextRequest *hopcopyv1.ListInventoryRequest
+	// lastRequest and lastPage answer a repeated call.
+	lastRequest *hopcopyv1.ListInventoryRequest
+	lastPage    *hopcopyv1.ListInventoryResponse
+}
+
+// NewResponder returns a responder, which must be closed. Only Reconciler.Reconcile causes calls of listParts.
+func NewResponder(destination store.Store, listParts ListPartsFunc) *Responder {
+	responder := &Responder{destination: destination, listParts: listParts, hasher: newHasher(destination)}
+	responder.lifetime, responder.endLifetime = context.WithCancel(context.Background())
+	return responder
+}
+
+// Close stops the running scan.
+func (r *Responder) Close() {
+	r.endLifetime()
+	r.scanMutex.Lock()
+	defer r.scanMutex.Unlock()
+	r.stopScan()
+}
+
+// ListInventory returns a page of fingerprints. The caller must not modify it. A missing root is an empty inventory.
+func (r *Responder) ListInventory(ctx context.Context, request *hopcopyv1.ListInventoryRequest) (*hopcopyv1.ListInventoryResponse, error) {
+	if request.GetLimit() == 0 || request.GetLimit() > maxPageLimit {
+		return nil, fmt.Errorf("inventory limit is %d, expected 1 to %d", request.GetLimit(), maxPageLimit)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.lifetime, cancel)()
+
+	r.scanMutex.Lock()
+	defer r.scanMutex.Unlock()
+	if r.scan != nil && proto.Equal(request, r.scan.lastRequest) {
+		return r.scan.lastPage, nil
+	}
+	if r.scan == nil || !proto.Equal(request, r.scan.nextRequest) {
+		r.restartScan(request)
+	}
+	page, err := receivePage(ctx, r.scan.pages)
+	if err != nil {
+		r.stopScan()
+		return nil, err
+	}
+	r.scan.lastRequest, r.scan.lastPage, r.scan.nextRequest = request, page, buildNextRequest(request, page)
+	return page, nil
+}
+
+func (r *Responder) stopScan() {
+	if r.scan != nil {
+		r.scan.stop()
+		r.scan = nil
+	}
+}
+
+func (r *Responder) restartScan(request *hopcopyv1.ListInventoryRequest) {
+	r.stopScan()
+	r.discardTable()
+	ctx, cancel := context.WithCancel(r.lifetime)
+	pages := make(chan pageResult)
+	var scanner sync.WaitGroup
+	scanner.Go(func() {
+		if err := r.scanPages(ctx, request, pages); err != nil {
+			_ = sendPage(ctx, pages, pageResult{err: err})
+		}
+	})
+	r.scan = &inventoryScan{pages: pages, stop: func() {
+		cancel()
+		scanner.Wait()
+	}}
+}
+
+// scanPages joins the destination's objects with their receipts, and sends the requested page and all later ones.
+func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInventoryRequest, pages chan<- pageResult) error {
+	startAfter, limit := string(request.StartAfter), request.Limit
+	nextReceipt, stop := iter.Pull2(receipt.Iterate(ctx, r.destination, startAfter))
+	defer stop()
+	receipts := receiptCursor{next: nextReceipt}
+
+	page := &hopcopyv1.ListInventoryResponse{}
+	batches := pipeline.Batch(r.listObjects(startAfter), batchEntryCount, batchTextBytes, func(o store.Object) int { return len(o.Key) })
+	err := pipeline.Prefetch(batches, listWindow)(ctx, func(objects []store.Object) error {
+		for i := range objects {
+			sourceVersion, err := receipts.findSourceVersion(objects[i])
+			if err != nil {
+				return err
+			}
+			page.Fingerprints = appendFingerprint(page.Fingerprints, computeFingerprint(request.Salt, &objects[i], sourceVersion))
+			if len(page.Fingerprints) < int(limit)*fingerprintSize {
+				continue
+			}
+			page.LastKey = []byte(objects[i].Key)
+			if err := sendPage(ctx, pages, pageResult{page: page}); err != nil {
+				return err
+			}
+			page, limit = &hopcopyv1.ListInventoryResponse{}, growPageLimit(limit)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return sendPage(ctx, pages, pageResult{page: page})
+}
+
+// listObjects streams the destination's objects. A key that cannot be listed counts as absent,
+// so a source object of that key is sent, and fails by name if it cannot be written.
+func (r *Responder) listObjects(startAfter string) pipeline.Stream[store.Object] {
+	return func(ctx context.Context, emit func(store.Object) error) error {
+		for object, err := range r.destination.List(ctx, startAfter) {
+			switch {
+			case err == nil:
+				if err := emit(object); err != nil {
+					return err
+				}
+			case !isObjectFailure(err):
+				return fmt.Errorf("list the destination: %w", err)
+			}
+		}
+		return ctx.Err()
+	}
+}
+
+// isObjectFailure reports whether err is permanent and concerns only the requested object.
+func isObjectFailure(err error) bool {
+	_, isObjectError := errors.AsType[*store.ObjectError](err)
+	return isObjectError || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged)
+}
+
+// receiptCursor advances through receipts in step with a listing.
+type receiptCursor struct {
+	next        func() (receipt.Receipt, error, bool)
+	current     receipt.Receipt
+	isExhausted bool
+}
+
+// findSourceVersion returns the source version of which object is a copy, or "" if no receipt matches it.
+func (c *receiptCursor) findSourceVersion(object store.Object) (store.Version, error) {
+	for !c.isExhausted && c.current.Key < object.Key {
+		current, err, hasNext := c.next()
+		if err != nil {
+			return "", err
+		}
+		c.current, c.isExhausted = current, !hasNext
+	}
+	if c.current.MatchesObject(object) {
+		return c.current.SourceVersion, nil
+	}
+	return "", nil
+}

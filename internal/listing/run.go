@@ -1,0 +1,146 @@
+package listing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/pipeline"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// The stages of a listing exchange batches. Their windows bound its memory.
+const (
+	batchEntryCount = 4096
+	batchTextBytes  = 512 << 10
+	// listWindow is the number of batches that a store is listed ahead of the comparison.
+	listWindow = 8
+	// inspectWindow is the number of batches that may wait for InspectObjects calls.
+	inspectWindow = 48
+)
+
+// Config describes one listing pass.
+type Config struct {
+	Source store.Store
+	Work   store.Metadata
+	// Destinations is indexed like the bits of a mask.
+	Destinations []Destination
+	JobID        string
+	Pass         uint32
+	Layout       manifest.Layout
+	// Checkpoint is the last committed checkpoint, or nil to start at the first key.
+	Checkpoint *hopcopyv1.ListCheckpoint
+	// Emit receives the batches in order, without a task ID, after their segments are durable. It may block.
+	Emit func(*hopcopyv1.ListBatch) error
+
+	// Include, if set, selects the keys of the job. For a directory that cannot be listed, isSubtree is true,
+	// and Include reports whether it could select any key below that directory.
+	Include func(key string, isSubtree bool) bool
+	// PublishLast, if set, selects the keys that are held back until all others are verified.
+	PublishLast func(key string) bool
+	// ObserveNeeded, if set, is called in key order for each object that at least one destination lacks.
+	ObserveNeeded func(store.Object)
+}
+
+// matchedBatch is a batch that has been compared with the inventories.
+type matchedBatch struct {
+	entries []manifest.Entry
+	// undecidedMasks holds, by entry index, the destinations of NeedMask that may have the content.
+	undecidedMasks map[int]uint32
+}
+
+// Run lists the source from the checkpoint on, compares it with the destinations and writes the segments.
+// It returns nil only after it has emitted the batch that covers the source's last key.
+func Run(ctx context.Context, config Config) error {
+	batches := pipeline.Batch(config.listSource, batchEntryCount, batchTextBytes, func(e manifest.Entry) int { return e.CountTextBytes() })
+	matched := matchInventories(pipeline.Prefetch(batches, listWindow), config.Destinations)
+
+	reconciler := NewReconciler(config.Source, config.Destinations, config.Layout)
+	reconciled := pipeline.Map(matched, inspectWindow, func(ctx context.Context, batch matchedBatch) ([]manifest.Entry, error) {
+		if len(batch.undecidedMasks) == 0 {
+			return batch.entries, nil
+		}
+		_, err := reconciler.reconcileMasks(ctx, batch.entries, func(i int) uint32 { return batch.undecidedMasks[i] }, nil)
+		return batch.entries, err
+	})
+	return config.emitBatches(ctx, config.writeSegments(config.buildSegments(reconciled)))
+}
+
+// listSource streams the selected keys of the source, including those that failed.
+func (c *Config) listSource(ctx context.Context, emit func(manifest.Entry) error) error {
+	lastKey := string(c.Checkpoint.GetLastKey())
+	for object, err := range c.Source.List(ctx, lastKey) {
+		entry := manifest.Entry{Object: object}
+		objectErr, isObjectError := errors.AsType[*store.ObjectError](err)
+		switch {
+		case isObjectError:
+			entry.Key = objectErr.Key
+			entry.SetFailure(describeFailure(err))
+		case err != nil:
+			return fmt.Errorf("list the source: %w", err)
+		case object.Key <= lastKey:
+			return fmt.Errorf("list the source: key %q follows key %q, expected ascending byte order", object.Key, lastKey)
+		default:
+			lastKey = object.Key
+		}
+		if c.Include != nil && !c.Include(entry.Key, isObjectError && strings.HasSuffix(entry.Key, "/")) {
+			continue
+		}
+		if err := emit(entry); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// matchInventories sets the NeedMask of each entry from the destinations' inventories.
+func matchInventories(batches pipeline.Stream[[]manifest.Entry], destinations []Destination) pipeline.Stream[matchedBatch] {
+	return func(ctx context.Context, emit func(matchedBatch) error) error {
+		var fetchers sync.WaitGroup
+		defer fetchers.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+
+		salt := rand.Uint64()
+		inventories := make([]*inventoryReader, len(destinations))
+		for i, destination := range destinations {
+			inventories[i] = newInventoryReader()
+			fetchers.Go(func() { inventories[i].fetchPages(ctx, destination, salt) })
+		}
+		return batches(ctx, func(entries []manifest.Entry) error {
+			batch := matchedBatch{entries, map[int]uint32{}}
+			if err := batch.matchEntries(ctx, inventories, salt); err != nil {
+				return err
+			}
+			return emit(batch)
+		})
+	}
+}
+
+func (b matchedBatch) matchEntries(ctx context.Context, inventories []*inventoryReader, salt uint64) error {
+	for entryIndex := range b.entries {
+		entry := &b.entries[entryIndex]
+		if entry.Failure != "" {
+			continue
+		}
+		source := computeFingerprint(salt, &entry.Object, entry.Version)
+		for destinationIndex, inventory := range inventories {
+			result, err := inventory.matchObject(ctx, entry.Key, source)
+			if err != nil {
+				return fmt.Errorf("read the inventory of destination %d: %w", destinationIndex, err)
+			}
+			if result != matchProvenance {
+				entry.NeedMask |= 1 << destinationIndex
+			}
+			if result == matchIdentity {
+				b.undecidedMasks[entryIndex] |= 1 << destinationIndex
+			}
+		}
+	}
+	return nil
+}
