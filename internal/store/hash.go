@@ -2,10 +2,10 @@ package store
 
 import (
 	"context"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -14,8 +14,6 @@ const (
 	hashRangeBytes  = 2 * units.MiB
 	hashConcurrency = 8
 )
-
-var hashBuffers = sync.Pool{New: func() any { return new([hashRangeBytes]byte) }}
 
 // HashObject returns the checksum of object.Version, reading ranges in parallel with at most 16 MiB of buffers.
 // If any read fails, it returns that error and no checksum.
@@ -43,9 +41,9 @@ func HashObject(ctx context.Context, source Store, object Object) (checksum.Dige
 }
 
 func hashRange(ctx context.Context, source Store, object Object, offset units.Bytes) (checksum.Digest, error) {
-	pooled := hashBuffers.Get().(*[hashRangeBytes]byte)
-	defer hashBuffers.Put(pooled)
-	content := pooled[:min(hashRangeBytes, object.Size-offset)]
+	pooled := buffer.Get(int(min(hashRangeBytes, object.Size-offset)))
+	defer pooled.Release()
+	content := pooled.Bytes()
 	if _, err := source.ReadRange(ctx, object, offset, content); err != nil {
 		return checksum.Digest{}, err
 	}

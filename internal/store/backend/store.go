@@ -1,0 +1,174 @@
+package backend
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// listPageSize is the number of keys that a bucket returns for one list request.
+const listPageSize = 1000
+
+var (
+	oneRead  = store.Usage{Reads: 1}
+	oneWrite = store.Usage{Writes: 1}
+	// noUsage applies to fencing and deletion, which must work when the budget is exhausted.
+	noUsage = store.Usage{}
+)
+
+type retryingStore struct {
+	retrier
+	inner store.Store
+}
+
+// WrapStore retries the transient errors of inner for 30 seconds. After that, a failed object read is a
+// *store.ObjectError and any other failure is store.ErrUnavailable. If admit is not nil, it is called before
+// each attempt with the requests that a bucket would need.
+func WrapStore(inner store.Store, admit store.AdmitFunc) store.Store {
+	return &retryingStore{retrier: retrier{admit: admit}, inner: inner}
+}
+
+// List resumes after the last yielded key when it retries.
+func (s *retryingStore) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
+	return retryListing(ctx, s.retrier, startAfter, func(object store.Object) string { return object.Key },
+		func(lastKey string) iter.Seq2[store.Object, error] { return s.inner.List(ctx, lastKey) })
+}
+
+func (s *retryingStore) ListMetadata(ctx context.Context, directory string) iter.Seq2[string, error] {
+	return retryListing(ctx, s.retrier, "", func(name string) string { return name },
+		func(lastName string) iter.Seq2[string, error] {
+			return func(yield func(string, error) bool) {
+				for name, err := range s.inner.ListMetadata(ctx, directory) {
+					if (err != nil || name > lastName) && !yield(name, err) {
+						return
+					}
+				}
+			}
+		})
+}
+
+// resumableListing is the state of one iteration over a listing that is restarted after transient errors.
+type resumableListing[T any] struct {
+	retrier
+	getKey   func(T) string
+	lastKey  string
+	failures backoff
+}
+
+func retryListing[T any](
+	ctx context.Context, r retrier, startAfter string, getKey func(T) string, listAfter func(string) iter.Seq2[T, error],
+) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		listing := resumableListing[T]{retrier: r, getKey: getKey, lastKey: startAfter}
+		var err error
+		for isDone := false; !isDone && err == nil; {
+			isDone, err = listing.yieldItems(ctx, listAfter(listing.lastKey), yield)
+		}
+		if err != nil {
+			var zero T
+			yield(zero, err)
+		}
+	}
+}
+
+// yieldItems runs one attempt. It returns false and nil if the listing is to be resumed.
+func (l *resumableListing[T]) yieldItems(ctx context.Context, items iter.Seq2[T, error], yield func(T, error) bool) (isDone bool, err error) {
+	if err := l.admitUsage(ctx, oneWrite); err != nil {
+		return false, err
+	}
+	itemCount := 0
+	for item, err := range items {
+		if err == nil {
+			l.lastKey = l.getKey(item)
+		} else if objectErr, ok := errors.AsType[*store.ObjectError](err); ok {
+			l.lastKey = objectErr.Key
+		} else {
+			return false, l.failures.waitForRetry(ctx, err)
+		}
+		if l.failures = (backoff{}); !yield(item, err) {
+			break
+		}
+		if itemCount++; itemCount%listPageSize == 0 {
+			if err := l.admitUsage(ctx, oneWrite); err != nil {
+				return false, err
+			}
+		}
+	}
+	return true, nil
+}
+
+func (s *retryingStore) Stat(ctx context.Context, key string) (object store.Object, err error) {
+	err = s.retryRequest(ctx, oneRead, func() (err error) {
+		object, err = s.inner.Stat(ctx, key)
+		return err
+	})
+	return object, err
+}
+
+func (s *retryingStore) ReadRange(ctx context.Context, object store.Object, offset units.Bytes, buffer []byte) (attributes store.Attributes, err error) {
+	err = s.retryRequest(ctx, store.Usage{Reads: 1, BytesRead: units.Bytes(len(buffer))}, func() (err error) {
+		attributes, err = s.inner.ReadRange(ctx, object, offset, buffer)
+		return err
+	})
+	// An outage of the whole store pauses the job instead of failing each object after its own timeout.
+	if timeout, ok := errors.AsType[*retryTimeoutError](err); ok && s.isListable(ctx) {
+		err = &store.ObjectError{Key: object.Key, Err: timeout.cause}
+	}
+	return attributes, err
+}
+
+func (s *retryingStore) isListable(ctx context.Context) bool {
+	if s.admitUsage(ctx, oneWrite) != nil {
+		return false
+	}
+	for _, err := range s.inner.List(ctx, "") {
+		_, isObjectError := errors.AsType[*store.ObjectError](err)
+		return err == nil || isObjectError
+	}
+	return true
+}
+
+func (s *retryingStore) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.Writer, error) {
+	writer := &retryingWriter{retrier: s.retrier}
+	err := s.retryRequest(ctx, noUsage, func() (err error) {
+		writer.inner, err = s.inner.OpenWriter(ctx, jobID, gatewayID)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return writer, nil
+}
+
+func (s *retryingStore) FenceWriter(ctx context.Context, jobID, gatewayID string) error {
+	return s.retryRequest(ctx, noUsage, func() error { return s.inner.FenceWriter(ctx, jobID, gatewayID) })
+}
+
+func (s *retryingStore) FinishJob(ctx context.Context, jobID string) error {
+	return s.retryRequest(ctx, noUsage, func() error { return s.inner.FinishJob(ctx, jobID) })
+}
+
+func (s *retryingStore) ReadMetadata(ctx context.Context, name string) (content []byte, err error) {
+	err = s.retryRequest(ctx, oneRead, func() (err error) {
+		content, err = s.inner.ReadMetadata(ctx, name)
+		return err
+	})
+	return content, err
+}
+
+func (s *retryingStore) WriteMetadata(ctx context.Context, name string, content []byte) error {
+	return s.retryRequest(ctx, oneWrite, func() error { return s.inner.WriteMetadata(ctx, name, content) })
+}
+
+func (s *retryingStore) CreateMetadata(ctx context.Context, name string, content []byte) error {
+	return s.retryRequest(ctx, oneWrite, func() error { return s.inner.CreateMetadata(ctx, name, content) })
+}
+
+func (s *retryingStore) DeleteMetadata(ctx context.Context, name string) error {
+	return s.retryRequest(ctx, noUsage, func() error { return s.inner.DeleteMetadata(ctx, name) })
+}
+
+func (s *retryingStore) Close() error { return s.inner.Close() }

@@ -1,0 +1,53 @@
+package backend
+
+import (
+	"context"
+
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+type retryingWriter struct {
+	retrier
+	inner store.Writer
+}
+
+func (w *retryingWriter) PutObjects(ctx context.Context, objects []store.WholeObject) (results []store.PutResult, err error) {
+	usage := store.Usage{Writes: int64(len(objects))}
+	for i := range objects {
+		usage.BytesWritten += units.Bytes(len(objects[i].Content))
+	}
+	err = w.retryRequest(ctx, usage, func() (err error) {
+		results, err = w.inner.PutObjects(ctx, objects)
+		return err
+	})
+	return results, err
+}
+
+func (w *retryingWriter) PutPart(ctx context.Context, upload store.Upload, part store.Part, content []byte) error {
+	usage := store.Usage{Writes: 1, BytesWritten: units.Bytes(len(content))}
+	return w.retryRequest(ctx, usage, func() error { return w.inner.PutPart(ctx, upload, part, content) })
+}
+
+func (w *retryingWriter) ListParts(ctx context.Context, upload store.Upload) (parts []store.Part, err error) {
+	err = w.retryRequest(ctx, oneWrite, func() (err error) {
+		parts, err = w.inner.ListParts(ctx, upload)
+		return err
+	})
+	return parts, err
+}
+
+func (w *retryingWriter) CompleteUpload(ctx context.Context, upload store.Upload) (version store.Version, digest checksum.Digest, err error) {
+	err = w.retryRequest(ctx, oneWrite, func() (err error) {
+		version, digest, err = w.inner.CompleteUpload(ctx, upload)
+		return err
+	})
+	return version, digest, err
+}
+
+func (w *retryingWriter) AbortUpload(ctx context.Context, upload store.Upload) error {
+	return w.retryRequest(ctx, noUsage, func() error { return w.inner.AbortUpload(ctx, upload) })
+}
+
+func (w *retryingWriter) Close() error { return w.inner.Close() }

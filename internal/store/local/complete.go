@@ -1,0 +1,232 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/buffer"
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// completionConcurrency bounds the descriptors that completions hold while they wait for syncs.
+	completionConcurrency = 128
+	verifyConcurrency     = 8
+	// verifyBlockBytes is small enough that a block is hashed from the CPU cache.
+	verifyBlockBytes = 256 * units.KiB
+	// A completion waits for its lock for minLockTimeout plus the duration of a copy at assumedCopyRate.
+	minLockTimeout               = time.Second
+	assumedCopyRate   units.Gbps = 4
+	lockRetryInterval            = 2 * time.Millisecond
+)
+
+// completion is the state of one CompleteUpload call.
+type completion struct {
+	writer    *writer
+	upload    store.Upload
+	directory string
+	// stagedPath is a hard link to the data file, or a copy of it, in the writer's directory.
+	// The data file keeps its own name, so a crash or a fence loses no part.
+	stagedPath string
+	version    store.Version
+	digests    []checksum.Digest
+}
+
+func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store.Version, checksum.Digest, error) {
+	directory, err := w.locateUpload(upload)
+	if err != nil {
+		return "", checksum.Digest{}, err
+	}
+	c := completion{writer: w, upload: upload, directory: directory, stagedPath: w.generateStagingPath()}
+	if err := w.completionSlots.runWithSlot(ctx, func() error { return c.commitUpload(ctx) }); err != nil {
+		return "", checksum.Digest{}, w.classifyUploadError(upload, err, c.newIncompleteError(0))
+	}
+	return c.version, checksum.CombineParts(c.digests), nil
+}
+
+func (c *completion) newIncompleteError(intactCount int) error {
+	return fmt.Errorf("%q has %d of %d parts: %w", c.upload.Source.Key, intactCount, c.upload.CountParts(), store.ErrIncomplete)
+}
+
+func (c *completion) checkCoverage(records []partRecord) error {
+	if partCount := len(listDistinctParts(records)); partCount != c.upload.CountParts() {
+		return c.newIncompleteError(partCount)
+	}
+	return nil
+}
+
+func (c *completion) commitUpload(ctx context.Context) error {
+	if err := c.writer.checkFence(); err != nil {
+		return err
+	}
+	data, err := os.OpenFile(c.directory+dataSuffix, os.O_RDWR|fileFlags, 0)
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	records, err := readPartRecords(c.directory, c.upload)
+	if err != nil {
+		return err
+	}
+	if err := c.checkCoverage(records); err != nil {
+		return err
+	}
+	defer os.Remove(c.stagedPath)
+	isWritable, err := c.stageData(ctx, data)
+	if err != nil {
+		return err
+	}
+	// The owner keeps write permission until the upload is removed, so that a retry can open the data file.
+	source := c.upload.Source
+	if err := errors.Join(os.Chmod(c.stagedPath, selectMode(source)|stagingMode), setModTime(unix.AT_FDCWD, c.stagedPath, source)); err != nil {
+		return err
+	}
+	// A killed writer may have recorded a part without syncing it.
+	if err := c.writer.syncer.syncPaths(ctx, c.stagedPath); err != nil {
+		return err
+	}
+	status, err := c.hashStaged(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.discardCorruptParts(records, isWritable); err != nil {
+		return err
+	}
+	return c.publishStaged(ctx, status)
+}
+
+// stageData creates stagedPath such that no PutPart can modify it while data is open.
+// It reports whether PutPart will be able to rewrite the data file afterwards.
+func (c *completion) stageData(ctx context.Context, data *os.File) (isWritable bool, err error) {
+	fd := int(data.Fd())
+	copyDuration := units.ConvertSeconds(float64(c.upload.Source.Size) / assumedCopyRate.BytesPerSecond())
+	for start := time.Now(); time.Since(start) < minLockTimeout+copyDuration; time.Sleep(lockRetryInterval) {
+		isLocked, lockErr := tryLock(fd, unix.LOCK_EX)
+		isOnlyName, nameErr := hasOnlyName(fd, data.Name())
+		if err := errors.Join(lockErr, nameErr, ctx.Err()); err != nil {
+			return false, err
+		}
+		if isLocked {
+			if err := os.Link(data.Name(), c.stagedPath); err != nil {
+				return false, err
+			}
+			// The link is by name, so it must be checked against the locked file.
+			_, err := hasOnlyName(fd, c.stagedPath)
+			return isOnlyName, err
+		}
+	}
+	staged, err := os.OpenFile(c.stagedPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, stagingMode)
+	if err != nil {
+		return false, err
+	}
+	_, err = io.Copy(staged, data)
+	return false, errors.Join(err, staged.Close())
+}
+
+// hashStaged computes the digest of every part in parallel. A part that the file does not cover keeps a zero digest.
+func (c *completion) hashStaged(ctx context.Context) (status unix.Stat_t, err error) {
+	fd, err := unix.Open(c.stagedPath, unix.O_RDONLY|fileFlags, 0)
+	if err != nil {
+		return status, err
+	}
+	defer unix.Close(fd)
+	c.digests = make([]checksum.Digest, c.upload.CountParts())
+	size := c.upload.Source.Size
+	if err := unix.Fstat(fd, &status); err != nil {
+		return status, err
+	}
+	if units.Bytes(status.Size) > size {
+		return status, c.discardUpload()
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(verifyConcurrency)
+	for index := range c.digests {
+		offset := units.Bytes(index) * c.upload.PartSize
+		length := min(c.upload.PartSize, size-offset)
+		if offset+length > units.Bytes(status.Size) || groupCtx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			return c.writer.ioSlots.runWithSlot(groupCtx, func() (err error) {
+				block := buffer.Get(int(verifyBlockBytes))
+				defer block.Release()
+				c.digests[index], err = checksum.HashPartInBlocks(offset, length, block.Bytes(), func(content []byte, offset units.Bytes) error {
+					return readFull(fd, content, offset)
+				})
+				return err
+			})
+		})
+	}
+	return status, errors.Join(group.Wait(), ctx.Err())
+}
+
+// discardCorruptParts erases the records that contradict the staged bytes, and checks the coverage of the others.
+func (c *completion) discardCorruptParts(records []partRecord, isWritable bool) error {
+	isCorrupt := func(record partRecord) bool {
+		digest := c.digests[record.Offset/c.upload.PartSize]
+		return digest != record.Digest || digest == checksum.Digest{}
+	}
+	for _, record := range records {
+		if !isCorrupt(record) {
+			continue
+		}
+		if !isWritable {
+			return c.discardUpload()
+		}
+		if err := erasePartRecord(record); err != nil {
+			return err
+		}
+	}
+	return c.checkCoverage(slices.DeleteFunc(records, isCorrupt))
+}
+
+// discardUpload removes an upload that PutPart cannot repair, and returns store.ErrIncomplete.
+func (c *completion) discardUpload() error {
+	if err := c.writer.removeUpload(c.directory); err != nil {
+		return err
+	}
+	return c.newIncompleteError(0)
+}
+
+func (c *completion) publishStaged(ctx context.Context, verified unix.Stat_t) error {
+	w, source := c.writer, c.upload.Source
+	staged, err := os.Open(c.stagedPath)
+	if err != nil {
+		return err
+	}
+	defer staged.Close()
+	parents := parentCache{store: w.store, create: true}
+	defer parents.close()
+	parentFD, name, err := parents.openParent(source.Key)
+	if err != nil {
+		return err
+	}
+	if err := unix.Renameat(unix.AT_FDCWD, c.stagedPath, parentFD, name); err != nil {
+		return wrapPathError("publish", w.store.resolvePath(source.Key), err)
+	}
+	if err := w.syncer.syncPaths(ctx, w.store.listAncestors(source.Key)...); err != nil {
+		return err
+	}
+	// A rename keeps its source if an interrupted completion had already published the same inode.
+	// Each unlink changes the ctime, so the version is read last.
+	if err := errors.Join(ignoreMissing(os.Remove(c.stagedPath)), ignoreMissing(w.removeUpload(c.directory))); err != nil {
+		return err
+	}
+	if mode := selectMode(source); mode&stagingMode != stagingMode {
+		if err := errors.Join(staged.Chmod(mode), staged.Sync()); err != nil {
+			return err
+		}
+	}
+	c.version = readPublishedVersion(parentFD, name, verified)
+	return nil
+}

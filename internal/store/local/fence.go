@@ -1,0 +1,132 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// Fencing writes a tombstone and then removes the writer's directory. OpenWriter creates the directory and then
+// checks the tombstones. In every interleaving, either OpenWriter fails or its directory is removed, and a writer
+// never creates its directory again.
+
+func locateJob(jobID string) string { return stagingPrefix + "job-" + url.PathEscape(jobID) }
+
+func locateJobTombstone(jobID string) string { return fencesPrefix + "job-" + url.PathEscape(jobID) }
+
+func locateWriter(jobID, gatewayID string) string {
+	return locateJob(jobID) + "/writer-" + url.PathEscape(gatewayID)
+}
+
+func locateWriterTombstone(jobID, gatewayID string) string {
+	return locateJob(jobID) + "/fenced-" + url.PathEscape(gatewayID)
+}
+
+// OpenWriter implements store.Store.
+func (s *Store) OpenWriter(_ context.Context, jobID, gatewayID string) (store.Writer, error) {
+	directory := locateWriter(jobID, gatewayID)
+	// Checking first as well keeps a late call from restoring the directory of an open writer that is fenced.
+	if err := s.enforceTombstones(jobID, gatewayID); err != nil {
+		return nil, classifyError(err)
+	}
+	if err := s.createDirectory(directory); err != nil {
+		return nil, classifyError(err)
+	}
+	if err := s.enforceTombstones(jobID, gatewayID); err != nil {
+		return nil, classifyError(err)
+	}
+	if err := s.syncAncestors(locateJob(jobID)); err != nil {
+		return nil, classifyError(err)
+	}
+	handle, err := os.Open(s.resolvePath(directory))
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return newWriter(s, handle, jobID, gatewayID), nil
+}
+
+// FenceWriter implements store.Store.
+func (s *Store) FenceWriter(_ context.Context, jobID, gatewayID string) error {
+	if err := s.fenceDirectory(locateWriter(jobID, gatewayID), locateWriterTombstone(jobID, gatewayID)); err != nil {
+		return classifyError(err)
+	}
+	// If the job has finished, the tombstone has just created the job's directory again.
+	if err := s.enforceTombstone(locateJob(jobID), locateJobTombstone(jobID)); !errors.Is(err, store.ErrFenced) {
+		return classifyError(err)
+	}
+	return nil
+}
+
+// FinishJob implements store.Store.
+func (s *Store) FinishJob(_ context.Context, jobID string) error {
+	if err := s.fenceDirectory(locateJob(jobID), locateJobTombstone(jobID)); err != nil {
+		return classifyError(err)
+	}
+	return classifyError(s.removeStaleTemporaryFiles())
+}
+
+func (s *Store) enforceTombstones(jobID, gatewayID string) error {
+	if err := s.enforceTombstone(locateJob(jobID), locateJobTombstone(jobID)); err != nil {
+		return err
+	}
+	return s.enforceTombstone(locateWriter(jobID, gatewayID), locateWriterTombstone(jobID, gatewayID))
+}
+
+// enforceTombstone removes directory and returns store.ErrFenced if tombstone exists.
+func (s *Store) enforceTombstone(directory, tombstone string) error {
+	if _, err := os.Lstat(s.resolvePath(tombstone)); err != nil {
+		return ignoreMissing(err)
+	}
+	if err := s.revokeDirectory(directory); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %q exists", store.ErrFenced, s.resolvePath(tombstone))
+}
+
+func (s *Store) fenceDirectory(directory, tombstone string) error {
+	err := s.createTombstone(tombstone)
+	if err != nil {
+		// A full file system may have space for the tombstone once the staged data is removed.
+		if s.revokeDirectory(directory) != nil || s.createTombstone(tombstone) != nil {
+			return err
+		}
+	}
+	return s.revokeDirectory(directory)
+}
+
+func (s *Store) createTombstone(tombstone string) error {
+	if err := s.createDirectory(path.Dir(tombstone)); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(s.resolvePath(tombstone), os.O_CREATE|os.O_WRONLY|fileFlags, metadataMode)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), s.syncAncestors(tombstone))
+}
+
+// revokeDirectory renames directory and removes it. The rename defeats every later path lookup, so the removal does
+// not race with a running writer. The removal defeats a system call that had already resolved the directory.
+func (s *Store) revokeDirectory(directory string) error {
+	parent, name := path.Split(directory)
+	if err := s.checkDirectory(parent); err != nil {
+		return ignoreMissing(err)
+	}
+	revokedPath := s.resolvePath(parent + "revoked-" + name)
+	if err := os.RemoveAll(revokedPath); err != nil {
+		return err
+	}
+	if err := os.Rename(s.resolvePath(directory), revokedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.RemoveAll(revokedPath); err != nil {
+		return err
+	}
+	return ignoreMissing(s.syncPath(s.resolvePath(parent)))
+}

@@ -1,0 +1,159 @@
+package local
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+const (
+	metadataPrefix  = store.MetadataDirectory + "/"
+	stagingPrefix   = metadataPrefix + "staging/"
+	fencesPrefix    = metadataPrefix + "fences/"
+	temporaryPrefix = metadataPrefix + "tmp/"
+	// maxTemporaryFileAge is the age from which a temporary file is assumed to belong to a crashed process.
+	maxTemporaryFileAge = time.Minute
+)
+
+func isReservedPath(relativePath string) bool {
+	prefix := relativePath + "/"
+	return strings.HasPrefix(prefix, stagingPrefix) || strings.HasPrefix(prefix, fencesPrefix) || strings.HasPrefix(prefix, temporaryPrefix)
+}
+
+// locateMetadata returns the path of a metadata file relative to the root.
+func locateMetadata(name string) (string, error) {
+	err := validatePath(name)
+	if isReservedPath(metadataPrefix + name) {
+		err = errors.New("the metadata name is reserved")
+	}
+	if err != nil {
+		return "", &store.ObjectError{Key: metadataPrefix + name, Err: err}
+	}
+	return metadataPrefix + name, nil
+}
+
+// ReadMetadata implements store.Metadata.
+func (s *Store) ReadMetadata(_ context.Context, name string) ([]byte, error) {
+	relativePath, err := locateMetadata(name)
+	if err != nil {
+		return nil, err
+	}
+	var file *os.File
+	if err = s.checkDirectory(path.Dir(relativePath)); err == nil {
+		file, err = os.OpenFile(s.resolvePath(relativePath), os.O_RDONLY|fileFlags, 0)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("metadata file %q: %w", name, store.ErrNotFound)
+	} else if err != nil {
+		return nil, classifyError(err)
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// WriteMetadata implements store.Metadata.
+func (s *Store) WriteMetadata(_ context.Context, name string, content []byte) error {
+	return classifyError(s.commitMetadata(name, content, os.Rename))
+}
+
+// CreateMetadata implements store.Metadata.
+func (s *Store) CreateMetadata(_ context.Context, name string, content []byte) error {
+	err := s.commitMetadata(name, content, os.Link)
+	if hasErrno(err, unix.EEXIST) {
+		return fmt.Errorf("metadata file %q: %w", name, store.ErrExists)
+	}
+	return classifyError(err)
+}
+
+func (s *Store) commitMetadata(name string, content []byte, publish func(oldPath, newPath string) error) error {
+	relativePath, err := locateMetadata(name)
+	if err != nil {
+		return err
+	}
+	for _, directory := range []string{temporaryPrefix, path.Dir(relativePath)} {
+		if err := s.createDirectory(directory); err != nil {
+			return err
+		}
+	}
+	temporaryPath := s.resolvePath(temporaryPrefix + rand.Text())
+	defer os.Remove(temporaryPath)
+	if err := os.WriteFile(temporaryPath, content, metadataMode); err != nil {
+		return err
+	}
+	if err := s.syncPath(temporaryPath); err != nil {
+		return err
+	}
+	if err := publish(temporaryPath, s.resolvePath(relativePath)); err != nil {
+		return err
+	}
+	return s.syncAncestors(relativePath)
+}
+
+// ListMetadata implements store.Metadata.
+func (s *Store) ListMetadata(ctx context.Context, directory string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		relativePath, err := store.MetadataDirectory, error(nil)
+		if directory != "" {
+			relativePath, err = locateMetadata(strings.TrimSuffix(directory, "/"))
+		}
+		if err == nil {
+			err = s.checkDirectory(relativePath)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return
+		}
+		if err == nil {
+			err = s.walkKeys(ctx, relativePath+"/", "", func(key string, err error) error {
+				if err == nil && !strings.HasSuffix(key, "/") && !isReservedPath(key) && !yield(key[len(metadataPrefix):], nil) {
+					return fs.SkipAll
+				}
+				return err
+			})
+		}
+		if err != nil && !errors.Is(err, fs.SkipAll) {
+			yield("", classifyError(err))
+		}
+	}
+}
+
+// DeleteMetadata implements store.Metadata.
+func (s *Store) DeleteMetadata(_ context.Context, name string) error {
+	relativePath, err := locateMetadata(strings.TrimSuffix(name, "/"))
+	if err != nil {
+		return err
+	}
+	parent := path.Dir(relativePath)
+	if err := s.checkDirectory(parent); err != nil {
+		return classifyError(ignoreMissing(err))
+	}
+	if err := os.RemoveAll(s.resolvePath(relativePath)); err != nil {
+		return classifyError(err)
+	}
+	return classifyError(ignoreMissing(s.syncPath(s.resolvePath(parent))))
+}
+
+// removeStaleTemporaryFiles removes the files of interrupted metadata writes.
+func (s *Store) removeStaleTemporaryFiles() error {
+	if err := s.checkDirectory(temporaryPrefix); err != nil {
+		return ignoreMissing(err)
+	}
+	entries, err := os.ReadDir(s.resolvePath(temporaryPrefix))
+	for _, entry := range entries {
+		if info, infoErr := entry.Info(); infoErr == nil && time.Since(info.ModTime()) > maxTemporaryFileAge {
+			err = errors.Join(err, os.RemoveAll(s.resolvePath(temporaryPrefix+entry.Name())))
+		}
+	}
+	return err
+}

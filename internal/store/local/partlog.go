@@ -1,0 +1,114 @@
+package local
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// A part log is a sequence of 64-byte little-endian records, so no record spans two disk sectors:
+//
+//	0   format version (8 bytes)
+//	8   part offset (8 bytes)
+//	16  part length (8 bytes)
+//	24  part digest (32 bytes)
+//	56  zero (4 bytes)
+//	60  CRC-32 of the preceding bytes (4 bytes)
+//
+// A record that does not decode is ignored. Records are hints: completion hashes the bytes that they describe.
+const (
+	logNamePrefix     = "log-"
+	partRecordBytes   = 64
+	partRecordVersion = 1
+)
+
+// partRecord is a decoded record and its position.
+type partRecord struct {
+	store.Part
+	logPath   string
+	logOffset int64
+}
+
+func encodePartRecord(part store.Part) (record [partRecordBytes]byte) {
+	binary.LittleEndian.PutUint64(record[0:], partRecordVersion)
+	binary.LittleEndian.PutUint64(record[8:], uint64(part.Offset))
+	binary.LittleEndian.PutUint64(record[16:], uint64(part.Length))
+	copy(record[24:], part.Digest[:])
+	binary.LittleEndian.PutUint32(record[60:], crc32.ChecksumIEEE(record[:60]))
+	return record
+}
+
+func decodePartRecord(record [partRecordBytes]byte) (store.Part, bool) {
+	part := store.Part{
+		Offset: units.Bytes(binary.LittleEndian.Uint64(record[8:])),
+		Length: units.Bytes(binary.LittleEndian.Uint64(record[16:])),
+		Digest: checksum.Digest(record[24:56]),
+	}
+	return part, encodePartRecord(part) == record
+}
+
+func appendPartRecord(logPath string, part store.Part) error {
+	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND|fileFlags, stagingMode)
+	if err != nil {
+		return err
+	}
+	record := encodePartRecord(part)
+	_, err = log.Write(record[:])
+	return errors.Join(err, log.Close())
+}
+
+// erasePartRecord overwrites a record with zeros. It needs no sync: a record that survives fails verification again.
+func erasePartRecord(record partRecord) error {
+	log, err := os.OpenFile(record.logPath, os.O_WRONLY|fileFlags, 0)
+	if err != nil {
+		return err
+	}
+	_, err = log.WriteAt(make([]byte, partRecordBytes), record.logOffset)
+	return errors.Join(err, log.Close())
+}
+
+// readPartRecords returns the valid records of all writers in offset order, including duplicates.
+func readPartRecords(directory string, upload store.Upload) ([]partRecord, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	var records []partRecord
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), logNamePrefix) {
+			continue
+		}
+		logPath := directory + "/" + entry.Name()
+		log, err := os.ReadFile(logPath)
+		if err != nil {
+			return nil, err
+		}
+		for offset := 0; offset+partRecordBytes <= len(log); offset += partRecordBytes {
+			part, ok := decodePartRecord([partRecordBytes]byte(log[offset:]))
+			if ok && upload.ValidatePart(part, int(part.Length)) == nil {
+				records = append(records, partRecord{Part: part, logPath: logPath, logOffset: int64(offset)})
+			}
+		}
+	}
+	slices.SortFunc(records, func(a, b partRecord) int { return cmp.Compare(a.Offset, b.Offset) })
+	return records, nil
+}
+
+// listDistinctParts returns one part for each offset in the sorted records.
+func listDistinctParts(records []partRecord) []store.Part {
+	var parts []store.Part
+	for _, record := range records {
+		if len(parts) == 0 || parts[len(parts)-1].Offset != record.Offset {
+			parts = append(parts, record.Part)
+		}
+	}
+	return parts
+}

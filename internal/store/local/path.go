@@ -1,0 +1,161 @@
+package local
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+const (
+	maxNameBytes   = 255
+	directoryFlags = unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC
+	// fileFlags keeps an open from following a symbolic link or blocking on a FIFO.
+	fileFlags = unix.O_NOFOLLOW | unix.O_NONBLOCK | unix.O_NOCTTY | unix.O_CLOEXEC
+	// directoryMode and metadataMode are reduced by the umask.
+	directoryMode = 0o777
+	metadataMode  = 0o666
+	stagingMode   = 0o600
+)
+
+// validatePath accepts a relative path in canonical form that stays below its base directory.
+func validatePath(relativePath string) error {
+	for name := range strings.SplitSeq(relativePath, "/") {
+		switch {
+		case name == "" || name == "." || name == ".." || strings.IndexByte(name, 0) >= 0:
+			return fmt.Errorf("path component %q is not a valid file name", name)
+		case len(name) > maxNameBytes:
+			return fmt.Errorf("path component of %d bytes exceeds the limit of %d", len(name), maxNameBytes)
+		}
+	}
+	return nil
+}
+
+// validateKey returns a *store.ObjectError for a key that has no data path below the root.
+func (s *Store) validateKey(key string) error {
+	err := validatePath(strings.TrimSuffix(key, "/"))
+	if first, _, _ := strings.Cut(key, "/"); first == store.MetadataDirectory {
+		err = fmt.Errorf("the name %s is reserved", store.MetadataDirectory)
+	} else if length := len(s.root) + 1 + len(key); length >= unix.PathMax {
+		err = fmt.Errorf("path of %d bytes exceeds the limit of %d", length, unix.PathMax-1)
+	}
+	if err != nil {
+		return &store.ObjectError{Key: key, Err: err}
+	}
+	return nil
+}
+
+// resolvePath returns the absolute form of a validated path that is relative to the root.
+func (s *Store) resolvePath(relativePath string) string { return filepath.Join(s.root, relativePath) }
+
+// splitKey returns the prefix of the key's parent directory, which is empty or ends in "/", and the key's file name.
+func splitKey(key string) (prefix, name string) { return path.Split(strings.TrimSuffix(key, "/")) }
+
+// openDirectory opens a directory one component at a time, so that it never follows a symbolic link below the root.
+// If create is true, it creates missing components below the root.
+func (s *Store) openDirectory(relativePath string, create bool) (int, error) {
+	fd, err := unix.Open(s.root, directoryFlags, 0)
+	if err != nil {
+		return -1, fmt.Errorf("%w %q: %w", errRoot, s.root, err)
+	}
+	for name := range strings.SplitSeq(relativePath, "/") {
+		if name == "" {
+			continue
+		}
+		childFD, err := unix.Openat(fd, name, directoryFlags|unix.O_NOFOLLOW, 0)
+		if create && errors.Is(err, fs.ErrNotExist) {
+			if err = ignoreExisting(unix.Mkdirat(fd, name, directoryMode)); err == nil {
+				childFD, err = unix.Openat(fd, name, directoryFlags|unix.O_NOFOLLOW, 0)
+			}
+		}
+		unix.Close(fd)
+		if err != nil {
+			return -1, wrapPathError("open directory", s.resolvePath(relativePath), err)
+		}
+		fd = childFD
+	}
+	return fd, nil
+}
+
+// checkDirectory returns an error unless relativePath is a directory that is reached without symbolic links.
+func (s *Store) checkDirectory(relativePath string) error {
+	fd, err := s.openDirectory(relativePath, false)
+	if err != nil {
+		return err
+	}
+	return unix.Close(fd)
+}
+
+// createDirectory creates the root durably, and relativePath without syncing it.
+func (s *Store) createDirectory(relativePath string) error {
+	if err := s.createDurableDirectory(s.root); err != nil {
+		return err
+	}
+	fd, err := s.openDirectory(relativePath, true)
+	if err != nil {
+		return err
+	}
+	return unix.Close(fd)
+}
+
+func (s *Store) createDurableDirectory(absolutePath string) error {
+	if _, err := os.Stat(absolutePath); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(absolutePath)
+	if err := s.createDurableDirectory(parent); err != nil {
+		return err
+	}
+	if err := ignoreExisting(os.Mkdir(absolutePath, directoryMode)); err != nil {
+		return err
+	}
+	return s.syncPath(parent)
+}
+
+// listAncestors returns the absolute paths of all directories from the root to each key's parent, without duplicates.
+// A commit syncs them all, because another process may have created one and not synced it yet.
+func (s *Store) listAncestors(keys ...string) []string {
+	var paths []string
+	seen := map[string]bool{}
+	for _, key := range keys {
+		for prefix, _ := splitKey(key); !seen[prefix]; prefix, _ = splitKey(prefix) {
+			seen[prefix] = true
+			paths = append(paths, s.resolvePath(prefix))
+		}
+	}
+	return paths
+}
+
+// parentCache keeps the parent directory of the previous key open, because consecutive keys usually share it.
+type parentCache struct {
+	store  *Store
+	create bool
+	isOpen bool
+	prefix string
+	fd     int
+}
+
+// openParent returns the key's parent directory, which is valid until the next call, and the key's file name.
+func (c *parentCache) openParent(key string) (fd int, name string, err error) {
+	prefix, name := splitKey(key)
+	if !c.isOpen || c.prefix != prefix {
+		c.close()
+		c.fd, err = c.store.openDirectory(prefix, c.create)
+		c.prefix, c.isOpen = prefix, err == nil
+	}
+	return c.fd, name, err
+}
+
+func (c *parentCache) close() {
+	if c.isOpen {
+		unix.Close(c.fd)
+		c.isOpen = false
+	}
+}

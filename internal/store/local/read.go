@@ -1,0 +1,179 @@
+package local
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	versionHashBytes = 9
+	// directoryVersion is constant because a directory object has no content.
+	directoryVersion store.Version = "directory"
+	// ownerRead is always reported and set: mode 0000 would otherwise mean "no mode" and be published as 0644.
+	ownerRead fs.FileMode = 0o400
+)
+
+func computeVersion(status *unix.Stat_t) store.Version {
+	var fields [32]byte
+	for i, field := range [...]int64{status.Size, status.Mtim.Nano(), status.Ctim.Nano(), int64(status.Ino)} {
+		binary.LittleEndian.PutUint64(fields[8*i:], uint64(field))
+	}
+	digest := checksum.HashObject(fields[:])
+	return store.Version(base64.RawURLEncoding.EncodeToString(digest[:versionHashBytes]))
+}
+
+// statKey returns store.ErrNotFound if key is missing, and store.ErrChanged if it names a directory
+// without a trailing slash, or another type of file with one.
+func statKey(parents *parentCache, key string) (store.Object, error) {
+	var status unix.Stat_t
+	parentFD, name, err := parents.openParent(key)
+	if err == nil {
+		err = wrapPathError("stat", key, unix.Fstatat(parentFD, name, &status, unix.AT_SYMLINK_NOFOLLOW))
+	}
+	object := store.Object{Key: key}
+	switch fileType := status.Mode & unix.S_IFMT; {
+	case isMissing(err) && !errors.Is(err, errRoot):
+		return object, store.ErrNotFound
+	case err != nil:
+		return object, err
+	case (fileType == unix.S_IFDIR) != strings.HasSuffix(key, "/"):
+		return object, store.ErrChanged
+	case fileType == unix.S_IFDIR:
+		object.Kind, object.Version = store.KindDirectory, directoryVersion
+	case fileType == unix.S_IFLNK:
+		object.Kind = store.KindSymlink
+		fallthrough
+	case fileType == unix.S_IFREG:
+		object.Size, object.Version = units.Bytes(status.Size), computeVersion(&status)
+	default:
+		return object, &store.ObjectError{Key: key, Err: errSpecialFile}
+	}
+	object.Mode, object.ModTime = fs.FileMode(status.Mode).Perm()|ownerRead, time.Unix(status.Mtim.Unix())
+	return object, nil
+}
+
+// Stat implements store.Store. A key that ends in "/" describes a directory, even one that is not empty.
+func (s *Store) Stat(_ context.Context, key string) (store.Object, error) {
+	if err := s.validateKey(key); err != nil {
+		return store.Object{}, err
+	}
+	parents := parentCache{store: s}
+	defer parents.close()
+	object, err := statKey(&parents, key)
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged) || errors.Is(err, fs.ErrNotExist) {
+		return store.Object{}, wrapPathError("stat", key, store.ErrNotFound)
+	}
+	return object, classifyError(err)
+}
+
+// ReadRange implements store.Store. A file that denies access or has vanished fails with a *store.ObjectError.
+// A root or parent directory that was listed but cannot be opened now is a transient error.
+func (s *Store) ReadRange(_ context.Context, object store.Object, offset units.Bytes, content []byte) (store.Attributes, error) {
+	if err := errors.Join(s.validateKey(object.Key), object.ValidateRange(offset, len(content))); err != nil {
+		return nil, err
+	}
+	parents := parentCache{store: s}
+	defer parents.close()
+	parentFD, name, err := parents.openParent(object.Key)
+	switch {
+	case err != nil && (errors.Is(err, errRoot) || !isMissing(err)):
+		return nil, err
+	case err == nil && object.Kind == store.KindFile:
+		err = readFileRange(parentFD, name, object.Version, offset, content)
+	case err == nil:
+		err = readLinkOrDirectory(&parents, object, offset, content)
+	}
+	switch {
+	case isMissing(err) || errors.Is(err, store.ErrNotFound):
+		return nil, &store.ObjectError{Key: object.Key, Err: fmt.Errorf("%w: %w", store.ErrChanged, store.ErrNotFound)}
+	case errors.Is(err, store.ErrChanged) || hasErrno(err, unix.EACCES, unix.EPERM, unix.ENXIO):
+		return nil, &store.ObjectError{Key: object.Key, Err: err}
+	}
+	return nil, wrapPathError("read", object.Key, err)
+}
+
+func readFileRange(parentFD int, name string, version store.Version, offset units.Bytes, content []byte) error {
+	fd, err := unix.Openat(parentFD, name, unix.O_RDONLY|fileFlags, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	if err := checkVersion(fd, version); err != nil {
+		return err
+	}
+	readErr := readFull(fd, content, offset)
+	if err := checkVersion(fd, version); err != nil {
+		return err
+	}
+	if errors.Is(readErr, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: %w", store.ErrChanged, readErr)
+	}
+	return readErr
+}
+
+// readLinkOrDirectory requires that parents has the object's parent open.
+func readLinkOrDirectory(parents *parentCache, object store.Object, offset units.Bytes, content []byte) error {
+	var readErr error
+	if object.Kind == store.KindSymlink {
+		_, name := splitKey(object.Key)
+		target := make([]byte, object.Size)
+		_, readErr = unix.Readlinkat(parents.fd, name, target)
+		copy(content, target[offset:])
+	}
+	current, err := statKey(parents, object.Key)
+	if err != nil {
+		return err
+	}
+	if current.Version != object.Version {
+		return store.ErrChanged
+	}
+	return readErr
+}
+
+func checkVersion(fd int, expected store.Version) error {
+	var status unix.Stat_t
+	if err := unix.Fstat(fd, &status); err != nil {
+		return err
+	}
+	if computeVersion(&status) != expected {
+		return store.ErrChanged
+	}
+	return nil
+}
+
+func readFull(fd int, content []byte, offset units.Bytes) error {
+	return transferFull(unix.Pread, fd, content, offset)
+}
+
+func writeFull(fd int, content []byte, offset units.Bytes) error {
+	return transferFull(unix.Pwrite, fd, content, offset)
+}
+
+// transferFull repeats a pread or pwrite until all of content is transferred.
+// Raw descriptors avoid the poller registration that os.File attempts for every file.
+func transferFull(transfer func(int, []byte, int64) (int, error), fd int, content []byte, offset units.Bytes) error {
+	for len(content) > 0 {
+		byteCount, err := transfer(fd, content, int64(offset))
+		if err != nil {
+			return err
+		}
+		if byteCount == 0 {
+			return io.ErrUnexpectedEOF
+		}
+		content, offset = content[byteCount:], offset+units.Bytes(byteCount)
+	}
+	return nil
+}

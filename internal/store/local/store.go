@@ -1,0 +1,51 @@
+// Package local implements store.Store on a POSIX directory.
+//
+// Below store.MetadataDirectory, the package reserves these paths:
+//
+//	staging/job-J/writer-G/N/I     files that gateway G is about to publish
+//	staging/job-J/fenced-G         tombstone of gateway G
+//	staging/job-J/upload-U/data    the parts of upload U, at their offsets
+//	staging/job-J/upload-U/log-G   the part log of gateway G
+//	fences/job-J                   tombstone of job J
+//	tmp/                           metadata files that are being written
+//
+// Four invariants determine the order of writes:
+//
+//  1. A file is renamed to its key only after its content is synced and verified.
+//  2. A call returns only after all that it reports is synced.
+//  3. Every published file leaves the writer's directory by a rename, so removing that directory fences the writer.
+//  4. The parts of an upload are removed only after the published object is synced.
+package local
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// Store is a directory. It holds no descriptors between calls, so it follows a root that is remounted or replaced.
+type Store struct {
+	root     string
+	syncMode SyncMode
+	// syncPath makes a file's content or a directory's entries durable. Crash tests replace it.
+	syncPath func(path string) error
+}
+
+var _ store.Store = (*Store)(nil)
+
+// Open returns the store at root without accessing it. The root itself may be a symbolic link.
+func Open(root string, syncMode SyncMode) (*Store, error) {
+	if root == "" {
+		return nil, fmt.Errorf("empty directory path: %w", os.ErrInvalid)
+	}
+	absoluteRoot, err := filepath.Abs(root)
+	if err != nil {
+		return nil, fmt.Errorf("resolve directory %q: %w", root, err)
+	}
+	return &Store{root: absoluteRoot, syncMode: syncMode, syncPath: syncPath}, nil
+}
+
+// Close implements store.Store.
+func (s *Store) Close() error { return nil }

@@ -1,0 +1,200 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// SyncMode selects how a writer makes files durable. journal/durable-commit.md compares the modes.
+type SyncMode uint8
+
+const (
+	// SyncHedged is the default. It syncs a few files with fsync and many with one syncfs. Because syncfs also waits
+	// for other programs' writes, fsync calls start when it is slow, and the first method to finish ends the wait.
+	SyncHedged SyncMode = iota
+	// SyncFiles uses only fsync, so it never flushes other programs' writes. It is off because it is several times
+	// slower for small files. Use it on a file system whose syncfs is not durable, such as a FUSE mount.
+	SyncFiles
+	// SyncFileSystem uses only syncfs, which takes the fewest system calls. It is off because every commit then waits
+	// for other programs' writes. Use it on a file system that has no other writer.
+	SyncFileSystem
+)
+
+// ParseSyncMode parses "hedged", "fsync" or "syncfs". An empty name is SyncHedged.
+func ParseSyncMode(name string) (SyncMode, error) {
+	switch name {
+	case "", "hedged":
+		return SyncHedged, nil
+	case "fsync":
+		return SyncFiles, nil
+	case "syncfs":
+		return SyncFileSystem, nil
+	}
+	return 0, fmt.Errorf("invalid sync mode %q: expected hedged, fsync or syncfs", name)
+}
+
+const (
+	// fsyncConcurrency bounds a writer's threads and descriptors in fsync. While no more paths than this are
+	// pending, they are synced in one parallel round and syncfs is not used.
+	fsyncConcurrency = 32
+	hedgeDelay       = 20 * time.Millisecond
+	// fileSystemTarget is the sync target that covers all paths.
+	fileSystemTarget = ""
+)
+
+// syncer implements group commit: callers that request the same target while it is being synced share its next sync.
+type syncer struct {
+	store *Store
+	// directory is opened before any write, because syncfs reports only the writeback errors that follow the open.
+	directory    *os.File
+	fsyncSlots   chan struct{}
+	pendingCount atomic.Int64
+	// fileSystemErr is sticky. syncfs reports an error once, without naming the file, so after one error
+	// only fsync can show that a file is durable. Only the goroutine that syncs fileSystemTarget accesses it.
+	fileSystemErr error
+
+	mutex sync.Mutex
+	// nextRounds has a key for each target with a running goroutine. The value is nil if no caller is waiting.
+	nextRounds map[string]*syncRound
+}
+
+type syncRound struct {
+	done chan struct{}
+	err  error
+}
+
+func newSyncer(s *Store, directory *os.File) *syncer {
+	return &syncer{
+		store:      s,
+		directory:  directory,
+		fsyncSlots: make(chan struct{}, fsyncConcurrency),
+		nextRounds: map[string]*syncRound{},
+	}
+}
+
+// syncPaths makes all earlier writes to the given files and directories durable.
+func (s *syncer) syncPaths(ctx context.Context, paths ...string) error {
+	pendingCount := s.pendingCount.Add(int64(len(paths)))
+	defer s.pendingCount.Add(-int64(len(paths)))
+	mode := s.store.syncMode
+	if len(paths) == 0 || mode == SyncFiles || mode == SyncHedged && pendingCount <= fsyncConcurrency {
+		return s.syncEachPath(ctx, paths)
+	}
+	var hedge <-chan time.Time
+	if mode == SyncHedged {
+		hedge = time.After(hedgeDelay)
+	}
+	fsyncCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fsyncResult := make(chan error, 1)
+	startFsync := sync.OnceFunc(func() { go func() { fsyncResult <- s.syncEachPath(fsyncCtx, paths) }() })
+	round := s.requestSync(fileSystemTarget)
+	for roundDone := round.done; ; {
+		select {
+		case <-roundDone:
+			if round.err == nil {
+				return nil
+			}
+			roundDone = nil
+			startFsync()
+		case <-hedge:
+			startFsync()
+		case err := <-fsyncResult:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *syncer) syncEachPath(ctx context.Context, paths []string) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	for index := 0; index < len(paths) && groupCtx.Err() == nil; index++ {
+		select {
+		case s.fsyncSlots <- struct{}{}:
+			group.Go(func() error {
+				round := s.requestSync(paths[index])
+				<-round.done
+				<-s.fsyncSlots
+				return round.err
+			})
+		case <-groupCtx.Done():
+		}
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// requestSync returns a sync of target that has not started yet.
+func (s *syncer) requestSync(target string) *syncRound {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	round, isRunning := s.nextRounds[target]
+	if round == nil {
+		round = &syncRound{done: make(chan struct{})}
+		s.nextRounds[target] = round
+	}
+	if !isRunning {
+		go s.runRounds(target)
+	}
+	return round
+}
+
+func (s *syncer) runRounds(target string) {
+	for round := s.takeRound(target); round != nil; round = s.takeRound(target) {
+		if target == fileSystemTarget {
+			if s.fileSystemErr == nil {
+				s.fileSystemErr = s.syncAllPaths()
+			}
+			round.err = s.fileSystemErr
+		} else {
+			round.err = s.store.syncPath(target)
+		}
+		close(round.done)
+	}
+}
+
+func (s *syncer) takeRound(target string) *syncRound {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	round := s.nextRounds[target]
+	if s.nextRounds[target] = nil; round == nil {
+		delete(s.nextRounds, target)
+	}
+	return round
+}
+
+// syncAllPaths holds a reference to the descriptor, because a syncfs that fsync overtook can outlive the writer.
+func (s *syncer) syncAllPaths() error {
+	descriptor, err := s.directory.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := descriptor.Control(func(fd uintptr) { err = syncFileSystem(int(fd)) })
+	return errors.Join(controlErr, err)
+}
+
+func syncPath(path string) error {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}
+
+// syncAncestors makes the name of relativePath durable, for callers that have no writer.
+func (s *Store) syncAncestors(relativePath string) error {
+	var group errgroup.Group
+	for _, path := range s.listAncestors(relativePath) {
+		group.Go(func() error { return s.syncPath(path) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,139 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// The data file of an upload becomes the published object, so no write may reach it after its verification.
+// PutPart writes only while it holds a shared flock and the file's only name is in the upload's directory.
+// CompleteUpload holds an exclusive flock from verification to publication. If a frozen process keeps its lock,
+// CompleteUpload publishes a private copy instead.
+
+const dataSuffix = "/data"
+
+// locateUpload validates the upload and returns its directory.
+func (w *writer) locateUpload(upload store.Upload) (string, error) {
+	source := upload.Source
+	digest := checksum.HashObject(fmt.Appendf(nil, "%q %q %d %d", source.Key, source.Version, source.Size, upload.PartSize))
+	return fmt.Sprintf("%s/upload-%x", w.jobDirectory, digest[:16]), errors.Join(upload.Validate(), w.validateObject(source))
+}
+
+// classifyUploadError returns ifRemoved if err is caused by an upload that was completed, aborted or never started.
+func (w *writer) classifyUploadError(upload store.Upload, err, ifRemoved error) error {
+	if keyErr := convertKeyError(upload.Source.Key, err); keyErr != nil {
+		return keyErr
+	}
+	if errors.Is(err, fs.ErrNotExist) && w.checkFence() == nil {
+		return ifRemoved
+	}
+	return w.classifyError(err)
+}
+
+// PutPart writes the content and its record, and syncs both at once. After a power loss, a record may therefore
+// describe bytes that were lost, which CompleteUpload detects.
+func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, content []byte) error {
+	directory, err := w.locateUpload(upload)
+	if err != nil {
+		return err
+	}
+	if err := upload.ValidatePart(part, len(content)); err != nil {
+		return err
+	}
+	dataPath, logPath := directory+dataSuffix, directory+"/"+w.logName
+	err = w.ioSlots.runWithSlot(ctx, func() error {
+		if err := w.checkFence(); err != nil {
+			return err
+		}
+		if err := ignoreExisting(os.Mkdir(directory, directoryMode)); err != nil {
+			return err
+		}
+		if err := writePart(dataPath, part, content); err != nil {
+			return wrapPathError("write part to", dataPath, err)
+		}
+		return appendPartRecord(logPath, part)
+	})
+	if err == nil {
+		err = w.syncer.syncPaths(ctx, dataPath, logPath, directory, w.jobDirectory)
+	}
+	return w.classifyUploadError(upload, err, nil)
+}
+
+// writePart skips the write if a completion has locked or linked the file, which it does only when it has all parts.
+func writePart(dataPath string, part store.Part, content []byte) (err error) {
+	fd, err := unix.Open(dataPath, unix.O_RDWR|unix.O_CREAT|fileFlags, stagingMode)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, unix.Close(fd)) }()
+	if isLocked, err := tryLock(fd, unix.LOCK_SH); !isLocked {
+		return err
+	}
+	if isOnlyName, err := hasOnlyName(fd, dataPath); !isOnlyName {
+		return err
+	}
+	return writeFull(fd, content, part.Offset)
+}
+
+func tryLock(fd, lockType int) (isLocked bool, err error) {
+	if err = unix.Flock(fd, lockType|unix.LOCK_NB); hasErrno(err, unix.EWOULDBLOCK) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// hasOnlyName reports whether path is the only link to the open file. It returns ENOENT if path is not a link to it.
+func hasOnlyName(fd int, path string) (bool, error) {
+	var opened, named unix.Stat_t
+	if err := errors.Join(unix.Fstat(fd, &opened), unix.Lstat(path, &named)); err != nil {
+		return false, err
+	}
+	if opened.Ino != named.Ino {
+		return false, unix.ENOENT
+	}
+	return opened.Nlink == 1, nil
+}
+
+func (w *writer) ListParts(ctx context.Context, upload store.Upload) ([]store.Part, error) {
+	directory, err := w.locateUpload(upload)
+	if err != nil {
+		return nil, err
+	}
+	var records []partRecord
+	err = w.ioSlots.runWithSlot(ctx, func() (err error) {
+		if _, err = os.Lstat(directory + dataSuffix); err == nil {
+			records, err = readPartRecords(directory, upload)
+		}
+		return err
+	})
+	return listDistinctParts(records), w.classifyUploadError(upload, err, nil)
+}
+
+func (w *writer) AbortUpload(ctx context.Context, upload store.Upload) error {
+	directory, err := w.locateUpload(upload)
+	if err != nil {
+		return nil // PutPart stages nothing for an invalid upload.
+	}
+	return w.classifyUploadError(upload, w.ioSlots.runWithSlot(ctx, func() error { return w.removeUpload(directory) }), nil)
+}
+
+// removeUpload first moves the upload into the writer's directory, which is atomic and fails if the writer is fenced.
+func (w *writer) removeUpload(directory string) error {
+	removedPath := w.generateStagingPath()
+	if err := os.Rename(directory, removedPath); err != nil {
+		return err
+	}
+	// A system call of a duplicate PutPart can still add a file, and FinishJob removes it.
+	if err := os.RemoveAll(removedPath); !hasErrno(err, unix.ENOTEMPTY) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,179 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"strings"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+const (
+	readDirectoryBatchSize = 1024
+	// In each directory, the walker looks ahead by at most lookaheadKeys keys or prefetchDirectories subdirectories.
+	lookaheadKeys       = 1024
+	prefetchDirectories = 16
+	// maxPrefetchEntries bounds the memory of a prefetch. A larger directory is read when the walk reaches it.
+	maxPrefetchEntries = 8192
+)
+
+var errEntryLimit = errors.New("directory exceeds the entry limit")
+
+// walker visits keys in byte order. Sorting a subdirectory by its name plus "/" makes depth-first order byte order.
+type walker struct {
+	store         *Store
+	startAfter    string
+	visitKey      func(key string, err error) error
+	prefetchSlots chan struct{}
+}
+
+// directoryListing holds the names in a directory that follow or contain startAfter.
+type directoryListing struct {
+	names nameSorter
+	// entryCount includes the names that precede startAfter.
+	entryCount int
+	err        error
+}
+
+// walkKeys calls visitKey for each non-directory, empty directory and unreadable directory below prefix whose key
+// follows startAfter. It reads only the directories that can contain such keys.
+func (s *Store) walkKeys(ctx context.Context, prefix, startAfter string, visitKey func(key string, err error) error) error {
+	w := walker{store: s, startAfter: startAfter, visitKey: visitKey, prefetchSlots: make(chan struct{}, prefetchDirectories)}
+	listing := w.readDirectory(ctx, prefix, math.MaxInt)
+	defer listing.names.close()
+	if listing.err != nil {
+		return listing.err
+	}
+	return w.visitChildren(ctx, prefix, listing)
+}
+
+func (w *walker) visitChildren(ctx context.Context, prefix string, listing *directoryListing) error {
+	var (
+		keys         []string
+		prefetches   []<-chan *directoryListing
+		previousName string
+	)
+	visitOldest := func() error {
+		key := keys[0]
+		if keys = keys[1:]; !strings.HasSuffix(key, "/") {
+			return w.visitKey(key, nil)
+		}
+		prefetched := <-prefetches[0]
+		prefetches = prefetches[1:]
+		return w.visitDirectory(ctx, key, prefetched)
+	}
+	err := listing.names.visitNames(func(name string) (err error) {
+		// readdir may return a name twice if it is replaced concurrently.
+		if name == previousName {
+			return nil
+		}
+		previousName = name
+		if keys = append(keys, prefix+name); strings.HasSuffix(name, "/") {
+			prefetches = append(prefetches, w.prefetchDirectory(ctx, prefix+name))
+		}
+		for err == nil && (len(keys) >= lookaheadKeys || len(prefetches) >= prefetchDirectories) {
+			err = visitOldest()
+		}
+		return err
+	})
+	for err == nil && len(keys) > 0 {
+		err = visitOldest()
+	}
+	return err
+}
+
+func (w *walker) visitDirectory(ctx context.Context, prefix string, listing *directoryListing) error {
+	if errors.Is(listing.err, errEntryLimit) {
+		listing = w.readDirectory(ctx, prefix, math.MaxInt)
+	}
+	defer listing.names.close()
+	switch err := listing.err; {
+	case err == nil && listing.entryCount > 0:
+		return w.visitChildren(ctx, prefix, listing)
+	case errors.Is(err, errRoot):
+		return err
+	case isMissing(err):
+		return nil // The directory was deleted after its parent was read.
+	case err != nil && !errors.Is(err, fs.ErrPermission):
+		return err
+	case prefix > w.startAfter:
+		return w.visitKey(prefix, err)
+	case prefix == w.startAfter:
+		return nil
+	default:
+		// The walk resumes inside this directory, so a failure cannot be reported in key order.
+		return err
+	}
+}
+
+func (w *walker) prefetchDirectory(ctx context.Context, prefix string) <-chan *directoryListing {
+	result := make(chan *directoryListing, 1)
+	w.prefetchSlots <- struct{}{}
+	go func() {
+		result <- w.readDirectory(ctx, prefix, maxPrefetchEntries)
+		<-w.prefetchSlots
+	}()
+	return result
+}
+
+func (w *walker) readDirectory(ctx context.Context, prefix string, maxEntries int) *directoryListing {
+	listing := &directoryListing{names: nameSorter{runLimitBytes: maxRunBytes}}
+	listing.err = w.readNames(ctx, prefix, maxEntries, listing)
+	return listing
+}
+
+func (w *walker) readNames(ctx context.Context, prefix string, maxEntries int, listing *directoryListing) error {
+	fd, err := w.store.openDirectory(prefix, false)
+	if err != nil {
+		return err
+	}
+	directory := os.NewFile(uintptr(fd), w.store.resolvePath(prefix))
+	defer directory.Close()
+	startAfter, containsStart := strings.CutPrefix(w.startAfter, prefix)
+	for ctx.Err() == nil {
+		entries, err := directory.ReadDir(readDirectoryBatchSize)
+		if errors.Is(err, io.EOF) {
+			return wrapSpillError(listing.names.finishInput())
+		} else if err != nil {
+			return err
+		}
+		if listing.entryCount += len(entries); listing.entryCount > maxEntries {
+			return errEntryLimit
+		}
+		for _, entry := range entries {
+			name := entry.Name()
+			if prefix == "" && name == store.MetadataDirectory {
+				continue
+			}
+			if entry.IsDir() {
+				name += "/"
+			}
+			if containsStart && !hasKeysAfter(name, startAfter) {
+				continue
+			}
+			if err := listing.names.addName(name); err != nil {
+				return wrapSpillError(err)
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// hasKeysAfter reports whether name, or a key below it, can follow startAfter.
+func hasKeysAfter(name, startAfter string) bool {
+	return name > startAfter || strings.HasSuffix(name, "/") && strings.HasPrefix(startAfter, name)
+}
+
+// wrapSpillError omits the errno from the error chain, so that a missing temporary directory is not mistaken
+// for a deleted source directory.
+func wrapSpillError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: sort a large directory in %q: %s", store.ErrUnavailable, os.TempDir(), err.Error())
+}

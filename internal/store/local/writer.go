@@ -1,0 +1,132 @@
+package local
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+const (
+	// ioConcurrency bounds the threads and descriptors that a writer uses to write, verify and rename.
+	ioConcurrency = 16
+	// maxIdleDirectories bounds the empty staging directories that a writer keeps for reuse.
+	maxIdleDirectories               = 1024
+	defaultFileMode      fs.FileMode = 0o644
+	defaultDirectoryMode fs.FileMode = 0o755
+)
+
+// writer implements store.Writer. It accesses its directory only by absolute path, never by descriptor,
+// so each system call passes through the name that a fence removes.
+type writer struct {
+	store           *Store
+	syncer          *syncer
+	directory       string
+	jobDirectory    string
+	logName         string
+	ioSlots         semaphore
+	completionSlots semaphore
+	idleDirectories chan string
+}
+
+func newWriter(s *Store, directory *os.File, jobID, gatewayID string) *writer {
+	return &writer{
+		store:           s,
+		syncer:          newSyncer(s, directory),
+		directory:       directory.Name(),
+		jobDirectory:    s.resolvePath(locateJob(jobID)),
+		logName:         logNamePrefix + url.PathEscape(gatewayID),
+		ioSlots:         make(semaphore, ioConcurrency),
+		completionSlots: make(semaphore, completionConcurrency),
+		idleDirectories: make(chan string, maxIdleDirectories),
+	}
+}
+
+func (w *writer) Close() error { return w.syncer.directory.Close() }
+
+type semaphore chan struct{}
+
+func (s semaphore) runWithSlot(ctx context.Context, operation func() error) error {
+	select {
+	case s <- struct{}{}:
+		defer func() { <-s }()
+		return operation()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// generateStagingPath returns an unused path in the writer's directory.
+func (w *writer) generateStagingPath() string { return w.directory + "/" + rand.Text() }
+
+// checkFence returns store.ErrFenced if the root exists and the writer's directory does not.
+func (w *writer) checkFence() error {
+	if _, err := os.Lstat(w.directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := w.store.checkDirectory(""); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %q was removed", store.ErrFenced, w.directory)
+}
+
+// classifyError attributes a missing path to the fence if the writer is fenced.
+func (w *writer) classifyError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		if fenceErr := w.checkFence(); fenceErr != nil {
+			err = fenceErr
+		}
+	}
+	return classifyError(err)
+}
+
+// validateObject returns a *store.ObjectError if the directory cannot represent the object.
+func (w *writer) validateObject(object store.Object) error {
+	isDirectoryKey := strings.HasSuffix(object.Key, "/")
+	if isDirectoryKey && object.Size > 0 || !isDirectoryKey && object.Kind == store.KindDirectory {
+		return &store.ObjectError{Key: object.Key, Err: errors.New(`a key must end in "/" if and only if it is a directory of size 0`)}
+	}
+	return w.store.validateKey(object.Key)
+}
+
+// selectMode returns the permission bits to publish. The owner can always read a file and modify a directory.
+func selectMode(source store.Object) fs.FileMode {
+	mode, requiredBits := defaultFileMode, ownerRead
+	if strings.HasSuffix(source.Key, "/") {
+		mode, requiredBits = defaultDirectoryMode, 0o700
+	}
+	if source.Mode.Perm() != 0 {
+		mode = source.Mode.Perm()
+	}
+	return mode | requiredBits
+}
+
+// setModTime sets the modification time of name, relative to directoryFD, without following a symbolic link.
+func setModTime(directoryFD int, name string, source store.Object) error {
+	if source.ModTime.IsZero() {
+		return nil
+	}
+	modTime, err := unix.TimeToTimespec(source.ModTime)
+	if err != nil {
+		return err
+	}
+	return unix.UtimesNanoAt(directoryFD, name, []unix.Timespec{modTime, modTime}, unix.AT_SYMLINK_NOFOLLOW)
+}
+
+// readPublishedVersion returns the version of a file after its rename, which changed its ctime. All other fields come
+// from the verified status, so a file that was replaced or modified in the meantime never matches the result.
+func readPublishedVersion(parentFD int, name string, verified unix.Stat_t) store.Version {
+	var published unix.Stat_t
+	if unix.Fstatat(parentFD, name, &published, unix.AT_SYMLINK_NOFOLLOW) == nil {
+		verified.Ctim = published.Ctim
+	}
+	return computeVersion(&verified)
+}
