@@ -1,0 +1,256 @@
+package transport
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// A window covers the time for which the consumer holds a chunk although nothing is congested:
+	// scheduling jitter at a relay, and a durable commit at a destination.
+	relayHoldTime       = 150 * time.Millisecond
+	destinationHoldTime = time.Second
+	// maxHeadroomChunks bounds the part of the pool that is kept free for lanes that open later.
+	maxHeadroomChunks = 128
+)
+
+// A creditSink is the session through which a sender receives credit.
+type creditSink interface {
+	grantCredit(lane uint64, size units.Bytes)
+	recallCredit(lane uint64)
+}
+
+type accountKey struct {
+	senderID string
+	lane     uint64
+}
+
+// laneTerms is what a sender declares when it opens a lane.
+type laneTerms struct {
+	// chunkBytes is the largest chunk body, and therefore the size of the lane's reservation.
+	chunkBytes            units.Bytes
+	plannedBytesPerSecond float64
+	transitTime           time.Duration
+}
+
+// An account is the credit state of one (sender, lane). It outlives the lane and the session while
+// it holds bytes, so a sender cannot enlarge its window by reopening either.
+type account struct {
+	accountKey
+	laneTerms
+	// sink is nil while the lane is closed.
+	sink creditSink
+	// grantedBytes is credit that is unused or in flight. heldBytes is received and not released.
+	grantedBytes units.Bytes
+	heldBytes    units.Bytes
+	// reservedBytes is chunkBytes once the open lane is admitted, and zero otherwise.
+	reservedBytes units.Bytes
+	// chargedBytes is the account's part of creditPool.chargedBytes.
+	chargedBytes units.Bytes
+	isRecalled   bool
+	drainRate    rateEstimator
+}
+
+// A creditPool divides a fixed number of bytes among accounts. It performs no I/O and reads no clock.
+//
+// Invariant: the sum over accounts of max(granted + held, reserved) is at most capacity.
+// An admitted account can therefore always receive one chunk, whatever the other accounts hold.
+// When reservations do not fit, accounts wait in FIFO order and the admitted ones are recalled.
+type creditPool struct {
+	capacity        units.Bytes
+	fullPoolWindows bool
+	holdTime        time.Duration
+
+	accounts     map[accountKey]*account
+	waiting      []*account
+	chargedBytes units.Bytes
+	heldBytes    units.Bytes
+	// demandBytes is the sum of the open accounts' unconstrained windows.
+	demandBytes units.Bytes
+}
+
+func newCreditPool(capacity units.Bytes, fullPoolWindows bool) creditPool {
+	return creditPool{
+		capacity:        min(capacity, maxQuantity),
+		fullPoolWindows: fullPoolWindows,
+		holdTime:        relayHoldTime,
+		accounts:        map[accountKey]*account{},
+	}
+}
+
+// openLane opens a lane, or changes the terms of an open one.
+func (p *creditPool) openLane(key accountKey, terms laneTerms, sink creditSink) {
+	a := p.accounts[key]
+	if a == nil {
+		a = &account{accountKey: key}
+		p.accounts[key] = a
+	}
+	terms.chunkBytes = min(terms.chunkBytes, p.capacity)
+	a.laneTerms, a.sink = terms, sink
+	a.drainRate.applyPlan(terms.plannedBytesPerSecond, terms.transitTime)
+	if a.reservedBytes != a.chunkBytes && !slices.Contains(p.waiting, a) {
+		a.reservedBytes = 0
+		p.waiting = append(p.waiting, a)
+	}
+	p.sumDemand()
+	p.settleAccount(a)
+}
+
+// closeLane closes a lane and takes back unusedBytes of its credit. Chunks in flight may still arrive.
+func (p *creditPool) closeLane(key accountKey, unusedBytes units.Bytes) error {
+	a, err := p.debitCredit(key, unusedBytes)
+	if err != nil {
+		return err
+	}
+	p.closeAccount(a)
+	p.admitWaiting()
+	return nil
+}
+
+// closeSender closes the lanes of a sender whose session ended, and takes back all their credit.
+func (p *creditPool) closeSender(senderID string) {
+	for _, a := range p.accounts {
+		if a.senderID == senderID {
+			a.grantedBytes = 0
+			p.closeAccount(a)
+		}
+	}
+	p.admitWaiting()
+}
+
+func (p *creditPool) closeAccount(a *account) {
+	a.sink, a.reservedBytes, a.isRecalled = nil, 0, false
+	p.waiting = slices.DeleteFunc(p.waiting, func(other *account) bool { return other == a })
+	p.updateCharge(a)
+}
+
+func (p *creditPool) debitCredit(key accountKey, size units.Bytes) (*account, error) {
+	a := p.accounts[key]
+	if a == nil || size > a.grantedBytes {
+		return nil, fmt.Errorf("%w: %d bytes exceed the credit of lane %d", errProtocol, size, key.lane)
+	}
+	a.grantedBytes -= size
+	return a, nil
+}
+
+// holdChunk accounts for a received chunk until releaseChunk.
+func (p *creditPool) holdChunk(key accountKey, size units.Bytes) error {
+	a, err := p.debitCredit(key, size)
+	if err != nil {
+		return err
+	}
+	a.heldBytes += size
+	p.heldBytes += size
+	return nil
+}
+
+func (p *creditPool) releaseChunk(key accountKey, size units.Bytes) {
+	a := p.accounts[key]
+	a.heldBytes -= size
+	p.heldBytes -= size
+	a.drainRate.recordBytes(size)
+	p.settleAccount(a)
+}
+
+// rebalance resizes the windows, and recalls credit while accounts wait for a reservation.
+func (p *creditPool) rebalance(now time.Time) {
+	for _, a := range p.accounts {
+		a.drainRate.advance(now, a.heldBytes > a.grantedBytes)
+	}
+	p.sumDemand()
+	p.admitWaiting()
+	for _, a := range p.accounts {
+		p.fillWindow(a)
+		if len(p.waiting) > 0 && a.sink != nil && !a.isRecalled && a.grantedBytes > 0 {
+			a.isRecalled = true
+			a.sink.recallCredit(a.lane)
+		}
+	}
+}
+
+// settleAccount offers the bytes that a freed to the waiting accounts, and the rest to a itself.
+func (p *creditPool) settleAccount(a *account) {
+	p.updateCharge(a)
+	p.admitWaiting()
+	p.fillWindow(a)
+}
+
+func (p *creditPool) updateCharge(a *account) {
+	charge := max(a.grantedBytes+a.heldBytes, a.reservedBytes)
+	p.chargedBytes += charge - a.chargedBytes
+	a.chargedBytes = charge
+	if charge == 0 && a.sink == nil {
+		delete(p.accounts, a.accountKey)
+	}
+}
+
+// computeHeadroom returns the part of the pool that a's window must leave free for reservations.
+func (p *creditPool) computeHeadroom(a *account) units.Bytes {
+	return max(min(p.capacity/4, maxHeadroomChunks*a.chunkBytes), 2*a.chunkBytes)
+}
+
+func (p *creditPool) admitWaiting() {
+	p.waiting = slices.DeleteFunc(p.waiting, func(a *account) bool {
+		increase := max(a.chunkBytes-a.chargedBytes, 0)
+		freeBytes := p.capacity - p.chargedBytes - increase
+		// Further senders of one lane leave half the headroom, or a stalled lane could fill the pool.
+		if increase > 0 && (freeBytes < 0 || freeBytes < p.computeHeadroom(a)/2 && p.hasOtherSender(a)) {
+			return false
+		}
+		a.reservedBytes = a.chunkBytes
+		p.updateCharge(a)
+		p.fillWindow(a)
+		return true
+	})
+}
+
+// hasOtherSender reports whether another account of a's lane occupies part of the pool.
+func (p *creditPool) hasOtherSender(a *account) bool {
+	for _, other := range p.accounts {
+		if other != a && other.lane == a.lane && other.chargedBytes > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// computeDemand returns a's window in an unlimited pool: its bandwidth-delay product plus two chunks.
+func (p *creditPool) computeDemand(a *account) units.Bytes {
+	if p.fullPoolWindows {
+		return p.capacity
+	}
+	return min(a.drainRate.predictBytes(a.transitTime+p.holdTime)+2*a.chunkBytes, p.capacity)
+}
+
+func (p *creditPool) sumDemand() {
+	p.demandBytes = 0
+	for _, a := range p.accounts {
+		if a.sink != nil {
+			p.demandBytes += p.computeDemand(a)
+		}
+	}
+}
+
+// fillWindow grants an admitted account what its window and the pool allow.
+func (p *creditPool) fillWindow(a *account) {
+	if a.reservedBytes == 0 || a.isRecalled {
+		return
+	}
+	sharedBytes := max(p.capacity-p.computeHeadroom(a), 0)
+	window := p.computeDemand(a)
+	if p.demandBytes > sharedBytes {
+		window = units.Bytes(float64(window) * float64(sharedBytes) / float64(p.demandBytes))
+	}
+	window = max(min(window, sharedBytes-(p.chargedBytes-a.chargedBytes)), a.reservedBytes)
+	size := window - a.grantedBytes - a.heldBytes
+	// A small grant is not worth a frame, unless it completes the credit for a chunk.
+	completesChunk := a.grantedBytes < a.chunkBytes && a.grantedBytes+size >= a.chunkBytes
+	if size > a.chunkBytes/2 || completesChunk {
+		a.grantedBytes += size
+		p.updateCharge(a)
+		a.sink.grantCredit(a.lane, size)
+	}
+}

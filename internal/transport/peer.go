@@ -1,0 +1,123 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	minRedialDelay = tickInterval
+	maxRedialDelay = time.Second
+)
+
+// A peer is another gateway of the job.
+type peer struct {
+	node *Node
+	id   string
+	// link is nil until a topology lists the peer.
+	link        *link
+	address     string
+	isDraining  bool
+	hasDeparted bool
+
+	outbound       *outboundSession
+	inbound        *inboundSession
+	lastOutboundID uint32
+	lastInboundID  uint32
+
+	// needsSession and needsDataConnections say what connect maintains.
+	needsSession         bool
+	needsDataConnections bool
+	// isFailing is true from a failed dial or a timeout until a session is established.
+	isFailing   bool
+	redialDelay time.Duration
+	redialTime  time.Time
+
+	inlineQuota    *semaphore.Weighted
+	largeQuota     *semaphore.Weighted
+	inlineMessages [][]byte
+	largeMessages  [][]byte
+}
+
+func (n *Node) ensurePeer(id string) *peer {
+	if n.peers[id] == nil {
+		n.peers[id] = &peer{
+			node:        n,
+			id:          id,
+			inlineQuota: semaphore.NewWeighted(maxQueuedMessageBytes),
+			largeQuota:  semaphore.NewWeighted(maxQueuedMessageBytes),
+		}
+	}
+	return n.peers[id]
+}
+
+// IsReachable reports whether peerID is a known peer that is not known to be failing.
+func (n *Node) IsReachable(peerID string) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	p := n.peers[peerID]
+	return p != nil && p.isReachable()
+}
+
+func (p *peer) isReachable() bool { return !p.hasDeparted && (!p.isFailing || p.isConnected()) }
+
+func (p *peer) isConnected() bool { return p.selectControl() != nil }
+
+// selectControl returns the control connection that carries inline messages, or nil if none is established.
+func (p *peer) selectControl() *control {
+	switch {
+	case p.outbound != nil && p.outbound.connection != nil:
+		return &p.outbound.control
+	case p.inbound != nil && p.inbound.connection != nil:
+		return &p.inbound.control
+	}
+	return nil
+}
+
+// connect dials the connections that are needed and missing, unless the redial delay is running.
+func (p *peer) connect() {
+	if p.hasDeparted || p.address == "" {
+		return
+	}
+	if p.outbound == nil && (p.needsSession || p.needsDataConnections) && !time.Now().Before(p.redialTime) {
+		p.outbound = dialSession(p)
+	}
+	if p.outbound != nil && p.needsDataConnections {
+		p.outbound.resizeStripe(p.link.countConnectionsPerPeer())
+	}
+}
+
+// scheduleRedial applies exponential backoff after an outbound session ended.
+func (p *peer) scheduleRedial(isFailing bool) {
+	p.redialTime = time.Now().Add(p.redialDelay)
+	p.redialDelay = min(max(2*p.redialDelay, minRedialDelay), maxRedialDelay)
+	if !isFailing || p.hasDeparted {
+		return
+	}
+	p.isFailing = true
+	p.dropMessages(&p.largeMessages)
+	if !p.isConnected() {
+		p.dropMessages(&p.inlineMessages)
+	}
+	if !slices.ContainsFunc(p.link.peers, (*peer).isConnected) {
+		// Only dialing the other peers tells a dead peer from an unreachable region.
+		for _, other := range p.link.peers {
+			other.needsSession = true
+		}
+	}
+}
+
+// disconnect ends both sessions and prevents new ones.
+func (p *peer) disconnect(cause error) {
+	p.hasDeparted = true
+	if p.outbound != nil {
+		p.outbound.end(cause)
+	}
+	if p.inbound != nil {
+		p.inbound.end(cause)
+	}
+	p.dropMessages(&p.inlineMessages)
+	p.dropMessages(&p.largeMessages)
+}

@@ -1,0 +1,233 @@
+package transport
+
+// The wire protocol, version 1. Fixed-width integers are big-endian.
+//
+// A session carries chunks in one direction. The sender dials one control connection (index 0)
+// and up to 255 data connections. Each starts with a mutual TLS 1.3 handshake, after which the
+// sender writes a hello. An error on any connection ends the whole session.
+//
+//	hello: version u8 | session ID u32 | connection index u8 | region length u8 | region
+//
+// A sender's session IDs increase, and a new session replaces the previous one.
+//
+// A data connection carries fragments from the sender. A transfer is one chunk or one large
+// message; its body is split into fragments, which may arrive on any data connection in any order.
+//
+//	fragment:   is message u1 | body size u31 | transfer ID u16 | size exponent u3 | index u13 | bytes
+//	chunk body: payload | header | lane u64 | header length u16
+//
+// A fragment occupies 32 KiB << exponent on the wire, a whole number of TLS records.
+// The last fragment takes the remainder of the body, up to 1.5 times that size.
+//
+// The control connection carries frames in both directions: a type byte, then the uvarint
+// fields listed with each frameType.
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+)
+
+const (
+	// MaxHeaderBytes is the largest chunk header.
+	MaxHeaderBytes = 16 << 10
+	// MaxMessageBytes is the largest message.
+	MaxMessageBytes = 16 << 20
+
+	protocolVersion       = 1
+	maxDataConnections    = math.MaxUint8
+	maxBodyBytes          = math.MaxInt32
+	maxInlineMessageBytes = 4 << 10
+	maxTransitTime        = 10 * time.Second
+	// maxQuantity bounds byte counts and rates in frames, so that sums of them do not overflow.
+	maxQuantity = 1 << 48
+
+	helloFixedBytes     = 7
+	chunkTrailerBytes   = 10
+	fragmentHeaderBytes = 8
+	minFragmentBytes    = 32 << 10
+	maxFragmentExponent = 4
+	maxFragmentCount    = 1 << 13
+)
+
+var errProtocol = errors.New("protocol violation")
+
+type hello struct {
+	sessionID       uint32
+	connectionIndex uint8
+	region          string
+}
+
+func (h hello) encode() []byte {
+	encoded := binary.BigEndian.AppendUint32([]byte{protocolVersion}, h.sessionID)
+	// The region only selects a price. A truncated name is unknown, and is metered at the highest price.
+	region := h.region[:min(len(h.region), math.MaxUint8)]
+	return append(append(encoded, h.connectionIndex, uint8(len(region))), region...)
+}
+
+func readHello(reader io.Reader) (hello, error) {
+	var fixed [helloFixedBytes]byte
+	if _, err := io.ReadFull(reader, fixed[:]); err != nil {
+		return hello{}, err
+	}
+	if fixed[0] != protocolVersion {
+		return hello{}, fmt.Errorf("%w: version %d, expected %d", errProtocol, fixed[0], protocolVersion)
+	}
+	region := make([]byte, fixed[6])
+	_, err := io.ReadFull(reader, region)
+	return hello{binary.BigEndian.Uint32(fixed[1:]), fixed[5], string(region)}, err
+}
+
+// A layout is the part of the fragment header that all fragments of a transfer share.
+type layout struct {
+	isMessage  bool
+	bodySize   int
+	transferID uint16
+	exponent   int
+}
+
+// selectExponent returns the largest fragment size that gives each connection a fragment of the body.
+func selectExponent(bodySize, connectionCount int) int {
+	exponent := 0
+	for exponent < maxFragmentExponent && minFragmentBytes<<(exponent+1) <= bodySize/connectionCount {
+		exponent++
+	}
+	return exponent
+}
+
+func (l layout) stride() int { return minFragmentBytes<<l.exponent - fragmentHeaderBytes }
+
+func (l layout) countFragments() int { return max(1, (l.bodySize+l.stride()/2)/l.stride()) }
+
+// locateFragment returns the range of the body that the fragment at index carries.
+func (l layout) locateFragment(index int) (start, end int) {
+	start = index * l.stride()
+	if index == l.countFragments()-1 {
+		return start, l.bodySize
+	}
+	return start, start + l.stride()
+}
+
+func (l layout) encodeFragmentHeader(index int) []byte {
+	word := uint64(l.bodySize)<<32 | uint64(l.transferID)<<16 | uint64(l.exponent)<<13 | uint64(index)
+	if l.isMessage {
+		word |= 1 << 63
+	}
+	return binary.BigEndian.AppendUint64(nil, word)
+}
+
+func readFragmentHeader(reader io.Reader) (l layout, index int, err error) {
+	var word uint64
+	if err := binary.Read(reader, binary.BigEndian, &word); err != nil {
+		return layout{}, 0, err
+	}
+	l = layout{word>>63 == 1, int(word >> 32 & maxBodyBytes), uint16(word >> 16), int(word >> 13 & 7)}
+	index = int(word % maxFragmentCount)
+	if l.exponent > maxFragmentExponent || l.countFragments() > maxFragmentCount || index >= l.countFragments() ||
+		l.isMessage && l.bodySize > MaxMessageBytes {
+		return layout{}, 0, fmt.Errorf("%w: fragment %d of layout %+v", errProtocol, index, l)
+	}
+	return l, index, nil
+}
+
+// encodeChunkSuffix returns what follows the payload in a chunk body.
+func encodeChunkSuffix(header []byte, lane uint64) []byte {
+	suffix := append(make([]byte, 0, len(header)+chunkTrailerBytes), header...)
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(suffix, lane), uint16(len(header)))
+}
+
+// decodeChunkBody returns the size of the payload that starts body, and a copy of the header.
+func decodeChunkBody(body []byte) (payloadSize int, header []byte, lane uint64, err error) {
+	trailerOffset := len(body) - chunkTrailerBytes
+	if trailerOffset < 0 {
+		return 0, nil, 0, fmt.Errorf("%w: chunk body of %d bytes has no trailer", errProtocol, len(body))
+	}
+	headerSize := int(binary.BigEndian.Uint16(body[trailerOffset+8:]))
+	if headerSize > min(trailerOffset, MaxHeaderBytes) {
+		return 0, nil, 0, fmt.Errorf("%w: header of %d bytes in a chunk body of %d", errProtocol, headerSize, len(body))
+	}
+	payloadSize = trailerOffset - headerSize
+	return payloadSize, bytes.Clone(body[payloadSize:trailerOffset]), binary.BigEndian.Uint64(body[trailerOffset:]), nil
+}
+
+type frameType uint8
+
+const (
+	// Either direction.
+
+	frameHeartbeat frameType = iota // 1 if the process is CPU-saturated, else 0
+	frameMessage                    // length, followed by that many bytes
+
+	// Sender to receiver.
+
+	frameOpenLane  // lane, largest chunk body, planned bytes per second, transit time in nanoseconds; may repeat
+	frameCloseLane // lane, unused credit returned; also answers credit for a closed lane
+
+	// Receiver to sender.
+
+	framePoolSize  // bytes; the first frame
+	frameCredit    // lane, bytes
+	frameRecall    // lane: dispatch what its credit allows, then close it
+	frameFragment  // connection index: its oldest unreported fragment arrived
+	frameProgress  // connection index: bytes arrived, but no whole fragment
+	frameConfirm   // transfer ID: the whole body arrived
+	frameTypeCount // not a frame
+	maxFieldCount  = 4
+)
+
+// fieldLimits holds the largest valid value of each field of each frame type.
+var fieldLimits = [frameTypeCount][]uint64{
+	frameHeartbeat: {1},
+	frameMessage:   {maxInlineMessageBytes},
+	frameOpenLane:  {math.MaxUint64, maxQuantity, maxQuantity, uint64(maxTransitTime)},
+	frameCloseLane: {math.MaxUint64, maxQuantity},
+	framePoolSize:  {maxQuantity},
+	frameCredit:    {math.MaxUint64, maxQuantity},
+	frameRecall:    {math.MaxUint64},
+	frameFragment:  {maxDataConnections},
+	frameProgress:  {maxDataConnections},
+	frameConfirm:   {math.MaxUint16},
+}
+
+type frame struct {
+	kind    frameType
+	fields  [maxFieldCount]uint64
+	message []byte
+}
+
+func appendFrame(encoded []byte, kind frameType, fields ...uint64) []byte {
+	encoded = append(encoded, byte(kind))
+	for _, field := range fields {
+		encoded = binary.AppendUvarint(encoded, field)
+	}
+	return encoded
+}
+
+func readFrame(reader *bufio.Reader) (frame, error) {
+	typeByte, err := reader.ReadByte()
+	if err != nil {
+		return frame{}, err
+	}
+	f := frame{kind: frameType(typeByte)}
+	if f.kind >= frameTypeCount {
+		return frame{}, fmt.Errorf("%w: unknown frame type %d", errProtocol, f.kind)
+	}
+	for i, limit := range fieldLimits[f.kind] {
+		if f.fields[i], err = binary.ReadUvarint(reader); err != nil {
+			return frame{}, err
+		}
+		if f.fields[i] > limit {
+			return frame{}, fmt.Errorf("%w: field %d of frame type %d is %d, limit %d", errProtocol, i, f.kind, f.fields[i], limit)
+		}
+	}
+	if f.kind == frameMessage {
+		f.message = make([]byte, f.fields[0])
+		_, err = io.ReadFull(reader, f.message)
+	}
+	return f, err
+}

@@ -1,0 +1,83 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/hopcopy/hopcopy/internal/buffer"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// A chunkRequest is one call of SendChunk.
+type chunkRequest struct {
+	payload  *buffer.Buffer
+	suffix   []byte
+	bodySize units.Bytes
+	sequence uint64
+	// events receives nil on dispatch and then the outcome, or only the error that prevents dispatch.
+	events chan error
+}
+
+// SendChunk sends a chunk to one peer of region other than this node, and returns nil when that peer
+// has confirmed receipt. Chunks of one (region, lane) are dispatched in call order, each to a
+// non-draining peer that granted credit; until there is one, the chunk waits. They may arrive in any order.
+//
+// If the chunk is dispatched, onDispatch (which may be nil) runs on the calling goroutine, and any
+// error wraps ErrOutcomeUnknown. The caller keeps its reference to payload and must not modify it.
+func (n *Node) SendChunk(ctx context.Context, region string, lane uint64, header []byte, payload *buffer.Buffer, onDispatch func()) error {
+	request := &chunkRequest{payload: payload, suffix: encodeChunkSuffix(header, lane), events: make(chan error, 2)}
+	request.bodySize = units.Bytes(payload.Len() + len(request.suffix))
+	switch {
+	case len(header) > MaxHeaderBytes:
+		return fmt.Errorf("%w: chunk header of %d bytes, limit %d", ErrTooLarge, len(header), MaxHeaderBytes)
+	case request.bodySize > maxBodyBytes:
+		return fmt.Errorf("%w: chunk of %d bytes, limit %d", ErrTooLarge, request.bodySize, maxBodyBytes)
+	case ctx.Err() != nil:
+		return ctx.Err()
+	}
+	n.mutex.Lock()
+	queue := n.ensureLink(region).enqueueChunk(lane, request)
+	n.mutex.Unlock()
+
+	if isInterrupted, err := n.awaitEvent(ctx, request); err != nil {
+		if isInterrupted && !n.withdrawChunk(queue, request) {
+			// The request left the queue first, so its first event is already buffered.
+			err = <-request.events
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if onDispatch != nil {
+		onDispatch()
+	}
+	isInterrupted, err := n.awaitEvent(ctx, request)
+	if isInterrupted {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return err
+}
+
+// awaitEvent returns the request's next event, or the reason why the wait was interrupted.
+func (n *Node) awaitEvent(ctx context.Context, request *chunkRequest) (isInterrupted bool, err error) {
+	select {
+	case err := <-request.events:
+		return false, err
+	case <-ctx.Done():
+		return true, ctx.Err()
+	case <-n.ctx.Done():
+		return true, ErrClosed
+	}
+}
+
+// withdrawChunk locks the mutex and removes request from queue. It reports whether request was still queued.
+func (n *Node) withdrawChunk(queue *laneQueue, request *chunkRequest) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	index := slices.Index(queue.requests, request)
+	if index >= 0 {
+		queue.requests = slices.Delete(queue.requests, index, index+1)
+	}
+	return index >= 0
+}

@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"net"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/buffer"
+)
+
+const (
+	// maxBatchBytes is the largest socket read or write: 16 TLS records with their overhead.
+	maxBatchBytes = 257 << 10
+	minReadBytes  = 4 << 10
+	// unsentLowWaterBytes keeps fragments in user space, where a message can still overtake them.
+	unsentLowWaterBytes = 128 << 10
+)
+
+// A socket sits between TLS and the meter, and coalesces records into large reads and writes.
+// It supports one reader and one writer at a time.
+type socket struct {
+	net.Conn
+	// hasRead is set whenever bytes arrive, and cleared by the failure detector.
+	hasRead atomic.Bool
+
+	readBuffer   []byte
+	unread       []byte
+	lastReadSize int
+
+	// batch is non-nil during coalesceWrites. Only data connections use it, and their writing
+	// end never reads, so TLS does not write alerts concurrently.
+	batch []byte
+}
+
+// Read doubles its buffer whenever a read fills it, so idle and slow connections use little memory.
+func (s *socket) Read(destination []byte) (int, error) {
+	if len(s.unread) == 0 {
+		if s.lastReadSize == len(s.readBuffer) && len(s.readBuffer) < maxBatchBytes {
+			s.readBuffer = make([]byte, min(max(2*len(s.readBuffer), minReadBytes), maxBatchBytes))
+		}
+		size, err := s.Conn.Read(s.readBuffer)
+		if size == 0 {
+			return 0, err
+		}
+		s.hasRead.Store(true)
+		s.unread, s.lastReadSize = s.readBuffer[:size], size
+	}
+	size := copy(destination, s.unread)
+	s.unread = s.unread[size:]
+	return size, nil
+}
+
+func (s *socket) Write(record []byte) (int, error) {
+	if s.batch == nil {
+		return s.Conn.Write(record)
+	}
+	if len(s.batch)+len(record) > cap(s.batch) {
+		if err := s.flushBatch(); err != nil {
+			return 0, err
+		}
+	}
+	s.batch = append(s.batch, record...)
+	return len(record), nil
+}
+
+// coalesceWrites buffers the writes that write performs, and flushes them when it returns.
+func (s *socket) coalesceWrites(write func() error) error {
+	storage := buffer.Get(maxBatchBytes)
+	s.batch = storage.Bytes()[:0]
+	defer func() {
+		s.batch = nil
+		storage.Release()
+	}()
+	if err := write(); err != nil {
+		return err
+	}
+	return s.flushBatch()
+}
+
+func (s *socket) flushBatch() error {
+	_, err := s.Conn.Write(s.batch)
+	s.batch = s.batch[:0]
+	return err
+}
+
+// tuneSocket bounds the kernel's unsent queue and disables TCP keepalives, which the meter cannot see.
+// The options do not apply to streams other than TCP, so errors are ignored.
+func tuneSocket(conn net.Conn) {
+	systemConn, ok := conn.(syscall.Conn)
+	if !ok {
+		return
+	}
+	if rawConn, err := systemConn.SyscallConn(); err == nil {
+		_ = rawConn.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLowWaterBytes)
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0)
+		})
+	}
+}

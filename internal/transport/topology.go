@@ -1,0 +1,69 @@
+package transport
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+var errDeparted = errors.New("peer left the topology")
+
+// Update applies a topology. It dials the peers of every link that has a connection count, and
+// disconnects and refuses the peers that an earlier topology listed and this one does not.
+func (n *Node) Update(topology *hopcopyv1.Topology) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.ctx.Err() != nil {
+		return
+	}
+	n.maxChunkBytes = units.Bytes(topology.GetMaxChunkBytes())
+	n.pool.holdTime = relayHoldTime
+	if slices.Contains(topology.GetDestinationRegions(), n.config.Region) {
+		n.pool.holdTime = destinationHoldTime
+	}
+	for _, l := range n.links {
+		// A link that the plan dropped keeps its connection count for the chunks still routed over it.
+		l.peers, l.plannedRate, l.isPlanned = nil, 0, false
+	}
+	for _, planned := range topology.GetLinks() {
+		l := n.ensureLink(planned.GetRegion())
+		l.plannedRate, l.isPlanned = units.Gbps(planned.GetGbps()), planned.GetConnectionCount() > 0
+		l.roundTripTime = time.Duration(planned.GetRttMs() * float64(time.Millisecond))
+		if count := int(planned.GetConnectionCount()); l.plannedRate > 0 || count > l.connectionCount {
+			l.connectionCount = count
+		}
+	}
+	n.updatePeers(topology.GetPeers())
+	for _, l := range n.links {
+		if l.plannedRate > 0 || len(l.lanes) > 0 {
+			l.requireDataConnections()
+		}
+		for _, p := range l.peers {
+			p.needsSession = p.needsSession || l.isPlanned
+			p.connect()
+		}
+		l.dispatchChunks()
+	}
+}
+
+func (n *Node) updatePeers(listed []*hopcopyv1.Peer) {
+	isListed := make(map[*peer]bool, len(listed))
+	for _, entry := range listed {
+		if entry.GetId() == n.config.Credentials.Identity().Name {
+			continue
+		}
+		p := n.ensurePeer(entry.GetId())
+		// A peer that is listed again was missing from an incomplete view, such as a new leader's.
+		p.hasDeparted, isListed[p] = false, true
+		p.address, p.isDraining, p.link = entry.GetAddress(), entry.GetDraining(), n.ensureLink(entry.GetRegion())
+		p.link.peers = append(p.link.peers, p)
+	}
+	for _, p := range n.peers {
+		if p.link != nil && !isListed[p] {
+			p.disconnect(errDeparted)
+		}
+	}
+}
