@@ -9,6 +9,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/local"
+	"github.com/hopcopy/hopcopy/internal/store/synthetic"
 )
 
 var schemePattern = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.-]*)://`)
@@ -38,6 +39,8 @@ func Open(_ context.Context, location string, options store.Options) (store.Stor
 		opened, err = local.Open(location, local.SyncHedged)
 	case "file":
 		opened, err = openFileURL(location)
+	case "synthetic":
+		opened, err = synthetic.Open(location)
 	default:
 		err = fmt.Errorf("unsupported URL scheme %q: expected a directory path, file:// or synthetic://", scheme)
 	}

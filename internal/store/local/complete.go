@@ -32,7 +32,7 @@ const (
 
 // completion is the state of one CompleteUpload call.
 type completion struct {
-	writer    *writer
+	writer    *Writer
 	upload    store.Upload
 	directory string
 	// stagedPath is a hard link to the data file, or a copy of it, in the writer's directory.
@@ -42,7 +42,8 @@ type completion struct {
 	digests    []checksum.Digest
 }
 
-func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store.Version, checksum.Digest, error) {
+// CompleteUpload implements store.Writer.
+func (w *Writer) CompleteUpload(ctx context.Context, upload store.Upload) (store.Version, checksum.Digest, error) {
 	directory, err := w.locateUpload(upload)
 	if err != nil {
 		return "", checksum.Digest{}, err
@@ -66,7 +67,7 @@ func (c *completion) checkCoverage(records []partRecord) error {
 }
 
 func (c *completion) commitUpload(ctx context.Context) error {
-	if err := c.writer.checkFence(); err != nil {
+	if err := c.writer.CheckFence(); err != nil {
 		return err
 	}
 	data, err := os.OpenFile(c.directory+dataSuffix, os.O_RDWR|fileFlags, 0)

@@ -28,7 +28,7 @@ func locateWriterTombstone(jobID, gatewayID string) string {
 	return locateJob(jobID) + "/fenced-" + url.PathEscape(gatewayID)
 }
 
-// OpenWriter implements store.Store.
+// OpenWriter implements store.Store. The result is a *Writer.
 func (s *Store) OpenWriter(_ context.Context, jobID, gatewayID string) (store.Writer, error) {
 	directory := locateWriter(jobID, gatewayID)
 	// Checking first as well keeps a late call from restoring the directory of an open writer that is fenced.

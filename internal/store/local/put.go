@@ -22,14 +22,14 @@ const maxStagingAttempts = 3
 // objectBatch is the state of one PutObjects call. It has a staging directory to itself, because creating a file
 // locks its directory.
 type objectBatch struct {
-	writer    *writer
+	writer    *Writer
 	directory string
 	objects   []store.WholeObject
 	results   []store.PutResult
 }
 
 // PutObjects stages, syncs, verifies, renames and syncs again.
-func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([]store.PutResult, error) {
+func (w *Writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([]store.PutResult, error) {
 	batch := objectBatch{writer: w, objects: objects, results: make([]store.PutResult, len(objects))}
 	select {
 	case batch.directory = <-w.idleDirectories:
@@ -209,8 +209,8 @@ func verifyStaged(path string, object *store.WholeObject, status *unix.Stat_t) (
 }
 
 // publishDirectory creates a directory in place, because a rename would replace a directory that another writer uses.
-func (w *writer) publishDirectory(source store.Object) error {
-	if err := w.checkFence(); err != nil {
+func (w *Writer) publishDirectory(source store.Object) error {
+	if err := w.CheckFence(); err != nil {
 		return err
 	}
 	fd, err := w.store.openDirectory(source.Key, true)

@@ -21,18 +21,18 @@ import (
 const dataSuffix = "/data"
 
 // locateUpload validates the upload and returns its directory.
-func (w *writer) locateUpload(upload store.Upload) (string, error) {
+func (w *Writer) locateUpload(upload store.Upload) (string, error) {
 	source := upload.Source
 	digest := checksum.HashObject(fmt.Appendf(nil, "%q %q %d %d", source.Key, source.Version, source.Size, upload.PartSize))
 	return fmt.Sprintf("%s/upload-%x", w.jobDirectory, digest[:16]), errors.Join(upload.Validate(), w.validateObject(source))
 }
 
 // classifyUploadError returns ifRemoved if err is caused by an upload that was completed, aborted or never started.
-func (w *writer) classifyUploadError(upload store.Upload, err, ifRemoved error) error {
+func (w *Writer) classifyUploadError(upload store.Upload, err, ifRemoved error) error {
 	if keyErr := convertKeyError(upload.Source.Key, err); keyErr != nil {
 		return keyErr
 	}
-	if errors.Is(err, fs.ErrNotExist) && w.checkFence() == nil {
+	if errors.Is(err, fs.ErrNotExist) && w.CheckFence() == nil {
 		return ifRemoved
 	}
 	return w.classifyError(err)
@@ -40,7 +40,7 @@ func (w *writer) classifyUploadError(upload store.Upload, err, ifRemoved error) 
 
 // PutPart writes the content and its record, and syncs both at once. After a power loss, a record may therefore
 // describe bytes that were lost, which CompleteUpload detects.
-func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, content []byte) error {
+func (w *Writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, content []byte) error {
 	directory, err := w.locateUpload(upload)
 	if err != nil {
 		return err
@@ -48,23 +48,36 @@ func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Pa
 	if err := upload.ValidatePart(part, len(content)); err != nil {
 		return err
 	}
-	dataPath, logPath := directory+dataSuffix, directory+"/"+w.logName
-	err = w.ioSlots.runWithSlot(ctx, func() error {
-		if err := w.checkFence(); err != nil {
+	err = w.stagePart(ctx, directory, part, content)
+	if err == nil {
+		err = w.syncer.syncPaths(ctx, directory+dataSuffix, directory+w.logSuffix, directory, w.jobDirectory)
+	}
+	return w.classifyUploadError(upload, err, nil)
+}
+
+// RecordPart adds part to the result of ListParts without content and without a sync.
+// It serves a store that verifies content and then discards it.
+func (w *Writer) RecordPart(ctx context.Context, upload store.Upload, part store.Part) error {
+	directory, err := w.locateUpload(upload)
+	if err != nil {
+		return err
+	}
+	return w.classifyUploadError(upload, w.stagePart(ctx, directory, part, nil), nil)
+}
+
+func (w *Writer) stagePart(ctx context.Context, directory string, part store.Part, content []byte) error {
+	return w.ioSlots.runWithSlot(ctx, func() error {
+		if err := w.CheckFence(); err != nil {
 			return err
 		}
 		if err := ignoreExisting(os.Mkdir(directory, directoryMode)); err != nil {
 			return err
 		}
-		if err := writePart(dataPath, part, content); err != nil {
-			return wrapPathError("write part to", dataPath, err)
+		if err := writePart(directory+dataSuffix, part, content); err != nil {
+			return wrapPathError("write part to", directory, err)
 		}
-		return appendPartRecord(logPath, part)
+		return appendPartRecord(directory+w.logSuffix, part)
 	})
-	if err == nil {
-		err = w.syncer.syncPaths(ctx, dataPath, logPath, directory, w.jobDirectory)
-	}
-	return w.classifyUploadError(upload, err, nil)
 }
 
 // writePart skips the write if a completion has locked or linked the file, which it does only when it has all parts.
@@ -102,7 +115,8 @@ func hasOnlyName(fd int, path string) (bool, error) {
 	return opened.Nlink == 1, nil
 }
 
-func (w *writer) ListParts(ctx context.Context, upload store.Upload) ([]store.Part, error) {
+// ListParts implements store.Writer.
+func (w *Writer) ListParts(ctx context.Context, upload store.Upload) ([]store.Part, error) {
 	directory, err := w.locateUpload(upload)
 	if err != nil {
 		return nil, err
@@ -117,7 +131,8 @@ func (w *writer) ListParts(ctx context.Context, upload store.Upload) ([]store.Pa
 	return listDistinctParts(records), w.classifyUploadError(upload, err, nil)
 }
 
-func (w *writer) AbortUpload(ctx context.Context, upload store.Upload) error {
+// AbortUpload implements store.Writer.
+func (w *Writer) AbortUpload(ctx context.Context, upload store.Upload) error {
 	directory, err := w.locateUpload(upload)
 	if err != nil {
 		return nil // PutPart stages nothing for an invalid upload.
@@ -126,7 +141,7 @@ func (w *writer) AbortUpload(ctx context.Context, upload store.Upload) error {
 }
 
 // removeUpload first moves the upload into the writer's directory, which is atomic and fails if the writer is fenced.
-func (w *writer) removeUpload(directory string) error {
+func (w *Writer) removeUpload(directory string) error {
 	removedPath := w.generateStagingPath()
 	if err := os.Rename(directory, removedPath); err != nil {
 		return err

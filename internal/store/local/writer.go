@@ -24,33 +24,34 @@ const (
 	defaultDirectoryMode fs.FileMode = 0o755
 )
 
-// writer implements store.Writer. It accesses its directory only by absolute path, never by descriptor,
+// Writer implements store.Writer. It accesses its directory only by absolute path, never by descriptor,
 // so each system call passes through the name that a fence removes.
-type writer struct {
+type Writer struct {
 	store           *Store
 	syncer          *syncer
 	directory       string
 	jobDirectory    string
-	logName         string
+	logSuffix       string
 	ioSlots         semaphore
 	completionSlots semaphore
 	idleDirectories chan string
 }
 
-func newWriter(s *Store, directory *os.File, jobID, gatewayID string) *writer {
-	return &writer{
+func newWriter(s *Store, directory *os.File, jobID, gatewayID string) *Writer {
+	return &Writer{
 		store:           s,
 		syncer:          newSyncer(s, directory),
 		directory:       directory.Name(),
 		jobDirectory:    s.resolvePath(locateJob(jobID)),
-		logName:         logNamePrefix + url.PathEscape(gatewayID),
+		logSuffix:       "/" + logNamePrefix + url.PathEscape(gatewayID),
 		ioSlots:         make(semaphore, ioConcurrency),
 		completionSlots: make(semaphore, completionConcurrency),
 		idleDirectories: make(chan string, maxIdleDirectories),
 	}
 }
 
-func (w *writer) Close() error { return w.syncer.directory.Close() }
+// Close implements store.Writer.
+func (w *Writer) Close() error { return w.syncer.directory.Close() }
 
 type semaphore chan struct{}
 
@@ -65,10 +66,10 @@ func (s semaphore) runWithSlot(ctx context.Context, operation func() error) erro
 }
 
 // generateStagingPath returns an unused path in the writer's directory.
-func (w *writer) generateStagingPath() string { return w.directory + "/" + rand.Text() }
+func (w *Writer) generateStagingPath() string { return w.directory + "/" + rand.Text() }
 
-// checkFence returns store.ErrFenced if the root exists and the writer's directory does not.
-func (w *writer) checkFence() error {
+// CheckFence returns store.ErrFenced if the root exists and the writer's directory does not.
+func (w *Writer) CheckFence() error {
 	if _, err := os.Lstat(w.directory); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -79,9 +80,9 @@ func (w *writer) checkFence() error {
 }
 
 // classifyError attributes a missing path to the fence if the writer is fenced.
-func (w *writer) classifyError(err error) error {
+func (w *Writer) classifyError(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		if fenceErr := w.checkFence(); fenceErr != nil {
+		if fenceErr := w.CheckFence(); fenceErr != nil {
 			err = fenceErr
 		}
 	}
@@ -89,7 +90,7 @@ func (w *writer) classifyError(err error) error {
 }
 
 // validateObject returns a *store.ObjectError if the directory cannot represent the object.
-func (w *writer) validateObject(object store.Object) error {
+func (w *Writer) validateObject(object store.Object) error {
 	isDirectoryKey := strings.HasSuffix(object.Key, "/")
 	if isDirectoryKey && object.Size > 0 || !isDirectoryKey && object.Kind == store.KindDirectory {
 		return &store.ObjectError{Key: object.Key, Err: errors.New(`a key must end in "/" if and only if it is a directory of size 0`)}
