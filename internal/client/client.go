@@ -1,0 +1,81 @@
+// Package client calls the job API of whichever coordinator is the leader.
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
+	"github.com/hopcopy/hopcopy/internal/pki"
+)
+
+const (
+	// leaderTimeout is how long a call looks for a leader after its first failure.
+	leaderTimeout = 45 * time.Second
+	retryInterval = 15 * time.Millisecond
+)
+
+// Client is a job API client that retries on the other coordinators. Every call of the API is idempotent.
+type Client struct {
+	hopcopyv1connect.JobServiceClient
+	addresses   []string
+	transport   *http.Transport
+	beforeRetry func(context.Context) error
+	// failureCount selects the coordinator to call.
+	failureCount atomic.Int64
+}
+
+// New returns a client of the coordinators at addresses. If beforeRetry is not nil, it is called after
+// each attempt that reached no leader, and its error ends the call.
+func New(addresses []string, credentials *pki.Credentials, beforeRetry func(context.Context) error) *Client {
+	client := &Client{
+		addresses:   addresses,
+		transport:   credentials.NewTransport(pki.HasRole(pki.RoleCoordinator)),
+		beforeRetry: beforeRetry,
+	}
+	client.JobServiceClient = hopcopyv1connect.NewJobServiceClient(client, "https://"+pki.ServerName,
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(client.retryUntilLeaderAnswers)))
+	return client
+}
+
+// GetLeaderAddress returns the address of the coordinator that answered the last call.
+func (c *Client) GetLeaderAddress() string {
+	return c.addresses[c.failureCount.Load()%int64(len(c.addresses))]
+}
+
+// Do sends request to the presumed leader.
+func (c *Client) Do(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.URL.Host = c.GetLeaderAddress()
+	return c.transport.RoundTrip(request)
+}
+
+// Close releases the client's connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		deadline := time.Now().Add(leaderTimeout)
+		for err != nil && ctx.Err() == nil && (!connect.IsWireError(err) || connect.CodeOf(err) == connect.CodeUnavailable) {
+			if time.Now().After(deadline) {
+				return nil, fmt.Errorf("no leader at %s for %v: %w", strings.Join(c.addresses, ", "), leaderTimeout, err)
+			}
+			if c.beforeRetry != nil {
+				if err := c.beforeRetry(ctx); err != nil {
+					return nil, err
+				}
+			}
+			c.failureCount.Add(1)
+			time.Sleep(retryInterval)
+			response, err = next(ctx, request)
+		}
+		return response, err
+	}
+}

@@ -1,0 +1,98 @@
+package consensus
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"connectrpc.com/connect"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
+)
+
+// HandlerPath is the path below which Handler must be mounted.
+const HandlerPath = "/consensus"
+
+// Handler serves the other members. The caller must restrict it to authenticated coordinators.
+func (m *Member) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(hopcopyv1connect.NewMembershipServiceHandler(membershipService{m}))
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		if replica := m.replica.Load(); replica != nil {
+			replica.peerHandler.ServeHTTP(writer, request)
+		} else {
+			http.Error(writer, "replica is not running", http.StatusServiceUnavailable)
+		}
+	})
+	return http.StripPrefix(HandlerPath, mux)
+}
+
+type membershipService struct {
+	member *Member
+}
+
+func (s membershipService) getLeaderReplica() (*replica, error) {
+	if replica := s.member.replica.Load(); replica != nil && replica.isLeader() {
+		return replica, nil
+	}
+	return nil, connect.NewError(connect.CodeUnavailable, ErrNotLeader)
+}
+
+func (s membershipService) GetMemberStatus(
+	context.Context, *connect.Request[emptypb.Empty],
+) (*connect.Response[hopcopyv1.MemberStatus], error) {
+	if position := s.member.idlePosition.Load(); position != nil {
+		return connect.NewResponse(&hopcopyv1.MemberStatus{Idle: true, LogTerm: position.term, LogIndex: position.index}), nil
+	}
+	_, err := s.getLeaderReplica()
+	return connect.NewResponse(&hopcopyv1.MemberStatus{Leader: err == nil}), nil
+}
+
+func (s membershipService) AddLearner(
+	ctx context.Context, request *connect.Request[hopcopyv1.AddLearnerRequest],
+) (*connect.Response[hopcopyv1.AddLearnerResponse], error) {
+	s.member.reconfiguration.Lock()
+	defer s.member.reconfiguration.Unlock()
+	replica, err := s.getLeaderReplica()
+	if err != nil {
+		return nil, err
+	}
+	server, id := replica.etcd.Server, request.Msg.GetCoordinatorId()
+	for _, member := range server.Cluster().Members() {
+		if member.Name == id {
+			if _, err := server.RemoveMember(ctx, uint64(member.ID)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	now := time.Now()
+	learner := membership.NewMemberAsLearner(id, []url.URL{buildPeerURL(id)}, now.String(), &now)
+	members, err := server.AddMember(ctx, *learner)
+	if err != nil {
+		return nil, err
+	}
+	response := &hopcopyv1.AddLearnerResponse{}
+	for _, member := range members {
+		response.CoordinatorIds = append(response.CoordinatorIds, member.Name)
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s membershipService) PromoteLearner(
+	ctx context.Context, request *connect.Request[hopcopyv1.PromoteLearnerRequest],
+) (*connect.Response[emptypb.Empty], error) {
+	s.member.reconfiguration.Lock()
+	defer s.member.reconfiguration.Unlock()
+	replica, err := s.getLeaderReplica()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := replica.etcd.Server.PromoteMember(ctx, request.Msg.GetRaftId()); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&emptypb.Empty{}), nil
+}

@@ -1,0 +1,246 @@
+package consensus_test
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/consensus"
+	"github.com/hopcopy/hopcopy/internal/pki"
+)
+
+// Members run as child processes, because each needs its own working directory and tests send it signals.
+const childConfigVariable = "CONSENSUS_TEST_MEMBER"
+
+type childConfig struct {
+	Index       int
+	Addresses   []string
+	Directory   string
+	Credentials []byte
+	Bootstrap   bool
+}
+
+var isCoordinator = pki.HasRole(pki.RoleCoordinator)
+
+func TestMain(m *testing.M) {
+	if encoded := os.Getenv(childConfigVariable); encoded != "" {
+		panic(runCounterMember(encoded))
+	}
+	os.Exit(m.Run())
+}
+
+// runCounterMember serves /increment, which commits one more key and returns the number of keys.
+func runCounterMember(encodedConfig string) error {
+	var config childConfig
+	if err := json.Unmarshal([]byte(encodedConfig), &config); err != nil {
+		return err
+	}
+	credentials, err := pki.ParseCredentials(config.Credentials)
+	if err != nil {
+		return err
+	}
+	listener, err := net.FileListener(os.NewFile(3, "listener"))
+	if err != nil {
+		return err
+	}
+	peers := map[string]consensus.Peer{}
+	for index, address := range config.Addresses {
+		if index != config.Index {
+			peers[fmt.Sprint("member-", index)] = consensus.Peer{Address: address, Transport: credentials.NewTransport(isCoordinator)}
+		}
+	}
+	member := consensus.NewMember(consensus.Config{
+		ID: fmt.Sprint("member-", config.Index), Directory: config.Directory, Peers: peers,
+		Bootstrap: config.Bootstrap, Logger: slog.Default(),
+	})
+	// The term is never cleared, so that a deposed leader still tries to commit.
+	var lastTerm atomic.Value
+	mux := http.NewServeMux()
+	mux.Handle(consensus.HandlerPath+"/", member.Handler())
+	mux.HandleFunc("/increment", func(writer http.ResponseWriter, request *http.Request) {
+		count := 1
+		term, ok := lastTerm.Load().(consensus.Term)
+		if ok && term.LoadState(request.Context(), "", func(string, []byte) error { count++; return nil }) == nil &&
+			term.CommitWrites(request.Context(), []consensus.Write{{Key: strconv.Itoa(count), Value: []byte{1}}}) == nil {
+			fmt.Fprint(writer, count)
+		}
+	})
+	server := &http.Server{Handler: mux, TLSConfig: credentials.ServerConfig(isCoordinator)}
+	go func() { panic(server.ServeTLS(listener, "", "")) }()
+	return member.Run(context.Background(), func(ctx context.Context, term consensus.Term) error {
+		lastTerm.Store(term)
+		<-ctx.Done()
+		return nil
+	})
+}
+
+type testGroup struct {
+	t         *testing.T
+	root      string
+	config    childConfig
+	tlsConfig *tls.Config
+	listeners []*os.File
+	processes []*exec.Cmd
+	lastCount int
+}
+
+func startGroup(t *testing.T, size int, bootstrap bool) *testGroup {
+	t.Parallel()
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	credentials, err := authority.IssueCredentials(pki.Identity{Role: pki.RoleCoordinator})
+	require.NoError(t, err)
+	group := &testGroup{t: t, root: t.TempDir(), tlsConfig: credentials.ClientConfig(isCoordinator), processes: make([]*exec.Cmd, size)}
+	group.config = childConfig{Credentials: credentials.PEM(), Bootstrap: bootstrap}
+	for range size {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		require.NoError(t, err)
+		file, err := listener.File()
+		require.NoError(t, err)
+		group.listeners = append(group.listeners, file)
+		group.config.Addresses = append(group.config.Addresses, listener.Addr().String())
+		listener.Close()
+	}
+	for index := range size {
+		group.startMembers(index)
+		t.Cleanup(func() { group.killMembers(index) })
+	}
+	group.config.Bootstrap = false
+	return group
+}
+
+func (g *testGroup) getDirectory(index int) string { return filepath.Join(g.root, strconv.Itoa(index)) }
+
+func (g *testGroup) startMembers(indexes ...int) {
+	for _, index := range indexes {
+		g.config.Index, g.config.Directory = index, g.getDirectory(index)
+		encoded, err := json.Marshal(g.config)
+		require.NoError(g.t, err)
+		process := exec.Command(os.Args[0])
+		process.Env = append(os.Environ(), childConfigVariable+"="+string(encoded))
+		process.ExtraFiles, process.Stderr = g.listeners[index:index+1], g.t.Output()
+		require.NoError(g.t, process.Start())
+		g.processes[index] = process
+	}
+}
+
+func (g *testGroup) killMembers(indexes ...int) {
+	for _, index := range indexes {
+		_ = g.processes[index].Process.Kill()
+	}
+	for _, index := range indexes {
+		_ = g.processes[index].Wait()
+	}
+}
+
+// tryIncrement reports whether the member committed, and fails the test if an earlier commit was lost.
+func (g *testGroup) tryIncrement(index int) bool {
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: g.tlsConfig, DisableKeepAlives: true}, Timeout: time.Second}
+	response, err := client.Get("https://" + g.config.Addresses[index] + "/increment")
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	count, err := strconv.Atoi(string(body))
+	if err != nil {
+		return false
+	}
+	require.Greater(g.t, count, g.lastCount, "a confirmed commit was lost")
+	g.lastCount = count
+	return true
+}
+
+// incrementOnLeader waits until one of the members commits, and returns its index.
+func (g *testGroup) incrementOnLeader(indexes ...int) int {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		for _, index := range indexes {
+			if g.tryIncrement(index) {
+				return index
+			}
+		}
+	}
+	require.FailNow(g.t, "no member committed")
+	return 0
+}
+
+// waitForLeaderAndFollowers returns the leader and the two followers, after they have had time to be promoted.
+func (g *testGroup) waitForLeaderAndFollowers() (leader, first, second int) {
+	g.incrementOnLeader(0, 1, 2)
+	time.Sleep(3 * time.Second)
+	leader = g.incrementOnLeader(0, 1, 2)
+	return leader, (leader + 1) % 3, (leader + 2) % 3
+}
+
+func (g *testGroup) requireNoCommit(indexes ...int) {
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		for _, index := range indexes {
+			require.False(g.t, g.tryIncrement(index), "member %d committed", index)
+		}
+	}
+}
+
+func TestSoleMemberKeepsCommitsAcrossKill(t *testing.T) {
+	group := startGroup(t, 1, true)
+	group.incrementOnLeader(0)
+	group.killMembers(0)
+	group.startMembers(0)
+	group.incrementOnLeader(0)
+}
+
+func TestEmptyGroupDoesNotBootstrapImplicitly(t *testing.T) {
+	startGroup(t, 3, false).requireNoCommit(0, 1, 2)
+}
+
+func TestFrozenLeaderCannotCommitAfterWaking(t *testing.T) {
+	group := startGroup(t, 3, true)
+	leader, first, second := group.waitForLeaderAndFollowers()
+	require.NoError(t, group.processes[leader].Process.Signal(syscall.SIGSTOP))
+	group.incrementOnLeader(first, second)
+	require.NoError(t, group.processes[leader].Process.Signal(syscall.SIGCONT))
+	group.requireNoCommit(leader)
+}
+
+func TestWipedMemberCatchesUpAndVotes(t *testing.T) {
+	group := startGroup(t, 3, true)
+	_, wiped, _ := group.waitForLeaderAndFollowers()
+	group.killMembers(wiped)
+	require.NoError(t, os.RemoveAll(group.getDirectory(wiped)))
+	group.startMembers(wiped)
+	leader, first, second := group.waitForLeaderAndFollowers()
+	group.killMembers(leader)
+	group.incrementOnLeader(first, second)
+}
+
+func TestRolledBackAndLaggingMembersWaitForLatestLog(t *testing.T) {
+	group := startGroup(t, 3, true)
+	leader, intact, lagging := group.waitForLeaderAndFollowers()
+	group.killMembers(lagging)
+	backup := filepath.Join(group.root, "backup")
+	require.NoError(t, exec.Command("cp", "-a", group.getDirectory(leader), backup).Run())
+	// Only the intact follower keeps this commit, and it may not know that the entry is committed.
+	group.incrementOnLeader(leader, intact)
+	group.killMembers(leader, intact)
+	require.NoError(t, os.RemoveAll(group.getDirectory(leader)))
+	require.NoError(t, os.Rename(backup, group.getDirectory(leader)))
+
+	group.startMembers(leader, lagging)
+	group.requireNoCommit(leader, lagging)
+	group.startMembers(intact)
+	group.incrementOnLeader(0, 1, 2)
+}

@@ -1,0 +1,101 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
+)
+
+const peerCallTimeout = 1500 * time.Millisecond
+
+// buildPeerURL returns a member's etcd peer URL: a Unix socket in the caller's working directory. etcd has no
+// dialer option and shares peer URLs among members, so a relative path is what lets each use its own proxy.
+func buildPeerURL(id string) url.URL { return url.URL{Scheme: "unix", Host: id + ":0"} }
+
+// startPeerProxies forwards etcd's requests for each peer to that peer's Handler, until ctx ends.
+func (m *Member) startPeerProxies(ctx context.Context) error {
+	if len(m.config.Peers) == 0 {
+		return nil
+	}
+	if err := errors.Join(os.Chmod(m.config.Directory, 0o700), os.Chdir(m.config.Directory)); err != nil {
+		return err
+	}
+	for id, peer := range m.config.Peers {
+		socketName := buildPeerURL(id).Host
+		if err := os.RemoveAll(socketName); err != nil {
+			return err
+		}
+		listener, err := net.Listen("unix", socketName)
+		if err != nil {
+			return err
+		}
+		proxy := httputil.NewSingleHostReverseProxy(buildHandlerURL(peer))
+		proxy.Transport = peer.Transport
+		proxy.FlushInterval = -1
+		// etcd reports an unreachable peer itself, once instead of once per message.
+		proxy.ErrorLog = log.New(io.Discard, "", 0)
+		server := &http.Server{Handler: proxy}
+		context.AfterFunc(ctx, func() { server.Close() })
+		go func() {
+			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+				m.config.Logger.Error("peer proxy stopped", "peer", id, "error", err)
+			}
+		}()
+	}
+	return nil
+}
+
+func buildHandlerURL(peer Peer) *url.URL {
+	return &url.URL{Scheme: "https", Host: peer.Address, Path: HandlerPath}
+}
+
+func (m *Member) newPeerClient(id string) hopcopyv1connect.MembershipServiceClient {
+	peer := m.config.Peers[id]
+	httpClient := &http.Client{Transport: peer.Transport, Timeout: peerCallTimeout}
+	return hopcopyv1connect.NewMembershipServiceClient(httpClient, buildHandlerURL(peer).String())
+}
+
+// queryPeers returns the status of each peer that answers.
+func (m *Member) queryPeers(ctx context.Context) map[string]*hopcopyv1.MemberStatus {
+	var (
+		mutex sync.Mutex
+		calls sync.WaitGroup
+	)
+	statuses := map[string]*hopcopyv1.MemberStatus{}
+	for id := range m.config.Peers {
+		calls.Go(func() {
+			if response, err := m.newPeerClient(id).GetMemberStatus(ctx, connect.NewRequest(&emptypb.Empty{})); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				statuses[id] = response.Msg
+			}
+		})
+	}
+	calls.Wait()
+	return statuses
+}
+
+func (m *Member) requestPromotion(ctx context.Context, replica *replica) {
+	leaderID, ok := findLeader(m.queryPeers(ctx))
+	if !ok {
+		return
+	}
+	request := connect.NewRequest(&hopcopyv1.PromoteLearnerRequest{RaftId: uint64(replica.etcd.Server.MemberID())})
+	if _, err := m.newPeerClient(leaderID).PromoteLearner(ctx, request); err != nil {
+		m.config.Logger.Debug("learner is not promoted yet", "error", err)
+	}
+}
