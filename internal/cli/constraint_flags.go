@@ -43,7 +43,8 @@ type constraintFlags struct {
 	compression     string
 }
 
-func addConstraintFlags(command *cobra.Command) *constraintFlags {
+// addConstraintFlags requires a cap, a floor, a deadline or one of the alternativeFlags.
+func addConstraintFlags(command *cobra.Command, alternativeFlags ...string) *constraintFlags {
 	f := &constraintFlags{}
 	flags := command.Flags()
 	flags.Var(&f.maxCost, "max-cost", "copy as fast as possible for at most this many US dollars")
@@ -54,7 +55,7 @@ func addConstraintFlags(command *cobra.Command) *constraintFlags {
 	flags.StringArrayVar(&f.allowRegions, "allow-region", nil, "relay only through regions that match this `glob` (repeatable)")
 	flags.StringArrayVar(&f.denyRegions, "deny-region", nil, "never use regions that match this `glob` (repeatable)")
 	flags.StringVar(&f.compression, "compress", "auto", "auto or off")
-	command.MarkFlagsOneRequired("max-cost", "min-gbps", "deadline")
+	command.MarkFlagsOneRequired(append([]string{"max-cost", "min-gbps", "deadline"}, alternativeFlags...)...)
 	return f
 }
 

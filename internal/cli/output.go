@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"io"
+	"log/slog"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -35,4 +36,9 @@ func escapeText(text string) string {
 		}
 	}
 	return escaped.String()
+}
+
+// newLogger returns the structured logger of a long-running process.
+func newLogger(command *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
 }

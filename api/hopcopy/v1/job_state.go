@@ -1,0 +1,11 @@
+package hopcopyv1
+
+import "strings"
+
+// Name returns the state as users see it, such as "running".
+func (x JobState) Name() string { return strings.ToLower(strings.TrimPrefix(x.String(), "JOB_STATE_")) }
+
+// IsActive reports whether a job in this state may rent VMs.
+func (x JobState) IsActive() bool {
+	return x == JobState_JOB_STATE_LISTING || x == JobState_JOB_STATE_RUNNING
+}
