@@ -33,11 +33,15 @@ func (c *Conn) getSendPrice() units.USDPerGB {
 	}
 }
 
-// computeAvailable returns the money that this connection may still debit.
-func (c *Conn) computeAvailable() units.Money {
+// computeAvailable returns the money that this connection may still debit. Signalling between peers may use
+// a third of the control allowance, so that a gateway that waits for a grant does not appear dead.
+func (c *Conn) computeAvailable(isSignalling bool) units.Money {
 	balance := c.meter.computeBalance()
-	if c.control != nil {
+	switch {
+	case c.control != nil:
 		balance += c.meter.controlAllowance
+	case isSignalling:
+		balance += c.meter.controlAllowance / 3
 	}
 	return max(balance, 0)
 }

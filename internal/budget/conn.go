@@ -11,8 +11,12 @@ import (
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
-// minPieceBytes is the size below which a write is not split further when money is short.
-const minPieceBytes = 2 * units.KiB
+const (
+	// minPieceBytes is the size below which a write is not split further when money is short.
+	minPieceBytes = 2 * units.KiB
+	// maxSignallingBytes is the largest write that counts as a heartbeat or a confirmation.
+	maxSignallingBytes = units.KiB
+)
 
 // Conn is a connection that pays for what its own kernel sends. It belongs directly above the TCP socket.
 type Conn struct {
@@ -138,7 +142,7 @@ func (c *Conn) tryDebitWrite(size units.Bytes) (paid units.Bytes, fullCost units
 		wireBytes, hold := c.overhead.computeWireBytes(size), c.computeHold(size)
 		cost := c.getSendPrice().ComputeCost(wireBytes) + hold - c.held
 		fullCost = max(fullCost, cost)
-		if cost <= c.computeAvailable() {
+		if cost <= c.computeAvailable(size <= maxSignallingBytes) {
 			c.writtenBytes += size
 			c.setHold(hold)
 			c.chargeSent(wireBytes)
@@ -150,8 +154,8 @@ func (c *Conn) tryDebitWrite(size units.Bytes) (paid units.Bytes, fullCost units
 	}
 }
 
-// Read pays for the ACKs of what it receives. On a peer connection it blocks while the grant does not cover
-// them, which closes the receive window. On a control connection it never waits for money.
+// Read pays for the ACKs of what it receives. On a peer connection it blocks, which closes the receive window,
+// only when the signalling share of the control allowance is used up too. A control connection never waits.
 func (c *Conn) Read(buffer []byte) (int, error) {
 	if c.control != nil {
 		count, err := c.Conn.Read(buffer)
@@ -178,7 +182,7 @@ func (c *Conn) debitAcks() error {
 	cost := c.getSendPrice().ComputeCost(ackBytes)
 	c.meter.mutex.Unlock()
 	return c.meter.awaitDebit(context.Background(), cost, func() (bool, error) {
-		if err := c.checkUsable(c.readDeadline); err != nil || cost > c.computeAvailable() {
+		if err := c.checkUsable(c.readDeadline); err != nil || cost > c.computeAvailable(true) {
 			return false, err
 		}
 		c.unpaidReadBytes.Add(-readBytes)

@@ -2,8 +2,9 @@
 //
 // Money is debited before the socket write or store request that it pays for. The meter keeps
 //
-//	spent + held <= grant limit                      for peer traffic and store requests
-//	spent + held <= grant limit + control allowance  for control traffic
+//	spent + held <= grant limit                          for chunks and store requests
+//	spent + held <= grant limit + control allowance / 3  for ACKs and writes of up to 1 KiB to peers
+//	spent + held <= grant limit + control allowance      for control traffic
 //
 // Bytes that no call causes (handshakes, retransmissions, the coordinator's messages) are charged when they
 // are observed, whatever the balance.

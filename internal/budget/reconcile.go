@@ -92,7 +92,7 @@ func (c *Conn) reconcile() (overdrawn bool) {
 	charged := c.meter.spent - spentBefore
 	exceededHold := charged > c.held
 	c.setHold(max(c.held-charged, 0))
-	c.setHold(min(c.computeHold(0), c.held+c.computeAvailable()))
+	c.setHold(min(c.computeHold(0), c.held+c.computeAvailable(false)))
 	return exceededHold && c.control == nil && c.meter.computeBalance() < -c.meter.controlAllowance/2
 }
 
