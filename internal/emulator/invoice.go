@@ -1,0 +1,167 @@
+package emulator
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// maxLagFraction is the share of a run for which the emulator may lag while the run's timing stays valid.
+const maxLagFraction = 0.02
+
+// Invoice is the emulator's own count of what jobs were billed.
+type Invoice struct {
+	// TotalUSD is EgressUSD + VMUSD + RequestsUSD. It excludes Overhead.
+	TotalUSD  float64 `json:"total_usd"`
+	EgressUSD float64 `json:"egress_usd"`
+	VMUSD     float64 `json:"vm_usd"`
+	// RequestsUSD is the fees of store requests, and the in-region fee of the bytes that they moved.
+	RequestsUSD  float64       `json:"requests_usd"`
+	RequestCount int64         `json:"request_count"`
+	VMCount      int           `json:"vm_count"`
+	VMSeconds    float64       `json:"vm_seconds"`
+	Links        []LinkInvoice `json:"links"`
+	// Overhead is the traffic between the coordinators over the cluster's life. No job pays for it.
+	Overhead LinkInvoice `json:"overhead"`
+	// LagSeconds is the longest total time for which the emulator was behind schedule in one VM's life.
+	LagSeconds float64 `json:"lag_seconds"`
+	// TimingValid is false when the lag is so long that the profile's rates may not have been delivered.
+	TimingValid bool `json:"timing_valid"`
+}
+
+// LinkInvoice is the stream bytes of one direction between two regions, and their cost.
+type LinkInvoice struct {
+	Src   string      `json:"src"`
+	Dst   string      `json:"dst"`
+	Bytes units.Bytes `json:"bytes"`
+	USD   float64     `json:"usd"`
+}
+
+// ReadInvoice returns the invoice of one job, or of all jobs if jobID is empty. The emulator of directory
+// may be running or stopped. Each job's volume tiers start from the month-to-date usage of prices.
+func ReadInvoice(directory string, prices *profile.Profile, jobID string) (Invoice, error) {
+	recordsByJob, err := readRecordsByJob(directory)
+	if err != nil {
+		return Invoice{}, fmt.Errorf("read invoice: %w", err)
+	}
+	totals := invoiceTotals{volumes: map[profile.LinkKey]units.Bytes{}, linkCosts: map[profile.LinkKey]units.Money{}}
+	for recordedJobID, records := range recordsByJob {
+		if jobID != "" && jobID != recordedJobID {
+			continue
+		}
+		if err := totals.addJob(records, prices); err != nil {
+			return Invoice{}, fmt.Errorf("read invoice: job %s ran on another profile: %w", recordedJobID, err)
+		}
+	}
+	invoice := totals.buildInvoice()
+	if invoice.Overhead, err = readOverhead(directory, prices); err != nil {
+		return Invoice{}, fmt.Errorf("read invoice: %w", err)
+	}
+	return invoice, nil
+}
+
+func readRecordsByJob(directory string) (map[string][]vmRecord, error) {
+	entries, err := os.ReadDir(filepath.Join(directory, invoiceDirectory))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	recordsByJob := map[string][]vmRecord{}
+	for _, entry := range entries {
+		gatewayID, isRecord := strings.CutSuffix(entry.Name(), vmRecordSuffix)
+		if !isRecord {
+			continue
+		}
+		record, err := readVMRecord(buildRecordPath(directory, gatewayID))
+		if err != nil {
+			return nil, err
+		}
+		recordsByJob[record.JobID] = append(recordsByJob[record.JobID], record)
+	}
+	return recordsByJob, nil
+}
+
+func readOverhead(directory string, prices *profile.Profile) (LinkInvoice, error) {
+	overhead := LinkInvoice{Src: profile.ControlRegion, Dst: profile.ControlRegion}
+	counters, _, err := readCounters(buildOverheadPath(directory), overheadCounterCount)
+	if errors.Is(err, fs.ErrNotExist) {
+		return overhead, nil
+	}
+	if err != nil {
+		return overhead, err
+	}
+	overhead.Bytes = units.Bytes(counters[counterOverheadBytes])
+	overhead.USD = prices.CeilingPrice(overhead.Src, overhead.Dst).ComputeCost(overhead.Bytes).USD()
+	return overhead, nil
+}
+
+// invoiceTotals sums VM records in exact units.
+type invoiceTotals struct {
+	volumes                            map[profile.LinkKey]units.Bytes
+	linkCosts                          map[profile.LinkKey]units.Money
+	egressCost, vmCost, storeCost      units.Money
+	requestCount                       int64
+	vmCount                            int
+	totalLifetime, maxLifetime, maxLag time.Duration
+}
+
+func (t *invoiceTotals) addJob(records []vmRecord, prices *profile.Profile) error {
+	volumes := map[profile.LinkKey]units.Bytes{}
+	addVolume := func(src, dst string, size int64) {
+		if size > 0 {
+			volumes[profile.LinkKey{Src: src, Dst: dst}] += units.Bytes(size)
+		}
+	}
+	for _, record := range records {
+		region, counters := record.Region, record.counters
+		if _, err := prices.LookupRegion(region.Name); err != nil {
+			return err
+		}
+		lifetime := time.Duration(counters[counterLifetimeNanos])
+		t.vmCount++
+		t.vmCost += region.ComputeVMCost(lifetime)
+		t.totalLifetime += lifetime
+		t.maxLifetime = max(t.maxLifetime, lifetime)
+		t.maxLag = max(t.maxLag, time.Duration(counters[counterLagNanos]))
+		readCount, writeCount := counters[counterStoreReads], counters[counterStoreWrites]
+		t.requestCount += readCount + writeCount
+		t.storeCost += region.ComputeStoreCost(readCount, writeCount, units.Bytes(counters[counterStoreBytes]))
+		addVolume(profile.ControlRegion, region.Name, counters[counterBytesFromControl])
+		for index, receiver := range record.Receivers {
+			addVolume(region.Name, receiver, counters[counterFirstBytesSent+index])
+		}
+	}
+	for key, cost := range prices.ComputeEgressCosts(volumes) {
+		t.volumes[key] += volumes[key]
+		t.linkCosts[key] += cost
+		t.egressCost += cost
+	}
+	return nil
+}
+
+func (t *invoiceTotals) buildInvoice() Invoice {
+	links := make([]LinkInvoice, 0, len(t.volumes))
+	for _, key := range slices.SortedFunc(maps.Keys(t.volumes), profile.LinkKey.Compare) {
+		links = append(links, LinkInvoice{Src: key.Src, Dst: key.Dst, Bytes: t.volumes[key], USD: t.linkCosts[key].USD()})
+	}
+	return Invoice{
+		TotalUSD:     (t.egressCost + t.vmCost + t.storeCost).USD(),
+		EgressUSD:    t.egressCost.USD(),
+		VMUSD:        t.vmCost.USD(),
+		RequestsUSD:  t.storeCost.USD(),
+		RequestCount: t.requestCount,
+		VMCount:      t.vmCount,
+		VMSeconds:    t.totalLifetime.Seconds(),
+		Links:        links,
+		LagSeconds:   t.maxLag.Seconds(),
+		TimingValid:  t.maxLag.Seconds() <= maxLagFraction*t.maxLifetime.Seconds(),
+	}
+}

@@ -1,0 +1,114 @@
+package emulator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// blockDuration sizes the reads of a connection: larger blocks cost less CPU and make the rate burstier.
+	blockDuration = 20 * time.Millisecond
+	minBlockBytes = 1 << 10
+	maxBlockBytes = 256 << 10
+	// minSocketBufferBytes is one loopback segment. The kernel doubles it.
+	minSocketBufferBytes = 64 << 10
+	// maxBytesPerSecond stands for the rate of a path without limits.
+	maxBytesPerSecond = 1e10
+)
+
+var errTerminated = errors.New("the VM has terminated")
+
+// path applies the limits, faults and billing of one direction of one connection. One goroutine uses it.
+type path struct {
+	sender, receiver  *node
+	faults            *faultTable
+	delay             time.Duration
+	socketBufferBytes int
+	billedCounters    *counterFile
+	billedIndex       int
+	// A nil limiter is unlimited. incomingLimiter applies only under a fault that names the receiver.
+	connectionLimiter, outgoingLimiter, incomingLimiter, capacityLimiter *limiter
+
+	// applyCondition sets the remaining fields.
+	condition linkCondition
+	stages    []stage
+	// blockBytes bounds one read, and windowBytes bounds the bytes that are billed but not delivered.
+	blockBytes, windowBytes int
+}
+
+// stage is a limiter whose rate is multiplied by rateFactor for this path.
+type stage struct {
+	limiter    *limiter
+	rateFactor float64
+}
+
+func (p *path) applyCondition(condition linkCondition) {
+	p.condition = condition
+	p.stages = []stage{
+		{p.connectionLimiter, condition.senderFactor},
+		{p.outgoingLimiter, condition.senderFactor},
+		{p.sender.egress, 1},
+		{p.capacityLimiter, 1},
+		{p.receiver.ingress, 1},
+	}
+	if condition.receiverFactor > 0 && condition.receiverFactor < 1 {
+		p.stages = append(p.stages, stage{p.incomingLimiter, condition.receiverFactor})
+	}
+	p.stages = slices.DeleteFunc(p.stages, func(s stage) bool { return s.limiter == nil })
+	bytesPerSecond := maxBytesPerSecond
+	for _, s := range p.stages {
+		bytesPerSecond = min(bytesPerSecond, s.limiter.bytesPerSecond*s.rateFactor)
+	}
+	p.blockBytes = min(max(int(bytesPerSecond*blockDuration.Seconds()), minBlockBytes), maxBlockBytes)
+	p.windowBytes = int(bytesPerSecond*p.delay.Seconds()) + 4*p.blockBytes
+}
+
+// refreshCondition applies any change of the faults.
+func (p *path) refreshCondition() {
+	select {
+	case <-p.condition.stale:
+		p.applyCondition(p.faults.getCondition(p.sender, p.receiver))
+	default:
+	}
+}
+
+// waitUntilConnected blocks while the path is cut.
+func (p *path) waitUntilConnected(ctx context.Context) error {
+	for {
+		p.refreshCondition()
+		if !p.condition.cut {
+			return ctx.Err()
+		}
+		select {
+		case <-p.condition.stale:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// transmitBlock returns nil once block has passed every limit and is billed. A fault may modify block.
+func (p *path) transmitBlock(ctx context.Context, block []byte) error {
+	if err := p.waitUntilConnected(ctx); err != nil {
+		return err
+	}
+	// Stages are passed in sequence, like the queues of a real path. Reserving them all at once
+	// would leave a shared limit idle while the block waits for a slower one.
+	for _, s := range p.stages {
+		if err := s.limiter.admit(ctx, float64(len(block))/s.rateFactor); err != nil {
+			return err
+		}
+	}
+	if err := p.waitUntilConnected(ctx); err != nil {
+		return err
+	}
+	if !p.billedCounters.add(p.billedIndex, int64(len(block))) {
+		return errTerminated
+	}
+	if p.condition.corruption != nil && p.faults.consumeCorruption(p.sender, p.receiver) {
+		block[len(block)/2] ^= 1
+	}
+	return nil
+}

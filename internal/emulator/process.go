@@ -1,0 +1,61 @@
+package emulator
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/hopcopy/hopcopy/internal/profile"
+)
+
+// runGateway waits for the boot time, and then runs the VM's process until it exits or the VM is terminated.
+func (f *fleet) runGateway(running *vm) error {
+	if err := sleepContext(running.ctx, running.region.VMBootTime); err != nil {
+		return err
+	}
+	launch, err := protojson.Marshal(running.launch)
+	if err != nil {
+		return err
+	}
+	settings, err := json.Marshal(attachmentSettings{
+		Proxy:      f.network.getProxyAccess(running.node),
+		RecordPath: buildRecordPath(f.config.Directory, running.id),
+		StorePath:  f.buildStorePath(running.region),
+		StoreRead:  running.region.StoreRead,
+		StoreWrite: running.region.StoreWrite,
+	})
+	if err != nil {
+		return err
+	}
+	logPath := filepath.Join(f.config.Directory, logDirectory, running.id+".log")
+	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+
+	command := exec.CommandContext(running.ctx, f.config.Executable, "gateway", "--launch", "-")
+	command.Env = append(os.Environ(), attachmentVariable+"="+string(settings))
+	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(launch), logFile, logFile
+	command.SysProcAttr = buildProcessAttributes()
+	// Linux sends the parent-death signal when the thread that started the process exits.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := command.Start(); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	running.pid = command.Process.Pid
+	f.mutex.Unlock()
+	return command.Wait()
+}
+
+func (f *fleet) buildStorePath(region profile.Region) string {
+	return filepath.Join(f.config.Directory, storeDirectory, url.PathEscape(region.Name)+".limits")
+}

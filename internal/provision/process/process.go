@@ -1,0 +1,52 @@
+// Package process provisions gateways as local processes, which the emulator starts, bills and expires.
+package process
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/emulator"
+	"github.com/hopcopy/hopcopy/internal/provision"
+)
+
+type provisioner struct {
+	client *emulator.Client
+}
+
+// New returns a provisioner that rents VMs through client, which has a coordinator's credentials.
+func New(client *emulator.Client) provision.Provisioner { return provisioner{client: client} }
+
+func (p provisioner) StartGateway(ctx context.Context, launch *hopcopyv1.Launch) error {
+	_, err := p.client.API.StartVM(ctx, connect.NewRequest(launch))
+	if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeResourceExhausted {
+		return fmt.Errorf("%w: %w", provision.ErrNoCapacity, err)
+	}
+	return err
+}
+
+func (p provisioner) ExtendLease(ctx context.Context, gatewayID string, deadline time.Time) error {
+	request := &hopcopyv1.ExtendVMLeaseRequest{GatewayId: gatewayID, LeaseDeadlineUnixNanos: deadline.UnixNano()}
+	_, err := p.client.API.ExtendVMLease(ctx, connect.NewRequest(request))
+	return err
+}
+
+func (p provisioner) StopGateway(ctx context.Context, gatewayID string) error {
+	_, err := p.client.API.StopVM(ctx, connect.NewRequest(&hopcopyv1.StopVMRequest{GatewayId: gatewayID}))
+	return err
+}
+
+func (p provisioner) ListGateways(ctx context.Context) ([]string, error) {
+	status, err := p.client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	gatewayIDs := make([]string, len(status.Vms))
+	for index, vm := range status.Vms {
+		gatewayIDs[index] = vm.GatewayId
+	}
+	return gatewayIDs, nil
+}
