@@ -1,0 +1,35 @@
+package main
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/planner"
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/quote"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// job has either a cap or a floor.
+type job struct {
+	Source       string   `json:"source"`
+	Destinations []string `json:"destinations"`
+	SizeGB       float64  `json:"size_gb"`
+	MaxCostUSD   float64  `json:"max_cost"`
+	MinGbps      float64  `json:"min_gbps"`
+}
+
+// buildRequest returns the request of "hopcopy plan --reserve 0".
+func (j job) buildRequest(network *profile.Profile, strategy planner.Strategy) quote.Request {
+	spec := &hopcopyv1.JobSpec{
+		Source: &hopcopyv1.Location{Region: j.Source}, MinGbps: j.MinGbps, Strategy: string(strategy), ReserveFraction: proto.Float64(0),
+	}
+	for _, region := range j.Destinations {
+		spec.Destinations = append(spec.Destinations, &hopcopyv1.Location{Region: region})
+	}
+	if j.MaxCostUSD > 0 {
+		spec.MaxCostNanodollars = proto.Int64(int64(units.RoundUpUSD(j.MaxCostUSD)))
+	}
+	demand := &hopcopyv1.Demand{DestinationMask: 1<<len(j.Destinations) - 1, Payload: &hopcopyv1.Volume{Bytes: int64(j.SizeGB * float64(units.GB))}}
+	return quote.Request{Profile: network, Spec: spec, Demands: []*hopcopyv1.Demand{demand}}
+}

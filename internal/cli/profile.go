@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hopcopy/hopcopy/internal/profile"
+)
+
+const (
+	minScale = 1e-6
+	maxScale = 1e6
+)
+
+// loadProfile returns the profile of --profile, scaled by --scale.
+func (o *globalOptions) loadProfile() (*profile.Profile, error) {
+	if !(o.scale >= minScale && o.scale <= maxScale) {
+		return nil, wrapExitCode(exitUsage, fmt.Errorf("--scale is %v, expected %g to %g", o.scale, minScale, maxScale))
+	}
+	if o.profileDirectory == "" {
+		return profile.Builtin().Scale(o.scale), nil
+	}
+	network, err := profile.Load(o.profileDirectory)
+	if err != nil {
+		return nil, wrapExitCode(exitUsage, err)
+	}
+	return network.Scale(o.scale), nil
+}
+
+func newProfileCommand(options *globalOptions) *cobra.Command {
+	return newGroupCommand("profile", "Check and export profiles of regions, links and prices",
+		newProfileValidateCommand(options),
+		newProfileExportCommand(options),
+	)
+}
+
+func newProfileValidateCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "validate [DIRECTORY]",
+		Short:   "Check a profile, and name the file, line and cause of an error",
+		Example: "  hopcopy profile validate --profile ./my-profile",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) > 0 {
+				options.profileDirectory = arguments[0]
+			}
+			network, err := options.loadProfile()
+			if err != nil {
+				return err
+			}
+			return options.printProfileSummary(command, network)
+		},
+	}
+}
+
+func newProfileExportCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "export DIRECTORY",
+		Short:   "Write the profile in use to a new directory, with every optional column, for editing",
+		Example: "  hopcopy profile export ./my-profile",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			network, err := options.loadProfile()
+			if err != nil {
+				return err
+			}
+			if err := os.Mkdir(arguments[0], 0o755); err != nil {
+				return wrapExitCode(exitUsage, err)
+			}
+			if err := network.Save(arguments[0]); err != nil {
+				return err
+			}
+			return options.printProfileSummary(command, network)
+		},
+	}
+}
+
+func (o *globalOptions) printProfileSummary(command *cobra.Command, network *profile.Profile) error {
+	document := map[string]any{"valid": true, "regions": len(network.Regions), "links": len(network.Links), "tier_schedules": len(network.Tariff.Schedules)}
+	return o.printResult(command, document, func(output io.Writer) {
+		fmt.Fprintf(output, "Valid profile: %d regions, %d links, %d tier schedules.\n", len(network.Regions), len(network.Links), len(network.Tariff.Schedules))
+	})
+}

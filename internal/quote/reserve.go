@@ -1,0 +1,93 @@
+package quote
+
+import (
+	"math"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/planner"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// A stated minimum cap exceeds the least acceptable one by these margins, because listing spend and
+	// the sampled compression ratio vary between runs.
+	rerunCostFraction  = 0.005
+	rerunSpendFraction = 0.5
+	rerunVMTime        = 2 * time.Second
+	// overrunVMTime is the delay, beyond twice the planned time, that the cap of a job with only a floor covers.
+	overrunVMTime = 30 * time.Second
+)
+
+func addFraction(amount units.Money, fraction float64) units.Money {
+	return amount + units.Money(math.Ceil(float64(amount)*fraction))
+}
+
+// removeFraction is the inverse of addFraction.
+func removeFraction(amount units.Money, fraction float64) units.Money {
+	return amount - units.Money(float64(amount)*fraction/(1+fraction))
+}
+
+// computeMaxCeiling returns the highest ceiling cost of an acceptable plan.
+func (c *calculator) computeMaxCeiling() units.Money {
+	maxCost, _ := c.getCap()
+	minimum, _ := c.getReserveFractions()
+	return removeFraction(maxCost-c.Spent, minimum)
+}
+
+// computePlanBudget returns the ceiling cost that a plan may spend on speed. When the cap is too tight for the
+// preferred reserve, the automatic reserve takes half of what remains above the cheapest plan.
+func (c *calculator) computePlanBudget(cheapest *planner.Plan) units.Money {
+	maxCost, _ := c.getCap()
+	_, preferred := c.getReserveFractions()
+	tightBudget := cheapest.Cost.Ceiling
+	if c.hasAutomaticReserve() {
+		tightBudget = (tightBudget + c.computeMaxCeiling()) / 2
+	}
+	return min(c.computeMaxCeiling(), max(tightBudget, removeFraction(maxCost-c.Spent, preferred)))
+}
+
+// computeDelayCost returns the cost of keeping the VMs of plan for delay.
+func (c *calculator) computeDelayCost(plan *planner.Plan, delay time.Duration) units.Money {
+	var price units.USDPerHour
+	for _, region := range c.Profile.Regions {
+		price += units.USDPerHour(plan.VMs[region.Name]) * (region.VMPrice + c.problem.Reserve.ControlPrice)
+	}
+	return price.ComputeCost(delay)
+}
+
+// computeMinCap returns a cap under which a rerun of the job, or its resumption, accepts plan.
+func (c *calculator) computeMinCap(plan *planner.Plan) units.Money {
+	fraction, preferred := c.getReserveFractions()
+	spent, delay := addFraction(c.Spent, rerunSpendFraction), rerunVMTime
+	if c.IsAdmitted {
+		// A paused job rents its VMs again, and should not pause at its first retry.
+		fraction, spent = preferred, c.Spent
+		delay += startupTime + c.problem.Reserve.Lease
+	}
+	amount := spent + addFraction(c.computeRestartCeiling(plan), fraction)
+	if c.hasAutomaticReserve() || c.Spent > 0 {
+		amount += units.Money(float64(plan.Cost.Ceiling)*rerunCostFraction) + c.computeDelayCost(plan, delay)
+	}
+	return min(amount, units.MaxMoney)
+}
+
+// computeRestartCeiling returns the ceiling cost of plan after a pause has released the live VMs.
+// Before admission, Spent already holds what a rerun pays to start them.
+func (c *calculator) computeRestartCeiling(plan *planner.Plan) units.Money {
+	if !c.IsAdmitted {
+		return plan.Cost.Ceiling
+	}
+	restarted := *c.problem
+	restarted.LiveVMs = nil
+	return restarted.ComputeCost(plan).Ceiling
+}
+
+// computeDefaultCap returns the cap of a job that has only a floor: the quote plus the whole reserve.
+func (c *calculator) computeDefaultCap(plan *planner.Plan) units.Money {
+	_, preferred := c.getReserveFractions()
+	amount := c.Spent + addFraction(plan.Cost.Ceiling, preferred)
+	if c.hasAutomaticReserve() {
+		amount += c.computeDelayCost(plan, plan.TransferTime) + c.computeDelayCost(plan, overrunVMTime)
+	}
+	return min(amount, units.MaxMoney)
+}
