@@ -59,8 +59,8 @@ func newInventoryReader() *inventoryReader {
 }
 
 // fetchPages stays one page ahead of matchObject, until the last page, an error or the end of ctx.
-func (r *inventoryReader) fetchPages(ctx context.Context, destination Destination, salt uint64) {
-	request := &hopcopyv1.ListInventoryRequest{Limit: firstPageLimit, Salt: salt}
+func (r *inventoryReader) fetchPages(ctx context.Context, destination Destination, startAfter []byte, salt uint64) {
+	request := &hopcopyv1.ListInventoryRequest{StartAfter: startAfter, Limit: firstPageLimit, Salt: salt}
 	for request != nil {
 		page, err := destination.ListInventory(ctx, request)
 		if length := len(page.GetFingerprints()); length%fingerprintSize != 0 {

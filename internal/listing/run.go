@@ -58,7 +58,7 @@ type matchedBatch struct {
 // It returns nil only after it has emitted the batch that covers the source's last key.
 func Run(ctx context.Context, config Config) error {
 	batches := pipeline.Batch(config.listSource, batchEntryCount, batchTextBytes, func(e manifest.Entry) int { return e.CountTextBytes() })
-	matched := matchInventories(pipeline.Prefetch(batches, listWindow), config.Destinations)
+	matched := config.matchInventories(pipeline.Prefetch(batches, listWindow))
 
 	reconciler := NewReconciler(config.Source, config.Destinations, config.Layout)
 	reconciled := pipeline.Map(matched, inspectWindow, func(ctx context.Context, batch matchedBatch) ([]manifest.Entry, error) {
@@ -99,7 +99,7 @@ func (c *Config) listSource(ctx context.Context, emit func(manifest.Entry) error
 }
 
 // matchInventories sets the NeedMask of each entry from the destinations' inventories.
-func matchInventories(batches pipeline.Stream[[]manifest.Entry], destinations []Destination) pipeline.Stream[matchedBatch] {
+func (c *Config) matchInventories(batches pipeline.Stream[[]manifest.Entry]) pipeline.Stream[matchedBatch] {
 	return func(ctx context.Context, emit func(matchedBatch) error) error {
 		var fetchers sync.WaitGroup
 		defer fetchers.Wait()
@@ -107,10 +107,10 @@ func matchInventories(batches pipeline.Stream[[]manifest.Entry], destinations []
 		defer cancel()
 
 		salt := rand.Uint64()
-		inventories := make([]*inventoryReader, len(destinations))
-		for i, destination := range destinations {
+		inventories := make([]*inventoryReader, len(c.Destinations))
+		for i, destination := range c.Destinations {
 			inventories[i] = newInventoryReader()
-			fetchers.Go(func() { inventories[i].fetchPages(ctx, destination, salt) })
+			fetchers.Go(func() { inventories[i].fetchPages(ctx, destination, c.Checkpoint.GetLastKey(), salt) })
 		}
 		return batches(ctx, func(entries []manifest.Entry) error {
 			batch := matchedBatch{entries, map[int]uint32{}}

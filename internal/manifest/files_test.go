@@ -1,0 +1,97 @@
+package manifest
+
+import (
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/fakestore"
+)
+
+func newSegment(key string) Segment {
+	return Segment{Entries: []Entry{{Object: store.Object{Key: key}}}}
+}
+
+func writeTestSegment(t *testing.T, work store.Metadata, index, attempt uint64, key string) []byte {
+	digest, err := WriteSegment(t.Context(), work, "job", 1, index, attempt, newSegment(key))
+	require.NoError(t, err)
+	return digest
+}
+
+// describePass returns the key and failure of each entry.
+func describePass(t *testing.T, work store.Metadata) (descriptions []string, err error) {
+	for segment, err := range ReadPass(t.Context(), work, "job", 1) {
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range segment.Entries {
+			descriptions = append(descriptions, strings.TrimSpace(entry.Key+" "+entry.Failure))
+		}
+	}
+	return descriptions, nil
+}
+
+func TestReadSegmentReportsMissingCorruptAndSubstitutedFiles(t *testing.T) {
+	ctx, work := t.Context(), fakestore.New()
+	digest := writeTestSegment(t, work, 0, 1, "a")
+	segment, err := ReadSegment(ctx, work, "job", 1, 0, digest)
+	require.NoError(t, err)
+	require.Equal(t, newSegment("a"), segment)
+
+	_, err = ReadSegment(ctx, work, "job", 2, 0, digest)
+	require.ErrorIs(t, err, ErrSegmentLost)
+	for _, content := range [][]byte{nil, EncodeSegment(newSegment("b"))} {
+		require.NoError(t, work.WriteMetadata(ctx, formatSegmentName("job", 1, 0, digest), content))
+		_, err = ReadSegment(ctx, work, "job", 1, 0, digest)
+		require.ErrorIs(t, err, ErrSegmentLost)
+	}
+
+	work.Intercept = func(string, string) error { return store.ErrUnavailable }
+	_, err = ReadSegment(ctx, work, "job", 1, 0, digest)
+	require.ErrorIs(t, err, store.ErrUnavailable)
+	require.NotErrorIs(t, err, ErrSegmentLost)
+}
+
+func TestReadPassSkipsUncommittedSegmentsOfEarlierAttempts(t *testing.T) {
+	work := fakestore.New()
+	for index, key := range map[uint64]string{0: "a", 1: "stale", 2: "stale", 3: "stale", 5: "stale"} {
+		writeTestSegment(t, work, index, 1, key)
+	}
+	writeTestSegment(t, work, 1, 2, "b")
+	writeTestSegment(t, work, 2, 2, "c")
+	descriptions, err := describePass(t, work)
+	require.NoError(t, err)
+	require.Equal(t, []string{"a", "b", "c"}, descriptions)
+
+	writeTestSegment(t, work, 4, 2, "e")
+	_, err = describePass(t, work)
+	require.ErrorIs(t, err, ErrSegmentLost)
+}
+
+func TestReadPassMergesTheFailuresOfTheLastLease(t *testing.T) {
+	work := fakestore.New()
+	writeTestSegment(t, work, 0, 1, "a")
+	for _, lease := range []struct {
+		failed   []Entry
+		expected string
+	}{
+		{[]Entry{{Object: store.Object{Key: "a"}, Failure: "vanished"}}, "a vanished"},
+		{nil, "a"},
+	} {
+		require.NoError(t, WriteFailures(t.Context(), work, "job", 1, 0, lease.failed))
+		descriptions, err := describePass(t, work)
+		require.NoError(t, err)
+		require.Equal(t, []string{lease.expected}, descriptions)
+	}
+}
+
+func TestSetFailureBoundsTheCauseAndKeepsItsEnd(t *testing.T) {
+	var entry Entry
+	entry.SetFailure("open \xff" + strings.Repeat("é", 4000) + ": permission denied")
+	require.True(t, utf8.ValidString(entry.Failure))
+	require.LessOrEqual(t, len(entry.Failure), maxFailureBytes+len("..."))
+	require.True(t, strings.HasSuffix(entry.Failure, "permission denied"))
+}
