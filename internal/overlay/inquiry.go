@@ -1,0 +1,209 @@
+package overlay
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// queryRetryInterval is the time after which an unanswered query is repeated.
+	queryRetryInterval = 750 * time.Millisecond
+	// queryTimeout is the time after which a silent gateway is assumed to hold nothing. It exceeds
+	// the time that the coordinator takes to remove a frozen gateway.
+	queryTimeout = 10 * time.Second
+	// minResendBackoff doubles with each resend of one chunk, up to maxOverdueTimeout.
+	minResendBackoff = 100 * time.Millisecond
+
+	initialOverdueTimeout = 1500 * time.Millisecond
+	minOverdueTimeout     = 300 * time.Millisecond
+	maxOverdueTimeout     = 10 * time.Second
+)
+
+// recoveryState is a source gateway's state for loss detection.
+type recoveryState struct {
+	latency latencyEstimator
+	// sequence numbers the next batch of queries.
+	sequence    uint64
+	resentBytes units.Bytes
+	resentCost  units.Money
+}
+
+// A latencyEstimator smooths acknowledgement latencies as TCP smooths round-trip times.
+type latencyEstimator struct {
+	mean, deviation time.Duration
+}
+
+func (e *latencyEstimator) addSample(sample time.Duration) {
+	if e.mean == 0 {
+		e.mean, e.deviation = sample, sample/2
+	}
+	e.deviation += ((sample - e.mean).Abs() - e.deviation) / 4
+	e.mean += (sample - e.mean) / 8
+}
+
+// computeTimeout returns the latency above which a chunk is overdue.
+func (e *latencyEstimator) computeTimeout() time.Duration {
+	if e.mean == 0 {
+		return initialOverdueTimeout
+	}
+	return min(max(e.mean*3/2+4*e.deviation, minOverdueTimeout), maxOverdueTimeout)
+}
+
+// tracking is the part of a delivery that detects its loss.
+type tracking struct {
+	// regions lists every region that the chunk has been routed through.
+	regions  []string
+	sendTime time.Time
+	// overdueTime is when the next inquiry starts.
+	overdueTime time.Time
+	inquiry     *inquiry
+	resendCount int
+	// wasRejected means that retained copies may be corrupt, so only the source may resend.
+	wasRejected bool
+}
+
+// An inquiry is one round of asking every gateway that may hold a chunk.
+//
+// The answers are not a consistent snapshot: a chunk can move from a gateway that has not
+// answered to one that has. The receiver's generation then differs in the next round. A chunk
+// is therefore lost only if two consecutive rounds find it pending nowhere, with equal generations.
+type inquiry struct {
+	// Reports with a sequence below firstSequence answer an earlier round.
+	firstSequence uint64
+	startTime     time.Time
+	queryTime     time.Time
+	unanswered    []gatewayKey
+	holdings      map[gatewayKey]*hopcopyv1.ChunkHolding
+	// previousHoldings and previousLostMask are the result of the preceding round, if any.
+	previousHoldings map[gatewayKey]*hopcopyv1.ChunkHolding
+	previousLostMask uint32
+}
+
+// suspectLoss advances the next inquiry, subject to the backoff between resends.
+func (t *tracking) suspectLoss(now time.Time) {
+	t.overdueTime = now
+	if t.resendCount > 0 {
+		t.overdueTime = t.sendTime.Add(computeBackoff(minResendBackoff, t.resendCount-1, maxOverdueTimeout))
+	}
+}
+
+// computeBackoff returns base doubled attemptCount times, but at most limit.
+func computeBackoff(base time.Duration, attemptCount int, limit time.Duration) time.Duration {
+	const maxDoublings = 16
+	return min(base<<min(attemptCount, maxDoublings), limit)
+}
+
+// restartInquiries reacts to the departure of a gateway, which may have held any open chunk or
+// its acknowledgement, and to new paths, which may reach a destination that was cut off.
+func (n *Node) restartInquiries(now time.Time) {
+	for _, d := range n.source.deliveries.entries {
+		d.inquiry, d.overdueTime = nil, now
+	}
+}
+
+func (n *Node) startInquiry(d *delivery, now time.Time) {
+	d.inquiry = &inquiry{
+		firstSequence: n.recovery.sequence,
+		startTime:     now,
+		unanswered:    []gatewayKey{n.key},
+		holdings:      map[gatewayKey]*hopcopyv1.ChunkHolding{},
+	}
+	for _, region := range d.regions {
+		d.inquiry.unanswered = append(d.inquiry.unanswered, n.view.peersByRegion[region]...)
+	}
+}
+
+// advanceInquiries starts inquiries for overdue chunks, and sends each gateway one query.
+func (n *Node) advanceInquiries(now time.Time) {
+	queries := map[gatewayKey]map[uint64]uint32{}
+	for _, d := range n.source.deliveries.entries {
+		if d.missingMask&^d.unsentMask == 0 {
+			continue
+		}
+		if d.inquiry == nil && !now.Before(d.overdueTime) {
+			n.startInquiry(d, now)
+			// The interval grows with the chunk's age, so a long stall costs few queries.
+			d.overdueTime = now.Add(min(max(n.recovery.latency.computeTimeout(), now.Sub(d.sendTime)/2), maxOverdueTimeout))
+		} else if d.inquiry != nil && now.Sub(d.inquiry.startTime) >= queryTimeout {
+			n.concludeInquiry(d, now)
+		}
+		if d.inquiry == nil || now.Sub(d.inquiry.queryTime) < queryRetryInterval {
+			continue
+		}
+		d.inquiry.queryTime = now
+		for _, key := range d.inquiry.unanswered {
+			if queries[key] == nil {
+				queries[key] = map[uint64]uint32{}
+			}
+			queries[key][d.id] = d.missingMask
+		}
+	}
+	for key, missingMasks := range queries {
+		n.sendMessage(key, &hopcopyv1.OverlayMessage{Body: &hopcopyv1.OverlayMessage_HoldingQuery{
+			HoldingQuery: &hopcopyv1.HoldingQuery{Sequence: n.recovery.sequence, MissingMasks: missingMasks},
+		}})
+	}
+	n.recovery.sequence++
+}
+
+func (n *Node) handleHoldingReport(sender gatewayKey, report *hopcopyv1.HoldingReport) {
+	now := time.Now()
+	for _, holding := range report.GetHoldings() {
+		d := n.source.deliveries.entries[holding.GetChunkId()]
+		if d == nil || d.inquiry == nil || report.GetSequence() < d.inquiry.firstSequence ||
+			!slices.Contains(d.inquiry.unanswered, sender) {
+			continue
+		}
+		d.inquiry.holdings[sender] = holding
+		if d.inquiry.unanswered = removeElement(d.inquiry.unanswered, sender); len(d.inquiry.unanswered) == 0 {
+			n.concludeInquiry(d, now)
+		}
+	}
+}
+
+// concludeInquiry ends a round, and starts a confirming round or a resend if the chunk seems lost.
+func (n *Node) concludeInquiry(d *delivery, now time.Time) {
+	round := d.inquiry
+	d.inquiry = nil
+	lostMask := n.findLostDestinations(d.missingMask&^d.unsentMask, round.holdings)
+	if lostMask == 0 {
+		return
+	}
+	isStable := maps.EqualFunc(round.holdings, round.previousHoldings, func(a, b *hopcopyv1.ChunkHolding) bool {
+		return a.GetGeneration() == b.GetGeneration()
+	})
+	if isStable && lostMask&^round.previousLostMask == 0 {
+		n.resendChunk(d, lostMask, round.holdings, now)
+		return
+	}
+	n.startInquiry(d, now)
+	d.inquiry.previousHoldings, d.inquiry.previousLostMask = round.holdings, lostMask
+}
+
+// findLostDestinations returns the destinations in mask for which no gateway has the chunk
+// pending or acknowledged. It omits a destination none of whose gateways answered, because the
+// acknowledgement of a resend could not arrive either.
+func (n *Node) findLostDestinations(mask uint32, holdings map[gatewayKey]*hopcopyv1.ChunkHolding) uint32 {
+	answeredRegions := map[string]bool{n.config.Region: true}
+	for key, holding := range holdings {
+		mask &^= holding.GetPendingMask() | holding.GetAcknowledgedMask()
+		answeredRegions[n.view.peers[key].GetRegion()] = true
+	}
+	for destinationIndex := range iterateMask(mask) {
+		if !answeredRegions[n.view.getDestinationRegion(destinationIndex)] {
+			mask &^= 1 << destinationIndex
+		}
+	}
+	return mask
+}
+
+// trackTransmission records that the source or a holder sends d over t, and returns the header.
+func (n *Node) trackTransmission(d *delivery, t *tree, now time.Time) header {
+	d.regions = t.appendRegions(d.regions)
+	d.sendTime, d.overdueTime, d.inquiry = now, now.Add(n.recovery.latency.computeTimeout()), nil
+	return header{origin: n.key, chunkID: d.id, watermark: n.source.deliveries.watermark, tree: t}
+}

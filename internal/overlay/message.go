@@ -1,0 +1,126 @@
+package overlay
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+const (
+	// messageTimeout, plus the estimated transfer time, bounds the wait for a next hop.
+	messageTimeout = 30 * time.Second
+	// minMessageBytesPerSecond is a pessimistic rate for one connection. It delays the
+	// retransmission of a large message that may still be in transit.
+	minMessageBytesPerSecond = 100_000
+)
+
+func estimateTransferTime(size int) time.Duration {
+	return time.Duration(size) * time.Second / minMessageBytesPerSecond
+}
+
+func checkMessageSize(name string, data []byte) error {
+	if len(data) > int(MaxMessageBytes) {
+		return fmt.Errorf("%s has %d bytes, expected at most %d", name, len(data), MaxMessageBytes)
+	}
+	return nil
+}
+
+// sendMessage sends message to target asynchronously, with no guarantee of delivery.
+func (n *Node) sendMessage(target gatewayKey, message *hopcopyv1.OverlayMessage) {
+	if n.isClosed() {
+		return
+	}
+	message.Sender, message.Target = uint64(n.key), uint64(target)
+	n.workers.Go(func() {
+		if target == n.key {
+			n.withLock(func() { n.handleMessage(message) })
+		} else {
+			n.runMessageSend(message)
+		}
+	})
+}
+
+// runMessageSend passes message to its next hop. It waits for a topology that has the
+// target, because a reply can be ready before the topology that introduces the requester.
+func (n *Node) runMessageSend(message *hopcopyv1.OverlayMessage) {
+	ctx, cancel := context.WithTimeout(n.ctx, messageTimeout+estimateTransferTime(proto.Size(message)))
+	defer cancel()
+	target := gatewayKey(message.GetTarget())
+	v, err := n.waitForView(ctx, func() bool { return n.view.peers[target] != nil || n.departedPeers[target] })
+	if err != nil || v.peers[target] == nil {
+		return
+	}
+	if gatewayKey(message.GetSender()) == n.key {
+		message.ViaRegions = v.listMessageRelays(n.config.Region, v.peers[target].GetRegion())
+	}
+	nextHop := n.popNextHop(v, message)
+	data, err := proto.Marshal(message)
+	if err == nil {
+		err = n.transport.SendMessage(ctx, nextHop.GetId(), data)
+	}
+	if err != nil {
+		n.config.Logger.Debug("overlay message dropped", "next_hop", nextHop.GetId(), "error", err)
+	}
+}
+
+// popNextHop removes the next region with reachable peers from the path of message, and returns
+// a random one, so that a retransmission is likely to avoid a frozen gateway. It needs no mutex.
+func (n *Node) popNextHop(v *view, message *hopcopyv1.OverlayMessage) *hopcopyv1.Peer {
+	for len(message.ViaRegions) > 0 {
+		keys := slices.DeleteFunc(slices.Clone(v.peersByRegion[message.ViaRegions[0]]), func(key gatewayKey) bool {
+			return !n.transport.IsReachable(v.peers[key].GetId())
+		})
+		message.ViaRegions = message.ViaRegions[1:]
+		if len(keys) > 0 {
+			return v.peers[keys[rand.IntN(len(keys))]]
+		}
+	}
+	return v.peers[gatewayKey(message.GetTarget())]
+}
+
+func (n *Node) receiveMessage(fromID string, data []byte) {
+	message := &hopcopyv1.OverlayMessage{}
+	if err := proto.Unmarshal(data, message); err != nil {
+		n.config.Logger.Warn("malformed overlay message dropped", "peer", fromID, "error", err)
+		return
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	switch {
+	case n.isClosed():
+	case gatewayKey(message.GetTarget()) == n.key:
+		n.handleMessage(message)
+	default:
+		n.workers.Go(func() { n.runMessageSend(message) })
+	}
+}
+
+func (n *Node) handleMessage(message *hopcopyv1.OverlayMessage) {
+	sender := gatewayKey(message.GetSender())
+	switch body := message.GetBody().(type) {
+	case *hopcopyv1.OverlayMessage_ChunkResults:
+		n.handleChunkResults(body.ChunkResults)
+	case *hopcopyv1.OverlayMessage_HoldingQuery:
+		n.handleHoldingQuery(sender, body.HoldingQuery)
+	case *hopcopyv1.OverlayMessage_HoldingReport:
+		n.handleHoldingReport(sender, body.HoldingReport)
+	case *hopcopyv1.OverlayMessage_ResendOrder:
+		n.handleResendOrder(body.ResendOrder)
+	case *hopcopyv1.OverlayMessage_ReleaseQuery:
+		n.handleReleaseQuery(sender)
+	case *hopcopyv1.OverlayMessage_ReleaseNotice:
+		n.handleReleaseNotice(sender, body.ReleaseNotice)
+	case *hopcopyv1.OverlayMessage_Call:
+		n.handleCall(sender, body.Call)
+	case *hopcopyv1.OverlayMessage_CallProbe:
+		n.sendCallStatus(sender, body.CallProbe.GetCallId())
+	case *hopcopyv1.OverlayMessage_CallStatus:
+		n.handleCallStatus(sender, body.CallStatus)
+	}
+}

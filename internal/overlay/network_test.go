@@ -1,0 +1,299 @@
+package overlay
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/budget"
+	"github.com/hopcopy/hopcopy/internal/buffer"
+	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/transport"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	testChunkBytes = 256 * units.KiB
+	testLinkPrice  = 0.02
+	testTimeout    = 2 * time.Minute
+)
+
+// A testNetwork runs gateways on loopback. A gateway's ID is "REGION-NUMBER", and the source region is "source".
+type testNetwork struct {
+	t            *testing.T
+	authority    *pki.Authority
+	destinations []string
+	chunkBytes   units.Bytes
+	bufferBytes  units.Bytes
+	// beforeChunk runs at the start of each chunk handler.
+	beforeChunk func(ctx context.Context, gatewayID string) error
+	handleCall  func(ctx context.Context, gatewayID string, request []byte) ([]byte, error)
+
+	nodes        map[string]*Node
+	updaters     map[string]func(*hopcopyv1.Topology)
+	peers        []*hopcopyv1.Peer
+	routes       []*hopcopyv1.Route
+	messagePaths []*hopcopyv1.RegionPath
+
+	wireBytes    atomic.Int64
+	handledCount atomic.Int64
+}
+
+func newTestNetwork(t *testing.T, destinations ...string) *testNetwork {
+	t.Parallel()
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	return &testNetwork{
+		t: t, authority: authority, destinations: destinations, chunkBytes: testChunkBytes, bufferBytes: 128 * units.MiB,
+		beforeChunk: func(context.Context, string) error { return nil },
+		nodes:       map[string]*Node{}, updaters: map[string]func(*hopcopyv1.Topology){},
+	}
+}
+
+// A countingConn counts the stream bytes of both directions.
+type countingConn struct {
+	*net.TCPConn
+	byteCount *atomic.Int64
+}
+
+func (c countingConn) Read(data []byte) (int, error) {
+	count, err := c.TCPConn.Read(data)
+	c.byteCount.Add(int64(count))
+	return count, err
+}
+
+func (c countingConn) Write(data []byte) (int, error) {
+	c.byteCount.Add(int64(len(data)))
+	return c.TCPConn.Write(data)
+}
+
+func (w *testNetwork) dialPeer(ctx context.Context, _, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return countingConn{conn.(*net.TCPConn), &w.wireBytes}, nil
+}
+
+func (w *testNetwork) addPeer(gatewayID string) transport.Config {
+	credentials, err := w.authority.IssueCredentials(pki.Identity{Role: pki.RoleGateway, Name: gatewayID, JobID: "job"})
+	require.NoError(w.t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(w.t, err)
+	meter := budget.NewMeter(0)
+	meter.ApplyGrant(1, math.MaxInt64/2)
+	region, _, _ := strings.Cut(gatewayID, "-")
+	w.peers = append(w.peers, &hopcopyv1.Peer{Id: gatewayID, Region: region, Address: listener.Addr().String()})
+	return transport.Config{
+		Credentials: credentials, Region: region, Listener: listener, Dial: w.dialPeer, Meter: meter,
+		BufferBytes: w.bufferBytes, Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+func (w *testNetwork) startGateways(gatewayIDs ...string) {
+	for _, gatewayID := range gatewayIDs {
+		base := w.addPeer(gatewayID)
+		node, err := NewNode(Config{
+			Credentials: base.Credentials, Region: base.Region, Listener: base.Listener, Dial: base.Dial, Meter: base.Meter,
+			BufferBytes: base.BufferBytes, Logger: base.Logger, FullPoolWindows: true,
+			HandleChunk: func(ctx context.Context, _ int, payload []byte) ([]byte, error) {
+				if err := w.beforeChunk(ctx, gatewayID); err != nil {
+					return nil, err
+				}
+				assert.Len(w.t, payload, int(w.chunkBytes))
+				assert.Equal(w.t, payload[:8], payload[len(payload)-8:])
+				w.handledCount.Add(1)
+				return bytes.Clone(payload[:8]), nil
+			},
+			HandleCall: func(ctx context.Context, _ int, request []byte) ([]byte, error) {
+				return w.handleCall(ctx, gatewayID, request)
+			},
+		})
+		require.NoError(w.t, err)
+		w.t.Cleanup(node.Close)
+		w.nodes[gatewayID], w.updaters[gatewayID] = node, node.Update
+	}
+}
+
+// interceptMessages routes all messages between the source and region through a gateway that
+// forwards countCopies(message) copies of each. Calls of countCopies are serialized.
+func (w *testNetwork) interceptMessages(region string, countCopies func(*hopcopyv1.OverlayMessage) int) {
+	var mutex sync.Mutex
+	mutex.Lock()
+	defer mutex.Unlock()
+	var node *transport.Node
+	config := w.addPeer("interceptor-1")
+	var peers map[gatewayKey]*hopcopyv1.Peer
+	config.HandleMessage = func(_ string, data []byte) {
+		message := &hopcopyv1.OverlayMessage{}
+		assert.NoError(w.t, proto.Unmarshal(data, message))
+		mutex.Lock()
+		defer mutex.Unlock()
+		for range countCopies(message) {
+			_ = node.SendMessage(w.t.Context(), peers[gatewayKey(message.GetTarget())].GetId(), data)
+		}
+	}
+	node = transport.NewNode(config)
+	w.t.Cleanup(node.Close)
+	w.updaters["interceptor-1"] = func(topology *hopcopyv1.Topology) {
+		node.Update(topology)
+		mutex.Lock()
+		defer mutex.Unlock()
+		peers = newView(topology).peers
+	}
+	w.messagePaths = append(w.messagePaths, &hopcopyv1.RegionPath{Regions: []string{"source", "interceptor", region}})
+}
+
+// newRoute builds a route from paths such as "source>relay>east".
+func newRoute(gbps float64, mask uint32, paths ...string) *hopcopyv1.Route {
+	planned := &hopcopyv1.Route{Gbps: gbps, DestinationMask: mask}
+	for _, path := range paths {
+		regions := strings.Split(path, ">")
+		for index, region := range regions[1:] {
+			planned.Links = append(planned.Links, &hopcopyv1.Link{Src: regions[index], Dst: region, UsdPerGb: testLinkPrice})
+		}
+	}
+	return planned
+}
+
+// publishRoutes sends every gateway a topology with the current peers and the given routes.
+func (w *testNetwork) publishRoutes(routes ...*hopcopyv1.Route) {
+	w.routes = routes
+	for _, peer := range w.peers {
+		topology := &hopcopyv1.Topology{
+			SourceRegion: "source", DestinationRegions: w.destinations, Peers: slices.Clone(w.peers),
+			MessagePaths: w.messagePaths, MaxInFlightBytes: int64(64 * units.MiB), MaxChunkBytes: int64(w.chunkBytes),
+		}
+		if peer.GetRegion() == "source" {
+			topology.Routes = routes
+		}
+		for _, planned := range routes {
+			for _, link := range planned.GetLinks() {
+				if link.GetSrc() == peer.GetRegion() {
+					topology.Links = append(topology.Links, &hopcopyv1.OutgoingLink{Region: link.GetDst(), Gbps: planned.GetGbps(), ConnectionCount: 2})
+				}
+			}
+		}
+		w.updaters[peer.GetId()](topology)
+	}
+}
+
+// killGateway closes a gateway, and omits it from the next published topology.
+func (w *testNetwork) killGateway(gatewayID string) {
+	w.nodes[gatewayID].Close()
+	w.peers = slices.DeleteFunc(w.peers, func(peer *hopcopyv1.Peer) bool { return peer.GetId() == gatewayID })
+}
+
+// countSentChunks returns the number of chunks that the gateways of region src delivered to region dst.
+func (w *testNetwork) countSentChunks(src, dst string) int {
+	var total units.Bytes
+	for _, node := range w.nodes {
+		if node.config.Region == src {
+			total += node.Stats().Links[dst].DeliveredBytes
+		}
+	}
+	return int(total / w.chunkBytes)
+}
+
+func (w *testNetwork) waitUntil(description string, condition func() bool) {
+	w.t.Helper()
+	require.Eventually(w.t, condition, testTimeout, 5*time.Millisecond, description)
+}
+
+func (w *testNetwork) waitUntilIdle() {
+	w.t.Helper()
+	for gatewayID, node := range w.nodes {
+		w.waitUntil(gatewayID+" is idle", func() bool { return node.Stats().Idle })
+	}
+}
+
+// blockHandlers blocks the chunk handlers of gateways whose ID starts with prefix until unblock is called.
+func (w *testNetwork) blockHandlers(prefix string) (blockedCount *atomic.Int64, unblock func()) {
+	blockedCount, unblocked := new(atomic.Int64), make(chan struct{})
+	w.beforeChunk = func(ctx context.Context, gatewayID string) error {
+		if strings.HasPrefix(gatewayID, prefix) {
+			blockedCount.Add(1)
+			select {
+			case <-unblocked:
+			case <-ctx.Done():
+			}
+		}
+		return ctx.Err()
+	}
+	return blockedCount, func() { close(unblocked) }
+}
+
+// A testTransfer is a sequence of deliveries from one gateway.
+type testTransfer struct {
+	network    *testNetwork
+	chunkCount int
+	loadCount  atomic.Int64
+	results    chan error
+}
+
+// startTransfer delivers chunkCount chunks, each stamped with its index at both ends. It checks
+// that a successful delivery had exactly one acknowledgement, with the right reply, per destination.
+func (w *testNetwork) startTransfer(gatewayID string, mask uint32, chunkCount int) *testTransfer {
+	transfer := &testTransfer{network: w, chunkCount: chunkCount, results: make(chan error, chunkCount)}
+	node := w.nodes[gatewayID]
+	go func() {
+		for index := range chunkCount {
+			if err := node.StartDelivery(w.t.Context(), transfer.newDelivery(index, mask)); err != nil {
+				transfer.results <- err
+			}
+		}
+	}()
+	return transfer
+}
+
+func (r *testTransfer) newDelivery(index int, mask uint32) Delivery {
+	t, size := r.network.t, r.network.chunkBytes
+	stamp := binary.BigEndian.AppendUint64(nil, uint64(index))
+	var acknowledgedMask uint32
+	return Delivery{
+		Mask: mask,
+		Size: size,
+		Load: func(context.Context) (*buffer.Buffer, error) {
+			r.loadCount.Add(1)
+			loaded := buffer.Get(int(size))
+			copy(loaded.Bytes(), stamp)
+			copy(loaded.Bytes()[size-8:], stamp)
+			return loaded, nil
+		},
+		OnAcknowledge: func(destinationIndex int, reply []byte) {
+			assert.Equal(t, stamp, reply)
+			assert.Zero(t, acknowledgedMask&(1<<destinationIndex), "duplicate acknowledgement")
+			acknowledgedMask |= 1 << destinationIndex
+		},
+		OnDone: func(err error) {
+			if err == nil && acknowledgedMask != mask {
+				err = errors.New("delivery succeeded with the wrong acknowledgements")
+			}
+			r.results <- err
+		},
+	}
+}
+
+// requireResults waits for every delivery to end with expectedError, which is nil for success.
+func (r *testTransfer) requireResults(expectedError error) {
+	r.network.t.Helper()
+	r.network.waitUntil("all deliveries are done", func() bool { return len(r.results) == r.chunkCount })
+	for range r.chunkCount {
+		require.ErrorIs(r.network.t, <-r.results, expectedError)
+	}
+}

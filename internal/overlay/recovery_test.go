@@ -1,0 +1,174 @@
+package overlay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+func TestRelayDeathResendsFromUpstreamHolder(t *testing.T) {
+	const chunkCount = 40
+	w := newTestNetwork(t, "east", "west")
+	_, unblock := w.blockHandlers("west")
+	w.startGateways("source-1", "first-1", "first-2", "second-1", "east-1")
+	// Most chunks for west wait in the second relay, because west has little credit.
+	w.bufferBytes = 8 * testChunkBytes
+	w.startGateways("west-1")
+	w.publishRoutes(newRoute(10, 0b11, "source>first>second>west", "first>east"))
+	transfer := w.startTransfer("source-1", 0b11, chunkCount)
+	w.waitUntil("the second relay has every chunk", func() bool { return w.countSentChunks("first", "second") == chunkCount })
+
+	w.killGateway("second-1")
+	survivorCount := w.countSentChunks("second", "west")
+	w.startGateways("third-1")
+	w.publishRoutes(newRoute(10, 0b11, "source>first>third>west", "first>east"))
+	unblock()
+	transfer.requireResults(nil)
+	w.waitUntilIdle()
+
+	require.EqualValues(t, chunkCount, transfer.loadCount.Load())
+	require.EqualValues(t, 2*chunkCount, w.handledCount.Load())
+	require.Equal(t, chunkCount, w.countSentChunks("source", "first"))
+	require.Equal(t, chunkCount, w.countSentChunks("first", "east"))
+	resentCount := w.countSentChunks("first", "third")
+	require.LessOrEqual(t, resentCount, chunkCount-survivorCount)
+	require.Equal(t, resentCount, w.countSentChunks("third", "west"))
+	stats := w.nodes["source-1"].Stats()
+	require.Equal(t, units.Bytes(resentCount)*testChunkBytes, stats.ResentBytes)
+	require.Equal(t, units.Money(resentCount)*units.USDPerGB(2*testLinkPrice).ComputeCost(testChunkBytes), stats.ResentCost)
+}
+
+func TestDestinationDeathResendsOnlyItsChunks(t *testing.T) {
+	const chunkCount = 40
+	w := newTestNetwork(t, "east", "west")
+	blockedCount, _ := w.blockHandlers("west-1")
+	w.startGateways("source-1", "east-1", "west-1")
+	w.publishRoutes(newRoute(10, 0b11, "source>east>west"))
+	lost := w.startTransfer("source-1", 0b11, chunkCount)
+	w.waitUntil("west-1 has every chunk", func() bool {
+		return blockedCount.Load() == chunkCount && w.countSentChunks("east", "west") == chunkCount
+	})
+
+	// The destination has no gateway for a while.
+	w.killGateway("west-1")
+	w.publishRoutes(w.routes...)
+	w.startTransfer("source-1", 0b01, chunkCount).requireResults(nil)
+	w.startGateways("west-2")
+	w.publishRoutes(w.routes...)
+	lost.requireResults(nil)
+	w.waitUntilIdle()
+
+	require.EqualValues(t, chunkCount, lost.loadCount.Load())
+	require.Equal(t, 2*chunkCount, w.countSentChunks("source", "east"))
+	require.Equal(t, 2*chunkCount, w.countSentChunks("east", "west"))
+}
+
+func TestSourceDeathReleasesRetainedChunks(t *testing.T) {
+	w := newTestNetwork(t, "east")
+	blockedCount, unblock := w.blockHandlers("east")
+	w.startGateways("source-1", "relay-1", "east-1")
+	w.publishRoutes(newRoute(10, 1, "source>relay>east"))
+	transfer := w.startTransfer("source-1", 1, 10)
+	w.waitUntil("east has every chunk", func() bool { return blockedCount.Load() == 10 })
+	require.False(t, w.nodes["relay-1"].Stats().Idle)
+	w.killGateway("source-1")
+	w.publishRoutes()
+	unblock()
+	transfer.requireResults(ErrClosed)
+	w.waitUntilIdle()
+}
+
+func TestRepeatedAndDroppedAcknowledgementsGiveExactCount(t *testing.T) {
+	w := newTestNetwork(t, "east")
+	w.startGateways("source-1", "east-1")
+	copyCounts := []int{2, 0}
+	w.interceptMessages("east", func(message *hopcopyv1.OverlayMessage) int {
+		copyCount := 1
+		if message.GetChunkResults() != nil && len(copyCounts) > 0 {
+			copyCount, copyCounts = copyCounts[0], copyCounts[1:]
+		}
+		return copyCount
+	})
+	w.publishRoutes(newRoute(10, 1, "source>east"))
+	for range 3 {
+		w.startTransfer("source-1", 1, 4).requireResults(nil)
+	}
+	w.waitUntilIdle()
+	require.EqualValues(t, 12, w.handledCount.Load())
+	require.Equal(t, 12, w.countSentChunks("source", "east"))
+}
+
+func TestSlowChunkIsNotResent(t *testing.T) {
+	w := newTestNetwork(t, "east")
+	_, unblock := w.blockHandlers("east")
+	w.bufferBytes = 8 * testChunkBytes
+	w.startGateways("source-1", "relay-1", "east-1")
+	var reportCount atomic.Int64
+	w.interceptMessages("east", func(message *hopcopyv1.OverlayMessage) int {
+		for _, holding := range message.GetHoldingReport().GetHoldings() {
+			if holding.GetChunkId() == 0 {
+				reportCount.Add(1)
+			}
+		}
+		return 1
+	})
+	w.publishRoutes(newRoute(10, 1, "source>relay>east"))
+	transfer := w.startTransfer("source-1", 1, 20)
+	w.waitUntil("a chunk was overdue three times", func() bool { return reportCount.Load() >= 3 })
+	unblock()
+	transfer.requireResults(nil)
+	require.Zero(t, w.nodes["source-1"].Stats().ResentBytes)
+}
+
+func TestRejectedChunkIsLoadedAgain(t *testing.T) {
+	w := newTestNetwork(t, "east")
+	var hasRejected atomic.Bool
+	w.beforeChunk = func(context.Context, string) error {
+		if !hasRejected.Swap(true) {
+			return errors.New("authentication failed")
+		}
+		return nil
+	}
+	w.startGateways("source-1", "relay-1", "east-1")
+	w.publishRoutes(newRoute(10, 1, "source>relay>east"))
+	transfer := w.startTransfer("source-1", 1, 10)
+	transfer.requireResults(nil)
+	w.waitUntilIdle()
+	require.EqualValues(t, 11, transfer.loadCount.Load())
+	require.Equal(t, testChunkBytes, w.nodes["source-1"].Stats().ResentBytes)
+}
+
+func TestTransferSurvivesRepeatedDeathsAndMessageLoss(t *testing.T) {
+	const chunkCount, killCount = 1200, 8
+	w := newTestNetwork(t, "east", "west")
+	w.chunkBytes, w.bufferBytes = 32*units.KiB, 2*units.MiB
+	w.startGateways("source-1", "relay-0", "relay-permanent", "east-0", "west-0")
+	messageRandom, killRandom := rand.New(rand.NewPCG(1, 1)), rand.New(rand.NewPCG(2, 2))
+	w.interceptMessages("west", func(*hopcopyv1.OverlayMessage) int { return []int{0, 1, 1, 1, 1, 1, 2, 2}[messageRandom.IntN(8)] })
+	w.publishRoutes(
+		newRoute(0.05, 0b11, "source>relay>east>west"),
+		newRoute(0.03, 0b11, "source>west>east"),
+		newRoute(0.02, 0b11, "source>relay>west", "source>east"),
+	)
+	transfer := w.startTransfer("source-1", 0b11, chunkCount)
+	incarnations := map[string]int{}
+	for killIndex := range killCount {
+		w.waitUntil("the transfer advances", func() bool { return len(transfer.results) > killIndex*chunkCount/killCount })
+		region := []string{"relay", "east", "west"}[killRandom.IntN(3)]
+		w.killGateway(fmt.Sprint(region, "-", incarnations[region]))
+		w.publishRoutes(w.routes...)
+		incarnations[region]++
+		w.startGateways(fmt.Sprint(region, "-", incarnations[region]))
+		w.publishRoutes(w.routes...)
+	}
+	transfer.requireResults(nil)
+	w.waitUntilIdle()
+}

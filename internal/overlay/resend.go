@@ -1,0 +1,114 @@
+package overlay
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+// hopPenalty, in USD per GB, makes the shorter of two equally priced paths the cheaper.
+const hopPenalty = 1e-9
+
+// resendChunk orders the cheapest holders of d to send it to the destinations in lostMask.
+// Destinations that the plan's links do not reach are left for a later inquiry.
+func (n *Node) resendChunk(d *delivery, lostMask uint32, holdings map[gatewayKey]*hopcopyv1.ChunkHolding, now time.Time) {
+	holders := map[string]gatewayKey{}
+	for key, holding := range holdings {
+		if holding.GetRetained() && !d.wasRejected {
+			holders[n.view.peers[key].GetRegion()] = key
+		}
+	}
+	holders[n.config.Region] = n.key
+	trees := planResend(n.view, slices.Sorted(maps.Keys(holders)), lostMask)
+	if len(trees) > 0 {
+		d.resendCount++
+	}
+	for _, t := range trees {
+		holder := holders[t.region]
+		switch {
+		case holder != n.key:
+			n.sendMessage(holder, &hopcopyv1.OverlayMessage{Body: &hopcopyv1.OverlayMessage_ResendOrder{
+				ResendOrder: &hopcopyv1.ResendOrder{
+					Header:     n.trackTransmission(d, t, now).encode(),
+					Generation: holdings[holder].GetGeneration(),
+				},
+			}})
+		case d.payload != nil:
+			// The chunk is still loaded, because another destination waits for a route.
+			n.distributeChunk(n.trackTransmission(d, t, now), d.payload, &n.source.resendBacklog)
+		case d.unsentMask == 0:
+			d.unsentMask, d.resendTree = t.computeMask(), t
+			n.source.reloadQueue = append(n.source.reloadQueue, d)
+		default:
+			// A reload for other destinations is in progress. A later inquiry covers these.
+			continue
+		}
+		n.recovery.resentBytes += d.wireSize
+		n.recovery.resentCost += n.view.computePrice(t).ComputeCost(d.wireSize)
+	}
+	n.advanceDeliveries()
+}
+
+// planResend returns trees, rooted at holder regions, that together reach the destinations in
+// mask over the planned links. It repeatedly attaches the destination that is cheapest to reach
+// from any region that has, or will then have, the chunk.
+func planResend(v *view, holderRegions []string, mask uint32) []*tree {
+	subtrees := map[string]*tree{}
+	var roots []*tree
+	for _, region := range holderRegions {
+		subtrees[region] = &tree{region: region}
+		roots = append(roots, subtrees[region])
+	}
+	for mask != 0 {
+		prices, parents := findCheapestPaths(v, subtrees)
+		bestIndex, bestPrice := -1, math.Inf(1)
+		for index := range iterateMask(mask) {
+			if price, isReachable := prices[v.getDestinationRegion(index)]; isReachable && price < bestPrice {
+				bestIndex, bestPrice = index, price
+			}
+		}
+		if bestIndex < 0 {
+			break
+		}
+		attachPath(subtrees, parents, v.getDestinationRegion(bestIndex)).localMask |= 1 << bestIndex
+		mask &^= 1 << bestIndex
+	}
+	return slices.DeleteFunc(roots, func(t *tree) bool { return t.computeMask() == 0 })
+}
+
+// findCheapestPaths runs Bellman-Ford from all regions of subtrees, through regions with active
+// peers. It returns each reachable region's price and predecessor.
+func findCheapestPaths(v *view, subtrees map[string]*tree) (prices map[string]float64, parents map[string]string) {
+	prices, parents = map[string]float64{}, map[string]string{}
+	for region := range subtrees {
+		prices[region] = 0
+	}
+	// The source loses ties: it has to load the chunk again, and its egress limits the job.
+	prices[v.topology.GetSourceRegion()] = hopPenalty / 2
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for _, link := range v.plannedLinks {
+			price, isReachable := prices[link.GetSrc()]
+			if !isReachable || !v.hasActivePeers(link.GetDst()) {
+				continue
+			}
+			price += link.GetUsdPerGb() + hopPenalty
+			if best, isKnown := prices[link.GetDst()]; !isKnown || price < best {
+				prices[link.GetDst()], parents[link.GetDst()] = price, link.GetSrc()
+				hasChanged = true
+			}
+		}
+	}
+	return prices, parents
+}
+
+// attachPath adds region and its missing predecessors to subtrees, and returns its subtree.
+func attachPath(subtrees map[string]*tree, parents map[string]string, region string) *tree {
+	if subtrees[region] == nil {
+		subtrees[region] = attachPath(subtrees, parents, parents[region]).addChild(region)
+	}
+	return subtrees[region]
+}
