@@ -43,8 +43,8 @@ func reallocateFrame(frame *buffer.Buffer, bodySize, copySize int) *buffer.Buffe
 // A Builder is the pooled memory into which a chunk's content is read, and in which it is then sealed.
 // The caller ends it with either Seal or Discard.
 type Builder struct {
-	frame       *buffer.Buffer
-	contentSize units.Bytes
+	frame                         *buffer.Buffer
+	contentSize, uncompressedSize units.Bytes
 }
 
 // NewBuilder allocates a chunk. recordsSize is the sum of EstimateRecordSize over its objects.
@@ -55,6 +55,9 @@ func NewBuilder(contentSize, recordsSize units.Bytes) *Builder {
 // Content returns the memory for the chunk's content.
 func (b *Builder) Content() []byte { return getFrameBody(b.frame)[:b.contentSize] }
 
+// GetUncompressedSize returns the length that the result of Seal would have had without compression.
+func (b *Builder) GetUncompressedSize() units.Bytes { return b.uncompressedSize }
+
 // Discard releases the memory of a chunk that is not sealed.
 func (b *Builder) Discard() { b.frame.Release() }
 
@@ -62,6 +65,7 @@ func (b *Builder) Discard() { b.frame.Release() }
 // Content in ascending order; they are moved only to close gaps. A nil compressor disables compression.
 func (b *Builder) Seal(key *Key, body Body, compressor *Compressor) (*buffer.Buffer, ID) {
 	b.encodeBody(body)
+	b.uncompressedSize = units.Bytes(b.frame.Len())
 	frame, codec := b.frame, CodecNone
 	bodySize := len(getFrameBody(frame))
 	if compressor != nil {

@@ -1,0 +1,104 @@
+package destination
+
+import (
+	"context"
+	"errors"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/chunk"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/listing"
+	"github.com/hopcopy/hopcopy/internal/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// HandleCall executes a sealed DestinationRequest and returns its sealed reply.
+// An error means that the call must be repeated; store errors are part of the reply.
+func (d *Destination) HandleCall(ctx context.Context, sealed []byte) ([]byte, error) {
+	request, reply := &hopcopyv1.DestinationRequest{}, &hopcopyv1.DestinationReply{}
+	requestID, err := d.config.Key.OpenCall(d.config.Index, sealed, request)
+	if err != nil {
+		return nil, err
+	}
+	return d.sealReply(ctx, requestID, reply, d.executeCall(ctx, request, reply))
+}
+
+func (d *Destination) executeCall(ctx context.Context, request *hopcopyv1.DestinationRequest, reply *hopcopyv1.DestinationReply) error {
+	target, err := d.config.GetStore()
+	if err != nil {
+		return err
+	}
+	switch kind := request.GetKind().(type) {
+	case *hopcopyv1.DestinationRequest_ListInventory:
+		reply.Inventory, err = d.listInventory(ctx, target, kind.ListInventory)
+	case *hopcopyv1.DestinationRequest_InspectObjects:
+		reply.Inspection, err = d.inspectObjects(ctx, target, kind.InspectObjects)
+	case *hopcopyv1.DestinationRequest_CompleteUpload:
+		err = d.writers.useWriter(ctx, func(writer store.Writer) error {
+			version, digest, err := writer.CompleteUpload(ctx, chunk.DecodeUpload(kind.CompleteUpload))
+			reply.Versions, reply.Checksum = [][]byte{[]byte(version)}, digest[:]
+			return err
+		})
+	case *hopcopyv1.DestinationRequest_AbortUpload:
+		err = d.writers.useWriter(ctx, func(writer store.Writer) error {
+			return writer.AbortUpload(ctx, chunk.DecodeUpload(kind.AbortUpload))
+		})
+	case *hopcopyv1.DestinationRequest_WriteReceipts:
+		err = d.writers.useWriter(ctx, func(store.Writer) error { return d.writeReceipts(ctx, target, kind.WriteReceipts) })
+	default:
+		err = outcome.WithClass(outcome.Fatal, errors.New("unknown request kind; the gateways run different versions"))
+	}
+	return err
+}
+
+func (d *Destination) listInventory(ctx context.Context, target store.Store, request *hopcopyv1.ListInventoryRequest,
+) (*hopcopyv1.ListInventoryResponse, error) {
+	// A job that could never claim the destination fails at its first page, before it sends any payload.
+	if len(request.GetStartAfter()) == 0 {
+		if err := receipt.CheckOwner(ctx, target, d.config.JobID, d.config.Assignment.GetFinishedJobIds()); err != nil {
+			return nil, err
+		}
+	}
+	return d.getResponder(target).ListInventory(ctx, request)
+}
+
+func (d *Destination) inspectObjects(ctx context.Context, target store.Store, request *hopcopyv1.InspectObjectsRequest,
+) (response *hopcopyv1.InspectObjectsResponse, err error) {
+	if request.GetLayout() == nil {
+		return d.getResponder(target).InspectObjects(ctx, request)
+	}
+	// The transfer has started, so the answer stays valid only if lost gateways are fenced first.
+	err = d.writers.useWriter(ctx, func(store.Writer) (err error) {
+		response, err = d.getResponder(target).InspectObjects(ctx, request)
+		return err
+	})
+	return response, err
+}
+
+func (d *Destination) getResponder(target store.Store) *listing.Responder {
+	d.responderMutex.Lock()
+	defer d.responderMutex.Unlock()
+	if d.responder == nil {
+		d.responder = listing.NewResponder(target, d.listParts)
+	}
+	return d.responder
+}
+
+func (d *Destination) listParts(ctx context.Context, upload store.Upload) (parts []store.Part, err error) {
+	err = d.writers.useWriter(ctx, func(writer store.Writer) (err error) {
+		parts, err = writer.ListParts(ctx, upload)
+		return err
+	})
+	return parts, err
+}
+
+func (d *Destination) writeReceipts(ctx context.Context, target store.Store, request *hopcopyv1.WriteReceiptsRequest) error {
+	receipts, err := receipt.Decode(request.GetReceipts())
+	if err != nil {
+		return outcome.WithClass(outcome.Fatal, err)
+	}
+	return receipt.WriteFile(ctx, target, receipt.FileID{
+		JobID: d.config.JobID, Pass: request.GetPass(),
+		SegmentIndex: request.GetSegmentIndex(), PublishLast: request.GetPublishLast(),
+	}, receipts)
+}

@@ -1,0 +1,122 @@
+// Package destination implements a gateway's destination role: it commits chunks, answers the calls of source
+// gateways and finishes a job. It keeps no transfer state, so any gateway of a destination can handle any
+// chunk or call. See journal/stateless-destinations.md.
+package destination
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/chunk"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/listing"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// Config configures a Destination.
+type Config struct {
+	JobID, GatewayID string
+	// Index selects one of the destinations in Assignment.
+	Index      int
+	Assignment *hopcopyv1.Assignment
+	Key        *chunk.Key
+	// GetStore returns the same store on every call. The caller of New closes it.
+	GetStore func() (store.Store, error)
+	// MemoryLimit bounds the decrypted chunks that are being committed. A larger chunk is committed alone.
+	MemoryLimit units.Bytes
+	Logger      *slog.Logger
+}
+
+// Destination serves one destination of a job. Its methods are safe for concurrent use.
+type Destination struct {
+	config  Config
+	memory  *semaphore.Weighted
+	writers *writerProvider
+
+	responderMutex sync.Mutex
+	responder      *listing.Responder
+}
+
+// New returns a Destination. It does not access the store.
+func New(config Config) *Destination {
+	return &Destination{
+		config:  config,
+		memory:  semaphore.NewWeighted(int64(config.MemoryLimit)),
+		writers: &writerProvider{config: config, fencedIDs: map[string]bool{}},
+	}
+}
+
+// Close releases the writer and open listings. No other method may be running.
+func (d *Destination) Close() error {
+	if d.responder != nil {
+		d.responder.Close()
+	}
+	return d.writers.close()
+}
+
+// HandleChunk commits a sealed chunk and returns its sealed acknowledgement.
+// An error means that the chunk must be delivered again; store errors are part of the acknowledgement.
+func (d *Destination) HandleChunk(ctx context.Context, sealed []byte) ([]byte, error) {
+	size, err := chunk.ReadOpenedSize(sealed)
+	if err != nil {
+		return nil, err
+	}
+	weight := int64(min(size, d.config.MemoryLimit))
+	if err := d.memory.Acquire(ctx, weight); err != nil {
+		return nil, err
+	}
+	defer d.memory.Release(weight)
+	opened, err := d.config.Key.OpenChunk(sealed)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Release()
+	reply := &hopcopyv1.DestinationReply{}
+	err = d.writers.useWriter(ctx, func(writer store.Writer) error {
+		if part := opened.Part; part != nil {
+			return writer.PutPart(ctx, part.Upload, part.Part, part.Content)
+		}
+		return putObjects(ctx, writer, opened.Objects, reply)
+	})
+	return d.sealReply(ctx, opened.ID, reply, err)
+}
+
+func putObjects(ctx context.Context, writer store.Writer, objects []store.WholeObject, reply *hopcopyv1.DestinationReply) error {
+	results, err := writer.PutObjects(ctx, objects)
+	if err != nil {
+		return err
+	}
+	reply.Versions, reply.ObjectErrors = make([][]byte, len(results)), map[uint32]*hopcopyv1.DestinationError{}
+	for index, result := range results {
+		if errors.Is(result.Err, store.ErrFenced) {
+			return result.Err
+		}
+		reply.Versions[index] = []byte(result.Version)
+		if result.Err != nil {
+			reply.ObjectErrors[uint32(index)] = outcome.EncodeError(result.Err)
+		}
+	}
+	return nil
+}
+
+// sealReply seals reply, or storeErr if it is not nil. A stopping gateway leaves the request to another one.
+func (d *Destination) sealReply(ctx context.Context, requestID chunk.ID, reply *hopcopyv1.DestinationReply, storeErr error) ([]byte, error) {
+	if storeErr != nil {
+		if ctx.Err() != nil || outcome.ClassifyError(storeErr) == outcome.Interrupted {
+			return nil, storeErr
+		}
+		reply = &hopcopyv1.DestinationReply{Error: outcome.EncodeError(storeErr)}
+	}
+	return d.config.Key.SealReply(d.config.Index, requestID, reply)
+}
+
+func (d *Destination) annotateError(err error) error {
+	return fmt.Errorf("destination %s: %w", d.config.Assignment.GetSpec().GetDestinations()[d.config.Index].GetUrl(), err)
+}

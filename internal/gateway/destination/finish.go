@@ -1,0 +1,62 @@
+package destination
+
+import (
+	"context"
+	"errors"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// FinishJob runs a FinishTask. It may be repeated after an interruption at any step.
+func (d *Destination) FinishJob(ctx context.Context, pass *hopcopyv1.Pass, task *hopcopyv1.FinishTask) error {
+	if d.config.Assignment.GetSpec().GetDryRun() {
+		return nil
+	}
+	target, err := d.config.GetStore()
+	if err == nil && task.GetComplete() {
+		err = d.completeJob(ctx, target, pass, task)
+	} else if err == nil {
+		err = d.abandonJob(ctx, target)
+	}
+	if err != nil {
+		return d.annotateError(err)
+	}
+	return nil
+}
+
+func (d *Destination) completeJob(ctx context.Context, target store.Store, pass *hopcopyv1.Pass, task *hopcopyv1.FinishTask) error {
+	jobID, total := d.config.JobID, task.GetTotal()
+	// A job that had nothing to send has not claimed the destination yet.
+	if err := receipt.ClaimOwner(ctx, target, jobID, d.config.Assignment.GetFinishedJobIds()); err != nil {
+		return err
+	}
+	// The check precedes the fence because the pass that replaces lost receipts needs writers.
+	if err := receipt.CheckPass(ctx, target, jobID, pass, task.GetReceiptFileCount(), total.GetObjects()); err != nil {
+		return err
+	}
+	if err := target.FinishJob(ctx, jobID); err != nil {
+		return err
+	}
+	if err := receipt.Compact(ctx, target, pass); err != nil {
+		d.config.Logger.Warn("receipt compaction failed; the next job repeats it", "error", d.annotateError(err))
+	}
+	marker := receipt.Marker{JobID: jobID, Objects: total.GetObjects(), Bytes: units.Bytes(total.GetBytes())}
+	if err := receipt.WriteMarker(ctx, target, marker); err != nil {
+		return err
+	}
+	return receipt.ReleaseOwner(ctx, target, jobID)
+}
+
+func (d *Destination) abandonJob(ctx context.Context, target store.Store) error {
+	jobID := d.config.JobID
+	if errors.Is(receipt.CheckOwner(ctx, target, jobID, d.config.Assignment.GetFinishedJobIds()), receipt.ErrOwned) {
+		return nil // No writer of this job can have claimed the destination.
+	}
+	if err := target.FinishJob(ctx, jobID); err != nil {
+		return err
+	}
+	return receipt.ReleaseOwner(ctx, target, jobID)
+}

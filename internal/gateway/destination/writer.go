@@ -1,0 +1,113 @@
+package destination
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+var errDryRun = outcome.WithClass(outcome.Fatal, errors.New("a dry run may not write to a destination"))
+
+// A writerProvider enforces the preconditions of every write: the job owns the destination, and all lost
+// gateways are fenced. It leaves the store unmodified until the first write, so a refused job writes nothing.
+type writerProvider struct {
+	config   Config
+	topology atomic.Pointer[hopcopyv1.Topology]
+
+	mutex sync.Mutex
+	// current is nil before the first write, and after the writer reported store.ErrFenced.
+	current store.Writer
+	// opened includes replaced writers, which concurrent writes may still be using.
+	opened    []store.Writer
+	fencedIDs map[string]bool
+}
+
+// UpdateTopology records the lost gateways, which are fenced before the next write. It does not block.
+func (d *Destination) UpdateTopology(topology *hopcopyv1.Topology) {
+	d.writers.topology.Store(topology)
+}
+
+// FenceLostGateways fences the lost gateways without waiting for the next write, unless this gateway has not written yet.
+func (d *Destination) FenceLostGateways(ctx context.Context) error {
+	p := d.writers
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.current == nil {
+		return nil
+	}
+	return p.prepareWrite(ctx)
+}
+
+// useWriter calls write with this gateway's writer.
+func (p *writerProvider) useWriter(ctx context.Context, write func(store.Writer) error) error {
+	p.mutex.Lock()
+	err := p.prepareWrite(ctx)
+	writer := p.current
+	p.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	if err = write(writer); errors.Is(err, store.ErrFenced) {
+		// A writer whose staging area was deleted also reports ErrFenced. OpenWriter distinguishes the two cases.
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.current == writer {
+			p.current = nil
+		}
+	}
+	return err
+}
+
+// prepareWrite requires mutex.
+func (p *writerProvider) prepareWrite(ctx context.Context) error {
+	target, err := p.config.GetStore()
+	if err == nil && p.current == nil {
+		err = p.openWriter(ctx, target)
+	}
+	if err != nil {
+		return err
+	}
+	for _, gatewayID := range p.topology.Load().GetFencedGatewayIds() {
+		if p.fencedIDs[gatewayID] {
+			continue
+		}
+		if err := target.FenceWriter(ctx, p.config.JobID, gatewayID); err != nil {
+			return err
+		}
+		p.fencedIDs[gatewayID] = true
+	}
+	return nil
+}
+
+// openWriter claims the destination only after OpenWriter succeeds, so a gateway of a finished job never claims it.
+func (p *writerProvider) openWriter(ctx context.Context, target store.Store) error {
+	if p.config.Assignment.GetSpec().GetDryRun() {
+		return errDryRun
+	}
+	jobID, finishedJobIDs := p.config.JobID, p.config.Assignment.GetFinishedJobIds()
+	if err := receipt.CheckOwner(ctx, target, jobID, finishedJobIDs); err != nil {
+		return err
+	}
+	writer, err := target.OpenWriter(ctx, jobID, p.config.GatewayID)
+	if err != nil {
+		return err
+	}
+	if err := receipt.ClaimOwner(ctx, target, jobID, finishedJobIDs); err != nil {
+		return errors.Join(err, writer.Close())
+	}
+	p.current, p.opened = writer, append(p.opened, writer)
+	return nil
+}
+
+func (p *writerProvider) close() (err error) {
+	for _, writer := range p.opened {
+		err = errors.Join(err, writer.Close())
+	}
+	return err
+}

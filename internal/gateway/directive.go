@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/gateway/source"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// idlePollInterval is how often a draining gateway checks whether it has become idle.
+const idlePollInterval = 20 * time.Millisecond
+
+// applyDirective ignores a lease deadline, grant or topology that is older than the current one,
+// which a deposed leader may send.
+func (g *gateway) applyDirective(directive *hopcopyv1.Directive) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.ctx.Err() != nil {
+		return
+	}
+	if deadline := time.Unix(0, directive.GetLeaseDeadlineUnixNanos()); deadline.After(g.leaseDeadline) {
+		g.leaseDeadline = deadline
+		g.meter.SetLeaseDeadline(deadline)
+		g.leaseTimer.Reset(time.Until(deadline))
+	}
+	g.applyGrant(directive.GetGrant())
+	g.tasks.applyCommits(directive.GetSettledTaskIds(), directive.GetCommittedSegmentCount())
+	if g.applyMode(directive.GetMode()); g.ctx.Err() != nil {
+		return
+	}
+	if err := g.applyAssignment(directive.GetAssignment(), directive.GetTopology()); err != nil {
+		g.stop(fmt.Errorf("invalid assignment: %w", err))
+		return
+	}
+	for _, task := range directive.GetTasks() {
+		if g.tasks.claimID(task.GetId()) {
+			g.startTask(task)
+		}
+	}
+}
+
+func (g *gateway) applyGrant(grant *hopcopyv1.Grant) {
+	if grant == nil {
+		return
+	}
+	previous, limit := g.meter.Snapshot().Grant, units.Money(grant.GetLimit())
+	g.meter.ApplyGrant(grant.GetSequence(), limit)
+	if grant.GetSequence() > previous.Sequence && limit < previous.Limit {
+		g.session.RequestReport() // A recall frees money only when it is confirmed.
+	}
+}
+
+func (g *gateway) applyMode(mode hopcopyv1.GatewayMode) {
+	isDraining := g.dispatchCtx.Err() != nil
+	switch {
+	case mode == hopcopyv1.GatewayMode_GATEWAY_MODE_STOP:
+		g.stop(nil)
+	case mode == hopcopyv1.GatewayMode_GATEWAY_MODE_DRAIN && !isDraining:
+		g.startDrain()
+		drainedCtx := g.dispatchCtx
+		g.workers.Go(func() { g.reportWhenDrained(drainedCtx) })
+	case mode == hopcopyv1.GatewayMode_GATEWAY_MODE_RUN && isDraining:
+		g.dispatchCtx, g.startDrain = context.WithCancel(g.ctx)
+	}
+}
+
+// reportWhenDrained requests a report as soon as the gateway is idle, unless it resumes or stops first.
+func (g *gateway) reportWhenDrained(drainedCtx context.Context) {
+	for isPending := true; isPending; {
+		select {
+		case <-time.After(idlePollInterval):
+		case <-g.ctx.Done():
+			return
+		}
+		g.mutex.Lock()
+		isPending = g.dispatchCtx == drainedCtx
+		g.mutex.Unlock()
+		if isPending && g.buildState().GetIdle() {
+			g.session.RequestReport()
+			return
+		}
+	}
+}
+
+// applyAssignment applies an assignment and a topology, either of which may be nil or arrive first.
+func (g *gateway) applyAssignment(assignment *hopcopyv1.Assignment, topology *hopcopyv1.Topology) (err error) {
+	isChanged := topology != nil && topology.GetEpoch() >= g.topology.GetEpoch()
+	if isChanged {
+		g.topology = topology
+	}
+	if assignment != nil && g.roles == nil {
+		if g.roles, err = g.startRoles(assignment); err != nil {
+			return err
+		}
+		isChanged = true
+	}
+	if isChanged && g.roles != nil && g.topology != nil {
+		g.applyTopology()
+	}
+	return nil
+}
+
+func (g *gateway) applyTopology() {
+	for _, target := range g.roles.destinations {
+		target.UpdateTopology(g.topology)
+		g.workers.Go(func() {
+			if err := target.FenceLostGateways(g.ctx); err != nil && g.ctx.Err() == nil {
+				g.config.Logger.Warn("fencing failed; it is repeated before the next write", "error", err)
+			}
+		})
+	}
+	if g.roles.source != nil {
+		g.roles.source.UpdateTopology(g.topology)
+	}
+	for _, link := range g.topology.GetLinks() {
+		g.meter.SetPrice(link.GetRegion(), units.USDPerGB(link.GetUsdPerGb()))
+	}
+	g.roles.node.Update(g.topology)
+}
+
+func (g *gateway) startTask(task *hopcopyv1.Task) {
+	execute, transfer := g.prepareTask(task)
+	g.tasks.addTask(task.GetId(), transfer)
+	g.workers.Go(func() {
+		result, err := execute()
+		if err != nil && g.ctx.Err() != nil {
+			err = outcome.WithClass(outcome.Interrupted, err) // Stopping causes errors of any class.
+		}
+		if err != nil {
+			result = outcome.BuildResult(err)
+			g.config.Logger.Info("task not finished", "task", task.GetId(), "outcome", result.GetOutcome(), "error", err)
+		}
+		g.tasks.recordResult(task.GetId(), result)
+	})
+}
+
+// prepareTask returns the function that executes task, and its transfer if it is a segment task.
+func (g *gateway) prepareTask(task *hopcopyv1.Task) (func() (*hopcopyv1.TaskResult, error), *source.Transfer) {
+	assigned, dispatchCtx := g.roles, g.dispatchCtx
+	if assigned == nil {
+		assigned = &roles{}
+	}
+	finisher := assigned.destinations[int(task.GetFinish().GetDestinationIndex())]
+	switch {
+	case task.GetSegment() != nil && assigned.source != nil:
+		transfer := assigned.source.AcceptSegment(task.GetPass(), task.GetSegment())
+		return func() (*hopcopyv1.TaskResult, error) { return transfer.Run(g.ctx, dispatchCtx) }, transfer
+	case task.GetList() != nil && assigned.source != nil:
+		emit := func(batch *hopcopyv1.ListBatch) error { return g.tasks.addBatch(dispatchCtx, task.GetId(), batch) }
+		return func() (*hopcopyv1.TaskResult, error) {
+			return assigned.source.RunListing(dispatchCtx, task.GetPass(), task.GetList(), emit)
+		}, nil
+	case task.GetFinish() != nil && finisher != nil:
+		return func() (*hopcopyv1.TaskResult, error) {
+			return &hopcopyv1.TaskResult{}, finisher.FinishJob(g.ctx, task.GetPass(), task.GetFinish())
+		}, nil
+	default:
+		err := fmt.Errorf("gateway %s in %s has no role for task {%v}", g.config.Launch.GetGatewayId(), g.config.Launch.GetRegion(), task)
+		return func() (*hopcopyv1.TaskResult, error) { return nil, outcome.WithClass(outcome.Fatal, err) }, nil
+	}
+}

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"maps"
+	"os"
+	"slices"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/overlay"
+)
+
+// buildReport returns the gateway's full state for the leader.
+func (g *gateway) buildReport() *hopcopyv1.Report {
+	report := g.buildState()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.roles != nil && g.roles.source != nil {
+		g.roles.source.FillReport(report)
+	}
+	return report
+}
+
+// buildState returns a report without the source's request for segments, and has no side effect.
+func (g *gateway) buildState() *hopcopyv1.Report {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	stats := overlay.Stats{Idle: true}
+	if g.roles != nil {
+		stats = g.roles.node.Stats()
+	}
+	spend := g.meter.Snapshot()
+	report := &hopcopyv1.Report{
+		Address:       g.config.AdvertiseAddress,
+		Pid:           int32(os.Getpid()),
+		Grant:         &hopcopyv1.Grant{Sequence: spend.Grant.Sequence, Limit: int64(spend.Grant.Limit)},
+		Spent:         int64(spend.Spent),
+		Held:          int64(spend.Held),
+		Blocked:       int64(spend.Blocked),
+		RequestCount:  spend.RequestCount,
+		RequestSpent:  int64(spend.RequestSpent),
+		BufferedBytes: int64(stats.BufferedBytes),
+		ResentBytes:   int64(stats.ResentBytes),
+		ResentCost:    int64(stats.ResentCost),
+		Final:         g.isFinal,
+		TopologyEpoch: g.topology.GetEpoch(),
+	}
+	regions := slices.AppendSeq(slices.Collect(maps.Keys(spend.Links)), maps.Keys(stats.Links))
+	slices.Sort(regions)
+	for _, region := range slices.Compact(regions) {
+		usage, link := spend.Links[region], stats.Links[region]
+		report.Links = append(report.Links, &hopcopyv1.LinkReport{
+			Region: region, BilledBytes: int64(usage.Bytes), Spent: int64(usage.Spent),
+			DeliveredBytes: int64(link.DeliveredBytes), NetworkLimitedNanos: int64(link.NetworkLimitedTime), Unreachable: link.Unreachable,
+		})
+	}
+	g.tasks.fillReport(report)
+	report.Idle = report.Idle && stats.Idle
+	return report
+}

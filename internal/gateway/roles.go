@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"sync"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/chunk"
+	"github.com/hopcopy/hopcopy/internal/gateway/destination"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/gateway/source"
+	"github.com/hopcopy/hopcopy/internal/overlay"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// The assignment's buffer is divided by these to give the memory of a source's segment entries, and of
+	// the decrypted chunks of all destinations. The overlay gets the rest.
+	sourceMemoryDivisor      = 8
+	destinationMemoryDivisor = 4
+	// runtimeMemoryBytes is the Go memory beyond the buffer. With the mapped executable it stays under 100 MiB.
+	runtimeMemoryBytes = 64 * units.MiB
+	// gcPercent is high because each collection empties the buffer pools, and the memory limit bounds the heap.
+	gcPercent = 400
+)
+
+// roles holds the components that depend on the assignment.
+type roles struct {
+	node *overlay.Node
+	// source is nil outside the source region.
+	source *source.Source
+	// destinations holds those of the gateway's region, by destination index.
+	destinations map[int]*destination.Destination
+
+	storesMutex sync.Mutex
+	stores      []io.Closer
+}
+
+// startRoles starts the overlay node and the roles that assignment gives to the gateway's region.
+func (g *gateway) startRoles(assignment *hopcopyv1.Assignment) (_ *roles, err error) {
+	launch, spec := g.config.Launch, assignment.GetSpec()
+	bufferBytes := units.Bytes(assignment.GetBufferBytes())
+	r, overlayBytes := &roles{}, bufferBytes
+	var key *chunk.Key
+	if len(assignment.GetJobKey()) > 0 {
+		if key, err = chunk.NewKey(assignment.GetJobKey()); err != nil {
+			return nil, err
+		}
+		r.destinations = g.createDestinations(r, assignment, key)
+	}
+	isSource := key != nil && spec.GetSource().GetRegion() == launch.GetRegion()
+	if isSource {
+		overlayBytes -= bufferBytes / sourceMemoryDivisor
+	}
+	if len(r.destinations) > 0 {
+		overlayBytes -= bufferBytes / destinationMemoryDivisor
+	}
+	r.node, err = overlay.NewNode(overlay.Config{
+		Credentials: g.credentials, Region: launch.GetRegion(), Listener: g.config.Listener, Dial: g.config.Dial,
+		Meter: g.meter, BufferBytes: overlayBytes, FullPoolWindows: g.config.FullPoolWindows, Logger: g.config.Logger,
+		HandleChunk: r.routeRequests((*destination.Destination).HandleChunk),
+		HandleCall:  r.routeRequests((*destination.Destination).HandleCall),
+	})
+	if err != nil {
+		return nil, err
+	}
+	if isSource {
+		r.source = source.New(source.Config{
+			JobID: launch.GetJobId(), Assignment: assignment, Key: key, Network: r.node,
+			GetSourceStore: g.prepareStore(r, assignment, spec.GetSource().GetUrl()),
+			GetWorkStore:   g.prepareStore(r, assignment, assignment.GetWorkStoreUrl()),
+			MemoryLimit:    bufferBytes / sourceMemoryDivisor, RequestReport: g.session.RequestReport,
+		})
+	}
+	if !g.config.SharesProcess {
+		debug.SetMemoryLimit(int64(bufferBytes + runtimeMemoryBytes))
+		debug.SetGCPercent(gcPercent)
+	}
+	return r, nil
+}
+
+func (g *gateway) createDestinations(r *roles, assignment *hopcopyv1.Assignment, key *chunk.Key) map[int]*destination.Destination {
+	launch, urls := g.config.Launch, map[int]string{}
+	for index, location := range assignment.GetSpec().GetDestinations() {
+		if location.GetRegion() == launch.GetRegion() {
+			urls[index] = location.GetUrl()
+		}
+	}
+	destinations := map[int]*destination.Destination{}
+	for index, url := range urls {
+		destinations[index] = destination.New(destination.Config{
+			JobID: launch.GetJobId(), GatewayID: launch.GetGatewayId(), Index: index, Assignment: assignment, Key: key,
+			GetStore:    g.prepareStore(r, assignment, url),
+			MemoryLimit: units.Bytes(assignment.GetBufferBytes()) / units.Bytes(destinationMemoryDivisor*len(urls)),
+			Logger:      g.config.Logger,
+		})
+	}
+	return destinations
+}
+
+// routeRequests returns a handler that calls method on the addressed destination.
+func (r *roles) routeRequests(method func(*destination.Destination, context.Context, []byte) ([]byte, error)) overlay.Handler {
+	return func(ctx context.Context, destinationIndex int, payload []byte) ([]byte, error) {
+		target := r.destinations[destinationIndex]
+		if target == nil {
+			return nil, fmt.Errorf("the gateway does not serve destination %d", destinationIndex)
+		}
+		return method(target, ctx, payload)
+	}
+}
+
+// prepareStore returns a function that opens the store at url on first use, because opening may wait for a grant.
+func (g *gateway) prepareStore(r *roles, assignment *hopcopyv1.Assignment, url string) func() (store.Store, error) {
+	options := store.Options{
+		Region: g.config.Launch.GetRegion(),
+		Admit:  func(ctx context.Context, usage store.Usage) error { return g.admitStoreUsage(ctx, assignment, usage) },
+	}
+	return sync.OnceValues(func() (store.Store, error) {
+		opened, err := g.config.OpenStore(g.ctx, url, options)
+		if errors.Is(err, store.ErrUnavailable) {
+			return nil, err
+		} else if err != nil {
+			return nil, outcome.WithClass(outcome.Fatal, err)
+		}
+		r.storesMutex.Lock()
+		defer r.storesMutex.Unlock()
+		r.stores = append(r.stores, opened)
+		return opened, nil
+	})
+}
+
+// admitStoreUsage pays for store requests before they are made.
+func (g *gateway) admitStoreUsage(ctx context.Context, assignment *hopcopyv1.Assignment, usage store.Usage) error {
+	if err := g.ctx.Err(); err != nil {
+		return err
+	}
+	amount := units.Money(usage.Writes*assignment.GetWriteRequestPrice() + usage.Reads*assignment.GetReadRequestPrice())
+	if err := g.meter.SpendOnRequests(ctx, usage.Writes+usage.Reads, amount); err != nil || g.config.AdmitStoreUsage == nil {
+		return err
+	}
+	return g.config.AdmitStoreUsage(ctx, usage)
+}
+
+// closeStores requires that no task or handler is running.
+func (r *roles) closeStores() (err error) {
+	for _, target := range r.destinations {
+		err = errors.Join(err, target.Close())
+	}
+	for _, opened := range r.stores {
+		err = errors.Join(err, opened.Close())
+	}
+	return err
+}

@@ -1,0 +1,46 @@
+package session
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+// sentState is the part of the gateway's current state that one stream has already carried.
+type sentState struct {
+	hasAddress bool
+	links      map[string]*hopcopyv1.LinkReport
+	// Results and batches are immutable, so they are identified by address.
+	results map[*hopcopyv1.TaskResult]bool
+	batches map[*hopcopyv1.ListBatch]bool
+}
+
+// omitRepeats reduces a full report to what the stream has not carried, and records that as sent.
+func (s *sentState) omitRepeats(report *hopcopyv1.Report) {
+	if s.hasAddress {
+		report.Address, report.Pid = "", 0
+	} else {
+		s.hasAddress, s.links = true, map[string]*hopcopyv1.LinkReport{}
+	}
+	report.Links = slices.DeleteFunc(report.Links, func(link *hopcopyv1.LinkReport) bool {
+		previous := s.links[link.GetRegion()]
+		s.links[link.GetRegion()] = link
+		return proto.Equal(previous, link)
+	})
+	report.Results, s.results = selectUnsent(report.Results, s.results)
+	report.ListBatches, s.batches = selectUnsent(report.ListBatches, s.batches)
+}
+
+// selectUnsent returns the items that are not in sent, and the set of all items.
+func selectUnsent[T comparable](items []T, sent map[T]bool) (unsent []T, all map[T]bool) {
+	all = make(map[T]bool, len(items))
+	for _, item := range items {
+		all[item] = true
+		if !sent[item] {
+			unsent = append(unsent, item)
+		}
+	}
+	return unsent, all
+}

@@ -1,0 +1,122 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
+	"github.com/hopcopy/hopcopy/internal/pki"
+)
+
+const (
+	// directiveTimeout is four of the leader's heartbeat intervals.
+	directiveTimeout  = 2 * time.Second
+	maxDirectiveBytes = 16 << 20
+)
+
+var errDirectiveTimeout = fmt.Errorf("no directive received for %v", directiveTimeout)
+
+// A client holds the connection to one coordinator. It is used by one goroutine at a time.
+type client struct {
+	peer       *hopcopyv1.Peer
+	transport  *http.Transport
+	connection *http.ClientConn
+}
+
+func newClient(config Config, peer *hopcopyv1.Peer) *client {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	return &client{peer: peer, transport: &http.Transport{
+		Protocols:       &protocols,
+		TLSClientConfig: config.Credentials.ClientConfig(pki.HasRole(pki.RoleCoordinator)),
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return config.Dial(ctx, peer.GetId(), peer.GetAddress())
+		},
+	}}
+}
+
+func (c *client) disconnect() {
+	if c.connection != nil {
+		go c.connection.Close() // Close blocks while its TLS alert cannot be written.
+		c.connection = nil
+	}
+}
+
+// A stream is one call of Attach.
+type stream struct {
+	client         *client
+	ctx            context.Context
+	cancel         context.CancelCauseFunc
+	watchdog       *time.Timer
+	rpc            *connect.BidiStreamForClient[hopcopyv1.Report, hopcopyv1.Directive]
+	firstDirective *hopcopyv1.Directive
+	sent           sentState
+}
+
+// attach opens a stream that lives until ctx ends, and waits for its first directive until attemptCtx ends.
+func (c *client) attach(ctx, attemptCtx context.Context, buildReport func() *hopcopyv1.Report) (*stream, error) {
+	s := &stream{client: c}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	s.watchdog = time.AfterFunc(directiveTimeout, func() { s.cancel(errDirectiveTimeout) })
+	defer context.AfterFunc(attemptCtx, func() { s.cancel(nil) })()
+	if err := s.open(buildReport); err != nil {
+		s.close(err)
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *stream) open(buildReport func() *hopcopyv1.Report) (err error) {
+	c := s.client
+	if c.connection == nil || c.connection.Err() != nil {
+		if c.connection, err = c.transport.NewClientConn(s.ctx, "https", net.JoinHostPort(pki.ServerName, "443")); err != nil {
+			return err
+		}
+	}
+	s.rpc = hopcopyv1connect.NewControlServiceClient(&http.Client{Transport: c.connection}, "https://"+pki.ServerName,
+		connect.WithReadMaxBytes(maxDirectiveBytes),
+		connect.WithAcceptCompression("gzip", nil, nil), // Disables gzip, which enlarges heartbeats.
+	).Attach(s.ctx)
+	// Send returns io.EOF if the coordinator has already answered with an error, which Receive then returns.
+	if err := s.sendReport(buildReport()); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	// The HTTP/2 transport does not observe cancellation while it is blocked reading the request body.
+	context.AfterFunc(s.ctx, func() { _ = s.rpc.CloseRequest() })
+	s.firstDirective, err = s.receiveDirective()
+	return err
+}
+
+func (s *stream) sendReport(report *hopcopyv1.Report) error {
+	s.sent.omitRepeats(report)
+	return s.rpc.Send(report)
+}
+
+func (s *stream) receiveDirective() (*hopcopyv1.Directive, error) {
+	s.watchdog.Reset(directiveTimeout)
+	directive, err := s.rpc.Receive()
+	if err != nil && s.ctx.Err() != nil {
+		err = context.Cause(s.ctx)
+	}
+	return directive, err
+}
+
+// close ends the stream. The connection is kept only if cause is an error that the coordinator sent,
+// which proves that the connection works: polling a follower then costs no further handshake.
+func (s *stream) close(cause error) {
+	s.watchdog.Stop()
+	s.cancel(cause)
+	if connect.IsWireError(cause) {
+		_ = s.rpc.CloseResponse()
+	} else {
+		s.client.disconnect()
+	}
+}

@@ -1,0 +1,101 @@
+package source
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// backlogDuration covers a coalesced report, the commit of a lease and the read of its segment.
+	backlogDuration = 300 * time.Millisecond
+	// maxInspectLatency bounds what inspection adds to backlogDuration.
+	maxInspectLatency = 2 * time.Second
+	// rateTimeConstant is that of the moving average of the dispatch rate.
+	rateTimeConstant       = time.Second
+	minBacklogSegmentCount = 8
+)
+
+// A workload is an amount of segment tasks.
+type workload struct {
+	bytes        units.Bytes
+	segmentCount int64
+}
+
+func (w workload) addWorkload(other workload) workload {
+	return workload{w.bytes + other.bytes, w.segmentCount + other.segmentCount}
+}
+
+func (w workload) reachesLimit(limit workload) bool {
+	return w.bytes >= limit.bytes || w.segmentCount >= limit.segmentCount
+}
+
+// A backlog decides how many segments to request. Too few leave the links idle. Too many make this gateway
+// finish after the others, because a lease is never revoked. It therefore follows the measured dispatch rate.
+type backlog struct {
+	chunkBytes    units.Bytes
+	requestReport func()
+
+	mutex sync.Mutex
+	// accepted, dispatched and publishedLimit are cumulative. Work that needs no chunk counts as dispatched.
+	accepted, dispatched, publishedLimit workload
+	plannedRate                          units.Gbps
+	inspectLatency                       time.Duration
+	// bytesPerSecond and segmentsPerSecond are moving averages as of rateTime.
+	bytesPerSecond, segmentsPerSecond float64
+	rateTime                          time.Time
+}
+
+func (b *backlog) setPlannedRate(rate units.Gbps) {
+	b.updateState(func() { b.plannedRate = rate })
+}
+
+func (b *backlog) setInspectLatency(latency time.Duration) {
+	b.updateState(func() { b.inspectLatency = min(latency, maxInspectLatency) })
+}
+
+func (b *backlog) recordAccepted(work workload) {
+	b.updateState(func() { b.accepted = b.accepted.addWorkload(work) })
+}
+
+func (b *backlog) recordDispatched(work workload) {
+	b.updateState(func() {
+		b.dispatched = b.dispatched.addWorkload(work)
+		b.bytesPerSecond += float64(work.bytes) / rateTimeConstant.Seconds()
+		b.segmentsPerSecond += float64(work.segmentCount) / rateTimeConstant.Seconds()
+	})
+}
+
+// publishLimit returns the cumulative workload to request in a report.
+func (b *backlog) publishLimit() (limit workload) {
+	b.updateState(func() {
+		limit = b.computeLimit()
+		b.publishedLimit = limit
+	})
+	return limit
+}
+
+// updateState applies change, and requests a report if the leader has met the published limit but not the current one.
+func (b *backlog) updateState(change func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := time.Now()
+	decay := math.Exp(-now.Sub(b.rateTime).Seconds() / rateTimeConstant.Seconds())
+	b.bytesPerSecond, b.segmentsPerSecond, b.rateTime = b.bytesPerSecond*decay, b.segmentsPerSecond*decay, now
+	change()
+	if b.accepted.reachesLimit(b.publishedLimit) && !b.accepted.reachesLimit(b.computeLimit()) {
+		b.requestReport()
+	}
+}
+
+func (b *backlog) computeLimit() workload {
+	seconds := (backlogDuration + b.inspectLatency).Seconds()
+	// The plan stands in for the measured rate at the start. A CPU- or disk-bound gateway may never reach it.
+	bytesPerSecond := max(b.bytesPerSecond, b.plannedRate.BytesPerSecond()/2)
+	return b.dispatched.addWorkload(workload{
+		bytes:        max(units.Bytes(bytesPerSecond*seconds), b.chunkBytes),
+		segmentCount: max(int64(b.segmentsPerSecond*seconds), minBacklogSegmentCount),
+	})
+}

@@ -1,0 +1,120 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/chunk"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/overlay"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// A call is repeated if it was altered in transit or its gateway was stopping. The overlay retries all other failures.
+const (
+	maxCallAttemptCount = 8
+	callRetryDelay      = 100 * time.Millisecond
+)
+
+// A destinationClient makes sealed calls to one destination. It implements listing.Destination.
+type destinationClient struct {
+	index   int
+	url     string
+	key     *chunk.Key
+	network Network
+}
+
+func (c *destinationClient) ListInventory(ctx context.Context, request *hopcopyv1.ListInventoryRequest,
+) (*hopcopyv1.ListInventoryResponse, error) {
+	reply, err := c.sendCall(ctx, 0, &hopcopyv1.DestinationRequest{
+		Kind: &hopcopyv1.DestinationRequest_ListInventory{ListInventory: request},
+	})
+	return reply.GetInventory(), err
+}
+
+func (c *destinationClient) InspectObjects(ctx context.Context, request *hopcopyv1.InspectObjectsRequest,
+) (*hopcopyv1.InspectObjectsResponse, error) {
+	reply, err := c.sendCall(ctx, computeAffinity(request.GetSegment()), &hopcopyv1.DestinationRequest{
+		Kind: &hopcopyv1.DestinationRequest_InspectObjects{InspectObjects: request},
+	})
+	return reply.GetInspection(), err
+}
+
+func (c *destinationClient) completeUpload(ctx context.Context, upload store.Upload) (store.Version, checksum.Digest, error) {
+	reference := chunk.EncodeUpload(upload)
+	reply, err := c.sendCall(ctx, computeAffinity(reference.GetKey()), &hopcopyv1.DestinationRequest{
+		Kind: &hopcopyv1.DestinationRequest_CompleteUpload{CompleteUpload: reference},
+	})
+	if err == nil && (len(reply.GetVersions()) != 1 || len(reply.GetChecksum()) != len(checksum.Digest{})) {
+		err = c.annotateError(fmt.Errorf("completion of %q returned %d versions and a checksum of %d bytes",
+			upload.Source.Key, len(reply.GetVersions()), len(reply.GetChecksum())))
+	}
+	if err != nil {
+		return "", checksum.Digest{}, err
+	}
+	return store.Version(reply.GetVersions()[0]), checksum.Digest(reply.GetChecksum()), nil
+}
+
+func (c *destinationClient) abortUpload(ctx context.Context, upload store.Upload) error {
+	reference := chunk.EncodeUpload(upload)
+	_, err := c.sendCall(ctx, computeAffinity(reference.GetKey()), &hopcopyv1.DestinationRequest{
+		Kind: &hopcopyv1.DestinationRequest_AbortUpload{AbortUpload: reference},
+	})
+	return err
+}
+
+func (c *destinationClient) writeReceipts(ctx context.Context, request *hopcopyv1.WriteReceiptsRequest) error {
+	_, err := c.sendCall(ctx, request.GetSegmentIndex(), &hopcopyv1.DestinationRequest{
+		Kind: &hopcopyv1.DestinationRequest_WriteReceipts{WriteReceipts: request},
+	})
+	return err
+}
+
+// computeAffinity sends a repeated call to the gateway that may still be running it.
+func computeAffinity(subject []byte) uint64 { return uint64(crc32.ChecksumIEEE(subject)) }
+
+// sendCall returns the destination's reply, and the store error in it with its class.
+func (c *destinationClient) sendCall(ctx context.Context, affinity uint64, request *hopcopyv1.DestinationRequest,
+) (*hopcopyv1.DestinationReply, error) {
+	sealed, requestID, err := c.key.SealCall(c.index, request)
+	if err != nil {
+		return nil, err
+	}
+	for attempt := uint64(0); ; attempt++ {
+		reply := &hopcopyv1.DestinationReply{}
+		sealedReply, err := c.network.Call(ctx, c.index, affinity+attempt, sealed)
+		if err == nil {
+			err = c.key.OpenReply(c.index, requestID, sealedReply, reply)
+		}
+		_, isRemote := errors.AsType[*overlay.RemoteError](err)
+		switch {
+		case err == nil:
+			return reply, c.decodeError(reply.GetError())
+		case !isRemote && !errors.Is(err, chunk.ErrInvalid):
+			return nil, c.annotateError(err)
+		case attempt+1 == maxCallAttemptCount:
+			return nil, outcome.WithClass(outcome.Interrupted, c.annotateError(err))
+		}
+		select {
+		case <-time.After(time.Duration(attempt) * callRetryDelay):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (c *destinationClient) decodeError(encoded *hopcopyv1.DestinationError) error {
+	if encoded == nil {
+		return nil
+	}
+	return c.annotateError(outcome.DecodeError(encoded))
+}
+
+func (c *destinationClient) annotateError(err error) error {
+	return fmt.Errorf("destination %s: %w", c.url, err)
+}

@@ -1,0 +1,114 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/buffer"
+	"github.com/hopcopy/hopcopy/internal/chunk"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/overlay"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// errEmptyChunk ends a delivery none of whose objects could be read. The tracker already has the causes.
+var errEmptyChunk = errors.New("no object of the chunk could be read")
+
+// A chunkPlan selects the content and the destinations of one chunk.
+type chunkPlan struct {
+	mask                     uint32
+	entryIndexes             []int
+	contentSize, recordsSize units.Bytes
+}
+
+func (p *chunkPlan) computeSealedSize() units.Bytes {
+	return p.contentSize + p.recordsSize + chunk.FramingSize
+}
+
+// A delivery is one chunk in flight. The overlay calls its methods sequentially.
+type delivery struct {
+	chunkPlan
+	transfer *Transfer
+	// readBody reads into content. It returns the indexes of the entries in the body, and records the errors of the others.
+	readBody func(ctx context.Context, content []byte) (chunk.Body, []int)
+	// applyReply processes a destination's reply to the body that held entryIndexes. Its error applies to all of them.
+	applyReply func(destinationIndex int, entryIndexes []int, reply *hopcopyv1.DestinationReply) error
+
+	// loads has one element per transmission. A later one lacks the objects that changed in between,
+	// and each destination may acknowledge any of them.
+	loads []load
+}
+
+type load struct {
+	id           chunk.ID
+	entryIndexes []int
+}
+
+// startDelivery blocks until the overlay has room for the chunk.
+func (t *Transfer) startDelivery(dispatchCtx context.Context, d *delivery) error {
+	if err := dispatchCtx.Err(); err != nil {
+		return err
+	}
+	d.transfer = t
+	t.operations.Add(1)
+	err := t.source.config.Network.StartDelivery(dispatchCtx, overlay.Delivery{
+		Mask: d.mask, Size: d.computeSealedSize(), Load: d.loadChunk, OnAcknowledge: d.handleAcknowledgement, OnDone: d.handleDone,
+	})
+	if err != nil {
+		t.operations.Done()
+		return err
+	}
+	dispatchedBytes := min(d.contentSize, t.backlogBytes)
+	t.backlogBytes -= dispatchedBytes
+	t.source.backlog.recordDispatched(workload{bytes: dispatchedBytes})
+	return nil
+}
+
+func (d *delivery) loadChunk(ctx context.Context) (*buffer.Buffer, error) {
+	source := d.transfer.source
+	builder := chunk.NewBuilder(d.contentSize, d.recordsSize)
+	body, entryIndexes := d.readBody(ctx, builder.Content())
+	if len(entryIndexes) == 0 {
+		builder.Discard()
+		return nil, errEmptyChunk
+	}
+	sealed, id := builder.Seal(source.config.Key, body, source.compressor)
+	if len(d.loads) == 0 {
+		source.payloadBytes.Add(int64(builder.GetUncompressedSize()))
+		source.wireBytes.Add(int64(sealed.Len()))
+	}
+	d.loads = append(d.loads, load{id, entryIndexes})
+	return sealed, nil
+}
+
+func (d *delivery) handleAcknowledgement(destinationIndex int, sealedReply []byte) {
+	if err := d.applySealedReply(destinationIndex, sealedReply); err != nil {
+		for _, entryIndex := range d.entryIndexes {
+			d.transfer.tracker.recordError(entryIndex, 1<<destinationIndex, err)
+		}
+	}
+}
+
+func (d *delivery) applySealedReply(destinationIndex int, sealedReply []byte) error {
+	destination, reply := d.transfer.source.destinations[destinationIndex], &hopcopyv1.DestinationReply{}
+	for _, loaded := range slices.Backward(d.loads) {
+		if destination.key.OpenReply(destinationIndex, loaded.id, sealedReply, reply) != nil {
+			continue
+		}
+		if err := destination.decodeError(reply.GetError()); err != nil {
+			return err
+		}
+		return d.applyReply(destinationIndex, loaded.entryIndexes, reply)
+	}
+	return outcome.WithClass(outcome.Rejected, destination.annotateError(fmt.Errorf("acknowledgement: %w", chunk.ErrInvalid)))
+}
+
+func (d *delivery) handleDone(err error) {
+	defer d.transfer.operations.Done()
+	if err != nil && !errors.Is(err, errEmptyChunk) {
+		d.transfer.stopDispatch(err)
+	}
+}

@@ -1,0 +1,66 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"math/rand/v2"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/listing"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// RunListing runs a ListTask, and passes its batches to emit.
+func (s *Source) RunListing(ctx context.Context, pass *hopcopyv1.Pass, task *hopcopyv1.ListTask,
+	emit func(*hopcopyv1.ListBatch) error,
+) (*hopcopyv1.TaskResult, error) {
+	stores, err := s.getStores()
+	if err != nil {
+		return nil, err
+	}
+	config := listing.Config{
+		Source:       checkedSource{stores.source, s.config.Assignment.GetSpec().GetSource().GetUrl()},
+		Work:         stores.work,
+		Destinations: s.getListingDestinations(),
+		JobID:        s.config.JobID,
+		Pass:         pass.GetNumber(),
+		Layout:       s.layout,
+		Checkpoint:   task.GetCheckpoint(),
+		Emit:         emit,
+	}
+	sampler := &byteSampler{drawUniform: rand.Float64}
+	// A sample of a resumed listing would not represent the keys before the checkpoint.
+	if s.compressor != nil && task.GetCheckpoint().GetSegmentCount() == 0 {
+		config.ObserveNeeded = sampler.addObject
+	}
+	if err := listing.Run(ctx, config); err != nil {
+		return nil, err
+	}
+	return &hopcopyv1.TaskResult{CompressionRatioBound: sampler.computeRatioBound(ctx, stores.source)}, nil
+}
+
+// A checkedSource names the source in the error that ends a listing, and makes a missing or unreadable root fatal.
+type checkedSource struct {
+	store.Store
+	url string
+}
+
+func (s checkedSource) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
+	return func(yield func(store.Object, error) bool) {
+		for object, err := range s.Store.List(ctx, startAfter) {
+			if _, isObjectError := errors.AsType[*store.ObjectError](err); err != nil && !isObjectError {
+				err = fmt.Errorf("%s: %w", s.url, err)
+				if errors.Is(err, store.ErrNotFound) || errors.Is(err, fs.ErrPermission) {
+					err = outcome.WithClass(outcome.Fatal, err)
+				}
+			}
+			if !yield(object, err) {
+				return
+			}
+		}
+	}
+}

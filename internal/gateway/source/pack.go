@@ -1,0 +1,117 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/chunk"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// A packer groups objects that the same destinations need into chunks. Only a chunk of one object exceeds chunkBytes.
+type packer struct {
+	chunkBytes units.Bytes
+	emit       func(chunkPlan) error
+	// plans is keyed by destination mask.
+	plans map[uint32]*chunkPlan
+}
+
+func newPacker(chunkBytes units.Bytes, emit func(chunkPlan) error) *packer {
+	return &packer{chunkBytes: chunkBytes, emit: emit, plans: map[uint32]*chunkPlan{}}
+}
+
+func (p *packer) addObject(entryIndex int, object *store.Object, mask uint32) error {
+	plan, recordSize := p.plans[mask], chunk.EstimateRecordSize(*object)
+	if plan == nil {
+		plan = &chunkPlan{mask: mask}
+		p.plans[mask] = plan
+	} else if len(plan.entryIndexes) == chunk.MaxObjectCount || plan.computeSealedSize()+object.Size+recordSize > p.chunkBytes {
+		if err := p.emit(*plan); err != nil {
+			return err
+		}
+		*plan = chunkPlan{mask: mask}
+	}
+	plan.entryIndexes = append(plan.entryIndexes, entryIndex)
+	plan.contentSize += object.Size
+	plan.recordsSize += recordSize
+	return nil
+}
+
+func (p *packer) flushPacks() error {
+	for _, plan := range p.plans {
+		if err := p.emit(*plan); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startPack starts the delivery of packed objects.
+func (t *Transfer) startPack(dispatchCtx context.Context, plan chunkPlan) error {
+	return t.startDelivery(dispatchCtx, &delivery{
+		chunkPlan:  plan,
+		readBody:   func(ctx context.Context, content []byte) (chunk.Body, []int) { return t.readPack(ctx, plan, content) },
+		applyReply: t.applyPackReply,
+	})
+}
+
+// readPack reads the objects of plan concurrently, and omits those that fail.
+func (t *Transfer) readPack(ctx context.Context, plan chunkPlan, content []byte) (chunk.Body, []int) {
+	objects, errs := make([]store.WholeObject, len(plan.entryIndexes)), make([]error, len(plan.entryIndexes))
+	for i, entryIndex := range plan.entryIndexes {
+		objects[i].Source = t.tracker.entries[entryIndex].Object
+		size := objects[i].Source.Size
+		objects[i].Content, content = content[:size:size], content[size:]
+	}
+	var readers sync.WaitGroup
+	var claimedCount atomic.Int64
+	for range min(len(objects), t.source.chunkReaderCount) {
+		readers.Go(func() {
+			defer t.source.acquireReaderSlot()()
+			for i := claimedCount.Add(1) - 1; i < int64(len(objects)); i = claimedCount.Add(1) - 1 {
+				errs[i] = t.readObject(ctx, plan.entryIndexes[i], &objects[i])
+			}
+		})
+	}
+	readers.Wait()
+
+	entryIndexes := make([]int, 0, len(objects))
+	for i, entryIndex := range plan.entryIndexes {
+		if errs[i] != nil {
+			t.tracker.recordError(entryIndex, plan.mask, errs[i])
+			continue
+		}
+		objects[len(entryIndexes)] = objects[i]
+		entryIndexes = append(entryIndexes, entryIndex)
+	}
+	return chunk.Body{Objects: objects[:len(entryIndexes)]}, entryIndexes
+}
+
+func (t *Transfer) readObject(ctx context.Context, entryIndex int, object *store.WholeObject) (err error) {
+	if object.Attributes, err = t.stores.source.ReadRange(ctx, object.Source, 0, object.Content); err != nil {
+		return err
+	}
+	object.Checksum = checksum.HashObject(object.Content)
+	return t.tracker.pinDigest(&t.tracker.entries[entryIndex].Checksum, object.Checksum)
+}
+
+func (t *Transfer) applyPackReply(destinationIndex int, entryIndexes []int, reply *hopcopyv1.DestinationReply) error {
+	destination := t.source.destinations[destinationIndex]
+	if len(reply.GetVersions()) != len(entryIndexes) {
+		return destination.annotateError(fmt.Errorf("acknowledged %d objects, expected %d", len(reply.GetVersions()), len(entryIndexes)))
+	}
+	for i, entryIndex := range entryIndexes {
+		if err := destination.decodeError(reply.GetObjectErrors()[uint32(i)]); err != nil {
+			t.tracker.recordError(entryIndex, 1<<destinationIndex, err)
+			continue
+		}
+		t.tracker.recordPublished(entryIndex, destinationIndex, store.Version(reply.GetVersions()[i]))
+		t.deliveredBytes[destinationIndex].Add(int64(t.tracker.entries[entryIndex].Size))
+	}
+	return nil
+}

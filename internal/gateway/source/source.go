@@ -1,0 +1,154 @@
+// Package source implements a gateway's source role: it lists the source, and transfers leased segments.
+// The gateway that leases a segment tracks its chunks, completes its uploads and has its receipts written.
+package source
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/chunk"
+	"github.com/hopcopy/hopcopy/internal/listing"
+	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/overlay"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// A bucket's reads are bound by latency. A directory's reads each occupy a thread.
+	bucketReaderCount       = 256
+	minDirectoryReaderCount = 16
+	// entryBytes approximates the memory of one entry of an open segment.
+	entryBytes = 512
+	// maxSegmentEntryCount is the reservation for a segment that has not been read yet.
+	maxSegmentEntryCount = 8192
+)
+
+// Network is the part of overlay.Node that a source uses.
+type Network interface {
+	StartDelivery(ctx context.Context, delivery overlay.Delivery) error
+	Call(ctx context.Context, destinationIndex int, affinity uint64, request []byte) ([]byte, error)
+}
+
+// Config configures a Source.
+type Config struct {
+	JobID      string
+	Assignment *hopcopyv1.Assignment
+	Key        *chunk.Key
+	Network    Network
+	// GetSourceStore and GetWorkStore are called once, on first use. The caller of New closes the stores.
+	GetSourceStore, GetWorkStore func() (store.Store, error)
+	// MemoryLimit bounds the entries of open segments.
+	MemoryLimit units.Bytes
+	// RequestReport is called when the source needs more segments. It must not block.
+	RequestReport func()
+}
+
+// Source runs the list and segment tasks of one gateway. Its methods are safe for concurrent use.
+type Source struct {
+	config       Config
+	layout       manifest.Layout
+	destinations []*destinationClient
+	getStores    func() (*stores, error)
+	// compressor is nil if the job disables compression.
+	compressor *chunk.Compressor
+	// readerSlots bounds concurrent reads, of which one chunk runs at most chunkReaderCount.
+	readerSlots      chan struct{}
+	chunkReaderCount int
+	entrySlots       *semaphore.Weighted
+	// Transfers reserve entry slots, and start their chunks, in task order.
+	reservationOrder, dispatchOrder ticketQueue
+	backlog                         *backlog
+	payloadBytes, wireBytes         atomic.Int64
+}
+
+type stores struct {
+	source, work store.Store
+	reconciler   *listing.Reconciler
+}
+
+// New returns a Source. It does not access a store.
+func New(config Config) *Source {
+	spec := config.Assignment.GetSpec()
+	readerCount := max(minDirectoryReaderCount, runtime.GOMAXPROCS(0))
+	if isBucket(spec.GetSource()) {
+		readerCount = bucketReaderCount
+	}
+	layout := manifest.Layout{
+		ChunkBytes: units.Bytes(config.Assignment.GetChunkBytes()),
+		HasBucket:  slices.ContainsFunc(spec.GetDestinations(), isBucket),
+	}
+	s := &Source{
+		config:           config,
+		layout:           layout,
+		readerSlots:      make(chan struct{}, readerCount),
+		chunkReaderCount: readerCount / 8,
+		entrySlots:       semaphore.NewWeighted(max(int64(config.MemoryLimit/entryBytes), 4*maxSegmentEntryCount)),
+		backlog:          &backlog{chunkBytes: layout.ChunkBytes, requestReport: config.RequestReport},
+	}
+	s.getStores = sync.OnceValues(s.openStores)
+	if !spec.GetDisableCompression() {
+		s.compressor = chunk.NewCompressor()
+	}
+	for index, location := range spec.GetDestinations() {
+		s.destinations = append(s.destinations,
+			&destinationClient{index: index, url: location.GetUrl(), key: config.Key, network: config.Network})
+	}
+	return s
+}
+
+func isBucket(location *hopcopyv1.Location) bool { return backend.IsBucket(location.GetUrl()) }
+
+func (s *Source) openStores() (*stores, error) {
+	source, sourceErr := s.config.GetSourceStore()
+	work, workErr := s.config.GetWorkStore()
+	if err := errors.Join(sourceErr, workErr); err != nil {
+		return nil, err
+	}
+	return &stores{source, work, listing.NewReconciler(source, s.getListingDestinations(), s.layout)}, nil
+}
+
+func (s *Source) getListingDestinations() []listing.Destination {
+	destinations := make([]listing.Destination, len(s.destinations))
+	for index, client := range s.destinations {
+		destinations[index] = client
+	}
+	return destinations
+}
+
+func (s *Source) acquireReaderSlot() (release func()) {
+	s.readerSlots <- struct{}{}
+	return func() { <-s.readerSlots }
+}
+
+// UpdateTopology applies the planned rate and the compression requirement.
+func (s *Source) UpdateTopology(topology *hopcopyv1.Topology) {
+	if s.compressor != nil {
+		s.compressor.SetRequired(topology.GetRequireCompression())
+	}
+	totalRate, gatewayCount := 0.0, 0.0
+	for _, route := range topology.GetRoutes() {
+		totalRate += route.GetGbps()
+	}
+	for _, peer := range topology.GetPeers() {
+		if peer.GetRegion() == topology.GetSourceRegion() && !peer.GetDraining() {
+			gatewayCount++
+		}
+	}
+	s.backlog.setPlannedRate(units.Gbps(totalRate / max(gatewayCount, 1)))
+}
+
+// FillReport sets the source's counters and its request for segments.
+func (s *Source) FillReport(report *hopcopyv1.Report) {
+	report.PayloadBytes, report.WireBytes = s.payloadBytes.Load(), s.wireBytes.Load()
+	limit := s.backlog.publishLimit()
+	report.SegmentBytesLimit, report.SegmentCountLimit = int64(limit.bytes), limit.segmentCount
+}

@@ -1,0 +1,38 @@
+package source
+
+import (
+	"context"
+	"sync"
+)
+
+// A ticketQueue is a lock that is granted in the order in which tickets were taken. The zero value is unlocked.
+type ticketQueue struct {
+	mutex sync.Mutex
+	last  chan struct{}
+}
+
+// A ticket is a position in a ticketQueue.
+type ticket struct {
+	previous <-chan struct{}
+	// release admits the next ticket. It is idempotent, and may be called without awaitTurn.
+	release func()
+}
+
+func (q *ticketQueue) takeTicket() ticket {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	previous, released := q.last, make(chan struct{})
+	q.last = released
+	return ticket{previous: previous, release: sync.OnceFunc(func() { close(released) })}
+}
+
+// awaitTurn blocks until the previous ticket is released.
+func (t ticket) awaitTurn(ctx context.Context) error {
+	if t.previous != nil {
+		select {
+		case <-t.previous:
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}

@@ -1,0 +1,123 @@
+package source
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+var errContentChanged = fmt.Errorf("%w: two reads of one version returned different content", store.ErrChanged)
+
+// A tracker records what became of each entry of a segment at each destination. A destination leaves an
+// entry's NeedMask either for its AdoptMask, once it has published the object, or for the mask of a failure.
+// The methods that operations call are safe for concurrent use. An entry's Object and range are immutable.
+type tracker struct {
+	abortTransfer func(error)
+
+	mutex   sync.Mutex
+	entries []manifest.Entry
+	// failures is keyed by entry index.
+	failures map[int]failure
+	// retryCause is the last error that left an entry pending.
+	retryCause error
+}
+
+type failure struct {
+	mask  uint32
+	cause error
+}
+
+// newTracker takes ownership of entries, and drops those that need neither content nor a receipt.
+func newTracker(entries []manifest.Entry, dependencyFailure string, abortTransfer func(error)) *tracker {
+	entries = slices.DeleteFunc(entries, func(entry manifest.Entry) bool { return entry.NeedMask|entry.AdoptMask == 0 })
+	t := &tracker{abortTransfer: abortTransfer, entries: entries, failures: map[int]failure{}}
+	if dependencyFailure != "" {
+		for index := range entries {
+			t.recordError(index, entries[index].NeedMask, outcome.WithClass(outcome.ObjectFailed, errors.New(dependencyFailure)))
+		}
+	}
+	return t
+}
+
+func (t *tracker) hasPendingEntries() bool {
+	return slices.ContainsFunc(t.entries, func(entry manifest.Entry) bool { return entry.NeedMask != 0 })
+}
+
+func (t *tracker) getPendingMask(entryIndex int) uint32 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.entries[entryIndex].NeedMask
+}
+
+// pinDigest sets *pinned on first use, and afterwards fails unless digest equals it.
+// A resent chunk therefore never carries other content than the first transmission.
+func (t *tracker) pinDigest(pinned *checksum.Digest, digest checksum.Digest) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if *pinned != (checksum.Digest{}) && *pinned != digest {
+		return errContentChanged
+	}
+	*pinned = digest
+	return nil
+}
+
+// recordPublished records that a destination has published the content that has the entry's pinned checksum.
+// It overrides a failure, because a destination may commit a chunk that could not be loaded a second time.
+func (t *tracker) recordPublished(entryIndex, destinationIndex int, version store.Version) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry := &t.entries[entryIndex]
+	entry.Adopt(destinationIndex, version, entry.Checksum)
+	if failed, ok := t.failures[entryIndex]; ok && failed.mask&^entry.AdoptMask == 0 {
+		delete(t.failures, entryIndex)
+	}
+}
+
+// recordStaged records that a destination holds all parts of a range entry.
+func (t *tracker) recordStaged(entryIndex, destinationIndex int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.entries[entryIndex].NeedMask &^= 1 << destinationIndex
+}
+
+// recordError fails the entry at the destinations of mask, leaves it to the next round, or aborts the
+// transfer, according to the class of err.
+func (t *tracker) recordError(entryIndex int, mask uint32, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch outcome.ClassifyError(err) {
+	case outcome.ObjectFailed:
+		entry := &t.entries[entryIndex]
+		if mask &= entry.NeedMask; mask != 0 {
+			entry.NeedMask &^= mask
+			t.failures[entryIndex] = failure{t.failures[entryIndex].mask | mask, err}
+		}
+	case outcome.Rejected, outcome.Incomplete:
+		t.retryCause = err
+	default:
+		t.abortTransfer(err)
+	}
+}
+
+// collectFailures returns the entries that at least one destination could not get, in key order.
+func (t *tracker) collectFailures() []manifest.Entry {
+	var failed []manifest.Entry
+	for index, entry := range t.entries {
+		if cause := t.failures[index].cause; cause != nil {
+			if objectErr, ok := errors.AsType[*store.ObjectError](cause); ok {
+				cause = objectErr.Err // The key is reported separately.
+			}
+			entry.SetFailure(cause.Error())
+		}
+		if entry.Failure != "" {
+			failed = append(failed, entry)
+		}
+	}
+	return failed
+}

@@ -1,0 +1,156 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/listing"
+	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// maxRoundCount bounds how often a transfer pays to send content that a destination rejects or loses.
+const maxRoundCount = 4
+
+// A Transfer is one lease of a segment. It works in rounds. The first sends what the segment needs,
+// and each later one inspects the destinations and sends what they rejected or lost.
+type Transfer struct {
+	source                            *Source
+	pass                              *hopcopyv1.Pass
+	task                              *hopcopyv1.SegmentTask
+	reservationTicket, dispatchTicket ticket
+	// backlogBytes is the part of the task's payload that is not dispatched. Only the goroutine of Run uses it.
+	backlogBytes units.Bytes
+	// endTurn removes the task from the backlog and lets the next one dispatch. It is idempotent.
+	endTurn func()
+	// deliveredBytes is indexed by destination.
+	deliveredBytes []atomic.Int64
+
+	stores  *stores
+	tracker *tracker
+	// operations counts the open deliveries and completion calls.
+	operations sync.WaitGroup
+	// stopDispatch ends the transfer with an error once its open operations are done.
+	stopDispatch context.CancelCauseFunc
+}
+
+// AcceptSegment queues a task behind those accepted earlier. The caller must call Run on the result.
+func (s *Source) AcceptSegment(pass *hopcopyv1.Pass, task *hopcopyv1.SegmentTask) *Transfer {
+	t := &Transfer{
+		source: s, pass: pass, task: task,
+		reservationTicket: s.reservationOrder.takeTicket(),
+		dispatchTicket:    s.dispatchOrder.takeTicket(),
+		backlogBytes:      units.Bytes(task.GetPayloadBytes()),
+		deliveredBytes:    make([]atomic.Int64, len(s.destinations)),
+	}
+	s.backlog.recordAccepted(workload{t.backlogBytes, 1})
+	t.endTurn = sync.OnceFunc(func() {
+		t.reservationTicket.release()
+		t.dispatchTicket.release()
+		s.backlog.recordDispatched(workload{t.backlogBytes, 1})
+		t.backlogBytes = 0
+	})
+	return t
+}
+
+// AddDeliveredBytes adds the payload that each destination has acknowledged to totals, which it grows as needed.
+func (t *Transfer) AddDeliveredBytes(totals []int64) []int64 {
+	totals = slices.Grow(totals, len(t.deliveredBytes))[:len(t.deliveredBytes)]
+	for index := range totals {
+		totals[index] += min(t.deliveredBytes[index].Load(), t.task.GetPayloadBytes())
+	}
+	return totals
+}
+
+// Run transfers the segment. After dispatchCtx, a child of ctx, ends, it starts no chunk, and it
+// succeeds only if the chunks in flight finish the segment.
+func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *hopcopyv1.TaskResult, err error) {
+	defer t.endTurn()
+	dispatchCtx, t.stopDispatch = context.WithCancelCause(dispatchCtx)
+	defer t.stopDispatch(nil)
+	if t.stores, err = t.source.getStores(); err != nil {
+		return nil, err
+	}
+	segment, err := t.readSegment(dispatchCtx)
+	if err != nil {
+		return nil, err
+	}
+	defer t.source.entrySlots.Release(countEntrySlots(segment))
+	t.tracker = newTracker(segment.Entries, t.task.GetDependencyFailure(), t.stopDispatch)
+	for round := 0; t.tracker.hasPendingEntries(); round++ {
+		if dispatchCtx.Err() != nil {
+			return nil, context.Cause(dispatchCtx)
+		}
+		if round == maxRoundCount {
+			return nil, fmt.Errorf("segment %d failed %d times: %w", t.task.GetIndex(), round, t.tracker.retryCause)
+		}
+		if err := t.startRound(ctx, dispatchCtx, round > 0); err != nil {
+			t.stopDispatch(err)
+		}
+		t.endTurn()
+		t.operations.Wait()
+	}
+	t.endTurn()
+	return t.recordResult(ctx, segment.PublishLast)
+}
+
+// readSegment returns the segment, for which the caller releases countEntrySlots.
+// Slots are reserved in task order, so a transfer never holds slots that an earlier one waits for.
+func (t *Transfer) readSegment(ctx context.Context) (segment manifest.Segment, err error) {
+	if err := t.reservationTicket.awaitTurn(ctx); err != nil {
+		return segment, err
+	}
+	if err := t.source.entrySlots.Acquire(ctx, maxSegmentEntryCount); err != nil {
+		return segment, err
+	}
+	t.reservationTicket.release()
+	segment, err = manifest.ReadSegment(ctx, t.stores.work, t.source.config.JobID, t.pass.GetNumber(), t.task.GetIndex(), t.task.GetDigest())
+	t.source.entrySlots.Release(maxSegmentEntryCount - countEntrySlots(segment))
+	return segment, err
+}
+
+func countEntrySlots(segment manifest.Segment) int64 {
+	return min(int64(len(segment.Entries)), maxSegmentEntryCount)
+}
+
+// startRound starts the deliveries and completions of all pending entries. No operation may be open.
+func (t *Transfer) startRound(ctx, dispatchCtx context.Context, isRetry bool) (err error) {
+	var staged listing.StagedParts
+	startTime := time.Now()
+	// Staged parts outlive a pass, and a listing does not look for them.
+	if isRetry || t.task.GetInspectFirst() || t.pass.GetNumber() > 1 && slices.ContainsFunc(t.tracker.entries, t.needsParts) {
+		if staged, err = t.stores.reconciler.Reconcile(dispatchCtx, t.tracker.entries); err != nil {
+			return err
+		}
+	}
+	if !isRetry {
+		t.source.backlog.setInspectLatency(time.Since(startTime))
+	}
+	if err := t.dispatchTicket.awaitTurn(dispatchCtx); err != nil {
+		return err
+	}
+	packer := newPacker(t.source.layout.ChunkBytes, func(plan chunkPlan) error { return t.startPack(dispatchCtx, plan) })
+	for index := range t.tracker.entries {
+		object := &t.tracker.entries[index].Object
+		switch mask := t.tracker.getPendingMask(index); {
+		case mask == 0:
+		case t.source.layout.IsMultipart(object.Size):
+			err = t.startUpload(ctx, dispatchCtx, index, staged, isRetry)
+		default:
+			err = packer.addObject(index, object, mask)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return packer.flushPacks()
+}
+
+func (t *Transfer) needsParts(entry manifest.Entry) bool {
+	return entry.NeedMask != 0 && t.source.layout.IsMultipart(entry.Size)
+}

@@ -1,0 +1,141 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/chunk"
+	"github.com/hopcopy/hopcopy/internal/listing"
+	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// An upload sends the parts of one entry in one round.
+type upload struct {
+	store.Upload
+	transfer   *Transfer
+	entryIndex int
+	role       manifest.Role
+	// openCounts holds, per destination, the unacknowledged parts, plus one until all parts are dispatched.
+	// It never reaches zero after an error.
+	openCounts []atomic.Int64
+	// digests holds the pinned digest of each part in the round's range, or zero if the part has not been read.
+	digests []checksum.Digest
+}
+
+// startUpload starts the deliveries of the entry's parts that are not staged.
+func (t *Transfer) startUpload(ctx, dispatchCtx context.Context, entryIndex int, staged listing.StagedParts, isRetry bool) error {
+	entry := &t.tracker.entries[entryIndex]
+	start, length, partSize := entry.Offset, entry.Length, t.source.layout.PartSize(entry.Size)
+	if entry.Role == manifest.RoleCompletion && isRetry {
+		start, length = 0, entry.Size // Parts that the range segments staged were lost.
+	}
+	u := &upload{
+		Upload:   store.Upload{Source: entry.Object, PartSize: partSize},
+		transfer: t, entryIndex: entryIndex, role: entry.Role,
+		openCounts: make([]atomic.Int64, len(t.source.destinations)),
+		digests:    make([]checksum.Digest, (length+partSize-1)/partSize),
+	}
+	u.addOpenCounts(ctx, t.tracker.getPendingMask(entryIndex), 1)
+	for partIndex := range u.digests {
+		offset := start + units.Bytes(partIndex)*partSize
+		mask := t.tracker.getPendingMask(entryIndex) &^ staged.GetMask(entryIndex, offset)
+		if mask == 0 {
+			continue
+		}
+		u.addOpenCounts(ctx, mask, 1)
+		if err := t.startDelivery(dispatchCtx, u.planPart(ctx, offset, mask, &u.digests[partIndex])); err != nil {
+			return err
+		}
+	}
+	u.addOpenCounts(ctx, t.tracker.getPendingMask(entryIndex), -1)
+	return nil
+}
+
+func (u *upload) planPart(ctx context.Context, offset units.Bytes, mask uint32, pinned *checksum.Digest) *delivery {
+	t := u.transfer
+	plan := chunkPlan{
+		mask: mask, entryIndexes: []int{u.entryIndex},
+		contentSize: min(u.PartSize, u.Source.Size-offset), recordsSize: chunk.EstimateRecordSize(u.Source),
+	}
+	readPart := func(ctx context.Context, content []byte) (chunk.Body, []int) {
+		part := &chunk.Part{Part: store.Part{Offset: offset, Length: plan.contentSize}, Upload: u.Upload, Content: content}
+		if err := t.readPart(ctx, part, pinned); err != nil {
+			t.tracker.recordError(u.entryIndex, mask, err)
+			return chunk.Body{}, nil
+		}
+		return chunk.Body{Part: part}, plan.entryIndexes
+	}
+	applyReply := func(destinationIndex int, _ []int, _ *hopcopyv1.DestinationReply) error {
+		t.deliveredBytes[destinationIndex].Add(int64(plan.contentSize))
+		u.addOpenCounts(ctx, 1<<destinationIndex, -1)
+		return nil
+	}
+	return &delivery{chunkPlan: plan, readBody: readPart, applyReply: applyReply}
+}
+
+func (t *Transfer) readPart(ctx context.Context, part *chunk.Part, pinned *checksum.Digest) (err error) {
+	defer t.source.acquireReaderSlot()()
+	if part.Upload.Attributes, err = t.stores.source.ReadRange(ctx, part.Upload.Source, part.Offset, part.Content); err != nil {
+		return err
+	}
+	part.Digest = checksum.HashPart(part.Content, part.Offset)
+	return t.tracker.pinDigest(pinned, part.Digest)
+}
+
+// addOpenCounts adds delta to the counts of mask, and finishes the entry at each destination whose count reaches zero.
+func (u *upload) addOpenCounts(ctx context.Context, mask uint32, delta int64) {
+	t := u.transfer
+	for destinationIndex := range manifest.IterateMask(mask) {
+		switch {
+		case u.openCounts[destinationIndex].Add(delta) > 0:
+		case u.role == manifest.RoleRange:
+			t.tracker.recordStaged(u.entryIndex, destinationIndex)
+		default:
+			t.operations.Go(func() {
+				if err := u.completeAt(ctx, t.source.destinations[destinationIndex]); err != nil {
+					t.tracker.recordError(u.entryIndex, 1<<destinationIndex, err)
+				}
+			})
+		}
+	}
+}
+
+// completeAt publishes the object at one destination.
+//
+// The store combines the digests that source gateways computed and sealed with the parts, and against which
+// it verified their content. The result is therefore the source's checksum even if this gateway read no part.
+// It must also agree with this gateway's own digests, if it has all of them, and with the other destinations.
+func (u *upload) completeAt(ctx context.Context, destination *destinationClient) error {
+	tracker := u.transfer.tracker
+	pinned := &tracker.entries[u.entryIndex].Checksum
+	if expected, ok := u.combineDigests(); ok {
+		if err := tracker.pinDigest(pinned, expected); err != nil {
+			return err
+		}
+	}
+	version, digest, err := destination.completeUpload(ctx, u.Upload)
+	if err != nil {
+		return err
+	}
+	if tracker.pinDigest(pinned, digest) != nil {
+		return destination.annotateError(fmt.Errorf("%w: %q was completed with checksum %x", store.ErrCorrupt, u.Source.Key, digest[:]))
+	}
+	tracker.recordPublished(u.entryIndex, destination.index, version)
+	return nil
+}
+
+// combineDigests returns the object's checksum if this round has read all of its parts.
+func (u *upload) combineDigests() (checksum.Digest, bool) {
+	u.transfer.tracker.mutex.Lock()
+	defer u.transfer.tracker.mutex.Unlock()
+	if len(u.digests) == 0 || slices.Contains(u.digests, checksum.Digest{}) {
+		return checksum.Digest{}, false
+	}
+	return checksum.CombineParts(u.digests), true
+}
