@@ -8,18 +8,11 @@ import (
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
-const (
-	// A window covers the time for which the consumer holds a chunk although nothing is congested:
-	// scheduling jitter at a relay, and a durable commit at a destination.
-	relayHoldTime       = 150 * time.Millisecond
-	destinationHoldTime = time.Second
-	// maxHeadroomChunks bounds the part of the pool that is kept free for lanes that open later.
-	maxHeadroomChunks = 128
-)
-
 // A creditSink is the session through which a sender receives credit.
 type creditSink interface {
 	grantCredit(lane uint64, size units.Bytes)
+	// reclaimCredit asks for a call of returnCredit, and recallCredit for a call of closeLane.
+	reclaimCredit(lane uint64, size units.Bytes)
 	recallCredit(lane uint64)
 }
 
@@ -50,6 +43,7 @@ type account struct {
 	reservedBytes units.Bytes
 	// chargedBytes is the account's part of creditPool.chargedBytes.
 	chargedBytes units.Bytes
+	isReclaiming bool
 	isRecalled   bool
 	drainRate    rateEstimator
 }
@@ -110,6 +104,17 @@ func (p *creditPool) closeLane(key accountKey, unusedBytes units.Bytes) error {
 	return nil
 }
 
+// returnCredit takes back unusedBytes of an open lane's credit.
+func (p *creditPool) returnCredit(key accountKey, unusedBytes units.Bytes) error {
+	a, err := p.debitCredit(key, unusedBytes)
+	if err != nil {
+		return err
+	}
+	a.isReclaiming = false
+	p.settleAccount(a)
+	return nil
+}
+
 // closeSender closes the lanes of a sender whose session ended, and takes back all their credit.
 func (p *creditPool) closeSender(senderID string) {
 	for _, a := range p.accounts {
@@ -122,7 +127,7 @@ func (p *creditPool) closeSender(senderID string) {
 }
 
 func (p *creditPool) closeAccount(a *account) {
-	a.sink, a.reservedBytes, a.isRecalled = nil, 0, false
+	a.sink, a.reservedBytes, a.isReclaiming, a.isRecalled = nil, 0, false, false
 	p.waiting = slices.DeleteFunc(p.waiting, func(other *account) bool { return other == a })
 	p.updateCharge(a)
 }
@@ -168,6 +173,7 @@ func (p *creditPool) rebalance(now time.Time) {
 			a.isRecalled = true
 			a.sink.recallCredit(a.lane)
 		}
+		p.reclaimExcess(a)
 	}
 }
 
@@ -185,11 +191,6 @@ func (p *creditPool) updateCharge(a *account) {
 	if charge == 0 && a.sink == nil {
 		delete(p.accounts, a.accountKey)
 	}
-}
-
-// computeHeadroom returns the part of the pool that a's window must leave free for reservations.
-func (p *creditPool) computeHeadroom(a *account) units.Bytes {
-	return max(min(p.capacity/4, maxHeadroomChunks*a.chunkBytes), 2*a.chunkBytes)
 }
 
 func (p *creditPool) admitWaiting() {
@@ -215,42 +216,4 @@ func (p *creditPool) hasOtherSender(a *account) bool {
 		}
 	}
 	return false
-}
-
-// computeDemand returns a's window in an unlimited pool: its bandwidth-delay product plus two chunks.
-func (p *creditPool) computeDemand(a *account) units.Bytes {
-	if p.fullPoolWindows {
-		return p.capacity
-	}
-	return min(a.drainRate.predictBytes(a.transitTime+p.holdTime)+2*a.chunkBytes, p.capacity)
-}
-
-func (p *creditPool) sumDemand() {
-	p.demandBytes = 0
-	for _, a := range p.accounts {
-		if a.sink != nil {
-			p.demandBytes += p.computeDemand(a)
-		}
-	}
-}
-
-// fillWindow grants an admitted account what its window and the pool allow.
-func (p *creditPool) fillWindow(a *account) {
-	if a.reservedBytes == 0 || a.isRecalled {
-		return
-	}
-	sharedBytes := max(p.capacity-p.computeHeadroom(a), 0)
-	window := p.computeDemand(a)
-	if p.demandBytes > sharedBytes {
-		window = units.Bytes(float64(window) * float64(sharedBytes) / float64(p.demandBytes))
-	}
-	window = max(min(window, sharedBytes-(p.chargedBytes-a.chargedBytes)), a.reservedBytes)
-	size := window - a.grantedBytes - a.heldBytes
-	// A small grant is not worth a frame, unless it completes the credit for a chunk.
-	completesChunk := a.grantedBytes < a.chunkBytes && a.grantedBytes+size >= a.chunkBytes
-	if size > a.chunkBytes/2 || completesChunk {
-		a.grantedBytes += size
-		p.updateCharge(a)
-		a.sink.grantCredit(a.lane, size)
-	}
 }

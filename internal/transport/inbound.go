@@ -49,6 +49,9 @@ func (s *inboundSession) handleFrame(f frame) error {
 	case frameCloseLane:
 		s.unusedCredit -= size
 		return pool.closeLane(key, size)
+	case frameReturn:
+		s.unusedCredit -= size
+		return pool.returnCredit(key, size)
 	default:
 		return fmt.Errorf("%w: frame type %d from a sender", errProtocol, f.kind)
 	}
@@ -57,6 +60,10 @@ func (s *inboundSession) handleFrame(f frame) error {
 func (s *inboundSession) grantCredit(lane uint64, size units.Bytes) {
 	s.unusedCredit += size
 	s.sendFrame(frameCredit, lane, uint64(size))
+}
+
+func (s *inboundSession) reclaimCredit(lane uint64, size units.Bytes) {
+	s.sendFrame(frameReclaim, lane, uint64(size))
 }
 
 func (s *inboundSession) recallCredit(lane uint64) { s.sendFrame(frameRecall, lane) }

@@ -160,7 +160,7 @@ func (l *link) dispatchChunk(s *outboundSession, lane uint64, request *chunkRequ
 	size := request.bodySize
 	s.lanes[lane].availableBytes -= size
 	s.inFlightBytes += size
-	s.lastDispatchSequence = l.node.allocateSequence()
+	s.lastDispatchSequence, s.lastChunkBytes = l.node.allocateSequence(), size
 	request.events <- nil
 	s.startTransfer(&transfer{payload: request.payload.Retain(), suffix: request.suffix, onFinish: func(err error) {
 		s.inFlightBytes -= size
@@ -190,20 +190,15 @@ func (l *link) closeIdleLanes() {
 	}
 }
 
-// isNetworkLimited reports whether a chunk waits while most sessions are congested.
-// One slow or frozen peer among several says nothing about the link, and neither does a CPU-saturated one.
+// isNetworkLimited reports whether most sessions are congested. One slow or frozen peer among
+// several says nothing about the link, and neither does a CPU-saturated one.
 func (l *link) isNetworkLimited() bool {
-	for _, queue := range l.lanes {
-		if len(queue.requests) == 0 {
-			continue
+	sessions, congestedCount := l.listReadySessions(), 0
+	for _, s := range sessions {
+		isPeerHealthy := !s.isPeerCPUSaturated && s.sincePeerRead < 2*heartbeatInterval
+		if isPeerHealthy && s.inFlightBytes > s.lastChunkBytes && s.isCongested(s.lastChunkBytes) {
+			congestedCount++
 		}
-		sessions, congestedCount := l.listReadySessions(), 0
-		for _, s := range sessions {
-			if s.isCongested(queue.requests[0].bodySize) && !s.isPeerCPUSaturated && s.sincePeerRead < 2*heartbeatInterval {
-				congestedCount++
-			}
-		}
-		return 2*congestedCount > len(sessions)
 	}
-	return false
+	return 2*congestedCount > len(sessions)
 }

@@ -12,6 +12,9 @@ const (
 	maxTickLatency = 5 * time.Millisecond
 	// saturationSmoothing is the weight of one sample in the moving average of CPU saturation.
 	saturationSmoothing = 0.1
+	// Each change of state costs a frame to every peer, so the thresholds have hysteresis.
+	saturationOnFraction  = 0.6
+	saturationOffFraction = 0.3
 )
 
 // A tick is one period of the monitor.
@@ -26,6 +29,7 @@ func (n *Node) runMonitor() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var saturatedFraction float64
+	var isSaturated bool
 	for {
 		select {
 		case <-n.ctx.Done():
@@ -33,13 +37,14 @@ func (n *Node) runMonitor() {
 		case scheduledTime := <-ticker.C:
 			t := tick{now: time.Now(), timeoutStep: tickInterval}
 			saturatedFraction *= 1 - saturationSmoothing
-			if t.now.Sub(scheduledTime) > maxTickLatency || areProcessorsBusy() {
+			if t.now.Sub(scheduledTime) > maxTickLatency || n.config.areProcessorsBusy() {
 				saturatedFraction += saturationSmoothing
 			}
 			if n.config.Meter.Snapshot().Blocked > 0 {
 				t.timeoutStep = 0
 			}
-			n.handleTick(t, saturatedFraction > 0.5)
+			isSaturated = saturatedFraction > saturationOnFraction || isSaturated && saturatedFraction > saturationOffFraction
+			n.handleTick(t, isSaturated)
 		}
 	}
 }

@@ -48,10 +48,14 @@ type Config struct {
 	// at risk in one relay. Turn it on to test recovery from a full relay. See journal/flow-control.md.
 	FullPoolWindows bool
 	// The handlers own their arguments. They run concurrently on reader goroutines and must not block.
+	// A chunk is confirmed after HandleChunk returns.
 	HandleChunk   func(*Received)
 	HandleMessage func(fromID string, message []byte)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+
+	// areProcessorsBusy is replaced by tests in virtual time, where the real scheduler's state means nothing.
+	areProcessorsBusy func() bool
 }
 
 // Received is a chunk from a peer. Its owner must release Payload and call ReleaseCredit, in any order.
@@ -88,6 +92,9 @@ type Node struct {
 // NewNode starts accepting connections on config.Listener.
 func NewNode(config Config) *Node {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.areProcessorsBusy == nil {
+		config.areProcessorsBusy = areProcessorsBusy
+	}
 	n := &Node{
 		config: config,
 		peers:  map[string]*peer{},

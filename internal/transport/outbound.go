@@ -39,6 +39,7 @@ type outboundSession struct {
 	inFlightBytes        units.Bytes
 	deliveryRate         rateEstimator
 	lastDispatchSequence uint64
+	lastChunkBytes       units.Bytes
 }
 
 // A laneCredit is a sender's view of an open lane.
@@ -135,6 +136,12 @@ func (s *outboundSession) handleFrame(f frame) error {
 			credit.availableBytes += units.Bytes(f.fields[1])
 		} else {
 			s.sendFrame(frameCloseLane, f.fields[0], f.fields[1])
+		}
+	case frameReclaim:
+		if credit := s.lanes[f.fields[0]]; credit != nil {
+			size := min(units.Bytes(f.fields[1]), max(credit.availableBytes-credit.chunkBytes, 0))
+			credit.availableBytes -= size
+			s.sendFrame(frameReturn, f.fields[0], uint64(size))
 		}
 	case frameRecall:
 		s.closeLane(f.fields[0])

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -101,11 +100,9 @@ func (p *peer) scheduleRedial(isFailing bool) {
 	if !p.isConnected() {
 		p.dropMessages(&p.inlineMessages)
 	}
-	if !slices.ContainsFunc(p.link.peers, (*peer).isConnected) {
-		// Only dialing the other peers tells a dead peer from an unreachable region.
-		for _, other := range p.link.peers {
-			other.needsSession = true
-		}
+	// Only dialing the other peers tells a dead peer from an unreachable region.
+	for _, other := range p.link.peers {
+		other.needsSession = true
 	}
 }
 

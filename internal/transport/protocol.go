@@ -167,11 +167,13 @@ const (
 
 	frameOpenLane  // lane, largest chunk body, planned bytes per second, transit time in nanoseconds; may repeat
 	frameCloseLane // lane, unused credit returned; also answers credit for a closed lane
+	frameReturn    // lane, unused credit returned; answers frameReclaim
 
 	// Receiver to sender.
 
 	framePoolSize  // bytes; the first frame
 	frameCredit    // lane, bytes
+	frameReclaim   // lane, bytes: return up to this much unused credit, keeping one chunk
 	frameRecall    // lane: dispatch what its credit allows, then close it
 	frameFragment  // connection index: its oldest unreported fragment arrived
 	frameProgress  // connection index: bytes arrived, but no whole fragment
@@ -186,8 +188,10 @@ var fieldLimits = [frameTypeCount][]uint64{
 	frameMessage:   {maxInlineMessageBytes},
 	frameOpenLane:  {math.MaxUint64, maxQuantity, maxQuantity, uint64(maxTransitTime)},
 	frameCloseLane: {math.MaxUint64, maxQuantity},
+	frameReturn:    {math.MaxUint64, maxQuantity},
 	framePoolSize:  {maxQuantity},
 	frameCredit:    {math.MaxUint64, maxQuantity},
+	frameReclaim:   {math.MaxUint64, maxQuantity},
 	frameRecall:    {math.MaxUint64},
 	frameFragment:  {maxDataConnections},
 	frameProgress:  {maxDataConnections},

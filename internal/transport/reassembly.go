@@ -42,7 +42,7 @@ func (r *fragmentReader) readFragments() error {
 	}
 }
 
-// readFragment reads one fragment straight into its transfer's body, and delivers the body if it is complete.
+// readFragment reads one fragment straight into its transfer's body. It delivers a complete body, then confirms it.
 func (r *fragmentReader) readFragment() error {
 	s, node := r.session, r.session.peer.node
 	l, index, err := readFragmentHeader(r.connection)
@@ -76,12 +76,16 @@ func (r *fragmentReader) readFragment() error {
 	})
 	switch {
 	case err != nil || !isComplete:
+		return err
 	case l.isMessage:
 		node.config.HandleMessage(s.peer.id, bytes.Clone(a.body.Bytes()))
 	default:
 		node.config.HandleChunk(chunk)
 	}
-	return err
+	return node.runLocked(s.ctx, func() error {
+		s.sendFrame(frameConfirm, uint64(l.transferID))
+		return nil
+	})
 }
 
 // claimFragment gives the caller exclusive access to one fragment's range, and a reference to the body.
@@ -109,7 +113,7 @@ func (s *inboundSession) claimFragment(l layout, index int) (*assembly, error) {
 	return a, nil
 }
 
-// completeAssembly confirms a transfer. It returns the chunk, or nil for a message.
+// completeAssembly removes a complete transfer from the session. It returns the chunk, or nil for a message.
 func (s *inboundSession) completeAssembly(a *assembly) (chunk *Received, err error) {
 	if size := units.Bytes(a.bodySize); a.isMessage {
 		s.partialMessageBytes -= size
@@ -121,7 +125,6 @@ func (s *inboundSession) completeAssembly(a *assembly) (chunk *Received, err err
 	}
 	delete(s.assemblies, a.transferID)
 	a.body.Release()
-	s.sendFrame(frameConfirm, uint64(a.transferID))
 	return chunk, nil
 }
 

@@ -13,6 +13,8 @@ type Stats struct {
 	Links map[string]LinkStats
 	// BufferedBytes counts chunks that are being received or whose credit is not released.
 	BufferedBytes units.Bytes
+	// CPUSaturated is true while goroutines of this process mostly wait for a processor.
+	CPUSaturated bool
 }
 
 // LinkStats describes the traffic to one region.
@@ -30,12 +32,12 @@ type LinkStats struct {
 func (n *Node) Stats() Stats {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	stats := Stats{Links: make(map[string]LinkStats, len(n.links)), BufferedBytes: n.pool.heldBytes}
+	stats := Stats{Links: make(map[string]LinkStats, len(n.links)), BufferedBytes: n.pool.heldBytes, CPUSaturated: n.isCPUSaturated}
 	for region, l := range n.links {
 		stats.Links[region] = LinkStats{
 			DeliveredBytes:     l.deliveredBytes,
 			NetworkLimitedTime: l.networkLimitedTime,
-			Unreachable:        len(l.peers) > 0 && !slices.ContainsFunc(l.peers, (*peer).isReachable),
+			Unreachable:        len(l.peers) > 0 && !slices.ContainsFunc(l.peers, func(p *peer) bool { return !p.isFailing }),
 		}
 	}
 	for _, p := range n.peers {

@@ -1,0 +1,46 @@
+package transport
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hopcopy/hopcopy/internal/buffer"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkRelayHop sends and receives each byte once over loopback, which is the work of one relay.
+func BenchmarkRelayHop(b *testing.B) {
+	job := newLoopbackJob(b)
+	job.chunkBytes, job.plannedRate, job.connectionCount = 4<<20, 10, 8
+	sender, receiver := job.startGateway("a1"), job.startGateway("b1", withBufferBytes(256*units.MiB))
+	job.publishTopology("ab")
+	receiver.handleChunks(func(chunk *Received) {
+		chunk.Payload.Release()
+		chunk.ReleaseCredit()
+	})
+	var sends errgroup.Group
+	sends.SetLimit(16)
+	startCPUTime := readCPUTime(b)
+	b.ResetTimer()
+	for range b.N {
+		sends.Go(func() error {
+			payload := buffer.Get(job.chunkBytes)
+			defer payload.Release()
+			return sender.SendChunk(b.Context(), "b", 1, nil, payload, nil)
+		})
+	}
+	require.NoError(b, sends.Wait())
+	size := units.Bytes(b.N * job.chunkBytes)
+	b.ReportMetric(float64(units.ComputeRate(size, b.Elapsed())), "Gbps")
+	b.ReportMetric((readCPUTime(b)-startCPUTime).Seconds()/size.Gigabytes(), "CPU-s/GB")
+}

@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// A window covers the time for which the consumer holds a chunk although nothing is congested:
+	// scheduling jitter at a relay, and a durable commit at a destination.
+	relayHoldTime       = 150 * time.Millisecond
+	destinationHoldTime = time.Second
+	// maxHeadroomChunks bounds the part of the pool that is kept free for lanes that open later.
+	maxHeadroomChunks = 128
+)
+
+// computeHeadroom returns the part of the pool that a's window must leave free for reservations.
+func (p *creditPool) computeHeadroom(a *account) units.Bytes {
+	return max(min(p.capacity/4, maxHeadroomChunks*a.chunkBytes), 2*a.chunkBytes)
+}
+
+func (p *creditPool) computeSharedBytes(a *account) units.Bytes {
+	return max(p.capacity-p.computeHeadroom(a), 0)
+}
+
+// computeDemand returns a's window in an unlimited pool: its bandwidth-delay product plus two chunks.
+func (p *creditPool) computeDemand(a *account) units.Bytes {
+	if p.fullPoolWindows {
+		return p.capacity
+	}
+	return min(a.drainRate.predictBytes(a.transitTime+p.holdTime)+2*a.chunkBytes, p.capacity)
+}
+
+func (p *creditPool) sumDemand() {
+	p.demandBytes = 0
+	for _, a := range p.accounts {
+		if a.sink != nil {
+			p.demandBytes += p.computeDemand(a)
+		}
+	}
+}
+
+// computeWindow returns a's demand, scaled down if the demands of all accounts do not fit.
+func (p *creditPool) computeWindow(a *account) units.Bytes {
+	window := p.computeDemand(a)
+	if sharedBytes := p.computeSharedBytes(a); p.demandBytes > sharedBytes {
+		window = units.Bytes(float64(window) * float64(sharedBytes) / float64(p.demandBytes))
+	}
+	return max(window, a.chunkBytes)
+}
+
+// fillWindow grants an admitted account what its window and the pool allow.
+func (p *creditPool) fillWindow(a *account) {
+	if a.reservedBytes == 0 || a.isRecalled {
+		return
+	}
+	window := max(min(p.computeWindow(a), p.computeSharedBytes(a)-(p.chargedBytes-a.chargedBytes)), a.reservedBytes)
+	size := window - a.grantedBytes - a.heldBytes
+	// A small grant is not worth a frame, unless it completes the credit for a chunk.
+	completesChunk := a.grantedBytes < a.chunkBytes && a.grantedBytes+size >= a.chunkBytes
+	if size > a.chunkBytes/2 || completesChunk {
+		a.grantedBytes += size
+		p.updateCharge(a)
+		a.sink.grantCredit(a.lane, size)
+	}
+}
+
+// reclaimExcess asks for the credit above a's window while the pool is exhausted. Every lane starts
+// with a window for its link's whole rate, which a lane with a small share would take minutes to use.
+func (p *creditPool) reclaimExcess(a *account) {
+	if a.sink == nil || a.isReclaiming || a.isRecalled || p.chargedBytes+a.chunkBytes <= p.computeSharedBytes(a) {
+		return
+	}
+	if excess := a.grantedBytes - p.computeWindow(a); excess > a.chunkBytes {
+		a.isReclaiming = true
+		a.sink.reclaimCredit(a.lane, excess)
+	}
+}
