@@ -69,6 +69,7 @@ func newRootCommand() *cobra.Command {
 	flags.Float64Var(&options.scale, "scale", 1, "multiply the profile's rates and hourly prices by this `factor`")
 	flags.BoolVar(&options.json, "json", false, "print one JSON document on stdout")
 	root.AddCommand(
+		newPlanCommand(options),
 		newProfileCommand(options),
 		newVersionCommand(options),
 	)

@@ -94,6 +94,13 @@ func (m *model) isEndpoint(region int) bool {
 	return region == m.source || m.regions[region].destinationMask != 0
 }
 
+func (m *model) getMinVMCount(region int) int {
+	if m.isEndpoint(region) {
+		return 1
+	}
+	return 0
+}
+
 // newModel returns the model of problem at the link prices of getPrice.
 func newModel(problem *Problem, getPrice func(profile.LinkKey) units.USDPerGB) (*model, error) {
 	m := &model{problem: problem}

@@ -12,8 +12,12 @@ import (
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
-// MaxDestinations bounds the pricing step, whose time grows as 3^destinations.
-const MaxDestinations = 8
+const (
+	// MaxDestinations bounds the pricing step, whose time grows as 3^destinations.
+	MaxDestinations = 8
+	// MaxSize keeps every byte count, and at prices up to $1 per GB every amount of money, within an int64.
+	MaxSize = 100_000 * units.TB
+)
 
 // Strategy is the class of routes that a plan may use.
 type Strategy string
@@ -99,9 +103,8 @@ func (p *Problem) Validate() error {
 		}
 		gigabytes += max(demand.WireSize, demand.StoreSize).Gigabytes()
 	}
-	// The limit keeps every byte count and every amount of money within an int64.
 	highestPrice := max(1, float64(p.Profile.HighestPrice(profile.ControlRegion)))
-	if limit := units.MaxMoney.USD() / highestPrice / MaxDestinations; gigabytes > limit {
+	if limit := MaxSize.Gigabytes() / highestPrice; gigabytes > limit {
 		return fmt.Errorf("the job has %.0f GB, which exceeds the limit of %.0f GB", gigabytes, limit)
 	}
 	_, err := ParseStrategy(string(p.Strategy))

@@ -67,11 +67,7 @@ func runSearch(m *model, g goal, incumbent *candidate) (best *candidate, bound f
 	}
 	root := &queuedNode{node: &subproblem{rate: g.rate, totalVMs: interval{0, math.Inf(1)}}, start: &warmStart{}, bound: -g.rate.upper}
 	for index := range m.regions {
-		bounds := interval{0, float64(m.regions[index].vmLimit)}
-		if m.isEndpoint(index) {
-			bounds.lower = 1
-		}
-		root.node.vms = append(root.node.vms, bounds)
+		root.node.vms = append(root.node.vms, interval{float64(m.getMinVMCount(index)), float64(m.regions[index].vmLimit)})
 	}
 	if incumbent != nil {
 		for _, f := range incumbent.flows {

@@ -15,12 +15,14 @@ const (
 	DefaultTimeLimit = 1900 * time.Millisecond
 
 	// StartupBottleneck is the Plan.Bottleneck of a plan that reaches the sufficient rate.
-	StartupBottleneck = "VM start-up time: the job is too small for more VMs to help"
+	StartupBottleneck = "VM start-up time (the job is too small for more VMs to help)"
 
 	// The model's cap is lower than the real one by these margins, which absorb the simplex's
 	// tolerances and the rounding of each bill item to a nanodollar.
 	costMargin                 = 1e-8
 	roundingMargin units.Money = 256
+	// rateMargin keeps a floor at exactly the network's capacity feasible.
+	rateMargin = 1e-9
 	// maxModelCost is the scaled cost above which a cap is lowered, to keep the master well conditioned.
 	maxModelCost = 1e4
 
@@ -62,8 +64,7 @@ func (m *model) minimizeCost(minRate float64, incumbent *candidate, deadline tim
 	if minRate > m.maxRate*(1+costMargin) {
 		return nil, math.Inf(1)
 	}
-	// The margin keeps a floor at exactly the network's capacity feasible.
-	rate := interval{max(m.minRate, min(minRate, m.maxRate)*(1-1e-9)), m.maxRate}
+	rate := interval{max(m.minRate, min(minRate, m.maxRate)*(1-rateMargin)), m.maxRate}
 	if m.problem.WireSize() == 0 {
 		rate.upper = rate.lower
 	}
@@ -93,7 +94,7 @@ func (s *Solver) FindCheapest(minRate units.Gbps, maxCeiling units.Money) (*Plan
 	}
 	gap := computeGap(best.cost+s.model.fixedCost, max(0, bound)+s.model.fixedCost)
 	plan := s.applyTiers(best, minRate, maxCeiling, deadline)
-	return s.finishPlan(plan, gap, "cost: this is the cheapest plan that is fast enough")
+	return s.finishPlan(plan, gap, "cost (this is the cheapest plan that is fast enough)")
 }
 
 // FindFastest returns the fastest plan whose Cost.Ceiling is at most maxCeiling, and the cheapest one at that rate.

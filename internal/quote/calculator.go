@@ -41,8 +41,11 @@ func (c *calculator) convertToThroughput(rate units.Gbps) units.Gbps {
 	return rate
 }
 
-// chooseFastestPlan returns the plan of a job that has only a cap.
-func (c *calculator) chooseFastestPlan() (*planner.Plan, error) {
+// choosePlan returns the cheapest plan above the job's floor, or else the fastest under its cap, or a *RefusalError.
+func (c *calculator) choosePlan() (*planner.Plan, error) {
+	if hasFloor(c.Spec) {
+		return c.chooseCheapestPlan()
+	}
 	plan, err := c.findFastestAffordable(c.computeUsefulRate())
 	if !isInfeasible(err) {
 		return plan, err

@@ -110,7 +110,7 @@ func (c *calculator) getLongestBootTime() time.Duration {
 func (c *calculator) computeTargetRate(requiredRate units.Gbps) units.Gbps {
 	untilDeadline, untilFloor := c.getRemainingSeconds()
 	bareRate := max(requiredRate, c.computeFloorRate(), min(c.computeUsefulRate(), c.computeDeadlineRate(untilDeadline)))
-	if c.isBareModel() {
+	if c.IsBareModel() {
 		return bareRate
 	}
 	catchUpRate := min(c.computeDeadlineRate(min(untilDeadline, untilFloor)-rampTime.Seconds()), 2*bareRate)

@@ -47,11 +47,7 @@ func Compute(request Request) (*Quote, error) {
 	if err != nil {
 		return nil, err
 	}
-	choosePlan := c.chooseFastestPlan
-	if hasFloor(request.Spec) {
-		choosePlan = c.chooseCheapestPlan
-	}
-	plan, err := choosePlan()
+	plan, err := c.choosePlan()
 	if err != nil {
 		return nil, err
 	}

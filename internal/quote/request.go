@@ -66,13 +66,13 @@ type Request struct {
 
 func (r *Request) hasAutomaticReserve() bool { return r.Spec.ReserveFraction == nil }
 
-// isBareModel reports a reserve of zero, which also removes every allowance of time.
-func (r *Request) isBareModel() bool {
+// IsBareModel reports a reserve of zero, which also removes every allowance of time.
+func (r *Request) IsBareModel() bool {
 	return !r.hasAutomaticReserve() && r.Spec.GetReserveFraction() == 0
 }
 
 func (r *Request) getStartupTime() time.Duration {
-	if r.isBareModel() {
+	if r.IsBareModel() {
 		return 0
 	}
 	return startupTime

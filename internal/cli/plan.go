@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/planchart"
+	"github.com/hopcopy/hopcopy/internal/planner"
+	"github.com/hopcopy/hopcopy/internal/quote"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// Assumptions about a dataset that has not been listed.
+const (
+	maxPlannedObjects = 1e12
+	// assumedIdentityBytes is the length of a key and its version token, which a chunk and a receipt each carry.
+	assumedIdentityBytes = 100
+	assumedPartSize      = 8 * units.MiB
+)
+
+type planOptions struct {
+	*globalOptions
+	constraints     *constraintFlags
+	source          string
+	destinations    []string
+	size            string
+	objectCount     int64
+	showFrontier    bool
+	svgPath, lpPath string
+}
+
+func newPlanCommand(global *globalOptions) *cobra.Command {
+	options := &planOptions{globalOptions: global}
+	command := &cobra.Command{
+		Use:   "plan --from REGION --to REGION... --size SIZE",
+		Short: "Print the routes, VMs, time and cost of a copy without running it",
+		Example: "  hopcopy plan --from aws:us-east-1 --to gcp:europe-west1 --to azure:koreacentral --size 100TB --max-cost 20000\n" +
+			"  hopcopy plan --from aws:us-east-1 --to azure:koreacentral --size 10TB --deadline 1h\n" +
+			"  hopcopy plan --from aws:us-east-1 --to azure:koreacentral --size 10TB --frontier --svg frontier.svg",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.runPlan(command) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.source, "from", "", "source `region`")
+	flags.StringArrayVar(&options.destinations, "to", nil, "destination `region` (repeatable)")
+	flags.StringVar(&options.size, "size", "", "`size` of the dataset, such as 100TB or 4GiB")
+	flags.Int64Var(&options.objectCount, "objects", 0, "object `count`, for request fees, request-rate limits and framing")
+	flags.BoolVar(&options.showFrontier, "frontier", false, "print the cost-against-time curve; needs no constraint")
+	flags.StringVar(&options.svgPath, "svg", "", "write the route map, and with --frontier the curve, to this SVG `file`")
+	flags.StringVar(&options.lpPath, "export-lp", "", "write the mixed-integer program to this LP `file`")
+	for _, name := range []string{"from", "to", "size"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	options.constraints = addConstraintFlags(command, "frontier")
+	return command
+}
+
+func (o *planOptions) runPlan(command *cobra.Command) error {
+	flags := command.Flags()
+	hasConstraint := flags.Changed("max-cost") || flags.Changed("min-gbps") || flags.Changed("deadline")
+	request, err := o.buildRequest(command, hasConstraint)
+	if err != nil {
+		return wrapExitCode(exitUsage, err)
+	}
+	report, err := o.computeReport(request)
+	if refusal, ok := errors.AsType[*quote.RefusalError](err); ok {
+		document := refusalDocument{Reason: refusal.Reason, MinCostUSD: refusal.MinCost.USD(), MaxThroughputGbps: float64(refusal.MaxThroughput)}
+		return errors.Join(o.printResult(command, document, func(io.Writer) {}), wrapExitCode(exitRefused, fmt.Errorf("refused: %w", err)))
+	}
+	if err != nil {
+		return err
+	}
+	if o.svgPath != "" {
+		if err := os.WriteFile(o.svgPath, planchart.DrawSVG(request.Spec, report.listFrontierPlans(), report.chosen.Plan), 0o644); err != nil {
+			return err
+		}
+	}
+	return o.printResult(command, report.buildDocument(), func(output io.Writer) {
+		if hasConstraint {
+			report.printChosenPlan(output)
+		}
+		if o.showFrontier {
+			report.printFrontier(output)
+		}
+	})
+}
+
+func (o *planOptions) buildRequest(command *cobra.Command, hasConstraint bool) (quote.Request, error) {
+	request := quote.Request{PacketOverhead: quote.LoopbackPacketOverhead}
+	size, err := units.ParseBytes(o.size)
+	if err != nil {
+		return request, err
+	}
+	if size > planner.MaxSize {
+		return request, fmt.Errorf("--size is %v, expected at most %v", size, planner.MaxSize)
+	}
+	if o.objectCount < 0 || o.objectCount > maxPlannedObjects {
+		return request, fmt.Errorf("--objects is %d, expected 0 to %d", o.objectCount, int64(maxPlannedObjects))
+	}
+	if request.Profile, err = o.loadProfile(); err != nil {
+		return request, err
+	}
+	if request.Spec, err = o.constraints.buildSpec(command); err != nil {
+		return request, err
+	}
+	spec := request.Spec
+	spec.Source = &hopcopyv1.Location{Region: o.source}
+	for _, region := range o.destinations {
+		spec.Destinations = append(spec.Destinations, &hopcopyv1.Location{Region: region})
+	}
+	if !hasConstraint {
+		spec.MaxCostNanodollars = proto.Int64(int64(units.MaxMoney))
+	}
+	requestCount := max(o.objectCount, int64(size/assumedPartSize))
+	demand := &hopcopyv1.Demand{
+		DestinationMask: 1<<len(o.destinations) - 1, Payload: &hopcopyv1.Volume{Objects: o.objectCount, Bytes: int64(size)},
+		ReadRequests: requestCount, WriteRequests: requestCount,
+	}
+	if !request.IsBareModel() {
+		demand.OverheadBytes = o.objectCount * (2*assumedIdentityBytes + manifest.ObjectHeaderBytes + manifest.AcknowledgementBytes + manifest.ReceiptBytes)
+	}
+	request.Demands = []*hopcopyv1.Demand{demand}
+	return request, quote.ValidateSpec(spec, request.Profile)
+}
+
+func (o *planOptions) computeReport(request quote.Request) (*planReport, error) {
+	if o.lpPath != "" {
+		model, err := quote.ExportModel(request)
+		if err == nil {
+			err = os.WriteFile(o.lpPath, model, 0o644)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	chosen, err := quote.Compute(request)
+	if err != nil {
+		return nil, err
+	}
+	report := &planReport{chosen: chosen}
+	if o.showFrontier {
+		if report.frontier, err = quote.ComputeFrontier(request); err != nil {
+			return nil, err
+		}
+	}
+	// The baseline is the fastest direct copy, whether or not it meets the constraint.
+	request.Spec = proto.CloneOf(request.Spec)
+	request.Spec.Strategy, request.Spec.MinGbps, request.Spec.DeadlineSeconds = string(planner.Direct), 0, 0
+	request.MaxCost = new(units.MaxMoney)
+	report.direct, err = quote.Compute(request)
+	if _, hasNoDirectRoute := errors.AsType[*quote.RefusalError](err); hasNoDirectRoute {
+		err = nil
+	}
+	return report, err
+}

@@ -1,0 +1,25 @@
+package quote
+
+import "cmp"
+
+// ExportModel returns the job's mixed-integer program as an LP file, also for a job that would be refused.
+// Under a cap its objective is the wire rate. Above a floor it is the cost at the chosen plan's rate,
+// because cost is not linear in a variable rate.
+func ExportModel(request Request) ([]byte, error) {
+	c, err := newCalculator(request)
+	if err != nil {
+		return nil, err
+	}
+	cheapest, err := c.solver.FindCheapest(0, 0)
+	if err != nil {
+		return nil, err
+	}
+	rate := cmp.Or(min(c.computeRequiredRate(), maxFloorGbps), cheapest.Rate)
+	if plan, err := c.choosePlan(); err == nil {
+		rate = plan.Rate
+	}
+	if hasFloor(request.Spec) {
+		return c.solver.ExportCheapest(rate), nil
+	}
+	return c.solver.ExportFastest(c.computePlanBudget(cheapest), rate), nil
+}
