@@ -485,8 +485,10 @@ type Assignment struct {
 	ReadRequestPrice  int64 `protobuf:"varint,7,opt,name=read_request_price,json=readRequestPrice,proto3" json:"read_request_price,omitempty"`
 	// Finished jobs whose owner record in a destination may be replaced.
 	FinishedJobIds []string `protobuf:"bytes,8,rep,name=finished_job_ids,json=finishedJobIds,proto3" json:"finished_job_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The price of bytes between the gateway and a store of its region.
+	StoreUsdPerGb float64 `protobuf:"fixed64,9,opt,name=store_usd_per_gb,json=storeUsdPerGb,proto3" json:"store_usd_per_gb,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -573,6 +575,13 @@ func (x *Assignment) GetFinishedJobIds() []string {
 		return x.FinishedJobIds
 	}
 	return nil
+}
+
+func (x *Assignment) GetStoreUsdPerGb() float64 {
+	if x != nil {
+		return x.StoreUsdPerGb
+	}
+	return 0
 }
 
 // Topology is one gateway's view of its job's overlay network.
@@ -2040,7 +2049,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x17committed_segment_count\x18\b \x01(\x04R\x15committedSegmentCount\"9\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\xc0\x02\n" +
+	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\xe9\x02\n" +
 	"\n" +
 	"Assignment\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12\x17\n" +
@@ -2051,7 +2060,8 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\fbuffer_bytes\x18\x05 \x01(\x03R\vbufferBytes\x12.\n" +
 	"\x13write_request_price\x18\x06 \x01(\x03R\x11writeRequestPrice\x12,\n" +
 	"\x12read_request_price\x18\a \x01(\x03R\x10readRequestPrice\x12(\n" +
-	"\x10finished_job_ids\x18\b \x03(\tR\x0efinishedJobIds\"\xec\x03\n" +
+	"\x10finished_job_ids\x18\b \x03(\tR\x0efinishedJobIds\x12'\n" +
+	"\x10store_usd_per_gb\x18\t \x01(\x01R\rstoreUsdPerGb\"\xec\x03\n" +
 	"\bTopology\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rsource_region\x18\x02 \x01(\tR\fsourceRegion\x12/\n" +

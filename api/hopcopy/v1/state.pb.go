@@ -301,8 +301,8 @@ type JobRecord struct {
 	IsListingSealed bool     `protobuf:"varint,8,opt,name=is_listing_sealed,json=isListingSealed,proto3" json:"is_listing_sealed,omitempty"`
 	// The job has passed admission, so destinations may hold staged data.
 	IsAdmitted bool `protobuf:"varint,9,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
-	// The next plan must fit the cap with the full reserve.
-	NeedsAdmission bool `protobuf:"varint,10,opt,name=needs_admission,json=needsAdmission,proto3" json:"needs_admission,omitempty"`
+	// Segments from this index on may have been started without a record of it.
+	InspectFromIndex uint64 `protobuf:"varint,10,opt,name=inspect_from_index,json=inspectFromIndex,proto3" json:"inspect_from_index,omitempty"`
 	// Why this pass cannot end the job. Empty if it can.
 	StateLoss string `protobuf:"bytes,11,opt,name=state_loss,json=stateLoss,proto3" json:"state_loss,omitempty"`
 	// Passes started because of state_loss since the job was submitted or resumed.
@@ -314,8 +314,15 @@ type JobRecord struct {
 	// When the job last became inactive.
 	EndUnixNanos  int64 `protobuf:"varint,16,opt,name=end_unix_nanos,json=endUnixNanos,proto3" json:"end_unix_nanos,omitempty"`
 	IsFloorMissed bool  `protobuf:"varint,17,opt,name=is_floor_missed,json=isFloorMissed,proto3" json:"is_floor_missed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Absent until the current pass has a plan.
+	PlanBasis     *PlanBasis      `protobuf:"bytes,18,opt,name=plan_basis,json=planBasis,proto3" json:"plan_basis,omitempty"`
+	LinkOverrides []*LinkOverride `protobuf:"bytes,19,rep,name=link_overrides,json=linkOverrides,proto3" json:"link_overrides,omitempty"`
+	// What a paused or refused job needs beyond its settled spend.
+	RequiredFunds int64 `protobuf:"varint,20,opt,name=required_funds,json=requiredFunds,proto3" json:"required_funds,omitempty"`
+	// Why the plan in force must be replaced. Empty if it is usable.
+	PlanInvalidation string `protobuf:"bytes,21,opt,name=plan_invalidation,json=planInvalidation,proto3" json:"plan_invalidation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -411,11 +418,11 @@ func (x *JobRecord) GetIsAdmitted() bool {
 	return false
 }
 
-func (x *JobRecord) GetNeedsAdmission() bool {
+func (x *JobRecord) GetInspectFromIndex() uint64 {
 	if x != nil {
-		return x.NeedsAdmission
+		return x.InspectFromIndex
 	}
-	return false
+	return 0
 }
 
 func (x *JobRecord) GetStateLoss() string {
@@ -467,6 +474,236 @@ func (x *JobRecord) GetIsFloorMissed() bool {
 	return false
 }
 
+func (x *JobRecord) GetPlanBasis() *PlanBasis {
+	if x != nil {
+		return x.PlanBasis
+	}
+	return nil
+}
+
+func (x *JobRecord) GetLinkOverrides() []*LinkOverride {
+	if x != nil {
+		return x.LinkOverrides
+	}
+	return nil
+}
+
+func (x *JobRecord) GetRequiredFunds() int64 {
+	if x != nil {
+		return x.RequiredFunds
+	}
+	return 0
+}
+
+func (x *JobRecord) GetPlanInvalidation() string {
+	if x != nil {
+		return x.PlanInvalidation
+	}
+	return ""
+}
+
+// PlanBasis holds the figures from which the cost of the plan in force is projected.
+type PlanBasis struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Egress and VM cost per wire byte, under the plan and under the cheapest plan.
+	ByteCost         float64 `protobuf:"fixed64,1,opt,name=byte_cost,json=byteCost,proto3" json:"byte_cost,omitempty"`
+	CheapestByteCost float64 `protobuf:"fixed64,2,opt,name=cheapest_byte_cost,json=cheapestByteCost,proto3" json:"cheapest_byte_cost,omitempty"`
+	// The unspent part of the cap divided by the projected cost, at the last solve.
+	BudgetRatio float64 `protobuf:"fixed64,3,opt,name=budget_ratio,json=budgetRatio,proto3" json:"budget_ratio,omitempty"`
+	// Each link's wire rate, with routes pruned to the destinations that lack the data.
+	LinkRates          []*LinkRate `protobuf:"bytes,4,rep,name=link_rates,json=linkRates,proto3" json:"link_rates,omitempty"`
+	MaxInFlightBytes   int64       `protobuf:"varint,5,opt,name=max_in_flight_bytes,json=maxInFlightBytes,proto3" json:"max_in_flight_bytes,omitempty"`
+	RequireCompression bool        `protobuf:"varint,6,opt,name=require_compression,json=requireCompression,proto3" json:"require_compression,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *PlanBasis) Reset() {
+	*x = PlanBasis{}
+	mi := &file_hopcopy_v1_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanBasis) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanBasis) ProtoMessage() {}
+
+func (x *PlanBasis) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanBasis.ProtoReflect.Descriptor instead.
+func (*PlanBasis) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PlanBasis) GetByteCost() float64 {
+	if x != nil {
+		return x.ByteCost
+	}
+	return 0
+}
+
+func (x *PlanBasis) GetCheapestByteCost() float64 {
+	if x != nil {
+		return x.CheapestByteCost
+	}
+	return 0
+}
+
+func (x *PlanBasis) GetBudgetRatio() float64 {
+	if x != nil {
+		return x.BudgetRatio
+	}
+	return 0
+}
+
+func (x *PlanBasis) GetLinkRates() []*LinkRate {
+	if x != nil {
+		return x.LinkRates
+	}
+	return nil
+}
+
+func (x *PlanBasis) GetMaxInFlightBytes() int64 {
+	if x != nil {
+		return x.MaxInFlightBytes
+	}
+	return 0
+}
+
+func (x *PlanBasis) GetRequireCompression() bool {
+	if x != nil {
+		return x.RequireCompression
+	}
+	return false
+}
+
+type LinkRate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Link          *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	Gbps          float64                `protobuf:"fixed64,2,opt,name=gbps,proto3" json:"gbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkRate) Reset() {
+	*x = LinkRate{}
+	mi := &file_hopcopy_v1_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkRate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkRate) ProtoMessage() {}
+
+func (x *LinkRate) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkRate.ProtoReflect.Descriptor instead.
+func (*LinkRate) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LinkRate) GetLink() *Link {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *LinkRate) GetGbps() float64 {
+	if x != nil {
+		return x.Gbps
+	}
+	return 0
+}
+
+// LinkOverride replaces a link's profile rate with an observed one.
+type LinkOverride struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Link  *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	// Zero excludes the link.
+	GbpsPerVm       float64 `protobuf:"fixed64,2,opt,name=gbps_per_vm,json=gbpsPerVm,proto3" json:"gbps_per_vm,omitempty"`
+	ExpiryUnixNanos int64   `protobuf:"varint,3,opt,name=expiry_unix_nanos,json=expiryUnixNanos,proto3" json:"expiry_unix_nanos,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LinkOverride) Reset() {
+	*x = LinkOverride{}
+	mi := &file_hopcopy_v1_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkOverride) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkOverride) ProtoMessage() {}
+
+func (x *LinkOverride) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkOverride.ProtoReflect.Descriptor instead.
+func (*LinkOverride) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LinkOverride) GetLink() *Link {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *LinkOverride) GetGbpsPerVm() float64 {
+	if x != nil {
+		return x.GbpsPerVm
+	}
+	return 0
+}
+
+func (x *LinkOverride) GetExpiryUnixNanos() int64 {
+	if x != nil {
+		return x.ExpiryUnixNanos
+	}
+	return 0
+}
+
 // ProgressRecord is the part of a job that changes with most reports.
 type ProgressRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -483,13 +720,14 @@ type ProgressRecord struct {
 	WireBytes     int64 `protobuf:"varint,8,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
 	ResentBytes   int64 `protobuf:"varint,9,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
 	ResentCost    int64 `protobuf:"varint,10,opt,name=resent_cost,json=resentCost,proto3" json:"resent_cost,omitempty"`
+	MarkAmount    int64 `protobuf:"varint,11,opt,name=mark_amount,json=markAmount,proto3" json:"mark_amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProgressRecord) Reset() {
 	*x = ProgressRecord{}
-	mi := &file_hopcopy_v1_state_proto_msgTypes[2]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +739,7 @@ func (x *ProgressRecord) String() string {
 func (*ProgressRecord) ProtoMessage() {}
 
 func (x *ProgressRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_state_proto_msgTypes[2]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +752,7 @@ func (x *ProgressRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRecord.ProtoReflect.Descriptor instead.
 func (*ProgressRecord) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProgressRecord) GetClosedSpend() int64 {
@@ -587,6 +825,13 @@ func (x *ProgressRecord) GetResentCost() int64 {
 	return 0
 }
 
+func (x *ProgressRecord) GetMarkAmount() int64 {
+	if x != nil {
+		return x.MarkAmount
+	}
+	return 0
+}
+
 type PassProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint    *ListCheckpoint        `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
@@ -599,7 +844,7 @@ type PassProgress struct {
 
 func (x *PassProgress) Reset() {
 	*x = PassProgress{}
-	mi := &file_hopcopy_v1_state_proto_msgTypes[3]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +856,7 @@ func (x *PassProgress) String() string {
 func (*PassProgress) ProtoMessage() {}
 
 func (x *PassProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_state_proto_msgTypes[3]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +869,7 @@ func (x *PassProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassProgress.ProtoReflect.Descriptor instead.
 func (*PassProgress) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PassProgress) GetCheckpoint() *ListCheckpoint {
@@ -670,7 +915,7 @@ type DestinationTotals struct {
 
 func (x *DestinationTotals) Reset() {
 	*x = DestinationTotals{}
-	mi := &file_hopcopy_v1_state_proto_msgTypes[4]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +927,7 @@ func (x *DestinationTotals) String() string {
 func (*DestinationTotals) ProtoMessage() {}
 
 func (x *DestinationTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_state_proto_msgTypes[4]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +940,7 @@ func (x *DestinationTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationTotals.ProtoReflect.Descriptor instead.
 func (*DestinationTotals) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DestinationTotals) GetNeeded() *Volume {
@@ -753,7 +998,7 @@ type GatewayRecord struct {
 
 func (x *GatewayRecord) Reset() {
 	*x = GatewayRecord{}
-	mi := &file_hopcopy_v1_state_proto_msgTypes[5]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +1010,7 @@ func (x *GatewayRecord) String() string {
 func (*GatewayRecord) ProtoMessage() {}
 
 func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_state_proto_msgTypes[5]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +1023,7 @@ func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayRecord.ProtoReflect.Descriptor instead.
 func (*GatewayRecord) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GatewayRecord) GetPeer() *Peer {
@@ -858,7 +1103,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_hopcopy_v1_state_proto_msgTypes[6]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1115,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_state_proto_msgTypes[6]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1128,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Account) GetStartUnixNanos() int64 {
@@ -957,7 +1202,7 @@ type SegmentRecord struct {
 
 func (x *SegmentRecord) Reset() {
 	*x = SegmentRecord{}
-	mi := &file_hopcopy_v1_state_proto_msgTypes[7]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1214,7 @@ func (x *SegmentRecord) String() string {
 func (*SegmentRecord) ProtoMessage() {}
 
 func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_state_proto_msgTypes[7]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1227,7 @@ func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
 func (*SegmentRecord) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SegmentRecord) GetSegment() *Segment {
@@ -1018,17 +1263,18 @@ type Mark struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The job commits no more than this until a mark with a higher sequence is durable.
-	Amount        int64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
-	Job           *Job  `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
-	ChunkBytes    int64 `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
-	IsAdmitted    bool  `protobuf:"varint,5,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
+	Amount        int64    `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	Job           *Job     `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
+	ChunkBytes    int64    `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
+	IsAdmitted    bool     `protobuf:"varint,5,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
+	Outcome       JobState `protobuf:"varint,6,opt,name=outcome,proto3,enum=hopcopy.v1.JobState" json:"outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_hopcopy_v1_state_proto_msgTypes[8]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1286,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_state_proto_msgTypes[8]
+	mi := &file_hopcopy_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1299,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_hopcopy_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mark) GetSequence() uint64 {
@@ -1091,6 +1337,13 @@ func (x *Mark) GetIsAdmitted() bool {
 	return false
 }
 
+func (x *Mark) GetOutcome() JobState {
+	if x != nil {
+		return x.Outcome
+	}
+	return JobState_JOB_STATE_UNSPECIFIED
+}
+
 var File_hopcopy_v1_state_proto protoreflect.FileDescriptor
 
 const file_hopcopy_v1_state_proto_rawDesc = "" +
@@ -1104,7 +1357,7 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\agateway\x18\x04 \x01(\v2\x19.hopcopy.v1.GatewayRecordH\x00R\agateway\x125\n" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04markB\x06\n" +
-	"\x04kind\"\xb6\x05\n" +
+	"\x04kind\"\x86\a\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -1117,9 +1370,9 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\x04pass\x18\a \x01(\v2\x10.hopcopy.v1.PassR\x04pass\x12*\n" +
 	"\x11is_listing_sealed\x18\b \x01(\bR\x0fisListingSealed\x12\x1f\n" +
 	"\vis_admitted\x18\t \x01(\bR\n" +
-	"isAdmitted\x12'\n" +
-	"\x0fneeds_admission\x18\n" +
-	" \x01(\bR\x0eneedsAdmission\x12\x1d\n" +
+	"isAdmitted\x12,\n" +
+	"\x12inspect_from_index\x18\n" +
+	" \x01(\x04R\x10inspectFromIndex\x12\x1d\n" +
 	"\n" +
 	"state_loss\x18\v \x01(\tR\tstateLoss\x12.\n" +
 	"\x13repeated_pass_count\x18\f \x01(\rR\x11repeatedPassCount\x12#\n" +
@@ -1127,7 +1380,27 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\x17compression_ratio_bound\x18\x0e \x01(\x01R\x15compressionRatioBound\x129\n" +
 	"\x0ffenced_gateways\x18\x0f \x03(\v2\x10.hopcopy.v1.PeerR\x0efencedGateways\x12$\n" +
 	"\x0eend_unix_nanos\x18\x10 \x01(\x03R\fendUnixNanos\x12&\n" +
-	"\x0fis_floor_missed\x18\x11 \x01(\bR\risFloorMissed\"\x82\x03\n" +
+	"\x0fis_floor_missed\x18\x11 \x01(\bR\risFloorMissed\x124\n" +
+	"\n" +
+	"plan_basis\x18\x12 \x01(\v2\x15.hopcopy.v1.PlanBasisR\tplanBasis\x12?\n" +
+	"\x0elink_overrides\x18\x13 \x03(\v2\x18.hopcopy.v1.LinkOverrideR\rlinkOverrides\x12%\n" +
+	"\x0erequired_funds\x18\x14 \x01(\x03R\rrequiredFunds\x12+\n" +
+	"\x11plan_invalidation\x18\x15 \x01(\tR\x10planInvalidation\"\x8e\x02\n" +
+	"\tPlanBasis\x12\x1b\n" +
+	"\tbyte_cost\x18\x01 \x01(\x01R\bbyteCost\x12,\n" +
+	"\x12cheapest_byte_cost\x18\x02 \x01(\x01R\x10cheapestByteCost\x12!\n" +
+	"\fbudget_ratio\x18\x03 \x01(\x01R\vbudgetRatio\x123\n" +
+	"\n" +
+	"link_rates\x18\x04 \x03(\v2\x14.hopcopy.v1.LinkRateR\tlinkRates\x12-\n" +
+	"\x13max_in_flight_bytes\x18\x05 \x01(\x03R\x10maxInFlightBytes\x12/\n" +
+	"\x13require_compression\x18\x06 \x01(\bR\x12requireCompression\"D\n" +
+	"\bLinkRate\x12$\n" +
+	"\x04link\x18\x01 \x01(\v2\x10.hopcopy.v1.LinkR\x04link\x12\x12\n" +
+	"\x04gbps\x18\x02 \x01(\x01R\x04gbps\"\x80\x01\n" +
+	"\fLinkOverride\x12$\n" +
+	"\x04link\x18\x01 \x01(\v2\x10.hopcopy.v1.LinkR\x04link\x12\x1e\n" +
+	"\vgbps_per_vm\x18\x02 \x01(\x01R\tgbpsPerVm\x12*\n" +
+	"\x11expiry_unix_nanos\x18\x03 \x01(\x03R\x0fexpiryUnixNanos\"\xa3\x03\n" +
 	"\x0eProgressRecord\x12!\n" +
 	"\fclosed_spend\x18\x01 \x01(\x03R\vclosedSpend\x12)\n" +
 	"\x10unverified_spend\x18\x02 \x01(\x03R\x0funverifiedSpend\x12#\n" +
@@ -1142,7 +1415,9 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\fresent_bytes\x18\t \x01(\x03R\vresentBytes\x12\x1f\n" +
 	"\vresent_cost\x18\n" +
 	" \x01(\x03R\n" +
-	"resentCost\"\xe0\x01\n" +
+	"resentCost\x12\x1f\n" +
+	"\vmark_amount\x18\v \x01(\x03R\n" +
+	"markAmount\"\xe0\x01\n" +
 	"\fPassProgress\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
@@ -1178,7 +1453,7 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x13.hopcopy.v1.SegmentR\asegment\x12#\n" +
 	"\rinspect_first\x18\x02 \x01(\bR\finspectFirst\x12-\n" +
 	"\x12delivered_fraction\x18\x03 \x01(\x01R\x11deliveredFraction\x12#\n" +
-	"\rrange_failure\x18\x04 \x01(\tR\frangeFailure\"\x9f\x01\n" +
+	"\rrange_failure\x18\x04 \x01(\tR\frangeFailure\"\xcf\x01\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
@@ -1186,7 +1461,8 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\vchunk_bytes\x18\x04 \x01(\x03R\n" +
 	"chunkBytes\x12\x1f\n" +
 	"\vis_admitted\x18\x05 \x01(\bR\n" +
-	"isAdmitted*\x9d\x01\n" +
+	"isAdmitted\x12.\n" +
+	"\aoutcome\x18\x06 \x01(\x0e2\x14.hopcopy.v1.JobStateR\aoutcome*\x9d\x01\n" +
 	"\bJobPhase\x12\x12\n" +
 	"\x0eJOB_PHASE_IDLE\x10\x00\x12\x12\n" +
 	"\x0eJOB_PHASE_LIST\x10\x01\x12\x13\n" +
@@ -1215,61 +1491,71 @@ func file_hopcopy_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_hopcopy_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_hopcopy_v1_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(GatewayStatus)(0),        // 1: hopcopy.v1.GatewayStatus
 	(*Record)(nil),            // 2: hopcopy.v1.Record
 	(*JobRecord)(nil),         // 3: hopcopy.v1.JobRecord
-	(*ProgressRecord)(nil),    // 4: hopcopy.v1.ProgressRecord
-	(*PassProgress)(nil),      // 5: hopcopy.v1.PassProgress
-	(*DestinationTotals)(nil), // 6: hopcopy.v1.DestinationTotals
-	(*GatewayRecord)(nil),     // 7: hopcopy.v1.GatewayRecord
-	(*Account)(nil),           // 8: hopcopy.v1.Account
-	(*SegmentRecord)(nil),     // 9: hopcopy.v1.SegmentRecord
-	(*Mark)(nil),              // 10: hopcopy.v1.Mark
-	(*Job)(nil),               // 11: hopcopy.v1.Job
-	(JobState)(0),             // 12: hopcopy.v1.JobState
-	(*Pass)(nil),              // 13: hopcopy.v1.Pass
-	(*Peer)(nil),              // 14: hopcopy.v1.Peer
-	(*ListCheckpoint)(nil),    // 15: hopcopy.v1.ListCheckpoint
-	(*Volume)(nil),            // 16: hopcopy.v1.Volume
-	(*Task)(nil),              // 17: hopcopy.v1.Task
-	(*Report)(nil),            // 18: hopcopy.v1.Report
-	(*Grant)(nil),             // 19: hopcopy.v1.Grant
-	(*Segment)(nil),           // 20: hopcopy.v1.Segment
+	(*PlanBasis)(nil),         // 4: hopcopy.v1.PlanBasis
+	(*LinkRate)(nil),          // 5: hopcopy.v1.LinkRate
+	(*LinkOverride)(nil),      // 6: hopcopy.v1.LinkOverride
+	(*ProgressRecord)(nil),    // 7: hopcopy.v1.ProgressRecord
+	(*PassProgress)(nil),      // 8: hopcopy.v1.PassProgress
+	(*DestinationTotals)(nil), // 9: hopcopy.v1.DestinationTotals
+	(*GatewayRecord)(nil),     // 10: hopcopy.v1.GatewayRecord
+	(*Account)(nil),           // 11: hopcopy.v1.Account
+	(*SegmentRecord)(nil),     // 12: hopcopy.v1.SegmentRecord
+	(*Mark)(nil),              // 13: hopcopy.v1.Mark
+	(*Job)(nil),               // 14: hopcopy.v1.Job
+	(JobState)(0),             // 15: hopcopy.v1.JobState
+	(*Pass)(nil),              // 16: hopcopy.v1.Pass
+	(*Peer)(nil),              // 17: hopcopy.v1.Peer
+	(*Link)(nil),              // 18: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 19: hopcopy.v1.ListCheckpoint
+	(*Volume)(nil),            // 20: hopcopy.v1.Volume
+	(*Task)(nil),              // 21: hopcopy.v1.Task
+	(*Report)(nil),            // 22: hopcopy.v1.Report
+	(*Grant)(nil),             // 23: hopcopy.v1.Grant
+	(*Segment)(nil),           // 24: hopcopy.v1.Segment
 }
 var file_hopcopy_v1_state_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
-	4,  // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
-	7,  // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
-	9,  // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
-	10, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
-	11, // 5: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	7,  // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
+	10, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
+	12, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
+	13, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
+	14, // 5: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
 	0,  // 6: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	12, // 7: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
-	13, // 8: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	14, // 9: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
-	5,  // 10: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
-	15, // 11: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	16, // 12: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
-	6,  // 13: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	16, // 14: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	16, // 15: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	16, // 16: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	14, // 17: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	1,  // 18: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	8,  // 19: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	17, // 20: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	18, // 21: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	19, // 22: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	20, // 23: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	11, // 24: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	15, // 7: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	16, // 8: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	17, // 9: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	4,  // 10: hopcopy.v1.JobRecord.plan_basis:type_name -> hopcopy.v1.PlanBasis
+	6,  // 11: hopcopy.v1.JobRecord.link_overrides:type_name -> hopcopy.v1.LinkOverride
+	5,  // 12: hopcopy.v1.PlanBasis.link_rates:type_name -> hopcopy.v1.LinkRate
+	18, // 13: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	18, // 14: hopcopy.v1.LinkOverride.link:type_name -> hopcopy.v1.Link
+	8,  // 15: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
+	19, // 16: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	20, // 17: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	9,  // 18: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
+	20, // 19: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	20, // 20: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	20, // 21: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	17, // 22: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	1,  // 23: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	11, // 24: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	21, // 25: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	22, // 26: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	23, // 27: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	24, // 28: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	14, // 29: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	15, // 30: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_state_proto_init() }
@@ -1292,7 +1578,7 @@ func file_hopcopy_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_state_proto_rawDesc), len(file_hopcopy_v1_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

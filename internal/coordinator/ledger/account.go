@@ -46,8 +46,11 @@ func (a *Account) Exposure() units.Money { return units.Money(a.record.Exposure)
 // LeaseDeadline returns the end of the prepaid VM time.
 func (a *Account) LeaseDeadline() time.Time { return time.Unix(0, a.record.LeaseDeadlineUnixNanos) }
 
-// ComputeVMCharge returns the settled VM time and its cost.
+// ComputeVMCharge returns the settled VM time and its cost. Minimum billing applies from the first accrual.
 func (a *Account) ComputeVMCharge() (time.Duration, units.Money) {
+	if a.record.AccruedUnixNanos == 0 {
+		return 0, 0
+	}
 	return time.Duration(a.record.AccruedUnixNanos - a.record.StartUnixNanos), a.computeVMCostUntil(a.record.AccruedUnixNanos)
 }
 
@@ -97,7 +100,7 @@ func (a *Account) RecordReport(appliedGrant *hopcopyv1.Grant, spent units.Money)
 
 // AccrueVMTime settles VM time up to now or the lease deadline, whichever is earlier.
 func (a *Account) AccrueVMTime(now time.Time) {
-	a.record.AccruedUnixNanos = max(a.record.AccruedUnixNanos, min(now.UnixNano(), a.record.LeaseDeadlineUnixNanos))
+	a.record.AccruedUnixNanos = max(a.record.AccruedUnixNanos, a.record.StartUnixNanos, min(now.UnixNano(), a.record.LeaseDeadlineUnixNanos))
 	a.updateTotals()
 }
 
@@ -122,7 +125,15 @@ func (a *Account) ForfeitGrant() units.Money {
 func (a *Account) Close(billingEnd time.Time) {
 	a.ForfeitGrant()
 	a.AccrueVMTime(billingEnd)
+	a.Cancel()
+}
+
+// Cancel removes the account and frees all that is not settled. It is for a VM that was never rented.
+func (a *Account) Cancel() {
 	a.ledger.closed += a.settled
 	a.ledger.openSettled -= a.settled
 	a.ledger.openCommitted -= a.committed
 }
+
+// Record returns the account's stored form, which the account updates in place.
+func (a *Account) Record() *hopcopyv1.Account { return a.record }

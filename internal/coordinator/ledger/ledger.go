@@ -78,7 +78,6 @@ func (l *Ledger) OpenAccount(region profile.Region, now time.Time, leaseDuration
 	}
 	return l.RestoreAccount(region, &hopcopyv1.Account{
 		StartUnixNanos:         now.UnixNano(),
-		AccruedUnixNanos:       now.UnixNano(),
 		LeaseDeadlineUnixNanos: now.Add(region.VMBootTime + leaseDuration).UnixNano(),
 		ControlAllowance:       int64(allowances.Control),
 		ClosingAllowance:       int64(allowances.Closing),

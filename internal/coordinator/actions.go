@@ -1,0 +1,115 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/pki"
+)
+
+const (
+	actionTimeout = 45 * time.Second
+	pollInterval  = 200 * time.Millisecond
+)
+
+// startActions starts the slow work of a committed output outside the event loop.
+func (l *leader) startActions(output machine.Output) {
+	for _, request := range output.PlanRequests {
+		l.workers.Go(func() {
+			result := request.Solve()
+			l.postEvent(func() { l.machine.HandlePlanResult(result) })
+		})
+	}
+	for _, mark := range output.Marks {
+		l.startAction("write spend mark", mark.Job.Id, func(ctx context.Context) error { return l.mirrorMark(ctx, mark) })
+	}
+	for _, launch := range output.Launches {
+		l.startAction("start gateway", launch.GatewayId, func(ctx context.Context) error {
+			err := l.startGateway(ctx, launch)
+			l.postEvent(func() { l.machine.HandleStartResult(launch.GatewayId, err) })
+			return err
+		})
+	}
+	for _, extension := range output.LeaseExtensions {
+		l.startAction("extend lease", extension.GatewayID, func(ctx context.Context) error {
+			return l.config.Provisioner.ExtendLease(ctx, extension.GatewayID, extension.Deadline)
+		})
+	}
+	for _, id := range output.Stops {
+		l.startAction("stop gateway", id, func(ctx context.Context) error {
+			return l.postOnSuccess(l.config.Provisioner.StopGateway(ctx, id), func() { l.machine.HandleStopConfirmation(id) })
+		})
+	}
+	for _, id := range output.ExpiredJobIDs {
+		l.startAction("delete work files", id, func(ctx context.Context) error {
+			return l.postOnSuccess(l.work.deleteJobFiles(ctx, id), func() { l.machine.HandleCollection(id) })
+		})
+	}
+	for _, event := range output.Events {
+		l.config.Logger.Info(event.Message, "job", event.JobID, "event", event.Kind)
+	}
+}
+
+// startAction runs action in the background and logs its error. The machine decides about retries.
+func (l *leader) startAction(name, subjectID string, action func(context.Context) error) {
+	l.workers.Go(func() {
+		ctx, cancel := context.WithTimeout(l.ctx, actionTimeout)
+		defer cancel()
+		if err := action(ctx); err != nil && l.ctx.Err() == nil {
+			l.config.Logger.Warn("action failed", "action", name, "id", subjectID, "error", err)
+		}
+	})
+}
+
+func (l *leader) postOnSuccess(err error, event func()) error {
+	if err == nil {
+		l.postEvent(event)
+	}
+	return err
+}
+
+func (l *leader) mirrorMark(ctx context.Context, mark *hopcopyv1.Mark) error {
+	err := l.work.writeMark(ctx, mark)
+	l.postEvent(func() { l.machine.HandleMarkResult(mark, err) })
+	if err != nil {
+		return err
+	}
+	return l.work.deleteMarksBefore(ctx, mark)
+}
+
+func (l *leader) startGateway(ctx context.Context, launch *hopcopyv1.Launch) error {
+	credentials, err := l.config.Authority.IssueCredentials(pki.Identity{Role: pki.RoleGateway, Name: launch.GatewayId, JobID: launch.JobId})
+	if err != nil {
+		return err
+	}
+	launch.CredentialsPem = credentials.PEM()
+	// A gateway tries the first coordinator before the others.
+	peers := l.config.Coordinators
+	index := max(slices.IndexFunc(peers, func(peer *hopcopyv1.Peer) bool { return peer.Id == l.config.ID }), 0)
+	launch.Coordinators = slices.Concat(peers[index:], peers[:index])
+	return l.config.Provisioner.StartGateway(ctx, launch)
+}
+
+// pollGateways tells the machine which VMs run, so that it finds lost gateways and orphans.
+func (l *leader) pollGateways() {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for wasFailing := false; l.ctx.Err() == nil; {
+		ctx, cancel := context.WithTimeout(l.ctx, actionTimeout)
+		requestTime := time.Now()
+		ids, err := l.config.Provisioner.ListGateways(ctx)
+		cancel()
+		err = l.postOnSuccess(err, func() { l.machine.HandleGatewayList(requestTime, ids) })
+		if err != nil && !wasFailing && l.ctx.Err() == nil {
+			l.config.Logger.Warn("listing gateways failed", "error", err)
+		}
+		wasFailing = err != nil
+		select {
+		case <-ticker.C:
+		case <-l.ctx.Done():
+		}
+	}
+}

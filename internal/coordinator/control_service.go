@@ -1,0 +1,91 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/pki"
+)
+
+// maxQueuedDirectiveCount ends a stream that does not drain. The gateway's next stream starts from full state.
+const maxQueuedDirectiveCount = 256
+
+// controlStream connects one Attach call to the event loop, which owns id and closes directives.
+type controlStream struct {
+	gatewayID  string
+	id         uint64
+	directives chan *hopcopyv1.Directive
+}
+
+// Attach serves a gateway's control stream until either side ends it or the term ends.
+func (c *Coordinator) Attach(ctx context.Context, connection *connect.BidiStream[hopcopyv1.Report, hopcopyv1.Directive]) error {
+	identity, isAuthenticated := pki.IdentityFromContext(ctx)
+	if !isAuthenticated || identity.Role != pki.RoleGateway {
+		return connect.NewError(connect.CodePermissionDenied, errors.New("the caller is not a gateway"))
+	}
+	l, err := c.getLeader()
+	if err != nil {
+		return err
+	}
+	stream := &controlStream{gatewayID: identity.Name, directives: make(chan *hopcopyv1.Directive, maxQueuedDirectiveCount)}
+	l.postEvent(func() { l.openStream(stream) })
+	go l.receiveReports(stream, connection) // Receive fails once this handler returns.
+	for {
+		select {
+		case directive, isOpen := <-stream.directives:
+			if !isOpen {
+				return nil
+			}
+			if err := connection.Send(directive); err != nil {
+				return err
+			}
+		case <-l.ctx.Done():
+			return connect.NewError(connect.CodeUnavailable, errNotLeader)
+		}
+	}
+}
+
+func (l *leader) receiveReports(stream *controlStream, connection *connect.BidiStream[hopcopyv1.Report, hopcopyv1.Directive]) {
+	defer l.postEvent(func() { l.closeStream(stream) })
+	for {
+		report, err := connection.Receive()
+		if err != nil {
+			return
+		}
+		l.postEvent(func() {
+			if !l.machine.HandleReport(stream.gatewayID, stream.id, report) {
+				l.commitCallbacks = append(l.commitCallbacks, func() { l.closeStream(stream) })
+			}
+		})
+	}
+}
+
+func (l *leader) openStream(stream *controlStream) {
+	l.lastStreamID++
+	stream.id = l.lastStreamID
+	l.streams[stream.id] = stream
+}
+
+func (l *leader) closeStream(stream *controlStream) {
+	if l.streams[stream.id] != nil {
+		delete(l.streams, stream.id)
+		close(stream.directives)
+		l.machine.HandleStreamEnd(stream.gatewayID, stream.id)
+	}
+}
+
+func (l *leader) sendDirectives(directives []machine.Directive) {
+	for _, directive := range directives {
+		if stream := l.streams[directive.StreamID]; stream != nil {
+			select {
+			case stream.directives <- directive.Message:
+			default:
+				l.closeStream(stream)
+			}
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/jobspec"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// maxSubmitBytes bounds a spec, which is stored in each job record and sent to gateways within their allowance.
+const maxSubmitBytes = 16 << 10
+
+type jobResponse = connect.Response[hopcopyv1.Job]
+
+// SubmitJob starts a job, or attaches to or resumes the unfinished job with the same locations.
+func (c *Coordinator) SubmitJob(ctx context.Context, request *connect.Request[hopcopyv1.SubmitJobRequest]) (*jobResponse, error) {
+	err := jobspec.Validate(request.Msg.GetSpec(), c.config.Profile)
+	if size := proto.Size(request.Msg); size > maxSubmitBytes {
+		err = fmt.Errorf("the request has %d bytes, expected at most %d", size, maxSubmitBytes)
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return c.runCommand(ctx, func(m *machine.Machine) (string, error) {
+		return m.SubmitJob(request.Msg.Spec, request.Msg.RequestId)
+	})
+}
+
+// PauseJob begins to drain a job. The job is paused once its gateways are released.
+func (c *Coordinator) PauseJob(ctx context.Context, request *connect.Request[hopcopyv1.JobReference]) (*jobResponse, error) {
+	return c.runCommand(ctx, func(m *machine.Machine) (string, error) { return request.Msg.Id, m.PauseJob(request.Msg.Id) })
+}
+
+// ResumeJob continues a paused job, optionally under a new cap.
+func (c *Coordinator) ResumeJob(ctx context.Context, request *connect.Request[hopcopyv1.ResumeJobRequest]) (*jobResponse, error) {
+	if maxCost := units.Money(request.Msg.GetMaxCostNanodollars()); maxCost < 0 || maxCost > units.MaxMoney {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the cap is %v, expected 0 to %v", maxCost, units.MaxMoney))
+	}
+	return c.runCommand(ctx, func(m *machine.Machine) (string, error) {
+		return request.Msg.Id, m.ResumeJob(request.Msg.Id, request.Msg.MaxCostNanodollars)
+	})
+}
+
+// CancelJob begins to cancel a job. The job is canceled once its staged data is removed.
+func (c *Coordinator) CancelJob(ctx context.Context, request *connect.Request[hopcopyv1.JobReference]) (*jobResponse, error) {
+	return c.runCommand(ctx, func(m *machine.Machine) (string, error) { return request.Msg.Id, m.CancelJob(request.Msg.Id) })
+}
+
+// runCommand commits a command and replies with the status of the job whose ID it returns.
+func (c *Coordinator) runCommand(ctx context.Context, command func(*machine.Machine) (string, error)) (*jobResponse, error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	var jobID string
+	err = l.commitCommand(ctx, func() (err error) {
+		jobID, err = command(l.machine)
+		return err
+	})
+	switch {
+	case errors.Is(err, machine.ErrNotFound):
+		return nil, connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, machine.ErrConflict):
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	case err != nil:
+		return nil, err
+	}
+	return c.GetJob(ctx, connect.NewRequest(&hopcopyv1.GetJobRequest{Id: jobID}))
+}
+
+// GetJob returns a job's committed status, after waiting up to wait_seconds for the job to become inactive.
+func (c *Coordinator) GetJob(ctx context.Context, request *connect.Request[hopcopyv1.GetJobRequest]) (*jobResponse, error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	timeout := time.After(units.ConvertSeconds(request.Msg.WaitSeconds))
+	for isWaiting := request.Msg.WaitSeconds > 0; ; {
+		job, changed := l.status.getJob(request.Msg.Id)
+		if job == nil {
+			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("%w: %q", machine.ErrNotFound, request.Msg.Id))
+		}
+		if !isWaiting || !job.State.IsActive() {
+			return connect.NewResponse(job), nil
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			isWaiting = false
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-l.ctx.Done():
+			return nil, connect.NewError(connect.CodeUnavailable, errNotLeader)
+		}
+	}
+}
+
+// ListJobs returns all retained jobs in submit order.
+func (c *Coordinator) ListJobs(context.Context, *connect.Request[hopcopyv1.ListJobsRequest]) (*connect.Response[hopcopyv1.ListJobsResponse], error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	response := &hopcopyv1.ListJobsResponse{}
+	for _, snapshot := range l.status.listSnapshots() {
+		response.Jobs = append(response.Jobs, snapshot.Job)
+	}
+	return connect.NewResponse(response), nil
+}
+
+// GetCluster returns the coordinators and every gateway whose account is open.
+func (c *Coordinator) GetCluster(context.Context, *connect.Request[hopcopyv1.GetClusterRequest]) (*connect.Response[hopcopyv1.Cluster], error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	cluster := &hopcopyv1.Cluster{}
+	for _, peer := range c.config.Coordinators {
+		node := &hopcopyv1.Node{Id: peer.Id, Role: "coordinator", Region: peer.Region, Address: peer.Address, Leader: peer.Id == c.config.ID}
+		if node.Leader {
+			node.Pid = int32(os.Getpid())
+		}
+		cluster.Nodes = append(cluster.Nodes, node)
+	}
+	for _, snapshot := range l.status.listSnapshots() {
+		cluster.Nodes = append(cluster.Nodes, snapshot.Nodes...)
+	}
+	return connect.NewResponse(cluster), nil
+}

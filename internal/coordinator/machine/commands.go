@@ -1,0 +1,203 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/jobspec"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+var (
+	// ErrNotFound means that no job has the ID.
+	ErrNotFound = errors.New("no such job")
+	// ErrConflict means that the state of a job does not allow the command.
+	ErrConflict = errors.New("conflict")
+)
+
+const (
+	maxRequestIDCount = 32
+	minChunkBytes     = 64 * units.KiB
+	maxChunkBytes     = 4 * units.MiB
+	chunkDuration     = 20 * time.Millisecond
+	// minChunksPerCap keeps the loss of a few chunks small against the cap.
+	minChunksPerCap = 1024
+)
+
+// SubmitJob starts a job for a valid spec, or attaches to or resumes the unfinished job with the same
+// locations. It returns the job's ID.
+func (m *Machine) SubmitJob(spec *hopcopyv1.JobSpec, requestID string) (string, error) {
+	for _, j := range m.jobs {
+		if slices.Contains(j.record.RequestIds, requestID) {
+			return j.id, nil
+		}
+	}
+	spec = proto.CloneOf(spec)
+	j, err := m.findUnfinishedJob(spec)
+	if err != nil {
+		return "", err
+	}
+	if j == nil {
+		j = m.createJob(spec)
+	} else if err := j.attach(spec); err != nil {
+		return "", err
+	}
+	if requestID != "" {
+		j.record.RequestIds = keepLast(append(j.record.RequestIds, requestID), maxRequestIDCount)
+	}
+	j.markRecordChanged()
+	return j.id, nil
+}
+
+// findUnfinishedJob returns the unfinished job with spec's locations, or nil.
+// It fails if an unfinished job with other locations uses one of the destinations.
+func (m *Machine) findUnfinishedJob(spec *hopcopyv1.JobSpec) (*job, error) {
+	for _, j := range m.jobs {
+		if spec.DryRun || j.getSpec().DryRun || isTerminal(j.record.Job.State) {
+			continue
+		}
+		if hasSameLocations(j.getSpec(), spec) {
+			return j, nil
+		}
+		if url, isShared := findSharedDestination(j.getSpec(), spec); isShared {
+			return nil, fmt.Errorf("%w: unfinished job %s writes to %q; resume or cancel it first", ErrConflict, j.id, url)
+		}
+	}
+	return nil, nil
+}
+
+func hasSameLocations(a, b *hopcopyv1.JobSpec) bool {
+	for _, destination := range a.Destinations {
+		if !slices.ContainsFunc(b.Destinations, func(other *hopcopyv1.Location) bool { return proto.Equal(destination, other) }) {
+			return false
+		}
+	}
+	return proto.Equal(a.Source, b.Source) && len(a.Destinations) == len(b.Destinations)
+}
+
+func findSharedDestination(a, b *hopcopyv1.JobSpec) (string, bool) {
+	for _, first := range a.Destinations {
+		for _, second := range b.Destinations {
+			if jobspec.ContainsLocation(first.Url, second.Url) || jobspec.ContainsLocation(second.Url, first.Url) {
+				return first.Url, true
+			}
+		}
+	}
+	return "", false
+}
+
+func (m *Machine) createJob(spec *hopcopyv1.JobSpec) *job {
+	j := newJob(m, &hopcopyv1.JobRecord{
+		JobKey: m.generateBytes(32),
+		Job: &hopcopyv1.Job{
+			Id: m.generateID("job"), Spec: spec, MaxCostNanodollars: spec.GetMaxCostNanodollars(),
+			SubmitTime: timestamppb.New(m.now), Bill: &hopcopyv1.Bill{},
+		},
+	})
+	j.record.ChunkBytes = int64(j.chooseChunkBytes())
+	m.addJob(j)
+	j.addEvent("submitted", "job submitted")
+	j.startPass()
+	j.activate()
+	return j
+}
+
+func (j *job) chooseChunkBytes() units.Bytes {
+	size := float64(j.m.getRegion(j.getSourceRegion()).VMEgress.BytesIn(chunkDuration))
+	if price := j.m.config.Profile.HighestPrice(j.getSourceRegion()); price > 0 {
+		size = min(size, float64(j.getCap())/float64(price)/minChunksPerCap)
+	}
+	return 1 << (bits.Len64(uint64(clamp(size, float64(minChunkBytes), float64(maxChunkBytes)))) - 1)
+}
+
+// attach applies the constraints of a repeated submit, and resumes the job if it is paused.
+func (j *job) attach(spec *hopcopyv1.JobSpec) error {
+	if j.record.Outcome == stateCanceled {
+		return fmt.Errorf("%w: job %s with the same locations is being canceled", ErrConflict, j.id)
+	}
+	if isTerminal(j.record.Outcome) {
+		return nil
+	}
+	spec.Destinations = j.getSpec().Destinations // Destination masks depend on the order.
+	return j.resume(spec)
+}
+
+func (j *job) resume(spec *hopcopyv1.JobSpec) error {
+	if spec.MaxCostNanodollars != nil {
+		if newCap := units.Money(spec.GetMaxCostNanodollars()); newCap < j.ledger.Committed() {
+			return fmt.Errorf("%w: the cap %v is below the %v that job %s has already spent or committed",
+				ErrConflict, newCap, j.ledger.Committed(), j.id)
+		}
+		j.record.Job.MaxCostNanodollars = spec.GetMaxCostNanodollars()
+	}
+	if !proto.Equal(spec, j.getSpec()) {
+		j.record.Job.Spec, j.record.IsFloorMissed = spec, false
+		j.invalidatePlan("the constraints changed")
+	}
+	switch {
+	case j.isIdle():
+		j.addEvent("resumed", "job resumed")
+		j.activate()
+	case j.record.Outcome == statePaused:
+		j.record.Outcome = stateRunning
+	}
+	j.markRecordChanged()
+	return nil
+}
+
+// ResumeJob continues a paused job. A non-nil maxCost replaces the cap, of an active job too.
+func (m *Machine) ResumeJob(id string, maxCost *int64) error {
+	j, err := m.lookupUnfinishedJob(id)
+	if err != nil {
+		return err
+	}
+	spec := proto.CloneOf(j.getSpec())
+	if maxCost != nil {
+		spec.MaxCostNanodollars = proto.Int64(*maxCost)
+	}
+	return j.resume(spec)
+}
+
+// PauseJob drains a job and releases its gateways. A job that is already ending is not affected.
+func (m *Machine) PauseJob(id string) error {
+	j, err := m.lookupUnfinishedJob(id)
+	if err == nil && (j.isWorking() || j.record.Outcome.IsActive()) {
+		j.pause("paused on request")
+	}
+	return err
+}
+
+// CancelJob ends a job and removes its staged data. Published objects remain.
+func (m *Machine) CancelJob(id string) error {
+	if j, exists := m.jobsByID[id]; exists && j.record.Outcome == stateCanceled {
+		return nil
+	}
+	j, err := m.lookupUnfinishedJob(id)
+	if err != nil || isTerminal(j.record.Outcome) {
+		return err
+	}
+	if j.isIdle() {
+		j.resetObservations()
+		j.record.Job.State = stateRunning
+	}
+	j.end(stateCanceled, "canceled on request")
+	return nil
+}
+
+func (m *Machine) lookupUnfinishedJob(id string) (*job, error) {
+	j, exists := m.jobsByID[id]
+	if !exists {
+		return nil, fmt.Errorf("%w: %q", ErrNotFound, id)
+	}
+	if state := j.record.Job.State; isTerminal(state) {
+		return nil, fmt.Errorf("%w: job %s is already %s", ErrConflict, id, state.Name())
+	}
+	return j, nil
+}

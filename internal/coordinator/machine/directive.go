@@ -1,0 +1,146 @@
+package machine
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/ledger"
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/quote"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	heartbeatInterval = 400 * time.Millisecond
+	// allowanceBytes is the control traffic that each of an account's two allowances pays for.
+	allowanceBytes = quote.ControlAllowance / 2
+	// maxUnansweredBytes stops the directives to a silent gateway, so that the closing allowance covers them.
+	maxUnansweredBytes = 16 * units.KiB
+	// closingBytes bounds the traffic that ends a control stream after the final report.
+	closingBytes = 4 * units.KiB
+	// directiveFramingBytes bounds the Connect, HTTP/2, TLS and TCP/IP framing of one directive.
+	directiveFramingBytes = 128
+
+	bufferDuration = time.Second
+	minBufferBytes = 64 * units.MiB
+	// maxFinishedJobIDCount bounds Assignment.finished_job_ids.
+	maxFinishedJobIDCount = 64
+)
+
+// streamState is what the gateway's current control stream has carried.
+type streamState struct {
+	id     uint64
+	isOpen bool
+
+	lastSend        time.Time
+	mode            hopcopyv1.GatewayMode
+	grant           *hopcopyv1.Grant
+	topologyEpoch   uint64
+	lastTaskID      uint64
+	segmentCount    uint64
+	settledTaskIDs  []uint64
+	unansweredBytes units.Bytes
+	// sendRate estimates the bytes that may still be in flight when the final report arrives.
+	sendRate decayingRate
+}
+
+func (m *Machine) getControlPrice() units.USDPerGB {
+	return m.config.Profile.HighestPrice(profile.ControlRegion)
+}
+
+func (m *Machine) computeAllowances() ledger.Allowances {
+	amount := m.getControlPrice().ComputeCost(allowanceBytes)
+	return ledger.Allowances{Control: amount, Closing: amount}
+}
+
+func (j *job) emitDirectives() {
+	for _, g := range j.gateways {
+		if g.stream.isOpen && g.record.Status != statusReleasing && g.stream.unansweredBytes < maxUnansweredBytes && g.needsDirective() {
+			j.m.output.Directives = append(j.m.output.Directives, Directive{StreamID: g.stream.id, Message: g.buildDirective()})
+		}
+	}
+}
+
+func (g *gateway) getMode() hopcopyv1.GatewayMode {
+	switch g.record.Status {
+	case statusDraining:
+		return hopcopyv1.GatewayMode_GATEWAY_MODE_DRAIN
+	case statusStopping:
+		return hopcopyv1.GatewayMode_GATEWAY_MODE_STOP
+	}
+	return hopcopyv1.GatewayMode_GATEWAY_MODE_RUN
+}
+
+func (g *gateway) needsTopology() bool {
+	return g.isPeer() && g.job.topology.peerIDs[g.id] && g.stream.topologyEpoch != g.job.progress.TopologyEpoch
+}
+
+func (g *gateway) needsDirective() bool {
+	stream, tasks := &g.stream, g.record.Tasks
+	return g.job.m.now.Sub(stream.lastSend) >= heartbeatInterval ||
+		stream.mode != g.getMode() || stream.grant != g.account.Grant() || len(stream.settledTaskIDs) > 0 || g.needsTopology() ||
+		len(tasks) > 0 && stream.topologyEpoch != 0 &&
+			(tasks[len(tasks)-1].Id > stream.lastTaskID || stream.segmentCount != g.job.progress.Pass.Checkpoint.SegmentCount)
+}
+
+// buildDirective returns what the stream has not carried yet, and records it as sent.
+func (g *gateway) buildDirective() *hopcopyv1.Directive {
+	j, stream := g.job, &g.stream
+	directive := &hopcopyv1.Directive{
+		Mode:                   g.getMode(),
+		LeaseDeadlineUnixNanos: g.account.LeaseDeadline().UnixNano(),
+		SettledTaskIds:         stream.settledTaskIDs,
+		CommittedSegmentCount:  j.progress.Pass.Checkpoint.SegmentCount,
+	}
+	if stream.lastSend.IsZero() {
+		directive.Assignment = g.buildAssignment()
+	}
+	if stream.grant != g.account.Grant() {
+		directive.Grant = g.account.Grant()
+	}
+	if g.needsTopology() {
+		directive.Topology = j.topology.byRegion[g.region]
+		stream.topologyEpoch = directive.Topology.Epoch
+	}
+	for _, task := range g.record.Tasks {
+		if task.Id > stream.lastTaskID && stream.topologyEpoch != 0 {
+			directive.Tasks, stream.lastTaskID = append(directive.Tasks, task), task.Id
+		}
+	}
+	stream.lastSend, stream.mode, stream.grant = j.m.now, directive.Mode, g.account.Grant()
+	stream.segmentCount, stream.settledTaskIDs = directive.CommittedSegmentCount, nil
+	size := proto.Size(directive) + directiveFramingBytes
+	stream.unansweredBytes += units.Bytes(size)
+	stream.sendRate.addSample(j.m.now, float64(size))
+	return directive
+}
+
+func (g *gateway) buildAssignment() *hopcopyv1.Assignment {
+	j, region := g.job, g.job.m.getRegion(g.region)
+	assignment := &hopcopyv1.Assignment{
+		ChunkBytes:        j.record.ChunkBytes,
+		BufferBytes:       int64(j.m.computeBufferBytes(region)),
+		ReadRequestPrice:  int64(region.ComputeStoreCost(1, 0, 0)),
+		WriteRequestPrice: int64(region.ComputeStoreCost(0, 1, 0)),
+		StoreUsdPerGb:     float64(region.InRegionPrice),
+	}
+	if !j.isEndpoint(g.region) {
+		return assignment
+	}
+	assignment.Spec, assignment.JobKey, assignment.WorkStoreUrl = j.getSpec(), j.record.JobKey, j.m.config.WorkStoreURL
+	for _, other := range j.m.jobs {
+		if _, isShared := findSharedDestination(other.getSpec(), j.getSpec()); isShared && isTerminal(other.record.Job.State) && !other.getSpec().DryRun {
+			assignment.FinishedJobIds = keepLast(append(assignment.FinishedJobIds, other.id), maxFinishedJobIDCount)
+		}
+	}
+	return assignment
+}
+
+func (m *Machine) computeBufferBytes(region profile.Region) units.Bytes {
+	if m.config.BufferBytes > 0 {
+		return m.config.BufferBytes
+	}
+	return max(region.VMEgress.BytesIn(bufferDuration), minBufferBytes)
+}

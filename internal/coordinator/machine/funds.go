@@ -1,0 +1,174 @@
+package machine
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/coordinator/ledger"
+	"github.com/hopcopy/hopcopy/internal/quote"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// A lease is renewed when 1/leaseRenewalDivisor of it has passed, so even the shortest one outlasts
+	// a leader change of 6 s.
+	minLeaseDuration     = 7 * time.Second
+	defaultLeaseDuration = quote.DefaultLease
+	maxLeaseDuration     = 30 * time.Second
+	leaseRenewalDivisor  = 8
+	// leaseSlackShare is the part of the slack that leases above the default may tie up.
+	leaseSlackShare = 1.0 / 16
+	// renewalHoldback is the VM time that grants leave free for the next lease renewals.
+	renewalHoldback = time.Second
+	// cleanupRequestCount is the number of store requests that are kept back for each FinishTask.
+	cleanupRequestCount = 32
+	// starvationTimeout gives recalls time to free money before the job pauses.
+	starvationTimeout = 1500 * time.Millisecond
+	// requiredFundsMargin is applied to a projected cost to obtain an amount that suffices.
+	requiredFundsMargin = 1.1
+)
+
+// fundsState holds figures that refreshFunds derives from the ledger and the plan.
+type fundsState struct {
+	remainder
+	// vmRate is the price of all rented VMs.
+	vmRate spendRate
+	// deposits is prepaid lease time and allowances, which are refunded only when gateways stop.
+	deposits units.Money
+	// slack is what the job can lose and still finish on the cheapest plan, and planSlack on the plan in force.
+	slack, planSlack units.Money
+	// holdback is the part of the cap that grants and new gateways must leave free.
+	holdback units.Money
+	// deferredAmount is what waits for a higher mark.
+	deferredAmount units.Money
+	// isStarved is set when the cap denies something that the job cannot continue without.
+	isStarved    bool
+	starvedSince time.Time
+}
+
+func (j *job) refreshFunds() {
+	funds := &j.funds
+	*funds = fundsState{starvedSince: funds.starvedSince}
+	var sentBytes int64
+	for _, g := range j.gateways {
+		sentBytes += g.openPayloadBytes
+		funds.vmRate += spendRate(j.m.getRegion(g.region).VMPrice.ComputeCost(time.Second))
+		funds.deposits += g.account.ComputeDeposit()
+	}
+	funds.remainder = j.computeRemainder(sentBytes)
+	available := j.computeBudget() - funds.deposits
+	funds.slack, funds.planSlack = max(available-funds.cheapestRemainingCost, 0), max(available-funds.remainingCost, 0)
+	if j.isWorking() {
+		funds.holdback = funds.vmRate.computeCost(renewalHoldback)
+	}
+	if j.record.IsAdmitted && j.record.Phase != phaseFinish && len(j.gateways) > 0 {
+		funds.holdback += max(j.computeCleanupCost()-funds.deposits, 0)
+	}
+	j.applyLimit()
+}
+
+// computeBudget returns the unspent part of the cap.
+func (j *job) computeBudget() units.Money { return j.getCap() - j.ledger.Settled() }
+
+// computeSpendable returns what the cap leaves for grants and new gateways.
+func (j *job) computeSpendable() units.Money {
+	return max(j.getCap()-j.ledger.Committed()-j.funds.holdback, 0)
+}
+
+func (m *Machine) getBaseLeaseDuration() time.Duration {
+	if m.config.LeaseDuration > 0 {
+		return m.config.LeaseDuration
+	}
+	return defaultLeaseDuration
+}
+
+func (m *Machine) computeOpeningCost(region string) units.Money {
+	return ledger.ComputeOpeningCost(m.getRegion(region), m.getBaseLeaseDuration(), m.computeAllowances())
+}
+
+// computeRentalCost returns the cost of one gateway in each distinct region and a few store requests.
+func (m *Machine) computeRentalCost(regions []string) units.Money {
+	var cost units.Money
+	for index, region := range regions {
+		cost += m.getRegion(region).ComputeStoreCost(0, cleanupRequestCount, 0)
+		if !slices.Contains(regions[:index], region) {
+			cost += m.computeOpeningCost(region)
+		}
+	}
+	return cost
+}
+
+// computeCleanupCost returns what a cancel needs after the job has paused.
+func (j *job) computeCleanupCost() units.Money {
+	return j.m.computeRentalCost(j.listDestinationRegions())
+}
+
+// computeMinimumFunds returns what the job needs to do anything at all.
+func (j *job) computeMinimumFunds() units.Money {
+	return j.m.computeRentalCost(append(j.listDestinationRegions(), j.getSourceRegion()))
+}
+
+func (j *job) chooseLeaseDuration() time.Duration {
+	switch {
+	case j.m.config.LeaseDuration > 0 || j.record.Phase != phaseCopy:
+		return j.m.getBaseLeaseDuration()
+	case j.funds.planSlack == 0:
+		return minLeaseDuration
+	}
+	affordable := units.ConvertSeconds(float64(j.funds.planSlack) * leaseSlackShare / float64(j.funds.vmRate))
+	return clamp(affordable, defaultLeaseDuration, maxLeaseDuration)
+}
+
+func (j *job) renewLeases() {
+	duration := j.chooseLeaseDuration()
+	deadline := j.m.now.Add(duration)
+	for _, g := range j.gateways {
+		remaining := g.account.LeaseDeadline().Sub(j.m.now)
+		if g.record.Status >= statusStopping || remaining > duration-duration/leaseRenewalDivisor {
+			continue
+		}
+		switch cost := g.account.ComputeExtensionCost(deadline); {
+		case cost > j.getCap()-j.ledger.Committed():
+			j.funds.isStarved = j.funds.isStarved || remaining < j.m.getBaseLeaseDuration()*3/4
+		case j.requestHeadroom(cost) && g.account.ExtendLease(deadline):
+			g.markChanged()
+			j.m.output.LeaseExtensions = append(j.m.output.LeaseExtensions, LeaseExtension{GatewayID: g.id, Deadline: deadline})
+		}
+	}
+}
+
+// checkStarvation ends the job's activity once the cap has blocked it for starvationTimeout.
+func (j *job) checkStarvation() {
+	funds := &j.funds
+	if !funds.isStarved || j.m.isSuspended || !j.isWorking() && j.record.Phase != phaseFinish || j.ledger.Unverified() > 0 {
+		funds.starvedSince = time.Time{}
+		return
+	}
+	if funds.starvedSince.IsZero() {
+		funds.starvedSince = j.m.now
+	}
+	if len(j.gateways) > 0 && !j.m.hasElapsed(funds.starvedSince, starvationTimeout) {
+		return
+	}
+	switch {
+	case !j.record.IsAdmitted:
+		j.refuseListing()
+	case j.record.Phase == phaseCopy && j.planning.vmsPerRegion != 1 && len(j.gateways) > len(j.listEndpointRegions()):
+		j.planning.vmsPerRegion = 1
+		j.addEvent("replanned", "releasing all gateways to free their prepaid leases")
+		j.end(stateRunning, "")
+	default:
+		j.pause(fmt.Sprintf("the cap of %v is exhausted", j.getCap()))
+		j.record.RequiredFunds += int64(j.computeBudget())
+	}
+}
+
+// refuseListing refuses a job whose cap does not cover its listing. The size of the source is not known,
+// so the required funds cover direct transfers of what has been listed, and as much listing again.
+func (j *job) refuseListing() {
+	price := j.m.config.Profile.HighestPrice(j.getSourceRegion()) * units.USDPerGB(len(j.getSpec().Destinations))
+	transferCost := scaleMoney(price.ComputeCost(j.funds.wireBytes)+j.funds.requestCost, requiredFundsMargin)
+	j.record.Job.RequiredCostNanodollars = int64(transferCost + 2*(j.ledger.Settled()+j.computeMinimumFunds()))
+	j.end(stateRefused, fmt.Sprintf("the cap of %v does not cover listing the source, so the full cost is not known", j.getCap()))
+}

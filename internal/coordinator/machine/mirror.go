@@ -1,0 +1,114 @@
+package machine
+
+import (
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// The mark runs ahead of the committed amount by a step, which a full restart forfeits.
+	// The step is at most markSlackShare of the slack, but covers these durations of spend and of VM time.
+	markSlackShare    = 0.25
+	markSpendDuration = 300 * time.Millisecond
+	markVMDuration    = 2 * time.Second
+
+	markRetryInterval = time.Second
+	// markTimeout is how long the work store may fail before the job pauses.
+	markTimeout = 4 * time.Second
+)
+
+// mirrorState tracks the job's high-water mark in the work store. A mark is committed to the replicated
+// state first, then written to the work store, and only then raises the ledger's limit.
+type mirrorState struct {
+	// limit is an amount that the newest durable mark covers, whether or not a pending write takes effect.
+	limit units.Money
+	// isConfirmed is set when the last mark issued is durable.
+	isConfirmed bool
+	isWriting   bool
+	summary     markSummary
+
+	lastFailure, failingSince time.Time
+}
+
+// markSummary is the part of a job whose change calls for a new mark.
+type markSummary struct {
+	state, outcome hopcopyv1.JobState
+	pass           uint32
+	maxCost        int64
+}
+
+func summarizeForMark(view *hopcopyv1.Job, outcome hopcopyv1.JobState) markSummary {
+	return markSummary{state: view.State, outcome: outcome, pass: view.Pass, maxCost: view.MaxCostNanodollars}
+}
+
+func (j *job) applyLimit() { j.ledger.SetLimit(min(j.getCap(), j.mirror.limit)) }
+
+// requestHeadroom reports whether the mark covers amount. If not, the next mark will.
+func (j *job) requestHeadroom(amount units.Money) bool {
+	if amount <= j.ledger.Headroom() {
+		return true
+	}
+	j.funds.deferredAmount += amount
+	return false
+}
+
+func (j *job) updateMark() {
+	mirror := &j.mirror
+	amount, isDue := j.chooseMarkAmount()
+	isLowering := amount < units.Money(j.progress.MarkAmount) && isDue
+	if !isLowering && (mirror.isWriting || j.m.now.Sub(mirror.lastFailure) < markRetryInterval) {
+		return
+	}
+	if !isDue && mirror.isConfirmed && mirror.summary == summarizeForMark(j.record.Job, j.record.Outcome) {
+		return
+	}
+	j.progress.MarkSequence++
+	j.progress.MarkAmount, j.storage.isUrgent = int64(amount), true
+	mirror.limit = min(mirror.limit, amount)
+	mirror.isWriting, mirror.isConfirmed, mirror.summary = true, false, summarizeForMark(j.record.Job, j.record.Outcome)
+
+	view := j.buildView()
+	view.Events, view.Plan, view.AdmittedPlan, view.Bill = nil, nil, nil, nil
+	j.m.output.Marks = append(j.m.output.Marks, &hopcopyv1.Mark{
+		Sequence: j.progress.MarkSequence, Amount: int64(amount), Job: view,
+		ChunkBytes: j.record.ChunkBytes, IsAdmitted: j.record.IsAdmitted, Outcome: j.record.Outcome,
+	})
+}
+
+// chooseMarkAmount returns the amount of the next mark, and whether the current one must be replaced.
+func (j *job) chooseMarkAmount() (amount units.Money, isDue bool) {
+	funds, current := &j.funds, units.Money(j.progress.MarkAmount)
+	if len(j.gateways) == 0 && (j.isIdle() || j.m.isSuspended) {
+		return j.ledger.Committed(), j.ledger.Committed() != current
+	}
+	var observedRate spendRate
+	for _, g := range j.gateways {
+		observedRate += g.computeObservedRate()
+	}
+	required := j.ledger.Committed() + funds.deferredAmount
+	step := max(observedRate.computeCost(markSpendDuration)+funds.vmRate.computeCost(markVMDuration),
+		min(scaleMoney(funds.slack, markSlackShare), required-j.ledger.Settled()-j.ledger.Unverified()))
+	return min(max(required+step, current), j.getCap()), min(required+step/2, j.getCap()) > current
+}
+
+// HandleMarkResult applies the result of writing mark to the work store.
+func (m *Machine) HandleMarkResult(mark *hopcopyv1.Mark, err error) {
+	j, exists := m.jobsByID[mark.Job.Id]
+	if !exists || mark.Sequence != j.progress.MarkSequence {
+		return
+	}
+	mirror := &j.mirror
+	mirror.isWriting, j.needsReconcile = false, true
+	if err == nil {
+		mirror.limit, mirror.isConfirmed, mirror.failingSince = units.Money(mark.Amount), true, time.Time{}
+		return
+	}
+	if mirror.lastFailure = m.now; mirror.failingSince.IsZero() {
+		mirror.failingSince = m.now
+	}
+	if (j.isWorking() || j.record.Phase == phaseFinish) && m.hasElapsed(mirror.failingSince, markTimeout) {
+		j.pause("the work store is not writable: " + err.Error())
+	}
+}

@@ -1,0 +1,54 @@
+package machine
+
+import (
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/consensus"
+)
+
+// Output is the result of one Flush. The machine never modifies the messages in it.
+type Output struct {
+	// Writes must be committed atomically before any other field is acted on.
+	Writes     []consensus.Write
+	Directives []Directive
+	// Launches lack coordinators and credentials. Each is answered by HandleStartResult.
+	Launches        []*hopcopyv1.Launch
+	LeaseExtensions []LeaseExtension
+	// Stops holds gateway IDs. Each stop that succeeds is answered by HandleStopConfirmation.
+	Stops []string
+	// PlanRequests are each answered by HandlePlanResult.
+	PlanRequests []*PlanRequest
+	// Marks are written to the work store. Each is answered by HandleMarkResult.
+	Marks []*hopcopyv1.Mark
+	// ExpiredJobIDs have their work files deleted. Each deletion that succeeds is answered by HandleCollection.
+	ExpiredJobIDs []string
+	// Snapshots replace the status that clients see.
+	Snapshots     []Snapshot
+	RemovedJobIDs []string
+	Events        []Event
+}
+
+// Directive is a message for one control stream.
+type Directive struct {
+	StreamID uint64
+	Message  *hopcopyv1.Directive
+}
+
+// LeaseExtension moves a VM's lease deadline forward.
+type LeaseExtension struct {
+	GatewayID string
+	Deadline  time.Time
+}
+
+// Snapshot is the committed status of a job and its gateways.
+type Snapshot struct {
+	Job   *hopcopyv1.Job
+	Nodes []*hopcopyv1.Node
+}
+
+// Event is a job event for the log.
+type Event struct {
+	JobID string
+	*hopcopyv1.Event
+}

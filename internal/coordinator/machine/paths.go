@@ -1,0 +1,75 @@
+package machine
+
+import (
+	"slices"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/quote"
+)
+
+// hopWeight is added to each link's price per GB, so that the path with the fewest hops wins.
+const hopWeight = 1000
+
+func getLinkKey(link *hopcopyv1.Link) profile.LinkKey {
+	return profile.LinkKey{Src: link.Src, Dst: link.Dst}
+}
+
+func reverseLink(key profile.LinkKey) profile.LinkKey {
+	return profile.LinkKey{Src: key.Dst, Dst: key.Src}
+}
+
+func (m *Machine) lookupEitherDirection(key profile.LinkKey) (profile.Link, bool) {
+	if link, exists := m.config.Profile.LookupLink(key.Src, key.Dst); exists {
+		return link, true
+	}
+	return m.config.Profile.LookupLink(key.Dst, key.Src)
+}
+
+// findPaths returns the shortest message path from the source region to each reachable one of regions,
+// passing through those regions only (Dijkstra's algorithm).
+func (j *job) findPaths(regions []string) map[string][]string {
+	current := j.getSourceRegion()
+	paths, distances := map[string][]string{current: {current}}, map[string]float64{current: 0}
+	unvisited := slices.Clone(regions)
+	for current != "" {
+		unvisited = slices.DeleteFunc(unvisited, func(region string) bool { return region == current })
+		nearest := ""
+		for _, region := range unvisited {
+			key := profile.LinkKey{Src: current, Dst: region}
+			if _, exists := j.m.lookupEitherDirection(key); exists && !j.isLinkExcluded(key) {
+				distance := distances[current] + hopWeight + float64(j.m.config.Profile.CeilingPrice(current, region))
+				if paths[region] == nil || distance < distances[region] {
+					paths[region], distances[region] = append(slices.Clone(paths[current]), region), distance
+				}
+			}
+			if paths[region] != nil && (nearest == "" || distances[region] < distances[nearest]) {
+				nearest = region
+			}
+		}
+		current = nearest
+	}
+	return paths
+}
+
+// findMessageRelays returns the further regions that messages need to reach all of regions.
+func (j *job) findMessageRelays(regions []string) []string {
+	paths := j.findPaths(regions)
+	if len(paths) == len(regions) || j.getSpec().Strategy == "direct" {
+		return nil
+	}
+	candidates, limits := slices.Clone(regions), j.computeVMLimits()
+	for _, region := range j.m.config.Profile.Regions {
+		if !slices.Contains(regions, region.Name) && limits[region.Name] > 0 && quote.IsRegionAllowed(j.getSpec(), region.Name) {
+			candidates = append(candidates, region.Name)
+		}
+	}
+	detours := j.findPaths(candidates)
+	var relays []string
+	for _, region := range regions {
+		if paths[region] == nil {
+			relays = append(relays, detours[region]...)
+		}
+	}
+	return relays
+}

@@ -1,0 +1,200 @@
+package machine
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	projectionInterval = time.Second
+	// The slowdown is the best of the last throughputSampleCount intervals, so that a stall does not count.
+	throughputSampleCount = 4
+	maxSlowdown           = 100
+	// hostBoundSlowdown is the slowdown from which VMs are given up to save money.
+	hostBoundSlowdown = 2
+	// tailDuration is the remaining time below which a new plan cannot take effect.
+	tailDuration = 1500 * time.Millisecond
+	// opportunityInterval spaces the attempts to find a better plan.
+	opportunityInterval = 3 * time.Second
+	// tightBudgetRatio is the ratio of budget to projected cost below which a shrinking reserve is rebuilt.
+	tightBudgetRatio = 1.01
+	// minSampleShare is the part of the payload from which the realized compression ratio counts.
+	minSampleShare = 0.05
+
+	floorMissedReason = "the throughput floor or deadline can no longer be met"
+)
+
+// remainder is the work that a job has not paid for yet.
+type remainder struct {
+	demands                 []*hopcopyv1.Demand
+	compressionRatio        float64
+	payloadBytes, wireBytes units.Bytes
+	requestCost             units.Money
+	// remainingCost is under the plan in force. Both costs include requestCost.
+	remainingCost, cheapestRemainingCost units.Money
+}
+
+// projectionState compares the job's throughput with its plan.
+type projectionState struct {
+	lastCheck     time.Time
+	lastWireBytes int64
+	// samples holds the wire rates of the last intervals under the plan in force.
+	samples []units.Gbps
+	// hostRate is the last wire rate that was measured below the plan's, or zero.
+	hostRate units.Gbps
+}
+
+// computeRemainder returns the remainder, given sentBytes of payload that unfinished tasks have already sent.
+func (j *job) computeRemainder(sentBytes int64) remainder {
+	r := remainder{demands: j.segments.listDemands(sentBytes), compressionRatio: j.estimateCompressionRatio()}
+	for _, demand := range r.demands {
+		payload := units.Bytes(demand.Payload.Bytes)
+		r.payloadBytes += payload
+		r.wireBytes += units.Bytes(float64(payload)*r.compressionRatio) + units.Bytes(demand.OverheadBytes)
+		r.requestCost += j.m.getRegion(j.getSourceRegion()).ComputeStoreCost(demand.ReadRequests, 0, payload)
+		for index, destination := range j.getSpec().Destinations {
+			if demand.DestinationMask&(1<<index) != 0 {
+				r.requestCost += j.m.getRegion(destination.Region).ComputeStoreCost(0, demand.WriteRequests, payload)
+			}
+		}
+	}
+	if basis := j.record.PlanBasis; basis != nil {
+		r.remainingCost = r.requestCost + roundUpMoney(float64(r.wireBytes)*basis.ByteCost)
+		r.cheapestRemainingCost = r.requestCost + roundUpMoney(float64(r.wireBytes)*basis.CheapestByteCost)
+	}
+	return r
+}
+
+// estimateCompressionRatio returns the ratio to plan the remaining payload with. The listing's bound holds
+// for the whole payload, so what compressed badly so far leaves a lower ratio for the rest.
+func (j *job) estimateCompressionRatio() float64 {
+	bound := j.record.CompressionRatioBound
+	if bound == 0 || bound == 1 || j.getSpec().DisableCompression {
+		return 1
+	}
+	neededBytes := float64(j.progress.Pass.Checkpoint.NeededBytes)
+	unsentBytes := neededBytes - float64(j.progress.PayloadBytes)
+	if unsentBytes <= 0 {
+		return bound
+	}
+	ratio := (bound*neededBytes - float64(j.progress.WireBytes)) / unsentBytes
+	return clamp(ratio, bound/2, bound)
+}
+
+func (j *job) computeElapsed() time.Duration { return j.m.now.Sub(j.record.Job.SubmitTime.AsTime()) }
+
+func (j *job) hasFloor() bool { return j.getSpec().MinGbps > 0 || j.getSpec().DeadlineSeconds > 0 }
+
+// computeSlowdown returns how many times slower than its plan the job runs.
+func (j *job) computeSlowdown() float64 {
+	if j.projection.hostRate == 0 {
+		return 1
+	}
+	return clamp(float64(computeWireRate(j.record.Job.Plan)/j.projection.hostRate), 1, maxSlowdown)
+}
+
+func (j *job) estimateRemainingTime() time.Duration {
+	plannedSeconds := float64(j.funds.wireBytes) / max(computeWireRate(j.record.Job.Plan).BytesPerSecond(), 1)
+	return units.ConvertSeconds(plannedSeconds * j.computeSlowdown())
+}
+
+// computeMargin returns the projected cost beyond the plan's model: longer VM time and worse compression.
+func (j *job) computeMargin() units.Money {
+	margin := scaleMoney(j.funds.vmRate.computeCost(j.estimateRemainingTime()), 1-1/j.computeSlowdown())
+	if sentBytes := float64(j.progress.PayloadBytes); sentBytes > minSampleShare*float64(j.progress.Pass.Checkpoint.NeededBytes) {
+		excessRatio := min(float64(j.progress.WireBytes)/sentBytes, 1) - j.funds.compressionRatio
+		margin += roundUpMoney(max(excessRatio, 0) * float64(j.funds.payloadBytes) * j.record.PlanBasis.ByteCost)
+	}
+	return margin
+}
+
+func (j *job) sampleThroughput() {
+	state := &j.projection
+	if state.lastCheck.After(j.planning.adoptionTime) {
+		rate := units.ComputeRate(units.Bytes(j.progress.WireBytes-state.lastWireBytes), j.m.now.Sub(state.lastCheck))
+		state.samples = keepLast(append(state.samples, rate), throughputSampleCount)
+	}
+	state.lastCheck, state.lastWireBytes = j.m.now, j.progress.WireBytes
+	if len(state.samples) == throughputSampleCount && slices.Min(state.samples) > 0 {
+		if state.hostRate = slices.Max(state.samples); state.hostRate*minRateGain > computeWireRate(j.record.Job.Plan) {
+			state.hostRate = 0
+		}
+	}
+}
+
+// checkProjection asks for a cheaper plan when the projected cost nears the cap, and otherwise for a better one.
+func (j *job) checkProjection() {
+	if j.m.now.Sub(j.projection.lastCheck) < projectionInterval {
+		return
+	}
+	j.sampleThroughput()
+	isBehindFloor := j.checkFloor()
+	if j.estimateRemainingTime() < tailDuration || j.m.now.Sub(j.planning.adoptionTime) < projectionInterval {
+		return
+	}
+	projectedCost, plannedRatio := j.funds.remainingCost+j.computeMargin(), j.record.PlanBasis.BudgetRatio
+	ratio := float64(j.computeBudget()) / float64(max(projectedCost, 1))
+	switch {
+	case projectedCost+j.funds.vmRate.computeCost(minLeaseDuration/2) > j.computeBudget() || ratio < min(tightBudgetRatio, (1+plannedRatio)/2):
+		j.limitHostBoundFleet()
+		j.scheduleReplan("the projected cost nears the cap")
+	case j.m.now.Sub(j.planning.lastRequest) < opportunityInterval || j.computeSlowdown() >= hostBoundSlowdown:
+	case isBehindFloor:
+		j.planning.opportunity = "the job is behind its floor"
+	case j.hasMoreVMsAvailable():
+		j.planning.opportunity = "more VMs are available"
+	case ratio > plannedRatio*minCostGain && !j.hasFloor():
+		if j.planning.vmsPerRegion > 1 {
+			j.planning.vmsPerRegion++
+		}
+		j.planning.opportunity = "savings allow a faster plan"
+	}
+}
+
+// limitHostBoundFleet gives up the VMs that a job cannot keep busy.
+func (j *job) limitHostBoundFleet() {
+	if slowdown := j.computeSlowdown(); slowdown >= hostBoundSlowdown {
+		j.planning.vmsPerRegion = int(math.Ceil(float64(j.record.Job.Plan.Vms[j.getSourceRegion()]) * 1.5 / slowdown))
+	}
+}
+
+func (j *job) hasMoreVMsAvailable() bool {
+	for region, limit := range j.computeVMLimits() {
+		if limit > j.planning.vmLimits[region] {
+			return true
+		}
+	}
+	return false
+}
+
+// checkFloor reports whether the job will miss its floor or deadline at its present rate.
+func (j *job) checkFloor() bool {
+	spec, allowedSeconds := j.getSpec(), math.Inf(1)
+	if spec.MinGbps > 0 {
+		allowedSeconds = float64(j.progress.Pass.Listed.Bytes) / units.Gbps(spec.MinGbps).BytesPerSecond()
+	}
+	if spec.DeadlineSeconds > 0 {
+		allowedSeconds = min(allowedSeconds, spec.DeadlineSeconds)
+	}
+	remainingSeconds := j.estimateRemainingTime().Seconds()
+	excessSeconds := j.computeElapsed().Seconds() + remainingSeconds - allowedSeconds
+	switch {
+	case excessSeconds > tailDuration.Seconds()+remainingSeconds/2: // Not even twice the rate would do.
+		j.reportMissedFloor()
+	case excessSeconds < -tailDuration.Seconds() && j.record.IsFloorMissed:
+		j.record.IsFloorMissed = false
+		j.markRecordChanged()
+	}
+	return excessSeconds > 0
+}
+
+func (j *job) reportMissedFloor() {
+	if !j.record.IsFloorMissed {
+		j.record.IsFloorMissed = true
+		j.addEvent("floor_missed", floorMissedReason)
+	}
+}

@@ -1,0 +1,104 @@
+package machine
+
+import (
+	"slices"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// HandleReport applies a report, which the machine then owns. A gateway's later streams must have higher IDs.
+// It reports whether the stream should stay open.
+func (m *Machine) HandleReport(gatewayID string, streamID uint64, report *hopcopyv1.Report) bool {
+	g, exists := m.gatewaysByID[gatewayID]
+	if !exists || g.record.Status == statusReleasing || streamID < g.stream.id {
+		return false
+	}
+	g.job.needsReconcile = true
+	if !g.verifyRestoredRecord(report) {
+		return false
+	}
+	if streamID > g.stream.id {
+		g.stream = streamState{id: streamID, isOpen: true}
+	}
+	g.lastReport, g.stream.unansweredBytes = m.now, 0
+	if g.record.Status == statusStarting {
+		g.activate(report.Address)
+	}
+
+	batches, results := report.ListBatches, report.Results
+	g.applyCounters(report)
+	for _, batch := range batches {
+		if err := g.applyListBatch(batch); err != nil {
+			g.declareLost(err.Error())
+			return false
+		}
+	}
+	for _, result := range results {
+		g.applyResult(result)
+	}
+	if len(g.record.Tasks) == 0 {
+		g.openPayloadBytes, report.OpenDeliveredBytes = 0, nil
+	}
+	if report.Final {
+		g.settleFinalReport(report)
+	}
+	return !report.Final
+}
+
+// HandleStreamEnd stops the directives for a stream that has ended.
+func (m *Machine) HandleStreamEnd(gatewayID string, streamID uint64) {
+	if g, exists := m.gatewaysByID[gatewayID]; exists && g.stream.id == streamID {
+		g.stream.isOpen = false
+	}
+}
+
+func (g *gateway) activate(address string) {
+	g.record.Peer.Address = address
+	g.confirmStart()
+	g.setStatus(statusActive)
+	g.job.topology.hasNewPeers = true
+	g.job.getRegionHealth(g.region).startFailureCount = 0
+}
+
+// applyCounters makes report the gateway's latest counters, and adds their increase to the job's.
+func (g *gateway) applyCounters(report *hopcopyv1.Report) {
+	j, previous, now := g.job, g.record.Counters, g.job.m.now
+	g.account.RecordReport(report.Grant, units.Money(report.Spent))
+	g.account.AccrueVMTime(now)
+	g.spendRate.addSample(now, float64(report.Spent-previous.Spent))
+
+	j.progress.PayloadBytes += report.PayloadBytes - previous.PayloadBytes
+	j.progress.WireBytes += report.WireBytes - previous.WireBytes
+	j.progress.ResentBytes += report.ResentBytes - previous.ResentBytes
+	j.progress.ResentCost += report.ResentCost - previous.ResentCost
+	g.openPayloadBytes += report.PayloadBytes - previous.PayloadBytes
+	for index, delivered := range report.OpenDeliveredBytes {
+		if delivered > getElement(previous.OpenDeliveredBytes, index) {
+			j.recordProgress()
+		}
+	}
+
+	links := previous.Links
+	for _, link := range report.Links {
+		index := slices.IndexFunc(links, func(known *hopcopyv1.LinkReport) bool { return known.Region == link.Region })
+		if index < 0 {
+			index, links = len(links), append(links, &hopcopyv1.LinkReport{})
+		}
+		g.observeLink(links[index], link)
+		links[index] = link
+	}
+	report.Links, report.Pid = links, max(report.Pid, previous.Pid)
+	report.Address, report.Results, report.ListBatches = "", nil, nil
+	g.record.Counters, g.isDirty = report, true
+}
+
+func (g *gateway) settleFinalReport(report *hopcopyv1.Report) {
+	closingCost := g.job.m.getControlPrice().ComputeCost(closingBytes + 2*units.Bytes(g.stream.sendRate.computeTotal(g.job.m.now)))
+	g.account.SettleGrant(units.Money(report.Spent+report.Held) + closingCost)
+	if g.record.Status == statusStopping {
+		g.release()
+	} else {
+		g.declareLost("it exited without being stopped")
+	}
+}

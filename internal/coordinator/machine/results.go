@@ -1,0 +1,178 @@
+package machine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+// maxInterruptionCount bounds the retries of tasks that healthy gateways return without any progress.
+const maxInterruptionCount = 2 * maxTasksPerGateway
+
+func newPassProgress(destinationCount int) *hopcopyv1.PassProgress {
+	pass := &hopcopyv1.PassProgress{Checkpoint: &hopcopyv1.ListCheckpoint{}, Listed: &hopcopyv1.Volume{}}
+	for range destinationCount {
+		pass.Destinations = append(pass.Destinations, &hopcopyv1.DestinationTotals{
+			Needed: &hopcopyv1.Volume{}, Unchanged: &hopcopyv1.Volume{}, Verified: &hopcopyv1.Volume{},
+		})
+	}
+	return pass
+}
+
+func addVolume(total, volume *hopcopyv1.Volume) {
+	total.Objects += volume.GetObjects()
+	total.Bytes += volume.GetBytes()
+}
+
+// sumDemands returns the payload that a destination needs from a segment.
+func sumDemands(segment *hopcopyv1.Segment, destinationIndex int) *hopcopyv1.Volume {
+	total := &hopcopyv1.Volume{}
+	for _, demand := range segment.Demands {
+		if demand.DestinationMask&(1<<destinationIndex) != 0 {
+			addVolume(total, demand.Payload)
+		}
+	}
+	return total
+}
+
+// getElement returns items[index], or the zero value if a gateway sent a shorter list.
+func getElement[T any](items []T, index int) (element T) {
+	if index < len(items) {
+		return items[index]
+	}
+	return element
+}
+
+func (g *gateway) findTask(id uint64) int {
+	return slices.IndexFunc(g.record.Tasks, func(task *hopcopyv1.Task) bool { return task.Id == id })
+}
+
+// applyListBatch adds the segments of batch that are new. It fails if earlier segments are missing.
+func (g *gateway) applyListBatch(batch *hopcopyv1.ListBatch) error {
+	j, pass := g.job, g.job.progress.Pass
+	taskIndex := g.findTask(batch.TaskId)
+	if taskIndex < 0 || g.record.Tasks[taskIndex].GetList() == nil || batch.Checkpoint.GetSegmentCount() <= pass.Checkpoint.SegmentCount {
+		return nil
+	}
+	newCount := batch.Checkpoint.SegmentCount - pass.Checkpoint.SegmentCount
+	if newCount > uint64(len(batch.Segments)) {
+		return fmt.Errorf("a listing batch of %d segments ends at count %d, but only %d are committed",
+			len(batch.Segments), batch.Checkpoint.SegmentCount, pass.Checkpoint.SegmentCount)
+	}
+	for _, listed := range keepLast(batch.Segments, int(newCount)) {
+		addVolume(pass.Listed, listed.Listed)
+		pass.FailedObjects += listed.Failed.GetObjects()
+		for index, totals := range pass.Destinations {
+			addVolume(totals.Unchanged, getElement(listed.Unchanged, index))
+			addVolume(totals.Needed, sumDemands(listed, index))
+		}
+		if listed.HasWork {
+			j.segments.addSegment(listed)
+		}
+	}
+	pass.Checkpoint = batch.Checkpoint
+	j.addFailures(batch.Failures)
+	j.recordProgress()
+	g.markChanged()
+	return nil
+}
+
+// applyResult settles a task. A result for a task that g no longer holds is a repeat.
+func (g *gateway) applyResult(result *hopcopyv1.TaskResult) {
+	g.stream.settledTaskIDs = append(g.stream.settledTaskIDs, result.TaskId)
+	taskIndex := g.findTask(result.TaskId)
+	if taskIndex < 0 {
+		return
+	}
+	j, task := g.job, g.record.Tasks[taskIndex]
+	g.record.Tasks = slices.Delete(g.record.Tasks, taskIndex, taskIndex+1)
+	g.markChanged()
+
+	finish := task.GetFinish()
+	switch {
+	case result.Outcome == hopcopyv1.TaskOutcome_TASK_OUTCOME_DONE:
+		g.completeTask(task, result)
+	case finish != nil && !finish.Complete && result.Outcome != hopcopyv1.TaskOutcome_TASK_OUTCOME_INTERRUPTED:
+		j.record.Job.Reason += "; staged data may remain under .hopcopy/: " + result.Cause
+		g.completeTask(task, result)
+	case result.Outcome == hopcopyv1.TaskOutcome_TASK_OUTCOME_STATE_LOST:
+		j.recordStateLoss(task, cmp.Or(result.Cause, "stored state is missing"))
+	default:
+		g.requeueTask(task)
+		g.handleTaskFailure(result)
+	}
+}
+
+func (g *gateway) completeTask(task *hopcopyv1.Task, result *hopcopyv1.TaskResult) {
+	j := g.job
+	j.recordProgress()
+	switch kind := task.Kind.(type) {
+	case *hopcopyv1.Task_List:
+		j.sealListing(result.CompressionRatioBound)
+	case *hopcopyv1.Task_Segment:
+		s := j.segments.byIndex[kind.Segment.Index]
+		g.deductOpenPayload(s)
+		j.completeSegment(s, result)
+	case *hopcopyv1.Task_Finish:
+		j.record.FinishedMask |= 1 << kind.Finish.DestinationIndex
+		j.fleet.targets = nil
+		j.markRecordChanged()
+	}
+}
+
+func (j *job) sealListing(compressionRatioBound float64) {
+	record := j.record
+	record.IsListingSealed, record.CompressionRatioBound = true, 1
+	if compressionRatioBound > 0 && compressionRatioBound < 1 {
+		record.CompressionRatioBound = compressionRatioBound
+	}
+	if !record.IsAdmitted {
+		record.InspectFromIndex = j.progress.Pass.Checkpoint.SegmentCount
+	}
+	if record.Phase == phaseList {
+		j.setPhase(phaseAdmit)
+	}
+	j.markRecordChanged()
+}
+
+func (j *job) completeSegment(s *segment, result *hopcopyv1.TaskResult) {
+	pass := j.progress.Pass
+	for index, totals := range pass.Destinations {
+		totals.DeliveredBytes += sumDemands(s.record.Segment, index).Bytes
+		if verified := getElement(result.Verified, index); verified.GetObjects() > 0 {
+			addVolume(totals.Verified, verified)
+			totals.ReceiptFileCount++
+		}
+	}
+	pass.FailedObjects += result.FailedObjects
+	j.addFailures(result.Failures)
+	j.segments.finishSegment(s, result.RangeFailure)
+}
+
+// recordStateLoss schedules another pass. The remaining segments of this pass are copied first.
+func (j *job) recordStateLoss(task *hopcopyv1.Task, cause string) {
+	j.record.StateLoss = cause
+	j.markRecordChanged()
+	if lease := task.GetSegment(); lease != nil {
+		j.segments.finishSegment(j.segments.byIndex[lease.Index], "")
+	} else if j.record.Phase == phaseList {
+		j.repeatPass()
+	}
+}
+
+func (g *gateway) handleTaskFailure(result *hopcopyv1.TaskResult) {
+	j := g.job
+	switch {
+	case !j.isWorking() && j.record.Phase != phaseFinish:
+	case result.Outcome == hopcopyv1.TaskOutcome_TASK_OUTCOME_FATAL:
+		j.end(stateFailed, result.Cause)
+	case result.Outcome == hopcopyv1.TaskOutcome_TASK_OUTCOME_STORE_UNAVAILABLE:
+		j.pause(result.Cause)
+	case g.record.Status == statusActive:
+		if j.interruptionCount++; j.interruptionCount > maxInterruptionCount {
+			j.pause("tasks are repeatedly interrupted: " + result.Cause)
+		}
+	}
+}

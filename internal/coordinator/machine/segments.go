@@ -1,0 +1,204 @@
+package machine
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+// maxDeliveredFraction keeps an unfinished segment's destination masks in the demand, so that they keep routes.
+const maxDeliveredFraction = 0.99
+
+// segment is a segment that is not done, or a failed range whose completion segment is not done.
+type segment struct {
+	record *hopcopyv1.SegmentRecord
+	// completion is the segment that waits for this range.
+	completion *segment
+	// pendingRangeCount is the number of ranges that this completion segment waits for.
+	pendingRangeCount int
+	failedRanges      []*segment
+}
+
+// segmentQueue orders the unfinished segments of a pass. No operation visits all of them.
+type segmentQueue struct {
+	byIndex map[uint64]*segment
+	// ready and readyLast hold the indexes that can be leased, without and with publish_last.
+	ready, readyLast *roaring64.Bitmap
+	// ordinaryCount is the number of unfinished segments without publish_last.
+	ordinaryCount int
+	leasedCount   int
+	// demands is what remains to be sent, by destination mask.
+	demands map[uint32]*hopcopyv1.Demand
+	// dirty holds the indexes whose records must be written or deleted.
+	dirty map[uint64]struct{}
+}
+
+func newSegmentQueue() *segmentQueue {
+	return &segmentQueue{
+		byIndex: map[uint64]*segment{}, ready: roaring64.New(), readyLast: roaring64.New(),
+		demands: map[uint32]*hopcopyv1.Demand{}, dirty: map[uint64]struct{}{},
+	}
+}
+
+// addSegment adds a newly listed segment.
+func (q *segmentQueue) addSegment(listed *hopcopyv1.Segment) {
+	q.restoreSegment(&hopcopyv1.SegmentRecord{Segment: &hopcopyv1.Segment{
+		Index: listed.Index, Digest: listed.Digest, Demands: listed.Demands,
+		DependencyCount: listed.DependencyCount, PublishLast: listed.PublishLast,
+	}})
+	q.dirty[listed.Index] = struct{}{}
+}
+
+// restoreSegment adds a stored segment. Segments must be added in index order.
+func (q *segmentQueue) restoreSegment(record *hopcopyv1.SegmentRecord) {
+	s, index := &segment{record: record}, record.Segment.Index
+	q.byIndex[index] = s
+	if record.RangeFailure != "" {
+		return
+	}
+	for rangeIndex := index - min(index, uint64(record.Segment.DependencyCount)); rangeIndex < index; rangeIndex++ {
+		switch dependency := q.byIndex[rangeIndex]; {
+		case dependency == nil:
+		case dependency.record.RangeFailure != "":
+			s.failedRanges = append(s.failedRanges, dependency)
+		default:
+			dependency.completion = s
+			s.pendingRangeCount++
+		}
+	}
+	if !record.Segment.PublishLast {
+		q.ordinaryCount++
+	}
+	q.adjustDemands(s, 1)
+	q.enqueueIfReady(s)
+}
+
+func (q *segmentQueue) getReadySet(s *segment) *roaring64.Bitmap {
+	if s.record.Segment.PublishLast {
+		return q.readyLast
+	}
+	return q.ready
+}
+
+func (q *segmentQueue) enqueueIfReady(s *segment) {
+	if s.pendingRangeCount == 0 {
+		q.getReadySet(s).Add(s.record.Segment.Index)
+	}
+}
+
+// findNext returns the ready segment with the highest index, or nil. Segments grow with their index.
+func (q *segmentQueue) findNext(canPublishLast bool) *segment {
+	switch {
+	case !q.ready.IsEmpty():
+		return q.byIndex[q.ready.Maximum()]
+	case canPublishLast && q.ordinaryCount == 0 && !q.readyLast.IsEmpty():
+		return q.byIndex[q.readyLast.Maximum()]
+	}
+	return nil
+}
+
+func (q *segmentQueue) isFinished(canPublishLast bool) bool {
+	return q.leasedCount == 0 && q.findNext(canPublishLast) == nil
+}
+
+func (q *segmentQueue) leaseSegment(s *segment) {
+	q.getReadySet(s).Remove(s.record.Segment.Index)
+	q.leasedCount++
+}
+
+// requeueSegment returns a leased segment, of which about deliveredBytes more have arrived.
+func (q *segmentQueue) requeueSegment(s *segment, deliveredBytes int64) {
+	q.adjustDemands(s, -1)
+	if total := s.computePayloadBytes(); total > 0 {
+		s.record.DeliveredFraction = min(s.record.DeliveredFraction+float64(deliveredBytes)/float64(total), maxDeliveredFraction)
+	}
+	q.adjustDemands(s, 1)
+	s.record.InspectFirst = true
+	q.dirty[s.record.Segment.Index] = struct{}{}
+	q.leasedCount--
+	q.enqueueIfReady(s)
+}
+
+// finishSegment removes a leased segment. A rangeFailure is kept for the completion segment.
+func (q *segmentQueue) finishSegment(s *segment, rangeFailure string) {
+	q.adjustDemands(s, -1)
+	q.leasedCount--
+	if !s.record.Segment.PublishLast {
+		q.ordinaryCount--
+	}
+	for _, finished := range append(s.failedRanges, s) {
+		delete(q.byIndex, finished.record.Segment.Index)
+		q.dirty[finished.record.Segment.Index] = struct{}{}
+	}
+	if s.completion == nil {
+		return
+	}
+	if rangeFailure != "" {
+		s.record.RangeFailure = rangeFailure
+		q.byIndex[s.record.Segment.Index] = s
+		s.completion.failedRanges = append(s.completion.failedRanges, s)
+	}
+	s.completion.pendingRangeCount--
+	q.enqueueIfReady(s.completion)
+}
+
+// adjustDemands adds (sign 1) or subtracts (sign -1) the undelivered part of s.
+func (q *segmentQueue) adjustDemands(s *segment, sign int64) {
+	for _, listed := range s.record.Segment.Demands {
+		part := scaleDemand(listed, 1-s.record.DeliveredFraction)
+		total, exists := q.demands[part.DestinationMask]
+		if !exists {
+			total = &hopcopyv1.Demand{DestinationMask: part.DestinationMask, Payload: &hopcopyv1.Volume{}}
+			q.demands[part.DestinationMask] = total
+		}
+		total.Payload.Objects += sign * part.Payload.Objects
+		total.Payload.Bytes += sign * part.Payload.Bytes
+		total.OverheadBytes += sign * max(part.OverheadBytes, 1)
+		total.ReadRequests += sign * part.ReadRequests
+		total.WriteRequests += sign * part.WriteRequests
+		if total.OverheadBytes == 0 {
+			delete(q.demands, part.DestinationMask)
+		}
+	}
+}
+
+// listDemands returns a copy of the demands in mask order, less sentBytes of payload that is already paid for.
+func (q *segmentQueue) listDemands(sentBytes int64) []*hopcopyv1.Demand {
+	var payloadBytes int64
+	for _, demand := range q.demands {
+		payloadBytes += demand.Payload.Bytes
+	}
+	fraction := 1 - min(float64(sentBytes)/float64(max(payloadBytes, 1)), maxDeliveredFraction)
+	var demands []*hopcopyv1.Demand
+	for _, mask := range slices.Sorted(maps.Keys(q.demands)) {
+		demands = append(demands, scaleDemand(q.demands[mask], fraction))
+	}
+	return demands
+}
+
+func scaleDemand(demand *hopcopyv1.Demand, factor float64) *hopcopyv1.Demand {
+	scale := func(value int64) int64 { return int64(math.Ceil(float64(value) * factor)) }
+	return &hopcopyv1.Demand{
+		DestinationMask: demand.DestinationMask,
+		Payload:         &hopcopyv1.Volume{Objects: scale(demand.Payload.GetObjects()), Bytes: scale(demand.Payload.GetBytes())},
+		OverheadBytes:   scale(demand.OverheadBytes),
+		ReadRequests:    scale(demand.ReadRequests),
+		WriteRequests:   scale(demand.WriteRequests),
+	}
+}
+
+func (s *segment) computePayloadBytes() int64 {
+	var total int64
+	for _, demand := range s.record.Segment.Demands {
+		total += demand.Payload.GetBytes()
+	}
+	return total
+}
+
+func (s *segment) computeUndeliveredBytes() int64 {
+	return int64(float64(s.computePayloadBytes()) * (1 - s.record.DeliveredFraction))
+}

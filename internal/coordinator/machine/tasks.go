@@ -1,0 +1,114 @@
+package machine
+
+import (
+	"slices"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+// maxTasksPerGateway bounds the size of a gateway's record and of a directive.
+const maxTasksPerGateway = 256
+
+func (g *gateway) addTask(task *hopcopyv1.Task) {
+	g.job.progress.LastTaskId++
+	task.Id, task.Pass = g.job.progress.LastTaskId, g.job.record.Pass
+	g.record.Tasks = append(g.record.Tasks, task)
+	g.markChanged()
+}
+
+func (j *job) findActiveGateway(region string) *gateway {
+	for _, g := range j.gateways {
+		if g.region == region && g.record.Status == statusActive {
+			return g
+		}
+	}
+	return nil
+}
+
+// assignListTask starts or continues the listing once every endpoint region has a gateway.
+func (j *job) assignListTask() {
+	if j.hasTasks() || slices.ContainsFunc(j.listEndpointRegions(), func(region string) bool { return j.findActiveGateway(region) == nil }) {
+		return
+	}
+	list := &hopcopyv1.ListTask{Checkpoint: j.progress.Pass.Checkpoint}
+	j.findActiveGateway(j.getSourceRegion()).addTask(&hopcopyv1.Task{Kind: &hopcopyv1.Task_List{List: list}})
+}
+
+func (j *job) assignSegmentTasks() {
+	for {
+		s := j.segments.findNext(j.canPublishLast())
+		if s == nil {
+			return
+		}
+		g := j.chooseSourceGateway()
+		if g == nil {
+			return
+		}
+		task := &hopcopyv1.SegmentTask{
+			Index: s.record.Segment.Index, Digest: s.record.Segment.Digest, PayloadBytes: s.computePayloadBytes(),
+			InspectFirst: s.record.InspectFirst || s.record.Segment.Index >= j.record.InspectFromIndex,
+		}
+		if len(s.failedRanges) > 0 {
+			task.DependencyFailure = s.failedRanges[0].record.RangeFailure
+		}
+		j.segments.leaseSegment(s)
+		g.record.LeasedSegmentBytes += task.PayloadBytes
+		g.record.LeasedSegmentCount++
+		g.addTask(&hopcopyv1.Task{Kind: &hopcopyv1.Task_Segment{Segment: task}})
+	}
+}
+
+// chooseSourceGateway returns the gateway with the fewest tasks among those that ask for a segment, or nil.
+func (j *job) chooseSourceGateway() *gateway {
+	var best *gateway
+	for _, g := range j.gateways {
+		record := g.record
+		isEligible := g.region == j.getSourceRegion() && record.Status == statusActive && g.isResponsive() &&
+			len(record.Tasks) < maxTasksPerGateway &&
+			record.LeasedSegmentBytes < record.Counters.SegmentBytesLimit &&
+			record.LeasedSegmentCount < record.Counters.SegmentCountLimit
+		if isEligible && (best == nil || len(record.Tasks) < len(best.record.Tasks)) {
+			best = g
+		}
+	}
+	return best
+}
+
+func (j *job) assignFinishTasks() {
+	if j.needsAnotherPass() {
+		return
+	}
+	assignedMask := j.record.FinishedMask
+	for _, g := range j.gateways {
+		for _, task := range g.record.Tasks {
+			assignedMask |= 1 << task.GetFinish().GetDestinationIndex()
+		}
+	}
+	pass := j.progress.Pass
+	for index, region := range j.listDestinationRegions() {
+		if g := j.findActiveGateway(region); g != nil && assignedMask&(1<<index) == 0 {
+			g.addTask(&hopcopyv1.Task{Kind: &hopcopyv1.Task_Finish{Finish: &hopcopyv1.FinishTask{
+				DestinationIndex: uint32(index),
+				Complete:         j.record.Outcome == stateDone,
+				ReceiptFileCount: pass.Destinations[index].ReceiptFileCount,
+				Total:            &hopcopyv1.Volume{Objects: pass.Listed.Objects, Bytes: pass.Listed.Bytes},
+			}}})
+		}
+	}
+}
+
+// requeueTask makes a task that g will not finish available again. List and finish tasks are derived
+// from the job's state, so only a segment needs any action.
+func (g *gateway) requeueTask(task *hopcopyv1.Task) {
+	if lease := task.GetSegment(); lease != nil {
+		s := g.job.segments.byIndex[lease.Index]
+		g.job.segments.requeueSegment(s, g.deductOpenPayload(s))
+	}
+}
+
+// deductOpenPayload attributes sent payload to s, on the estimate that g sends its segments in order.
+func (g *gateway) deductOpenPayload(s *segment) int64 {
+	sentBytes := min(g.openPayloadBytes, s.computeUndeliveredBytes())
+	g.openPayloadBytes -= sentBytes
+	return sentBytes
+}

@@ -1,0 +1,167 @@
+package machine
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// joinInterval batches the topology updates of a ramp, each of which is billed once per gateway.
+	joinInterval       = 100 * time.Millisecond
+	maxConnectionCount = 128
+	// connectionBytes is the handshake and the retransmission exposure of one connection.
+	connectionBytes = 64 * units.KiB
+	// connectionSlackShare is the part of the slack that all connections together may tie up.
+	connectionSlackShare = 0.5
+)
+
+// topologyState is the topology of the current epoch.
+type topologyState struct {
+	byRegion map[string]*hopcopyv1.Topology
+	peerIDs  map[string]bool
+	// usedLinks holds both directions of each link on a route or a message path.
+	usedLinks map[profile.LinkKey]bool
+	// plannedRates holds each link's wire rate, summed over routes and gateways.
+	plannedRates map[profile.LinkKey]units.Gbps
+
+	isStale, hasNewPeers bool
+	lastUpdate           time.Time
+}
+
+// getFlows returns the routes on which chunks may be in flight, and the planned rates of their links.
+func (j *job) getFlows() ([]*hopcopyv1.Route, []*hopcopyv1.LinkRate) {
+	if j.record.PlanBasis == nil || j.record.Phase != phaseCopy && j.record.Phase != phaseDrain {
+		return nil, nil
+	}
+	return j.record.Job.Plan.Routes, j.record.PlanBasis.LinkRates
+}
+
+func (j *job) updateTopology() {
+	state := &j.topology
+	isRamping := j.m.now.Sub(state.lastUpdate) < joinInterval &&
+		slices.ContainsFunc(j.gateways, func(g *gateway) bool { return g.record.Status == statusStarting })
+	if !state.isStale && (!state.hasNewPeers || isRamping) {
+		return
+	}
+	*state = topologyState{
+		byRegion: map[string]*hopcopyv1.Topology{}, peerIDs: map[string]bool{}, lastUpdate: j.m.now,
+		usedLinks: map[profile.LinkKey]bool{}, plannedRates: map[profile.LinkKey]units.Gbps{},
+	}
+	var peers []*hopcopyv1.Peer
+	hasPeers := map[string]bool{}
+	for _, g := range j.gateways {
+		if g.isPeer() {
+			isDraining := g.record.Status == statusDraining && j.isWorking() && !j.m.isSuspended
+			peers = append(peers, &hopcopyv1.Peer{Id: g.id, Region: g.region, Address: g.record.Peer.Address, Draining: isDraining})
+			state.peerIDs[g.id], hasPeers[g.region] = true, true
+		}
+	}
+	if len(peers) == 0 {
+		return
+	}
+	j.progress.TopologyEpoch++
+	j.storage.isUrgent = true
+
+	regions := slices.Sorted(maps.Keys(hasPeers))
+	paths := j.listMessagePaths(regions)
+	j.indexLinks(paths)
+	for _, region := range regions {
+		topology := j.buildRegionTopology(region, regions)
+		topology.Peers, topology.MessagePaths = peers, paths
+		state.byRegion[region] = topology
+	}
+}
+
+// listMessagePaths returns a path to each of regions. A region with no usable path gets the direct one,
+// so that its gateways keep probing the link.
+func (j *job) listMessagePaths(regions []string) []*hopcopyv1.RegionPath {
+	shortest := j.findPaths(regions)
+	var paths []*hopcopyv1.RegionPath
+	for _, region := range regions {
+		path, exists := shortest[region]
+		if !exists {
+			path = []string{j.getSourceRegion(), region}
+		}
+		if region != j.getSourceRegion() {
+			paths = append(paths, &hopcopyv1.RegionPath{Regions: path})
+		}
+	}
+	return paths
+}
+
+func (j *job) indexLinks(paths []*hopcopyv1.RegionPath) {
+	markUsed := func(key profile.LinkKey) {
+		j.topology.usedLinks[key], j.topology.usedLinks[reverseLink(key)] = true, true
+	}
+	routes, linkRates := j.getFlows()
+	for _, route := range routes {
+		for _, link := range route.Links {
+			markUsed(getLinkKey(link))
+		}
+	}
+	for _, rate := range linkRates {
+		j.topology.plannedRates[getLinkKey(rate.Link)] = units.Gbps(rate.Gbps)
+	}
+	for _, path := range paths {
+		for index, region := range path.Regions[1:] {
+			markUsed(profile.LinkKey{Src: path.Regions[index], Dst: region})
+		}
+	}
+}
+
+func (j *job) buildRegionTopology(region string, regions []string) *hopcopyv1.Topology {
+	topology := &hopcopyv1.Topology{
+		Epoch:              j.progress.TopologyEpoch,
+		SourceRegion:       j.getSourceRegion(),
+		DestinationRegions: j.listDestinationRegions(),
+		MaxChunkBytes:      j.getMaxChunkBytes(),
+		MaxInFlightBytes:   max(j.record.PlanBasis.GetMaxInFlightBytes(), minInFlightChunks*j.getMaxChunkBytes()),
+		RequireCompression: j.record.PlanBasis.GetRequireCompression(),
+	}
+	routes, _ := j.getFlows()
+	for _, route := range routes {
+		lacksRelay := func(link *hopcopyv1.Link) bool { return !slices.Contains(regions, link.Dst) && !j.isEndpoint(link.Dst) }
+		if region == j.getSourceRegion() && !slices.ContainsFunc(route.Links, lacksRelay) {
+			topology.Routes = append(topology.Routes, route)
+		}
+	}
+	for _, peerRegion := range regions {
+		topology.Links = append(topology.Links, j.buildOutgoingLink(profile.LinkKey{Src: region, Dst: peerRegion}))
+	}
+	for _, fenced := range j.record.FencedGateways {
+		if fenced.Region == region {
+			topology.FencedGatewayIds = append(topology.FencedGatewayIds, fenced.Id)
+		}
+	}
+	return topology
+}
+
+func (j *job) getMaxChunkBytes() int64 {
+	return max(j.record.ChunkBytes, j.progress.Pass.Checkpoint.MaxChunkBytes)
+}
+
+func (j *job) buildOutgoingLink(key profile.LinkKey) *hopcopyv1.OutgoingLink {
+	network := j.m.config.Profile
+	link, _ := j.m.lookupEitherDirection(key)
+	price := network.CeilingPrice(key.Src, key.Dst)
+	rate := j.topology.plannedRates[key] / units.Gbps(max(j.record.Job.Plan.GetVms()[key.Src], 1))
+	outgoing := &hopcopyv1.OutgoingLink{Region: key.Dst, UsdPerGb: float64(price), Gbps: float64(rate), RttMs: link.RTT.Seconds() * 1000}
+	if !j.topology.usedLinks[key] {
+		return outgoing
+	}
+	outgoing.ConnectionCount = 1
+	if connectionRate := network.ConnectionRate(key.Src, key.Dst); connectionRate > 0 && rate > 0 {
+		requiredCount := float64(rate / connectionRate)
+		affordableCount := float64(j.funds.slack) * connectionSlackShare / float64(len(j.gateways)) / float64(price.ComputeCost(connectionBytes)+1)
+		chunkCount := rate.BytesPerSecond() * j.record.Job.Plan.GetDurationSeconds() / float64(j.record.ChunkBytes)
+		count := min(clamp(affordableCount, 1.25*requiredCount, 2*requiredCount), chunkCount)
+		outgoing.ConnectionCount = int32(clamp(math.Ceil(count), 1, maxConnectionCount))
+	}
+	return outgoing
+}

@@ -1,0 +1,55 @@
+package coordinator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+)
+
+// statusTable holds the committed status of all jobs, so that reads never wait for the event loop.
+type statusTable struct {
+	mutex     sync.Mutex
+	snapshots map[string]machine.Snapshot
+	// changed is closed and replaced at each change.
+	changed chan struct{}
+}
+
+func newStatusTable() *statusTable {
+	return &statusTable{snapshots: map[string]machine.Snapshot{}, changed: make(chan struct{})}
+}
+
+func (t *statusTable) applyChanges(snapshots []machine.Snapshot, removedJobIDs []string) {
+	if len(snapshots)+len(removedJobIDs) == 0 {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, snapshot := range snapshots {
+		t.snapshots[snapshot.Job.Id] = snapshot
+	}
+	for _, id := range removedJobIDs {
+		delete(t.snapshots, id)
+	}
+	close(t.changed)
+	t.changed = make(chan struct{})
+}
+
+// getJob returns a job, or nil, and a channel that is closed at the table's next change.
+func (t *statusTable) getJob(id string) (*hopcopyv1.Job, <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.snapshots[id].Job, t.changed
+}
+
+// listSnapshots returns all jobs in submit order.
+func (t *statusTable) listSnapshots() []machine.Snapshot {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(t.snapshots), func(a, b machine.Snapshot) int {
+		return cmp.Or(a.Job.SubmitTime.AsTime().Compare(b.Job.SubmitTime.AsTime()), cmp.Compare(a.Job.Id, b.Job.Id))
+	})
+}

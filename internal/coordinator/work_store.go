@@ -1,0 +1,89 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
+)
+
+// markDirectory holds JOB_ID/SEQUENCE files. Each mark has its own name, so that a deposed leader's
+// delayed write cannot replace a newer mark.
+const markDirectory = "marks"
+
+// workStore holds the jobs' manifests and mirrored spend marks.
+type workStore struct{ store.Store }
+
+func openWorkStore(ctx context.Context, url string) (workStore, error) {
+	opened, err := backend.Open(ctx, url, store.Options{})
+	return workStore{opened}, err
+}
+
+func formatMarkName(mark *hopcopyv1.Mark) string {
+	return fmt.Sprintf("%s/%s/%016x", markDirectory, mark.Job.Id, mark.Sequence)
+}
+
+func (w workStore) writeMark(ctx context.Context, mark *hopcopyv1.Mark) error {
+	return w.WriteMetadata(ctx, formatMarkName(mark), machine.EncodeRecord(&hopcopyv1.Record{Kind: &hopcopyv1.Record_Mark{Mark: mark}}))
+}
+
+func (w workStore) deleteMarksBefore(ctx context.Context, mark *hopcopyv1.Mark) error {
+	newest := formatMarkName(mark)
+	for name, err := range w.ListMetadata(ctx, path.Dir(newest)) {
+		if err == nil && name < newest {
+			err = w.DeleteMetadata(ctx, name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readMarks returns the newest mark of each job.
+func (w workStore) readMarks(ctx context.Context) ([]*hopcopyv1.Mark, error) {
+	newestNames := map[string]string{}
+	for name, err := range w.ListMetadata(ctx, markDirectory) {
+		if err != nil {
+			return nil, err
+		}
+		newestNames[path.Dir(name)] = name
+	}
+	var marks []*hopcopyv1.Mark
+	for _, name := range slices.Sorted(maps.Values(newestNames)) {
+		mark, err := w.readMark(ctx, name)
+		if err != nil {
+			return nil, fmt.Errorf("%q: %w", name, err)
+		}
+		marks = append(marks, mark)
+	}
+	return marks, nil
+}
+
+func (w workStore) readMark(ctx context.Context, name string) (*hopcopyv1.Mark, error) {
+	content, err := w.ReadMetadata(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	record, err := machine.DecodeRecord(content)
+	if err == nil && record.GetMark().GetJob().GetSpec().GetSource() == nil {
+		err = errors.New("the mark has no job")
+	}
+	return record.GetMark(), err
+}
+
+// deleteJobFiles deletes the marks last, so that a job with any files left can be found again.
+func (w workStore) deleteJobFiles(ctx context.Context, jobID string) error {
+	if err := w.DeleteMetadata(ctx, manifest.FormatJobDirectory(jobID)); err != nil {
+		return err
+	}
+	return w.DeleteMetadata(ctx, path.Join(markDirectory, jobID))
+}
