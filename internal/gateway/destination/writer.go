@@ -44,8 +44,17 @@ func (d *Destination) FenceLostGateways(ctx context.Context) error {
 	return p.prepareWrite(ctx)
 }
 
-// useWriter calls write with this gateway's writer.
+// useWriter calls write, which is idempotent, with this gateway's writer.
 func (p *writerProvider) useWriter(ctx context.Context, write func(store.Writer) error) error {
+	err := p.attemptWrite(ctx, write)
+	if errors.Is(err, store.ErrFenced) {
+		// A writer whose staging area was deleted also reports ErrFenced. Only a real fence fails the new writer too.
+		return p.attemptWrite(ctx, write)
+	}
+	return err
+}
+
+func (p *writerProvider) attemptWrite(ctx context.Context, write func(store.Writer) error) error {
 	p.mutex.Lock()
 	err := p.prepareWrite(ctx)
 	writer := p.current
@@ -54,7 +63,6 @@ func (p *writerProvider) useWriter(ctx context.Context, write func(store.Writer)
 		return err
 	}
 	if err = write(writer); errors.Is(err, store.ErrFenced) {
-		// A writer whose staging area was deleted also reports ErrFenced. OpenWriter distinguishes the two cases.
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if p.current == writer {

@@ -15,7 +15,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// A call is repeated if it was altered in transit or its gateway was stopping. The overlay retries all other failures.
+// A call is repeated if it was altered in transit or its gateway was stopping or fenced.
+// The overlay retries all other failures.
 const (
 	maxCallAttemptCount = 8
 	callRetryDelay      = 100 * time.Millisecond
@@ -86,19 +87,15 @@ func (c *destinationClient) sendCall(ctx context.Context, affinity uint64, reque
 		return nil, err
 	}
 	for attempt := uint64(0); ; attempt++ {
-		reply := &hopcopyv1.DestinationReply{}
+		var reply *hopcopyv1.DestinationReply
 		sealedReply, err := c.network.Call(ctx, c.index, affinity+attempt, sealed)
-		if err == nil {
-			err = c.key.OpenReply(c.index, requestID, sealedReply, reply)
+		if _, isRemote := errors.AsType[*overlay.RemoteError](err); isRemote {
+			err = outcome.WithClass(outcome.Rejected, c.annotateError(err))
+		} else if err == nil {
+			reply, err = c.openReply(requestID, sealedReply)
 		}
-		_, isRemote := errors.AsType[*overlay.RemoteError](err)
-		switch {
-		case err == nil:
-			return reply, c.decodeError(reply.GetError())
-		case !isRemote && !errors.Is(err, chunk.ErrInvalid):
-			return nil, c.annotateError(err)
-		case attempt+1 == maxCallAttemptCount:
-			return nil, outcome.WithClass(outcome.Interrupted, c.annotateError(err))
+		if err == nil || outcome.ClassifyError(err) != outcome.Rejected || attempt+1 == maxCallAttemptCount {
+			return reply, err
 		}
 		select {
 		case <-time.After(time.Duration(attempt) * callRetryDelay):
@@ -106,6 +103,15 @@ func (c *destinationClient) sendCall(ctx context.Context, affinity uint64, reque
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// openReply returns chunk.ErrInvalid unless sealed is this destination's reply to requestID.
+func (c *destinationClient) openReply(requestID chunk.ID, sealed []byte) (*hopcopyv1.DestinationReply, error) {
+	reply := &hopcopyv1.DestinationReply{}
+	if err := c.key.OpenReply(c.index, requestID, sealed, reply); err != nil {
+		return nil, outcome.WithClass(outcome.Rejected, c.annotateError(err))
+	}
+	return reply, c.decodeError(reply.GetError())
 }
 
 func (c *destinationClient) decodeError(encoded *hopcopyv1.DestinationError) error {

@@ -3,13 +3,11 @@ package source
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/chunk"
-	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/overlay"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -92,18 +90,17 @@ func (d *delivery) handleAcknowledgement(destinationIndex int, sealedReply []byt
 	}
 }
 
-func (d *delivery) applySealedReply(destinationIndex int, sealedReply []byte) error {
-	destination, reply := d.transfer.source.destinations[destinationIndex], &hopcopyv1.DestinationReply{}
+func (d *delivery) applySealedReply(destinationIndex int, sealedReply []byte) (err error) {
 	for _, loaded := range slices.Backward(d.loads) {
-		if destination.key.OpenReply(destinationIndex, loaded.id, sealedReply, reply) != nil {
-			continue
+		var reply *hopcopyv1.DestinationReply
+		if reply, err = d.transfer.source.destinations[destinationIndex].openReply(loaded.id, sealedReply); err == nil {
+			return d.applyReply(destinationIndex, loaded.entryIndexes, reply)
 		}
-		if err := destination.decodeError(reply.GetError()); err != nil {
-			return err
+		if !errors.Is(err, chunk.ErrInvalid) {
+			break
 		}
-		return d.applyReply(destinationIndex, loaded.entryIndexes, reply)
 	}
-	return outcome.WithClass(outcome.Rejected, destination.annotateError(fmt.Errorf("acknowledgement: %w", chunk.ErrInvalid)))
+	return err
 }
 
 func (d *delivery) handleDone(err error) {

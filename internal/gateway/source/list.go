@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
 	"math/rand/v2"
 
@@ -51,16 +50,18 @@ type checkedSource struct {
 
 func (s checkedSource) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
 	return func(yield func(store.Object, error) bool) {
+		isAtStart := startAfter == ""
 		for object, err := range s.Store.List(ctx, startAfter) {
 			if _, isObjectError := errors.AsType[*store.ObjectError](err); err != nil && !isObjectError {
 				err = fmt.Errorf("%s: %w", s.url, err)
-				if errors.Is(err, store.ErrNotFound) || errors.Is(err, fs.ErrPermission) {
+				if errors.Is(err, store.ErrNotFound) || isAtStart && errors.Is(err, store.ErrUnavailable) {
 					err = outcome.WithClass(outcome.Fatal, err)
 				}
 			}
 			if !yield(object, err) {
 				return
 			}
+			isAtStart = false
 		}
 	}
 }

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/budget"
+)
+
+func TestUnsettledStateIsReplayedToTheNextLeader(t *testing.T) {
+	j := startJob(t)
+	j.writeSource("object", 10)
+	var listCount atomic.Int64
+	j.interceptCalls(func(context.Context, storeCall) error { listCount.Add(1); return nil })
+	taskID, g := j.startListing(), j.live["source"]
+	j.awaitResult("source", taskID)
+	changeLeader := func(leaderID, frozenID string) {
+		j.updateState(func() {
+			j.leaderID, j.frozenID, g.report, g.batches = leaderID, frozenID, nil, nil
+			clear(g.results)
+		})
+	}
+
+	changeLeader("coordinator-3", "coordinator-1")
+	require.Len(t, j.awaitSegments(taskID), 1)
+	j.updateState(func() { g.directive.Grant.Sequence++ })
+	j.waitUntil(func() bool { return g.report.GetGrant().GetSequence() == 2 })
+
+	changeLeader("coordinator-2", "")
+	j.stopGateway("source")
+	require.True(t, g.report.GetFinal())
+	require.Empty(t, g.results, "a settled result was replayed")
+	require.Empty(t, g.batches)
+	require.EqualValues(t, 1, listCount.Load(), "a repeated task ID ran again")
+}
+
+func TestGatewayExitsAtItsExtendedLeaseDeadline(t *testing.T) {
+	t.Parallel()
+	j := createJob(t)
+	j.leaseDuration = 3 * time.Second
+	g := j.startGateway("relay")
+	deadline := time.Now().Add(j.leaseDuration + time.Second)
+	j.updateState(func() { g.directive.LeaseDeadlineUnixNanos = deadline.UnixNano() })
+	require.ErrorIs(t, <-g.exit, budget.ErrLeaseExpired)
+	require.False(t, time.Now().Before(deadline))
+}
+
+func TestStoreRequestsWaitForAGrant(t *testing.T) {
+	j := startJob(t)
+	j.writeSource("object", 10)
+	var callCount atomic.Int64
+	j.interceptCalls(func(context.Context, storeCall) error { callCount.Add(1); return nil })
+	g := j.live["source"]
+	j.updateState(func() { g.directive.Grant = &hopcopyv1.Grant{Sequence: 2} })
+	j.waitUntil(func() bool { return g.report.GetGrant().GetSequence() == 2 })
+	taskID := j.startListing()
+	j.waitUntil(func() bool { return g.report.GetBlocked() >= j.assignment.GetWriteRequestPrice() })
+	require.Zero(t, callCount.Load())
+
+	j.updateState(func() { g.directive.Grant = &hopcopyv1.Grant{Sequence: 3, Limit: 1e9} })
+	j.requireCompleteCopy(j.transferSegments(j.awaitSegments(taskID), false))
+	j.stopGateway("source")
+	// One list page and one segment file are writes. The segment file and the object are read.
+	require.Equal(t, 2*j.assignment.GetWriteRequestPrice()+2*j.assignment.GetReadRequestPrice(), g.report.GetRequestSpent())
+	require.Greater(t, g.report.GetSpent(), g.report.GetRequestSpent())
+}
+
+func TestDrainFinishesChunksInFlightAndCanBeReversed(t *testing.T) {
+	j := startJob(t)
+	j.writeSource("object", 8*chunkBytes)
+	var startedCount atomic.Int64
+	resumed := make(chan struct{})
+	j.interceptCalls(func(_ context.Context, call storeCall) error {
+		if call.method == "ReadRange" {
+			startedCount.Add(1)
+			<-resumed
+		}
+		return nil
+	})
+	segments, g := j.listSegments(), j.live["source"]
+	taskID := j.startSegment(segments[0], false, "")
+	j.waitUntil(func() bool { return startedCount.Load() == 3 }) // A fourth chunk would exceed maxInFlightBytes.
+	j.updateState(func() { g.directive.Mode, g.directive.Grant.Sequence = hopcopyv1.GatewayMode_GATEWAY_MODE_DRAIN, 2 })
+	j.waitUntil(func() bool { return g.report.GetGrant().GetSequence() == 2 })
+	close(resumed)
+
+	j.requireOutcome(outcomeInterrupted, j.awaitResult("source", taskID))
+	j.requireOutcome(outcomeInterrupted, j.awaitResult("source", j.startSegment(segments[0], true, "")))
+	j.waitUntil(func() bool { return g.report.GetIdle() })
+	require.EqualValues(t, 2*3*chunkBytes, j.writtenBytes.Load())
+
+	j.setMode(g, hopcopyv1.GatewayMode_GATEWAY_MODE_RUN)
+	j.requireCompleteCopy(j.transferSegments(segments, true))
+	require.EqualValues(t, 2*8*chunkBytes, j.writtenBytes.Load())
+}

@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
+	"github.com/hopcopy/hopcopy/internal/pki"
+)
+
+const (
+	waitTimeout  = 30 * time.Second
+	pollInterval = 2 * time.Millisecond
+)
+
+// A controlPlane is a set of coordinators that send whatever directives a test writes, and record the reports.
+type controlPlane struct {
+	t         testing.TB
+	authority *pki.Authority
+	peers     []*hopcopyv1.Peer
+
+	mutex    sync.Mutex
+	leaderID string
+	// frozenID is a coordinator that keeps its streams open and sends nothing.
+	frozenID string
+	gateways map[string]*scriptedGateway
+}
+
+// A scriptedGateway is the control plane's view of one gateway. The plane's mutex guards the fields after exit.
+type scriptedGateway struct {
+	peer             *hopcopyv1.Peer
+	directiveChanged chan struct{}
+	exit             chan error
+
+	directive *hopcopyv1.Directive
+	report    *hopcopyv1.Report
+	results   map[uint64]*hopcopyv1.TaskResult
+	batches   []*hopcopyv1.ListBatch
+}
+
+type scriptedCoordinator struct {
+	*controlPlane
+	id string
+}
+
+func startControlPlane(t testing.TB) *controlPlane {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	plane := &controlPlane{t: t, authority: authority, leaderID: "coordinator-1", gateways: map[string]*scriptedGateway{}}
+	for _, id := range []string{"coordinator-1", "coordinator-2", "coordinator-3"} {
+		_, handler := hopcopyv1connect.NewControlServiceHandler(scriptedCoordinator{plane, id})
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			identity, _ := pki.PeerIdentity(*request.TLS)
+			handler.ServeHTTP(writer, request.WithContext(pki.ContextWithIdentity(request.Context(), identity)))
+		}))
+		server.TLS = plane.issueCredentials(pki.Identity{Role: pki.RoleCoordinator, Name: id}).ServerConfig(pki.HasRole(pki.RoleGateway))
+		server.EnableHTTP2, server.Config.ErrorLog = true, log.New(io.Discard, "", 0)
+		server.StartTLS()
+		t.Cleanup(server.Close)
+		plane.peers = append(plane.peers, &hopcopyv1.Peer{Id: id, Address: server.Listener.Addr().String()})
+	}
+	return plane
+}
+
+func (p *controlPlane) issueCredentials(identity pki.Identity) *pki.Credentials {
+	credentials, err := p.authority.IssueCredentials(identity)
+	require.NoError(p.t, err)
+	return credentials
+}
+
+// updateState runs change under the mutex, and then sends a directive to every gateway.
+func (p *controlPlane) updateState(change func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	change()
+	for _, g := range p.gateways {
+		select {
+		case g.directiveChanged <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// waitUntil polls condition under the mutex.
+func (p *controlPlane) waitUntil(condition func() bool) {
+	p.t.Helper()
+	require.Eventually(p.t, func() bool {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return condition()
+	}, waitTimeout, pollInterval)
+}
+
+func (c scriptedCoordinator) Attach(ctx context.Context, stream *connect.BidiStream[hopcopyv1.Report, hopcopyv1.Directive]) error {
+	identity, _ := pki.IdentityFromContext(ctx)
+	c.mutex.Lock()
+	g := c.gateways[identity.Name]
+	c.mutex.Unlock()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		for report, err := stream.Receive(); err == nil; report, err = stream.Receive() {
+			c.recordReport(g, report)
+		}
+	}()
+	for {
+		c.mutex.Lock()
+		directive, isFrozen, isLeader := proto.CloneOf(g.directive), c.frozenID == c.id, c.leaderID == c.id
+		c.mutex.Unlock()
+		if !isFrozen && (!isLeader || stream.Send(directive) != nil) {
+			return connect.NewError(connect.CodeUnavailable, errors.New("not the leader"))
+		}
+		select {
+		case <-ended:
+			return nil
+		case <-g.directiveChanged:
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+}
+
+func (c scriptedCoordinator) recordReport(g *scriptedGateway, report *hopcopyv1.Report) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.leaderID != c.id {
+		return
+	}
+	g.report, g.batches = report, slices.Concat(g.batches, report.GetListBatches())
+	for _, result := range report.GetResults() {
+		g.results[result.GetTaskId()] = result
+	}
+}
