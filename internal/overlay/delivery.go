@@ -45,6 +45,16 @@ type assignment struct {
 	sendTime time.Time
 }
 
+// findPendingRoute returns the latest route to an unacknowledged destination, or nil.
+func (d *delivery) findPendingRoute() *route {
+	for _, a := range slices.Backward(d.assignments) {
+		if a.mask&d.missingMask != 0 {
+			return a.route
+		}
+	}
+	return nil
+}
+
 // StartDelivery blocks, in FIFO order, until there is room for the chunk in memory and in the
 // in-flight limit. It then loads and delivers the chunk asynchronously. The context bounds only
 // the wait. If StartDelivery returns an error, no callback of request is called.
@@ -146,7 +156,7 @@ func (n *Node) handleChunkResults(results *hopcopyv1.ChunkResults) {
 		case outcome == hopcopyv1.ChunkOutcome_CHUNK_OUTCOME_ACKNOWLEDGED:
 			d.missingMask &^= destinationMask
 			d.acknowledgements <- result
-			if d.resendCount == 0 {
+			if d.resendCount == 0 && !result.GetRetransmitted() {
 				n.sampleLatency(d, destinationMask, now)
 			}
 		}

@@ -162,7 +162,9 @@ func (n *Node) startChunkHandler(o *origin, record *chunkRecord, p *payload, res
 		if err == nil {
 			result.Reply = reply
 			record.acknowledgedMask |= destinationMask
-			record.acknowledgements = append(record.acknowledgements, result)
+			record.acknowledgements = append(record.acknowledgements, &hopcopyv1.ChunkResult{
+				ChunkId: result.GetChunkId(), DestinationIndex: result.GetDestinationIndex(), Reply: reply, Retransmitted: true,
+			})
 		} else {
 			result.Outcome = hopcopyv1.ChunkOutcome_CHUNK_OUTCOME_REJECTED
 		}

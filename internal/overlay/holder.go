@@ -6,6 +6,7 @@ import (
 
 // handleHoldingQuery reports what this gateway has of the queried chunks.
 func (n *Node) handleHoldingQuery(sender gatewayKey, query *hopcopyv1.HoldingQuery) {
+	n.returnRelays[sender] = query.GetReturnRelays()
 	o := n.ensureOrigin(sender)
 	report := &hopcopyv1.HoldingReport{Sequence: query.GetSequence()}
 	for chunkID, missingMask := range query.GetMissingMasks() {

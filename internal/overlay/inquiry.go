@@ -76,8 +76,11 @@ type inquiry struct {
 	firstSequence uint64
 	startTime     time.Time
 	queryTime     time.Time
+	queryCount    int
 	unanswered    []gatewayKey
 	holdings      map[gatewayKey]*hopcopyv1.ChunkHolding
+	// foundMask holds the destinations for which some gateway has the chunk pending or acknowledged.
+	foundMask uint32
 	// previousHoldings and previousLostMask are the result of the preceding round, if any.
 	previousHoldings map[gatewayKey]*hopcopyv1.ChunkHolding
 	previousLostMask uint32
@@ -117,9 +120,9 @@ func (n *Node) startInquiry(d *delivery, now time.Time) {
 	}
 }
 
-// advanceInquiries starts inquiries for overdue chunks, and sends each gateway one query.
+// advanceInquiries starts inquiries for overdue chunks, and sends their queries in batches.
 func (n *Node) advanceInquiries(now time.Time) {
-	queries := map[gatewayKey]map[uint64]uint32{}
+	queries := map[queryTarget]map[uint64]uint32{}
 	for _, d := range n.source.deliveries.entries {
 		if d.missingMask&^d.unsentMask == 0 {
 			continue
@@ -135,19 +138,40 @@ func (n *Node) advanceInquiries(now time.Time) {
 			continue
 		}
 		d.inquiry.queryTime = now
-		for _, key := range d.inquiry.unanswered {
-			if queries[key] == nil {
-				queries[key] = map[uint64]uint32{}
+		d.inquiry.queryCount++
+		// Every second attempt follows the chunk's own route, in case the message path is down.
+		var target queryTarget
+		if d.inquiry.queryCount%2 == 0 {
+			target.route = d.findPendingRoute()
+		}
+		for _, target.key = range d.inquiry.unanswered {
+			if queries[target] == nil {
+				queries[target] = map[uint64]uint32{}
 			}
-			queries[key][d.id] = d.missingMask
+			queries[target][d.id] = d.missingMask
 		}
 	}
-	for key, missingMasks := range queries {
-		n.sendMessage(key, &hopcopyv1.OverlayMessage{Body: &hopcopyv1.OverlayMessage_HoldingQuery{
-			HoldingQuery: &hopcopyv1.HoldingQuery{Sequence: n.recovery.sequence, MissingMasks: missingMasks},
-		}})
+	for target, missingMasks := range queries {
+		n.sendQuery(target, &hopcopyv1.HoldingQuery{Sequence: n.recovery.sequence, MissingMasks: missingMasks})
 	}
 	n.recovery.sequence++
+}
+
+// A queryTarget is a gateway, and the route to follow to it instead of the message path, if any.
+type queryTarget struct {
+	key   gatewayKey
+	route *route
+}
+
+func (n *Node) sendQuery(target queryTarget, query *hopcopyv1.HoldingQuery) {
+	var relays *hopcopyv1.RegionPath
+	if target.route != nil {
+		if regions, isFound := target.route.tree.findRelays(n.view.peers[target.key].GetRegion()); isFound {
+			relays = &hopcopyv1.RegionPath{Regions: regions}
+			query.ReturnRelays = &hopcopyv1.RegionPath{Regions: reversePath(regions)}
+		}
+	}
+	n.sendMessageVia(target.key, relays, &hopcopyv1.OverlayMessage{Body: &hopcopyv1.OverlayMessage_HoldingQuery{HoldingQuery: query}})
 }
 
 func (n *Node) handleHoldingReport(sender gatewayKey, report *hopcopyv1.HoldingReport) {
@@ -159,7 +183,11 @@ func (n *Node) handleHoldingReport(sender gatewayKey, report *hopcopyv1.HoldingR
 			continue
 		}
 		d.inquiry.holdings[sender] = holding
-		if d.inquiry.unanswered = removeElement(d.inquiry.unanswered, sender); len(d.inquiry.unanswered) == 0 {
+		d.inquiry.unanswered = removeElement(d.inquiry.unanswered, sender)
+		d.inquiry.foundMask |= holding.GetPendingMask() | holding.GetAcknowledgedMask()
+		// A round that has found the chunk does not wait for a frozen gateway, so that the next
+		// round can recover a lost acknowledgement.
+		if len(d.inquiry.unanswered) == 0 || d.missingMask&^d.unsentMask&^d.inquiry.foundMask == 0 {
 			n.concludeInquiry(d, now)
 		}
 	}
@@ -169,7 +197,7 @@ func (n *Node) handleHoldingReport(sender gatewayKey, report *hopcopyv1.HoldingR
 func (n *Node) concludeInquiry(d *delivery, now time.Time) {
 	round := d.inquiry
 	d.inquiry = nil
-	lostMask := n.findLostDestinations(d.missingMask&^d.unsentMask, round.holdings)
+	lostMask := n.filterAnsweredDestinations(d.missingMask&^d.unsentMask&^round.foundMask, round.holdings)
 	if lostMask == 0 {
 		return
 	}
@@ -184,13 +212,11 @@ func (n *Node) concludeInquiry(d *delivery, now time.Time) {
 	d.inquiry.previousHoldings, d.inquiry.previousLostMask = round.holdings, lostMask
 }
 
-// findLostDestinations returns the destinations in mask for which no gateway has the chunk
-// pending or acknowledged. It omits a destination none of whose gateways answered, because the
-// acknowledgement of a resend could not arrive either.
-func (n *Node) findLostDestinations(mask uint32, holdings map[gatewayKey]*hopcopyv1.ChunkHolding) uint32 {
+// filterAnsweredDestinations returns the destinations in mask of which a gateway answered.
+// A resend to any other could not be acknowledged either.
+func (n *Node) filterAnsweredDestinations(mask uint32, holdings map[gatewayKey]*hopcopyv1.ChunkHolding) uint32 {
 	answeredRegions := map[string]bool{n.config.Region: true}
-	for key, holding := range holdings {
-		mask &^= holding.GetPendingMask() | holding.GetAcknowledgedMask()
+	for key := range holdings {
 		answeredRegions[n.view.peers[key].GetRegion()] = true
 	}
 	for destinationIndex := range iterateMask(mask) {

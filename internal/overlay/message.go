@@ -33,22 +33,28 @@ func checkMessageSize(name string, data []byte) error {
 
 // sendMessage sends message to target asynchronously, with no guarantee of delivery.
 func (n *Node) sendMessage(target gatewayKey, message *hopcopyv1.OverlayMessage) {
+	n.sendMessageVia(target, n.returnRelays[target], message)
+}
+
+// sendMessageVia is sendMessage through the regions of relays, or over the topology's path if relays is nil.
+func (n *Node) sendMessageVia(target gatewayKey, relays *hopcopyv1.RegionPath, message *hopcopyv1.OverlayMessage) {
 	if n.isClosed() {
 		return
 	}
 	message.Sender, message.Target = uint64(n.key), uint64(target)
+	message.ViaRegions = relays.GetRegions()
 	n.workers.Go(func() {
 		if target == n.key {
 			n.withLock(func() { n.handleMessage(message) })
 		} else {
-			n.runMessageSend(message)
+			n.runMessageSend(message, relays == nil)
 		}
 	})
 }
 
 // runMessageSend passes message to its next hop. It waits for a topology that has the
 // target, because a reply can be ready before the topology that introduces the requester.
-func (n *Node) runMessageSend(message *hopcopyv1.OverlayMessage) {
+func (n *Node) runMessageSend(message *hopcopyv1.OverlayMessage, needsPath bool) {
 	ctx, cancel := context.WithTimeout(n.ctx, messageTimeout+estimateTransferTime(proto.Size(message)))
 	defer cancel()
 	target := gatewayKey(message.GetTarget())
@@ -56,7 +62,7 @@ func (n *Node) runMessageSend(message *hopcopyv1.OverlayMessage) {
 	if err != nil || v.peers[target] == nil {
 		return
 	}
-	if gatewayKey(message.GetSender()) == n.key {
+	if needsPath {
 		message.ViaRegions = v.listMessageRelays(n.config.Region, v.peers[target].GetRegion())
 	}
 	nextHop := n.popNextHop(v, message)
@@ -97,7 +103,7 @@ func (n *Node) receiveMessage(fromID string, data []byte) {
 	case gatewayKey(message.GetTarget()) == n.key:
 		n.handleMessage(message)
 	default:
-		n.workers.Go(func() { n.runMessageSend(message) })
+		n.workers.Go(func() { n.runMessageSend(message, false) })
 	}
 }
 

@@ -50,6 +50,7 @@ type testNetwork struct {
 	routes       []*hopcopyv1.Route
 	messagePaths []*hopcopyv1.RegionPath
 
+	frozenID     atomic.Pointer[string]
 	wireBytes    atomic.Int64
 	handledCount atomic.Int64
 }
@@ -65,29 +66,49 @@ func newTestNetwork(t *testing.T, destinations ...string) *testNetwork {
 	}
 }
 
-// A countingConn counts the stream bytes of both directions.
-type countingConn struct {
+// A testConn counts the stream bytes of both directions, and blocks while either end is frozen.
+type testConn struct {
 	*net.TCPConn
-	byteCount *atomic.Int64
+	network    *testNetwork
+	gatewayIDs []string
+	ctx        context.Context
+	cancel     context.CancelFunc
 }
 
-func (c countingConn) Read(data []byte) (int, error) {
+func (c testConn) passBytes(count int) {
+	c.network.wireBytes.Add(int64(count))
+	if frozenID := c.network.frozenID.Load(); frozenID != nil && slices.Contains(c.gatewayIDs, *frozenID) {
+		<-c.ctx.Done()
+	}
+}
+
+func (c testConn) Read(data []byte) (int, error) {
 	count, err := c.TCPConn.Read(data)
-	c.byteCount.Add(int64(count))
+	if c.passBytes(count); c.ctx.Err() != nil {
+		return 0, net.ErrClosed
+	}
 	return count, err
 }
 
-func (c countingConn) Write(data []byte) (int, error) {
-	c.byteCount.Add(int64(len(data)))
+func (c testConn) Write(data []byte) (int, error) {
+	c.passBytes(len(data))
 	return c.TCPConn.Write(data)
 }
 
-func (w *testNetwork) dialPeer(ctx context.Context, _, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
+func (c testConn) Close() error {
+	defer c.cancel()
+	return c.TCPConn.Close()
+}
+
+func (w *testNetwork) newDialer(gatewayID string) transport.DialFunc {
+	return func(ctx context.Context, peerID, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithCancel(w.t.Context())
+		return testConn{conn.(*net.TCPConn), w, []string{gatewayID, peerID}, ctx, cancel}, nil
 	}
-	return countingConn{conn.(*net.TCPConn), &w.wireBytes}, nil
 }
 
 func (w *testNetwork) addPeer(gatewayID string) transport.Config {
@@ -100,7 +121,7 @@ func (w *testNetwork) addPeer(gatewayID string) transport.Config {
 	region, _, _ := strings.Cut(gatewayID, "-")
 	w.peers = append(w.peers, &hopcopyv1.Peer{Id: gatewayID, Region: region, Address: listener.Addr().String()})
 	return transport.Config{
-		Credentials: credentials, Region: region, Listener: listener, Dial: w.dialPeer, Meter: meter,
+		Credentials: credentials, Region: region, Listener: listener, Dial: w.newDialer(gatewayID), Meter: meter,
 		BufferBytes: w.bufferBytes, Logger: slog.New(slog.DiscardHandler),
 	}
 }

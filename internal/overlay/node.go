@@ -34,6 +34,8 @@ type Node struct {
 	// departedPeers holds the gateways that have left the topology.
 	departedPeers     map[gatewayKey]bool
 	lastDepartureTime time.Time
+	// returnRelays overrides the message path to a source gateway; see HoldingQuery.
+	returnRelays map[gatewayKey]*hopcopyv1.RegionPath
 
 	cache          payloadCache
 	origins        map[gatewayKey]*origin
@@ -62,6 +64,7 @@ func NewNode(config Config) (*Node, error) {
 		view:           newView(nil),
 		viewChanged:    make(chan struct{}),
 		departedPeers:  map[gatewayKey]bool{},
+		returnRelays:   map[gatewayKey]*hopcopyv1.RegionPath{},
 		cache:          payloadCache{capacity: config.BufferBytes - poolBytes},
 		origins:        map[gatewayKey]*origin{},
 		queuedBranches: map[*branch]struct{}{},
@@ -93,6 +96,7 @@ func (n *Node) Update(topology *hopcopyv1.Topology) {
 	now := time.Now()
 	previous := n.view
 	n.view = newView(topology)
+	clear(n.returnRelays)
 	close(n.viewChanged)
 	n.viewChanged = make(chan struct{})
 	for key := range n.view.peers {
@@ -170,10 +174,11 @@ func (n *Node) runMaintenance() {
 			return
 		case <-ticker.C:
 		}
-		links := n.transport.Stats().Links
+		stats := n.transport.Stats()
 		n.withLock(func() {
 			now := time.Now()
-			n.cancelUnroutableBranches(links, now)
+			n.scheduler.isCPUSaturated = stats.CPUSaturated
+			n.cancelUnroutableBranches(stats.Links, now)
 			n.advanceInquiries(now)
 			n.requestReleases(now)
 		})

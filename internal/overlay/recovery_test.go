@@ -172,3 +172,24 @@ func TestTransferSurvivesRepeatedDeathsAndMessageLoss(t *testing.T) {
 	transfer.requireResults(nil)
 	w.waitUntilIdle()
 }
+
+func TestFrozenRelayDoesNotBlockOtherRoutes(t *testing.T) {
+	const chunkCount = 600
+	w := newTestNetwork(t, "east")
+	w.startGateways("source-1", "east-1")
+	w.bufferBytes = 16 * testChunkBytes
+	w.startGateways("relay-1")
+	w.messagePaths = []*hopcopyv1.RegionPath{{Regions: []string{"source", "relay", "east"}}}
+	w.publishRoutes(newRoute(0.6, 1, "source>relay>east"), newRoute(0.4, 1, "source>east"))
+	transfer := w.startTransfer("source-1", 1, chunkCount)
+	w.waitUntil("the relay carries chunks", func() bool { return w.countSentChunks("relay", "east") >= 20 })
+
+	w.frozenID.Store(new("relay-1"))
+	w.waitUntil("all but the relay's window is done", func() bool { return len(transfer.results) >= chunkCount-20 })
+	w.killGateway("relay-1")
+	w.publishRoutes(w.routes[1])
+	transfer.requireResults(nil)
+	w.waitUntilIdle()
+	require.EqualValues(t, chunkCount, w.handledCount.Load())
+	require.LessOrEqual(t, w.nodes["source-1"].Stats().ResentBytes, w.bufferBytes)
+}

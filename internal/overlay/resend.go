@@ -9,8 +9,13 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 )
 
-// hopPenalty, in USD per GB, makes the shorter of two equally priced paths the cheaper.
-const hopPenalty = 1e-9
+const (
+	// hopPenalty, in USD per GB, makes the shorter of two equally priced paths the cheaper.
+	hopPenalty = 1e-9
+	// replacementTimeout is how long after a departure a resend waits for a planned region to get
+	// a new gateway, rather than take a more expensive path around it.
+	replacementTimeout = 2 * time.Second
+)
 
 // resendChunk orders the cheapest holders of d to send it to the destinations in lostMask.
 // Destinations that the plan's links do not reach are left for a later inquiry.
@@ -22,11 +27,14 @@ func (n *Node) resendChunk(d *delivery, lostMask uint32, holdings map[gatewayKey
 		}
 	}
 	holders[n.config.Region] = n.key
-	trees := planResend(n.view, slices.Sorted(maps.Keys(holders)), lostMask)
-	if len(trees) > 0 {
-		d.resendCount++
+	links := n.view.plannedLinks
+	if now.Sub(n.lastDepartureTime) >= replacementTimeout {
+		links = slices.DeleteFunc(slices.Clone(links), func(link *hopcopyv1.Link) bool { return !n.view.hasActivePeers(link.GetDst()) })
 	}
-	for _, t := range trees {
+	for _, t := range planResend(n.view, links, slices.Sorted(maps.Keys(holders)), lostMask) {
+		if t = t.prune(n.view.computeReachableMask(t)); t == nil {
+			continue
+		}
 		holder := holders[t.region]
 		switch {
 		case holder != n.key:
@@ -46,6 +54,7 @@ func (n *Node) resendChunk(d *delivery, lostMask uint32, holdings map[gatewayKey
 			// A reload for other destinations is in progress. A later inquiry covers these.
 			continue
 		}
+		d.resendCount++
 		n.recovery.resentBytes += d.wireSize
 		n.recovery.resentCost += n.view.computePrice(t).ComputeCost(d.wireSize)
 	}
@@ -53,9 +62,9 @@ func (n *Node) resendChunk(d *delivery, lostMask uint32, holdings map[gatewayKey
 }
 
 // planResend returns trees, rooted at holder regions, that together reach the destinations in
-// mask over the planned links. It repeatedly attaches the destination that is cheapest to reach
+// mask over links. It repeatedly attaches the destination that is cheapest to reach
 // from any region that has, or will then have, the chunk.
-func planResend(v *view, holderRegions []string, mask uint32) []*tree {
+func planResend(v *view, links []*hopcopyv1.Link, holderRegions []string, mask uint32) []*tree {
 	subtrees := map[string]*tree{}
 	var roots []*tree
 	for _, region := range holderRegions {
@@ -63,7 +72,7 @@ func planResend(v *view, holderRegions []string, mask uint32) []*tree {
 		roots = append(roots, subtrees[region])
 	}
 	for mask != 0 {
-		prices, parents := findCheapestPaths(v, subtrees)
+		prices, parents := findCheapestPaths(v, links, subtrees)
 		bestIndex, bestPrice := -1, math.Inf(1)
 		for index := range iterateMask(mask) {
 			if price, isReachable := prices[v.getDestinationRegion(index)]; isReachable && price < bestPrice {
@@ -79,9 +88,9 @@ func planResend(v *view, holderRegions []string, mask uint32) []*tree {
 	return slices.DeleteFunc(roots, func(t *tree) bool { return t.computeMask() == 0 })
 }
 
-// findCheapestPaths runs Bellman-Ford from all regions of subtrees, through regions with active
-// peers. It returns each reachable region's price and predecessor.
-func findCheapestPaths(v *view, subtrees map[string]*tree) (prices map[string]float64, parents map[string]string) {
+// findCheapestPaths runs Bellman-Ford from all regions of subtrees.
+// It returns each reachable region's price and predecessor.
+func findCheapestPaths(v *view, links []*hopcopyv1.Link, subtrees map[string]*tree) (prices map[string]float64, parents map[string]string) {
 	prices, parents = map[string]float64{}, map[string]string{}
 	for region := range subtrees {
 		prices[region] = 0
@@ -90,9 +99,9 @@ func findCheapestPaths(v *view, subtrees map[string]*tree) (prices map[string]fl
 	prices[v.topology.GetSourceRegion()] = hopPenalty / 2
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
-		for _, link := range v.plannedLinks {
+		for _, link := range links {
 			price, isReachable := prices[link.GetSrc()]
-			if !isReachable || !v.hasActivePeers(link.GetDst()) {
+			if !isReachable {
 				continue
 			}
 			price += link.GetUsdPerGb() + hopPenalty

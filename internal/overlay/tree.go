@@ -76,6 +76,19 @@ func (t *tree) appendRegions(regions []string) []string {
 	return regions
 }
 
+// findRelays returns the regions strictly between the root and region, if region is below the root.
+func (t *tree) findRelays(region string) (relays []string, isFound bool) {
+	for _, child := range t.children {
+		if child.region == region {
+			return nil, true
+		}
+		if relays, isFound := child.findRelays(region); isFound {
+			return append([]string{child.region}, relays...), true
+		}
+	}
+	return nil, false
+}
+
 // iterateMask yields the indexes of the set bits of mask in ascending order.
 func iterateMask(mask uint32) iter.Seq[int] {
 	return func(yield func(int) bool) {

@@ -102,9 +102,13 @@ func (v *view) listMessageRelays(from, to string) []string {
 	if from == v.topology.GetSourceRegion() {
 		return v.messageRelays[to]
 	}
-	regions := slices.Clone(v.messageRelays[from])
-	slices.Reverse(regions)
-	return regions
+	return reversePath(v.messageRelays[from])
+}
+
+func reversePath(regions []string) []string {
+	reversed := slices.Clone(regions)
+	slices.Reverse(reversed)
+	return reversed
 }
 
 // hasNewPaths reports whether v has a usable link that previous lacks.

@@ -404,8 +404,10 @@ type ChunkResult struct {
 	Outcome          ChunkOutcome           `protobuf:"varint,2,opt,name=outcome,proto3,enum=hopcopy.v1.ChunkOutcome" json:"outcome,omitempty"`
 	DestinationIndex uint32                 `protobuf:"varint,3,opt,name=destination_index,json=destinationIndex,proto3" json:"destination_index,omitempty"`
 	Reply            []byte                 `protobuf:"bytes,4,opt,name=reply,proto3" json:"reply,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The acknowledgement was sent before, so its arrival time is not a latency sample.
+	Retransmitted bool `protobuf:"varint,5,opt,name=retransmitted,proto3" json:"retransmitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChunkResult) Reset() {
@@ -466,12 +468,22 @@ func (x *ChunkResult) GetReply() []byte {
 	return nil
 }
 
+func (x *ChunkResult) GetRetransmitted() bool {
+	if x != nil {
+		return x.Retransmitted
+	}
+	return false
+}
+
 // A HoldingQuery asks for a HoldingReport, and for the missing acknowledgements to be repeated.
 type HoldingQuery struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The unacknowledged destinations, by chunk ID.
-	MissingMasks  map[uint64]uint32 `protobuf:"bytes,2,rep,name=missing_masks,json=missingMasks,proto3" json:"missing_masks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	MissingMasks map[uint64]uint32 `protobuf:"bytes,2,rep,name=missing_masks,json=missingMasks,proto3" json:"missing_masks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Set when the query did not follow Topology.message_paths: the regions between the receiver
+	// and the sender, which the receiver's messages traverse until the next query or topology.
+	ReturnRelays  *RegionPath `protobuf:"bytes,3,opt,name=return_relays,json=returnRelays,proto3" json:"return_relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +528,13 @@ func (x *HoldingQuery) GetSequence() uint64 {
 func (x *HoldingQuery) GetMissingMasks() map[uint64]uint32 {
 	if x != nil {
 		return x.MissingMasks
+	}
+	return nil
+}
+
+func (x *HoldingQuery) GetReturnRelays() *RegionPath {
+	if x != nil {
+		return x.ReturnRelays
 	}
 	return nil
 }
@@ -1029,7 +1048,7 @@ var File_hopcopy_v1_overlay_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_overlay_proto_rawDesc = "" +
 	"\n" +
 	"\x18hopcopy/v1/overlay.proto\x12\n" +
-	"hopcopy.v1\"\xa2\x05\n" +
+	"hopcopy.v1\x1a\x18hopcopy/v1/control.proto\"\xa2\x05\n" +
 	"\x0eOverlayMessage\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x06R\x06target\x12\x1f\n" +
@@ -1049,15 +1068,17 @@ const file_hopcopy_v1_overlay_proto_rawDesc = "" +
 	"callStatusB\x06\n" +
 	"\x04body\"A\n" +
 	"\fChunkResults\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.hopcopy.v1.ChunkResultR\aresults\"\x9f\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.hopcopy.v1.ChunkResultR\aresults\"\xc5\x01\n" +
 	"\vChunkResult\x12\x19\n" +
 	"\bchunk_id\x18\x01 \x01(\x04R\achunkId\x122\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x18.hopcopy.v1.ChunkOutcomeR\aoutcome\x12+\n" +
 	"\x11destination_index\x18\x03 \x01(\rR\x10destinationIndex\x12\x14\n" +
-	"\x05reply\x18\x04 \x01(\fR\x05reply\"\xbc\x01\n" +
+	"\x05reply\x18\x04 \x01(\fR\x05reply\x12$\n" +
+	"\rretransmitted\x18\x05 \x01(\bR\rretransmitted\"\xf9\x01\n" +
 	"\fHoldingQuery\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12O\n" +
-	"\rmissing_masks\x18\x02 \x03(\v2*.hopcopy.v1.HoldingQuery.MissingMasksEntryR\fmissingMasks\x1a?\n" +
+	"\rmissing_masks\x18\x02 \x03(\v2*.hopcopy.v1.HoldingQuery.MissingMasksEntryR\fmissingMasks\x12;\n" +
+	"\rreturn_relays\x18\x03 \x01(\v2\x16.hopcopy.v1.RegionPathR\freturnRelays\x1a?\n" +
 	"\x11MissingMasksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"a\n" +
@@ -1138,6 +1159,7 @@ var file_hopcopy_v1_overlay_proto_goTypes = []any{
 	(*OverlayCallProbe)(nil),  // 13: hopcopy.v1.OverlayCallProbe
 	(*OverlayCallStatus)(nil), // 14: hopcopy.v1.OverlayCallStatus
 	nil,                       // 15: hopcopy.v1.HoldingQuery.MissingMasksEntry
+	(*RegionPath)(nil),        // 16: hopcopy.v1.RegionPath
 }
 var file_hopcopy_v1_overlay_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.OverlayMessage.chunk_results:type_name -> hopcopy.v1.ChunkResults
@@ -1152,15 +1174,16 @@ var file_hopcopy_v1_overlay_proto_depIdxs = []int32{
 	4,  // 9: hopcopy.v1.ChunkResults.results:type_name -> hopcopy.v1.ChunkResult
 	0,  // 10: hopcopy.v1.ChunkResult.outcome:type_name -> hopcopy.v1.ChunkOutcome
 	15, // 11: hopcopy.v1.HoldingQuery.missing_masks:type_name -> hopcopy.v1.HoldingQuery.MissingMasksEntry
-	7,  // 12: hopcopy.v1.HoldingReport.holdings:type_name -> hopcopy.v1.ChunkHolding
-	11, // 13: hopcopy.v1.ReleaseNotice.chunks:type_name -> hopcopy.v1.SettledSet
-	11, // 14: hopcopy.v1.ReleaseNotice.calls:type_name -> hopcopy.v1.SettledSet
-	1,  // 15: hopcopy.v1.OverlayCallStatus.state:type_name -> hopcopy.v1.OverlayCallState
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 12: hopcopy.v1.HoldingQuery.return_relays:type_name -> hopcopy.v1.RegionPath
+	7,  // 13: hopcopy.v1.HoldingReport.holdings:type_name -> hopcopy.v1.ChunkHolding
+	11, // 14: hopcopy.v1.ReleaseNotice.chunks:type_name -> hopcopy.v1.SettledSet
+	11, // 15: hopcopy.v1.ReleaseNotice.calls:type_name -> hopcopy.v1.SettledSet
+	1,  // 16: hopcopy.v1.OverlayCallStatus.state:type_name -> hopcopy.v1.OverlayCallState
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_overlay_proto_init() }
@@ -1168,6 +1191,7 @@ func file_hopcopy_v1_overlay_proto_init() {
 	if File_hopcopy_v1_overlay_proto != nil {
 		return
 	}
+	file_hopcopy_v1_control_proto_init()
 	file_hopcopy_v1_overlay_proto_msgTypes[0].OneofWrappers = []any{
 		(*OverlayMessage_ChunkResults)(nil),
 		(*OverlayMessage_HoldingQuery)(nil),

@@ -1,0 +1,80 @@
+# Routing chunks, and recovering without paying twice
+
+## Problem
+
+Egress is most of the bill. When a relay dies, resending its chunks from the source pays again for
+every hop before the relay, and a resend on a plain timeout pays for chunks that were only slow.
+Acknowledgements cross the same relays, so they are lost with them. The routes' shares must also
+follow the plan, because the plan's price is the mean over its routes.
+
+## Design, and the options rejected by reasoning
+
+These alternatives were not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Routing | The header carries the remaining tree | Route IDs per epoch: a relay must have the right epoch before it can forward |
+| Who resends | The source queries the holders and orders one | Hop-by-hop retry: a broken connection does not tell the sender whether the chunk arrived and was forwarded |
+| When a chunk is lost | Two query rounds find it pending nowhere, with equal generations | One round: a chunk can move from a gateway that has not answered to one that has |
+| Release of retained chunks | A watermark in each header; a holder asks only when it stalls | A periodic notice to every gateway: sources x gateways messages at any data rate |
+| Eviction | Newest first; chunks with a failed branch last | Oldest first: an undersized cache evicts each chunk before its loss is detected |
+
+## Bytes paid after a death
+
+`TestRelayDeathResendsFromUpstreamHolder` sends 40 chunks over `source > first > second > west` with
+a branch `first > east`, and kills `second` once it has all of them. `source > first` and
+`first > east` each carry exactly 40 chunks, and the replacement path carries only those that `west`
+lacks. `TestDestinationDeathResendsOnlyItsChunks` shows the same for a destination gateway.
+
+## A frozen relay stopped the other routes
+
+Wrong guess: a frozen relay costs only its own credit window. It also absorbs the acknowledgements of
+other routes, and the source then stops at its in-flight limit.
+
+Setup: in-process gateways on loopback with no added delay, a shared 32-core machine, 256 KiB chunks,
+64 MiB in flight, 0.3 Gbps through a relay region and 0.2 Gbps direct, and the message path through
+the relay region. One relay's connections block for 5 s, and it is then removed. Figures are the
+lowest half-second rate during the freeze, as a fraction of the plan. Each row adds to the one above.
+
+| Version | One of two relays frozen (ideal 1.03) | The only relay frozen (ideal 0.41) | Runs |
+|---|---|---|---|
+| Queries follow the message path | 0.00 | 0.00 | 1 |
+| Every second query follows the chunk's route, and sets the return path | 0.18 | 0.41 | 1 |
+| A round that finds the chunk ends without the frozen gateway's answer | 0.37 | 0.41 | 1 |
+| Retransmitted acknowledgements are not latency samples (Karn's rule) | 1.02 | 0.41 | 3 |
+
+With one of two relays killed and removed at once, the lowest rate was 1.02 in three runs. At
+0.2 Gbps in total the first version showed no stall, because the in-flight limit outlasted the freeze.
+
+## Shares below the planned rate
+
+Each route has a token bucket at 1.03 times its planned rate, and weighted fair queueing orders the
+routes. Skipping a backed-up route is right when that route alone is slow. It is wrong when all
+routes share a slow CPU or disk, because thin, expensive routes would keep their full rate.
+
+The first version held every route priced above the mean to the pace of the rate-weighted median
+route. `TestRouteRatesFollowThePlan` (a simulation; routes of 60%, 30% and 10%) showed its fault.
+The second holds a route back only if the source's CPU is saturated, or the median route's
+acknowledgement latency is at most three times the route's own. The factor three is not tuned.
+
+| Bottleneck | Median only | Median, and a test for a shared bottleneck |
+|---|---|---|
+| Shared, at 40% of the plan | 0.40, 0.40, 0.40 | 0.40, 0.40, 0.40 |
+| The 30% route slowed to a tenth | 1.03, 0.10, 1.03 | 1.03, 0.10, 1.03 |
+| The 60% route slowed to a tenth | 0.10, 0.10, 0.10 | 0.10, 1.03, 1.03 |
+
+Over real connections with `GOMAXPROCS=2` and a plan far above what the CPU allows, 10,000 chunks
+split 6061/2943/996, 6048/2957/995 and 6030/2972/998 in three runs.
+
+## Overhead
+
+`TestMulticastCrossesEachLinkOnce` counted 502 stream bytes per 256 KiB chunk and hop (0.19%) in one
+run, over both directions, with TLS records, transport frames, headers and acknowledgements included.
+
+## Limits
+
+- A holder resends only over links of the current plan. If a replan drops its region, the source resends.
+- A resend waits 2 s for a planned region to get a new gateway, and then takes a path around it.
+- A gateway that is silent for two rounds of 10 s, but still in the topology, is assumed to hold nothing.
+- A chunk that a destination rejects is resent from the source, because retained copies may be corrupt.
+- A chunk on a slow route is never duplicated onto a faster one.
