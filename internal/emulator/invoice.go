@@ -53,7 +53,7 @@ func ReadInvoice(directory string, prices *profile.Profile, jobID string) (Invoi
 	if err != nil {
 		return Invoice{}, fmt.Errorf("read invoice: %w", err)
 	}
-	totals := invoiceTotals{volumes: map[profile.LinkKey]units.Bytes{}, linkCosts: map[profile.LinkKey]units.Money{}}
+	totals := newInvoiceTotals()
 	for recordedJobID, records := range recordsByJob {
 		if jobID != "" && jobID != recordedJobID {
 			continue
@@ -111,6 +111,10 @@ type invoiceTotals struct {
 	requestCount                       int64
 	vmCount                            int
 	totalLifetime, maxLifetime, maxLag time.Duration
+}
+
+func newInvoiceTotals() *invoiceTotals {
+	return &invoiceTotals{volumes: map[profile.LinkKey]units.Bytes{}, linkCosts: map[profile.LinkKey]units.Money{}}
 }
 
 func (t *invoiceTotals) addJob(records []vmRecord, prices *profile.Profile) error {

@@ -14,7 +14,7 @@ import (
 // exceeds blockDuration so that a limit that is not the bottleneck adds no delay.
 const burstWindow = 25 * time.Millisecond
 
-// limiter is a rate limit with self-clocked fair queueing. Each connection has at most one request
+// limiter is a rate limit with fair queueing. Each connection has at most one request
 // pending, so connections get equal shares of bytes, and a small request passes the large ones.
 type limiter struct {
 	bytesPerSecond float64
@@ -22,7 +22,7 @@ type limiter struct {
 	mutex sync.Mutex
 	// busyUntil is when the last admitted request finishes at the limit's rate.
 	busyUntil time.Time
-	// virtualTime is the finishTag of the last admitted request.
+	// virtualTime is the service that a connection would have received if it had always been waiting.
 	virtualTime time.Duration
 	// queue is ordered by finishTag.
 	queue []*limiterRequest
@@ -69,7 +69,7 @@ func (l *limiter) enqueue(duration time.Duration) *limiterRequest {
 	finishTag, finish := l.virtualTime+duration, computeFinish(l.busyUntil, now, duration)
 	index := sort.Search(len(l.queue), func(index int) bool { return l.queue[index].finishTag > finishTag })
 	if index == 0 && !finish.After(now) {
-		l.busyUntil, l.virtualTime = finish, finishTag
+		l.recordAdmission(finish, duration)
 		return nil
 	}
 	request := &limiterRequest{arrival: now, duration: duration, finishTag: finishTag, admitted: make(chan struct{})}
@@ -91,10 +91,15 @@ func (l *limiter) admitDueRequests() {
 			l.setTimer(finish.Sub(now))
 			return
 		}
-		l.busyUntil, l.virtualTime = finish, request.finishTag
 		l.queue = l.queue[1:]
+		l.recordAdmission(finish, request.duration)
 		close(request.admitted)
 	}
+}
+
+func (l *limiter) recordAdmission(finish time.Time, duration time.Duration) {
+	l.busyUntil = finish
+	l.virtualTime += duration / time.Duration(len(l.queue)+1)
 }
 
 func (l *limiter) setTimer(delay time.Duration) {
