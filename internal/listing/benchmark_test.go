@@ -51,7 +51,7 @@ func (s generatedStore) ReadRange(_ context.Context, _ store.Object, _ units.Byt
 }
 
 func generateOriginal(index int) store.Object {
-	return store.Object{Key: formatKey(index), Size: 4096, Version: store.Version(strconv.FormatUint(uint64(index+1)*0x9e3779b97f4a7c15, 36))}
+	return store.Object{Key: formatKey(index), Size: 4096, Version: store.Version(strconv.FormatUint(uint64(index+1)*0x9e3779b97f4a7c15, 16))}
 }
 
 // newGeneratedCopy returns a destination that holds the original objects and their receipts.

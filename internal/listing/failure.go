@@ -13,3 +13,17 @@ func describeFailure(err error) string {
 	}
 	return err.Error()
 }
+
+// isObjectFailure reports whether err is permanent and concerns only the requested object.
+func isObjectFailure(err error) bool {
+	_, isObjectError := errors.AsType[*store.ObjectError](err)
+	return isObjectError || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged)
+}
+
+// ignoreObjectFailure treats a destination object that is missing, changing or unreadable as absent.
+func ignoreObjectFailure(err error) error {
+	if isObjectFailure(err) {
+		return nil
+	}
+	return err
+}

@@ -82,7 +82,11 @@ func newFixture(t testingT) *fixture {
 	return f
 }
 
-func formatKey(index int) string { return fmt.Sprintf("sample-%04d/tile-%08d.bcl", index/1000, index) }
+// formatKey returns keys that ascend with index. It avoids fmt, which would dominate the benchmark.
+func formatKey(index int) string {
+	digits := strconv.Itoa(1e8 + index)[1:]
+	return "sample-" + digits[:5] + "/tile-" + digits + ".bcl"
+}
 
 func (f *fixture) addObjects(count int) {
 	for i := range count {

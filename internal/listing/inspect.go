@@ -137,11 +137,3 @@ func (r *Responder) discardTable() {
 	defer r.tableMutex.Unlock()
 	r.table = nil
 }
-
-// ignoreObjectFailure treats a destination object that is missing, changing or unreadable as absent.
-func ignoreObjectFailure(err error) error {
-	if isObjectFailure(err) {
-		return nil
-	}
-	return err
-}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // match is what a destination's inventory says about a source object.
@@ -13,7 +14,7 @@ type match uint8
 const (
 	// matchNone means that the destination has no object of the same key, size and kind.
 	matchNone match = iota
-	// matchIdentity means that it has one, but only checksums can tell whether the content is equal.
+	// matchIdentity means that it may have one, and only an inspection can tell whether the content is equal.
 	matchIdentity
 	// matchProvenance means that it has a copy of this source version, with a valid receipt.
 	matchProvenance
@@ -74,8 +75,8 @@ func (r *inventoryReader) fetchPages(ctx context.Context, destination Destinatio
 }
 
 // matchObject looks up a source object. The keys of successive calls ascend.
-func (r *inventoryReader) matchObject(ctx context.Context, key string, source fingerprint) (match, error) {
-	for r.page == nil || len(r.page.LastKey) > 0 && key > string(r.page.LastKey) {
+func (r *inventoryReader) matchObject(ctx context.Context, object *store.Object, source fingerprint) (match, error) {
+	for r.page == nil || len(r.page.LastKey) > 0 && object.Key > string(r.page.LastKey) {
 		page, err := receivePage(ctx, r.pages)
 		if err != nil {
 			return matchNone, err
@@ -84,6 +85,9 @@ func (r *inventoryReader) matchObject(ctx context.Context, key string, source fi
 		clear(r.offsets)
 	}
 	if !r.seekIdentity(source.identity) {
+		if object.Kind == store.KindDirectory && len(r.page.Fingerprints) > 0 {
+			return matchIdentity, nil // The destination does not list a directory that still holds older objects.
+		}
 		return matchNone, nil
 	}
 	stored := decodeFingerprint(r.page.Fingerprints[r.offset:])

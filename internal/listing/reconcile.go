@@ -59,7 +59,8 @@ func (s StagedParts) GetMask(entryIndex int, partOffset units.Bytes) uint32 {
 	return mask
 }
 
-// reconcileMasks is Reconcile for the destinations that getMask selects. With a nil layout it ignores staged parts.
+// reconcileMasks is Reconcile for the destinations that getMask selects.
+// A listing passes a nil layout: staged parts are then ignored, and a copy with a current receipt is unchanged.
 func (r *Reconciler) reconcileMasks(ctx context.Context, entries []manifest.Entry, getMask func(entryIndex int) uint32,
 	layout *hopcopyv1.PartLayout,
 ) (StagedParts, error) {
@@ -93,7 +94,7 @@ func (r *Reconciler) reconcileMasks(ctx context.Context, entries []manifest.Entr
 	}
 	slices.Sort(heldIndexes)
 	return StagedParts{holdings}, runConcurrently(ctx, len(heldIndexes), func(ctx context.Context, i int) error {
-		return r.adoptEqualCopies(ctx, &entries[heldIndexes[i]], holdings[heldIndexes[i]])
+		return r.adoptEqualCopies(ctx, &entries[heldIndexes[i]], holdings[heldIndexes[i]], layout == nil)
 	})
 }
 
@@ -125,7 +126,7 @@ func inspectEntries(ctx context.Context, destination Destination, entries []mani
 	return objects, nil
 }
 
-func (r *Reconciler) adoptEqualCopies(ctx context.Context, entry *manifest.Entry, holdings []holding) error {
+func (r *Reconciler) adoptEqualCopies(ctx context.Context, entry *manifest.Entry, holdings []holding, isListing bool) error {
 	if !slices.ContainsFunc(holdings, func(h holding) bool { return len(h.Checksum) > 0 }) {
 		return nil
 	}
@@ -140,7 +141,7 @@ func (r *Reconciler) adoptEqualCopies(ctx context.Context, entry *manifest.Entry
 	for _, held := range holdings {
 		switch {
 		case !slices.Equal(held.Checksum, digest[:]):
-		case entry.Role == manifest.RoleRange:
+		case entry.Role == manifest.RoleRange || isListing && held.HasSourceVersion:
 			entry.NeedMask &^= 1 << held.destinationIndex
 		default:
 			entry.Adopt(held.destinationIndex, store.Version(held.Version), digest)

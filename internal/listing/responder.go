@@ -2,7 +2,6 @@ package listing
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"sync"
@@ -160,12 +159,6 @@ func (r *Responder) listObjects(startAfter string) pipeline.Stream[store.Object]
 		}
 		return ctx.Err()
 	}
-}
-
-// isObjectFailure reports whether err is permanent and concerns only the requested object.
-func isObjectFailure(err error) bool {
-	_, isObjectError := errors.AsType[*store.ObjectError](err)
-	return isObjectError || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged)
 }
 
 // receiptCursor advances through receipts in step with a listing.

@@ -130,7 +130,7 @@ func (b matchedBatch) matchEntries(ctx context.Context, inventories []*inventory
 		}
 		source := computeFingerprint(salt, &entry.Object, entry.Version)
 		for destinationIndex, inventory := range inventories {
-			result, err := inventory.matchObject(ctx, entry.Key, source)
+			result, err := inventory.matchObject(ctx, &entry.Object, source)
 			if err != nil {
 				return fmt.Errorf("read the inventory of destination %d: %w", destinationIndex, err)
 			}
