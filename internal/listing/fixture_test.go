@@ -3,6 +3,7 @@ package listing
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"sync/atomic"
 	"time"
 

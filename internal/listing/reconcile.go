@@ -131,6 +131,9 @@ func (r *Reconciler) adoptEqualCopies(ctx context.Context, entry *manifest.Entry
 		return nil
 	}
 	digest, err := r.resolveSourceChecksum(ctx, entry.Object, holdings)
+	if err == nil && entry.Checksum != (checksum.Digest{}) && entry.Checksum != digest {
+		err = store.ErrChanged // Another destination was recorded with different content for this version.
+	}
 	if isObjectFailure(err) {
 		entry.SetFailure(describeFailure(err))
 		return nil

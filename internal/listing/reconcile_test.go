@@ -95,3 +95,14 @@ func TestReadErrorDuringHashingNeverAdoptsAnObject(t *testing.T) {
 	require.Zero(t, entries[0].NeedMask|entries[0].AdoptMask|entries[1].AdoptMask)
 	require.EqualValues(t, 0b11, entries[1].NeedMask)
 }
+
+func TestReconcileFailsAVersionWithTwoChecksums(t *testing.T) {
+	f := newFixture(t)
+	f.source.PutObject("key", "x")
+	f.destinations[0].PutObject("key", "x")
+	entries := f.listJob()
+	f.source.CorruptObject("key", "y")
+	f.destinations[1].PutObject("key", "y")
+	f.reconcileEntries(entries)
+	require.Equal(t, store.ErrChanged.Error(), entries[0].Failure)
+}
