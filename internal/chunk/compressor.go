@@ -51,9 +51,6 @@ func (c *Compressor) SetRequired(required bool) { c.required.Store(required) }
 
 // compressFrame returns a new frame that holds body compressed, or nil if body is to be sent as it is.
 func (c *Compressor) compressFrame(body []byte) (*buffer.Buffer, Codec) {
-	if !isCompressible(body) {
-		return nil, CodecNone
-	}
 	c.slots <- struct{}{}
 	defer func() { <-c.slots }()
 	codec := c.selectCodec(time.Now(), readCPUTime)

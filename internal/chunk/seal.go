@@ -64,11 +64,15 @@ func (b *Builder) Discard() { b.frame.Release() }
 // Seal returns the sealed chunk, which the caller releases. The contents in body must be disjoint slices of
 // Content in ascending order; they are moved only to close gaps. A nil compressor disables compression.
 func (b *Builder) Seal(key *Key, body Body, compressor *Compressor) (*buffer.Buffer, ID) {
-	b.encodeBody(body)
+	contentSize := b.encodeBody(body)
 	b.uncompressedSize = units.Bytes(b.frame.Len())
 	frame, codec := b.frame, CodecNone
 	bodySize := len(getFrameBody(frame))
-	if compressor != nil {
+	probeSize := bodySize
+	if 4*contentSize >= 3*bodySize {
+		probeSize = contentSize // A small index passes the probe, but saves too little to compress the content for.
+	}
+	if compressor != nil && isCompressible(getFrameBody(frame)[:probeSize]) {
 		var compressed *buffer.Buffer
 		if compressed, codec = compressor.compressFrame(getFrameBody(frame)); compressed != nil {
 			frame.Release()
@@ -80,8 +84,8 @@ func (b *Builder) Seal(key *Key, body Body, compressor *Compressor) (*buffer.Buf
 	return frame, key.sealInPlace(binding{purpose: purposeChunk}, frame.Bytes(), chunkHeaderSize)
 }
 
-// encodeBody makes the frame's body the exact encoding of body.
-func (b *Builder) encodeBody(body Body) {
+// encodeBody makes the frame's body the exact encoding of body, and returns the size of its content.
+func (b *Builder) encodeBody(body Body) int {
 	output, contentSize := getFrameBody(b.frame), 0
 	if body.Part != nil {
 		contentSize = moveBytes(output, body.Part.Content)
@@ -96,6 +100,7 @@ func (b *Builder) encodeBody(body Body) {
 		copy(getFrameBody(b.frame)[contentSize:], index)
 	}
 	b.frame.Truncate(chunkHeaderSize + bodySize + tagSize)
+	return contentSize
 }
 
 // moveBytes copies source to the start of target unless it is already there, and returns its length.

@@ -139,8 +139,8 @@ func (g *gateway) admitStoreUsage(ctx context.Context, assignment *hopcopyv1.Ass
 	if err := g.ctx.Err(); err != nil {
 		return err
 	}
-	amount := units.Money(usage.Writes*assignment.GetWriteRequestPrice() + usage.Reads*assignment.GetReadRequestPrice()) +
-		units.USDPerGB(assignment.GetStoreUsdPerGb()).ComputeCost(usage.BytesRead+usage.BytesWritten)
+	amount := units.Money(usage.Writes*assignment.GetWriteRequestPrice() + usage.Reads*assignment.GetReadRequestPrice())
+	amount += units.USDPerGB(assignment.GetStoreUsdPerGb()).ComputeCost(usage.BytesRead + usage.BytesWritten)
 	if err := g.meter.SpendOnRequests(ctx, usage.Writes+usage.Reads, amount); err != nil || g.config.AdmitStoreUsage == nil {
 		return err
 	}

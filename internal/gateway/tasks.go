@@ -12,13 +12,13 @@ import (
 	"github.com/hopcopy/hopcopy/internal/gateway/source"
 )
 
-// maxUncommittedBatchCount bounds how far a listing runs ahead of the leader, and so the size of a report.
-const maxUncommittedBatchCount = 512
+// maxUncommittedSegmentCount bounds how far a listing runs ahead of the leader, and so the size of a report.
+const maxUncommittedSegmentCount = 4096
 
 // A taskTable holds the running tasks, and the results and list batches that the leader has not committed.
 type taskTable struct {
 	requestReport func()
-	batchSlots    *semaphore.Weighted
+	segmentSlots  *semaphore.Weighted
 
 	mutex      sync.Mutex
 	claimedIDs roaring64.Bitmap
@@ -31,7 +31,7 @@ type taskTable struct {
 func newTaskTable(requestReport func()) *taskTable {
 	return &taskTable{
 		requestReport: requestReport,
-		batchSlots:    semaphore.NewWeighted(maxUncommittedBatchCount),
+		segmentSlots:  semaphore.NewWeighted(maxUncommittedSegmentCount),
 		running:       map[uint64]*source.Transfer{},
 	}
 }
@@ -51,18 +51,22 @@ func (t *taskTable) addTask(taskID uint64, transfer *source.Transfer) {
 
 // addBatch queues a list batch. It blocks while too many are uncommitted.
 func (t *taskTable) addBatch(ctx context.Context, taskID uint64, batch *hopcopyv1.ListBatch) error {
-	if err := t.batchSlots.Acquire(ctx, 1); err != nil {
-		return err
+	// Nothing waits for a batch before the listing ends, so heartbeats carry batches unless they accumulate.
+	if !t.segmentSlots.TryAcquire(countSegmentSlots(batch)) {
+		t.requestReport()
+		if err := t.segmentSlots.Acquire(ctx, countSegmentSlots(batch)); err != nil {
+			return err
+		}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	batch.TaskId = taskID
 	t.batches = append(t.batches, batch)
-	// Nothing waits for a batch before the listing ends, so heartbeats carry batches unless they accumulate.
-	if len(t.batches) >= maxUncommittedBatchCount/4 {
-		t.requestReport()
-	}
 	return nil
+}
+
+func countSegmentSlots(batch *hopcopyv1.ListBatch) int64 {
+	return min(int64(len(batch.GetSegments())), maxUncommittedSegmentCount)
 }
 
 func (t *taskTable) recordResult(taskID uint64, result *hopcopyv1.TaskResult) {
@@ -81,11 +85,13 @@ func (t *taskTable) applyCommits(settledIDs []uint64, committedSegmentCount uint
 	t.results = slices.DeleteFunc(t.results, func(result *hopcopyv1.TaskResult) bool {
 		return slices.Contains(settledIDs, result.GetTaskId())
 	})
-	previousCount := len(t.batches)
 	t.batches = slices.DeleteFunc(t.batches, func(batch *hopcopyv1.ListBatch) bool {
-		return batch.GetCheckpoint().GetSegmentCount() <= committedSegmentCount || slices.Contains(settledIDs, batch.GetTaskId())
+		isCommitted := batch.GetCheckpoint().GetSegmentCount() <= committedSegmentCount || slices.Contains(settledIDs, batch.GetTaskId())
+		if isCommitted {
+			t.segmentSlots.Release(countSegmentSlots(batch))
+		}
+		return isCommitted
 	})
-	t.batchSlots.Release(int64(previousCount - len(t.batches)))
 }
 
 // fillReport takes one snapshot, so a listing's result never precedes its batches and no byte is reported twice.
