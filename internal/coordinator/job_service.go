@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -83,30 +84,46 @@ func (c *Coordinator) GetJob(ctx context.Context, request *connect.Request[hopco
 	if err != nil {
 		return nil, err
 	}
-	timeout := time.After(units.ConvertSeconds(request.Msg.WaitSeconds))
-	for isWaiting := request.Msg.WaitSeconds > 0; ; {
-		job, changed := l.status.getJob(request.Msg.Id)
-		if job == nil {
-			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("%w: %q", machine.ErrNotFound, request.Msg.Id))
-		}
-		if !isWaiting || !job.State.IsActive() {
-			return connect.NewResponse(job), nil
-		}
+	var snapshot machine.Snapshot
+	err = l.waitForStatus(ctx, units.ConvertSeconds(request.Msg.WaitSeconds), func(hasTimedOut bool) bool {
+		snapshot = l.status.getSnapshot(request.Msg.Id)
+		return !snapshot.IsProvisional && (hasTimedOut || !snapshot.Job.GetState().IsActive())
+	})
+	if err != nil {
+		return nil, err
+	}
+	if snapshot.Job == nil {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("%w: %q", machine.ErrNotFound, request.Msg.Id))
+	}
+	return connect.NewResponse(snapshot.Job), nil
+}
+
+// waitForStatus calls isReady at each status change, and after timeout, until it returns true.
+func (l *leader) waitForStatus(ctx context.Context, timeout time.Duration, isReady func(hasTimedOut bool) bool) error {
+	timer, hasTimedOut := time.After(timeout), timeout <= 0
+	for changed := l.status.watchChanges(); !isReady(hasTimedOut); changed = l.status.watchChanges() {
 		select {
 		case <-changed:
-		case <-timeout:
-			isWaiting = false
+		case <-timer:
+			hasTimedOut = true
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		case <-l.ctx.Done():
-			return nil, connect.NewError(connect.CodeUnavailable, errNotLeader)
+			return connect.NewError(connect.CodeUnavailable, errNotLeader)
 		}
 	}
+	return nil
 }
 
 // ListJobs returns all retained jobs in submit order.
-func (c *Coordinator) ListJobs(context.Context, *connect.Request[hopcopyv1.ListJobsRequest]) (*connect.Response[hopcopyv1.ListJobsResponse], error) {
+func (c *Coordinator) ListJobs(ctx context.Context, _ *connect.Request[hopcopyv1.ListJobsRequest]) (*connect.Response[hopcopyv1.ListJobsResponse], error) {
 	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	err = l.waitForStatus(ctx, 0, func(bool) bool {
+		return !slices.ContainsFunc(l.status.listSnapshots(), func(snapshot machine.Snapshot) bool { return snapshot.IsProvisional })
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 )
 
@@ -38,11 +37,18 @@ func (t *statusTable) applyChanges(snapshots []machine.Snapshot, removedJobIDs [
 	t.changed = make(chan struct{})
 }
 
-// getJob returns a job, or nil, and a channel that is closed at the table's next change.
-func (t *statusTable) getJob(id string) (*hopcopyv1.Job, <-chan struct{}) {
+// watchChanges returns a channel that is closed at the table's next change.
+func (t *statusTable) watchChanges() <-chan struct{} {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.snapshots[id].Job, t.changed
+	return t.changed
+}
+
+// getSnapshot returns the zero value for an unknown job.
+func (t *statusTable) getSnapshot(id string) machine.Snapshot {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.snapshots[id]
 }
 
 // listSnapshots returns all jobs in submit order.

@@ -992,8 +992,11 @@ type GatewayRecord struct {
 	// Totals over all segment tasks that the gateway has been given.
 	LeasedSegmentBytes int64 `protobuf:"varint,7,opt,name=leased_segment_bytes,json=leasedSegmentBytes,proto3" json:"leased_segment_bytes,omitempty"`
 	LeasedSegmentCount int64 `protobuf:"varint,8,opt,name=leased_segment_count,json=leasedSegmentCount,proto3" json:"leased_segment_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	BufferBytes        int64 `protobuf:"varint,9,opt,name=buffer_bytes,json=bufferBytes,proto3" json:"buffer_bytes,omitempty"`
+	// Directives that were billed on an earlier stream, that the gateway may never have read, and that are not charged yet.
+	UnmeteredBytes int64 `protobuf:"varint,10,opt,name=unmetered_bytes,json=unmeteredBytes,proto3" json:"unmetered_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GatewayRecord) Reset() {
@@ -1078,6 +1081,20 @@ func (x *GatewayRecord) GetLeasedSegmentBytes() int64 {
 func (x *GatewayRecord) GetLeasedSegmentCount() int64 {
 	if x != nil {
 		return x.LeasedSegmentCount
+	}
+	return 0
+}
+
+func (x *GatewayRecord) GetBufferBytes() int64 {
+	if x != nil {
+		return x.BufferBytes
+	}
+	return 0
+}
+
+func (x *GatewayRecord) GetUnmeteredBytes() int64 {
+	if x != nil {
+		return x.UnmeteredBytes
 	}
 	return 0
 }
@@ -1430,7 +1447,7 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\tunchanged\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12.\n" +
 	"\bverified\x18\x03 \x01(\v2\x12.hopcopy.v1.VolumeR\bverified\x12,\n" +
 	"\x12receipt_file_count\x18\x04 \x01(\x03R\x10receiptFileCount\x12'\n" +
-	"\x0fdelivered_bytes\x18\x05 \x01(\x03R\x0edeliveredBytes\"\x81\x03\n" +
+	"\x0fdelivered_bytes\x18\x05 \x01(\x03R\x0edeliveredBytes\"\xcd\x03\n" +
 	"\rGatewayRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.hopcopy.v1.PeerR\x04peer\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.hopcopy.v1.GatewayStatusR\x06status\x12-\n" +
@@ -1439,7 +1456,10 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\bcounters\x18\x05 \x01(\v2\x12.hopcopy.v1.ReportR\bcounters\x12,\n" +
 	"\x12is_start_confirmed\x18\x06 \x01(\bR\x10isStartConfirmed\x120\n" +
 	"\x14leased_segment_bytes\x18\a \x01(\x03R\x12leasedSegmentBytes\x120\n" +
-	"\x14leased_segment_count\x18\b \x01(\x03R\x12leasedSegmentCount\"\xe2\x02\n" +
+	"\x14leased_segment_count\x18\b \x01(\x03R\x12leasedSegmentCount\x12!\n" +
+	"\fbuffer_bytes\x18\t \x01(\x03R\vbufferBytes\x12'\n" +
+	"\x0funmetered_bytes\x18\n" +
+	" \x01(\x03R\x0eunmeteredBytes\"\xe2\x02\n" +
 	"\aAccount\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x129\n" +
 	"\x19lease_deadline_unix_nanos\x18\x02 \x01(\x03R\x16leaseDeadlineUnixNanos\x12,\n" +

@@ -53,6 +53,15 @@ func (l *Ledger) Closed() units.Money { return l.closed }
 // Unverified returns the amount that WithholdUpTo has withheld.
 func (l *Ledger) Unverified() units.Money { return l.unverified }
 
+// Charge settles an amount that no gateway reports. It reports false if the amount does not fit.
+func (l *Ledger) Charge(amount units.Money) bool {
+	if amount > l.Headroom() {
+		return false
+	}
+	l.closed += amount
+	return true
+}
+
 // WithholdUpTo raises the committed amount to mark, because lost records may have committed that much.
 func (l *Ledger) WithholdUpTo(mark units.Money) { l.unverified += max(mark-l.Committed(), 0) }
 

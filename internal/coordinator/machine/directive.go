@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -23,8 +24,9 @@ const (
 	// directiveFramingBytes bounds the Connect, HTTP/2, TLS and TCP/IP framing of one directive.
 	directiveFramingBytes = 128
 
-	bufferDuration = time.Second
-	minBufferBytes = 64 * units.MiB
+	bufferDuration  = time.Second
+	minBufferBytes  = 64 * units.MiB
+	minBufferChunks = 4
 	// maxFinishedJobIDCount bounds Assignment.finished_job_ids.
 	maxFinishedJobIDCount = 64
 )
@@ -55,9 +57,26 @@ func (m *Machine) computeAllowances() ledger.Allowances {
 	return ledger.Allowances{Control: amount, Closing: amount}
 }
 
+// estimateUnreadBytes bounds the directives that the gateway's meter misses if its stream ends now.
+func (g *gateway) estimateUnreadBytes() units.Bytes {
+	return max(g.stream.unansweredBytes, units.Bytes(2*g.stream.sendRate.computeTotal(g.stream.lastSend)))
+}
+
+// chargeUnmeteredBytes keeps the closing allowances whole when streams are replaced.
+func (j *job) chargeUnmeteredBytes() {
+	for _, g := range j.gateways {
+		cost := j.m.getControlPrice().ComputeCost(units.Bytes(g.record.UnmeteredBytes))
+		if g.isPeer() && g.record.UnmeteredBytes > 0 && j.ledger.Charge(cost) {
+			g.record.UnmeteredBytes = 0
+			g.markChanged()
+		}
+	}
+}
+
 func (j *job) emitDirectives() {
 	for _, g := range j.gateways {
-		if g.stream.isOpen && g.record.Status != statusReleasing && g.stream.unansweredBytes < maxUnansweredBytes && g.needsDirective() {
+		isCovered := max(g.stream.unansweredBytes, units.Bytes(g.record.UnmeteredBytes)) < maxUnansweredBytes
+		if g.stream.isOpen && g.record.Status != statusReleasing && isCovered && g.needsDirective() {
 			j.m.output.Directives = append(j.m.output.Directives, Directive{StreamID: g.stream.id, Message: g.buildDirective()})
 		}
 	}
@@ -121,7 +140,7 @@ func (g *gateway) buildAssignment() *hopcopyv1.Assignment {
 	j, region := g.job, g.job.m.getRegion(g.region)
 	assignment := &hopcopyv1.Assignment{
 		ChunkBytes:        j.record.ChunkBytes,
-		BufferBytes:       int64(j.m.computeBufferBytes(region)),
+		BufferBytes:       g.record.BufferBytes,
 		ReadRequestPrice:  int64(region.ComputeStoreCost(1, 0, 0)),
 		WriteRequestPrice: int64(region.ComputeStoreCost(0, 1, 0)),
 		StoreUsdPerGb:     float64(region.InRegionPrice),
@@ -138,9 +157,7 @@ func (g *gateway) buildAssignment() *hopcopyv1.Assignment {
 	return assignment
 }
 
-func (m *Machine) computeBufferBytes(region profile.Region) units.Bytes {
-	if m.config.BufferBytes > 0 {
-		return m.config.BufferBytes
-	}
-	return max(region.VMEgress.BytesIn(bufferDuration), minBufferBytes)
+func (j *job) computeBufferBytes(region string) int64 {
+	automatic := max(j.m.getRegion(region).VMEgress.BytesIn(bufferDuration), minBufferBytes)
+	return max(int64(cmp.Or(j.m.config.BufferBytes, automatic)), minBufferChunks*j.getMaxChunkBytes())
 }

@@ -206,6 +206,7 @@ func (j *job) startGateway(region string) {
 	}
 	g := j.addGateway(&hopcopyv1.GatewayRecord{
 		Peer: &hopcopyv1.Peer{Id: m.generateID("gw"), Region: region}, Account: account.Record(), Counters: &hopcopyv1.Report{},
+		BufferBytes: j.computeBufferBytes(region),
 	}, account)
 	g.isStartPending = true
 	g.markChanged()

@@ -136,6 +136,7 @@ func (g *gateway) fence() {
 // release forfeits whatever the gateway has not settled, and hands its VM back to the provider.
 func (g *gateway) release() {
 	if g.isUnverified {
+		g.isUnverified = false
 		g.job.forfeitUnverifiedSpend()
 	}
 	g.abandonTasks()

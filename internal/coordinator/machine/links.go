@@ -201,7 +201,7 @@ func (j *job) checkLinkRates() {
 		}
 	}
 	// Independent links do not slow down together: the hosts are overloaded, and other routes would not help.
-	if len(slowCounts) > 2 && 2*len(slowCounts) > len(j.topology.plannedRates) || links.windowStart.Before(j.planning.adoptionTime) {
+	if len(slowCounts) > 2 && 2*len(slowCounts) >= len(j.topology.plannedRates) || links.windowStart.Before(j.planning.adoptionTime) {
 		clear(slowCounts)
 	}
 	links.windowStart, links.samples, links.slowCounts = j.m.now, map[profile.LinkKey]linkSample{}, slowCounts
@@ -214,6 +214,17 @@ func (j *job) checkLinkRates() {
 			j.scheduleReplan(cause)
 		}
 	}
+}
+
+// discardObservedRates removes the overrides of slow links, and reports whether there were any.
+func (j *job) discardObservedRates() bool {
+	count := len(j.record.LinkOverrides)
+	for key, rate := range j.listLinkRates() {
+		if rate > 0 {
+			j.removeOverride(key)
+		}
+	}
+	return len(j.record.LinkOverrides) < count
 }
 
 // getLinkRate returns the rate per VM that plans assume.

@@ -45,6 +45,9 @@ type LeaseExtension struct {
 type Snapshot struct {
 	Job   *hopcopyv1.Job
 	Nodes []*hopcopyv1.Node
+	// IsProvisional is set after a leader change, until the job's gateways have confirmed that no commit was lost.
+	// Job may then show less spend than clients have already seen.
+	IsProvisional bool
 }
 
 // Event is a job event for the log.

@@ -26,6 +26,7 @@ func (j *job) reconcile() {
 		phase := j.record.Phase
 		j.refreshFunds()
 		j.renewLeases()
+		j.chargeUnmeteredBytes()
 		if j.m.isSuspended {
 			j.suspend()
 		} else {

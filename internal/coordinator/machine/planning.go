@@ -94,7 +94,8 @@ func (j *job) requestPlan() {
 	}
 	request := &PlanRequest{
 		jobID: j.id, remainder: j.funds.remainder, exclusiveVMLimits: j.computeExclusiveVMLimits(),
-		cause: cmp.Or(cause, planning.opportunity), isOptional: j.record.Phase == phaseCopy && cause == "",
+		optimisticRatio: j.estimateOptimisticRatio(),
+		cause:           cmp.Or(cause, planning.opportunity), isOptional: j.record.Phase == phaseCopy && cause == "",
 		request: quote.Request{
 			Profile: m.config.Profile, Spec: j.getSpec(),
 			Demands: j.funds.demands, CompressionRatio: j.funds.compressionRatio,
@@ -152,6 +153,11 @@ func (j *job) admit(result PlanResult) {
 	if j.getSpec().DryRun {
 		j.end(stateDone, "dry run: nothing was copied")
 		return
+	}
+	for _, g := range j.gateways {
+		if g.record.BufferBytes < minBufferChunks*j.getMaxChunkBytes() {
+			g.stop() // It was started before the listing found the largest part size.
+		}
 	}
 	record.IsAdmitted = true
 	j.setPhase(phaseCopy)
@@ -247,6 +253,9 @@ func (j *job) handleRefusal(request *PlanRequest, refusal *quote.RefusalError) {
 
 // canDeferPause reports whether the job keeps its plan although no new one was found.
 func (j *job) canDeferPause(request *PlanRequest, isUnreachable bool) bool {
+	if j.discardObservedRates() {
+		return true // A measurement may be wrong. If it is right, the VM time that the job pays for will show it.
+	}
 	if j.record.PlanInvalidation == "" {
 		return request.isOptional || isUnreachable || j.estimateRemainingTime() < tailDuration
 	}

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -69,20 +70,31 @@ func (j *job) computeRemainder(sentBytes int64) remainder {
 	return r
 }
 
-// estimateCompressionRatio returns the ratio to plan the remaining payload with. The listing's bound holds
-// for the whole payload, so what compressed badly so far leaves a lower ratio for the rest.
-func (j *job) estimateCompressionRatio() float64 {
-	bound := j.record.CompressionRatioBound
-	if bound == 0 || bound == 1 || j.getSpec().DisableCompression {
+func (j *job) getCompressionBound() float64 {
+	if j.getSpec().DisableCompression {
 		return 1
 	}
-	neededBytes := float64(j.progress.Pass.Checkpoint.NeededBytes)
+	return cmp.Or(j.record.CompressionRatioBound, 1)
+}
+
+// estimateCompressionRatio returns the ratio to plan with. A better ratio than the bound is not extrapolated.
+func (j *job) estimateCompressionRatio() float64 {
+	sentBytes := float64(j.progress.PayloadBytes)
+	if sentBytes <= minSampleShare*float64(j.progress.Pass.Checkpoint.NeededBytes) {
+		return j.getCompressionBound()
+	}
+	return clamp(float64(j.progress.WireBytes)/sentBytes, j.getCompressionBound(), 1)
+}
+
+// estimateOptimisticRatio assumes that the bound holds for the whole payload,
+// so that what compressed badly so far leaves a lower ratio for the rest.
+func (j *job) estimateOptimisticRatio() float64 {
+	bound, neededBytes := j.getCompressionBound(), float64(j.progress.Pass.Checkpoint.NeededBytes)
 	unsentBytes := neededBytes - float64(j.progress.PayloadBytes)
-	if unsentBytes <= 0 {
+	if bound == 1 || unsentBytes <= 0 {
 		return bound
 	}
-	ratio := (bound*neededBytes - float64(j.progress.WireBytes)) / unsentBytes
-	return clamp(ratio, bound/2, bound)
+	return clamp((bound*neededBytes-float64(j.progress.WireBytes))/unsentBytes, bound/2, bound)
 }
 
 func (j *job) computeElapsed() time.Duration { return j.m.now.Sub(j.record.Job.SubmitTime.AsTime()) }
@@ -102,14 +114,9 @@ func (j *job) estimateRemainingTime() time.Duration {
 	return units.ConvertSeconds(plannedSeconds * j.computeSlowdown())
 }
 
-// computeMargin returns the projected cost beyond the plan's model: longer VM time and worse compression.
+// computeMargin returns the cost of the projected VM time beyond the plan's.
 func (j *job) computeMargin() units.Money {
-	margin := scaleMoney(j.funds.vmRate.computeCost(j.estimateRemainingTime()), 1-1/j.computeSlowdown())
-	if sentBytes := float64(j.progress.PayloadBytes); sentBytes > minSampleShare*float64(j.progress.Pass.Checkpoint.NeededBytes) {
-		excessRatio := min(float64(j.progress.WireBytes)/sentBytes, 1) - j.funds.compressionRatio
-		margin += roundUpMoney(max(excessRatio, 0) * float64(j.funds.payloadBytes) * j.record.PlanBasis.ByteCost)
-	}
-	return margin
+	return scaleMoney(j.funds.vmRate.computeCost(j.estimateRemainingTime()), 1-1/j.computeSlowdown())
 }
 
 func (j *job) sampleThroughput() {

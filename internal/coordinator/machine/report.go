@@ -19,6 +19,7 @@ func (m *Machine) HandleReport(gatewayID string, streamID uint64, report *hopcop
 		return false
 	}
 	if streamID > g.stream.id {
+		g.record.UnmeteredBytes += int64(g.estimateUnreadBytes())
 		g.stream = streamState{id: streamID, isOpen: true}
 	}
 	g.lastReport, g.stream.unansweredBytes = m.now, 0
@@ -94,7 +95,7 @@ func (g *gateway) applyCounters(report *hopcopyv1.Report) {
 }
 
 func (g *gateway) settleFinalReport(report *hopcopyv1.Report) {
-	closingCost := g.job.m.getControlPrice().ComputeCost(closingBytes + 2*units.Bytes(g.stream.sendRate.computeTotal(g.job.m.now)))
+	closingCost := g.job.m.getControlPrice().ComputeCost(closingBytes + g.estimateUnreadBytes() + units.Bytes(g.record.UnmeteredBytes))
 	g.account.SettleGrant(units.Money(report.Spent+report.Held) + closingCost)
 	if g.record.Status == statusStopping {
 		g.release()

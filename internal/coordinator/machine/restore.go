@@ -52,6 +52,7 @@ func (m *Machine) restoreRecord(j *job, record *hopcopyv1.Record) error {
 func (j *job) restoreGateway(record *hopcopyv1.GatewayRecord) error {
 	g := j.addGateway(record, j.ledger.RestoreAccount(j.m.getRegion(record.Peer.Region), record.Account))
 	g.isUnverified = record.Status != statusReleasing
+	record.UnmeteredBytes += int64(closingBytes) // The previous leader's last directives.
 	g.openPayloadBytes = g.getOpenDeliveredBytes()
 	for _, task := range record.Tasks {
 		if lease := task.GetSegment(); lease != nil {
@@ -164,13 +165,18 @@ func (g *gateway) verifyRestoredRecord(report *hopcopyv1.Report) bool {
 	return true
 }
 
+func (j *job) hasUnverifiedGateway() bool {
+	return slices.ContainsFunc(j.gateways, func(g *gateway) bool { return g.isUnverified })
+}
+
 // resolveUnverifiedSpend frees the withheld money once all restored gateways have confirmed their records.
 // Without a gateway, a restart cannot be told from a rollback within the last mark.
 func (j *job) resolveUnverifiedSpend() {
 	switch {
-	case j.ledger.Unverified() == 0 || slices.ContainsFunc(j.gateways, func(g *gateway) bool { return g.isUnverified }):
+	case j.ledger.Unverified() == 0 || j.hasUnverifiedGateway():
 	case j.hasVerifiedGateway:
 		j.ledger.ReleaseUnverified()
+		j.storage.needsSnapshot = true
 	default:
 		j.forfeitUnverifiedSpend()
 	}

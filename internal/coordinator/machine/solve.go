@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"maps"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hopcopy/hopcopy/internal/quote"
@@ -14,8 +16,10 @@ const negligibleFloorGbps = 1e-12
 type PlanRequest struct {
 	jobID   string
 	request quote.Request
-	// margin is a projected cost that the planner's model lacks. The plan leaves it unspent if it can.
+	// margin is the cost of projected VM time that the planner's model lacks. The plan leaves it unspent if it can.
 	margin units.Money
+	// optimisticRatio is the compression ratio at which the job must not fit before it is paused.
+	optimisticRatio float64
 	// exclusiveVMLimits are the limits without other jobs, whose VMs the job waits for rather than fail.
 	exclusiveVMLimits map[string]int
 	remainder         remainder
@@ -34,30 +38,39 @@ type PlanResult struct {
 
 // Solve computes the plan. It may take seconds, and may run concurrently with the machine.
 func (r *PlanRequest) Solve() PlanResult {
-	request := r.request
-	chosen, err := quote.Compute(request)
-	if err != nil {
-		request.VMLimits = r.exclusiveVMLimits
-		chosen, err = quote.Compute(request)
+	result := r.solveWithLimits(r.request.VMLimits)
+	if result.err != nil && !maps.Equal(r.request.VMLimits, r.exclusiveVMLimits) {
+		result = r.solveWithLimits(r.exclusiveVMLimits)
+	}
+	return result
+}
+
+// solveWithLimits plans for the expected costs. If they do not fit but optimistic ones do, it returns the cheapest plan.
+func (r *PlanRequest) solveWithLimits(vmLimits map[string]int) PlanResult {
+	expected := r.request
+	expected.VMLimits = vmLimits
+	optimistic := expected
+	expected.Spent, optimistic.CompressionRatio = expected.Spent+r.margin, r.optimisticRatio
+
+	chosen, err := quote.Compute(expected)
+	if err != nil && r.request.IsAdmitted {
+		_, err = quote.Compute(optimistic)
 	}
 	if err != nil {
 		return PlanResult{request: r, err: err}
 	}
-	cheapest, err := quote.Compute(buildCheapestRequest(request))
+	cheapest, err := quote.Compute(buildCheapestRequest(expected))
 	if err != nil {
-		cheapest = chosen
+		return PlanResult{request: r, err: err}
 	}
-	if r.margin > 0 {
-		request.Spent += r.margin
-		if chosen, err = quote.Compute(request); err != nil {
-			chosen = cheapest
-		}
+	if chosen == nil {
+		chosen, cheapest.MaxCost = cheapest, *r.request.MaxCost
 	}
 	return PlanResult{request: r, quote: chosen, cheapestCost: min(cheapest.Cost.Total(), chosen.Cost.Total())}
 }
 
 func buildCheapestRequest(request quote.Request) quote.Request {
-	request.Spec = proto.CloneOf(request.Spec)
+	request.Spec, request.MaxCost = proto.CloneOf(request.Spec), new(units.MaxMoney)
 	request.Spec.MinGbps, request.Spec.DeadlineSeconds = negligibleFloorGbps, 0
 	return request
 }

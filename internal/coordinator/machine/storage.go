@@ -133,7 +133,8 @@ func (j *job) emitWrites() {
 	}
 	if storage.needsSnapshot {
 		storage.lastSnapshot = m.now
-		m.output.Snapshots = append(m.output.Snapshots, Snapshot{Job: j.buildView(), Nodes: j.listNodes()})
+		isProvisional := j.hasUnverifiedGateway() && m.now.Sub(m.listeningSince) <= silenceTimeout
+		m.output.Snapshots = append(m.output.Snapshots, Snapshot{Job: j.buildView(), Nodes: j.listNodes(), IsProvisional: isProvisional})
 	}
 	storage.isUrgent, storage.isRecordDirty, storage.needsSnapshot = false, false, false
 }

@@ -1,0 +1,187 @@
+package machine_test
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	reportInterval = 400 * time.Millisecond
+	reportBytes    = 300
+)
+
+// fakeGateway follows the control protocol, and spends up to its grant.
+type fakeGateway struct {
+	s                                          *simulator
+	launch                                     *hopcopyv1.Launch
+	region                                     profile.Region
+	startTime, providerDeadline, leaseDeadline time.Time
+	// frozenUntil stops the process, and partitionedUntil cuts it off from the coordinators.
+	frozenUntil, partitionedUntil time.Time
+	isUnstoppable                 bool
+
+	leader     *machine.Machine
+	streamID   uint64
+	directives []*hopcopyv1.Directive
+	lastReport time.Time
+	hasNews    bool
+
+	mode       hopcopyv1.GatewayMode
+	assignment *hopcopyv1.Assignment
+	topology   *hopcopyv1.Topology
+	counters   *hopcopyv1.Report
+	lowBalance int64
+
+	tasks          []*fakeTask
+	lastTaskID     uint64
+	results        []*hopcopyv1.TaskResult
+	batches        []*hopcopyv1.ListBatch
+	carriedResults map[*hopcopyv1.TaskResult]bool
+}
+
+func newFakeGateway(s *simulator, launch *hopcopyv1.Launch, region profile.Region) *fakeGateway {
+	deadline := time.Unix(0, launch.LeaseDeadlineUnixNanos)
+	return &fakeGateway{
+		s: s, launch: launch, region: region, startTime: s.now, providerDeadline: deadline, leaseDeadline: deadline,
+		frozenUntil: s.now.Add(region.VMBootTime),
+		counters: &hopcopyv1.Report{
+			Address: launch.GatewayId + ":1", Grant: &hopcopyv1.Grant{}, SegmentBytesLimit: 1 << 62, SegmentCountLimit: maxOpenSegmentCount,
+		},
+	}
+}
+
+func (g *fakeGateway) computeVMCost() units.Money {
+	return g.region.ComputeVMCost(min(g.s.now.Sub(g.startTime), g.providerDeadline.Sub(g.startTime)))
+}
+
+func (g *fakeGateway) terminate() {
+	provider := g.s.provider
+	provider.charges[g.launch.JobId] += g.computeVMCost()
+	provider.running = slices.DeleteFunc(provider.running, func(other *fakeGateway) bool { return other == g })
+}
+
+func (g *fakeGateway) isFrozen() bool { return g.s.now.Before(g.frozenUntil) }
+
+func (g *fakeGateway) computeBalance() int64 { return g.counters.Grant.Limit - g.counters.Spent }
+
+func (g *fakeGateway) getLink(region string) *hopcopyv1.LinkReport {
+	for _, link := range g.counters.Links {
+		if link.Region == region {
+			return link
+		}
+	}
+	g.counters.Links = append(g.counters.Links, &hopcopyv1.LinkReport{Region: region})
+	return g.getLink(region)
+}
+
+func (g *fakeGateway) recordSpend(region string, amount units.Money) {
+	g.counters.Spent += int64(amount)
+	g.getLink(region).Spent += int64(amount)
+	if g.lowBalance > 0 && g.computeBalance() < g.lowBalance {
+		g.lowBalance, g.hasNews = 0, true
+	}
+}
+
+func (g *fakeGateway) computeDirectiveCost(directive *hopcopyv1.Directive) units.Money {
+	return units.USDPerGB(g.launch.ControlReceiveUsdPerGb).ComputeCost(units.Bytes(proto.Size(directive) + 100))
+}
+
+// enqueueDirective bills a directive whether or not the gateway ever reads it.
+func (g *fakeGateway) enqueueDirective(directive *hopcopyv1.Directive) {
+	g.s.provider.charges[g.launch.JobId] += g.computeDirectiveCost(directive)
+	g.directives = append(g.directives, directive)
+}
+
+func (g *fakeGateway) step() {
+	if g.isFrozen() {
+		return
+	}
+	isConnected := g.s.machine != nil && !g.s.now.Before(g.partitionedUntil)
+	if isConnected && g.leader == g.s.machine {
+		for _, directive := range g.directives {
+			g.applyDirective(directive)
+		}
+	} else {
+		g.leader = nil
+	}
+	g.directives = nil
+	if !g.s.now.Before(g.leaseDeadline) {
+		g.terminate()
+		return
+	}
+	if g.counters.Final = g.mode == hopcopyv1.GatewayMode_GATEWAY_MODE_STOP; !g.counters.Final {
+		g.probeLinks()
+		g.runTasks()
+	}
+	if isConnected && (g.hasNews || g.leader == nil || g.counters.Final || g.s.now.Sub(g.lastReport) >= reportInterval) {
+		g.sendReport()
+	}
+	if g.counters.Final {
+		g.terminate()
+	}
+}
+
+func (g *fakeGateway) applyDirective(directive *hopcopyv1.Directive) {
+	g.s.check(directive.Mode >= g.mode || g.s.wasRolledBack, "gateway mode returned from %v to %v", g.mode, directive.Mode)
+	g.recordSpend(profile.ControlRegion, g.computeDirectiveCost(directive))
+	g.mode, g.leaseDeadline = directive.Mode, time.Unix(0, directive.LeaseDeadlineUnixNanos)
+	g.assignment, g.topology = cmp.Or(g.assignment, directive.Assignment), cmp.Or(directive.Topology, g.topology)
+	g.counters.TopologyEpoch = g.topology.GetEpoch()
+	if grant := directive.Grant; grant.GetSequence() > g.counters.Grant.Sequence {
+		isRecall := grant.Limit < g.counters.Grant.Limit
+		g.counters.Grant = &hopcopyv1.Grant{Sequence: grant.Sequence, Limit: max(grant.Limit, min(g.counters.Grant.Limit, g.counters.Spent))}
+		g.lowBalance, g.counters.Blocked, g.hasNews = g.computeBalance()/2, 0, g.hasNews || isRecall
+	}
+	g.results = slices.DeleteFunc(g.results, func(result *hopcopyv1.TaskResult) bool {
+		return slices.Contains(directive.SettledTaskIds, result.TaskId)
+	})
+	g.batches = slices.DeleteFunc(g.batches, func(batch *hopcopyv1.ListBatch) bool {
+		return batch.Checkpoint.SegmentCount <= directive.CommittedSegmentCount || slices.Contains(directive.SettledTaskIds, batch.TaskId)
+	})
+	for _, task := range directive.Tasks {
+		if task.Id > g.lastTaskID {
+			g.lastTaskID = task.Id
+			g.acceptTask(task)
+		}
+	}
+}
+
+func (g *fakeGateway) sendReport() {
+	s, cost := g.s, units.USDPerGB(g.launch.ControlSendUsdPerGb).ComputeCost(reportBytes)
+	if int64(cost) > g.computeBalance()+g.launch.ControlAllowance {
+		return
+	}
+	s.provider.charges[g.launch.JobId] += cost
+	g.recordSpend(profile.ControlRegion, cost)
+	if g.leader == nil {
+		s.lastStreamID++
+		g.leader, g.streamID, g.carriedResults = s.machine, s.lastStreamID, map[*hopcopyv1.TaskResult]bool{}
+	}
+	report, streamID := proto.CloneOf(g.counters), g.streamID
+	report.Idle, report.ListBatches = len(g.tasks) == 0, slices.Clone(g.batches)
+	for _, result := range g.results {
+		if !g.carriedResults[result] {
+			report.Results, g.carriedResults[result] = append(report.Results, result), true
+		}
+	}
+	var openBytes int64
+	for _, task := range g.tasks {
+		openBytes += task.sentBytes
+	}
+	report.OpenDeliveredBytes = []int64{openBytes, openBytes}
+	g.lastReport, g.hasNews = s.now, false
+	s.deliverEvent(0, func(m *machine.Machine) {
+		if !m.HandleReport(g.launch.GatewayId, streamID, report) {
+			m.HandleStreamEnd(g.launch.GatewayId, streamID)
+			g.partitionedUntil = s.now.Add(reportInterval)
+		}
+	})
+}

@@ -1,0 +1,256 @@
+package machine_test
+
+import (
+	"errors"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/provision"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+var cheapestLink = profile.LinkKey{Src: "source", Dst: "cheap"}
+
+func TestKilledRelayIsReplacedAndForfeitsLittle(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 10)
+	s.startJob(20 * time.Second)
+	relays := s.provider.listRunning("fast")
+	relays[0].terminate()
+	s.runFor(time.Second)
+	assert.Len(t, s.provider.listRunning("fast"), len(relays))
+	job := s.requireEnd(done)
+	assert.Less(t, float64(job.Bill.ForfeitedNanodollars), 0.003*float64(job.SpentNanodollars))
+}
+
+func TestFrozenDestinationGatewayIsFenced(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 2)
+	s.startJob(2 * time.Second)
+	victim := s.provider.listRunning("east")[0]
+	victim.frozenUntil = s.now.Add(time.Hour)
+	s.runFor(6 * time.Second)
+	assert.Equal(t, []string{victim.launch.GatewayId}, s.provider.listRunning("east")[0].topology.FencedGatewayIds)
+	s.requireEnd(done)
+	assert.Zero(t, s.countEvents("link_unreachable"))
+}
+
+func TestLeaderChangesLoseNoGatewayAndNoMoney(t *testing.T) {
+	s := newScenario(t, 50*units.GB, 1.1)
+	s.startJob(0)
+	for range 5 {
+		s.runFor(2 * time.Second)
+		s.killLeader(5 * time.Second)
+		s.runFor(5 * time.Second)
+	}
+	assert.InEpsilon(t, s.requireEnd(done).SpentNanodollars, s.provider.computeBill(s.id), 0.001)
+	assert.Zero(t, s.countEvents("gateway_lost"))
+}
+
+func TestJobContinuesAfterAFullRestart(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 1.05)
+	s.startJob(20 * time.Second)
+	s.killAllProcesses(time.Minute)
+	sentBytes := s.data.sentBytes
+	s.runFor(time.Minute + 2*time.Second)
+	assert.Greater(t, s.data.sentBytes, sentBytes)
+	assert.Equal(t, s.requireEnd(done).BytesTotal, s.data.sentBytes)
+}
+
+func TestListingResumesFromItsCheckpoint(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 2)
+	s.data.segmentsPerStep = 0.5
+	s.startJob(6 * time.Second)
+	s.killAllProcesses(time.Second)
+	s.runFor(2 * time.Second)
+	assert.Greater(t, s.provider.listRunning("source")[0].tasks[0].GetList().Checkpoint.SegmentCount, uint64(100))
+	assert.EqualValues(t, 200, s.requireEnd(done).ObjectsTotal)
+}
+
+func TestVMStartedByAKilledLeaderIsPrepaidAndExpires(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 2)
+	s.startJob(0)
+	s.runUntil(func() bool { return len(s.provider.usedIDs) > 0 })
+	s.killLeader(time.Minute)
+	s.runFor(time.Second)
+	assert.Len(t, s.provider.running, 3)
+	s.runFor(8 * time.Second)
+	assert.Empty(t, s.provider.running)
+	assert.LessOrEqual(t, s.provider.computeBill(s.id), s.jobs[s.id].CommittedNanodollars)
+	s.requireEnd(done)
+}
+
+func TestStopThatNeverReturnsIsReportedAndBlocksNoOther(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 2)
+	s.startJob(3 * time.Second)
+	victim := s.provider.listRunning("fast")[0]
+	victim.isUnstoppable, victim.frozenUntil = true, s.now.Add(time.Hour)
+	require.NoError(t, s.machine.CancelJob(s.id))
+	s.runFor(time.Second)
+	assert.Len(t, s.provider.running, 1)
+	s.requireEnd(canceled)
+	assert.Equal(t, 1, s.countEvents("stop_unconfirmed"))
+	s.runUntil(func() bool { return len(s.provider.running) == 0 })
+}
+
+func TestOldOrWipedStateKeepsTheJobAndItsSpend(t *testing.T) {
+	for name, isWiped := range map[string]bool{"rolled back": false, "wiped": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, 100*units.GB, 2)
+			s.startJob(2 * time.Second)
+			backup := maps.Clone(s.records)
+			if isWiped {
+				clear(backup)
+			}
+			s.runFor(8 * time.Second)
+			s.restoreBackup(backup)
+			s.runFor(time.Second)
+			assert.Equal(t, s.id, s.submitJob(s.spec))
+			assert.Equal(t, s.requireEnd(done).BytesTotal, s.data.sentBytes)
+			assert.Equal(t, 1, s.countEvents("recovered"))
+		})
+	}
+}
+
+func TestUnwritableWorkStorePausesBeforeAnySpend(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 2)
+	s.isWorkStoreReadOnly = true
+	assert.Contains(t, s.runJob(paused).Reason, "read-only file system")
+	assert.Empty(t, s.provider.usedIDs)
+}
+
+// pauseAtCap cuts the cheapest link of a job that can afford no other.
+func pauseAtCap(t *testing.T) *scenario {
+	s := newScenario(t, 50*units.GB, 1.05)
+	s.startJob(10 * time.Second)
+	s.linkFactors[cheapestLink] = 0
+	job := s.requireEnd(paused)
+	assert.Contains(t, job.Reason, "is unreachable, and the cheapest completion does not fit")
+	assert.Less(t, job.SpentNanodollars, job.MaxCostNanodollars/2)
+	assert.Greater(t, job.RequiredCostNanodollars, job.MaxCostNanodollars)
+	return s
+}
+
+func TestCutCheapestLinkPausesUntilTheCapIsRaised(t *testing.T) {
+	s := pauseAtCap(t)
+	require.NoError(t, s.machine.ResumeJob(s.id, &s.jobs[s.id].RequiredCostNanodollars))
+	assert.Equal(t, s.requireEnd(done).BytesTotal, s.data.sentBytes)
+}
+
+func TestCancelOfAPausedJobRemovesStagedData(t *testing.T) {
+	s := pauseAtCap(t)
+	require.NoError(t, s.machine.CancelJob(s.id))
+	assert.Equal(t, "canceled on request", s.requireEnd(canceled).Reason)
+	assert.EqualValues(t, allDestinations, s.data.finishedMask)
+	require.NoError(t, s.machine.CancelJob(s.id))
+}
+
+func TestShortCutDoesNotPause(t *testing.T) {
+	s := newScenario(t, 50*units.GB, 1.05)
+	s.startJob(10 * time.Second)
+	s.linkFactors[cheapestLink] = 0
+	s.runFor(4 * time.Second)
+	clear(s.linkFactors)
+	s.requireEnd(done)
+}
+
+func TestCutLinkIsAvoidedAndRetried(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 10)
+	s.startJob(5 * time.Second)
+	s.linkFactors[cheapestLink] = 0
+	s.runFor(8 * time.Second)
+	sender := s.provider.listRunning("source")[0].getLink("cheap")
+	deliveredBytes := sender.DeliveredBytes
+	for _, route := range s.jobs[s.id].Plan.Routes {
+		for _, link := range route.Links {
+			assert.NotEqual(t, cheapestLink, profile.LinkKey{Src: link.Src, Dst: link.Dst})
+		}
+	}
+	clear(s.linkFactors)
+	s.requireEnd(done)
+	assert.Greater(t, sender.DeliveredBytes, deliveredBytes)
+}
+
+func TestListingRentsARelayAroundACutLink(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 3)
+	s.linkFactors[profile.LinkKey{Src: "source", Dst: "east"}], s.linkFactors[profile.LinkKey{Src: "west", Dst: "source"}] = 0, 0
+	s.runJob(done)
+}
+
+func TestUnreachableDestinationPauses(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"listing": 0, "copying": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, 100*units.GB, 10)
+			s.startJob(delay)
+			for _, region := range s.profile.Regions {
+				s.linkFactors[profile.LinkKey{Src: region.Name, Dst: "west"}] = 0
+			}
+			job := s.requireEnd(paused)
+			assert.Contains(t, job.Reason, "unreachable")
+			assert.Less(t, job.ElapsedSeconds, 40.0, "virtual seconds")
+			clear(s.linkFactors)
+			require.NoError(t, s.machine.ResumeJob(s.id, nil))
+			s.requireEnd(done)
+		})
+	}
+}
+
+func TestSlowLinkIsReplannedWithoutOscillation(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 10)
+	s.startJob(5 * time.Second)
+	s.linkFactors[profile.LinkKey{Src: "source", Dst: "fast"}] = 0.1
+	s.runFor(6 * time.Second)
+	assert.Contains(t, s.formatEvents(), "delivers only 0.6 Gbps per VM")
+	s.requireEnd(done)
+	assert.LessOrEqual(t, s.countEvents("replanned"), 4)
+}
+
+func TestSlowHostsFinishUnderTheCapWithNoSlowLink(t *testing.T) {
+	s := newScenario(t, 30*units.GB, 1.2)
+	s.hostRate = 1
+	s.runJob(done)
+	assert.Zero(t, s.countEvents("link_slow"))
+}
+
+func TestMissedFloorIsReported(t *testing.T) {
+	s := newScenario(t, 50*units.GB, 10)
+	s.spec.MinGbps, s.hostRate = 30, 10
+	assert.Contains(t, s.runJob(done).Reason, "can no longer be met")
+}
+
+func TestRealizedSavingsBuySpeed(t *testing.T) {
+	s := newScenario(t, 200*units.GB, 1.04)
+	s.data.compressionRatio = 0.7
+	job := s.runJob(done)
+	assert.Greater(t, job.Plan.ThroughputGbps, 1.5*job.AdmittedPlan.ThroughputGbps)
+}
+
+func TestWorseCompressionIsReplannedToFit(t *testing.T) {
+	s := newScenario(t, 200*units.GB, 0.68)
+	s.data.compressionBound, s.data.compressionRatio = 0.5, 0.6
+	job := s.runJob(done)
+	assert.Less(t, job.Plan.ThroughputGbps, job.AdmittedPlan.ThroughputGbps)
+}
+
+func TestFailingRelayRegionIsAvoided(t *testing.T) {
+	for _, err := range []error{provision.ErrNoCapacity, errors.New("invalid image")} {
+		t.Run(err.Error(), func(t *testing.T) {
+			s := newScenario(t, 50*units.GB, 10)
+			s.provider.startErrors["fast"] = err
+			assert.NotContains(t, s.runJob(done).Plan.Vms, "fast")
+		})
+	}
+}
+
+func TestFailingDestinationRegionPauses(t *testing.T) {
+	for expected, err := range map[string]error{"waiting for a VM in east": provision.ErrNoCapacity, "invalid image": errors.New("invalid image")} {
+		t.Run(expected, func(t *testing.T) {
+			s := newScenario(t, 50*units.GB, 10)
+			s.provider.startErrors["east"] = err
+			assert.Contains(t, s.runJob(paused).Reason, expected)
+		})
+	}
+}

@@ -1,0 +1,286 @@
+package machine_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	running  = hopcopyv1.JobState_JOB_STATE_RUNNING
+	paused   = hopcopyv1.JobState_JOB_STATE_PAUSED
+	done     = hopcopyv1.JobState_JOB_STATE_DONE
+	failed   = hopcopyv1.JobState_JOB_STATE_FAILED
+	refused  = hopcopyv1.JobState_JOB_STATE_REFUSED
+	canceled = hopcopyv1.JobState_JOB_STATE_CANCELED
+
+	// mainJobBytes takes about a minute on the fastest plan.
+	mainJobBytes = 280 * units.GB
+)
+
+// computeCap returns factor times the cost of the cheapest plan: three links at $0.04 and four VMs at 3 Gbps.
+func computeCap(size units.Bytes, factor float64) units.Money {
+	return units.RoundUpUSD(factor * size.Gigabytes() * (3*0.04 + 4*1.5*8/3/3600))
+}
+
+// scenario is a simulator with one job.
+type scenario struct {
+	*simulator
+	data *dataset
+	spec *hopcopyv1.JobSpec
+	id   string
+}
+
+func newScenario(t *testing.T, size units.Bytes, capFactor float64) *scenario {
+	t.Parallel()
+	s := &scenario{simulator: newSimulator(t, 1, buildProfile(nil))}
+	s.data, s.spec = s.addDataset(size, 200, computeCap(size, capFactor))
+	return s
+}
+
+// startJob submits the job and runs it for duration.
+func (s *scenario) startJob(duration time.Duration) {
+	s.id = s.submitJob(s.spec)
+	s.runFor(duration)
+}
+
+func (s *scenario) requireEnd(expected hopcopyv1.JobState) *hopcopyv1.Job {
+	s.t.Helper()
+	job := s.waitForJob(s.id)
+	s.check(job.State == expected, "the job is %v, expected %v", job.State, expected)
+	s.t.Logf("%v after %.2f s (planned %.2f s): spent %v, billed %v, cap %v\n%s", job.State, job.ElapsedSeconds, job.AdmittedPlan.GetDurationSeconds(),
+		units.Money(job.SpentNanodollars), units.Money(s.provider.computeBill(s.id)), units.Money(job.MaxCostNanodollars), s.formatEvents())
+	return job
+}
+
+func (s *scenario) runJob(expected hopcopyv1.JobState) *hopcopyv1.Job {
+	s.t.Helper()
+	s.startJob(0)
+	return s.requireEnd(expected)
+}
+
+func TestJobRunsAtThePlannedRateAndCost(t *testing.T) {
+	for name, capFactor := range map[string]float64{"binding cap": 1.2, "loose cap": 10} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, mainJobBytes, capFactor)
+			s.data, s.spec = s.addDataset(mainJobBytes, 2000, computeCap(mainJobBytes, capFactor))
+			job := s.runJob(done)
+			assert.Less(t, job.ElapsedSeconds, job.AdmittedPlan.DurationSeconds+2, "virtual seconds")
+			assert.InEpsilon(t, s.provider.computeBill(s.id), job.SpentNanodollars, 0.0005)
+			assert.Equal(t, job.BytesTotal, s.data.sentBytes)
+			assert.Empty(t, s.provider.running)
+			assert.LessOrEqual(t, len(s.records), 3, "segments and gateways are compacted away")
+		})
+	}
+}
+
+func TestSmallJobFinishesWithFivePercentSlack(t *testing.T) {
+	s := newScenario(t, 2*units.GB, 1.05)
+	s.profile = s.profile.Scale(0.1)
+	s.electLeader()
+	s.runJob(done)
+}
+
+func TestRelayGetsNoLocationsAndNoKey(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 2)
+	s.startJob(2 * time.Second)
+	relay := s.provider.listRunning("cheap")[0].assignment
+	assert.Nil(t, relay.Spec)
+	assert.Empty(t, relay.JobKey)
+	assert.Len(t, s.provider.listRunning("east")[0].assignment.JobKey, 32)
+}
+
+func TestRepeatedCopySendsNoPayload(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 2)
+	first := s.runJob(done)
+	second := s.runJob(done)
+	assert.NotEqual(t, first.Id, second.Id)
+	assert.Equal(t, first.BytesTotal, s.data.sentBytes)
+	assert.Less(t, second.SpentNanodollars, first.SpentNanodollars/100)
+}
+
+func TestLowCapIsRefusedWithACapThatIsAccepted(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 0.9)
+	job := s.runJob(refused)
+	assert.Zero(t, s.data.sentBytes)
+	s.spec.MaxCostNanodollars = &job.RequiredCostNanodollars
+	s.runJob(done)
+}
+
+func TestCapBelowTheListingCostIsRefusedWithoutSpend(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 0)
+	s.startJob(0)
+	job := s.jobs[s.id]
+	assert.Equal(t, refused, job.State)
+	assert.Positive(t, job.RequiredCostNanodollars)
+	assert.Zero(t, job.SpentNanodollars)
+}
+
+func TestFloorAloneGetsACap(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 0)
+	s.spec.MaxCostNanodollars, s.spec.MinGbps = nil, 20
+	job := s.runJob(done)
+	assert.InEpsilon(t, job.AdmittedPlan.CostNanodollars, job.MaxCostNanodollars, 0.1)
+	assert.LessOrEqual(t, job.ElapsedSeconds, 40.0, "virtual seconds")
+	assert.Empty(t, job.Reason)
+}
+
+func TestInfeasibleFloorIsRefused(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 10)
+	s.spec.MinGbps = 100
+	assert.InDelta(t, 40, s.runJob(refused).MaxThroughputGbps, 0.5)
+}
+
+func TestDryRunQuotesWithoutCopying(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 2)
+	s.spec.DryRun = true
+	assert.NotEmpty(t, s.runJob(done).Plan.Routes)
+	assert.Zero(t, s.data.sentBytes)
+	assert.Zero(t, s.data.finishedMask)
+}
+
+func TestSubmitIsIdempotentAndExclusive(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 2)
+	var err error
+	s.id, err = s.machine.SubmitJob(s.spec, "request-1")
+	require.NoError(t, err)
+	s.runFor(time.Second)
+
+	other := proto.CloneOf(s.spec)
+	slices.Reverse(other.Destinations)
+	*other.MaxCostNanodollars *= 2
+	assert.Equal(t, s.id, s.submitJob(other))
+	assert.Equal(t, other.GetMaxCostNanodollars(), s.jobs[s.id].MaxCostNanodollars)
+	assert.Equal(t, "east", s.jobs[s.id].Destinations[0].Region)
+	require.ErrorIs(t, s.machine.ResumeJob(s.id, new(int64(1))), machine.ErrConflict)
+
+	other.Destinations = []*hopcopyv1.Location{{Region: "east", Url: s.spec.Destinations[0].Url + "/nested"}}
+	_, err = s.machine.SubmitJob(other, "")
+	require.ErrorIs(t, err, machine.ErrConflict)
+
+	s.requireEnd(done)
+	id, err := s.machine.SubmitJob(s.spec, "request-1")
+	require.NoError(t, err)
+	assert.Equal(t, s.id, id)
+	require.ErrorIs(t, s.machine.PauseJob(s.id), machine.ErrConflict)
+	require.ErrorIs(t, s.machine.PauseJob("missing"), machine.ErrNotFound)
+}
+
+func TestListingMayOutlastManyLeases(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 2)
+	s.data.segmentsPerStep = 0.1
+	assert.Greater(t, s.runJob(done).ElapsedSeconds, 5*8.0)
+	assert.Zero(t, s.countEvents("gateway_lost"))
+}
+
+func TestPausedJobCostsNothingAndResumes(t *testing.T) {
+	s := newScenario(t, 50*units.GB, 1.1)
+	s.startJob(5 * time.Second)
+	require.NoError(t, s.machine.PauseJob(s.id))
+	job := s.requireEnd(paused)
+	assert.Empty(t, s.provider.running)
+	for range 3 {
+		s.runFor(time.Second)
+		s.killAllProcesses(time.Second)
+		assert.Equal(t, job.SpentNanodollars, s.requireEnd(paused).SpentNanodollars)
+	}
+	assert.Equal(t, s.id, s.submitJob(s.spec))
+	assert.Equal(t, s.requireEnd(done).BytesTotal, s.data.sentBytes)
+}
+
+func TestSuspendedJobKeepsItsStateAndForfeitsNothing(t *testing.T) {
+	s := newScenario(t, 50*units.GB, 2)
+	s.startJob(3 * time.Second)
+	s.machine.SetSuspended(true)
+	s.runFor(time.Second)
+	assert.Empty(t, s.provider.running)
+	assert.Equal(t, running, s.jobs[s.id].State)
+	s.killLeader(time.Minute)
+	assert.InEpsilon(t, s.requireEnd(done).SpentNanodollars, s.provider.computeBill(s.id), 0.001)
+}
+
+func TestFailedObjectsFailTheJobAfterAllOthers(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 2)
+	s.data.objects[3].isUnreadable, s.data.objects[195].isUnreadable, s.data.objects[199].isSentinel = true, true, true
+	job := s.runJob(failed)
+	assert.Equal(t, `2 of 200 objects failed; the first is "bad\xff": permission denied`, job.Reason)
+	assert.EqualValues(t, 197, job.Destinations[1].ObjectsVerified)
+	assert.EqualValues(t, allDestinations, s.data.finishedMask)
+	assert.Zero(t, s.data.completedMask)
+}
+
+func TestSentinelIsPublishedLast(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 2)
+	s.data.objects[199].isSentinel = true
+	s.runJob(done)
+}
+
+func TestLostReceiptStartsAnotherPass(t *testing.T) {
+	s := newScenario(t, 20*units.GB, 2)
+	s.startJob(0)
+	s.runUntil(func() bool { return s.data.objects[199].isVerified })
+	s.data.objects[199].isVerified = false
+	job := s.requireEnd(done)
+	assert.EqualValues(t, 2, job.Pass)
+	assert.Equal(t, job.BytesTotal, s.data.sentBytes)
+}
+
+func TestStoreFaultsEndTheJobWithTheirCause(t *testing.T) {
+	for outcome, expected := range map[hopcopyv1.TaskOutcome]hopcopyv1.JobState{
+		hopcopyv1.TaskOutcome_TASK_OUTCOME_STORE_UNAVAILABLE: paused,
+		hopcopyv1.TaskOutcome_TASK_OUTCOME_INTERRUPTED:       paused,
+		hopcopyv1.TaskOutcome_TASK_OUTCOME_STATE_LOST:        failed,
+		hopcopyv1.TaskOutcome_TASK_OUTCOME_FATAL:             failed,
+	} {
+		t.Run(outcome.String(), func(t *testing.T) {
+			s := newScenario(t, mainJobBytes, 3)
+			s.data.segmentOutcome = outcome
+			assert.Contains(t, s.runJob(expected).Reason, "injected store fault")
+		})
+	}
+}
+
+func TestBuffersHoldTheLargestChunk(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 2)
+	s.data.maxChunkBytes = int64(512 * units.MiB)
+	s.startJob(3 * time.Second)
+	require.NotEmpty(t, s.provider.running)
+	for _, g := range s.provider.running {
+		assert.GreaterOrEqual(t, g.assignment.BufferBytes, 4*s.data.maxChunkBytes)
+	}
+}
+
+func TestConcurrentJobsShareRegionLimits(t *testing.T) {
+	s := newScenario(t, 50*units.GB, 10)
+	s.startJob(2 * time.Second)
+	_, spec := s.addDataset(20*units.GB, 50, computeCap(20*units.GB, 10))
+	secondID := s.submitJob(spec)
+	s.runFor(time.Second)
+	assert.Contains(t, s.jobs[secondID].Reason, "waiting for a VM in ")
+	assert.Zero(t, s.jobs[secondID].SpentNanodollars)
+	s.requireEnd(done)
+	s.id = secondID
+	s.requireEnd(done)
+	assert.Zero(t, s.provider.overLimitCount)
+}
+
+func TestFinishedJobIsCollectedAfterTheRetentionPeriod(t *testing.T) {
+	s := newScenario(t, units.GB, 2)
+	s.runJob(done)
+	s.now = s.now.Add(29 * 24 * time.Hour)
+	s.runFor(time.Second)
+	require.Contains(t, s.jobs, s.id)
+	s.now = s.now.Add(24 * time.Hour)
+	s.runFor(time.Second)
+	s.electLeader()
+	assert.Empty(t, s.jobs)
+	assert.Empty(t, s.marks)
+}
