@@ -92,7 +92,6 @@ func (c *completion) commitUpload(ctx context.Context) error {
 	if err := errors.Join(os.Chmod(c.stagedPath, selectMode(source)|stagingMode), setModTime(unix.AT_FDCWD, c.stagedPath, source)); err != nil {
 		return err
 	}
-	// A killed writer may have recorded a part without syncing it.
 	if err := c.writer.syncer.syncPaths(ctx, c.stagedPath); err != nil {
 		return err
 	}

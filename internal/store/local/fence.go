@@ -9,6 +9,8 @@ import (
 	"os"
 	"path"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -68,7 +70,21 @@ func (s *Store) FinishJob(_ context.Context, jobID string) error {
 	if err := s.fenceDirectory(locateJob(jobID), locateJobTombstone(jobID)); err != nil {
 		return classifyError(err)
 	}
-	return classifyError(s.removeStaleTemporaryFiles())
+	return classifyError(errors.Join(s.removeStaleTemporaryFiles(), s.syncInterruptedCommits()))
+}
+
+// syncInterruptedCommits syncs the names that a writer published just before it was killed. The job found those
+// objects in place and did not write them again, and no record says which directories hold them.
+func (s *Store) syncInterruptedCommits() error {
+	fd, err := s.openDirectory("", false)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	if err := s.syncFileSystem(fd); !errors.Is(err, errors.ErrUnsupported) {
+		return wrapPathError("syncfs", s.root, err)
+	}
+	return nil
 }
 
 func (s *Store) enforceTombstones(jobID, gatewayID string) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"sync"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -27,6 +28,10 @@ type statBatch struct {
 	done    chan struct{}
 }
 
+var entryPool = sync.Pool{New: func() any { return new([statBatchSize]listEntry) }}
+
+func allocateEntries() []listEntry { return entryPool.Get().(*[statBatchSize]listEntry)[:0] }
+
 // List implements store.Store as a pipeline: a walker produces keys in byte order, batches of keys are described
 // in parallel, and the caller's goroutine yields the batches in order.
 func (s *Store) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
@@ -47,6 +52,7 @@ func (s *Store) List(ctx context.Context, startAfter string) iter.Seq2[store.Obj
 			if <-batch.done; !yieldEntries(batch.entries, yield) {
 				return
 			}
+			entryPool.Put((*[statBatchSize]listEntry)(batch.entries[:statBatchSize]))
 		}
 		if walkErr != nil {
 			yield(store.Object{}, classifyError(walkErr))
@@ -76,10 +82,10 @@ func yieldEntries(entries []listEntry, yield func(store.Object, error) bool) boo
 }
 
 func (s *Store) produceBatches(ctx context.Context, startAfter string, batches chan<- statBatch) error {
-	entries := make([]listEntry, 0, statBatchSize)
+	entries := allocateEntries()
 	flushEntries := func() error {
 		batch := statBatch{entries: entries, done: make(chan struct{})}
-		entries = make([]listEntry, 0, statBatchSize)
+		entries = allocateEntries()
 		select {
 		case batches <- batch:
 			go s.describeBatch(batch)

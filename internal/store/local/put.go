@@ -28,7 +28,7 @@ type objectBatch struct {
 	results   []store.PutResult
 }
 
-// PutObjects stages, syncs, verifies, renames and syncs again.
+// PutObjects stages, syncs, verifies, publishes and syncs again.
 func (w *Writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([]store.PutResult, error) {
 	batch := objectBatch{writer: w, objects: objects, results: make([]store.PutResult, len(objects))}
 	select {
@@ -180,11 +180,23 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 	if err != nil {
 		return err
 	}
-	if err := unix.Renameat(unix.AT_FDCWD, path, parentFD, name); err != nil {
+	if err := moveFile(path, parentFD, name); err != nil {
 		return err
 	}
 	b.results[index].Version = readPublishedVersion(parentFD, name, status)
 	return nil
+}
+
+// moveFile atomically gives a staged file its name. A new name is linked, because Linux serializes all renames
+// between directories of one file system. Only an existing name needs a rename.
+func moveFile(stagedPath string, parentFD int, name string) error {
+	err := unix.Linkat(unix.AT_FDCWD, stagedPath, parentFD, name, 0)
+	if hasErrno(err, unix.EEXIST) {
+		return unix.Renameat(unix.AT_FDCWD, stagedPath, parentFD, name)
+	} else if err != nil {
+		return err
+	}
+	return unix.Unlink(stagedPath)
 }
 
 // verifyStaged reads a staged file back, compares it with the content whose checksum stageObject verified,

@@ -11,9 +11,9 @@
 //
 // Four invariants determine the order of writes:
 //
-//  1. A file is renamed to its key only after its content is synced and verified.
+//  1. A file is moved to its key only after its content is synced and verified.
 //  2. A call returns only after all that it reports is synced.
-//  3. Every published file leaves the writer's directory by a rename, so removing that directory fences the writer.
+//  3. Every published file is moved out of the writer's directory, so removing that directory fences the writer.
 //  4. The parts of an upload are removed only after the published object is synced.
 package local
 
@@ -29,8 +29,12 @@ import (
 type Store struct {
 	root     string
 	syncMode SyncMode
+	// runLimitBytes is maxRunBytes, except in tests.
+	runLimitBytes int
 	// syncPath makes a file's content or a directory's entries durable. Crash tests replace it.
 	syncPath func(path string) error
+	// syncFileSystem makes all writes to the file system of fd durable. Tests replace it.
+	syncFileSystem func(fd int) error
 }
 
 var _ store.Store = (*Store)(nil)
@@ -44,7 +48,13 @@ func Open(root string, syncMode SyncMode) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("resolve directory %q: %w", root, err)
 	}
-	return &Store{root: absoluteRoot, syncMode: syncMode, syncPath: syncPath}, nil
+	return &Store{
+		root:           absoluteRoot,
+		syncMode:       syncMode,
+		runLimitBytes:  maxRunBytes,
+		syncPath:       syncPath,
+		syncFileSystem: syncFileSystem,
+	}, nil
 }
 
 // Close implements store.Store.

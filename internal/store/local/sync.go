@@ -20,7 +20,7 @@ const (
 	// SyncHedged is the default. It syncs a few files with fsync and many with one syncfs. Because syncfs also waits
 	// for other programs' writes, fsync calls start when it is slow, and the first method to finish ends the wait.
 	SyncHedged SyncMode = iota
-	// SyncFiles uses only fsync, so it never flushes other programs' writes. It is off because it is several times
+	// SyncFiles commits with fsync only, so it does not flush other programs' writes. It is off because it is several times
 	// slower for small files. Use it on a file system whose syncfs is not durable, such as a FUSE mount.
 	SyncFiles
 	// SyncFileSystem uses only syncfs, which takes the fewest system calls. It is off because every commit then waits
@@ -177,7 +177,7 @@ func (s *syncer) syncAllPaths() error {
 	if err != nil {
 		return err
 	}
-	controlErr := descriptor.Control(func(fd uintptr) { err = syncFileSystem(int(fd)) })
+	controlErr := descriptor.Control(func(fd uintptr) { err = s.store.syncFileSystem(int(fd)) })
 	return errors.Join(controlErr, err)
 }
 

@@ -38,8 +38,7 @@ func (w *Writer) classifyUploadError(upload store.Upload, err, ifRemoved error) 
 	return w.classifyError(err)
 }
 
-// PutPart writes the content and its record, and syncs both at once. After a power loss, a record may therefore
-// describe bytes that were lost, which CompleteUpload detects.
+// PutPart syncs the content before it appends the record, so ListParts returns only durable content.
 func (w *Writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, content []byte) error {
 	directory, err := w.locateUpload(upload)
 	if err != nil {
@@ -48,9 +47,15 @@ func (w *Writer) PutPart(ctx context.Context, upload store.Upload, part store.Pa
 	if err := upload.ValidatePart(part, len(content)); err != nil {
 		return err
 	}
-	err = w.stagePart(ctx, directory, part, content)
+	err = w.stageContent(ctx, directory, part, content)
 	if err == nil {
-		err = w.syncer.syncPaths(ctx, directory+dataSuffix, directory+w.logSuffix, directory, w.jobDirectory)
+		err = w.syncer.syncPaths(ctx, directory+dataSuffix, directory, w.jobDirectory)
+	}
+	if err == nil {
+		err = w.logPart(ctx, directory, part)
+	}
+	if err == nil {
+		err = w.syncer.syncPaths(ctx, directory+w.logSuffix, directory)
 	}
 	return w.classifyUploadError(upload, err, nil)
 }
@@ -62,10 +67,17 @@ func (w *Writer) RecordPart(ctx context.Context, upload store.Upload, part store
 	if err != nil {
 		return err
 	}
-	return w.classifyUploadError(upload, w.stagePart(ctx, directory, part, nil), nil)
+	if err = w.stageContent(ctx, directory, part, nil); err == nil {
+		err = w.logPart(ctx, directory, part)
+	}
+	return w.classifyUploadError(upload, err, nil)
 }
 
-func (w *Writer) stagePart(ctx context.Context, directory string, part store.Part, content []byte) error {
+func (w *Writer) logPart(ctx context.Context, directory string, part store.Part) error {
+	return w.ioSlots.runWithSlot(ctx, func() error { return appendPartRecord(directory+w.logSuffix, part) })
+}
+
+func (w *Writer) stageContent(ctx context.Context, directory string, part store.Part, content []byte) error {
 	return w.ioSlots.runWithSlot(ctx, func() error {
 		if err := w.CheckFence(); err != nil {
 			return err
@@ -73,10 +85,7 @@ func (w *Writer) stagePart(ctx context.Context, directory string, part store.Par
 		if err := ignoreExisting(os.Mkdir(directory, directoryMode)); err != nil {
 			return err
 		}
-		if err := writePart(directory+dataSuffix, part, content); err != nil {
-			return wrapPathError("write part to", directory, err)
-		}
-		return appendPartRecord(directory+w.logSuffix, part)
+		return wrapPathError("write part to", directory, writePart(directory+dataSuffix, part, content))
 	})
 }
 

@@ -17,9 +17,9 @@ const (
 	readDirectoryBatchSize = 1024
 	// In each directory, the walker looks ahead by at most lookaheadKeys keys or prefetchDirectories subdirectories.
 	lookaheadKeys       = 1024
-	prefetchDirectories = 16
+	prefetchDirectories = 64
 	// maxPrefetchEntries bounds the memory of a prefetch. A larger directory is read when the walk reaches it.
-	maxPrefetchEntries = 8192
+	maxPrefetchEntries = 4096
 )
 
 var errEntryLimit = errors.New("directory exceeds the entry limit")
@@ -54,7 +54,7 @@ func (s *Store) walkKeys(ctx context.Context, prefix, startAfter string, visitKe
 
 func (w *walker) visitChildren(ctx context.Context, prefix string, listing *directoryListing) error {
 	var (
-		keys         []string
+		keys         = make([]string, 0, min(listing.entryCount, lookaheadKeys))
 		prefetches   []<-chan *directoryListing
 		previousName string
 	)
@@ -89,6 +89,7 @@ func (w *walker) visitChildren(ctx context.Context, prefix string, listing *dire
 
 func (w *walker) visitDirectory(ctx context.Context, prefix string, listing *directoryListing) error {
 	if errors.Is(listing.err, errEntryLimit) {
+		listing.names.close()
 		listing = w.readDirectory(ctx, prefix, math.MaxInt)
 	}
 	defer listing.names.close()
@@ -122,7 +123,7 @@ func (w *walker) prefetchDirectory(ctx context.Context, prefix string) <-chan *d
 }
 
 func (w *walker) readDirectory(ctx context.Context, prefix string, maxEntries int) *directoryListing {
-	listing := &directoryListing{names: nameSorter{runLimitBytes: maxRunBytes}}
+	listing := &directoryListing{names: nameSorter{runLimitBytes: w.store.runLimitBytes}}
 	listing.err = w.readNames(ctx, prefix, maxEntries, listing)
 	return listing
 }

@@ -122,7 +122,7 @@ func setModTime(directoryFD int, name string, source store.Object) error {
 	return unix.UtimesNanoAt(directoryFD, name, []unix.Timespec{modTime, modTime}, unix.AT_SYMLINK_NOFOLLOW)
 }
 
-// readPublishedVersion returns the version of a file after its rename, which changed its ctime. All other fields come
+// readPublishedVersion returns the version of a file after its publication, which changed its ctime. All other fields come
 // from the verified status, so a file that was replaced or modified in the meantime never matches the result.
 func readPublishedVersion(parentFD int, name string, verified unix.Stat_t) store.Version {
 	var published unix.Stat_t

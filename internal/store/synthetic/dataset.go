@@ -2,7 +2,6 @@ package synthetic
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -57,8 +56,8 @@ func parseDataset(rawQuery string) (*dataset, error) {
 	}
 	d := &dataset{medianSize: 4 * units.KiB, spread: 2 << fractionBits, largeSize: units.GiB}
 	for name, values := range query {
-		if err := d.setParameter(name, strings.Join(values, ",")); err != nil || len(values) > 1 {
-			return nil, fmt.Errorf("invalid parameter %s=%q: %w", name, values, cmp.Or(err, errors.New("expected one value")))
+		if err := d.setParameter(name, strings.Join(values, ",")); err != nil {
+			return nil, fmt.Errorf("invalid parameter %s=%q: %w", name, values, err)
 		}
 	}
 	switch {

@@ -1,0 +1,99 @@
+// Package storetest checks a back end against the contract of store.Store.
+package storetest
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// Config describes a back end.
+type Config struct {
+	// OpenStore returns a new empty store, which the suite closes.
+	OpenStore func(t *testing.T) store.Store
+	// PartSize is the smallest part size that the store accepts.
+	PartSize units.Bytes
+	// FixedDataset is set for a store that accepts only certain objects: in key order, one of 8 parts and at least
+	// two smaller ones that are not empty. The suite then skips the tests that need other keys.
+	FixedDataset []store.WholeObject
+}
+
+func generateDataset(partSize units.Bytes) []store.WholeObject {
+	var objects []store.WholeObject
+	for size := range units.Bytes(40) {
+		objects = append(objects, GenerateObject(fmt.Sprintf("small/%d/%02d", size/10, size), size))
+	}
+	return append(objects, GenerateObject("whole-part", partSize), GenerateObject("z/large", 8*partSize-3))
+}
+
+// fixture is an empty store, a writer, and objects to write.
+type fixture struct {
+	store  store.Store
+	writer store.Writer
+	// objects is in key order.
+	objects []store.WholeObject
+	large   Multipart
+}
+
+const firstGatewayID = "gateway-1"
+
+var allParts = []int{0, 1, 2, 3, 4, 5, 6, 7}
+
+// RunSuite runs every conformance test as a subtest.
+func RunSuite(t *testing.T, config Config) {
+	for _, test := range []struct {
+		name             string
+		run              func(*testing.T, fixture)
+		usesArbitraryKey bool
+	}{
+		{"PublishedObjectsAreListedAndRead", testPublishedObjects, false},
+		{"CorruptObjectIsNotPublished", testCorruptObject, false},
+		{"ConcurrentDuplicateWritesSucceed", testConcurrentDuplicates, false},
+		{"ReplacedObjectFailsPinnedRead", testReplacedObject, true},
+		{"UnusualKeysArePreserved", testUnusualKeys, true},
+		{"ListingIsInByteOrder", testByteOrder, true},
+		{"ConflictingKeysAreCopiedOrFailByName", testConflictingKeys, true},
+		{"PartsFromSeveralWritersAreCombined", testSharedUpload, false},
+		{"DuplicatePartDoesNotReplaceMissingPart", testMissingPart, false},
+		{"CorruptPartIsDiscarded", testCorruptPart, false},
+		{"PartsOfDifferentVersionsAreNotCombined", testUploadIdentity, false},
+		{"MisalignedPartIsRejected", testMisalignedPart, false},
+		{"LatePartDoesNotModifyPublishedObject", testLatePart, false},
+		{"AbortDiscardsParts", testAbortUpload, false},
+		{"FencedWriterPublishesNothing", testFenceWriter, false},
+		{"FinishedJobAdmitsNoWriter", testFinishJob, false},
+		{"MetadataIsStoredApartFromObjects", testMetadata, false},
+		{"OneConcurrentCreateSucceeds", testConcurrentCreate, false},
+	} {
+		if !test.usesArbitraryKey || config.FixedDataset == nil {
+			t.Run(test.name, func(t *testing.T) { test.run(t, newFixture(t, config)) })
+		}
+	}
+}
+
+func newFixture(t *testing.T, config Config) fixture {
+	f := fixture{store: config.OpenStore(t)}
+	t.Cleanup(func() { require.NoError(t, f.store.Close()) })
+	f.writer = OpenWriter(t, f.store, firstGatewayID)
+	dataset := config.FixedDataset
+	if dataset == nil {
+		dataset = generateDataset(config.PartSize)
+	}
+	for _, whole := range dataset {
+		if whole.Source.Size > 7*config.PartSize {
+			f.large = SplitObject(whole, config.PartSize)
+		} else {
+			f.objects = append(f.objects, whole)
+		}
+	}
+	return f
+}
+
+// corruptContent returns a copy of content with one bit inverted.
+func corruptContent(content []byte) []byte {
+	return append([]byte{content[0] ^ 1}, content[1:]...)
+}
