@@ -19,11 +19,11 @@ const (
 )
 
 // zstdWindowSize bounds the history that each of the GOMAXPROCS encoders keeps. See journal/compression.md.
-const zstdWindowSize = 512 << 10
+const zstdWindowSize = 128 << 10
 
 var getZstdEncoder = sync.OnceValue(func() *zstd.Encoder {
 	encoder, err := zstd.NewWriter(nil,
-		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(zstdWindowSize),
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(zstdWindowSize), zstd.WithLowerEncoderMem(true),
 		zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderCRC(false))
 	if err != nil {
 		panic(err) // The options are constant.

@@ -57,7 +57,7 @@ func TestCodecFollowsSpareCPU(t *testing.T) {
 		}
 		return codec
 	}
-	require.Equal(t, CodecZstd, simulateLoad(1, 200*time.Millisecond), "a short burst")
+	require.Equal(t, CodecZstd, simulateLoad(1, utilizationInterval), "a short burst")
 	require.Equal(t, CodecNone, simulateLoad(1, time.Second))
 	compressor.SetRequired(true)
 	require.Equal(t, CodecZstd, simulateLoad(1, time.Second))

@@ -12,14 +12,14 @@ import (
 )
 
 const (
-	utilizationInterval = 100 * time.Millisecond
+	utilizationInterval = 50 * time.Millisecond
 	// Effort falls quickly above highUtilization and rises slowly below lowUtilization.
 	highUtilization = 0.9
 	lowUtilization  = 0.75
-	effortDecrement = 0.25
+	effortDecrement = 0.75
 	effortIncrement = 0.1
 	// Effort beyond CodecZstd absorbs short bursts of load, such as the first window of chunks.
-	maxEffort = float64(CodecZstd) + 2*effortDecrement
+	maxEffort = float64(CodecZstd) + effortDecrement
 )
 
 // A Compressor compresses each chunk with the strongest codec for which the process has spare CPU time.
