@@ -111,18 +111,18 @@ func TestSlowChunkIsNotResent(t *testing.T) {
 	_, unblock := w.blockHandlers("east")
 	w.bufferBytes = 8 * testChunkBytes
 	w.startGateways("source-1", "relay-1", "east-1")
-	var reportCount atomic.Int64
+	var maxReportCount atomic.Int64
+	reportCounts := map[uint64]int64{}
 	w.interceptMessages("east", func(message *hopcopyv1.OverlayMessage) int {
 		for _, holding := range message.GetHoldingReport().GetHoldings() {
-			if holding.GetChunkId() == 0 {
-				reportCount.Add(1)
-			}
+			reportCounts[holding.GetChunkId()]++
+			maxReportCount.Store(max(maxReportCount.Load(), reportCounts[holding.GetChunkId()]))
 		}
 		return 1
 	})
 	w.publishRoutes(newRoute(10, 1, "source>relay>east"))
 	transfer := w.startTransfer("source-1", 1, 20)
-	w.waitUntil("a chunk was overdue three times", func() bool { return reportCount.Load() >= 3 })
+	w.waitUntil("a chunk was overdue three times", func() bool { return maxReportCount.Load() >= 3 })
 	unblock()
 	transfer.requireResults(nil)
 	require.Zero(t, w.nodes["source-1"].Stats().ResentBytes)
