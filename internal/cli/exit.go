@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"connectrpc.com/connect"
+
+	"github.com/hopcopy/hopcopy/internal/cluster"
 )
 
 const (
@@ -36,7 +38,8 @@ func getExitCode(err error) int {
 	if exit, ok := errors.AsType[*exitError](err); ok {
 		return exit.code
 	}
-	if code := connect.CodeOf(err); code == connect.CodeInvalidArgument || code == connect.CodeNotFound {
+	if code := connect.CodeOf(err); code == connect.CodeInvalidArgument || code == connect.CodeNotFound ||
+		errors.Is(err, cluster.ErrInvalidOptions) {
 		return exitUsage
 	}
 	return exitFailed

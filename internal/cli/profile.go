@@ -15,10 +15,17 @@ const (
 	maxScale = 1e6
 )
 
+func (o *globalOptions) validateScale() error {
+	if o.scale >= minScale && o.scale <= maxScale {
+		return nil
+	}
+	return wrapExitCode(exitUsage, fmt.Errorf("--scale is %v, expected %g to %g", o.scale, minScale, maxScale))
+}
+
 // loadProfile returns the profile of --profile, scaled by --scale.
 func (o *globalOptions) loadProfile() (*profile.Profile, error) {
-	if !(o.scale >= minScale && o.scale <= maxScale) {
-		return nil, wrapExitCode(exitUsage, fmt.Errorf("--scale is %v, expected %g to %g", o.scale, minScale, maxScale))
+	if err := o.validateScale(); err != nil {
+		return nil, err
 	}
 	if o.profileDirectory == "" {
 		return profile.Builtin().Scale(o.scale), nil

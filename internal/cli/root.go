@@ -18,6 +18,8 @@ type globalOptions struct {
 	profileDirectory string
 	scale            float64
 	json             bool
+	// coordinatorCount is set by "cluster up" only.
+	coordinatorCount int
 }
 
 // Run executes one command line and returns the process's exit code.
@@ -71,6 +73,11 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newPlanCommand(options),
 		newProfileCommand(options),
+		newDemoCommand(options),
+		newCopyCommand(options),
+		newJobCommand(options),
+		newClusterCommand(options),
+		newGatewayCommand(),
 		newVersionCommand(options),
 	)
 	return root

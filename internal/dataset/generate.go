@@ -55,7 +55,9 @@ func Generate(root string, spec Spec) error {
 		sampleIndex := sampleIndexes.Uint64()
 		format := chooseFormat(spec.Content, index, size)
 		path := filepath.Join(root, fmt.Sprintf("lane%d/sample%05d/tile%07d.%s", sampleIndex%8, sampleIndex, index, format.extension))
-		group.Go(func() error { return writeFile(path, io.LimitReader(newContentReader(format, spec.Seed, index), int64(size))) })
+		group.Go(func() error {
+			return writeFile(path, io.LimitReader(newContentReader(format, spec.Seed, index), int64(size)))
+		})
 	}
 	return group.Wait()
 }

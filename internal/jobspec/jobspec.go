@@ -2,8 +2,10 @@
 package jobspec
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +15,8 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/quote"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
 )
 
 // ParseLocation parses REGION=PATH or REGION=URL. It makes a path absolute and resolves its symbolic links,
@@ -22,18 +26,16 @@ func ParseLocation(text string) (*hopcopyv1.Location, error) {
 	if region == "" || url == "" || !utf8.ValidString(text) {
 		return nil, fmt.Errorf("invalid location %q: expected REGION=PATH or REGION=URL, such as aws:us-east-1=/data/run42", text)
 	}
-	if !IsDirectory(url) {
+	path, isDirectory := backend.GetDirectory(url)
+	if !isDirectory {
 		return &hopcopyv1.Location{Region: region, Url: strings.TrimSuffix(url, "/")}, nil
 	}
-	path, err := ResolvePath(url)
+	resolved, err := ResolvePath(path)
 	if err != nil {
 		return nil, fmt.Errorf("invalid location %q: %w", text, err)
 	}
-	return &hopcopyv1.Location{Region: region, Url: path}, nil
+	return &hopcopyv1.Location{Region: region, Url: strings.Replace(url, path, resolved, 1)}, nil
 }
-
-// IsDirectory reports whether a location's URL is a directory path.
-func IsDirectory(url string) bool { return !strings.Contains(url, "://") }
 
 // ResolvePath returns an absolute path without symbolic links. The last components need not exist.
 func ResolvePath(path string) (string, error) {
@@ -51,6 +53,8 @@ func ResolvePath(path string) (string, error) {
 
 // ContainsLocation reports whether inner is outer or lies below it.
 func ContainsLocation(outer, inner string) bool {
+	outer, _ = backend.GetDirectory(outer)
+	inner, _ = backend.GetDirectory(inner)
 	return strings.HasPrefix(inner+"/", strings.TrimSuffix(outer, "/")+"/")
 }
 
@@ -67,7 +71,7 @@ func Validate(spec *hopcopyv1.JobSpec, cloud *profile.Profile) error {
 		return fmt.Sprintf("destination %q", locations[index].GetUrl())
 	}
 	for innerIndex, inner := range locations {
-		if url := inner.GetUrl(); IsDirectory(url) && (!filepath.IsAbs(url) || filepath.Clean(url) != url) {
+		if path, ok := backend.GetDirectory(inner.GetUrl()); ok && (!filepath.IsAbs(path) || filepath.Clean(path) != path) {
 			return fmt.Errorf("%s is neither a URL nor a clean absolute path", describeLocation(innerIndex))
 		}
 		for outerIndex, outer := range locations {
@@ -79,29 +83,30 @@ func Validate(spec *hopcopyv1.JobSpec, cloud *profile.Profile) error {
 	return nil
 }
 
-// CheckDirectories checks spec's directories on this machine: the source must be readable,
-// and each destination must be a directory or absent.
-func CheckDirectories(spec *hopcopyv1.JobSpec) error {
-	if path := spec.GetSource().GetUrl(); IsDirectory(path) {
-		if err := checkDirectory(path); err != nil {
-			return fmt.Errorf("source is not a readable directory: %w", err)
-		}
+// CheckStores checks spec's locations on this machine: each URL must be supported, a source directory
+// must be readable, and a destination directory must be readable or absent.
+func CheckStores(ctx context.Context, spec *hopcopyv1.JobSpec) error {
+	if err := checkStore(ctx, spec.GetSource()); err != nil {
+		return fmt.Errorf("source: %w", err)
 	}
 	for _, destination := range spec.GetDestinations() {
-		if path := destination.GetUrl(); IsDirectory(path) {
-			if err := checkDirectory(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return fmt.Errorf("destination is not a readable directory: %w", err)
-			}
+		if err := checkStore(ctx, destination); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("destination: %w", err)
 		}
 	}
 	return nil
 }
 
-func checkDirectory(path string) error {
-	// The trailing separator makes the open fail on anything else, instead of blocking on a FIFO.
-	directory, err := os.Open(path + "/")
+func checkStore(ctx context.Context, location *hopcopyv1.Location) (err error) {
+	var opened io.Closer
+	if path, ok := backend.GetDirectory(location.GetUrl()); ok {
+		// The trailing separator makes the open fail on anything else, instead of blocking on a FIFO.
+		opened, err = os.Open(path + "/")
+	} else {
+		opened, err = backend.Open(ctx, location.GetUrl(), store.Options{Region: location.GetRegion()})
+	}
 	if err != nil {
 		return err
 	}
-	return directory.Close()
+	return opened.Close()
 }

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/client"
+	"github.com/hopcopy/hopcopy/internal/cluster"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+func newClusterCommand(options *globalOptions) *cobra.Command {
+	return newGroupCommand("cluster", "Run and inspect the local cloud",
+		newClusterUpCommand(options),
+		&cobra.Command{
+			Use: "status", Short: "List the cluster's processes", Args: cobra.NoArgs,
+			RunE: options.bindCluster(options.printClusterStatus),
+		},
+		newClusterInvoiceCommand(options),
+		newClusterLinkCommand(options),
+		&cobra.Command{
+			Use: "down", Short: "Release all VMs and stop the cluster; unfinished jobs continue at the next start", Args: cobra.NoArgs,
+			RunE: options.bindCluster(func(_ *cobra.Command, local cluster.Cluster) error { return local.Stop() }),
+		},
+		newClusterNodeCommand(options),
+	)
+}
+
+// bindCluster adapts a function of the local cluster to a command's RunE.
+func (o *globalOptions) bindCluster(run func(*cobra.Command, cluster.Cluster) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, _ []string) error {
+		local, _, err := o.locateCluster(command)
+		if err != nil {
+			return err
+		}
+		return run(command, local)
+	}
+}
+
+func newClusterUpCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "up",
+		Short:   "Start the coordinators and the link emulator, or those of them that have exited",
+		Example: "  hopcopy cluster up --scale 0.01 --coordinators 3 --detach",
+		Args:    cobra.NoArgs,
+	}
+	command.Flags().IntVar(&options.coordinatorCount, "coordinators", 0, "`count` of coordinators, 1 or 3 (default 1)")
+	detach := command.Flags().Bool("detach", false, "return once the cluster is ready, and leave it running")
+	command.RunE = options.bindCluster(func(command *cobra.Command, local cluster.Cluster) error {
+		if count := options.coordinatorCount; command.Flags().Changed("coordinators") && count != 1 && count != 3 {
+			return wrapExitCode(exitUsage, fmt.Errorf("--coordinators is %d, expected 1 or 3", count))
+		}
+		err := options.runWithClient(command, cluster.PurposeStayUp, func(jobs *client.Client) error {
+			if _, err := jobs.GetCluster(command.Context(), connect.NewRequest(&hopcopyv1.GetClusterRequest{})); err != nil {
+				return err
+			}
+			return options.printClusterStatus(command, local)
+		})
+		for err == nil && !*detach && local.OutlivesCommands() {
+			select {
+			case <-command.Context().Done():
+				err = command.Context().Err()
+			case <-time.After(statusPollInterval):
+			}
+		}
+		if !*detach && errors.Is(command.Context().Err(), context.Canceled) {
+			return local.Stop()
+		}
+		return err
+	})
+	return command
+}
+
+func newClusterNodeCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "node ID", Short: "Run one process of the local cluster", Args: cobra.ExactArgs(1), Hidden: true}
+	bootstrap := command.Flags().Bool("bootstrap", false, "permit the creation of empty coordinator state")
+	command.RunE = options.bindCluster(func(command *cobra.Command, local cluster.Cluster) error {
+		return local.RunNode(command.Context(), command.Flags().Arg(0), *bootstrap, newLogger(command))
+	})
+	return command
+}
+
+type nodeDocument struct {
+	ID            string `json:"id"`
+	Role          string `json:"role"`
+	Region        string `json:"region"`
+	PID           int32  `json:"pid"`
+	Leader        bool   `json:"leader"`
+	BytesSent     int64  `json:"bytes_sent"`
+	BufferedBytes int64  `json:"buffered_bytes"`
+	JobID         string `json:"job_id,omitempty"`
+	Address       string `json:"address,omitempty"`
+}
+
+func (o *globalOptions) printClusterStatus(command *cobra.Command, local cluster.Cluster) error {
+	nodes, err := local.ListNodes(command.Context())
+	if err != nil {
+		return err
+	}
+	documents := make([]nodeDocument, len(nodes))
+	for index, node := range nodes {
+		documents[index] = nodeDocument{
+			ID: node.GetId(), Role: node.GetRole(), Region: node.GetRegion(), PID: node.GetPid(), Leader: node.GetLeader(),
+			BytesSent: node.GetBytesSent(), BufferedBytes: node.GetBufferedBytes(), JobID: node.GetJobId(), Address: node.GetAddress(),
+		}
+	}
+	return o.printResult(command, map[string]any{"nodes": documents}, func(output io.Writer) {
+		if len(documents) == 0 {
+			fmt.Fprintln(output, "The cluster is not running.")
+			return
+		}
+		fmt.Fprintln(output, "ID\tROLE\tREGION\tPID\tADDRESS\tSENT\tBUFFERED")
+		for _, node := range documents {
+			if node.Leader {
+				node.Role += " (leader)"
+			}
+			fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%v\t%v\n",
+				node.ID, node.Role, node.Region, node.PID, node.Address, units.Bytes(node.BytesSent), units.Bytes(node.BufferedBytes))
+		}
+	})
+}

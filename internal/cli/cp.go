@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/client"
+	"github.com/hopcopy/hopcopy/internal/cluster"
+	"github.com/hopcopy/hopcopy/internal/jobspec"
+)
+
+func newCopyCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cp SOURCE DESTINATION... (--max-cost USD | --min-gbps RATE | --deadline DURATION)",
+		Short: "Copy a dataset to one or more destinations",
+		Long: "Copy the contents of SOURCE into each DESTINATION. A location is REGION=PATH or REGION=URL.\n" +
+			"Only what differs is sent, and nothing at a destination is deleted.\n" +
+			"Running the same command again resumes an unfinished job with its spend intact.",
+		Example: "  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a azure:koreacentral=/mnt/b --max-cost 20\n" +
+			"  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a --deadline 4h --dry-run",
+		Args: cobra.MinimumNArgs(2),
+	}
+	constraints := addConstraintFlags(command)
+	detach := command.Flags().Bool("detach", false, "submit the job to a running cluster and return")
+	dryRun := command.Flags().Bool("dry-run", false, "list, compare and quote without copying")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		spec, err := constraints.buildSpec(command)
+		if err != nil {
+			return err
+		}
+		spec.DryRun = *dryRun
+		locations := make([]*hopcopyv1.Location, len(arguments))
+		for index, argument := range arguments {
+			if locations[index], err = jobspec.ParseLocation(argument); err != nil {
+				return wrapExitCode(exitUsage, err)
+			}
+		}
+		spec.Source, spec.Destinations = locations[0], locations[1:]
+		if err := options.validateLocalJob(command, spec, *detach); err != nil {
+			return wrapExitCode(exitUsage, err)
+		}
+		job, err := options.runJob(command, spec, *detach)
+		if err != nil {
+			return err
+		}
+		return options.printJobOutcome(command, job)
+	}
+	return command
+}
+
+// validateLocalJob rejects bad input before a local cluster is started for it.
+func (o *globalOptions) validateLocalJob(command *cobra.Command, spec *hopcopyv1.JobSpec, detach bool) error {
+	local, options, err := o.locateCluster(command)
+	if err != nil {
+		return err
+	}
+	if detach && !local.OutlivesCommands() {
+		return errors.New("--detach needs a running cluster; start one with 'hopcopy cluster up --detach'")
+	}
+	if jobspec.ContainsLocation(spec.GetSource().GetUrl(), local.Directory) {
+		return fmt.Errorf("state directory %q, which holds the cluster's keys, is inside the source; choose another with --state-dir",
+			local.Directory)
+	}
+	cloud, err := local.LoadProfile(options)
+	if err != nil {
+		return err
+	}
+	if err := jobspec.Validate(spec, cloud); err != nil {
+		return err
+	}
+	return jobspec.CheckStores(command.Context(), spec)
+}
+
+// runJob submits spec and, unless detach is set, follows the job until it stops.
+func (o *globalOptions) runJob(command *cobra.Command, spec *hopcopyv1.JobSpec, detach bool) (job *hopcopyv1.Job, err error) {
+	err = o.runWithClient(command, cluster.PurposeRunJobs, func(jobs *client.Client) error {
+		request := connect.NewRequest(&hopcopyv1.SubmitJobRequest{Spec: spec, RequestId: rand.Text()})
+		response, err := jobs.SubmitJob(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		if job = response.Msg; !detach {
+			job, err = followJob(command, jobs, job)
+		}
+		return err
+	})
+	return job, err
+}

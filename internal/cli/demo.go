@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/cluster"
+	"github.com/hopcopy/hopcopy/internal/dataset"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// demoScale keeps the emulated rates within what two cores can forward.
+	demoScale   = "0.003"
+	demoMaxCost = units.Dollar / 10
+)
+
+var demoDataset = dataset.Spec{Seed: 42, TotalBytes: 400 * units.MB, ObjectCount: 400, Content: dataset.ContentMixed}
+
+func newDemoCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "demo",
+		Short: "Copy a generated dataset through relays to two providers, in a temporary directory",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			root, err := os.MkdirTemp("", "hopcopy-demo-")
+			if err != nil {
+				return err
+			}
+			defer os.RemoveAll(root)
+			options.stateDirectory = filepath.Join(root, "state")
+			if !command.Flags().Changed("scale") {
+				if err := command.Flags().Set("scale", demoScale); err != nil {
+					return err
+				}
+			}
+			return options.runDemo(command, root)
+		},
+	}
+}
+
+func (o *globalOptions) runDemo(command *cobra.Command, root string) error {
+	spec := &hopcopyv1.JobSpec{
+		Source: &hopcopyv1.Location{Region: "aws:us-east-1", Url: filepath.Join(root, "source")},
+		Destinations: []*hopcopyv1.Location{
+			{Region: "gcp:europe-west1", Url: filepath.Join(root, "partner-a")},
+			{Region: "azure:koreacentral", Url: filepath.Join(root, "partner-b")},
+		},
+		MaxCostNanodollars: proto.Int64(int64(demoMaxCost)),
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "Generating %v in %d files\n", demoDataset.TotalBytes, demoDataset.ObjectCount)
+	if err := dataset.Generate(spec.GetSource().GetUrl(), demoDataset); err != nil {
+		return err
+	}
+	job, err := o.runJob(command, spec, false)
+	if err != nil {
+		return err
+	}
+	if err := convertJobStateToError(job); err != nil {
+		return err
+	}
+	for _, destination := range spec.GetDestinations() {
+		if err := dataset.CompareTrees(spec.GetSource().GetUrl(), destination.GetUrl()); err != nil {
+			return err
+		}
+	}
+	invoice, err := cluster.Cluster{Directory: o.stateDirectory}.ReadInvoice(job.GetId())
+	if err != nil {
+		return err
+	}
+	return o.printResult(command, map[string]any{"job": buildJobDocument(job), "invoice": invoice}, func(output io.Writer) {
+		plan := job.GetAdmittedPlan()
+		printRoutes(output, plan)
+		fmt.Fprintln(output, "\n\tPlan\tActual")
+		fmt.Fprintf(output, "Time\t%s\t%s from submit to verified\n", formatSeconds(plan.GetDurationSeconds()), formatSeconds(job.GetElapsedSeconds()))
+		fmt.Fprintf(output, "Bill\t%v\t%v invoiced; the ledger counted %s\n", units.Money(plan.GetCostNanodollars()), units.RoundUpUSD(invoice.TotalUSD), formatSpend(job))
+		fmt.Fprintf(output, "\nAll %d files match the source byte for byte at both destinations.\n", job.GetObjectsTotal())
+	})
+}

@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/client"
+	"github.com/hopcopy/hopcopy/internal/cluster"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+type jobResponse = *connect.Response[hopcopyv1.Job]
+
+// jobAction describes a subcommand that makes one call about one job.
+type jobAction struct {
+	name, summary string
+	purpose       cluster.Purpose
+	// follows makes the command wait while the job is listing or running.
+	follows bool
+	// setsExitCode makes the job's state the command's exit code.
+	setsExitCode bool
+	call         func(ctx context.Context, jobs *client.Client, id string) (jobResponse, error)
+}
+
+func newJobCommand(options *globalOptions) *cobra.Command {
+	getJob := func(ctx context.Context, jobs *client.Client, id string) (jobResponse, error) {
+		return jobs.GetJob(ctx, connect.NewRequest(&hopcopyv1.GetJobRequest{Id: id}))
+	}
+	return newGroupCommand("job", "Inspect and control jobs",
+		newJobListCommand(options),
+		newJobActionCommand(options, &jobAction{name: "status", summary: "Show a job's progress and spend", call: getJob}),
+		newJobActionCommand(options, &jobAction{
+			name: "wait", summary: "Wait until a job ends or pauses",
+			purpose: cluster.PurposeRunJobs, follows: true, setsExitCode: true, call: getJob,
+		}),
+		newJobActionCommand(options, &jobAction{
+			name: "pause", summary: "Finish the chunks in flight and release the job's VMs", follows: true,
+			call: func(ctx context.Context, jobs *client.Client, id string) (jobResponse, error) {
+				return jobs.PauseJob(ctx, connect.NewRequest(&hopcopyv1.JobReference{Id: id}))
+			},
+		}),
+		newJobResumeCommand(options),
+		newJobActionCommand(options, &jobAction{
+			name: "cancel", summary: "End a job and remove its staged data; copied objects stay",
+			purpose: cluster.PurposeRunJobs, follows: true,
+			call: func(ctx context.Context, jobs *client.Client, id string) (jobResponse, error) {
+				return jobs.CancelJob(ctx, connect.NewRequest(&hopcopyv1.JobReference{Id: id}))
+			},
+		}),
+	)
+}
+
+func newJobResumeCommand(options *globalOptions) *cobra.Command {
+	var maxCost moneyFlag
+	action := &jobAction{
+		name: "resume", summary: "Continue a paused job and wait for it", purpose: cluster.PurposeRunJobs, setsExitCode: true,
+		call: func(ctx context.Context, jobs *client.Client, id string) (jobResponse, error) {
+			return jobs.ResumeJob(ctx, connect.NewRequest(&hopcopyv1.ResumeJobRequest{Id: id, MaxCostNanodollars: maxCost.nanodollars}))
+		},
+	}
+	command := newJobActionCommand(options, action)
+	command.Flags().Var(&maxCost, "max-cost", "the new cap on the job's total spend")
+	detach := command.Flags().Bool("detach", false, "return without waiting for the job")
+	command.PreRun = func(*cobra.Command, []string) { action.follows = !*detach }
+	return command
+}
+
+func newJobActionCommand(options *globalOptions, action *jobAction) *cobra.Command {
+	return &cobra.Command{
+		Use:   action.name + " ID",
+		Short: action.summary,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return options.runWithClient(command, action.purpose, func(jobs *client.Client) error {
+				response, err := action.call(command.Context(), jobs, arguments[0])
+				if err != nil {
+					return err
+				}
+				job := response.Msg
+				if action.follows {
+					if job, err = followJob(command, jobs, job); err != nil {
+						return err
+					}
+				}
+				if action.setsExitCode {
+					return options.printJobOutcome(command, job)
+				}
+				return options.printJob(command, job)
+			})
+		},
+	}
+}
+
+func newJobListCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List jobs",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return options.runWithClient(command, cluster.PurposeInspect, func(jobs *client.Client) error {
+				response, err := jobs.ListJobs(command.Context(), connect.NewRequest(&hopcopyv1.ListJobsRequest{}))
+				if err != nil {
+					return err
+				}
+				documents := []jobDocument{}
+				for _, job := range response.Msg.GetJobs() {
+					documents = append(documents, buildJobDocument(job))
+				}
+				return options.printResult(command, map[string]any{"jobs": documents}, func(output io.Writer) {
+					fmt.Fprintln(output, "ID\tSTATE\tSIZE\tSPENT\tCAP\tSOURCE")
+					for _, job := range response.Msg.GetJobs() {
+						fmt.Fprintf(output, "%s\t%s\t%v\t%v\t%v\t%s\n", job.GetId(), job.GetState().Name(), units.Bytes(job.GetBytesTotal()),
+							units.Money(job.GetSpentNanodollars()), units.Money(job.GetMaxCostNanodollars()),
+							formatLocation(job.GetSpec().GetSource()))
+					}
+				})
+			})
+		},
+	}
+}

@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+type jobDocument struct {
+	ID              string                `json:"id"`
+	State           string                `json:"state"`
+	Reason          string                `json:"reason"`
+	DryRun          bool                  `json:"dry_run,omitempty"`
+	MaxCostUSD      float64               `json:"max_cost_usd"`
+	SpentUSD        float64               `json:"spent_usd"`
+	CommittedUSD    float64               `json:"committed_usd"`
+	RequiredCostUSD float64               `json:"required_cost_usd"`
+	ElapsedSeconds  float64               `json:"elapsed_seconds"`
+	ObjectsTotal    int64                 `json:"objects_total"`
+	ObjectsFailed   int64                 `json:"objects_failed"`
+	BytesTotal      int64                 `json:"bytes_total"`
+	BytesResent     int64                 `json:"bytes_resent"`
+	Plan            *planDocument         `json:"plan"`
+	AdmittedPlan    *planDocument         `json:"admitted_plan"`
+	Destinations    []destinationDocument `json:"destinations"`
+	Failures        []failureDocument     `json:"failures,omitempty"`
+	Events          []eventDocument       `json:"events,omitempty"`
+	// A refused job also has the fields of a refusal.
+	*refusalDocument
+}
+
+type destinationDocument struct {
+	Region          string `json:"region"`
+	ObjectsVerified int64  `json:"objects_verified"`
+	BytesVerified   int64  `json:"bytes_verified"`
+	BytesDelivered  int64  `json:"bytes_delivered"`
+	ObjectsNeeded   int64  `json:"objects_needed"`
+	BytesNeeded     int64  `json:"bytes_needed"`
+}
+
+type failureDocument struct {
+	Key   string `json:"key"`
+	Cause string `json:"cause"`
+}
+
+type eventDocument struct {
+	Time    time.Time `json:"time"`
+	Kind    string    `json:"kind"`
+	Message string    `json:"message"`
+}
+
+func buildJobDocument(job *hopcopyv1.Job) jobDocument {
+	document := jobDocument{
+		ID:              job.GetId(),
+		State:           job.GetState().Name(),
+		Reason:          job.GetReason(),
+		DryRun:          job.GetSpec().GetDryRun(),
+		MaxCostUSD:      units.Money(job.GetMaxCostNanodollars()).USD(),
+		SpentUSD:        units.Money(job.GetSpentNanodollars()).USD(),
+		CommittedUSD:    units.Money(job.GetCommittedNanodollars()).USD(),
+		RequiredCostUSD: units.Money(job.GetRequiredCostNanodollars()).USD(),
+		ElapsedSeconds:  job.GetElapsedSeconds(),
+		ObjectsTotal:    job.GetObjectsTotal(),
+		ObjectsFailed:   job.GetObjectsFailed(),
+		BytesTotal:      job.GetBytesTotal(),
+		BytesResent:     job.GetBytesResent(),
+		Plan:            buildPlanDocument(job.GetPlan()),
+		AdmittedPlan:    buildPlanDocument(job.GetAdmittedPlan()),
+	}
+	if job.GetState() == hopcopyv1.JobState_JOB_STATE_REFUSED {
+		document.refusalDocument = &refusalDocument{MinCostUSD: document.RequiredCostUSD, MaxThroughputGbps: job.GetMaxThroughputGbps()}
+	}
+	for _, progress := range job.GetDestinations() {
+		document.Destinations = append(document.Destinations, destinationDocument{
+			Region:          progress.GetRegion(),
+			ObjectsVerified: progress.GetObjectsVerified(),
+			BytesVerified:   progress.GetBytesVerified(),
+			BytesDelivered:  progress.GetBytesDelivered(),
+			ObjectsNeeded:   progress.GetObjectsNeeded(),
+			BytesNeeded:     progress.GetBytesNeeded(),
+		})
+	}
+	for _, failure := range job.GetFailures() {
+		document.Failures = append(document.Failures, failureDocument{Key: string(failure.GetKey()), Cause: failure.GetCause()})
+	}
+	for _, event := range job.GetEvents() {
+		document.Events = append(document.Events, eventDocument{event.GetTime().AsTime(), event.GetKind(), event.GetMessage()})
+	}
+	return document
+}
+
+func (o *globalOptions) printJob(command *cobra.Command, job *hopcopyv1.Job) error {
+	return o.printResult(command, buildJobDocument(job), func(output io.Writer) { printJobText(output, job) })
+}
+
+// printJobOutcome prints the job and returns the error that its state stands for.
+func (o *globalOptions) printJobOutcome(command *cobra.Command, job *hopcopyv1.Job) error {
+	if err := o.printJob(command, job); err != nil {
+		return err
+	}
+	return convertJobStateToError(job)
+}
+
+func convertJobStateToError(job *hopcopyv1.Job) error {
+	err := fmt.Errorf("job %s %s: %s", job.GetId(), job.GetState().Name(), job.GetReason())
+	switch job.GetState() {
+	case hopcopyv1.JobState_JOB_STATE_REFUSED:
+		return wrapExitCode(exitRefused, err)
+	case hopcopyv1.JobState_JOB_STATE_PAUSED:
+		return wrapExitCode(exitPaused, err)
+	case hopcopyv1.JobState_JOB_STATE_FAILED, hopcopyv1.JobState_JOB_STATE_CANCELED:
+		return err
+	default:
+		return nil
+	}
+}
+
+func printJobText(output io.Writer, job *hopcopyv1.Job) {
+	fmt.Fprintf(output, "Job\t%s\nState\t%s\n", job.GetId(), job.GetState().Name())
+	if job.GetReason() != "" {
+		fmt.Fprintf(output, "Reason\t%s\n", escapeText(job.GetReason()))
+	}
+	fmt.Fprintf(output, "Source\t%s: %d objects, %v\n",
+		formatLocation(job.GetSpec().GetSource()), job.GetObjectsTotal(), units.Bytes(job.GetBytesTotal()))
+	for index, progress := range job.GetDestinations() {
+		fmt.Fprintf(output, "Destination\t%s: lacked %d objects (%v); %d verified (%v)\n",
+			formatLocation(job.GetSpec().GetDestinations()[index]), progress.GetObjectsNeeded(), units.Bytes(progress.GetBytesNeeded()),
+			progress.GetObjectsVerified(), units.Bytes(progress.GetBytesVerified()))
+	}
+	if plan := job.GetAdmittedPlan(); plan != nil {
+		fmt.Fprintf(output, "Quote\t%v at %v for %v\n", formatSeconds(plan.GetDurationSeconds()),
+			units.Gbps(plan.GetThroughputGbps()), units.Money(plan.GetCostNanodollars()))
+	}
+	fmt.Fprintf(output, "Elapsed\t%v\n", formatSeconds(job.GetElapsedSeconds()))
+	fmt.Fprintf(output, "Spent\t%s\n", formatSpend(job))
+	if required := units.Money(job.GetRequiredCostNanodollars()); required > 0 {
+		fmt.Fprintf(output, "Sufficient cap\t%v\n", required)
+	}
+	if job.GetBytesResent() > 0 {
+		fmt.Fprintf(output, "Resent\t%v\n", units.Bytes(job.GetBytesResent()))
+	}
+	for _, failure := range job.GetFailures() {
+		fmt.Fprintf(output, "Failed\t%q: %s\n", failure.GetKey(), escapeText(failure.GetCause()))
+	}
+	if omittedCount := job.GetObjectsFailed() - int64(len(job.GetFailures())); omittedCount > 0 {
+		fmt.Fprintf(output, "Failed\t%d more; 'hopcopy job report %s' lists all\n", omittedCount, job.GetId())
+	}
+}
+
+func formatSpend(job *hopcopyv1.Job) string {
+	return fmt.Sprintf("%v of %v", units.Money(job.GetSpentNanodollars()), units.Money(job.GetMaxCostNanodollars()))
+}
+
+func formatLocation(location *hopcopyv1.Location) string {
+	return escapeText(location.GetRegion() + "=" + location.GetUrl())
+}

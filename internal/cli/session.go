@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hopcopy/hopcopy/internal/client"
+	"github.com/hopcopy/hopcopy/internal/cluster"
+	"github.com/hopcopy/hopcopy/internal/jobspec"
+)
+
+// locateCluster returns the local cluster and the options that the command line sets for it.
+func (o *globalOptions) locateCluster(command *cobra.Command) (local cluster.Cluster, options cluster.Options, err error) {
+	directory := o.stateDirectory
+	if directory == "" {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return local, options, wrapExitCode(exitUsage, fmt.Errorf("--state-dir is required: %w", err))
+		}
+		directory = filepath.Join(home, ".local", "state", "hopcopy")
+	}
+	if local.Directory, err = jobspec.ResolvePath(directory); err != nil {
+		return local, options, wrapExitCode(exitUsage, fmt.Errorf("--state-dir: %w", err))
+	}
+	options.CoordinatorCount = o.coordinatorCount
+	if command.Flags().Changed("scale") {
+		options.Scale = o.scale
+	}
+	if o.profileDirectory != "" {
+		options.ProfileDirectory, err = jobspec.ResolvePath(o.profileDirectory)
+	}
+	return local, options, errors.Join(wrapExitCode(exitUsage, err), o.validateScale())
+}
+
+// runWithClient calls run with a client of the cluster, which it starts for the duration of the call if necessary.
+func (o *globalOptions) runWithClient(command *cobra.Command, purpose cluster.Purpose, run func(*client.Client) error) error {
+	local, options, err := o.locateCluster(command)
+	if err != nil {
+		return err
+	}
+	session, err := local.OpenSession(options, purpose)
+	if err != nil {
+		return err
+	}
+	if purpose == cluster.PurposeRunJobs {
+		fmt.Fprintf(command.ErrOrStderr(), "Local cluster: %v\n", session.Options)
+	}
+	err = run(session.Client)
+	return errors.Join(err, session.Close())
+}

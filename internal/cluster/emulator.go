@@ -1,0 +1,46 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/emulator"
+	"github.com/hopcopy/hopcopy/internal/pki"
+)
+
+func (c Cluster) runEmulator(ctx context.Context, config emulator.Config) (err error) {
+	if config.Executable, err = os.Executable(); err != nil {
+		return err
+	}
+	config.Directory = c.Directory
+	return emulator.Run(ctx, config)
+}
+
+// ReadInvoice returns the emulator's invoice for one job, or for all jobs if jobID is empty.
+func (c Cluster) ReadInvoice(jobID string) (emulator.Invoice, error) {
+	cloud, err := c.LoadProfile(Options{})
+	if err != nil {
+		return emulator.Invoice{}, err
+	}
+	return emulator.ReadInvoice(c.Directory, cloud, jobID)
+}
+
+// SetLinkFault changes a link of the running cluster.
+func (c Cluster) SetLinkFault(ctx context.Context, fault *hopcopyv1.LinkFault) error {
+	if !c.isLockHeld(emulatorID) {
+		return fmt.Errorf("no emulator is running in %s; start it with 'hopcopy cluster up'", c.Directory)
+	}
+	current, err := c.readSettings()
+	if err != nil {
+		return err
+	}
+	credentials, err := parseFile(c.joinPath("client.pem"), pki.ParseCredentials)
+	if err != nil {
+		return err
+	}
+	provider := emulator.NewClient(current.Addresses[emulatorID], credentials)
+	defer provider.Close()
+	return provider.SetLinkFault(ctx, fault)
+}

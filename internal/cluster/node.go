@@ -1,0 +1,90 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator"
+	"github.com/hopcopy/hopcopy/internal/emulator"
+	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/provision/process"
+	"github.com/hopcopy/hopcopy/internal/server"
+)
+
+const abandonmentPollInterval = 200 * time.Millisecond
+
+// RunNode runs the emulator or a coordinator until ctx ends, or until no command uses a temporary cluster.
+func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger *slog.Logger) error {
+	current, err := c.readSettings()
+	if err != nil {
+		return err
+	}
+	address, ok := current.Addresses[id]
+	if !ok {
+		return fmt.Errorf("the cluster in %s has no node %q", c.Directory, id)
+	}
+	cloud, err := c.LoadProfile(Options{})
+	if err != nil {
+		return err
+	}
+	authority, err := parseFile(c.joinPath("authority.pem"), pki.ParseAuthority)
+	if err != nil {
+		return err
+	}
+	credentials, err := authority.IssueCredentials(pki.Identity{Role: getRole(id), Name: id})
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil && !c.isAbandoned() {
+			time.Sleep(abandonmentPollInterval)
+		}
+		cancel()
+	}()
+	if id == emulatorID {
+		return c.runEmulator(ctx, emulator.Config{
+			Profile: cloud, Credentials: credentials, Listener: listener, CoordinatorIDs: current.listCoordinatorIDs(), Logger: logger,
+		})
+	}
+
+	provider := emulator.NewClient(current.Addresses[emulatorID], credentials)
+	defer provider.Close()
+	config := coordinator.Config{
+		ID: id, Profile: cloud, Authority: authority, Provisioner: process.New(provider),
+		WorkStoreURL: c.joinPath("work"), IsSuspended: c.isSuspended, Logger: logger,
+	}
+	for _, peerID := range current.listCoordinatorIDs() {
+		config.Coordinators = append(config.Coordinators, &hopcopyv1.Peer{Id: peerID, Address: current.Addresses[peerID]})
+	}
+	return server.Run(ctx, server.Config{
+		Coordinator: config, DataDirectory: c.joinPath(id), Bootstrap: bootstrap, Listener: listener, DialPeer: provider.Dial,
+	})
+}
+
+func getRole(id string) pki.Role {
+	if id == emulatorID {
+		return pki.RoleEmulator
+	}
+	return pki.RoleCoordinator
+}
+
+func (c Cluster) isStopping() bool { return c.isLockHeld(stopLock) }
+
+// isAbandoned reports whether the commands that used a temporary cluster were killed before they could stop it.
+func (c Cluster) isAbandoned() bool {
+	return !c.isLockHeld(sessionLock) && !c.isLockHeld(startLock) && !c.isPersistent()
+}
+
+func (c Cluster) isSuspended() bool {
+	return c.isStopping() || !c.isLockHeld(workLock) && !c.isPersistent()
+}

@@ -1,0 +1,176 @@
+// Package cluster runs a local cloud: coordinators and the link emulator as processes under one state directory.
+package cluster
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/profile"
+)
+
+const (
+	settingsVersion = 1
+	emulatorID      = "emulator"
+)
+
+// ErrInvalidOptions marks an error that the user corrects by changing a flag.
+var ErrInvalidOptions = errors.New("invalid cluster options")
+
+// Options selects what a cluster starts with. A zero field keeps the state directory's previous value, or the default.
+type Options struct {
+	// ProfileDirectory is an absolute path.
+	ProfileDirectory string  `json:"profile"`
+	Scale            float64 `json:"scale"`
+	CoordinatorCount int     `json:"coordinators"`
+}
+
+// settings is the content of cluster.json.
+type settings struct {
+	Version int `json:"version"`
+	Options
+	Addresses map[string]string `json:"addresses"`
+}
+
+// Cluster is the local cluster of one state directory, running or not.
+type Cluster struct {
+	// Directory is an absolute path.
+	Directory string
+}
+
+func (c Cluster) joinPath(elements ...string) string {
+	return filepath.Join(c.Directory, filepath.Join(elements...))
+}
+
+func (s settings) listCoordinatorIDs() []string {
+	ids := make([]string, s.CoordinatorCount)
+	for index := range ids {
+		ids[index] = fmt.Sprint("coordinator-", index+1)
+	}
+	return ids
+}
+
+func (s settings) listNodeIDs() []string { return append(s.listCoordinatorIDs(), emulatorID) }
+
+func (o Options) mergeOnto(base Options) Options {
+	return Options{
+		ProfileDirectory: cmp.Or(o.ProfileDirectory, base.ProfileDirectory),
+		Scale:            cmp.Or(o.Scale, base.Scale, 1),
+		CoordinatorCount: cmp.Or(o.CoordinatorCount, base.CoordinatorCount, 1),
+	}
+}
+
+func (o Options) String() string {
+	return fmt.Sprintf("profile %s, scale %v, coordinators %d", cmp.Or(o.ProfileDirectory, "built-in (modelled)"), o.Scale, o.CoordinatorCount)
+}
+
+// readSettings returns zero settings if the cluster has never started.
+func (c Cluster) readSettings() (settings, error) {
+	var stored settings
+	path := c.joinPath("cluster.json")
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return stored, nil
+	}
+	if err = cmp.Or(err, json.Unmarshal(encoded, &stored)); err != nil {
+		return stored, fmt.Errorf("read %s: %w", path, err)
+	}
+	if stored.Version != settingsVersion {
+		return stored, fmt.Errorf("%s has format version %d, expected %d", path, stored.Version, settingsVersion)
+	}
+	return stored, nil
+}
+
+// LoadProfile returns the scaled profile that the cluster has, or would start with, under options.
+func (c Cluster) LoadProfile(options Options) (*profile.Profile, error) {
+	stored, err := c.readSettings()
+	if err != nil {
+		return nil, err
+	}
+	cloud := profile.Builtin()
+	if options.ProfileDirectory != "" || stored.ProfileDirectory != "" {
+		if cloud, err = profile.Load(cmp.Or(options.ProfileDirectory, c.joinPath("profile"))); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+		}
+	}
+	return cloud.Scale(options.mergeOnto(stored.Options).Scale), nil
+}
+
+// writeSettings prepares the state directory for a start from stopped.
+func (c Cluster) writeSettings(stored settings, options Options) error {
+	updated := settings{Version: settingsVersion, Options: options.mergeOnto(stored.Options), Addresses: map[string]string{}}
+	if stored.CoordinatorCount != 0 && updated.CoordinatorCount != stored.CoordinatorCount {
+		return fmt.Errorf("%w: %s was created with --coordinators %d", ErrInvalidOptions, c.Directory, stored.CoordinatorCount)
+	}
+	if options.ProfileDirectory != "" {
+		cloud, err := profile.Load(options.ProfileDirectory)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+		}
+		if err := cloud.Save(c.joinPath("profile")); err != nil {
+			return err
+		}
+	}
+	if stored.Version == 0 {
+		if err := c.createCredentials(); err != nil {
+			return err
+		}
+	}
+	for _, id := range updated.listNodeIDs() {
+		listener, err := listenOnStablePort()
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		updated.Addresses[id] = listener.Addr().String()
+	}
+	encoded, err := json.MarshalIndent(updated, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(c.joinPath("cluster.json"), encoded, 0o600)
+}
+
+// listenOnStablePort picks a port below the ephemeral range, so that no outgoing connection takes it
+// while its node restarts.
+func listenOnStablePort() (listener net.Listener, err error) {
+	const firstPort, portCount, attemptCount = 10000, 22000, 100
+	for range attemptCount {
+		if listener, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstPort+rand.N(portCount))); err == nil {
+			break
+		}
+	}
+	return listener, err
+}
+
+func (c Cluster) createCredentials() error {
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return err
+	}
+	credentials, err := authority.IssueCredentials(pki.Identity{Role: pki.RoleClient, Name: "operator"})
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		renameio.WriteFile(c.joinPath("authority.pem"), authority.PEM(), 0o600),
+		renameio.WriteFile(c.joinPath("client.pem"), credentials.PEM(), 0o600),
+	)
+}
+
+func parseFile[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parse(content)
+}

@@ -1,0 +1,107 @@
+// Package server assembles a coordinator process: replicated state, job control and one authenticated HTTPS port.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
+	"github.com/hopcopy/hopcopy/internal/consensus"
+	"github.com/hopcopy/hopcopy/internal/coordinator"
+	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/transport"
+)
+
+const maxRequestBytes = 16 << 20
+
+// Config configures a coordinator process.
+type Config struct {
+	Coordinator coordinator.Config
+	// DataDirectory is the absolute path of the replicated state.
+	DataDirectory string
+	// Bootstrap permits the creation of empty state when no coordinator has any.
+	Bootstrap bool
+	Listener  net.Listener
+	// DialPeer connects to another coordinator.
+	DialPeer transport.DialFunc
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	credentials, err := issueCredentials(config.Coordinator)
+	if err != nil {
+		return err
+	}
+	member := consensus.NewMember(consensus.Config{
+		ID:        config.Coordinator.ID,
+		Directory: config.DataDirectory,
+		Peers:     buildPeers(config, credentials),
+		Bootstrap: config.Bootstrap,
+		Logger:    config.Coordinator.Logger,
+	})
+	service := coordinator.New(config.Coordinator)
+	httpServer := &http.Server{
+		Handler:           buildHandler(service, member),
+		TLSConfig:         credentials.ServerConfig(pki.HasRole(pki.RoleClient, pki.RoleGateway, pki.RoleCoordinator)),
+		ReadHeaderTimeout: 10 * time.Second,
+		ErrorLog:          slog.NewLogLogger(config.Coordinator.Logger.Handler(), slog.LevelDebug),
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { httpServer.Close() })
+	group.Go(func() error { return member.Run(ctx, service.Lead) })
+	group.Go(func() error { return httpServer.ServeTLS(config.Listener, "", "") })
+	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func issueCredentials(config coordinator.Config) (*pki.Credentials, error) {
+	for _, peer := range config.Coordinators {
+		if peer.GetId() == config.ID {
+			host, _, err := net.SplitHostPort(peer.GetAddress())
+			if err != nil {
+				return nil, err
+			}
+			return config.Authority.IssueCredentials(pki.Identity{Role: pki.RoleCoordinator, Name: config.ID}, host, "localhost")
+		}
+	}
+	return nil, fmt.Errorf("coordinator %q is not in the list of coordinators", config.ID)
+}
+
+func buildPeers(config Config, credentials *pki.Credentials) map[string]consensus.Peer {
+	peers := map[string]consensus.Peer{}
+	for _, peer := range config.Coordinator.Coordinators {
+		if peer.GetId() == config.Coordinator.ID {
+			continue
+		}
+		expected := pki.Identity{Role: pki.RoleCoordinator, Name: peer.GetId()}
+		peerTransport := credentials.NewTransport(func(identity pki.Identity) bool { return identity == expected })
+		peerTransport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, peerTransport.TLSHandshakeTimeout)
+			defer cancel()
+			return config.DialPeer(ctx, peer.GetId(), address)
+		}
+		peers[peer.GetId()] = consensus.Peer{Address: peer.GetAddress(), Transport: peerTransport}
+	}
+	return peers
+}
+
+func buildHandler(service *coordinator.Coordinator, member *consensus.Member) http.Handler {
+	mux := http.NewServeMux()
+	limit := connect.WithReadMaxBytes(maxRequestBytes)
+	path, handler := hopcopyv1connect.NewJobServiceHandler(service, limit)
+	mux.Handle(path, requireRole(pki.RoleClient, requireLeadership(member, handler)))
+	path, handler = hopcopyv1connect.NewControlServiceHandler(service, limit)
+	mux.Handle(path, requireRole(pki.RoleGateway, handler))
+	mux.Handle(consensus.HandlerPath+"/", requireRole(pki.RoleCoordinator, member.Handler()))
+	return mux
+}

@@ -1,0 +1,87 @@
+// Package driver runs the hopcopy binary as a user would, for tests and benchmarks.
+// It imports nothing from the product, and knows only the documented commands and JSON fields.
+package driver
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+)
+
+// BuildBinary builds hopcopy into directory. The working directory must be inside the repository.
+func BuildBinary(directory string) (string, error) {
+	path := filepath.Join(directory, "hopcopy")
+	command := exec.Command("go", "build", "-o", path, "github.com/hopcopy/hopcopy/cmd/hopcopy")
+	command.Stderr = os.Stderr
+	return path, command.Run()
+}
+
+// CLI runs commands against one state directory.
+type CLI struct {
+	Binary         string
+	StateDirectory string
+	// Flags are added to every command, for example --profile and --scale.
+	Flags []string
+}
+
+// Result is the outcome of one command.
+type Result struct {
+	ExitCode       int
+	Stdout, Stderr string
+}
+
+// Process is a command that has been started.
+type Process struct {
+	*exec.Cmd
+	stdout, stderr bytes.Buffer
+	startErr       error
+}
+
+// StartCommand starts hopcopy with the arguments. The end of ctx kills it.
+func (c CLI) StartCommand(ctx context.Context, arguments ...string) *Process {
+	arguments = slices.Concat(arguments, c.Flags, []string{"--state-dir", c.StateDirectory})
+	process := &Process{Cmd: exec.CommandContext(ctx, c.Binary, arguments...)}
+	process.Stdout, process.Stderr = &process.stdout, &process.stderr
+	process.startErr = process.Start()
+	return process
+}
+
+// WaitForResult waits for the command to exit. The exit code is -1 if it was killed or did not start.
+func (p *Process) WaitForResult() Result {
+	if p.startErr != nil {
+		return Result{ExitCode: -1, Stderr: p.startErr.Error()}
+	}
+	// The exit code carries the error.
+	_ = p.Wait()
+	return Result{ExitCode: p.ProcessState.ExitCode(), Stdout: p.stdout.String(), Stderr: p.stderr.String()}
+}
+
+// RunCommand runs hopcopy with the arguments.
+func (c CLI) RunCommand(ctx context.Context, arguments ...string) Result {
+	return c.StartCommand(ctx, arguments...).WaitForResult()
+}
+
+// DecodeResult checks the exit code of a --json command and decodes its output.
+func DecodeResult[Document any](result Result, expectedExitCode int) (Document, error) {
+	var document Document
+	err := json.Unmarshal([]byte(result.Stdout), &document)
+	if result.ExitCode != expectedExitCode {
+		err = errors.Join(fmt.Errorf("exit code is %d, expected %d:\n%s", result.ExitCode, expectedExitCode, result.Stderr), err)
+	}
+	return document, err
+}
+
+// Query runs a command with --json, expects exit code 0 and decodes the output.
+func Query[Document any](ctx context.Context, cli CLI, arguments ...string) (Document, error) {
+	return DecodeResult[Document](cli.RunCommand(ctx, append(slices.Clone(arguments), "--json")...), 0)
+}
+
+// FormatNumber formats a flag's value without loss.
+func FormatNumber(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }

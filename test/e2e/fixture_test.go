@@ -1,0 +1,194 @@
+// Package e2e tests the built binary on real processes.
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/dataset"
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+// In testdata/relay the direct links are slow, so every fast plan passes through relayRegion.
+const (
+	sourceRegion = "aws:source"
+	relayRegion  = "aws:relay"
+	// testTimeout only ends a hung test.
+	testTimeout = 4 * time.Minute
+)
+
+var (
+	destinationRegions = []string{"gcp:west", "azure:east"}
+	binaryPath         string
+)
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "hopcopy-e2e-")
+	if err == nil {
+		defer os.RemoveAll(directory)
+		binaryPath, err = driver.BuildBinary(directory)
+	}
+	if err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+type fixture struct {
+	t            *testing.T
+	ctx          context.Context
+	cli          driver.CLI
+	source       string
+	destinations []string
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+	t.Cleanup(cancel)
+	root := t.TempDir()
+	f := &fixture{
+		t: t, ctx: ctx,
+		cli:          driver.CLI{Binary: binaryPath, StateDirectory: filepath.Join(root, "state"), Flags: []string{"--profile", "testdata/relay"}},
+		source:       filepath.Join(root, "source"),
+		destinations: []string{filepath.Join(root, "west"), filepath.Join(root, "east")},
+	}
+	require.NoError(t, os.Mkdir(f.source, 0o755))
+	t.Cleanup(func() {
+		result := f.cli.RunCommand(context.Background(), "cluster", "down")
+		if t.Failed() {
+			printLogs(t, f.cli.StateDirectory)
+		}
+		require.Zero(t, result.ExitCode, result.Stderr)
+	})
+	return f
+}
+
+func printLogs(t *testing.T, stateDirectory string) {
+	_ = filepath.WalkDir(stateDirectory, func(path string, _ fs.DirEntry, _ error) error {
+		if filepath.Ext(path) == ".log" {
+			content, _ := os.ReadFile(path)
+			t.Logf("%s:\n%s", filepath.Base(path), content[max(0, len(content)-4000):])
+		}
+		return nil
+	})
+}
+
+func query[Document any](f *fixture, expectedExitCode int, arguments ...string) Document {
+	f.t.Helper()
+	document, err := driver.DecodeResult[Document](f.cli.RunCommand(f.ctx, append(arguments, "--json")...), expectedExitCode)
+	require.NoError(f.t, err)
+	return document
+}
+
+func (f *fixture) generateSource(size units.Bytes, objectCount int) {
+	spec := dataset.Spec{Seed: 7, TotalBytes: size, ObjectCount: objectCount, Content: dataset.ContentBinary}
+	require.NoError(f.t, dataset.Generate(f.source, spec))
+}
+
+func (f *fixture) writeSourceFile(key string, content []byte) string {
+	path := filepath.Join(f.source, key)
+	require.NoError(f.t, os.MkdirAll(filepath.Dir(path), 0o755))
+	require.NoError(f.t, os.WriteFile(path, content, 0o644))
+	return path
+}
+
+func (f *fixture) buildCopyArguments(flags ...string) []string {
+	arguments := []string{"cp", "--json", sourceRegion + "=" + f.source}
+	for index, path := range f.destinations {
+		arguments = append(arguments, destinationRegions[index]+"="+path)
+	}
+	return append(arguments, flags...)
+}
+
+func (f *fixture) runCopy(expectedExitCode int, flags ...string) driver.Job {
+	f.t.Helper()
+	return query[driver.Job](f, expectedExitCode, f.buildCopyArguments(flags...)...)
+}
+
+// startCopy returns once a fifth of the bytes have been delivered to the first destination.
+func (f *fixture) startCopy(flags ...string) (*driver.Process, driver.Job) {
+	process := f.cli.StartCommand(f.ctx, f.buildCopyArguments(flags...)...)
+	var jobs []driver.Job
+	f.waitUntil("the job delivers data", func() bool {
+		if len(f.listNodes()) == 0 {
+			return false
+		}
+		jobs = query[driver.JobList](f, 0, "job", "list").Jobs
+		return len(jobs) == 1 && jobs[0].State != "listing" && (jobs[0].State != "running" || jobs[0].Destinations[0].BytesDelivered > jobs[0].BytesTotal/5)
+	})
+	require.Equal(f.t, "running", jobs[0].State, jobs[0].Reason)
+	return process, jobs[0]
+}
+
+func (f *fixture) waitForJob(process *driver.Process, expectedExitCode int) driver.Job {
+	f.t.Helper()
+	job, err := driver.DecodeResult[driver.Job](process.WaitForResult(), expectedExitCode)
+	require.NoError(f.t, err)
+	return job
+}
+
+func (f *fixture) waitUntil(description string, condition func() bool) {
+	f.t.Helper()
+	for !condition() {
+		require.NoError(f.t, f.ctx.Err(), "waiting until %s", description)
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (f *fixture) listNodes() []driver.Node {
+	return query[driver.Status](f, 0, "cluster", "status").Nodes
+}
+
+func (f *fixture) findGateway(region string) driver.Node {
+	nodes := f.listNodes()
+	index := slices.IndexFunc(nodes, func(node driver.Node) bool { return node.Region == region && node.PID > 0 })
+	require.GreaterOrEqual(f.t, index, 0, "no gateway in %s", region)
+	return nodes[index]
+}
+
+func (f *fixture) getInvoice(job driver.Job) driver.Invoice {
+	return query[driver.Invoice](f, 0, "cluster", "invoice", "--job", job.ID)
+}
+
+func (f *fixture) requireWithinCap(job driver.Job) {
+	f.t.Helper()
+	require.LessOrEqual(f.t, f.getInvoice(job).TotalUSD, job.SpentUSD)
+	require.LessOrEqual(f.t, job.SpentUSD, job.MaxCostUSD)
+}
+
+// requireDone checks the job's counts, its bill, and every byte of both copies.
+func (f *fixture) requireDone(job driver.Job) {
+	f.t.Helper()
+	require.Equal(f.t, "done", job.State, job.Reason)
+	for index, destination := range job.Destinations {
+		require.Equal(f.t, job.ObjectsTotal, destination.ObjectsVerified)
+		require.Equal(f.t, job.BytesTotal, destination.BytesVerified)
+		require.NoError(f.t, dataset.CompareTrees(f.source, f.destinations[index]))
+	}
+	f.requireWithinCap(job)
+}
+
+// readInodes returns the inode of each published file of a generated dataset. A recopied file gets a new one.
+func (f *fixture) readInodes() (inodes []string) {
+	for _, destination := range f.destinations {
+		paths, err := filepath.Glob(filepath.Join(destination, "lane*/*/*"))
+		require.NoError(f.t, err)
+		for _, path := range paths {
+			info, err := os.Stat(path)
+			require.NoError(f.t, err)
+			inodes = append(inodes, fmt.Sprint(path, ":", info.Sys().(*syscall.Stat_t).Ino))
+		}
+	}
+	return inodes
+}

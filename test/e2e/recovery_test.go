@@ -1,0 +1,90 @@
+package e2e
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+// startLongCopy starts a job of about ten seconds and returns while it is running.
+func startLongCopy(t *testing.T) (*fixture, *driver.Process, driver.Job) {
+	f := newFixture(t)
+	f.generateSource(80*units.MB, 400)
+	process, job := f.startCopy("--max-cost", "0.025")
+	return f, process, job
+}
+
+func TestJobFinishesAfterGatewayIsKilled(t *testing.T) {
+	for _, region := range []string{relayRegion, sourceRegion, destinationRegions[0]} {
+		t.Run(region, func(t *testing.T) {
+			f, process, _ := startLongCopy(t)
+			require.NoError(t, syscall.Kill(f.findGateway(region).PID, syscall.SIGKILL))
+			f.requireDone(f.waitForJob(process, 0))
+		})
+	}
+}
+
+func TestSameCommandResumesAfterAllProcessesAreKilled(t *testing.T) {
+	f, process, before := startLongCopy(t)
+	nodes := f.listNodes()
+	require.NoError(t, process.Process.Kill())
+	for _, node := range nodes {
+		if node.PID > 0 {
+			// A gateway may already have died with the emulator.
+			_ = syscall.Kill(node.PID, syscall.SIGKILL)
+		}
+	}
+	process.WaitForResult()
+	f.waitUntil("all processes have exited", func() bool { return len(f.listNodes()) == 0 })
+	inodes := f.readInodes()
+
+	after := f.runCopy(0, "--max-cost", "0.025")
+	f.requireDone(after)
+	require.Equal(t, before.ID, after.ID)
+	require.Subset(t, f.readInodes(), inodes)
+}
+
+func TestInterruptLeavesNoProcessAndKeepsProgress(t *testing.T) {
+	f, process, before := startLongCopy(t)
+	nodes := f.listNodes()
+	require.NoError(t, process.Process.Signal(os.Interrupt))
+	result := process.WaitForResult()
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, "interrupted")
+	require.Empty(t, f.listNodes())
+	for _, node := range nodes {
+		f.waitUntil(node.ID+" has been reaped", func() bool { return node.PID == 0 || syscall.Kill(node.PID, 0) != nil })
+	}
+	f.requireDone(query[driver.Job](f, 0, "job", "wait", before.ID))
+}
+
+func TestPausedJobReleasesGatewaysAndResumes(t *testing.T) {
+	f, process, job := startLongCopy(t)
+	query[driver.Status](f, 0, "cluster", "up", "--detach")
+	paused := query[driver.Job](f, 0, "job", "pause", job.ID)
+	require.Equal(t, "paused", f.waitForJob(process, 4).State)
+	require.Len(t, f.listNodes(), 2, "only the coordinator and the emulator remain")
+	f.requireWithinCap(paused)
+	f.requireDone(query[driver.Job](f, 0, "job", "resume", job.ID))
+}
+
+func TestCancelRemovesStagedParts(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceFile("large", generateBytes(80e6))
+	process, job := f.startCopy("--max-cost", "1")
+	require.Equal(t, "canceled", query[driver.Job](f, 0, "job", "cancel", job.ID).State)
+	f.requireWithinCap(f.waitForJob(process, 1))
+	for _, destination := range f.destinations {
+		require.NoError(t, filepath.Walk(destination, func(path string, info fs.FileInfo, err error) error {
+			require.True(t, err != nil || info.IsDir() || info.Size() < 1024, "%s remains", path)
+			return err
+		}))
+	}
+}
