@@ -45,7 +45,9 @@ const (
 	// fsyncConcurrency bounds a writer's threads and descriptors in fsync. While no more paths than this are
 	// pending, they are synced in one parallel round and syncfs is not used.
 	fsyncConcurrency = 32
-	hedgeDelay       = 20 * time.Millisecond
+	// The hedge starts when a syncfs has run for about as long as fsync would take for all pending paths.
+	minHedgeDelay     = 50 * time.Millisecond
+	hedgeDelayPerPath = 50 * time.Microsecond
 	// fileSystemTarget is the sync target that covers all paths.
 	fileSystemTarget = ""
 )
@@ -57,6 +59,8 @@ type syncer struct {
 	directory    *os.File
 	fsyncSlots   chan struct{}
 	pendingCount atomic.Int64
+	// fileSystemStart is the start time of the running syncfs, or nil.
+	fileSystemStart atomic.Pointer[time.Time]
 	// fileSystemErr is sticky. syncfs reports an error once, without naming the file, so after one error
 	// only fsync can show that a file is durable. Only the goroutine that syncs fileSystemTarget accesses it.
 	fileSystemErr error
@@ -90,7 +94,7 @@ func (s *syncer) syncPaths(ctx context.Context, paths ...string) error {
 	}
 	var hedge <-chan time.Time
 	if mode == SyncHedged {
-		hedge = time.After(hedgeDelay)
+		hedge = time.After(s.computeHedgeDelay(pendingCount))
 	}
 	fsyncCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -113,6 +117,14 @@ func (s *syncer) syncPaths(ctx context.Context, paths ...string) error {
 			return ctx.Err()
 		}
 	}
+}
+
+func (s *syncer) computeHedgeDelay(pendingCount int64) time.Duration {
+	delay := minHedgeDelay + time.Duration(pendingCount)*hedgeDelayPerPath
+	if start := s.fileSystemStart.Load(); start != nil {
+		delay -= time.Since(*start)
+	}
+	return delay
 }
 
 func (s *syncer) syncEachPath(ctx context.Context, paths []string) error {
@@ -177,6 +189,8 @@ func (s *syncer) syncAllPaths() error {
 	if err != nil {
 		return err
 	}
+	s.fileSystemStart.Store(new(time.Now()))
+	defer s.fileSystemStart.Store(nil)
 	controlErr := descriptor.Control(func(fd uintptr) { err = s.store.syncFileSystem(int(fd)) })
 	return errors.Join(controlErr, err)
 }
