@@ -1,0 +1,64 @@
+# Incremental comparison
+
+## Problem
+
+A weekly job must find, among 90 M objects, those that each destination lacks, before admission. Source and destination are up to 200 ms apart and every byte between them is billed. Size and modification time are not enough: an edit can keep both, and a destination object can be altered or deleted after its receipt was written.
+
+## Designs
+
+Only the last was built. The figures of the others are arithmetic, for 60-byte keys and 16-byte versions.
+
+| Design | Bytes per object | Objection |
+|---|---|---|
+| The source sends keys and versions, the destination answers | About 80 before compression | A first copy pays for every key, and every batch waits for a round trip |
+| The destination sends its receipts | About 130 before compression | Checksums and versions do not compress, and a receipt does not show that the object is still there |
+| Hashes of key ranges, refined where they differ | Near 0 when nothing changed | With 1% of objects changed at random, a range of 256 keys differs with probability 92%, and each level adds a round trip |
+| **The destination streams fingerprints** | 12.00 measured; 12.6 with 1% edited | 1.1 GB per destination for 90 M objects, even if nothing changed |
+
+The destination joins its listing with its receipts, and sends a 32-bit hash of (key, size, kind) and a 64-bit hash that adds the receipt's source version. The split is uneven because the errors are: a collision in the first costs one inspection, while one in the second skips a changed object. The salt is new for each listing, so neither recurs. If only the first matches, both sides obtain a checksum in their own region, and equal content needs only a receipt.
+
+## Measurements
+
+`go test ./internal/listing -run xx -bench Run -benchtime 1x -objects 4000000` compares generated listings with two destinations in one process. Calls take a 200 ms round trip and have no rate limit. The machine was a shared 32-core AMD EPYC guest with a load average between 10 and 60, which explains the wide ranges. The variants ran side by side, six times each.
+
+| Page limit, nothing changed | Thousand keys/s |
+|---|---|
+| 64 Ki objects | 307-318 |
+| **256 Ki** | 611-1,130 |
+| 512 Ki | 561-1,432 |
+
+The first guess of 64 Ki was wrong. A request names the last key of the previous page, so pages cannot overlap, and prefetching on both sides still gives one page per round trip: 328,000 keys/s. Overlapping requests by page number would need a responder with durable state, and was not built. 512 Ki was faster only in its two best runs, and doubles a message of 3 MiB. Pages start at 16 Ki and grow fourfold, so a small job does not buy much of a large inventory.
+
+| Batches of 4,096 awaiting inspection, 1% edited at equal size | Thousand keys/s |
+|---|---|
+| 8 | 148-171 |
+| **48** | 303-678 |
+| 64 | 311-766 |
+
+This is the worst case for latency, because every batch needs a call. It misses the goal of 1 M keys/s; 48 batches allow at most 983,000. The window is limited by memory: listing 2 M files in one real directory peaked at 71 and 138 MiB of RSS, and at 184 and 190 MiB with a slow consumer that filled every queue, against a limit of 256 MiB.
+
+A profile of the empty-destination case showed that the benchmark's own `fmt.Sprintf` took most of the listing goroutine. With a cheaper generator, three runs of the chosen settings at a load average of 70 to 87 gave:
+
+| Destinations | Thousand keys/s |
+|---|---|
+| Empty (one call each) | 2,085, 2,359, 2,956 |
+| Unchanged | 954, 1,141, 1,142 |
+| 1% edited | 576, 682, 697 |
+
+On a real link the inventory also needs 12 MB/s for each million keys/s.
+
+## Mistakes
+
+- A resumed listing requested the inventory from the first key, and so paid again for the part before its checkpoint.
+- An empty source directory is not listed by a destination in which it still holds older objects, so every rerun had work to do. Such a directory is now inspected by name.
+
+## Receipts
+
+Receipts are sorted runs because any destination gateway may write any segment's file, without coordination, and comparison needs them in key order. Compaction merges all earlier runs once there are eight. A size-tiered policy would rewrite less, but names do not reveal sizes, and it was not built.
+
+`verify` invalidates a silently corrupt object's receipt by rewriting its file. A run of tombstones would have to sort between the last job and the next by the clock of a partner's machine.
+
+## Known limits
+
+- An adopted object keeps the modification time and permission bits that it has at the destination. A change of only those at the source is not copied.
+- The destination never learns which keys the source has dropped, so their receipts remain, and `verify` reports them as missing if the user also deletes the copies.
