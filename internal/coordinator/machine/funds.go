@@ -63,7 +63,11 @@ func (j *job) refreshFunds() {
 		funds.holdback = funds.vmRate.computeCost(renewalHoldback)
 	}
 	if j.record.IsAdmitted && j.record.Phase != phaseFinish && len(j.gateways) > 0 {
-		funds.holdback += max(j.computeCleanupCost()-funds.deposits, 0)
+		cleanupCost := max(j.computeCleanupCost()-funds.deposits, 0)
+		if funds.planSlack > 0 {
+			cleanupCost = min(cleanupCost, funds.planSlack/2) // A job that can finish does not pause to save for a cancel.
+		}
+		funds.holdback += cleanupCost
 	}
 	j.applyLimit()
 }
@@ -102,6 +106,15 @@ func (m *Machine) computeRentalCost(regions []string) units.Money {
 // computeCleanupCost returns what a cancel needs after the job has paused.
 func (j *job) computeCleanupCost() units.Money {
 	return j.m.computeRentalCost(j.listDestinationRegions())
+}
+
+// computeCleanupMargin returns the part of the cleanup cost that the refund of the endpoints' leases does not cover.
+func (j *job) computeCleanupMargin() units.Money {
+	margin, allowances := j.computeCleanupCost(), j.m.computeAllowances()
+	for _, region := range j.listEndpointRegions() {
+		margin -= j.m.getRegion(region).VMPrice.ComputeCost(j.m.getBaseLeaseDuration()) + allowances.Control + allowances.Closing
+	}
+	return max(margin, 0)
 }
 
 // computeMinimumFunds returns what the job needs to do anything at all.

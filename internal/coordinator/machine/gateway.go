@@ -136,6 +136,8 @@ func (g *gateway) fence() {
 // release forfeits whatever the gateway has not settled, and hands its VM back to the provider.
 func (g *gateway) release() {
 	if g.isUnverified {
+		// Lost records may have stopped the VM early and spent the refund.
+		g.account.AccrueVMTime(g.account.LeaseDeadline())
 		g.isUnverified = false
 		g.job.forfeitUnverifiedSpend()
 	}

@@ -27,7 +27,10 @@ type mirrorState struct {
 	// isConfirmed is set when the last mark issued is durable.
 	isConfirmed bool
 	isWriting   bool
-	summary     markSummary
+	// summary is that of the last mark issued, and durableSummary that of the last one confirmed.
+	summary, durableSummary markSummary
+	// recoveryCount counts the times that this term has forfeited money because records may be lost.
+	recoveryCount int
 
 	lastFailure, failingSince time.Time
 }
@@ -37,10 +40,14 @@ type markSummary struct {
 	state, outcome hopcopyv1.JobState
 	pass           uint32
 	maxCost        int64
+	isAdmitted     bool
+	recoveryCount  int
 }
 
-func summarizeForMark(view *hopcopyv1.Job, outcome hopcopyv1.JobState) markSummary {
-	return markSummary{state: view.State, outcome: outcome, pass: view.Pass, maxCost: view.MaxCostNanodollars}
+func (s *mirrorState) isRecovering() bool { return s.recoveryCount != s.durableSummary.recoveryCount }
+
+func summarizeForMark(view *hopcopyv1.Job, outcome hopcopyv1.JobState, isAdmitted bool) markSummary {
+	return markSummary{state: view.State, outcome: outcome, pass: view.Pass, maxCost: view.MaxCostNanodollars, isAdmitted: isAdmitted}
 }
 
 func (j *job) applyLimit() { j.ledger.SetLimit(min(j.getCap(), j.mirror.limit)) }
@@ -61,13 +68,16 @@ func (j *job) updateMark() {
 	if !isLowering && (mirror.isWriting || j.m.now.Sub(mirror.lastFailure) < markRetryInterval) {
 		return
 	}
-	if !isDue && mirror.isConfirmed && mirror.summary == summarizeForMark(j.record.Job, j.record.Outcome) {
+	summary := summarizeForMark(j.record.Job, j.record.Outcome, j.record.IsAdmitted)
+	summary.recoveryCount = mirror.recoveryCount
+	if !isDue && mirror.isConfirmed && mirror.summary == summary {
 		return
 	}
-	j.progress.MarkSequence++
+	// Sequences follow the clock, so that they also order the histories that a rollback leaves.
+	j.progress.MarkSequence = max(j.progress.MarkSequence+1, uint64(j.m.now.UnixNano()))
 	j.progress.MarkAmount, j.storage.isUrgent = int64(amount), true
 	mirror.limit = min(mirror.limit, amount)
-	mirror.isWriting, mirror.isConfirmed, mirror.summary = true, false, summarizeForMark(j.record.Job, j.record.Outcome)
+	mirror.isWriting, mirror.isConfirmed, mirror.summary = true, false, summary
 
 	view := j.buildView()
 	view.Events, view.Plan, view.AdmittedPlan, view.Bill = nil, nil, nil, nil
@@ -103,6 +113,7 @@ func (m *Machine) HandleMarkResult(mark *hopcopyv1.Mark, err error) {
 	mirror.isWriting, j.needsReconcile = false, true
 	if err == nil {
 		mirror.limit, mirror.isConfirmed, mirror.failingSince = units.Money(mark.Amount), true, time.Time{}
+		mirror.durableSummary = mirror.summary
 		return
 	}
 	if mirror.lastFailure = m.now; mirror.failingSince.IsZero() {

@@ -105,11 +105,12 @@ func (j *job) requestPlan() {
 			PacketOverhead: m.config.PacketOverhead, Lease: m.getBaseLeaseDuration(),
 		},
 	}
+	request.margin = j.computeCleanupMargin()
 	if j.hasCap() {
 		request.request.MaxCost = new(j.getCap())
 	}
 	if j.record.Phase == phaseCopy {
-		request.margin = j.computeMargin()
+		request.margin += j.computeMargin()
 	}
 	planning.request, planning.lastRequest, planning.vmLimits = request, m.now, request.request.VMLimits
 	planning.replanCause, planning.opportunity = "", ""
@@ -210,7 +211,7 @@ func (j *job) buildPlanBasis(result PlanResult) *hopcopyv1.PlanBasis {
 	}
 	basis := &hopcopyv1.PlanBasis{
 		ByteCost: computeByteCost(cost), CheapestByteCost: computeByteCost(result.cheapestCost),
-		BudgetRatio: float64(budget) / float64(max(cost+result.request.margin, 1)),
+		BudgetRatio: float64(budget) / float64(max(cost+result.request.margin-j.computeCleanupMargin(), 1)),
 	}
 	compressionSaving := roundUpMoney(float64(remainder.payloadBytes) * (1 - remainder.compressionRatio) * basis.ByteCost)
 	basis.RequireCompression = compressionSaving > 0 && cost+compressionSaving+result.quote.Reserve > budget

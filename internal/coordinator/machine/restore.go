@@ -51,7 +51,9 @@ func (m *Machine) restoreRecord(j *job, record *hopcopyv1.Record) error {
 
 func (j *job) restoreGateway(record *hopcopyv1.GatewayRecord) error {
 	g := j.addGateway(record, j.ledger.RestoreAccount(j.m.getRegion(record.Peer.Region), record.Account))
-	g.isUnverified = record.Status != statusReleasing
+	if g.isUnverified = record.Status != statusReleasing; !g.isUnverified {
+		g.account.AccrueVMTime(g.account.LeaseDeadline())
+	}
 	record.UnmeteredBytes += int64(closingBytes) // The previous leader's last directives.
 	g.openPayloadBytes = g.getOpenDeliveredBytes()
 	for _, task := range record.Tasks {
@@ -97,7 +99,8 @@ func (j *job) compareWithMark(mark *hopcopyv1.Mark) {
 	bound := units.Money(j.progress.MarkAmount)
 	if mark != nil {
 		bound = min(bound, units.Money(mark.Amount))
-		j.mirror.limit, j.mirror.summary = bound, summarizeForMark(mark.Job, mark.Outcome)
+		j.mirror.limit, j.mirror.summary = bound, summarizeForMark(mark.Job, mark.Outcome, mark.IsAdmitted)
+		j.mirror.durableSummary = j.mirror.summary
 		j.mirror.isConfirmed = mark.Sequence == j.progress.MarkSequence
 	}
 	j.ledger.WithholdUpTo(bound)
@@ -116,6 +119,7 @@ func (j *job) rebuildFromMark(mark *hopcopyv1.Mark) {
 	j.ledger.ForfeitUnverified()
 	j.discardSegments()
 	j.progress.MarkSequence, j.progress.MarkAmount = mark.Sequence, mark.Amount
+	j.mirror.recoveryCount++
 
 	record, view := j.record, proto.CloneOf(mark.Job)
 	view.Bill, view.Events, view.AdmittedPlan = record.Job.Bill, record.Job.Events, record.Job.AdmittedPlan
@@ -185,6 +189,7 @@ func (j *job) resolveUnverifiedSpend() {
 // forfeitUnverifiedSpend assumes that the restored records missed the last commits under the mark.
 func (j *job) forfeitUnverifiedSpend() {
 	j.ledger.ForfeitUnverified()
+	j.mirror.recoveryCount++
 	if s := j.segments.findNext(true); s != nil {
 		index := s.record.Segment.Index
 		j.record.InspectFromIndex = min(j.record.InspectFromIndex, index-min(index, unrecordedSegmentCount))

@@ -90,8 +90,8 @@ func (s *simulator) driveToEnd(id string) {
 	case canceled:
 		s.check(data.sentBytes == 0 || data.finishedMask == allDestinations || strings.Contains(job.Reason, "staged data may remain"), "job %s left staged data", id)
 	case failed:
-		for _, object := range data.objects {
-			s.check(object.isVerified != object.isUnreadable, "job %s failed before copying all readable objects: %s", id, job.Reason)
+		for index, object := range data.objects {
+			s.check(object.isVerified != object.isUnreadable, "job %s failed before copying object %d: %+v", id, index, object)
 		}
 		s.check(!data.isVerified(), "job %s failed without a failed object: %s", id, job.Reason)
 	}

@@ -16,7 +16,7 @@ const negligibleFloorGbps = 1e-12
 type PlanRequest struct {
 	jobID   string
 	request quote.Request
-	// margin is the cost of projected VM time that the planner's model lacks. The plan leaves it unspent if it can.
+	// margin is the cost of projected VM time and of a cleanup, which the planner's model lacks. The plan leaves it unspent if it can.
 	margin units.Money
 	// optimisticRatio is the compression ratio at which the job must not fit before it is paused.
 	optimisticRatio float64
@@ -53,8 +53,9 @@ func (r *PlanRequest) solveWithLimits(vmLimits map[string]int) PlanResult {
 	expected.Spent, optimistic.CompressionRatio = expected.Spent+r.margin, r.optimisticRatio
 
 	chosen, err := quote.Compute(expected)
-	if err != nil && r.request.IsAdmitted {
-		_, err = quote.Compute(optimistic)
+	isOverBudget := err != nil
+	if isOverBudget {
+		chosen, err = quote.Compute(optimistic)
 	}
 	if err != nil {
 		return PlanResult{request: r, err: err}
@@ -63,7 +64,7 @@ func (r *PlanRequest) solveWithLimits(vmLimits map[string]int) PlanResult {
 	if err != nil {
 		return PlanResult{request: r, err: err}
 	}
-	if chosen == nil {
+	if isOverBudget && r.request.IsAdmitted {
 		chosen, cheapest.MaxCost = cheapest, *r.request.MaxCost
 	}
 	return PlanResult{request: r, quote: chosen, cheapestCost: min(cheapest.Cost.Total(), chosen.Cost.Total())}

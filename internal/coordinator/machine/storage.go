@@ -34,6 +34,7 @@ type storageState struct {
 	isUrgent       bool
 	isRecordDirty  bool
 	needsSnapshot  bool
+	isProvisional  bool
 	lastSnapshot   time.Time
 	lastCollection time.Time
 }
@@ -105,7 +106,8 @@ func (j *job) discardSegments() {
 // emitWrites writes all of the job's changes or none, so that the stored records are always consistent.
 func (j *job) emitWrites() {
 	m, storage := j.m, &j.storage
-	if !j.isIdle() && len(j.gateways) > 0 && m.now.Sub(storage.lastSnapshot) >= counterWriteInterval {
+	isProvisional := (j.hasUnverifiedGateway() || j.mirror.isRecovering()) && m.now.Sub(m.listeningSince) <= silenceTimeout
+	if isProvisional != storage.isProvisional || len(j.gateways) > 0 && m.now.Sub(storage.lastSnapshot) >= counterWriteInterval {
 		storage.needsSnapshot = true
 	}
 	if !storage.isUrgent && !storage.needsSnapshot {
@@ -132,8 +134,7 @@ func (j *job) emitWrites() {
 		}
 	}
 	if storage.needsSnapshot {
-		storage.lastSnapshot = m.now
-		isProvisional := j.hasUnverifiedGateway() && m.now.Sub(m.listeningSince) <= silenceTimeout
+		storage.lastSnapshot, storage.isProvisional = m.now, isProvisional
 		m.output.Snapshots = append(m.output.Snapshots, Snapshot{Job: j.buildView(), Nodes: j.listNodes(), IsProvisional: isProvisional})
 	}
 	storage.isUrgent, storage.isRecordDirty, storage.needsSnapshot = false, false, false

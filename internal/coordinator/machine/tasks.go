@@ -34,8 +34,9 @@ func (j *job) assignListTask() {
 	j.findActiveGateway(j.getSourceRegion()).addTask(&hopcopyv1.Task{Kind: &hopcopyv1.Task_List{List: list}})
 }
 
+// assignSegmentTasks leases segments once the work store records the admission, which no rollback can then undo.
 func (j *job) assignSegmentTasks() {
-	for {
+	for j.mirror.durableSummary.isAdmitted {
 		s := j.segments.findNext(j.canPublishLast())
 		if s == nil {
 			return
