@@ -20,11 +20,7 @@ func (c Cluster) runEmulator(ctx context.Context, config emulator.Config) (err e
 
 // ReadInvoice returns the emulator's invoice for one job, or for all jobs if jobID is empty.
 func (c Cluster) ReadInvoice(jobID string) (emulator.Invoice, error) {
-	cloud, err := c.LoadProfile(Options{})
-	if err != nil {
-		return emulator.Invoice{}, err
-	}
-	return emulator.ReadInvoice(c.Directory, cloud, jobID)
+	return emulator.ReadInvoice(c.Directory, jobID)
 }
 
 // SetLinkFault changes a link of the running cluster.

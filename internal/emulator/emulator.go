@@ -60,7 +60,11 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	overhead, err := openOverheadCounters(config.Directory)
+	billingDirectory, err := prepareBillingDirectory(config.Directory, config.Profile)
+	if err != nil {
+		return fmt.Errorf("save the invoice's prices: %w", err)
+	}
+	overhead, _, err := openCounterFile(filepath.Join(billingDirectory, overheadFileName), overheadCounterCount)
 	if err != nil {
 		return err
 	}
@@ -71,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 
 	network := newNetwork(config.Profile, faults, config.CoordinatorIDs, overhead, proxyListener.Addr().String())
-	fleet := newFleet(config, network)
+	fleet := newFleet(config, network, billingDirectory)
 	defer fleet.stopAll()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serveAPI(ctx, config, &service{fleet: fleet, network: network}) })

@@ -22,9 +22,10 @@ var gatewayIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.:-]{0,199}$`)
 
 // fleet rents, bills and terminates VMs. Its errors carry the API's status codes.
 type fleet struct {
-	config    Config
-	network   *network
-	processes sync.WaitGroup
+	config           Config
+	network          *network
+	billingDirectory string
+	processes        sync.WaitGroup
 
 	// startMutex serializes starts, whose file operations must not delay the clock. It is acquired before mutex.
 	startMutex sync.Mutex
@@ -52,8 +53,14 @@ type vm struct {
 	pid            int
 }
 
-func newFleet(config Config, network *network) *fleet {
-	return &fleet{config: config, network: network, vms: map[string]*vm{}, canceledIDs: map[string]bool{}}
+func newFleet(config Config, network *network, billingDirectory string) *fleet {
+	return &fleet{
+		config:           config,
+		network:          network,
+		billingDirectory: billingDirectory,
+		vms:              map[string]*vm{},
+		canceledIDs:      map[string]bool{},
+	}
 }
 
 func (f *fleet) startVM(launch *hopcopyv1.Launch) error {
@@ -77,8 +84,8 @@ func (f *fleet) startVM(launch *hopcopyv1.Launch) error {
 	if err := ensureCounterFile(f.buildStorePath(region), storeCounterCount, nil); err != nil {
 		return err
 	}
-	description := vmDescription{JobID: launch.JobId, Region: region, Receivers: f.network.regionNames}
-	record, err := createVMRecord(buildRecordPath(f.config.Directory, id), description)
+	description := vmDescription{JobID: launch.JobId, Region: region.Name, Receivers: f.network.regionNames}
+	record, err := createVMRecord(buildRecordPath(f.billingDirectory, id), description)
 	if err != nil {
 		return err
 	}
@@ -131,8 +138,11 @@ func (f *fleet) hasRecord(id string) bool {
 	if !gatewayIDPattern.MatchString(id) {
 		return false
 	}
-	_, err := os.Stat(buildRecordPath(f.config.Directory, id))
-	return err == nil
+	billingDirectories, _ := listBillingDirectories(f.config.Directory) // Creating the record reports the same error.
+	return slices.ContainsFunc(billingDirectories, func(billingDirectory string) bool {
+		_, err := os.Stat(buildRecordPath(billingDirectory, id))
+		return err == nil
+	})
 }
 
 func (f *fleet) superviseVM(running *vm) {

@@ -1,14 +1,10 @@
 package emulator
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/profile"
@@ -47,60 +43,19 @@ type LinkInvoice struct {
 }
 
 // ReadInvoice returns the invoice of one job, or of all jobs if jobID is empty. The emulator of directory
-// may be running or stopped. Each job's volume tiers start from the month-to-date usage of prices.
-func ReadInvoice(directory string, prices *profile.Profile, jobID string) (Invoice, error) {
-	recordsByJob, err := readRecordsByJob(directory)
+// may be running or stopped. Usage is priced by the profile that was in force when it occurred.
+func ReadInvoice(directory, jobID string) (Invoice, error) {
+	billingDirectories, err := listBillingDirectories(directory)
 	if err != nil {
 		return Invoice{}, fmt.Errorf("read invoice: %w", err)
 	}
 	totals := newInvoiceTotals()
-	for recordedJobID, records := range recordsByJob {
-		if jobID != "" && jobID != recordedJobID {
-			continue
-		}
-		if err := totals.addJob(records, prices); err != nil {
-			return Invoice{}, fmt.Errorf("read invoice: job %s ran on another profile: %w", recordedJobID, err)
+	for _, billingDirectory := range billingDirectories {
+		if err := totals.addBillingDirectory(billingDirectory, jobID); err != nil {
+			return Invoice{}, fmt.Errorf("read invoice: %w", err)
 		}
 	}
-	invoice := totals.buildInvoice()
-	if invoice.Overhead, err = readOverhead(directory, prices); err != nil {
-		return Invoice{}, fmt.Errorf("read invoice: %w", err)
-	}
-	return invoice, nil
-}
-
-func readRecordsByJob(directory string) (map[string][]vmRecord, error) {
-	entries, err := os.ReadDir(filepath.Join(directory, invoiceDirectory))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	recordsByJob := map[string][]vmRecord{}
-	for _, entry := range entries {
-		gatewayID, isRecord := strings.CutSuffix(entry.Name(), vmRecordSuffix)
-		if !isRecord {
-			continue
-		}
-		record, err := readVMRecord(buildRecordPath(directory, gatewayID))
-		if err != nil {
-			return nil, err
-		}
-		recordsByJob[record.JobID] = append(recordsByJob[record.JobID], record)
-	}
-	return recordsByJob, nil
-}
-
-func readOverhead(directory string, prices *profile.Profile) (LinkInvoice, error) {
-	overhead := LinkInvoice{Src: profile.ControlRegion, Dst: profile.ControlRegion}
-	counters, _, err := readCounters(buildOverheadPath(directory), overheadCounterCount)
-	if errors.Is(err, fs.ErrNotExist) {
-		return overhead, nil
-	}
-	if err != nil {
-		return overhead, err
-	}
-	overhead.Bytes = units.Bytes(counters[counterOverheadBytes])
-	overhead.USD = prices.CeilingPrice(overhead.Src, overhead.Dst).ComputeCost(overhead.Bytes).USD()
-	return overhead, nil
+	return totals.buildInvoice(), nil
 }
 
 // invoiceTotals sums VM records in exact units.
@@ -108,6 +63,8 @@ type invoiceTotals struct {
 	volumes                            map[profile.LinkKey]units.Bytes
 	linkCosts                          map[profile.LinkKey]units.Money
 	egressCost, vmCost, storeCost      units.Money
+	overheadBytes                      units.Bytes
+	overheadCost                       units.Money
 	requestCount                       int64
 	vmCount                            int
 	totalLifetime, maxLifetime, maxLag time.Duration
@@ -117,6 +74,42 @@ func newInvoiceTotals() *invoiceTotals {
 	return &invoiceTotals{volumes: map[profile.LinkKey]units.Bytes{}, linkCosts: map[profile.LinkKey]units.Money{}}
 }
 
+func (t *invoiceTotals) addBillingDirectory(billingDirectory, jobID string) error {
+	prices, err := profile.Load(billingDirectory)
+	if err != nil {
+		return err
+	}
+	overhead, _, err := readCounters(filepath.Join(billingDirectory, overheadFileName), overheadCounterCount)
+	if err != nil {
+		return err
+	}
+	overheadBytes := units.Bytes(overhead[counterOverheadBytes])
+	t.overheadBytes += overheadBytes
+	t.overheadCost += prices.HighestPrice(profile.ControlRegion).ComputeCost(overheadBytes)
+
+	paths, err := listPathsWithSuffix(billingDirectory, vmRecordSuffix)
+	if err != nil {
+		return err
+	}
+	recordsByJob := map[string][]vmRecord{}
+	for _, path := range paths {
+		record, err := readVMRecord(path)
+		if err != nil {
+			return err
+		}
+		if jobID == "" || jobID == record.JobID {
+			recordsByJob[record.JobID] = append(recordsByJob[record.JobID], record)
+		}
+	}
+	for _, records := range recordsByJob {
+		if err := t.addJob(records, prices); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addJob prices one job's records. Its volume tiers start from the month-to-date usage of prices.
 func (t *invoiceTotals) addJob(records []vmRecord, prices *profile.Profile) error {
 	volumes := map[profile.LinkKey]units.Bytes{}
 	addVolume := func(src, dst string, size int64) {
@@ -125,10 +118,11 @@ func (t *invoiceTotals) addJob(records []vmRecord, prices *profile.Profile) erro
 		}
 	}
 	for _, record := range records {
-		region, counters := record.Region, record.counters
-		if _, err := prices.LookupRegion(region.Name); err != nil {
+		region, err := prices.LookupRegion(record.Region)
+		if err != nil {
 			return err
 		}
+		counters := record.counters
 		lifetime := time.Duration(counters[counterLifetimeNanos])
 		t.vmCount++
 		t.vmCost += region.ComputeVMCost(lifetime)
@@ -165,6 +159,7 @@ func (t *invoiceTotals) buildInvoice() Invoice {
 		VMCount:      t.vmCount,
 		VMSeconds:    t.totalLifetime.Seconds(),
 		Links:        links,
+		Overhead:     LinkInvoice{Src: profile.ControlRegion, Dst: profile.ControlRegion, Bytes: t.overheadBytes, USD: t.overheadCost.USD()},
 		LagSeconds:   t.maxLag.Seconds(),
 		TimingValid:  t.maxLag.Seconds() <= maxLagFraction*t.maxLifetime.Seconds(),
 	}

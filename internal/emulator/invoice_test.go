@@ -55,12 +55,28 @@ func TestInvoiceItemizesEachJob(t *testing.T) {
 	require.InDelta(t, invoice.TotalUSD+3.6, cloud.readInvoice("").TotalUSD, 1e-9)
 }
 
+func TestRestartWithAnotherProfileDoesNotRepriceEarlierUsage(t *testing.T) {
+	cloud, dialed, accepted := startConnectedPair(t)
+	transferBytes(t, dialed, accepted, make([]byte, 1000))
+	cloud.stopEmulator(syscall.SIGTERM)
+	invoice := cloud.readInvoice("")
+
+	changed := buildTestProfile(func(_ []profile.Region, links []profile.Link) { links[0].Price = 7 }).Scale(0.5)
+	require.NoError(t, changed.Save(cloud.directory))
+	cloud.startEmulator()
+	require.Equal(t, invoice, cloud.readInvoice(""))
+	cloud.attachGateway("b2")
+	dialed, accepted = cloud.connectNodes(cloud.attachGateway("a2").Dial, "b2")
+	transferBytes(t, dialed, accepted, make([]byte, 1000))
+	require.Equal(t, []LinkInvoice{{"a", "b", 2000, 9e-6}}, cloud.readInvoice("").Links)
+}
+
 func TestVolumeTiersApplyToTheSumOfAJobsVMs(t *testing.T) {
 	flat := buildTestProfile(nil)
 	flat.Links[0].TierSchedule = "internet"
 	tiers := map[string][]profile.Tier{"internet": {{From: 0, Price: 2}, {From: units.GB, Price: 1}}}
 	record := vmRecord{
-		vmDescription: vmDescription{Region: flat.Regions[0], Receivers: []string{"b"}},
+		vmDescription: vmDescription{Region: "a", Receivers: []string{"b"}},
 		counters:      []int64{counterFirstBytesSent: int64(units.GB)},
 	}
 	totals := newInvoiceTotals()
@@ -106,10 +122,11 @@ func TestGatewaysOfARegionShareTheStoreLimits(t *testing.T) {
 }
 
 func FuzzReadInvoice(f *testing.F) {
-	network, directory := buildTestProfile(nil), f.TempDir()
-	path := buildRecordPath(directory, "a1")
-	require.NoError(f, os.Mkdir(filepath.Dir(path), 0o700))
-	record, err := createVMRecord(path, vmDescription{Region: network.Regions[0], Receivers: []string{"b"}})
+	directory := f.TempDir()
+	billingDirectory, err := prepareBillingDirectory(directory, buildTestProfile(nil))
+	require.NoError(f, err)
+	path := buildRecordPath(billingDirectory, "a1")
+	record, err := createVMRecord(path, vmDescription{Region: "a", Receivers: []string{"b"}})
 	require.NoError(f, err)
 	record.close()
 	valid, err := os.ReadFile(path)
@@ -119,8 +136,8 @@ func FuzzReadInvoice(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
-		if invoice, err := ReadInvoice(directory, network, ""); err != nil {
-			require.Regexp(t, `a1\.vm|another profile`, err.Error())
+		if invoice, err := ReadInvoice(directory, ""); err != nil {
+			require.Regexp(t, `a1\.vm|unknown region`, err.Error())
 		} else {
 			require.Equal(t, 1, invoice.VMCount)
 		}

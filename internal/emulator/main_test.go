@@ -100,7 +100,6 @@ func buildTestProfile(customize func(regions []profile.Region, links []profile.L
 type testCloud struct {
 	t         testing.TB
 	directory string
-	profile   *profile.Profile
 	authority *pki.Authority
 	listener  *net.TCPListener
 	client    *Client
@@ -119,7 +118,7 @@ func listenOnLoopback(t testing.TB) *net.TCPListener {
 func startTestCloud(t testing.TB, network *profile.Profile) *testCloud {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	c := &testCloud{t: t, directory: t.TempDir(), profile: network, authority: authority, listener: listenOnLoopback(t)}
+	c := &testCloud{t: t, directory: t.TempDir(), authority: authority, listener: listenOnLoopback(t)}
 	require.NoError(t, network.Save(c.directory))
 	c.client = c.createClient(authority, pki.RoleCoordinator, "coordinator-1")
 	c.startEmulator()
@@ -213,7 +212,7 @@ func (c *testCloud) getStatus() *hopcopyv1.EmulatorStatus {
 }
 
 func (c *testCloud) readInvoice(jobID string) Invoice {
-	invoice, err := ReadInvoice(c.directory, c.profile, jobID)
+	invoice, err := ReadInvoice(c.directory, jobID)
 	require.NoError(c.t, err)
 	return invoice
 }

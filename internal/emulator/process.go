@@ -25,7 +25,7 @@ func (f *fleet) runGateway(running *vm) error {
 	}
 	settings, err := json.Marshal(attachmentSettings{
 		Proxy:      f.network.getProxyAccess(running.node),
-		RecordPath: buildRecordPath(f.config.Directory, running.id),
+		RecordPath: buildRecordPath(f.billingDirectory, running.id),
 		StorePath:  f.buildStorePath(running.region),
 		StoreRead:  running.region.StoreRead,
 		StoreWrite: running.region.StoreWrite,

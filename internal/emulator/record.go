@@ -1,16 +1,22 @@
 package emulator
 
 import (
+	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/profile"
 )
 
 const (
-	vmRecordSuffix   = ".vm"
-	overheadFileName = "overhead"
+	billingDirectorySuffix = ".billing"
+	vmRecordSuffix         = ".vm"
+	overheadFileName       = "overhead"
 )
 
 // The counters of a VM's record.
@@ -33,9 +39,8 @@ const (
 
 // vmDescription is the constant part of a VM's record.
 type vmDescription struct {
-	JobID string
-	// Region holds the prices at which the VM was rented.
-	Region    profile.Region
+	JobID     string
+	Region    string
 	Receivers []string
 }
 
@@ -45,16 +50,44 @@ type vmRecord struct {
 	counters []int64
 }
 
-func buildRecordPath(directory, gatewayID string) string {
-	return filepath.Join(directory, invoiceDirectory, gatewayID+vmRecordSuffix)
+// prepareBillingDirectory returns the directory that holds prices and the records billed at those prices.
+// Each distinct profile has its own, so a restart with another profile does not reprice earlier usage.
+func prepareBillingDirectory(directory string, prices *profile.Profile) (string, error) {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%#v %#v %#v", prices.Regions, prices.Links, prices.Tariff))
+	path := filepath.Join(directory, invoiceDirectory, fmt.Sprintf("%x%s", digest[:8], billingDirectorySuffix))
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return path, err
+	}
+	if err := prices.Save(path + ".tmp"); err != nil {
+		return "", err
+	}
+	if err := ensureCounterFile(filepath.Join(path+".tmp", overheadFileName), overheadCounterCount, nil); err != nil {
+		return "", err
+	}
+	return path, os.Rename(path+".tmp", path)
 }
 
-func buildOverheadPath(directory string) string {
-	return filepath.Join(directory, invoiceDirectory, overheadFileName)
+func listBillingDirectories(directory string) ([]string, error) {
+	return listPathsWithSuffix(filepath.Join(directory, invoiceDirectory), billingDirectorySuffix)
 }
 
-func openOverheadCounters(directory string) (*counterFile, error) {
-	return openOrCreateCounters(buildOverheadPath(directory), overheadCounterCount, nil)
+// listPathsWithSuffix treats a missing directory as empty.
+func listPathsWithSuffix(directory, suffix string) ([]string, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var paths []string
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), suffix) {
+			paths = append(paths, filepath.Join(directory, entry.Name()))
+		}
+	}
+	return paths, nil
+}
+
+func buildRecordPath(billingDirectory, gatewayID string) string {
+	return filepath.Join(billingDirectory, gatewayID+vmRecordSuffix)
 }
 
 func createVMRecord(path string, description vmDescription) (*counterFile, error) {
