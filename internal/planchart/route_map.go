@@ -3,6 +3,7 @@ package planchart
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -11,7 +12,7 @@ import (
 const (
 	nodeWidth     = 190.0
 	nodeHeight    = 40.0
-	minColumnGap  = 130.0
+	minColumnGap  = 170.0
 	rowPitch      = 58.0
 	headingHeight = 45.0
 )
@@ -141,8 +142,10 @@ func (m *routeMap) draw(image *canvas, width, top float64) {
 		highestGbps = max(highestGbps, link.gbps)
 	}
 	var labels canvas
+	var labelPoints []point
 	for _, link := range m.links {
-		path, labelPoint := link.tracePath()
+		path, labelPoint := link.tracePath(labelPoints)
+		labelPoints = append(labelPoints, labelPoint)
 		image.addElement(`<path d="%s" fill="none" stroke="%s" stroke-opacity="0.45" stroke-width="%.1f" marker-end="url(#arrow)"/>`,
 			path, accentColor, 1+8*link.gbps/highestGbps)
 		labels.addText(point{labelPoint.x, labelPoint.y + 4}, `text-anchor="middle" stroke="white" stroke-width="4" paint-order="stroke"`, fmt.Sprintf("%.3g", link.gbps))
@@ -158,8 +161,8 @@ func (m *routeMap) draw(image *canvas, width, top float64) {
 	}
 }
 
-// tracePath returns the SVG path of the link and the position of its label.
-func (l *mapLink) tracePath() (path string, labelPoint point) {
+// tracePath returns the SVG path of the link and the position of its label, which avoids otherLabels if it can.
+func (l *mapLink) tracePath(otherLabels []point) (path string, labelPoint point) {
 	sender, next := l.nodes[0].center, l.nodes[1].center
 	// A link that runs right to left attaches lower, so that it does not hide the opposite direction.
 	sideOffset, verticalOffset := nodeWidth/2, 0.0
@@ -176,5 +179,17 @@ func (l *mapLink) tracePath() (path string, labelPoint point) {
 	if len(l.nodes) > 2 {
 		return path, point{next.x, next.y + verticalOffset}
 	}
-	return path, point{(sender.x + next.x) / 2, (sender.y+next.y)/2 + verticalOffset}
+	for _, t := range []float64{0.3, 0.7, 0.5, 0.15, 0.8} {
+		// The point of the link's Bezier curve at parameter t.
+		labelPoint = point{
+			sender.x + sideOffset + (next.x-sender.x-2*sideOffset)*(1.5*t*(1-t)+t*t*t),
+			sender.y + verticalOffset + (next.y-sender.y)*t*t*(3-2*t),
+		}
+		if !slices.ContainsFunc(otherLabels, func(other point) bool {
+			return math.Abs(other.x-labelPoint.x) < 32 && math.Abs(other.y-labelPoint.y) < 14
+		}) {
+			break
+		}
+	}
+	return path, labelPoint
 }

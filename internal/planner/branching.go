@@ -20,11 +20,15 @@ func (m *model) splitNode(node *subproblem, solution *relaxation) []*subproblem 
 	for _, f := range solution.flows {
 		underestimate += f.tree.cost * f.rate / solution.rate
 	}
-	canSplitRate := underestimate > costMargin && solution.rate > node.rate.lower*(1+integralityTolerance)
+	canSplitRate := underestimate > costMargin && node.rate.upper > node.rate.lower*(1+integralityTolerance)
 
 	switch {
 	case canSplitRate && (region < 0 || underestimate > vmCost/solution.totalVMs/2):
 		split := node.rate.lower + rateSplitFraction*(solution.rate-node.rate.lower)
+		if split <= node.rate.lower*(1+integralityTolerance) {
+			// The tangent lay beyond a minimum-billing breakpoint. The lower child takes its tangent at this rate.
+			split = (node.rate.lower + node.rate.upper) / 2
+		}
 		down.rate.upper, up.rate.lower = split, split
 	case region < 0:
 		return nil

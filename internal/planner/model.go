@@ -15,6 +15,8 @@ const (
 	minLoadFactor = 1e-4
 	// minModelRate keeps rates far above the simplex's tolerances.
 	minModelRate = 1e-5
+	// maxTransferYears keeps the transfer time within a time.Duration.
+	maxTransferYears = 250
 )
 
 // model is a Problem in indexed and scaled form. Rates are multiples of rateUnit and costs are multiples of
@@ -210,7 +212,11 @@ func (m *model) scaleRates() error {
 	storeLimit, _ := m.problem.computeStoreLimit()
 	source := &m.regions[m.source]
 	m.maxRate = min(float64(storeLimit)/unit, source.egress*float64(source.vmLimit))
-	m.minRate = min(m.maxRate, max(minModelRate, slowestRate/float64(len(m.destinations))))
+	pathCount, slowestAllowedRate := float64(len(m.destinations)), m.problem.getGigabits()/unit/(maxTransferYears*365*24*3600)
+	if slowestAllowedRate > min(1/pathCount, m.maxRate) {
+		return &InfeasibleError{Reason: fmt.Sprintf("with one VM per region the transfer may take over %d years, the planner's limit", maxTransferYears)}
+	}
+	m.minRate = min(m.maxRate, max(minModelRate, slowestAllowedRate, slowestRate/pathCount))
 	return nil
 }
 

@@ -112,7 +112,8 @@ func (s *search) computeLagrangianBound(objective, reducedCost float64) float64 
 }
 
 func (m *master) extractRelaxation(objective float64) *relaxation {
-	const minShare = 1e-9
+	// Dropping a smaller share changes the cost by less than costMargin.
+	const minShare = costMargin / 2
 	result := &relaxation{
 		objective: objective, rate: m.getValue(rateColumn, 0), cost: m.getCost(), totalVMs: m.getValue(totalVMRow, 0),
 		vms: make([]float64, len(m.model.regions)), start: m.saveWarmStart(),
@@ -123,6 +124,10 @@ func (m *master) extractRelaxation(objective float64) *relaxation {
 	for index, column := range m.treeColumns {
 		if rate := m.program.Value(column); rate > minShare*result.rate {
 			result.flows = append(result.flows, flow{m.trees[index], rate})
+			// A region that carries any flow needs a whole VM, so its count must not pass for zero.
+			for _, e := range m.trees[index].edges {
+				result.vms[e.dst] = max(result.vms[e.dst], 2*integralityTolerance)
+			}
 		}
 	}
 	return result

@@ -50,7 +50,7 @@ func (m *model) roundUp(solution *relaxation) *candidate {
 		f.rate /= totals[f.tree.commodity]
 		result.cost += f.rate * f.tree.cost
 	}
-	load := m.computeLoad(result.flows)
+	load, solutionRate := m.computeLoad(result.flows), slices.Min(totals)
 	vmsPerRate := make([]float64, len(m.regions))
 	for index, rate := range load.links {
 		src := index % len(m.regions)
@@ -60,7 +60,7 @@ func (m *model) roundUp(solution *relaxation) *candidate {
 	for index := range m.regions {
 		region := &m.regions[index]
 		if demand := max(vmsPerRate[index], load.egress[index]/region.egress, load.ingress[index]/region.ingress); demand > 0 {
-			result.vms[index] = min(max(1, math.Ceil(demand*solution.rate-integralityTolerance)), float64(region.vmLimit))
+			result.vms[index] = min(max(1, math.Ceil(demand*solutionRate-integralityTolerance)), float64(region.vmLimit))
 			result.rate = min(result.rate, result.vms[index]/demand)
 		}
 	}

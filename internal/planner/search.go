@@ -17,13 +17,12 @@ type gapStep struct {
 }
 
 // gapSchedule relaxes the gap by work and not by time, so that results do not depend on the machine's load.
-// An operation takes a few nanoseconds.
+// An operation takes one or two nanoseconds.
 var gapSchedule = []gapStep{
 	{0, 1e-5, 1e-4},
-	{1e6, 2e-4, 1e-3},
-	{4e6, 5e-4, 4e-3},
-	{2e7, 9e-4, 4.9e-3},
-	{1e8, 3e-3, 9e-3},
+	{5e6, 1e-4, 1e-3},
+	{3e7, 5e-4, 4e-3},
+	{3e8, 1e-3, 9e-3},
 }
 
 // goal is the objective and the side constraints of a search.

@@ -19,7 +19,7 @@ const (
 
 	// The model's cap is lower than the real one by these margins, which absorb the simplex's
 	// tolerances and the rounding of each bill item to a nanodollar.
-	costMargin                 = 1e-8
+	costMargin                 = 1e-7
 	roundingMargin units.Money = 256
 	// rateMargin keeps a floor at exactly the network's capacity feasible.
 	rateMargin = 1e-9
@@ -61,14 +61,19 @@ func NewSolver(problem *Problem) (*Solver, error) {
 
 // minimizeCost searches for the cheapest candidate whose rate is at least minRate.
 func (m *model) minimizeCost(minRate float64, incumbent *candidate, deadline time.Time) (*candidate, float64) {
-	if minRate > m.maxRate*(1+costMargin) {
+	if minRate > m.maxRate*(1+rateMargin) {
 		return nil, math.Inf(1)
 	}
-	rate := interval{max(m.minRate, min(minRate, m.maxRate)*(1-rateMargin)), m.maxRate}
+	g := goal{rate: interval{max(m.minRate, min(minRate, m.maxRate)), m.maxRate}, maxCost: math.Inf(1), deadline: deadline}
 	if m.problem.WireSize() == 0 {
-		rate.upper = rate.lower
+		g.rate.upper = g.rate.lower
 	}
-	return runSearch(m, goal{rate: rate, maxCost: math.Inf(1), deadline: deadline}, incumbent)
+	if best, bound := runSearch(m, g, incumbent); best != nil {
+		return best, bound
+	}
+	// The margin is not applied at first, because the simplex would spend it on routes of negligible rate.
+	g.rate.lower *= 1 - rateMargin
+	return runSearch(m, g, nil)
 }
 
 func (s *Solver) findCheapestCandidate() (*candidate, float64) {
@@ -124,12 +129,15 @@ func (s *Solver) FindFastest(maxCeiling units.Money, sufficientRate units.Gbps) 
 	if cheaper, _ := m.minimizeCost(rate, best, deadline); m.buildPlan(cheaper, 0).Cost.Ceiling <= maxCeiling {
 		best = cheaper
 	}
-	bottleneck := "the cost cap"
-	if rate == g.rate.upper {
-		bottleneck = StartupBottleneck
-	}
 	plan := s.applyTiers(best, min(units.Gbps(rate)*m.rateUnit, m.buildPlan(best, 0).Rate), maxCeiling, deadline)
-	return s.finishPlan(plan, computeGap(-rate, bound), bottleneck)
+	if rate >= g.rate.upper*(1-costMargin) {
+		return s.finishPlan(plan, computeGap(-rate, bound), StartupBottleneck)
+	}
+	if best.cost >= g.maxCost*(1-costMargin) && g.maxCost > 0 {
+		// Other routes would avoid the saturated resources, at a higher cost.
+		plan.Bottleneck = ""
+	}
+	return s.finishPlan(plan, computeGap(-rate, bound), "the cost cap")
 }
 
 // applyTiers converts c to a plan, and lowers its expected bill by solving again at the average prices of the

@@ -28,7 +28,7 @@ func IsInstalled() bool {
 }
 
 // Solve solves an LP file on one thread to the relative gap, or until timeLimit.
-func Solve(ctx context.Context, model []byte, gap float64, timeLimit time.Duration) (Result, error) {
+func Solve(ctx context.Context, model []byte, gap float64, timeLimit time.Duration, options ...string) (Result, error) {
 	directory, err := os.MkdirTemp("", "hopcopy-cbc-")
 	if err != nil {
 		return Result{}, err
@@ -41,8 +41,8 @@ func Solve(ctx context.Context, model []byte, gap float64, timeLimit time.Durati
 	// CBC does not check its own limit in every phase.
 	runContext, cancel := context.WithTimeout(ctx, timeLimit*3/2)
 	defer cancel()
-	output, err := exec.CommandContext(runContext, "cbc", modelPath,
-		"ratioGap", fmt.Sprint(gap), "seconds", fmt.Sprint(timeLimit.Seconds()), "solve", "solution", solutionPath).CombinedOutput()
+	arguments := append([]string{modelPath, "ratioGap", fmt.Sprint(gap), "seconds", fmt.Sprint(timeLimit.Seconds())}, options...)
+	output, err := exec.CommandContext(runContext, "cbc", append(arguments, "solve", "solution", solutionPath)...).CombinedOutput()
 	if runContext.Err() != nil {
 		return Result{}, ctx.Err()
 	}

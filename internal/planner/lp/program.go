@@ -67,6 +67,9 @@ func (p *Program) AddColumn(cost, lower, upper float64, rows ...Term) Variable {
 			row[position] -= term.Coefficient * row[logical.position]
 		}
 	}
+	for row, index := range p.basic {
+		p.variables[index].value += lower * p.tableau[row][position]
+	}
 	p.nonbasic = append(p.nonbasic, Variable(len(p.variables)))
 	p.variables = append(p.variables, variable{lower: lower, upper: upper, cost: cost, value: lower, position: position})
 	return p.nonbasic[position]
