@@ -9,6 +9,8 @@ const (
 	reducedCostTolerance = 1e-8
 	// tieBreakWeight makes pricing prefer cheap and fast links among those of equal dual price.
 	tieBreakWeight = 1e-11
+	// maxConflictDepth limits one pricing step to 15 runs of the dynamic program.
+	maxConflictDepth = 3
 )
 
 // getRowPrice returns the dual price of a row that is present.
@@ -71,16 +73,13 @@ func (m *master) getUnusedVMPrice(region int) float64 {
 func (m *master) priceTrees(steiner *steinerSolver, regions []int) (trees []*tree, reducedCostBound float64) {
 	m.computeLinkPrices(regions, steiner.prices)
 	for commodity := range m.model.commodities {
-		t, length := steiner.findTree(commodity, regions)
+		t, length := steiner.findTree(commodity, regions, maxConflictDepth)
 		if t == nil {
 			return nil, 0
 		}
-		reducedCost := m.getRowPrice(commodityRow, commodity)
-		reducedCostBound += min(0, reducedCost+length)
-		for _, e := range t.edges {
-			reducedCost += e.load * steiner.prices[m.model.getLinkIndex(e.src, e.dst)]
-		}
-		if reducedCost < -reducedCostTolerance && !m.hasTree(t) {
+		commodityPrice := m.getRowPrice(commodityRow, commodity)
+		reducedCostBound += min(0, commodityPrice+length)
+		if commodityPrice+steiner.measureTree(t) < -reducedCostTolerance && !m.hasTree(t) {
 			trees = append(trees, t)
 		}
 	}

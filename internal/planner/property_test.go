@@ -16,6 +16,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
+const maxGap = 1e-3
+
 var (
 	seedCount     = flag.Int("seeds", 200, "number of random networks per property test")
 	unlimitedRate = units.Gbps(math.Inf(1))
@@ -76,7 +78,7 @@ func requireInfeasible(t *testing.T, err error) {
 }
 
 // requireOptimal checks that actual lies within the plan's proved gap of optimum, or that both are infeasible.
-func requireOptimal(t *testing.T, optimum, maxGap float64, getActual func(*Plan) float64, plan *Plan, err error) {
+func requireOptimal(t *testing.T, optimum float64, getActual func(*Plan) float64, plan *Plan, err error) {
 	t.Helper()
 	if math.IsInf(optimum, 1) {
 		requireInfeasible(t, err)
@@ -94,42 +96,41 @@ func drawCap(random *rand.Rand, cheapest *Plan) units.Money {
 	return units.RoundUpUSD(cheapest.Cost.Ceiling.USD() * drawValue(random, 0.99, 1.001, 1+0.05*random.Float64(), 1+0.5*random.Float64(), 1+5*random.Float64()))
 }
 
-func checkAgainstExhaustiveSearch(t *testing.T, random *rand.Rand, problem *Problem, maxGap float64) {
+func checkAgainstExhaustiveSearch(t *testing.T, random *rand.Rand, problem *Problem) {
 	reference, infinity := newExhaustiveSolver(problem), math.Inf(1)
 	var cheapest *Plan
 	solver, err := NewSolver(problem)
 	if err == nil {
 		cheapest, err = solver.FindCheapest(0, 0)
 	}
-	requireOptimal(t, reference.findOptimum(infinity, infinity), maxGap, getCeilingUSD, cheapest, err)
+	requireOptimal(t, reference.findOptimum(infinity, infinity), getCeilingUSD, cheapest, err)
 	if err != nil {
 		return
 	}
 	floor := units.Gbps(0.5 + 12*random.Float64())
 	plan, err := solver.FindCheapest(floor, 0)
-	requireOptimal(t, reference.findOptimum(infinity, problem.getGigabits()/float64(floor)), maxGap, getCeilingUSD, plan, err)
+	requireOptimal(t, reference.findOptimum(infinity, problem.getGigabits()/float64(floor)), getCeilingUSD, plan, err)
 	require.True(t, err != nil || plan.Rate >= floor)
 
 	maxCost := drawCap(random, cheapest)
 	plan, err = solver.FindFastest(maxCost, unlimitedRate)
-	requireOptimal(t, reference.findOptimum(maxCost.USD(), infinity), maxGap, getTransferSeconds, plan, err)
+	requireOptimal(t, reference.findOptimum(maxCost.USD(), infinity), getTransferSeconds, plan, err)
 	require.True(t, err != nil || plan.Cost.Ceiling <= maxCost)
 }
 
 func TestSolverAgreesWithExhaustiveSearch(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
-		checkAgainstExhaustiveSearch(t, random, drawProblem(random, 3+random.IntN(3), random.IntN(2) == 0), 1e-3)
+		checkAgainstExhaustiveSearch(t, random, drawProblem(random, 3+random.IntN(3), random.IntN(2) == 0))
 	})
 }
 
-// With unequal demands the pricing step is a relaxation, so the gap may be wide, but it must still hold.
-func TestGapHoldsForUnequalDemands(t *testing.T) {
+func TestSolverAgreesWithExhaustiveSearchOnUnequalDemands(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		problem := drawProblem(random, 3+random.IntN(3), random.IntN(2) == 0)
 		for range 2 {
 			problem.Demands = append(problem.Demands, Demand{DestinationMask: 1 + random.Uint32N(problem.getFullMask()), WireSize: 200 * units.GB})
 		}
-		checkAgainstExhaustiveSearch(t, random, problem, 1)
+		checkAgainstExhaustiveSearch(t, random, problem)
 	})
 }
 
@@ -155,13 +156,13 @@ func TestSolverAgreesWithCBCOnExportedModel(t *testing.T) {
 			highestRate = math.Inf(1)
 		}
 		plan, err := solver.FindFastest(maxCost, unlimitedRate)
-		requireOptimal(t, highestRate, 1e-3, func(plan *Plan) float64 { return float64(plan.Rate) }, plan, err)
+		requireOptimal(t, highestRate, func(plan *Plan) float64 { return float64(plan.Rate) }, plan, err)
 
 		rate := units.Gbps(0.5 + 12*random.Float64())
 		if plan, err = solver.FindCheapest(rate, 0); err == nil {
 			rate = plan.Rate
 		}
-		requireOptimal(t, solveWithCBC(solver.ExportCheapest(rate)), 1e-3, getCeilingUSD, plan, err)
+		requireOptimal(t, solveWithCBC(solver.ExportCheapest(rate)), getCeilingUSD, plan, err)
 	})
 }
 
@@ -183,7 +184,7 @@ func TestHigherCapIsNeverSlowerBeyondGap(t *testing.T) {
 			plan, err := solver.FindFastest(maxCost, unlimitedRate)
 			require.NoError(t, err)
 			require.LessOrEqual(t, plan.Cost.Ceiling, maxCost)
-			require.LessOrEqual(t, plan.OptimalityGap, 1e-3)
+			require.LessOrEqual(t, plan.OptimalityGap, maxGap)
 			require.GreaterOrEqual(t, plan.Rate, highestRate*units.Gbps(1-plan.OptimalityGap-1e-6))
 			highestRate = max(highestRate, plan.Rate)
 		}

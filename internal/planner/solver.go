@@ -29,6 +29,11 @@ const (
 	maxTierIterations = 4
 )
 
+// AddCostMargin returns a limit under which the solver's tolerances cannot exclude a plan with the given ceiling cost.
+func AddCostMargin(ceiling units.Money) units.Money {
+	return ceiling + 2*(roundingMargin+units.Money(float64(ceiling)*costMargin))
+}
+
 // InfeasibleError reports that no plan satisfies a constraint.
 type InfeasibleError struct {
 	Reason string

@@ -50,8 +50,10 @@ func newSteinerSolver(m *model) *steinerSolver {
 }
 
 // findTree returns a shortest tree of commodity within regions, or nil, and a lower bound on its length.
-// The bound is the tree's length unless demands differ between destinations.
-func (s *steinerSolver) findTree(commodity int, regions []int) (*tree, float64) {
+//
+// When demands differ between destinations, the dynamic program may enter one region over two links, which no tree
+// can. It is then run again without each of those links in turn, to a depth of maxDepth.
+func (s *steinerSolver) findTree(commodity int, regions []int, maxDepth int) (*tree, float64) {
 	fullMask := s.model.commodities[commodity]
 	for mask := uint32(1); mask <= fullMask; mask++ {
 		if mask&^fullMask == 0 {
@@ -63,7 +65,29 @@ func (s *steinerSolver) findTree(commodity int, regions []int) (*tree, float64) 
 	if math.IsInf(length, 1) {
 		return nil, length
 	}
-	return s.buildTree(commodity), length
+	best, conflictingLinks := s.buildTree(commodity)
+	if maxDepth == 0 || conflictingLinks == nil || s.measureTree(best) <= length+reducedCostTolerance {
+		return best, length
+	}
+	bound := math.Inf(1)
+	for _, link := range conflictingLinks {
+		price := s.prices[link]
+		s.prices[link] = math.Inf(1)
+		alternative, alternativeBound := s.findTree(commodity, regions, maxDepth-1)
+		s.prices[link], bound = price, min(bound, alternativeBound)
+		if alternative != nil && s.measureTree(alternative) < s.measureTree(best) {
+			best = alternative
+		}
+	}
+	return best, bound
+}
+
+func (s *steinerSolver) measureTree(t *tree) float64 {
+	length := 0.0
+	for _, e := range t.edges {
+		length += e.load * s.prices[s.model.getLinkIndex(e.src, e.dst)]
+	}
+	return length
 }
 
 func (s *steinerSolver) mergeSubtrees(mask uint32, regions []int) {
@@ -116,8 +140,9 @@ func (s *steinerSolver) extendPaths(mask uint32, regions []int) {
 	}
 }
 
-// buildTree follows the recorded steps. A region that two branches enter keeps only its first parent.
-func (s *steinerSolver) buildTree(commodity int) *tree {
+// buildTree follows the recorded steps. A region that two branches enter keeps only its first parent,
+// and conflictingLinks then holds two links into one such region.
+func (s *steinerSolver) buildTree(commodity int) (result *tree, conflictingLinks []int) {
 	m, result := s.model, &tree{commodity: commodity}
 	var visit func(mask uint32, region int)
 	visit = func(mask uint32, region int) {
@@ -126,8 +151,10 @@ func (s *steinerSolver) buildTree(commodity int) *tree {
 			visit(mask^step.submask, region)
 			visit(step.submask, region)
 		} else if next >= 0 {
-			if !slices.ContainsFunc(result.edges, func(e edge) bool { return e.dst == next }) {
+			if index := slices.IndexFunc(result.edges, func(e edge) bool { return e.dst == next }); index < 0 {
 				result.edges = append(result.edges, edge{src: region, dst: next})
+			} else if parent := result.edges[index].src; parent != region {
+				conflictingLinks = []int{m.getLinkIndex(parent, next), m.getLinkIndex(region, next)}
 			}
 			visit(mask, next)
 		}
@@ -142,5 +169,5 @@ func (s *steinerSolver) buildTree(commodity int) *tree {
 		}
 	}
 	result.edges = slices.DeleteFunc(result.edges, func(e edge) bool { return e.load == 0 })
-	return result
+	return result, conflictingLinks
 }

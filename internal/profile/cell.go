@@ -13,7 +13,7 @@ import (
 
 // cell converts one field of a row from and to text.
 type cell struct {
-	parse  func(text string, delimiter rune) error
+	parse  func(text string, decimalMark rune) error
 	format func() string
 }
 
@@ -23,6 +23,8 @@ var (
 	ambiguousNumberPattern = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}$`)
 	commaGroupedPattern    = regexp.MustCompile(`^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$`)
 	pointGroupedPattern    = regexp.MustCompile(`^[1-9]\d{0,2}(\.\d{3})+,\d+$`)
+	decimalCommaPattern    = regexp.MustCompile(`\d,\d`)
+	groupingSpaceRemover   = strings.NewReplacer("\u00a0", "", "\u202f", "")
 )
 
 func bindText(field *string) cell {
@@ -47,8 +49,8 @@ func bindName(field *string) cell {
 
 func bindNumber[Number ~float64](field *Number, minimum, maximum float64) cell {
 	return cell{
-		parse: func(text string, delimiter rune) error {
-			value, err := parseNumber(text, delimiter, minimum, maximum)
+		parse: func(text string, decimalMark rune) error {
+			value, err := parseNumber(text, decimalMark, minimum, maximum)
 			*field = Number(value)
 			return err
 		},
@@ -64,8 +66,8 @@ func bindNumber[Number ~float64](field *Number, minimum, maximum float64) cell {
 // bindQuantity stores the cell's value times unit. With a unit of 1 the value must be an integer.
 func bindQuantity[Integer ~int | ~int64](field *Integer, unit Integer, maximum float64) cell {
 	return cell{
-		parse: func(text string, delimiter rune) error {
-			value, err := parseNumber(text, delimiter, 0, maximum)
+		parse: func(text string, decimalMark rune) error {
+			value, err := parseNumber(text, decimalMark, 0, maximum)
 			if unit == 1 && value != math.Trunc(value) {
 				return errors.New("expected an integer")
 			}
@@ -107,18 +109,20 @@ func (u *volumeUnit) bindColumn() column {
 	}}
 }
 
-// parseNumber reads a number as a spreadsheet formats it. Semicolon-delimited files use a decimal comma.
-func parseNumber(text string, delimiter rune, minimum, maximum float64) (float64, error) {
-	text = strings.TrimSpace(strings.Trim(text, "$"))
+// parseNumber reads a number as a spreadsheet formats it. decimalMark is the one that the file uses.
+func parseNumber(text string, decimalMark rune, minimum, maximum float64) (float64, error) {
+	text = strings.TrimSpace(groupingSpaceRemover.Replace(strings.Trim(text, "$")))
 	switch {
+	case pointGroupedPattern.MatchString(text):
+		text = strings.ReplaceAll(text, ".", "")
+	case decimalMark == ',' && strings.Contains(text, "."):
+		return 0, errors.New("the point is ambiguous in a file with decimal commas; use one decimal mark and no thousands separator")
 	case ambiguousNumberPattern.MatchString(text):
-		if delimiter != ';' {
+		if decimalMark != ',' {
 			return 0, fmt.Errorf("the comma is ambiguous; write %s or %s", strings.Replace(text, ",", ".", 1), strings.Replace(text, ",", "", 1))
 		}
 	case commaGroupedPattern.MatchString(text):
 		text = strings.ReplaceAll(text, ",", "")
-	case pointGroupedPattern.MatchString(text):
-		text = strings.ReplaceAll(text, ".", "")
 	}
 	value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
 	if err != nil || math.IsNaN(value) || value < minimum || value > maximum {

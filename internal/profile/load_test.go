@@ -45,6 +45,7 @@ func TestLoadReadsSpreadsheetFormats(t *testing.T) {
 	require.NoError(t, err)
 	for name, content := range map[string]string{
 		"BOM and CRLF":         "\ufeff" + strings.ReplaceAll(sampleRegions, "\n", "\r\n"),
+		"CR":                   strings.ReplaceAll(sampleRegions, "\n", "\r"),
 		"UTF-16 with tabs":     utf16,
 		"decimal commas":       "sep=;\n" + strings.NewReplacer(",", ";", ".", ",").Replace(sampleRegions),
 		"title and empty rows": "Our regions,,,\n\n" + sampleRegions + ",,,,,\n",
@@ -75,6 +76,7 @@ func TestLoadErrorNamesFileLineAndCause(t *testing.T) {
 		{linksFile, linksHeader + "a,b,1,1\na,b,1,1\n", ":3: duplicate link a -> b"},
 		{linksFile, linksHeader + "a,b,1,1,,bulk\n", `:2: tier_schedule "bulk" is not defined`},
 		{linksFile, linksHeader + "a,\"b,1,1\n", ":2: extraneous or missing"},
+		{tiersFile, "tier_schedule;from_gb;usd_per_gb\ninternet;0;0,1\ninternet;10.000;0,08\n", `:3: from_gb is "10.000": the point is ambiguous`},
 		{tiersFile, tiersHeader + "internet,5,1\n", ":2: the first tier"},
 		{tiersFile, tiersHeader + "internet,0,1\ninternet,0,1\n", ":3: from_gb must increase"},
 	} {

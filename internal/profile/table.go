@@ -60,7 +60,12 @@ func readTable[Row any](path string, bindColumns func(*Row) []column, acceptRow 
 func parseTable[Row any](content []byte, bindColumns func(*Row) []column, acceptRow func(Row) error) (line int, err error) {
 	var row Row
 	columns := bindColumns(&row)
+	content = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)))
 	reader, header, line, err := findHeader(content, columns)
+	decimalMark := '.'
+	if err == nil && reader.Comma == ';' && decimalCommaPattern.Match(content) {
+		decimalMark = ','
+	}
 	for err == nil {
 		var record []string
 		if record, err = reader.Read(); err != nil {
@@ -71,7 +76,7 @@ func parseTable[Row any](content []byte, bindColumns func(*Row) []column, accept
 			continue
 		}
 		row = *new(Row)
-		if err = parseRecord(record, header, columns, reader.Comma); err == nil {
+		if err = parseRecord(record, header, columns, decimalMark); err == nil {
 			err = acceptRow(row)
 		}
 	}
@@ -131,7 +136,7 @@ func checkDuplicateColumns(header []string, columns []column) error {
 	return nil
 }
 
-func parseRecord(record, header []string, columns []column, delimiter rune) error {
+func parseRecord(record, header []string, columns []column, decimalMark rune) error {
 	if len(record) > len(header) && strings.TrimSpace(strings.Join(record[len(header):], "")) != "" {
 		return fmt.Errorf("the row has %d fields, but the header has %d", len(record), len(header))
 	}
@@ -146,7 +151,7 @@ func parseRecord(record, header []string, columns []column, delimiter rune) erro
 			}
 			continue
 		}
-		if err := column.cell.parse(text, delimiter); err != nil {
+		if err := column.cell.parse(text, decimalMark); err != nil {
 			return fmt.Errorf("%s is %q: %w", column.name, text, err)
 		}
 	}

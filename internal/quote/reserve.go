@@ -64,7 +64,7 @@ func (c *calculator) computeMinCap(plan *planner.Plan) units.Money {
 		fraction, spent = preferred, c.Spent
 		delay += startupTime + c.problem.Reserve.Lease
 	}
-	amount := spent + addFraction(c.computeRestartCeiling(plan), fraction)
+	amount := spent + addFraction(planner.AddCostMargin(c.computeRestartCeiling(plan)), fraction)
 	if c.hasAutomaticReserve() || c.Spent > 0 {
 		amount += units.Money(float64(plan.Cost.Ceiling)*rerunCostFraction) + c.computeDelayCost(plan, delay)
 	}

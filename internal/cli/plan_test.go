@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"encoding/xml"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func runPlanCommand(t *testing.T, expectedExitCode int, arguments ...string) (stdout, stderr string) {
+	t.Helper()
+	var output, errorOutput bytes.Buffer
+	command := strings.Fields("plan --from aws:us-east-1 --to gcp:europe-west1 --to azure:koreacentral --size 100TB")
+	require.Equal(t, expectedExitCode, Run(append(command, arguments...), &output, &errorOutput), errorOutput.String())
+	return output.String(), errorOutput.String()
+}
+
+func runPlanCommandAsJSON(t *testing.T, expectedExitCode int, arguments ...string) map[string]any {
+	t.Helper()
+	stdout, _ := runPlanCommand(t, expectedExitCode, append(arguments, "--json")...)
+	var document map[string]any
+	require.NoError(t, json.Unmarshal([]byte(stdout), &document))
+	return document
+}
+
+func TestPlanAcceptsCapStatedInRefusal(t *testing.T) {
+	refusal := runPlanCommandAsJSON(t, exitRefused, "--max-cost", "100")
+	require.Equal(t, false, refusal["feasible"])
+	require.InDelta(t, 80, refusal["max_throughput_gbps"], 1e-6)
+
+	plan := runPlanCommandAsJSON(t, exitDone, "--max-cost", fmt.Sprint(refusal["min_cost_usd"]))
+	require.Equal(t, true, plan["feasible"])
+	require.Less(t, plan["cost_usd"], refusal["min_cost_usd"])
+	for _, field := range []string{"throughput_gbps", "duration_seconds", "optimality_gap", "solve_seconds", "vms", "routes", "direct"} {
+		require.Contains(t, plan, field)
+	}
+}
+
+func TestPlanWritesFrontierImageAndModel(t *testing.T) {
+	svgPath, lpPath := filepath.Join(t.TempDir(), "plan.svg"), filepath.Join(t.TempDir(), "plan.lp")
+	stdout, _ := runPlanCommand(t, exitDone, "--frontier", "--svg", svgPath, "--export-lp", lpPath)
+	require.Contains(t, stdout, "Time (hours)")
+	require.Regexp(t, `80 Gbps +2h46m40s`, stdout)
+
+	content, err := os.ReadFile(svgPath)
+	require.NoError(t, err)
+	var image struct {
+		Texts []string `xml:"text"`
+	}
+	require.NoError(t, xml.Unmarshal(content, &image))
+	require.Subset(t, image.Texts, []string{"Cost against time", "aws:us-east-1", "source, VMs: 8", "azure:koreacentral"})
+
+	content, err = os.ReadFile(lpPath)
+	require.NoError(t, err)
+	require.Contains(t, string(content), "cost_cap:")
+}
+
+func TestPlanRejectsInvalidInput(t *testing.T) {
+	for arguments, cause := range map[string]string{
+		"--max-cost -1":                      "not negative",
+		"--max-cost 1 --size lots":           "invalid size",
+		"--max-cost 1 --size 9EB":            "--size is",
+		"--max-cost 1 --objects -1":          "--objects is -1",
+		"--max-cost 1 --scale 0":             "--scale is 0",
+		"--max-cost 1 --to gcp:europe-wset2": "gcp:europe-west2",
+		"--max-cost 1 --profile missing":     "regions.csv",
+	} {
+		_, stderr := runPlanCommand(t, exitUsage, strings.Fields(arguments)...)
+		require.Contains(t, stderr, cause)
+	}
+}
+
+func TestExportedProfileValidatesAndIsNotOverwritten(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "profile")
+	var output bytes.Buffer
+	require.Equal(t, exitDone, Run([]string{"profile", "export", directory}, &output, &output))
+	require.Equal(t, exitUsage, Run([]string{"profile", "export", directory}, &output, &output))
+	output.Reset()
+	require.Equal(t, exitDone, Run([]string{"profile", "validate", "--profile", directory}, &output, &output))
+	require.Contains(t, output.String(), "40 regions, 1560 links")
+}
