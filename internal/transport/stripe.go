@@ -49,7 +49,14 @@ type fragmentWriter struct {
 	// connection from Write, so only the receiver's reports reduce it.
 	outstandingBytes   int
 	lastAssignSequence uint64
-	stalledTime        time.Duration
+	// stalledTime is the time with bytes outstanding since the last report, and serviceTime its moving average.
+	stalledTime time.Duration
+	serviceTime time.Duration
+}
+
+// estimateLoad returns a value proportional to the time that the outstanding bytes need to arrive.
+func (w *fragmentWriter) estimateLoad() float64 {
+	return float64(w.outstandingBytes) * (w.serviceTime + tickInterval).Seconds()
 }
 
 // resizeStripe sets the number of data connections in use. Surplus connections stay open, which costs nothing.
@@ -76,7 +83,7 @@ func (s *outboundSession) canStartTransfer() bool {
 	return s.connection != nil && 2*establishedCount >= max(s.stripeWidth, 1) && len(s.transfers) < maxTransferCount
 }
 
-// startTransfer assigns each fragment of t to the connection with the fewest outstanding bytes.
+// startTransfer assigns each fragment of t to the least loaded connection.
 func (s *outboundSession) startTransfer(t *transfer) {
 	// Reusing low IDs keeps confirmations short.
 	if len(s.transfers) < 64 {
@@ -106,7 +113,7 @@ func (s *outboundSession) startTransfer(t *transfer) {
 func (s *outboundSession) selectWriter() (best *fragmentWriter) {
 	for _, w := range s.writers[:s.stripeWidth] {
 		if w.connection != nil && (best == nil || cmp.Or(
-			cmp.Compare(w.outstandingBytes, best.outstandingBytes),
+			cmp.Compare(w.estimateLoad(), best.estimateLoad()),
 			cmp.Compare(w.lastAssignSequence, best.lastAssignSequence),
 		) < 0) {
 			best = w
@@ -129,6 +136,7 @@ func (s *outboundSession) recordProgress(connectionIndex int, isWholeFragment bo
 		return fmt.Errorf("%w: progress on unknown connection %d", errProtocol, connectionIndex)
 	}
 	w := s.writers[connectionIndex-1]
+	w.serviceTime += (w.stalledTime - w.serviceTime) / 4
 	w.stalledTime = 0
 	if isWholeFragment {
 		if len(w.sentSizes) == 0 {
