@@ -11,45 +11,31 @@ import (
 )
 
 const (
-	// maxBatchBytes is the largest socket read or write: 16 TLS records with their overhead.
+	// maxBatchBytes is the largest socket write: 16 TLS records with their overhead.
 	maxBatchBytes = 257 << 10
-	minReadBytes  = 4 << 10
 	// unsentLowWaterBytes keeps fragments in user space, where a message can still overtake them.
 	unsentLowWaterBytes = 128 << 10
 )
 
-// A socket sits between TLS and the meter, and coalesces records into large reads and writes.
+// A socket sits between TLS and the meter, and coalesces records into large writes.
 // It supports one reader and one writer at a time.
 type socket struct {
 	net.Conn
 	// hasRead is set whenever bytes arrive, and cleared by the failure detector.
 	hasRead atomic.Bool
 
-	readBuffer   []byte
-	unread       []byte
-	lastReadSize int
-
 	// batch is non-nil during coalesceWrites. Only data connections use it, and their writing
 	// end never reads, so TLS does not write alerts concurrently.
 	batch []byte
 }
 
-// Read doubles its buffer whenever a read fills it, so idle and slow connections use little memory.
+// Read is unbuffered: TLS reads ahead by itself, and another copy costs more than the system calls it saves.
 func (s *socket) Read(destination []byte) (int, error) {
-	if len(s.unread) == 0 {
-		if s.lastReadSize == len(s.readBuffer) && len(s.readBuffer) < maxBatchBytes {
-			s.readBuffer = make([]byte, min(max(2*len(s.readBuffer), minReadBytes), maxBatchBytes))
-		}
-		size, err := s.Conn.Read(s.readBuffer)
-		if size == 0 {
-			return 0, err
-		}
+	size, err := s.Conn.Read(destination)
+	if size > 0 {
 		s.hasRead.Store(true)
-		s.unread, s.lastReadSize = s.readBuffer[:size], size
 	}
-	size := copy(destination, s.unread)
-	s.unread = s.unread[size:]
-	return size, nil
+	return size, err
 }
 
 func (s *socket) Write(record []byte) (int, error) {
