@@ -14,8 +14,6 @@ const (
 	laneIdleTimeout = 2 * time.Second
 	// chunkSlackBytes is added to the topology's largest chunk for headers. A larger chunk enlarges its lane's reservation.
 	chunkSlackBytes = 4 * units.KiB
-	// A session is a straggler if another session of its link delivers this many times faster.
-	stragglerRateRatio = 4
 )
 
 // A link schedules the chunks for one region over that region's peers.
@@ -137,7 +135,7 @@ func (l *link) dispatchHead(queue *laneQueue, sessions []*outboundSession) bool 
 			continue
 		}
 		credit := s.openLane(queue.lane, max(size, l.node.maxChunkBytes+chunkSlackBytes))
-		if credit.availableBytes >= size && hasRoomInFlight(s, sessions, size) && (best == nil || compareLoad(s, best) < 0) {
+		if credit.availableBytes >= size && !s.isCongested(size) && (best == nil || compareLoad(s, best) < 0) {
 			best = s
 		}
 	}
@@ -151,18 +149,6 @@ func (l *link) dispatchHead(queue *laneQueue, sessions []*outboundSession) bool 
 		return false
 	}
 	return true
-}
-
-// hasRoomInFlight reports whether s may take a chunk of size. A session normally has one chunk beyond
-// its bandwidth-delay product. A straggler does not, because that chunk would lengthen the job's tail.
-func hasRoomInFlight(s *outboundSession, sessions []*outboundSession, size units.Bytes) bool {
-	isStraggler := slices.ContainsFunc(sessions, func(other *outboundSession) bool {
-		return other.deliveryRate.bytesPerSecond > stragglerRateRatio*s.deliveryRate.bytesPerSecond
-	})
-	if isStraggler {
-		return s.inFlightBytes == 0 || !s.isCongested(0)
-	}
-	return !s.isCongested(size)
 }
 
 // compareLoad orders sessions by bytes in flight, which steers chunks away from slow peers, then round-robin.
