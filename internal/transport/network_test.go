@@ -147,7 +147,10 @@ func computeSerializationTime(size int, bytesPerSecond int64) time.Duration {
 }
 
 func sleepUntil(ctx context.Context, deadline time.Time) {
-	_ = waitFor(ctx, time.After(time.Until(deadline)))
+	// Go 1.26 runs expired timers inline on the bubble's one race context, and concurrent use of it crashes -race.
+	if duration := time.Until(deadline); duration > 0 {
+		_ = waitFor(ctx, time.After(duration))
+	}
 }
 
 type pipeListener struct {
