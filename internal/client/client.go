@@ -24,20 +24,20 @@ const (
 // Client is a job API client that retries on the other coordinators. Every call of the API is idempotent.
 type Client struct {
 	hopcopyv1connect.JobServiceClient
-	addresses   []string
-	transport   *http.Transport
-	beforeRetry func(context.Context) error
+	addresses     []string
+	transport     *http.Transport
+	beforeAttempt func() error
 	// failureCount selects the coordinator to call.
 	failureCount atomic.Int64
 }
 
-// New returns a client of the coordinators at addresses. If beforeRetry is not nil, it is called after
-// each attempt that reached no leader, and its error ends the call.
-func New(addresses []string, credentials *pki.Credentials, beforeRetry func(context.Context) error) *Client {
+// New returns a client of the coordinators at addresses. If beforeAttempt is not nil, it is called before
+// each attempt, and its error ends the call.
+func New(addresses []string, credentials *pki.Credentials, beforeAttempt func() error) *Client {
 	client := &Client{
-		addresses:   addresses,
-		transport:   credentials.NewTransport(pki.HasRole(pki.RoleCoordinator)),
-		beforeRetry: beforeRetry,
+		addresses:     addresses,
+		transport:     credentials.NewTransport(pki.HasRole(pki.RoleCoordinator)),
+		beforeAttempt: beforeAttempt,
 	}
 	client.JobServiceClient = hopcopyv1connect.NewJobServiceClient(client, "https://"+pki.ServerName,
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(client.retryUntilLeaderAnswers)))
@@ -61,21 +61,24 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
 func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		response, err := next(ctx, request)
-		deadline := time.Now().Add(leaderTimeout)
-		for err != nil && ctx.Err() == nil && (!connect.IsWireError(err) || connect.CodeOf(err) == connect.CodeUnavailable) {
-			if time.Now().After(deadline) {
-				return nil, fmt.Errorf("no leader at %s for %v: %w", strings.Join(c.addresses, ", "), leaderTimeout, err)
-			}
-			if c.beforeRetry != nil {
-				if err := c.beforeRetry(ctx); err != nil {
+		var deadline time.Time
+		for {
+			if c.beforeAttempt != nil {
+				if err := c.beforeAttempt(); err != nil {
 					return nil, err
 				}
 			}
+			response, err := next(ctx, request)
+			switch {
+			case err == nil || ctx.Err() != nil || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable:
+				return response, err
+			case deadline.IsZero():
+				deadline = time.Now().Add(leaderTimeout)
+			case time.Now().After(deadline):
+				return nil, fmt.Errorf("no leader at %s for %v: %w", strings.Join(c.addresses, ", "), leaderTimeout, err)
+			}
 			c.failureCount.Add(1)
 			time.Sleep(retryInterval)
-			response, err = next(ctx, request)
 		}
-		return response, err
 	}
 }

@@ -45,6 +45,7 @@ type Session struct {
 	settings     settings
 	sessionLock  *os.File
 	workLock     *os.File
+	startTime    time.Time
 	restartCount int
 }
 
@@ -58,7 +59,7 @@ func (c Cluster) OpenSession(options Options, purpose Purpose) (*Session, error)
 		return nil, err
 	}
 	defer lock.Close()
-	session := &Session{cluster: c}
+	session := &Session{cluster: c, startTime: time.Now()}
 	if err := session.start(options, purpose); err != nil {
 		session.workLock.Close()
 		session.sessionLock.Close()
@@ -122,7 +123,7 @@ func (c Cluster) canServe(current settings) bool {
 	return c.hasQuorum(current) && c.isLockHeld(emulatorID)
 }
 
-func (c Cluster) newClient(current settings, beforeRetry func(context.Context) error) (*client.Client, error) {
+func (c Cluster) newClient(current settings, beforeAttempt func() error) (*client.Client, error) {
 	credentials, err := parseFile(c.joinPath("client.pem"), pki.ParseCredentials)
 	if err != nil {
 		return nil, err
@@ -131,13 +132,14 @@ func (c Cluster) newClient(current settings, beforeRetry func(context.Context) e
 	for _, id := range current.listCoordinatorIDs() {
 		addresses = append(addresses, current.Addresses[id])
 	}
-	return client.New(addresses, credentials, beforeRetry), nil
+	return client.New(addresses, credentials, beforeAttempt), nil
 }
 
-// restartNodes replaces the exited nodes of a temporary cluster. A persistent cluster is left to its operator.
-func (s *Session) restartNodes(context.Context) error {
+// restartNodes replaces the exited nodes of a temporary cluster. A persistent cluster is left to its operator,
+// except at the start of the session, when a node that had just been killed may still have held its lock.
+func (s *Session) restartNodes() error {
 	c := s.cluster
-	if c.isPersistent() || c.canServe(s.settings) {
+	if c.isPersistent() && time.Since(s.startTime) > terminationTimeout || c.isStopping() || c.canServe(s.settings) {
 		return nil
 	}
 	if s.restartCount++; s.restartCount > maxRestartCount {
