@@ -508,8 +508,8 @@ type PlanBasis struct {
 	// Egress and VM cost per wire byte, under the plan and under the cheapest plan.
 	ByteCost         float64 `protobuf:"fixed64,1,opt,name=byte_cost,json=byteCost,proto3" json:"byte_cost,omitempty"`
 	CheapestByteCost float64 `protobuf:"fixed64,2,opt,name=cheapest_byte_cost,json=cheapestByteCost,proto3" json:"cheapest_byte_cost,omitempty"`
-	// The unspent part of the cap divided by the projected cost, at the last solve.
-	BudgetRatio float64 `protobuf:"fixed64,3,opt,name=budget_ratio,json=budgetRatio,proto3" json:"budget_ratio,omitempty"`
+	// What the plan was projected to leave of the cap.
+	Surplus int64 `protobuf:"varint,3,opt,name=surplus,proto3" json:"surplus,omitempty"`
 	// Each link's wire rate, with routes pruned to the destinations that lack the data.
 	LinkRates          []*LinkRate `protobuf:"bytes,4,rep,name=link_rates,json=linkRates,proto3" json:"link_rates,omitempty"`
 	MaxInFlightBytes   int64       `protobuf:"varint,5,opt,name=max_in_flight_bytes,json=maxInFlightBytes,proto3" json:"max_in_flight_bytes,omitempty"`
@@ -562,9 +562,9 @@ func (x *PlanBasis) GetCheapestByteCost() float64 {
 	return 0
 }
 
-func (x *PlanBasis) GetBudgetRatio() float64 {
+func (x *PlanBasis) GetSurplus() int64 {
 	if x != nil {
-		return x.BudgetRatio
+		return x.Surplus
 	}
 	return 0
 }
@@ -1402,11 +1402,11 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"plan_basis\x18\x12 \x01(\v2\x15.hopcopy.v1.PlanBasisR\tplanBasis\x12?\n" +
 	"\x0elink_overrides\x18\x13 \x03(\v2\x18.hopcopy.v1.LinkOverrideR\rlinkOverrides\x12%\n" +
 	"\x0erequired_funds\x18\x14 \x01(\x03R\rrequiredFunds\x12+\n" +
-	"\x11plan_invalidation\x18\x15 \x01(\tR\x10planInvalidation\"\x8e\x02\n" +
+	"\x11plan_invalidation\x18\x15 \x01(\tR\x10planInvalidation\"\x85\x02\n" +
 	"\tPlanBasis\x12\x1b\n" +
 	"\tbyte_cost\x18\x01 \x01(\x01R\bbyteCost\x12,\n" +
-	"\x12cheapest_byte_cost\x18\x02 \x01(\x01R\x10cheapestByteCost\x12!\n" +
-	"\fbudget_ratio\x18\x03 \x01(\x01R\vbudgetRatio\x123\n" +
+	"\x12cheapest_byte_cost\x18\x02 \x01(\x01R\x10cheapestByteCost\x12\x18\n" +
+	"\asurplus\x18\x03 \x01(\x03R\asurplus\x123\n" +
 	"\n" +
 	"link_rates\x18\x04 \x03(\v2\x14.hopcopy.v1.LinkRateR\tlinkRates\x12-\n" +
 	"\x13max_in_flight_bytes\x18\x05 \x01(\x03R\x10maxInFlightBytes\x12/\n" +

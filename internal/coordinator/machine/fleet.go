@@ -211,11 +211,21 @@ func (j *job) startGateway(region string) {
 	g.isStartPending = true
 	g.markChanged()
 	j.storage.needsSnapshot = true
-	m.output.Launches = append(m.output.Launches, &hopcopyv1.Launch{
+	j.mirror.launchCount++
+	g.launchNumber, g.pendingLaunch = j.mirror.launchCount, &hopcopyv1.Launch{
 		GatewayId: g.id, JobId: j.id, Region: region,
 		LeaseDeadlineUnixNanos: account.LeaseDeadline().UnixNano(),
 		ControlAllowance:       int64(allowances.Control),
 		ControlSendUsdPerGb:    float64(m.config.Profile.HighestPrice(region)),
 		ControlReceiveUsdPerGb: float64(m.getControlPrice()),
-	})
+	}
+}
+
+// emitLaunches starts the VMs that a durable mark follows, so that no rollback of their records goes unnoticed.
+func (j *job) emitLaunches() {
+	for _, g := range j.gateways {
+		if g.pendingLaunch != nil && g.launchNumber <= j.mirror.durableSummary.launchCount {
+			j.m.output.Launches, g.pendingLaunch = append(j.m.output.Launches, g.pendingLaunch), nil
+		}
+	}
 }

@@ -31,6 +31,7 @@ const (
 
 // fundsState holds figures that refreshFunds derives from the ledger and the plan.
 type fundsState struct {
+	// remainder counts the chunks in flight as paid for, so it is a lower bound.
 	remainder
 	// vmRate is the price of all rented VMs.
 	vmRate spendRate
@@ -122,6 +123,13 @@ func (j *job) computeMinimumFunds() units.Money {
 	return j.m.computeRentalCost(append(j.listDestinationRegions(), j.getSourceRegion()))
 }
 
+// computeMinimumDeposits returns what the present gateways tie up until the job ends.
+func (j *job) computeMinimumDeposits() units.Money {
+	allowances := j.m.computeAllowances()
+	shortest := j.funds.vmRate.computeCost(minLeaseDuration) + units.Money(len(j.gateways))*(allowances.Control+allowances.Closing)
+	return min(j.funds.deposits, shortest)
+}
+
 func (j *job) chooseLeaseDuration() time.Duration {
 	switch {
 	case j.m.config.LeaseDuration > 0 || j.record.Phase != phaseCopy:
@@ -146,7 +154,17 @@ func (j *job) renewLeases() {
 			j.funds.isStarved = j.funds.isStarved || remaining < j.m.getBaseLeaseDuration()*3/4
 		case j.requestHeadroom(cost) && g.account.ExtendLease(deadline):
 			g.markChanged()
-			j.m.output.LeaseExtensions = append(j.m.output.LeaseExtensions, LeaseExtension{GatewayID: g.id, Deadline: deadline})
+			g.hasUnsentExtension = true
+		}
+	}
+}
+
+// emitLeaseExtensions passes extensions to the provider once it knows the VM.
+func (j *job) emitLeaseExtensions() {
+	for _, g := range j.gateways {
+		if g.hasUnsentExtension && g.record.IsStartConfirmed {
+			g.hasUnsentExtension = false
+			j.m.output.LeaseExtensions = append(j.m.output.LeaseExtensions, LeaseExtension{GatewayID: g.id, Deadline: g.account.LeaseDeadline()})
 		}
 	}
 }

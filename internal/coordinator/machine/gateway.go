@@ -44,8 +44,12 @@ type gateway struct {
 	statusTime, lastReport, lastStopRequest time.Time
 	// startTime is when the VM was known to have started, and exitTime when it was first missing from the provider.
 	startTime, exitTime time.Time
+	// pendingLaunch waits until a durable mark has a launch count of at least launchNumber.
+	pendingLaunch *hopcopyv1.Launch
+	launchNumber  int
 	// isStartPending delays a stop, which must not overtake the start.
-	isStartPending bool
+	isStartPending     bool
+	hasUnsentExtension bool
 	// isUnverified is set from a leader change until a report agrees with the restored record.
 	isUnverified bool
 
@@ -135,6 +139,11 @@ func (g *gateway) fence() {
 
 // release forfeits whatever the gateway has not settled, and hands its VM back to the provider.
 func (g *gateway) release() {
+	if g.pendingLaunch != nil {
+		g.account.Cancel()
+		g.remove()
+		return
+	}
 	if g.isUnverified {
 		// Lost records may have stopped the VM early and spent the refund.
 		g.account.AccrueVMTime(g.account.LeaseDeadline())
@@ -148,7 +157,7 @@ func (g *gateway) release() {
 
 // checkGateways applies each gateway's timeouts.
 func (j *job) checkGateways() {
-	for _, g := range slices.Clone(j.gateways) {
+	for _, g := range j.gateways {
 		if cause := g.findLossCause(); cause != "" {
 			g.declareLost(cause)
 		}
@@ -212,7 +221,8 @@ func (g *gateway) closeAccount(billingEnd time.Time) {
 
 func (g *gateway) remove() {
 	j := g.job
-	j.gateways = slices.DeleteFunc(j.gateways, func(other *gateway) bool { return other == g })
+	// The slice is replaced, not edited, because callers may be iterating over it.
+	j.gateways = slices.DeleteFunc(slices.Clone(j.gateways), func(other *gateway) bool { return other == g })
 	delete(j.m.gatewaysByID, g.id)
 	j.m.deleteKey(g.formatKey())
 	j.markRecordChanged()

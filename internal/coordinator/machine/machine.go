@@ -109,6 +109,8 @@ func (m *Machine) Flush() Output {
 		if j.needsReconcile {
 			j.needsReconcile = false
 			j.reconcile()
+			j.emitLaunches()
+			j.emitLeaseExtensions()
 			j.emitDirectives()
 			j.emitWrites()
 		}

@@ -31,17 +31,19 @@ type mirrorState struct {
 	summary, durableSummary markSummary
 	// recoveryCount counts the times that this term has forfeited money because records may be lost.
 	recoveryCount int
+	// launchCount counts the gateways that this term has opened accounts for.
+	launchCount int
 
 	lastFailure, failingSince time.Time
 }
 
 // markSummary is the part of a job whose change calls for a new mark.
 type markSummary struct {
-	state, outcome hopcopyv1.JobState
-	pass           uint32
-	maxCost        int64
-	isAdmitted     bool
-	recoveryCount  int
+	state, outcome             hopcopyv1.JobState
+	pass                       uint32
+	maxCost                    int64
+	isAdmitted                 bool
+	recoveryCount, launchCount int
 }
 
 func (s *mirrorState) isRecovering() bool { return s.recoveryCount != s.durableSummary.recoveryCount }
@@ -69,7 +71,7 @@ func (j *job) updateMark() {
 		return
 	}
 	summary := summarizeForMark(j.record.Job, j.record.Outcome, j.record.IsAdmitted)
-	summary.recoveryCount = mirror.recoveryCount
+	summary.recoveryCount, summary.launchCount = mirror.recoveryCount, mirror.launchCount
 	if !isDue && mirror.isConfirmed && mirror.summary == summary {
 		return
 	}

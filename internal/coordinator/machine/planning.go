@@ -92,13 +92,15 @@ func (j *job) requestPlan() {
 	if !planning.refusedSince.IsZero() {
 		j.restoreHealedLinks()
 	}
+	undelivered := j.computeUndelivered()
 	request := &PlanRequest{
-		jobID: j.id, remainder: j.funds.remainder, exclusiveVMLimits: j.computeExclusiveVMLimits(),
-		optimisticRatio: j.estimateOptimisticRatio(),
-		cause:           cmp.Or(cause, planning.opportunity), isOptional: j.record.Phase == phaseCopy && cause == "",
+		jobID: j.id, remainder: undelivered, exclusiveVMLimits: j.computeExclusiveVMLimits(),
+		optimisticRatio: j.estimateOptimisticRatio(), optimisticDemands: j.funds.demands,
+		inFlightCost: undelivered.remainingCost - j.funds.remainingCost,
+		cause:        cmp.Or(cause, planning.opportunity), isOptional: j.record.Phase == phaseCopy && cause == "",
 		request: quote.Request{
 			Profile: m.config.Profile, Spec: j.getSpec(),
-			Demands: j.funds.demands, CompressionRatio: j.funds.compressionRatio,
+			Demands: undelivered.demands, CompressionRatio: undelivered.compressionRatio,
 			Spent: j.ledger.Settled(), Elapsed: j.computeElapsed(), IsAdmitted: j.record.IsAdmitted,
 			TotalPayload: units.Bytes(j.progress.Pass.Checkpoint.NeededBytes),
 			VMLimits:     j.computeVMLimits(), LiveVMs: j.countGateways((*gateway).isServing), LinkRates: j.listLinkRates(),
@@ -211,7 +213,7 @@ func (j *job) buildPlanBasis(result PlanResult) *hopcopyv1.PlanBasis {
 	}
 	basis := &hopcopyv1.PlanBasis{
 		ByteCost: computeByteCost(cost), CheapestByteCost: computeByteCost(result.cheapestCost),
-		BudgetRatio: float64(budget) / float64(max(cost+result.request.margin-j.computeCleanupMargin(), 1)),
+		Surplus: int64(budget - cost - result.request.margin + j.computeCleanupMargin() + result.request.inFlightCost),
 	}
 	compressionSaving := roundUpMoney(float64(remainder.payloadBytes) * (1 - remainder.compressionRatio) * basis.ByteCost)
 	basis.RequireCompression = compressionSaving > 0 && cost+compressionSaving+result.quote.Reserve > budget
@@ -246,10 +248,7 @@ func (j *job) handleRefusal(request *PlanRequest, refusal *quote.RefusalError) {
 		reason = request.cause + ", and " + reason
 	}
 	j.pause(reason)
-	// The quote counts the chunks in flight as delivered, but the fault may lose them.
-	inFlightFactor := float64(j.computeRemainder(0).wireBytes+1) / float64(request.remainder.wireBytes+1)
-	quotedFunds := scaleMoney(max(refusal.MinCost-request.request.Spent, 0), max(inFlightFactor, 1))
-	j.record.RequiredFunds = max(j.record.RequiredFunds, int64(quotedFunds+j.computeMinimumFunds()))
+	j.record.RequiredFunds = max(j.record.RequiredFunds, int64(refusal.MinCost-request.request.Spent+j.computeMinimumFunds()))
 }
 
 // canDeferPause reports whether the job keeps its plan although no new one was found.

@@ -21,8 +21,8 @@ const (
 	tailDuration = 1500 * time.Millisecond
 	// opportunityInterval spaces the attempts to find a better plan.
 	opportunityInterval = 3 * time.Second
-	// tightBudgetRatio is the ratio of budget to projected cost below which a shrinking reserve is rebuilt.
-	tightBudgetRatio = 1.01
+	// tightSurplusShare is the surplus, as a part of the remaining cost, below which a shrinking reserve is rebuilt.
+	tightSurplusShare = 0.01
 	// minSampleShare is the part of the payload from which the realized compression ratio counts.
 	minSampleShare = 0.05
 
@@ -68,6 +68,15 @@ func (j *job) computeRemainder(sentBytes int64) remainder {
 		r.cheapestRemainingCost = r.requestCost + roundUpMoney(float64(r.wireBytes)*basis.CheapestByteCost)
 	}
 	return r
+}
+
+// computeUndelivered returns the remainder with the chunks in flight counted as unpaid, which is an upper bound.
+func (j *job) computeUndelivered() remainder {
+	var deliveredBytes int64
+	for _, g := range j.gateways {
+		deliveredBytes += min(g.getOpenDeliveredBytes(), g.openPayloadBytes)
+	}
+	return j.computeRemainder(deliveredBytes)
 }
 
 func (j *job) getCompressionBound() float64 {
@@ -143,10 +152,10 @@ func (j *job) checkProjection() {
 	if j.estimateRemainingTime() < tailDuration || j.m.now.Sub(j.planning.adoptionTime) < projectionInterval {
 		return
 	}
-	projectedCost, plannedRatio := j.funds.remainingCost+j.computeMargin(), j.record.PlanBasis.BudgetRatio
-	ratio := float64(j.computeBudget()) / float64(max(projectedCost, 1))
+	budget, plannedSurplus := j.computeBudget()-j.computeMargin(), units.Money(j.record.PlanBasis.Surplus)
+	surplus := budget - j.funds.remainingCost
 	switch {
-	case projectedCost+j.funds.vmRate.computeCost(minLeaseDuration/2) > j.computeBudget() || ratio < min(tightBudgetRatio, (1+plannedRatio)/2):
+	case surplus < j.computeMinimumDeposits() || surplus < min(plannedSurplus/2, scaleMoney(j.funds.remainingCost, tightSurplusShare)):
 		j.limitHostBoundFleet()
 		j.scheduleReplan("the projected cost nears the cap")
 	case j.m.now.Sub(j.planning.lastRequest) < opportunityInterval || j.computeSlowdown() >= hostBoundSlowdown:
@@ -154,7 +163,7 @@ func (j *job) checkProjection() {
 		j.planning.opportunity = "the job is behind its floor"
 	case j.hasMoreVMsAvailable():
 		j.planning.opportunity = "more VMs are available"
-	case ratio > plannedRatio*minCostGain && !j.hasFloor():
+	case budget-scaleMoney(j.computeUndelivered().remainingCost, minCostGain) > plannedSurplus && !j.hasFloor():
 		if j.planning.vmsPerRegion > 1 {
 			j.planning.vmsPerRegion++
 		}

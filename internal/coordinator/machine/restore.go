@@ -55,6 +55,7 @@ func (j *job) restoreGateway(record *hopcopyv1.GatewayRecord) error {
 		g.account.AccrueVMTime(g.account.LeaseDeadline())
 	}
 	record.UnmeteredBytes += int64(closingBytes) // The previous leader's last directives.
+	g.hasUnsentExtension = g.isServing() && j.m.now.Before(g.account.LeaseDeadline())
 	g.openPayloadBytes = g.getOpenDeliveredBytes()
 	for _, task := range record.Tasks {
 		if lease := task.GetSegment(); lease != nil {
@@ -109,7 +110,7 @@ func (j *job) compareWithMark(mark *hopcopyv1.Mark) {
 // rebuildFromMark replaces records that are older than mark, or missing. The whole mark counts as spent,
 // and a new listing pass finds what the destinations hold.
 func (j *job) rebuildFromMark(mark *hopcopyv1.Mark) {
-	for _, g := range slices.Clone(j.gateways) {
+	for _, g := range j.gateways {
 		g.account.Cancel() // The mark covers the account, and the VM is stopped as an orphan.
 		g.addCharges(j.record.Job.Bill)
 		g.fence()

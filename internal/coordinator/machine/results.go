@@ -75,7 +75,7 @@ func (g *gateway) applyListBatch(batch *hopcopyv1.ListBatch) error {
 	pass.Checkpoint = batch.Checkpoint
 	j.addFailures(batch.Failures)
 	j.recordProgress()
-	g.markChanged()
+	g.markTasksChanged()
 	return nil
 }
 
@@ -88,7 +88,7 @@ func (g *gateway) applyResult(result *hopcopyv1.TaskResult) {
 	}
 	j, task := g.job, g.record.Tasks[taskIndex]
 	g.record.Tasks = slices.Delete(g.record.Tasks, taskIndex, taskIndex+1)
-	g.markChanged()
+	g.markTasksChanged()
 
 	finish := task.GetFinish()
 	switch {

@@ -149,7 +149,9 @@ func (s *simulator) injectRandomFault(jobID string) {
 		func() { runCommand(func(m *machine.Machine) error { return m.ResumeJob(jobID, nil) }) },
 		func() { runCommand(func(m *machine.Machine) error { return m.CancelJob(jobID) }) },
 	}
-	faults[s.random.IntN(len(faults))]()
+	index := s.random.IntN(len(faults))
+	s.t.Logf("%s: fault %d for %v", s.now.Format("04:05.000"), index, duration)
+	faults[index]()
 }
 
 // restoreBackup restarts the coordinator on older records.

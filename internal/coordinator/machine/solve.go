@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/quote"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -18,8 +19,11 @@ type PlanRequest struct {
 	request quote.Request
 	// margin is the cost of projected VM time and of a cleanup, which the planner's model lacks. The plan leaves it unspent if it can.
 	margin units.Money
-	// optimisticRatio is the compression ratio at which the job must not fit before it is paused.
-	optimisticRatio float64
+	// A job is paused only if it does not fit even with optimisticDemands at optimisticRatio.
+	optimisticDemands []*hopcopyv1.Demand
+	optimisticRatio   float64
+	// inFlightCost is the cost of the chunks that are in the demands although they are partly paid for.
+	inFlightCost units.Money
 	// exclusiveVMLimits are the limits without other jobs, whose VMs the job waits for rather than fail.
 	exclusiveVMLimits map[string]int
 	remainder         remainder
@@ -50,21 +54,21 @@ func (r *PlanRequest) solveWithLimits(vmLimits map[string]int) PlanResult {
 	expected := r.request
 	expected.VMLimits = vmLimits
 	optimistic := expected
-	expected.Spent, optimistic.CompressionRatio = expected.Spent+r.margin, r.optimisticRatio
+	expected.Spent += r.margin
+	optimistic.Demands, optimistic.CompressionRatio = r.optimisticDemands, r.optimisticRatio
 
-	chosen, err := quote.Compute(expected)
-	isOverBudget := err != nil
-	if isOverBudget {
-		chosen, err = quote.Compute(optimistic)
-	}
-	if err != nil {
-		return PlanResult{request: r, err: err}
+	chosen, refusal := quote.Compute(expected)
+	if refusal != nil {
+		var err error
+		if chosen, err = quote.Compute(optimistic); err != nil {
+			return PlanResult{request: r, err: refusal}
+		}
 	}
 	cheapest, err := quote.Compute(buildCheapestRequest(expected))
 	if err != nil {
 		return PlanResult{request: r, err: err}
 	}
-	if isOverBudget && r.request.IsAdmitted {
+	if refusal != nil && r.request.IsAdmitted {
 		chosen, cheapest.MaxCost = cheapest, *r.request.MaxCost
 	}
 	return PlanResult{request: r, quote: chosen, cheapestCost: min(cheapest.Cost.Total(), chosen.Cost.Total())}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 // maxTasksPerGateway bounds the size of a gateway's record and of a directive.
@@ -13,8 +14,11 @@ func (g *gateway) addTask(task *hopcopyv1.Task) {
 	g.job.progress.LastTaskId++
 	task.Id, task.Pass = g.job.progress.LastTaskId, g.job.record.Pass
 	g.record.Tasks = append(g.record.Tasks, task)
-	g.markChanged()
+	g.markTasksChanged()
 }
+
+// markTasksChanged reissues the grant. The gateway echoes its sequence, which reveals a rollback of the change.
+func (g *gateway) markTasksChanged() { g.issueGrant(units.Money(g.account.Grant().GetLimit())) }
 
 func (j *job) findActiveGateway(region string) *gateway {
 	for _, g := range j.gateways {
