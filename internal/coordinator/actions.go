@@ -104,6 +104,7 @@ func (l *leader) pollGateways() {
 		cancel()
 		err = l.postOnSuccess(err, func() { l.machine.HandleGatewayList(requestTime, ids) })
 		if err != nil && !wasFailing && l.ctx.Err() == nil {
+			l.postEvent(func() { l.machine.HandleProviderFailure(err) })
 			l.config.Logger.Warn("listing gateways failed", "error", err)
 		}
 		wasFailing = err != nil

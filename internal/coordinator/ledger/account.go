@@ -112,13 +112,8 @@ func (a *Account) SettleGrant(finalSpend units.Money) {
 	a.updateTotals()
 }
 
-// ForfeitGrant counts all that a lost gateway may have spent as spent, and returns the unreported part.
-func (a *Account) ForfeitGrant() units.Money {
-	bound := a.computeSpendBound()
-	unreported := bound - units.Money(a.record.ReportedSpend)
-	a.SettleGrant(bound)
-	return unreported
-}
+// ForfeitGrant counts all that a lost gateway may have spent as spent.
+func (a *Account) ForfeitGrant() { a.SettleGrant(a.computeSpendBound()) }
 
 // Close settles VM time up to billingEnd, forfeits an unsettled grant and frees the rest of the lease.
 // Afterwards only ComputeVMCharge may be called.

@@ -68,12 +68,8 @@ func (l *Ledger) WithholdUpTo(mark units.Money) { l.unverified += max(mark-l.Com
 // ReleaseUnverified frees the withheld amount, once no record is known to be lost.
 func (l *Ledger) ReleaseUnverified() { l.unverified = 0 }
 
-// ForfeitUnverified counts the withheld amount as spent, and returns it.
-func (l *Ledger) ForfeitUnverified() units.Money {
-	amount := l.unverified
-	l.closed, l.unverified = l.closed+amount, 0
-	return amount
-}
+// ForfeitUnverified counts the withheld amount as spent.
+func (l *Ledger) ForfeitUnverified() { l.closed, l.unverified = l.closed+l.unverified, 0 }
 
 // ComputeOpeningCost returns the amount that OpenAccount commits.
 func ComputeOpeningCost(region profile.Region, leaseDuration time.Duration, allowances Allowances) units.Money {

@@ -19,6 +19,8 @@ type fakeProvider struct {
 	// charges holds each job's traffic and terminated VMs.
 	charges map[string]units.Money
 
+	// outage makes every call fail.
+	outage error
 	// startErrors makes starts in a region fail.
 	startErrors map[string]error
 	// lostReplyRate is the probability that a start reports an error and takes effect later.
@@ -68,7 +70,13 @@ func (p *fakeProvider) step() {
 		for _, g := range p.running {
 			ids = append(ids, g.launch.GatewayId)
 		}
-		p.s.deliverEvent(p.s.drawDuration(2*stepDuration), func(m *machine.Machine) { m.HandleGatewayList(requestTime, ids) })
+		p.s.deliverEvent(p.s.drawDuration(2*stepDuration), func(m *machine.Machine) {
+			if p.outage != nil {
+				m.HandleProviderFailure(p.outage)
+			} else {
+				m.HandleGatewayList(requestTime, ids)
+			}
+		})
 	}
 }
 
@@ -91,7 +99,7 @@ func (p *fakeProvider) applyOutput(output machine.Output) {
 	for _, id := range output.Stops {
 		p.s.deliverEvent(p.s.drawDuration(2*stepDuration), func(m *machine.Machine) {
 			g := p.findGateway(id)
-			if g != nil && g.isUnstoppable {
+			if p.outage != nil || g != nil && g.isUnstoppable {
 				return
 			}
 			if g != nil {
@@ -117,7 +125,7 @@ func (p *fakeProvider) requestStart(launch *hopcopyv1.Launch) {
 
 func (p *fakeProvider) startVM(launch *hopcopyv1.Launch) error {
 	region, err := p.s.profile.LookupRegion(launch.Region)
-	if err := errors.Join(err, p.startErrors[launch.Region]); err != nil {
+	if err := errors.Join(err, p.outage, p.startErrors[launch.Region]); err != nil {
 		return err
 	}
 	if len(p.listRunning(launch.Region)) >= region.MaxVMs {

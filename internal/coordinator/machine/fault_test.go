@@ -60,6 +60,19 @@ func TestJobContinuesAfterAFullRestart(t *testing.T) {
 	assert.Equal(t, s.requireEnd(done).BytesTotal, s.data.sentBytes)
 }
 
+func TestRestartDuringAProviderOutageForfeitsLittle(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 1.3)
+	s.startJob(20 * time.Second)
+	s.killAllProcesses(time.Second)
+	s.provider.outage = errors.New("connection refused")
+	startCount := len(s.provider.usedIDs)
+	s.runFor(30 * time.Second)
+	assert.Contains(t, s.jobs[s.id].Reason, "the provider does not answer: connection refused")
+	assert.Len(t, s.provider.usedIDs, startCount)
+	s.provider.outage = nil
+	assert.InEpsilon(t, s.requireEnd(done).SpentNanodollars, s.provider.computeBill(s.id), 0.035)
+}
+
 func TestListingResumesFromItsCheckpoint(t *testing.T) {
 	s := newScenario(t, 10*units.GB, 2)
 	s.data.segmentsPerStep = 0.5

@@ -99,6 +99,12 @@ func (j *job) resizeFleet() {
 	}
 	j.retireSurplus(serving)
 	regions := slices.Sorted(maps.Keys(fleet.targets))
+	if j.m.providerFailure != nil {
+		if index := slices.IndexFunc(regions, func(region string) bool { return serving[region] == 0 }); index >= 0 {
+			j.waitForVM(regions[index], "the provider does not answer: "+j.m.providerFailure.Error())
+		}
+		return
+	}
 	if j.claimVMs(regions, serving) && j.startFirstGateways(regions, serving) {
 		j.startFurtherGateways(regions, serving)
 	}
@@ -195,7 +201,11 @@ func (j *job) startFurtherGateways(regions []string, serving map[string]int) {
 }
 
 func (j *job) canStartGateway(region string) bool {
-	return !j.m.now.Before(j.getRegionHealth(region).nextStart) && j.countRentedVMs(region) < j.countAvailableVMs(region)
+	health := j.getRegionHealth(region)
+	// Each failed start forfeits a lease, so a failing region is probed with one VM at a time.
+	isProbing := health.startFailureCount > 0 &&
+		slices.ContainsFunc(j.gateways, func(g *gateway) bool { return g.region == region && g.record.Status == statusStarting })
+	return !isProbing && !j.m.now.Before(health.nextStart) && j.countRentedVMs(region) < j.countAvailableVMs(region)
 }
 
 func (j *job) startGateway(region string) {

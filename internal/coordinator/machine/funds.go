@@ -18,7 +18,7 @@ const (
 	maxLeaseDuration     = 30 * time.Second
 	leaseRenewalDivisor  = 8
 	// leaseSlackShare is the part of the slack that leases above the default may tie up.
-	leaseSlackShare = 1.0 / 16
+	leaseSlackShare = 1.0 / 32
 	// renewalHoldback is the VM time that grants leave free for the next lease renewals.
 	renewalHoldback = time.Second
 	// cleanupRequestCount is the number of store requests that are kept back for each FinishTask.
@@ -75,6 +75,8 @@ func (j *job) refreshFunds() {
 
 // computeBudget returns the unspent part of the cap.
 func (j *job) computeBudget() units.Money { return j.getCap() - j.ledger.Settled() }
+
+func (j *job) estimateTotalCost() units.Money { return j.ledger.Settled() + j.funds.remainingCost }
 
 // computeSpendable returns what the cap leaves for grants and new gateways.
 func (j *job) computeSpendable() units.Money {

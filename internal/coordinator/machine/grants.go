@@ -8,12 +8,14 @@ import (
 
 // A gateway's window is the unspent grant that it should hold. The window is what its loss forfeits.
 const (
-	// The preferred window is windowCostShare of the job's cost, within these durations of spend.
-	windowCostShare   = 0.0025
-	minWindowDuration = 500 * time.Millisecond
-	maxWindowDuration = 30 * time.Second
+	// The preferred window is windowCostShare of the job's cost, and all together are totalWindowCostShare of it,
+	// within these durations of spend.
+	totalWindowCostShare = 0.02
+	windowCostShare      = 0.0025
+	minWindowDuration    = 500 * time.Millisecond
+	maxWindowDuration    = 30 * time.Second
 	// windowSlackShare is the part of the slack that all windows together may put at risk.
-	windowSlackShare = 0.5
+	windowSlackShare = 0.3
 	// topUpLatency is the spend that a window covers even without slack, because throttling costs VM time.
 	topUpLatency = 150 * time.Millisecond
 	// The smallest window pays for a few chunks and store requests, if the slack allows.
@@ -89,7 +91,7 @@ func (j *job) computePlannedSpendRates() map[string]spendRate {
 // computeWindow returns the window of a gateway that spends at rate, which is share of the job's rate.
 func (g *gateway) computeWindow(rate spendRate, share float64) units.Money {
 	j, funds := g.job, &g.job.funds
-	preferred := clamp(scaleMoney(j.ledger.Settled()+funds.remainingCost, windowCostShare),
+	preferred := clamp(scaleMoney(j.estimateTotalCost(), min(windowCostShare, totalWindowCostShare*share)),
 		rate.computeCost(minWindowDuration), rate.computeCost(maxWindowDuration))
 	if j.record.PlanBasis != nil {
 		// A job that is shorter than the window needs only its share of the remaining cost.

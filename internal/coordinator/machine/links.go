@@ -15,9 +15,9 @@ const (
 	// unreachableDelay exceeds responsiveInterval, so that a frozen gateway is not taken for a cut link.
 	unreachableDelay = 1500 * time.Millisecond
 	// isolationTimeout is how long one gateway may fail to reach a region that the others reach.
-	isolationTimeout = 4 * time.Second
+	isolationTimeout = 6 * time.Second
 	// outageTimeout is how long a job with unreachable links may go without progress.
-	outageTimeout = 20 * time.Second
+	outageTimeout = 30 * time.Second
 	// An override is relaxed after overrideDuration, which doubles each time that the link fails again.
 	overrideDuration     = 20 * time.Second
 	maxOverrideDoublings = 5

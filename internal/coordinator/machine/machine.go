@@ -44,6 +44,8 @@ type Machine struct {
 	// listeningSince is when the machine was loaded or last stalled. Earlier silence is not a gateway's fault.
 	listeningSince time.Time
 	isSuspended    bool
+	// providerFailure is set while the provider cannot list VMs. Starts would then fail with an unknown outcome.
+	providerFailure error
 
 	// jobs is in submit order.
 	jobs          []*job

@@ -9,8 +9,10 @@ import (
 
 const (
 	// The mark runs ahead of the committed amount by a step, which a full restart forfeits.
-	// The step is at most markSlackShare of the slack, but covers these durations of spend and of VM time.
-	markSlackShare    = 0.25
+	// The step is at most markSlackShare of the slack and markCostShare of the cost,
+	// but covers these durations of spend and of VM time.
+	markCostShare     = 0.01
+	markSlackShare    = 0.125
 	markSpendDuration = 300 * time.Millisecond
 	markVMDuration    = 2 * time.Second
 
@@ -100,8 +102,11 @@ func (j *job) chooseMarkAmount() (amount units.Money, isDue bool) {
 		observedRate += g.computeObservedRate()
 	}
 	required := j.ledger.Committed() + funds.deferredAmount
-	step := max(observedRate.computeCost(markSpendDuration)+funds.vmRate.computeCost(markVMDuration),
-		min(scaleMoney(funds.slack, markSlackShare), required-j.ledger.Settled()-j.ledger.Unverified()))
+	step := min(scaleMoney(funds.slack, markSlackShare), required-j.ledger.Settled()-j.ledger.Unverified())
+	if j.record.PlanBasis != nil {
+		step = min(step, scaleMoney(j.estimateTotalCost(), markCostShare)+j.computeMinimumFunds())
+	}
+	step = max(step, observedRate.computeCost(markSpendDuration)+funds.vmRate.computeCost(markVMDuration))
 	return min(max(required+step, current), j.getCap()), min(required+step/2, j.getCap()) > current
 }
 

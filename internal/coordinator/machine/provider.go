@@ -86,6 +86,9 @@ func (m *Machine) HandleStopConfirmation(gatewayID string) {
 	}
 }
 
+// HandleProviderFailure records that Provisioner.ListGateways failed. No VM is started until it succeeds.
+func (m *Machine) HandleProviderFailure(err error) { m.providerFailure = err }
+
 // HandleGatewayList applies the result of a Provisioner.ListGateways call that began at requestTime.
 func (m *Machine) HandleGatewayList(requestTime time.Time, gatewayIDs []string) {
 	isListed, orphanRetries := map[string]bool{}, map[string]time.Time{}
@@ -101,7 +104,7 @@ func (m *Machine) HandleGatewayList(requestTime time.Time, gatewayIDs []string) 
 			m.requireCommit() // To a deposed leader, its successor's gateways look like orphans.
 		}
 	}
-	m.orphanRetries = orphanRetries
+	m.orphanRetries, m.providerFailure = orphanRetries, nil
 	for id, g := range m.gatewaysByID {
 		if !isListed[id] && !g.isStartPending && g.startTime.Before(requestTime) && g.exitTime.IsZero() {
 			g.exitTime, g.job.needsReconcile = m.now, true
@@ -150,13 +153,13 @@ func (j *job) checkRegionHealth(region string) {
 }
 
 func (j *job) waitForVM(region, cause string) {
-	reason := fmt.Sprintf("waiting for a VM in %s: %s", region, cause)
+	reason := fmt.Sprintf("waiting for a VM in %s: %s", region, sanitizeText(cause))
 	if j.fleet.waitReason == "" {
 		j.fleet.waitStart = j.m.now
 		j.addEvent("waiting", "%s", reason)
 	}
 	j.fleet.waitReason = reason
-	if len(j.gateways) > 0 && j.m.hasElapsed(j.fleet.waitStart, vmWaitTimeout) {
+	if (len(j.gateways) > 0 || j.m.providerFailure != nil) && j.m.hasElapsed(j.fleet.waitStart, vmWaitTimeout) {
 		j.pause("timed out " + reason)
 	}
 }

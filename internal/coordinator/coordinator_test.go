@@ -1,0 +1,208 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/consensus"
+	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/provision"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+var errDeposed = errors.New("the term has ended")
+
+// memoryTerm is used by one leader at a time.
+type memoryTerm struct {
+	values    map[string][]byte
+	isDeposed atomic.Bool
+}
+
+func (m *memoryTerm) LoadState(_ context.Context, prefix string, visit func(string, []byte) error) (err error) {
+	for _, key := range slices.Sorted(maps.Keys(m.values)) {
+		if strings.HasPrefix(key, prefix) && m.values[key] != nil {
+			err = errors.Join(err, visit(key, m.values[key]))
+		}
+	}
+	return err
+}
+
+func (m *memoryTerm) CommitWrites(_ context.Context, writes []consensus.Write) error {
+	if m.isDeposed.Load() {
+		return errDeposed
+	}
+	for _, write := range writes {
+		m.values[write.Key] = write.Value
+	}
+	return nil
+}
+
+// exhaustedProvisioner records launches and has no capacity for them.
+type exhaustedProvisioner struct {
+	provision.Provisioner
+	launches chan *hopcopyv1.Launch
+}
+
+func (p exhaustedProvisioner) StartGateway(_ context.Context, launch *hopcopyv1.Launch) error {
+	p.launches <- launch
+	return provision.ErrNoCapacity
+}
+
+func (exhaustedProvisioner) StopGateway(context.Context, string) error { return nil }
+
+func (exhaustedProvisioner) ListGateways(context.Context) ([]string, error) { return nil, nil }
+
+type fixture struct {
+	*Coordinator
+	t        *testing.T
+	term     *memoryTerm
+	launches chan *hopcopyv1.Launch
+}
+
+func newFixture(t *testing.T) *fixture {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	f := &fixture{t: t, term: &memoryTerm{values: map[string][]byte{}}, launches: make(chan *hopcopyv1.Launch, 1000)}
+	f.Coordinator = New(Config{
+		ID: "coordinator-2", Coordinators: []*hopcopyv1.Peer{{Id: "coordinator-1"}, {Id: "coordinator-2"}},
+		Profile: profile.Builtin(), Authority: authority, Provisioner: exhaustedProvisioner{launches: f.launches},
+		WorkStoreURL: filepath.Join(t.TempDir(), "work"),
+	})
+	return f
+}
+
+// startTerm returns a function that ends the term and returns the error of Lead.
+func (f *fixture) startTerm() func() error {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	result := make(chan error, 1)
+	go func() { result <- f.Lead(ctx, f.term) }()
+	endTerm := sync.OnceValue(func() error {
+		cancel()
+		return <-result
+	})
+	f.t.Cleanup(func() { require.Error(f.t, endTerm()) })
+	require.Eventually(f.t, func() bool { return f.leader.Load() != nil }, time.Minute, time.Millisecond)
+	return endTerm
+}
+
+func (f *fixture) submitJob(sourceURL string) (*jobResponse, error) {
+	return f.SubmitJob(f.t.Context(), connect.NewRequest(&hopcopyv1.SubmitJobRequest{Spec: &hopcopyv1.JobSpec{
+		Source:             &hopcopyv1.Location{Region: "aws:us-east-1", Url: sourceURL},
+		Destinations:       []*hopcopyv1.Location{{Region: "gcp:europe-west1", Url: "/destination"}},
+		MaxCostNanodollars: new(int64(units.Dollar)),
+	}}))
+}
+
+func TestHandlersAreUnavailableOutsideATerm(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.submitJob("/source")
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	require.ErrorIs(t, f.startTerm()(), context.Canceled)
+	_, err = f.ListJobs(t.Context(), nil)
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+}
+
+func TestFailedCommitReleasesNothingAndEndsTheTerm(t *testing.T) {
+	f := newFixture(t)
+	endTerm := f.startTerm()
+	f.term.isDeposed.Store(true)
+	_, err := f.submitJob("/source")
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	require.ErrorIs(t, endTerm(), errDeposed)
+	require.Empty(t, f.launches)
+	require.NoDirExists(t, f.config.WorkStoreURL)
+}
+
+func TestLaunchHasItsOwnCredentialsAndListsTheLeaderFirst(t *testing.T) {
+	f := newFixture(t)
+	f.startTerm()
+	job, err := f.submitJob("/source")
+	require.NoError(t, err)
+	launch := <-f.launches
+	credentials, err := pki.ParseCredentials(launch.CredentialsPem)
+	require.NoError(t, err)
+	require.Equal(t, pki.Identity{Role: pki.RoleGateway, Name: launch.GatewayId, JobID: job.Msg.Id}, credentials.Identity())
+	require.Len(t, launch.Coordinators, 2)
+	require.Equal(t, "coordinator-2", launch.Coordinators[0].Id)
+}
+
+func TestErrorsHaveDistinctCodes(t *testing.T) {
+	f := newFixture(t)
+	f.startTerm()
+	_, err := f.submitJob("/source")
+	require.NoError(t, err)
+	for sourceURL, expected := range map[string]connect.Code{
+		"/other":   connect.CodeFailedPrecondition,
+		"relative": connect.CodeInvalidArgument,
+		"/" + strings.Repeat("x", maxSubmitBytes): connect.CodeInvalidArgument,
+	} {
+		_, err = f.submitJob(sourceURL)
+		require.Equal(t, expected, connect.CodeOf(err))
+	}
+	_, err = f.GetJob(t.Context(), connect.NewRequest(&hopcopyv1.GetJobRequest{Id: "missing", WaitSeconds: 60}))
+	require.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
+	_, err = f.CancelJob(t.Context(), connect.NewRequest(&hopcopyv1.JobReference{Id: "missing"}))
+	require.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
+	_, err = f.ResumeJob(t.Context(), connect.NewRequest(&hopcopyv1.ResumeJobRequest{MaxCostNanodollars: new(int64(-1))}))
+	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+	err = f.Attach(pki.ContextWithIdentity(t.Context(), pki.Identity{Role: pki.RoleClient}), nil)
+	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
+}
+
+func TestPausedJobSurvivesANewTermAndWipedState(t *testing.T) {
+	f := newFixture(t)
+	endTerm := f.startTerm()
+	submitted, err := f.submitJob("/source")
+	require.NoError(t, err)
+	<-f.launches
+	_, err = f.PauseJob(t.Context(), connect.NewRequest(&hopcopyv1.JobReference{Id: submitted.Msg.Id}))
+	require.NoError(t, err)
+	for range 2 {
+		job, err := f.GetJob(t.Context(), connect.NewRequest(&hopcopyv1.GetJobRequest{Id: submitted.Msg.Id, WaitSeconds: 60}))
+		require.NoError(t, err)
+		require.Equal(t, hopcopyv1.JobState_JOB_STATE_PAUSED, job.Msg.State)
+		require.ErrorIs(t, endTerm(), context.Canceled)
+		endTerm = f.startTerm()
+	}
+	require.ErrorIs(t, endTerm(), context.Canceled)
+	clear(f.term.values)
+	f.startTerm()
+	attached, err := f.submitJob("/source")
+	require.NoError(t, err)
+	require.Equal(t, submitted.Msg.Id, attached.Msg.Id)
+}
+
+func TestDelayedMarkDoesNotReplaceANewerOne(t *testing.T) {
+	ctx := t.Context()
+	work, err := openWorkStore(ctx, t.TempDir())
+	require.NoError(t, err)
+	defer work.Close()
+	for _, sequence := range []uint64{9, 16, 15} {
+		mark := &hopcopyv1.Mark{Sequence: sequence, Job: &hopcopyv1.Job{Id: "job-1", Spec: &hopcopyv1.JobSpec{Source: &hopcopyv1.Location{}}}}
+		require.NoError(t, work.writeMark(ctx, mark))
+		require.NoError(t, work.deleteMarksBefore(ctx, mark))
+	}
+	marks, err := work.readMarks(ctx)
+	require.NoError(t, err)
+	require.Len(t, marks, 1)
+	require.EqualValues(t, 16, marks[0].Sequence)
+
+	require.NoError(t, work.WriteMetadata(ctx, manifest.FormatPassDirectory("job-1", 1)+"/segment", nil))
+	require.NoError(t, work.deleteJobFiles(ctx, "job-1"))
+	require.Empty(t, maps.Collect(work.ListMetadata(ctx, markDirectory)))
+	require.Empty(t, maps.Collect(work.ListMetadata(ctx, manifest.FormatJobDirectory("job-1"))))
+}

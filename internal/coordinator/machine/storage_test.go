@@ -1,0 +1,77 @@
+package machine_test
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+func TestUnknownFormatVersionIsRejected(t *testing.T) {
+	encoded, err := proto.Marshal(&hopcopyv1.Record{FormatVersion: 2})
+	require.NoError(t, err)
+	m := machine.New(machine.Config{Profile: buildProfile(nil)}, time.Now())
+	require.EqualError(t, m.RestoreRecord("jobs/a/1-job", encoded), `restore "jobs/a/1-job": unsupported format version 2: expected 1`)
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	f.Add(machine.EncodeRecord(&hopcopyv1.Record{Kind: &hopcopyv1.Record_Mark{Mark: &hopcopyv1.Mark{Sequence: 7, Job: &hopcopyv1.Job{Id: "job"}}}}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		record, err := machine.DecodeRecord(encoded)
+		if err != nil {
+			return
+		}
+		decoded, err := machine.DecodeRecord(machine.EncodeRecord(record))
+		require.NoError(t, err)
+		require.True(t, proto.Equal(record, decoded))
+	})
+}
+
+// startLargeJob runs a job of segmentCount segments until it has a few hundred gateways.
+func startLargeJob(b *testing.B, segmentCount int) *simulator {
+	s := newSimulator(b, 1, buildProfile(func(region *profile.Region) { region.MaxVMs = 76 }))
+	data, spec := s.addDataset(1000*units.TB, segmentCount*multiRangeInterval/(multiRangeInterval+rangesPerObject), units.MaxMoney)
+	data.segmentsPerStep = 4096
+	id := s.submitJob(spec)
+	s.runUntil(func() bool { return s.jobs[id].State == running })
+	s.runFor(400 * time.Millisecond)
+	return s
+}
+
+// BenchmarkReport measures one report and its own Flush, without any batching.
+func BenchmarkReport(b *testing.B) {
+	for _, segmentCount := range []int{5000, 500_000} {
+		b.Run(strconv.Itoa(segmentCount), func(b *testing.B) {
+			s := startLargeJob(b, segmentCount)
+			gateways := s.provider.running
+			for index := 0; b.Loop(); index++ {
+				g := gateways[index%len(gateways)]
+				require.True(b, s.machine.HandleReport(g.launch.GatewayId, g.streamID, proto.CloneOf(g.counters)))
+				s.machine.Flush()
+			}
+			b.ReportMetric(float64(len(gateways)), "gateways")
+		})
+	}
+}
+
+func BenchmarkRestore(b *testing.B) {
+	s := startLargeJob(b, 500_000)
+	keys := slices.Sorted(maps.Keys(s.records))
+	for b.Loop() {
+		m := machine.New(machine.Config{Profile: s.profile}, s.now)
+		for _, key := range keys {
+			if err := m.RestoreRecord(key, s.records[key]); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+}
