@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -138,7 +139,7 @@ func (n *network) buildPath(sender, receiver *node) *path {
 	default:
 		p.billedCounters, p.billedIndex = sender.counters, counterOverheadBytes
 	}
-	p.connectionLimiter = newLimiter(link.ConnectionRate)
+	p.connectionRate = cmp.Or(link.ConnectionRate, maxConnectionRate)
 	n.mutex.Lock()
 	p.outgoingLimiter = getOrCreateLimiter(sender.outgoingLinks, link.Dst, link.RatePerVM)
 	p.incomingLimiter = getOrCreateLimiter(receiver.incomingLinks, link.Src, link.RatePerVM)

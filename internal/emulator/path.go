@@ -5,17 +5,21 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 const (
-	// blockDuration sizes the reads of a connection: larger blocks cost less CPU and make the rate burstier.
-	blockDuration = 20 * time.Millisecond
-	minBlockBytes = 1 << 10
-	maxBlockBytes = 256 << 10
+	// A block lasts at most blockDuration at each shared limit, and connectionBlockDuration at the connection's
+	// own. Larger blocks cost less CPU and fewer ACKs, and make the rate burstier.
+	blockDuration           = 20 * time.Millisecond
+	connectionBlockDuration = 200 * time.Millisecond
+	minBlockBytes           = 1 << 10
+	maxBlockBytes           = 256 << 10
 	// minSocketBufferBytes is one loopback segment. The kernel doubles it.
 	minSocketBufferBytes = 64 << 10
-	// maxBytesPerSecond stands for the rate of a path without limits.
-	maxBytesPerSecond = 1e10
+	// maxConnectionRate applies where the profile has no limit.
+	maxConnectionRate units.Gbps = 1000
 )
 
 var errTerminated = errors.New("the VM has terminated")
@@ -29,7 +33,10 @@ type path struct {
 	billedCounters    *counterFile
 	billedIndex       int
 	// A nil limiter is unlimited. incomingLimiter applies only under a fault that names the receiver.
-	connectionLimiter, outgoingLimiter, incomingLimiter, capacityLimiter *limiter
+	outgoingLimiter, incomingLimiter, capacityLimiter *limiter
+	connectionRate                                    units.Gbps
+	// busyUntil is when the last block finishes at connectionRate.
+	busyUntil time.Time
 
 	// applyCondition sets the remaining fields.
 	condition linkCondition
@@ -47,7 +54,6 @@ type stage struct {
 func (p *path) applyCondition(condition linkCondition) {
 	p.condition = condition
 	p.stages = []stage{
-		{p.connectionLimiter, condition.senderFactor},
 		{p.outgoingLimiter, condition.senderFactor},
 		{p.sender.egress, 1},
 		{p.capacityLimiter, 1},
@@ -57,12 +63,19 @@ func (p *path) applyCondition(condition linkCondition) {
 		p.stages = append(p.stages, stage{p.incomingLimiter, condition.receiverFactor})
 	}
 	p.stages = slices.DeleteFunc(p.stages, func(s stage) bool { return s.limiter == nil })
-	bytesPerSecond := maxBytesPerSecond
+	bytesPerSecond := p.computeConnectionBytesPerSecond()
+	blockBytes := min(bytesPerSecond*connectionBlockDuration.Seconds(), maxBlockBytes)
 	for _, s := range p.stages {
-		bytesPerSecond = min(bytesPerSecond, s.limiter.bytesPerSecond*s.rateFactor)
+		stageBytesPerSecond := s.limiter.bytesPerSecond * s.rateFactor
+		bytesPerSecond = min(bytesPerSecond, stageBytesPerSecond)
+		blockBytes = min(blockBytes, stageBytesPerSecond*blockDuration.Seconds())
 	}
-	p.blockBytes = min(max(int(bytesPerSecond*blockDuration.Seconds()), minBlockBytes), maxBlockBytes)
+	p.blockBytes = max(int(blockBytes), minBlockBytes)
 	p.windowBytes = int(bytesPerSecond*p.delay.Seconds()) + 4*p.blockBytes
+}
+
+func (p *path) computeConnectionBytesPerSecond() float64 {
+	return p.connectionRate.BytesPerSecond() * p.condition.senderFactor
 }
 
 // refreshCondition applies any change of the faults.
@@ -94,12 +107,18 @@ func (p *path) transmitBlock(ctx context.Context, block []byte) error {
 	if err := p.waitUntilConnected(ctx); err != nil {
 		return err
 	}
+	// The connection's own limit delays no other connection, so it runs concurrently with the shared ones.
+	duration := units.ConvertSeconds(float64(len(block)) / p.computeConnectionBytesPerSecond())
+	p.busyUntil = computeFinish(p.busyUntil, time.Now(), duration)
 	// Stages are passed in sequence, like the queues of a real path. Reserving them all at once
 	// would leave a shared limit idle while the block waits for a slower one.
 	for _, s := range p.stages {
 		if err := s.limiter.admit(ctx, float64(len(block))/s.rateFactor); err != nil {
 			return err
 		}
+	}
+	if err := sleepContext(ctx, time.Until(p.busyUntil)); err != nil {
+		return err
 	}
 	if err := p.waitUntilConnected(ctx); err != nil {
 		return err
