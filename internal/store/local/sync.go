@@ -48,6 +48,10 @@ const (
 	// The hedge starts when a syncfs has run for about as long as fsync would take for all pending paths.
 	minHedgeDelay     = 50 * time.Millisecond
 	hedgeDelayPerPath = 50 * time.Microsecond
+	// A syncfs that flushes another program's writes also delays fsync. After two consecutive calls that exceed
+	// slowSyncDuration, syncfs is suspended for suspensionFactor times the duration of the last call.
+	slowSyncDuration = time.Second
+	suspensionFactor = 16
 	// fileSystemTarget is the sync target that covers all paths.
 	fileSystemTarget = ""
 )
@@ -64,6 +68,9 @@ type syncer struct {
 	// fileSystemErr is sticky. syncfs reports an error once, without naming the file, so after one error
 	// only fsync can show that a file is durable. Only the goroutine that syncs fileSystemTarget accesses it.
 	fileSystemErr error
+	// slowSyncCount counts consecutive slow syncfs calls, and is accessed like fileSystemErr.
+	slowSyncCount int
+	isSuspended   atomic.Bool
 
 	mutex sync.Mutex
 	// nextRounds has a key for each target with a running goroutine. The value is nil if no caller is waiting.
@@ -89,7 +96,7 @@ func (s *syncer) syncPaths(ctx context.Context, paths ...string) error {
 	pendingCount := s.pendingCount.Add(int64(len(paths)))
 	defer s.pendingCount.Add(-int64(len(paths)))
 	mode := s.store.syncMode
-	if len(paths) == 0 || mode == SyncFiles || mode == SyncHedged && pendingCount <= fsyncConcurrency {
+	if len(paths) == 0 || mode == SyncFiles || mode == SyncHedged && (pendingCount <= fsyncConcurrency || s.isSuspended.Load()) {
 		return s.syncEachPath(ctx, paths)
 	}
 	var hedge <-chan time.Time
@@ -161,13 +168,16 @@ func (s *syncer) requestSync(target string) *syncRound {
 
 func (s *syncer) runRounds(target string) {
 	for round := s.takeRound(target); round != nil; round = s.takeRound(target) {
-		if target == fileSystemTarget {
+		switch {
+		case target != fileSystemTarget:
+			round.err = s.store.syncPath(target)
+		case s.isSuspended.Load():
+			round.err = errors.New("syncfs is suspended")
+		default:
 			if s.fileSystemErr == nil {
 				s.fileSystemErr = s.syncAllPaths()
 			}
 			round.err = s.fileSystemErr
-		} else {
-			round.err = s.store.syncPath(target)
 		}
 		close(round.done)
 	}
@@ -190,9 +200,19 @@ func (s *syncer) syncAllPaths() error {
 		return err
 	}
 	s.fileSystemStart.Store(new(time.Now()))
-	defer s.fileSystemStart.Store(nil)
+	defer func() { s.recordSyncDuration(time.Since(*s.fileSystemStart.Swap(nil))) }()
 	controlErr := descriptor.Control(func(fd uintptr) { err = s.store.syncFileSystem(int(fd)) })
 	return errors.Join(controlErr, err)
+}
+
+func (s *syncer) recordSyncDuration(duration time.Duration) {
+	if s.slowSyncCount++; duration <= slowSyncDuration {
+		s.slowSyncCount = 0
+	}
+	if s.slowSyncCount >= 2 && s.store.syncMode == SyncHedged {
+		s.isSuspended.Store(true)
+		time.AfterFunc(suspensionFactor*duration, func() { s.isSuspended.Store(false) })
+	}
 }
 
 func syncPath(path string) error {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -288,6 +289,25 @@ func TestFsyncCompletesCommitWhenSyncfsBlocksOrFails(t *testing.T) {
 		storetest.PutObjects(t, writer, buildBenchmarkBatch("", 100, 1)...)
 		require.EqualValues(t, 101, fsyncCount.Load(), "expected each file and the root")
 	}
+}
+
+func TestRepeatedlySlowSyncfsIsSuspendedTemporarily(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 2 * slowSyncDuration
+		s := openTestStore(t)
+		var syncfsCount atomic.Int64
+		s.syncMode, s.syncFileSystem = SyncHedged, func(int) error {
+			syncfsCount.Add(1)
+			time.Sleep(duration)
+			return nil
+		}
+		syncer := storetest.OpenWriter(t, s, "gateway").(*Writer).syncer
+		for _, expectedCount := range []int64{1, 2, 2, 3} {
+			require.NoError(t, syncer.syncPaths(t.Context(), slices.Repeat([]string{"path"}, 100)...))
+			time.Sleep(duration * (suspensionFactor/2 + 1))
+			require.Equal(t, expectedCount, syncfsCount.Load())
+		}
+	})
 }
 
 func FuzzPartRecord(f *testing.F) {
