@@ -71,7 +71,7 @@ func (c *Conn) chargeSent(wireBytes units.Bytes) {
 
 // chargeReceivedUpTo raises the charged wire bytes of a control connection's incoming direction to total.
 func (c *Conn) chargeReceivedUpTo(total units.Bytes) {
-	if total > c.control.billedBytes {
+	if c.control != nil && total > c.control.billedBytes {
 		c.chargeLink(total-c.control.billedBytes, c.control.receivePrice)
 		c.control.billedBytes = total
 	}

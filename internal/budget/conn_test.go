@@ -53,15 +53,15 @@ func writeZeros(conn net.Conn, size int) error {
 	return err
 }
 
-func connectSockets(t *testing.T) (dialed, accepted *net.TCPConn) {
+func connectSockets(t *testing.T, dialer *net.Dialer) (dialed, accepted *net.TCPConn) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer listener.Close()
-	dialed, err = net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	conn, err := dialer.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	accepted, err = listener.AcceptTCP()
 	require.NoError(t, err)
-	return dialed, accepted
+	return conn.(*net.TCPConn), accepted
 }
 
 func TestManyWritersFinishOnSmallGrantsWithoutExceedingThem(t *testing.T) {
@@ -152,7 +152,7 @@ func TestUnknownRegionCostsTheHighestPriceUntilItIsNamed(t *testing.T) {
 }
 
 func TestUnacknowledgedBytesAreHeldUntilCloseResetsTheSocket(t *testing.T) {
-	dialed, accepted := connectSockets(t)
+	dialed, accepted := connectSockets(t, &net.Dialer{})
 	defer accepted.Close()
 	meter := newFundedMeter(0, units.Dollar)
 	conn := wrapPeerConn(t, meter, dialed)

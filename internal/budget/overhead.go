@@ -22,6 +22,8 @@ const (
 	// in the first minute, and timeoutSegmentBytes is that segment's size at the Internet's MTU.
 	timeoutRetransmissions             = 8
 	timeoutSegmentBytes    units.Bytes = 1460
+	// maxNetworkSegmentBytes is a jumbo frame.
+	maxNetworkSegmentBytes units.Bytes = 9000
 	// defaultSegmentBytes applies to a connection that is not a TCP socket.
 	defaultSegmentBytes = 64 * units.KiB
 )
@@ -31,18 +33,27 @@ type overheadModel struct {
 	segmentBytes    units.Bytes
 	dataHeaderBytes units.Bytes
 	maxHeaderBytes  units.Bytes
+	isLoopback      bool
 }
 
 func newOverheadModel(remote net.Addr) overheadModel {
 	headerBytes := ipv4HeaderBytes
-	if address, ok := remote.(*net.TCPAddr); ok && address.IP.To4() == nil {
+	address, isTCP := remote.(*net.TCPAddr)
+	if isTCP && address.IP.To4() == nil {
 		headerBytes = ipv6HeaderBytes
 	}
 	return overheadModel{
 		segmentBytes:    defaultSegmentBytes,
 		dataHeaderBytes: headerBytes,
 		maxHeaderBytes:  headerBytes + sackOptionBytes,
+		isLoopback:      isTCP && address.IP.IsLoopback(),
 	}
+}
+
+// hasNetworkSegments reports whether the kernel's segments are those of a network. Loopback's oversized
+// segments, and their ACKs and spurious retransmissions, reach no billed link.
+func (o overheadModel) hasNetworkSegments() bool {
+	return !o.isLoopback || o.segmentBytes <= maxNetworkSegmentBytes
 }
 
 // computeWireBytes returns size plus the headers of the segments that carry it.

@@ -104,18 +104,20 @@ func (c *Conn) applyCounters(counters socketCounters) {
 	if counters.receivedOutOfOrder {
 		c.overhead.dataHeaderBytes = c.overhead.maxHeaderBytes
 	}
-	// The segment counters have 32 bits and wrap, so only their differences are used.
 	previous := c.counters
 	c.counters = counters
+	// A dialer may have written to the socket before it was wrapped.
+	c.writtenBytes = max(c.writtenBytes, counters.sentBytes)
+	if !c.overhead.hasNetworkSegments() {
+		c.chargeReceivedUpTo(counters.receivedBytes)
+		return
+	}
+	// The segment counters have 32 bits and wrap, so only their differences are used.
 	c.measuredBytes += counters.sentBytes - previous.sentBytes +
 		counters.retransmittedBytes - previous.retransmittedBytes +
 		units.Bytes(counters.dataSegmentsSent-previous.dataSegmentsSent)*c.overhead.dataHeaderBytes +
 		units.Bytes(counters.emptySegmentsSent-previous.emptySegmentsSent)*c.overhead.maxHeaderBytes
-	// A dialer may have written to the socket before it was wrapped.
-	c.writtenBytes = max(c.writtenBytes, counters.sentBytes)
 	unsentBytes := c.writtenBytes - counters.sentBytes
 	c.chargeSent(max(c.measuredBytes+unsentBytes-c.billedBytes, 0))
-	if c.control != nil {
-		c.chargeReceivedUpTo(counters.receivedBytes + units.Bytes(counters.segmentsReceived)*c.overhead.maxHeaderBytes)
-	}
+	c.chargeReceivedUpTo(counters.receivedBytes + units.Bytes(counters.segmentsReceived)*c.overhead.maxHeaderBytes)
 }

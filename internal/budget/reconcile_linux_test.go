@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -57,7 +58,7 @@ func readLoopbackBytes(t *testing.T) units.Bytes {
 
 // transferPayload sends size bytes over a lossy connection, and returns the bytes that both meters billed.
 func transferPayload(t *testing.T, size, writeBytes int, lossFraction float64) units.Bytes {
-	dialed, accepted := connectSockets(t)
+	dialed, accepted := connectSockets(t, &net.Dialer{})
 	dropIncomingPackets(t, dialed, lossFraction)
 	dropIncomingPackets(t, accepted, lossFraction)
 	senderMeter, receiverMeter := newFundedMeter(0, units.Dollar), newFundedMeter(0, units.Dollar)
@@ -109,16 +110,21 @@ func TestLoopbackOverheadIsSmall(t *testing.T) {
 }
 
 func TestConnectionIsResetWhenItsRetransmissionsCannotBePaid(t *testing.T) {
-	dialed, accepted := connectSockets(t)
+	// The segment is far larger than the one that the hold assumes for timeouts.
+	const segmentBytes = 8000
+	dialed, accepted := connectSockets(t, &net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			require.NoError(t, unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segmentBytes))
+		})
+	}})
 	defer accepted.Close()
 	dropIncomingPackets(t, accepted, 1)
 	meter := newFundedMeter(0, units.Dollar)
 	conn := wrapPeerConn(t, meter, dialed)
-	// A loopback segment is far larger than the segment that the hold assumes for timeouts.
-	require.NoError(t, writeZeros(conn, 30_000))
+	require.NoError(t, writeZeros(conn, segmentBytes))
 	meter.ApplyGrant(2, 0)
 	require.NoError(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
 	_, err := conn.Read(make([]byte, 1))
 	require.ErrorIs(t, err, net.ErrClosed)
-	require.Greater(t, meter.Snapshot().Spent, units.Money(2*30_000))
+	require.Greater(t, meter.Snapshot().Spent, units.Money(2*segmentBytes))
 }
