@@ -1,0 +1,88 @@
+//go:build linux
+
+package faults
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+var (
+	seedList          = flag.String("seeds", "1-4", "comma-separated seeds and ranges FIRST-LAST of the schedules to run")
+	binaryPath        = flag.String("binary", "", "hopcopy binary to test (default: build it)")
+	evidenceDirectory = flag.String("evidence", "", "directory that receives the record and the logs of each failed schedule")
+)
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if *binaryPath == "" {
+		directory, err := os.MkdirTemp("", "hopcopy-faults-")
+		if err == nil {
+			defer os.RemoveAll(directory)
+			*binaryPath, err = driver.BuildBinary(directory)
+		}
+		if err != nil {
+			panic(err)
+		}
+	}
+	m.Run()
+}
+
+func parseSeeds(t *testing.T, list string) (seeds []uint64) {
+	for item := range strings.SplitSeq(list, ",") {
+		bounds := strings.SplitN(item, "-", 2)
+		first, firstErr := strconv.ParseUint(bounds[0], 10, 32)
+		last, lastErr := strconv.ParseUint(bounds[len(bounds)-1], 10, 32)
+		require.True(t, firstErr == nil && lastErr == nil && first <= last, "-seeds contains %q, expected SEED or FIRST-LAST", item)
+		for seed := first; seed <= last; seed++ {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
+}
+
+func TestSchedulesKeepThePromises(t *testing.T) {
+	t.Parallel()
+	for _, seed := range parseSeeds(t, *seedList) {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			b := newTestbed(t, generateSchedule(seed))
+			t.Log(b.schedule)
+			defer b.saveEvidence()
+			for broken, evidence := range checkRecord(b.runSchedule(faultInjectors)) {
+				t.Errorf("violation of %q, %d times, first %s", broken, len(evidence), evidence[0])
+			}
+		})
+	}
+}
+
+// saveEvidence makes the remaining nodes of a failed schedule log their goroutines, and copies the logs and the record.
+func (b *testbed) saveEvidence() {
+	if !b.t.Failed() || *evidenceDirectory == "" {
+		return
+	}
+	b.signalNodes(syscall.SIGQUIT, b.listGatewayIDs()...)
+	b.signalNodes(syscall.SIGQUIT, b.coordinatorIDs...)
+	b.waitForExit(b.listGatewayIDs)
+	b.signalNodes(syscall.SIGQUIT, emulatorID)
+	b.waitForExit(b.listRunningNodeIDs)
+	require.NoError(b.t, os.MkdirAll(*evidenceDirectory, 0o755))
+	directory, err := os.MkdirTemp(*evidenceDirectory, fmt.Sprintf("seed-%d-", b.schedule.Seed))
+	require.NoError(b.t, err)
+	require.NoError(b.t, os.CopyFS(directory, os.DirFS(filepath.Join(b.cli.StateDirectory, "logs"))))
+	encoded, err := json.Marshal(b.record)
+	require.NoError(b.t, err)
+	require.NoError(b.t, os.WriteFile(filepath.Join(directory, "record.json"), encoded, 0o644))
+	b.t.Log("the evidence is in", directory)
+}

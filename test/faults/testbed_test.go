@@ -1,0 +1,151 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/dataset"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+const (
+	emulatorID = "emulator"
+	// hangTimeout bounds a whole schedule, whose job takes about 10 s without faults.
+	hangTimeout = 5 * time.Minute
+)
+
+// testbed is the cluster, the stores and the observer of one schedule.
+type testbed struct {
+	observer
+	t              *testing.T
+	ctx            context.Context
+	schedule       schedule
+	root           string
+	coordinatorIDs []string
+	// controlMutex serializes the faults and commands that stop or start coordinators or the emulator.
+	// It also guards diskFaultCount.
+	controlMutex   sync.Mutex
+	diskFaultCount int
+	// faultMutex is shared by the faults in progress. The operator acquires it to act in their absence.
+	faultMutex sync.RWMutex
+}
+
+func newTestbed(t *testing.T, s schedule) *testbed {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)
+	t.Cleanup(cancel)
+	b := &testbed{t: t, ctx: ctx, schedule: s, root: root}
+	profileDirectory := filepath.Join(root, "profile")
+	b.cli = driver.CLI{Binary: *binaryPath, StateDirectory: filepath.Join(root, "state"), Flags: []string{"--profile", profileDirectory}}
+	b.startTime, b.reportError = time.Now(), t.Error
+	for index := range s.CoordinatorCount {
+		b.coordinatorIDs = append(b.coordinatorIDs, fmt.Sprint("coordinator-", index+1))
+	}
+	require.NoError(t, writeProfile(profileDirectory, s.Seed))
+	b.createStores()
+	t.Cleanup(b.killAllNodes)
+	return b
+}
+
+func (b *testbed) getSourcePath() string { return filepath.Join(b.root, "source") }
+
+func (b *testbed) createStores() {
+	require.NoError(b.t, dataset.Generate(b.getSourcePath(), b.schedule.Dataset))
+	b.record.Source = (&scanner{root: b.getSourcePath()}).scanObjects()
+	random := rand.New(rand.NewPCG(b.schedule.Seed, 3))
+	for index := range b.schedule.DestinationRegions {
+		name := fmt.Sprint("destination-", index)
+		s := &scanner{root: filepath.Join(b.root, name)}
+		for _, key := range slices.Sorted(maps.Keys(b.record.Source)) {
+			if path := filepath.Join(s.root, key); random.Float64() < b.schedule.PreviousFraction {
+				// A previous version of the same size differs only in its checksum.
+				size := max(chooseElement(random, b.record.Source[key].Size, 100), 16)
+				require.NoError(b.t, os.MkdirAll(filepath.Dir(path), 0o755))
+				require.NoError(b.t, os.WriteFile(path, make([]byte, size), 0o644))
+			}
+		}
+		b.scanners = append(b.scanners, s)
+		b.record.Destinations = append(b.record.Destinations, &destinationRecord{Path: name, Previous: s.scanObjects()})
+	}
+}
+
+func (b *testbed) logEvent(format string, arguments ...any) {
+	b.t.Logf("%s %7.3f s: %s", time.Now().Format("15:04:05.000"), b.getTime().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// runCommand fails the test unless the command exits with 0.
+func (b *testbed) runCommand(arguments ...string) {
+	if result := b.cli.RunCommand(b.ctx, arguments...); result.ExitCode != 0 && b.ctx.Err() == nil {
+		b.t.Errorf("%v exited with %d: %s", arguments, result.ExitCode, result.Stderr)
+	}
+}
+
+// startNodes starts the nodes that are not running, and waits for a leader.
+func (b *testbed) startNodes() {
+	b.runCommand("cluster", "up", "--detach", "--coordinators", strconv.Itoa(b.schedule.CoordinatorCount))
+}
+
+// changeLink retries while another fault keeps the emulator from answering.
+func (b *testbed) changeLink(src, dst string, change ...string) {
+	waitUntil(b.ctx, func() bool {
+		return b.cli.RunCommand(b.ctx, append([]string{"cluster", "link", src, dst}, change...)...).ExitCode == 0 ||
+			!sleepContext(b.ctx, 300*time.Millisecond)
+	})
+}
+
+// listNodes returns the nodes that the cluster reports. It includes gateways only while there is a leader.
+func (b *testbed) listNodes() []driver.Node {
+	status, _ := driver.Query[driver.Status](b.ctx, b.cli, "cluster", "status")
+	return status.Nodes
+}
+
+func (b *testbed) listRunningNodeIDs() []string {
+	return slices.Sorted(maps.Keys(b.cli.FindProcesses()))
+}
+
+// listGatewayIDs returns the gateways that have a process.
+func (b *testbed) listGatewayIDs() []string {
+	return slices.DeleteFunc(b.listRunningNodeIDs(), func(id string) bool { return id == emulatorID || strings.HasPrefix(id, "coordinator-") })
+}
+
+func (b *testbed) signalNodes(signal syscall.Signal, ids ...string) (signaledPIDs []int) {
+	pids := b.cli.FindProcesses()
+	for _, id := range ids {
+		if pid, isRunning := pids[id]; isRunning && b.cli.SignalProcess(pid, signal) {
+			signaledPIDs = append(signaledPIDs, pid)
+		}
+	}
+	return signaledPIDs
+}
+
+// killNodes returns once all threads of the nodes have exited, which releases their locks and ports.
+func (b *testbed) killNodes(ids ...string) {
+	for _, pid := range b.signalNodes(syscall.SIGKILL, ids...) {
+		waitUntil(context.Background(), func() bool {
+			threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+			return len(threads) <= 1 && !b.cli.SignalProcess(pid, 0)
+		})
+	}
+}
+
+func (b *testbed) killAllNodes() {
+	for ids := b.listRunningNodeIDs(); len(ids) > 0; ids = b.listRunningNodeIDs() {
+		b.killNodes(ids...)
+	}
+}
