@@ -80,6 +80,9 @@ func runCounterMember(encodedConfig string) error {
 			fmt.Fprint(writer, count)
 		}
 	})
+	mux.HandleFunc("/confirm", func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(writer, member.ConfirmLeadership(request.Context()) == nil)
+	})
 	server := &http.Server{Handler: mux, TLSConfig: credentials.ServerConfig(isCoordinator)}
 	go func() { panic(server.ServeTLS(listener, "", "")) }()
 	return member.Run(context.Background(), func(ctx context.Context, term consensus.Term) error {
@@ -148,16 +151,21 @@ func (g *testGroup) killMembers(indexes ...int) {
 	}
 }
 
-// tryIncrement reports whether the member committed, and fails the test if an earlier commit was lost.
-func (g *testGroup) tryIncrement(index int) bool {
+// callMember returns the response body, or an empty string if the member does not answer.
+func (g *testGroup) callMember(index int, path string) string {
 	client := http.Client{Transport: &http.Transport{TLSClientConfig: g.tlsConfig, DisableKeepAlives: true}, Timeout: time.Second}
-	response, err := client.Get("https://" + g.config.Addresses[index] + "/increment")
+	response, err := client.Get("https://" + g.config.Addresses[index] + path)
 	if err != nil {
-		return false
+		return ""
 	}
 	defer response.Body.Close()
 	body, _ := io.ReadAll(response.Body)
-	count, err := strconv.Atoi(string(body))
+	return string(body)
+}
+
+// tryIncrement reports whether the member committed, and fails the test if an earlier commit was lost.
+func (g *testGroup) tryIncrement(index int) bool {
+	count, err := strconv.Atoi(g.callMember(index, "/increment"))
 	if err != nil {
 		return false
 	}
@@ -214,6 +222,13 @@ func TestFrozenLeaderCannotCommitAfterWaking(t *testing.T) {
 	group.incrementOnLeader(first, second)
 	require.NoError(t, group.processes[leader].Process.Signal(syscall.SIGCONT))
 	group.requireNoCommit(leader)
+}
+
+func TestLeaderWithoutFollowersCannotConfirmItsTerm(t *testing.T) {
+	group := startGroup(t, 3, true)
+	leader, first, second := group.waitForLeaderAndFollowers()
+	group.killMembers(first, second)
+	require.NotEqual(t, "true", group.callMember(leader, "/confirm"))
 }
 
 func TestWipedMemberCatchesUpAndVotes(t *testing.T) {

@@ -85,6 +85,10 @@ func (t *etcdTerm) CommitWrites(ctx context.Context, writes []Write) error {
 			operations[index] = clientv3.OpDelete(key)
 		}
 	}
+	if len(operations) == 0 {
+		// etcd evaluates a transaction without operations on its local state alone.
+		operations = append(operations, clientv3.OpGet(leaderKey))
+	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	isNewestTerm := clientv3.Compare(clientv3.ModRevision(leaderKey), "=", t.revision)
