@@ -12,6 +12,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/client"
 	"github.com/hopcopy/hopcopy/internal/cluster"
 	"github.com/hopcopy/hopcopy/internal/jobspec"
+	"github.com/hopcopy/hopcopy/internal/keylist"
+	"github.com/hopcopy/hopcopy/internal/selection"
 )
 
 func newCopyCommand(options *globalOptions) *cobra.Command {
@@ -22,10 +24,13 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 			"Only what differs is sent, and nothing at a destination is deleted.\n" +
 			"Running the same command again resumes an unfinished job with its spend intact.",
 		Example: "  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a azure:koreacentral=/mnt/b --max-cost 20\n" +
-			"  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a --deadline 4h --dry-run",
+			"  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a --deadline 4h --dry-run\n" +
+			"  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a --max-cost 20 --exclude tmp/ --include '*.{bam,bai}'\n" +
+			"  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a --max-cost 20 --checksums MD5SUMS --publish-last CopyComplete.txt",
 		Args: cobra.MinimumNArgs(2),
 	}
 	constraints := addConstraintFlags(command)
+	selected := addSelectionFlags(command)
 	detach := command.Flags().Bool("detach", false, "submit the job to a running cluster and return")
 	dryRun := command.Flags().Bool("dry-run", false, "list, compare and quote without copying")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -33,7 +38,7 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		spec.DryRun = *dryRun
+		spec.DryRun, spec.Selection = *dryRun, &selected.selection
 		locations := make([]*hopcopyv1.Location, len(arguments))
 		for index, argument := range arguments {
 			if locations[index], err = jobspec.ParseLocation(argument); err != nil {
@@ -44,9 +49,16 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 		if err := options.validateLocalJob(command, spec, *detach); err != nil {
 			return wrapExitCode(exitUsage, err)
 		}
-		job, err := options.runJob(command, spec, *detach)
+		defer selected.closeLists()
+		if err := selected.readLists(command); err != nil {
+			return wrapExitCode(exitUsage, err)
+		}
+		job, err := options.runJob(command, spec, *detach, selected.lists...)
 		if err != nil {
 			return err
+		}
+		if job.GetState() == hopcopyv1.JobState_JOB_STATE_DONE && job.GetObjectsTotal() == 0 && selection.IsPartial(spec.Selection) {
+			fmt.Fprintln(command.ErrOrStderr(), "Warning: no key is selected. To select the contents of a directory, use --include '/DIRECTORY/**'.")
 		}
 		return options.printJobOutcome(command, job)
 	}
@@ -76,9 +88,13 @@ func (o *globalOptions) validateLocalJob(command *cobra.Command, spec *hopcopyv1
 	return jobspec.CheckStores(command.Context(), spec)
 }
 
-// runJob submits spec and, unless detach is set, follows the job until it stops.
-func (o *globalOptions) runJob(command *cobra.Command, spec *hopcopyv1.JobSpec, detach bool) (job *hopcopyv1.Job, err error) {
+// runJob uploads the lists that spec refers to, submits spec and, unless detach is set, follows the job until it stops.
+func (o *globalOptions) runJob(command *cobra.Command, spec *hopcopyv1.JobSpec, detach bool, lists ...*keylist.List,
+) (job *hopcopyv1.Job, err error) {
 	err = o.runWithClient(command, cluster.PurposeRunJobs, func(jobs *client.Client) error {
+		if err := uploadLists(command.Context(), jobs, lists); err != nil {
+			return err
+		}
 		request := connect.NewRequest(&hopcopyv1.SubmitJobRequest{Spec: spec, RequestId: rand.Text()})
 		response, err := jobs.SubmitJob(command.Context(), request)
 		if err != nil {

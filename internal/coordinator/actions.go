@@ -45,7 +45,7 @@ func (l *leader) startActions(output machine.Output) {
 	}
 	for _, id := range output.ExpiredJobIDs {
 		l.startAction("delete work files", id, func(ctx context.Context) error {
-			return l.postOnSuccess(l.work.deleteJobFiles(ctx, id), func() { l.machine.HandleCollection(id) })
+			return l.postOnSuccess(l.deleteJobFiles(ctx, id), func() { l.machine.HandleCollection(id) })
 		})
 	}
 	for _, event := range output.Events {

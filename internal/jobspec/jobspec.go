@@ -15,6 +15,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/quote"
+	"github.com/hopcopy/hopcopy/internal/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 )
@@ -60,7 +61,7 @@ func ContainsLocation(outer, inner string) bool {
 
 // Validate checks everything about spec that needs no access to its stores.
 func Validate(spec *hopcopyv1.JobSpec, cloud *profile.Profile) error {
-	if err := quote.ValidateSpec(spec, cloud); err != nil {
+	if err := errors.Join(quote.ValidateSpec(spec, cloud), selection.Validate(spec.GetSelection())); err != nil {
 		return err
 	}
 	locations := append([]*hopcopyv1.Location{spec.GetSource()}, spec.GetDestinations()...)

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"sync"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/pipeline"
+	"github.com/hopcopy/hopcopy/internal/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -38,6 +38,8 @@ type Config struct {
 	// Emit receives the batches in order, without a task ID, after their segments are durable. It may block.
 	Emit func(*hopcopyv1.ListBatch) error
 
+	// FileList and ChecksumList, if set, refer to lists in Work.
+	FileList, ChecksumList *hopcopyv1.ListReference
 	// Include, if set, selects the keys of the job. For a directory that cannot be listed, isSubtree is true,
 	// and Include reports whether it could select any key below that directory.
 	Include func(key string, isSubtree bool) bool
@@ -45,6 +47,17 @@ type Config struct {
 	PublishLast func(key string) bool
 	// ObserveNeeded, if set, is called in key order for each object that at least one destination lacks.
 	ObserveNeeded func(store.Object)
+}
+
+// ApplySelection sets the lists, Include and PublishLast from a job's selection, which may be nil.
+func (c *Config) ApplySelection(selected *hopcopyv1.Selection) error {
+	matcher, err := selection.Compile(selected)
+	if err != nil {
+		return err
+	}
+	c.FileList, c.ChecksumList = selected.GetFileList(), selected.GetChecksumList()
+	c.Include, c.PublishLast = matcher.IsIncluded, matcher.IsPublishedLast
+	return nil
 }
 
 // matchedBatch is a batch that has been compared with the inventories.
@@ -57,10 +70,12 @@ type matchedBatch struct {
 // Run lists the source from the checkpoint on, compares it with the destinations and writes the segments.
 // It returns nil only after it has emitted the batch that covers the source's last key.
 func Run(ctx context.Context, config Config) error {
-	batches := pipeline.Batch(config.listSource, batchEntryCount, batchTextBytes, func(e manifest.Entry) int { return e.CountTextBytes() })
-	matched := config.matchInventories(pipeline.Prefetch(batches, listWindow))
-
+	batches := pipeline.Batch(config.selectEntries, batchEntryCount, batchTextBytes, func(e manifest.Entry) int { return e.CountTextBytes() })
 	reconciler := NewReconciler(config.Source, config.Destinations, config.Layout)
+	if config.ChecksumList != nil {
+		batches = reconciler.hasher.checkBatches(batches)
+	}
+	matched := config.matchInventories(pipeline.Prefetch(batches, listWindow))
 	reconciled := pipeline.Map(matched, inspectWindow, func(ctx context.Context, batch matchedBatch) ([]manifest.Entry, error) {
 		if len(batch.undecidedMasks) == 0 {
 			return batch.entries, nil
@@ -71,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 	return config.emitBatches(ctx, config.writeSegments(config.buildSegments(reconciled)))
 }
 
-// listSource streams the selected keys of the source, including those that failed.
+// listSource streams the keys of the source, including those that failed.
 func (c *Config) listSource(ctx context.Context, emit func(manifest.Entry) error) error {
 	lastKey := string(c.Checkpoint.GetLastKey())
 	for object, err := range c.Source.List(ctx, lastKey) {
@@ -87,9 +102,6 @@ func (c *Config) listSource(ctx context.Context, emit func(manifest.Entry) error
 			return fmt.Errorf("list the source: key %q follows key %q, expected ascending byte order", object.Key, lastKey)
 		default:
 			lastKey = object.Key
-		}
-		if c.Include != nil && !c.Include(entry.Key, isObjectError && strings.HasSuffix(entry.Key, "/")) {
-			continue
 		}
 		if err := emit(entry); err != nil {
 			return err

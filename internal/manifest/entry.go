@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/keylist"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -45,6 +46,8 @@ type Entry struct {
 	AdoptedVersions []store.Version
 	// Failure is the reason why the object cannot be copied. Both masks of a failed entry are zero.
 	Failure string
+	// ListedDigests holds the checksums that the user expects. The listing checks them, and does not store them.
+	ListedDigests []keylist.Digest
 }
 
 // Segment is the content of one manifest file.

@@ -157,7 +157,9 @@ type JobSpec struct {
 	DenyRegions        []string `protobuf:"bytes,9,rep,name=deny_regions,json=denyRegions,proto3" json:"deny_regions,omitempty"`
 	DisableCompression bool     `protobuf:"varint,10,opt,name=disable_compression,json=disableCompression,proto3" json:"disable_compression,omitempty"`
 	// List, compare and quote without writing to a destination.
-	DryRun        bool `protobuf:"varint,11,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,11,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Fixed for the life of the job. Absent to copy every key.
+	Selection     *Selection `protobuf:"bytes,20,opt,name=selection,proto3" json:"selection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +271,296 @@ func (x *JobSpec) GetDryRun() bool {
 	return false
 }
 
+func (x *JobSpec) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+type Selection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first rule that matches a key applies. Other keys are copied unless the last rule is an include rule.
+	Rules []*FilterRule `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	// If set, only these keys are copied, and each must exist.
+	FileList *ListReference `protobuf:"bytes,2,opt,name=file_list,json=fileList,proto3" json:"file_list,omitempty"`
+	// If set, each selected key of this list must exist and have its checksum.
+	ChecksumList *ListReference `protobuf:"bytes,3,opt,name=checksum_list,json=checksumList,proto3" json:"checksum_list,omitempty"`
+	// Globs of the keys that are published after all others are verified.
+	PublishLast   []string `protobuf:"bytes,4,rep,name=publish_last,json=publishLast,proto3" json:"publish_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Selection) Reset() {
+	*x = Selection{}
+	mi := &file_hopcopy_v1_job_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Selection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Selection) ProtoMessage() {}
+
+func (x *Selection) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_job_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Selection.ProtoReflect.Descriptor instead.
+func (*Selection) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Selection) GetRules() []*FilterRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *Selection) GetFileList() *ListReference {
+	if x != nil {
+		return x.FileList
+	}
+	return nil
+}
+
+func (x *Selection) GetChecksumList() *ListReference {
+	if x != nil {
+		return x.ChecksumList
+	}
+	return nil
+}
+
+func (x *Selection) GetPublishLast() []string {
+	if x != nil {
+		return x.PublishLast
+	}
+	return nil
+}
+
+type FilterRule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Glob          string                 `protobuf:"bytes,1,opt,name=glob,proto3" json:"glob,omitempty"`
+	Exclude       bool                   `protobuf:"varint,2,opt,name=exclude,proto3" json:"exclude,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilterRule) Reset() {
+	*x = FilterRule{}
+	mi := &file_hopcopy_v1_job_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilterRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilterRule) ProtoMessage() {}
+
+func (x *FilterRule) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_job_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilterRule.ProtoReflect.Descriptor instead.
+func (*FilterRule) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FilterRule) GetGlob() string {
+	if x != nil {
+		return x.Glob
+	}
+	return ""
+}
+
+func (x *FilterRule) GetExclude() bool {
+	if x != nil {
+		return x.Exclude
+	}
+	return false
+}
+
+// A ListReference names a sorted list in the work store.
+type ListReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A 16-byte hash of the list's records.
+	Id            []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	PieceCount    uint32 `protobuf:"varint,2,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	RecordCount   int64  `protobuf:"varint,3,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReference) Reset() {
+	*x = ListReference{}
+	mi := &file_hopcopy_v1_job_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReference) ProtoMessage() {}
+
+func (x *ListReference) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_job_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReference.ProtoReflect.Descriptor instead.
+func (*ListReference) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListReference) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ListReference) GetPieceCount() uint32 {
+	if x != nil {
+		return x.PieceCount
+	}
+	return 0
+}
+
+func (x *ListReference) GetRecordCount() int64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+type ListPiece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	List  *ListReference         `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
+	Index uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// A record file, as docs/formats.md specifies.
+	Content       []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPiece) Reset() {
+	*x = ListPiece{}
+	mi := &file_hopcopy_v1_job_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPiece) ProtoMessage() {}
+
+func (x *ListPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_job_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPiece.ProtoReflect.Descriptor instead.
+func (*ListPiece) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListPiece) GetList() *ListReference {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *ListPiece) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ListPiece) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+type UploadListPieceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadListPieceResponse) Reset() {
+	*x = UploadListPieceResponse{}
+	mi := &file_hopcopy_v1_job_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadListPieceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadListPieceResponse) ProtoMessage() {}
+
+func (x *UploadListPieceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_job_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadListPieceResponse.ProtoReflect.Descriptor instead.
+func (*UploadListPieceResponse) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{6}
+}
+
 // A job leaves LISTING or RUNNING only after its gateways are released and their spend is settled.
 type Job struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -310,7 +602,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[2]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +614,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[2]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +627,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{2}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Job) GetId() string {
@@ -516,7 +808,7 @@ type DestinationProgress struct {
 
 func (x *DestinationProgress) Reset() {
 	*x = DestinationProgress{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[3]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +820,7 @@ func (x *DestinationProgress) String() string {
 func (*DestinationProgress) ProtoMessage() {}
 
 func (x *DestinationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[3]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +833,7 @@ func (x *DestinationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationProgress.ProtoReflect.Descriptor instead.
 func (*DestinationProgress) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{3}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DestinationProgress) GetRegion() string {
@@ -596,7 +888,7 @@ type ObjectFailure struct {
 
 func (x *ObjectFailure) Reset() {
 	*x = ObjectFailure{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[4]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +900,7 @@ func (x *ObjectFailure) String() string {
 func (*ObjectFailure) ProtoMessage() {}
 
 func (x *ObjectFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[4]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +913,7 @@ func (x *ObjectFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectFailure.ProtoReflect.Descriptor instead.
 func (*ObjectFailure) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{4}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ObjectFailure) GetKey() []byte {
@@ -654,7 +946,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[5]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +958,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[5]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +971,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{5}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Plan) GetThroughputGbps() float64 {
@@ -751,7 +1043,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[6]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +1055,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[6]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +1068,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{6}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Route) GetGbps() float64 {
@@ -812,7 +1104,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[7]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1116,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[7]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1129,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{7}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Link) GetSrc() string {
@@ -878,7 +1170,7 @@ type Bill struct {
 
 func (x *Bill) Reset() {
 	*x = Bill{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[8]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1182,7 @@ func (x *Bill) String() string {
 func (*Bill) ProtoMessage() {}
 
 func (x *Bill) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[8]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1195,7 @@ func (x *Bill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bill.ProtoReflect.Descriptor instead.
 func (*Bill) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{8}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Bill) GetLinks() []*LinkCharge {
@@ -959,7 +1251,7 @@ type LinkCharge struct {
 
 func (x *LinkCharge) Reset() {
 	*x = LinkCharge{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[9]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1263,7 @@ func (x *LinkCharge) String() string {
 func (*LinkCharge) ProtoMessage() {}
 
 func (x *LinkCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[9]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1276,7 @@ func (x *LinkCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkCharge.ProtoReflect.Descriptor instead.
 func (*LinkCharge) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{9}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkCharge) GetLink() *Link {
@@ -1019,7 +1311,7 @@ type VMCharge struct {
 
 func (x *VMCharge) Reset() {
 	*x = VMCharge{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[10]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1323,7 @@ func (x *VMCharge) String() string {
 func (*VMCharge) ProtoMessage() {}
 
 func (x *VMCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[10]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1336,7 @@ func (x *VMCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMCharge.ProtoReflect.Descriptor instead.
 func (*VMCharge) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{10}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VMCharge) GetRegion() string {
@@ -1079,7 +1371,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[11]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1383,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[11]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1396,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{11}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -1139,7 +1431,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[12]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1443,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[12]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1456,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{12}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SubmitJobRequest) GetSpec() *JobSpec {
@@ -1190,7 +1482,7 @@ type JobReference struct {
 
 func (x *JobReference) Reset() {
 	*x = JobReference{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[13]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1494,7 @@ func (x *JobReference) String() string {
 func (*JobReference) ProtoMessage() {}
 
 func (x *JobReference) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[13]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1507,7 @@ func (x *JobReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobReference.ProtoReflect.Descriptor instead.
 func (*JobReference) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{13}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JobReference) GetId() string {
@@ -1236,7 +1528,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[14]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1540,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[14]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1553,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{14}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -1288,7 +1580,7 @@ type ResumeJobRequest struct {
 
 func (x *ResumeJobRequest) Reset() {
 	*x = ResumeJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[15]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1592,7 @@ func (x *ResumeJobRequest) String() string {
 func (*ResumeJobRequest) ProtoMessage() {}
 
 func (x *ResumeJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[15]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1605,7 @@ func (x *ResumeJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeJobRequest.ProtoReflect.Descriptor instead.
 func (*ResumeJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{15}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResumeJobRequest) GetId() string {
@@ -1338,7 +1630,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[16]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1642,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[16]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1655,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{16}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{21}
 }
 
 type ListJobsResponse struct {
@@ -1375,7 +1667,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[17]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1679,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[17]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1692,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{17}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1418,7 +1710,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1722,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1735,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{18}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{23}
 }
 
 type Cluster struct {
@@ -1455,7 +1747,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1759,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1772,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{19}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Cluster) GetNodes() []*Node {
@@ -1508,7 +1800,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1812,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1825,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{20}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Node) GetId() string {
@@ -1607,7 +1899,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"hopcopy.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"4\n" +
 	"\bLocation\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x10\n" +
-	"\x03url\x18\x02 \x01(\tR\x03url\"\xfa\x03\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\"\xaf\x04\n" +
 	"\aJobSpec\x12,\n" +
 	"\x06source\x18\x01 \x01(\v2\x14.hopcopy.v1.LocationR\x06source\x128\n" +
 	"\fdestinations\x18\x02 \x03(\v2\x14.hopcopy.v1.LocationR\fdestinations\x125\n" +
@@ -1620,9 +1912,29 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\fdeny_regions\x18\t \x03(\tR\vdenyRegions\x12/\n" +
 	"\x13disable_compression\x18\n" +
 	" \x01(\bR\x12disableCompression\x12\x17\n" +
-	"\adry_run\x18\v \x01(\bR\x06dryRunB\x17\n" +
+	"\adry_run\x18\v \x01(\bR\x06dryRun\x123\n" +
+	"\tselection\x18\x14 \x01(\v2\x15.hopcopy.v1.SelectionR\tselectionB\x17\n" +
 	"\x15_max_cost_nanodollarsB\x13\n" +
-	"\x11_reserve_fraction\"\xdc\a\n" +
+	"\x11_reserve_fraction\"\xd4\x01\n" +
+	"\tSelection\x12,\n" +
+	"\x05rules\x18\x01 \x03(\v2\x16.hopcopy.v1.FilterRuleR\x05rules\x126\n" +
+	"\tfile_list\x18\x02 \x01(\v2\x19.hopcopy.v1.ListReferenceR\bfileList\x12>\n" +
+	"\rchecksum_list\x18\x03 \x01(\v2\x19.hopcopy.v1.ListReferenceR\fchecksumList\x12!\n" +
+	"\fpublish_last\x18\x04 \x03(\tR\vpublishLast\":\n" +
+	"\n" +
+	"FilterRule\x12\x12\n" +
+	"\x04glob\x18\x01 \x01(\tR\x04glob\x12\x18\n" +
+	"\aexclude\x18\x02 \x01(\bR\aexclude\"c\n" +
+	"\rListReference\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
+	"\vpiece_count\x18\x02 \x01(\rR\n" +
+	"pieceCount\x12!\n" +
+	"\frecord_count\x18\x03 \x01(\x03R\vrecordCount\"j\n" +
+	"\tListPiece\x12-\n" +
+	"\x04list\x18\x01 \x01(\v2\x19.hopcopy.v1.ListReferenceR\x04list\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\"\x19\n" +
+	"\x17UploadListPieceResponse\"\xdc\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12*\n" +
@@ -1741,10 +2053,11 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0eJOB_STATE_DONE\x10\x04\x12\x14\n" +
 	"\x10JOB_STATE_FAILED\x10\x05\x12\x15\n" +
 	"\x11JOB_STATE_REFUSED\x10\x06\x12\x16\n" +
-	"\x12JOB_STATE_CANCELED\x10\a2\xb2\x03\n" +
+	"\x12JOB_STATE_CANCELED\x10\a2\x81\x04\n" +
 	"\n" +
 	"JobService\x12:\n" +
-	"\tSubmitJob\x12\x1c.hopcopy.v1.SubmitJobRequest\x1a\x0f.hopcopy.v1.Job\x124\n" +
+	"\tSubmitJob\x12\x1c.hopcopy.v1.SubmitJobRequest\x1a\x0f.hopcopy.v1.Job\x12M\n" +
+	"\x0fUploadListPiece\x12\x15.hopcopy.v1.ListPiece\x1a#.hopcopy.v1.UploadListPieceResponse\x124\n" +
 	"\x06GetJob\x12\x19.hopcopy.v1.GetJobRequest\x1a\x0f.hopcopy.v1.Job\x12E\n" +
 	"\bListJobs\x12\x1b.hopcopy.v1.ListJobsRequest\x1a\x1c.hopcopy.v1.ListJobsResponse\x125\n" +
 	"\bPauseJob\x12\x18.hopcopy.v1.JobReference\x1a\x0f.hopcopy.v1.Job\x12:\n" +
@@ -1766,74 +2079,86 @@ func file_hopcopy_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_hopcopy_v1_job_proto_goTypes = []any{
-	(JobState)(0),                 // 0: hopcopy.v1.JobState
-	(*Location)(nil),              // 1: hopcopy.v1.Location
-	(*JobSpec)(nil),               // 2: hopcopy.v1.JobSpec
-	(*Job)(nil),                   // 3: hopcopy.v1.Job
-	(*DestinationProgress)(nil),   // 4: hopcopy.v1.DestinationProgress
-	(*ObjectFailure)(nil),         // 5: hopcopy.v1.ObjectFailure
-	(*Plan)(nil),                  // 6: hopcopy.v1.Plan
-	(*Route)(nil),                 // 7: hopcopy.v1.Route
-	(*Link)(nil),                  // 8: hopcopy.v1.Link
-	(*Bill)(nil),                  // 9: hopcopy.v1.Bill
-	(*LinkCharge)(nil),            // 10: hopcopy.v1.LinkCharge
-	(*VMCharge)(nil),              // 11: hopcopy.v1.VMCharge
-	(*Event)(nil),                 // 12: hopcopy.v1.Event
-	(*SubmitJobRequest)(nil),      // 13: hopcopy.v1.SubmitJobRequest
-	(*JobReference)(nil),          // 14: hopcopy.v1.JobReference
-	(*GetJobRequest)(nil),         // 15: hopcopy.v1.GetJobRequest
-	(*ResumeJobRequest)(nil),      // 16: hopcopy.v1.ResumeJobRequest
-	(*ListJobsRequest)(nil),       // 17: hopcopy.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 18: hopcopy.v1.ListJobsResponse
-	(*GetClusterRequest)(nil),     // 19: hopcopy.v1.GetClusterRequest
-	(*Cluster)(nil),               // 20: hopcopy.v1.Cluster
-	(*Node)(nil),                  // 21: hopcopy.v1.Node
-	nil,                           // 22: hopcopy.v1.Plan.VmsEntry
-	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
+	(JobState)(0),                   // 0: hopcopy.v1.JobState
+	(*Location)(nil),                // 1: hopcopy.v1.Location
+	(*JobSpec)(nil),                 // 2: hopcopy.v1.JobSpec
+	(*Selection)(nil),               // 3: hopcopy.v1.Selection
+	(*FilterRule)(nil),              // 4: hopcopy.v1.FilterRule
+	(*ListReference)(nil),           // 5: hopcopy.v1.ListReference
+	(*ListPiece)(nil),               // 6: hopcopy.v1.ListPiece
+	(*UploadListPieceResponse)(nil), // 7: hopcopy.v1.UploadListPieceResponse
+	(*Job)(nil),                     // 8: hopcopy.v1.Job
+	(*DestinationProgress)(nil),     // 9: hopcopy.v1.DestinationProgress
+	(*ObjectFailure)(nil),           // 10: hopcopy.v1.ObjectFailure
+	(*Plan)(nil),                    // 11: hopcopy.v1.Plan
+	(*Route)(nil),                   // 12: hopcopy.v1.Route
+	(*Link)(nil),                    // 13: hopcopy.v1.Link
+	(*Bill)(nil),                    // 14: hopcopy.v1.Bill
+	(*LinkCharge)(nil),              // 15: hopcopy.v1.LinkCharge
+	(*VMCharge)(nil),                // 16: hopcopy.v1.VMCharge
+	(*Event)(nil),                   // 17: hopcopy.v1.Event
+	(*SubmitJobRequest)(nil),        // 18: hopcopy.v1.SubmitJobRequest
+	(*JobReference)(nil),            // 19: hopcopy.v1.JobReference
+	(*GetJobRequest)(nil),           // 20: hopcopy.v1.GetJobRequest
+	(*ResumeJobRequest)(nil),        // 21: hopcopy.v1.ResumeJobRequest
+	(*ListJobsRequest)(nil),         // 22: hopcopy.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),        // 23: hopcopy.v1.ListJobsResponse
+	(*GetClusterRequest)(nil),       // 24: hopcopy.v1.GetClusterRequest
+	(*Cluster)(nil),                 // 25: hopcopy.v1.Cluster
+	(*Node)(nil),                    // 26: hopcopy.v1.Node
+	nil,                             // 27: hopcopy.v1.Plan.VmsEntry
+	(*timestamppb.Timestamp)(nil),   // 28: google.protobuf.Timestamp
 }
 var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	1,  // 0: hopcopy.v1.JobSpec.source:type_name -> hopcopy.v1.Location
 	1,  // 1: hopcopy.v1.JobSpec.destinations:type_name -> hopcopy.v1.Location
-	2,  // 2: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
-	0,  // 3: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
-	23, // 4: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	6,  // 5: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
-	6,  // 6: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
-	4,  // 7: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
-	5,  // 8: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
-	9,  // 9: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
-	12, // 10: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
-	22, // 11: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
-	7,  // 12: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
-	8,  // 13: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
-	10, // 14: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
-	11, // 15: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
-	8,  // 16: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
-	23, // 17: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
-	2,  // 18: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
-	3,  // 19: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
-	21, // 20: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	13, // 21: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	15, // 22: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	17, // 23: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	14, // 24: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	16, // 25: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	14, // 26: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	19, // 27: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	3,  // 28: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	3,  // 29: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	18, // 30: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	3,  // 31: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	3,  // 32: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	3,  // 33: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	20, // 34: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	28, // [28:35] is the sub-list for method output_type
-	21, // [21:28] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 2: hopcopy.v1.JobSpec.selection:type_name -> hopcopy.v1.Selection
+	4,  // 3: hopcopy.v1.Selection.rules:type_name -> hopcopy.v1.FilterRule
+	5,  // 4: hopcopy.v1.Selection.file_list:type_name -> hopcopy.v1.ListReference
+	5,  // 5: hopcopy.v1.Selection.checksum_list:type_name -> hopcopy.v1.ListReference
+	5,  // 6: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
+	2,  // 7: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
+	0,  // 8: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
+	28, // 9: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	11, // 10: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
+	11, // 11: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
+	9,  // 12: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
+	10, // 13: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
+	14, // 14: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
+	17, // 15: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
+	27, // 16: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
+	12, // 17: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
+	13, // 18: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
+	15, // 19: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
+	16, // 20: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
+	13, // 21: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
+	28, // 22: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
+	2,  // 23: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
+	8,  // 24: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
+	26, // 25: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	18, // 26: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	6,  // 27: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	20, // 28: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	22, // 29: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	19, // 30: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	21, // 31: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	19, // 32: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	24, // 33: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	8,  // 34: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	7,  // 35: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	8,  // 36: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	23, // 37: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	8,  // 38: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	8,  // 39: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	8,  // 40: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	25, // 41: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	34, // [34:42] is the sub-list for method output_type
+	26, // [26:34] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }
@@ -1842,14 +2167,14 @@ func file_hopcopy_v1_job_proto_init() {
 		return
 	}
 	file_hopcopy_v1_job_proto_msgTypes[1].OneofWrappers = []any{}
-	file_hopcopy_v1_job_proto_msgTypes[15].OneofWrappers = []any{}
+	file_hopcopy_v1_job_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_job_proto_rawDesc), len(file_hopcopy_v1_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

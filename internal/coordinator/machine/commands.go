@@ -12,6 +12,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/jobspec"
+	"github.com/hopcopy/hopcopy/internal/selection"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -64,6 +65,9 @@ func (m *Machine) findUnfinishedJob(spec *hopcopyv1.JobSpec) (*job, error) {
 			continue
 		}
 		if hasSameLocations(j.getSpec(), spec) {
+			if flags := selection.FindDifference(j.getSpec().Selection, spec.Selection); flags != "" {
+				return nil, fmt.Errorf("%w: unfinished job %s has the same locations but a different %s; resume or cancel it first", ErrConflict, j.id, flags)
+			}
 			return j, nil
 		}
 		if url, isShared := findSharedDestination(j.getSpec(), spec); isShared {

@@ -31,6 +31,9 @@ func (s *Source) RunListing(ctx context.Context, pass *hopcopyv1.Pass, task *hop
 		Checkpoint:   task.GetCheckpoint(),
 		Emit:         emit,
 	}
+	if err := config.ApplySelection(s.config.Assignment.GetSpec().GetSelection()); err != nil {
+		return nil, outcome.WithClass(outcome.Fatal, err)
+	}
 	sampler := &byteSampler{drawUniform: rand.Float64}
 	// A sample of a resumed listing would not represent the keys before the checkpoint.
 	if s.compressor != nil && task.GetCheckpoint().GetSegmentCount() == 0 {

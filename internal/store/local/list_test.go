@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/hopcopy/hopcopy/internal/extsort"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
 )
@@ -54,7 +55,7 @@ func listOutcomes(t *testing.T, s *Store, startAfter string) (outcomes []string)
 
 func TestListingResumesAfterAnyString(t *testing.T) {
 	s, random := openTestStore(t), rand.New(rand.NewPCG(1, 2))
-	s.runLimitBytes = 3 * nameOverheadBytes
+	s.runLimitBytes = 100
 	keySet := map[string]bool{}
 	for range 150 {
 		key := ""
@@ -70,7 +71,7 @@ func TestListingResumesAfterAnyString(t *testing.T) {
 	}
 	keys := slices.Sorted(maps.Keys(keySet))
 	require.Equal(t, keys, storetest.ListKeys(t, s, ""))
-	s.runLimitBytes = maxRunBytes
+	s.runLimitBytes = extsort.DefaultRunBytes
 	for _, key := range keys {
 		for _, startAfter := range []string{key, key + "/", key[:random.IntN(len(key))]} {
 			expected := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return key <= startAfter })
@@ -107,20 +108,20 @@ func TestTwoMillionNamesAreSortedInBoundedMemory(t *testing.T) {
 			var memory runtime.MemStats
 			runtime.GC()
 			runtime.ReadMemStats(&memory)
-			require.Less(t, memory.HeapAlloc, uint64(2*maxRunBytes))
+			require.Less(t, memory.HeapAlloc, uint64(2*extsort.DefaultRunBytes))
 		}
 	}
-	sorter := nameSorter{runLimitBytes: maxRunBytes}
-	defer sorter.close()
+	sorter := extsort.New(extsort.DefaultRunBytes)
+	defer sorter.Close()
 	for i := range nameCount {
-		if err := sorter.addName(strconv.Itoa(1e9 - i)); err != nil {
+		if err := sorter.AddValue(strconv.Itoa(1e9 - i)); err != nil {
 			t.Fatal(err)
 		}
 		requireBoundedHeap(i)
 	}
-	require.NoError(t, sorter.finishInput())
+	require.NoError(t, sorter.FinishInput())
 	visitedCount, previousName := 0, ""
-	require.NoError(t, sorter.visitNames(func(name string) error {
+	require.NoError(t, sorter.VisitValues(func(name string) error {
 		if name <= previousName {
 			return fmt.Errorf("name %q follows %q", name, previousName)
 		}

@@ -22,6 +22,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/hopcopy/hopcopy/internal/extsort"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -29,7 +30,7 @@ import (
 type Store struct {
 	root     string
 	syncMode SyncMode
-	// runLimitBytes is maxRunBytes, except in tests.
+	// runLimitBytes is extsort.DefaultRunBytes, except in tests.
 	runLimitBytes int
 	// syncPath makes a file's content or a directory's entries durable. Crash tests replace it.
 	syncPath func(path string) error
@@ -51,7 +52,7 @@ func Open(root string, syncMode SyncMode) (*Store, error) {
 	return &Store{
 		root:           absoluteRoot,
 		syncMode:       syncMode,
-		runLimitBytes:  maxRunBytes,
+		runLimitBytes:  extsort.DefaultRunBytes,
 		syncPath:       syncPath,
 		syncFileSystem: syncFileSystem,
 	}, nil

@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/extsort"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -34,7 +35,7 @@ type walker struct {
 
 // directoryListing holds the names in a directory that follow or contain startAfter.
 type directoryListing struct {
-	names nameSorter
+	names *extsort.Sorter
 	// entryCount includes the names that precede startAfter.
 	entryCount int
 	err        error
@@ -45,7 +46,7 @@ type directoryListing struct {
 func (s *Store) walkKeys(ctx context.Context, prefix, startAfter string, visitKey func(key string, err error) error) error {
 	w := walker{store: s, startAfter: startAfter, visitKey: visitKey, prefetchSlots: make(chan struct{}, prefetchDirectories)}
 	listing := w.readDirectory(ctx, prefix, math.MaxInt)
-	defer listing.names.close()
+	defer listing.names.Close()
 	if listing.err != nil {
 		return listing.err
 	}
@@ -67,7 +68,7 @@ func (w *walker) visitChildren(ctx context.Context, prefix string, listing *dire
 		prefetches = prefetches[1:]
 		return w.visitDirectory(ctx, key, prefetched)
 	}
-	err := listing.names.visitNames(func(name string) (err error) {
+	err := listing.names.VisitValues(func(name string) (err error) {
 		// readdir may return a name twice if it is replaced concurrently.
 		if name == previousName {
 			return nil
@@ -89,10 +90,10 @@ func (w *walker) visitChildren(ctx context.Context, prefix string, listing *dire
 
 func (w *walker) visitDirectory(ctx context.Context, prefix string, listing *directoryListing) error {
 	if errors.Is(listing.err, errEntryLimit) {
-		listing.names.close()
+		listing.names.Close()
 		listing = w.readDirectory(ctx, prefix, math.MaxInt)
 	}
-	defer listing.names.close()
+	defer listing.names.Close()
 	switch err := listing.err; {
 	case err == nil && listing.entryCount > 0:
 		return w.visitChildren(ctx, prefix, listing)
@@ -123,7 +124,7 @@ func (w *walker) prefetchDirectory(ctx context.Context, prefix string) <-chan *d
 }
 
 func (w *walker) readDirectory(ctx context.Context, prefix string, maxEntries int) *directoryListing {
-	listing := &directoryListing{names: nameSorter{runLimitBytes: w.store.runLimitBytes}}
+	listing := &directoryListing{names: extsort.New(w.store.runLimitBytes)}
 	listing.err = w.readNames(ctx, prefix, maxEntries, listing)
 	return listing
 }
@@ -139,7 +140,7 @@ func (w *walker) readNames(ctx context.Context, prefix string, maxEntries int, l
 	for ctx.Err() == nil {
 		entries, err := directory.ReadDir(readDirectoryBatchSize)
 		if errors.Is(err, io.EOF) {
-			return wrapSpillError(listing.names.finishInput())
+			return wrapSpillError(listing.names.FinishInput())
 		} else if err != nil {
 			return err
 		}
@@ -157,7 +158,7 @@ func (w *walker) readNames(ctx context.Context, prefix string, maxEntries int, l
 			if containsStart && !hasKeysAfter(name, startAfter) {
 				continue
 			}
-			if err := listing.names.addName(name); err != nil {
+			if err := listing.names.AddValue(name); err != nil {
 				return wrapSpillError(err)
 			}
 		}

@@ -37,6 +37,9 @@ const (
 const (
 	// JobServiceSubmitJobProcedure is the fully-qualified name of the JobService's SubmitJob RPC.
 	JobServiceSubmitJobProcedure = "/hopcopy.v1.JobService/SubmitJob"
+	// JobServiceUploadListPieceProcedure is the fully-qualified name of the JobService's
+	// UploadListPiece RPC.
+	JobServiceUploadListPieceProcedure = "/hopcopy.v1.JobService/UploadListPiece"
 	// JobServiceGetJobProcedure is the fully-qualified name of the JobService's GetJob RPC.
 	JobServiceGetJobProcedure = "/hopcopy.v1.JobService/GetJob"
 	// JobServiceListJobsProcedure is the fully-qualified name of the JobService's ListJobs RPC.
@@ -55,6 +58,8 @@ const (
 type JobServiceClient interface {
 	// SubmitJob starts a job, or attaches to or resumes the unfinished job with the same locations.
 	SubmitJob(context.Context, *connect.Request[v1.SubmitJobRequest]) (*connect.Response[v1.Job], error)
+	// UploadListPiece stores one piece of a list, before the submit of a job whose selection refers to it.
+	UploadListPiece(context.Context, *connect.Request[v1.ListPiece]) (*connect.Response[v1.UploadListPieceResponse], error)
 	GetJob(context.Context, *connect.Request[v1.GetJobRequest]) (*connect.Response[v1.Job], error)
 	ListJobs(context.Context, *connect.Request[v1.ListJobsRequest]) (*connect.Response[v1.ListJobsResponse], error)
 	PauseJob(context.Context, *connect.Request[v1.JobReference]) (*connect.Response[v1.Job], error)
@@ -78,6 +83,12 @@ func NewJobServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			httpClient,
 			baseURL+JobServiceSubmitJobProcedure,
 			connect.WithSchema(jobServiceMethods.ByName("SubmitJob")),
+			connect.WithClientOptions(opts...),
+		),
+		uploadListPiece: connect.NewClient[v1.ListPiece, v1.UploadListPieceResponse](
+			httpClient,
+			baseURL+JobServiceUploadListPieceProcedure,
+			connect.WithSchema(jobServiceMethods.ByName("UploadListPiece")),
 			connect.WithClientOptions(opts...),
 		),
 		getJob: connect.NewClient[v1.GetJobRequest, v1.Job](
@@ -121,18 +132,24 @@ func NewJobServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 
 // jobServiceClient implements JobServiceClient.
 type jobServiceClient struct {
-	submitJob  *connect.Client[v1.SubmitJobRequest, v1.Job]
-	getJob     *connect.Client[v1.GetJobRequest, v1.Job]
-	listJobs   *connect.Client[v1.ListJobsRequest, v1.ListJobsResponse]
-	pauseJob   *connect.Client[v1.JobReference, v1.Job]
-	resumeJob  *connect.Client[v1.ResumeJobRequest, v1.Job]
-	cancelJob  *connect.Client[v1.JobReference, v1.Job]
-	getCluster *connect.Client[v1.GetClusterRequest, v1.Cluster]
+	submitJob       *connect.Client[v1.SubmitJobRequest, v1.Job]
+	uploadListPiece *connect.Client[v1.ListPiece, v1.UploadListPieceResponse]
+	getJob          *connect.Client[v1.GetJobRequest, v1.Job]
+	listJobs        *connect.Client[v1.ListJobsRequest, v1.ListJobsResponse]
+	pauseJob        *connect.Client[v1.JobReference, v1.Job]
+	resumeJob       *connect.Client[v1.ResumeJobRequest, v1.Job]
+	cancelJob       *connect.Client[v1.JobReference, v1.Job]
+	getCluster      *connect.Client[v1.GetClusterRequest, v1.Cluster]
 }
 
 // SubmitJob calls hopcopy.v1.JobService.SubmitJob.
 func (c *jobServiceClient) SubmitJob(ctx context.Context, req *connect.Request[v1.SubmitJobRequest]) (*connect.Response[v1.Job], error) {
 	return c.submitJob.CallUnary(ctx, req)
+}
+
+// UploadListPiece calls hopcopy.v1.JobService.UploadListPiece.
+func (c *jobServiceClient) UploadListPiece(ctx context.Context, req *connect.Request[v1.ListPiece]) (*connect.Response[v1.UploadListPieceResponse], error) {
+	return c.uploadListPiece.CallUnary(ctx, req)
 }
 
 // GetJob calls hopcopy.v1.JobService.GetJob.
@@ -169,6 +186,8 @@ func (c *jobServiceClient) GetCluster(ctx context.Context, req *connect.Request[
 type JobServiceHandler interface {
 	// SubmitJob starts a job, or attaches to or resumes the unfinished job with the same locations.
 	SubmitJob(context.Context, *connect.Request[v1.SubmitJobRequest]) (*connect.Response[v1.Job], error)
+	// UploadListPiece stores one piece of a list, before the submit of a job whose selection refers to it.
+	UploadListPiece(context.Context, *connect.Request[v1.ListPiece]) (*connect.Response[v1.UploadListPieceResponse], error)
 	GetJob(context.Context, *connect.Request[v1.GetJobRequest]) (*connect.Response[v1.Job], error)
 	ListJobs(context.Context, *connect.Request[v1.ListJobsRequest]) (*connect.Response[v1.ListJobsResponse], error)
 	PauseJob(context.Context, *connect.Request[v1.JobReference]) (*connect.Response[v1.Job], error)
@@ -188,6 +207,12 @@ func NewJobServiceHandler(svc JobServiceHandler, opts ...connect.HandlerOption) 
 		JobServiceSubmitJobProcedure,
 		svc.SubmitJob,
 		connect.WithSchema(jobServiceMethods.ByName("SubmitJob")),
+		connect.WithHandlerOptions(opts...),
+	)
+	jobServiceUploadListPieceHandler := connect.NewUnaryHandler(
+		JobServiceUploadListPieceProcedure,
+		svc.UploadListPiece,
+		connect.WithSchema(jobServiceMethods.ByName("UploadListPiece")),
 		connect.WithHandlerOptions(opts...),
 	)
 	jobServiceGetJobHandler := connect.NewUnaryHandler(
@@ -230,6 +255,8 @@ func NewJobServiceHandler(svc JobServiceHandler, opts ...connect.HandlerOption) 
 		switch r.URL.Path {
 		case JobServiceSubmitJobProcedure:
 			jobServiceSubmitJobHandler.ServeHTTP(w, r)
+		case JobServiceUploadListPieceProcedure:
+			jobServiceUploadListPieceHandler.ServeHTTP(w, r)
 		case JobServiceGetJobProcedure:
 			jobServiceGetJobHandler.ServeHTTP(w, r)
 		case JobServiceListJobsProcedure:
@@ -253,6 +280,10 @@ type UnimplementedJobServiceHandler struct{}
 
 func (UnimplementedJobServiceHandler) SubmitJob(context.Context, *connect.Request[v1.SubmitJobRequest]) (*connect.Response[v1.Job], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopcopy.v1.JobService.SubmitJob is not implemented"))
+}
+
+func (UnimplementedJobServiceHandler) UploadListPiece(context.Context, *connect.Request[v1.ListPiece]) (*connect.Response[v1.UploadListPieceResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopcopy.v1.JobService.UploadListPiece is not implemented"))
 }
 
 func (UnimplementedJobServiceHandler) GetJob(context.Context, *connect.Request[v1.GetJobRequest]) (*connect.Response[v1.Job], error) {

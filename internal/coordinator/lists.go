@@ -1,0 +1,55 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/keylist"
+)
+
+// UploadListPiece writes one piece of a file list or checksum list to the work store.
+func (c *Coordinator) UploadListPiece(ctx context.Context, request *connect.Request[hopcopyv1.ListPiece],
+) (*connect.Response[hopcopyv1.UploadListPieceResponse], error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	if err := keylist.ValidatePiece(request.Msg); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if err := keylist.WritePiece(ctx, l.work, request.Msg); err != nil {
+		return nil, fmt.Errorf("write list piece %d to the work store: %w", request.Msg.Index, err)
+	}
+	return connect.NewResponse(&hopcopyv1.UploadListPieceResponse{}), nil
+}
+
+// deleteJobFiles deletes an expired job's work files, and those of its lists that no other job refers to.
+func (l *leader) deleteJobFiles(ctx context.Context, jobID string) error {
+	for _, directory := range getListDirectories(l.status.getSnapshot(jobID).Job) {
+		isShared := slices.ContainsFunc(l.status.listSnapshots(), func(other machine.Snapshot) bool {
+			return other.Job.GetId() != jobID && slices.Contains(getListDirectories(other.Job), directory)
+		})
+		if isShared {
+			continue
+		}
+		if err := l.work.DeleteMetadata(ctx, directory); err != nil {
+			return err
+		}
+	}
+	return l.work.deleteJobFiles(ctx, jobID)
+}
+
+func getListDirectories(job *hopcopyv1.Job) (directories []string) {
+	selection := job.GetSpec().GetSelection()
+	for _, list := range []*hopcopyv1.ListReference{selection.GetFileList(), selection.GetChecksumList()} {
+		if list != nil {
+			directories = append(directories, keylist.FormatDirectory(list))
+		}
+	}
+	return directories
+}
