@@ -151,7 +151,7 @@ func modelLink(src, dst site) Link {
 		}
 	}
 	rtt := math.Round(baseRTTMilliseconds + computeDistanceKilometers(src, dst)/kilometersPerRTTMillisecond)
-	rate := float64(builtinVMEgress) / (1 + math.Pow(rtt/halfRateRTT, 2))
+	rate := float64(builtinVMEgress) / (1 + rtt*rtt/(halfRateRTT*halfRateRTT))
 	return Link{
 		LinkKey:   LinkKey{src.name, dst.name},
 		RatePerVM: min(rateLimit, units.Gbps(math.Round(rate*1000)/1000)),

@@ -113,7 +113,7 @@ func TestTwoGigabytesAreAdmittedFivePercentAboveCheapestPlan(t *testing.T) {
 		request.MaxCost = new(cheapest * 105 / 100)
 		require.Greater(t, requireQuote(t, request).Reserve, cheapest/50)
 		request.MaxCost = &cheapest
-		requireRefusal(t, request)
+		require.Greater(t, requireRefusal(t, request).MinCost, cheapest)
 	}
 }
 
