@@ -207,12 +207,13 @@ func (g *fakeGateway) sendOnRoute(route *hopcopyv1.Route, payloadBytes int64) in
 	for index, hop := range route.Links {
 		sender := g
 		if hop.Src != g.region.Name {
-			sender = slices.MaxFunc(g.listLivePeers(hop.Src), func(a, b *fakeGateway) int { return int(a.computeBalance() - b.computeBalance()) })
+			peers := g.listLivePeers(hop.Src)
+			sender = peers[g.s.random.IntN(len(peers))]
 		}
 		var byteCost float64
 		for _, other := range route.Links {
 			if other.Src == hop.Src {
-				byteCost += other.UsdPerGb * ratio
+				byteCost += other.UsdPerGb * ratio * (1 + g.s.packetOverhead)
 			}
 		}
 		if affordableBytes := int64(float64(sender.computeBalance()-int64(len(route.Links))) / byteCost); affordableBytes < payloadBytes {
@@ -224,7 +225,7 @@ func (g *fakeGateway) sendOnRoute(route *hopcopyv1.Route, payloadBytes int64) in
 	}
 	wireBytes := int64(float64(payloadBytes) * ratio)
 	for index, hop := range route.Links {
-		cost := g.s.profile.CeilingPrice(hop.Src, hop.Dst).ComputeCost(units.Bytes(wireBytes))
+		cost := g.s.profile.CeilingPrice(hop.Src, hop.Dst).ComputeCost(units.Bytes(float64(wireBytes) * (1 + g.s.packetOverhead)))
 		g.s.provider.charges[g.launch.JobId] += cost
 		senders[index].recordSpend(hop.Dst, cost)
 		senders[index].getLink(hop.Dst).DeliveredBytes += wireBytes

@@ -248,6 +248,23 @@ func TestWorseCompressionIsReplannedToFit(t *testing.T) {
 	assert.Less(t, job.Plan.ThroughputGbps, job.AdmittedPlan.ThroughputGbps)
 }
 
+func TestUnplannedPacketOverheadIsReplannedToFit(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 1.25)
+	s.packetOverhead = 0.07
+	s.runJob(done)
+}
+
+func TestLateRelayLossesUnderABindingCapDoNotPause(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 1.2)
+	s.startJob(0)
+	for _, percent := range []int64{50, 70, 90, 98} {
+		s.runUntil(func() bool { return s.data.sentBytes > int64(mainJobBytes)/100*percent })
+		s.provider.listRunning("cheap")[0].terminate()
+	}
+	job := s.requireEnd(done)
+	assert.Less(t, job.ElapsedSeconds, 1.1*job.AdmittedPlan.DurationSeconds, "virtual seconds")
+}
+
 func TestFailingRelayRegionIsAvoided(t *testing.T) {
 	for _, err := range []error{provision.ErrNoCapacity, errors.New("invalid image")} {
 		t.Run(err.Error(), func(t *testing.T) {

@@ -11,12 +11,16 @@ import (
 )
 
 const (
-	// A lease is renewed when 1/leaseRenewalDivisor of it has passed, so even the shortest one outlasts
+	// A lease is renewed when 1/leaseRenewalDivisor of it has passed, so minLeaseDuration outlasts
 	// a leader change of 6 s.
 	minLeaseDuration     = 7 * time.Second
 	defaultLeaseDuration = quote.DefaultLease
 	maxLeaseDuration     = 30 * time.Second
 	leaseRenewalDivisor  = 8
+	// A job whose surplus pays for less VM time than tightSurplusDuration gets the shortest leases,
+	// which end at most finalLeaseMargin after its projected end.
+	tightSurplusDuration = 12 * time.Second
+	finalLeaseMargin     = 3 * time.Second
 	// leaseSlackShare is the part of the slack that leases above the default may tie up.
 	leaseSlackShare = 1.0 / 32
 	// renewalHoldback is the VM time that grants leave free for the next lease renewals.
@@ -63,9 +67,12 @@ func (j *job) refreshFunds() {
 	if j.isWorking() {
 		funds.holdback = funds.vmRate.computeCost(renewalHoldback)
 	}
+	if j.record.Phase == phaseCopy {
+		funds.holdback = min(funds.holdback, funds.vmRate.computeCost(j.estimateRemainingTime()))
+	}
 	if j.record.IsAdmitted && j.record.Phase != phaseFinish && len(j.gateways) > 0 {
 		cleanupCost := max(j.computeCleanupCost()-funds.deposits, 0)
-		if funds.planSlack > 0 {
+		if j.computeBudget()-funds.remainingCost > funds.vmRate.computeCost(finalLeaseMargin) {
 			cleanupCost = min(cleanupCost, funds.planSlack/2) // A job that can finish does not pause to save for a cancel.
 		}
 		funds.holdback += cleanupCost
@@ -136,8 +143,9 @@ func (j *job) chooseLeaseDuration() time.Duration {
 	switch {
 	case j.m.config.LeaseDuration > 0 || j.record.Phase != phaseCopy:
 		return j.m.getBaseLeaseDuration()
-	case j.funds.planSlack == 0:
-		return minLeaseDuration
+	case j.computeBudget()-j.funds.remainingCost < j.funds.vmRate.computeCost(tightSurplusDuration):
+		// Prepaying time beyond the end of the job would pause it with money left.
+		return min(min(j.estimateRemainingTime(), minLeaseDuration)+finalLeaseMargin, minLeaseDuration)
 	}
 	affordable := units.ConvertSeconds(float64(j.funds.planSlack) * leaseSlackShare / float64(j.funds.vmRate))
 	return clamp(affordable, defaultLeaseDuration, maxLeaseDuration)
@@ -153,7 +161,7 @@ func (j *job) renewLeases() {
 		}
 		switch cost := g.account.ComputeExtensionCost(deadline); {
 		case cost > j.getCap()-j.ledger.Committed():
-			j.funds.isStarved = j.funds.isStarved || remaining < j.m.getBaseLeaseDuration()*3/4
+			j.funds.isStarved = j.funds.isStarved || remaining < min(duration, j.m.getBaseLeaseDuration())*3/4
 		case j.requestHeadroom(cost) && g.account.ExtendLease(deadline):
 			g.markChanged()
 			g.hasUnsentExtension = true

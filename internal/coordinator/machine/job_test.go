@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -83,10 +84,14 @@ func TestJobRunsAtThePlannedRateAndCost(t *testing.T) {
 }
 
 func TestSmallJobFinishesWithFivePercentSlack(t *testing.T) {
-	s := newScenario(t, 2*units.GB, 1.05)
-	s.profile = s.profile.Scale(0.1)
-	s.electLeader()
-	s.runJob(done)
+	for _, scale := range []float64{0.1, 0.5} {
+		t.Run(fmt.Sprint(scale), func(t *testing.T) {
+			s := newScenario(t, 2*units.GB, 1.05)
+			s.profile, s.packetOverhead = s.profile.Scale(scale), 0.03
+			s.electLeader()
+			s.runJob(done)
+		})
+	}
 }
 
 func TestRelayGetsNoLocationsAndNoKey(t *testing.T) {

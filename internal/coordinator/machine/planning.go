@@ -96,6 +96,7 @@ func (j *job) requestPlan() {
 	request := &PlanRequest{
 		jobID: j.id, remainder: undelivered, exclusiveVMLimits: j.computeExclusiveVMLimits(),
 		optimisticRatio: j.estimateOptimisticRatio(), optimisticDemands: j.funds.demands,
+		extraReserve: j.computeCleanupMargin(),
 		inFlightCost: undelivered.remainingCost - j.funds.remainingCost,
 		cause:        cmp.Or(cause, planning.opportunity), isOptional: j.record.Phase == phaseCopy && cause == "",
 		request: quote.Request{
@@ -107,12 +108,12 @@ func (j *job) requestPlan() {
 			PacketOverhead: m.config.PacketOverhead, Lease: m.getBaseLeaseDuration(),
 		},
 	}
-	request.margin = j.computeCleanupMargin()
 	if j.hasCap() {
 		request.request.MaxCost = new(j.getCap())
 	}
 	if j.record.Phase == phaseCopy {
-		request.margin += j.computeMargin()
+		request.delayCost = j.computeDelayCost()
+		request.extraReserve += scaleMoney(j.ledger.Settled(), replanReserveShare)
 	}
 	planning.request, planning.lastRequest, planning.vmLimits = request, m.now, request.request.VMLimits
 	planning.replanCause, planning.opportunity = "", ""
@@ -213,7 +214,7 @@ func (j *job) buildPlanBasis(result PlanResult) *hopcopyv1.PlanBasis {
 	}
 	basis := &hopcopyv1.PlanBasis{
 		ByteCost: computeByteCost(cost), CheapestByteCost: computeByteCost(result.cheapestCost),
-		Surplus: int64(budget - cost - result.request.margin + j.computeCleanupMargin() + result.request.inFlightCost),
+		Surplus: int64(budget - cost - result.request.delayCost + result.request.inFlightCost),
 	}
 	compressionSaving := roundUpMoney(float64(remainder.payloadBytes) * (1 - remainder.compressionRatio) * basis.ByteCost)
 	basis.RequireCompression = compressionSaving > 0 && cost+compressionSaving+result.quote.Reserve > budget

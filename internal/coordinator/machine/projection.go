@@ -21,8 +21,11 @@ const (
 	tailDuration = 1500 * time.Millisecond
 	// opportunityInterval spaces the attempts to find a better plan.
 	opportunityInterval = 3 * time.Second
-	// tightSurplusShare is the surplus, as a part of the remaining cost, below which a shrinking reserve is rebuilt.
-	tightSurplusShare = 0.01
+	// tightSurplusShare is the surplus beyond deposits, as a part of the total cost, below which a shrinking reserve is rebuilt.
+	tightSurplusShare = 0.005
+	// replanReserveShare of the spend so far is added to a new plan's reserve. That reserve is a part of the
+	// remaining cost, but a fault costs as much at the end of a job as at its start.
+	replanReserveShare = 0.0075
 	// minSampleShare is the part of the payload from which the realized compression ratio counts.
 	minSampleShare = 0.05
 
@@ -123,8 +126,8 @@ func (j *job) estimateRemainingTime() time.Duration {
 	return units.ConvertSeconds(plannedSeconds * j.computeSlowdown())
 }
 
-// computeMargin returns the cost of the projected VM time beyond the plan's.
-func (j *job) computeMargin() units.Money {
+// computeDelayCost returns the cost of the projected VM time beyond the plan's.
+func (j *job) computeDelayCost() units.Money {
 	return scaleMoney(j.funds.vmRate.computeCost(j.estimateRemainingTime()), 1-1/j.computeSlowdown())
 }
 
@@ -152,10 +155,11 @@ func (j *job) checkProjection() {
 	if j.estimateRemainingTime() < tailDuration || j.m.now.Sub(j.planning.adoptionTime) < projectionInterval {
 		return
 	}
-	budget, plannedSurplus := j.computeBudget()-j.computeMargin(), units.Money(j.record.PlanBasis.Surplus)
-	surplus := budget - j.funds.remainingCost
+	budget, plannedSurplus := j.computeBudget()-j.computeDelayCost(), units.Money(j.record.PlanBasis.Surplus)
+	deposits := j.computeMinimumDeposits()
+	requiredSurplus := deposits + clamp((plannedSurplus-deposits)/2, 0, scaleMoney(j.estimateTotalCost(), tightSurplusShare))
 	switch {
-	case surplus < j.computeMinimumDeposits() || surplus < min(plannedSurplus/2, scaleMoney(j.funds.remainingCost, tightSurplusShare)):
+	case budget-j.funds.remainingCost < requiredSurplus:
 		j.limitHostBoundFleet()
 		j.scheduleReplan("the projected cost nears the cap")
 	case j.m.now.Sub(j.planning.lastRequest) < opportunityInterval || j.computeSlowdown() >= hostBoundSlowdown:

@@ -83,6 +83,8 @@ type simulator struct {
 	linkFactors map[profile.LinkKey]float64
 	// hostRate, if positive, limits each job's total rate.
 	hostRate units.Gbps
+	// packetOverhead is a fraction of billed bytes that the planner does not know of.
+	packetOverhead float64
 
 	jobs          map[string]*hopcopyv1.Job
 	highestCaps   map[string]int64

@@ -17,8 +17,8 @@ const negligibleFloorGbps = 1e-12
 type PlanRequest struct {
 	jobID   string
 	request quote.Request
-	// margin is the cost of projected VM time and of a cleanup, which the planner's model lacks. The plan leaves it unspent if it can.
-	margin units.Money
+	// The plan leaves delayCost, for VM time beyond its own, and extraReserve unspent if it can.
+	delayCost, extraReserve units.Money
 	// A job is paused only if it does not fit even with optimisticDemands at optimisticRatio.
 	optimisticDemands []*hopcopyv1.Demand
 	optimisticRatio   float64
@@ -54,7 +54,7 @@ func (r *PlanRequest) solveWithLimits(vmLimits map[string]int) PlanResult {
 	expected := r.request
 	expected.VMLimits = vmLimits
 	optimistic := expected
-	expected.Spent += r.margin
+	expected.Spent += r.delayCost + r.extraReserve
 	optimistic.Demands, optimistic.CompressionRatio = r.optimisticDemands, r.optimisticRatio
 
 	chosen, refusal := quote.Compute(expected)
