@@ -13,9 +13,10 @@ import (
 
 func newClusterInvoiceCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "invoice",
-		Short: "Show the emulator's own count of what jobs were billed",
-		Args:  cobra.NoArgs,
+		Use:     "invoice",
+		Short:   "Show the emulator's own count of what jobs were billed",
+		Example: "  hopcopy cluster invoice --job job-4f2a",
+		Args:    cobra.NoArgs,
 	}
 	jobID := command.Flags().String("job", "", "show only the job with this `ID`")
 	command.RunE = options.bindCluster(func(command *cobra.Command, local cluster.Cluster) error {
@@ -46,7 +47,8 @@ func newClusterLinkCommand(options *globalOptions) *cobra.Command {
 		Short: "Inject a fault into the traffic from SRC to DST, each a region, a node ID or *",
 		Example: "  hopcopy cluster link aws:us-east-1 gcp:europe-west1 --rate-factor 0.1\n" +
 			"  hopcopy cluster link '*' '*' --heal",
-		Args: cobra.ExactArgs(2),
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: options.completeRegion,
 	}
 	flags := command.Flags()
 	cut := flags.Bool("cut", false, "drop all traffic")

@@ -25,9 +25,10 @@ var demoDataset = dataset.Spec{Seed: 42, TotalBytes: 400 * units.MB, ObjectCount
 
 func newDemoCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
-		Use:   "demo",
-		Short: "Copy a generated dataset through relays to two providers, in a temporary directory",
-		Args:  cobra.NoArgs,
+		Use:     "demo",
+		Short:   "Copy a generated dataset through relays to two providers, in a temporary directory",
+		Example: "  hopcopy demo",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			root, err := os.MkdirTemp("", "hopcopy-demo-")
 			if err != nil {

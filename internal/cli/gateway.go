@@ -16,6 +16,7 @@ import (
 
 func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{Use: "gateway", Short: "Run a gateway for the lease of one VM", Args: cobra.NoArgs}
+	command.Example = "  hopcopy gateway --launch launch.json"
 	command.Flags().String("launch", "-", "where to read the launch description; - is standard input")
 	listenAddress := command.Flags().String("listen", "127.0.0.1:0", "`address` on which to accept other gateways")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -45,6 +45,7 @@ func newJobCommand(options *globalOptions) *cobra.Command {
 			},
 		}),
 		newJobResumeCommand(options),
+		newJobReportCommand(options),
 		newJobActionCommand(options, &jobAction{
 			name: "cancel", summary: "End a job and remove its staged data; copied objects stay",
 			purpose: cluster.PurposeRunJobs, follows: true,
@@ -64,6 +65,7 @@ func newJobResumeCommand(options *globalOptions) *cobra.Command {
 		},
 	}
 	command := newJobActionCommand(options, action)
+	command.Example += " --max-cost 25"
 	command.Flags().Var(&maxCost, "max-cost", "the new cap on the job's total spend")
 	detach := command.Flags().Bool("detach", false, "return without waiting for the job")
 	command.PreRun = func(*cobra.Command, []string) { action.follows = !*detach }
@@ -72,9 +74,10 @@ func newJobResumeCommand(options *globalOptions) *cobra.Command {
 
 func newJobActionCommand(options *globalOptions, action *jobAction) *cobra.Command {
 	return &cobra.Command{
-		Use:   action.name + " ID",
-		Short: action.summary,
-		Args:  cobra.ExactArgs(1),
+		Use:     action.name + " ID",
+		Short:   action.summary,
+		Example: fmt.Sprintf("  hopcopy job %s job-4f2a", action.name),
+		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return options.runWithClient(command, action.purpose, func(jobs *client.Client) error {
 				response, err := action.call(command.Context(), jobs, arguments[0])
@@ -98,9 +101,10 @@ func newJobActionCommand(options *globalOptions, action *jobAction) *cobra.Comma
 
 func newJobListCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
-		Use:   "list",
-		Short: "List jobs",
-		Args:  cobra.NoArgs,
+		Use:     "list",
+		Short:   "List jobs",
+		Example: "  hopcopy job list --json",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return options.runWithClient(command, cluster.PurposeInspect, func(jobs *client.Client) error {
 				response, err := jobs.ListJobs(command.Context(), connect.NewRequest(&hopcopyv1.ListJobsRequest{}))

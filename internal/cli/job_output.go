@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/safetext"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -44,7 +45,7 @@ type destinationDocument struct {
 }
 
 type failureDocument struct {
-	Key   string `json:"key"`
+	safetext.Key
 	Cause string `json:"cause"`
 }
 
@@ -86,7 +87,7 @@ func buildJobDocument(job *hopcopyv1.Job) jobDocument {
 		})
 	}
 	for _, failure := range job.GetFailures() {
-		document.Failures = append(document.Failures, failureDocument{Key: string(failure.GetKey()), Cause: failure.GetCause()})
+		document.Failures = append(document.Failures, failureDocument{Key: safetext.NewKey(string(failure.GetKey())), Cause: failure.GetCause()})
 	}
 	for _, event := range job.GetEvents() {
 		document.Events = append(document.Events, eventDocument{event.GetTime().AsTime(), event.GetKind(), event.GetMessage()})
@@ -115,12 +116,14 @@ func convertJobStateToError(job *hopcopyv1.Job) error {
 		return wrapExitCode(exitPaused, err)
 	case hopcopyv1.JobState_JOB_STATE_FAILED, hopcopyv1.JobState_JOB_STATE_CANCELED:
 		return err
-	default:
-		return nil
 	}
+	if job.GetSpec().GetDryRun() && job.GetObjectsFailed() > 0 {
+		return fmt.Errorf("job %s is a dry run: %d objects would fail", job.GetId(), job.GetObjectsFailed())
+	}
+	return nil
 }
 
-func printJobText(output io.Writer, job *hopcopyv1.Job) {
+func printJobSummary(output io.Writer, job *hopcopyv1.Job) {
 	fmt.Fprintf(output, "Job\t%s\nState\t%s\n", job.GetId(), job.GetState().Name())
 	if job.GetReason() != "" {
 		fmt.Fprintf(output, "Reason\t%s\n", escapeText(job.GetReason()))
@@ -132,7 +135,7 @@ func printJobText(output io.Writer, job *hopcopyv1.Job) {
 			formatLocation(job.GetSpec().GetDestinations()[index]), progress.GetObjectsNeeded(), units.Bytes(progress.GetBytesNeeded()),
 			progress.GetObjectsVerified(), units.Bytes(progress.GetBytesVerified()))
 	}
-	if plan := job.GetAdmittedPlan(); plan != nil {
+	if plan := job.GetAdmittedPlan(); plan != nil && !job.GetSpec().GetDryRun() {
 		fmt.Fprintf(output, "Quote\t%v at %v for %v\n", formatSeconds(plan.GetDurationSeconds()),
 			units.Gbps(plan.GetThroughputGbps()), units.Money(plan.GetCostNanodollars()))
 	}
@@ -144,12 +147,28 @@ func printJobText(output io.Writer, job *hopcopyv1.Job) {
 	if job.GetBytesResent() > 0 {
 		fmt.Fprintf(output, "Resent\t%v\n", units.Bytes(job.GetBytesResent()))
 	}
+}
+
+func printJobText(output io.Writer, job *hopcopyv1.Job) {
+	printJobSummary(output, job)
 	for _, failure := range job.GetFailures() {
 		fmt.Fprintf(output, "Failed\t%q: %s\n", failure.GetKey(), escapeText(failure.GetCause()))
 	}
 	if omittedCount := job.GetObjectsFailed() - int64(len(job.GetFailures())); omittedCount > 0 {
 		fmt.Fprintf(output, "Failed\t%d more; 'hopcopy job report %s' lists all\n", omittedCount, job.GetId())
 	}
+	if job.GetSpec().GetDryRun() && job.GetAdmittedPlan() != nil {
+		printDryRunQuote(output, job)
+	}
+}
+
+func printDryRunQuote(output io.Writer, job *hopcopyv1.Job) {
+	plan := job.GetAdmittedPlan()
+	fmt.Fprintln(output)
+	printRoutes(output, plan)
+	fmt.Fprintf(output, "\nThroughput\t%v\nTime\t%s\n", units.Gbps(plan.GetThroughputGbps()), formatSeconds(plan.GetDurationSeconds()))
+	fmt.Fprintf(output, "Cost\t%v, plus about %v to list and compare again\n", units.Money(plan.GetCostNanodollars()), units.Money(job.GetSpentNanodollars()))
+	fmt.Fprintf(output, "Bottleneck\t%s\n\n'hopcopy job report %s --format csv' lists the objects to send as pending.\n", plan.GetBottleneck(), job.GetId())
 }
 
 func formatSpend(job *hopcopyv1.Job) string {

@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"unicode"
 
+	"github.com/hopcopy/hopcopy/internal/safetext"
 	"github.com/spf13/cobra"
 )
 
@@ -16,9 +17,11 @@ import (
 // Tab-separated cells that printText writes are aligned in columns.
 func (o *globalOptions) printResult(command *cobra.Command, document any, printText func(io.Writer)) error {
 	if o.json {
-		encoder := json.NewEncoder(command.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(document)
+		encoded, err := json.MarshalIndent(document, "", "  ")
+		if err == nil {
+			_, err = command.OutOrStdout().Write(append(safetext.EscapeJSON(encoded), '\n'))
+		}
+		return err
 	}
 	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 	printText(table)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -62,6 +63,10 @@ func newRootCommand() *cobra.Command {
 		Long: "hopcopy copies a dataset from one cloud region to several others through rented relay gateways:\n" +
 			"as fast as a dollar cap allows, or as cheaply as a speed floor allows.\n\n" +
 			"Exit codes: 0 done, 1 failed, 2 invalid input, 3 refused, 4 paused.",
+		Example: "  hopcopy demo\n" +
+			"  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a azure:koreacentral=/mnt/b --max-cost 20\n" +
+			"  hopcopy verify /mnt/a\n" +
+			"  source <(hopcopy completion bash)",
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -76,10 +81,12 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(options),
 		newCopyCommand(options),
 		newJobCommand(options),
+		newVerifyCommand(options),
 		newClusterCommand(options),
 		newGatewayCommand(),
 		newVersionCommand(options),
 	)
+	options.registerCompletions(root)
 	return root
 }
 
@@ -92,5 +99,12 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	group.AddCommand(subcommands...)
+	var examples []string
+	for _, subcommand := range subcommands {
+		if firstExample, _, _ := strings.Cut(subcommand.Example, "\n"); firstExample != "" {
+			examples = append(examples, firstExample)
+		}
+	}
+	group.Example = strings.Join(examples, "\n")
 	return group
 }

@@ -14,9 +14,10 @@ var releaseVersion string
 
 func newVersionCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
-		Use:   "version",
-		Short: "Print the version",
-		Args:  cobra.NoArgs,
+		Use:     "version",
+		Short:   "Print the version",
+		Example: "  hopcopy version --json",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			version := releaseVersion
 			if build, ok := debug.ReadBuildInfo(); ok && version == "" {

@@ -69,7 +69,7 @@ func TestSourceFaultsFailOnlyTheirObjects(t *testing.T) {
 	require.Contains(t, totals.failures["rewritten-ranges"], store.ErrChanged.Error())
 	require.Contains(t, totals.failures["unreadable"], syscall.EIO.Error())
 	var recordedKeys []string
-	for segment, err := range manifest.ReadPass(t.Context(), j.openDirectory(j.assignment.GetWorkStoreUrl()), j.id, 1) {
+	for segment, err := range manifest.StreamPass(j.openDirectory(j.assignment.GetWorkStoreUrl()), j.id, 1).Iterate(t.Context()) {
 		require.NoError(t, err)
 		for _, entry := range segment.Entries {
 			if entry.Failure != "" {

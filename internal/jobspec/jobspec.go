@@ -27,13 +27,26 @@ func ParseLocation(text string) (*hopcopyv1.Location, error) {
 	if region == "" || url == "" || !utf8.ValidString(text) {
 		return nil, fmt.Errorf("invalid location %q: expected REGION=PATH or REGION=URL, such as aws:us-east-1=/data/run42", text)
 	}
+	return resolveLocation(region, url)
+}
+
+// ParseStoreLocation is ParseLocation with an optional region. An existing path is never split at an "=".
+func ParseStoreLocation(text string) (*hopcopyv1.Location, error) {
+	region, _, hasRegion := strings.Cut(text, "=")
+	if _, err := os.Lstat(text); text == "" || err != nil && hasRegion && !strings.Contains(region, "/") {
+		return ParseLocation(text)
+	}
+	return resolveLocation("", text)
+}
+
+func resolveLocation(region, url string) (*hopcopyv1.Location, error) {
 	path, isDirectory := backend.GetDirectory(url)
 	if !isDirectory {
 		return &hopcopyv1.Location{Region: region, Url: strings.TrimSuffix(url, "/")}, nil
 	}
 	resolved, err := ResolvePath(path)
 	if err != nil {
-		return nil, fmt.Errorf("invalid location %q: %w", text, err)
+		return nil, fmt.Errorf("invalid path %q: %w", path, err)
 	}
 	return &hopcopyv1.Location{Region: region, Url: strings.Replace(url, path, resolved, 1)}, nil
 }

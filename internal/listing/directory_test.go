@@ -96,5 +96,5 @@ func TestRerunBetweenDirectoriesFindsOnlyChanges(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"altered", "deleted", "edited"}, neededKeys)
-	require.Equal(t, []string{"touched"}, adoptedKeys)
+	require.Equal(t, []string{"empty/", "touched"}, adoptedKeys, "the older object changed the time of its directory")
 }

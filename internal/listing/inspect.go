@@ -118,6 +118,7 @@ func (r *Responder) resolveChecksum(ctx context.Context, inspected *inspection, 
 			return err
 		}
 	}
+	inspected.result.HasOtherModeOrTime = !inspected.published.HasModeAndTimeOf(inspected.entry.Object)
 	inspected.result.Checksum, inspected.result.Version = digest[:], []byte(inspected.published.Version)
 	return nil
 }

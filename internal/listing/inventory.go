@@ -92,7 +92,8 @@ func (r *inventoryReader) matchObject(ctx context.Context, object *store.Object,
 	}
 	stored := decodeFingerprint(r.page.Fingerprints[r.offset:])
 	r.offset += fingerprintSize
-	if stored.provenance != 0 && stored == source {
+	// A directory's version covers neither its mode nor its time, which only an inspection compares.
+	if stored.provenance != 0 && stored == source && object.Kind != store.KindDirectory {
 		return matchProvenance, nil
 	}
 	return matchIdentity, nil

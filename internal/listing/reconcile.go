@@ -144,10 +144,13 @@ func (r *Reconciler) adoptEqualCopies(ctx context.Context, entry *manifest.Entry
 	for _, held := range holdings {
 		switch {
 		case !slices.Equal(held.Checksum, digest[:]):
-		case entry.Role == manifest.RoleRange || isListing && held.HasSourceVersion:
+		case entry.Role == manifest.RoleRange || isListing && held.HasSourceVersion && !held.HasOtherModeOrTime:
 			entry.NeedMask &^= 1 << held.destinationIndex
 		default:
 			entry.Adopt(held.destinationIndex, store.Version(held.Version), digest)
+			if held.HasOtherModeOrTime {
+				entry.ModeTimeMask |= 1 << held.destinationIndex
+			}
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/extsort"
 	"github.com/hopcopy/hopcopy/internal/pipeline"
 	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -17,7 +18,7 @@ import (
 // ListPartsFunc returns the staged parts of one of the job's uploads, like store.Writer.ListParts.
 type ListPartsFunc func(ctx context.Context, upload store.Upload) ([]store.Part, error)
 
-// Responder implements Destination on a store. It never writes, and its state is only a cache.
+// Responder implements Destination on a store. Only PruneReceipts writes, and its state is only a cache.
 type Responder struct {
 	destination store.Store
 	listParts   ListPartsFunc
@@ -38,6 +39,8 @@ type Responder struct {
 type inventoryScan struct {
 	pages chan pageResult
 	stop  func()
+	// orphanKeys holds the keys that have a receipt but no object. The scan owns it until stop returns.
+	orphanKeys *extsort.Sorter
 	// nextRequest asks for the page that the scan is preparing.
 	nextRequest *hopcopyv1.ListInventoryRequest
 	// lastRequest and lastPage answer a repeated call.
@@ -89,6 +92,7 @@ func (r *Responder) ListInventory(ctx context.Context, request *hopcopyv1.ListIn
 func (r *Responder) stopScan() {
 	if r.scan != nil {
 		r.scan.stop()
+		r.scan.orphanKeys.Close()
 		r.scan = nil
 	}
 }
@@ -97,25 +101,27 @@ func (r *Responder) restartScan(request *hopcopyv1.ListInventoryRequest) {
 	r.stopScan()
 	r.discardTable()
 	ctx, cancel := context.WithCancel(r.lifetime)
-	pages := make(chan pageResult)
+	pages, orphanKeys := make(chan pageResult), extsort.New(extsort.DefaultRunBytes)
 	var scanner sync.WaitGroup
 	scanner.Go(func() {
-		if err := r.scanPages(ctx, request, pages); err != nil {
+		if err := r.scanPages(ctx, request, pages, orphanKeys); err != nil {
 			_ = sendPage(ctx, pages, pageResult{err: err})
 		}
 	})
-	r.scan = &inventoryScan{pages: pages, stop: func() {
+	r.scan = &inventoryScan{pages: pages, orphanKeys: orphanKeys, stop: func() {
 		cancel()
 		scanner.Wait()
 	}}
 }
 
 // scanPages joins the destination's objects with their receipts, and sends the requested page and all later ones.
-func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInventoryRequest, pages chan<- pageResult) error {
+func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInventoryRequest, pages chan<- pageResult,
+	orphanKeys *extsort.Sorter,
+) error {
 	startAfter, limit := string(request.StartAfter), request.Limit
 	nextReceipt, stop := iter.Pull2(receipt.Iterate(ctx, r.destination, startAfter))
 	defer stop()
-	receipts := receiptCursor{next: nextReceipt}
+	receipts := receiptCursor{next: nextReceipt, orphanKeys: orphanKeys}
 
 	page := &hopcopyv1.ListInventoryResponse{}
 	batches := pipeline.Batch(r.listObjects(startAfter), batchEntryCount, batchTextBytes, func(o store.Object) int { return len(o.Key) })
@@ -137,6 +143,9 @@ func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInvent
 		}
 		return nil
 	})
+	for err == nil && !receipts.isExhausted {
+		err = receipts.advanceReceipt()
+	}
 	if err != nil {
 		return err
 	}
@@ -159,26 +168,4 @@ func (r *Responder) listObjects(startAfter string) pipeline.Stream[store.Object]
 		}
 		return ctx.Err()
 	}
-}
-
-// receiptCursor advances through receipts in step with a listing.
-type receiptCursor struct {
-	next        func() (receipt.Receipt, error, bool)
-	current     receipt.Receipt
-	isExhausted bool
-}
-
-// findSourceVersion returns the source version of which object is a copy, or "" if no receipt matches it.
-func (c *receiptCursor) findSourceVersion(object store.Object) (store.Version, error) {
-	for !c.isExhausted && c.current.Key < object.Key {
-		current, err, hasNext := c.next()
-		if err != nil {
-			return "", err
-		}
-		c.current, c.isExhausted = current, !hasNext
-	}
-	if c.current.MatchesObject(object) {
-		return c.current.SourceVersion, nil
-	}
-	return "", nil
 }

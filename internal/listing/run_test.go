@@ -57,7 +57,7 @@ func TestListingResumesFromTheCommittedCheckpoint(t *testing.T) {
 	require.Len(t, keys, 2*batchEntryCount-1)
 	require.IsIncreasing(t, keys)
 	var storedKeys []string
-	for segment, err := range manifest.ReadPass(t.Context(), f.config.Work, f.config.JobID, 1) {
+	for segment, err := range manifest.StreamPass(f.config.Work, f.config.JobID, 1).Iterate(t.Context()) {
 		require.NoError(t, err)
 		storedKeys = append(storedKeys, getKeys(segment.Entries)...)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // segmentFormat is specified in docs/formats.md.
-var segmentFormat = recordfile.Format{Magic: "HCSG", Version: 1}
+var segmentFormat = recordfile.Format{Magic: "HCSG", Version: 2}
 
 const typicalEntryBytes = 64
 
@@ -70,6 +70,7 @@ func writeEntry(writer *recordfile.Writer, previous, entry *Entry) {
 		writer.WriteUint(uint64(entry.Length))
 	}
 	if entry.AdoptMask != 0 {
+		writer.WriteUint(uint64(entry.ModeTimeMask))
 		writer.WriteFixed(entry.Checksum[:])
 		for destinationIndex := range IterateMask(entry.AdoptMask) {
 			writer.WriteText(string(entry.AdoptedVersions[destinationIndex]))
@@ -99,6 +100,7 @@ func readEntry(reader *recordfile.Reader, previous, entry *Entry) {
 		entry.Length = units.Bytes(reader.ReadUint(uint64(entry.Size - entry.Offset)))
 	}
 	if entry.AdoptMask != 0 {
+		entry.ModeTimeMask = uint32(reader.ReadUint(math.MaxUint32)) & entry.AdoptMask
 		reader.ReadFixed(entry.Checksum[:])
 		entry.AdoptedVersions = make([]store.Version, bits.Len32(entry.AdoptMask))
 		for destinationIndex := range IterateMask(entry.AdoptMask) {

@@ -57,6 +57,9 @@ func (o Output) Summarize(layout Layout, destinationCount int) *hopcopyv1.Segmen
 		if entry.AdoptMask != 0 {
 			demands.getDemand(entry.AdoptMask).addReceipt(entry)
 		}
+		if entry.ModeTimeMask != 0 {
+			demands.getDemand(entry.ModeTimeMask).addModeTimeUpdate(entry)
+		}
 	}
 	for _, demand := range demands {
 		demand.addFraming(layout)
@@ -126,6 +129,12 @@ func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
 func (d *maskDemand) addReceipt(entry *Entry) {
 	d.OverheadBytes += int64(len(entry.Key) + len(entry.Version) + ReceiptBytes)
 	d.hasReceipts = true
+}
+
+func (d *maskDemand) addModeTimeUpdate(entry *Entry) {
+	d.OverheadBytes += int64(len(entry.Key) + len(entry.Version) + ObjectHeaderBytes + 2*AcknowledgementBytes)
+	d.ReadRequests++
+	d.WriteRequests++
 }
 
 // addFraming adds the costs that entries share: packed chunks and the receipt file.

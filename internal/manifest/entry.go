@@ -40,6 +40,8 @@ type Entry struct {
 	NeedMask uint32
 	// AdoptMask holds the destinations that have the content and need only a receipt.
 	AdoptMask uint32
+	// ModeTimeMask holds the destinations of AdoptMask whose copy also needs the permission bits and modification time.
+	ModeTimeMask uint32
 	// Checksum is set if AdoptMask is not zero.
 	Checksum checksum.Digest
 	// AdoptedVersions is indexed by destination, and ends at the highest destination of AdoptMask.

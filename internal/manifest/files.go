@@ -36,7 +36,7 @@ func formatFailuresName(jobID string, pass uint32, index uint64) string {
 }
 
 // WriteSegment stores a segment and returns its digest: attempt, then the checksum of the file.
-// Each resumption of a listing uses a higher attempt, by which ReadPass recognizes superseded files.
+// Each resumption of a listing uses a higher attempt, by which StreamPass recognizes superseded files.
 func WriteSegment(ctx context.Context, work store.Metadata, jobID string, pass uint32, index, attempt uint64,
 	segment Segment,
 ) ([]byte, error) {

@@ -23,7 +23,7 @@ func writeTestSegment(t *testing.T, work store.Metadata, index, attempt uint64, 
 
 // describePass returns the key and failure of each entry.
 func describePass(t *testing.T, work store.Metadata) (descriptions []string, err error) {
-	for segment, err := range ReadPass(t.Context(), work, "job", 1) {
+	for segment, err := range StreamPass(work, "job", 1).Iterate(t.Context()) {
 		if err != nil {
 			return nil, err
 		}
@@ -55,7 +55,7 @@ func TestReadSegmentReportsMissingCorruptAndSubstitutedFiles(t *testing.T) {
 	require.NotErrorIs(t, err, ErrSegmentLost)
 }
 
-func TestReadPassSkipsUncommittedSegmentsOfEarlierAttempts(t *testing.T) {
+func TestStreamPassSkipsUncommittedSegmentsOfEarlierAttempts(t *testing.T) {
 	work := fakestore.New()
 	for index, key := range map[uint64]string{0: "a", 1: "stale", 2: "stale", 3: "stale", 5: "stale"} {
 		writeTestSegment(t, work, index, 1, key)
@@ -71,7 +71,7 @@ func TestReadPassSkipsUncommittedSegmentsOfEarlierAttempts(t *testing.T) {
 	require.ErrorIs(t, err, ErrSegmentLost)
 }
 
-func TestReadPassMergesTheFailuresOfTheLastLease(t *testing.T) {
+func TestStreamPassMergesTheFailuresOfTheLastLease(t *testing.T) {
 	work := fakestore.New()
 	writeTestSegment(t, work, 0, 1, "a")
 	for _, lease := range []struct {

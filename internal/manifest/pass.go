@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
-	"iter"
 	"path"
 	"strconv"
 	"strings"
@@ -27,10 +26,10 @@ type segmentFiles struct {
 	hasFailures bool
 }
 
-// ReadPass yields the segments of a pass in index order, using only the work store.
+// StreamPass streams the segments of a pass in index order, using only the work store.
 // An entry that failed in transfer has its Failure set and keeps its masks.
 // A gap in the indexes is ErrSegmentLost. The caller detects missing final segments by the job's totals.
-func ReadPass(ctx context.Context, work store.Metadata, jobID string, pass uint32) iter.Seq2[Segment, error] {
+func StreamPass(work store.Metadata, jobID string, pass uint32) pipeline.Stream[Segment] {
 	list := func(ctx context.Context, emit func(segmentFiles) error) error {
 		files, err := listSegmentFiles(ctx, work, FormatPassDirectory(jobID, pass))
 		if err != nil {
@@ -46,7 +45,7 @@ func ReadPass(ctx context.Context, work store.Metadata, jobID string, pass uint3
 		failures, _, err := readFile(ctx, work, formatFailuresName(jobID, pass, files.index))
 		mergeFailures(segment.Entries, failures.Entries)
 		return segment, err
-	}).Iterate(ctx)
+	})
 }
 
 // listSegmentFiles selects the committed file of each index. A resumed listing starts at the committed checkpoint,

@@ -18,6 +18,8 @@ type Marker struct {
 	JobID          string      `json:"job_id"`
 	Objects        int64       `json:"objects"`
 	Bytes          units.Bytes `json:"bytes"`
+	// IsPartial means that the job copied only the keys that its globs or file list selected.
+	IsPartial bool `json:"partial"`
 }
 
 // WriteMarker stores the completion marker. It is the last file that a job writes.

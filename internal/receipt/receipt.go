@@ -7,6 +7,7 @@ package receipt
 
 import (
 	"math"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/recordfile"
@@ -35,6 +36,15 @@ type Receipt struct {
 func (r *Receipt) MatchesObject(object store.Object) bool {
 	return r.DestinationVersion != "" && r.DestinationVersion == object.Version &&
 		r.Size == object.Size && r.Kind == object.Kind && r.Key == object.Key
+}
+
+// cloneStrings returns a copy that does not keep the receipt's whole file in memory.
+func (r *Receipt) cloneStrings() Receipt {
+	clone := *r
+	clone.Key, clone.JobID = strings.Clone(r.Key), strings.Clone(r.JobID)
+	clone.SourceVersion = store.Version(strings.Clone(string(r.SourceVersion)))
+	clone.DestinationVersion = store.Version(strings.Clone(string(r.DestinationVersion)))
+	return clone
 }
 
 // Encode serializes the receipts of one segment, which are in strictly ascending key order.

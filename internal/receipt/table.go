@@ -59,9 +59,17 @@ func OpenTable(ctx context.Context, destination store.Metadata) (*Table, error) 
 
 // LookupKeys returns the newest receipt of each of keys, which ascend, or a zero Receipt if there is none.
 func (t *Table) LookupKeys(ctx context.Context, keys []string) ([]Receipt, error) {
+	return t.LookupMatches(ctx, keys, func(int, *Receipt) bool { return true })
+}
+
+// MatchFunc reports whether a lookup accepts a receipt of the key at keyIndex.
+type MatchFunc func(keyIndex int, receipt *Receipt) bool
+
+// LookupMatches is LookupKeys restricted to the receipts that isMatch accepts, including superseded ones.
+func (t *Table) LookupMatches(ctx context.Context, keys []string, isMatch MatchFunc) ([]Receipt, error) {
 	results := make([]Receipt, len(keys))
 	for _, run := range slices.Backward(t.runs) {
-		if err := t.lookupInRun(ctx, run.files, keys, results); err != nil {
+		if err := t.lookupInRun(ctx, run.files, keys, isMatch, results); err != nil {
 			return nil, err
 		}
 	}
@@ -69,7 +77,7 @@ func (t *Table) LookupKeys(ctx context.Context, keys []string) ([]Receipt, error
 }
 
 // lookupInRun fills the elements of results that are still zero.
-func (t *Table) lookupInRun(ctx context.Context, files []*tableFile, keys []string, results []Receipt) (err error) {
+func (t *Table) lookupInRun(ctx context.Context, files []*tableFile, keys []string, isMatch MatchFunc, results []Receipt) (err error) {
 	var receipts []Receipt
 	for i, key := range keys {
 		if results[i].Key != "" {
@@ -84,8 +92,8 @@ func (t *Table) lookupInRun(ctx context.Context, files []*tableFile, keys []stri
 			}
 			files = files[1:]
 		}
-		if receipts[0].Key == key {
-			results[i] = receipts[0]
+		if receipts[0].Key == key && isMatch(i, &receipts[0]) {
+			results[i] = receipts[0].cloneStrings()
 		}
 	}
 	return nil

@@ -29,7 +29,9 @@ const (
 // The peak lasts while the delivered fraction of the bytes is in this range.
 const peakStartFraction, peakEndFraction = 0.15, 0.85
 
-func (p phase) String() string { return [...]string{"listing", "ramp", "peak", "tail", "finishing", "inactive"}[p] }
+func (p phase) String() string {
+	return [...]string{"listing", "ramp", "peak", "tail", "finishing", "inactive"}[p]
+}
 
 // schedule is everything that a seed determines. The interleaving of the processes is not part of it.
 type schedule struct {

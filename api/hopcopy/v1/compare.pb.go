@@ -303,8 +303,10 @@ type InspectedObject struct {
 	HasSourceVersion bool `protobuf:"varint,4,opt,name=has_source_version,json=hasSourceVersion,proto3" json:"has_source_version,omitempty"`
 	// The staged parts, merged, in offset order.
 	StagedExtents []*StagedExtent `protobuf:"bytes,5,rep,name=staged_extents,json=stagedExtents,proto3" json:"staged_extents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The permission bits or modification time of the published object differ from those of the source object.
+	HasOtherModeOrTime bool `protobuf:"varint,6,opt,name=has_other_mode_or_time,json=hasOtherModeOrTime,proto3" json:"has_other_mode_or_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InspectedObject) Reset() {
@@ -370,6 +372,13 @@ func (x *InspectedObject) GetStagedExtents() []*StagedExtent {
 		return x.StagedExtents
 	}
 	return nil
+}
+
+func (x *InspectedObject) GetHasOtherModeOrTime() bool {
+	if x != nil {
+		return x.HasOtherModeOrTime
+	}
+	return false
 }
 
 type StagedExtent struct {
@@ -448,13 +457,14 @@ const file_hopcopy_v1_compare_proto_rawDesc = "" +
 	"\n" +
 	"has_bucket\x18\x02 \x01(\bR\thasBucket\"O\n" +
 	"\x16InspectObjectsResponse\x125\n" +
-	"\aobjects\x18\x01 \x03(\v2\x1b.hopcopy.v1.InspectedObjectR\aobjects\"\xcc\x01\n" +
+	"\aobjects\x18\x01 \x03(\v2\x1b.hopcopy.v1.InspectedObjectR\aobjects\"\x80\x02\n" +
 	"\x0fInspectedObject\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\fR\aversion\x12,\n" +
 	"\x12has_source_version\x18\x04 \x01(\bR\x10hasSourceVersion\x12?\n" +
-	"\x0estaged_extents\x18\x05 \x03(\v2\x18.hopcopy.v1.StagedExtentR\rstagedExtents\">\n" +
+	"\x0estaged_extents\x18\x05 \x03(\v2\x18.hopcopy.v1.StagedExtentR\rstagedExtents\x122\n" +
+	"\x16has_other_mode_or_time\x18\x06 \x01(\bR\x12hasOtherModeOrTime\">\n" +
 	"\fStagedExtent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06lengthB5Z3github.com/hopcopy/hopcopy/api/hopcopy/v1;hopcopyv1b\x06proto3"

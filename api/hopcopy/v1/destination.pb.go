@@ -102,6 +102,7 @@ type DestinationRequest struct {
 	//	*DestinationRequest_CompleteUpload
 	//	*DestinationRequest_AbortUpload
 	//	*DestinationRequest_WriteReceipts
+	//	*DestinationRequest_SetModeAndTime
 	Kind          isDestinationRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -189,6 +190,15 @@ func (x *DestinationRequest) GetWriteReceipts() *WriteReceiptsRequest {
 	return nil
 }
 
+func (x *DestinationRequest) GetSetModeAndTime() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*DestinationRequest_SetModeAndTime); ok {
+			return x.SetModeAndTime
+		}
+	}
+	return nil
+}
+
 type isDestinationRequest_Kind interface {
 	isDestinationRequest_Kind()
 }
@@ -213,6 +223,11 @@ type DestinationRequest_WriteReceipts struct {
 	WriteReceipts *WriteReceiptsRequest `protobuf:"bytes,5,opt,name=write_receipts,json=writeReceipts,proto3,oneof"`
 }
 
+type DestinationRequest_SetModeAndTime struct {
+	// Adopted objects, in the format of a manifest segment. The reply is like that to a chunk of those objects.
+	SetModeAndTime []byte `protobuf:"bytes,12,opt,name=set_mode_and_time,json=setModeAndTime,proto3,oneof"`
+}
+
 func (*DestinationRequest_ListInventory) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_InspectObjects) isDestinationRequest_Kind() {}
@@ -222,6 +237,8 @@ func (*DestinationRequest_CompleteUpload) isDestinationRequest_Kind() {}
 func (*DestinationRequest_AbortUpload) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_WriteReceipts) isDestinationRequest_Kind() {}
+
+func (*DestinationRequest_SetModeAndTime) isDestinationRequest_Kind() {}
 
 // UploadReference describes the source object of an upload.
 type UploadReference struct {
@@ -531,13 +548,14 @@ var File_hopcopy_v1_destination_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_destination_proto_rawDesc = "" +
 	"\n" +
 	"\x1chopcopy/v1/destination.proto\x12\n" +
-	"hopcopy.v1\x1a\x18hopcopy/v1/compare.proto\x1a\x18hopcopy/v1/control.proto\"\x8a\x03\n" +
+	"hopcopy.v1\x1a\x18hopcopy/v1/compare.proto\x1a\x18hopcopy/v1/control.proto\"\xb7\x03\n" +
 	"\x12DestinationRequest\x12I\n" +
 	"\x0elist_inventory\x18\x01 \x01(\v2 .hopcopy.v1.ListInventoryRequestH\x00R\rlistInventory\x12L\n" +
 	"\x0finspect_objects\x18\x02 \x01(\v2!.hopcopy.v1.InspectObjectsRequestH\x00R\x0einspectObjects\x12F\n" +
 	"\x0fcomplete_upload\x18\x03 \x01(\v2\x1b.hopcopy.v1.UploadReferenceH\x00R\x0ecompleteUpload\x12@\n" +
 	"\fabort_upload\x18\x04 \x01(\v2\x1b.hopcopy.v1.UploadReferenceH\x00R\vabortUpload\x12I\n" +
-	"\x0ewrite_receipts\x18\x05 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestH\x00R\rwriteReceiptsB\x06\n" +
+	"\x0ewrite_receipts\x18\x05 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestH\x00R\rwriteReceipts\x12+\n" +
+	"\x11set_mode_and_time\x18\f \x01(\fH\x00R\x0esetModeAndTimeB\x06\n" +
 	"\x04kind\"\xc8\x01\n" +
 	"\x0fUploadReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -640,6 +658,7 @@ func file_hopcopy_v1_destination_proto_init() {
 		(*DestinationRequest_CompleteUpload)(nil),
 		(*DestinationRequest_AbortUpload)(nil),
 		(*DestinationRequest_WriteReceipts)(nil),
+		(*DestinationRequest_SetModeAndTime)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -45,6 +45,8 @@ func (d *Destination) executeCall(ctx context.Context, request *hopcopyv1.Destin
 		})
 	case *hopcopyv1.DestinationRequest_WriteReceipts:
 		err = d.writers.useWriter(ctx, func(store.Writer) error { return d.writeReceipts(ctx, target, kind.WriteReceipts) })
+	case *hopcopyv1.DestinationRequest_SetModeAndTime:
+		err = d.setModeAndTime(ctx, target, kind.SetModeAndTime, reply)
 	default:
 		err = outcome.WithClass(outcome.Fatal, errors.New("unknown request kind; the gateways run different versions"))
 	}

@@ -93,6 +93,10 @@ func putObjects(ctx context.Context, writer store.Writer, objects []store.WholeO
 	if err != nil {
 		return err
 	}
+	return encodeResults(results, reply)
+}
+
+func encodeResults(results []store.PutResult, reply *hopcopyv1.DestinationReply) error {
 	reply.Versions, reply.ObjectErrors = make([][]byte, len(results)), map[uint32]*hopcopyv1.DestinationError{}
 	for index, result := range results {
 		if errors.Is(result.Err, store.ErrFenced) {

@@ -6,6 +6,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/receipt"
+	"github.com/hopcopy/hopcopy/internal/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -40,14 +41,28 @@ func (d *Destination) completeJob(ctx context.Context, target store.Store, pass 
 	if err := target.FinishJob(ctx, jobID); err != nil {
 		return err
 	}
+	if err := d.pruneReceipts(ctx, target); err != nil {
+		d.config.Logger.Warn("receipt pruning failed; the next job repeats it", "error", d.annotateError(err))
+	}
 	if err := receipt.Compact(ctx, target, pass); err != nil {
 		d.config.Logger.Warn("receipt compaction failed; the next job repeats it", "error", d.annotateError(err))
 	}
 	marker := receipt.Marker{JobID: jobID, Objects: total.GetObjects(), Bytes: units.Bytes(total.GetBytes())}
+	marker.IsPartial = selection.IsPartial(d.config.Assignment.GetSpec().GetSelection())
 	if err := receipt.WriteMarker(ctx, target, marker); err != nil {
 		return err
 	}
 	return receipt.ReleaseOwner(ctx, target, jobID)
+}
+
+// pruneReceipts leaves the receipts of unselected keys, because the job does not show whether the source has them.
+func (d *Destination) pruneReceipts(ctx context.Context, target store.Store) error {
+	selected := d.config.Assignment.GetSpec().GetSelection()
+	matcher, err := selection.Compile(selected)
+	if err != nil || selected.GetFileList() != nil {
+		return err
+	}
+	return d.getResponder(target).PruneReceipts(ctx, d.config.JobID, func(key string) bool { return matcher.IsIncluded(key, false) })
 }
 
 func (d *Destination) abandonJob(ctx context.Context, target store.Store) error {

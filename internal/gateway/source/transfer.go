@@ -96,6 +96,9 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *hopcopyv1.Task
 		t.operations.Wait()
 	}
 	t.endTurn()
+	if err := t.updateAdoptedCopies(ctx); err != nil {
+		return nil, err
+	}
 	return t.recordResult(ctx, segment.PublishLast)
 }
 

@@ -25,6 +25,22 @@ func (w *retryingWriter) PutObjects(ctx context.Context, objects []store.WholeOb
 	return results, err
 }
 
+// SetModeAndTime leaves the objects as they are if the store would have to write them again.
+func (w *retryingWriter) SetModeAndTime(ctx context.Context, updates []store.ModeTimeUpdate) (results []store.PutResult, err error) {
+	inner, isSupported := w.inner.(store.ModeTimeWriter)
+	if !isSupported {
+		for _, update := range updates {
+			results = append(results, store.PutResult{Version: update.Version})
+		}
+		return results, nil
+	}
+	err = w.retryRequest(ctx, store.Usage{Writes: int64(len(updates))}, func() (err error) {
+		results, err = inner.SetModeAndTime(ctx, updates)
+		return err
+	})
+	return results, err
+}
+
 func (w *retryingWriter) PutPart(ctx context.Context, upload store.Upload, part store.Part, content []byte) error {
 	usage := store.Usage{Writes: 1, BytesWritten: units.Bytes(len(content))}
 	return w.retryRequest(ctx, usage, func() error { return w.inner.PutPart(ctx, upload, part, content) })

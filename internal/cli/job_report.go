@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/client"
+	"github.com/hopcopy/hopcopy/internal/cluster"
+	"github.com/hopcopy/hopcopy/internal/jobspec"
+	"github.com/hopcopy/hopcopy/internal/pipeline"
+	"github.com/hopcopy/hopcopy/internal/report"
+)
+
+var reportFormats = []string{"text", "bill", "jsonl", "csv", "b3sum"}
+
+// reportDocument holds the fields of a report other than its objects.
+type reportDocument struct {
+	jobDocument
+	Bill billDocument `json:"bill"`
+}
+
+// jobReport prints the report of one job.
+type jobReport struct {
+	*globalOptions
+	command *cobra.Command
+	job     *hopcopyv1.Job
+	objects pipeline.Stream[[]report.Result]
+}
+
+func newJobReportCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "report ID",
+		Short: "Print a job's result for every object, and its itemized bill",
+		Long: "Print a job's result for every object, from its manifest and the destinations' receipts, and its bill.\n\n" +
+			"Formats:\n" +
+			"  text   every failure, the number of objects by status, and the bill; with --json, every object and the bill\n" +
+			"  bill   only the bill, by link, VM, request and retry\n" +
+			"  jsonl  one JSON object for each object and destination\n" +
+			"  csv    one row for each object and destination\n" +
+			"  b3sum  a list for 'b3sum -c' in a destination directory",
+		Example: "  hopcopy job report job-4f2a\n" +
+			"  hopcopy job report job-4f2a --format csv --destination gcp:europe-west1 > delivery.csv\n" +
+			"  hopcopy job report job-4f2a --format b3sum | (cd /mnt/a && b3sum -c --quiet)",
+		Args: cobra.ExactArgs(1),
+	}
+	format := command.Flags().String("format", "text", strings.Join(reportFormats, ", "))
+	destination := command.Flags().String("destination", "", "report only the destinations in this `region`, or the one at REGION=PATH")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if !slices.Contains(reportFormats, *format) {
+			return wrapExitCode(exitUsage, fmt.Errorf("--format is %q, expected one of %s", *format, strings.Join(reportFormats, ", ")))
+		}
+		if options.json && *format != "text" && *format != "bill" {
+			return wrapExitCode(exitUsage, fmt.Errorf("--json prints one JSON document, and cannot be combined with --format %s", *format))
+		}
+		printer := jobReport{globalOptions: options, command: command}
+		if err := printer.fetchJob(arguments[0]); err != nil {
+			return err
+		}
+		indexes, err := selectDestinations(printer.job.GetSpec().GetDestinations(), *destination)
+		if err != nil {
+			return wrapExitCode(exitUsage, err)
+		}
+		printer.objects = report.StreamResults(printer.job, indexes)
+		return printer.printFormat(*format)
+	}
+	return command
+}
+
+// fetchJob ends its session before any output, so a temporary cluster stops even if the reader closes the pipe.
+func (r *jobReport) fetchJob(id string) error {
+	return r.runWithClient(r.command, cluster.PurposeInspect, func(jobs *client.Client) error {
+		response, err := jobs.GetJob(r.command.Context(), connect.NewRequest(&hopcopyv1.GetJobRequest{Id: id}))
+		if err == nil {
+			r.job = response.Msg
+		}
+		return err
+	})
+}
+
+// selectDestinations returns the indexes of the destinations that selector names, or of all if it is empty.
+func selectDestinations(destinations []*hopcopyv1.Location, selector string) (indexes []int, err error) {
+	selected, _ := jobspec.ParseLocation(selector) // A selector that is not a location is a region.
+	var names []string
+	for index, location := range destinations {
+		if selector == "" || selector == location.GetRegion() || selected.GetUrl() == location.GetUrl() {
+			indexes = append(indexes, index)
+		}
+		names = append(names, formatLocation(location))
+	}
+	if len(indexes) == 0 {
+		return nil, fmt.Errorf("--destination is %q, expected the region or location of one of %s", selector, strings.Join(names, ", "))
+	}
+	return indexes, nil
+}
+
+func (r *jobReport) printFormat(format string) (err error) {
+	ctx, output := r.command.Context(), bufio.NewWriter(r.command.OutOrStdout())
+	document := reportDocument{buildJobDocument(r.job), buildBillDocument(r.job)}
+	switch {
+	case format == "bill":
+		return r.printResult(r.command, document, func(output io.Writer) { printBill(output, r.job) })
+	case r.job.GetState() == hopcopyv1.JobState_JOB_STATE_LISTING:
+		return fmt.Errorf("job %s is still listing its source; only --format bill is available", r.job.GetId())
+	case r.json:
+		err = streamDocument(output, "objects", func(emit func(any) error) (any, error) {
+			return document, report.VisitResults(ctx, r.objects, func(result report.Result) error { return emit(result) })
+		})
+	case format == "jsonl":
+		err = report.WriteJSONLines(ctx, output, r.objects)
+	case format == "csv":
+		err = report.WriteCSV(ctx, output, r.objects)
+	case format == "b3sum":
+		err = r.printChecksumList(output)
+	default:
+		err = r.printSummary(output)
+	}
+	return cmp.Or(err, output.Flush())
+}
+
+// escapingWriter applies escapeText to each write.
+type escapingWriter struct{ output io.Writer }
+
+func (w escapingWriter) Write(content []byte) (int, error) {
+	_, err := io.WriteString(w.output, escapeText(string(content)))
+	return len(content), err
+}
+
+func (r *jobReport) printChecksumList(output io.Writer) error {
+	// The format has no escapes for most control characters.
+	if file, ok := r.command.OutOrStdout().(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+		output = escapingWriter{output}
+	}
+	omittedCount, err := report.WriteChecksumList(r.command.Context(), output, r.objects)
+	if omittedCount > 0 {
+		fmt.Fprintf(r.command.ErrOrStderr(), "Warning: omitted %d files whose names b3sum cannot check because they are not valid UTF-8; "+
+			"'hopcopy verify' checks them.\n", omittedCount)
+	}
+	if state := r.job.GetState(); err == nil && state != hopcopyv1.JobState_JOB_STATE_DONE {
+		return fmt.Errorf("%w: job %s is %s", report.ErrUnverified, r.job.GetId(), state.Name())
+	}
+	return err
+}
+
+func (r *jobReport) printSummary(output *bufio.Writer) error {
+	// counts is keyed by destination URL.
+	counts := map[string]map[report.Status]int64{}
+	err := report.VisitResults(r.command.Context(), r.objects, func(result report.Result) (err error) {
+		if counts[result.Destination] == nil {
+			counts[result.Destination] = map[report.Status]int64{}
+		}
+		if counts[result.Destination][result.Status]++; result.Cause != "" {
+			_, err = fmt.Fprintf(output, "%s at %s: %q: %s\n", result.Status, result.Region, result.Text, escapeText(result.Cause))
+		}
+		return err
+	})
+	if err := cmp.Or(err, output.Flush()); err != nil {
+		return err
+	}
+	return r.printResult(r.command, nil, func(output io.Writer) {
+		printJobSummary(output, r.job)
+		fmt.Fprint(output, "\nOBJECTS")
+		for _, status := range report.Statuses {
+			fmt.Fprint(output, "\t", strings.ToUpper(string(status)))
+		}
+		for _, location := range r.job.GetSpec().GetDestinations() {
+			if byStatus := counts[location.GetUrl()]; byStatus != nil {
+				fmt.Fprint(output, "\n", location.GetRegion())
+				for _, status := range report.Statuses {
+					fmt.Fprint(output, "\t", byStatus[status])
+				}
+			}
+		}
+		fmt.Fprint(output, "\n\n")
+		printBill(output, r.job)
+	})
+}

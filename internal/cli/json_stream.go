@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/hopcopy/hopcopy/internal/safetext"
+)
+
+// streamDocument prints one JSON object without holding its array in memory. produce passes the elements of the array
+// field to emit, and returns a struct with the other fields. After an error, the object is closed with an "error" field.
+func streamDocument(stdout io.Writer, arrayName string, produce func(emit func(element any) error) (fields any, err error)) error {
+	output, separator := bufio.NewWriter(stdout), ""
+	fmt.Fprintf(output, "{\n  %q: [", arrayName)
+	fields, err := produce(func(element any) error {
+		encoded, err := json.Marshal(element)
+		if err == nil {
+			_, err = fmt.Fprintf(output, "%s\n    %s", separator, safetext.EscapeJSON(encoded))
+		}
+		separator = ","
+		return err
+	})
+	if err != nil {
+		fields = map[string]string{"error": err.Error()}
+	}
+	encoded, encodeErr := json.MarshalIndent(fields, "", "  ")
+	if encodeErr != nil {
+		return encodeErr
+	}
+	fmt.Fprintf(output, "\n  ],%s\n", safetext.EscapeJSON(encoded[len("{"):]))
+	return cmp.Or(err, output.Flush())
+}

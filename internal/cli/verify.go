@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hopcopy/hopcopy/internal/jobspec"
+	"github.com/hopcopy/hopcopy/internal/receipt"
+	"github.com/hopcopy/hopcopy/internal/safetext"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
+)
+
+// verifyDocument holds the fields of a verification other than its problems.
+type verifyDocument struct {
+	Complete bool `json:"complete"`
+	receipt.Summary
+}
+
+type problemDocument struct {
+	safetext.Key
+	Status receipt.Status `json:"status"`
+	Cause  string         `json:"cause,omitempty"`
+}
+
+func newVerifyCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify DESTINATION",
+		Short: "Read a copy again and check it against its receipts",
+		Long: "Read every object of a copy and check it against the receipts in the copy's .hopcopy directory.\n" +
+			"DESTINATION is REGION=PATH, REGION=URL, a path or a URL. Neither a cluster nor the source is needed.\n" +
+			"The exit code is 1 if an object is missing or altered, or if the last job has not completed.\n" +
+			"The next cp repairs what verify has found.",
+		Example: "  hopcopy verify /mnt/a\n  hopcopy verify gcp:europe-west1=/mnt/a --json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			location, err := jobspec.ParseStoreLocation(arguments[0])
+			if err != nil {
+				return wrapExitCode(exitUsage, err)
+			}
+			target, err := backend.Open(command.Context(), location.GetUrl(), store.Options{Region: location.GetRegion()})
+			if err != nil {
+				return wrapExitCode(exitUsage, err)
+			}
+			defer target.Close()
+			printVerification := printVerificationText
+			if options.json {
+				printVerification = printVerificationJSON
+			}
+			summary, err := printVerification(command.Context(), command.OutOrStdout(), target)
+			if err == nil {
+				err = convertSummaryToError(summary)
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", location.GetUrl(), err)
+			}
+			return nil
+		},
+	}
+}
+
+func findProblems(ctx context.Context, target store.Store, emit func(problemDocument) error) (receipt.Summary, error) {
+	return receipt.Verify(ctx, target, func(result receipt.Result) error {
+		if result.Status == receipt.StatusVerified {
+			return nil
+		}
+		return emit(problemDocument{safetext.NewKey(result.Key), result.Status, result.Cause})
+	})
+}
+
+func printVerificationJSON(ctx context.Context, output io.Writer, target store.Store) (summary receipt.Summary, err error) {
+	err = streamDocument(output, "problems", func(emit func(any) error) (_ any, err error) {
+		summary, err = findProblems(ctx, target, func(problem problemDocument) error { return emit(problem) })
+		return verifyDocument{summary.IsComplete(), summary}, err
+	})
+	return summary, err
+}
+
+func printVerificationText(ctx context.Context, output io.Writer, target store.Store) (receipt.Summary, error) {
+	summary, err := findProblems(ctx, target, func(problem problemDocument) error {
+		line := fmt.Sprintf("%s: %q", problem.Status, problem.Text)
+		if problem.Cause != "" {
+			line += ": " + escapeText(problem.Cause)
+		}
+		_, err := fmt.Fprintln(output, line)
+		return err
+	})
+	if err != nil {
+		return summary, err
+	}
+	if marker := summary.Marker; marker != nil {
+		scope := "the whole source"
+		if marker.IsPartial {
+			scope = "a selection from the source"
+		}
+		fmt.Fprintf(output, "Job %s completed %s at %s: %d objects, %v.\n",
+			escapeText(marker.JobID), scope, marker.CompletionTime.Format(time.RFC3339), marker.Objects, marker.Bytes)
+	}
+	_, err = fmt.Fprintf(output, "Verified %d objects, %v.\n", summary.ObjectsVerified, summary.BytesVerified)
+	return summary, err
+}
+
+// convertSummaryToError returns nil if the copy is complete, and otherwise says what to do.
+func convertSummaryToError(summary receipt.Summary) error {
+	var errs []error
+	if summary.Marker == nil {
+		errs = append(errs, errors.New("no completion marker: the last job has not completed, or this is not the root of a copy"))
+	}
+	if summary.ObjectsMissing+summary.ObjectsAltered+summary.ObjectsUnreadable > 0 {
+		errs = append(errs, fmt.Errorf("%d objects are missing, %d altered and %d unreadable; the next cp repairs them",
+			summary.ObjectsMissing, summary.ObjectsAltered, summary.ObjectsUnreadable))
+	}
+	if summary.ReceiptsMissing+summary.CorruptMetadataFiles > 0 {
+		errs = append(errs, fmt.Errorf("%d objects have no receipt and %d metadata files are corrupt; the next cp rebuilds them",
+			summary.ReceiptsMissing, summary.CorruptMetadataFiles))
+	}
+	if summary.InvalidationFailure != "" {
+		errs = append(errs, fmt.Errorf("delete the altered objects before the next cp, because their receipts could not be invalidated: %s",
+			summary.InvalidationFailure))
+	}
+	return errors.Join(errs...)
+}

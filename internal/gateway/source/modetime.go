@@ -1,0 +1,62 @@
+package source
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// updateAdoptedCopies gives the copies that the listing adopted the mode and modification time of their source.
+// No operation may be open.
+func (t *Transfer) updateAdoptedCopies(ctx context.Context) error {
+	requests := make([]manifest.Segment, len(t.source.destinations))
+	entryIndexes := make([][]int, len(requests))
+	for entryIndex := range t.tracker.entries {
+		entry := &t.tracker.entries[entryIndex]
+		for index := range manifest.IterateMask(entry.ModeTimeMask) {
+			adopted := manifest.Entry{Object: entry.Object}
+			adopted.Adopt(index, entry.AdoptedVersions[index], entry.Checksum)
+			requests[index].Entries, entryIndexes[index] = append(requests[index].Entries, adopted), append(entryIndexes[index], entryIndex)
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for index, destination := range t.source.destinations {
+		if len(entryIndexes[index]) > 0 {
+			group.Go(func() error { return t.updateCopiesAt(ctx, destination, requests[index], entryIndexes[index]) })
+		}
+	}
+	return group.Wait()
+}
+
+func (t *Transfer) updateCopiesAt(ctx context.Context, destination *destinationClient, request manifest.Segment, entryIndexes []int) error {
+	reply, err := destination.sendCall(ctx, t.task.GetIndex(), &hopcopyv1.DestinationRequest{
+		Kind: &hopcopyv1.DestinationRequest_SetModeAndTime{SetModeAndTime: manifest.EncodeSegment(request)},
+	})
+	if err != nil {
+		return err
+	}
+	if len(reply.GetVersions()) != len(entryIndexes) {
+		return destination.annotateError(fmt.Errorf("the update of %d objects returned %d versions", len(entryIndexes), len(reply.GetVersions())))
+	}
+	for i, entryIndex := range entryIndexes {
+		if err := destination.decodeError(reply.GetObjectErrors()[uint32(i)]); err != nil {
+			t.tracker.revokeAdoption(entryIndex, destination.index, err)
+		} else {
+			t.tracker.recordPublished(entryIndex, destination.index, store.Version(reply.GetVersions()[i]))
+		}
+	}
+	return nil
+}
+
+// revokeAdoption fails an entry at a destination of its AdoptMask.
+func (t *tracker) revokeAdoption(entryIndex, destinationIndex int, cause error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.entries[entryIndex].AdoptMask &^= 1 << destinationIndex
+	t.failures[entryIndex] = failure{t.failures[entryIndex].mask | 1<<destinationIndex, cause}
+}

@@ -1,0 +1,105 @@
+package local
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// SetModeAndTime implements store.ModeTimeWriter.
+func (w *Writer) SetModeAndTime(ctx context.Context, updates []store.ModeTimeUpdate) ([]store.PutResult, error) {
+	results := make([]store.PutResult, len(updates))
+	var keys, filePaths []string
+	err := w.ioSlots.runWithSlot(ctx, func() error {
+		parents := parentCache{store: w.store}
+		defer parents.close()
+		for i, update := range updates {
+			key := update.Source.Key
+			version, err := w.applyUpdate(&parents, update)
+			if err != nil {
+				// A missing path is the object's only if the writer's directory still exists.
+				if results[i].Err = convertUpdateError(key, err); results[i].Err != nil {
+					err = w.CheckFence()
+				}
+			} else if results[i].Version, keys = version, append(keys, key); update.Source.Kind != store.KindSymlink {
+				filePaths = append(filePaths, w.store.resolvePath(key))
+			}
+			if err := cmp.Or(err, ctx.Err()); err != nil {
+				return wrapPathError("set the mode and time of", key, err)
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		err = w.syncer.syncPaths(ctx, append(filePaths, w.store.listAncestors(keys...)...)...)
+	}
+	if err != nil {
+		return nil, w.classifyError(err)
+	}
+	return results, nil
+}
+
+// convertUpdateError returns a *store.ObjectError if err concerns only key, and otherwise nil.
+func convertUpdateError(key string, err error) error {
+	switch _, isObjectError := errors.AsType[*store.ObjectError](err); {
+	case isObjectError:
+		return err
+	case errors.Is(err, errRoot):
+		return nil
+	case isMissing(err) || errors.Is(err, store.ErrChanged):
+		return &store.ObjectError{Key: key, Err: store.ErrChanged}
+	case hasErrno(err, unix.EPERM):
+		return &store.ObjectError{Key: key, Err: fmt.Errorf("set the mode and time of a file of another owner: %w", err)}
+	}
+	return convertKeyError(key, err)
+}
+
+// applyUpdate changes the file through a hard link in the writer's directory, so a fence defeats each system call.
+func (w *Writer) applyUpdate(parents *parentCache, update store.ModeTimeUpdate) (store.Version, error) {
+	source := update.Source
+	if err := w.validateObject(source); err != nil {
+		return "", err
+	}
+	if source.Kind == store.KindDirectory {
+		return directoryVersion, w.publishDirectory(source)
+	}
+	var status unix.Stat_t
+	parentFD, name, err := parents.openParent(source.Key)
+	if err == nil {
+		err = unix.Fstatat(parentFD, name, &status, unix.AT_SYMLINK_NOFOLLOW)
+	}
+	if err != nil || computeVersion(&status) != update.Version {
+		return "", cmp.Or(err, store.ErrChanged)
+	}
+	linkPath := w.generateStagingPath()
+	if err := unix.Linkat(parentFD, name, unix.AT_FDCWD, linkPath, 0); err != nil {
+		return "", err
+	}
+	if err := cmp.Or(updateLinkedFile(linkPath, source, &status), unix.Unlink(linkPath)); err != nil {
+		return "", err
+	}
+	return readPublishedVersion(parentFD, name, status), nil
+}
+
+// updateLinkedFile requires that the file at linkPath has status, apart from the ctime that linking has changed.
+// It replaces status with the result.
+func updateLinkedFile(linkPath string, source store.Object, status *unix.Stat_t) error {
+	expected := *status
+	if err := unix.Lstat(linkPath, status); err != nil {
+		return err
+	}
+	if expected.Ctim = status.Ctim; computeVersion(&expected) != computeVersion(status) {
+		return store.ErrChanged
+	}
+	if source.Kind == store.KindFile && source.Mode != 0 {
+		if err := unix.Chmod(linkPath, uint32(selectMode(source))); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(setModTime(unix.AT_FDCWD, linkPath, source), unix.Lstat(linkPath, status))
+}

@@ -1,0 +1,26 @@
+package store
+
+import "context"
+
+// ModeTimeWriter is implemented by the Writer of a store that can change an object's permission bits and
+// modification time without writing its content.
+type ModeTimeWriter interface {
+	// SetModeAndTime applies the updates, and returns one result for each. It is fenced and durable like PutObjects.
+	// The result of an object that no longer has the update's Version is ErrChanged.
+	SetModeAndTime(ctx context.Context, updates []ModeTimeUpdate) ([]PutResult, error)
+}
+
+// ModeTimeUpdate gives the published copy of Source, which has Version, the mode and modification time of Source.
+type ModeTimeUpdate struct {
+	Source  Object
+	Version Version
+}
+
+// HasModeAndTimeOf reports whether a copy needs no ModeTimeUpdate. A copy in a store without modes never needs one.
+func (o Object) HasModeAndTimeOf(source Object) bool {
+	difference := o.Mode ^ source.Mode
+	if o.Kind == KindDirectory {
+		difference &^= 0o700 // A published directory always grants its owner full access.
+	}
+	return o.Mode == 0 || (source.Mode == 0 || difference == 0) && (source.ModTime.IsZero() || o.ModTime.Equal(source.ModTime))
+}

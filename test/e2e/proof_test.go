@@ -1,0 +1,182 @@
+package e2e
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+type objectStatus struct {
+	Key      string
+	KeyBytes []byte `json:"key_base64"`
+	Status   string
+}
+
+type verification struct {
+	Complete        bool
+	ObjectsVerified int64 `json:"objects_verified"`
+	Problems        []objectStatus
+	Marker          struct{ Partial bool }
+}
+
+type jobReport struct {
+	Objects []objectStatus
+	Bill    struct {
+		Links, VMs   []struct{ USD float64 }
+		RequestsUSD  float64 `json:"requests_usd"`
+		ForfeitedUSD float64 `json:"forfeited_usd"`
+	}
+}
+
+// getStatuses returns the status of each of the job's objects at one destination, by key.
+func (f *fixture) getStatuses(job driver.Job, destinationIndex int) map[string]string {
+	statuses := map[string]string{}
+	for _, object := range query[jobReport](f, 0, "job", "report", job.ID, "--destination", destinationRegions[destinationIndex]).Objects {
+		statuses[object.Key] = object.Status
+	}
+	return statuses
+}
+
+func TestNextCopyRepairsExactlyWhatVerifyFound(t *testing.T) {
+	f := newFixture(t)
+	content := bytes.Repeat([]byte("ACGT"), 500_000)
+	f.writeSourceKeys("intact", "lane/missing")
+	f.writeSourceFile("flipped", content)
+	first := f.runCopy(0, "--max-cost", "1")
+	require.EqualValues(t, 3, query[verification](f, 0, "verify", destinationRegions[1]+"="+f.destinations[1]).ObjectsVerified)
+
+	flippedPath := filepath.Join(f.destinations[1], "flipped")
+	info, err := os.Stat(flippedPath)
+	require.NoError(t, err)
+	content[1_234_567] ^= 1
+	require.NoError(t, os.WriteFile(flippedPath, content, 0))
+	require.NoError(t, os.Chtimes(flippedPath, info.ModTime(), info.ModTime()))
+	require.NoError(t, os.Remove(filepath.Join(f.destinations[1], "lane/missing")))
+	require.Equal(t, []objectStatus{{Key: "flipped", Status: "altered"}, {Key: "lane/missing", Status: "missing"}},
+		query[verification](f, 1, "verify", f.destinations[1]).Problems)
+
+	repair := f.runCopy(0, "--max-cost", "1")
+	f.requireDone(repair)
+	require.Zero(t, repair.Destinations[0].ObjectsNeeded)
+	require.Equal(t, map[string]string{"flipped": "copied", "intact": "unchanged", "lane/missing": "copied"}, f.getStatuses(repair, 1))
+	require.Equal(t, map[string]string{"flipped": "copied", "intact": "copied", "lane/missing": "copied"}, f.getStatuses(first, 1))
+	require.True(t, query[verification](f, 0, "verify", f.destinations[1]).Complete)
+	require.False(t, query[verification](f, 1, "verify", f.source).Complete)
+}
+
+func TestReportFormatsKeepEveryKey(t *testing.T) {
+	f := newFixture(t)
+	keys := []string{"=1+1", "@SUM(A1)", "-", "a,\"b\"", "back\\slash", "new\nline", "cr\rx", "\x1b[31mred", "\u009b2J", "<b>", "\xf8\xff", "é"}
+	f.writeSourceKeys(keys...)
+	f.writeSourceFile("large", bytes.Repeat([]byte("ACGT"), 700_001))
+	require.NoError(t, os.Symlink("absent", filepath.Join(f.source, "link")))
+	keys = append(keys, "large", "link")
+	job := f.runCopy(0, "--max-cost", "1")
+	readReport := func(format string) string {
+		result := f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--format", format, "--destination", destinationRegions[0])
+		require.Zero(t, result.ExitCode, result.Stderr)
+		require.True(t, format == "b3sum" || !strings.ContainsAny(result.Stdout, "\x1b\u009b\r"), "control character in format %s", format)
+		return result.Stdout
+	}
+
+	var lineKeys, rowKeys []string
+	for line := range strings.Lines(readReport("jsonl")) {
+		var object objectStatus
+		require.NoError(t, json.Unmarshal([]byte(line), &object))
+		lineKeys = append(lineKeys, cmp.Or(string(object.KeyBytes), object.Key))
+	}
+	require.ElementsMatch(t, keys, lineKeys)
+	rows, err := csv.NewReader(strings.NewReader(readReport("csv"))).ReadAll()
+	require.NoError(t, err)
+	for _, row := range rows[1:] {
+		require.NotRegexp(t, `^[-=+@]`, row[0])
+		exactKey, err := hex.DecodeString(row[len(row)-1])
+		require.NoError(t, err)
+		rowKeys = append(rowKeys, cmp.Or(string(exactKey), row[0]))
+	}
+	require.ElementsMatch(t, keys, rowKeys)
+	require.Regexp(t, `(?s)gcp:west +14 +0.*Link aws:source -> .*VMs in aws:source.*Retries`, readReport("text"))
+
+	bill := query[jobReport](f, 0, "job", "report", job.ID, "--format", "bill").Bill
+	totalUSD := bill.RequestsUSD + bill.ForfeitedUSD
+	for _, charge := range append(bill.Links, bill.VMs...) {
+		totalUSD += charge.USD
+	}
+	require.InDelta(t, job.SpentUSD, totalUSD, 1e-12)
+
+	if _, err := exec.LookPath("b3sum"); err != nil {
+		t.Skip("b3sum is not installed")
+	}
+	check := exec.CommandContext(f.ctx, "b3sum", "-c")
+	check.Dir, check.Stdin = f.destinations[0], strings.NewReader(readReport("b3sum"))
+	output, err := check.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Equal(t, len(keys)-2, bytes.Count(output, []byte(": OK\n")), "all but the link and the invalid UTF-8 name")
+}
+
+func TestModeAndTimeChangesAreCopiedWithoutPayload(t *testing.T) {
+	f := newFixture(t)
+	f.generateSource(2*units.MB, 20)
+	require.NoError(t, os.Mkdir(filepath.Join(f.source, "empty"), 0o755))
+	f.runCopy(0, "--max-cost", "1")
+	inodes := f.readInodes()
+	paths, err := filepath.Glob(filepath.Join(f.source, "lane*/*/*"))
+	require.NoError(t, err)
+	paths = append(paths, filepath.Join(f.source, "empty"))
+	for index, path := range paths {
+		if index%2 == 0 {
+			require.NoError(t, os.Chmod(path, 0o750))
+		} else {
+			require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1e9, int64(index))))
+		}
+	}
+
+	job := f.runCopy(0, "--max-cost", "1")
+	f.requireDone(job)
+	require.Equal(t, inodes, f.readInodes())
+	for index, destination := range f.destinations {
+		require.Zero(t, job.Destinations[index].BytesNeeded)
+		for _, path := range paths {
+			expected, expectedErr := os.Stat(path)
+			actual, actualErr := os.Stat(destination + strings.TrimPrefix(path, f.source))
+			require.NoError(t, cmp.Or(expectedErr, actualErr))
+			require.Equal(t, []any{expected.Mode(), expected.ModTime()}, []any{actual.Mode(), actual.ModTime()}, path)
+		}
+	}
+	statuses := f.getStatuses(f.runCopy(0, "--max-cost", "1"), 0)
+	require.Len(t, statuses, len(paths))
+	for key, status := range statuses {
+		require.Equal(t, "unchanged", status, key)
+	}
+}
+
+func TestCopyForgetsOnlyObjectsDeletedFromBothSides(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("both", "kept", "only-source", "unselected", "z-both")
+	f.runCopy(0, "--max-cost", "1")
+	f.writeSourceFile("both", []byte("a second receipt"))
+	f.runCopy(0, "--max-cost", "1")
+	for root, keys := range map[string][]string{f.source: {"both", "only-source", "z-both"}, f.destinations[0]: {"both", "unselected", "z-both"}} {
+		for _, key := range keys {
+			require.NoError(t, os.Remove(filepath.Join(root, key)))
+		}
+	}
+	f.runCopy(0, "--max-cost", "1", "--exclude", "unselected")
+	result := query[verification](f, 1, "verify", f.destinations[0])
+	require.Equal(t, []objectStatus{{Key: "unselected", Status: "missing"}}, result.Problems)
+	require.EqualValues(t, 2, result.ObjectsVerified)
+	require.EqualValues(t, 5, query[verification](f, 0, "verify", f.destinations[1]).ObjectsVerified)
+}

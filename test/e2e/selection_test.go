@@ -1,0 +1,132 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/md5"
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+func (f *fixture) writeSourceKeys(keys ...string) {
+	for _, key := range keys {
+		f.writeSourceFile(key, []byte(key))
+	}
+}
+
+func (f *fixture) writeList(content string) string {
+	path := filepath.Join(f.t.TempDir(), "list")
+	require.NoError(f.t, os.WriteFile(path, []byte(content), 0o644))
+	return path
+}
+
+// requirePublishedFiles checks that each destination has exactly the expected files.
+func (f *fixture) requirePublishedFiles(expected ...string) {
+	f.t.Helper()
+	for _, destination := range f.destinations {
+		var keys []string
+		require.NoError(f.t, fs.WalkDir(os.DirFS(destination), ".", func(key string, entry fs.DirEntry, err error) error {
+			if key == ".hopcopy" {
+				return fs.SkipDir
+			}
+			if err == nil && !entry.IsDir() {
+				keys = append(keys, key)
+			}
+			return err
+		}))
+		require.ElementsMatch(f.t, expected, keys)
+	}
+}
+
+func TestGlobsSelectKeysAndSkipWhatCannotBeCopied(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("a.bam", "a.log", "lane/b.bai", "lane/tmp/c.bam", "tmp/d.bam")
+	require.NoError(t, syscall.Mkfifo(filepath.Join(f.source, "lane/pipe"), 0o644))
+	require.NoError(t, os.Mkdir(filepath.Join(f.source, "lost+found"), 0))
+	flags := []string{"--max-cost", "1", "--exclude", "tmp/", "--exclude", "/lost+found", "--include", "*.{bam,bai}"}
+
+	quote := f.cli.RunCommand(f.ctx, f.buildCopyArguments(append(flags, "--dry-run", "--json=false")...)...)
+	require.Zero(t, quote.ExitCode, quote.Stderr)
+	require.Regexp(t, `(?s)2 objects.*Routes.*aws:source ->.*VMs.*Cost +\$`, quote.Stdout)
+	require.NoDirExists(t, f.destinations[0])
+
+	f.runCopy(0, flags...)
+	f.requirePublishedFiles("a.bam", "lane/b.bai")
+	require.True(t, query[verification](f, 0, "verify", f.destinations[0]).Marker.Partial)
+
+	invalid := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1", "--exclude", "[a")...)
+	require.Equal(t, 2, invalid.ExitCode)
+	require.Contains(t, invalid.Stderr, `invalid glob "[a"`)
+}
+
+func TestFileListSelectsKeysAndFailsMissingOnesByName(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("a/b", "a/c", "a-b", "new\nline", "z")
+	require.NoError(t, os.Mkdir(filepath.Join(f.source, "empty"), 0o755))
+	job := f.runCopy(1, "--max-cost", "1", "--files-from", f.writeList("\ufeff./a/b\r\n\r\n.\r\n./a\r\nzz\r\nempty\r\na-b\r\na/gone\r\na/b"))
+	require.Equal(t, map[string]string{"a-b": "copied", "a/b": "copied", "a/gone": "failed", "empty/": "copied", "zz": "failed"}, f.getStatuses(job, 0))
+	f.requirePublishedFiles("a-b", "a/b")
+
+	f.runCopy(0, "--max-cost", "1", "--files-from", f.writeList("new\nline\x00a/c\x00"))
+	f.requirePublishedFiles("a-b", "a/b", "a/c", "new\nline")
+}
+
+func TestChecksumListFailsMismatchesWithoutPublishingThem(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("unchanged")
+	f.runCopy(0, "--max-cost", "1")
+	large := bytes.Repeat([]byte("ACGT"), 1_300_000)
+	f.writeSourceKeys("good", "bad", "unlisted", "CopyComplete.txt")
+	f.writeSourceFile("large-good", large)
+	f.writeSourceFile("large-bad", append(large, 'N'))
+	list := fmt.Sprintf("%x *./good\n%[1]x  bad\n%[1]x  unchanged\n%[1]x  missing\n%[1]x  excluded\nSHA256 (large-good) = %[2]x\n%[2]x  large-bad\n",
+		md5.Sum([]byte("good")), sha256.Sum256(large))
+
+	job := f.runCopy(1, "--max-cost", "1", "--checksums", f.writeList(list), "--exclude", "excluded", "--publish-last", "CopyComplete.txt")
+	require.Equal(t, map[string]string{
+		"good": "copied", "large-good": "copied", "unlisted": "copied", "CopyComplete.txt": "pending",
+		"bad": "failed", "large-bad": "failed", "unchanged": "failed", "missing": "failed",
+	}, f.getStatuses(job, 1))
+	f.requirePublishedFiles("good", "large-good", "unlisted", "unchanged")
+	require.False(t, query[verification](f, 1, "verify", f.destinations[0]).Complete)
+	require.Equal(t, 1, f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--format", "b3sum").ExitCode)
+}
+
+func TestSentinelIsPublishedLastAndAnotherSelectionDoesNotAttach(t *testing.T) {
+	f := newFixture(t)
+	f.generateSource(8*units.MB, 100)
+	f.writeSourceKeys("z/CopyComplete.txt")
+	query[driver.Status](f, 0, "cluster", "up", "--detach")
+	require.Zero(t, f.cli.RunCommand(f.ctx, "cluster", "link", sourceRegion, "*", "--rate-factor", "0.01").ExitCode)
+	flags := []string{"--max-cost", "1", "--publish-last", "CopyComplete.txt"}
+	first := f.runCopy(0, append(flags, "--detach")...)
+
+	conflict := f.cli.RunCommand(f.ctx, f.buildCopyArguments(append(flags, "--files-from", f.writeList("a\n"))...)...)
+	require.Equal(t, 1, conflict.ExitCode)
+	require.Contains(t, conflict.Stderr, first.ID+" has the same locations but a different --files-from")
+	require.Equal(t, first.ID, f.runCopy(0, append(flags, "--detach")...).ID)
+
+	require.Zero(t, f.cli.RunCommand(f.ctx, "cluster", "link", "*", "*", "--heal").ExitCode)
+	f.requireDone(query[driver.Job](f, 0, "job", "wait", first.ID))
+	getChangeTime := func(path string) int64 {
+		var status unix.Stat_t
+		require.NoError(t, unix.Stat(path, &status))
+		return status.Ctim.Nano()
+	}
+	others, err := filepath.Glob(filepath.Join(f.destinations[1], "lane*/*/*"))
+	require.NoError(t, err)
+	require.Len(t, others, 100)
+	for _, path := range others {
+		require.LessOrEqual(t, getChangeTime(path), getChangeTime(filepath.Join(f.destinations[0], "z/CopyComplete.txt")))
+	}
+}
