@@ -23,6 +23,7 @@ func newClusterCommand(options *globalOptions) *cobra.Command {
 			Use: "status", Short: "List the cluster's processes", Args: cobra.NoArgs,
 			RunE: options.bindCluster(options.printClusterStatus),
 		},
+		newClusterPageCommand(options),
 		newClusterInvoiceCommand(options),
 		newClusterLinkCommand(options),
 		&cobra.Command{
@@ -82,7 +83,8 @@ func newClusterNodeCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "node ID", Short: "Run one process of the local cluster", Args: cobra.ExactArgs(1), Hidden: true}
 	bootstrap := command.Flags().Bool("bootstrap", false, "permit the creation of empty coordinator state")
 	command.RunE = options.bindCluster(func(command *cobra.Command, local cluster.Cluster) error {
-		return local.RunNode(command.Context(), command.Flags().Arg(0), *bootstrap, newLogger(command))
+		id := command.Flags().Arg(0)
+		return local.RunNode(command.Context(), id, *bootstrap, newLogger(command).With("node", id))
 	})
 	return command
 }

@@ -163,6 +163,7 @@ func (c Cluster) createCredentials() error {
 	}
 	return errors.Join(
 		renameio.WriteFile(c.joinPath("authority.pem"), authority.PEM(), 0o600),
+		renameio.WriteFile(c.joinPath("ca.pem"), authority.CertificatePEM(), 0o644),
 		renameio.WriteFile(c.joinPath("client.pem"), credentials.PEM(), 0o600),
 	)
 }

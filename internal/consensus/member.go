@@ -102,6 +102,12 @@ func (m *Member) ConfirmLeadership(ctx context.Context) error {
 	return term.CommitWrites(ctx, nil)
 }
 
+// IsFollower reports whether this member has caught up, votes, and knows another member to be the leader.
+func (m *Member) IsFollower() bool {
+	replica := m.replica.Load()
+	return replica != nil && replica.isVoter() && replica.hasLeader() && !replica.isLeader()
+}
+
 func (m *Member) runTerms(ctx context.Context, replica *replica, lead func(context.Context, Term) error) error {
 	// A group that has just been restarted from one log has one voter, and must not commit on one disk.
 	majority := (len(m.config.Peers)+1)/2 + 1

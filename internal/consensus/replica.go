@@ -89,7 +89,7 @@ func (m *Member) buildEtcdConfig(directory string, memberIDs ...string) *embed.C
 	config.MaxTxnOps, config.MaxRequestBytes = 1<<20, 64<<20
 	config.QuotaBackendBytes = 8 << 30
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "30s"
-	config.LogLevel = "error"
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(m.config.Logger))
 	return config
 }
 

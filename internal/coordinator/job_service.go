@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -117,18 +116,12 @@ func (l *leader) waitForStatus(ctx context.Context, timeout time.Duration, isRea
 
 // ListJobs returns all retained jobs in submit order.
 func (c *Coordinator) ListJobs(ctx context.Context, _ *connect.Request[hopcopyv1.ListJobsRequest]) (*connect.Response[hopcopyv1.ListJobsResponse], error) {
-	l, err := c.getLeader()
-	if err != nil {
-		return nil, err
-	}
-	err = l.waitForStatus(ctx, 0, func(bool) bool {
-		return !slices.ContainsFunc(l.status.listSnapshots(), func(snapshot machine.Snapshot) bool { return snapshot.IsProvisional })
-	})
+	snapshots, err := c.ListSnapshots(ctx)
 	if err != nil {
 		return nil, err
 	}
 	response := &hopcopyv1.ListJobsResponse{}
-	for _, snapshot := range l.status.listSnapshots() {
+	for _, snapshot := range snapshots {
 		response.Jobs = append(response.Jobs, snapshot.Job)
 	}
 	return connect.NewResponse(response), nil
@@ -140,16 +133,21 @@ func (c *Coordinator) GetCluster(context.Context, *connect.Request[hopcopyv1.Get
 	if err != nil {
 		return nil, err
 	}
-	cluster := &hopcopyv1.Cluster{}
+	cluster := &hopcopyv1.Cluster{Nodes: c.listCoordinatorNodes()}
+	for _, snapshot := range l.status.listSnapshots() {
+		cluster.Nodes = append(cluster.Nodes, snapshot.Nodes...)
+	}
+	return connect.NewResponse(cluster), nil
+}
+
+func (c *Coordinator) listCoordinatorNodes() []*hopcopyv1.Node {
+	var nodes []*hopcopyv1.Node
 	for _, peer := range c.config.Coordinators {
 		node := &hopcopyv1.Node{Id: peer.Id, Role: "coordinator", Region: peer.Region, Address: peer.Address, Leader: peer.Id == c.config.ID}
 		if node.Leader {
 			node.Pid = int32(os.Getpid())
 		}
-		cluster.Nodes = append(cluster.Nodes, node)
+		nodes = append(nodes, node)
 	}
-	for _, snapshot := range l.status.listSnapshots() {
-		cluster.Nodes = append(cluster.Nodes, snapshot.Nodes...)
-	}
-	return connect.NewResponse(cluster), nil
+	return nodes
 }

@@ -3,6 +3,7 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,17 +11,13 @@ import (
 	"net/http"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
 	"github.com/hopcopy/hopcopy/internal/consensus"
 	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/transport"
 )
-
-const maxRequestBytes = 16 << 20
 
 // Config configures a coordinator process.
 type Config struct {
@@ -40,17 +37,26 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	readToken, err := config.Coordinator.Authority.DeriveReadToken()
+	if err != nil {
+		return err
+	}
+	peers := buildPeers(config, credentials)
 	member := consensus.NewMember(consensus.Config{
 		ID:        config.Coordinator.ID,
 		Directory: config.DataDirectory,
-		Peers:     buildPeers(config, credentials),
+		Peers:     peers,
 		Bootstrap: config.Bootstrap,
 		Logger:    config.Coordinator.Logger,
 	})
 	service := coordinator.New(config.Coordinator)
+	// Browsers, scrapers and health checks have no certificate.
+	tlsConfig := credentials.ServerConfig(pki.HasRole(pki.RoleClient, pki.RoleGateway, pki.RoleCoordinator, roleAnonymous))
+	tlsConfig.ClientAuth = tls.VerifyClientCertIfGiven
 	httpServer := &http.Server{
-		Handler:           buildHandler(service, member),
-		TLSConfig:         credentials.ServerConfig(pki.HasRole(pki.RoleClient, pki.RoleGateway, pki.RoleCoordinator)),
+		Handler:           buildHandler(service, member, peers, readToken),
+		TLSConfig:         tlsConfig,
+		IdleTimeout:       5 * time.Minute,
 		ReadHeaderTimeout: 10 * time.Second,
 		ErrorLog:          slog.NewLogLogger(config.Coordinator.Logger.Handler(), slog.LevelDebug),
 	}
@@ -93,15 +99,4 @@ func buildPeers(config Config, credentials *pki.Credentials) map[string]consensu
 		peers[peer.GetId()] = consensus.Peer{Address: peer.GetAddress(), Transport: peerTransport}
 	}
 	return peers
-}
-
-func buildHandler(service *coordinator.Coordinator, member *consensus.Member) http.Handler {
-	mux := http.NewServeMux()
-	limit := connect.WithReadMaxBytes(maxRequestBytes)
-	path, handler := hopcopyv1connect.NewJobServiceHandler(service, limit)
-	mux.Handle(path, requireRole(pki.RoleClient, requireLeadership(member, handler)))
-	path, handler = hopcopyv1connect.NewControlServiceHandler(service, limit)
-	mux.Handle(path, requireRole(pki.RoleGateway, handler))
-	mux.Handle(consensus.HandlerPath+"/", requireRole(pki.RoleCoordinator, member.Handler()))
-	return mux
 }

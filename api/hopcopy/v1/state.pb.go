@@ -320,7 +320,8 @@ type JobRecord struct {
 	// What a paused or refused job needs beyond its settled spend.
 	RequiredFunds int64 `protobuf:"varint,20,opt,name=required_funds,json=requiredFunds,proto3" json:"required_funds,omitempty"`
 	// Why the plan in force must be replaced. Empty if it is usable.
-	PlanInvalidation string `protobuf:"bytes,21,opt,name=plan_invalidation,json=planInvalidation,proto3" json:"plan_invalidation,omitempty"`
+	PlanInvalidation string           `protobuf:"bytes,21,opt,name=plan_invalidation,json=planInvalidation,proto3" json:"plan_invalidation,omitempty"`
+	History          []*HistorySample `protobuf:"bytes,22,rep,name=history,proto3" json:"history,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -500,6 +501,13 @@ func (x *JobRecord) GetPlanInvalidation() string {
 		return x.PlanInvalidation
 	}
 	return ""
+}
+
+func (x *JobRecord) GetHistory() []*HistorySample {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 // PlanBasis holds the figures from which the cost of the plan in force is projected.
@@ -1366,7 +1374,7 @@ var File_hopcopy_v1_state_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"\x16hopcopy/v1/state.proto\x12\n" +
-	"hopcopy.v1\x1a\x18hopcopy/v1/control.proto\x1a\x14hopcopy/v1/job.proto\"\xb2\x02\n" +
+	"hopcopy.v1\x1a\x18hopcopy/v1/control.proto\x1a\x14hopcopy/v1/job.proto\x1a\x18hopcopy/v1/monitor.proto\"\xb2\x02\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x03job\x18\x02 \x01(\v2\x15.hopcopy.v1.JobRecordH\x00R\x03job\x128\n" +
@@ -1374,7 +1382,7 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\agateway\x18\x04 \x01(\v2\x19.hopcopy.v1.GatewayRecordH\x00R\agateway\x125\n" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04markB\x06\n" +
-	"\x04kind\"\x86\a\n" +
+	"\x04kind\"\xbb\a\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -1402,7 +1410,8 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"plan_basis\x18\x12 \x01(\v2\x15.hopcopy.v1.PlanBasisR\tplanBasis\x12?\n" +
 	"\x0elink_overrides\x18\x13 \x03(\v2\x18.hopcopy.v1.LinkOverrideR\rlinkOverrides\x12%\n" +
 	"\x0erequired_funds\x18\x14 \x01(\x03R\rrequiredFunds\x12+\n" +
-	"\x11plan_invalidation\x18\x15 \x01(\tR\x10planInvalidation\"\x85\x02\n" +
+	"\x11plan_invalidation\x18\x15 \x01(\tR\x10planInvalidation\x123\n" +
+	"\ahistory\x18\x16 \x03(\v2\x19.hopcopy.v1.HistorySampleR\ahistory\"\x85\x02\n" +
 	"\tPlanBasis\x12\x1b\n" +
 	"\tbyte_cost\x18\x01 \x01(\x01R\bbyteCost\x12,\n" +
 	"\x12cheapest_byte_cost\x18\x02 \x01(\x01R\x10cheapestByteCost\x12\x18\n" +
@@ -1531,13 +1540,14 @@ var file_hopcopy_v1_state_proto_goTypes = []any{
 	(JobState)(0),             // 15: hopcopy.v1.JobState
 	(*Pass)(nil),              // 16: hopcopy.v1.Pass
 	(*Peer)(nil),              // 17: hopcopy.v1.Peer
-	(*Link)(nil),              // 18: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 19: hopcopy.v1.ListCheckpoint
-	(*Volume)(nil),            // 20: hopcopy.v1.Volume
-	(*Task)(nil),              // 21: hopcopy.v1.Task
-	(*Report)(nil),            // 22: hopcopy.v1.Report
-	(*Grant)(nil),             // 23: hopcopy.v1.Grant
-	(*Segment)(nil),           // 24: hopcopy.v1.Segment
+	(*HistorySample)(nil),     // 18: hopcopy.v1.HistorySample
+	(*Link)(nil),              // 19: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 20: hopcopy.v1.ListCheckpoint
+	(*Volume)(nil),            // 21: hopcopy.v1.Volume
+	(*Task)(nil),              // 22: hopcopy.v1.Task
+	(*Report)(nil),            // 23: hopcopy.v1.Report
+	(*Grant)(nil),             // 24: hopcopy.v1.Grant
+	(*Segment)(nil),           // 25: hopcopy.v1.Segment
 }
 var file_hopcopy_v1_state_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
@@ -1552,30 +1562,31 @@ var file_hopcopy_v1_state_proto_depIdxs = []int32{
 	17, // 9: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
 	4,  // 10: hopcopy.v1.JobRecord.plan_basis:type_name -> hopcopy.v1.PlanBasis
 	6,  // 11: hopcopy.v1.JobRecord.link_overrides:type_name -> hopcopy.v1.LinkOverride
-	5,  // 12: hopcopy.v1.PlanBasis.link_rates:type_name -> hopcopy.v1.LinkRate
-	18, // 13: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	18, // 14: hopcopy.v1.LinkOverride.link:type_name -> hopcopy.v1.Link
-	8,  // 15: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
-	19, // 16: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	20, // 17: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
-	9,  // 18: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	20, // 19: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	20, // 20: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	20, // 21: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	17, // 22: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	1,  // 23: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	11, // 24: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	21, // 25: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	22, // 26: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	23, // 27: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	24, // 28: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	14, // 29: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	15, // 30: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	18, // 12: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	5,  // 13: hopcopy.v1.PlanBasis.link_rates:type_name -> hopcopy.v1.LinkRate
+	19, // 14: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	19, // 15: hopcopy.v1.LinkOverride.link:type_name -> hopcopy.v1.Link
+	8,  // 16: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
+	20, // 17: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	21, // 18: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	9,  // 19: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
+	21, // 20: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	21, // 21: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	21, // 22: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	17, // 23: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	1,  // 24: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	11, // 25: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	22, // 26: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	23, // 27: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	24, // 28: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	25, // 29: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	14, // 30: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	15, // 31: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_state_proto_init() }
@@ -1585,6 +1596,7 @@ func file_hopcopy_v1_state_proto_init() {
 	}
 	file_hopcopy_v1_control_proto_init()
 	file_hopcopy_v1_job_proto_init()
+	file_hopcopy_v1_monitor_proto_init()
 	file_hopcopy_v1_state_proto_msgTypes[0].OneofWrappers = []any{
 		(*Record_Job)(nil),
 		(*Record_Progress)(nil),

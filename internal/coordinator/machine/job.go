@@ -54,6 +54,7 @@ type job struct {
 	links      linkState
 	topology   topologyState
 	storage    storageState
+	activity   activityState
 
 	needsReconcile bool
 	phaseStart     time.Time

@@ -43,8 +43,9 @@ type LeaseExtension struct {
 
 // Snapshot is the committed status of a job and its gateways.
 type Snapshot struct {
-	Job   *hopcopyv1.Job
-	Nodes []*hopcopyv1.Node
+	Job      *hopcopyv1.Job
+	Nodes    []*hopcopyv1.Node
+	Activity *hopcopyv1.JobActivity
 	// IsProvisional is set after a leader change, until the job's gateways have confirmed that no commit was lost.
 	// Job may then show less spend than clients have already seen.
 	IsProvisional bool

@@ -113,6 +113,14 @@ func (j *job) emitWrites() {
 	if !storage.isUrgent && !storage.needsSnapshot {
 		return
 	}
+	if storage.needsSnapshot {
+		storage.lastSnapshot, storage.isProvisional = m.now, isProvisional
+		view := j.buildView()
+		if !isProvisional {
+			j.sampleActivity(view)
+		}
+		m.output.Snapshots = append(m.output.Snapshots, Snapshot{Job: view, Nodes: j.listNodes(), Activity: j.buildActivity(), IsProvisional: isProvisional})
+	}
 	if storage.isRecordDirty {
 		m.putRecord(j.formatKey("1-job"), &hopcopyv1.Record{Kind: &hopcopyv1.Record_Job{Job: j.record}})
 	}
@@ -132,10 +140,6 @@ func (j *job) emitWrites() {
 			g.isDirty = false
 			m.putRecord(g.formatKey(), &hopcopyv1.Record{Kind: &hopcopyv1.Record_Gateway{Gateway: g.record}})
 		}
-	}
-	if storage.needsSnapshot {
-		storage.lastSnapshot, storage.isProvisional = m.now, isProvisional
-		m.output.Snapshots = append(m.output.Snapshots, Snapshot{Job: j.buildView(), Nodes: j.listNodes(), IsProvisional: isProvisional})
 	}
 	storage.isUrgent, storage.isRecordDirty, storage.needsSnapshot = false, false, false
 }

@@ -1,0 +1,31 @@
+package cluster
+
+import (
+	"fmt"
+
+	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/web"
+)
+
+// LocatePage returns the endpoint of the running coordinators' status page.
+func (c Cluster) LocatePage() (endpoint web.Endpoint, err error) {
+	current, err := c.readSettings()
+	if err != nil {
+		return endpoint, err
+	}
+	for _, id := range current.listCoordinatorIDs() {
+		if c.isLockHeld(id) {
+			endpoint.Addresses = append(endpoint.Addresses, current.Addresses[id])
+		}
+	}
+	if len(endpoint.Addresses) == 0 {
+		return endpoint, fmt.Errorf("no coordinator is running in %s; start one with 'hopcopy cluster up'", c.Directory)
+	}
+	authority, err := parseFile(c.joinPath("authority.pem"), pki.ParseAuthority)
+	if err != nil {
+		return endpoint, err
+	}
+	endpoint.CACertificatePEM = authority.CertificatePEM()
+	endpoint.ReadToken, err = authority.DeriveReadToken()
+	return endpoint, err
+}

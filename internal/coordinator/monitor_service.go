@@ -1,0 +1,67 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+)
+
+// IsLeader reports whether the coordinator has loaded its state and is running a term.
+func (c *Coordinator) IsLeader() bool { return c.leader.Load() != nil }
+
+// ListSnapshots returns the committed status of all retained jobs in submit order, once none is provisional.
+// The caller must not modify it.
+func (c *Coordinator) ListSnapshots(ctx context.Context) ([]machine.Snapshot, error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	var snapshots []machine.Snapshot
+	err = l.waitForStatus(ctx, 0, func(bool) bool {
+		snapshots = l.status.listSnapshots()
+		return !slices.ContainsFunc(snapshots, func(snapshot machine.Snapshot) bool { return snapshot.IsProvisional })
+	})
+	if err != nil {
+		return nil, err
+	}
+	return snapshots, nil
+}
+
+// GetOverview returns a summary of all jobs, and the full status and measurements of one.
+func (c *Coordinator) GetOverview(
+	ctx context.Context, request *connect.Request[hopcopyv1.GetOverviewRequest],
+) (*connect.Response[hopcopyv1.Overview], error) {
+	snapshots, err := c.ListSnapshots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	selected := selectSnapshot(snapshots, request.Msg.JobId)
+	overview := &hopcopyv1.Overview{Nodes: append(c.listCoordinatorNodes(), selected.Nodes...), Job: selected.Job, Activity: selected.Activity}
+	for _, snapshot := range snapshots {
+		overview.Jobs = append(overview.Jobs, summarizeJob(snapshot.Job))
+	}
+	return connect.NewResponse(overview), nil
+}
+
+// selectSnapshot returns the job with jobID. For an empty jobID it returns the newest job, preferring active ones.
+func selectSnapshot(snapshots []machine.Snapshot, jobID string) (selected machine.Snapshot) {
+	for _, snapshot := range snapshots {
+		if snapshot.Job.Id == jobID || jobID == "" && (snapshot.Job.State.IsActive() || !selected.Job.GetState().IsActive()) {
+			selected = snapshot
+		}
+	}
+	return selected
+}
+
+func summarizeJob(job *hopcopyv1.Job) *hopcopyv1.Job {
+	return &hopcopyv1.Job{
+		Id: job.Id, State: job.State, SubmitTime: job.SubmitTime, ElapsedSeconds: job.ElapsedSeconds,
+		Spec:               &hopcopyv1.JobSpec{Source: job.Spec.Source, Destinations: job.Spec.Destinations, DryRun: job.Spec.DryRun},
+		MaxCostNanodollars: job.MaxCostNanodollars, SpentNanodollars: job.SpentNanodollars,
+		ObjectsTotal: job.ObjectsTotal, ObjectsFailed: job.ObjectsFailed, BytesTotal: job.BytesTotal, Destinations: job.Destinations,
+	}
+}
