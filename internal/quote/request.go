@@ -21,6 +21,8 @@ const (
 	// LoopbackPacketOverhead is the Request.PacketOverhead of a local cluster.
 	LoopbackPacketOverhead = 0.003
 
+	// retransmissionHold is what a gateway's meter holds back for unacknowledged bytes while it sends the last chunks.
+	retransmissionHold = 256 * units.KiB
 	// startupTime passes between the boot of a VM and its first chunk, and startupTraffic pays for its handshakes.
 	startupTime             = time.Second
 	startupTraffic          = 128 * units.KiB
@@ -141,7 +143,7 @@ func (r *Request) buildProblem() *planner.Problem {
 		problem.Reserve = planner.Reserve{
 			EgressFraction: r.PacketOverhead,
 			Lease:          cmp.Or(r.Lease, DefaultLease),
-			Allowance:      controlPrice.ComputeCost(ControlAllowance),
+			Allowance:      controlPrice.ComputeCost(ControlAllowance + retransmissionHold),
 			ControlPrice:   units.USDPerHour(controlPrice.ComputeCost(controlTrafficPerSecond * 3600).USD()),
 			StartupTime:    startupTime,
 			StartupCost:    controlPrice.ComputeCost(startupTraffic),
