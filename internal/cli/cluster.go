@@ -21,14 +21,16 @@ func newClusterCommand(options *globalOptions) *cobra.Command {
 		newClusterUpCommand(options),
 		&cobra.Command{
 			Use: "status", Short: "List the cluster's processes", Args: cobra.NoArgs,
-			RunE: options.bindCluster(options.printClusterStatus),
+			Example: "  hopcopy cluster status --json",
+			RunE:    options.bindCluster(options.printClusterStatus),
 		},
 		newClusterPageCommand(options),
 		newClusterInvoiceCommand(options),
 		newClusterLinkCommand(options),
 		&cobra.Command{
 			Use: "down", Short: "Release all VMs and stop the cluster; unfinished jobs continue at the next start", Args: cobra.NoArgs,
-			RunE: options.bindCluster(func(_ *cobra.Command, local cluster.Cluster) error { return local.Stop() }),
+			Example: "  hopcopy cluster down --state-dir ./cluster",
+			RunE:    options.bindCluster(func(_ *cobra.Command, local cluster.Cluster) error { return local.Stop() }),
 		},
 		newClusterNodeCommand(options),
 	)

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	_ "github.com/hopcopy/hopcopy/internal/rapidseed"
 	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 )

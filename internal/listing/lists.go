@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -16,7 +17,7 @@ var errFileListEnded = errors.New("the file list has no more keys")
 
 // selectEntries streams the source's entries that the job's lists and globs select, in key order.
 // The checksum list is joined first, so that a missing key fails only if it is selected.
-func (c *Config) selectEntries(ctx context.Context, emit func(manifest.Entry) error) error {
+func (c *Config) selectEntries() pipeline.Stream[[]manifest.Entry] {
 	entries := pipeline.Stream[manifest.Entry](c.listSource)
 	if c.ChecksumList != nil {
 		entries = c.joinList(entries, c.ChecksumList, false)
@@ -24,14 +25,12 @@ func (c *Config) selectEntries(ctx context.Context, emit func(manifest.Entry) er
 	if c.FileList != nil {
 		entries = c.joinList(entries, c.FileList, true)
 	}
-	if c.Include == nil {
-		return entries(ctx, emit)
-	}
-	return entries(ctx, func(entry manifest.Entry) error {
-		if !c.Include(entry.Key, isFailedDirectory(&entry)) {
-			return nil
-		}
-		return emit(entry)
+	batches := pipeline.Batch(entries, batchEntryCount, batchTextBytes, func(e manifest.Entry) int { return e.CountTextBytes() })
+	// A glob takes microseconds per key, which is longer than listing it, so batches are filtered concurrently.
+	return pipeline.Map(batches, listWindow, func(_ context.Context, batch []manifest.Entry) ([]manifest.Entry, error) {
+		return slices.DeleteFunc(batch, func(entry manifest.Entry) bool {
+			return c.Include != nil && !c.Include(entry.Key, isFailedDirectory(&entry))
+		}), nil
 	})
 }
 

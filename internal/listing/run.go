@@ -70,12 +70,12 @@ type matchedBatch struct {
 // Run lists the source from the checkpoint on, compares it with the destinations and writes the segments.
 // It returns nil only after it has emitted the batch that covers the source's last key.
 func Run(ctx context.Context, config Config) error {
-	batches := pipeline.Batch(config.selectEntries, batchEntryCount, batchTextBytes, func(e manifest.Entry) int { return e.CountTextBytes() })
+	batches := config.selectEntries()
 	reconciler := NewReconciler(config.Source, config.Destinations, config.Layout)
 	if config.ChecksumList != nil {
 		batches = reconciler.hasher.checkBatches(batches)
 	}
-	matched := config.matchInventories(pipeline.Prefetch(batches, listWindow))
+	matched := config.matchInventories(batches)
 	reconciled := pipeline.Map(matched, inspectWindow, func(ctx context.Context, batch matchedBatch) ([]manifest.Entry, error) {
 		if len(batch.undecidedMasks) == 0 {
 			return batch.entries, nil

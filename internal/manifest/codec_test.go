@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hopcopy/hopcopy/internal/checksum"
+	_ "github.com/hopcopy/hopcopy/internal/rapidseed"
 	"github.com/hopcopy/hopcopy/internal/recordfile"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"

@@ -1,0 +1,181 @@
+// Command weekly measures reruns of a copy to two destinations: the time of an unchanged rerun, alternately with
+// "rclone copy", and the bill after 1% of the files change. It checks every byte at the end.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hopcopy/hopcopy/internal/dataset"
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+const changedFraction = 0.01
+
+var (
+	binaryPath  = flag.String("binary", "", "hopcopy binary (default: build it)")
+	rclonePath  = flag.String("rclone", "rclone", "rclone binary")
+	objectCount = flag.Int("objects", 1_000_000, "number of files")
+	sizeText    = flag.String("size", "4GB", "size of the dataset, in files of equal size")
+	scale       = flag.String("scale", "0.05", "factor for the profile's rates and hourly prices")
+	runCount    = flag.Int("runs", 3, "number of unchanged reruns of each tool")
+	seed        = flag.Uint64("seed", rand.Uint64(), "seed of the dataset and of the changes")
+
+	// regions starts with the source.
+	regions = []string{"aws:us-east-1", "gcp:europe-west1", "azure:koreacentral"}
+)
+
+type benchmark struct {
+	cli driver.CLI
+	// directories is indexed like regions.
+	directories []string
+}
+
+func main() {
+	flag.Parse()
+	if err := runBenchmark(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runBenchmark() error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root, err := os.MkdirTemp("", "hopcopy-bench-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(root)
+	b, err := prepareBenchmark(root)
+	if err != nil {
+		return err
+	}
+	firstUSD, _, err := b.runCopy(ctx, "first copy", *objectCount)
+	if err != nil {
+		return err
+	}
+	speedups, err := b.compareReruns(ctx)
+	if err != nil {
+		return err
+	}
+	changedCount, err := changeFiles(b.directories[0])
+	if err != nil {
+		return err
+	}
+	secondUSD, _, err := b.runCopy(ctx, "1% changed", changedCount)
+	for _, destination := range b.directories[1:] {
+		err = errors.Join(err, dataset.CompareTrees(b.directories[0], destination))
+	}
+	if err == nil {
+		fmt.Printf("seed %d, every byte checked: the second bill is %.2f%% of the first; unchanged reruns are %.2f times as fast as rclone\n",
+			*seed, 100*secondUSD/firstUSD, speedups)
+	}
+	return err
+}
+
+func prepareBenchmark(root string) (*benchmark, error) {
+	size, sizeErr := units.ParseBytes(*sizeText)
+	_, err := exec.LookPath(*rclonePath)
+	if err := errors.Join(sizeErr, err); err != nil {
+		return nil, err
+	}
+	b := &benchmark{cli: driver.CLI{Binary: *binaryPath, StateDirectory: filepath.Join(root, "state"), Flags: []string{"--scale", *scale}}}
+	if b.cli.Binary == "" {
+		if b.cli.Binary, err = driver.BuildBinary(root); err != nil {
+			return nil, err
+		}
+	}
+	for index := range regions {
+		b.directories = append(b.directories, filepath.Join(root, fmt.Sprint("store", index)))
+	}
+	spec := dataset.Spec{Seed: *seed, TotalBytes: size, ObjectCount: *objectCount, Content: dataset.ContentBinary, Uniform: true}
+	defer syscall.Sync()
+	return b, dataset.Generate(b.directories[0], spec)
+}
+
+// runCopy returns the emulator's invoice, and the wall time including the cluster's start and stop.
+func (b *benchmark) runCopy(ctx context.Context, label string, expectedSentCount int) (invoiceUSD float64, elapsed time.Duration, err error) {
+	arguments := []string{"cp", "--max-cost", "1000"}
+	for index, region := range regions {
+		arguments = append(arguments, region+"="+b.directories[index])
+	}
+	startTime := time.Now()
+	job, err := driver.Query[driver.Job](ctx, b.cli, arguments...)
+	if elapsed = time.Since(startTime); err != nil {
+		return 0, 0, err
+	}
+	if slices.ContainsFunc(job.Destinations, func(d driver.Destination) bool { return d.ObjectsNeeded != int64(expectedSentCount) }) {
+		return 0, 0, fmt.Errorf("%s: destinations are %+v, expected each to need %d objects", label, job.Destinations, expectedSentCount)
+	}
+	invoice, err := driver.Query[driver.Invoice](ctx, b.cli, "cluster", "invoice", "--job", job.ID)
+	fmt.Printf("hopcopy, %s: %.2f s (job %.2f s); invoice $%.4f, of which egress $%.4f for %v and VMs $%.4f\n",
+		label, elapsed.Seconds(), job.ElapsedSeconds, invoice.TotalUSD, invoice.EgressUSD, units.Bytes(invoice.SumBytes()), invoice.VMUSD)
+	return invoice.TotalUSD, elapsed, err
+}
+
+// compareReruns returns rclone's time divided by hopcopy's, for each pair of runs.
+func (b *benchmark) compareReruns(ctx context.Context) (speedups []float64, err error) {
+	for range *runCount {
+		startTime := time.Now()
+		if err := b.runRclone(ctx); err != nil {
+			return nil, fmt.Errorf("rclone: %w", err)
+		}
+		rcloneElapsed := time.Since(startTime)
+		fmt.Printf("rclone, unchanged: %.2f s\n", rcloneElapsed.Seconds())
+		_, elapsed, err := b.runCopy(ctx, "unchanged", 0)
+		if err != nil {
+			return nil, err
+		}
+		speedups = append(speedups, rcloneElapsed.Seconds()/elapsed.Seconds())
+	}
+	return speedups, nil
+}
+
+// runRclone copies to both destinations concurrently and without a network. It passes on the benchmark's arguments.
+func (b *benchmark) runRclone(ctx context.Context) error {
+	var group errgroup.Group
+	for _, destination := range b.directories[1:] {
+		command := exec.CommandContext(ctx, *rclonePath, append([]string{"copy", "--config", "", b.directories[0], destination}, flag.Args()...)...)
+		command.Stderr = os.Stderr
+		group.Go(command.Run)
+	}
+	return group.Wait()
+}
+
+// changeFiles edits a random changedFraction of the files, and keeps their sizes and modification times.
+func changeFiles(root string) (int, error) {
+	paths, err := filepath.Glob(filepath.Join(root, "*/*/*"))
+	if err != nil {
+		return 0, err
+	}
+	indexes := rand.New(rand.NewPCG(*seed, 1)).Perm(len(paths))[:int(changedFraction*float64(len(paths)))]
+	for _, index := range indexes {
+		path := paths[index]
+		info, statErr := os.Stat(path)
+		content, readErr := os.ReadFile(path)
+		if err := errors.Join(statErr, readErr); err != nil {
+			return 0, err
+		}
+		for offset := range content {
+			content[offset]++
+		}
+		if err := errors.Join(os.WriteFile(path, content, 0), os.Chtimes(path, time.Time{}, info.ModTime())); err != nil {
+			return 0, err
+		}
+	}
+	return len(indexes), nil
+}

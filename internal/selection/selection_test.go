@@ -1,0 +1,80 @@
+package selection
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+// compileRules takes space-separated globs, each prefixed with "+" to include or "-" to exclude.
+func compileRules(t testing.TB, rules string) *Matcher {
+	selection := &hopcopyv1.Selection{}
+	for rule := range strings.FieldsSeq(rules) {
+		selection.Rules = append(selection.Rules, &hopcopyv1.FilterRule{Glob: rule[1:], Exclude: rule[0] == '-'})
+	}
+	matcher, err := Compile(selection)
+	require.NoError(t, err)
+	return matcher
+}
+
+func TestFirstMatchingRuleSelectsAKey(t *testing.T) {
+	for _, test := range []struct{ rules, included, excluded string }{
+		{"", "a b/c d/", ""},
+		{"+*.bam", "a.bam x/y/.bam \xff\x1b.bam", "a.bam.bai a.bam/x axbam"},
+		{"+/*.bam", "a.bam", "x/a.bam"},
+		{"+./a/**", "a/ a/b a/b/c", "a x/a/b ab"},
+		{"+a/**/z", "a/z a/b/c/z x/a/z", "a/bz xa/z"},
+		{"+/a/**.gz", "a/b.gz a/b/c.gz", "b.gz"},
+		{"+?.{bam,cra[im]}", "é.bam a.crai", "ab.bam a.crax"},
+		{"+a[!-0-9]b +[[:upper:]]", "axb Q", "a-b a5b a/b"},
+		{`+\*(1)+$`, "*(1)+$", "a(1)+$"},
+		{"-tmp", "tmpx a/xtmp/b", "tmp tmp/ a/tmp/b/c"},
+		{"-.git/", ".git git/a", ".git/ a/.git/b"},
+		{"+keep.tmp -*.tmp", "keep.tmp a", "b.tmp"},
+		{"-tmp/ +*.bam", "a.bam", "tmp/a.bam b"},
+		{"+*/ +*.bam -*", "a/b.bam empty/", "a/c c"},
+	} {
+		matcher := compileRules(t, test.rules)
+		for key := range strings.FieldsSeq(test.included) {
+			assert.True(t, matcher.IsIncluded(key, false), "rules %q, key %q", test.rules, key)
+		}
+		for key := range strings.FieldsSeq(test.excluded) {
+			assert.False(t, matcher.IsIncluded(key, false), "rules %q, key %q", test.rules, key)
+		}
+	}
+}
+
+func TestUnreadableDirectoryMattersOnlyIfItCouldHoldASelectedKey(t *testing.T) {
+	for rules, expected := range map[string]bool{
+		"": true, "-*.tmp": true, "+*.bam": true, "+*.bam -*": true, "+/a/secret/x -secret": true, "+/a/**": true,
+		"-secret": false, "-secret/**": false, "-/a/": false, "+/b/**": false, "-secret/ +*.bam": false,
+	} {
+		assert.Equal(t, expected, compileRules(t, rules).IsIncluded("a/secret/", true), rules)
+	}
+}
+
+func TestInvalidGlobIsRejectedByName(t *testing.T) {
+	for _, pattern := range []string{"", "/", "[a", "{a,b", `a\`, "[z-a]", "[!]", "\xff"} {
+		assert.ErrorContains(t, Validate(&hopcopyv1.Selection{PublishLast: []string{pattern}}), "invalid glob", "%q", pattern)
+	}
+}
+
+func FuzzGlob(f *testing.F) {
+	f.Add("/a/**/[!b]{c,d}?", "a/x/acz")
+	f.Fuzz(func(t *testing.T, pattern, key string) {
+		if compiled, err := compileGlob(pattern, true); err == nil && compiled.MatchString(key) {
+			require.True(t, compiled.MatchString(key+"/child"))
+		}
+	})
+}
+
+func BenchmarkIsIncluded(b *testing.B) {
+	matcher := compileRules(b, "-tmp/ +*.{bam,bai}")
+	for b.Loop() {
+		matcher.IsIncluded("runs/run42/sample-00017/lane-3/tile-008812.bcl.gz", false)
+	}
+}
