@@ -322,8 +322,10 @@ type JobRecord struct {
 	// Why the plan in force must be replaced. Empty if it is usable.
 	PlanInvalidation string           `protobuf:"bytes,21,opt,name=plan_invalidation,json=planInvalidation,proto3" json:"plan_invalidation,omitempty"`
 	History          []*HistorySample `protobuf:"bytes,22,rep,name=history,proto3" json:"history,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cost of the work that lost segments described. It applies until the next listing is sealed.
+	UnlistedCost  int64 `protobuf:"varint,23,opt,name=unlisted_cost,json=unlistedCost,proto3" json:"unlisted_cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -508,6 +510,13 @@ func (x *JobRecord) GetHistory() []*HistorySample {
 		return x.History
 	}
 	return nil
+}
+
+func (x *JobRecord) GetUnlistedCost() int64 {
+	if x != nil {
+		return x.UnlistedCost
+	}
+	return 0
 }
 
 // PlanBasis holds the figures from which the cost of the plan in force is projected.
@@ -1288,11 +1297,13 @@ type Mark struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The job commits no more than this until a mark with a higher sequence is durable.
-	Amount        int64    `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
-	Job           *Job     `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
-	ChunkBytes    int64    `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
-	IsAdmitted    bool     `protobuf:"varint,5,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
-	Outcome       JobState `protobuf:"varint,6,opt,name=outcome,proto3,enum=hopcopy.v1.JobState" json:"outcome,omitempty"`
+	Amount     int64    `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	Job        *Job     `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
+	ChunkBytes int64    `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
+	IsAdmitted bool     `protobuf:"varint,5,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
+	Outcome    JobState `protobuf:"varint,6,opt,name=outcome,proto3,enum=hopcopy.v1.JobState" json:"outcome,omitempty"`
+	// An upper bound on the cost of the cheapest completion.
+	RemainingCost int64 `protobuf:"varint,7,opt,name=remaining_cost,json=remainingCost,proto3" json:"remaining_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1369,6 +1380,13 @@ func (x *Mark) GetOutcome() JobState {
 	return JobState_JOB_STATE_UNSPECIFIED
 }
 
+func (x *Mark) GetRemainingCost() int64 {
+	if x != nil {
+		return x.RemainingCost
+	}
+	return 0
+}
+
 var File_hopcopy_v1_state_proto protoreflect.FileDescriptor
 
 const file_hopcopy_v1_state_proto_rawDesc = "" +
@@ -1382,7 +1400,7 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\agateway\x18\x04 \x01(\v2\x19.hopcopy.v1.GatewayRecordH\x00R\agateway\x125\n" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04markB\x06\n" +
-	"\x04kind\"\xbb\a\n" +
+	"\x04kind\"\xe0\a\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -1411,7 +1429,8 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\x0elink_overrides\x18\x13 \x03(\v2\x18.hopcopy.v1.LinkOverrideR\rlinkOverrides\x12%\n" +
 	"\x0erequired_funds\x18\x14 \x01(\x03R\rrequiredFunds\x12+\n" +
 	"\x11plan_invalidation\x18\x15 \x01(\tR\x10planInvalidation\x123\n" +
-	"\ahistory\x18\x16 \x03(\v2\x19.hopcopy.v1.HistorySampleR\ahistory\"\x85\x02\n" +
+	"\ahistory\x18\x16 \x03(\v2\x19.hopcopy.v1.HistorySampleR\ahistory\x12#\n" +
+	"\runlisted_cost\x18\x17 \x01(\x03R\funlistedCost\"\x85\x02\n" +
 	"\tPlanBasis\x12\x1b\n" +
 	"\tbyte_cost\x18\x01 \x01(\x01R\bbyteCost\x12,\n" +
 	"\x12cheapest_byte_cost\x18\x02 \x01(\x01R\x10cheapestByteCost\x12\x18\n" +
@@ -1482,7 +1501,7 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x13.hopcopy.v1.SegmentR\asegment\x12#\n" +
 	"\rinspect_first\x18\x02 \x01(\bR\finspectFirst\x12-\n" +
 	"\x12delivered_fraction\x18\x03 \x01(\x01R\x11deliveredFraction\x12#\n" +
-	"\rrange_failure\x18\x04 \x01(\tR\frangeFailure\"\xcf\x01\n" +
+	"\rrange_failure\x18\x04 \x01(\tR\frangeFailure\"\xf6\x01\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
@@ -1491,7 +1510,8 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"chunkBytes\x12\x1f\n" +
 	"\vis_admitted\x18\x05 \x01(\bR\n" +
 	"isAdmitted\x12.\n" +
-	"\aoutcome\x18\x06 \x01(\x0e2\x14.hopcopy.v1.JobStateR\aoutcome*\x9d\x01\n" +
+	"\aoutcome\x18\x06 \x01(\x0e2\x14.hopcopy.v1.JobStateR\aoutcome\x12%\n" +
+	"\x0eremaining_cost\x18\a \x01(\x03R\rremainingCost*\x9d\x01\n" +
 	"\bJobPhase\x12\x12\n" +
 	"\x0eJOB_PHASE_IDLE\x10\x00\x12\x12\n" +
 	"\x0eJOB_PHASE_LIST\x10\x01\x12\x13\n" +

@@ -208,8 +208,7 @@ func (j *job) checkStarvation() {
 // refuseListing refuses a job whose cap does not cover its listing. The size of the source is not known,
 // so the required funds cover direct transfers of what has been listed, and as much listing again.
 func (j *job) refuseListing() {
-	price := j.m.config.Profile.HighestPrice(j.getSourceRegion()) * units.USDPerGB(len(j.getSpec().Destinations))
-	transferCost := scaleMoney(price.ComputeCost(j.funds.wireBytes)+j.funds.requestCost, requiredFundsMargin)
+	transferCost := scaleMoney(j.computeMaxRemainingCost(), requiredFundsMargin)
 	j.record.Job.RequiredCostNanodollars = int64(transferCost + 2*(j.ledger.Settled()+j.computeMinimumFunds()))
 	j.end(stateRefused, fmt.Sprintf("the cap of %v does not cover listing the source, so the full cost is not known", j.getCap()))
 }

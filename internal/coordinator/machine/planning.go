@@ -249,7 +249,7 @@ func (j *job) handleRefusal(request *PlanRequest, refusal *quote.RefusalError) {
 		reason = request.cause + ", and " + reason
 	}
 	j.pause(reason)
-	j.record.RequiredFunds = max(j.record.RequiredFunds, int64(refusal.MinCost-request.request.Spent+j.computeMinimumFunds()))
+	j.record.RequiredFunds = max(j.record.RequiredFunds, j.record.UnlistedCost+int64(refusal.MinCost-request.request.Spent+j.computeMinimumFunds()))
 }
 
 // canDeferPause reports whether the job keeps its plan although no new one was found.

@@ -54,7 +54,11 @@ type projectionState struct {
 
 // computeRemainder returns the remainder, given sentBytes of payload that unfinished tasks have already sent.
 func (j *job) computeRemainder(sentBytes int64) remainder {
-	r := remainder{demands: j.segments.listDemands(sentBytes), compressionRatio: j.estimateCompressionRatio()}
+	return j.priceDemands(j.segments.demands.listDemands(sentBytes), j.estimateCompressionRatio())
+}
+
+func (j *job) priceDemands(demands []*hopcopyv1.Demand, compressionRatio float64) remainder {
+	r := remainder{demands: demands, compressionRatio: compressionRatio}
 	for _, demand := range r.demands {
 		payload := units.Bytes(demand.Payload.Bytes)
 		r.payloadBytes += payload
@@ -79,7 +83,23 @@ func (j *job) computeUndelivered() remainder {
 	for _, g := range j.gateways {
 		deliveredBytes += min(g.getOpenDeliveredBytes(), g.openPayloadBytes)
 	}
-	return j.computeRemainder(deliveredBytes)
+	return j.priceDemands(j.segments.maxDemands.listDemands(deliveredBytes), j.estimateCompressionRatio())
+}
+
+// computeMaxQueuedCost returns an upper bound on the cheapest transfer of the unfinished segments.
+// Without a plan, it prices a direct transfer to each destination.
+func (j *job) computeMaxQueuedCost() units.Money {
+	queued := j.priceDemands(j.segments.maxDemands.listDemands(0), j.estimateCompressionRatio())
+	if j.record.PlanBasis != nil {
+		return queued.cheapestRemainingCost
+	}
+	price := j.m.config.Profile.HighestPrice(j.getSourceRegion()) * units.USDPerGB(len(j.getSpec().Destinations))
+	return price.ComputeCost(queued.wireBytes) + queued.requestCost
+}
+
+// computeMaxRemainingCost returns an upper bound on the cost of the cheapest completion.
+func (j *job) computeMaxRemainingCost() units.Money {
+	return j.computeMaxQueuedCost() + units.Money(j.record.UnlistedCost)
 }
 
 func (j *job) getCompressionBound() float64 {

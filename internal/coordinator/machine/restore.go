@@ -125,7 +125,7 @@ func (j *job) rebuildFromMark(mark *hopcopyv1.Mark) {
 	record, view := j.record, proto.CloneOf(mark.Job)
 	view.Bill, view.Events, view.AdmittedPlan = record.Job.Bill, record.Job.Events, record.Job.AdmittedPlan
 	record.Job, record.ChunkBytes, record.IsAdmitted = view, mark.ChunkBytes, mark.IsAdmitted
-	record.Phase, record.Outcome = phaseIdle, view.State
+	record.Phase, record.Outcome, record.UnlistedCost = phaseIdle, view.State, mark.RemainingCost
 	record.RequiredFunds = max(view.RequiredCostNanodollars-view.SpentNanodollars, 0)
 	record.EndUnixNanos = view.SubmitTime.AsTime().Add(units.ConvertSeconds(view.ElapsedSeconds)).UnixNano()
 	j.addEvent("recovered", "the coordinator's state was older than the work store's; %v counts as spent", j.ledger.Settled())

@@ -124,7 +124,7 @@ func (g *gateway) completeTask(task *hopcopyv1.Task, result *hopcopyv1.TaskResul
 
 func (j *job) sealListing(compressionRatioBound float64) {
 	record := j.record
-	record.IsListingSealed, record.CompressionRatioBound = true, 1
+	record.IsListingSealed, record.CompressionRatioBound, record.UnlistedCost = true, 1, 0
 	if compressionRatioBound > 0 && compressionRatioBound < 1 {
 		record.CompressionRatioBound = compressionRatioBound
 	}
@@ -156,7 +156,9 @@ func (j *job) recordStateLoss(task *hopcopyv1.Task, cause string) {
 	j.record.StateLoss = cause
 	j.markRecordChanged()
 	if lease := task.GetSegment(); lease != nil {
+		remainingCost := j.computeMaxRemainingCost()
 		j.segments.finishSegment(j.segments.byIndex[lease.Index], "")
+		j.record.UnlistedCost = int64(remainingCost - j.computeMaxQueuedCost())
 	} else if j.record.Phase == phaseList {
 		j.repeatPass()
 	}

@@ -1,10 +1,6 @@
 package machine
 
 import (
-	"maps"
-	"math"
-	"slices"
-
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -31,8 +27,8 @@ type segmentQueue struct {
 	// ordinaryCount is the number of unfinished segments without publish_last.
 	ordinaryCount int
 	leasedCount   int
-	// demands is what remains to be sent, by destination mask.
-	demands map[uint32]*hopcopyv1.Demand
+	// demands is an optimistic estimate of what remains to be sent, and maxDemands an upper bound.
+	demands, maxDemands demandTotals
 	// dirty holds the indexes whose records must be written or deleted.
 	dirty map[uint64]struct{}
 }
@@ -40,16 +36,20 @@ type segmentQueue struct {
 func newSegmentQueue() *segmentQueue {
 	return &segmentQueue{
 		byIndex: map[uint64]*segment{}, ready: roaring64.New(), readyLast: roaring64.New(),
-		demands: map[uint32]*hopcopyv1.Demand{}, dirty: map[uint64]struct{}{},
+		demands: demandTotals{}, maxDemands: demandTotals{}, dirty: map[uint64]struct{}{},
 	}
 }
 
 // addSegment adds a newly listed segment.
 func (q *segmentQueue) addSegment(listed *hopcopyv1.Segment) {
-	q.restoreSegment(&hopcopyv1.SegmentRecord{Segment: &hopcopyv1.Segment{
+	stored := &hopcopyv1.Segment{
 		Index: listed.Index, Digest: listed.Digest, Demands: listed.Demands,
 		DependencyCount: listed.DependencyCount, PublishLast: listed.PublishLast,
-	}})
+	}
+	if listed.DependencyCount > 0 {
+		stored.Listed = listed.Listed
+	}
+	q.restoreSegment(&hopcopyv1.SegmentRecord{Segment: stored})
 	q.dirty[listed.Index] = struct{}{}
 }
 
@@ -116,8 +116,8 @@ func (q *segmentQueue) requeueSegment(s *segment, deliveredBytes int64) {
 	if total := s.computePayloadBytes(); total > 0 {
 		s.record.DeliveredFraction = min(s.record.DeliveredFraction+float64(deliveredBytes)/float64(total), maxDeliveredFraction)
 	}
-	q.adjustDemands(s, 1)
 	s.record.InspectFirst = true
+	q.adjustDemands(s, 1)
 	q.dirty[s.record.Segment.Index] = struct{}{}
 	q.leasedCount--
 	q.enqueueIfReady(s)
@@ -144,51 +144,6 @@ func (q *segmentQueue) finishSegment(s *segment, rangeFailure string) {
 	}
 	s.completion.pendingRangeCount--
 	q.enqueueIfReady(s.completion)
-}
-
-// adjustDemands adds (sign 1) or subtracts (sign -1) the undelivered part of s.
-func (q *segmentQueue) adjustDemands(s *segment, sign int64) {
-	for _, listed := range s.record.Segment.Demands {
-		part := scaleDemand(listed, 1-s.record.DeliveredFraction)
-		total, exists := q.demands[part.DestinationMask]
-		if !exists {
-			total = &hopcopyv1.Demand{DestinationMask: part.DestinationMask, Payload: &hopcopyv1.Volume{}}
-			q.demands[part.DestinationMask] = total
-		}
-		total.Payload.Objects += sign * part.Payload.Objects
-		total.Payload.Bytes += sign * part.Payload.Bytes
-		total.OverheadBytes += sign * max(part.OverheadBytes, 1)
-		total.ReadRequests += sign * part.ReadRequests
-		total.WriteRequests += sign * part.WriteRequests
-		if total.OverheadBytes == 0 {
-			delete(q.demands, part.DestinationMask)
-		}
-	}
-}
-
-// listDemands returns a copy of the demands in mask order, less sentBytes of payload that is already paid for.
-func (q *segmentQueue) listDemands(sentBytes int64) []*hopcopyv1.Demand {
-	var payloadBytes int64
-	for _, demand := range q.demands {
-		payloadBytes += demand.Payload.Bytes
-	}
-	fraction := 1 - min(float64(sentBytes)/float64(max(payloadBytes, 1)), maxDeliveredFraction)
-	var demands []*hopcopyv1.Demand
-	for _, mask := range slices.Sorted(maps.Keys(q.demands)) {
-		demands = append(demands, scaleDemand(q.demands[mask], fraction))
-	}
-	return demands
-}
-
-func scaleDemand(demand *hopcopyv1.Demand, factor float64) *hopcopyv1.Demand {
-	scale := func(value int64) int64 { return int64(math.Ceil(float64(value) * factor)) }
-	return &hopcopyv1.Demand{
-		DestinationMask: demand.DestinationMask,
-		Payload:         &hopcopyv1.Volume{Objects: scale(demand.Payload.GetObjects()), Bytes: scale(demand.Payload.GetBytes())},
-		OverheadBytes:   scale(demand.OverheadBytes),
-		ReadRequests:    scale(demand.ReadRequests),
-		WriteRequests:   scale(demand.WriteRequests),
-	}
 }
 
 func (s *segment) computePayloadBytes() int64 {

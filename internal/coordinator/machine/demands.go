@@ -1,0 +1,68 @@
+package machine
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+// demandTotals sums demands by destination mask.
+type demandTotals map[uint32]*hopcopyv1.Demand
+
+// adjustDemands adds (sign 1) or subtracts (sign -1) the undelivered part of s.
+//
+// The upper bound credits nothing to an interrupted lease, whose progress is known only for its fastest destination.
+// A completion segment that was interrupted may have found staged parts lost, so it counts as its whole object.
+func (q *segmentQueue) adjustDemands(s *segment, sign int64) {
+	for _, listed := range s.record.Segment.Demands {
+		q.demands.addDemand(scaleDemand(listed, 1-s.record.DeliveredFraction), sign)
+		bound := scaleDemand(listed, 1)
+		if s.record.InspectFirst && bound.Payload.Objects > 0 {
+			bound.Payload.Bytes = max(bound.Payload.Bytes, s.record.Segment.Listed.GetBytes())
+		}
+		q.maxDemands.addDemand(bound, sign)
+	}
+}
+
+func (totals demandTotals) addDemand(part *hopcopyv1.Demand, sign int64) {
+	total, exists := totals[part.DestinationMask]
+	if !exists {
+		total = &hopcopyv1.Demand{DestinationMask: part.DestinationMask, Payload: &hopcopyv1.Volume{}}
+		totals[part.DestinationMask] = total
+	}
+	total.Payload.Objects += sign * part.Payload.Objects
+	total.Payload.Bytes += sign * part.Payload.Bytes
+	total.OverheadBytes += sign * max(part.OverheadBytes, 1)
+	total.ReadRequests += sign * part.ReadRequests
+	total.WriteRequests += sign * part.WriteRequests
+	if total.OverheadBytes == 0 {
+		delete(totals, part.DestinationMask)
+	}
+}
+
+// listDemands returns a copy of the demands in mask order, less sentBytes of payload that is already paid for.
+func (totals demandTotals) listDemands(sentBytes int64) []*hopcopyv1.Demand {
+	var payloadBytes int64
+	for _, demand := range totals {
+		payloadBytes += demand.Payload.Bytes
+	}
+	fraction := 1 - min(float64(sentBytes)/float64(max(payloadBytes, 1)), maxDeliveredFraction)
+	var demands []*hopcopyv1.Demand
+	for _, mask := range slices.Sorted(maps.Keys(totals)) {
+		demands = append(demands, scaleDemand(totals[mask], fraction))
+	}
+	return demands
+}
+
+func scaleDemand(demand *hopcopyv1.Demand, factor float64) *hopcopyv1.Demand {
+	scale := func(value int64) int64 { return int64(math.Ceil(float64(value) * factor)) }
+	return &hopcopyv1.Demand{
+		DestinationMask: demand.DestinationMask,
+		Payload:         &hopcopyv1.Volume{Objects: scale(demand.Payload.GetObjects()), Bytes: scale(demand.Payload.GetBytes())},
+		OverheadBytes:   scale(demand.OverheadBytes),
+		ReadRequests:    scale(demand.ReadRequests),
+		WriteRequests:   scale(demand.WriteRequests),
+	}
+}
