@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/google/renameio/v2"
 
@@ -140,16 +141,25 @@ func (c Cluster) writeSettings(stored settings, options Options) error {
 	return renameio.WriteFile(c.joinPath("cluster.json"), encoded, 0o600)
 }
 
-// listenOnStablePort picks a port below the ephemeral range, so that no outgoing connection takes it
-// while its node restarts.
+// listenOnStablePort picks an address that no other socket is likely to take while its node restarts.
+// The port is below the usual ephemeral range.
 func listenOnStablePort() (listener net.Listener, err error) {
 	const firstPort, portCount, attemptCount = 10000, 22000, 100
 	for range attemptCount {
-		if listener, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstPort+rand.N(portCount))); err == nil {
+		if listener, err = net.Listen("tcp", fmt.Sprintf("%s:%d", chooseLoopbackHost(), firstPort+rand.N(portCount))); err == nil {
 			break
 		}
 	}
 	return listener, err
+}
+
+// chooseLoopbackHost avoids 127.0.0.1, whose ports outgoing connections and other clusters use, where the system
+// routes all of 127.0.0.0/8.
+func chooseLoopbackHost() string {
+	if runtime.GOOS != "linux" {
+		return "127.0.0.1"
+	}
+	return fmt.Sprintf("127.1.%d.%d", rand.N(256), 1+rand.N(254))
 }
 
 func (c Cluster) createCredentials() error {
