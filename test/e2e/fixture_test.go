@@ -23,6 +23,8 @@ import (
 const (
 	sourceRegion = "aws:source"
 	relayRegion  = "aws:relay"
+	// binaryVariable names a built binary to test.
+	binaryVariable = "HOPCOPY_TEST_BINARY"
 	// testTimeout only ends a hung test.
 	testTimeout = 4 * time.Minute
 )
@@ -33,6 +35,10 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	if binaryPath = os.Getenv(binaryVariable); binaryPath != "" {
+		m.Run()
+		return
+	}
 	directory, err := os.MkdirTemp("", "hopcopy-e2e-")
 	if err == nil {
 		defer os.RemoveAll(directory)

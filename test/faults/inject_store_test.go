@@ -45,7 +45,7 @@ func (f *activeFault) loseReceipts() {
 }
 
 func (f *activeFault) loseManifests() {
-	f.damageFiles(filepath.Join(f.cli.StateDirectory, "work"), ".segment", f.destroyFile)
+	f.damageFiles(filepath.Join(f.cli.StateDirectory, "work", metadataDirectory), ".segment", f.destroyFile)
 }
 
 func (f *activeFault) loseStaging() {

@@ -33,20 +33,22 @@ func (n nanodollars) convertToUSD() float64 { return float64(n) / 1e9 }
 
 // jobStatus is the part of the API's Job message that the checks use.
 type jobStatus struct {
-	ID           string      `json:"id"`
-	State        string      `json:"state"`
-	Reason       string      `json:"reason"`
-	Pass         int         `json:"pass"`
-	Spent        nanodollars `json:"spentNanodollars,string"`
-	Committed    nanodollars `json:"committedNanodollars,string"`
-	Required     nanodollars `json:"requiredCostNanodollars,string"`
-	ObjectsTotal int64       `json:"objectsTotal,string"`
-	BytesTotal   int64       `json:"bytesTotal,string"`
-	Destinations []struct {
-		ObjectsVerified int64 `json:"objectsVerified,string"`
-		BytesVerified   int64 `json:"bytesVerified,string"`
-		BytesDelivered  int64 `json:"bytesDelivered,string"`
-	} `json:"destinations"`
+	ID           string              `json:"id"`
+	State        string              `json:"state"`
+	Reason       string              `json:"reason"`
+	Pass         int                 `json:"pass"`
+	Spent        nanodollars         `json:"spentNanodollars,string"`
+	Committed    nanodollars         `json:"committedNanodollars,string"`
+	Required     nanodollars         `json:"requiredCostNanodollars,string"`
+	ObjectsTotal int64               `json:"objectsTotal,string"`
+	BytesTotal   int64               `json:"bytesTotal,string"`
+	Destinations []destinationStatus `json:"destinations"`
+}
+
+type destinationStatus struct {
+	ObjectsVerified int64 `json:"objectsVerified,string"`
+	BytesVerified   int64 `json:"bytesVerified,string"`
+	BytesDelivered  int64 `json:"bytesDelivered,string"`
 }
 
 const (

@@ -1,0 +1,131 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/quote"
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+// setRegionColumn selects a copy of testdata/relay in which every region has value in the optional column.
+func (f *fixture) setRegionColumn(column string, value float64) {
+	directory := f.t.TempDir()
+	require.NoError(f.t, os.CopyFS(directory, os.DirFS("testdata/relay")))
+	path := filepath.Join(directory, "regions.csv")
+	content, err := os.ReadFile(path)
+	require.NoError(f.t, err)
+	header, rows, _ := strings.Cut(string(content), "\n")
+	rows = strings.ReplaceAll(rows, "\n", ","+driver.FormatNumber(value)+"\n")
+	require.NoError(f.t, os.WriteFile(path, fmt.Appendf(nil, "%s,%s\n%s", header, column, rows), 0o644))
+	f.cli.Flags = []string{"--profile", directory}
+}
+
+// crashCluster kills the command and all nodes.
+func (f *fixture) crashCluster(command *driver.Process) {
+	require.NoError(f.t, command.Process.Kill())
+	command.WaitForResult()
+	f.waitUntil("all nodes have exited", func() bool {
+		pids := f.cli.FindProcesses()
+		for _, pid := range pids {
+			f.cli.SignalProcess(pid, syscall.SIGKILL)
+		}
+		return len(pids) == 0 && len(f.listNodes()) == 0
+	})
+}
+
+func TestListingOutlastsFiveLeases(t *testing.T) {
+	const size, listingDuration = 4 * units.MB, 5 * quote.DefaultLease
+	f := newFixture(t)
+	// The listing hashes the object that is already present, at the destinations and then at the source.
+	f.setRegionColumn("store_read_gbps", 2*0.9*8*float64(size)/1e9/listingDuration.Seconds())
+	f.writeSourceFile("present", generateBytes(int(size)))
+	for _, destination := range f.destinations {
+		require.NoError(t, os.CopyFS(destination, os.DirFS(f.source)))
+	}
+	f.writeSourceFile("absent", []byte("content"))
+	job := f.runCopy(0, "--max-cost", "0.002")
+	f.requireDone(job)
+	require.Greater(t, job.ElapsedSeconds, listingDuration.Seconds())
+	require.EqualValues(t, 1, job.Destinations[0].ObjectsNeeded)
+	require.False(t, slices.ContainsFunc(job.Events, func(event driver.Event) bool { return strings.Contains(event.Kind, "lost") }), job.Events)
+}
+
+func TestListingResumesAfterACrash(t *testing.T) {
+	const objectCount = 8000
+	f := newFixture(t)
+	f.destinations = f.destinations[:1]
+	f.generateSource(units.MB, objectCount)
+	f.setRegionColumn("store_writes_per_second", 0.5)
+	process := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	var jobs []driver.Job
+	f.waitUntil("a part of the listing is committed", func() bool {
+		if len(f.listNodes()) > 0 {
+			jobs = query[driver.JobList](f, 0, "job", "list").Jobs
+		}
+		return len(jobs) == 1 && jobs[0].ObjectsTotal > 0
+	})
+	f.crashCluster(process)
+	require.Less(t, jobs[0].ObjectsTotal, int64(objectCount))
+
+	f.setRegionColumn("store_writes_per_second", 1e6)
+	job := f.runCopy(0, "--max-cost", "1")
+	f.requireDone(job)
+	require.Equal(t, jobs[0].ID, job.ID)
+	require.EqualValues(t, objectCount, job.ObjectsTotal)
+	segments, err := filepath.Glob(filepath.Join(f.cli.StateDirectory, "work/.hopcopy/jobs/*/*/*.segment"))
+	require.NoError(t, err)
+	firstSegments := slices.DeleteFunc(segments, func(path string) bool { return strings.TrimLeft(filepath.Base(path), "0")[0] != '-' })
+	require.Len(t, firstSegments, 1, "the committed part is listed once")
+}
+
+func TestCrashNearTheEndOfAnObjectKeepsItsDurableParts(t *testing.T) {
+	const size = 100 << 19
+	f := newFixture(t)
+	f.destinations = f.destinations[:1]
+	f.writeSourceFile("large", generateBytes(size))
+	process, job := f.startCopy("--max-cost", "1")
+	f.waitUntil("most parts are durable", func() bool {
+		job = query[driver.Job](f, 0, "job", "status", job.ID)
+		return job.Destinations[0].BytesDelivered > size*3/4
+	})
+	f.crashCluster(process)
+	sumReceivedBytes := func() (total int64) {
+		for _, link := range f.getInvoice(job).Links {
+			if link.Dst == destinationRegions[0] {
+				total += link.Bytes
+			}
+		}
+		return total
+	}
+	receivedBytes, missingBytes := sumReceivedBytes(), size-job.Destinations[0].BytesDelivered
+	f.requireDone(query[driver.Job](f, 0, "job", "wait", job.ID))
+	require.Less(t, sumReceivedBytes()-receivedBytes, missingBytes+size/100)
+}
+
+func TestVMsOfAKilledCoordinatorExpireAndWerePrepaid(t *testing.T) {
+	f := newFixture(t)
+	f.generateSource(units.MB, 10)
+	// The VMs are still booting when the coordinator dies, so it never hears from them.
+	f.setRegionColumn("vm_boot_seconds", 3)
+	query[driver.Status](f, 0, "cluster", "up", "--detach")
+	job := f.runCopy(0, "--max-cost", "1", "--detach")
+	f.waitUntil("a VM is billed", func() bool { return f.getInvoice(job).VMUSD > 0 })
+	require.True(t, f.cli.SignalProcess(f.cli.FindProcesses()["coordinator-1"], syscall.SIGKILL))
+	f.waitUntil("the gateways have started", func() bool { return len(f.cli.FindProcesses()) > 2 })
+	f.waitUntil("only the emulator remains", func() bool { return len(f.cli.FindProcesses()) == 1 })
+	// Without its disk, the coordinator has no record of the VMs.
+	require.NoError(t, os.RemoveAll(filepath.Join(f.cli.StateDirectory, "coordinator-1")))
+	billed := f.getInvoice(job).TotalUSD
+	query[driver.Status](f, 0, "cluster", "up", "--detach")
+	require.GreaterOrEqual(t, query[driver.Job](f, 0, "job", "status", job.ID).SpentUSD, billed)
+	f.requireDone(query[driver.Job](f, 0, "job", "wait", job.ID))
+}

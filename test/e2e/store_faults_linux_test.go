@@ -1,0 +1,125 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/dataset"
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+// runInUserNamespace runs test in a child process with a private mount table. There, userID 0 may mount a tmpfs,
+// and any other userID is subject to file permissions, whichever user runs the tests.
+func runInUserNamespace(t *testing.T, userID int, test func(*fixture)) {
+	const markerVariable = "HOPCOPY_TEST_IN_NAMESPACE"
+	if os.Getenv(markerVariable) != "" {
+		test(newFixture(t))
+		return
+	}
+	t.Parallel()
+	var output bytes.Buffer
+	child := exec.Command(os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
+	child.Env = append(os.Environ(), markerVariable+"=1", binaryVariable+"="+binaryPath)
+	child.Stdout, child.Stderr = &output, &output
+	child.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
+		UidMappings: []syscall.SysProcIDMap{{ContainerID: userID, HostID: os.Getuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{ContainerID: userID, HostID: os.Getgid(), Size: 1}},
+	}
+	if err := child.Start(); err != nil {
+		t.Skip("cannot create a user namespace:", err)
+	}
+	err := child.Wait()
+	require.NoError(t, err, output.String())
+	if bytes.Contains(output.Bytes(), []byte("--- SKIP")) {
+		t.Skip(output.String())
+	}
+}
+
+// mountDestination puts the second destination on a tmpfs, and returns a function that changes its flags and size.
+func (f *fixture) mountDestination(size units.Bytes) (remount func(flags uintptr, size units.Bytes)) {
+	path := f.destinations[1]
+	mount := func(flags uintptr, size units.Bytes) error {
+		return syscall.Mount("tmpfs", path, "tmpfs", flags, fmt.Sprint("size=", int64(size)))
+	}
+	require.NoError(f.t, os.Mkdir(path, 0o755))
+	if err := mount(0, size); err != nil {
+		f.t.Skip("cannot mount a tmpfs:", err)
+	}
+	f.t.Cleanup(func() { require.NoError(f.t, syscall.Unmount(path, syscall.MNT_DETACH)) })
+	return func(flags uintptr, size units.Bytes) {
+		f.waitUntil("no open file prevents the remount", func() bool { return mount(syscall.MS_REMOUNT|flags, size) == nil })
+	}
+}
+
+func (f *fixture) requirePauseCause(job driver.Job, cause syscall.Errno) {
+	f.t.Helper()
+	require.Contains(f.t, job.Reason, cause.Error())
+	require.Contains(f.t, job.Reason, f.destinations[1])
+	f.requireWithinCap(job)
+}
+
+func TestFullDestinationPausesWithTheCauseAndResumes(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.generateSource(20*units.MB, 100)
+		remount := f.mountDestination(8 * units.MB)
+		job := f.runCopy(4, "--max-cost", "1")
+		f.requirePauseCause(job, syscall.ENOSPC)
+		f.requirePauseCause(query[driver.Job](f, 4, "job", "resume", job.ID), syscall.ENOSPC)
+		remount(0, 100*units.MB)
+		f.requireDone(query[driver.Job](f, 0, "job", "resume", job.ID))
+	})
+}
+
+func TestReadOnlyDestinationPausesWithTheCauseAndResumes(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		const capacity = 200 * units.MB
+		f.generateSource(50*units.MB, 100)
+		remount := f.mountDestination(capacity)
+		process, job := f.startCopy("--max-cost", "1")
+		remount(syscall.MS_RDONLY, capacity)
+		f.requirePauseCause(f.waitForJob(process, 4), syscall.EROFS)
+		remount(0, capacity)
+		f.requireDone(query[driver.Job](f, 0, "job", "resume", job.ID))
+	})
+}
+
+func TestSourceObjectsThatChangeVanishOrAreUnreadableFailByName(t *testing.T) {
+	runInUserNamespace(t, 1000, func(f *fixture) {
+		t, content := f.t, generateBytes(24e6)
+		f.generateSource(4*units.MB, 50)
+		// Objects are sent in descending key order, so only the last key is partly sent when the job pauses.
+		vanished, unreadable := f.writeSourceFile("a-vanished", content[:1e6]), f.writeSourceFile("b-unreadable", content[:100])
+		f.writeSourceFile("m-intact", content)
+		changed := f.writeSourceFile("z-changed", generateBytes(48e6))
+		require.NoError(t, os.Chmod(unreadable, 0))
+		process, job := f.startCopy("--max-cost", "1")
+		query[driver.Job](f, 0, "job", "pause", job.ID)
+		f.waitForJob(process, 4)
+		require.NoError(t, os.Remove(vanished))
+		require.NoError(t, os.WriteFile(changed, make([]byte, 48e6), 0o644))
+
+		result := f.cli.RunCommand(f.ctx, "job", "resume", job.ID, "--json")
+		failed, err := driver.DecodeResult[driver.Job](result, 1)
+		require.NoError(t, err)
+		require.Equal(t, "failed", failed.State)
+		require.EqualValues(t, 3, failed.ObjectsFailed)
+		for _, path := range []string{vanished, unreadable, changed} {
+			require.Contains(t, result.Stdout, filepath.Base(path))
+			require.NoError(t, os.RemoveAll(path))
+		}
+		for _, destination := range f.destinations {
+			require.NoError(t, dataset.CompareTrees(f.source, destination))
+			require.NoFileExists(t, filepath.Join(destination, ".hopcopy/complete.json"))
+		}
+		f.requireWithinCap(failed)
+	})
+}

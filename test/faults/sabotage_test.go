@@ -1,0 +1,103 @@
+//go:build linux
+
+package faults
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/dataset"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// TestSabotageIsDetected breaks each promise from outside a running cluster.
+func TestSabotageIsDetected(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t, schedule{
+		CoordinatorCount: 1, DestinationRegions: []string{westRegion}, Strategy: "direct", CapFactor: 2,
+		Dataset: dataset.Spec{TotalBytes: 24 * units.MB, ObjectCount: 400, Content: dataset.ContentBinary, Uniform: true},
+		Faults:  []fault{{Kind: "sabotage", Phase: phaseRamp}},
+	})
+	actual := checkRecord(b.runSchedule(map[string]injector{"sabotage": {inject: (*activeFault).breakPromises}}))
+	for _, expected := range []rule{ruleIntact, ruleDone, ruleVerified, ruleCap, ruleLedger, ruleNoLoss, ruleNoRecopy} {
+		require.NotEmpty(t, actual[expected], expected)
+	}
+	require.Contains(t, actual[ruleNoRecopy][0], "has a receipt")
+}
+
+// breakPromises truncates, removes and recopies one verified object each, and makes the provider bill 1,000 times the VM price.
+func (f *activeFault) breakPromises() {
+	var paths []string
+	if !f.waitForTarget(func() bool { paths = f.listVerifiedPaths(); return len(paths) >= 3 }) {
+		return
+	}
+	f.markStart("%v", paths[:3])
+	assert.NoError(f.t, os.Truncate(paths[0], 1))
+	assert.NoError(f.t, os.Remove(paths[1]))
+	f.replaceFile(paths[2], bytes.Clone)
+	f.replaceFile(filepath.Join(f.cli.StateDirectory, "profile", "regions.csv"), func(content []byte) []byte {
+		return bytes.ReplaceAll(content, []byte(",0.005,"), []byte(",5,"))
+	})
+	f.killNodes(emulatorID)
+	f.startNodes()
+}
+
+func (f *activeFault) listVerifiedPaths() (paths []string) {
+	f.updateRecord(func(r *record) {
+		for _, s := range r.Destinations[0].Scans {
+			for _, key := range s.ReceiptKeys {
+				paths = append(paths, filepath.Join(f.scanners[0].root, key))
+			}
+		}
+	})
+	return paths
+}
+
+func (f *activeFault) replaceFile(path string, convert func([]byte) []byte) {
+	temporaryPath := filepath.Join(f.root, "replacement")
+	content, err := os.ReadFile(path)
+	assert.NoError(f.t, err)
+	assert.NoError(f.t, os.WriteFile(temporaryPath, convert(content), 0o644))
+	assert.NoError(f.t, os.Rename(temporaryPath, path))
+}
+
+// TestAlteredRecordIsRejected covers the rules that cannot be broken from outside the product.
+func TestAlteredRecordIsRejected(t *testing.T) {
+	paused := jobStatus{State: statePaused, Reason: "the cap is exhausted", Required: 200}
+	for name, test := range map[string]struct {
+		expected rule
+		alter    func(*record)
+	}{
+		"spend decreases":      {ruleMonotonic, func(r *record) { r.Replies[1].Job.Spent-- }},
+		"count decreases":      {ruleMonotonic, func(r *record) { r.Replies[1].Job.Destinations = []destinationStatus{{}} }},
+		"cap is overcommitted": {ruleCap, func(r *record) { r.Replies[1].Job.Committed = 101 }},
+		"minority answers":     {ruleMinority, func(r *record) { r.MinorityPeriods = []minorityPeriod{{interval: interval{15, 25}}} }},
+		"minority renews":      {ruleMinority, func(r *record) { r.MinorityPeriods = []minorityPeriod{{SurvivingGateways: []string{"gw"}}} }},
+		"paused job is billed": {ruleIdle, func(r *record) { r.Invoices[1].Total++ }},
+		"job pauses again":     {ruleRequiredCost, func(r *record) { r.Pauses = append(r.Pauses, pause{interval: interval{50, 60}, Job: paused}) }},
+		"process remains":      {ruleCleanup, func(r *record) { r.RemainingNodes = []string{"gw"} }},
+		"part remains":         {ruleCleanup, func(r *record) { r.Destinations[0].StagedFiles = []string{"data"} }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source := map[string]objectVersion{"key": {Digest: "digest", Size: 1}}
+			job := jobStatus{State: stateRunning, Spent: 50, Committed: 60, Destinations: []destinationStatus{{1, 1, 1}}}
+			r := &record{
+				Source:       source,
+				Destinations: []*destinationRecord{{Previous: map[string]objectVersion{}, Scans: []scan{{interval: interval{30, 31}, Changes: source}}}},
+				Replies:      []reply{{interval: interval{10, 11}, Job: job}, {interval: interval{20, 21}, Job: job}},
+				Invoices:     []invoiceSample{{interval: interval{31, 32}, Total: 50}, {interval: interval{33, 34}, Total: 50}},
+				Caps:         []capChange{{Cap: 100}},
+				Pauses:       []pause{{interval: interval{30, 40}, Job: paused}},
+			}
+			require.Empty(t, checkRecord(r))
+			test.alter(r)
+			require.Len(t, checkRecord(r), 1)
+			require.Contains(t, checkRecord(r), test.expected)
+		})
+	}
+}
