@@ -122,3 +122,18 @@ func ReadSummary(location string) (Summary, error) {
 	})
 	return summary, err
 }
+
+// ReadWrittenBytes returns the WrittenBytes of ReadSummary in constant time.
+func ReadWrittenBytes(location string) (written units.Bytes, err error) {
+	s, err := Open(location)
+	if err != nil {
+		return 0, err
+	}
+	defer s.Close()
+	err = s.useArrivals(0, func(arrivals *arrivalTable) {
+		if arrivals != nil {
+			written = units.Bytes(arrivals.totals.writtenBytes.Load())
+		}
+	})
+	return written, err
+}

@@ -1,0 +1,85 @@
+//go:build linux
+
+// Command scale runs the largest jobs that hopcopy is built for through the real binary, and checks the copies.
+// docs/performance.md describes the scenarios.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+)
+
+var (
+	binaryPath       = flag.String("binary", "", "hopcopy binary (default: build it)")
+	objectCount      = flag.Int("objects", 0, "object count (default: the scenario's)")
+	sizeText         = flag.String("size", "", "object size; for fleet, the size of the smallest job (default: the scenario's)")
+	vmGbps           = flag.Float64("vm-gbps", 0, "egress limit of a source or destination VM (default: the scenario's)")
+	vmCount          = flag.Int("vms", 0, "VM limit of each region (default: the scenario's)")
+	destinationCount = flag.Int("destinations", 2, "destination count, 1 or 2")
+	seed             = flag.Uint64("seed", rand.Uint64(), "seed of the dataset")
+	isVerbose        = flag.Bool("v", false, "print progress and job events")
+	keepsFiles       = flag.Bool("keep", false, "keep the temporary directory")
+)
+
+// A scenario is a benchmark and its flag defaults.
+type scenario struct {
+	run         func(*testbed) error
+	objectCount int
+	size        string
+	vmGbps      float64
+	vmCount     int
+}
+
+var scenarios = map[string]scenario{
+	"objects":   {runObjects, 90_000_000, "128B", 2, 4},
+	"restart":   {runRestart, 90_000_000, "128B", 2, 4},
+	"skipped":   {runSkipped, 1_000_000, "128B", 0.5, 2},
+	"denied":    {runDenied, 1_000_000, "128B", 0.5, 2},
+	"large":     {runLargeObject, 1, "1TB", 4, 2},
+	"files":     {runFiles, 3_000_000, "1KB", 2, 1},
+	"directory": {runFlatDirectory, 2_000_000, "0B", 0.5, 1},
+	"fleet":     {runFleet, 0, "100MB", 0.005, 8},
+}
+
+func main() {
+	flag.Parse()
+	selected, exists := scenarios[flag.Arg(0)]
+	if !exists || flag.NArg() != 1 || *destinationCount < 1 || *destinationCount > 2 {
+		log.Fatalf("usage: scale [FLAGS] SCENARIO, with -destinations 1 or 2 and SCENARIO one of %v", slices.Sorted(maps.Keys(scenarios)))
+	}
+	*objectCount, *sizeText = cmp.Or(*objectCount, selected.objectCount), cmp.Or(*sizeText, selected.size)
+	*vmGbps, *vmCount = cmp.Or(*vmGbps, selected.vmGbps), cmp.Or(*vmCount, selected.vmCount)
+	fmt.Printf("== %s, seed %d\n", flag.Arg(0), *seed)
+	if err := runScenario(selected); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runScenario(selected scenario) error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root, err := os.MkdirTemp("", "hopcopy-scale-")
+	if err != nil {
+		return err
+	}
+	if !*keepsFiles {
+		defer removeTree(root)
+	}
+	bed, err := newTestbed(ctx, root)
+	if err != nil {
+		return err
+	}
+	err = selected.run(bed)
+	bed.printUsage()
+	return errors.Join(err, bed.stopCluster())
+}

@@ -1,0 +1,178 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+const (
+	pollInterval     = 100 * time.Millisecond
+	progressInterval = 2 * time.Second
+	// capFactor is the cap as a multiple of the lowest accepted one.
+	capFactor = 1.25
+)
+
+// A testbed is one cluster and its measurements.
+type testbed struct {
+	ctx     context.Context
+	root    string
+	cli     driver.CLI
+	monitor *driver.Monitor
+	// statusLatencies holds the duration of each "job status" process.
+	statusLatencies []time.Duration
+	lastProgress    time.Time
+}
+
+// A jobSpec describes a copy between the regions of one group.
+type jobSpec struct {
+	group        regionGroup
+	source       string
+	destinations []string
+	objectCount  int64
+	size         units.Bytes
+}
+
+func newTestbed(ctx context.Context, root string) (b *testbed, err error) {
+	b = &testbed{ctx: ctx, root: root}
+	b.cli = driver.CLI{Binary: *binaryPath, StateDirectory: filepath.Join(root, "state"), Flags: []string{"--profile", filepath.Join(root, "profile")}}
+	if b.cli.Binary == "" {
+		b.cli.Binary, err = driver.BuildBinary(root)
+	}
+	b.monitor = b.cli.StartMonitor(ctx)
+	return b, err
+}
+
+func (b *testbed) startCluster(groups ...regionGroup) error {
+	if err := writeProfile(filepath.Join(b.root, "profile"), groups); err != nil {
+		return err
+	}
+	_, err := driver.Query[driver.Status](b.ctx, b.cli, "cluster", "up", "--detach")
+	return err
+}
+
+func (b *testbed) stopCluster() error {
+	if result := b.cli.RunCommand(context.Background(), "cluster", "down"); result.ExitCode != 0 {
+		return fmt.Errorf("cluster down: %s", result.Stderr)
+	}
+	return nil
+}
+
+func (b *testbed) submitJob(spec jobSpec) (driver.Job, error) {
+	sourceRegion := spec.group.formatRegion("source")
+	planArguments := []string{
+		"plan", "--json", "--max-cost", "0", "--size", fmt.Sprint(max(int64(spec.size), 1)), "--objects", fmt.Sprint(spec.objectCount), "--from", sourceRegion,
+	}
+	copyArguments := []string{"cp", "--detach", sourceRegion + "=" + spec.source}
+	for index, region := range spec.group.listDestinationRegions() {
+		planArguments = append(planArguments, "--to", region)
+		copyArguments = append(copyArguments, region+"="+spec.destinations[index])
+	}
+	refusal, err := driver.DecodeResult[driver.Plan](b.cli.RunCommand(b.ctx, planArguments...), 3)
+	if err != nil {
+		return driver.Job{}, err
+	}
+	return driver.Query[driver.Job](b.ctx, b.cli, append(copyArguments, "--max-cost", driver.FormatNumber(capFactor*refusal.MinCostUSD))...)
+}
+
+func (b *testbed) getStatus(jobID string) (driver.Job, error) {
+	startTime := time.Now()
+	job, err := driver.Query[driver.Job](b.ctx, b.cli, "job", "status", jobID)
+	b.statusLatencies = append(b.statusLatencies, time.Since(startTime))
+	if *isVerbose && time.Since(b.lastProgress) >= progressInterval {
+		b.lastProgress = time.Now()
+		fmt.Printf("%.1f s: %s, %d listed, %v, %d gateways %s\n",
+			job.ElapsedSeconds, job.State, job.ObjectsTotal, job.Destinations, b.monitor.GetUsage(driver.GatewayPrefix).ProcessCount, job.Reason)
+	}
+	return job, err
+}
+
+func hasEnded(job driver.Job) bool { return job.State != "listing" && job.State != "running" }
+
+// pollUntil returns the first status that satisfies condition. It fails if the job ends before that.
+func (b *testbed) pollUntil(jobID string, condition func(driver.Job) bool) (driver.Job, error) {
+	for ; ; time.Sleep(pollInterval) {
+		job, err := b.getStatus(jobID)
+		if err != nil || condition(job) {
+			return job, err
+		}
+		if hasEnded(job) {
+			return job, fmt.Errorf("job %s is %s before the expected progress: %s", jobID, job.State, job.Reason)
+		}
+	}
+}
+
+// finishJob waits for the job to end in expectedState, and checks its bill.
+func (b *testbed) finishJob(jobID, expectedState string) (job driver.Job, invoice driver.Invoice, err error) {
+	if job, err = b.pollUntil(jobID, hasEnded); err != nil {
+		return job, invoice, err
+	}
+	if *isVerbose {
+		for _, event := range job.Events {
+			fmt.Println(event.Time, event.Kind, event.Message)
+		}
+	}
+	if job.State != expectedState {
+		return job, invoice, fmt.Errorf("job %s is %s, expected %s: %s", jobID, job.State, expectedState, job.Reason)
+	}
+	invoice, err = driver.Query[driver.Invoice](b.ctx, b.cli, "cluster", "invoice", "--job", jobID)
+	if err == nil && (invoice.TotalUSD > job.SpentUSD || job.SpentUSD > job.MaxCostUSD) {
+		err = fmt.Errorf("expected invoice $%f <= ledger $%f <= cap $%f", invoice.TotalUSD, job.SpentUSD, job.MaxCostUSD)
+	}
+	return job, invoice, err
+}
+
+// runJob starts the cluster if necessary, runs a job to expectedState and prints its rates.
+func (b *testbed) runJob(spec jobSpec, expectedState string) (job driver.Job, err error) {
+	listed, err := b.startJob(spec, func(job driver.Job) bool { return job.State != "listing" })
+	if err != nil {
+		return job, err
+	}
+	job, invoice, err := b.finishJob(listed.ID, expectedState)
+	if err != nil {
+		return job, err
+	}
+	if job.ObjectsTotal != spec.objectCount {
+		return job, fmt.Errorf("the job listed %d objects, expected %d", job.ObjectsTotal, spec.objectCount)
+	}
+	fmt.Printf("listing %.1f s, %.0f keys/s\n", listed.ElapsedSeconds, float64(job.ObjectsTotal)/listed.ElapsedSeconds)
+	printJob(job, invoice)
+	return job, nil
+}
+
+// startJob starts the cluster if necessary, submits a job and waits until it satisfies condition.
+func (b *testbed) startJob(spec jobSpec, condition func(driver.Job) bool) (job driver.Job, err error) {
+	if err := b.startCluster(spec.group); err != nil {
+		return job, err
+	}
+	if job, err = b.submitJob(spec); err != nil {
+		return job, err
+	}
+	return b.pollUntil(job.ID, condition)
+}
+
+func printJob(job driver.Job, invoice driver.Invoice) {
+	fmt.Printf("%d objects, %v: %s in %.1f s, %.0f objects/s, %.2f Gbps; invoice $%.4f, quote $%.4f, cap $%.4f\n",
+		job.ObjectsTotal, units.Bytes(job.BytesTotal), job.State, job.ElapsedSeconds, float64(job.ObjectsTotal)/job.ElapsedSeconds,
+		8e-9*float64(job.BytesTotal)/job.ElapsedSeconds, invoice.TotalUSD, job.AdmittedPlan.CostUSD, job.MaxCostUSD)
+}
+
+func (b *testbed) printUsage() {
+	for _, prefix := range []string{driver.CoordinatorPrefix, driver.GatewayPrefix, driver.EmulatorPrefix} {
+		usage := b.monitor.GetUsage(prefix)
+		fmt.Printf("%s %d MiB RSS, %.0f CPU-s; ", prefix, usage.PeakRSSBytes>>20, usage.CPUTime.Seconds())
+	}
+	if count := len(b.statusLatencies); count > 0 {
+		slices.Sort(b.statusLatencies)
+		fmt.Printf("%d x job status: p50 %d, p99 %d, max %d ms", count,
+			b.statusLatencies[count/2].Milliseconds(), b.statusLatencies[count*99/100].Milliseconds(), b.statusLatencies[count-1].Milliseconds())
+	}
+	fmt.Println()
+}

@@ -1,0 +1,101 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// The prefixes of node IDs, by role.
+const (
+	CoordinatorPrefix = "coordinator"
+	EmulatorPrefix    = "emulator"
+	GatewayPrefix     = "gw"
+)
+
+const (
+	sampleInterval = 200 * time.Millisecond
+	// clockTick is the unit of the CPU times in /proc.
+	clockTick = 10 * time.Millisecond
+)
+
+// Usage describes the processes of one role. It omits what a process used after its last sample.
+type Usage struct {
+	// PeakRSSBytes is that of the largest process.
+	PeakRSSBytes int64
+	CPUTime      time.Duration
+	// ProcessCount is the number of running processes at the last sample.
+	ProcessCount int
+}
+
+// Monitor samples the memory and CPU time of a cluster's processes. It is safe for concurrent use.
+type Monitor struct {
+	mutex         sync.Mutex
+	usageByPrefix map[string]Usage
+	cpuTimeByPID  map[int]time.Duration
+}
+
+// StartMonitor samples the cluster's processes until ctx ends.
+func (c CLI) StartMonitor(ctx context.Context) *Monitor {
+	monitor := &Monitor{usageByPrefix: map[string]Usage{}}
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(sampleInterval) {
+			monitor.sampleProcesses(c.FindProcesses())
+		}
+	}()
+	return monitor
+}
+
+// GetUsage returns the usage of the nodes whose IDs have the given prefix.
+func (m *Monitor) GetUsage(prefix string) Usage {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.usageByPrefix[prefix]
+}
+
+func (m *Monitor) sampleProcesses(pids map[string]int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for prefix, usage := range m.usageByPrefix {
+		usage.ProcessCount = 0
+		m.usageByPrefix[prefix] = usage
+	}
+	cpuTimeByPID := map[int]time.Duration{}
+	for id, pid := range pids {
+		prefix, _, _ := strings.Cut(id, "-")
+		usage := m.usageByPrefix[prefix]
+		cpuTimeByPID[pid] = max(readCPUTime(pid), m.cpuTimeByPID[pid])
+		usage.CPUTime += cpuTimeByPID[pid] - m.cpuTimeByPID[pid]
+		usage.PeakRSSBytes = max(usage.PeakRSSBytes, ReadPeakRSS(pid))
+		usage.ProcessCount++
+		m.usageByPrefix[prefix] = usage
+	}
+	m.cpuTimeByPID = cpuTimeByPID
+}
+
+// ReadPeakRSS returns the largest resident set size that a process has had, in bytes, or zero if it has exited.
+func ReadPeakRSS(pid int) int64 {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, value, _ := strings.Cut(string(status), "VmHWM:")
+	var kibibytes int64
+	_, _ = fmt.Sscan(value, &kibibytes)
+	return kibibytes << 10
+}
+
+// readCPUTime returns the user and system time of a process, or zero if it has exited.
+func readCPUTime(pid int) time.Duration {
+	const userTimeIndex, systemTimeIndex = 11, 12
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	_, afterName, _ := strings.Cut(string(stat), ") ")
+	fields := strings.Fields(afterName)
+	if len(fields) <= systemTimeIndex {
+		return 0
+	}
+	userTicks, _ := strconv.Atoi(fields[userTimeIndex])
+	systemTicks, _ := strconv.Atoi(fields[systemTimeIndex])
+	return time.Duration(userTicks+systemTicks) * clockTick
+}
