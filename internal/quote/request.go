@@ -26,7 +26,7 @@ const (
 	// startupTime passes between the boot of a VM and its first chunk, and startupTraffic pays for its handshakes.
 	startupTime             = time.Second
 	startupTraffic          = 128 * units.KiB
-	controlTrafficPerSecond = 2 * units.KB
+	controlTrafficPerSecond = 4 * units.KB
 	minimumRetryFraction    = 0.0025
 	preferredRetryFraction  = 0.02
 )

@@ -72,7 +72,7 @@ func (j *job) refreshFunds() {
 	}
 	if j.record.IsAdmitted && j.record.Phase != phaseFinish && len(j.gateways) > 0 {
 		cleanupCost := max(j.computeCleanupCost()-funds.deposits, 0)
-		if j.computeBudget()-funds.remainingCost > funds.vmRate.computeCost(finalLeaseMargin) {
+		if j.computeBudget()-funds.remainingCost > j.computeDeposits(finalLeaseMargin) {
 			cleanupCost = min(cleanupCost, funds.planSlack/2) // A job that can finish does not pause to save for a cancel.
 		}
 		funds.holdback += cleanupCost
@@ -132,18 +132,17 @@ func (j *job) computeMinimumFunds() units.Money {
 	return j.m.computeRentalCost(append(j.listDestinationRegions(), j.getSourceRegion()))
 }
 
-// computeMinimumDeposits returns what the present gateways tie up until the job ends.
-func (j *job) computeMinimumDeposits() units.Money {
+// computeDeposits returns what the present gateways tie up with leases of leaseDuration.
+func (j *job) computeDeposits(leaseDuration time.Duration) units.Money {
 	allowances := j.m.computeAllowances()
-	shortest := j.funds.vmRate.computeCost(minLeaseDuration) + units.Money(len(j.gateways))*(allowances.Control+allowances.Closing)
-	return min(j.funds.deposits, shortest)
+	return j.funds.vmRate.computeCost(leaseDuration) + units.Money(len(j.gateways))*(allowances.Control+allowances.Closing)
 }
 
 func (j *job) chooseLeaseDuration() time.Duration {
 	switch {
 	case j.m.config.LeaseDuration > 0 || j.record.Phase != phaseCopy:
 		return j.m.getBaseLeaseDuration()
-	case j.computeBudget()-j.funds.remainingCost < j.funds.vmRate.computeCost(tightSurplusDuration):
+	case j.computeBudget()-j.funds.remainingCost < j.computeDeposits(tightSurplusDuration):
 		// Prepaying time beyond the end of the job would pause it with money left.
 		return min(min(j.estimateRemainingTime(), minLeaseDuration)+finalLeaseMargin, minLeaseDuration)
 	}

@@ -54,6 +54,8 @@ type gateway struct {
 	isUnverified bool
 
 	spendRate decayingRate
+	// stalls counts the grants that the gateway exhausted before their top-up arrived.
+	stalls decayingRate
 	// openPayloadBytes estimates the payload already sent for tasks that have no result.
 	openPayloadBytes int64
 	// unreachableSince holds the regions that the gateway reports as unreachable.
@@ -64,6 +66,7 @@ func (j *job) addGateway(record *hopcopyv1.GatewayRecord, account *ledger.Accoun
 	g := &gateway{
 		job: j, id: record.Peer.Id, region: record.Peer.Region, record: record, account: account,
 		statusTime: j.m.now, startTime: j.m.now, unreachableSince: map[string]time.Time{},
+		stalls: decayingRate{decayTime: stallDecayTime},
 	}
 	j.gateways = append(j.gateways, g)
 	j.m.gatewaysByID[g.id] = g

@@ -21,6 +21,12 @@ const (
 	// The smallest window pays for a few chunks and store requests, if the slack allows.
 	minWindowChunkCount   = 2
 	minWindowRequestCount = 64
+	// Each time that a gateway exhausts its grant, its window grows by wideningPerStall of the computed size,
+	// up to maxWidening times that size and widenedSlackShare of the slack. The growth decays over stallDecayTime.
+	wideningPerStall  = 0.5
+	maxWidening       = 4
+	widenedSlackShare = 0.25
+	stallDecayTime    = 5 * time.Second
 	// A grant is topped up below topUpThreshold windows, and recalled above recallThreshold windows.
 	topUpThreshold  = 0.75
 	recallThreshold = 4
@@ -65,7 +71,7 @@ func (j *job) updateGrants() {
 			continue
 		}
 		rate := max(plannedRates[g.region], g.computeObservedRate())
-		g.maintainWindow(g.computeWindow(rate, float64(rate/max(totalRate, 1))))
+		g.maintainWindow(g.widenWindow(g.computeWindow(rate, float64(rate/max(totalRate, 1)))))
 	}
 	if totalShortfall > 0 && isScarce && j.m.now.Sub(j.lastProgress) >= heartbeatInterval {
 		j.funds.isStarved = true
@@ -108,6 +114,12 @@ func (g *gateway) computeWindow(rate spendRate, share float64) units.Money {
 		g.computeObservedRate().computeCost(topUpLatency),
 		j.m.computeAllowances().Control,
 	)
+}
+
+// widenWindow adapts window to bursts and commit latencies that have blocked the gateway.
+func (g *gateway) widenWindow(window units.Money) units.Money {
+	factor := min(1+wideningPerStall*g.stalls.computeTotal(g.job.m.now), maxWidening)
+	return clamp(scaleMoney(g.job.funds.slack, widenedSlackShare), window, scaleMoney(window, factor))
 }
 
 func (g *gateway) maintainWindow(window units.Money) {

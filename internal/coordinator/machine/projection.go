@@ -176,7 +176,7 @@ func (j *job) checkProjection() {
 		return
 	}
 	budget, plannedSurplus := j.computeBudget()-j.computeDelayCost(), units.Money(j.record.PlanBasis.Surplus)
-	deposits := j.computeMinimumDeposits()
+	deposits := min(j.funds.deposits, j.computeDeposits(minLeaseDuration))
 	requiredSurplus := deposits + clamp((plannedSurplus-deposits)/2, 0, scaleMoney(j.estimateTotalCost(), tightSurplusShare))
 	switch {
 	case budget-j.funds.remainingCost < requiredSurplus:

@@ -8,11 +8,12 @@ import (
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
-// decayTime is the time constant of a decayingRate.
-const decayTime = 500 * time.Millisecond
+const defaultDecayTime = 500 * time.Millisecond
 
 // decayingRate estimates a rate from irregular samples. It rises as soon as a sample arrives.
 type decayingRate struct {
+	// decayTime is the time constant. Zero means defaultDecayTime.
+	decayTime  time.Duration
 	total      float64
 	lastSample time.Time
 }
@@ -23,11 +24,11 @@ func (r *decayingRate) addSample(now time.Time, amount float64) {
 
 // computeTotal returns the sum of the samples, each weighted by its age.
 func (r *decayingRate) computeTotal(now time.Time) float64 {
-	return r.total * math.Exp(-max(now.Sub(r.lastSample).Seconds(), 0)/decayTime.Seconds())
+	return r.total * math.Exp(-max(now.Sub(r.lastSample).Seconds(), 0)/cmp.Or(r.decayTime, defaultDecayTime).Seconds())
 }
 
 func (r *decayingRate) computePerSecond(now time.Time) float64 {
-	return r.computeTotal(now) / decayTime.Seconds()
+	return r.computeTotal(now) / cmp.Or(r.decayTime, defaultDecayTime).Seconds()
 }
 
 // spendRate is in nanodollars per second.
