@@ -26,9 +26,9 @@ const (
 
 // followJob shows the job's progress on stderr until it is no longer listing or running.
 func followJob(command *cobra.Command, jobs *client.Client, job *hopcopyv1.Job) (*hopcopyv1.Job, error) {
-	var display progressDisplay = &lineDisplay{output: command.ErrOrStderr()}
+	var display progressDisplay = &lineDisplay{Writer: command.ErrOrStderr()}
 	if file, ok := command.ErrOrStderr().(*os.File); ok && term.IsTerminal(int(file.Fd())) {
-		display = &barDisplay{container: mpb.New(mpb.WithOutput(file), mpb.WithWidth(24))}
+		display = &barDisplay{Progress: mpb.New(mpb.WithOutput(file), mpb.WithWidth(24))}
 	}
 	defer display.close()
 	// recentJobs holds the statuses of the last rateWindow, oldest first.
@@ -42,6 +42,9 @@ func followJob(command *cobra.Command, jobs *client.Client, job *hopcopyv1.Job) 
 		if err != nil {
 			return nil, err
 		}
+		if reason := response.Msg.GetReason(); response.Msg.GetState().IsActive() && reason != "" && (recentJobs == nil || reason != job.GetReason()) {
+			fmt.Fprintf(display, "%s: %s\n", job.GetId(), escapeText(reason))
+		}
 		job = response.Msg
 		recentJobs = append(recentJobs[max(0, len(recentJobs)-int(rateWindow/statusPollInterval)):], job)
 		display.update(progressSample{earlier: recentJobs[0], job: job})
@@ -54,42 +57,46 @@ type progressSample struct {
 	earlier, job *hopcopyv1.Job
 }
 
+// describeJob and describeDestination each fit on an 80-column line, the latter beside a region name and a bar.
+func (s progressSample) describeJob() string {
+	return fmt.Sprintf("%s: %d objects, %v, spent %s", s.job.GetState().Name(), s.job.GetObjectsTotal(), units.Bytes(s.job.GetBytesTotal()), formatSpend(s.job))
+}
+
 func (s progressSample) describeDestination(index int) string {
 	total := units.Bytes(s.job.GetBytesTotal())
-	if s.job.GetState() == hopcopyv1.JobState_JOB_STATE_LISTING {
-		return fmt.Sprintf("listing: %d objects, %v, spent %s", s.job.GetObjectsTotal(), total, formatSpend(s.job))
-	}
 	delivered := units.Bytes(s.job.GetDestinations()[index].GetBytesDelivered())
 	rate := max(0, units.ComputeRate(delivered-units.Bytes(s.earlier.GetDestinations()[index].GetBytesDelivered()),
 		units.ConvertSeconds(s.job.GetElapsedSeconds()-s.earlier.GetElapsedSeconds())))
 	remaining := "unknown"
-	if rate > 0 {
+	if delivered == total && total > 0 {
+		remaining = "0s"
+	} else if rate > 0 {
 		remaining = units.ConvertSeconds(float64(total-delivered) / rate.BytesPerSecond()).Round(time.Second).String()
 	}
-	return fmt.Sprintf("%v of %v, %v, ETA %s, spent %s", delivered, total, rate, remaining, formatSpend(s.job))
+	return fmt.Sprintf("%v, %v, ETA %s", delivered, rate, remaining)
 }
 
 type progressDisplay interface {
+	// Write prints lines without disturbing the progress display.
+	io.Writer
 	update(progressSample)
 	close()
 }
 
 // lineDisplay prints plain lines, for logs.
 type lineDisplay struct {
-	output        io.Writer
+	io.Writer
 	lastJob       *hopcopyv1.Job
 	lastPrintTime time.Time
 }
 
 func (d *lineDisplay) update(sample progressSample) {
 	job := sample.job
-	if job.GetState().IsActive() && job.GetReason() != "" && job.GetReason() != d.lastJob.GetReason() {
-		fmt.Fprintf(d.output, "%s: %s\n", job.GetId(), escapeText(job.GetReason()))
-	}
 	if job.GetState().IsActive() && (job.GetState() != d.lastJob.GetState() || time.Since(d.lastPrintTime) >= progressLineInterval) {
 		d.lastPrintTime = time.Now()
+		fmt.Fprintln(d, job.GetId(), sample.describeJob())
 		for index, destination := range job.GetDestinations() {
-			fmt.Fprintf(d.output, "%s %s: %s\n", job.GetId(), destination.GetRegion(), sample.describeDestination(index))
+			fmt.Fprintf(d, "%s %s: %s\n", job.GetId(), destination.GetRegion(), sample.describeDestination(index))
 		}
 	}
 	d.lastJob = job
@@ -97,30 +104,42 @@ func (d *lineDisplay) update(sample progressSample) {
 
 func (d *lineDisplay) close() {}
 
-// barDisplay draws one bar per destination, for terminals.
+// barDisplay draws one bar per destination below a line of job totals, for terminals.
 type barDisplay struct {
-	container *mpb.Progress
-	bars      []*mpb.Bar
-	sample    atomic.Pointer[progressSample]
+	*mpb.Progress
+	totalsLine *mpb.Bar
+	bars       []*mpb.Bar
+	sample     atomic.Pointer[progressSample]
 }
 
 func (d *barDisplay) update(sample progressSample) {
 	d.sample.Store(&sample)
+	if d.totalsLine == nil {
+		describeJob := func(decor.Statistics) string { return d.sample.Load().describeJob() }
+		d.totalsLine = d.New(0, mpb.NopStyle(), mpb.PrependDecorators(decor.Any(describeJob)))
+	}
 	for index, destination := range sample.job.GetDestinations() {
 		if index == len(d.bars) {
-			describe := func(decor.Statistics) string { return d.sample.Load().describeDestination(index) }
-			d.bars = append(d.bars, d.container.AddBar(0,
-				mpb.PrependDecorators(decor.Name(destination.GetRegion(), decor.WCSyncWidthR)),
-				mpb.AppendDecorators(decor.Any(describe))))
+			d.addDestinationBar(index, destination.GetRegion())
 		}
 		d.bars[index].SetTotal(sample.job.GetBytesTotal(), false)
 		d.bars[index].SetCurrent(destination.GetBytesDelivered())
 	}
 }
 
+func (d *barDisplay) addDestinationBar(index int, region string) {
+	describeDestination := func(decor.Statistics) string { return d.sample.Load().describeDestination(index) }
+	d.bars = append(d.bars, d.AddBar(0,
+		mpb.PrependDecorators(decor.Name(region, decor.WCSyncWidthR)),
+		mpb.AppendDecorators(decor.Any(describeDestination, decor.WCSyncWidthR))))
+}
+
 func (d *barDisplay) close() {
+	if d.totalsLine != nil {
+		d.totalsLine.Abort(false)
+	}
 	for _, bar := range d.bars {
 		bar.Abort(false)
 	}
-	d.container.Wait()
+	d.Wait()
 }
