@@ -19,22 +19,22 @@ const (
 
 // activityState holds measurements for display. No decision depends on it.
 type activityState struct {
-	// linkTotals is cumulative over the leadership term.
-	linkTotals map[profile.LinkKey]linkSample
+	// deliveredBytes is cumulative over the leadership term.
+	deliveredBytes map[profile.LinkKey]units.Bytes
 	// window holds the latest readings, oldest first.
 	window []activityReading
 }
 
 type activityReading struct {
 	*hopcopyv1.HistorySample
-	linkTotals map[profile.LinkKey]linkSample
+	deliveredBytes map[profile.LinkKey]units.Bytes
 }
 
 func (a *activityState) addLinkReport(key profile.LinkKey, previous, current *hopcopyv1.LinkReport) {
-	if a.linkTotals == nil {
-		a.linkTotals = map[profile.LinkKey]linkSample{}
+	if a.deliveredBytes == nil {
+		a.deliveredBytes = map[profile.LinkKey]units.Bytes{}
 	}
-	a.linkTotals[key] = a.linkTotals[key].addIncrease(previous, current)
+	a.deliveredBytes[key] += units.Bytes(current.DeliveredBytes - previous.DeliveredBytes)
 }
 
 // getWindow returns the oldest and the newest reading, and the time between them.
@@ -73,7 +73,7 @@ func (j *job) sampleActivity(view *hopcopyv1.Job) {
 	if sample.RemainingBytes > last.GetRemainingBytes() {
 		j.activity.window = nil // Listing has added bytes, so earlier readings are not comparable.
 	}
-	j.activity.window = keepLast(append(j.activity.window, activityReading{sample, maps.Clone(j.activity.linkTotals)}), activityWindowLength+1)
+	j.activity.window = keepLast(append(j.activity.window, activityReading{sample, maps.Clone(j.activity.deliveredBytes)}), activityWindowLength+1)
 }
 
 // appendHistory keeps at most maxHistoryLength samples, about evenly spaced, in the job's record.
@@ -114,8 +114,8 @@ func (j *job) buildActivity() *hopcopyv1.JobActivity {
 func (j *job) listLinkActivity() []*hopcopyv1.LinkActivity {
 	first, last, duration := j.activity.getWindow()
 	plannedRates := map[profile.LinkKey]float64{}
-	for key, total := range last.linkTotals {
-		if total.deliveredBytes > first.linkTotals[key].deliveredBytes {
+	for key, total := range last.deliveredBytes {
+		if total > first.deliveredBytes[key] {
 			plannedRates[key] = 0
 		}
 	}
@@ -130,21 +130,13 @@ func (j *job) listLinkActivity() []*hopcopyv1.LinkActivity {
 			}
 		}
 	}
-	senderCounts := j.countGateways((*gateway).isPeer)
 	var links []*hopcopyv1.LinkActivity
 	for _, key := range slices.SortedFunc(maps.Keys(plannedRates), profile.LinkKey.Compare) {
-		before, after := first.linkTotals[key], last.linkTotals[key]
-		rate := float64(units.ComputeRate(after.deliveredBytes-before.deliveredBytes, duration))
-		isLimited := (after.limitedTime - before.limitedTime).Seconds() > limitedTimeShare*duration.Seconds()*float64(max(senderCounts[key.Src], 1))
+		rate := float64(units.ComputeRate(last.deliveredBytes[key]-first.deliveredBytes[key], duration))
 		links = append(links, &hopcopyv1.LinkActivity{
 			Link: &hopcopyv1.Link{Src: key.Src, Dst: key.Dst}, PlannedGbps: plannedRates[key], ActualGbps: rate,
-			Slow: isLimited && rate < slowRateShare*plannedRates[key] && j.isWindowWithinPlan(), Unreachable: isUnreachable[key],
+			Slow: j.links.slowCounts[key] > 0 && j.isWorking(), Unreachable: isUnreachable[key],
 		})
 	}
 	return links
-}
-
-// isWindowWithinPlan reports whether all readings of a full window were taken under the plan in force.
-func (j *job) isWindowWithinPlan() bool {
-	return j.m.hasElapsed(j.planning.adoptionTime, (activityWindowLength+1)*activityInterval)
 }

@@ -69,11 +69,11 @@ func (j *job) describeRateShortfall(links []*hopcopyv1.LinkActivity) string {
 	switch {
 	case slowest != nil:
 		return fmt.Sprintf("link %v delivers %v of a planned %v", getLinkKey(slowest.Link), units.Gbps(slowest.ActualGbps), units.Gbps(slowest.PlannedGbps))
-	case !j.isWindowWithinPlan():
+	case !j.m.hasElapsed(j.planning.adoptionTime, (activityWindowLength+1)*activityInterval):
 		return "ramp-up of a new plan"
 	case units.Bytes(last.GetRemainingBytes()) < units.Gbps(last.GetPlannedGbps()).BytesIn(activityInterval):
 		return "the last chunks and receipts"
 	default:
-		return "gateway CPU, a store or recovery (no link is slow)"
+		return "gateway CPU, a store or recovery (no single link is slow)"
 	}
 }

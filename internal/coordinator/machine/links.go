@@ -50,20 +50,16 @@ type linkSample struct {
 	limitedTime    time.Duration
 }
 
-// addIncrease returns s plus the increase of a link's counters from previous to current.
-func (s linkSample) addIncrease(previous, current *hopcopyv1.LinkReport) linkSample {
-	s.deliveredBytes += units.Bytes(current.DeliveredBytes - previous.DeliveredBytes)
-	s.limitedTime += time.Duration(current.NetworkLimitedNanos - previous.NetworkLimitedNanos)
-	return s
-}
-
 func newLinkState() linkState {
 	return linkState{samples: map[profile.LinkKey]linkSample{}, overrideCounts: map[profile.LinkKey]int{}}
 }
 
 func (g *gateway) observeLink(previous, current *hopcopyv1.LinkReport) {
 	key := profile.LinkKey{Src: g.region, Dst: current.Region}
-	g.job.links.samples[key] = g.job.links.samples[key].addIncrease(previous, current)
+	sample := g.job.links.samples[key]
+	sample.deliveredBytes += units.Bytes(current.DeliveredBytes - previous.DeliveredBytes)
+	sample.limitedTime += time.Duration(current.NetworkLimitedNanos - previous.NetworkLimitedNanos)
+	g.job.links.samples[key] = sample
 	g.job.activity.addLinkReport(key, previous, current)
 	if !current.Unreachable {
 		delete(g.unreachableSince, current.Region)

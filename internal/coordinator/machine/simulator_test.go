@@ -89,6 +89,7 @@ type simulator struct {
 	jobs          map[string]*hopcopyv1.Job
 	highestCaps   map[string]int64
 	isProvisional map[string]bool
+	activities    map[string]*hopcopyv1.JobActivity
 	events        []machine.Event
 }
 
@@ -97,7 +98,7 @@ func newSimulator(t testing.TB, seed uint64, network *profile.Profile) *simulato
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1_800_000_000, 0), profile: network,
 		records: map[string][]byte{}, marks: map[string]*hopcopyv1.Mark{}, datasets: map[string]*dataset{},
 		linkFactors: map[profile.LinkKey]float64{}, jobs: map[string]*hopcopyv1.Job{}, highestCaps: map[string]int64{},
-		isProvisional: map[string]bool{},
+		isProvisional: map[string]bool{}, activities: map[string]*hopcopyv1.JobActivity{},
 	}
 	s.provider = newFakeProvider(s)
 	s.electLeader()
@@ -225,6 +226,7 @@ func (s *simulator) flush() {
 			s.publishJob(snapshot.Job)
 		}
 		s.isProvisional[snapshot.Job.Id] = snapshot.IsProvisional
+		s.activities[snapshot.Job.Id] = snapshot.Activity
 	}
 	s.provider.applyOutput(output)
 	for _, request := range output.PlanRequests {

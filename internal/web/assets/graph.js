@@ -3,21 +3,23 @@ import { createCaption, createShape } from "./dom.js";
 import { formatRate, parseNumber } from "./format.js";
 import { computeLayout } from "./layout.js";
 
-const ROW_HEIGHT = 64, NODE_HEIGHT = 54, CHARACTER_WIDTH = 7.6, MIN_NODE_WIDTH = 112;
-const LABEL_WIDTH = 82, LABEL_HEIGHT = 34, COLUMN_GAP = 36;
+const ROW_GAP = 14, NODE_HEIGHT = 54, CHARACTER_WIDTH = 7.6, MIN_NODE_WIDTH = 120;
+const LABEL_WIDTH = 88, LABEL_HEIGHT = 34, MIN_COLUMN_GAP = 36, PREFERRED_WIDTH = 1080;
 const MAX_STROKE_WIDTH = 8, ARROW_LENGTH = 9, MIN_SCALE = 0.65;
 
 // Sets x, y and width on each vertex, and returns the size of the drawing.
 function assignCoordinates(columns) {
-  const height = ROW_HEIGHT * Math.max(...columns.map((column) => column.length));
+  const height = Math.max(...columns.map((column, index) => column.length * (ROW_GAP + (index % 2 === 0 ? NODE_HEIGHT : LABEL_HEIGHT))));
   const computeWidth = ({ region }) => (region ? Math.max(MIN_NODE_WIDTH, splitRegion(region).name.length * CHARACTER_WIDTH + 14) : LABEL_WIDTH);
+  const widths = columns.map((column) => Math.max(...column.map(computeWidth)));
+  const gap = Math.max(MIN_COLUMN_GAP, (PREFERRED_WIDTH - widths.reduce((sum, width) => sum + width)) / (columns.length - 1));
   let left = 1;
-  for (const column of columns) {
-    const width = Math.max(...column.map(computeWidth));
+  for (const [index, column] of columns.entries()) {
+    const width = widths[index];
     for (const vertex of column) Object.assign(vertex, { x: left + width / 2, y: vertex.position * height, width });
-    left += width + COLUMN_GAP;
+    left += width + gap;
   }
-  return { width: left - COLUMN_GAP + 1, height };
+  return { width: left - gap + 1, height };
 }
 
 function splitRegion(region) {

@@ -1,0 +1,57 @@
+package machine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+func TestJobOnPlanShowsPlannedRatesAndBottleneck(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 10)
+	s.startJob(15 * time.Second)
+	activity, plan := s.activities[s.id], s.jobs[s.id].Plan
+	assert.InEpsilon(t, plan.ThroughputGbps, activity.ThroughputGbps, 0.1)
+	assert.Equal(t, plan.Bottleneck, activity.Bottleneck)
+	require.NotEmpty(t, activity.Links)
+	for _, link := range activity.Links {
+		assert.InEpsilon(t, link.PlannedGbps, link.ActualGbps, 0.1, link.Link)
+	}
+}
+
+func TestBottleneckNamesSlowLink(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 10)
+	s.startJob(10 * time.Second)
+	key := profile.LinkKey{Src: "source", Dst: "fast"}
+	s.linkFactors[key] = 0.1
+	s.runFor(2900 * time.Millisecond)
+	assert.Contains(t, s.activities[s.id].Bottleneck, "link "+key.String()+" delivers")
+}
+
+func TestBottleneckNamesSlowHosts(t *testing.T) {
+	s := newScenario(t, 30*units.GB, 10)
+	s.hostRate = 1
+	s.startJob(15 * time.Second)
+	assert.Contains(t, s.activities[s.id].Bottleneck, "gateway CPU")
+}
+
+func TestHistoryIsBoundedAndSurvivesLeaderChange(t *testing.T) {
+	s := newScenario(t, 30*units.GB, 1.2)
+	s.hostRate = 1
+	s.startJob(time.Minute)
+	s.killLeader(time.Second)
+	job := s.requireEnd(done)
+	history := s.activities[s.id].History
+	require.Len(t, history, 120)
+	assert.Zero(t, history[0].ElapsedSeconds)
+	for index, sample := range history[1:] {
+		assert.Less(t, sample.ElapsedSeconds-history[index].ElapsedSeconds, job.ElapsedSeconds/40)
+	}
+	last := history[len(history)-1]
+	assert.Zero(t, last.RemainingBytes)
+	assert.Equal(t, job.SpentNanodollars, last.SpentNanodollars)
+}

@@ -1,0 +1,161 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+type pageDocument struct {
+	URLs  []string `json:"urls"`
+	Token string   `json:"token"`
+}
+
+// browser is a tab of headless Chromium.
+type browser struct {
+	f   *fixture
+	ctx context.Context
+}
+
+func (f *fixture) startBrowser() browser {
+	executable, err := exec.LookPath("chromium")
+	if err != nil {
+		f.t.Skip("chromium is not on PATH")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(executable), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	// The browser does not know the test cluster's certificate authority.
+	for _, flag := range []string{"ignore-certificate-errors", "disable-gpu", "disable-quic", "disable-background-networking", "disable-component-update", "disable-sync"} {
+		options = append(options, chromedp.Flag(flag, true))
+	}
+	ctx, cancel := chromedp.NewExecAllocator(f.ctx, options...)
+	f.t.Cleanup(cancel)
+	ctx, cancel = chromedp.NewContext(ctx)
+	f.t.Cleanup(cancel)
+	require.NoError(f.t, chromedp.Do(ctx, chromedp.EmulateViewport(1440, 1200)))
+	return browser{f: f, ctx: ctx}
+}
+
+func (b browser) openURL(url string) {
+	require.NoError(b.f.t, chromedp.Do(b.ctx, chromedp.Navigate(url)))
+}
+
+func evaluateScript[Result any](b browser, script string) Result {
+	b.f.t.Helper()
+	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[Result](script))
+	require.NoError(b.f.t, err, script)
+	return result
+}
+
+func (b browser) listTexts(selector string) []string {
+	return evaluateScript[[]string](b, fmt.Sprintf("[...document.querySelectorAll(%q)].map((node) => node.textContent)", selector))
+}
+
+func (b browser) waitForText(selector, pattern string) {
+	b.f.t.Helper()
+	b.f.waitUntil(selector+" matches "+pattern, func() bool {
+		return slices.ContainsFunc(b.listTexts(selector), regexp.MustCompile(pattern).MatchString)
+	})
+}
+
+func TestPageOnFollowerShowsRunningJobWithKilledRelay(t *testing.T) {
+	f := newFixture(t)
+	b := f.startBrowser()
+	consoleMessages := chromedp.Console(b.ctx)
+	nodes := query[driver.Status](f, 0, "cluster", "up", "--detach", "--coordinators", "3").Nodes
+	leader := nodes[slices.IndexFunc(nodes, func(node driver.Node) bool { return node.Leader })]
+	followerIndex := slices.IndexFunc(nodes, func(node driver.Node) bool { return !node.Leader })
+	b.openURL(query[pageDocument](f, 0, "cluster", "page").URLs[followerIndex])
+	b.waitForText("#placeholder", "No jobs yet")
+
+	f.generateSource(120*units.MB, 400)
+	process, job := f.startCopy("--max-cost", "0.05")
+	b.waitForText("#heading", job.ID+"running")
+	b.waitForText(".edge-label", sourceRegion+" → "+relayRegion+`[\d.]+ Mbpsof [\d.]+ Mbps`)
+	b.waitForText("#bottleneck", "Bottleneck.+")
+	relay := f.findGateway(relayRegion)
+	require.NoError(t, syscall.Kill(relay.PID, syscall.SIGKILL))
+	b.waitForText("#events tr", "gateway lost.*"+relay.ID)
+	b.waitForText("#throughput .marker", relay.ID)
+
+	f.requireDone(f.waitForJob(process, 0))
+	b.waitForText("#jobs", job.ID+"done")
+	b.waitForText("#figures", `Delivered100%.*of a \$0.05 cap`)
+	require.Len(t, b.listTexts("#spend .series"), 3)
+	// Script errors, failed requests and policy violations would precede this message.
+	evaluateScript[bool](b, `!console.log("end of job")`)
+	for message, err := range consoleMessages {
+		require.NoError(t, err)
+		require.Equal(t, "end of job", message.Text)
+		break
+	}
+
+	const readChart = `document.querySelector("#throughput .series.actual").getAttribute("d")`
+	chart := evaluateScript[string](b, readChart)
+	require.NoError(t, syscall.Kill(leader.PID, syscall.SIGKILL))
+	f.waitUntil("the page names another leader", func() bool { return b.listTexts("#cluster")[0] != "leader: "+leader.ID })
+	require.Equal(t, chart, evaluateScript[string](b, readChart), "the history survives a leader change")
+}
+
+// startPageProxy returns the URL that "cluster page --proxy" prints.
+func (f *fixture) startPageProxy() string {
+	command := exec.CommandContext(f.ctx, f.cli.Binary, "cluster", "page", "--proxy", "--json", "--state-dir", f.cli.StateDirectory)
+	output, err := command.StdoutPipe()
+	require.NoError(f.t, err)
+	require.NoError(f.t, command.Start())
+	f.t.Cleanup(func() {
+		require.NoError(f.t, command.Process.Signal(os.Interrupt))
+		require.NoError(f.t, command.Wait())
+	})
+	var page pageDocument
+	require.NoError(f.t, json.NewDecoder(output).Decode(&page))
+	return page.URLs[0]
+}
+
+func TestPageShowsKeysAndPathsAsText(t *testing.T) {
+	f := newFixture(t)
+	b := f.startBrowser()
+	f.source = filepath.Join(f.source, "<b>run&amp;42")
+	f.writeSourceFile("regular", []byte("content"))
+	var expectedKeys []string
+	for key, expected := range map[string]string{
+		`<img src=x onerror=alert(1)>`: `<img src=x onerror=alert(1)>`,
+		`"><script>alert(1)`:           `"><script>alert(1)`,
+		`=SUM(A1:A9)`:                  `=SUM(A1:A9)`,
+		"\x1b[2J\x1b[31mred\n":         `\u{1b}[2J\u{1b}[31mred\u{a}`,
+		"試料\u202etxt.exe":              `試料\u{202e}txt.exe`,
+		"latin1-\xe9":                  `latin1-\xe9`,
+		`latin1-\xe9`:                  `latin1-\\xe9`,
+	} {
+		// A special file fails by name.
+		require.NoError(t, syscall.Mkfifo(filepath.Join(f.source, key), 0o644))
+		expectedKeys = append(expectedKeys, expected)
+	}
+	query[driver.Status](f, 0, "cluster", "up", "--detach")
+	job := f.runCopy(1, "--max-cost", "1")
+	require.NotContains(t, f.cli.RunCommand(f.ctx, "job", "status", job.ID).Stdout, "\x1b")
+
+	b.openURL(f.startPageProxy())
+	b.waitForText("#heading", "failed.*"+regexp.QuoteMeta(filepath.Base(f.source)))
+	require.ElementsMatch(t, expectedKeys, b.listTexts("#failures code"))
+	require.Empty(t, b.listTexts(":is(main, nav) :is(img, script, b)"))
+	_, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](`document.body.innerHTML = "<b>markup</b>"`))
+	require.ErrorContains(t, err, "TrustedHTML")
+
+	evaluateScript[string](b, `location.hash = "job-unknown"`)
+	b.waitForText("#placeholder", "no job with this ID")
+	require.Zero(t, f.cli.RunCommand(f.ctx, "cluster", "down").ExitCode)
+	b.waitForText("#connection", "not updating")
+}
