@@ -79,7 +79,7 @@ func (o *globalOptions) validateLocalJob(command *cobra.Command, spec *hopcopyv1
 		return fmt.Errorf("state directory %q, which holds the cluster's keys, is inside the source; choose another with --state-dir",
 			local.Directory)
 	}
-	cloud, err := local.LoadProfile(options)
+	cloud, _, err := local.LoadProfile(options)
 	if err != nil {
 		return err
 	}

@@ -71,8 +71,7 @@ func (o *planOptions) runPlan(command *cobra.Command) error {
 	}
 	report, err := o.computeReport(request)
 	if refusal, ok := errors.AsType[*quote.RefusalError](err); ok {
-		document := refusalDocument{Reason: refusal.Reason, MinCostUSD: refusal.MinCost.USD(), MaxThroughputGbps: float64(refusal.MaxThroughput)}
-		return errors.Join(o.printResult(command, document, func(io.Writer) {}), wrapExitCode(exitRefused, fmt.Errorf("refused: %w", err)))
+		return o.printRefusal(command, refusal)
 	}
 	if err != nil {
 		return err
@@ -159,4 +158,10 @@ func (o *planOptions) computeReport(request quote.Request) (*planReport, error) 
 		err = nil
 	}
 	return report, err
+}
+
+// printRefusal prints the refusal under --json, and returns it as an error.
+func (o *globalOptions) printRefusal(command *cobra.Command, refusal *quote.RefusalError) error {
+	document := refusalDocument{Reason: refusal.Reason, MinCostUSD: refusal.MinCost.USD(), MaxThroughputGbps: float64(refusal.MaxThroughput)}
+	return errors.Join(o.printResult(command, document, func(io.Writer) {}), wrapExitCode(exitRefused, fmt.Errorf("refused: %w", refusal)))
 }

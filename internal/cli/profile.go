@@ -38,8 +38,9 @@ func (o *globalOptions) loadProfile() (*profile.Profile, error) {
 }
 
 func newProfileCommand(options *globalOptions) *cobra.Command {
-	return newGroupCommand("profile", "Check and export profiles of regions, links and prices",
+	return newGroupCommand("profile", "Check, measure and export profiles of regions, links and prices",
 		newProfileValidateCommand(options),
+		newProfileMeasureCommand(options),
 		newProfileExportCommand(options),
 	)
 }

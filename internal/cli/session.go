@@ -11,6 +11,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/client"
 	"github.com/hopcopy/hopcopy/internal/cluster"
 	"github.com/hopcopy/hopcopy/internal/jobspec"
+	"github.com/hopcopy/hopcopy/internal/profile"
 )
 
 // locateCluster returns the local cluster and the options that the command line sets for it.
@@ -51,4 +52,13 @@ func (o *globalOptions) runWithClient(command *cobra.Command, purpose cluster.Pu
 	}
 	err = run(session.Client)
 	return errors.Join(err, session.Close())
+}
+
+// loadClusterProfile returns the scaled profile that the cluster has or would start with, and its scale.
+func (o *globalOptions) loadClusterProfile(command *cobra.Command) (*profile.Profile, float64, error) {
+	local, options, err := o.locateCluster(command)
+	if err != nil {
+		return nil, 0, err
+	}
+	return local.LoadProfile(options)
 }

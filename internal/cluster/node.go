@@ -27,7 +27,7 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	if !ok {
 		return fmt.Errorf("the cluster in %s has no node %q", c.Directory, id)
 	}
-	cloud, err := c.LoadProfile(Options{})
+	cloud, _, err := c.LoadProfile(Options{})
 	if err != nil {
 		return err
 	}

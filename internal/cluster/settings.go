@@ -91,19 +91,20 @@ func (c Cluster) readSettings() (settings, error) {
 	return stored, nil
 }
 
-// LoadProfile returns the scaled profile that the cluster has, or would start with, under options.
-func (c Cluster) LoadProfile(options Options) (*profile.Profile, error) {
+// LoadProfile returns the scaled profile that the cluster has, or would start with, under options, and its scale.
+func (c Cluster) LoadProfile(options Options) (*profile.Profile, float64, error) {
 	stored, err := c.readSettings()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	cloud := profile.Builtin()
 	if options.ProfileDirectory != "" || stored.ProfileDirectory != "" {
 		if cloud, err = profile.Load(cmp.Or(options.ProfileDirectory, c.joinPath("profile"))); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+			return nil, 0, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 		}
 	}
-	return cloud.Scale(options.mergeOnto(stored.Options).Scale), nil
+	scale := options.mergeOnto(stored.Options).Scale
+	return cloud.Scale(scale), scale, nil
 }
 
 // writeSettings prepares the state directory for a start from stopped.

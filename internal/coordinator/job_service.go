@@ -122,7 +122,9 @@ func (c *Coordinator) ListJobs(ctx context.Context, _ *connect.Request[hopcopyv1
 	}
 	response := &hopcopyv1.ListJobsResponse{}
 	for _, snapshot := range snapshots {
-		response.Jobs = append(response.Jobs, snapshot.Job)
+		if snapshot.Job.GetSpec().GetProbe() == nil {
+			response.Jobs = append(response.Jobs, snapshot.Job)
+		}
 	}
 	return connect.NewResponse(response), nil
 }

@@ -7,6 +7,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/gateway/probe"
 	"github.com/hopcopy/hopcopy/internal/gateway/source"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -145,7 +146,12 @@ func (g *gateway) prepareTask(task *hopcopyv1.Task) (func() (*hopcopyv1.TaskResu
 		assigned = &roles{}
 	}
 	finisher := assigned.destinations[int(task.GetFinish().GetDestinationIndex())]
-	switch {
+	switch probeSpec := assigned.assignment.GetSpec().GetProbe(); {
+	case probeSpec != nil:
+		return func() (*hopcopyv1.TaskResult, error) {
+			measurement, err := probe.MeasureLink(dispatchCtx, assigned.node, probeSpec, units.Bytes(assigned.assignment.GetChunkBytes()))
+			return &hopcopyv1.TaskResult{Measurement: measurement}, err
+		}, nil
 	case task.GetSegment() != nil && assigned.source != nil:
 		transfer := assigned.source.AcceptSegment(task.GetPass(), task.GetSegment())
 		return func() (*hopcopyv1.TaskResult, error) { return transfer.Run(g.ctx, dispatchCtx) }, transfer

@@ -12,6 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/chunk"
 	"github.com/hopcopy/hopcopy/internal/gateway/destination"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/gateway/probe"
 	"github.com/hopcopy/hopcopy/internal/gateway/source"
 	"github.com/hopcopy/hopcopy/internal/overlay"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -31,7 +32,8 @@ const (
 
 // roles holds the components that depend on the assignment.
 type roles struct {
-	node *overlay.Node
+	assignment *hopcopyv1.Assignment
+	node       *overlay.Node
 	// source is nil outside the source region.
 	source *source.Source
 	// destinations holds those of the gateway's region, by destination index.
@@ -45,9 +47,9 @@ type roles struct {
 func (g *gateway) startRoles(assignment *hopcopyv1.Assignment) (_ *roles, err error) {
 	launch, spec := g.config.Launch, assignment.GetSpec()
 	bufferBytes := units.Bytes(assignment.GetBufferBytes())
-	r, overlayBytes := &roles{}, bufferBytes
+	r, overlayBytes := &roles{assignment: assignment}, bufferBytes
 	var key *chunk.Key
-	if len(assignment.GetJobKey()) > 0 {
+	if len(assignment.GetJobKey()) > 0 && spec.GetProbe() == nil {
 		if key, err = chunk.NewKey(assignment.GetJobKey()); err != nil {
 			return nil, err
 		}
@@ -60,11 +62,14 @@ func (g *gateway) startRoles(assignment *hopcopyv1.Assignment) (_ *roles, err er
 	if len(r.destinations) > 0 {
 		overlayBytes -= bufferBytes / destinationMemoryDivisor
 	}
+	handleChunk, handleCall := r.routeRequests((*destination.Destination).HandleChunk), r.routeRequests((*destination.Destination).HandleCall)
+	if spec.GetProbe() != nil {
+		handleChunk, handleCall = probe.DiscardPayload, probe.DiscardPayload
+	}
 	r.node, err = overlay.NewNode(overlay.Config{
 		Credentials: g.credentials, Region: launch.GetRegion(), Listener: g.config.Listener, Dial: g.config.Dial,
 		Meter: g.meter, BufferBytes: overlayBytes, FullPoolWindows: g.config.FullPoolWindows, Logger: g.config.Logger,
-		HandleChunk: r.routeRequests((*destination.Destination).HandleChunk),
-		HandleCall:  r.routeRequests((*destination.Destination).HandleCall),
+		HandleChunk: handleChunk, HandleCall: handleCall,
 	})
 	if err != nil {
 		return nil, err

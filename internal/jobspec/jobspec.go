@@ -18,6 +18,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 // ParseLocation parses REGION=PATH or REGION=URL. It makes a path absolute and resolves its symbolic links,
@@ -77,6 +78,9 @@ func Validate(spec *hopcopyv1.JobSpec, cloud *profile.Profile) error {
 	if err := errors.Join(quote.ValidateSpec(spec, cloud), selection.Validate(spec.GetSelection())); err != nil {
 		return err
 	}
+	if spec.GetProbe() != nil {
+		return validateProbe(spec)
+	}
 	locations := append([]*hopcopyv1.Location{spec.GetSource()}, spec.GetDestinations()...)
 	describeLocation := func(index int) string {
 		if index == 0 {
@@ -93,6 +97,15 @@ func Validate(spec *hopcopyv1.JobSpec, cloud *profile.Profile) error {
 				return fmt.Errorf("%s is inside %s", describeLocation(innerIndex), describeLocation(outerIndex))
 			}
 		}
+	}
+	return nil
+}
+
+func validateProbe(spec *hopcopyv1.JobSpec) error {
+	const maxProbeBytes = units.TB
+	if !spec.GetDryRun() || spec.MaxCostNanodollars == nil || len(spec.GetDestinations()) != 1 ||
+		spec.GetDestinations()[0].GetRegion() == spec.GetSource().GetRegion() || units.Bytes(spec.GetProbe().GetMaxBytes()) > maxProbeBytes {
+		return fmt.Errorf("a probe needs dry_run, a cap, one destination outside the source region, and max_bytes of at most %v", maxProbeBytes)
 	}
 	return nil
 }

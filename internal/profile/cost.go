@@ -1,7 +1,6 @@
 package profile
 
 import (
-	"maps"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -111,20 +110,6 @@ func (p *Profile) ComputeEgressCosts(volumes map[LinkKey]units.Bytes) map[LinkKe
 		costs[key] = getPrice(key).ComputeCost(volume)
 	}
 	return costs
-}
-
-// AddUsage returns a profile whose month-to-date usage includes volumes, so that its prices are those of the next byte.
-func (p *Profile) AddUsage(volumes map[LinkKey]units.Bytes) *Profile {
-	poolVolumes := p.sumPoolVolumes(volumes)
-	if len(poolVolumes) == 0 {
-		return p
-	}
-	monthToDate := map[TierPool]units.Bytes{}
-	maps.Copy(monthToDate, p.Tariff.MonthToDate)
-	for pool, volume := range poolVolumes {
-		monthToDate[pool] += volume
-	}
-	return New(p.Regions, p.Links, Tariff{Schedules: p.Tariff.Schedules, MonthToDate: monthToDate})
 }
 
 // ComputeVMCost returns the cost of one VM whose lifetime, boot time included, is given.

@@ -98,7 +98,6 @@ func TestTiersPoolLinksAndStartAtMonthToDateUsage(t *testing.T) {
 	require.InDelta(t, 20*0.08+20*0.05, (costs[LinkKey{"a", "b"}] + costs[LinkKey{"a", "c"}]).USD(), 1e-8)
 	require.InDelta(t, 0.12, costs[LinkKey{"b", "a"}].USD(), 1e-8)
 	require.Equal(t, units.USDPerGB(0.08), p.CeilingPrice("a", "b"))
-	require.Equal(t, units.USDPerGB(0.05), p.AddUsage(volumes).CeilingPrice("a", "b"))
 	for _, key := range []LinkKey{{"b", "c"}, {"b", ControlRegion}, {ControlRegion, "a"}} {
 		require.Equal(t, p.CeilingPrice("b", "a"), p.CeilingPrice(key.Src, key.Dst), key)
 	}

@@ -1612,8 +1612,10 @@ type TaskResult struct {
 	RangeFailure string           `protobuf:"bytes,7,opt,name=range_failure,json=rangeFailure,proto3" json:"range_failure,omitempty"`
 	// For a ListTask: a conservative upper bound on wire bytes per payload byte, at most 1.
 	CompressionRatioBound float64 `protobuf:"fixed64,8,opt,name=compression_ratio_bound,json=compressionRatioBound,proto3" json:"compression_ratio_bound,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// For the ListTask of a link probe.
+	Measurement   *LinkMeasurement `protobuf:"bytes,15,opt,name=measurement,proto3" json:"measurement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -1700,6 +1702,13 @@ func (x *TaskResult) GetCompressionRatioBound() float64 {
 		return x.CompressionRatioBound
 	}
 	return 0
+}
+
+func (x *TaskResult) GetMeasurement() *LinkMeasurement {
+	if x != nil {
+		return x.Measurement
+	}
+	return nil
 }
 
 // The counters of a Report are cumulative over the gateway's life.
@@ -2142,7 +2151,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x11destination_index\x18\x01 \x01(\rR\x10destinationIndex\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12,\n" +
 	"\x12receipt_file_count\x18\x03 \x01(\x03R\x10receiptFileCount\x12(\n" +
-	"\x05total\x18\x04 \x01(\v2\x12.hopcopy.v1.VolumeR\x05total\"\xd9\x02\n" +
+	"\x05total\x18\x04 \x01(\v2\x12.hopcopy.v1.VolumeR\x05total\"\x98\x03\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x121\n" +
@@ -2152,7 +2161,8 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x0efailed_objects\x18\x05 \x01(\x03R\rfailedObjects\x125\n" +
 	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\x12#\n" +
 	"\rrange_failure\x18\a \x01(\tR\frangeFailure\x126\n" +
-	"\x17compression_ratio_bound\x18\b \x01(\x01R\x15compressionRatioBound\"\x97\x06\n" +
+	"\x17compression_ratio_bound\x18\b \x01(\x01R\x15compressionRatioBound\x12=\n" +
+	"\vmeasurement\x18\x0f \x01(\v2\x1b.hopcopy.v1.LinkMeasurementR\vmeasurement\"\x97\x06\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -2215,32 +2225,33 @@ func file_hopcopy_v1_control_proto_rawDescGZIP() []byte {
 var file_hopcopy_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_hopcopy_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_hopcopy_v1_control_proto_goTypes = []any{
-	(GatewayMode)(0),       // 0: hopcopy.v1.GatewayMode
-	(TaskOutcome)(0),       // 1: hopcopy.v1.TaskOutcome
-	(*Launch)(nil),         // 2: hopcopy.v1.Launch
-	(*Peer)(nil),           // 3: hopcopy.v1.Peer
-	(*Directive)(nil),      // 4: hopcopy.v1.Directive
-	(*Grant)(nil),          // 5: hopcopy.v1.Grant
-	(*Assignment)(nil),     // 6: hopcopy.v1.Assignment
-	(*Topology)(nil),       // 7: hopcopy.v1.Topology
-	(*OutgoingLink)(nil),   // 8: hopcopy.v1.OutgoingLink
-	(*RegionPath)(nil),     // 9: hopcopy.v1.RegionPath
-	(*Task)(nil),           // 10: hopcopy.v1.Task
-	(*Pass)(nil),           // 11: hopcopy.v1.Pass
-	(*ListTask)(nil),       // 12: hopcopy.v1.ListTask
-	(*ListCheckpoint)(nil), // 13: hopcopy.v1.ListCheckpoint
-	(*ListBatch)(nil),      // 14: hopcopy.v1.ListBatch
-	(*Segment)(nil),        // 15: hopcopy.v1.Segment
-	(*Volume)(nil),         // 16: hopcopy.v1.Volume
-	(*Demand)(nil),         // 17: hopcopy.v1.Demand
-	(*SegmentTask)(nil),    // 18: hopcopy.v1.SegmentTask
-	(*FinishTask)(nil),     // 19: hopcopy.v1.FinishTask
-	(*TaskResult)(nil),     // 20: hopcopy.v1.TaskResult
-	(*Report)(nil),         // 21: hopcopy.v1.Report
-	(*LinkReport)(nil),     // 22: hopcopy.v1.LinkReport
-	(*JobSpec)(nil),        // 23: hopcopy.v1.JobSpec
-	(*Route)(nil),          // 24: hopcopy.v1.Route
-	(*ObjectFailure)(nil),  // 25: hopcopy.v1.ObjectFailure
+	(GatewayMode)(0),        // 0: hopcopy.v1.GatewayMode
+	(TaskOutcome)(0),        // 1: hopcopy.v1.TaskOutcome
+	(*Launch)(nil),          // 2: hopcopy.v1.Launch
+	(*Peer)(nil),            // 3: hopcopy.v1.Peer
+	(*Directive)(nil),       // 4: hopcopy.v1.Directive
+	(*Grant)(nil),           // 5: hopcopy.v1.Grant
+	(*Assignment)(nil),      // 6: hopcopy.v1.Assignment
+	(*Topology)(nil),        // 7: hopcopy.v1.Topology
+	(*OutgoingLink)(nil),    // 8: hopcopy.v1.OutgoingLink
+	(*RegionPath)(nil),      // 9: hopcopy.v1.RegionPath
+	(*Task)(nil),            // 10: hopcopy.v1.Task
+	(*Pass)(nil),            // 11: hopcopy.v1.Pass
+	(*ListTask)(nil),        // 12: hopcopy.v1.ListTask
+	(*ListCheckpoint)(nil),  // 13: hopcopy.v1.ListCheckpoint
+	(*ListBatch)(nil),       // 14: hopcopy.v1.ListBatch
+	(*Segment)(nil),         // 15: hopcopy.v1.Segment
+	(*Volume)(nil),          // 16: hopcopy.v1.Volume
+	(*Demand)(nil),          // 17: hopcopy.v1.Demand
+	(*SegmentTask)(nil),     // 18: hopcopy.v1.SegmentTask
+	(*FinishTask)(nil),      // 19: hopcopy.v1.FinishTask
+	(*TaskResult)(nil),      // 20: hopcopy.v1.TaskResult
+	(*Report)(nil),          // 21: hopcopy.v1.Report
+	(*LinkReport)(nil),      // 22: hopcopy.v1.LinkReport
+	(*JobSpec)(nil),         // 23: hopcopy.v1.JobSpec
+	(*Route)(nil),           // 24: hopcopy.v1.Route
+	(*ObjectFailure)(nil),   // 25: hopcopy.v1.ObjectFailure
+	(*LinkMeasurement)(nil), // 26: hopcopy.v1.LinkMeasurement
 }
 var file_hopcopy_v1_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -2271,17 +2282,18 @@ var file_hopcopy_v1_control_proto_depIdxs = []int32{
 	1,  // 25: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
 	16, // 26: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
 	25, // 27: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	5,  // 28: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	22, // 29: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	20, // 30: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	14, // 31: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	21, // 32: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	4,  // 33: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	33, // [33:34] is the sub-list for method output_type
-	32, // [32:33] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	26, // 28: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	5,  // 29: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	22, // 30: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	20, // 31: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	14, // 32: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	21, // 33: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	4,  // 34: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	34, // [34:35] is the sub-list for method output_type
+	33, // [33:34] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_control_proto_init() }

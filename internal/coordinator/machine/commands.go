@@ -110,6 +110,7 @@ func (m *Machine) createJob(spec *hopcopyv1.JobSpec) *job {
 	j.addEvent("submitted", "job submitted")
 	j.startPass()
 	j.activate()
+	j.inheritObservedRates()
 	return j
 }
 

@@ -232,6 +232,9 @@ func (j *job) buildPlanBasis(result PlanResult) *hopcopyv1.PlanBasis {
 }
 
 func (j *job) handleRefusal(request *PlanRequest, refusal *quote.RefusalError) {
+	if !j.record.IsAdmitted && j.discardObservedRates() {
+		return // An inherited rate may be out of date, so the job is planned again without it.
+	}
 	isUnreachable := refusal.MinCost == 0
 	if !j.record.IsAdmitted && (!isUnreachable || len(j.record.LinkOverrides) == 0) {
 		j.record.Job.RequiredCostNanodollars, j.record.Job.MaxThroughputGbps = int64(refusal.MinCost), float64(refusal.MaxThroughput)
