@@ -121,6 +121,20 @@ func (b *testbed) checkFailureReport(job driver.Job) error {
 	return nil
 }
 
+// killCluster kills every process and waits until all have exited.
+func (b *testbed) killCluster() error {
+	for {
+		pids := b.cli.FindProcesses()
+		for _, pid := range pids {
+			b.cli.SignalProcess(pid, syscall.SIGKILL)
+		}
+		time.Sleep(pollInterval)
+		if status, err := driver.Query[driver.Status](b.ctx, b.cli, "cluster", "status"); err != nil || len(status.Nodes)+len(pids) == 0 {
+			return err
+		}
+	}
+}
+
 // runRestart kills every process when half of the objects are verified, and starts the cluster again.
 func runRestart(b *testbed) error {
 	spec, err := b.buildSyntheticSpec(getDefaultGroup(), formatDefaultParameters())
@@ -131,10 +145,8 @@ func runRestart(b *testbed) error {
 	if err != nil {
 		return err
 	}
-	for pids := b.cli.FindProcesses(); len(pids) > 0; pids = b.cli.FindProcesses() {
-		for _, pid := range pids {
-			b.cli.SignalProcess(pid, syscall.SIGKILL)
-		}
+	if err := b.killCluster(); err != nil {
+		return err
 	}
 	writtenAtKill, err := synthetic.ReadWrittenBytes(spec.destinations[0])
 	restartTime := time.Now()

@@ -28,6 +28,7 @@ type testbed struct {
 	monitor *driver.Monitor
 	// statusLatencies holds the duration of each "job status" process.
 	statusLatencies []time.Duration
+	eventCounts     map[string]int
 	lastProgress    time.Time
 }
 
@@ -41,7 +42,7 @@ type jobSpec struct {
 }
 
 func newTestbed(ctx context.Context, root string) (b *testbed, err error) {
-	b = &testbed{ctx: ctx, root: root}
+	b = &testbed{ctx: ctx, root: root, eventCounts: map[string]int{}}
 	b.cli = driver.CLI{Binary: *binaryPath, StateDirectory: filepath.Join(root, "state"), Flags: []string{"--profile", filepath.Join(root, "profile")}}
 	if b.cli.Binary == "" {
 		b.cli.Binary, err = driver.BuildBinary(root)
@@ -114,8 +115,8 @@ func (b *testbed) finishJob(jobID, expectedState string) (job driver.Job, invoic
 	if job, err = b.pollUntil(jobID, hasEnded); err != nil {
 		return job, invoice, err
 	}
-	if *isVerbose {
-		for _, event := range job.Events {
+	for _, event := range job.Events {
+		if b.eventCounts[event.Kind]++; *isVerbose {
 			fmt.Println(event.Time, event.Kind, event.Message)
 		}
 	}
@@ -174,5 +175,5 @@ func (b *testbed) printUsage() {
 		fmt.Printf("%d x job status: p50 %d, p99 %d, max %d ms", count,
 			b.statusLatencies[count/2].Milliseconds(), b.statusLatencies[count*99/100].Milliseconds(), b.statusLatencies[count-1].Milliseconds())
 	}
-	fmt.Println()
+	fmt.Println("; events", b.eventCounts)
 }

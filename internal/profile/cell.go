@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/units"
+	"unicode/utf8"
 )
 
 // cell converts one field of a row from and to text.
@@ -18,7 +19,8 @@ type cell struct {
 }
 
 var (
-	namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN:._-]{0,127}$`)
+	// namePattern does not limit the length, because a counted repetition takes 10 ms to compile in every command.
+	namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN:._-]*$`)
 	// ambiguousNumberPattern matches a number whose comma is either a decimal or a thousands separator.
 	ambiguousNumberPattern = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}$`)
 	commaGroupedPattern    = regexp.MustCompile(`^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$`)
@@ -38,7 +40,7 @@ func bindText(field *string) cell {
 func bindName(field *string) cell {
 	name := bindText(field)
 	name.parse = func(text string, _ rune) error {
-		if !namePattern.MatchString(text) {
+		if !namePattern.MatchString(text) || utf8.RuneCountInString(text) > 128 {
 			return errors.New(`expected at most 128 letters, digits and ":._-", starting with a letter or digit`)
 		}
 		*field = text
