@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,14 +18,20 @@ import (
 )
 
 func newClusterCommand(options *globalOptions) *cobra.Command {
-	return newGroupCommand("cluster", "Run and inspect the local cloud",
+	return newGroupCommand("cluster", "Run the local cloud, and inspect a local or remote cluster",
 		newClusterUpCommand(options),
 		&cobra.Command{
 			Use: "status", Short: "List the cluster's processes", Args: cobra.NoArgs,
 			Example: "  hopcopy cluster status --json",
-			RunE:    options.bindCluster(options.printClusterStatus),
+			RunE: func(command *cobra.Command, arguments []string) error {
+				if options.isRemote() {
+					return options.printRemoteStatus(command)
+				}
+				return options.bindCluster(options.printClusterStatus)(command, arguments)
+			},
 		},
 		newClusterPageCommand(options),
+		newClusterCredentialsCommand(options),
 		newClusterInvoiceCommand(options),
 		newClusterLinkCommand(options),
 		&cobra.Command{
@@ -108,6 +115,22 @@ func (o *globalOptions) printClusterStatus(command *cobra.Command, local cluster
 	if err != nil {
 		return err
 	}
+	return o.printNodes(command, nodes, nil)
+}
+
+type hostDocument struct {
+	ID        string `json:"id"`
+	Region    string `json:"region"`
+	Address   string `json:"address"`
+	GatewayID string `json:"gateway_id"`
+}
+
+// printNodes also prints the hosts of pool, which may be nil.
+func (o *globalOptions) printNodes(command *cobra.Command, nodes []*hopcopyv1.Node, pool *hopcopyv1.Pool) error {
+	hosts := []hostDocument{}
+	for _, host := range pool.GetHosts() {
+		hosts = append(hosts, hostDocument{host.GetId(), host.GetRegion(), host.GetAddress(), host.GetGatewayId()})
+	}
 	documents := make([]nodeDocument, len(nodes))
 	for index, node := range nodes {
 		documents[index] = nodeDocument{
@@ -115,7 +138,7 @@ func (o *globalOptions) printClusterStatus(command *cobra.Command, local cluster
 			BytesSent: node.GetBytesSent(), BufferedBytes: node.GetBufferedBytes(), JobID: node.GetJobId(), Address: node.GetAddress(),
 		}
 	}
-	return o.printResult(command, map[string]any{"nodes": documents}, func(output io.Writer) {
+	return o.printResult(command, map[string]any{"nodes": documents, "hosts": hosts}, func(output io.Writer) {
 		if len(documents) == 0 {
 			fmt.Fprintln(output, "The cluster is not running.")
 			return
@@ -127,6 +150,12 @@ func (o *globalOptions) printClusterStatus(command *cobra.Command, local cluster
 			}
 			fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%v\t%v\n",
 				node.ID, node.Role, node.Region, node.PID, node.Address, units.Bytes(node.BytesSent), units.Bytes(node.BufferedBytes))
+		}
+		if pool != nil {
+			fmt.Fprintln(output, "\nPOOL HOST\tREGION\tADDRESS\tGATEWAY")
+		}
+		for _, host := range hosts {
+			fmt.Fprint(output, escapeText(fmt.Sprintf("%s\t%s\t%s\t%s\n", host.ID, host.Region, host.Address, cmp.Or(host.GatewayID, "idle"))))
 		}
 	})
 }

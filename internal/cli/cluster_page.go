@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hopcopy/hopcopy/internal/cluster"
 	"github.com/hopcopy/hopcopy/internal/web"
 )
 
@@ -25,8 +24,8 @@ func newClusterPageCommand(options *globalOptions) *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	useProxy := command.Flags().Bool("proxy", false, "serve the page on a loopback HTTP port until interrupted, without a certificate warning")
-	command.RunE = options.bindCluster(func(command *cobra.Command, local cluster.Cluster) error {
-		endpoint, err := local.LocatePage()
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		endpoint, err := options.locatePage(command)
 		if err != nil {
 			return err
 		}
@@ -42,7 +41,7 @@ func newClusterPageCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		return endpoint.RunProxy(command.Context(), listener)
-	})
+	}
 	return command
 }
 

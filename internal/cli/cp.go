@@ -42,7 +42,7 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 		spec.DryRun, spec.Selection = *dryRun, &selected.selection
 		locations := make([]*hopcopyv1.Location, len(arguments))
 		for index, argument := range arguments {
-			if locations[index], err = jobspec.ParseLocation(argument); err != nil {
+			if locations[index], err = options.parseLocation(argument); err != nil {
 				return wrapExitCode(exitUsage, err)
 			}
 		}
@@ -68,6 +68,9 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 
 // validateLocalJob rejects bad input before a local cluster is started for it.
 func (o *globalOptions) validateLocalJob(command *cobra.Command, spec *hopcopyv1.JobSpec, detach bool) error {
+	if o.isRemote() {
+		return nil
+	}
 	local, options, err := o.locateCluster(command)
 	if err != nil {
 		return err

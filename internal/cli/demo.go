@@ -35,7 +35,7 @@ func newDemoCommand(options *globalOptions) *cobra.Command {
 				return err
 			}
 			defer os.RemoveAll(root)
-			options.stateDirectory = filepath.Join(root, "state")
+			options.stateDirectory, options.serverAddresses = filepath.Join(root, "state"), nil
 			if !command.Flags().Changed("scale") {
 				if err := command.Flags().Set("scale", demoScale); err != nil {
 					return err

@@ -4,38 +4,100 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"net"
+	"os"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/deployment"
 	"github.com/hopcopy/hopcopy/internal/emulator"
 	"github.com/hopcopy/hopcopy/internal/gateway"
+	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/provision/pool"
+	"github.com/hopcopy/hopcopy/internal/subprocess"
 )
 
-func newGatewayCommand() *cobra.Command {
-	command := &cobra.Command{Use: "gateway", Short: "Run a gateway for the lease of one VM", Args: cobra.NoArgs}
-	command.Example = "  hopcopy gateway --launch launch.json"
-	command.Flags().String("launch", "-", "where to read the launch description; - is standard input")
-	listenAddress := command.Flags().String("listen", "127.0.0.1:0", "`address` on which to accept other gateways")
+const maxLaunchBytes = 1 << 20
+
+func newGatewayCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "gateway (--credentials join-REGION.pem | --launch FILE)",
+		Short: "Join a cluster's pool of gateway hosts, or run one gateway on a rented VM",
+		Long: "With a join credential, offer this machine to the coordinators of --server (default " + defaultServerAddress + "),\n" +
+			"and run one gateway at a time for them. With --launch, run that one gateway until its lease ends.\n" +
+			"Each flag other than --launch can also be set as HOPCOPY_FLAG_NAME, in the environment or in the --config file.",
+		Example: "  hopcopy gateway --server c1:7400,c2:7400,c3:7400 --credentials join-aws:us-east-1.pem --listen 10.0.1.7:7401\n" +
+			"  hopcopy gateway --launch /run/hopcopy/launch.json --listen :7401 --advertise 203.0.113.7",
+		Args: cobra.NoArgs,
+	}
+	var addresses deployment.GatewayAddresses
+	flags := command.Flags()
+	launchPath := flags.String("launch", "", "`file` with a launch description from a coordinator; - is standard input")
+	flags.StringVar(&addresses.Listen, "listen", "127.0.0.1:0", "`address` on which to accept other gateways")
+	flags.StringVar(&addresses.Advertise, "advertise", "", "`HOST[:PORT]` at which other gateways reach --listen (default: --listen)")
+	declareSettings(command, "listen", "advertise")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		config := gateway.Config{Launch: &hopcopyv1.Launch{}, Logger: newLogger(command)}
-		encoded, err := io.ReadAll(command.InOrStdin())
-		if err = cmp.Or(err, protojson.Unmarshal(encoded, config.Launch)); err != nil {
-			return wrapExitCode(exitUsage, fmt.Errorf("read launch description: %w", err))
+		if *launchPath != "" {
+			return runGateway(command, *launchPath, addresses)
 		}
-		attachment, err := emulator.AttachFromEnvironment()
-		if err != nil {
-			return err
-		}
-		if attachment != nil {
-			config.Dial, config.AdmitStoreUsage = attachment.Dial, attachment.AdmitStoreUsage
-		}
-		if config.Listener, err = net.Listen("tcp", *listenAddress); err != nil {
-			return err
-		}
-		return gateway.Run(command.Context(), config)
+		return options.runPoolHost(command, addresses)
 	}
 	return command
+}
+
+func readLaunch(path string, input io.Reader) (*hopcopyv1.Launch, error) {
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		input = file
+	}
+	launch := &hopcopyv1.Launch{}
+	encoded, err := io.ReadAll(io.LimitReader(input, maxLaunchBytes))
+	return launch, cmp.Or(err, protojson.Unmarshal(encoded, launch))
+}
+
+func runGateway(command *cobra.Command, launchPath string, addresses deployment.GatewayAddresses) (err error) {
+	subprocess.ExitWithParent()
+	config := gateway.Config{Logger: newLogger(command)}
+	if config.Launch, err = readLaunch(launchPath, command.InOrStdin()); err != nil {
+		return wrapExitCode(exitUsage, fmt.Errorf("read launch description: %w", err))
+	}
+	attachment, err := emulator.AttachFromEnvironment()
+	if err != nil {
+		return err
+	}
+	if attachment != nil {
+		config.Dial, config.AdmitStoreUsage = attachment.Dial, attachment.AdmitStoreUsage
+	}
+	if config.Listener, config.AdvertiseAddress, err = addresses.OpenListener(); err != nil {
+		return wrapExitCode(exitUsage, err)
+	}
+	return gateway.Run(command.Context(), config)
+}
+
+func (o *globalOptions) runPoolHost(command *cobra.Command, addresses deployment.GatewayAddresses) error {
+	o.applyDefaultServer()
+	credentials, err := o.readCredentials(pki.RoleHost)
+	if err != nil {
+		return err
+	}
+	// A host that cannot bind its address fails now, and not at each launch.
+	listener, address, err := addresses.OpenListener()
+	if err != nil {
+		return wrapExitCode(exitUsage, err)
+	}
+	listener.Close()
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	process := deployment.GatewayProcess{Executable: executable, Addresses: addresses, Log: command.ErrOrStderr(), HostCtx: command.Context()}
+	return pool.RunHost(command.Context(), pool.HostConfig{
+		CoordinatorAddresses: o.serverAddresses, Credentials: credentials, Address: address,
+		RunGateway: process.RunGateway, Logger: newLogger(command),
+	})
 }

@@ -65,7 +65,11 @@ func newPlanCommand(global *globalOptions) *cobra.Command {
 func (o *planOptions) runPlan(command *cobra.Command) error {
 	flags := command.Flags()
 	hasConstraint := flags.Changed("max-cost") || flags.Changed("min-gbps") || flags.Changed("deadline")
-	request, err := o.buildRequest(command, hasConstraint)
+	request, err := o.buildClusterRequest(command)
+	if err != nil {
+		return err
+	}
+	request, err = o.completeRequest(command, request, hasConstraint)
 	if err != nil {
 		return wrapExitCode(exitUsage, err)
 	}
@@ -91,8 +95,7 @@ func (o *planOptions) runPlan(command *cobra.Command) error {
 	})
 }
 
-func (o *planOptions) buildRequest(command *cobra.Command, hasConstraint bool) (quote.Request, error) {
-	request := quote.Request{PacketOverhead: quote.LoopbackPacketOverhead}
+func (o *planOptions) completeRequest(command *cobra.Command, request quote.Request, hasConstraint bool) (quote.Request, error) {
 	size, err := units.ParseBytes(o.size)
 	if err != nil {
 		return request, err
@@ -102,9 +105,6 @@ func (o *planOptions) buildRequest(command *cobra.Command, hasConstraint bool) (
 	}
 	if o.objectCount < 0 || o.objectCount > maxPlannedObjects {
 		return request, fmt.Errorf("--objects is %d, expected 0 to %d", o.objectCount, int64(maxPlannedObjects))
-	}
-	if request.Profile, err = o.loadProfile(); err != nil {
-		return request, err
 	}
 	if request.Spec, err = o.constraints.buildSpec(command); err != nil {
 		return request, err

@@ -24,17 +24,22 @@ func (o *globalOptions) validateScale() error {
 
 // loadProfile returns the profile of --profile, scaled by --scale.
 func (o *globalOptions) loadProfile() (*profile.Profile, error) {
+	network, err := o.loadUnscaledProfile()
+	if err != nil {
+		return nil, err
+	}
+	return network.Scale(o.scale), nil
+}
+
+func (o *globalOptions) loadUnscaledProfile() (*profile.Profile, error) {
 	if err := o.validateScale(); err != nil {
 		return nil, err
 	}
 	if o.profileDirectory == "" {
-		return profile.Builtin().Scale(o.scale), nil
+		return profile.Builtin(), nil
 	}
 	network, err := profile.Load(o.profileDirectory)
-	if err != nil {
-		return nil, wrapExitCode(exitUsage, err)
-	}
-	return network.Scale(o.scale), nil
+	return network, wrapExitCode(exitUsage, err)
 }
 
 func newProfileCommand(options *globalOptions) *cobra.Command {

@@ -58,7 +58,11 @@ func (o *measureOptions) measureProfile(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	spec := &hopcopyv1.JobSpec{AllowRegions: o.allowRegions, DenyRegions: o.denyRegions}
+	emptyRegions, err := o.listRegionsWithoutHosts(command)
+	if err != nil {
+		return err
+	}
+	spec := &hopcopyv1.JobSpec{AllowRegions: o.allowRegions, DenyRegions: append(emptyRegions, o.denyRegions...)}
 	for _, region := range o.destinations {
 		spec.Source, spec.Destinations = &hopcopyv1.Location{Region: o.source}, append(spec.Destinations, &hopcopyv1.Location{Region: region})
 	}

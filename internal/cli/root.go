@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -15,10 +16,12 @@ import (
 
 // globalOptions holds the flags that every command accepts.
 type globalOptions struct {
-	stateDirectory   string
-	profileDirectory string
-	scale            float64
-	json             bool
+	stateDirectory              string
+	profileDirectory            string
+	scale                       float64
+	json                        bool
+	serverAddresses             []string
+	credentialsPath, configPath string
 	// coordinatorCount is set by "cluster up" only.
 	coordinatorCount int
 }
@@ -30,13 +33,14 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 	// After the first signal the default handlers are restored, so a second signal ends the process.
 	context.AfterFunc(ctx, stop)
 
-	root := newRootCommand()
+	options := &globalOptions{}
+	root := newRootCommand(options)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	hasStarted := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
-		if err := command.ValidateRequiredFlags(); err != nil {
+		if err := cmp.Or(options.applySettings(command), command.ValidateRequiredFlags()); err != nil {
 			return err
 		}
 		err := command.ValidateFlagGroups()
@@ -55,8 +59,7 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 	return getExitCode(err)
 }
 
-func newRootCommand() *cobra.Command {
-	options := &globalOptions{}
+func newRootCommand(options *globalOptions) *cobra.Command {
 	root := &cobra.Command{
 		Use:   "hopcopy",
 		Short: "Copy large datasets between cloud regions through relays, under a cost cap",
@@ -75,6 +78,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&options.profileDirectory, "profile", "", "profile `directory` (default: the built-in modelled profile)")
 	flags.Float64Var(&options.scale, "scale", 1, "multiply the profile's rates and hourly prices by this `factor`")
 	flags.BoolVar(&options.json, "json", false, "print one JSON document on stdout")
+	options.addRemoteFlags(flags)
 	root.AddCommand(
 		newPlanCommand(options),
 		newProfileCommand(options),
@@ -83,7 +87,8 @@ func newRootCommand() *cobra.Command {
 		newJobCommand(options),
 		newVerifyCommand(options),
 		newClusterCommand(options),
-		newGatewayCommand(),
+		newCoordinatorCommand(options),
+		newGatewayCommand(options),
 		newVersionCommand(options),
 	)
 	options.registerCompletions(root)

@@ -16,6 +16,10 @@ import (
 
 // locateCluster returns the local cluster and the options that the command line sets for it.
 func (o *globalOptions) locateCluster(command *cobra.Command) (local cluster.Cluster, options cluster.Options, err error) {
+	if o.isRemote() {
+		err := fmt.Errorf("'%s' applies to a local cluster, not to --server; name one with --state-dir", command.CommandPath())
+		return local, options, wrapExitCode(exitUsage, err)
+	}
 	directory := o.stateDirectory
 	if directory == "" {
 		home, err := os.UserHomeDir()
@@ -39,6 +43,9 @@ func (o *globalOptions) locateCluster(command *cobra.Command) (local cluster.Clu
 
 // runWithClient calls run with a client of the cluster, which it starts for the duration of the call if necessary.
 func (o *globalOptions) runWithClient(command *cobra.Command, purpose cluster.Purpose, run func(*client.Client) error) error {
+	if o.isRemote() {
+		return o.runWithRemoteClient(command, run)
+	}
 	local, options, err := o.locateCluster(command)
 	if err != nil {
 		return err
@@ -56,6 +63,10 @@ func (o *globalOptions) runWithClient(command *cobra.Command, purpose cluster.Pu
 
 // loadClusterProfile returns the scaled profile that the cluster has or would start with, and its scale.
 func (o *globalOptions) loadClusterProfile(command *cobra.Command) (*profile.Profile, float64, error) {
+	if o.isRemote() {
+		remote, err := o.fetchRemoteCluster(command)
+		return remote.profile, remote.GetScale(), err
+	}
 	local, options, err := o.locateCluster(command)
 	if err != nil {
 		return nil, 0, err

@@ -3,6 +3,8 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -24,11 +26,13 @@ const (
 // Client is a job API client that retries on the other coordinators. Every call of the API is idempotent.
 type Client struct {
 	hopcopyv1connect.JobServiceClient
+	hopcopyv1connect.DeploymentServiceClient
 	addresses     []string
 	transport     *http.Transport
 	beforeAttempt func() error
 	// failureCount selects the coordinator to call.
 	failureCount atomic.Int64
+	hasAnswered  atomic.Bool
 }
 
 // New returns a client of the coordinators at addresses. If beforeAttempt is not nil, it is called before
@@ -39,8 +43,9 @@ func New(addresses []string, credentials *pki.Credentials, beforeAttempt func() 
 		transport:     credentials.NewTransport(pki.HasRole(pki.RoleCoordinator)),
 		beforeAttempt: beforeAttempt,
 	}
-	client.JobServiceClient = hopcopyv1connect.NewJobServiceClient(client, "https://"+pki.ServerName,
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(client.retryUntilLeaderAnswers)))
+	retries := connect.WithInterceptors(connect.UnaryInterceptorFunc(client.retryUntilLeaderAnswers))
+	client.JobServiceClient = hopcopyv1connect.NewJobServiceClient(client, "https://"+pki.ServerName, retries)
+	client.DeploymentServiceClient = hopcopyv1connect.NewDeploymentServiceClient(client, "https://"+pki.ServerName, retries)
 	return client
 }
 
@@ -69,8 +74,12 @@ func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFu
 				}
 			}
 			response, err := next(ctx, request)
+			_, isForeignCluster := errors.AsType[*tls.CertificateVerificationError](err)
 			switch {
+			case isForeignCluster && !c.hasAnswered.Load():
+				return nil, fmt.Errorf("the credentials are not of the cluster at %s: %w", c.GetLeaderAddress(), err)
 			case err == nil || ctx.Err() != nil || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable:
+				c.hasAnswered.Store(true)
 				return response, err
 			case deadline.IsZero():
 				deadline = time.Now().Add(leaderTimeout)

@@ -32,7 +32,7 @@ func (c Cluster) SetLinkFault(ctx context.Context, fault *hopcopyv1.LinkFault) e
 	if err != nil {
 		return err
 	}
-	credentials, err := parseFile(c.joinPath("client.pem"), pki.ParseCredentials)
+	credentials, err := pki.ReadCredentials(c.joinPath(pki.ClientFile), pki.RoleClient)
 	if err != nil {
 		return err
 	}

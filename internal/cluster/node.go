@@ -31,7 +31,7 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	if err != nil {
 		return err
 	}
-	authority, err := parseFile(c.joinPath("authority.pem"), pki.ParseAuthority)
+	authority, err := pki.ReadAuthority(c.joinPath(pki.AuthorityFile))
 	if err != nil {
 		return err
 	}

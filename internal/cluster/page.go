@@ -21,7 +21,7 @@ func (c Cluster) LocatePage() (endpoint web.Endpoint, err error) {
 	if len(endpoint.Addresses) == 0 {
 		return endpoint, fmt.Errorf("no coordinator is running in %s; start one with 'hopcopy cluster up'", c.Directory)
 	}
-	authority, err := parseFile(c.joinPath("authority.pem"), pki.ParseAuthority)
+	authority, err := pki.ReadAuthority(c.joinPath(pki.AuthorityFile))
 	if err != nil {
 		return endpoint, err
 	}

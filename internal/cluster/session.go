@@ -124,7 +124,7 @@ func (c Cluster) canServe(current settings) bool {
 }
 
 func (c Cluster) newClient(current settings, beforeAttempt func() error) (*client.Client, error) {
-	credentials, err := parseFile(c.joinPath("client.pem"), pki.ParseCredentials)
+	credentials, err := pki.ReadCredentials(c.joinPath(pki.ClientFile), pki.RoleClient)
 	if err != nil {
 		return nil, err
 	}

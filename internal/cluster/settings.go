@@ -123,7 +123,7 @@ func (c Cluster) writeSettings(stored settings, options Options) error {
 		}
 	}
 	if stored.Version == 0 {
-		if err := c.createCredentials(); err != nil {
+		if _, err := pki.CreateFiles(c.Directory); err != nil {
 			return err
 		}
 	}
@@ -161,28 +161,4 @@ func chooseLoopbackHost() string {
 		return "127.0.0.1"
 	}
 	return fmt.Sprintf("127.1.%d.%d", rand.N(256), 1+rand.N(254))
-}
-
-func (c Cluster) createCredentials() error {
-	authority, err := pki.NewAuthority()
-	if err != nil {
-		return err
-	}
-	credentials, err := authority.IssueCredentials(pki.Identity{Role: pki.RoleClient, Name: "operator"})
-	if err != nil {
-		return err
-	}
-	return errors.Join(
-		renameio.WriteFile(c.joinPath("authority.pem"), authority.PEM(), 0o600),
-		renameio.WriteFile(c.joinPath("ca.pem"), authority.CertificatePEM(), 0o644),
-		renameio.WriteFile(c.joinPath("client.pem"), credentials.PEM(), 0o600),
-	)
-}
-
-func parseFile[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	return parse(content)
 }

@@ -8,6 +8,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/provision"
 )
 
 const (
@@ -102,6 +103,10 @@ func (l *leader) pollGateways() {
 		requestTime := time.Now()
 		ids, err := l.config.Provisioner.ListGateways(ctx)
 		cancel()
+		if reporter, ok := l.config.Provisioner.(provision.CapacityReporter); ok {
+			vmCounts := reporter.CountVMs()
+			l.postEvent(func() { l.machine.HandleCapacity(vmCounts) })
+		}
 		err = l.postOnSuccess(err, func() { l.machine.HandleGatewayList(requestTime, ids) })
 		if err != nil && !wasFailing && l.ctx.Err() == nil {
 			l.postEvent(func() { l.machine.HandleProviderFailure(err) })

@@ -43,6 +43,8 @@ type Config struct {
 	// PacketOverhead is the fraction that packet headers and acknowledgements add to billed bytes.
 	// Zero means quote.LoopbackPacketOverhead.
 	PacketOverhead float64
+	// ChecksStoreIdentity pauses a job whose gateways do not share their stores, as those on one machine always do.
+	ChecksStoreIdentity bool
 	// IsSuspended may be nil. While it returns true, jobs keep their state but have no gateways.
 	IsSuspended func() bool
 	// Logger defaults to slog.Default().
@@ -90,7 +92,7 @@ func (c *Coordinator) Lead(ctx context.Context, term consensus.Term) error {
 func (c *Coordinator) loadMachine(ctx context.Context, term consensus.Term, work workStore) (*machine.Machine, error) {
 	config := machine.Config{
 		Profile: c.config.Profile, WorkStoreURL: c.config.WorkStoreURL, BufferBytes: c.config.BufferBytes,
-		LeaseDuration: c.config.LeaseDuration, PacketOverhead: c.config.PacketOverhead,
+		LeaseDuration: c.config.LeaseDuration, PacketOverhead: c.config.PacketOverhead, ChecksStoreIdentity: c.config.ChecksStoreIdentity,
 	}
 	rand.Read(config.Seed[:])
 	state := machine.New(config, time.Now())

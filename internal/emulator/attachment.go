@@ -50,7 +50,6 @@ func AttachFromEnvironment() (*Attachment, error) {
 	if err != nil {
 		return nil, fmt.Errorf("attach to the emulator in %s: %w", attachmentVariable, err)
 	}
-	exitWithParent()
 	return attachment, nil
 }
 

@@ -21,6 +21,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/subprocess"
 )
 
 const (
@@ -72,6 +73,7 @@ func runGatewayProcess() error {
 	if err := protojson.Unmarshal(launch, &hopcopyv1.Launch{}); err != nil {
 		return err
 	}
+	subprocess.ExitWithParent()
 	if _, err := AttachFromEnvironment(); err != nil {
 		return err
 	}
@@ -142,7 +144,7 @@ func (c *testCloud) startEmulator() {
 	defer listenerFile.Close()
 	c.command = exec.Command(os.Args[0], "emulator", c.directory)
 	c.command.Stdin, c.command.Stderr = bytes.NewReader(credentials.PEM()), c.t.Output()
-	c.command.ExtraFiles, c.command.SysProcAttr = []*os.File{listenerFile}, buildProcessAttributes()
+	c.command.ExtraFiles, c.command.SysProcAttr = []*os.File{listenerFile}, subprocess.BuildProcessAttributes()
 	require.NoError(c.t, c.command.Start())
 	c.waitUntil(func() bool {
 		_, err := c.client.GetStatus(c.t.Context())

@@ -7,11 +7,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/subprocess"
 )
 
 // runGateway waits for the boot time, and then runs the VM's process until it exits or the VM is terminated.
@@ -43,17 +43,11 @@ func (f *fleet) runGateway(running *vm) error {
 	command := exec.CommandContext(running.ctx, f.config.Executable, "gateway", "--launch", "-")
 	command.Env = append(os.Environ(), attachmentVariable+"="+string(settings))
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(launch), logFile, logFile
-	command.SysProcAttr = buildProcessAttributes()
-	// Linux sends the parent-death signal when the thread that started the process exits.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := command.Start(); err != nil {
-		return err
-	}
-	f.mutex.Lock()
-	running.pid = command.Process.Pid
-	f.mutex.Unlock()
-	return command.Wait()
+	return subprocess.RunBoundToParent(command, func(process *os.Process) {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		running.pid = process.Pid
+	})
 }
 
 func (f *fleet) buildStorePath(region profile.Region) string {

@@ -106,6 +106,7 @@ func (g *gateway) applyAssignment(assignment *hopcopyv1.Assignment, topology *ho
 }
 
 func (g *gateway) applyTopology() {
+	g.identities.setPinned(g.topology.GetStoreIdentities())
 	for _, target := range g.roles.destinations {
 		target.UpdateTopology(g.topology)
 		g.workers.Go(func() {

@@ -67,6 +67,7 @@ type gateway struct {
 	meter       *budget.Meter
 	session     *session.Session
 	tasks       *taskTable
+	identities  *identityTable
 	// ctx ends when the gateway starts to stop.
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -106,7 +107,8 @@ func Run(ctx context.Context, config Config) error {
 		Coordinators: launch.GetCoordinators(), Credentials: credentials, Dial: g.dialCoordinator,
 		BuildReport: g.buildReport, ApplyDirective: g.applyDirective, Logger: config.Logger,
 	})
-	g.tasks = newTaskTable(g.session.RequestReport)
+	g.tasks, g.identities = newTaskTable(g.session.RequestReport), newIdentityTable()
+	g.meter.SetPrice(budget.ControlLink, units.USDPerGB(launch.GetControlSendUsdPerGb()))
 
 	// The session outlives g.ctx, because it carries the final report.
 	sessionCtx, endSession := context.WithCancel(context.WithoutCancel(ctx))
@@ -133,7 +135,9 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (g *gateway) dialCoordinator(ctx context.Context, nodeID, address string) (net.Conn, error) {
-	connection, err := g.config.Dial(ctx, nodeID, address)
+	connection, err := g.meter.Dial(ctx, budget.ControlLink, func(ctx context.Context) (net.Conn, error) {
+		return g.config.Dial(ctx, nodeID, address)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -53,6 +53,7 @@ func (g *gateway) buildState() *hopcopyv1.Report {
 			DeliveredBytes: int64(link.DeliveredBytes), NetworkLimitedNanos: int64(link.NetworkLimitedTime), Unreachable: link.Unreachable,
 		})
 	}
+	report.StoreIdentities = g.identities.listUnconfirmed()
 	g.tasks.fillReport(report)
 	report.Idle = report.Idle && stats.Idle
 	return report

@@ -132,6 +132,9 @@ func (g *gateway) prepareStore(r *roles, assignment *hopcopyv1.Assignment, url s
 		} else if err != nil {
 			return nil, outcome.WithClass(outcome.Fatal, err)
 		}
+		if err := g.checkStoreIdentity(assignment, url, opened); err != nil {
+			return nil, errors.Join(err, opened.Close())
+		}
 		r.storesMutex.Lock()
 		defer r.storesMutex.Unlock()
 		r.stores = append(r.stores, opened)

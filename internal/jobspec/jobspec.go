@@ -24,11 +24,19 @@ import (
 // ParseLocation parses REGION=PATH or REGION=URL. It makes a path absolute and resolves its symbolic links,
 // so that two spellings of one directory name the same job.
 func ParseLocation(text string) (*hopcopyv1.Location, error) {
-	region, url, _ := strings.Cut(text, "=")
-	if region == "" || url == "" || !utf8.ValidString(text) {
-		return nil, fmt.Errorf("invalid location %q: expected REGION=PATH or REGION=URL, such as aws:us-east-1=/data/run42", text)
+	region, url, err := splitLocation(text)
+	if err != nil {
+		return nil, err
 	}
 	return resolveLocation(region, url)
+}
+
+func splitLocation(text string) (region, url string, err error) {
+	region, url, _ = strings.Cut(text, "=")
+	if region == "" || url == "" || !utf8.ValidString(text) {
+		return "", "", fmt.Errorf("invalid location %q: expected REGION=PATH or REGION=URL, such as aws:us-east-1=/data/run42", text)
+	}
+	return region, url, nil
 }
 
 // ParseStoreLocation is ParseLocation with an optional region. An existing path is never split at an "=".

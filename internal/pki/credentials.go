@@ -8,9 +8,10 @@ import (
 
 // Credentials holds one node's certificate and key, and the certificate of the authority that it trusts.
 type Credentials struct {
-	keyPair tls.Certificate
-	roots   *x509.CertPool
-	encoded []byte
+	keyPair   tls.Certificate
+	authority *x509.Certificate
+	roots     *x509.CertPool
+	encoded   []byte
 }
 
 // ParseCredentials decodes the result of Credentials.PEM.
@@ -31,7 +32,7 @@ func ParseCredentials(encoded []byte) (*Credentials, error) {
 	roots.AddCert(authority)
 	// Peers already hold the authority's certificate, and handshake bytes are billed.
 	keyPair.Certificate = keyPair.Certificate[:1]
-	return &Credentials{keyPair: keyPair, roots: roots, encoded: encoded}, nil
+	return &Credentials{keyPair: keyPair, authority: authority, roots: roots, encoded: encoded}, nil
 }
 
 // PEM returns the node's certificate, its private key and the authority's certificate.
@@ -70,3 +71,6 @@ func (c *Credentials) buildConfig(accept func(Identity) bool) *tls.Config {
 		},
 	}
 }
+
+// AuthorityPEM returns the certificate of the authority that the credentials trust.
+func (c *Credentials) AuthorityPEM() []byte { return encodeCertificate(c.authority.Raw) }

@@ -19,12 +19,14 @@ const (
 	RoleGateway     Role = "gateway"
 	RoleEmulator    Role = "emulator"
 	RoleClient      Role = "client"
+	// RoleHost is the role of a join credential, which only lets a pool host receive launches for one region.
+	RoleHost Role = "host"
 )
 
 // Identity is the subject of a certificate.
 type Identity struct {
 	Role Role
-	// Name is the node ID.
+	// Name is the node ID, or the region of a join credential.
 	Name string
 	// JobID is set for gateways only.
 	JobID string

@@ -21,3 +21,9 @@ func (a *Authority) DeriveReadToken() (string, error) {
 	mac.Write([]byte("hopcopy read token v1"))
 	return hex.EncodeToString(mac.Sum(nil)[:tokenBytes]), nil
 }
+
+// DeriveClusterID returns a public name of the cluster that is valid as a provider's tag value.
+func (a *Authority) DeriveClusterID() string {
+	digest := sha256.Sum256(a.keyPair.Leaf.Raw)
+	return "cluster-" + hex.EncodeToString(digest[:8])
+}

@@ -14,6 +14,21 @@ import (
 
 // Save writes the profile to directory in the form that Load reads. Each file is replaced atomically.
 func (p *Profile) Save(directory string) error {
+	files, err := p.FormatFiles()
+	err = cmp.Or(err, os.MkdirAll(directory, 0o755))
+	for _, name := range []string{regionsFile, tiersFile, usageFile, linksFile} {
+		if err == nil {
+			err = renameio.WriteFile(filepath.Join(directory, name), files[name], 0o644)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("save profile: %w", err)
+	}
+	return nil
+}
+
+// FormatFiles returns the content of each of the profile's files, by name.
+func (p *Profile) FormatFiles() (map[string][]byte, error) {
 	regions := make([]regionRow, len(p.Regions))
 	for index, region := range p.Regions {
 		regions[index].Region = region
@@ -35,24 +50,10 @@ func (p *Profile) Save(directory string) error {
 	slices.SortFunc(usage, func(a, b usageRow) int {
 		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Schedule, b.Schedule))
 	})
-	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return fmt.Errorf("save profile: %w", err)
-	}
-	return errors.Join(
-		writeTable(filepath.Join(directory, regionsFile), (*regionRow).bindColumns, regions),
-		writeTable(filepath.Join(directory, tiersFile), (*tierRow).bindColumns, tiers),
-		writeTable(filepath.Join(directory, usageFile), (*usageRow).bindColumns, usage),
-		writeTable(filepath.Join(directory, linksFile), (*linkRow).bindColumns, links),
-	)
-}
-
-func writeTable[Row any](path string, bindColumns func(*Row) []column, rows []Row) error {
-	content, err := formatTable(bindColumns, rows)
-	if err == nil {
-		err = renameio.WriteFile(path, content, 0o644)
-	}
-	if err != nil {
-		return fmt.Errorf("save profile: %w", err)
-	}
-	return nil
+	regionsTable, regionsErr := formatTable((*regionRow).bindColumns, regions)
+	tiersTable, tiersErr := formatTable((*tierRow).bindColumns, tiers)
+	usageTable, usageErr := formatTable((*usageRow).bindColumns, usage)
+	linksTable, linksErr := formatTable((*linkRow).bindColumns, links)
+	files := map[string][]byte{regionsFile: regionsTable, tiersFile: tiersTable, usageFile: usageTable, linksFile: linksTable}
+	return files, errors.Join(regionsErr, tiersErr, usageErr, linksErr)
 }

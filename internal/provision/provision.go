@@ -25,3 +25,9 @@ type Provisioner interface {
 	// ListGateways returns the IDs of the VMs that are booting or running.
 	ListGateways(ctx context.Context) ([]string, error)
 }
+
+// CapacityReporter is implemented by a Provisioner that knows how many VMs it can supply.
+type CapacityReporter interface {
+	// CountVMs returns the number of VMs in each region, rented or not. A missing region has none.
+	CountVMs() map[string]int
+}

@@ -24,7 +24,7 @@ var readOnlyJobProcedures = []string{
 
 // buildHandler defines every route and who may use it. TLS admits peers without a certificate,
 // so each route other than the health checks must check credentials.
-func buildHandler(service *coordinator.Coordinator, member *consensus.Member, peers map[string]consensus.Peer, readToken string) http.Handler {
+func buildHandler(service *coordinator.Coordinator, member *consensus.Member, peers map[string]consensus.Peer, readToken string, routes []Route) http.Handler {
 	mux := http.NewServeMux()
 	limit := connect.WithReadMaxBytes(maxRequestBytes)
 	status := monitor{service: service, member: member, peers: peers}
@@ -38,6 +38,12 @@ func buildHandler(service *coordinator.Coordinator, member *consensus.Member, pe
 	path, handler = hopcopyv1connect.NewControlServiceHandler(service, limit)
 	mux.Handle(path, requireRole(pki.RoleGateway, handler))
 	mux.Handle(consensus.HandlerPath+"/", requireRole(pki.RoleCoordinator, member.Handler()))
+	for _, route := range routes {
+		if route.RequiresLeadership {
+			route.Handler = requireLeadership(member, route.Handler)
+		}
+		mux.Handle(route.Path, requireRole(route.Role, route.Handler))
+	}
 
 	path, handler = hopcopyv1connect.NewMonitorServiceHandler(status, limit)
 	mux.Handle(path, requireReadAccess(readToken, handler))

@@ -29,6 +29,16 @@ type Config struct {
 	Listener  net.Listener
 	// DialPeer connects to another coordinator.
 	DialPeer transport.DialFunc
+	// Routes are served in addition to those of every coordinator.
+	Routes []Route
+}
+
+// Route is a handler for callers whose certificate has Role.
+type Route struct {
+	Path               string
+	Handler            http.Handler
+	Role               pki.Role
+	RequiresLeadership bool
 }
 
 // Run serves until ctx ends.
@@ -51,10 +61,10 @@ func Run(ctx context.Context, config Config) error {
 	})
 	service := coordinator.New(config.Coordinator)
 	// Browsers, scrapers and health checks have no certificate.
-	tlsConfig := credentials.ServerConfig(pki.HasRole(pki.RoleClient, pki.RoleGateway, pki.RoleCoordinator, roleAnonymous))
+	tlsConfig := credentials.ServerConfig(pki.HasRole(pki.RoleClient, pki.RoleGateway, pki.RoleHost, pki.RoleCoordinator, roleAnonymous))
 	tlsConfig.ClientAuth = tls.VerifyClientCertIfGiven
 	httpServer := &http.Server{
-		Handler:           buildHandler(service, member, peers, readToken),
+		Handler:           buildHandler(service, member, peers, readToken, config.Routes),
 		TLSConfig:         tlsConfig,
 		IdleTimeout:       5 * time.Minute,
 		ReadHeaderTimeout: 10 * time.Second,

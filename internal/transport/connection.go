@@ -53,7 +53,9 @@ type endpoint struct{ id, region, address string }
 
 // dialConnection opens a connection that lasts until ctx ends.
 func (n *Node) dialConnection(ctx context.Context, remote endpoint, greeting hello) (*connection, error) {
-	conn, err := n.config.Dial(ctx, remote.id, remote.address)
+	conn, err := n.config.Meter.Dial(ctx, remote.region, func(ctx context.Context) (net.Conn, error) {
+		return n.config.Dial(ctx, remote.id, remote.address)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", remote.address, err)
 	}

@@ -24,6 +24,7 @@ type Job struct {
 	Reason          string        `json:"reason"`
 	MaxCostUSD      float64       `json:"max_cost_usd"`
 	SpentUSD        float64       `json:"spent_usd"`
+	CommittedUSD    float64       `json:"committed_usd"`
 	RequiredCostUSD float64       `json:"required_cost_usd"`
 	ElapsedSeconds  float64       `json:"elapsed_seconds"`
 	ObjectsTotal    int64         `json:"objects_total"`
@@ -61,6 +62,13 @@ type Event struct {
 // Status is the output of "hopcopy cluster status".
 type Status struct {
 	Nodes []Node `json:"nodes"`
+	Hosts []Host `json:"hosts"`
+}
+
+// Host is a machine of a remote cluster's pool.
+type Host struct {
+	Region    string `json:"region"`
+	GatewayID string `json:"gateway_id"`
 }
 
 // Node is one process of a cluster.

@@ -23,12 +23,14 @@ func BuildBinary(directory string) (string, error) {
 	return path, command.Run()
 }
 
-// CLI runs commands against one state directory.
+// CLI runs commands against one state directory, or against a remote cluster if StateDirectory is empty.
 type CLI struct {
 	Binary         string
 	StateDirectory string
 	// Flags are added to every command, for example --profile and --scale.
 	Flags []string
+	// Wrapper is a command that runs the binary, such as nsenter. It may be empty.
+	Wrapper []string
 }
 
 // Result is the outcome of one command.
@@ -46,8 +48,11 @@ type Process struct {
 
 // StartCommand starts hopcopy with the arguments. The end of ctx kills it.
 func (c CLI) StartCommand(ctx context.Context, arguments ...string) *Process {
-	arguments = slices.Concat(arguments, c.Flags, []string{"--state-dir", c.StateDirectory})
-	process := &Process{Cmd: exec.CommandContext(ctx, c.Binary, arguments...)}
+	arguments = slices.Concat(c.Wrapper, []string{c.Binary}, arguments, c.Flags)
+	if c.StateDirectory != "" {
+		arguments = append(arguments, "--state-dir", c.StateDirectory)
+	}
+	process := &Process{Cmd: exec.CommandContext(ctx, arguments[0], arguments[1:]...)}
 	process.Stdout, process.Stderr = &process.stdout, &process.stderr
 	process.startErr = process.Start()
 	return process

@@ -487,8 +487,10 @@ type Assignment struct {
 	FinishedJobIds []string `protobuf:"bytes,8,rep,name=finished_job_ids,json=finishedJobIds,proto3" json:"finished_job_ids,omitempty"`
 	// The price of bytes between the gateway and a store of its region.
 	StoreUsdPerGb float64 `protobuf:"fixed64,9,opt,name=store_usd_per_gb,json=storeUsdPerGb,proto3" json:"store_usd_per_gb,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Use a store only after Topology.store_identities confirms its identity.
+	CheckStoreIdentity bool `protobuf:"varint,20,opt,name=check_store_identity,json=checkStoreIdentity,proto3" json:"check_store_identity,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -584,6 +586,13 @@ func (x *Assignment) GetStoreUsdPerGb() float64 {
 	return 0
 }
 
+func (x *Assignment) GetCheckStoreIdentity() bool {
+	if x != nil {
+		return x.CheckStoreIdentity
+	}
+	return false
+}
+
 // Topology is one gateway's view of its job's overlay network.
 type Topology struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -607,8 +616,10 @@ type Topology struct {
 	FencedGatewayIds []string `protobuf:"bytes,10,rep,name=fenced_gateway_ids,json=fencedGatewayIds,proto3" json:"fenced_gateway_ids,omitempty"`
 	// The remaining budget does not cover uncompressed chunks, so a CPU-bound source must still compress.
 	RequireCompression bool `protobuf:"varint,11,opt,name=require_compression,json=requireCompression,proto3" json:"require_compression,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The first identity that was reported for each of the job's stores, by a hash of its URL.
+	StoreIdentities map[uint64]uint64 `protobuf:"bytes,20,rep,name=store_identities,json=storeIdentities,proto3" json:"store_identities,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -716,6 +727,13 @@ func (x *Topology) GetRequireCompression() bool {
 		return x.RequireCompression
 	}
 	return false
+}
+
+func (x *Topology) GetStoreIdentities() map[uint64]uint64 {
+	if x != nil {
+		return x.StoreIdentities
+	}
+	return nil
 }
 
 type OutgoingLink struct {
@@ -1747,8 +1765,10 @@ type Report struct {
 	// The gateway spends nothing after this report, apart from closing the stream.
 	Final         bool   `protobuf:"varint,21,opt,name=final,proto3" json:"final,omitempty"`
 	TopologyEpoch uint64 `protobuf:"varint,22,opt,name=topology_epoch,json=topologyEpoch,proto3" json:"topology_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The identities that the gateway has read and that its topology does not confirm.
+	StoreIdentities map[uint64]uint64 `protobuf:"bytes,40,rep,name=store_identities,json=storeIdentities,proto3" json:"store_identities,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1935,6 +1955,13 @@ func (x *Report) GetTopologyEpoch() uint64 {
 	return 0
 }
 
+func (x *Report) GetStoreIdentities() map[uint64]uint64 {
+	if x != nil {
+		return x.StoreIdentities
+	}
+	return nil
+}
+
 type LinkReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiving region, or "control".
@@ -2058,7 +2085,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x17committed_segment_count\x18\b \x01(\x04R\x15committedSegmentCount\"9\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\xe9\x02\n" +
+	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\x9b\x03\n" +
 	"\n" +
 	"Assignment\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12\x17\n" +
@@ -2070,7 +2097,8 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x13write_request_price\x18\x06 \x01(\x03R\x11writeRequestPrice\x12,\n" +
 	"\x12read_request_price\x18\a \x01(\x03R\x10readRequestPrice\x12(\n" +
 	"\x10finished_job_ids\x18\b \x03(\tR\x0efinishedJobIds\x12'\n" +
-	"\x10store_usd_per_gb\x18\t \x01(\x01R\rstoreUsdPerGb\"\xec\x03\n" +
+	"\x10store_usd_per_gb\x18\t \x01(\x01R\rstoreUsdPerGb\x120\n" +
+	"\x14check_store_identity\x18\x14 \x01(\bR\x12checkStoreIdentity\"\x86\x05\n" +
 	"\bTopology\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rsource_region\x18\x02 \x01(\tR\fsourceRegion\x12/\n" +
@@ -2083,7 +2111,11 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x0fmax_chunk_bytes\x18\t \x01(\x03R\rmaxChunkBytes\x12,\n" +
 	"\x12fenced_gateway_ids\x18\n" +
 	" \x03(\tR\x10fencedGatewayIds\x12/\n" +
-	"\x13require_compression\x18\v \x01(\bR\x12requireCompression\"\x9a\x01\n" +
+	"\x13require_compression\x18\v \x01(\bR\x12requireCompression\x12T\n" +
+	"\x10store_identities\x18\x14 \x03(\v2).hopcopy.v1.Topology.StoreIdentitiesEntryR\x0fstoreIdentities\x1aB\n" +
+	"\x14StoreIdentitiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x9a\x01\n" +
 	"\fOutgoingLink\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\n" +
@@ -2162,7 +2194,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\x12#\n" +
 	"\rrange_failure\x18\a \x01(\tR\frangeFailure\x126\n" +
 	"\x17compression_ratio_bound\x18\b \x01(\x01R\x15compressionRatioBound\x12=\n" +
-	"\vmeasurement\x18\x0f \x01(\v2\x1b.hopcopy.v1.LinkMeasurementR\vmeasurement\"\x97\x06\n" +
+	"\vmeasurement\x18\x0f \x01(\v2\x1b.hopcopy.v1.LinkMeasurementR\vmeasurement\"\xaf\a\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -2188,7 +2220,11 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"resentCost\x12\x12\n" +
 	"\x04idle\x18\x14 \x01(\bR\x04idle\x12\x14\n" +
 	"\x05final\x18\x15 \x01(\bR\x05final\x12%\n" +
-	"\x0etopology_epoch\x18\x16 \x01(\x04R\rtopologyEpoch\"\xdc\x01\n" +
+	"\x0etopology_epoch\x18\x16 \x01(\x04R\rtopologyEpoch\x12R\n" +
+	"\x10store_identities\x18( \x03(\v2'.hopcopy.v1.Report.StoreIdentitiesEntryR\x0fstoreIdentities\x1aB\n" +
+	"\x14StoreIdentitiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdc\x01\n" +
 	"\n" +
 	"LinkReport\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
@@ -2223,7 +2259,7 @@ func file_hopcopy_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_hopcopy_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_hopcopy_v1_control_proto_goTypes = []any{
 	(GatewayMode)(0),        // 0: hopcopy.v1.GatewayMode
 	(TaskOutcome)(0),        // 1: hopcopy.v1.TaskOutcome
@@ -2248,10 +2284,12 @@ var file_hopcopy_v1_control_proto_goTypes = []any{
 	(*TaskResult)(nil),      // 20: hopcopy.v1.TaskResult
 	(*Report)(nil),          // 21: hopcopy.v1.Report
 	(*LinkReport)(nil),      // 22: hopcopy.v1.LinkReport
-	(*JobSpec)(nil),         // 23: hopcopy.v1.JobSpec
-	(*Route)(nil),           // 24: hopcopy.v1.Route
-	(*ObjectFailure)(nil),   // 25: hopcopy.v1.ObjectFailure
-	(*LinkMeasurement)(nil), // 26: hopcopy.v1.LinkMeasurement
+	nil,                     // 23: hopcopy.v1.Topology.StoreIdentitiesEntry
+	nil,                     // 24: hopcopy.v1.Report.StoreIdentitiesEntry
+	(*JobSpec)(nil),         // 25: hopcopy.v1.JobSpec
+	(*Route)(nil),           // 26: hopcopy.v1.Route
+	(*ObjectFailure)(nil),   // 27: hopcopy.v1.ObjectFailure
+	(*LinkMeasurement)(nil), // 28: hopcopy.v1.LinkMeasurement
 }
 var file_hopcopy_v1_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -2260,40 +2298,42 @@ var file_hopcopy_v1_control_proto_depIdxs = []int32{
 	6,  // 3: hopcopy.v1.Directive.assignment:type_name -> hopcopy.v1.Assignment
 	7,  // 4: hopcopy.v1.Directive.topology:type_name -> hopcopy.v1.Topology
 	10, // 5: hopcopy.v1.Directive.tasks:type_name -> hopcopy.v1.Task
-	23, // 6: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
+	25, // 6: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
 	3,  // 7: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
-	24, // 8: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
+	26, // 8: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
 	8,  // 9: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
 	9,  // 10: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
-	11, // 11: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
-	12, // 12: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
-	18, // 13: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
-	19, // 14: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
-	13, // 15: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	15, // 16: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
-	13, // 17: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	25, // 18: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
-	16, // 19: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
-	16, // 20: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
-	16, // 21: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
-	17, // 22: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
-	16, // 23: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
-	16, // 24: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	1,  // 25: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	16, // 26: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	25, // 27: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	26, // 28: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	5,  // 29: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	22, // 30: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	20, // 31: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	14, // 32: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	21, // 33: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	4,  // 34: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	34, // [34:35] is the sub-list for method output_type
-	33, // [33:34] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	23, // 11: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
+	11, // 12: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
+	12, // 13: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
+	18, // 14: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
+	19, // 15: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
+	13, // 16: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	15, // 17: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
+	13, // 18: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	27, // 19: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
+	16, // 20: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
+	16, // 21: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
+	16, // 22: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
+	17, // 23: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
+	16, // 24: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
+	16, // 25: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	1,  // 26: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	16, // 27: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	27, // 28: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	28, // 29: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	5,  // 30: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	22, // 31: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	20, // 32: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	14, // 33: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	24, // 34: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	21, // 35: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	4,  // 36: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	36, // [36:37] is the sub-list for method output_type
+	35, // [35:36] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_control_proto_init() }
@@ -2313,7 +2353,7 @@ func file_hopcopy_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_control_proto_rawDesc), len(file_hopcopy_v1_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

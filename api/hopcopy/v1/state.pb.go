@@ -314,6 +314,10 @@ type JobRecord struct {
 	// When the job last became inactive.
 	EndUnixNanos  int64 `protobuf:"varint,16,opt,name=end_unix_nanos,json=endUnixNanos,proto3" json:"end_unix_nanos,omitempty"`
 	IsFloorMissed bool  `protobuf:"varint,17,opt,name=is_floor_missed,json=isFloorMissed,proto3" json:"is_floor_missed,omitempty"`
+	// As in Topology.
+	StoreIdentities map[uint64]uint64 `protobuf:"bytes,40,rep,name=store_identities,json=storeIdentities,proto3" json:"store_identities,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// A gateway has reported another identity. The job starts another pass when it is resumed.
+	HasStoreMismatch bool `protobuf:"varint,41,opt,name=has_store_mismatch,json=hasStoreMismatch,proto3" json:"has_store_mismatch,omitempty"`
 	// Absent until the current pass has a plan.
 	PlanBasis     *PlanBasis      `protobuf:"bytes,18,opt,name=plan_basis,json=planBasis,proto3" json:"plan_basis,omitempty"`
 	LinkOverrides []*LinkOverride `protobuf:"bytes,19,rep,name=link_overrides,json=linkOverrides,proto3" json:"link_overrides,omitempty"`
@@ -473,6 +477,20 @@ func (x *JobRecord) GetEndUnixNanos() int64 {
 func (x *JobRecord) GetIsFloorMissed() bool {
 	if x != nil {
 		return x.IsFloorMissed
+	}
+	return false
+}
+
+func (x *JobRecord) GetStoreIdentities() map[uint64]uint64 {
+	if x != nil {
+		return x.StoreIdentities
+	}
+	return nil
+}
+
+func (x *JobRecord) GetHasStoreMismatch() bool {
+	if x != nil {
+		return x.HasStoreMismatch
 	}
 	return false
 }
@@ -1400,7 +1418,7 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\agateway\x18\x04 \x01(\v2\x19.hopcopy.v1.GatewayRecordH\x00R\agateway\x125\n" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04markB\x06\n" +
-	"\x04kind\"\xe0\a\n" +
+	"\x04kind\"\xa9\t\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -1423,14 +1441,19 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\x17compression_ratio_bound\x18\x0e \x01(\x01R\x15compressionRatioBound\x129\n" +
 	"\x0ffenced_gateways\x18\x0f \x03(\v2\x10.hopcopy.v1.PeerR\x0efencedGateways\x12$\n" +
 	"\x0eend_unix_nanos\x18\x10 \x01(\x03R\fendUnixNanos\x12&\n" +
-	"\x0fis_floor_missed\x18\x11 \x01(\bR\risFloorMissed\x124\n" +
+	"\x0fis_floor_missed\x18\x11 \x01(\bR\risFloorMissed\x12U\n" +
+	"\x10store_identities\x18( \x03(\v2*.hopcopy.v1.JobRecord.StoreIdentitiesEntryR\x0fstoreIdentities\x12,\n" +
+	"\x12has_store_mismatch\x18) \x01(\bR\x10hasStoreMismatch\x124\n" +
 	"\n" +
 	"plan_basis\x18\x12 \x01(\v2\x15.hopcopy.v1.PlanBasisR\tplanBasis\x12?\n" +
 	"\x0elink_overrides\x18\x13 \x03(\v2\x18.hopcopy.v1.LinkOverrideR\rlinkOverrides\x12%\n" +
 	"\x0erequired_funds\x18\x14 \x01(\x03R\rrequiredFunds\x12+\n" +
 	"\x11plan_invalidation\x18\x15 \x01(\tR\x10planInvalidation\x123\n" +
 	"\ahistory\x18\x16 \x03(\v2\x19.hopcopy.v1.HistorySampleR\ahistory\x12#\n" +
-	"\runlisted_cost\x18\x17 \x01(\x03R\funlistedCost\"\x85\x02\n" +
+	"\runlisted_cost\x18\x17 \x01(\x03R\funlistedCost\x1aB\n" +
+	"\x14StoreIdentitiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x85\x02\n" +
 	"\tPlanBasis\x12\x1b\n" +
 	"\tbyte_cost\x18\x01 \x01(\x01R\bbyteCost\x12,\n" +
 	"\x12cheapest_byte_cost\x18\x02 \x01(\x01R\x10cheapestByteCost\x12\x18\n" +
@@ -1540,7 +1563,7 @@ func file_hopcopy_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_hopcopy_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_hopcopy_v1_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(GatewayStatus)(0),        // 1: hopcopy.v1.GatewayStatus
@@ -1556,18 +1579,19 @@ var file_hopcopy_v1_state_proto_goTypes = []any{
 	(*Account)(nil),           // 11: hopcopy.v1.Account
 	(*SegmentRecord)(nil),     // 12: hopcopy.v1.SegmentRecord
 	(*Mark)(nil),              // 13: hopcopy.v1.Mark
-	(*Job)(nil),               // 14: hopcopy.v1.Job
-	(JobState)(0),             // 15: hopcopy.v1.JobState
-	(*Pass)(nil),              // 16: hopcopy.v1.Pass
-	(*Peer)(nil),              // 17: hopcopy.v1.Peer
-	(*HistorySample)(nil),     // 18: hopcopy.v1.HistorySample
-	(*Link)(nil),              // 19: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 20: hopcopy.v1.ListCheckpoint
-	(*Volume)(nil),            // 21: hopcopy.v1.Volume
-	(*Task)(nil),              // 22: hopcopy.v1.Task
-	(*Report)(nil),            // 23: hopcopy.v1.Report
-	(*Grant)(nil),             // 24: hopcopy.v1.Grant
-	(*Segment)(nil),           // 25: hopcopy.v1.Segment
+	nil,                       // 14: hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	(*Job)(nil),               // 15: hopcopy.v1.Job
+	(JobState)(0),             // 16: hopcopy.v1.JobState
+	(*Pass)(nil),              // 17: hopcopy.v1.Pass
+	(*Peer)(nil),              // 18: hopcopy.v1.Peer
+	(*HistorySample)(nil),     // 19: hopcopy.v1.HistorySample
+	(*Link)(nil),              // 20: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 21: hopcopy.v1.ListCheckpoint
+	(*Volume)(nil),            // 22: hopcopy.v1.Volume
+	(*Task)(nil),              // 23: hopcopy.v1.Task
+	(*Report)(nil),            // 24: hopcopy.v1.Report
+	(*Grant)(nil),             // 25: hopcopy.v1.Grant
+	(*Segment)(nil),           // 26: hopcopy.v1.Segment
 }
 var file_hopcopy_v1_state_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
@@ -1575,38 +1599,39 @@ var file_hopcopy_v1_state_proto_depIdxs = []int32{
 	10, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
 	12, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
 	13, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
-	14, // 5: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	15, // 5: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
 	0,  // 6: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	15, // 7: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
-	16, // 8: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	17, // 9: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
-	4,  // 10: hopcopy.v1.JobRecord.plan_basis:type_name -> hopcopy.v1.PlanBasis
-	6,  // 11: hopcopy.v1.JobRecord.link_overrides:type_name -> hopcopy.v1.LinkOverride
-	18, // 12: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
-	5,  // 13: hopcopy.v1.PlanBasis.link_rates:type_name -> hopcopy.v1.LinkRate
-	19, // 14: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	19, // 15: hopcopy.v1.LinkOverride.link:type_name -> hopcopy.v1.Link
-	8,  // 16: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
-	20, // 17: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	21, // 18: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
-	9,  // 19: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	21, // 20: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	21, // 21: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	21, // 22: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	17, // 23: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	1,  // 24: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	11, // 25: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	22, // 26: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	23, // 27: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	24, // 28: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	25, // 29: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	14, // 30: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	15, // 31: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	16, // 7: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	17, // 8: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	18, // 9: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	14, // 10: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	4,  // 11: hopcopy.v1.JobRecord.plan_basis:type_name -> hopcopy.v1.PlanBasis
+	6,  // 12: hopcopy.v1.JobRecord.link_overrides:type_name -> hopcopy.v1.LinkOverride
+	19, // 13: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	5,  // 14: hopcopy.v1.PlanBasis.link_rates:type_name -> hopcopy.v1.LinkRate
+	20, // 15: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	20, // 16: hopcopy.v1.LinkOverride.link:type_name -> hopcopy.v1.Link
+	8,  // 17: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
+	21, // 18: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	22, // 19: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	9,  // 20: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
+	22, // 21: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	22, // 22: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	22, // 23: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	18, // 24: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	1,  // 25: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	11, // 26: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	23, // 27: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	24, // 28: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	25, // 29: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	26, // 30: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	15, // 31: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	16, // 32: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_state_proto_init() }
@@ -1630,7 +1655,7 @@ func file_hopcopy_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_state_proto_rawDesc), len(file_hopcopy_v1_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -74,7 +74,7 @@ func (j *job) countRentedVMs(region string) int {
 
 // countAvailableVMs returns the region's limit less what other jobs hold or claim.
 func (j *job) countAvailableVMs(region string) int {
-	count := j.m.getRegion(region).MaxVMs
+	count := j.m.getVMLimit(region)
 	for _, other := range j.m.jobs {
 		if other != j && !other.isIdle() {
 			count -= max(other.fleet.claims[region], other.countRentedVMs(region))
@@ -131,11 +131,19 @@ func (j *job) claimVMs(regions []string, serving map[string]int) bool {
 	for _, region := range regions {
 		claims[region] = min(j.fleet.targets[region], j.countAvailableVMs(region))
 		if claims[region] < j.fleet.targets[region] && claims[region] < j.planning.vmLimits[region] && (claims[region] > 0 || !j.isEndpoint(region)) {
-			j.scheduleReplan("another job uses VMs in " + region)
+			cause := "another job uses VMs in "
+			if j.m.getVMLimit(region) < j.fleet.targets[region] {
+				cause = "the provider has fewer VMs in "
+			}
+			j.scheduleReplan(cause + region)
 		}
 		if claims[region] == 0 && serving[region] == 0 {
 			j.fleet.claims = nil
-			j.waitForVM(region, fmt.Sprintf("other jobs use all %d", j.m.getRegion(region).MaxVMs))
+			cause := "the provider has none"
+			if limit := j.m.getVMLimit(region); limit > 0 {
+				cause = fmt.Sprintf("other jobs use all %d", limit)
+			}
+			j.waitForVM(region, cause)
 			return false
 		}
 	}

@@ -32,6 +32,8 @@ type Config struct {
 	LeaseDuration time.Duration
 	// PacketOverhead is the fraction that packet headers and acknowledgements add to billed bytes.
 	PacketOverhead float64
+	// ChecksStoreIdentity pauses a job whose gateways do not share their stores.
+	ChecksStoreIdentity bool
 	// Seed generates IDs and job keys. It must be secret and unique to the machine.
 	Seed [32]byte
 }
@@ -46,6 +48,8 @@ type Machine struct {
 	isSuspended    bool
 	// providerFailure is set while the provider cannot list VMs. Starts would then fail with an unknown outcome.
 	providerFailure error
+	// providerVMCounts is nil unless the provider states how many VMs each region has.
+	providerVMCounts map[string]int
 
 	// jobs is in submit order.
 	jobs          []*job

@@ -98,6 +98,7 @@ func (j *job) startPass() {
 
 // activate starts or continues the work of a job that has no gateways.
 func (j *job) activate() {
+	j.forgetMismatchedStores()
 	j.resetObservations()
 	record := j.record
 	record.Outcome, record.Job.Reason, record.RequiredFunds = stateUnspecified, "", 0

@@ -89,6 +89,17 @@ func (m *Machine) HandleStopConfirmation(gatewayID string) {
 // HandleProviderFailure records that Provisioner.ListGateways failed. No VM is started until it succeeds.
 func (m *Machine) HandleProviderFailure(err error) { m.providerFailure = err }
 
+// HandleCapacity limits plans and starts to the VMs that the provider has in each region.
+func (m *Machine) HandleCapacity(vmCounts map[string]int) { m.providerVMCounts = vmCounts }
+
+// getVMLimit returns the number of VMs that all jobs together can rent in a region.
+func (m *Machine) getVMLimit(region string) int {
+	if m.providerVMCounts == nil {
+		return m.getRegion(region).MaxVMs
+	}
+	return min(m.getRegion(region).MaxVMs, m.providerVMCounts[region])
+}
+
 // HandleGatewayList applies the result of a Provisioner.ListGateways call that began at requestTime.
 func (m *Machine) HandleGatewayList(requestTime time.Time, gatewayIDs []string) {
 	isListed, orphanRetries := map[string]bool{}, map[string]time.Time{}

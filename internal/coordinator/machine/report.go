@@ -27,6 +27,7 @@ func (m *Machine) HandleReport(gatewayID string, streamID uint64, report *hopcop
 		g.activate(report.Address)
 	}
 
+	g.applyStoreIdentities(report.StoreIdentities)
 	batches, results := report.ListBatches, report.Results
 	g.applyCounters(report)
 	for _, batch := range batches {

@@ -124,6 +124,9 @@ func (j *job) buildRegionTopology(region string, regions []string) *hopcopyv1.To
 		MaxInFlightBytes:   max(j.record.PlanBasis.GetMaxInFlightBytes(), minInFlightChunks*j.getMaxChunkBytes()),
 		RequireCompression: j.record.PlanBasis.GetRequireCompression(),
 	}
+	if j.isEndpoint(region) {
+		topology.StoreIdentities = j.record.StoreIdentities
+	}
 	routes, _ := j.getFlows()
 	for _, route := range routes {
 		lacksRelay := func(link *hopcopyv1.Link) bool { return !slices.Contains(regions, link.Dst) && !j.isEndpoint(link.Dst) }

@@ -8,6 +8,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/storeid"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -46,6 +47,11 @@ func (d *Destination) completeJob(ctx context.Context, target store.Store, pass 
 	}
 	if err := receipt.Compact(ctx, target, pass); err != nil {
 		d.config.Logger.Warn("receipt compaction failed; the next job repeats it", "error", d.annotateError(err))
+	}
+	if d.config.Assignment.GetCheckStoreIdentity() {
+		if err := storeid.DeleteOtherJobs(ctx, target, jobID); err != nil {
+			return err
+		}
 	}
 	marker := receipt.Marker{JobID: jobID, Objects: total.GetObjects(), Bytes: units.Bytes(total.GetBytes())}
 	marker.IsPartial = selection.IsPartial(d.config.Assignment.GetSpec().GetSelection())

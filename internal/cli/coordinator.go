@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hopcopy/hopcopy/internal/deployment"
+	"github.com/hopcopy/hopcopy/internal/jobspec"
+	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/provision"
+	commandprovision "github.com/hopcopy/hopcopy/internal/provision/command"
+	"github.com/hopcopy/hopcopy/internal/provision/pool"
+)
+
+const defaultServerAddress = "127.0.0.1:7400"
+
+type coordinatorOptions struct {
+	*globalOptions
+	config          deployment.CoordinatorConfig
+	provisionerName string
+	executables     commandprovision.Config
+}
+
+func newCoordinatorCommand(global *globalOptions) *cobra.Command {
+	options := &coordinatorOptions{globalOptions: global}
+	command := &cobra.Command{
+		Use:   "coordinator --credentials authority.pem --state-dir DIRECTORY --work-store LOCATION",
+		Short: "Run one coordinator of a cluster on separate machines",
+		Long: "Run one coordinator of a cluster on separate machines. --server lists all 1 or 3 coordinators (default " + defaultServerAddress + ").\n" +
+			"Each flag other than --bootstrap can also be set as HOPCOPY_FLAG_NAME, in the environment or in the --config file.",
+		Example: "  hopcopy coordinator --credentials keys/authority.pem --state-dir ./state --work-store /mnt/shared/work --bootstrap\n" +
+			"  hopcopy coordinator --config /etc/hopcopy/coordinator.env --server c1:7400,c2:7400,c3:7400 --id 2",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := options.completeConfig(command); err != nil {
+				return wrapExitCode(exitUsage, err)
+			}
+			return deployment.RunCoordinator(command.Context(), options.config)
+		},
+	}
+	flags, config, executables := command.Flags(), &options.config, &options.executables
+	flags.IntVar(&config.Number, "id", 0, "this coordinator's `position` in --server, from 1; required with 3 coordinators")
+	flags.StringVar(&config.ListenAddress, "listen", "", "`address` to bind (default: this coordinator's address in --server)")
+	flags.BoolVar(&config.Bootstrap, "bootstrap", false, "create a new cluster if no coordinator has state; use it for the first start only")
+	flags.StringVar(&config.WorkStoreURL, "work-store", "", "absolute path or URL of the `store` that coordinators and source gateways share")
+	flags.Float64Var(&config.PacketOverhead, "packet-overhead", deployment.DefaultPacketOverhead,
+		"`fraction` of egress that quotes reserve for headers, acknowledgements and retransmissions")
+	flags.DurationVar(&config.Lease, "lease", 0,
+		fmt.Sprintf("prepaid VM time (default: automatic for pool, %v for command)", commandprovision.DefaultLease))
+	flags.StringVar(&options.provisionerName, "provisioner", "pool", "pool (hosts that run 'hopcopy gateway') or command (executables that rent VMs)")
+	flags.StringVar(&executables.StartExecutable, "start-command", "", "`executable` that starts a VM")
+	flags.StringVar(&executables.ListExecutable, "list-command", "", "`executable` that lists the cluster's VMs")
+	flags.StringVar(&executables.StopExecutable, "stop-command", "", "`executable` that deletes a VM")
+	flags.StringVar(&executables.ExtendExecutable, "extend-command", "", "optional `executable` that moves a VM's deadline at the provider")
+	flags.DurationVar(&executables.ListInterval, "list-interval", commandprovision.DefaultListInterval, "time between runs of --list-command")
+	declareSettings(command, "id", "listen", "state-dir", "profile", "scale", "work-store", "packet-overhead", "lease",
+		"provisioner", "start-command", "list-command", "stop-command", "extend-command", "list-interval")
+	return command
+}
+
+func (o *globalOptions) applyDefaultServer() {
+	if !o.isRemote() {
+		o.serverAddresses = []string{defaultServerAddress}
+	}
+}
+
+func (o *coordinatorOptions) completeConfig(command *cobra.Command) (err error) {
+	o.applyDefaultServer()
+	config := &o.config
+	config.Addresses, config.Scale, config.Logger = o.serverAddresses, o.scale, newLogger(command)
+	if len(config.Addresses) == 1 {
+		config.Number = cmp.Or(config.Number, 1)
+	}
+	switch {
+	case o.credentialsPath == "":
+		return errMissingCredentials
+	case o.stateDirectory == "" || config.WorkStoreURL == "":
+		return errors.New("--state-dir and --work-store are required")
+	}
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	if config.Authority, err = pki.ReadAuthority(o.credentialsPath); err != nil {
+		return fmt.Errorf("--credentials: %w", err)
+	}
+	if config.DataDirectory, err = jobspec.ResolvePath(filepath.Join(o.stateDirectory, fmt.Sprint("coordinator-", config.Number))); err != nil {
+		return fmt.Errorf("--state-dir: %w", err)
+	}
+	if config.WorkStoreURL, err = jobspec.CleanRemoteURL(config.WorkStoreURL); err != nil {
+		return fmt.Errorf("--work-store: %w", err)
+	}
+	if config.Profile, err = o.loadUnscaledProfile(); err != nil {
+		return err
+	}
+	config.Provisioner, err = o.buildProvisioner()
+	return err
+}
+
+func (o *coordinatorOptions) buildProvisioner() (provision.Provisioner, error) {
+	executables := &o.executables
+	switch {
+	case o.provisionerName == "pool" && executables.StartExecutable != "":
+		return nil, errors.New("--start-command requires --provisioner command")
+	case o.provisionerName == "pool":
+		return pool.New(o.config.Profile, o.config.Logger), nil
+	case o.provisionerName != "command":
+		return nil, fmt.Errorf("--provisioner is %q, expected pool or command", o.provisionerName)
+	case executables.StartExecutable == "" || executables.ListExecutable == "" || executables.StopExecutable == "":
+		return nil, errors.New("--provisioner command requires --start-command, --list-command and --stop-command")
+	}
+	o.config.Lease = cmp.Or(o.config.Lease, commandprovision.DefaultLease)
+	executables.Environment = append(listForeignVariables(), "HOPCOPY_CLUSTER_ID="+o.config.Authority.DeriveClusterID())
+	return commandprovision.New(*executables)
+}

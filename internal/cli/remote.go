@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/client"
+	"github.com/hopcopy/hopcopy/internal/deployment"
+	"github.com/hopcopy/hopcopy/internal/jobspec"
+	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/provision/pool"
+	"github.com/hopcopy/hopcopy/internal/quote"
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/internal/web"
+)
+
+func (o *globalOptions) isRemote() bool { return len(o.serverAddresses) > 0 }
+
+// readCredentials reads --credentials, and checks the addresses that they will be presented to.
+func (o *globalOptions) readCredentials(role pki.Role) (*pki.Credentials, error) {
+	if err := deployment.ValidateAddresses(o.serverAddresses); err != nil {
+		return nil, wrapExitCode(exitUsage, fmt.Errorf("--server: %w", err))
+	}
+	if o.credentialsPath == "" {
+		return nil, wrapExitCode(exitUsage, errMissingCredentials)
+	}
+	credentials, err := pki.ReadCredentials(o.credentialsPath, role)
+	if err != nil {
+		return nil, wrapExitCode(exitUsage, fmt.Errorf("--credentials: %w", err))
+	}
+	return credentials, nil
+}
+
+func (o *globalOptions) runWithRemoteClient(command *cobra.Command, run func(*client.Client) error) error {
+	if flags := command.Flags(); flags.Changed("profile") || flags.Changed("scale") {
+		return wrapExitCode(exitUsage, errors.New("--profile and --scale do not apply with --server, whose coordinators have their own"))
+	}
+	credentials, err := o.readCredentials(pki.RoleClient)
+	if err != nil {
+		return err
+	}
+	remote := client.New(o.serverAddresses, credentials, nil)
+	defer remote.Close()
+	return run(remote)
+}
+
+// remoteCluster is what the leader of a remote cluster plans with.
+type remoteCluster struct {
+	*hopcopyv1.Deployment
+	profile *profile.Profile
+	// hostCounts has every region of the profile, or is nil if the cluster has no pool.
+	hostCounts map[string]int
+}
+
+func (o *globalOptions) fetchRemoteCluster(command *cobra.Command) (remote remoteCluster, err error) {
+	err = o.runWithRemoteClient(command, func(leader *client.Client) error {
+		response, err := leader.GetDeployment(command.Context(), connect.NewRequest(&hopcopyv1.GetDeploymentRequest{}))
+		if err != nil {
+			return err
+		}
+		remote.Deployment = response.Msg
+		if remote.profile, err = deployment.ParseProfile(response.Msg); err == nil && remote.Pool != nil {
+			remote.hostCounts = pool.CountHosts(remote.profile, remote.Pool.Hosts)
+		}
+		return err
+	})
+	return remote, err
+}
+
+// buildClusterRequest returns the fields of a quote request that depend on the cluster and not on the job.
+func (o *globalOptions) buildClusterRequest(command *cobra.Command) (quote.Request, error) {
+	if !o.isRemote() {
+		network, err := o.loadProfile()
+		return quote.Request{Profile: network, PacketOverhead: quote.LoopbackPacketOverhead}, err
+	}
+	remote, err := o.fetchRemoteCluster(command)
+	return quote.Request{
+		Profile: remote.profile, VMLimits: remote.hostCounts,
+		PacketOverhead: remote.GetPacketOverhead(), Lease: units.ConvertSeconds(remote.GetLeaseSeconds()),
+	}, err
+}
+
+// listRegionsWithoutHosts returns the regions in which the pool of a remote cluster cannot start a gateway.
+func (o *globalOptions) listRegionsWithoutHosts(command *cobra.Command) (regions []string, err error) {
+	if !o.isRemote() {
+		return nil, nil
+	}
+	remote, err := o.fetchRemoteCluster(command)
+	for region, count := range remote.hostCounts {
+		if count == 0 {
+			regions = append(regions, region)
+		}
+	}
+	return regions, err
+}
+
+func (o *globalOptions) parseLocation(text string) (*hopcopyv1.Location, error) {
+	if o.isRemote() {
+		return jobspec.ParseRemoteLocation(text)
+	}
+	return jobspec.ParseLocation(text)
+}
+
+func (o *globalOptions) locatePage(command *cobra.Command) (web.Endpoint, error) {
+	if !o.isRemote() {
+		local, _, err := o.locateCluster(command)
+		if err != nil {
+			return web.Endpoint{}, err
+		}
+		return local.LocatePage()
+	}
+	credentials, err := o.readCredentials(pki.RoleClient)
+	if err != nil {
+		return web.Endpoint{}, err
+	}
+	remote, err := o.fetchRemoteCluster(command)
+	return web.Endpoint{Addresses: o.serverAddresses, CACertificatePEM: credentials.AuthorityPEM(), ReadToken: remote.GetReadToken()}, err
+}
+
+func (o *globalOptions) printRemoteStatus(command *cobra.Command) error {
+	remote, err := o.fetchRemoteCluster(command)
+	if err != nil {
+		return err
+	}
+	return o.runWithRemoteClient(command, func(leader *client.Client) error {
+		response, err := leader.GetCluster(command.Context(), connect.NewRequest(&hopcopyv1.GetClusterRequest{}))
+		if err != nil {
+			return err
+		}
+		return o.printNodes(command, response.Msg.GetNodes(), remote.Pool)
+	})
+}

@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/joho/godotenv"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+const (
+	variablePrefix = "HOPCOPY_"
+	// settingsAnnotation lists the flags of a command that the environment and the --config file may set.
+	settingsAnnotation = "settings"
+)
+
+// clientSettings apply to every command.
+var clientSettings = []string{"server", "credentials"}
+
+func declareSettings(command *cobra.Command, flagNames ...string) {
+	command.Annotations = map[string]string{settingsAnnotation: strings.Join(flagNames, " ")}
+}
+
+func listSettings(command *cobra.Command) []string {
+	return append(strings.Fields(command.Annotations[settingsAnnotation]), clientSettings...)
+}
+
+func formatVariable(flagName string) string {
+	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
+func (o *globalOptions) addRemoteFlags(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&o.serverAddresses, "server", nil, "`HOST:PORT` of each coordinator of a remote cluster, comma-separated ($HOPCOPY_SERVER)")
+	flags.StringVar(&o.credentialsPath, "credentials", "", "PEM `file` from 'hopcopy cluster credentials' ($HOPCOPY_CREDENTIALS)")
+	flags.StringVar(&o.configPath, "config", "", "`file` of HOPCOPY_NAME=value lines, which the environment and flags override ($HOPCOPY_CONFIG)")
+}
+
+// applySettings sets the flags that the command line omits from the environment, or else from the --config file.
+func (o *globalOptions) applySettings(command *cobra.Command) error {
+	flags := command.Flags()
+	if isClient := command.Annotations[settingsAnnotation] == ""; isClient && flags.Changed("state-dir") {
+		if o.isRemote() {
+			return errors.New("--server names a remote cluster and --state-dir a local one; use one of them")
+		}
+		return nil
+	}
+	fileValues, err := readConfigFile(cmp.Or(o.configPath, os.Getenv(formatVariable("config"))), command.Root())
+	if err != nil {
+		return fmt.Errorf("--config: %w", err)
+	}
+	for _, name := range listSettings(command) {
+		variable := formatVariable(name)
+		if value := cmp.Or(os.Getenv(variable), fileValues[variable]); value != "" && !flags.Changed(name) {
+			if err := flags.Set(name, value); err != nil {
+				return fmt.Errorf("%s: %w", variable, err)
+			}
+		}
+	}
+	return nil
+}
+
+// readConfigFile rejects a name that is not a setting of any command of root.
+func readConfigFile(path string, root *cobra.Command) (map[string]string, error) {
+	if path == "" {
+		return nil, nil
+	}
+	values, err := godotenv.Read(path)
+	if _, isFileError := errors.AsType[*os.PathError](err); isFileError {
+		return nil, err
+	} else if err != nil {
+		// The parser's error quotes the rest of the file, which may be a private key that was named by mistake.
+		return nil, fmt.Errorf("%s is not a file of NAME=value lines", path)
+	}
+	unknown := maps.Clone(values)
+	for _, command := range root.Commands() {
+		for _, name := range listSettings(command) {
+			delete(unknown, formatVariable(name))
+		}
+	}
+	if len(unknown) > 0 {
+		return nil, fmt.Errorf("%s has the unknown settings %q", path, slices.Sorted(maps.Keys(unknown)))
+	}
+	return values, nil
+}
+
+// listForeignVariables returns the environment without hopcopy's own variables.
+func listForeignVariables() []string {
+	return slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, variablePrefix) })
+}

@@ -1,0 +1,48 @@
+package machine
+
+import (
+	"maps"
+
+	"github.com/hopcopy/hopcopy/internal/storeid"
+)
+
+// applyStoreIdentities pins the first identity that is reported for each store, and pauses the job at a different one.
+func (g *gateway) applyStoreIdentities(identities map[uint64]uint64) {
+	if len(identities) == 0 {
+		return
+	}
+	j, record := g.job, g.job.record
+	urls := []string{j.getSpec().Source.Url, j.m.config.WorkStoreURL}
+	for _, destination := range j.getSpec().Destinations {
+		urls = append(urls, destination.Url)
+	}
+	for _, url := range urls {
+		key := storeid.ComputeKey(url)
+		identity, isReported := identities[key]
+		pinned, isPinned := record.StoreIdentities[key]
+		switch {
+		case !isReported:
+		case !isPinned:
+			// Topologies that have been output share the map, so it is replaced.
+			extended := map[uint64]uint64{key: identity}
+			maps.Copy(extended, record.StoreIdentities)
+			record.StoreIdentities, j.topology.isStale = extended, true
+			j.markRecordChanged()
+		case identity != pinned && !record.HasStoreMismatch:
+			record.HasStoreMismatch = true
+			j.markRecordChanged()
+			if j.isWorking() || record.Phase == phaseFinish || record.Phase == phaseDrain && record.Outcome == stateDone {
+				j.pause(storeid.DescribeMismatch(url, g.record.Peer.Address))
+			}
+		}
+	}
+}
+
+// forgetMismatchedStores lets a resumed job accept whichever stores the operator has kept.
+// Nothing that the job knew about the earlier ones is trusted.
+func (j *job) forgetMismatchedStores() {
+	if j.record.HasStoreMismatch {
+		j.record.HasStoreMismatch, j.record.StoreIdentities = false, nil
+		j.startPass()
+	}
+}

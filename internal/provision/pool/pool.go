@@ -1,0 +1,235 @@
+// Package pool provisions gateways on hosts that are already running. Each host keeps a stream to every
+// coordinator and runs one gateway process at a time.
+//
+// Only a host knows what it runs. A coordinator's view is a cache that is never stored, and a launch
+// that is based on an outdated view is refused by the host. See journal/host-pool.md.
+package pool
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/provision"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// silenceTimeout ends the stream of a host that sends nothing.
+	silenceTimeout    = 4 * time.Second
+	reconnectInterval = 250 * time.Millisecond
+	// reconnectTimeout is how long the gateway of a disconnected host is still listed.
+	reconnectTimeout = 1500 * time.Millisecond
+	// discoveryDuration is the time that hosts get to join a coordinator that has just started.
+	discoveryDuration = 2 * time.Second
+	// exitRetention is how long the exit of a gateway can be confirmed to StopGateway.
+	exitRetention = time.Minute
+)
+
+// Pool is one coordinator's view of the hosts. It implements provision.Provisioner,
+// provision.CapacityReporter and the handler of PoolService.
+type Pool struct {
+	network *profile.Profile
+	logger  *slog.Logger
+
+	mutex   sync.Mutex
+	changed *sync.Cond
+	// members is in order of the last launch, so that a host whose gateways fail is not chosen repeatedly.
+	members          []*member
+	exitedGatewayIDs map[string]bool
+	isDiscovering    bool
+}
+
+// A member is one stream of a host.
+type member struct {
+	region      string
+	state       *hopcopyv1.HostState
+	commands    chan *hopcopyv1.HostCommand
+	isConnected bool
+	// pendingGatewayID names a launch that the host has not answered.
+	pendingGatewayID string
+}
+
+// getGatewayID returns the gateway that the host runs or may be starting, or "" if it is idle.
+func (m *member) getGatewayID() string {
+	if m.state.GetRunning() {
+		return m.state.GetGatewayId()
+	}
+	return m.pendingGatewayID
+}
+
+func (m *member) sendCommand(command *hopcopyv1.HostCommand) error {
+	if m.isConnected {
+		select {
+		case m.commands <- command:
+			return nil
+		default:
+		}
+	}
+	return fmt.Errorf("host %s in %s is unreachable", m.state.GetAddress(), m.region)
+}
+
+// New returns an empty pool that admits hosts in the regions of network.
+func New(network *profile.Profile, logger *slog.Logger) *Pool {
+	p := &Pool{network: network, logger: logger, exitedGatewayIDs: map[string]bool{}, isDiscovering: true}
+	p.changed = sync.NewCond(&p.mutex)
+	time.AfterFunc(discoveryDuration, func() { p.applyChange(func() { p.isDiscovering = false }) })
+	return p
+}
+
+func (p *Pool) applyChange(change func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	change()
+	p.changed.Broadcast()
+}
+
+// waitUntil requires mutex, and releases it while it waits.
+func (p *Pool) waitUntil(ctx context.Context, condition func() bool) error {
+	defer context.AfterFunc(ctx, func() { p.applyChange(func() {}) })()
+	for !condition() {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		p.changed.Wait()
+	}
+	return nil
+}
+
+func (p *Pool) waitForDiscovery(ctx context.Context) error {
+	return p.waitUntil(ctx, func() bool { return !p.isDiscovering })
+}
+
+// findMember returns the first member that matches, or nil. It requires mutex.
+func (p *Pool) findMember(matches func(*member) bool) *member {
+	if index := slices.IndexFunc(p.members, matches); index >= 0 {
+		return p.members[index]
+	}
+	return nil
+}
+
+func (p *Pool) findGateway(gatewayID string) *member {
+	return p.findMember(func(m *member) bool { return m.getGatewayID() == gatewayID })
+}
+
+// StartGateway offers launch to the idle hosts of its region until one accepts it.
+func (p *Pool) StartGateway(ctx context.Context, launch *hopcopyv1.Launch) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err := p.waitForDiscovery(ctx); err != nil {
+		return err
+	}
+	gatewayID, wasOffered := launch.GetGatewayId(), map[*member]bool{}
+	for p.findGateway(gatewayID) == nil && !p.exitedGatewayIDs[gatewayID] {
+		idle := p.findMember(func(m *member) bool {
+			return m.region == launch.GetRegion() && m.isConnected && m.getGatewayID() == "" && !wasOffered[m]
+		})
+		if idle == nil {
+			return provision.ErrNoCapacity
+		}
+		wasOffered[idle] = true
+		if err := p.offerLaunch(ctx, idle, launch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// offerLaunch returns nil once the host has accepted or refused launch.
+func (p *Pool) offerLaunch(ctx context.Context, m *member, launch *hopcopyv1.Launch) error {
+	if err := m.sendCommand(&hopcopyv1.HostCommand{Kind: &hopcopyv1.HostCommand_Launch{Launch: launch}}); err != nil {
+		return err
+	}
+	m.pendingGatewayID = launch.GetGatewayId()
+	p.removeMember(m)
+	p.members = append(p.members, m)
+	hasAnswered := func() bool { return m.pendingGatewayID != launch.GetGatewayId() }
+	if err := p.waitUntil(ctx, func() bool { return hasAnswered() || !m.isConnected }); !hasAnswered() {
+		m.pendingGatewayID = ""
+		return fmt.Errorf("host %s in %s did not answer the launch: %w", m.state.GetAddress(), m.region, cmp.Or(err, io.ErrUnexpectedEOF))
+	}
+	return nil
+}
+
+func (p *Pool) removeMember(removed *member) {
+	p.members = slices.DeleteFunc(p.members, func(m *member) bool { return m == removed })
+}
+
+// ExtendLease moves the time at which the host kills the gateway.
+func (p *Pool) ExtendLease(ctx context.Context, gatewayID string, deadline time.Time) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	lease := &hopcopyv1.HostLease{GatewayId: gatewayID, DeadlineUnixNanos: deadline.UnixNano()}
+	return p.sendToHost(ctx, gatewayID, &hopcopyv1.HostCommand{Kind: &hopcopyv1.HostCommand_ExtendLease{ExtendLease: lease}})
+}
+
+// StopGateway returns nil only when the host reports the exit. An unreachable host may still run the gateway.
+func (p *Pool) StopGateway(ctx context.Context, gatewayID string) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	command := &hopcopyv1.HostCommand{Kind: &hopcopyv1.HostCommand_StopGatewayId{StopGatewayId: gatewayID}}
+	if err := p.sendToHost(ctx, gatewayID, command); err != nil {
+		return err
+	}
+	return p.waitUntil(ctx, func() bool { return p.exitedGatewayIDs[gatewayID] })
+}
+
+// sendToHost sends command to the host of a gateway, unless the gateway has exited. It requires mutex.
+func (p *Pool) sendToHost(ctx context.Context, gatewayID string, command *hopcopyv1.HostCommand) error {
+	err := p.waitUntil(ctx, func() bool { return !p.isDiscovering || p.findGateway(gatewayID) != nil })
+	if err != nil || p.exitedGatewayIDs[gatewayID] {
+		return err
+	}
+	if m := p.findGateway(gatewayID); m != nil {
+		return m.sendCommand(command)
+	}
+	return fmt.Errorf("no reachable host has gateway %s", gatewayID)
+}
+
+// ListGateways returns the gateways of the hosts that are connected or have just disconnected.
+func (p *Pool) ListGateways(ctx context.Context) (gatewayIDs []string, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	err = p.waitForDiscovery(ctx)
+	for _, m := range p.members {
+		if m.state.GetRunning() {
+			gatewayIDs = append(gatewayIDs, m.state.GetGatewayId())
+		}
+	}
+	return gatewayIDs, err
+}
+
+// ListHosts returns the hosts in order of region and address.
+func (p *Pool) ListHosts() (hosts []*hopcopyv1.PoolHost) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, m := range p.members {
+		hosts = append(hosts, &hopcopyv1.PoolHost{Id: m.state.GetId(), Region: m.region, Address: m.state.GetAddress(), GatewayId: m.getGatewayID()})
+	}
+	slices.SortFunc(hosts, func(a, b *hopcopyv1.PoolHost) int {
+		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Address, b.Address), cmp.Compare(a.Id, b.Id))
+	})
+	return hosts
+}
+
+// CountVMs returns the number of hosts in each region.
+func (p *Pool) CountVMs() map[string]int { return CountHosts(p.network, p.ListHosts()) }
+
+// CountHosts returns the number of hosts in every region of network, including those with none.
+func CountHosts(network *profile.Profile, hosts []*hopcopyv1.PoolHost) map[string]int {
+	counts := map[string]int{}
+	for _, region := range network.Regions {
+		counts[region.Name] = 0
+	}
+	for _, host := range hosts {
+		counts[host.GetRegion()]++
+	}
+	return counts
+}

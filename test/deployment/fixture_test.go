@@ -1,0 +1,212 @@
+// Package deployment tests clusters of separately started coordinators and gateway hosts, on real processes.
+package deployment
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/dataset"
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+const (
+	// usdPerGB is the price of every link, so that money converts to bytes.
+	usdPerGB = 0.1
+	// testTimeout only ends a hung test.
+	testTimeout = 4 * time.Minute
+)
+
+var (
+	// No test starts a host in the region "vacant".
+	regions    = []string{"source", "relay", "vacant", "west", "east"}
+	binaryPath string
+)
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "hopcopy-deployment-")
+	if err == nil {
+		defer os.RemoveAll(directory)
+		binaryPath, err = driver.BuildBinary(directory)
+	}
+	if err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+type fixture struct {
+	t         *testing.T
+	ctx       context.Context
+	root      string
+	cli       driver.CLI
+	addresses []string
+}
+
+// newFixture creates credentials and a profile in which the source's direct links have a fifth of gbpsPerVM.
+func newFixture(t *testing.T, gbpsPerVM float64, addresses ...string) *fixture {
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+	t.Cleanup(cancel)
+	f := &fixture{t: t, ctx: ctx, root: t.TempDir(), addresses: addresses, cli: driver.CLI{Binary: binaryPath}}
+	regionRows := "region,provider,max_vms,vm_egress_gbps,vm_ingress_gbps,vm_usd_per_hour\n"
+	linkRows := "src,dst,gbps_per_vm,usd_per_gb,rtt_ms\n"
+	for _, src := range regions {
+		regionRows += fmt.Sprintf("%s,test,3,%v,%v,0\n", src, gbpsPerVM, 2*gbpsPerVM)
+		for _, dst := range regions {
+			if src == "source" && (dst == "west" || dst == "east") {
+				linkRows += fmt.Sprintf("%s,%s,%v,%v,5\n", src, dst, gbpsPerVM/5, usdPerGB)
+			} else if src != dst {
+				linkRows += fmt.Sprintf("%s,%s,%v,%v,5\n", src, dst, gbpsPerVM, usdPerGB)
+			}
+		}
+	}
+	f.writeFile("profile/regions.csv", regionRows)
+	f.writeFile("profile/links.csv", linkRows)
+	query[any](f, 0, "cluster", "credentials", f.joinPath("keys"), "--profile", f.joinPath("profile"), "--region", strings.Join(regions, ","))
+	f.cli.Flags = []string{"--config", f.writeFile("client.env",
+		fmt.Sprintf("HOPCOPY_SERVER=%s\nHOPCOPY_CREDENTIALS=%s\n", strings.Join(addresses, ","), f.joinPath("keys/client.pem")))}
+	return f
+}
+
+// chooseAddresses returns free loopback addresses below the ephemeral port range.
+func chooseAddresses(count int) (addresses []string) {
+	for len(addresses) < count {
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10000+rand.N(22000))); err == nil {
+			defer listener.Close()
+			addresses = append(addresses, listener.Addr().String())
+		}
+	}
+	return addresses
+}
+
+func (f *fixture) joinPath(name string) string { return filepath.Join(f.root, name) }
+
+func (f *fixture) writeFile(name, content string) string {
+	path := f.joinPath(name)
+	require.NoError(f.t, os.MkdirAll(filepath.Dir(path), 0o755))
+	// A concurrent fork would hold a script open for writing, which makes its execution fail.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	require.NoError(f.t, os.WriteFile(path, []byte(content), 0o755))
+	return path
+}
+
+// A machine is a process group.
+type machine struct{ *exec.Cmd }
+
+func (m machine) sendSignal(signal syscall.Signal) {
+	if m.ProcessState == nil {
+		_ = syscall.Kill(-m.Process.Pid, signal)
+	}
+}
+
+func (m machine) killAndWait() {
+	m.sendSignal(syscall.SIGKILL)
+	_ = m.Wait()
+}
+
+func (f *fixture) startMachine(arguments ...string) machine {
+	log, err := os.CreateTemp(f.root, "*.log")
+	require.NoError(f.t, err)
+	defer log.Close()
+	started := machine{exec.Command(arguments[0], arguments[1:]...)}
+	started.Stderr, started.SysProcAttr = log, &syscall.SysProcAttr{Setpgid: true}
+	require.NoError(f.t, started.Start())
+	f.t.Cleanup(func() {
+		started.killAndWait()
+		if content, _ := os.ReadFile(log.Name()); f.t.Failed() {
+			f.t.Logf("%v:\n%s", arguments, content[max(0, len(content)-4000):])
+		}
+	})
+	return started
+}
+
+func (f *fixture) startCoordinator(index int, flags ...string) machine {
+	return f.startMachine(slices.Concat(f.cli.Wrapper, []string{
+		binaryPath, "coordinator", "--server", strings.Join(f.addresses, ","), "--id", fmt.Sprint(index + 1),
+		"--credentials", f.joinPath("keys/authority.pem"), "--profile", f.joinPath("profile"),
+		"--state-dir", f.joinPath("state"), "--work-store", f.joinPath("work"),
+	}, flags)...)
+}
+
+func (f *fixture) buildHostArguments(region string) []string {
+	return []string{binaryPath, "gateway", "--server", strings.Join(f.addresses, ","), "--credentials", f.joinPath("keys/join-" + region + ".pem")}
+}
+
+func (f *fixture) startHosts(regions ...string) (hosts []machine) {
+	for _, region := range regions {
+		hosts = append(hosts, f.startMachine(f.buildHostArguments(region)...))
+	}
+	return hosts
+}
+
+func query[Document any](f *fixture, expectedExitCode int, arguments ...string) Document {
+	f.t.Helper()
+	document, err := driver.DecodeResult[Document](f.cli.RunCommand(f.ctx, append(arguments, "--json")...), expectedExitCode)
+	require.NoError(f.t, err)
+	return document
+}
+
+func (f *fixture) waitUntil(description string, condition func() bool) {
+	f.t.Helper()
+	for !condition() {
+		require.NoError(f.t, f.ctx.Err(), "waiting until %s", description)
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func (f *fixture) getStatus() driver.Status { return query[driver.Status](f, 0, "cluster", "status") }
+
+func (f *fixture) waitForIdleHosts(count int) {
+	f.waitUntil(fmt.Sprint(count, " hosts are idle"), func() bool {
+		hosts := f.getStatus().Hosts
+		return len(hosts) == count && !slices.ContainsFunc(hosts, func(host driver.Host) bool { return host.GatewayID != "" })
+	})
+}
+
+func (f *fixture) generateSource(size units.Bytes) {
+	spec := dataset.Spec{Seed: 11, TotalBytes: size, ObjectCount: 200, Content: dataset.ContentBinary}
+	require.NoError(f.t, dataset.Generate(f.joinPath("source"), spec))
+}
+
+func (f *fixture) runCopy(expectedExitCode int, flags ...string) driver.Job {
+	f.t.Helper()
+	arguments := []string{"cp", "source=" + f.joinPath("source"), "west=" + f.joinPath("west"), "east=" + f.joinPath("east")}
+	return query[driver.Job](f, expectedExitCode, append(arguments, flags...)...)
+}
+
+// waitForDelivery returns when the running job has delivered more than fraction of its bytes.
+func (f *fixture) waitForDelivery(job driver.Job, fraction float64) {
+	f.waitUntil("the job delivers data", func() bool {
+		job = query[driver.Job](f, 0, "job", "status", job.ID)
+		require.Contains(f.t, []string{"listing", "running"}, job.State, job.Reason)
+		return job.State == "running" && float64(job.Destinations[0].BytesDelivered) > fraction*float64(job.BytesTotal)
+	})
+}
+
+// requireDone waits for the job, and checks its spend and every byte of both copies.
+func (f *fixture) requireDone(job driver.Job) driver.Job {
+	f.t.Helper()
+	job = query[driver.Job](f, 0, "job", "wait", job.ID)
+	require.LessOrEqual(f.t, job.SpentUSD, job.MaxCostUSD)
+	for _, destination := range job.Destinations {
+		require.NoError(f.t, dataset.CompareTrees(f.joinPath("source"), f.joinPath(destination.Region)))
+	}
+	return job
+}
+
+func countEvents(job driver.Job, kind string) int {
+	return len(slices.DeleteFunc(slices.Clone(job.Events), func(event driver.Event) bool { return event.Kind != kind }))
+}
