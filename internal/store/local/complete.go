@@ -211,7 +211,7 @@ func (c *completion) publishStaged(ctx context.Context, verified unix.Stat_t) er
 	if err != nil {
 		return err
 	}
-	if err := unix.Renameat(unix.AT_FDCWD, c.stagedPath, parentFD, name); err != nil {
+	if err := w.store.moveFile(c.stagedPath, parentFD, name); err != nil {
 		return wrapPathError("publish", w.store.resolvePath(source.Key), err)
 	}
 	if err := w.syncer.syncPaths(ctx, w.store.listAncestors(source.Key)...); err != nil {

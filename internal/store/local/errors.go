@@ -21,8 +21,10 @@ func hasErrno(err error, candidates ...unix.Errno) bool {
 	return ok && slices.Contains(candidates, errno)
 }
 
-// isMissing reports whether a path does not resolve without following a symbolic link.
-func isMissing(err error) bool { return hasErrno(err, unix.ENOENT, unix.ENOTDIR, unix.ELOOP) }
+// isMissing reports whether a path does not resolve without following a symbolic link or folding a name.
+func isMissing(err error) bool {
+	return hasErrno(err, unix.ENOENT, unix.ENOTDIR, unix.ELOOP) || errors.Is(err, errNameCollision)
+}
 
 // classifyError marks the errors that an operator must resolve as store.ErrUnavailable.
 func classifyError(err error) error {
@@ -41,7 +43,7 @@ func convertKeyError(key string, err error) error {
 		return &store.ObjectError{Key: key, Err: errors.New("a parent of the key is a file or a symbolic link at the destination")}
 	case hasErrno(err, unix.EISDIR, unix.ENOTEMPTY):
 		return &store.ObjectError{Key: key, Err: errors.New("the key is a directory at the destination")}
-	case hasErrno(err, unix.ENAMETOOLONG, unix.EILSEQ, unix.EINVAL, unix.EXDEV, unix.EFBIG, unix.EMLINK):
+	case hasErrno(err, unix.ENAMETOOLONG, unix.EILSEQ, unix.EINVAL, unix.EXDEV, unix.EFBIG, unix.EMLINK), errors.Is(err, errNameCollision):
 		return &store.ObjectError{Key: key, Err: err}
 	}
 	return nil

@@ -50,7 +50,11 @@ func (s *Store) OpenWriter(_ context.Context, jobID, gatewayID string) (store.Wr
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	return newWriter(s, handle, jobID, gatewayID), nil
+	w := newWriter(s, handle, jobID, gatewayID)
+	if err := s.spelling.probeFileSystem(w.generateStagingPath()); err != nil {
+		return nil, errors.Join(w.classifyError(err), w.Close())
+	}
+	return w, nil
 }
 
 // FenceWriter implements store.Store.

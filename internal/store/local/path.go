@@ -69,17 +69,32 @@ func (s *Store) openDirectory(relativePath string, create bool) (int, error) {
 		if name == "" {
 			continue
 		}
-		childFD, err := unix.Openat(fd, name, directoryFlags|unix.O_NOFOLLOW, 0)
-		if create && errors.Is(err, fs.ErrNotExist) {
-			if err = ignoreExisting(unix.Mkdirat(fd, name, directoryMode)); err == nil {
-				childFD, err = unix.Openat(fd, name, directoryFlags|unix.O_NOFOLLOW, 0)
-			}
-		}
+		childFD, err := s.openChild(fd, name, create)
 		unix.Close(fd)
 		if err != nil {
 			return -1, wrapPathError("open directory", s.resolvePath(relativePath), err)
 		}
 		fd = childFD
+	}
+	return fd, nil
+}
+
+func (s *Store) openChild(parentFD int, name string, create bool) (int, error) {
+	fd, err := unix.Openat(parentFD, name, directoryFlags|unix.O_NOFOLLOW, 0)
+	if create && errors.Is(err, fs.ErrNotExist) {
+		if err = unix.Mkdirat(parentFD, name, directoryMode); err == nil {
+			err = s.spelling.recordCreated(parentFD, name)
+		}
+		if ignoreExisting(err) == nil {
+			fd, err = unix.Openat(parentFD, name, directoryFlags|unix.O_NOFOLLOW, 0)
+		}
+	}
+	if err != nil {
+		return -1, err
+	}
+	if err := s.spelling.checkExisting(parentFD, name); err != nil {
+		unix.Close(fd)
+		return -1, err
 	}
 	return fd, nil
 }

@@ -180,7 +180,7 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 	if err != nil {
 		return err
 	}
-	if err := moveFile(path, parentFD, name); err != nil {
+	if err := b.writer.store.moveFile(path, parentFD, name); err != nil {
 		return err
 	}
 	b.results[index].Version = readPublishedVersion(parentFD, name, status)
@@ -189,9 +189,12 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 
 // moveFile atomically gives a staged file its name. A new name is linked, because Linux serializes all renames
 // between directories of one file system. Only an existing name needs a rename.
-func moveFile(stagedPath string, parentFD int, name string) error {
+func (s *Store) moveFile(stagedPath string, parentFD int, name string) error {
 	err := unix.Linkat(unix.AT_FDCWD, stagedPath, parentFD, name, 0)
 	if hasErrno(err, unix.EEXIST) {
+		if err := s.spelling.checkExisting(parentFD, name); err != nil {
+			return err
+		}
 		return unix.Renameat(unix.AT_FDCWD, stagedPath, parentFD, name)
 	} else if err != nil {
 		return err

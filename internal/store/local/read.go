@@ -43,6 +43,9 @@ func statKey(parents *parentCache, key string) (store.Object, error) {
 	if err == nil {
 		err = wrapPathError("stat", key, unix.Fstatat(parentFD, name, &status, unix.AT_SYMLINK_NOFOLLOW))
 	}
+	if err == nil {
+		err = parents.store.spelling.checkExisting(parentFD, name)
+	}
 	object := store.Object{Key: key}
 	switch fileType := status.Mode & unix.S_IFMT; {
 	case isMissing(err) && !errors.Is(err, errRoot):
@@ -69,6 +72,10 @@ func statKey(parents *parentCache, key string) (store.Object, error) {
 func (s *Store) Stat(_ context.Context, key string) (store.Object, error) {
 	if err := s.validateKey(key); err != nil {
 		return store.Object{}, err
+	}
+	// A listing has no writer to probe for it. It compares file keys with those of List, but not directory keys.
+	if strings.HasSuffix(key, "/") {
+		s.spelling.probeKey(s.root, key)
 	}
 	parents := parentCache{store: s}
 	defer parents.close()

@@ -30,6 +30,7 @@ import (
 type Store struct {
 	root     string
 	syncMode SyncMode
+	spelling *spellingChecker
 	// runLimitBytes is extsort.DefaultRunBytes, except in tests.
 	runLimitBytes int
 	// syncPath makes a file's content or a directory's entries durable. Crash tests replace it.
@@ -52,6 +53,7 @@ func Open(root string, syncMode SyncMode) (*Store, error) {
 	return &Store{
 		root:           absoluteRoot,
 		syncMode:       syncMode,
+		spelling:       newSpellingChecker(),
 		runLimitBytes:  extsort.DefaultRunBytes,
 		syncPath:       syncPath,
 		syncFileSystem: syncFileSystem,

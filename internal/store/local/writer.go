@@ -95,6 +95,9 @@ func (w *Writer) validateObject(object store.Object) error {
 	if isDirectoryKey && object.Size > 0 || !isDirectoryKey && object.Kind == store.KindDirectory {
 		return &store.ObjectError{Key: object.Key, Err: errors.New(`a key must end in "/" if and only if it is a directory of size 0`)}
 	}
+	if err := w.store.spelling.checkPreserved(object.Key); err != nil {
+		return &store.ObjectError{Key: object.Key, Err: err}
+	}
 	return w.store.validateKey(object.Key)
 }
 
