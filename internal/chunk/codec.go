@@ -6,6 +6,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/hopcopy/hopcopy/internal/cpuload"
 )
 
 // Codec is a compression algorithm. A higher value costs more CPU time and saves more bytes.
@@ -24,7 +26,7 @@ const zstdWindowSize = 128 << 10
 var getZstdEncoder = sync.OnceValue(func() *zstd.Encoder {
 	encoder, err := zstd.NewWriter(nil,
 		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(zstdWindowSize), zstd.WithLowerEncoderMem(true),
-		zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderCRC(false))
+		zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(cpuload.CountCores()))
 	if err != nil {
 		panic(err) // The options are constant.
 	}
@@ -33,7 +35,7 @@ var getZstdEncoder = sync.OnceValue(func() *zstd.Encoder {
 
 var getZstdDecoder = sync.OnceValue(func() *zstd.Decoder {
 	decoder, err := zstd.NewReader(nil,
-		zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxBodySize))
+		zstd.WithDecoderConcurrency(cpuload.CountCores()), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxBodySize))
 	if err != nil {
 		panic(err) // The options are constant.
 	}

@@ -2,13 +2,12 @@ package chunk
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/buffer"
+	"github.com/hopcopy/hopcopy/internal/cpuload"
 )
 
 const (
@@ -39,10 +38,10 @@ type Compressor struct {
 // NewCompressor returns a Compressor that starts with the strongest codec.
 func NewCompressor() *Compressor {
 	return &Compressor{
-		slots:         make(chan struct{}, runtime.GOMAXPROCS(0)),
+		slots:         make(chan struct{}, cpuload.CountCores()),
 		effort:        maxEffort,
 		sampleTime:    time.Now(),
-		sampleCPUTime: readCPUTime(),
+		sampleCPUTime: cpuload.ReadCPUTime(),
 	}
 }
 
@@ -53,7 +52,7 @@ func (c *Compressor) SetRequired(required bool) { c.required.Store(required) }
 func (c *Compressor) compressFrame(body []byte) (*buffer.Buffer, Codec) {
 	c.slots <- struct{}{}
 	defer func() { <-c.slots }()
-	codec := c.selectCodec(time.Now(), readCPUTime)
+	codec := c.selectCodec(time.Now(), cpuload.ReadCPUTime)
 	if codec == CodecNone {
 		return nil, CodecNone
 	}
@@ -84,13 +83,4 @@ func (c *Compressor) selectCodec(now time.Time, getCPUTime func() time.Duration)
 		}
 	}
 	return min(Codec(c.effort+rand.Float64()), CodecZstd)
-}
-
-// readCPUTime returns the user and system time of this process.
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		panic(err) // Getrusage fails only for invalid arguments.
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

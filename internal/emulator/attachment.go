@@ -9,6 +9,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/cpuload"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -30,6 +31,7 @@ type attachmentSettings struct {
 	Proxy                 *hopcopyv1.ProxyAccess
 	RecordPath, StorePath string
 	StoreRead, StoreWrite profile.StoreAccess
+	IsLowRate             bool
 }
 
 // Attachment connects a gateway to the emulator that started it. It lasts as long as the process.
@@ -49,6 +51,9 @@ func AttachFromEnvironment() (*Attachment, error) {
 	attachment, err := openAttachment([]byte(settings))
 	if err != nil {
 		return nil, fmt.Errorf("attach to the emulator in %s: %w", attachmentVariable, err)
+	}
+	if attachment.settings.IsLowRate {
+		go cpuload.AdaptProcessorCount(context.Background(), 1)
 	}
 	return attachment, nil
 }

@@ -12,7 +12,8 @@ import (
 
 // delayQueue holds the blocks of one direction for the one-way delay. It has one producer and one consumer.
 type delayQueue struct {
-	delay time.Duration
+	delay      time.Duration
+	coalescing coalescingInterval
 
 	mutex       sync.Mutex
 	changed     sync.Cond
@@ -28,8 +29,8 @@ type delayedBlock struct {
 	due     time.Time
 }
 
-func newDelayQueue(delay time.Duration) *delayQueue {
-	q := &delayQueue{delay: delay}
+func newDelayQueue(delay time.Duration, coalescing coalescingInterval) *delayQueue {
+	q := &delayQueue{delay: delay, coalescing: coalescing}
 	q.changed.L = &q.mutex
 	return q
 }
@@ -48,7 +49,7 @@ func (q *delayQueue) waitForCapacity(limit int) bool {
 func (q *delayQueue) pushBlock(content *buffer.Buffer) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.blocks = append(q.blocks, delayedBlock{content: content, due: time.Now().Add(q.delay)})
+	q.blocks = append(q.blocks, delayedBlock{content: content, due: q.coalescing.roundTime(time.Now().Add(q.delay))})
 	if content != nil {
 		q.queuedBytes += len(content.Bytes())
 	}

@@ -11,11 +11,13 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hopcopy/hopcopy/internal/cpuload"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/profile"
 )
@@ -81,6 +83,9 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return serveAPI(ctx, config, &service{fleet: fleet, network: network}) })
 	group.Go(func() error { network.serveProxy(ctx, proxyListener, config.Logger); return nil })
 	group.Go(func() error { fleet.runClock(ctx); return nil })
+	if slices.ContainsFunc(config.Profile.Regions, isLowRate) {
+		go cpuload.AdaptProcessorCount(ctx, minEmulatorProcessorCount)
+	}
 	return group.Wait()
 }
 

@@ -16,7 +16,7 @@ import (
 // forwardStream copies one direction of a connection along p. It returns after it has passed on the end
 // of the stream, which is delayed and cut like data.
 func forwardStream(ctx context.Context, p *path, sender, receiver *net.TCPConn) {
-	queue := newDelayQueue(p.delay)
+	queue := newDelayQueue(p.delay, p.coalescing)
 	var delivery sync.WaitGroup
 	delivery.Go(func() { queue.deliverBlocks(receiver) })
 

@@ -18,6 +18,8 @@ const burstWindow = 25 * time.Millisecond
 // pending, so connections get equal shares of bytes, and a small request passes the large ones.
 type limiter struct {
 	bytesPerSecond float64
+	// coalescing delays admissions by less than burstWindow, so it costs no throughput.
+	coalescing coalescingInterval
 
 	mutex sync.Mutex
 	// busyUntil is when the last admitted request finishes at the limit's rate.
@@ -40,7 +42,7 @@ func newLimiter(rate units.Gbps) *limiter {
 	if rate <= 0 {
 		return nil
 	}
-	return &limiter{bytesPerSecond: rate.BytesPerSecond()}
+	return &limiter{bytesPerSecond: rate.BytesPerSecond(), coalescing: computeCoalescingInterval(rate) / 2}
 }
 
 // admit blocks until size bytes have passed the limit.
@@ -75,7 +77,7 @@ func (l *limiter) enqueue(duration time.Duration) *limiterRequest {
 	request := &limiterRequest{arrival: now, duration: duration, finishTag: finishTag, admitted: make(chan struct{})}
 	l.queue = slices.Insert(l.queue, index, request)
 	if index == 0 {
-		l.setTimer(finish.Sub(now))
+		l.setTimer(finish)
 	}
 	return request
 }
@@ -88,7 +90,7 @@ func (l *limiter) admitDueRequests() {
 		request := l.queue[0]
 		finish := computeFinish(l.busyUntil, request.arrival, request.duration)
 		if finish.After(now) {
-			l.setTimer(finish.Sub(now))
+			l.setTimer(finish)
 			return
 		}
 		l.queue = l.queue[1:]
@@ -102,7 +104,8 @@ func (l *limiter) recordAdmission(finish time.Time, duration time.Duration) {
 	l.virtualTime += duration / time.Duration(len(l.queue)+1)
 }
 
-func (l *limiter) setTimer(delay time.Duration) {
+func (l *limiter) setTimer(finish time.Time) {
+	delay := time.Until(l.coalescing.roundTimeUp(finish))
 	if l.timer == nil {
 		l.timer = time.AfterFunc(delay, l.admitDueRequests)
 		return

@@ -29,6 +29,7 @@ type path struct {
 	sender, receiver  *node
 	faults            *faultTable
 	delay             time.Duration
+	coalescing        coalescingInterval
 	socketBufferBytes int
 	billedCounters    *counterFile
 	billedIndex       int
@@ -117,7 +118,7 @@ func (p *path) transmitBlock(ctx context.Context, block []byte) error {
 			return err
 		}
 	}
-	if err := sleepContext(ctx, time.Until(p.busyUntil)); err != nil {
+	if err := sleepContext(ctx, time.Until(p.coalescing.roundTime(p.busyUntil))); err != nil {
 		return err
 	}
 	if err := p.waitUntilConnected(ctx); err != nil {

@@ -27,6 +27,7 @@ func (f *fleet) runGateway(running *vm) error {
 		Proxy:      f.network.getProxyAccess(running.node),
 		RecordPath: buildRecordPath(f.billingDirectory, running.id),
 		StorePath:  f.buildStorePath(running.region),
+		IsLowRate:  isLowRate(running.region),
 		StoreRead:  running.region.StoreRead,
 		StoreWrite: running.region.StoreWrite,
 	})

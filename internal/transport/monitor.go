@@ -1,9 +1,10 @@
 package transport
 
 import (
-	"runtime"
 	"runtime/metrics"
 	"time"
+
+	"github.com/hopcopy/hopcopy/internal/cpuload"
 )
 
 const (
@@ -57,7 +58,7 @@ func areProcessorsBusy() bool {
 		{Name: "/sched/goroutines/running:goroutines"},
 	}
 	metrics.Read(samples)
-	return samples[0].Value.Uint64()+samples[1].Value.Uint64() > uint64(runtime.GOMAXPROCS(0))
+	return samples[0].Value.Uint64()+samples[1].Value.Uint64() > uint64(cpuload.CountCores())
 }
 
 func (n *Node) handleTick(t tick, isCPUSaturated bool) {

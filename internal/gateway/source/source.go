@@ -5,7 +5,6 @@ package source
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/chunk"
+	"github.com/hopcopy/hopcopy/internal/cpuload"
 	"github.com/hopcopy/hopcopy/internal/listing"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/overlay"
@@ -78,7 +78,7 @@ type stores struct {
 // New returns a Source. It does not access a store.
 func New(config Config) *Source {
 	spec := config.Assignment.GetSpec()
-	readerCount := max(minDirectoryReaderCount, runtime.GOMAXPROCS(0))
+	readerCount := max(minDirectoryReaderCount, cpuload.CountCores())
 	if isBucket(spec.GetSource()) {
 		readerCount = bucketReaderCount
 	}
