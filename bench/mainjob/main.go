@@ -1,101 +1,127 @@
-// Command mainjob times one source copied to two destinations on freshly seeded data, and checks every byte.
+// Command mainjob times one source copied to two destinations over shaped links, on freshly seeded data,
+// and checks every byte. Arguments after the flags are passed to "hopcopy cp". See docs/performance.md.
 package main
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
-	"log"
 	"math/rand/v2"
-	"os"
-	"os/signal"
-	"path/filepath"
-	"slices"
 	"strings"
-	"syscall"
 
+	"github.com/hopcopy/hopcopy/bench/testbed"
 	"github.com/hopcopy/hopcopy/internal/dataset"
+	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/units"
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
-const meanObjectSize = 1100 * units.KB
-
 var (
-	binaryPath       = flag.String("binary", "", "hopcopy binary (default: build it)")
 	profileDirectory = flag.String("profile", "", "profile directory (default: the built-in profile)")
-	scale            = flag.String("scale", "0.01", "factor for the profile's rates and hourly prices")
-	regionList       = flag.String("regions", "aws:us-east-1,gcp:europe-west1,azure:koreacentral", "the source region, then the destination regions")
-	sizeText         = flag.String("size", "6GB", "size of the dataset")
-	content          = flag.String("content", "binary", "binary (incompressible), text (FASTQ and VCF) or mixed")
-	capFactor        = flag.Float64("cap-factor", 1.25, "the cap, as a multiple of the cheapest plan's cost")
-	seed             = flag.Uint64("seed", rand.Uint64(), "seed of the dataset")
+	scale            = flag.Float64("scale", 0.01, "factor for the profile's rates and hourly prices")
+	regionList       = flag.String("regions", "aws:us-east-1,gcp:europe-west1,azure:koreacentral",
+		"the source region, then the destination regions; or \"random\" for regions of three providers")
+	sizeText  = flag.String("size", "6GB", "size of the dataset")
+	duration  = flag.Duration("duration", 0, "replace -size by the size that the optimum copies in this time")
+	content   = flag.String("content", "binary", "binary (incompressible), text (FASTQ and VCF), mixed or synthetic (no disk space)")
+	capFactor = flag.Float64("cap-factor", 1.25, "the cap, as a multiple of the cheapest plan's cost")
+	floor     = flag.Float64("floor", 0, "replace the cap by a floor of this fraction of the rate that the cap allows")
 )
 
 func main() {
-	flag.Parse()
-	if err := runBenchmark(); err != nil {
-		log.Fatal(err)
+	testbed.RunCommand(map[string]testbed.Scenario{
+		"single":      bindJob(runSingleJob),
+		"relay-kills": bindJob(compareRelayKills),
+		"slow-relay":  bindJob(runSlowRelay),
+		"slow-region": bindJob(runSlowRegion),
+		"strategies":  bindJob(compareStrategies),
+		"compression": bindJob(compareCompression),
+		"small-file":  timeSmallFile,
+	}, "single")
+}
+
+// bindJob returns a scenario that calls run with the job that the flags describe.
+func bindJob(run func(context.Context, *testbed.Testbed, testbed.Job) error) testbed.Scenario {
+	return func(ctx context.Context, bed *testbed.Testbed) error {
+		job, err := buildJob(ctx, bed)
+		if err != nil {
+			return err
+		}
+		if job.Source, err = bed.GenerateSource(job.Source.Size, dataset.Content(*content)); err != nil {
+			return err
+		}
+		fmt.Println(job.Source.Size, strings.Join(job.Regions, ","), strings.Join(job.CopyFlags, " "))
+		return run(ctx, bed, job)
 	}
 }
 
-func runBenchmark() error {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	defer stop()
-	size, err := units.ParseBytes(*sizeText)
-	if err != nil {
-		return err
+// buildJob returns a job whose first copy flag is its constraint, and whose source is not generated yet.
+func buildJob(ctx context.Context, bed *testbed.Testbed) (job testbed.Job, err error) {
+	job = testbed.Job{ProfileDirectory: *profileDirectory, Scale: *scale}
+	if job.Regions, err = selectRegions(bed.Seed); err != nil {
+		return job, err
 	}
-	root, err := os.MkdirTemp("", "hopcopy-bench-")
-	if err != nil {
-		return err
+	if job.Source.Size, err = units.ParseBytes(*sizeText); err != nil {
+		return job, err
 	}
-	defer os.RemoveAll(root)
-	cli := driver.CLI{Binary: *binaryPath, StateDirectory: filepath.Join(root, "state"), Flags: []string{"--profile", *profileDirectory, "--scale", *scale}}
-	if cli.Binary == "" {
-		if cli.Binary, err = driver.BuildBinary(root); err != nil {
-			return err
+	constraint, optimum, err := computeConstraint(ctx, bed, job)
+	if err == nil && *duration > 0 {
+		job.Source.Size = units.Gbps(optimum.ThroughputGbps).BytesIn(*duration)
+		constraint, _, err = computeConstraint(ctx, bed, job)
+	}
+	return job.WithCopyFlags(constraint).WithCopyFlags(flag.Args()...), err
+}
+
+func computeConstraint(ctx context.Context, bed *testbed.Testbed, job testbed.Job) (constraint string, optimum driver.Plan, err error) {
+	cheapestCost, err := bed.ComputeCheapestCost(ctx, job)
+	if err != nil {
+		return "", optimum, err
+	}
+	constraint = testbed.FormatCapFlag(cheapestCost * *capFactor)
+	if optimum, err = bed.ComputeOptimum(ctx, job, constraint); err == nil && *floor > 0 {
+		constraint = fmt.Sprintf("--min-gbps=%.4g", optimum.ThroughputGbps**floor)
+		optimum, err = bed.ComputeOptimum(ctx, job, constraint)
+	}
+	return constraint, optimum, err
+}
+
+func loadProfile() (*profile.Profile, error) {
+	if *profileDirectory == "" {
+		return profile.Builtin(), nil
+	}
+	return profile.Load(*profileDirectory)
+}
+
+func selectRegions(seed uint64) ([]string, error) {
+	if *regionList != "random" {
+		return strings.Split(*regionList, ","), nil
+	}
+	network, err := loadProfile()
+	if err != nil {
+		return nil, err
+	}
+	const regionCount = 3
+	var names []string
+	usedProviders := map[string]bool{}
+	for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(len(network.Regions)) {
+		if region := network.Regions[index]; !usedProviders[region.Provider] && len(names) < regionCount {
+			names, usedProviders[region.Provider] = append(names, region.Name), true
 		}
 	}
-	regions := strings.Split(*regionList, ",")
-	spec := dataset.Spec{Seed: *seed, TotalBytes: size, ObjectCount: int(max(1, size/meanObjectSize)), Content: dataset.Content(*content)}
-	if err := dataset.Generate(filepath.Join(root, regions[0]), spec); err != nil {
-		return err
-	}
-	// Without this, the job's own syncs would wait for the generated source to be written back.
-	syscall.Sync()
+	return names, nil
+}
 
-	planArguments := []string{"plan", "--json", "--reserve", "0", "--size", *sizeText, "--objects", fmt.Sprint(spec.ObjectCount), "--from", regions[0]}
-	copyArguments := []string{"cp", regions[0] + "=" + filepath.Join(root, regions[0])}
-	for _, region := range regions[1:] {
-		planArguments = append(planArguments, "--to", region)
-		copyArguments = append(copyArguments, region+"="+filepath.Join(root, region))
-	}
-	refusal, err := driver.DecodeResult[driver.Plan](cli.RunCommand(ctx, append(planArguments, "--max-cost", "0")...), 3)
+func runSingleJob(ctx context.Context, bed *testbed.Testbed, job testbed.Job) error {
+	optimum, err := bed.ComputeOptimum(ctx, job, job.CopyFlags[0])
 	if err != nil {
 		return err
 	}
-	capFlag := "--max-cost=" + driver.FormatNumber(refusal.MinCostUSD**capFactor)
-	optimum, optimumErr := driver.Query[driver.Plan](ctx, cli, append(planArguments, capFlag)...)
-	job, jobErr := driver.Query[driver.Job](ctx, cli, slices.Concat(copyArguments, []string{capFlag}, flag.Args())...)
-	invoice, invoiceErr := driver.Query[driver.Invoice](ctx, cli, "cluster", "invoice")
-	for _, event := range job.Events {
-		fmt.Println(event.Time, event.Kind, event.Message)
-	}
-	err = errors.Join(optimumErr, jobErr, invoiceErr)
-	for _, region := range regions[1:] {
-		err = errors.Join(err, dataset.CompareTrees(filepath.Join(root, regions[0]), filepath.Join(root, region)))
-	}
+	run, err := bed.RunJob(ctx, job, nil)
 	if err != nil {
 		return err
 	}
-	fmt.Printf("seed %d: %v in %d objects, every byte checked; VMs %v\n", *seed, size, job.ObjectsTotal, job.AdmittedPlan.VMs)
-	fmt.Printf("invoice $%.6f, ledger $%.6f, cap $%.6f, resent %v\n", invoice.TotalUSD, job.SpentUSD, job.MaxCostUSD, units.Bytes(job.BytesResent))
-	fmt.Printf("submit to done %.2f s: %.3f x the planned %.2f s, %.3f x the optimum without reserve\n", job.ElapsedSeconds,
-		job.ElapsedSeconds/job.AdmittedPlan.DurationSeconds, job.AdmittedPlan.DurationSeconds, job.ElapsedSeconds/optimum.DurationSeconds)
-	if invoice.TotalUSD > job.SpentUSD || job.SpentUSD > job.MaxCostUSD {
-		return errors.New("expected invoice <= ledger <= cap")
-	}
+	fmt.Println(run)
+	fmt.Printf("submit to done %.2f s: %v, %.3f x the time of the optimum without reserve\n",
+		run.Status.ElapsedSeconds, run.ComputeThroughput(), run.Status.ElapsedSeconds/optimum.DurationSeconds)
 	return nil
 }

@@ -1,0 +1,75 @@
+package testbed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+// FindNodes returns the running nodes that match, the one that buffers the most first. It fails if there is none.
+func (r *Run) FindNodes(ctx context.Context, isMatch func(driver.Node) bool) ([]driver.Node, error) {
+	status, err := driver.Query[driver.Status](ctx, r.CLI, "cluster", "status")
+	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node driver.Node) bool { return node.PID <= 0 || !isMatch(node) })
+	if err == nil && len(nodes) == 0 {
+		err = fmt.Errorf("none of the cluster's %d nodes is suitable for the fault", len(status.Nodes))
+	}
+	slices.SortFunc(nodes, func(a, b driver.Node) int { return cmp.Compare(b.BufferedBytes, a.BufferedBytes) })
+	return nodes, err
+}
+
+// IsRelay reports whether node is a gateway outside the job's own regions.
+func (r *Run) IsRelay(node driver.Node) bool {
+	return node.Role == "gateway" && !slices.Contains(r.Job.Regions, node.Region)
+}
+
+// KillFullestNode sends SIGKILL to the first node of FindNodes, and returns it.
+func (r *Run) KillFullestNode(ctx context.Context, isMatch func(driver.Node) bool) (driver.Node, error) {
+	nodes, err := r.FindNodes(ctx, isMatch)
+	if err != nil {
+		return driver.Node{}, err
+	}
+	return nodes[0], KillNodes(nodes[0])
+}
+
+// KillNodes sends SIGKILL to nodes that FindNodes has just returned.
+func KillNodes(nodes ...driver.Node) (err error) {
+	for _, node := range nodes {
+		err = errors.Join(err, syscall.Kill(node.PID, syscall.SIGKILL))
+	}
+	return err
+}
+
+// MeasurePeakRSS returns the highest resident set size that any gateway reaches before deadline. It requires Linux.
+func (r *Run) MeasurePeakRSS(ctx context.Context, deadline time.Time) (peak units.Bytes, err error) {
+	for err == nil && time.Now().Before(deadline) {
+		var gateways []driver.Node
+		gateways, err = r.FindNodes(ctx, func(node driver.Node) bool { return node.Role == "gateway" })
+		for _, gateway := range gateways {
+			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", gateway.PID)) // The gateway may have exited.
+			_, field, _ := strings.Cut(string(status), "VmHWM:")
+			var kibibytes int64
+			if _, err := fmt.Sscan(field, &kibibytes); err == nil {
+				peak = max(peak, units.Bytes(kibibytes)*units.KiB)
+			}
+		}
+		err = errors.Join(err, SleepUntil(ctx, time.Now().Add(time.Second)))
+	}
+	return peak, err
+}
+
+// ChangeLink runs "cluster link" with one flag.
+func (r *Run) ChangeLink(ctx context.Context, src, dst, flag string) error {
+	if result := r.CLI.RunCommand(ctx, "cluster", "link", src, dst, flag); result.ExitCode != 0 {
+		return fmt.Errorf("cluster link %s %s %s: %s", src, dst, flag, result.Stderr)
+	}
+	return nil
+}

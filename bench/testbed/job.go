@@ -1,0 +1,63 @@
+package testbed
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+const exitRefused = 3
+
+// A Job describes a copy and the cluster that runs it.
+type Job struct {
+	Source Source
+	// Regions is the source's region, then those of the destinations.
+	Regions []string
+	// ProfileDirectory is empty for the built-in profile.
+	ProfileDirectory string
+	Scale            float64
+	// ClusterFlags are for "cluster up", and CopyFlags for "cp".
+	ClusterFlags, CopyFlags []string
+}
+
+// WithCopyFlags returns a copy of j with further flags for "cp".
+func (j Job) WithCopyFlags(flags ...string) Job {
+	j.CopyFlags = slices.Concat(j.CopyFlags, flags)
+	return j
+}
+
+// FormatCapFlag returns the --max-cost flag.
+func FormatCapFlag(usd float64) string { return "--max-cost=" + driver.FormatNumber(usd) }
+
+// NewCLI returns a driver for the profile and scale of job, with its state below directory.
+func (b *Testbed) NewCLI(job Job, directory string) driver.CLI {
+	return driver.CLI{
+		Binary: b.Binary, StateDirectory: filepath.Join(directory, "state"),
+		Flags: []string{"--profile", job.ProfileDirectory, "--scale", driver.FormatNumber(job.Scale)},
+	}
+}
+
+func (b *Testbed) runPlanCommand(ctx context.Context, job Job, flags ...string) driver.Result {
+	arguments := []string{
+		"plan", "--json", "--reserve", "0", "--from", job.Regions[0],
+		"--size", fmt.Sprint(int64(job.Source.Size)), "--objects", fmt.Sprint(job.Source.countObjects()),
+	}
+	for _, region := range job.Regions[1:] {
+		arguments = append(arguments, "--to", region)
+	}
+	return b.NewCLI(job, b.Directory).RunCommand(ctx, append(arguments, flags...)...)
+}
+
+// ComputeOptimum returns the plan without a reserve under the constraint in flags. Of job.Source it needs only Size.
+func (b *Testbed) ComputeOptimum(ctx context.Context, job Job, flags ...string) (driver.Plan, error) {
+	return driver.DecodeResult[driver.Plan](b.runPlanCommand(ctx, job, flags...), 0)
+}
+
+// ComputeCheapestCost returns the cost in USD of the cheapest plan without a reserve.
+func (b *Testbed) ComputeCheapestCost(ctx context.Context, job Job) (float64, error) {
+	refusal, err := driver.DecodeResult[driver.Plan](b.runPlanCommand(ctx, job, FormatCapFlag(0)), exitRefused)
+	return refusal.MinCostUSD, err
+}

@@ -1,0 +1,167 @@
+package testbed
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/emulator"
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+const statusPollInterval = 500 * time.Millisecond
+
+var isVerbose = flag.Bool("v", false, "print each job's events and its rate over time")
+
+// A Run is one job on its own cluster.
+type Run struct {
+	Job Job
+	CLI driver.CLI
+	// Status is the job's last known status.
+	Status     driver.Job
+	SubmitTime time.Time
+	// Timeline and Invoice are set when the job is done.
+	Timeline Timeline
+	Invoice  emulator.Invoice
+
+	directory string
+}
+
+// RunJob runs job until it is done, and checks every byte of each copy and that invoice <= ledger <= cap.
+// If injectFaults is not nil, it is called once the job has a plan.
+func (b *Testbed) RunJob(ctx context.Context, job Job, injectFaults func(*Run) error) (_ *Run, err error) {
+	r := &Run{Job: job}
+	if r.directory, err = os.MkdirTemp(b.Directory, "run-"); err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(r.directory)
+	r.CLI = b.NewCLI(job, r.directory)
+	defer r.CLI.RunCommand(context.WithoutCancel(ctx), "cluster", "down")
+	if err := r.submitJob(ctx); err != nil {
+		return nil, err
+	}
+	stopRecording := recordTimeline(r.CLI.StateDirectory)
+	err = r.waitUntilDone(ctx, injectFaults)
+	r.Timeline = stopRecording()
+	if *isVerbose || err != nil {
+		r.printHistory()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r, r.checkOutcome()
+}
+
+// StartCluster starts the processes of the cluster that are not running.
+func (r *Run) StartCluster(ctx context.Context) error {
+	_, err := driver.Query[driver.Status](ctx, r.CLI, append([]string{"cluster", "up", "--detach"}, r.Job.ClusterFlags...)...)
+	return err
+}
+
+// ListCopyDirectories returns the directory of each destination.
+func (r *Run) ListCopyDirectories() (directories []string) {
+	for index := range r.Job.Regions[1:] {
+		directories = append(directories, filepath.Join(r.directory, fmt.Sprint("copy-", index)))
+	}
+	return directories
+}
+
+func (r *Run) submitJob(ctx context.Context) (err error) {
+	if err := r.StartCluster(ctx); err != nil {
+		return err
+	}
+	source := r.Job.Source
+	arguments := []string{"cp", "--detach", r.Job.Regions[0] + "=" + source.formatURL(source.directory)}
+	for index, directory := range r.ListCopyDirectories() {
+		arguments = append(arguments, r.Job.Regions[index+1]+"="+source.formatURL(directory))
+	}
+	if r.Status, err = driver.Query[driver.Job](ctx, r.CLI, append(arguments, r.Job.CopyFlags...)...); err != nil {
+		return err
+	}
+	r.SubmitTime, err = time.Parse(time.RFC3339Nano, r.Status.Events[0].Time)
+	return err
+}
+
+// RefreshStatus updates r.Status.
+func (r *Run) RefreshStatus(ctx context.Context) (err error) {
+	r.Status, err = driver.Query[driver.Job](ctx, r.CLI, "job", "status", r.Status.ID)
+	return err
+}
+
+func (r *Run) waitUntilDone(ctx context.Context, injectFaults func(*Run) error) (err error) {
+	if injectFaults != nil {
+		for r.Status.State == "listing" {
+			if err := errors.Join(SleepUntil(ctx, time.Now().Add(statusPollInterval)), r.RefreshStatus(ctx)); err != nil {
+				return err
+			}
+		}
+		if err := injectFaults(r); err != nil {
+			return err
+		}
+	}
+	r.Status, err = driver.Query[driver.Job](ctx, r.CLI, "job", "wait", r.Status.ID)
+	return err
+}
+
+func (r *Run) checkOutcome() (err error) {
+	r.Invoice, err = emulator.ReadInvoice(r.CLI.StateDirectory, "")
+	for _, directory := range r.ListCopyDirectories() {
+		err = errors.Join(err, r.Job.Source.checkCopy(directory))
+	}
+	if r.Invoice.TotalUSD > r.Status.SpentUSD || r.Status.SpentUSD > r.Status.MaxCostUSD {
+		err = errors.Join(err, fmt.Errorf("expected invoice <= ledger <= cap: %v", r))
+	}
+	return err
+}
+
+// GetPlannedTime returns the time at which fraction of the admitted plan's duration has passed since submit.
+func (r *Run) GetPlannedTime(fraction float64) time.Time {
+	return r.SubmitTime.Add(units.ConvertSeconds(fraction * r.Status.AdmittedPlan.DurationSeconds))
+}
+
+// ComputeThroughput returns the rate of source bytes from submit to done.
+func (r *Run) ComputeThroughput() units.Gbps {
+	return units.ComputeRate(units.Bytes(r.Status.BytesTotal), units.ConvertSeconds(r.Status.ElapsedSeconds))
+}
+
+func (r *Run) String() string {
+	plan := r.Status.AdmittedPlan
+	text := fmt.Sprintf("%.2f s, %.1f%% of the plan's rate (%.2f s); %d VMs, invoice $%.5f, ledger $%.5f, cap $%.5f, resent %v",
+		r.Status.ElapsedSeconds, 100*float64(r.ComputeThroughput())/plan.ThroughputGbps, plan.DurationSeconds,
+		r.Invoice.VMCount, r.Invoice.TotalUSD, r.Status.SpentUSD, r.Status.MaxCostUSD, units.Bytes(r.Status.BytesResent))
+	if !r.Invoice.TimingValid {
+		text += fmt.Sprintf(" (invalid timing: the emulator lagged %.1f s)", r.Invoice.LagSeconds)
+	}
+	return text
+}
+
+func (r *Run) printHistory() {
+	for _, event := range r.Status.Events {
+		eventTime, _ := time.Parse(time.RFC3339Nano, event.Time)
+		fmt.Printf("%7.2f s %s: %s\n", eventTime.Sub(r.SubmitTime).Seconds(), event.Kind, event.Message)
+	}
+	const maxIntervalCount = 100
+	duration := units.ConvertSeconds(r.Status.ElapsedSeconds)
+	interval := max(duration/maxIntervalCount, 2*sampleInterval).Round(sampleInterval)
+	var sent, arrived []float64
+	for start := r.SubmitTime; start.Sub(r.SubmitTime) < duration; start = start.Add(interval) {
+		rates := r.Timeline.ComputeLinkRates(start, start.Add(interval))
+		sent = append(sent, 100*float64(rates.SumOutgoing(r.Job.Regions[0]))/r.Status.AdmittedPlan.ThroughputGbps)
+		arrived = append(arrived, 100*r.ComputePlanFraction(start, start.Add(interval)))
+	}
+	fmt.Printf("percent of the plan's rate in each %v\nsent    %3.0f\narrived %3.0f\n", interval, sent, arrived)
+}
+
+// SleepUntil waits until deadline, or returns the error of ctx.
+func SleepUntil(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-time.After(time.Until(deadline)):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

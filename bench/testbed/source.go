@@ -1,0 +1,66 @@
+package testbed
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+
+	"github.com/hopcopy/hopcopy/internal/dataset"
+	"github.com/hopcopy/hopcopy/internal/store/synthetic"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const meanObjectSize = 1100 * units.KB
+
+// ContentSynthetic is generated on demand, and verified and discarded on arrival, so it needs no disk space.
+const ContentSynthetic dataset.Content = "synthetic"
+
+// A Source is a dataset in which a few objects hold most of the bytes.
+type Source struct {
+	Size units.Bytes
+	// Exactly one of directory and syntheticQuery is set once the source is generated.
+	directory, syntheticQuery string
+}
+
+func (s Source) countObjects() int { return int(max(1, s.Size/meanObjectSize)) }
+
+// GenerateSource creates a dataset of size bytes. A synthetic one only approximates size.
+func (b *Testbed) GenerateSource(size units.Bytes, content dataset.Content) (source Source, err error) {
+	source.Size = size
+	if content == ContentSynthetic {
+		// Sixteen objects hold three quarters of the bytes, and the others have a mean of 275 kB.
+		source.syntheticQuery = fmt.Sprintf("?objects=%d&size=32000&spread=3&large_objects=16&large_size=%d&seed=%d",
+			source.countObjects(), size*3/4/16, b.Seed)
+		summary, err := synthetic.ReadSummary(source.formatURL(""))
+		source.Size = summary.TotalBytes
+		return source, err
+	}
+	if source.directory, err = os.MkdirTemp(b.Directory, "source-"); err != nil {
+		return source, err
+	}
+	// Without this, the job's own syncs would wait for the generated source to be written back.
+	defer syscall.Sync()
+	return source, dataset.Generate(source.directory, dataset.Spec{Seed: b.Seed, TotalBytes: size, ObjectCount: source.countObjects(), Content: content})
+}
+
+// RemoveFiles frees the source's disk space.
+func (s Source) RemoveFiles() error { return os.RemoveAll(s.directory) }
+
+// formatURL returns the location of the source, or of a copy, in directory.
+func (s Source) formatURL(directory string) string {
+	if s.syntheticQuery != "" {
+		return "synthetic://" + directory + s.syntheticQuery
+	}
+	return directory
+}
+
+func (s Source) checkCopy(directory string) error {
+	if s.syntheticQuery == "" {
+		return dataset.CompareTrees(s.directory, directory)
+	}
+	summary, err := synthetic.ReadSummary(s.formatURL(directory))
+	if err == nil && (summary.ArrivedObjects != summary.TotalObjects || summary.RejectedWrites > 0) {
+		err = fmt.Errorf("the copy in %s is incomplete or had wrong content: %+v", directory, summary)
+	}
+	return err
+}
