@@ -20,12 +20,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
 	"github.com/hopcopy/hopcopy/internal/consensus"
 	"github.com/hopcopy/hopcopy/internal/pki"
 )
 
 // Members run as child processes, because each needs its own working directory and tests send it signals.
 const childConfigVariable = "CONSENSUS_TEST_MEMBER"
+
+// exitOnPromotionFile in a member's directory makes it exit when a learner asks to be promoted.
+const exitOnPromotionFile = "exit-on-promotion"
 
 type childConfig struct {
 	Index       int
@@ -72,6 +76,12 @@ func runCounterMember(encodedConfig string) error {
 	var lastTerm atomic.Value
 	mux := http.NewServeMux()
 	mux.Handle(consensus.HandlerPath+"/", member.Handler())
+	mux.HandleFunc(consensus.HandlerPath+hopcopyv1connect.MembershipServicePromoteLearnerProcedure, func(writer http.ResponseWriter, request *http.Request) {
+		if os.Remove(filepath.Join(config.Directory, exitOnPromotionFile)) == nil {
+			os.Exit(1)
+		}
+		member.Handler().ServeHTTP(writer, request)
+	})
 	mux.HandleFunc("/increment", func(writer http.ResponseWriter, request *http.Request) {
 		count := 1
 		term, ok := lastTerm.Load().(consensus.Term)
@@ -240,6 +250,20 @@ func TestWipedMemberCatchesUpAndVotes(t *testing.T) {
 	leader, first, second := group.waitForLeaderAndFollowers()
 	group.killMembers(leader)
 	group.incrementOnLeader(first, second)
+}
+
+func TestGroupRestartsAfterTheLeaderDiesBeforeAPromotion(t *testing.T) {
+	group := startGroup(t, 3, true)
+	leader, learner, _ := group.waitForLeaderAndFollowers()
+	group.killMembers(learner)
+	require.NoError(t, os.WriteFile(filepath.Join(group.getDirectory(leader), exitOnPromotionFile), nil, 0o600))
+	group.startMembers(learner)
+	// The timeout applies if the leader has changed meanwhile.
+	process := group.processes[leader]
+	defer time.AfterFunc(10*time.Second, func() { _ = process.Process.Kill() }).Stop()
+	require.Error(t, process.Wait())
+	group.startMembers(leader)
+	group.incrementOnLeader(0, 1, 2)
 }
 
 func TestRolledBackAndLaggingMembersWaitForLatestLog(t *testing.T) {

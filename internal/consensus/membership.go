@@ -79,16 +79,15 @@ func (m *Member) maintainMembership(ctx context.Context, replica *replica) error
 			return errors.New("etcd stopped")
 		case <-time.After(peerPollInterval):
 		}
-		if !replica.hasLeader() {
+		// A learner never campaigns, so it keeps reporting a leader that has died.
+		if !replica.hasLeader() || !replica.isVoter() && !m.requestPromotion(ctx, replica) {
 			if time.Since(lastLeaderTime) > leaderlessTimeout && m.canReplaceReplica(ctx) {
 				return errors.New("replica has no leader")
 			}
 			continue
 		}
 		lastLeaderTime = time.Now()
-		if !replica.isVoter() {
-			m.requestPromotion(ctx, replica)
-		} else if !hasRemovedOldLogs {
+		if replica.isVoter() && !hasRemovedOldLogs {
 			hasRemovedOldLogs = removeOtherLogs(m.config.Directory, replica.etcd.Config().Dir) == nil
 		}
 	}

@@ -89,13 +89,15 @@ func (m *Member) queryPeers(ctx context.Context) map[string]*hopcopyv1.MemberSta
 	return statuses
 }
 
-func (m *Member) requestPromotion(ctx context.Context, replica *replica) {
+// requestPromotion reports whether there was a leader to ask.
+func (m *Member) requestPromotion(ctx context.Context, replica *replica) bool {
 	leaderID, ok := findLeader(m.queryPeers(ctx))
 	if !ok {
-		return
+		return false
 	}
 	request := connect.NewRequest(&hopcopyv1.PromoteLearnerRequest{RaftId: uint64(replica.etcd.Server.MemberID())})
 	if _, err := m.newPeerClient(leaderID).PromoteLearner(ctx, request); err != nil {
 		m.config.Logger.Debug("learner is not promoted yet", "error", err)
 	}
+	return true
 }
