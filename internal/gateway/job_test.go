@@ -133,6 +133,7 @@ func (j *testJob) buildTopology(region string) *hopcopyv1.Topology {
 		{Src: "source", Dst: "relay", UsdPerGb: 0.1}, {Src: "relay", Dst: "east", UsdPerGb: 0.1}, {Src: "relay", Dst: "west", UsdPerGb: 0.1},
 	}}
 	topology := &hopcopyv1.Topology{
+		Pass:  j.pass.GetNumber(),
 		Epoch: j.epoch, SourceRegion: "source", Routes: []*hopcopyv1.Route{route},
 		MaxInFlightBytes: j.maxInFlightBytes, MaxChunkBytes: j.assignment.GetChunkBytes(),
 	}

@@ -225,3 +225,13 @@ func TestLostManifestAndReceiptsAreRebuiltWithoutResending(t *testing.T) {
 	j.requireCompleteCopy(j.transferSegments(j.listSegments(), false))
 	require.EqualValues(t, 2*3*chunkBytes, j.writtenBytes.Load())
 }
+
+func TestLaterPassWritesToAFinishedDestination(t *testing.T) {
+	j := startJob(t)
+	j.writeSource("first", 3*chunkBytes)
+	j.requireCompleteCopy(j.transferSegments(j.listSegments(), false))
+	j.writeSource("second", 3*chunkBytes)
+	j.pass = &hopcopyv1.Pass{Number: 2, StartUnixNanos: time.Now().UnixNano()}
+	j.startGateway("source")
+	j.requireCompleteCopy(j.transferSegments(j.listSegments(), false))
+}

@@ -618,8 +618,10 @@ type Topology struct {
 	RequireCompression bool `protobuf:"varint,11,opt,name=require_compression,json=requireCompression,proto3" json:"require_compression,omitempty"`
 	// The first identity that was reported for each of the job's stores, by a hash of its URL.
 	StoreIdentities map[uint64]uint64 `protobuf:"bytes,20,rep,name=store_identities,json=storeIdentities,proto3" json:"store_identities,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The number of the current listing pass.
+	Pass          uint32 `protobuf:"varint,21,opt,name=pass,proto3" json:"pass,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -734,6 +736,13 @@ func (x *Topology) GetStoreIdentities() map[uint64]uint64 {
 		return x.StoreIdentities
 	}
 	return nil
+}
+
+func (x *Topology) GetPass() uint32 {
+	if x != nil {
+		return x.Pass
+	}
+	return 0
 }
 
 type OutgoingLink struct {
@@ -2098,7 +2107,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x12read_request_price\x18\a \x01(\x03R\x10readRequestPrice\x12(\n" +
 	"\x10finished_job_ids\x18\b \x03(\tR\x0efinishedJobIds\x12'\n" +
 	"\x10store_usd_per_gb\x18\t \x01(\x01R\rstoreUsdPerGb\x120\n" +
-	"\x14check_store_identity\x18\x14 \x01(\bR\x12checkStoreIdentity\"\x86\x05\n" +
+	"\x14check_store_identity\x18\x14 \x01(\bR\x12checkStoreIdentity\"\x9a\x05\n" +
 	"\bTopology\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rsource_region\x18\x02 \x01(\tR\fsourceRegion\x12/\n" +
@@ -2112,7 +2121,8 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x12fenced_gateway_ids\x18\n" +
 	" \x03(\tR\x10fencedGatewayIds\x12/\n" +
 	"\x13require_compression\x18\v \x01(\bR\x12requireCompression\x12T\n" +
-	"\x10store_identities\x18\x14 \x03(\v2).hopcopy.v1.Topology.StoreIdentitiesEntryR\x0fstoreIdentities\x1aB\n" +
+	"\x10store_identities\x18\x14 \x03(\v2).hopcopy.v1.Topology.StoreIdentitiesEntryR\x0fstoreIdentities\x12\x12\n" +
+	"\x04pass\x18\x15 \x01(\rR\x04pass\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x9a\x01\n" +

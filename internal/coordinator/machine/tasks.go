@@ -79,8 +79,9 @@ func (j *job) chooseSourceGateway() *gateway {
 	return best
 }
 
+// assignFinishTasks waits until the work store records the outcome, so that no rollback continues a fenced pass.
 func (j *job) assignFinishTasks() {
-	if j.needsAnotherPass() {
+	if j.needsAnotherPass() || j.mirror.durableSummary.outcome != j.record.Outcome {
 		return
 	}
 	assignedMask := j.record.FinishedMask

@@ -118,6 +118,7 @@ func (j *job) indexLinks(paths []*hopcopyv1.RegionPath) {
 func (j *job) buildRegionTopology(region string, regions []string) *hopcopyv1.Topology {
 	topology := &hopcopyv1.Topology{
 		Epoch:              j.progress.TopologyEpoch,
+		Pass:               j.record.Job.Pass,
 		SourceRegion:       j.getSourceRegion(),
 		DestinationRegions: j.listDestinationRegions(),
 		MaxChunkBytes:      j.getMaxChunkBytes(),

@@ -21,7 +21,7 @@ func (d *Destination) FinishJob(ctx context.Context, pass *hopcopyv1.Pass, task 
 	if err == nil && task.GetComplete() {
 		err = d.completeJob(ctx, target, pass, task)
 	} else if err == nil {
-		err = d.abandonJob(ctx, target)
+		err = d.abandonJob(ctx, target, pass)
 	}
 	if err != nil {
 		return d.annotateError(err)
@@ -35,11 +35,10 @@ func (d *Destination) completeJob(ctx context.Context, target store.Store, pass 
 	if err := receipt.ClaimOwner(ctx, target, jobID, d.config.Assignment.GetFinishedJobIds()); err != nil {
 		return err
 	}
-	// The check precedes the fence because the pass that replaces lost receipts needs writers.
 	if err := receipt.CheckPass(ctx, target, jobID, pass, task.GetReceiptFileCount(), total.GetObjects()); err != nil {
 		return err
 	}
-	if err := target.FinishJob(ctx, jobID); err != nil {
+	if err := d.finishStaging(ctx, target, pass); err != nil {
 		return err
 	}
 	if err := d.pruneReceipts(ctx, target); err != nil {
@@ -71,13 +70,23 @@ func (d *Destination) pruneReceipts(ctx context.Context, target store.Store) err
 	return d.getResponder(target).PruneReceipts(ctx, d.config.JobID, func(key string) bool { return matcher.IsIncluded(key, false) })
 }
 
-func (d *Destination) abandonJob(ctx context.Context, target store.Store) error {
+func (d *Destination) abandonJob(ctx context.Context, target store.Store, pass *hopcopyv1.Pass) error {
 	jobID := d.config.JobID
 	if errors.Is(receipt.CheckOwner(ctx, target, jobID, d.config.Assignment.GetFinishedJobIds()), receipt.ErrOwned) {
 		return nil // No writer of this job can have claimed the destination.
 	}
-	if err := target.FinishJob(ctx, jobID); err != nil {
+	if err := d.finishStaging(ctx, target, pass); err != nil {
 		return err
 	}
 	return receipt.ReleaseOwner(ctx, target, jobID)
+}
+
+// finishStaging fences the writers of all passes so far, and removes their staged data.
+func (d *Destination) finishStaging(ctx context.Context, target store.Store, pass *hopcopyv1.Pass) error {
+	for _, stagingID := range listStagingIDs(d.config.JobID, pass.GetNumber()) {
+		if err := target.FinishJob(ctx, stagingID); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package destination
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -81,20 +82,34 @@ func (p *writerProvider) prepareWrite(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, gatewayID := range p.topology.Load().GetFencedGatewayIds() {
+	topology := p.topology.Load()
+	for _, gatewayID := range topology.GetFencedGatewayIds() {
 		if p.fencedIDs[gatewayID] {
 			continue
 		}
-		if err := target.FenceWriter(ctx, p.config.JobID, gatewayID); err != nil {
-			return err
+		for _, stagingID := range listStagingIDs(p.config.JobID, topology.GetPass()) {
+			if err := target.FenceWriter(ctx, stagingID, gatewayID); err != nil {
+				return err
+			}
 		}
 		p.fencedIDs[gatewayID] = true
 	}
 	return nil
 }
 
+// listStagingIDs returns the IDs under which a job may stage data in passes 1 to pass. Finishing a destination fences
+// them permanently, but a later pass may have to write there again. So each pass adds an ID, and writers use the first
+// that is not fenced, which keeps staged parts across passes.
+func listStagingIDs(jobID string, pass uint32) []string {
+	ids := []string{jobID}
+	for number := uint32(2); number <= pass; number++ {
+		ids = append(ids, fmt.Sprintf("%s.%d", jobID, number))
+	}
+	return ids
+}
+
 // openWriter claims the destination only after OpenWriter succeeds, so a gateway of a finished job never claims it.
-func (p *writerProvider) openWriter(ctx context.Context, target store.Store) error {
+func (p *writerProvider) openWriter(ctx context.Context, target store.Store) (err error) {
 	if p.config.Assignment.GetSpec().GetDryRun() {
 		return errDryRun
 	}
@@ -102,7 +117,12 @@ func (p *writerProvider) openWriter(ctx context.Context, target store.Store) err
 	if err := receipt.CheckOwner(ctx, target, jobID, finishedJobIDs); err != nil {
 		return err
 	}
-	writer, err := target.OpenWriter(ctx, jobID, p.config.GatewayID)
+	var writer store.Writer
+	for _, stagingID := range listStagingIDs(jobID, p.topology.Load().GetPass()) {
+		if writer, err = target.OpenWriter(ctx, stagingID, p.config.GatewayID); !errors.Is(err, store.ErrFenced) {
+			break
+		}
+	}
 	if err != nil {
 		return err
 	}
