@@ -139,15 +139,25 @@ func (r *Request) buildProblem() *planner.Problem {
 		})
 	}
 	if r.hasAutomaticReserve() {
-		controlPrice := r.Profile.HighestPrice(profile.ControlRegion)
-		problem.Reserve = planner.Reserve{
-			EgressFraction: r.PacketOverhead,
-			Lease:          cmp.Or(r.Lease, DefaultLease),
-			Allowance:      controlPrice.ComputeCost(ControlAllowance + retransmissionHold),
-			ControlPrice:   units.USDPerHour(controlPrice.ComputeCost(controlTrafficPerSecond * 3600).USD()),
-			StartupTime:    startupTime,
-			StartupCost:    controlPrice.ComputeCost(startupTraffic),
-		}
+		problem.Reserve = r.buildReserve()
 	}
 	return problem
+}
+
+func (r *Request) buildReserve() planner.Reserve {
+	controlPrice := r.Profile.HighestPrice(profile.ControlRegion)
+	return planner.Reserve{
+		EgressFraction: r.PacketOverhead,
+		Lease:          cmp.Or(r.Lease, DefaultLease),
+		Allowance:      controlPrice.ComputeCost(ControlAllowance + retransmissionHold),
+		ControlPrice:   units.USDPerHour(controlPrice.ComputeCost(controlTrafficPerSecond * 3600).USD()),
+		StartupTime:    startupTime,
+		StartupCost:    controlPrice.ComputeCost(startupTraffic),
+	}
+}
+
+// ComputeVMReserve returns what the automatic reserve sets aside for starting one VM in region.
+func (r *Request) ComputeVMReserve(region profile.Region) units.Money {
+	reserve := r.buildReserve()
+	return region.VMPrice.ComputeCost(reserve.Lease+reserve.StartupTime) + reserve.Allowance + reserve.StartupCost
 }

@@ -1320,7 +1320,7 @@ type Mark struct {
 	ChunkBytes int64    `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
 	IsAdmitted bool     `protobuf:"varint,5,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
 	Outcome    JobState `protobuf:"varint,6,opt,name=outcome,proto3,enum=hopcopy.v1.JobState" json:"outcome,omitempty"`
-	// An upper bound on the cost of the cheapest completion.
+	// An upper bound on the cost of the cheapest completion after a new listing.
 	RemainingCost int64 `protobuf:"varint,7,opt,name=remaining_cost,json=remainingCost,proto3" json:"remaining_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

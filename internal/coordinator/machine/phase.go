@@ -129,7 +129,7 @@ func (j *job) pause(reason string) {
 		j.end(stateFailed, reason)
 		return
 	}
-	j.record.RequiredFunds = int64(scaleMoney(j.computeMaxRemainingCost(), requiredFundsMargin) + 2*j.computeMinimumFunds())
+	j.record.RequiredFunds = int64(j.computeRequiredFunds())
 	j.end(statePaused, reason)
 }
 

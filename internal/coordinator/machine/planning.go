@@ -252,6 +252,9 @@ func (j *job) handleRefusal(request *PlanRequest, refusal *quote.RefusalError) {
 		reason = request.cause + ", and " + reason
 	}
 	j.pause(reason)
+	if j.record.PlanBasis == nil && !isUnreachable {
+		j.record.RequiredFunds = 0 // The refusal's figure replaces one at direct prices.
+	}
 	j.record.RequiredFunds = max(j.record.RequiredFunds, j.record.UnlistedCost+int64(refusal.MinCost-request.request.Spent+j.computeMinimumFunds()))
 }
 

@@ -86,22 +86,6 @@ func (j *job) computeUndelivered() remainder {
 	return j.priceDemands(j.segments.maxDemands.listDemands(deliveredBytes), j.estimateCompressionRatio())
 }
 
-// computeMaxQueuedCost returns an upper bound on the cheapest transfer of the unfinished segments.
-// Without a plan, it prices a direct transfer to each destination.
-func (j *job) computeMaxQueuedCost() units.Money {
-	queued := j.priceDemands(j.segments.maxDemands.listDemands(0), j.estimateCompressionRatio())
-	if j.record.PlanBasis != nil {
-		return queued.cheapestRemainingCost
-	}
-	price := j.m.config.Profile.HighestPrice(j.getSourceRegion()) * units.USDPerGB(len(j.getSpec().Destinations))
-	return price.ComputeCost(queued.wireBytes) + queued.requestCost
-}
-
-// computeMaxRemainingCost returns an upper bound on the cost of the cheapest completion.
-func (j *job) computeMaxRemainingCost() units.Money {
-	return j.computeMaxQueuedCost() + units.Money(j.record.UnlistedCost)
-}
-
 func (j *job) getCompressionBound() float64 {
 	if j.getSpec().DisableCompression {
 		return 1

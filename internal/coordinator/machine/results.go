@@ -161,9 +161,9 @@ func (j *job) recordStateLoss(task *hopcopyv1.Task, cause string) {
 	j.record.StateLoss = cause
 	j.markRecordChanged()
 	if lease := task.GetSegment(); lease != nil {
-		remainingCost := j.computeMaxRemainingCost()
+		remainingCost, relistedCost := j.computeMaxRemainingCost(), j.computeRelistedCost()
 		j.segments.finishSegment(j.segments.byIndex[lease.Index], "")
-		j.record.UnlistedCost = int64(remainingCost - j.computeMaxQueuedCost())
+		j.record.UnlistedCost += int64(max(relistedCost-j.computeRelistedCost(), remainingCost-j.computeMaxRemainingCost()))
 	} else if j.record.Phase == phaseList {
 		j.repeatPass()
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 // maxDeliveredFraction keeps an unfinished segment's destination masks in the demand, so that they keep routes.
@@ -29,6 +30,8 @@ type segmentQueue struct {
 	leasedCount   int
 	// demands is an optimistic estimate of what remains to be sent, and maxDemands an upper bound.
 	demands, maxDemands demandTotals
+	// stagedBytes is the size of the finished ranges of objects that are not complete.
+	stagedBytes units.Bytes
 	// dirty holds the indexes whose records must be written or deleted.
 	dirty map[uint64]struct{}
 }
@@ -68,8 +71,10 @@ func (q *segmentQueue) restoreSegment(record *hopcopyv1.SegmentRecord) {
 		default:
 			dependency.completion = s
 			s.pendingRangeCount++
+			q.stagedBytes -= units.Bytes(dependency.computePayloadBytes())
 		}
 	}
+	q.stagedBytes += units.Bytes(record.Segment.Listed.GetBytes())
 	if !record.Segment.PublishLast {
 		q.ordinaryCount++
 	}
@@ -135,8 +140,10 @@ func (q *segmentQueue) finishSegment(s *segment, rangeFailure string) {
 		q.dirty[finished.record.Segment.Index] = struct{}{}
 	}
 	if s.completion == nil {
+		q.stagedBytes -= units.Bytes(s.record.Segment.Listed.GetBytes())
 		return
 	}
+	q.stagedBytes += units.Bytes(s.computePayloadBytes())
 	if rangeFailure != "" {
 		s.record.RangeFailure = rangeFailure
 		q.byIndex[s.record.Segment.Index] = s
