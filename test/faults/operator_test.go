@@ -112,7 +112,7 @@ func (b *testbed) observePause(job jobStatus) {
 
 // waitForExit returns the nodes that listIDs still returns after exitTimeout.
 func (b *testbed) waitForExit(listIDs func() []string) []string {
-	ctx, cancel := context.WithTimeout(b.ctx, exitTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), exitTimeout)
 	defer cancel()
 	waitUntil(ctx, func() bool { return len(listIDs()) == 0 })
 	return listIDs()

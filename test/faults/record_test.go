@@ -115,13 +115,12 @@ type capChange struct {
 	Cap   nanodollars
 }
 
-// damage is the stored state that a fault destroyed.
+// damage is the stored state that a fault destroyed, or zero.
 type damage int
 
 const (
-	damageNone damage = iota
 	// damageStoreFiles covers staged parts, receipts and manifests.
-	damageStoreFiles
+	damageStoreFiles damage = iota + 1
 	// damageJobRecords means that the latest commits may be on no coordinator's disk.
 	damageJobRecords
 )
