@@ -33,9 +33,8 @@ type failure struct {
 	cause error
 }
 
-// newTracker takes ownership of entries, and drops those that need neither content nor a receipt.
+// newTracker takes ownership of entries, each of which needs content or a receipt.
 func newTracker(entries []manifest.Entry, dependencyFailure string, abortTransfer func(error)) *tracker {
-	entries = slices.DeleteFunc(entries, func(entry manifest.Entry) bool { return entry.NeedMask|entry.AdoptMask == 0 })
 	t := &tracker{abortTransfer: abortTransfer, entries: entries, failures: map[int]failure{}}
 	if dependencyFailure != "" {
 		for index := range entries {

@@ -113,6 +113,8 @@ func (t *Transfer) readSegment(ctx context.Context) (segment manifest.Segment, e
 	}
 	t.reservationTicket.release()
 	segment, err = manifest.ReadSegment(ctx, t.stores.work, t.source.config.JobID, t.pass.GetNumber(), t.task.GetIndex(), t.task.GetDigest())
+	// Most entries of a rerun need neither content nor a receipt. The clone lets their memory and slots be released.
+	segment.Entries = slices.Clone(slices.DeleteFunc(segment.Entries, func(entry manifest.Entry) bool { return entry.NeedMask|entry.AdoptMask == 0 }))
 	t.source.entrySlots.Release(maxSegmentEntryCount - countEntrySlots(segment))
 	return segment, err
 }
