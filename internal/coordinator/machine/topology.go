@@ -159,7 +159,7 @@ func (j *job) buildOutgoingLink(key profile.LinkKey) *hopcopyv1.OutgoingLink {
 	if !j.topology.usedLinks[key] {
 		return outgoing
 	}
-	outgoing.ConnectionCount = 1
+	outgoing.ConnectionCount = j.countMessageConnections(key)
 	if connectionRate := network.ConnectionRate(key.Src, key.Dst); connectionRate > 0 && rate > 0 {
 		requiredCount := float64(rate / connectionRate)
 		affordableCount := float64(j.funds.slack) * connectionSlackShare / float64(len(j.gateways)) / float64(price.ComputeCost(connectionBytes)+1)
