@@ -95,15 +95,39 @@ func (c *Conn) SetRegion(region string) {
 // Write debits and then writes, in pieces if money is short. It blocks until a grant covers the rest,
 // the write deadline or the lease deadline passes, or the connection is closed.
 func (c *Conn) Write(content []byte) (int, error) {
+	return c.writePieces(len(content), func(start, end int) (int, error) { return c.Conn.Write(content[start:end]) })
+}
+
+// WriteBuffers is Write for the concatenation of buffers. It uses writev on a TCP socket.
+func (c *Conn) WriteBuffers(buffers net.Buffers) error {
+	totalSize := 0
+	for _, content := range buffers {
+		totalSize += len(content)
+	}
+	_, err := c.writePieces(totalSize, func(start, end int) (int, error) {
+		piece := make(net.Buffers, 0, len(buffers))
+		for _, content := range buffers {
+			if low, high := max(start, 0), min(end, len(content)); low < high {
+				piece = append(piece, content[low:high])
+			}
+			start, end = start-len(content), end-len(content)
+		}
+		count, err := piece.WriteTo(c.Conn)
+		return int(count), err
+	})
+	return err
+}
+
+func (c *Conn) writePieces(totalSize int, writeRange func(start, end int) (int, error)) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	offset := 0
-	for offset < len(content) {
-		size, err := c.debitWrite(units.Bytes(len(content) - offset))
+	for offset < totalSize {
+		size, err := c.debitWrite(units.Bytes(totalSize - offset))
 		if err != nil {
 			return offset, err
 		}
-		count, err := c.Conn.Write(content[offset : offset+int(size)])
+		count, err := writeRange(offset, offset+int(size))
 		offset += count
 		if err != nil {
 			c.meter.mutex.Lock()

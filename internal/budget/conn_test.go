@@ -182,3 +182,28 @@ func BenchmarkMeteredWrite(b *testing.B) {
 		}
 	})
 }
+
+func TestBuffersKeepTheirOrderWhenGrantsSplitThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, sink := newFundedMeter(0, 0), newSink(t)
+		conn, content := wrapPeerConn(t, meter, sink.Conn), make([]byte, 100_000)
+		for index := range content {
+			content[index] = byte(index % 251)
+		}
+		received := make([]byte, len(content))
+		writeResult := startCall(func() error {
+			return conn.WriteBuffers(net.Buffers{content[:7], nil, content[7:60_000], content[60_000:]})
+		})
+		readResult := startCall(func() error {
+			_, err := io.ReadFull(sink.remote, received)
+			return err
+		})
+		for sequence := uint64(2); sequence < 100; sequence++ {
+			synctest.Wait()
+			meter.ApplyGrant(sequence, units.Money(sequence*10_000))
+		}
+		require.NoError(t, <-writeResult)
+		require.NoError(t, <-readResult)
+		require.Equal(t, content, received)
+	})
+}

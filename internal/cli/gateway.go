@@ -36,12 +36,13 @@ func newGatewayCommand(options *globalOptions) *cobra.Command {
 	launchPath := flags.String("launch", "", "`file` with a launch description from a coordinator; - is standard input")
 	flags.StringVar(&addresses.Listen, "listen", "127.0.0.1:0", "`address` on which to accept other gateways")
 	flags.StringVar(&addresses.Advertise, "advertise", "", "`HOST[:PORT]` at which other gateways reach --listen (default: --listen)")
-	declareSettings(command, "listen", "advertise")
+	hasTLSPayload := flags.Bool("tls-payload", false, "encrypt sealed chunks again with TLS when sending them, at a higher CPU cost")
+	declareSettings(command, "listen", "advertise", "tls-payload")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *launchPath != "" {
-			return runGateway(command, *launchPath, addresses)
+			return runGateway(command, *launchPath, addresses, *hasTLSPayload)
 		}
-		return options.runPoolHost(command, addresses)
+		return options.runPoolHost(command, addresses, *hasTLSPayload)
 	}
 	return command
 }
@@ -60,9 +61,9 @@ func readLaunch(path string, input io.Reader) (*hopcopyv1.Launch, error) {
 	return launch, cmp.Or(err, protojson.Unmarshal(encoded, launch))
 }
 
-func runGateway(command *cobra.Command, launchPath string, addresses deployment.GatewayAddresses) (err error) {
+func runGateway(command *cobra.Command, launchPath string, addresses deployment.GatewayAddresses, hasTLSPayload bool) (err error) {
 	subprocess.ExitWithParent()
-	config := gateway.Config{Logger: newLogger(command)}
+	config := gateway.Config{TLSPayload: hasTLSPayload, Logger: newLogger(command)}
 	if config.Launch, err = readLaunch(launchPath, command.InOrStdin()); err != nil {
 		return wrapExitCode(exitUsage, fmt.Errorf("read launch description: %w", err))
 	}
@@ -79,7 +80,7 @@ func runGateway(command *cobra.Command, launchPath string, addresses deployment.
 	return gateway.Run(command.Context(), config)
 }
 
-func (o *globalOptions) runPoolHost(command *cobra.Command, addresses deployment.GatewayAddresses) error {
+func (o *globalOptions) runPoolHost(command *cobra.Command, addresses deployment.GatewayAddresses, hasTLSPayload bool) error {
 	o.applyDefaultServer()
 	credentials, err := o.readCredentials(pki.RoleHost)
 	if err != nil {
@@ -95,7 +96,9 @@ func (o *globalOptions) runPoolHost(command *cobra.Command, addresses deployment
 	if err != nil {
 		return err
 	}
-	process := deployment.GatewayProcess{Executable: executable, Addresses: addresses, Log: command.ErrOrStderr(), HostCtx: command.Context()}
+	process := deployment.GatewayProcess{
+		Executable: executable, Addresses: addresses, TLSPayload: hasTLSPayload, Log: command.ErrOrStderr(), HostCtx: command.Context(),
+	}
 	return pool.RunHost(command.Context(), pool.HostConfig{
 		CoordinatorAddresses: o.serverAddresses, Credentials: credentials, Address: address,
 		RunGateway: process.RunGateway, Logger: newLogger(command),

@@ -52,6 +52,7 @@ func (a GatewayAddresses) OpenListener() (net.Listener, string, error) {
 type GatewayProcess struct {
 	Executable string
 	Addresses  GatewayAddresses
+	TLSPayload bool
 	Log        io.Writer
 	// HostCtx ends when the host stops, which makes the gateway stop in order.
 	HostCtx context.Context
@@ -65,7 +66,8 @@ func (p GatewayProcess) RunGateway(ctx context.Context, launch *hopcopyv1.Launch
 	}
 	ctx, kill := context.WithCancel(ctx)
 	defer kill()
-	command := exec.CommandContext(ctx, p.Executable, "gateway", "--launch=-", "--listen="+p.Addresses.Listen, "--advertise="+p.Addresses.Advertise)
+	command := exec.CommandContext(ctx, p.Executable, "gateway", "--launch=-", "--listen="+p.Addresses.Listen, "--advertise="+p.Addresses.Advertise,
+		fmt.Sprint("--tls-payload=", p.TLSPayload))
 	command.Stdin, command.Stderr = bytes.NewReader(encoded), p.Log
 	return subprocess.RunBoundToParent(command, func(process *os.Process) {
 		go func() {

@@ -44,6 +44,8 @@ type Config struct {
 	// FullPoolWindows lets a relay fill its whole buffer during a downstream stall. It is off because it adds no
 	// throughput and puts more bytes at risk. Turn it on to test recovery from a full relay. See journal/flow-control.md.
 	FullPoolWindows bool
+	// TLSPayload is passed to the transport; see transport.Config.
+	TLSPayload bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

@@ -69,7 +69,7 @@ func (g *gateway) startRoles(assignment *hopcopyv1.Assignment) (_ *roles, err er
 	r.node, err = overlay.NewNode(overlay.Config{
 		Credentials: g.credentials, Region: launch.GetRegion(), Listener: g.config.Listener, Dial: g.config.Dial,
 		Meter: g.meter, BufferBytes: overlayBytes, FullPoolWindows: g.config.FullPoolWindows, Logger: g.config.Logger,
-		HandleChunk: handleChunk, HandleCall: handleCall,
+		HandleChunk: handleChunk, HandleCall: handleCall, TLSPayload: g.config.TLSPayload,
 	})
 	if err != nil {
 		return nil, err

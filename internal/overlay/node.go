@@ -80,6 +80,7 @@ func NewNode(config Config) (*Node, error) {
 		Meter:           config.Meter,
 		BufferBytes:     poolBytes,
 		FullPoolWindows: config.FullPoolWindows,
+		TLSPayload:      config.TLSPayload,
 		Logger:          config.Logger,
 		HandleChunk:     n.receiveChunk,
 		HandleMessage:   n.receiveMessage,

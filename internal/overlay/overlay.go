@@ -44,8 +44,8 @@ type Config struct {
 	Meter       *budget.Meter
 	// BufferBytes bounds chunk memory: loading, receiving and retention together.
 	BufferBytes units.Bytes
-	// FullPoolWindows is passed to the transport; see transport.Config.
-	FullPoolWindows bool
+	// FullPoolWindows and TLSPayload are passed to the transport; see transport.Config.
+	FullPoolWindows, TLSPayload bool
 	// HandleChunk returns the reply that Delivery.OnAcknowledge receives. An error means that
 	// the chunk was not processed: the source loads and sends it again. After a failure one
 	// chunk may be handled by more than one gateway of a destination.

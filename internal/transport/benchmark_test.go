@@ -20,7 +20,13 @@ func readCPUTime(b *testing.B) time.Duration {
 
 // BenchmarkRelayHop sends and receives each byte once over loopback, which is the work of one relay.
 func BenchmarkRelayHop(b *testing.B) {
+	b.Run("opaque", func(b *testing.B) { measureRelayHop(b, false) })
+	b.Run("tls", func(b *testing.B) { measureRelayHop(b, true) })
+}
+
+func measureRelayHop(b *testing.B, hasTLSPayload bool) {
 	job := newLoopbackJob(b)
+	job.hasTLSPayload = hasTLSPayload
 	job.chunkBytes, job.plannedRate, job.connectionCount = 4<<20, 10, 8
 	sender, receiver := job.startGateway("a1"), job.startGateway("b1", withBufferBytes(256*units.MiB))
 	job.publishTopology("ab")

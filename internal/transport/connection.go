@@ -8,20 +8,17 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/budget"
-	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/pki"
 )
 
-// recordBytes is the largest plaintext of a TLS record.
-const recordBytes = 16 << 10
-
-// A connection is an authenticated, metered stream to a peer. This file is the whole record layer:
-// no other code knows that the stream is TLS.
+// A connection is an authenticated, metered stream to a peer.
 type connection struct {
 	socket        *socket
 	tls           *tls.Conn
 	peerID        string
 	handshakeTime time.Duration
+	// records is nil on a control connection.
+	records recordLayer
 }
 
 // meterConn bills conn to region, and closes it when ctx ends.
@@ -68,7 +65,10 @@ func (n *Node) dialConnection(ctx context.Context, remote endpoint, greeting hel
 		return nil, fmt.Errorf("TLS handshake with %s: %w", remote.address, err)
 	}
 	c.handshakeTime = time.Since(startTime)
-	return c, c.writeFrames(greeting.encode())
+	if err := c.writeFrames(greeting.encode()); err != nil {
+		return nil, err
+	}
+	return c, c.startRecordLayer(greeting)
 }
 
 // acceptConnection authenticates conn, which lasts until ctx ends.
@@ -83,7 +83,23 @@ func (n *Node) acceptConnection(ctx context.Context, conn net.Conn) (*connection
 	metered.SetRegion(greeting.region)
 	identity, _ := pki.PeerIdentity(c.tls.ConnectionState())
 	c.peerID = identity.Name
-	return c, greeting, nil
+	return c, greeting, c.startRecordLayer(greeting)
+}
+
+func (c *connection) startRecordLayer(greeting hello) error {
+	c.socket.isPastHello = true
+	switch {
+	case greeting.connectionIndex == 0:
+		return nil
+	case greeting.hasTLSPayload:
+		c.records = tlsRecords{c}
+		return nil
+	}
+	key, err := exportKey(c.tls)
+	if err == nil {
+		c.records, err = newOpaqueRecords(key, c.socket, c.socket)
+	}
+	return err
 }
 
 func (c *connection) Read(destination []byte) (int, error) { return c.tls.Read(destination) }
@@ -94,28 +110,4 @@ func (c *connection) pollProgress() bool { return c.socket.hasRead.Swap(false) }
 func (c *connection) writeFrames(encoded []byte) error {
 	_, err := c.tls.Write(encoded)
 	return err
-}
-
-// writeFragment writes the concatenation of sections in as few records as possible.
-// Only a record that spans sections is copied.
-func (c *connection) writeFragment(sections ...[]byte) error {
-	storage := buffer.Get(recordBytes)
-	defer storage.Release()
-	return c.socket.coalesceWrites(func() error {
-		record := storage.Bytes()[:0]
-		for _, section := range sections {
-			prefixSize := min(len(section), recordBytes-len(record))
-			record, section = append(record, section[:prefixSize]...), section[prefixSize:]
-			if len(record) < recordBytes {
-				continue
-			}
-			alignedSize := len(section) - len(section)%recordBytes
-			if _, err := (&net.Buffers{record, section[:alignedSize]}).WriteTo(c.tls); err != nil {
-				return err
-			}
-			record = append(record[:0], section[alignedSize:]...)
-		}
-		_, err := c.tls.Write(record)
-		return err
-	})
 }

@@ -84,16 +84,21 @@ func TestCutLinkIsDetectedAndRedialed(t *testing.T) {
 }
 
 func TestConnectionFaultEndsSessionAndDeliversNothingCorrupt(t *testing.T) {
-	faults := map[string]func(*path){
-		"corrupted": func(p *path) { p.corruptNextBulk.Store(true) },
-		"stalled":   func(p *path) { p.nextBulkRate.Store(1) },
-	}
-	for name, injectFault := range faults {
+	corruptPath := func(p *path) { p.corruptNextBulk.Store(true) }
+	for name, test := range map[string]struct {
+		injectFault   func(*path)
+		hasTLSPayload bool
+	}{
+		"corrupted":             {corruptPath, false},
+		"corrupted TLS payload": {corruptPath, true},
+		"stalled":               {func(p *path) { p.nextBulkRate.Store(1) }, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, func(t *testing.T, job *testJob) {
+				job.hasTLSPayload = test.hasTLSPayload
 				sender, receiver, forward := job.startPair()
 				receiver.handleChunks(receiver.consumeChunk)
-				time.AfterFunc(time.Second, func() { injectFault(forward) })
+				time.AfterFunc(time.Second, func() { test.injectFault(forward) })
 				requireOutcomesUnknown(t, sender.sendChunks("b", 1, 40))
 				require.Empty(t, sender.sendChunks("b", 1, 10))
 				require.EqualValues(t, 2*(1+testConnectionCount), forward.dialCount.Load())

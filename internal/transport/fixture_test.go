@@ -44,6 +44,7 @@ type testJob struct {
 	chunkBytes      int
 	plannedRate     units.Gbps
 	connectionCount int32
+	hasTLSPayload   bool
 }
 
 type testGateway struct {
@@ -91,6 +92,7 @@ func (j *testJob) startGateway(id string, options ...func(*Config)) *testGateway
 		Region:        id[:1],
 		Meter:         budget.NewMeter(0),
 		BufferBytes:   64 * units.MiB,
+		TLSPayload:    j.hasTLSPayload,
 		HandleChunk:   func(chunk *Received) { g.chunks <- chunk },
 		HandleMessage: func(_ string, message []byte) { g.messages <- message },
 		Logger:        slog.New(slog.DiscardHandler),

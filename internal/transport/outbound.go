@@ -67,7 +67,7 @@ func dialSession(p *peer) *outboundSession {
 func (s *outboundSession) startDial(connectionIndex int, attach func(*connection)) {
 	node := s.peer.node
 	node.goroutines.Go(func() {
-		established, err := node.dialConnection(s.ctx, s.remote, hello{s.id, uint8(connectionIndex), node.config.Region})
+		established, err := node.dialConnection(s.ctx, s.remote, hello{s.id, uint8(connectionIndex), node.config.Region, node.config.TLSPayload})
 		node.mutex.Lock()
 		defer node.mutex.Unlock()
 		if err != nil {

@@ -1,12 +1,12 @@
 package transport
 
-// The wire protocol, version 1. Fixed-width integers are big-endian.
+// The wire protocol, version 2. Fixed-width integers are big-endian.
 //
 // A session carries chunks in one direction. The sender dials one control connection (index 0)
 // and up to 255 data connections. Each starts with a mutual TLS 1.3 handshake, after which the
 // sender writes a hello. An error on any connection ends the whole session.
 //
-//	hello: version u8 | session ID u32 | connection index u8 | region length u8 | region
+//	hello: version u8 | session ID u32 | connection index u8 | has TLS payload u8 | region length u8 | region
 //
 // A sender's session IDs increase, and a new session replaces the previous one.
 //
@@ -16,7 +16,7 @@ package transport
 //	fragment:   is message u1 | body size u31 | transfer ID u16 | size exponent u3 | index u13 | bytes
 //	chunk body: payload | header | lane u64 | header length u16
 //
-// A fragment occupies 32 KiB << exponent on the wire, a whole number of TLS records.
+// A fragment has 32 KiB << exponent bytes, a whole number of TLS records. record.go describes its protection.
 // The last fragment takes the remainder of the body, up to 1.5 times that size.
 //
 // The control connection carries frames in both directions: a type byte, then the uvarint
@@ -39,7 +39,7 @@ const (
 	// MaxMessageBytes is the largest message.
 	MaxMessageBytes = 16 << 20
 
-	protocolVersion       = 1
+	protocolVersion       = 2
 	maxDataConnections    = math.MaxUint8
 	maxBodyBytes          = math.MaxInt32
 	maxInlineMessageBytes = 4 << 10
@@ -47,7 +47,7 @@ const (
 	// maxQuantity bounds byte counts and rates in frames, so that sums of them do not overflow.
 	maxQuantity = 1 << 48
 
-	helloFixedBytes     = 7
+	helloFixedBytes     = 8
 	chunkTrailerBytes   = 10
 	fragmentHeaderBytes = 8
 	minFragmentBytes    = 32 << 10
@@ -61,13 +61,18 @@ type hello struct {
 	sessionID       uint32
 	connectionIndex uint8
 	region          string
+	hasTLSPayload   bool
 }
 
 func (h hello) encode() []byte {
 	encoded := binary.BigEndian.AppendUint32([]byte{protocolVersion}, h.sessionID)
 	// The region only selects a price. A truncated name is unknown, and is metered at the highest price.
 	region := h.region[:min(len(h.region), math.MaxUint8)]
-	return append(append(encoded, h.connectionIndex, uint8(len(region))), region...)
+	var hasTLSPayload uint8
+	if h.hasTLSPayload {
+		hasTLSPayload = 1
+	}
+	return append(append(encoded, h.connectionIndex, hasTLSPayload, uint8(len(region))), region...)
 }
 
 func readHello(reader io.Reader) (hello, error) {
@@ -78,9 +83,12 @@ func readHello(reader io.Reader) (hello, error) {
 	if fixed[0] != protocolVersion {
 		return hello{}, fmt.Errorf("%w: version %d, expected %d", errProtocol, fixed[0], protocolVersion)
 	}
-	region := make([]byte, fixed[6])
+	if fixed[6] > 1 {
+		return hello{}, fmt.Errorf("%w: TLS payload flag is %d, expected 0 or 1", errProtocol, fixed[6])
+	}
+	region := make([]byte, fixed[7])
 	_, err := io.ReadFull(reader, region)
-	return hello{binary.BigEndian.Uint32(fixed[1:]), fixed[5], string(region)}, err
+	return hello{binary.BigEndian.Uint32(fixed[1:]), fixed[5], string(region), fixed[6] == 1}, err
 }
 
 // A layout is the part of the fragment header that all fragments of a transfer share.

@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"sync"
 	"time"
 
@@ -45,7 +44,7 @@ func (r *fragmentReader) readFragments() error {
 // readFragment reads one fragment straight into its transfer's body. It delivers a complete body, then confirms it.
 func (r *fragmentReader) readFragment() error {
 	s, node := r.session, r.session.peer.node
-	l, index, err := readFragmentHeader(r.connection)
+	l, index, err := r.connection.records.readHeader()
 	if err != nil {
 		return err
 	}
@@ -59,8 +58,7 @@ func (r *fragmentReader) readFragment() error {
 	}
 	defer a.body.Release()
 
-	start, end := l.locateFragment(index)
-	if _, err := io.ReadFull(r.connection, a.body.Bytes()[start:end]); err != nil {
+	if err := r.connection.records.readContent(l, index, a.body.Bytes()); err != nil {
 		return err
 	}
 

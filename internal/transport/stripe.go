@@ -30,6 +30,17 @@ func (t *transfer) payloadBytes() []byte {
 	return t.payload.Bytes()
 }
 
+// sliceBody returns the parts of the payload and of the suffix that lie between the body offsets start and end.
+func (t *transfer) sliceBody(start, end int) (payload, suffix []byte) {
+	size := len(t.payloadBytes())
+	return t.payloadBytes()[min(start, size):min(end, size)], t.suffix[max(start-size, 0):max(end-size, 0)]
+}
+
+func (t *transfer) appendBody(output []byte, start, end int) []byte {
+	payload, suffix := t.sliceBody(start, end)
+	return append(append(output, payload...), suffix...)
+}
+
 type fragment struct {
 	transfer *transfer
 	index    int
@@ -189,11 +200,5 @@ func (f fragment) writeTo(c *connection) error {
 	if t.payload != nil {
 		defer t.payload.Release()
 	}
-	payload := t.payloadBytes()
-	start, end := t.locateFragment(f.index)
-	return c.writeFragment(
-		t.encodeFragmentHeader(f.index),
-		payload[min(start, len(payload)):min(end, len(payload))],
-		t.suffix[max(start-len(payload), 0):max(end-len(payload), 0)],
-	)
+	return c.records.writeFragment(t, f.index)
 }
