@@ -17,6 +17,8 @@ import (
 	"os/signal"
 	"slices"
 	"syscall"
+
+	"github.com/hopcopy/hopcopy/bench/disk"
 )
 
 var (
@@ -73,7 +75,7 @@ func runScenario(selected scenario) error {
 		return err
 	}
 	if !*keepsFiles {
-		defer removeTree(root)
+		defer disk.RemoveTree(root)
 	}
 	bed, err := newTestbed(ctx, root)
 	if err != nil {

@@ -1,0 +1,100 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+const (
+	sourceRegion, relayRegion, destinationRegion = "source", "relay", "destination"
+	// relayGbps is the profile's rate in the relay scenario. It is more than the relay can forward on relayCores.
+	relayGbps  = 25
+	relayCores = "0,1"
+)
+
+// A clusterSpec describes a coordinator and pool hosts. Each region has a link to the next one only.
+type clusterSpec struct {
+	regions   []string
+	vmCount   int
+	vmGbps    float64
+	hostFlags []string
+}
+
+// copyTree times one job. If the cluster has relays, the result has only their CPU time.
+func (c clusterSpec) copyTree(ctx context.Context, t *trial) (measurement, error) {
+	cli, relays, err := c.startCluster(ctx, t)
+	if err != nil {
+		return measurement{}, err
+	}
+	result, err := t.timeCopy(func() ([]*exec.Cmd, error) {
+		client := cli.StartCommand(ctx, "cp", sourceRegion+"="+t.source, destinationRegion+"="+t.destination, "--max-cost=1000", "--json")
+		_, err := driver.DecodeResult[driver.Job](client.WaitForResult(), 0)
+		return []*exec.Cmd{client.Cmd}, err
+	})
+	if err == nil && len(relays) > 0 {
+		result.cpuTime = sumCPUTime(relays...)
+	}
+	return result, err
+}
+
+func (c clusterSpec) startCluster(ctx context.Context, t *trial) (cli driver.CLI, relays []*exec.Cmd, err error) {
+	cli.Binary = t.binary
+	address, err := chooseAddress()
+	if err := cmp.Or(err, c.writeProfile(t)); err != nil {
+		return cli, nil, err
+	}
+	profileFlag, serverFlag := "--profile="+t.directory, "--server="+address.String()
+	formatCredentialsFlag := func(name string) string { return "--credentials=" + t.joinPath("keys/"+name+".pem") }
+	if _, err := driver.Query[any](ctx, cli, "cluster", "credentials", t.joinPath("keys"), profileFlag, "--region", strings.Join(c.regions, ",")); err != nil {
+		return cli, nil, err
+	}
+	err = t.startListeningServer(address, t.binary, "coordinator", "--bootstrap", serverFlag, profileFlag, formatCredentialsFlag("authority"),
+		"--state-dir", t.joinPath("state"), "--work-store", t.joinPath("work"))
+	if err != nil {
+		return cli, nil, err
+	}
+	hostRegions := slices.Repeat(c.regions, c.vmCount)
+	for _, region := range hostRegions {
+		arguments := append([]string{t.binary, "gateway", serverFlag, formatCredentialsFlag("join-" + region)}, c.hostFlags...)
+		if region == relayRegion {
+			arguments = append([]string{"taskset", "--cpu-list", relayCores}, arguments...)
+		}
+		host, err := t.startServer(arguments...)
+		if err != nil {
+			return cli, nil, err
+		}
+		if region == relayRegion {
+			relays = append(relays, host)
+		}
+	}
+	cli.Flags = []string{serverFlag, formatCredentialsFlag("client")}
+	return cli, relays, retryUntilTimeout(func() error {
+		status, err := driver.Query[driver.Status](ctx, cli, "cluster", "status")
+		if err == nil && len(status.Hosts) != len(hostRegions) {
+			return fmt.Errorf("%d hosts have joined, expected %d", len(status.Hosts), len(hostRegions))
+		}
+		return err
+	})
+}
+
+func (c clusterSpec) writeProfile(t *trial) error {
+	regions := []byte("region,provider,max_vms,vm_egress_gbps,vm_ingress_gbps,vm_usd_per_hour\n")
+	links := []byte("src,dst,gbps_per_vm,usd_per_gb,rtt_ms\n")
+	for index, region := range c.regions {
+		regions = fmt.Appendf(regions, "%s,loopback,%d,%v,%[3]v,0\n", region, c.vmCount, c.vmGbps)
+		if index > 0 {
+			links = fmt.Appendf(links, "%s,%s,%v,0.1,1\n", c.regions[index-1], region, c.vmGbps)
+		}
+	}
+	return errors.Join(os.WriteFile(t.joinPath("regions.csv"), regions, 0o644), os.WriteFile(t.joinPath("links.csv"), links, 0o644))
+}

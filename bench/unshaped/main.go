@@ -1,0 +1,68 @@
+//go:build linux
+
+// Command unshaped measures the data path over loopback, with real processes and no emulator, beside rclone and rsync.
+// It compares every copy with the source byte by byte. TMPDIR selects the file system.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+
+	"github.com/hopcopy/hopcopy/bench/disk"
+	"github.com/hopcopy/hopcopy/bench/testbed"
+	"github.com/hopcopy/hopcopy/internal/dataset"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const smallObjectSize = 4 * units.KiB
+
+var (
+	runCount         = flag.Int("runs", 3, "runs of each tool")
+	gigabytes        = flag.Int("gigabytes", 16, "total size of the large objects")
+	largeObjectCount = flag.Int("large-objects", 64, "number of large objects")
+	isSkewed         = flag.Bool("skewed", false, "draw log-normal sizes for the large objects instead of equal ones")
+	smallObjectCount = flag.Int("small-objects", 300_000, "number of 4 KiB objects")
+	vmCount          = flag.Int("vms", 8, "gateways in each region, except in the relay scenario")
+	vmGbps           = flag.Float64("vm-gbps", 10, "rate of one gateway in the profile, except in the relay scenario")
+	toolPattern      = flag.String("tools", "", "regular expression that selects the tools")
+	rcloneFlags      = flag.String("rclone-flags", "--transfers=32 --checkers=32 --no-check-dest --use-mmap", "flags of rclone copy")
+)
+
+func main() {
+	testbed.RunCommand(map[string]testbed.Scenario{"relay": runRelay, "large": runLargeObjects, "small": runSmallObjects}, "large")
+}
+
+func describeLargeObjects() dataset.Spec {
+	return dataset.Spec{TotalBytes: units.Bytes(*gigabytes) * units.GB, ObjectCount: *largeObjectCount, Uniform: !*isSkewed}
+}
+
+// runRelay reports the CPU time of the relay alone.
+func runRelay(ctx context.Context, bed *testbed.Testbed) error {
+	var tools []tool
+	for _, hasTLSPayload := range []bool{false, true} {
+		hostFlag := fmt.Sprint("--tls-payload=", hasTLSPayload)
+		cluster := clusterSpec{regions: []string{sourceRegion, relayRegion, destinationRegion}, vmCount: 1, vmGbps: relayGbps, hostFlags: []string{hostFlag}}
+		tools = append(tools, tool{"relay " + hostFlag, cluster.copyTree})
+	}
+	return compareTools(ctx, bed, describeLargeObjects(), tools)
+}
+
+func listCopyTools() []tool {
+	cluster := clusterSpec{regions: []string{sourceRegion, destinationRegion}, vmCount: *vmCount, vmGbps: *vmGbps}
+	return []tool{{"hopcopy", cluster.copyTree}, {"rclone", copyWithRclone}, {"rsync", copyWithRsync}}
+}
+
+func runLargeObjects(ctx context.Context, bed *testbed.Testbed) error {
+	return compareTools(ctx, bed, describeLargeObjects(), listCopyTools())
+}
+
+func runSmallObjects(ctx context.Context, bed *testbed.Testbed) error {
+	spec := dataset.Spec{TotalBytes: units.Bytes(*smallObjectCount) * smallObjectSize, ObjectCount: *smallObjectCount, Uniform: true}
+	return compareTools(ctx, bed, spec, append(listCopyTools(), tool{"roofline", measureRoofline}))
+}
+
+func measureRoofline(_ context.Context, t *trial) (measurement, error) {
+	filesPerSecond, err := disk.MeasureDurableWrites(t.destination, t.spec.ObjectCount, smallObjectSize)
+	return measurement{elapsed: units.ConvertSeconds(float64(t.spec.ObjectCount) / filesPerSecond)}, err
+}
