@@ -10,7 +10,8 @@ package chunk
 //	index:  0 | object count | record...        packed objects, whose contents are concatenated
 //	        1 | part size | offset | record     one part
 //	record: length of the prefix shared with the previous key | key suffix | size | version | kind | mode |
-//	        mtime seconds | mtime nanoseconds | attribute count | (name | value)... | digest (32)
+//	        parent modes, encoded like the key | mtime seconds | mtime nanoseconds |
+//	        attribute count | (name | value)... | digest (32)
 
 import (
 	"encoding/binary"
@@ -52,7 +53,7 @@ type Part struct {
 
 // EstimateRecordSize returns the bytes that object adds to a chunk, apart from its content and attributes.
 func EstimateRecordSize(object store.Object) units.Bytes {
-	return units.Bytes(len(object.Key) + len(object.Version) + recordFieldsSize)
+	return units.Bytes(len(object.Key) + len(object.Version) + len(object.ParentModes) + recordFieldsSize)
 }
 
 // appendIndex appends the index of body, and the index length, to output.
@@ -63,31 +64,27 @@ func appendIndex(output []byte, body Body) []byte {
 		output = binary.AppendUvarint(output, uint64(part.Upload.PartSize))
 		output = binary.AppendUvarint(output, uint64(part.Offset))
 		record := store.WholeObject{Source: part.Upload.Source, Attributes: part.Upload.Attributes, Checksum: part.Digest}
-		output = appendRecord(output, &record, "")
+		output = appendRecord(output, &record, &store.Object{})
 	} else {
 		output = append(output, indexKindObjects)
 		output = binary.AppendUvarint(output, uint64(len(body.Objects)))
-		previousKey := ""
+		previous := &store.Object{}
 		for i := range body.Objects {
-			output = appendRecord(output, &body.Objects[i], previousKey)
-			previousKey = body.Objects[i].Source.Key
+			output = appendRecord(output, &body.Objects[i], previous)
+			previous = &body.Objects[i].Source
 		}
 	}
 	return binary.BigEndian.AppendUint32(output, uint32(len(output)-start))
 }
 
-func appendRecord(output []byte, record *store.WholeObject, previousKey string) []byte {
+func appendRecord(output []byte, record *store.WholeObject, previous *store.Object) []byte {
 	object := &record.Source
-	sharedLength := 0
-	for sharedLength < min(len(previousKey), len(object.Key)) && previousKey[sharedLength] == object.Key[sharedLength] {
-		sharedLength++
-	}
-	output = binary.AppendUvarint(output, uint64(sharedLength))
-	output = appendString(output, object.Key[sharedLength:])
+	output = appendDelta(output, previous.Key, object.Key)
 	output = binary.AppendUvarint(output, uint64(object.Size))
 	output = appendString(output, string(object.Version))
 	output = binary.AppendUvarint(output, uint64(object.Kind))
 	output = binary.AppendUvarint(output, uint64(object.Mode))
+	output = appendDelta(output, string(previous.ParentModes), string(object.ParentModes))
 	output = binary.AppendUvarint(output, uint64(object.ModTime.Unix()))
 	output = binary.AppendUvarint(output, uint64(object.ModTime.Nanosecond()))
 	output = binary.AppendUvarint(output, uint64(len(record.Attributes)))
@@ -95,6 +92,14 @@ func appendRecord(output []byte, record *store.WholeObject, previousKey string) 
 		output = appendString(appendString(output, name), value)
 	}
 	return append(output, record.Checksum[:]...)
+}
+
+func appendDelta(output []byte, previous, text string) []byte {
+	sharedLength := 0
+	for sharedLength < min(len(previous), len(text)) && previous[sharedLength] == text[sharedLength] {
+		sharedLength++
+	}
+	return appendString(binary.AppendUvarint(output, uint64(sharedLength)), text[sharedLength:])
 }
 
 func appendString(output []byte, text string) []byte {
@@ -123,11 +128,11 @@ func decodeBody(encoded []byte) (Body, error) {
 
 func decodeObjects(index, content *decoder) []store.WholeObject {
 	objects := make([]store.WholeObject, index.readInteger(MaxObjectCount))
-	previousKey := ""
+	previous := &store.Object{}
 	for i := range objects {
-		objects[i] = index.readRecord(previousKey)
+		objects[i] = index.readRecord(previous)
 		objects[i].Content = content.readBytes(uint64(objects[i].Source.Size))
-		previousKey = objects[i].Source.Key
+		previous = &objects[i].Source
 	}
 	return objects
 }
@@ -135,7 +140,7 @@ func decodeObjects(index, content *decoder) []store.WholeObject {
 func decodePart(index, content *decoder) *Part {
 	partSize := units.Bytes(index.readInteger(math.MaxInt64))
 	offset := units.Bytes(index.readInteger(math.MaxInt64))
-	record := index.readRecord("")
+	record := index.readRecord(&store.Object{})
 	if partSize == 0 || partSize&(partSize-1) != 0 || offset%partSize != 0 || offset >= record.Source.Size {
 		index.failed = true
 		return nil
@@ -178,15 +183,20 @@ func (d *decoder) readBytes(length uint64) []byte {
 
 func (d *decoder) readField() []byte { return d.readBytes(d.readInteger(math.MaxUint64)) }
 
-func (d *decoder) readRecord(previousKey string) store.WholeObject {
+func (d *decoder) readDelta(previous string) string {
+	sharedLength := d.readInteger(uint64(len(previous)))
+	return previous[:sharedLength] + string(d.readField())
+}
+
+func (d *decoder) readRecord(previous *store.Object) store.WholeObject {
 	var record store.WholeObject
 	object := &record.Source
-	sharedLength := d.readInteger(uint64(len(previousKey)))
-	object.Key = previousKey[:sharedLength] + string(d.readField())
+	object.Key = d.readDelta(previous.Key)
 	object.Size = units.Bytes(d.readInteger(math.MaxInt64))
 	object.Version = store.Version(d.readField())
 	object.Kind = store.Kind(d.readInteger(uint64(store.KindDirectory)))
 	object.Mode = fs.FileMode(d.readInteger(math.MaxUint32))
+	object.ParentModes = store.DirectoryModes(d.readDelta(string(previous.ParentModes)))
 	object.ModTime = time.Unix(int64(d.readInteger(math.MaxUint64)), int64(d.readInteger(uint64(time.Second-1))))
 	if attributeCount := d.readInteger(uint64(len(d.input))); attributeCount > 0 {
 		record.Attributes = store.Attributes{}

@@ -78,9 +78,11 @@ func (o *globalOptions) validateLocalJob(command *cobra.Command, spec *hopcopyv1
 	if detach && !local.OutlivesCommands() {
 		return errors.New("--detach needs a running cluster; start one with 'hopcopy cluster up --detach'")
 	}
-	if jobspec.ContainsLocation(spec.GetSource().GetUrl(), local.Directory) {
-		return fmt.Errorf("state directory %q, which holds the cluster's keys, is inside the source; choose another with --state-dir",
-			local.Directory)
+	for _, location := range append([]*hopcopyv1.Location{spec.GetSource()}, spec.GetDestinations()...) {
+		if jobspec.ContainsLocation(location.GetUrl(), local.Directory) {
+			return fmt.Errorf("state directory %q, which holds the cluster's keys, is inside %q; choose another with --state-dir",
+				local.Directory, location.GetUrl())
+		}
 	}
 	cloud, _, err := local.LoadProfile(options)
 	if err != nil {
@@ -88,6 +90,9 @@ func (o *globalOptions) validateLocalJob(command *cobra.Command, spec *hopcopyv1
 	}
 	if err := jobspec.Validate(spec, cloud); err != nil {
 		return err
+	}
+	for _, warning := range jobspec.ListModeWarnings(spec) {
+		fmt.Fprintln(command.ErrOrStderr(), "Warning:", warning)
 	}
 	return jobspec.CheckStores(command.Context(), spec)
 }

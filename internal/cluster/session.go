@@ -51,8 +51,11 @@ type Session struct {
 
 // OpenSession uses the running cluster, or starts it.
 func (c Cluster) OpenSession(options Options, purpose Purpose) (*Session, error) {
-	if err := errors.Join(os.MkdirAll(c.joinPath("run"), 0o700), os.MkdirAll(c.joinPath("logs"), 0o700)); err != nil {
-		return nil, err
+	// The state directory itself may have been created by the user, with any mode.
+	for _, name := range []string{"run", "logs", "work"} {
+		if err := os.MkdirAll(c.joinPath(name), 0o700); err != nil {
+			return nil, err
+		}
 	}
 	lock, err := c.acquireLock(startLock, syscall.LOCK_EX)
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 // segmentFormat is specified in docs/formats.md.
-var segmentFormat = recordfile.Format{Magic: "HCSG", Version: 2}
+var segmentFormat = recordfile.Format{Magic: "HCSG", Version: 3}
 
 const typicalEntryBytes = 64
 
@@ -57,6 +57,7 @@ func writeEntry(writer *recordfile.Writer, previous, entry *Entry) {
 	writer.WriteDelta(previous.Key, entry.Key)
 	writer.WriteUint(uint64(entry.Kind))
 	writer.WriteUint(uint64(entry.Mode))
+	writer.WriteDelta(string(previous.ParentModes), string(entry.ParentModes))
 	writer.WriteUint(uint64(entry.Role))
 	writer.WriteUint(uint64(entry.NeedMask))
 	writer.WriteUint(uint64(entry.AdoptMask))
@@ -82,6 +83,7 @@ func readEntry(reader *recordfile.Reader, previous, entry *Entry) {
 	entry.Key = reader.ReadDelta(previous.Key)
 	entry.Kind = store.Kind(reader.ReadUint(uint64(store.KindDirectory)))
 	entry.Mode = fs.FileMode(reader.ReadUint(math.MaxUint32))
+	entry.ParentModes = store.DirectoryModes(reader.ReadDelta(string(previous.ParentModes)))
 	entry.Role = Role(reader.ReadUint(uint64(RoleCompletion)))
 	entry.NeedMask = uint32(reader.ReadUint(math.MaxUint32))
 	entry.AdoptMask = uint32(reader.ReadUint(math.MaxUint32))

@@ -9,7 +9,7 @@ import (
 // stream (TLS records and packet headers), and a bucket object's attributes, which a listing does not reveal.
 const (
 	// ObjectHeaderBytes covers an object's checksum, size, kind, mode, time and field tags in a chunk or call.
-	// Its key and source version are counted at their real lengths.
+	// Its key, source version and parent modes are counted at their real lengths.
 	ObjectHeaderBytes = 72
 	// AcknowledgementBytes covers one destination version and its field tags in an acknowledgement.
 	AcknowledgementBytes = 48
@@ -101,7 +101,7 @@ func (s *demandSet) getDemand(mask uint32) *maskDemand {
 }
 
 func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
-	headerBytes := int64(len(entry.Key) + len(entry.Version) + ObjectHeaderBytes)
+	headerBytes := int64(len(entry.Key) + len(entry.Version) + len(entry.ParentModes) + ObjectHeaderBytes)
 	isMultipart := layout.IsMultipart(entry.Size)
 	requestCount := int64(1)
 	if isMultipart {
@@ -132,7 +132,7 @@ func (d *maskDemand) addReceipt(entry *Entry) {
 }
 
 func (d *maskDemand) addModeTimeUpdate(entry *Entry) {
-	d.OverheadBytes += int64(len(entry.Key) + len(entry.Version) + ObjectHeaderBytes + 2*AcknowledgementBytes)
+	d.OverheadBytes += int64(len(entry.Key) + len(entry.Version) + len(entry.ParentModes) + ObjectHeaderBytes + 2*AcknowledgementBytes)
 	d.ReadRequests++
 	d.WriteRequests++
 }

@@ -83,7 +83,7 @@ func (e *Entry) SetFailure(cause string) {
 
 // CountTextBytes returns the total length of the entry's variable-length fields.
 func (e *Entry) CountTextBytes() int {
-	total := len(e.Key) + len(e.Version) + len(e.Failure)
+	total := len(e.Key) + len(e.Version) + len(e.ParentModes) + len(e.Failure)
 	for _, version := range e.AdoptedVersions {
 		total += len(version)
 	}

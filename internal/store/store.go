@@ -40,7 +40,12 @@ type Object struct {
 	// Mode holds permission bits. It is zero in a store that has none.
 	Mode    fs.FileMode
 	ModTime time.Time
+	// ParentModes describes the directories from the root to the key's parent. It is empty in a store that has none.
+	ParentModes DirectoryModes
 }
+
+// DirectoryModes holds one byte for each directory of a path, outermost first: its group and other permission bits.
+type DirectoryModes string
 
 // Attributes holds a bucket object's content type, content encoding and user metadata. It is nil for a file.
 type Attributes map[string]string

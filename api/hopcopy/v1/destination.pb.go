@@ -242,14 +242,16 @@ func (*DestinationRequest_SetModeAndTime) isDestinationRequest_Kind() {}
 
 // UploadReference describes the source object of an upload.
 type UploadReference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Version       []byte                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
-	Mode          uint32                 `protobuf:"varint,4,opt,name=mode,proto3" json:"mode,omitempty"`
-	MtimeSeconds  int64                  `protobuf:"varint,5,opt,name=mtime_seconds,json=mtimeSeconds,proto3" json:"mtime_seconds,omitempty"`
-	MtimeNanos    int32                  `protobuf:"varint,6,opt,name=mtime_nanos,json=mtimeNanos,proto3" json:"mtime_nanos,omitempty"`
-	PartSize      int64                  `protobuf:"varint,7,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Key          []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Size         int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Version      []byte                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	Mode         uint32                 `protobuf:"varint,4,opt,name=mode,proto3" json:"mode,omitempty"`
+	MtimeSeconds int64                  `protobuf:"varint,5,opt,name=mtime_seconds,json=mtimeSeconds,proto3" json:"mtime_seconds,omitempty"`
+	MtimeNanos   int32                  `protobuf:"varint,6,opt,name=mtime_nanos,json=mtimeNanos,proto3" json:"mtime_nanos,omitempty"`
+	PartSize     int64                  `protobuf:"varint,7,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
+	// The group and other permission bits of each directory from the root to the key's parent.
+	ParentModes   []byte `protobuf:"bytes,8,opt,name=parent_modes,json=parentModes,proto3" json:"parent_modes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,13 +335,22 @@ func (x *UploadReference) GetPartSize() int64 {
 	return 0
 }
 
+func (x *UploadReference) GetParentModes() []byte {
+	if x != nil {
+		return x.ParentModes
+	}
+	return nil
+}
+
 type WriteReceiptsRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Pass         *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
 	SegmentIndex uint64                 `protobuf:"varint,2,opt,name=segment_index,json=segmentIndex,proto3" json:"segment_index,omitempty"`
 	PublishLast  bool                   `protobuf:"varint,3,opt,name=publish_last,json=publishLast,proto3" json:"publish_last,omitempty"`
 	// In the format of a receipt file.
-	Receipts      []byte `protobuf:"bytes,4,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	Receipts []byte `protobuf:"bytes,4,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	// The receipt key that the destination has held longest. If its object is missing, the call reports lost state.
+	OldestKey     []byte `protobuf:"bytes,5,opt,name=oldest_key,json=oldestKey,proto3" json:"oldest_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +409,13 @@ func (x *WriteReceiptsRequest) GetPublishLast() bool {
 func (x *WriteReceiptsRequest) GetReceipts() []byte {
 	if x != nil {
 		return x.Receipts
+	}
+	return nil
+}
+
+func (x *WriteReceiptsRequest) GetOldestKey() []byte {
+	if x != nil {
+		return x.OldestKey
 	}
 	return nil
 }
@@ -556,7 +574,7 @@ const file_hopcopy_v1_destination_proto_rawDesc = "" +
 	"\fabort_upload\x18\x04 \x01(\v2\x1b.hopcopy.v1.UploadReferenceH\x00R\vabortUpload\x12I\n" +
 	"\x0ewrite_receipts\x18\x05 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestH\x00R\rwriteReceipts\x12+\n" +
 	"\x11set_mode_and_time\x18\f \x01(\fH\x00R\x0esetModeAndTimeB\x06\n" +
-	"\x04kind\"\xc8\x01\n" +
+	"\x04kind\"\xeb\x01\n" +
 	"\x0fUploadReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x18\n" +
@@ -565,12 +583,15 @@ const file_hopcopy_v1_destination_proto_rawDesc = "" +
 	"\rmtime_seconds\x18\x05 \x01(\x03R\fmtimeSeconds\x12\x1f\n" +
 	"\vmtime_nanos\x18\x06 \x01(\x05R\n" +
 	"mtimeNanos\x12\x1b\n" +
-	"\tpart_size\x18\a \x01(\x03R\bpartSize\"\xa0\x01\n" +
+	"\tpart_size\x18\a \x01(\x03R\bpartSize\x12!\n" +
+	"\fparent_modes\x18\b \x01(\fR\vparentModes\"\xbf\x01\n" +
 	"\x14WriteReceiptsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.hopcopy.v1.PassR\x04pass\x12#\n" +
 	"\rsegment_index\x18\x02 \x01(\x04R\fsegmentIndex\x12!\n" +
 	"\fpublish_last\x18\x03 \x01(\bR\vpublishLast\x12\x1a\n" +
-	"\breceipts\x18\x04 \x01(\fR\breceipts\"\xb7\x03\n" +
+	"\breceipts\x18\x04 \x01(\fR\breceipts\x12\x1d\n" +
+	"\n" +
+	"oldest_key\x18\x05 \x01(\fR\toldestKey\"\xb7\x03\n" +
 	"\x10DestinationReply\x122\n" +
 	"\x05error\x18\x01 \x01(\v2\x1c.hopcopy.v1.DestinationErrorR\x05error\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\fR\bversions\x12S\n" +

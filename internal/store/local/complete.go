@@ -205,9 +205,9 @@ func (c *completion) publishStaged(ctx context.Context, verified unix.Stat_t) er
 		return err
 	}
 	defer staged.Close()
-	parents := parentCache{store: w.store, create: true}
+	parents := parentCache{store: w.store}
 	defer parents.close()
-	parentFD, name, err := parents.openParent(source.Key)
+	parentFD, name, err := parents.createParent(source)
 	if err != nil {
 		return err
 	}

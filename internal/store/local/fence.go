@@ -43,6 +43,10 @@ func (s *Store) OpenWriter(_ context.Context, jobID, gatewayID string) (store.Wr
 	if err := s.enforceTombstones(jobID, gatewayID); err != nil {
 		return nil, classifyError(err)
 	}
+	// A staged file has its final mode, but is not below the directories that restrict access to it.
+	if err := os.Chmod(s.resolvePath(locateJob(jobID)), 0o700); err != nil {
+		return nil, classifyError(err)
+	}
 	if err := s.syncAncestors(locateJob(jobID)); err != nil {
 		return nil, classifyError(err)
 	}
@@ -74,7 +78,8 @@ func (s *Store) FinishJob(_ context.Context, jobID string) error {
 	if err := s.fenceDirectory(locateJob(jobID), locateJobTombstone(jobID)); err != nil {
 		return classifyError(err)
 	}
-	return classifyError(errors.Join(s.removeStaleTemporaryFiles(), s.syncInterruptedCommits()))
+	markerErr := ignoreMissing(os.Remove(s.resolvePath(newRootMarker)))
+	return classifyError(errors.Join(markerErr, s.removeStaleTemporaryFiles(), s.syncInterruptedCommits()))
 }
 
 // syncInterruptedCommits syncs the names that a writer published just before it was killed. The job found those

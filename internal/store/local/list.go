@@ -107,7 +107,7 @@ func (s *Store) produceBatches(ctx context.Context, startAfter string, batches c
 
 func (s *Store) describeBatch(batch statBatch) {
 	defer close(batch.done)
-	parents := parentCache{store: s}
+	parents := parentCache{store: s, readsModes: true}
 	defer parents.close()
 	for i := range batch.entries {
 		if entry := &batch.entries[i]; entry.err == nil {

@@ -69,7 +69,7 @@ func (w *Writer) applyUpdate(parents *parentCache, update store.ModeTimeUpdate) 
 		return directoryVersion, w.publishDirectory(source)
 	}
 	var status unix.Stat_t
-	parentFD, name, err := parents.openParent(source.Key)
+	parentFD, name, err := parents.createParent(source)
 	if err == nil {
 		err = unix.Fstatat(parentFD, name, &status, unix.AT_SYMLINK_NOFOLLOW)
 	}

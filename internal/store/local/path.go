@@ -61,12 +61,19 @@ func splitKey(key string) (prefix, name string) { return path.Split(strings.Trim
 // openDirectory opens a directory one component at a time, so that it never follows a symbolic link below the root.
 // If create is true, it creates missing components below the root.
 func (s *Store) openDirectory(relativePath string, create bool) (int, error) {
+	return s.traversePath(relativePath, create, func(int, int) error { return nil })
+}
+
+// traversePath is openDirectory that calls visit with each directory, starting with the root at depth 0.
+func (s *Store) traversePath(relativePath string, create bool, visit func(depth, fd int) error) (int, error) {
 	fd, err := unix.Open(s.root, directoryFlags, 0)
 	if err != nil {
 		return -1, fmt.Errorf("%w %q: %w", errRoot, s.root, err)
 	}
+	depth := 0
+	visitErr := visit(depth, fd)
 	for name := range strings.SplitSeq(relativePath, "/") {
-		if name == "" {
+		if name == "" || visitErr != nil {
 			continue
 		}
 		childFD, err := s.openChild(fd, name, create)
@@ -74,7 +81,12 @@ func (s *Store) openDirectory(relativePath string, create bool) (int, error) {
 		if err != nil {
 			return -1, wrapPathError("open directory", s.resolvePath(relativePath), err)
 		}
-		fd = childFD
+		fd, depth = childFD, depth+1
+		visitErr = visit(depth, fd)
+	}
+	if visitErr != nil {
+		unix.Close(fd)
+		return -1, wrapPathError("open directory", s.resolvePath(relativePath), visitErr)
 	}
 	return fd, nil
 }
@@ -128,7 +140,11 @@ func (s *Store) createDurableDirectory(absolutePath string) error {
 	if err := s.createDurableDirectory(parent); err != nil {
 		return err
 	}
-	if err := ignoreExisting(os.Mkdir(absolutePath, directoryMode)); err != nil {
+	err := os.Mkdir(absolutePath, directoryMode)
+	if err == nil && absolutePath == s.root {
+		err = s.markNewRoot()
+	}
+	if ignoreExisting(err) != nil {
 		return err
 	}
 	return s.syncPath(parent)
@@ -150,11 +166,13 @@ func (s *Store) listAncestors(keys ...string) []string {
 
 // parentCache keeps the parent directory of the previous key open, because consecutive keys usually share it.
 type parentCache struct {
-	store  *Store
-	create bool
-	isOpen bool
-	prefix string
-	fd     int
+	store *Store
+	// readsModes makes openParent set modes.
+	readsModes bool
+	isOpen     bool
+	prefix     string
+	modes      store.DirectoryModes
+	fd         int
 }
 
 // openParent returns the key's parent directory, which is valid until the next call, and the key's file name.
@@ -162,7 +180,22 @@ func (c *parentCache) openParent(key string) (fd int, name string, err error) {
 	prefix, name := splitKey(key)
 	if !c.isOpen || c.prefix != prefix {
 		c.close()
-		c.fd, err = c.store.openDirectory(prefix, c.create)
+		if c.readsModes {
+			c.fd, c.modes, err = c.store.openListedDirectory(prefix)
+		} else {
+			c.fd, err = c.store.openDirectory(prefix, false)
+		}
+		c.prefix, c.isOpen = prefix, err == nil
+	}
+	return c.fd, name, err
+}
+
+// createParent is openParent for an object to publish. It creates missing directories and applies source.ParentModes.
+func (c *parentCache) createParent(source store.Object) (fd int, name string, err error) {
+	prefix, name := splitKey(source.Key)
+	if !c.isOpen || c.prefix != prefix {
+		c.close()
+		c.fd, err = c.store.createPublishedDirectory(prefix, source.ParentModes)
 		c.prefix, c.isOpen = prefix, err == nil
 	}
 	return c.fd, name, err

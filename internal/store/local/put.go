@@ -109,7 +109,7 @@ func (b *objectBatch) listPending() []int {
 // processPending applies step to each pending object. It records errors that concern one key and returns any other.
 func (b *objectBatch) processPending(ctx context.Context, step func(parents *parentCache, index int) error) error {
 	return b.writer.ioSlots.runWithSlot(ctx, func() error {
-		parents := parentCache{store: b.writer.store, create: true}
+		parents := parentCache{store: b.writer.store}
 		defer parents.close()
 		for _, index := range b.listPending() {
 			if err := ctx.Err(); err != nil {
@@ -176,7 +176,7 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 	} else if !isIntact {
 		return os.Remove(path) // The object stays pending, so the next attempt writes it again.
 	}
-	parentFD, name, err := parents.openParent(object.Source.Key)
+	parentFD, name, err := parents.createParent(object.Source)
 	if err != nil {
 		return err
 	}
@@ -228,7 +228,7 @@ func (w *Writer) publishDirectory(source store.Object) error {
 	if err := w.CheckFence(); err != nil {
 		return err
 	}
-	fd, err := w.store.openDirectory(source.Key, true)
+	fd, err := w.store.createPublishedDirectory(source.Key, source.ParentModes)
 	if err != nil {
 		return err
 	}

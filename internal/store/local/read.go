@@ -65,6 +65,7 @@ func statKey(parents *parentCache, key string) (store.Object, error) {
 		return object, &store.ObjectError{Key: key, Err: errSpecialFile}
 	}
 	object.Mode, object.ModTime = fs.FileMode(status.Mode).Perm()|ownerRead, time.Unix(status.Mtim.Unix())
+	object.ParentModes = parents.modes
 	return object, nil
 }
 
@@ -77,7 +78,7 @@ func (s *Store) Stat(_ context.Context, key string) (store.Object, error) {
 	if strings.HasSuffix(key, "/") {
 		s.spelling.probeKey(s.root, key)
 	}
-	parents := parentCache{store: s}
+	parents := parentCache{store: s, readsModes: true}
 	defer parents.close()
 	object, err := statKey(&parents, key)
 	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged) || errors.Is(err, fs.ErrNotExist) {

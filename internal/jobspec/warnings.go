@@ -1,0 +1,32 @@
+package jobspec
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
+)
+
+// ListModeWarnings describes each existing destination directory that more users can enter than the source directory.
+func ListModeWarnings(spec *hopcopyv1.JobSpec) (warnings []string) {
+	const groupAndOtherSearch = 0o011
+	sourceMode, isSourceDirectory := readDirectoryMode(spec.GetSource())
+	for _, destination := range spec.GetDestinations() {
+		if mode, _ := readDirectoryMode(destination); isSourceDirectory && mode&^sourceMode&groupAndOtherSearch != 0 {
+			warnings = append(warnings, fmt.Sprintf("destination %q exists and keeps its mode %04o, which admits more users than the source's %04o.",
+				destination.GetUrl(), uint32(mode), uint32(sourceMode)))
+		}
+	}
+	return warnings
+}
+
+func readDirectoryMode(location *hopcopyv1.Location) (mode fs.FileMode, exists bool) {
+	if path, isDirectory := backend.GetDirectory(location.GetUrl()); isDirectory {
+		if info, err := os.Stat(path); err == nil {
+			return info.Mode().Perm(), true
+		}
+	}
+	return 0, false
+}
