@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -30,21 +31,20 @@ func TestSabotageIsDetected(t *testing.T) {
 	require.Contains(t, actual[ruleNoRecopy][0], "has a receipt")
 }
 
-// breakPromises truncates, removes and recopies one verified object each, and makes the provider bill 1,000 times the VM price.
+// breakPromises makes the provider bill 1,000 times the VM price, and then truncates, removes and recopies one verified object each.
 func (f *activeFault) breakPromises() {
-	var paths []string
-	if !f.waitForTarget(func() bool { paths = f.listVerifiedPaths(); return len(paths) >= 3 }) {
-		return
-	}
-	f.markStart("%v", paths[:3])
-	assert.NoError(f.t, os.Truncate(paths[0], 1))
-	assert.NoError(f.t, os.Remove(paths[1]))
-	f.replaceFile(paths[2], bytes.Clone)
+	f.markStart("prices and verified objects")
 	f.replaceFile(filepath.Join(f.cli.StateDirectory, "profile", "regions.csv"), func(content []byte) []byte {
 		return bytes.ReplaceAll(content, []byte(",0.005,"), []byte(",5,"))
 	})
 	f.killNodes(emulatorID)
 	f.startNodes()
+	var paths []string
+	if waitUntil(f.ctx, func() bool { paths = f.listVerifiedPaths(); return len(paths) >= 3 }) {
+		assert.NoError(f.t, os.Truncate(paths[0], 1))
+		assert.NoError(f.t, os.Remove(paths[1]))
+		f.replaceFile(paths[2], bytes.Clone)
+	}
 }
 
 func (f *activeFault) listVerifiedPaths() (paths []string) {
@@ -55,7 +55,8 @@ func (f *activeFault) listVerifiedPaths() (paths []string) {
 			}
 		}
 	})
-	return paths
+	slices.Sort(paths)
+	return slices.Compact(paths)
 }
 
 func (f *activeFault) replaceFile(path string, convert func([]byte) []byte) {
