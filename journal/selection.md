@@ -1,0 +1,37 @@
+# Selection and checksum lists
+
+## Problem
+
+A file list or checksum list can have one line for each of 90 M objects. A job's specification is stored in etcd and sent to gateways, and is limited to 16 KiB. Only the options in bold were built; the objections to the others are reasoning, not measurements.
+
+## Storing a list
+
+| Option | Objection |
+|---|---|
+| The gateway opens the user's path | The client can be on another host, and the file can change before a resume |
+| The coordinator sorts an uploaded stream | A leader change restarts the upload, and a syntax error is found after the transfer |
+| **The client sorts, and uploads pieces named by a hash of the records** | The client needs temporary space, and merges twice: once for the hash and once to upload |
+
+The hash makes uploads idempotent, and lets the coordinator tell whether a repeated `cp` has the same selection, whatever the line order or line endings. The listing merge-joins the pieces with the source. A `Stat` per key would be faster for a short list, but costs 1,000 times the requests for a full one.
+
+On 16 cores of a shared AMD EPYC guest at a load average near 200, in one run each: a dry run with 10 M unsorted lines took 19.1 s and 131 MiB in its largest process, and stored 24 MB. An unchanged rerun of 1 M mostly empty files with an MD5 line for each took 7.3 s.
+
+## Checking the user's checksums
+
+| Option | Objection |
+|---|---|
+| Hash the chunks as they are sent | MD5 and SHA are sequential, while several gateways read one object's ranges. Unchanged objects are not read at all. |
+| Hash at the start of each segment task | Uses all source gateways, but a mismatch in a large object is found after its ranges are paid for, and an unchanged object needs a task and an uncounting |
+| **Hash while listing** | One gateway reads every listed object before the copy starts |
+
+The last is the only one that finds mismatches before admission, so a dry run finds them too. It does not suit a full list for 100 TB, which would take 22 hours at 10 Gbps. That case needs the second option.
+
+## Glob rules
+
+rsync copies a key that matches no rule. rclone skips it once there is an `--include`, and advises against mixing the two flags. Skipping it only if the last rule is an `--include` agrees with rclone for one kind of flag and with rsync's usual mixtures, where a final `--include` has no effect. An included directory does not include its contents, because rsync's `--include '*/'` would otherwise select everything.
+
+Two rules, compiled to regular expressions, took 6.2 µs per key on the loaded machine (`go test ./internal/selection -bench .`), which is 9 minutes for 90 M keys. The filter first ran in the listing's one goroutine, and now runs on eight batches concurrently.
+
+## Reading lists
+
+Trailing spaces and lone carriage returns are valid in a key, so they are not removed. A list that has them by mistake fails those keys by name. A `#` does not start a comment in a file list, although it does in rsync and rclone: a skipped key would be a silent omission, while a comment fails visibly.
