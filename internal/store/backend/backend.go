@@ -1,4 +1,4 @@
-// Package backend opens a store by its URL, and is the only layer that retries transient store errors.
+// Package backend opens a store by its URL, and adds retries and metering to the stores that have none of their own.
 package backend
 
 import (
@@ -6,11 +6,18 @@ import (
 	"fmt"
 	"net/url"
 	"regexp"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/azure"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
+	"github.com/hopcopy/hopcopy/internal/store/gcs"
 	"github.com/hopcopy/hopcopy/internal/store/local"
+	"github.com/hopcopy/hopcopy/internal/store/s3"
 	"github.com/hopcopy/hopcopy/internal/store/synthetic"
 )
+
+var bucketClients = map[string]bucket.NewClientFunc{"s3": s3.NewClient, "gs": gcs.NewClient, "az": azure.NewClient}
 
 var schemePattern = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.-]*)://`)
 
@@ -23,13 +30,13 @@ func parseScheme(location string) string {
 }
 
 // IsBucket reports whether location is in an object storage service, whose multipart limits determine the part size.
-func IsBucket(location string) bool {
-	scheme := parseScheme(location)
-	return scheme != "" && scheme != "file" && scheme != "synthetic"
-}
+func IsBucket(location string) bool { return bucketClients[parseScheme(location)] != nil }
+
+// HasPartRecords reports whether the store at location needs a second write for each part.
+func HasPartRecords(location string) bool { return parseScheme(location) == "s3" }
 
 // Open returns the store at location, which is a directory path or a URL. It writes nothing.
-func Open(_ context.Context, location string, options store.Options) (store.Store, error) {
+func Open(ctx context.Context, location string, options store.Options) (store.Store, error) {
 	var (
 		opened store.Store
 		err    error
@@ -42,12 +49,20 @@ func Open(_ context.Context, location string, options store.Options) (store.Stor
 	case "synthetic":
 		opened, err = synthetic.Open(location)
 	default:
-		err = fmt.Errorf("unsupported URL scheme %q: expected a directory path, file:// or synthetic://", scheme)
+		opened, err = openBucket(ctx, scheme, location, options)
+		options.Admit = nil // A bucket meters its HTTP requests.
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", location, err)
 	}
 	return WrapStore(opened, options.Admit), nil
+}
+
+func openBucket(ctx context.Context, scheme, location string, options store.Options) (store.Store, error) {
+	if !IsBucket(location) {
+		return nil, fmt.Errorf("unsupported URL scheme %q: expected a directory path, file://, s3://, gs://, az:// or synthetic://", scheme)
+	}
+	return bucket.Open(ctx, strings.TrimPrefix(location, scheme+"://"), bucketClients[scheme], options)
 }
 
 // openFileURL opens file:///PATH or file:///PATH?sync=MODE.

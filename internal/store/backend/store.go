@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/retry"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -55,7 +56,7 @@ type resumableListing[T any] struct {
 	retrier
 	getKey   func(T) string
 	lastKey  string
-	failures backoff
+	failures retry.Backoff
 }
 
 func retryListing[T any](
@@ -86,9 +87,9 @@ func (l *resumableListing[T]) yieldItems(ctx context.Context, items iter.Seq2[T,
 		} else if objectErr, ok := errors.AsType[*store.ObjectError](err); ok {
 			l.lastKey = objectErr.Key
 		} else {
-			return false, l.failures.waitForRetry(ctx, err)
+			return false, l.failures.WaitForRetry(ctx, err)
 		}
-		if l.failures = (backoff{}); !yield(item, err) {
+		if l.failures = (retry.Backoff{}); !yield(item, err) {
 			break
 		}
 		if itemCount++; itemCount%listPageSize == 0 {
@@ -114,8 +115,8 @@ func (s *retryingStore) ReadRange(ctx context.Context, object store.Object, offs
 		return err
 	})
 	// An outage of the whole store pauses the job instead of failing each object after its own timeout.
-	if timeout, ok := errors.AsType[*retryTimeoutError](err); ok && s.isListable(ctx) {
-		err = &store.ObjectError{Key: object.Key, Err: timeout.cause}
+	if timeout, ok := errors.AsType[*retry.TimeoutError](err); ok && s.isListable(ctx) {
+		err = &store.ObjectError{Key: object.Key, Err: timeout.Cause}
 	}
 	return attributes, err
 }

@@ -88,8 +88,14 @@ func requireRoundTrip(t *testing.T, f fixture, keys ...string) {
 }
 
 func testUnusualKeys(t *testing.T, f fixture) {
-	requireRoundTrip(t, f, "control\x01", "new\nline", "100%25", "a+b", "a b", `back\slash`,
-		"caf\u00e9", "cafe\u0301", "invalid\xff/\xfe", "nested/.hopcopy/x", ".hopcopy2")
+	for _, key := range f.unsupportedKeys {
+		results, err := f.writer.PutObjects(t.Context(), []store.WholeObject{NewObject(key, []byte(key))})
+		require.NoError(t, err)
+		RequireObjectError(t, results[0].Err, key)
+	}
+	keys := []string{"control\x01", "new\nline", "100%25", "a+b", "a b", "back\\slash",
+		"caf\u00e9", "cafe\u0301", "invalid\xff/\xfe", "nested/.hopcopy/x", ".hopcopy2"}
+	requireRoundTrip(t, f, slices.DeleteFunc(keys, func(key string) bool { return slices.Contains(f.unsupportedKeys, key) })...)
 }
 
 func testByteOrder(t *testing.T, f fixture) {
@@ -111,7 +117,10 @@ func testConflictingKeys(t *testing.T, f fixture) {
 			publishedKeys = append(publishedKeys, RequireObject(t, f.store, object).Key)
 		}
 	}
-	require.Subset(t, publishedKeys, []string{"a/b", "e", "g/h"})
+	// A batch has no order, so either of two conflicting keys may be the one that is published.
+	for _, keys := range [][]string{{"a/b"}, {"e", "e/f"}, {"g", "g/h"}} {
+		require.True(t, slices.ContainsFunc(keys, func(key string) bool { return slices.Contains(publishedKeys, key) }), keys)
+	}
 	require.ElementsMatch(t, publishedKeys, ListKeys(t, f.store, ""))
 	_, err = f.store.ReadMetadata(t.Context(), "x")
 	require.ErrorIs(t, err, store.ErrNotFound)

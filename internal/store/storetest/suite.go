@@ -20,6 +20,8 @@ type Config struct {
 	// FixedDataset is set for a store that accepts only certain objects: in key order, one of 8 parts and at least
 	// two smaller ones that are not empty. The suite then skips the tests that need other keys.
 	FixedDataset []store.WholeObject
+	// UnsupportedKeys lists the unusual keys that the store cannot hold, and that must fail by name.
+	UnsupportedKeys []string
 }
 
 func generateDataset(partSize units.Bytes) []store.WholeObject {
@@ -37,6 +39,8 @@ type fixture struct {
 	// objects is in key order.
 	objects []store.WholeObject
 	large   Multipart
+
+	unsupportedKeys []string
 }
 
 const firstGatewayID = "gateway-1"
@@ -76,7 +80,7 @@ func RunSuite(t *testing.T, config Config) {
 }
 
 func newFixture(t *testing.T, config Config) fixture {
-	f := fixture{store: config.OpenStore(t)}
+	f := fixture{store: config.OpenStore(t), unsupportedKeys: config.UnsupportedKeys}
 	t.Cleanup(func() { require.NoError(t, f.store.Close()) })
 	f.writer = OpenWriter(t, f.store, firstGatewayID)
 	dataset := config.FixedDataset

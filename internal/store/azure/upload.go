@@ -1,0 +1,65 @@
+package azure
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/azcore/streaming"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blockblob"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
+)
+
+// A part is an uncommitted block of the final blob. Its block ID is the upload ID followed by the label.
+
+// uploadIDLength gives block IDs of 48 bytes. The limit is 64.
+const uploadIDLength = 12
+
+func (c *client) CreateUpload(context.Context, bucket.Target) (string, error) {
+	return rand.Text()[:uploadIDLength], nil
+}
+
+// AbortUpload leaves the blocks to expire, because only writing or deleting the blob itself would discard them.
+// No later upload has the same ID, so none uses them.
+func (c *client) AbortUpload(context.Context, bucket.Upload) error { return nil }
+
+func (c *client) PutPart(ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content []byte) error {
+	blockID := base64.StdEncoding.EncodeToString(append([]byte(upload.ID), label.Encode()...))
+	options := &blockblob.StageBlockOptions{TransactionalValidation: computeChecksum(content)}
+	return c.requester.RunRequest(ctx, bucket.DescribeWrite(upload.Name, content), func(ctx context.Context) error {
+		_, err := c.api.NewBlockBlobClient(upload.Name).StageBlock(ctx, blockID, streaming.NopCloser(bytes.NewReader(content)), options)
+		return err
+	})
+}
+
+func (c *client) ListParts(ctx context.Context, upload bucket.Upload) (parts []bucket.StagedPart, err error) {
+	response, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(upload.Name, 0), func(ctx context.Context) (blockblob.GetBlockListResponse, error) {
+		return c.api.NewBlockBlobClient(upload.Name).GetBlockList(ctx, blockblob.BlockListTypeUncommitted, nil)
+	})
+	for _, block := range response.UncommittedBlocks {
+		blockID := bucket.Dereference(block.Name)
+		decoded, decodeErr := base64.StdEncoding.DecodeString(blockID)
+		encodedLabel, hasUploadID := bytes.CutPrefix(decoded, []byte(upload.ID))
+		if label, isValid := bucket.DecodePartLabel(encodedLabel); decodeErr == nil && hasUploadID && isValid {
+			parts = append(parts, bucket.StagedPart{PartLabel: label, ID: blockID})
+		}
+	}
+	return parts, err
+}
+
+func (c *client) CompleteUpload(ctx context.Context, upload bucket.Upload, parts []bucket.StagedPart) (store.Version, error) {
+	var blockIDs []string
+	for _, part := range parts {
+		blockIDs = append(blockIDs, part.ID)
+	}
+	options := &blockblob.CommitBlockListOptions{
+		Metadata: encodeMetadata(upload.Attributes), HTTPHeaders: encodeHeaders(upload.Target), AccessConditions: encodeConditions(upload.Precondition),
+	}
+	response, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(upload.Name, nil), func(ctx context.Context) (blockblob.CommitBlockListResponse, error) {
+		return c.api.NewBlockBlobClient(upload.Name).CommitBlockList(ctx, blockIDs, options)
+	})
+	return bucket.ParseETag(response.ETag), err
+}

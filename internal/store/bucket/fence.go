@@ -1,0 +1,97 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// Below store.MetadataDirectory:
+//
+//	writers/JOB/GATEWAY          writerOpen, or writerFenced
+//	finished/JOB                 empty; the job admits no writer
+//	staging/JOB/UPLOAD/record    an uploadRecord
+//	staging/JOB/UPLOAD/...       the Client's objects
+//
+// A writer may publish only while its file holds writerOpen, so one read checks both kinds of fence.
+const (
+	writersDirectory  = "writers"
+	finishedDirectory = "finished"
+	stagingDirectory  = "staging"
+	recordName        = "record"
+
+	writerOpen   = "open 1\n"
+	writerFenced = "fenced 1\n"
+)
+
+// joinName does not clean the result, so that resolveMetadata rejects an empty or ".." ID.
+func joinName(components ...string) string { return strings.Join(components, "/") }
+
+// OpenWriter implements store.Store. It creates the writer's file before it checks the job,
+// so a concurrent FinishJob either deletes that file or is seen here.
+func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.Writer, error) {
+	w := newWriter(s, jobID, joinName(writersDirectory, jobID, gatewayID))
+	if err := s.CreateMetadata(ctx, w.fenceName, []byte(writerOpen)); errors.Is(err, store.ErrExists) {
+		if err := w.checkFence(ctx); err != nil {
+			return nil, err
+		}
+	} else if err != nil {
+		return nil, err
+	}
+	if isFinished, err := s.isJobFinished(ctx, jobID); err != nil {
+		return nil, err
+	} else if isFinished {
+		return nil, errors.Join(fmt.Errorf("job %q has finished: %w", jobID, store.ErrFenced), s.deleteFile(ctx, w.fenceName))
+	}
+	return w, nil
+}
+
+func (w *writer) checkFence(ctx context.Context) error {
+	content, err := w.store.ReadMetadata(ctx, w.fenceName)
+	if ignoreNotFound(err) == nil && string(content) != writerOpen {
+		return fmt.Errorf("%q: %w", w.fenceName, store.ErrFenced)
+	}
+	return err
+}
+
+func (s *Store) isJobFinished(ctx context.Context, jobID string) (bool, error) {
+	_, err := s.ReadMetadata(ctx, joinName(finishedDirectory, jobID))
+	return err == nil, ignoreNotFound(err)
+}
+
+// FenceWriter implements store.Store. A write that has passed its fence check can still take effect,
+// but only if the key has the version that it had before that check.
+func (s *Store) FenceWriter(ctx context.Context, jobID, gatewayID string) error {
+	return s.WriteMetadata(ctx, joinName(writersDirectory, jobID, gatewayID), []byte(writerFenced))
+}
+
+// FinishJob implements store.Store.
+func (s *Store) FinishJob(ctx context.Context, jobID string) error {
+	if err := s.WriteMetadata(ctx, joinName(finishedDirectory, jobID), nil); err != nil {
+		return err
+	}
+	if err := s.deleteDirectory(ctx, joinName(writersDirectory, jobID)); err != nil {
+		return err
+	}
+	return s.discardAbandonedUploads(ctx)
+}
+
+// discardAbandonedUploads covers all finished jobs, because a frozen gateway can stage a part after its job's cleanup.
+func (s *Store) discardAbandonedUploads(ctx context.Context) error {
+	previousDirectory := ""
+	return s.streamMetadataNames(stagingDirectory)(ctx, func(name string) error {
+		components := strings.Split(name, "/")
+		if len(components) != 4 || path.Dir(name) == previousDirectory {
+			return nil
+		}
+		previousDirectory = path.Dir(name)
+		if isFinished, err := s.isJobFinished(ctx, components[1]); !isFinished {
+			return err
+		}
+		return s.discardUpload(ctx, previousDirectory)
+	})
+}

@@ -1,0 +1,268 @@
+package bucket_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
+	"github.com/hopcopy/hopcopy/internal/store/storetest"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+var serverTests = []struct {
+	name string
+	run  func(*testing.T, *fixture)
+}{
+	{"WrongRegionOrMissingRootIsRefused", testOpenErrors},
+	{"GzipEncodedObjectKeepsBytesAndAttributes", testAttributes},
+	{"EmptyDirectoryIsCopiedAndSymlinkFailsByName", testKinds},
+	{"NewObjectNeedsOneRequest", testPutUsage},
+	{"EstimateCoversUploadRequests", testUploadUsage},
+	{"RefusedRequestIsNotSent", testRefusedAdmission},
+	{"FailedRequestsAreRepeatedAndMetered", testTransientFailures},
+	{"ContentCorruptedInTransitIsSentAgain", testProviderChecksum},
+	{"DeniedObjectFailsByName", testDeniedRead},
+	{"RejectedListingIsNotAnEmptyListing", testRejectedListing},
+	{"FrozenPutDoesNotReplaceNewerObject", testFrozenPut},
+	{"FrozenCompletionDoesNotReplaceNewerObject", testFrozenCompletion},
+	{"FinishedJobLeavesNoUpload", testAbandonedUploads},
+}
+
+func selectAll(*http.Request) bool { return true }
+
+func respondWithStatus(status int) interceptor {
+	return func(response http.ResponseWriter, _ *http.Request, _ http.HandlerFunc) { response.WriteHeader(status) }
+}
+
+func getListingError(t *testing.T, s store.Store) error {
+	for _, err := range s.List(t.Context(), "") {
+		return err
+	}
+	return nil
+}
+
+func testOpenErrors(t *testing.T, f *fixture) {
+	_, err := backend.Open(t.Context(), f.location, store.Options{Region: "cloud:east", Admit: f.admitUsage})
+	require.ErrorIs(t, err, bucket.ErrWrongRegion)
+	for _, path := range []string{"missing-bucket", "", "bucket/../other", "bucket?x=1"} {
+		_, err = backend.Open(t.Context(), f.scheme+"://"+path, store.Options{Admit: f.admitUsage})
+		require.Error(t, err, path)
+	}
+	require.ErrorIs(t, getListingError(t, f.store), store.ErrNotFound)
+}
+
+func testAttributes(t *testing.T, f *fixture) {
+	writer, partSize := storetest.OpenWriter(t, f.store, "gateway"), getMinPartSize(f.scheme)
+	for _, size := range []units.Bytes{100, partSize + 100} {
+		var compressed bytes.Buffer
+		compressor := gzip.NewWriter(&compressed)
+		_, err := compressor.Write(storetest.GenerateObject("content", size).Content)
+		require.NoError(t, errors.Join(err, compressor.Close()))
+		object := storetest.NewObject(fmt.Sprint(size), compressed.Bytes())
+		object.Attributes = bucket.ParseAttributes(http.Header{
+			"Content-Type": {"text/x-vcf"}, "Content-Encoding": {"gzip"}, "Content-Language": {"de"}, "Content-Disposition": {"inline"},
+			"Meta-Sample-Id": {"NA 12878"}, "Meta-Lane": {"3"}, "Meta-Hopcopy_61": {"b"},
+		}, "meta-")
+		if size < partSize {
+			storetest.PutObjects(t, writer, object)
+		} else {
+			large := storetest.SplitObject(object, partSize)
+			large.PutParts(t, writer, 1, 0)
+			large.Upload.Attributes = nil
+			large.CompleteUpload(t, storetest.OpenWriter(t, f.store, "other"))
+		}
+		attributes, err := f.store.ReadRange(t.Context(), storetest.RequireObject(t, f.store, object), 1, make([]byte, 10))
+		require.NoError(t, err)
+		require.Equal(t, object.Attributes, attributes)
+	}
+}
+
+func testKinds(t *testing.T, f *fixture) {
+	directory, link := storetest.NewObject("empty/", nil), storetest.NewObject("link", []byte("target"))
+	directory.Source.Kind, link.Source.Kind = store.KindDirectory, store.KindSymlink
+	results, err := storetest.OpenWriter(t, f.store, "gateway").PutObjects(t.Context(), []store.WholeObject{directory, link})
+	require.NoError(t, errors.Join(err, results[0].Err))
+	storetest.RequireObjectError(t, results[1].Err, "link")
+	require.Equal(t, store.KindDirectory, storetest.RequireObject(t, f.store, directory).Kind)
+	require.Equal(t, []string{"empty/"}, storetest.ListKeys(t, f.store, ""))
+}
+
+func testPutUsage(t *testing.T, f *fixture) {
+	writer := storetest.OpenWriter(t, f.store, "gateway")
+	var objects []store.WholeObject
+	for index := range 50 {
+		objects = append(objects, storetest.GenerateObject(fmt.Sprint(index), 10))
+	}
+	f.takeUsage()
+	storetest.PutObjects(t, writer, objects...)
+	require.Equal(t, store.Usage{Writes: 50, Reads: 1}, f.takeUsage())
+	storetest.PutObjects(t, writer, objects[0])
+	require.Equal(t, store.Usage{Writes: 2, Reads: 3}, f.takeUsage(), "the first replacement wastes a write")
+	storetest.PutObjects(t, writer, objects...)
+	require.Equal(t, bucket.EstimatePutUsage(50, 1), f.takeUsage())
+	storetest.RequireObject(t, f.store, objects[0])
+	require.Equal(t, store.Usage{Reads: 2}, f.takeUsage(), "one stat and one read")
+}
+
+func testUploadUsage(t *testing.T, f *fixture) {
+	partCount, partSize := int64(70), getMinPartSize(f.scheme) // Cloud Storage composes these in two levels.
+	if f.scheme == "s3" {
+		partCount = 3
+	}
+	large := storetest.SplitObject(storetest.GenerateObject("large", units.Bytes(partCount)*partSize), partSize)
+	var writers []store.Writer
+	for index := range 8 {
+		writers = append(writers, storetest.OpenWriter(t, f.store, fmt.Sprint("gateway-", index)))
+	}
+	f.takeUsage()
+	var group errgroup.Group
+	for index := range int(partCount) {
+		part, content := large.GetPart(index)
+		group.Go(func() error { return writers[index%len(writers)].PutPart(t.Context(), large.Upload, part, content) })
+	}
+	require.NoError(t, group.Wait())
+	large.CompleteUpload(t, writers[0])
+	actual, parts, upload := f.takeUsage(), bucket.EstimatePartUsage(partCount, backend.HasPartRecords(f.location)), bucket.EstimateUploadUsage(partCount)
+	require.LessOrEqual(t, actual.Writes, parts.Writes+upload.Writes)
+	require.LessOrEqual(t, actual.Reads, parts.Reads+upload.Reads)
+	storetest.RequireObject(t, f.store, large.Object)
+	require.Empty(t, storetest.CollectItems(t, f.store.ListMetadata(t.Context(), "staging")))
+}
+
+func testRefusedAdmission(t *testing.T, f *fixture) {
+	f.takeUsage()
+	f.admissionErr = errors.New("the lease has expired")
+	require.ErrorIs(t, f.store.WriteMetadata(t.Context(), "name", nil), f.admissionErr)
+	require.Zero(t, f.takeUsage())
+}
+
+func testTransientFailures(t *testing.T, f *fixture) {
+	writer := storetest.OpenWriter(t, f.store, "gateway")
+	dropResponse := func(_ http.ResponseWriter, request *http.Request, forward http.HandlerFunc) {
+		forward(httptest.NewRecorder(), request)
+		panic(http.ErrAbortHandler)
+	}
+	for index, fail := range []interceptor{dropResponse, respondWithStatus(429), respondWithStatus(500), respondWithStatus(503)} {
+		object := storetest.GenerateObject(fmt.Sprint(index), 100)
+		f.interceptRequests(2, isWrite, fail)
+		version := storetest.PutObjects(t, writer, object)[0].Version
+		f.takeUsage()
+		f.interceptRequests(2, selectAll, fail)
+		require.Equal(t, version, storetest.RequireObject(t, f.store, object).Version)
+		require.Equal(t, store.Usage{Reads: 4}, f.takeUsage())
+	}
+}
+
+func testProviderChecksum(t *testing.T, f *fixture) {
+	writer, object := storetest.OpenWriter(t, f.store, "gateway"), storetest.NewObject("key", []byte("original"))
+	f.interceptRequests(1, isWrite, func(response http.ResponseWriter, request *http.Request, forward http.HandlerFunc) {
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(bytes.Replace(body, object.Content, []byte("modified"), 1)))
+		forward(response, request)
+	})
+	storetest.PutObjects(t, writer, object)
+	storetest.RequireObject(t, f.store, object)
+}
+
+func testDeniedRead(t *testing.T, f *fixture) {
+	object := store.Object{Key: "key", Version: "1"}
+	f.interceptRequests(1, selectAll, respondWithStatus(http.StatusForbidden))
+	_, err := f.store.ReadRange(t.Context(), object, 0, nil)
+	storetest.RequireObjectError(t, err, "key")
+	f.interceptRequests(2, selectAll, respondWithStatus(http.StatusForbidden))
+	_, err = f.store.ReadRange(t.Context(), object, 0, nil)
+	require.ErrorIs(t, err, store.ErrUnavailable)
+}
+
+func testRejectedListing(t *testing.T, f *fixture) {
+	f.interceptRequests(1, selectAll, respondWithStatus(http.StatusBadRequest))
+	require.ErrorIs(t, getListingError(t, f.store), store.ErrUnavailable)
+}
+
+// freezeWrite runs write, delays its first selected request until duringFreeze has returned, and returns its error.
+func (f *fixture) freezeWrite(isSelected func(*http.Request) bool, write func() error, duringFreeze func()) error {
+	frozen, resumed, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	f.interceptRequests(1, isSelected, func(response http.ResponseWriter, request *http.Request, forward http.HandlerFunc) {
+		close(frozen)
+		<-resumed
+		forward(response, request)
+	})
+	go func() { result <- write() }()
+	func() {
+		defer close(resumed)
+		<-frozen
+		duringFreeze()
+	}()
+	return <-result
+}
+
+// requireNewerObjectSurvives fences the gateway and publishes key in a newer job while write is frozen.
+func (f *fixture) requireNewerObjectSurvives(t *testing.T, gatewayID, key string, write func() error) {
+	newer := storetest.SplitObject(storetest.GenerateObject(key, getMinPartSize(f.scheme)+1), getMinPartSize(f.scheme))
+	require.Error(t, f.freezeWrite(isWrite, write, func() {
+		require.NoError(t, f.store.FenceWriter(t.Context(), storetest.JobID, gatewayID))
+		nextWriter, err := f.store.OpenWriter(t.Context(), "next-job", gatewayID)
+		require.NoError(t, err)
+		newer.PutParts(t, nextWriter, 0, 1)
+		newer.CompleteUpload(t, nextWriter)
+	}))
+	storetest.RequireObject(t, f.store, newer.Object)
+}
+
+func testFrozenPut(t *testing.T, f *fixture) {
+	// After two earlier writes, the frozen one has If-Match instead of If-None-Match.
+	for key, earlierWriteCount := range map[string]int{"created": 0, "replaced": 2} {
+		writer := storetest.OpenWriter(t, f.store, key)
+		for range earlierWriteCount {
+			storetest.PutObjects(t, writer, storetest.NewObject(key, []byte("oldest")))
+		}
+		f.requireNewerObjectSurvives(t, key, key, func() error {
+			_, err := writer.PutObjects(t.Context(), []store.WholeObject{storetest.NewObject(key, []byte("stale"))})
+			return err
+		})
+	}
+}
+
+func testFrozenCompletion(t *testing.T, f *fixture) {
+	if f.scheme == "gs" {
+		t.Skip("fake-gcs-server ignores the precondition of a compose request")
+	}
+	writer, large := storetest.OpenWriter(t, f.store, "gateway"), f.generateMultipart("key")
+	large.PutParts(t, writer, 0, 1)
+	f.requireNewerObjectSurvives(t, "gateway", "key", func() error {
+		_, _, err := writer.CompleteUpload(t.Context(), large.Upload)
+		return err
+	})
+}
+
+func testAbandonedUploads(t *testing.T, f *fixture) {
+	writer, large := storetest.OpenWriter(t, f.store, "gateway"), f.generateMultipart("key")
+	large.PutParts(t, writer, 0)
+	part, content := large.GetPart(1)
+	var abortCount atomic.Int64
+	isSelected := func(request *http.Request) bool {
+		if request.Method == http.MethodDelete && strings.Contains(request.URL.RawQuery, "uploadId") {
+			abortCount.Add(1)
+		}
+		return isWrite(request)
+	}
+	err := f.freezeWrite(isSelected, func() error { return writer.PutPart(t.Context(), large.Upload, part, content) }, func() {
+		require.NoError(t, f.store.FinishJob(t.Context(), storetest.JobID))
+		require.Equal(t, f.scheme == "s3", abortCount.Load() == 1)
+	})
+	require.ErrorIs(t, err, store.ErrFenced)
+	require.Empty(t, storetest.CollectItems(t, f.store.ListMetadata(t.Context(), "staging")))
+}

@@ -1,0 +1,177 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// ErrWrongRegion means that a bucket is not in its declared region.
+var ErrWrongRegion = errors.New("its traffic would be billed outside the plan")
+
+// ErrUnknownRegion means that a bucket exists, but that the provider needs more settings to report its region.
+var ErrUnknownRegion = errors.New("the region cannot be checked")
+
+var bucketNamePattern = regexp.MustCompile(`^[A-Za-z0-9$][A-Za-z0-9._@-]*$`)
+
+// Store is the part of a bucket below one prefix.
+type Store struct {
+	client    Client
+	requester *Requester
+	// prefix is empty or ends in "/".
+	prefix string
+}
+
+// Open returns the store at path, which is BUCKET or BUCKET/PREFIX without any escaping, after it has checked the region.
+func Open(ctx context.Context, path string, newClient NewClientFunc, options store.Options) (*Store, error) {
+	bucketName, prefix, _ := strings.Cut(strings.TrimSuffix(path, "/")+"/", "/")
+	if !bucketNamePattern.MatchString(bucketName) || !fs.ValidPath(prefix+"key") {
+		return nil, errors.New(`expected SCHEME://BUCKET[/PREFIX] without an empty, "." or ".." component`)
+	}
+	requester := NewRequester(options.Admit)
+	client, err := newClient(ctx, bucketName, requester)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{client: client, requester: requester, prefix: prefix}
+	if err := s.checkRegion(ctx, options.Region); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// checkRegion compares the bucket's region with the NAME in a declared PROVIDER:NAME.
+func (s *Store) checkRegion(ctx context.Context, declared string) error {
+	actual, err := s.client.LocateBucket(ctx)
+	if errors.Is(err, ErrUnknownRegion) && declared == "" {
+		return nil
+	}
+	if err == nil && declared != "" && actual != "" && !strings.EqualFold(actual, declared[strings.Index(declared, ":")+1:]) {
+		return fmt.Errorf("the bucket is in region %q, not in the declared %q: %w", strings.ToLower(actual), declared, ErrWrongRegion)
+	}
+	return err
+}
+
+// convertObject makes the key relative to the store, and recognizes a directory marker.
+func (s *Store) convertObject(object store.Object) store.Object {
+	object.Key, object.ModTime = strings.TrimPrefix(object.Key, s.prefix), object.ModTime.UTC()
+	if object.Size == 0 && strings.HasSuffix(object.Key, "/") {
+		object.Kind = store.KindDirectory
+	}
+	return object
+}
+
+// isDataKey is false for hopcopy's own files, and for the directory marker of the root.
+func isDataKey(key string) bool {
+	first, _, _ := strings.Cut(key, "/")
+	return key != "" && first != store.MetadataDirectory
+}
+
+// Stat implements store.Store.
+func (s *Store) Stat(ctx context.Context, key string) (store.Object, error) {
+	if !isDataKey(key) || !utf8.ValidString(key) {
+		return store.Object{}, fmt.Errorf("%q: %w", key, store.ErrNotFound)
+	}
+	if s.validateObject(store.Object{Key: key}) != nil {
+		return s.findListedObject(ctx, key)
+	}
+	object, err := s.client.StatObject(ctx, s.prefix+key)
+	return s.convertObject(object), err
+}
+
+// findListedObject describes a key for which a request by name could reach another object.
+func (s *Store) findListedObject(ctx context.Context, key string) (store.Object, error) {
+	for object, err := range StreamObjects(s.client, ListRequest{Prefix: s.prefix + key}).Iterate(ctx) {
+		if err != nil && !errors.Is(err, ErrRejected) || object.Key == s.prefix+key {
+			return s.convertObject(object), err
+		}
+		if object.Key > s.prefix+key {
+			break
+		}
+	}
+	return store.Object{}, fmt.Errorf("%q: %w", key, store.ErrNotFound)
+}
+
+// ReadRange implements store.Store.
+func (s *Store) ReadRange(ctx context.Context, object store.Object, offset units.Bytes, buffer []byte) (attributes store.Attributes, err error) {
+	if err := object.ValidateRange(offset, len(buffer)); err != nil {
+		return nil, err
+	}
+	if len(buffer) == 0 && object.Size > 0 {
+		offset, buffer = 0, make([]byte, 1) // HTTP has no empty range.
+	}
+	length := units.Bytes(len(buffer))
+	request := GetRequest{Name: s.prefix + object.Key, Version: object.Version, Offset: offset, Length: length, IsPartial: length < object.Size}
+	err = s.client.GetObject(ctx, request, func(download Download) error {
+		if download.Version != object.Version {
+			return fmt.Errorf("%q: %w", object.Key, store.ErrChanged)
+		}
+		attributes = download.Attributes
+		return readExactly(download.Body, buffer)
+	})
+	if errors.Is(err, errDenied) {
+		// Credentials that can still list are valid, so the cause is the object's own ACL or encryption key.
+		if _, listErr := s.client.ListPage(ctx, ListRequest{Prefix: request.Name}); listErr == nil {
+			err = &store.ObjectError{Key: object.Key, Err: errors.New("access to the object is denied")}
+		}
+	}
+	return attributes, err
+}
+
+// readExactly fails on a longer body, which means that the server ignored the range or decoded the content.
+func readExactly(body io.Reader, buffer []byte) error {
+	if _, err := io.ReadFull(body, buffer); err != nil {
+		return fmt.Errorf("read a response of %d bytes: %w", len(buffer), err)
+	}
+	if excessCount, _ := io.ReadFull(body, make([]byte, 1)); excessCount > 0 {
+		return fmt.Errorf("the response is longer than the requested %d bytes", len(buffer))
+	}
+	return nil
+}
+
+// Close implements store.Store.
+func (s *Store) Close() error {
+	s.requester.HTTPClient.CloseIdleConnections()
+	return nil
+}
+
+// callConcurrency bounds the concurrent requests of one call.
+const callConcurrency = 64
+
+// VisitConcurrently calls visit for each item, and returns the first error.
+func VisitConcurrently[T any](ctx context.Context, items []T, visit func(context.Context, T) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	queue := make(chan T, len(items))
+	for _, item := range items {
+		queue <- item
+	}
+	close(queue)
+	for range min(len(items), callConcurrency) {
+		group.Go(func() error {
+			for item := range queue {
+				if err := visit(groupCtx, item); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func ignoreNotFound(err error) error {
+	if errors.Is(err, store.ErrNotFound) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,201 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const uploadRecordVersion = 1
+
+// An uploadRecord lets all gateways of a job find one upload. It is created before any part is staged.
+type uploadRecord struct {
+	FormatVersion int    `json:"format_version"`
+	Key           string `json:"key"`
+	UploadID      string `json:"upload_id"`
+	// Attributes holds bytes, because JSON would alter a header value that is not UTF-8.
+	Attributes map[string][]byte `json:"attributes"`
+}
+
+// formatUploadDirectory returns the metadata directory for the identity of upload.
+func (w *writer) formatUploadDirectory(upload store.Upload) string {
+	identity := checksum.HashObject(fmt.Appendf(nil, "%x %x %d %d", upload.Source.Key, upload.Source.Version, upload.Source.Size, upload.PartSize))
+	return joinName(stagingDirectory, w.jobID, fmt.Sprintf("%x", identity[:16]))
+}
+
+// readUpload returns store.ErrNotFound if the upload has no record. It deletes a record that it cannot decode,
+// so that the upload can start again.
+func (s *Store) readUpload(ctx context.Context, directory string) (Upload, error) {
+	name := joinName(directory, recordName)
+	content, err := s.ReadMetadata(ctx, name)
+	if err != nil {
+		return Upload{}, err
+	}
+	var record uploadRecord
+	if json.Unmarshal(content, &record) != nil || record.FormatVersion != uploadRecordVersion {
+		return Upload{}, cmp.Or(s.deleteFile(ctx, name), store.ErrNotFound)
+	}
+	return s.convertRecord(directory, record), nil
+}
+
+func (s *Store) convertRecord(directory string, record uploadRecord) Upload {
+	target := Target{Name: s.prefix + record.Key, Attributes: store.Attributes{}}
+	for name, value := range record.Attributes {
+		target.Attributes[name] = string(value)
+	}
+	return Upload{Target: target, ID: record.UploadID, StagingPrefix: s.getMetadataPrefix() + directory + "/"}
+}
+
+// joinUpload returns the shared upload, which it creates if necessary. Of concurrent creators, the first to write the record wins.
+func (w *writer) joinUpload(ctx context.Context, directory string, upload store.Upload) (Upload, error) {
+	s := w.store
+	if shared, err := s.readUpload(ctx, directory); !errors.Is(err, store.ErrNotFound) {
+		return shared, err
+	}
+	mutex := &w.uploadMutexes[xxhash.Sum64String(directory)%uint64(len(w.uploadMutexes))]
+	mutex.Lock()
+	defer mutex.Unlock()
+	if shared, err := s.readUpload(ctx, directory); !errors.Is(err, store.ErrNotFound) {
+		return shared, err
+	}
+	uploadID, err := s.client.CreateUpload(ctx, Target{Name: s.prefix + upload.Source.Key, Attributes: upload.Attributes})
+	if err != nil {
+		return Upload{}, err
+	}
+	record := uploadRecord{FormatVersion: uploadRecordVersion, Key: upload.Source.Key, UploadID: uploadID, Attributes: map[string][]byte{}}
+	for name, value := range upload.Attributes {
+		record.Attributes[name] = []byte(value)
+	}
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		return Upload{}, err
+	}
+	created := s.convertRecord(directory, record)
+	if err := s.CreateMetadata(ctx, joinName(directory, recordName), encoded); !errors.Is(err, store.ErrExists) {
+		return created, err
+	}
+	shared, err := s.readUpload(ctx, directory)
+	if ignoreNotFound(err) == nil && shared.ID != created.ID {
+		err = cmp.Or(ignoreNotFound(s.client.AbortUpload(ctx, created)), err)
+	}
+	return shared, err
+}
+
+func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, content []byte) error {
+	if err := cmp.Or(upload.ValidatePart(part, len(content)), w.store.validateObject(upload.Source)); err != nil {
+		return err
+	}
+	if checksum.HashPart(content, part.Offset) != part.Digest {
+		return fmt.Errorf("%q at offset %d: %w", upload.Source.Key, part.Offset, store.ErrCorrupt)
+	}
+	directory, label := w.formatUploadDirectory(upload), PartLabel{Index: int(part.Offset / upload.PartSize), Digest: part.Digest}
+	err := w.stagePart(ctx, directory, upload, label, content)
+	if errors.Is(err, store.ErrNotFound) {
+		err = w.stagePart(ctx, directory, upload, label, content)
+	}
+	if err != nil {
+		return err
+	}
+	// The check follows the write, so a part that FinishJob did not see is discarded here.
+	if err = w.checkFence(ctx); errors.Is(err, store.ErrFenced) {
+		if isFinished, _ := w.store.isJobFinished(ctx, w.jobID); isFinished {
+			err = errors.Join(err, w.store.discardUpload(ctx, directory))
+		}
+	}
+	return err
+}
+
+// stagePart returns store.ErrNotFound, and deletes the record, if the provider has completed or expired the upload.
+func (w *writer) stagePart(ctx context.Context, directory string, upload store.Upload, label PartLabel, content []byte) error {
+	shared, err := w.joinUpload(ctx, directory, upload)
+	if err != nil {
+		return err
+	}
+	if err = w.store.client.PutPart(ctx, shared, label, content); errors.Is(err, store.ErrNotFound) {
+		if current, _ := w.store.readUpload(ctx, directory); current.ID == shared.ID {
+			return cmp.Or(w.store.deleteFile(ctx, joinName(directory, recordName)), err)
+		}
+	}
+	return err
+}
+
+// findParts returns the shared upload and its parts in index order. An unknown upload has no parts.
+func (w *writer) findParts(ctx context.Context, upload store.Upload) (Upload, []StagedPart, error) {
+	if err := upload.Validate(); err != nil {
+		return Upload{}, nil, err
+	}
+	shared, err := w.store.readUpload(ctx, w.formatUploadDirectory(upload))
+	if err != nil {
+		return shared, nil, ignoreNotFound(err)
+	}
+	parts, err := w.store.client.ListParts(ctx, shared)
+	if err != nil {
+		return shared, nil, ignoreNotFound(err)
+	}
+	parts = slices.DeleteFunc(parts, func(part StagedPart) bool { return part.Index >= upload.CountParts() })
+	slices.SortStableFunc(parts, func(a, b StagedPart) int { return a.Index - b.Index })
+	return shared, slices.CompactFunc(parts, func(a, b StagedPart) bool { return a.Index == b.Index }), nil
+}
+
+func (w *writer) ListParts(ctx context.Context, upload store.Upload) (parts []store.Part, err error) {
+	_, staged, err := w.findParts(ctx, upload)
+	for _, part := range staged {
+		offset := units.Bytes(part.Index) * upload.PartSize
+		parts = append(parts, store.Part{Offset: offset, Length: min(upload.PartSize, upload.Source.Size-offset), Digest: part.Digest})
+	}
+	return parts, err
+}
+
+func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store.Version, checksum.Digest, error) {
+	shared, parts, err := w.findParts(ctx, upload)
+	incompleteErr := fmt.Errorf("%q: %w", upload.Source.Key, store.ErrIncomplete)
+	if err == nil && len(parts) != upload.CountParts() {
+		err = cmp.Or(w.checkFence(ctx), incompleteErr)
+	}
+	if err != nil {
+		return "", checksum.Digest{}, err
+	}
+	var result store.PutResult
+	complete := func(ctx context.Context, precondition store.Version) (store.Version, error) {
+		shared.Precondition = precondition
+		version, err := w.store.client.CompleteUpload(ctx, shared, parts)
+		if errors.Is(err, store.ErrNotFound) {
+			err = incompleteErr
+		}
+		return version, err
+	}
+	err = w.publishObjects(ctx, []*publication{{key: upload.Source.Key, result: &result, write: complete}}, true)
+	if err = cmp.Or(err, result.Err); err != nil {
+		return "", checksum.Digest{}, err
+	}
+	digests := make([]checksum.Digest, len(parts))
+	for index, part := range parts {
+		digests[index] = part.Digest
+	}
+	return result.Version, checksum.CombineParts(digests), w.store.deleteDirectory(ctx, w.formatUploadDirectory(upload))
+}
+
+func (w *writer) AbortUpload(ctx context.Context, upload store.Upload) error {
+	return w.store.discardUpload(ctx, w.formatUploadDirectory(upload))
+}
+
+// discardUpload aborts the provider's upload before it deletes the record, so an interrupted call can be repeated.
+func (s *Store) discardUpload(ctx context.Context, directory string) error {
+	shared, err := s.readUpload(ctx, directory)
+	if err == nil {
+		err = s.client.AbortUpload(ctx, shared)
+	}
+	if ignoreNotFound(err) != nil {
+		return err
+	}
+	return s.deleteDirectory(ctx, directory)
+}

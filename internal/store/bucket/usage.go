@@ -1,0 +1,35 @@
+package bucket
+
+import "github.com/hopcopy/hopcopy/internal/store"
+
+// The functions in this file bound the requests that one destination receives when nothing fails. Quotes use them.
+
+const (
+	// writesPerWastedWrite is the long-run number of objects per write that fails because its key exists.
+	writesPerWastedWrite = 64
+	// maxCreatorCount is the assumed number of gateways that try to create one upload at the same time.
+	maxCreatorCount = 8
+	// partsPerCompletionWrite covers one compose request per 31 parts, and the pages of three listings.
+	partsPerCompletionWrite = 25
+)
+
+// EstimatePutUsage covers objectCount whole objects in batchCount calls of PutObjects.
+// The reads of objects are needed only where objects are being replaced.
+func EstimatePutUsage(objectCount, batchCount int64) store.Usage {
+	return store.Usage{Writes: objectCount + objectCount/writesPerWastedWrite, Reads: objectCount + batchCount}
+}
+
+// EstimatePartUsage covers partCount calls of PutPart. hasPartRecords means that a label is a separate object.
+func EstimatePartUsage(partCount int64, hasPartRecords bool) store.Usage {
+	usage := store.Usage{Writes: partCount, Reads: 3 * partCount}
+	if hasPartRecords {
+		usage.Writes += partCount
+	}
+	return usage
+}
+
+// EstimateUploadUsage covers the creation, completion and cleanup of an upload of partCount parts.
+func EstimateUploadUsage(partCount int64) store.Usage {
+	creatorCount := min(partCount, maxCreatorCount)
+	return store.Usage{Writes: 2*creatorCount + 4 + partCount/partsPerCompletionWrite, Reads: creatorCount + 4}
+}

@@ -1,0 +1,162 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"unicode/utf8"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	maxNameLength = 1024
+	// statFirstCount is the number of consecutive new keys after which a writer again assumes that keys are new.
+	// A wrong assumption wastes at most maxRequestCount writes.
+	statFirstCount = writesPerWastedWrite * maxRequestCount
+	// maxConflictCount bounds the attempts on a key that other clients keep replacing.
+	maxConflictCount = 16
+)
+
+type writer struct {
+	store            *Store
+	jobID, fenceName string
+	// writeSlots delays the choice of a precondition until the request can be sent.
+	writeSlots *semaphore.Weighted
+	// statFirstRemaining is positive while keys are expected to exist, so that a read saves a failed write.
+	statFirstRemaining atomic.Int64
+	// uploadMutexes, selected by hash, keep the concurrent parts of one upload from each creating it.
+	uploadMutexes [256]sync.Mutex
+}
+
+func newWriter(s *Store, jobID, fenceName string) *writer {
+	return &writer{store: s, jobID: jobID, fenceName: fenceName, writeSlots: semaphore.NewWeighted(maxRequestCount)}
+}
+
+// validateObject returns a *store.ObjectError if the bucket cannot hold source under its key.
+func (s *Store) validateObject(source store.Object) error {
+	name := s.prefix + source.Key
+	cause := s.client.ValidateName(name)
+	switch enclosed := "/" + name + "/"; {
+	case source.Kind == store.KindSymlink:
+		cause = errors.New("a bucket cannot hold a symbolic link")
+	case !isDataKey(source.Key):
+		cause = errors.New("the key is empty or reserved")
+	case !utf8.ValidString(name):
+		cause = errors.New("a bucket requires keys in valid UTF-8")
+	case utf8.RuneCountInString(name) > maxNameLength:
+		cause = fmt.Errorf("the key and the prefix exceed a bucket's limit of %d characters", maxNameLength)
+	case strings.Contains(enclosed, "/../") || strings.Contains(enclosed, "/./"):
+		cause = errors.New(`a server may resolve a "." or ".." component to another key`)
+	case cause == nil:
+		return nil
+	}
+	return &store.ObjectError{Key: source.Key, Err: cause}
+}
+
+// A publication is one conditional write of a data key.
+type publication struct {
+	key   string
+	write func(ctx context.Context, precondition store.Version) (store.Version, error)
+	// observed is the key's version in this round, or empty if it has not been read.
+	observed store.Version
+	result   *store.PutResult
+}
+
+func (p *publication) isDone() bool { return p.result.Version != "" || p.result.Err != nil }
+
+// recordError keeps an error that concerns only this key, and returns any other.
+func (p *publication) recordError(err error) error {
+	if objectErr, isObjectError := errors.AsType[*store.ObjectError](err); isObjectError {
+		p.result.Err = &store.ObjectError{Key: p.key, Err: objectErr.Err}
+		return nil
+	}
+	return err
+}
+
+func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([]store.PutResult, error) {
+	results := make([]store.PutResult, len(objects))
+	publications := make([]*publication, len(objects))
+	for index, object := range objects {
+		key, result := object.Source.Key, &results[index]
+		result.Err = w.store.validateObject(object.Source)
+		if result.Err == nil && (units.Bytes(len(object.Content)) != object.Source.Size || checksum.HashObject(object.Content) != object.Checksum) {
+			result.Err = fmt.Errorf("%q: %w", key, store.ErrCorrupt)
+		}
+		publications[index] = &publication{key: key, result: result, write: func(ctx context.Context, precondition store.Version) (store.Version, error) {
+			return w.store.client.PutObject(ctx, Target{Name: w.store.prefix + key, Attributes: object.Attributes, Precondition: precondition}, object.Content)
+		}}
+	}
+	return results, w.publishObjects(ctx, publications, false)
+}
+
+// publishObjects reads versions, then checks the fence, and then writes on the condition that the versions still hold.
+// Whatever is written after this writer was fenced has another version, so this writer cannot replace it.
+// A key that is assumed to be new needs no read: its condition is that it is absent.
+func (w *writer) publishObjects(ctx context.Context, pending []*publication, statFirst bool) error {
+	for range maxConflictCount {
+		if pending = slices.DeleteFunc(pending, (*publication).isDone); len(pending) == 0 {
+			return nil
+		}
+		if statFirst || w.statFirstRemaining.Load() > 0 {
+			if err := VisitConcurrently(ctx, pending, w.observeVersion); err != nil {
+				return err
+			}
+		}
+		if err := w.checkFence(ctx); err != nil {
+			return err
+		}
+		if err := VisitConcurrently(ctx, pending, w.writeConditionally); err != nil {
+			return err
+		}
+		statFirst = true
+	}
+	for _, p := range slices.DeleteFunc(pending, (*publication).isDone) {
+		p.result.Err = &store.ObjectError{Key: p.key, Err: fmt.Errorf("%d conditional writes failed because the destination object changed", maxConflictCount)}
+	}
+	return nil
+}
+
+func (w *writer) observeVersion(ctx context.Context, p *publication) error {
+	object, err := w.store.client.StatObject(ctx, w.store.prefix+p.key)
+	if err == nil {
+		p.observed = object.Version
+		w.statFirstRemaining.Store(statFirstCount)
+	} else {
+		p.observed = VersionAbsent
+		w.statFirstRemaining.Add(-1)
+	}
+	return p.recordError(ignoreNotFound(err))
+}
+
+// writeConditionally leaves p pending if its precondition failed, or is likely to.
+func (w *writer) writeConditionally(ctx context.Context, p *publication) error {
+	if err := w.writeSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.writeSlots.Release(1)
+	if p.isDone() || p.observed == "" && w.statFirstRemaining.Load() > 0 {
+		return nil
+	}
+	precondition := cmp.Or(p.observed, VersionAbsent)
+	version, err := p.write(ctx, precondition)
+	if errors.Is(err, store.ErrChanged) || errors.Is(err, store.ErrNotFound) && precondition != VersionAbsent {
+		w.statFirstRemaining.Store(statFirstCount)
+		return nil
+	}
+	if err == nil {
+		p.result.Version = version
+	}
+	return p.recordError(err)
+}
+
+func (w *writer) Close() error { return nil }

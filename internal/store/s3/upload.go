@@ -1,0 +1,108 @@
+package s3
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
+)
+
+func (c *client) CreateUpload(ctx context.Context, target bucket.Target) (string, error) {
+	output, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(target.Name, nil), func(ctx context.Context) (*s3.CreateMultipartUploadOutput, error) {
+		return c.api.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+			Bucket: c.bucketName, Key: &target.Name,
+			ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c, Metadata: bucket.ExtractUserMetadata(target.Attributes),
+			ContentType: target.LookupAttribute(bucket.ContentType), ContentEncoding: target.LookupAttribute(bucket.ContentEncoding),
+			ContentLanguage: target.LookupAttribute(bucket.ContentLanguage), CacheControl: target.LookupAttribute(bucket.CacheControl),
+			ContentDisposition: target.LookupAttribute(bucket.ContentDisposition),
+		})
+	})
+	if err != nil {
+		return "", err
+	}
+	return aws.ToString(output.UploadId), nil
+}
+
+// formatPartIdentity returns the suffix that ties a part record to one content of one part.
+func formatPartIdentity(partNumber int32, etag *string) string {
+	return fmt.Sprintf("%d-%x", partNumber, bucket.ParseETag(etag))
+}
+
+// PutPart also writes a part record, an empty object named LABEL.IDENTITY, because an S3 part cannot carry a label.
+func (c *client) PutPart(ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content []byte) error {
+	input := s3.UploadPartInput{
+		Bucket: c.bucketName, Key: &upload.Name, UploadId: &upload.ID, PartNumber: new(int32(label.Index + 1)),
+		ChecksumCRC32C: new(bucket.ComputeCRC32C(content)),
+	}
+	output, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(upload.Name, content), func(ctx context.Context) (*s3.UploadPartOutput, error) {
+		input.Body = bytes.NewReader(content)
+		return c.api.UploadPart(ctx, &input, skipPayloadHash)
+	})
+	if err == nil {
+		_, err = c.PutObject(ctx, bucket.Target{Name: upload.StagingPrefix + label.String() + "." + formatPartIdentity(*input.PartNumber, output.ETag)}, nil)
+	}
+	return err
+}
+
+// ListParts returns the parts that S3 holds and that have a part record.
+func (c *client) ListParts(ctx context.Context, upload bucket.Upload) (parts []bucket.StagedPart, err error) {
+	labelByIdentity := map[string]bucket.PartLabel{}
+	err = bucket.StreamObjects(c, bucket.ListRequest{Prefix: upload.StagingPrefix})(ctx, func(record store.Object) error {
+		text, identity, _ := strings.Cut(strings.TrimPrefix(record.Key, upload.StagingPrefix), ".")
+		if label, isValid := bucket.ParsePartLabel(text); isValid {
+			labelByIdentity[identity] = label
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	pages := s3.NewListPartsPaginator(c.api, &s3.ListPartsInput{Bucket: c.bucketName, Key: &upload.Name, UploadId: &upload.ID})
+	for pages.HasMorePages() {
+		output, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(upload.Name, nil), func(ctx context.Context) (*s3.ListPartsOutput, error) {
+			return pages.NextPage(ctx)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, part := range output.Parts {
+			if label, hasRecord := labelByIdentity[formatPartIdentity(aws.ToInt32(part.PartNumber), part.ETag)]; hasRecord {
+				parts = append(parts, bucket.StagedPart{PartLabel: label, ID: aws.ToString(part.ETag), Checksum: aws.ToString(part.ChecksumCRC32C)})
+			}
+		}
+	}
+	return parts, nil
+}
+
+func (c *client) CompleteUpload(ctx context.Context, upload bucket.Upload, parts []bucket.StagedPart) (store.Version, error) {
+	completed := &types.CompletedMultipartUpload{}
+	for _, part := range parts {
+		completed.Parts = append(completed.Parts,
+			types.CompletedPart{PartNumber: new(int32(part.Index + 1)), ETag: &part.ID, ChecksumCRC32C: bucket.OmitEmpty(part.Checksum)})
+	}
+	ifMatch, ifNoneMatch := bucket.FormatConditions(upload.Precondition)
+	output, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(upload.Name, nil), func(ctx context.Context) (*s3.CompleteMultipartUploadOutput, error) {
+		return c.api.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+			Bucket: c.bucketName, Key: &upload.Name, UploadId: &upload.ID, MultipartUpload: completed,
+			IfMatch: bucket.OmitEmpty(ifMatch), IfNoneMatch: bucket.OmitEmpty(ifNoneMatch),
+		})
+	})
+	if err != nil {
+		return "", err
+	}
+	return bucket.ParseETag(output.ETag), nil
+}
+
+func (c *client) AbortUpload(ctx context.Context, upload bucket.Upload) error {
+	return c.requester.RunRequest(ctx, bucket.Request{Name: upload.Name}, func(ctx context.Context) error {
+		_, err := c.api.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: c.bucketName, Key: &upload.Name, UploadId: &upload.ID})
+		return err
+	})
+}

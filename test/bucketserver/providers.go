@@ -1,0 +1,95 @@
+package bucketserver
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"os"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"google.golang.org/api/option"
+	"google.golang.org/api/storage/v1"
+)
+
+// The static credentials of the servers.
+const (
+	accountName = "testaccount"
+	// SecretKey is "test-secret" in base64.
+	SecretKey = "dGVzdC1zZWNyZXQ="
+)
+
+func (s *Server) buildArguments(directory string) []string {
+	host, port, _ := net.SplitHostPort(s.Address)
+	switch s.Scheme {
+	case "s3":
+		return []string{"versitygw", "--access", accountName, "--secret", SecretKey, "--region", s.Region, "--port", s.Address,
+			"--quiet", "--keep-alive", "posix", directory}
+	case "gs":
+		return []string{"fake-gcs-server", "-scheme", "http", "-host", host, "-port", port, "-public-host", host,
+			"-location", s.Region, "-log-level", "error", "-backend", "memory"}
+	default:
+		return []string{"azurite-blob", "--blobHost", host, "--blobPort", port, "--location", directory,
+			"--disableTelemetry", "--skipApiVersionCheck", "--silent"}
+	}
+}
+
+func (s *Server) formatConnectionString() string {
+	return "DefaultEndpointsProtocol=http;AccountName=" + accountName + ";AccountKey=" + SecretKey + ";BlobEndpoint=http://" + s.Address + "/" + accountName
+}
+
+// ListEnvironment returns the variables that direct an SDK, and the rclone remote named like the scheme, to the server.
+// With them, neither reads the user's configuration or contacts an instance metadata service.
+func (s *Server) ListEnvironment() []string {
+	endpoint := "http://" + s.Address
+	switch s.Scheme {
+	case "s3":
+		return []string{
+			"AWS_ENDPOINT_URL=" + endpoint, "AWS_ENDPOINT_URL_S3=", "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS=false", "AWS_REGION=" + s.Region,
+			"AWS_ACCESS_KEY_ID=" + accountName, "AWS_SECRET_ACCESS_KEY=" + SecretKey, "AWS_SESSION_TOKEN=", "AWS_PROFILE=",
+			"AWS_EC2_METADATA_DISABLED=true", "AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
+			"RCLONE_CONFIG_S3_TYPE=s3", "RCLONE_CONFIG_S3_PROVIDER=Other", "RCLONE_CONFIG_S3_ENDPOINT=" + endpoint,
+			"RCLONE_CONFIG_S3_ACCESS_KEY_ID=" + accountName, "RCLONE_CONFIG_S3_SECRET_ACCESS_KEY=" + SecretKey,
+			"RCLONE_CONFIG_S3_REGION=" + s.Region, "RCLONE_CONFIG_S3_NO_CHECK_BUCKET=true",
+		}
+	case "gs":
+		return []string{
+			"STORAGE_EMULATOR_HOST=" + s.Address,
+			"RCLONE_CONFIG_GS_TYPE=gcs", "RCLONE_CONFIG_GS_ANONYMOUS=true", "RCLONE_CONFIG_GS_ENDPOINT=" + endpoint + "/storage/v1/",
+			"RCLONE_CONFIG_GS_NO_CHECK_BUCKET=true",
+		}
+	default:
+		return []string{
+			"AZURE_STORAGE_CONNECTION_STRING=" + s.formatConnectionString(), "AZURE_STORAGE_REGION=" + s.Region,
+			"RCLONE_CONFIG_AZ_TYPE=azureblob", "RCLONE_CONFIG_AZ_ENDPOINT=" + endpoint + "/" + accountName,
+			"RCLONE_CONFIG_AZ_ACCOUNT=" + accountName, "RCLONE_CONFIG_AZ_KEY=" + SecretKey, "RCLONE_CONFIG_AZ_NO_CHECK_CONTAINER=true",
+		}
+	}
+}
+
+// CreateBucket creates an empty bucket.
+func (s *Server) CreateBucket(ctx context.Context, name string) error {
+	endpoint := "http://" + s.Address
+	switch s.Scheme {
+	case "s3":
+		api := s3.New(s3.Options{BaseEndpoint: &endpoint, Region: s.Region, Credentials: credentials.NewStaticCredentialsProvider(accountName, SecretKey, "")})
+		_, err := api.CreateBucket(ctx, &s3.CreateBucketInput{
+			Bucket: &name, CreateBucketConfiguration: &types.CreateBucketConfiguration{LocationConstraint: types.BucketLocationConstraint(s.Region)},
+		})
+		return err
+	case "gs":
+		api, err := storage.NewService(ctx, option.WithHTTPClient(http.DefaultClient), option.WithEndpoint(endpoint+"/storage/v1/"))
+		if err == nil {
+			_, err = api.Buckets.Insert(accountName, &storage.Bucket{Name: name}).Context(ctx).Do()
+		}
+		return err
+	default:
+		api, err := container.NewClientFromConnectionString(s.formatConnectionString(), name, nil)
+		if err == nil {
+			_, err = api.Create(ctx, nil)
+		}
+		return err
+	}
+}

@@ -1,0 +1,101 @@
+// Package bucketserver runs S3, Cloud Storage and Azure Blob servers on loopback, for tests and benchmarks.
+package bucketserver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Schemes lists the URL scheme of each kind of server.
+var Schemes = []string{"s3", "gs", "az"}
+
+const startTimeout = 2 * time.Minute
+
+// Server is a running server.
+type Server struct {
+	Scheme string
+	// Region is where the server says that its buckets are. Azurite does not report one.
+	Region string
+	// Address is the HOST:PORT that clients use. A copy of a Server may name a proxy instead.
+	Address string
+	// Stop kills the server and waits for it to exit.
+	Stop func()
+}
+
+// Start runs a server that keeps its data in directory. The error is exec.ErrNotFound if it is not installed.
+func Start(ctx context.Context, scheme, region, directory string) (*Server, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{Scheme: scheme, Region: region, Address: listener.Addr().String()}
+	arguments := s.buildArguments(directory)
+	command := exec.Command(arguments[0], arguments[1:]...)
+	var output bytes.Buffer
+	command.Env, command.Stderr = append(os.Environ(), "AZURITE_ACCOUNTS="+accountName+":"+SecretKey), &output
+	if err := errors.Join(listener.Close(), os.MkdirAll(directory, 0o700), command.Start()); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	exited := make(chan struct{})
+	go func() {
+		defer close(exited)
+		defer cancel()
+		_ = command.Wait()
+	}()
+	s.Stop = func() {
+		_ = command.Process.Kill()
+		<-exited
+	}
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		if conn, err := net.Dial("tcp", s.Address); err == nil {
+			return s, conn.Close()
+		}
+	}
+	s.Stop()
+	return nil, fmt.Errorf("%s did not listen on %s: %s", arguments[0], s.Address, &output)
+}
+
+// StartForTest runs a server until the test ends. It skips the test if the server is not installed.
+func StartForTest(t *testing.T, scheme, region string) *Server {
+	s, err := Start(t.Context(), scheme, region, t.TempDir())
+	if errors.Is(err, exec.ErrNotFound) {
+		t.Skip(err)
+	}
+	require.NoError(t, err)
+	t.Cleanup(s.Stop)
+	return s
+}
+
+// SetEnvironment directs the SDKs of this process to the server until the test ends.
+func (s *Server) SetEnvironment(t *testing.T) {
+	for _, variable := range s.ListEnvironment() {
+		name, value, _ := strings.Cut(variable, "=")
+		t.Setenv(name, value)
+	}
+}
+
+// RunRclone runs rclone with the environment of one or more servers, and returns its standard output.
+func RunRclone(ctx context.Context, environment []string, arguments ...string) (string, error) {
+	command := exec.CommandContext(ctx, "rclone", append([]string{"--config", os.DevNull}, arguments...)...)
+	var diagnostics bytes.Buffer
+	command.Env, command.Stderr = environment, &diagnostics
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("rclone %q: %w: %s", arguments, err, &diagnostics)
+	}
+	return string(output), err
+}
+
+// FormatRemote converts a bucket URL to an rclone path. It leaves a directory path unchanged.
+func FormatRemote(location string) string { return strings.Replace(location, "://", ":", 1) }
