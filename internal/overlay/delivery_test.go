@@ -146,3 +146,18 @@ func TestOversizedChunkIsUndeliverable(t *testing.T) {
 	w.startTransfer("source-1", 1, 3).requireResults(ErrUndeliverable)
 	w.waitUntilIdle()
 }
+
+func TestCrossingRoutesFinishWhenPoolsHoldFewerChunksThanLanes(t *testing.T) {
+	w := newTestNetwork(t, "east", "west")
+	w.bufferBytes = 9 * w.chunkBytes // A receive pool of four chunks.
+	sourceIDs := []string{"source-1", "source-2", "source-3", "source-4"}
+	w.startGateways(append(sourceIDs, "north-1", "south-1", "east-1", "west-1")...)
+	var routes []*hopcopyv1.Route
+	for _, middle := range []string{">", ">north>", ">south>", ">north>south>"} {
+		routes = append(routes, newRoute(10, 0b11, "source>east"+middle+"west"), newRoute(10, 0b11, "source>west"+middle+"east"))
+	}
+	w.publishRoutes(routes...)
+	for _, sourceID := range sourceIDs {
+		defer w.startTransfer(sourceID, 0b11, 40).requireResults(nil)
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math"
+
+	"github.com/hopcopy/hopcopy/internal/transport"
 )
 
 // maxTreeNodes bounds the regions in one header.
@@ -47,8 +49,10 @@ func (h header) encode() []byte {
 
 // computeLane returns the flow-control lane of the chunk. Chunks share a lane only if their
 // remaining trees are equal, so a stalled branch blocks no other route. A lane waits only for
-// lanes with smaller trees, so routes that cross cannot deadlock.
-func (h header) computeLane() uint64 { return hashBytes(appendTree(nil, h.tree)) }
+// lanes with lower trees, so routes that cross cannot deadlock.
+func (h header) computeLane() uint64 {
+	return transport.ComposeLane(uint8(h.tree.computeHeight()), hashBytes(appendTree(nil, h.tree)))
+}
 
 func appendTree(data []byte, t *tree) []byte {
 	data = binary.AppendUvarint(data, uint64(t.localMask))

@@ -39,6 +39,14 @@ func (t *tree) addChild(region string) *tree {
 	return child
 }
 
+// computeHeight returns the number of links on the longest path from the root.
+func (t *tree) computeHeight() (height int) {
+	for _, child := range t.children {
+		height = max(height, 1+child.computeHeight())
+	}
+	return height
+}
+
 // computeMask returns the destinations of the whole tree, which may be nil.
 func (t *tree) computeMask() uint32 {
 	if t == nil {

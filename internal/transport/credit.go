@@ -21,6 +21,16 @@ type accountKey struct {
 	lane     uint64
 }
 
+// laneRankShift is the position of the rank in a lane number.
+const laneRankShift = 56
+
+// ComposeLane returns a lane number for SendChunk. A received chunk may wait only for lanes of a lower rank.
+func ComposeLane(rank uint8, hash uint64) uint64 {
+	return uint64(rank)<<laneRankShift | hash&(1<<laneRankShift-1)
+}
+
+func (k accountKey) getRank() uint8 { return uint8(k.lane >> laneRankShift) }
+
 // laneTerms is what a sender declares when it opens a lane.
 type laneTerms struct {
 	// chunkBytes is the largest chunk body, and therefore the size of the lane's reservation.
@@ -198,7 +208,7 @@ func (p *creditPool) admitWaiting() {
 		increase := max(a.chunkBytes-a.chargedBytes, 0)
 		freeBytes := p.capacity - p.chargedBytes - increase
 		// Further senders of one lane leave half the headroom, or a stalled lane could fill the pool.
-		if increase > 0 && (freeBytes < 0 || freeBytes < p.computeHeadroom(a)/2 && p.hasOtherSender(a)) {
+		if increase > 0 && (freeBytes < 0 || freeBytes < p.computeHeadroom(a)/2 && p.hasOtherSender(a) || !p.leavesRoomForLowerRanks(a, increase)) {
 			return false
 		}
 		a.reservedBytes = a.chunkBytes
@@ -206,6 +216,24 @@ func (p *creditPool) admitWaiting() {
 		p.fillWindow(a)
 		return true
 	})
+}
+
+// leavesRoomForLowerRanks keeps the accounts of rank r and above out of r chunks of the pool, for every r.
+// The lanes that a held chunk waits for can then be admitted even if the pool has fewer chunks than accounts.
+// A pool that is too small for that still admits one account at a time.
+func (p *creditPool) leavesRoomForLowerRanks(a *account, increase units.Bytes) bool {
+	for rank := a.getRank(); rank > 0; rank-- {
+		var occupiedBytes units.Bytes
+		for _, other := range p.accounts {
+			if other != a && other.getRank() >= rank {
+				occupiedBytes += other.chargedBytes
+			}
+		}
+		if occupiedBytes > 0 && occupiedBytes+a.chargedBytes+increase > p.capacity-units.Bytes(rank)*a.chunkBytes {
+			return false
+		}
+	}
+	return true
 }
 
 // hasOtherSender reports whether another account of a's lane occupies part of the pool.

@@ -17,7 +17,7 @@ const (
 
 // computeHeadroom returns the part of the pool that a's window must leave free for reservations.
 func (p *creditPool) computeHeadroom(a *account) units.Bytes {
-	return max(min(p.capacity/4, maxHeadroomChunks*a.chunkBytes), 2*a.chunkBytes)
+	return max(min(p.capacity/4, maxHeadroomChunks*a.chunkBytes), units.Bytes(max(2, a.getRank()))*a.chunkBytes)
 }
 
 func (p *creditPool) computeSharedBytes(a *account) units.Bytes {
