@@ -22,6 +22,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/transport"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -48,6 +49,8 @@ type testJob struct {
 	leaseDuration          time.Duration
 	maxInFlightBytes       int64
 	pass                   *hopcopyv1.Pass
+	// dial is nil for plain TCP.
+	dial transport.DialFunc
 	// contents holds what writeSource wrote, by key.
 	contents map[string][]byte
 	random   *rand.ChaCha8
@@ -120,7 +123,7 @@ func (j *testJob) startGateway(region string) *scriptedGateway {
 			LeaseDeadlineUnixNanos: time.Now().Add(j.leaseDuration).UnixNano(),
 			ControlAllowance:       int64(units.Dollar), ControlSendUsdPerGb: 0.1, ControlReceiveUsdPerGb: 0.1,
 		},
-		Listener: listener, OpenStore: j.openStore, SharesProcess: true, Logger: slog.New(slog.DiscardHandler),
+		Listener: listener, Dial: j.dial, OpenStore: j.openStore, SharesProcess: true, Logger: slog.New(slog.DiscardHandler),
 	}
 	var process sync.WaitGroup
 	process.Go(func() { g.exit <- Run(j.t.Context(), config) })

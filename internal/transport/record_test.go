@@ -72,7 +72,7 @@ func TestOpaqueRecordsRoundTripAndHideAllButThePayload(t *testing.T) {
 	})
 }
 
-func TestOpaqueRecordsRejectAnyAlteration(t *testing.T) {
+func TestOpaqueRecordsRejectBitErrorsReplayAndReordering(t *testing.T) {
 	body := randomContent()[:3*minFragmentBytes]
 	fragments := sealBody(t, body, 100, false)
 	requireRejected := func(key []byte, fragments ...[]byte) {

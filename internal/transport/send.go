@@ -26,7 +26,7 @@ type chunkRequest struct {
 // If the chunk is dispatched, onDispatch (which may be nil) runs on the calling goroutine, and any
 // error wraps ErrOutcomeUnknown. The caller keeps its reference to payload and must not modify it.
 //
-// The whole chunk is authenticated, but only header and the first 64 bytes of payload are kept secret.
+// header is encrypted and authenticated. payload is only checked for corruption, so the caller must seal it.
 func (n *Node) SendChunk(ctx context.Context, region string, lane uint64, header []byte, payload *buffer.Buffer, onDispatch func()) error {
 	request := &chunkRequest{payload: payload, suffix: encodeChunkSuffix(header, lane), events: make(chan error, 2)}
 	request.bodySize = units.Bytes(payload.Len() + len(request.suffix))
