@@ -15,7 +15,8 @@ const (
 	// stepBits gives 2^stepBits size classes per doubling, which bounds unused capacity at 12.5%.
 	stepBits = 3
 	// minStepShift is log2 of the smallest difference between two size classes.
-	minStepShift = 12
+	minStepShift  = 12
+	hugePageBytes = 2 << 20
 )
 
 var pools [bits.UintSize << stepBits]sync.Pool
@@ -35,6 +36,9 @@ func Get(size int) *Buffer {
 	b, ok := pools[classIndex].Get().(*Buffer)
 	if !ok {
 		b = &Buffer{data: make([]byte, capacity), classIndex: classIndex}
+		if capacity >= hugePageBytes {
+			adviseHugePages(b.data)
+		}
 	}
 	b.data = b.data[:size]
 	b.referenceCount.Store(1)
