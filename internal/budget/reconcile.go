@@ -38,12 +38,17 @@ func (m *Meter) scheduleReconcile() {
 	}
 	m.reconcileScheduled = true
 	time.AfterFunc(reconcileInterval, func() {
-		m.reconcileConnections(func(*Conn) bool { return true })
+		m.reconcileConnections((*Conn).needsReconcile)
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		m.reconcileScheduled = false
 		m.scheduleReconcile()
 	})
+}
+
+// needsReconcile reports whether the kernel's counters can change the charges or the hold. It requires the meter's mutex.
+func (c *Conn) needsReconcile() bool {
+	return c.overhead.hasNetworkSegments() || c.control != nil || c.writtenBytes > c.counters.acknowledgedBytes
 }
 
 // reconcileConnections reconciles the connections that match filter, and closes those that are overdrawn.

@@ -61,10 +61,17 @@ func newClusterUpCommand(options *globalOptions) *cobra.Command {
 		Example: "  hopcopy cluster up --scale 0.01 --coordinators 3 --detach",
 		Args:    cobra.NoArgs,
 	}
-	command.Flags().IntVar(&options.coordinatorCount, "coordinators", 0, "`count` of coordinators, 1 or 3 (default 1)")
+	command.Flags().IntVar(&options.clusterOptions.CoordinatorCount, "coordinators", 0, "`count` of coordinators, 1 or 3 (default 1)")
+	command.Flags().Func("gateway-buffer", "`size` of each gateway's chunk memory (default: one second of its egress, at least 64MiB)",
+		func(text string) (err error) {
+			options.clusterOptions.GatewayBufferBytes, err = units.ParseBytes(text)
+			return err
+		})
+	command.Flags().BoolVar(&options.clusterOptions.FillGatewayBuffers, "fill-gateway-buffers", false,
+		"let a stalled relay fill its buffer, to test recovery; it adds no throughput")
 	detach := command.Flags().Bool("detach", false, "return once the cluster is ready, and leave it running")
 	command.RunE = options.bindCluster(func(command *cobra.Command, local cluster.Cluster) error {
-		if count := options.coordinatorCount; command.Flags().Changed("coordinators") && count != 1 && count != 3 {
+		if count := options.clusterOptions.CoordinatorCount; command.Flags().Changed("coordinators") && count != 1 && count != 3 {
 			return wrapExitCode(exitUsage, fmt.Errorf("--coordinators is %d, expected 1 or 3", count))
 		}
 		err := options.runWithClient(command, cluster.PurposeStayUp, func(jobs *client.Client) error {

@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/hopcopy/hopcopy/internal/cluster"
 )
 
 // globalOptions holds the flags that every command accepts.
@@ -22,8 +24,8 @@ type globalOptions struct {
 	json                        bool
 	serverAddresses             []string
 	credentialsPath, configPath string
-	// coordinatorCount is set by "cluster up" only.
-	coordinatorCount int
+	// clusterOptions is set by "cluster up" only.
+	clusterOptions cluster.Options
 }
 
 // Run executes one command line and returns the process's exit code.

@@ -31,7 +31,7 @@ func (o *globalOptions) locateCluster(command *cobra.Command) (local cluster.Clu
 	if local.Directory, err = jobspec.ResolvePath(directory); err != nil {
 		return local, options, wrapExitCode(exitUsage, fmt.Errorf("--state-dir: %w", err))
 	}
-	options.CoordinatorCount = o.coordinatorCount
+	options = o.clusterOptions
 	if command.Flags().Changed("scale") {
 		options.Scale = o.scale
 	}

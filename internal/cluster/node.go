@@ -54,6 +54,7 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	if id == emulatorID {
 		return c.runEmulator(ctx, emulator.Config{
 			Profile: cloud, Credentials: credentials, Listener: listener, CoordinatorIDs: current.listCoordinatorIDs(), Logger: logger,
+			FillGatewayBuffers: current.FillGatewayBuffers,
 		})
 	}
 
@@ -61,7 +62,7 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	defer provider.Close()
 	config := coordinator.Config{
 		ID: id, Profile: cloud, Authority: authority, Provisioner: process.New(provider),
-		WorkStoreURL: c.joinPath("work"), IsSuspended: c.isSuspended, Logger: logger,
+		WorkStoreURL: c.joinPath("work"), BufferBytes: current.GatewayBufferBytes, IsSuspended: c.isSuspended, Logger: logger,
 	}
 	for _, peerID := range current.listCoordinatorIDs() {
 		config.Coordinators = append(config.Coordinators, &hopcopyv1.Peer{Id: peerID, Address: current.Addresses[peerID]})

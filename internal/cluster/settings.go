@@ -17,6 +17,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 const (
@@ -33,6 +34,10 @@ type Options struct {
 	ProfileDirectory string  `json:"profile"`
 	Scale            float64 `json:"scale"`
 	CoordinatorCount int     `json:"coordinators"`
+	// GatewayBufferBytes bounds each gateway's chunk memory. The default follows the VM's rate.
+	GatewayBufferBytes units.Bytes `json:"gateway_buffer_bytes,omitempty"`
+	// FillGatewayBuffers sets gateway.Config.FullPoolWindows.
+	FillGatewayBuffers bool `json:"fill_gateway_buffers,omitempty"`
 }
 
 // settings is the content of cluster.json.
@@ -64,14 +69,20 @@ func (s settings) listNodeIDs() []string { return append(s.listCoordinatorIDs(),
 
 func (o Options) mergeOnto(base Options) Options {
 	return Options{
-		ProfileDirectory: cmp.Or(o.ProfileDirectory, base.ProfileDirectory),
-		Scale:            cmp.Or(o.Scale, base.Scale, 1),
-		CoordinatorCount: cmp.Or(o.CoordinatorCount, base.CoordinatorCount, 1),
+		ProfileDirectory:   cmp.Or(o.ProfileDirectory, base.ProfileDirectory),
+		Scale:              cmp.Or(o.Scale, base.Scale, 1),
+		CoordinatorCount:   cmp.Or(o.CoordinatorCount, base.CoordinatorCount, 1),
+		GatewayBufferBytes: cmp.Or(o.GatewayBufferBytes, base.GatewayBufferBytes),
+		FillGatewayBuffers: o.FillGatewayBuffers || base.FillGatewayBuffers,
 	}
 }
 
 func (o Options) String() string {
-	return fmt.Sprintf("profile %s, scale %v, coordinators %d", cmp.Or(o.ProfileDirectory, "built-in (modelled)"), o.Scale, o.CoordinatorCount)
+	text := fmt.Sprintf("profile %s, scale %v, coordinators %d", cmp.Or(o.ProfileDirectory, "built-in (modelled)"), o.Scale, o.CoordinatorCount)
+	if o.GatewayBufferBytes > 0 {
+		text += fmt.Sprintf(", gateway buffer %v", o.GatewayBufferBytes)
+	}
+	return text
 }
 
 // readSettings returns zero settings if the cluster has never started.

@@ -28,10 +28,10 @@ const (
 )
 
 type attachmentSettings struct {
-	Proxy                 *hopcopyv1.ProxyAccess
-	RecordPath, StorePath string
-	StoreRead, StoreWrite profile.StoreAccess
-	IsLowRate             bool
+	Proxy                  *hopcopyv1.ProxyAccess
+	RecordPath, StorePath  string
+	StoreRead, StoreWrite  profile.StoreAccess
+	IsLowRate, FillBuffers bool
 }
 
 // Attachment connects a gateway to the emulator that started it. It lasts as long as the process.
@@ -73,6 +73,9 @@ func openAttachment(settings []byte) (*Attachment, error) {
 	}
 	return a, nil
 }
+
+// ShouldFillBuffers returns the emulator's Config.FillGatewayBuffers.
+func (a *Attachment) ShouldFillBuffers() bool { return a.settings.FillBuffers }
 
 // Dial connects to a gateway or a coordinator over the emulated network. It returns a *net.TCPConn.
 func (a *Attachment) Dial(ctx context.Context, nodeID, address string) (net.Conn, error) {

@@ -45,6 +45,8 @@ type Config struct {
 	CoordinatorIDs []string
 	// Executable is run as "Executable gateway --launch -" for each VM.
 	Executable string
+	// FillGatewayBuffers is passed to each gateway through its Attachment.
+	FillGatewayBuffers bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

@@ -24,12 +24,13 @@ func (f *fleet) runGateway(running *vm) error {
 		return err
 	}
 	settings, err := json.Marshal(attachmentSettings{
-		Proxy:      f.network.getProxyAccess(running.node),
-		RecordPath: buildRecordPath(f.billingDirectory, running.id),
-		StorePath:  f.buildStorePath(running.region),
-		IsLowRate:  isLowRate(running.region),
-		StoreRead:  running.region.StoreRead,
-		StoreWrite: running.region.StoreWrite,
+		Proxy:       f.network.getProxyAccess(running.node),
+		RecordPath:  buildRecordPath(f.billingDirectory, running.id),
+		StorePath:   f.buildStorePath(running.region),
+		FillBuffers: f.config.FillGatewayBuffers,
+		IsLowRate:   isLowRate(running.region),
+		StoreRead:   running.region.StoreRead,
+		StoreWrite:  running.region.StoreWrite,
 	})
 	if err != nil {
 		return err

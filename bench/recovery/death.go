@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hopcopy/hopcopy/bench/testbed"
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+const (
+	// A sliding rateWindow is slow if its mean rate is below recoveredFraction of the plan.
+	rateWindow        = time.Second
+	recoveredFraction = 0.9
+	// observationDuration follows each kill. A recovery time near it means that the job did not recover.
+	observationDuration = 7 * time.Second
+	// restartDuration lets a killed coordinator rejoin before the next kill.
+	restartDuration = 2 * time.Second
+	rampDuration    = 5 * time.Second
+	// sourceRegionRate is the unscaled rate of the main job.
+	sourceRegionRate units.Gbps = 80
+)
+
+var killCount = flag.Int("kills", 20, "number of kills in the death scenarios")
+
+// measureRelayDeaths kills the fullest relay of each relay region in turn.
+func measureRelayDeaths(ctx context.Context, bed *testbed.Testbed) error {
+	return measureDeaths(ctx, bed, 1, func(run *testbed.Run, killIndex int, node driver.Node) bool {
+		regions := slices.DeleteFunc(slices.Sorted(maps.Keys(run.Status.AdmittedPlan.VMs)), func(region string) bool {
+			return slices.Contains(run.Job.Regions, region)
+		})
+		return run.IsRelay(node) && node.Region == regions[killIndex%len(regions)]
+	})
+}
+
+func measureLeaderDeaths(ctx context.Context, bed *testbed.Testbed) error {
+	return measureDeaths(ctx, bed, 3, func(_ *testbed.Run, _ int, node driver.Node) bool { return node.Leader })
+}
+
+func measureDeaths(ctx context.Context, bed *testbed.Testbed, coordinatorCount int, isVictim func(*testbed.Run, int, driver.Node) bool) error {
+	killInterval := observationDuration
+	if coordinatorCount > 1 {
+		killInterval += restartDuration
+	}
+	job, err := buildJob(bed, (sourceRegionRate * units.Gbps(*scale)).BytesIn(2*rampDuration+time.Duration(*killCount)*killInterval))
+	cheapestCost, planErr := bed.ComputeCheapestCost(ctx, job)
+	if err := errors.Join(err, planErr); err != nil {
+		return err
+	}
+	job.ClusterFlags = []string{fmt.Sprint("--coordinators=", coordinatorCount)}
+	var killTimes []time.Time
+	run, err := bed.RunJob(ctx, job.WithCopyFlags(testbed.FormatCapFlag(1.25*cheapestCost)), func(run *testbed.Run) error {
+		err := testbed.SleepUntil(ctx, run.SubmitTime.Add(rampDuration))
+		for killIndex := 0; err == nil && killIndex < *killCount; killIndex++ {
+			_, err = run.KillFullestNode(ctx, func(node driver.Node) bool { return isVictim(run, killIndex, node) })
+			now := time.Now()
+			killTimes = append(killTimes, now)
+			err = errors.Join(err, testbed.SleepUntil(ctx, now.Add(observationDuration)), run.StartCluster(ctx), testbed.SleepUntil(ctx, now.Add(killInterval)))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var recoverySeconds, lostSeconds []float64
+	for _, killTime := range killTimes {
+		recoverySeconds = append(recoverySeconds, computeRecoveryTime(run, killTime).Seconds())
+		lostSeconds = append(lostSeconds, (1-run.ComputePlanFraction(killTime, killTime.Add(observationDuration)))*observationDuration.Seconds())
+	}
+	fmt.Println(run)
+	fmt.Println("transfer time lost:", testbed.SummarizeSeconds(lostSeconds))
+	fmt.Println("back at 90% of the plan's rate:", testbed.SummarizeSeconds(recoverySeconds))
+	return nil
+}
+
+// computeRecoveryTime returns the time from killTime to the end of the last slow window, or zero if none is slow.
+func computeRecoveryTime(run *testbed.Run, killTime time.Time) (recoveryTime time.Duration) {
+	for offset := rateWindow; offset <= observationDuration; offset += rateWindow / 10 {
+		if run.ComputePlanFraction(killTime.Add(offset-rateWindow), killTime.Add(offset)) < recoveredFraction {
+			recoveryTime = offset
+		}
+	}
+	return recoveryTime
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/hopcopy/hopcopy/bench/testbed"
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+var heldSizeText = flag.String("held", "200MB", "what the relay of resend-full holds when it is killed; -size must be over ten times as much")
+
+// The resend scenarios run on a profile with a single tree of six regions with ten VMs each.
+// Every link must then carry each byte exactly once, so its excess over a fault-free run was paid twice.
+const (
+	sourceRegion = "a:source"
+	firstRelays  = "a:first"
+	branchRelays = "a:branch"
+	lastRelays   = "a:last"
+	nearRegion   = "b:near"
+	farRegion    = "c:far"
+
+	vmsPerRegion            = 10
+	vmRate       units.Gbps = 10
+)
+
+var treeLinks = []profile.LinkKey{
+	{Src: sourceRegion, Dst: firstRelays},
+	{Src: firstRelays, Dst: branchRelays},
+	{Src: branchRelays, Dst: nearRegion},
+	{Src: branchRelays, Dst: lastRelays},
+	{Src: lastRelays, Dst: farRegion},
+}
+
+func buildRegion(name string) profile.Region {
+	provider, _, _ := strings.Cut(name, ":")
+	return profile.Region{Name: name, Provider: provider, MaxVMs: vmsPerRegion, VMEgress: vmRate, VMIngress: vmRate, VMPrice: 1.536}
+}
+
+func buildLink(key profile.LinkKey, price units.USDPerGB) profile.Link {
+	return profile.Link{LinkKey: key, RatePerVM: vmRate, Price: price, RTT: 30 * time.Millisecond}
+}
+
+func buildTreeProfile() *profile.Profile {
+	var regions []profile.Region
+	for _, name := range []string{sourceRegion, firstRelays, branchRelays, lastRelays, nearRegion, farRegion} {
+		region := buildRegion(name)
+		if name == branchRelays {
+			region.VMEgress *= 2
+		}
+		regions = append(regions, region)
+	}
+	var links []profile.Link
+	for _, key := range treeLinks {
+		links = append(links, buildLink(key, 0.05))
+	}
+	return profile.New(regions, links, profile.Tariff{})
+}
+
+func buildTreeJob(bed *testbed.Testbed) (testbed.Job, error) {
+	job, err := buildJob(bed, 0)
+	job.Regions, job.ProfileDirectory = []string{sourceRegion, nearRegion, farRegion}, filepath.Join(bed.Directory, "profile")
+	return job.WithCopyFlags(testbed.FormatCapFlag(job.Source.Size.Gigabytes())), errors.Join(err, buildTreeProfile().Save(job.ProfileDirectory))
+}
+
+// measureResends kills the fullest relay of each relay region, each in a run of its own.
+func measureResends(ctx context.Context, bed *testbed.Testbed) error {
+	job, err := buildTreeJob(bed)
+	if err != nil {
+		return err
+	}
+	return compareLinkBytes(ctx, bed, job, []string{firstRelays, branchRelays, lastRelays}, func(run *testbed.Run) error {
+		return testbed.SleepUntil(ctx, run.GetPlannedTime(0.5))
+	})
+}
+
+// measureResendsOfFullRelay enlarges all buffers, stalls one relay's output until it is full, and kills it.
+func measureResendsOfFullRelay(ctx context.Context, bed *testbed.Testbed) error {
+	heldSize, sizeErr := units.ParseBytes(*heldSizeText)
+	job, err := buildTreeJob(bed)
+	if err := errors.Join(sizeErr, err); err != nil {
+		return err
+	}
+	// Half of a relay's buffer receives chunks, and up to a quarter of that half is kept free.
+	job.ClusterFlags = []string{"--fill-gateway-buffers", fmt.Sprint("--gateway-buffer=", int64(3*heldSize))}
+	return compareLinkBytes(ctx, bed, job, []string{lastRelays}, func(run *testbed.Run) error {
+		isLastRelay := func(node driver.Node) bool { return node.Region == lastRelays }
+		err := testbed.SleepUntil(ctx, time.Now().Add(3*time.Second))
+		relays, findErr := run.FindNodes(ctx, isLastRelay)
+		if err = errors.Join(err, findErr); err == nil {
+			err = run.ChangeLink(ctx, relays[0].ID, farRegion, "--rate-factor=0.01")
+		}
+		for err == nil && relays[0].BufferedBytes < int64(heldSize) {
+			if err = testbed.SleepUntil(ctx, time.Now().Add(time.Second/2)); err == nil {
+				relays, err = run.FindNodes(ctx, isLastRelay)
+			}
+		}
+		return err
+	})
+}
+
+func compareLinkBytes(ctx context.Context, bed *testbed.Testbed, job testbed.Job, victimRegions []string, prepareKill func(*testbed.Run) error) error {
+	healthy, err := bed.RunJob(ctx, job, nil)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%v without a fault: %v\n", job.Source.Size, healthy)
+	expectedBytes := testbed.IndexLinkBytes(healthy.Invoice)
+	for _, region := range victimRegions {
+		var victim driver.Node
+		run, err := bed.RunJob(ctx, job, func(run *testbed.Run) (err error) {
+			if err = prepareKill(run); err == nil {
+				victim, err = run.KillFullestNode(ctx, func(node driver.Node) bool { return node.Region == region })
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		fmt.Printf("killed in %s with %v buffered: %v\n  excess MB:", region, units.Bytes(victim.BufferedBytes), run)
+		actualBytes := testbed.IndexLinkBytes(run.Invoice)
+		for _, key := range treeLinks {
+			fmt.Printf(" [%v] %+.2f", key, float64(actualBytes[key]-expectedBytes[key])/float64(units.MB))
+		}
+		fmt.Println()
+	}
+	return nil
+}
