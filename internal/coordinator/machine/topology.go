@@ -27,6 +27,8 @@ type topologyState struct {
 	peerIDs  map[string]bool
 	// usedLinks holds both directions of each link on a route or a message path.
 	usedLinks map[profile.LinkKey]bool
+	// dialedLinks holds their forward directions. Replies return over the same connections.
+	dialedLinks map[profile.LinkKey]bool
 	// plannedRates holds each link's wire rate, summed over routes and gateways.
 	plannedRates map[profile.LinkKey]units.Gbps
 
@@ -51,7 +53,7 @@ func (j *job) updateTopology() {
 	}
 	*state = topologyState{
 		byRegion: map[string]*hopcopyv1.Topology{}, peerIDs: map[string]bool{}, lastUpdate: j.m.now,
-		usedLinks: map[profile.LinkKey]bool{}, plannedRates: map[profile.LinkKey]units.Gbps{},
+		usedLinks: map[profile.LinkKey]bool{}, dialedLinks: map[profile.LinkKey]bool{}, plannedRates: map[profile.LinkKey]units.Gbps{},
 	}
 	var peers []*hopcopyv1.Peer
 	hasPeers := map[string]bool{}
@@ -98,6 +100,7 @@ func (j *job) listMessagePaths(regions []string) []*hopcopyv1.RegionPath {
 func (j *job) indexLinks(paths []*hopcopyv1.RegionPath) {
 	markUsed := func(key profile.LinkKey) {
 		j.topology.usedLinks[key], j.topology.usedLinks[reverseLink(key)] = true, true
+		j.topology.dialedLinks[key] = true
 	}
 	routes, linkRates := j.getFlows()
 	for _, route := range routes {
@@ -156,7 +159,7 @@ func (j *job) buildOutgoingLink(key profile.LinkKey) *hopcopyv1.OutgoingLink {
 	price := network.CeilingPrice(key.Src, key.Dst)
 	rate := j.topology.plannedRates[key] / units.Gbps(max(j.record.Job.Plan.GetVms()[key.Src], 1))
 	outgoing := &hopcopyv1.OutgoingLink{Region: key.Dst, UsdPerGb: float64(price), Gbps: float64(rate), RttMs: link.RTT.Seconds() * 1000}
-	if !j.topology.usedLinks[key] {
+	if !j.topology.dialedLinks[key] {
 		return outgoing
 	}
 	outgoing.ConnectionCount = j.countMessageConnections(key)
