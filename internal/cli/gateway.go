@@ -73,6 +73,7 @@ func runGateway(command *cobra.Command, launchPath string, addresses deployment.
 	}
 	if attachment != nil {
 		config.Dial, config.AdmitStoreUsage = attachment.Dial, attachment.AdmitStoreUsage
+		config.FullPoolWindows = attachment.ShouldFillBuffers()
 	}
 	if config.Listener, config.AdvertiseAddress, err = addresses.OpenListener(); err != nil {
 		return wrapExitCode(exitUsage, err)

@@ -62,7 +62,8 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	defer provider.Close()
 	config := coordinator.Config{
 		ID: id, Profile: cloud, Authority: authority, Provisioner: process.New(provider),
-		WorkStoreURL: c.joinPath("work"), BufferBytes: current.GatewayBufferBytes, IsSuspended: c.isSuspended, Logger: logger,
+		WorkStoreURL: c.joinPath("work"), IsSuspended: c.isSuspended, Logger: logger,
+		BufferBytes: current.GatewayBufferBytes, KeepStragglers: current.FillGatewayBuffers,
 	}
 	for _, peerID := range current.listCoordinatorIDs() {
 		config.Coordinators = append(config.Coordinators, &hopcopyv1.Peer{Id: peerID, Address: current.Addresses[peerID]})

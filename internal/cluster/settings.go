@@ -36,7 +36,7 @@ type Options struct {
 	CoordinatorCount int     `json:"coordinators"`
 	// GatewayBufferBytes bounds each gateway's chunk memory. The default follows the VM's rate.
 	GatewayBufferBytes units.Bytes `json:"gateway_buffer_bytes,omitempty"`
-	// FillGatewayBuffers sets gateway.Config.FullPoolWindows.
+	// FillGatewayBuffers sets gateway.Config.FullPoolWindows and coordinator.Config.KeepStragglers.
 	FillGatewayBuffers bool `json:"fill_gateway_buffers,omitempty"`
 }
 

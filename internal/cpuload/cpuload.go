@@ -15,6 +15,8 @@ const (
 	// The processor count covers the highest of the last sampleCount samples at targetUtilization.
 	sampleCount       = 10
 	targetUtilization = 0.4
+	// A process starts with startupFactor times its minimum, because its handshakes come all at once.
+	startupFactor = 4
 )
 
 var coreCount = runtime.GOMAXPROCS(0)
@@ -38,6 +40,7 @@ func ReadCPUTime() time.Duration {
 func AdaptProcessorCount(ctx context.Context, minCount int) {
 	defer runtime.GOMAXPROCS(coreCount)
 	busyCores := make([]float64, sampleCount)
+	busyCores[sampleCount-1] = float64(startupFactor*minCount) * targetUtilization
 	for index := 0; ctx.Err() == nil; index = (index + 1) % sampleCount {
 		runtime.GOMAXPROCS(min(max(countRequiredProcessors(busyCores), minCount), coreCount))
 		startTime, startCPUTime := time.Now(), ReadCPUTime()

@@ -15,7 +15,7 @@ const (
 	maxCoalescingInterval = 16 * time.Millisecond
 	minCoalescingInterval = time.Millisecond
 	// minEmulatorProcessorCount gives the emulator a larger share of a busy machine than one gateway has.
-	minEmulatorProcessorCount = 4
+	minEmulatorProcessorCount = 6
 )
 
 // A coalescingInterval aligns wake-up times. All intervals are powers of two of milliseconds, so they share

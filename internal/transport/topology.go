@@ -37,6 +37,7 @@ func (n *Node) Update(topology *hopcopyv1.Topology) {
 		}
 	}
 	n.updatePeers(topology.GetPeers())
+	isListing := n.config.Region == topology.GetSourceRegion() && len(topology.GetRoutes()) == 0
 	for _, l := range n.links {
 		if l.plannedRate > 0 || len(l.lanes) > 0 {
 			l.requireDataConnections()
@@ -44,6 +45,10 @@ func (n *Node) Update(topology *hopcopyv1.Topology) {
 		for _, p := range l.peers {
 			p.needsSession = p.needsSession || l.isPlanned
 			p.connect()
+			// One data connection, opened during the listing, saves a small job two round trips.
+			if isListing && p.outbound != nil && len(p.outbound.writers) == 0 {
+				p.outbound.resizeStripe(1)
+			}
 		}
 		l.dispatchChunks()
 	}

@@ -60,6 +60,11 @@ type gateway struct {
 	openPayloadBytes int64
 	// unreachableSince holds the regions that the gateway reports as unreachable.
 	unreachableSince map[string]time.Time
+	// sample sums the gateway's links over the current rate window.
+	sample linkSample
+	// slowWindowCount counts the consecutive windows in which the gateway was a straggler.
+	slowWindowCount int
+	isStraggler     bool
 }
 
 func (j *job) addGateway(record *hopcopyv1.GatewayRecord, account *ledger.Account) *gateway {
@@ -197,7 +202,7 @@ func (g *gateway) stopIfDrained() {
 		return // The whole job drains, and an idle gateway may still be sent chunks.
 	}
 	isDrained := len(g.record.Tasks) == 0 && g.record.Counters.Idle && g.lastReport.Sub(g.statusTime) >= minDrainDuration
-	if isDrained || j.m.hasElapsed(g.statusTime, maxDrainDuration) {
+	if isDrained || g.isDrainTooSlow() || j.m.hasElapsed(g.statusTime, maxDrainDuration) {
 		g.stop()
 	}
 }

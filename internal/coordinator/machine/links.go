@@ -42,6 +42,10 @@ type linkState struct {
 	// outageStart is when a link was first excluded since the job last made progress.
 	outageStart time.Time
 	outageLink  profile.LinkKey
+	// hasDiscardedRates is set once observed rates have left no affordable plan.
+	hasDiscardedRates bool
+	// hasRenewedExclusions is set while links are excluded on evidence from before a pause.
+	hasRenewedExclusions bool
 }
 
 // linkSample is summed over a region's gateways during one window.
@@ -50,16 +54,21 @@ type linkSample struct {
 	limitedTime    time.Duration
 }
 
+// addIncrease returns s plus the increase of a link's counters from previous to current.
+func (s linkSample) addIncrease(previous, current *hopcopyv1.LinkReport) linkSample {
+	s.deliveredBytes += units.Bytes(current.DeliveredBytes - previous.DeliveredBytes)
+	s.limitedTime += time.Duration(current.NetworkLimitedNanos - previous.NetworkLimitedNanos)
+	return s
+}
+
 func newLinkState() linkState {
 	return linkState{samples: map[profile.LinkKey]linkSample{}, overrideCounts: map[profile.LinkKey]int{}}
 }
 
 func (g *gateway) observeLink(previous, current *hopcopyv1.LinkReport) {
 	key := profile.LinkKey{Src: g.region, Dst: current.Region}
-	sample := g.job.links.samples[key]
-	sample.deliveredBytes += units.Bytes(current.DeliveredBytes - previous.DeliveredBytes)
-	sample.limitedTime += time.Duration(current.NetworkLimitedNanos - previous.NetworkLimitedNanos)
-	g.job.links.samples[key] = sample
+	g.job.links.samples[key] = g.job.links.samples[key].addIncrease(previous, current)
+	g.sample = g.sample.addIncrease(previous, current)
 	g.job.activity.addLinkReport(key, previous, current)
 	if !current.Unreachable {
 		delete(g.unreachableSince, current.Region)
@@ -93,6 +102,19 @@ func (j *job) setOverride(key profile.LinkKey, ratePerVM units.Gbps) {
 		Link: &hopcopyv1.Link{Src: key.Src, Dst: key.Dst}, GbpsPerVm: float64(ratePerVM),
 		ExpiryUnixNanos: j.m.now.Add(overrideDuration << min(j.links.overrideCounts[key], maxOverrideDoublings)).UnixNano(),
 	})
+}
+
+// renewExclusions keeps only the unreachable links of a job that is resumed. Its required cost pays for
+// routes around them, and not for the chunks that another attempt would strand in front of them.
+func (j *job) renewExclusions() {
+	previous := j.record.LinkOverrides
+	j.record.LinkOverrides = nil
+	for _, override := range previous {
+		if override.GbpsPerVm == 0 && j.record.IsAdmitted && j.record.IsListingSealed {
+			j.setOverride(getLinkKey(override.Link), 0)
+			j.links.hasRenewedExclusions = true
+		}
+	}
 }
 
 // relaxOverrides retries excluded links, and probes slow links at a higher rate.
@@ -201,11 +223,13 @@ func (j *job) checkLinkRates() {
 			observedRates[key] = units.ComputeRate(sample.deliveredBytes, sample.limitedTime)
 		}
 	}
+	hasStraggler := j.replaceStragglers()
 	// Independent links do not slow down together: the hosts are overloaded, and other routes would not help.
-	if len(slowCounts) > 2 && 2*len(slowCounts) >= len(j.topology.plannedRates) || links.windowStart.Before(j.planning.adoptionTime) {
+	if len(slowCounts) > 2 && 2*len(slowCounts) >= len(j.topology.plannedRates) || hasStraggler || links.windowStart.Before(j.planning.adoptionTime) {
 		clear(slowCounts)
 	}
 	links.windowStart, links.samples, links.slowCounts = j.m.now, map[profile.LinkKey]linkSample{}, slowCounts
+	var overridden []profile.LinkKey
 	for _, key := range slices.SortedFunc(maps.Keys(slowCounts), profile.LinkKey.Compare) {
 		if slowCounts[key] >= slowWindowCount && observedRates[key] < slowRateShare*j.getLinkRate(key) {
 			j.setOverride(key, observedRates[key])
@@ -213,6 +237,32 @@ func (j *job) checkLinkRates() {
 			cause := fmt.Sprintf("link %v delivers only %v per VM", key, observedRates[key])
 			j.addEvent("link_slow", "%s", cause)
 			j.scheduleReplan(cause)
+			overridden = append(overridden, key)
+		}
+	}
+	for _, key := range overridden {
+		j.extendSlowdownToRegion(key)
+	}
+}
+
+// extendSlowdownToRegion assumes that a relay region whose planned links are all slow is as slow on its other links.
+// Each new plan would otherwise try one of those, and lose several seconds to finding it slow.
+func (j *job) extendSlowdownToRegion(slowKey profile.LinkKey) {
+	if j.isEndpoint(slowKey.Src) || j.links.hasDiscardedRates {
+		return
+	}
+	for key := range j.topology.plannedRates {
+		if key.Src == slowKey.Src && j.links.slowCounts[key] == 0 {
+			return
+		}
+	}
+	network, rates := j.m.config.Profile, j.listLinkRates()
+	slowLink, _ := network.LookupLink(slowKey.Src, slowKey.Dst)
+	for _, region := range network.Regions {
+		link, exists := network.LookupLink(slowKey.Src, region.Name)
+		if _, isOverridden := rates[link.LinkKey]; exists && !isOverridden {
+			j.setOverride(link.LinkKey, link.RatePerVM*rates[slowKey]/slowLink.RatePerVM)
+			j.links.overrideCounts[link.LinkKey]++
 		}
 	}
 }
@@ -223,6 +273,7 @@ func (j *job) discardObservedRates() bool {
 	for key, rate := range j.listLinkRates() {
 		if rate > 0 {
 			j.removeOverride(key)
+			j.links.hasDiscardedRates = true
 		}
 	}
 	return len(j.record.LinkOverrides) < count

@@ -103,7 +103,8 @@ func (j *job) activate() {
 	record := j.record
 	record.Outcome, record.Job.Reason, record.RequiredFunds = stateUnspecified, "", 0
 	record.Job.RequiredCostNanodollars, record.Job.MaxThroughputGbps = 0, 0
-	record.LinkOverrides, record.RepeatedPassCount = nil, 0
+	record.RepeatedPassCount = 0
+	j.renewExclusions()
 	if record.IsListingSealed {
 		record.Job.State = stateRunning
 		j.setPhase(phaseAdmit)

@@ -235,6 +235,11 @@ func (j *job) handleRefusal(request *PlanRequest, refusal *quote.RefusalError) {
 	if !j.record.IsAdmitted && j.discardObservedRates() {
 		return // An inherited rate may be out of date, so the job is planned again without it.
 	}
+	if j.record.Phase == phaseAdmit && j.links.hasRenewedExclusions {
+		j.record.LinkOverrides, j.links.hasRenewedExclusions = nil, false
+		j.markRecordChanged()
+		return // The links may have healed during the pause, so the job is planned again with them.
+	}
 	isUnreachable := refusal.MinCost == 0
 	if !j.record.IsAdmitted && (!isUnreachable || len(j.record.LinkOverrides) == 0) {
 		j.record.Job.RequiredCostNanodollars, j.record.Job.MaxThroughputGbps = int64(refusal.MinCost), float64(refusal.MaxThroughput)

@@ -32,6 +32,9 @@ type regionHealth struct {
 	// vmLimit applies to plans until limitExpiry.
 	vmLimit     int
 	limitExpiry time.Time
+	// replacementCount counts the stragglers that were replaced.
+	replacementCount int
+	nextReplacement  time.Time
 }
 
 func (j *job) getRegionHealth(region string) *regionHealth {

@@ -68,10 +68,11 @@ func (j *job) chooseSourceGateway() *gateway {
 	var best *gateway
 	for _, g := range j.gateways {
 		record := g.record
+		// The first segment is not asked for, which saves a round trip at the start.
+		needsSegment := record.LeasedSegmentCount == 0 ||
+			record.LeasedSegmentBytes < record.Counters.SegmentBytesLimit && record.LeasedSegmentCount < record.Counters.SegmentCountLimit
 		isEligible := g.region == j.getSourceRegion() && record.Status == statusActive && g.isResponsive() &&
-			len(record.Tasks) < maxTasksPerGateway &&
-			record.LeasedSegmentBytes < record.Counters.SegmentBytesLimit &&
-			record.LeasedSegmentCount < record.Counters.SegmentCountLimit
+			len(record.Tasks) < maxTasksPerGateway && needsSegment
 		if isEligible && (best == nil || len(record.Tasks) < len(best.record.Tasks)) {
 			best = g
 		}
