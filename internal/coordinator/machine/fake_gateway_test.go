@@ -26,7 +26,9 @@ type fakeGateway struct {
 	startTime, providerDeadline, leaseDeadline time.Time
 	// frozenUntil stops the process, and partitionedUntil cuts it off from the coordinators.
 	frozenUntil, partitionedUntil time.Time
-	isUnstoppable                 bool
+	// isStraggling makes the gateway report a tenth of its deliveries.
+	isStraggling  bool
+	isUnstoppable bool
 
 	leader     *machine.Machine
 	streamID   uint64

@@ -228,7 +228,11 @@ func (g *fakeGateway) sendOnRoute(route *hopcopyv1.Route, payloadBytes int64) in
 		cost := g.s.profile.CeilingPrice(hop.Src, hop.Dst).ComputeCost(units.Bytes(float64(wireBytes) * (1 + g.s.packetOverhead)))
 		g.s.provider.charges[g.launch.JobId] += cost
 		senders[index].recordSpend(hop.Dst, cost)
-		senders[index].getLink(hop.Dst).DeliveredBytes += wireBytes
+		deliveredBytes := wireBytes
+		if senders[index].isStraggling {
+			deliveredBytes /= 10
+		}
+		senders[index].getLink(hop.Dst).DeliveredBytes += deliveredBytes
 	}
 	g.counters.PayloadBytes += payloadBytes
 	g.counters.WireBytes += wireBytes

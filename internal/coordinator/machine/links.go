@@ -117,10 +117,10 @@ func (j *job) renewExclusions() {
 	}
 }
 
-// relaxOverrides retries excluded links, and probes slow links at a higher rate.
+// relaxOverrides retries excluded links that are no longer reported, and probes slow links at a higher rate.
 func (j *job) relaxOverrides() {
 	for _, override := range slices.Clone(j.record.LinkOverrides) {
-		if j.m.now.UnixNano() < override.ExpiryUnixNanos {
+		if j.m.now.UnixNano() < override.ExpiryUnixNanos || override.GbpsPerVm == 0 && j.isReportedUnreachable(getLinkKey(override.Link)) {
 			continue
 		}
 		key, rate := getLinkKey(override.Link), units.Gbps(override.GbpsPerVm*probeFactor)
@@ -192,14 +192,18 @@ func (j *job) excludeLink(key profile.LinkKey) {
 	j.invalidatePlan(cause)
 }
 
+// isReportedUnreachable reports whether a gateway at either end of a link cannot reach the other end.
+func (j *job) isReportedUnreachable(key profile.LinkKey) bool {
+	return slices.ContainsFunc(j.gateways, func(g *gateway) bool {
+		return g.isPeer() && (g.region == key.Src && !g.unreachableSince[key.Dst].IsZero() || g.region == key.Dst && !g.unreachableSince[key.Src].IsZero())
+	})
+}
+
 // restoreHealedLinks lifts the exclusion of links that are still in use and work again.
 func (j *job) restoreHealedLinks() {
 	for _, override := range slices.Clone(j.record.LinkOverrides) {
 		key := getLinkKey(override.Link)
-		isReported := slices.ContainsFunc(j.gateways, func(g *gateway) bool {
-			return g.isPeer() && (g.region == key.Src && !g.unreachableSince[key.Dst].IsZero() || g.region == key.Dst && !g.unreachableSince[key.Src].IsZero())
-		})
-		if override.GbpsPerVm == 0 && !isReported && j.topology.plannedRates[key]+j.topology.plannedRates[reverseLink(key)] > 0 {
+		if override.GbpsPerVm == 0 && !j.isReportedUnreachable(key) && j.topology.plannedRates[key]+j.topology.plannedRates[reverseLink(key)] > 0 {
 			j.removeOverride(key)
 			j.fleet.targets, j.topology.isStale = nil, true
 		}

@@ -167,6 +167,7 @@ func (j *job) checkProjection() {
 		j.limitHostBoundFleet()
 		j.scheduleReplan("the projected cost nears the cap")
 	case j.m.now.Sub(j.planning.lastRequest) < opportunityInterval || j.computeSlowdown() >= hostBoundSlowdown:
+	case j.m.hasElapsed(j.lastProgress, projectionInterval): // More VMs would only buffer more chunks in front of the stall.
 	case isBehindFloor:
 		j.planning.opportunity = "the job is behind its floor"
 	case j.hasMoreVMsAvailable():

@@ -111,6 +111,12 @@ func (j *job) indexLinks(paths []*hopcopyv1.RegionPath) {
 	for _, rate := range linkRates {
 		j.topology.plannedRates[getLinkKey(rate.Link)] = units.Gbps(rate.Gbps)
 	}
+	// Dialing tests an excluded link without stranding chunks in front of it.
+	for _, override := range j.record.LinkOverrides {
+		if override.GbpsPerVm == 0 {
+			j.topology.dialedLinks[getLinkKey(override.Link)] = true
+		}
+	}
 	for _, path := range paths {
 		for index, region := range path.Regions[1:] {
 			markUsed(profile.LinkKey{Src: path.Regions[index], Dst: region})

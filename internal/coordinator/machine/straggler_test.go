@@ -1,0 +1,51 @@
+package machine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/profile"
+)
+
+func TestStragglerIsReplacedOnce(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 10)
+	s.startJob(5 * time.Second)
+	relays := s.provider.listRunning("fast")
+	relays[0].isStraggling = true
+	s.runFor(8 * time.Second)
+	assert.NotContains(t, s.provider.listRunning("fast"), relays[0])
+	assert.Len(t, s.provider.listRunning("fast"), len(relays))
+	s.requireEnd(done)
+	assert.Equal(t, 1, s.countEvents("gateway_slow"))
+}
+
+func TestSlowRelayRegionIsNotTriedLinkByLink(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 10)
+	s.startJob(5 * time.Second)
+	for _, region := range s.profile.Regions {
+		s.linkFactors[profile.LinkKey{Src: "fast", Dst: region.Name}] = 0.1
+	}
+	s.runFor(6 * time.Second)
+	slowLinkCount := s.countEvents("link_slow")
+	require.Positive(t, slowLinkCount)
+	s.runFor(12 * time.Second)
+	assert.Equal(t, slowLinkCount, s.countEvents("link_slow"))
+}
+
+func TestResumedJobDoesNotUseALinkThatIsStillCut(t *testing.T) {
+	s := pauseAtCap(t)
+	cutCount := s.countEvents("link_unreachable")
+	require.NoError(t, s.machine.ResumeJob(s.id, &s.jobs[s.id].RequiredCostNanodollars))
+	s.requireEnd(done)
+	assert.Equal(t, cutCount, s.countEvents("link_unreachable"))
+}
+
+func TestResumedJobUsesAHealedLinkUnderTheSameCap(t *testing.T) {
+	s := pauseAtCap(t)
+	clear(s.linkFactors)
+	require.NoError(t, s.machine.ResumeJob(s.id, nil))
+	s.requireEnd(done)
+}
