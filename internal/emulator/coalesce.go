@@ -11,8 +11,8 @@ import (
 // This file batches them. See journal/low-rate-cpu.md.
 const (
 	// A VM is woken at most once per coalescingBytes of its rate, as by a network card's interrupt moderation.
-	coalescingBytes       = 256 * units.KiB
-	maxCoalescingInterval = 16 * time.Millisecond
+	coalescingBytes       = 128 * units.KiB
+	maxCoalescingInterval = 8 * time.Millisecond
 	minCoalescingInterval = time.Millisecond
 	// minEmulatorProcessorCount gives the emulator a larger share of a busy machine than one gateway has.
 	minEmulatorProcessorCount = 6
@@ -32,7 +32,7 @@ func computeCoalescingInterval(rate units.Gbps) coalescingInterval {
 	return 0
 }
 
-// roundTime returns the nearest boundary, which preserves the mean of a delay.
+// roundTime returns the nearest boundary.
 func (i coalescingInterval) roundTime(exact time.Time) time.Time {
 	// Adding the difference keeps the monotonic clock reading, which Round strips.
 	return exact.Add(exact.Round(time.Duration(i)).Sub(exact))

@@ -49,7 +49,7 @@ func (q *delayQueue) waitForCapacity(limit int) bool {
 func (q *delayQueue) pushBlock(content *buffer.Buffer) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.blocks = append(q.blocks, delayedBlock{content: content, due: q.coalescing.roundTime(time.Now().Add(q.delay))})
+	q.blocks = append(q.blocks, delayedBlock{content: content, due: q.coalescing.roundTimeUp(time.Now().Add(q.delay))})
 	if content != nil {
 		q.queuedBytes += len(content.Bytes())
 	}

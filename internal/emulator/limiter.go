@@ -42,7 +42,7 @@ func newLimiter(rate units.Gbps) *limiter {
 	if rate <= 0 {
 		return nil
 	}
-	return &limiter{bytesPerSecond: rate.BytesPerSecond(), coalescing: computeCoalescingInterval(rate) / 2}
+	return &limiter{bytesPerSecond: rate.BytesPerSecond(), coalescing: computeCoalescingInterval(rate)}
 }
 
 // admit blocks until size bytes have passed the limit.

@@ -139,7 +139,7 @@ func (n *network) buildPath(sender, receiver *node) *path {
 	default:
 		p.billedCounters, p.billedIndex = sender.counters, counterOverheadBytes
 	}
-	p.coalescing = computeCoalescingInterval(max(sender.region.VMEgress, receiver.region.VMEgress))
+	p.coalescing = computeCoalescingInterval(min(sender.region.VMEgress, receiver.region.VMEgress))
 	p.connectionRate = cmp.Or(link.ConnectionRate, maxConnectionRate)
 	n.mutex.Lock()
 	p.outgoingLimiter = getOrCreateLimiter(sender.outgoingLinks, link.Dst, link.RatePerVM)
