@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/subprocess"
 )
 
@@ -43,7 +44,7 @@ func (f *fleet) runGateway(running *vm) error {
 	defer logFile.Close()
 
 	command := exec.CommandContext(running.ctx, f.config.Executable, "gateway", "--launch", "-")
-	command.Env = append(os.Environ(), attachmentVariable+"="+string(settings))
+	command.Env = append(provision.FilterEnvironment(os.Environ(), running.launch), attachmentVariable+"="+string(settings))
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(launch), logFile, logFile
 	return subprocess.RunBoundToParent(command, func(process *os.Process) {
 		f.mutex.Lock()

@@ -127,7 +127,7 @@ func (g *gateway) prepareStore(r *roles, assignment *hopcopyv1.Assignment, url s
 	}
 	return sync.OnceValues(func() (store.Store, error) {
 		opened, err := g.config.OpenStore(g.ctx, url, options)
-		if errors.Is(err, store.ErrUnavailable) {
+		if errors.Is(err, store.ErrUnavailable) || outcome.ClassifyError(err) == outcome.Interrupted {
 			return nil, err
 		} else if err != nil {
 			return nil, outcome.WithClass(outcome.Fatal, err)

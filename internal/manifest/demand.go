@@ -2,6 +2,8 @@ package manifest
 
 import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -113,17 +115,35 @@ func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
 	}
 	d.Payload.Bytes += int64(entry.Length)
 	d.ReadRequests += requestCount
-	d.WriteRequests += requestCount
+	if isMultipart {
+		d.addUploadRequests(layout, entry, requestCount)
+	}
 	if entry.Role == RoleRange {
 		return
 	}
 	if isMultipart {
-		d.WriteRequests += uploadRequestCount
 		d.OverheadBytes += CallFramingBytes
 	}
 	d.Payload.Objects++
 	d.OverheadBytes += headerBytes + AcknowledgementBytes
 	d.addReceipt(entry)
+}
+
+// addUploadRequests adds a destination's requests for partCount parts of entry, and for its completion if it has one.
+func (d *maskDemand) addUploadRequests(layout Layout, entry *Entry, partCount int64) {
+	parts, completion := store.Usage{Writes: partCount}, store.Usage{Writes: uploadRequestCount}
+	if layout.HasBucket {
+		parts = bucket.EstimatePartUsage(partCount, layout.HasPartRecords)
+		completion = bucket.EstimateUploadUsage(int64(divideRoundingUp(entry.Size, layout.PartSize(entry.Size))))
+	}
+	if d.addDestinationUsage(parts); entry.Role != RoleRange {
+		d.addDestinationUsage(completion)
+	}
+}
+
+func (d *maskDemand) addDestinationUsage(usage store.Usage) {
+	d.WriteRequests += usage.Writes
+	d.DestinationReadRequests += usage.Reads
 }
 
 func (d *maskDemand) addReceipt(entry *Entry) {
@@ -142,6 +162,11 @@ func (d *maskDemand) addFraming(layout Layout) {
 	// Objects are packed in order, so any two consecutive chunks together exceed the chunk size.
 	chunkCount := min(d.packedCount, int64(2*d.packedBytes/layout.ChunkBytes)+1)
 	d.OverheadBytes += chunkCount * ChunkFramingBytes
+	if layout.HasBucket {
+		d.addDestinationUsage(bucket.EstimatePutUsage(d.packedCount, chunkCount))
+	} else {
+		d.WriteRequests += d.packedCount
+	}
 	if d.hasReceipts {
 		d.OverheadBytes += CallFramingBytes
 		d.WriteRequests++

@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	minBucketPartSize  = 8 * units.MiB
+	// MinBucketPartSize is the smallest power of two that every provider accepts as a part.
+	MinBucketPartSize  = 8 * units.MiB
 	maxBucketPartCount = 10_000
 )
 
@@ -17,6 +18,8 @@ type Layout struct {
 	ChunkBytes units.Bytes
 	// HasBucket means that at least one destination is a bucket.
 	HasBucket bool
+	// HasPartRecords means that at least one destination needs a second write for each part.
+	HasPartRecords bool
 }
 
 // PartSize returns the part size, a power of two, of an object of the given size.
@@ -24,7 +27,7 @@ func (l Layout) PartSize(size units.Bytes) units.Bytes {
 	if !l.HasBucket {
 		return l.ChunkBytes
 	}
-	lowerBound := max(minBucketPartSize, divideRoundingUp(size, maxBucketPartCount))
+	lowerBound := max(MinBucketPartSize, divideRoundingUp(size, maxBucketPartCount))
 	return 1 << bits.Len64(uint64(lowerBound-1))
 }
 

@@ -3,6 +3,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -50,8 +51,8 @@ type Demand struct {
 	WireSize        units.Bytes
 	// StoreSize is read at the source and written at each destination of the mask.
 	StoreSize units.Bytes
-	// ReadCount requests are made at the source, and WriteCount at each destination of the mask.
-	ReadCount, WriteCount int64
+	// ReadCount requests are made at the source, and the others at each destination of the mask.
+	ReadCount, WriteCount, DestinationReadCount int64
 }
 
 // Reserve is money that the cap must cover beyond the expected bill.
@@ -98,7 +99,7 @@ func (p *Problem) Validate() error {
 	}
 	var gigabytes float64
 	for _, demand := range p.Demands {
-		if demand.DestinationMask > p.getFullMask() || min(demand.WireSize, demand.StoreSize) < 0 || min(demand.ReadCount, demand.WriteCount) < 0 {
+		if demand.DestinationMask > p.getFullMask() || min(demand.WireSize, demand.StoreSize) < 0 || min(demand.ReadCount, demand.WriteCount, demand.DestinationReadCount) < 0 {
 			return fmt.Errorf("demand %+v has a negative quantity or an unknown destination", demand)
 		}
 		gigabytes += max(demand.WireSize, demand.StoreSize).Gigabytes()
@@ -186,6 +187,7 @@ func (p *Problem) listStoreLoads() []storeLoad {
 		for _, demand := range p.Demands {
 			copyCount := bits.OnesCount32(demand.DestinationMask & p.getRegionMask(name))
 			load.size += demand.StoreSize * units.Bytes(copyCount)
+			load.readCount += demand.DestinationReadCount * int64(copyCount)
 			load.writeCount += demand.WriteCount * int64(copyCount)
 		}
 		loads = append(loads, load)
@@ -200,7 +202,7 @@ func (p *Problem) computeStoreLimit() (rate units.Gbps, description string) {
 		if limit := load.access.Bandwidth.BytesPerSecond(); limit > 0 && float64(load.size)/limit > longestSeconds {
 			longestSeconds, description = float64(load.size)/limit, "store bandwidth in "+load.region.Name
 		}
-		requestCount := float64(load.readCount + load.writeCount)
+		requestCount := float64(cmp.Or(load.writeCount, load.readCount)) // A destination's limit applies to its writes.
 		if limit := load.access.RequestsPerSecond; limit > 0 && requestCount/limit > longestSeconds {
 			longestSeconds, description = requestCount/limit, "store request rate in "+load.region.Name
 		}

@@ -136,6 +136,8 @@ func (r *Request) buildProblem() *planner.Problem {
 			StoreSize:       units.Bytes(payload),
 			ReadCount:       demand.GetReadRequests(),
 			WriteCount:      demand.GetWriteRequests(),
+
+			DestinationReadCount: demand.GetDestinationReadRequests(),
 		})
 	}
 	if r.hasAutomaticReserve() {

@@ -31,6 +31,8 @@ type CLI struct {
 	Flags []string
 	// Wrapper is a command that runs the binary, such as nsenter. It may be empty.
 	Wrapper []string
+	// Environment holds NAME=VALUE pairs that are added to this process's environment.
+	Environment []string
 }
 
 // Result is the outcome of one command.
@@ -53,6 +55,7 @@ func (c CLI) StartCommand(ctx context.Context, arguments ...string) *Process {
 		arguments = append(arguments, "--state-dir", c.StateDirectory)
 	}
 	process := &Process{Cmd: exec.CommandContext(ctx, arguments[0], arguments[1:]...)}
+	process.Env = append(os.Environ(), c.Environment...)
 	process.Stdout, process.Stderr = &process.stdout, &process.stderr
 	process.startErr = process.Start()
 	return process

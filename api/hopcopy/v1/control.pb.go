@@ -148,8 +148,10 @@ type Launch struct {
 	ControlAllowance       int64   `protobuf:"varint,7,opt,name=control_allowance,json=controlAllowance,proto3" json:"control_allowance,omitempty"`
 	ControlSendUsdPerGb    float64 `protobuf:"fixed64,8,opt,name=control_send_usd_per_gb,json=controlSendUsdPerGb,proto3" json:"control_send_usd_per_gb,omitempty"`
 	ControlReceiveUsdPerGb float64 `protobuf:"fixed64,9,opt,name=control_receive_usd_per_gb,json=controlReceiveUsdPerGb,proto3" json:"control_receive_usd_per_gb,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The region has the job's source or a destination. Any other gateway is a relay, and gets no store credentials.
+	NeedsStoreAccess bool `protobuf:"varint,10,opt,name=needs_store_access,json=needsStoreAccess,proto3" json:"needs_store_access,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Launch) Reset() {
@@ -243,6 +245,13 @@ func (x *Launch) GetControlReceiveUsdPerGb() float64 {
 		return x.ControlReceiveUsdPerGb
 	}
 	return 0
+}
+
+func (x *Launch) GetNeedsStoreAccess() bool {
+	if x != nil {
+		return x.NeedsStoreAccess
+	}
+	return false
 }
 
 type Peer struct {
@@ -1405,8 +1414,10 @@ type Demand struct {
 	// Store requests at the source, and at each destination of the mask.
 	ReadRequests  int64 `protobuf:"varint,4,opt,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
 	WriteRequests int64 `protobuf:"varint,5,opt,name=write_requests,json=writeRequests,proto3" json:"write_requests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Reads at each destination of the mask, which a bucket needs for fencing and shared uploads.
+	DestinationReadRequests int64 `protobuf:"varint,6,opt,name=destination_read_requests,json=destinationReadRequests,proto3" json:"destination_read_requests,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Demand) Reset() {
@@ -1470,6 +1481,13 @@ func (x *Demand) GetReadRequests() int64 {
 func (x *Demand) GetWriteRequests() int64 {
 	if x != nil {
 		return x.WriteRequests
+	}
+	return 0
+}
+
+func (x *Demand) GetDestinationReadRequests() int64 {
+	if x != nil {
+		return x.DestinationReadRequests
 	}
 	return 0
 }
@@ -2064,7 +2082,7 @@ var File_hopcopy_v1_control_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"\x18hopcopy/v1/control.proto\x12\n" +
-	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\"\x8f\x03\n" +
+	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\"\xbd\x03\n" +
 	"\x06Launch\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\tR\tgatewayId\x12\x15\n" +
@@ -2075,7 +2093,9 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x19lease_deadline_unix_nanos\x18\x06 \x01(\x03R\x16leaseDeadlineUnixNanos\x12+\n" +
 	"\x11control_allowance\x18\a \x01(\x03R\x10controlAllowance\x124\n" +
 	"\x17control_send_usd_per_gb\x18\b \x01(\x01R\x13controlSendUsdPerGb\x12:\n" +
-	"\x1acontrol_receive_usd_per_gb\x18\t \x01(\x01R\x16controlReceiveUsdPerGb\"d\n" +
+	"\x1acontrol_receive_usd_per_gb\x18\t \x01(\x01R\x16controlReceiveUsdPerGb\x12,\n" +
+	"\x12needs_store_access\x18\n" +
+	" \x01(\bR\x10needsStoreAccess\"d\n" +
 	"\x04Peer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
@@ -2175,13 +2195,14 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\fpublish_last\x18\t \x01(\bR\vpublishLast\"8\n" +
 	"\x06Volume\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\x03R\aobjects\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xd4\x01\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x90\x02\n" +
 	"\x06Demand\x12)\n" +
 	"\x10destination_mask\x18\x01 \x01(\rR\x0fdestinationMask\x12,\n" +
 	"\apayload\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\apayload\x12%\n" +
 	"\x0eoverhead_bytes\x18\x03 \x01(\x03R\roverheadBytes\x12#\n" +
 	"\rread_requests\x18\x04 \x01(\x03R\freadRequests\x12%\n" +
-	"\x0ewrite_requests\x18\x05 \x01(\x03R\rwriteRequests\"\xb4\x01\n" +
+	"\x0ewrite_requests\x18\x05 \x01(\x03R\rwriteRequests\x12:\n" +
+	"\x19destination_read_requests\x18\x06 \x01(\x03R\x17destinationReadRequests\"\xb4\x01\n" +
 	"\vSegmentTask\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12#\n" +

@@ -35,6 +35,7 @@ func (totals demandTotals) addDemand(part *hopcopyv1.Demand, sign int64) {
 	total.Payload.Objects += sign * part.Payload.Objects
 	total.Payload.Bytes += sign * part.Payload.Bytes
 	total.OverheadBytes += sign * max(part.OverheadBytes, 1)
+	total.DestinationReadRequests += sign * part.DestinationReadRequests
 	total.ReadRequests += sign * part.ReadRequests
 	total.WriteRequests += sign * part.WriteRequests
 	if total.OverheadBytes == 0 {
@@ -59,10 +60,11 @@ func (totals demandTotals) listDemands(sentBytes int64) []*hopcopyv1.Demand {
 func scaleDemand(demand *hopcopyv1.Demand, factor float64) *hopcopyv1.Demand {
 	scale := func(value int64) int64 { return int64(math.Ceil(float64(value) * factor)) }
 	return &hopcopyv1.Demand{
-		DestinationMask: demand.DestinationMask,
-		Payload:         &hopcopyv1.Volume{Objects: scale(demand.Payload.GetObjects()), Bytes: scale(demand.Payload.GetBytes())},
-		OverheadBytes:   scale(demand.OverheadBytes),
-		ReadRequests:    scale(demand.ReadRequests),
-		WriteRequests:   scale(demand.WriteRequests),
+		DestinationMask:         demand.DestinationMask,
+		Payload:                 &hopcopyv1.Volume{Objects: scale(demand.Payload.GetObjects()), Bytes: scale(demand.Payload.GetBytes())},
+		OverheadBytes:           scale(demand.OverheadBytes),
+		DestinationReadRequests: scale(demand.DestinationReadRequests),
+		ReadRequests:            scale(demand.ReadRequests),
+		WriteRequests:           scale(demand.WriteRequests),
 	}
 }

@@ -2,14 +2,17 @@ package machine
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/ledger"
+	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/quote"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -27,6 +30,9 @@ const (
 	bufferDuration  = time.Second
 	minBufferBytes  = 64 * units.MiB
 	minBufferChunks = 4
+	// minBufferParts gives a receive pool of 5 bucket parts at a destination and 7 at a relay. Crossing routes
+	// cannot deadlock while a pool holds one part more than the number of links that follow it on a route.
+	minBufferParts = 16
 	// maxFinishedJobIDCount bounds Assignment.finished_job_ids.
 	maxFinishedJobIDCount = 64
 )
@@ -160,5 +166,12 @@ func (g *gateway) buildAssignment() *hopcopyv1.Assignment {
 
 func (j *job) computeBufferBytes(region string) int64 {
 	automatic := max(j.m.getRegion(region).VMEgress.BytesIn(bufferDuration), minBufferBytes)
-	return max(int64(cmp.Or(j.m.config.BufferBytes, automatic)), minBufferChunks*j.getMaxChunkBytes())
+	return max(int64(cmp.Or(j.m.config.BufferBytes, automatic)), j.computeMinBufferBytes())
+}
+
+func (j *job) computeMinBufferBytes() int64 {
+	if slices.ContainsFunc(j.getSpec().Destinations, func(location *hopcopyv1.Location) bool { return backend.IsBucket(location.Url) }) {
+		return minBufferParts * max(j.getMaxChunkBytes(), int64(manifest.MinBucketPartSize))
+	}
+	return minBufferChunks * j.getMaxChunkBytes()
 }

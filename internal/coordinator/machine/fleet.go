@@ -231,7 +231,7 @@ func (j *job) startGateway(region string) {
 	j.storage.needsSnapshot = true
 	j.mirror.launchCount++
 	g.launchNumber, g.pendingLaunch = j.mirror.launchCount, &hopcopyv1.Launch{
-		GatewayId: g.id, JobId: j.id, Region: region,
+		GatewayId: g.id, JobId: j.id, Region: region, NeedsStoreAccess: j.isEndpoint(region),
 		LeaseDeadlineUnixNanos: account.LeaseDeadline().UnixNano(),
 		ControlAllowance:       int64(allowances.Control),
 		ControlSendUsdPerGb:    float64(m.config.Profile.HighestPrice(region)),

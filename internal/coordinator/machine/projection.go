@@ -66,7 +66,7 @@ func (j *job) priceDemands(demands []*hopcopyv1.Demand, compressionRatio float64
 		r.requestCost += j.m.getRegion(j.getSourceRegion()).ComputeStoreCost(demand.ReadRequests, 0, payload)
 		for index, destination := range j.getSpec().Destinations {
 			if demand.DestinationMask&(1<<index) != 0 {
-				r.requestCost += j.m.getRegion(destination.Region).ComputeStoreCost(0, demand.WriteRequests, payload)
+				r.requestCost += j.m.getRegion(destination.Region).ComputeStoreCost(demand.DestinationReadRequests, demand.WriteRequests, payload)
 			}
 		}
 	}

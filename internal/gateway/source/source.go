@@ -85,6 +85,9 @@ func New(config Config) *Source {
 	layout := manifest.Layout{
 		ChunkBytes: units.Bytes(config.Assignment.GetChunkBytes()),
 		HasBucket:  slices.ContainsFunc(spec.GetDestinations(), isBucket),
+		HasPartRecords: slices.ContainsFunc(spec.GetDestinations(), func(location *hopcopyv1.Location) bool {
+			return backend.HasPartRecords(location.GetUrl())
+		}),
 	}
 	s := &Source{
 		config:           config,

@@ -138,7 +138,9 @@ var separatorPattern = regexp.MustCompile(`\s*\n(\s|-{3,})*`)
 // singleLineError removes the line breaks and rules with which SDKs format a response.
 type singleLineError struct{ cause error }
 
-func (e singleLineError) Error() string { return separatorPattern.ReplaceAllString(e.cause.Error(), " ") }
+func (e singleLineError) Error() string {
+	return separatorPattern.ReplaceAllString(e.cause.Error(), " ")
+}
 
 func (e singleLineError) Unwrap() error { return e.cause }
 
