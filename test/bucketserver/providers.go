@@ -28,8 +28,12 @@ func (s *Server) buildArguments(directory string) []string {
 		return []string{"versitygw", "--access", accountName, "--secret", SecretKey, "--region", s.Region, "--port", s.Address,
 			"--quiet", "--keep-alive", "posix", directory}
 	case "gs":
+		backend := "filesystem"
+		if directory == "" {
+			backend = "memory"
+		}
 		return []string{"fake-gcs-server", "-scheme", "http", "-host", host, "-port", port, "-public-host", host,
-			"-location", s.Region, "-log-level", "error", "-backend", "memory"}
+			"-location", s.Region, "-log-level", "error", "-backend", backend, "-filesystem-root", directory}
 	default:
 		return []string{"azurite-blob", "--blobHost", host, "--blobPort", port, "--location", directory,
 			"--disableTelemetry", "--skipApiVersionCheck", "--silent"}

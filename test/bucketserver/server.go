@@ -32,7 +32,8 @@ type Server struct {
 	Stop func()
 }
 
-// Start runs a server that keeps its data in directory. The error is exec.ErrNotFound if it is not installed.
+// Start runs a server that keeps its data in directory, or for "gs" in memory if directory is empty.
+// The error is exec.ErrNotFound if it is not installed.
 func Start(ctx context.Context, scheme, region, directory string) (*Server, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -43,7 +44,7 @@ func Start(ctx context.Context, scheme, region, directory string) (*Server, erro
 	command := exec.Command(arguments[0], arguments[1:]...)
 	var output bytes.Buffer
 	command.Env, command.Stderr = append(os.Environ(), "AZURITE_ACCOUNTS="+accountName+":"+SecretKey), &output
-	if err := errors.Join(listener.Close(), os.MkdirAll(directory, 0o700), command.Start()); err != nil {
+	if err := errors.Join(listener.Close(), command.Start()); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
@@ -68,7 +69,11 @@ func Start(ctx context.Context, scheme, region, directory string) (*Server, erro
 
 // StartForTest runs a server until the test ends. It skips the test if the server is not installed.
 func StartForTest(t *testing.T, scheme, region string) *Server {
-	s, err := Start(t.Context(), scheme, region, t.TempDir())
+	directory := t.TempDir()
+	if scheme == "gs" {
+		directory = "" // In memory, it holds keys that are not valid paths.
+	}
+	s, err := Start(t.Context(), scheme, region, directory)
 	if errors.Is(err, exec.ErrNotFound) {
 		t.Skip(err)
 	}
@@ -99,3 +104,10 @@ func RunRclone(ctx context.Context, environment []string, arguments ...string) (
 
 // FormatRemote converts a bucket URL to an rclone path. It leaves a directory path unchanged.
 func FormatRemote(location string) string { return strings.Replace(location, "://", ":", 1) }
+
+// CompareCopy has rclone download and compare two locations.
+func CompareCopy(ctx context.Context, environment []string, source, destination string) error {
+	_, err := RunRclone(ctx, environment, "check", "--download", "--fast-list", "--checkers", "32", "--exclude", "/.hopcopy/**",
+		FormatRemote(source), FormatRemote(destination))
+	return err
+}

@@ -1,0 +1,163 @@
+// Command buckets times bucket-to-bucket copies by hopcopy and rclone alternately, on the same loopback servers.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/dataset"
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/bucketserver"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+var (
+	binaryPath  = flag.String("binary", "", "hopcopy binary (default: build it)")
+	schemeList  = flag.String("to", "s3,gs,az", "destination schemes; the source is s3")
+	datasetList = flag.String("datasets", "small,large", "datasets to copy")
+	runCount    = flag.Int("runs", 3, "runs of each tool")
+	smallCount  = flag.Int("small-objects", 20_000, "number of 4 KiB objects")
+	largeGB     = flag.Int("large-gb", 4, "total size of the 16 large objects, whose sizes are log-normal")
+)
+
+// The profile has one VM per region, and no limit that this machine can reach.
+const (
+	region     = "local"
+	regionsCSV = "region,provider,max_vms,vm_egress_gbps,vm_ingress_gbps,vm_usd_per_hour\na:local,a,1,100,100,1\nb:local,b,1,100,100,1\n"
+	linksCSV   = "src,dst,gbps_per_vm,usd_per_gb,rtt_ms\na:local,b:local,100,0.02,0\nb:local,a:local,100,0.02,0\n"
+)
+
+// rcloneFlags gives rclone more concurrency than its defaults, and no request beyond one read and one write per object.
+var rcloneFlags = []string{
+	"--transfers=64", "--checkers=64", "--fast-list", "--no-check-dest", "--use-server-modtime", "--s3-no-head",
+	"--multi-thread-streams=16", "--multi-thread-cutoff=32M", "--s3-chunk-size=8M", "--azureblob-chunk-size=8M",
+}
+
+func main() {
+	flag.Parse()
+	if err := runBenchmark(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+type benchmark struct {
+	root   string
+	source *bucketserver.Server
+}
+
+func runBenchmark() (err error) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	var b benchmark
+	if b.root, err = os.MkdirTemp("", "hopcopy-bench-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(b.root)
+	if *binaryPath == "" {
+		*binaryPath, err = driver.BuildBinary(b.root)
+	}
+	err = errors.Join(err, os.Mkdir(filepath.Join(b.root, "source"), 0o700),
+		os.WriteFile(filepath.Join(b.root, "regions.csv"), []byte(regionsCSV), 0o644),
+		os.WriteFile(filepath.Join(b.root, "links.csv"), []byte(linksCSV), 0o644))
+	if err != nil {
+		return err
+	}
+	if b.source, err = bucketserver.Start(ctx, "s3", region, filepath.Join(b.root, "source")); err != nil {
+		return err
+	}
+	defer b.source.Stop()
+	specs := map[string]dataset.Spec{
+		"small": {TotalBytes: units.Bytes(*smallCount) * 4 * units.KiB, ObjectCount: *smallCount, Uniform: true},
+		"large": {TotalBytes: units.Bytes(*largeGB) * units.GB, ObjectCount: 16},
+	}
+	for name := range strings.SplitSeq(*datasetList, ",") {
+		spec, isKnown := specs[name]
+		if !isKnown {
+			return fmt.Errorf("dataset is %q, expected small or large", name)
+		}
+		if err := b.uploadDataset(ctx, name, spec); err != nil {
+			return err
+		}
+		for scheme := range strings.SplitSeq(*schemeList, ",") {
+			if err := b.compareTools(ctx, name, scheme, spec); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (b benchmark) uploadDataset(ctx context.Context, name string, spec dataset.Spec) error {
+	directory := filepath.Join(b.root, name)
+	defer os.RemoveAll(directory)
+	spec.Seed, spec.Content = rand.Uint64(), dataset.ContentBinary
+	if err := errors.Join(dataset.Generate(directory, spec), b.source.CreateBucket(ctx, name)); err != nil {
+		return err
+	}
+	_, err := bucketserver.RunRclone(ctx, b.source.ListEnvironment(), append(rcloneFlags, "copy", directory, "s3:"+name)...)
+	return err
+}
+
+func (b benchmark) compareTools(ctx context.Context, name, scheme string, spec dataset.Spec) error {
+	seconds := map[string][]float64{}
+	tools := []string{"hopcopy", "rclone"}
+	for _, tool := range slices.Repeat(tools, *runCount) {
+		duration, err := b.timeCopy(ctx, tool, "s3://"+name, scheme)
+		if err != nil {
+			return err
+		}
+		seconds[tool] = append(seconds[tool], duration.Seconds())
+	}
+	computeMedian := func(tool string) float64 { return slices.Sorted(slices.Values(seconds[tool]))[*runCount/2] }
+	for _, tool := range tools {
+		fmt.Printf("%s to %s, %-7s %.2f s: %.0f objects/s, %.2f Gbps\n", name, scheme, tool, seconds[tool],
+			float64(spec.ObjectCount)/computeMedian(tool), 8*spec.TotalBytes.Gigabytes()/computeMedian(tool))
+	}
+	fmt.Printf("%s to %s: hopcopy has %.2f x rclone's median rate\n", name, scheme, computeMedian("rclone")/computeMedian("hopcopy"))
+	return nil
+}
+
+// timeCopy returns the wall time of one command that copies to a new server, and checks every byte.
+// The time of hopcopy includes the start and stop of its cluster.
+func (b benchmark) timeCopy(ctx context.Context, tool, source, scheme string) (_ time.Duration, err error) {
+	directory, destination := filepath.Join(b.root, "run"), scheme+"://copy"
+	defer os.RemoveAll(directory)
+	if err := os.MkdirAll(filepath.Join(directory, "server"), 0o700); err != nil {
+		return 0, err
+	}
+	// One endpoint serves all s3:// locations, so that copy goes to a new bucket on the source's server.
+	server := b.source
+	defer os.RemoveAll(filepath.Join(b.root, "source", "copy"))
+	if scheme != server.Scheme {
+		if server, err = bucketserver.Start(ctx, scheme, region, filepath.Join(directory, "server")); err != nil {
+			return 0, err
+		}
+		defer server.Stop()
+	}
+	environment := append(server.ListEnvironment(), b.source.ListEnvironment()...)
+	if err := server.CreateBucket(ctx, "copy"); err != nil {
+		return 0, err
+	}
+	startTime := time.Now()
+	if tool == "rclone" {
+		_, err = bucketserver.RunRclone(ctx, environment, append(rcloneFlags, "copy", "--disable=Copy", bucketserver.FormatRemote(source), bucketserver.FormatRemote(destination))...)
+	} else {
+		cli := driver.CLI{Binary: *binaryPath, StateDirectory: filepath.Join(directory, "state"), Environment: environment}
+		_, err = driver.Query[driver.Job](ctx, cli, "cp", "a:"+region+"="+source, "b:"+region+"="+destination, "--max-cost", "100", "--profile", b.root)
+	}
+	duration := time.Since(startTime)
+	if err != nil {
+		return 0, err
+	}
+	return duration, bucketserver.CompareCopy(ctx, environment, source, destination)
+}

@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/bucketserver"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+// newBucketFixture copies from S3 to Cloud Storage and Azure, with request fees. f.source is a directory until uploadSource.
+func newBucketFixture(t *testing.T) *fixture {
+	if _, err := exec.LookPath("rclone"); err != nil {
+		t.Skip(err)
+	}
+	f := newFixture(t)
+	f.cli.Flags, f.destinations = []string{"--profile", "testdata/buckets"}, []string{"gs://data/copy", "az://data/copy"}
+	for scheme, region := range map[string]string{"s3": "source", "gs": "west", "az": "east"} {
+		server := bucketserver.StartForTest(t, scheme, region)
+		require.NoError(t, server.CreateBucket(f.ctx, "data"))
+		f.cli.Environment = append(f.cli.Environment, server.ListEnvironment()...)
+	}
+	return f
+}
+
+func (f *fixture) runRclone(arguments ...string) string {
+	f.t.Helper()
+	output, err := bucketserver.RunRclone(f.ctx, f.cli.Environment, arguments...)
+	require.NoError(f.t, err)
+	return output
+}
+
+// uploadSource moves the source to S3. Large files become multipart objects, whose ETags are not their MD5s.
+func (f *fixture) uploadSource(flags ...string) {
+	f.runRclone(append(flags, "copy", f.source, "s3:data/run", "--s3-upload-cutoff", "5M", "--s3-disable-checksum")...)
+	f.source = "s3://data/run"
+}
+
+// requireBucketsDone has rclone compare every byte of each copy with the source.
+func (f *fixture) requireBucketsDone(job driver.Job) {
+	f.t.Helper()
+	require.Equal(f.t, "done", job.State, job.Reason)
+	for index, destination := range f.destinations {
+		require.Equal(f.t, job.ObjectsTotal, job.Destinations[index].ObjectsVerified)
+		require.NoError(f.t, bucketserver.CompareCopy(f.ctx, f.cli.Environment, f.source, destination))
+	}
+	f.requireNoStagedObjects()
+	f.requireWithinCap(job)
+}
+
+func (f *fixture) requireNoStagedObjects() {
+	for _, destination := range f.destinations {
+		require.Zero(f.t, f.countStagedObjects(destination), destination)
+	}
+}
+
+func (f *fixture) countStagedObjects(destination string) int {
+	scheme, _, _ := strings.Cut(destination, ":")
+	return strings.Count(f.runRclone("lsf", "-R", "--files-only", scheme+":data"), "/.hopcopy/staging/")
+}
