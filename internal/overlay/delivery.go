@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -11,6 +12,12 @@ import (
 	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
+
+// maxRejectionCount bounds, per destination, how often a delivery pays for a transmission that is rejected.
+const maxRejectionCount = 6
+
+// ErrRejected reports a chunk for which HandleChunk keeps returning an error.
+var ErrRejected = errors.New("a destination repeatedly rejected a chunk")
 
 // A delivery is the source's state of one chunk. One goroutine, runDelivery, runs its callbacks.
 type delivery struct {
@@ -151,8 +158,11 @@ func (n *Node) handleChunkResults(results *hopcopyv1.ChunkResults) {
 			d.failure <- fmt.Errorf("%w: %s", ErrUndeliverable, result.GetReply())
 		case destinationMask == 0:
 		case outcome == hopcopyv1.ChunkOutcome_CHUNK_OUTCOME_REJECTED:
-			d.wasRejected = true
 			d.suspectLoss(now)
+			if d.rejectionCount++; d.rejectionCount >= maxRejectionCount*bits.OnesCount32(d.missingMask) {
+				d.missingMask = 0
+				d.failure <- fmt.Errorf("%w: destination %d: %s", ErrRejected, result.GetDestinationIndex(), result.GetReply())
+			}
 		case outcome == hopcopyv1.ChunkOutcome_CHUNK_OUTCOME_ACKNOWLEDGED:
 			d.missingMask &^= destinationMask
 			d.acknowledgements <- result

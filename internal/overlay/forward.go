@@ -166,7 +166,7 @@ func (n *Node) startChunkHandler(o *origin, record *chunkRecord, p *payload, res
 				ChunkId: result.GetChunkId(), DestinationIndex: result.GetDestinationIndex(), Reply: reply, Retransmitted: true,
 			})
 		} else {
-			result.Outcome = hopcopyv1.ChunkOutcome_CHUNK_OUTCOME_REJECTED
+			result.Outcome, result.Reply = hopcopyv1.ChunkOutcome_CHUNK_OUTCOME_REJECTED, []byte(err.Error())
 		}
 		n.queueResult(o, result)
 		p.holdCount--

@@ -62,8 +62,8 @@ type tracking struct {
 	overdueTime time.Time
 	inquiry     *inquiry
 	resendCount int
-	// wasRejected means that retained copies may be corrupt, so only the source may resend.
-	wasRejected bool
+	// A positive rejectionCount means that retained copies may be corrupt, so only the source may resend.
+	rejectionCount int
 }
 
 // An inquiry is one round of asking every gateway that may hold a chunk.

@@ -193,3 +193,18 @@ func TestFrozenRelayDoesNotBlockOtherRoutes(t *testing.T) {
 	require.EqualValues(t, chunkCount, w.handledCount.Load())
 	require.LessOrEqual(t, w.nodes["source-1"].Stats().ResentBytes, w.bufferBytes)
 }
+
+func TestPersistentRejectionEndsTheDelivery(t *testing.T) {
+	w := newTestNetwork(t, "east")
+	var rejectionCount atomic.Int64
+	w.beforeChunk = func(context.Context, string) error {
+		if rejectionCount.Add(1) > 6 {
+			return nil
+		}
+		return errors.New("unknown chunk format")
+	}
+	w.startGateways("source-1", "east-1")
+	w.publishRoutes(newRoute(10, 1, "source>east"))
+	w.startTransfer("source-1", 1, 1).requireResults(ErrRejected)
+	w.waitUntilIdle()
+}

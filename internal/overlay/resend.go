@@ -22,7 +22,7 @@ const (
 func (n *Node) resendChunk(d *delivery, lostMask uint32, holdings map[gatewayKey]*hopcopyv1.ChunkHolding, now time.Time) {
 	holders := map[string]gatewayKey{}
 	for key, holding := range holdings {
-		if holding.GetRetained() && !d.wasRejected {
+		if holding.GetRetained() && d.rejectionCount == 0 {
 			holders[n.view.peers[key].GetRegion()] = key
 		}
 	}
