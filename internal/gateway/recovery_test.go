@@ -235,3 +235,35 @@ func TestLaterPassWritesToAFinishedDestination(t *testing.T) {
 	j.startGateway("source")
 	j.requireCompleteCopy(j.transferSegments(j.listSegments(), false))
 }
+
+func TestObjectsDeletedDuringTheTransferAreLostState(t *testing.T) {
+	t.Parallel()
+	for name, secondSize := range map[string]int{"before their receipt": 2 * chunkBytes, "after their receipt": 20 * chunkBytes} {
+		t.Run(name, func(t *testing.T) {
+			j := startJob(t)
+			j.writeSource("first", 10)
+			j.writeSource("second", secondSize)
+			// The listing adopts this copy, so no object of the job is older.
+			firstPath := filepath.Join(j.destinationDirectories[1], "first")
+			content, err := os.ReadFile(filepath.Join(j.assignment.GetSpec().GetSource().GetUrl(), "first"))
+			require.NoError(t, err)
+			require.NoError(t, os.MkdirAll(j.destinationDirectories[1], 0o755))
+			require.NoError(t, os.WriteFile(firstPath, content, 0o644))
+			j.interceptCalls(func(_ context.Context, call storeCall) error {
+				if call.method == "CompleteUpload" && call.storeName == "west" {
+					return os.RemoveAll(firstPath)
+				}
+				return nil
+			})
+			for _, path := range []string{firstPath, filepath.Join(j.assignment.GetSpec().GetSource().GetUrl(), "first")} {
+				require.NoError(t, os.Chmod(path, 0o644))
+				require.NoError(t, os.Chtimes(path, time.Unix(1e9, 0), time.Unix(1e9, 0)))
+			}
+			var result *hopcopyv1.TaskResult
+			for _, segment := range j.listSegments() {
+				result = j.awaitResult("source", j.startSegment(segment, false, ""))
+			}
+			j.requireOutcome(outcomeStateLost, result)
+		})
+	}
+}

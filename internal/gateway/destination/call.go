@@ -99,8 +99,12 @@ func (d *Destination) writeReceipts(ctx context.Context, target store.Store, req
 	if err != nil {
 		return outcome.WithClass(outcome.Fatal, err)
 	}
-	return receipt.WriteFile(ctx, target, receipt.FileID{
+	err = receipt.WriteFile(ctx, target, receipt.FileID{
 		JobID: d.config.JobID, Pass: request.GetPass(),
 		SegmentIndex: request.GetSegmentIndex(), PublishLast: request.GetPublishLast(),
 	}, receipts)
+	if err != nil {
+		return err
+	}
+	return d.checkOldestObjects(ctx, target, request)
 }

@@ -39,6 +39,8 @@ type Destination struct {
 	config  Config
 	memory  *semaphore.Weighted
 	writers *writerProvider
+	// firstKeys maps a pass number to the oldest key of the first receipt file that this gateway wrote for it.
+	firstKeys sync.Map
 
 	responderMutex sync.Mutex
 	responder      *listing.Responder

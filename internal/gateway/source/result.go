@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 
 	"golang.org/x/sync/errgroup"
@@ -59,6 +60,7 @@ func (t *Transfer) writeReceipts(ctx context.Context, destination *destinationCl
 	}
 	return volume, destination.writeReceipts(ctx, &hopcopyv1.WriteReceiptsRequest{
 		Pass: t.pass, SegmentIndex: t.task.GetIndex(), PublishLast: publishLast, Receipts: receipt.Encode(receipts),
+		OldestKey: []byte(cmp.Or(t.tracker.oldestKeys[destination.index], receipts[0].Key)),
 	})
 }
 

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,6 +27,8 @@ type tracker struct {
 	failures map[int]failure
 	// retryCause is the last error that left an entry pending.
 	retryCause error
+	// oldestKeys holds, by destination index, the key that a destination verified first.
+	oldestKeys map[int]string
 }
 
 type failure struct {
@@ -35,7 +38,7 @@ type failure struct {
 
 // newTracker takes ownership of entries, each of which needs content or a receipt.
 func newTracker(entries []manifest.Entry, dependencyFailure string, abortTransfer func(error)) *tracker {
-	t := &tracker{abortTransfer: abortTransfer, entries: entries, failures: map[int]failure{}}
+	t := &tracker{abortTransfer: abortTransfer, entries: entries, failures: map[int]failure{}, oldestKeys: map[int]string{}}
 	if dependencyFailure != "" {
 		for index := range entries {
 			t.recordError(index, entries[index].NeedMask, outcome.WithClass(outcome.ObjectFailed, errors.New(dependencyFailure)))
@@ -72,10 +75,23 @@ func (t *tracker) recordPublished(entryIndex, destinationIndex int, version stor
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	entry := &t.entries[entryIndex]
+	if t.oldestKeys[destinationIndex] == "" {
+		t.oldestKeys[destinationIndex] = cmp.Or(t.findAdoptedKey(destinationIndex), entry.Key)
+	}
 	entry.Adopt(destinationIndex, version, entry.Checksum)
 	if failed, ok := t.failures[entryIndex]; ok && failed.mask&^entry.AdoptMask == 0 {
 		delete(t.failures, entryIndex)
 	}
+}
+
+// findAdoptedKey returns the first key that a destination holds, or "". It requires mutex.
+func (t *tracker) findAdoptedKey(destinationIndex int) string {
+	for index := range t.entries {
+		if entry := &t.entries[index]; entry.AdoptMask&(1<<destinationIndex) != 0 {
+			return entry.Key
+		}
+	}
+	return ""
 }
 
 // recordStaged records that a destination holds all parts of a range entry.

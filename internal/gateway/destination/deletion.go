@@ -1,0 +1,29 @@
+package destination
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// checkOldestObjects detects a destination that was emptied during the pass, which deletes the oldest objects too.
+// It checks the oldest object of the request, and that of this gateway's first request in the pass. It follows the
+// write of the receipt file, so a later deletion of the whole destination is detected by the loss of that file.
+func (d *Destination) checkOldestObjects(ctx context.Context, target store.Store, request *hopcopyv1.WriteReceiptsRequest) error {
+	keys := []string{string(request.GetOldestKey())}
+	if firstKey, isKnown := d.firstKeys.LoadOrStore(request.GetPass().GetNumber(), keys[0]); isKnown {
+		keys = append(keys, firstKey.(string))
+	}
+	for _, key := range keys {
+		if _, err := target.Stat(ctx, key); errors.Is(err, store.ErrNotFound) {
+			return outcome.WithClass(outcome.StateLost, fmt.Errorf("%q was deleted after it was verified", key))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
