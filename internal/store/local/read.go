@@ -151,6 +151,7 @@ func readLinkOrDirectory(parents *parentCache, object store.Object, offset units
 	return readErr
 }
 
+// checkVersion returns nil if the file has the expected version and any later write will change that version.
 func checkVersion(fd int, expected store.Version) error {
 	var status unix.Stat_t
 	if err := unix.Fstat(fd, &status); err != nil {
@@ -159,6 +160,7 @@ func checkVersion(fd int, expected store.Version) error {
 	if computeVersion(&status) != expected {
 		return store.ErrChanged
 	}
+	waitForTimestampTick(&status)
 	return nil
 }
 

@@ -1,0 +1,27 @@
+package local
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// kernelTimestampTick is twice the longest interval at which Linux advances the clock of file timestamps.
+	kernelTimestampTick = 20 * time.Millisecond
+	// coarseTimestampTick applies to a file system that stores whole seconds.
+	coarseTimestampTick = 2*time.Second + kernelTimestampTick
+)
+
+// waitForTimestampTick returns once a write to the file would change its ctime. A write in the same tick as the
+// previous one keeps the version, so content that was read before it would count as current in every later job.
+func waitForTimestampTick(status *unix.Stat_t) {
+	tick := kernelTimestampTick
+	if status.Ctim.Nsec == 0 {
+		tick = coarseTimestampTick
+	}
+	// A ctime far in the future comes from another clock, to which this one cannot be compared.
+	if age := time.Since(time.Unix(status.Ctim.Unix())); age.Abs() < tick {
+		time.Sleep(tick - age)
+	}
+}
