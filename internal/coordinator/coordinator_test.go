@@ -206,3 +206,36 @@ func TestDelayedMarkDoesNotReplaceANewerOne(t *testing.T) {
 	require.Empty(t, maps.Collect(work.ListMetadata(ctx, markDirectory)))
 	require.Empty(t, maps.Collect(work.ListMetadata(ctx, manifest.FormatJobDirectory("job-1"))))
 }
+
+func TestUndecodableMarkDoesNotPreventATerm(t *testing.T) {
+	for name, test := range map[string]struct {
+		sequenceOffset uint64
+		expectedSpend  units.Money
+	}{
+		"known to the records":   {0, 0},
+		"newer than the records": {uint64(time.Hour), units.Dollar},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, ctx := newFixture(t), t.Context()
+			endTerm := f.startTerm()
+			submitted, err := f.submitJob("/source")
+			require.NoError(t, err)
+			<-f.launches
+			require.ErrorIs(t, endTerm(), context.Canceled)
+			work, err := openWorkStore(ctx, f.config.WorkStoreURL)
+			require.NoError(t, err)
+			defer work.Close()
+			marks, err := work.readMarks(ctx)
+			require.NoError(t, err)
+			marks[0].Sequence += test.sequenceOffset
+			for _, name := range []string{formatMarkName(marks[0]), formatMarkName(marks[0]) + "~", "marks/.DS_Store", "marks/job-unknown/0000000000000001"} {
+				require.NoError(t, work.WriteMetadata(ctx, name, nil))
+			}
+
+			f.startTerm()
+			job, err := f.GetJob(ctx, connect.NewRequest(&hopcopyv1.GetJobRequest{Id: submitted.Msg.Id}))
+			require.NoError(t, err)
+			require.InDelta(t, test.expectedSpend.USD(), units.Money(job.Msg.SpentNanodollars).USD(), 0.1)
+		})
+	}
+}

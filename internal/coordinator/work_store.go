@@ -2,11 +2,12 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
+	"strconv"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
@@ -18,6 +19,8 @@ import (
 // markDirectory holds JOB_ID/SEQUENCE files. Each mark has its own name, so that a deposed leader's
 // delayed write cannot replace a newer mark.
 const markDirectory = "marks"
+
+var markNamePattern = regexp.MustCompile(`^` + markDirectory + `/[^/]+/[0-9a-f]{16}$`)
 
 // workStore holds the jobs' manifests and mirrored spend marks.
 type workStore struct{ store.Store }
@@ -48,14 +51,16 @@ func (w workStore) deleteMarksBefore(ctx context.Context, mark *hopcopyv1.Mark) 
 	return nil
 }
 
-// readMarks returns the newest mark of each job.
+// readMarks returns the newest mark of each job. It ignores files of other programs.
 func (w workStore) readMarks(ctx context.Context) ([]*hopcopyv1.Mark, error) {
 	newestNames := map[string]string{}
 	for name, err := range w.ListMetadata(ctx, markDirectory) {
 		if err != nil {
 			return nil, err
 		}
-		newestNames[path.Dir(name)] = name
+		if markNamePattern.MatchString(name) {
+			newestNames[path.Dir(name)] = name
+		}
 	}
 	var marks []*hopcopyv1.Mark
 	for _, name := range slices.Sorted(maps.Values(newestNames)) {
@@ -68,16 +73,18 @@ func (w workStore) readMarks(ctx context.Context) ([]*hopcopyv1.Mark, error) {
 	return marks, nil
 }
 
+// readMark returns only the sequence and the job ID, from name, if the file is corrupt.
 func (w workStore) readMark(ctx context.Context, name string) (*hopcopyv1.Mark, error) {
 	content, err := w.ReadMetadata(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	record, err := machine.DecodeRecord(content)
-	if err == nil && record.GetMark().GetJob().GetSpec().GetSource() == nil {
-		err = errors.New("the mark has no job")
+	if mark := record.GetMark(); err == nil && mark.GetJob().GetSpec().GetSource() != nil && formatMarkName(mark) == name {
+		return mark, nil
 	}
-	return record.GetMark(), err
+	sequence, err := strconv.ParseUint(path.Base(name), 16, 64)
+	return &hopcopyv1.Mark{Sequence: sequence, Job: &hopcopyv1.Job{Id: path.Base(path.Dir(name))}}, err
 }
 
 // deleteJobFiles deletes the marks last, so that a job with any files left can be found again.

@@ -70,11 +70,12 @@ func (j *job) restoreGateway(record *hopcopyv1.GatewayRecord) error {
 }
 
 // FinishRestore compares the restored records with marks, the newest mark of each job in the work store.
+// A mark without a job spec stands for a corrupt file.
 func (m *Machine) FinishRestore(marks []*hopcopyv1.Mark) {
 	marksByJobID := map[string]*hopcopyv1.Mark{}
 	for _, mark := range marks {
 		marksByJobID[mark.Job.Id] = mark
-		if m.jobsByID[mark.Job.Id] == nil {
+		if m.jobsByID[mark.Job.Id] == nil && mark.Job.Spec != nil {
 			m.addJob(newJob(m, &hopcopyv1.JobRecord{Job: &hopcopyv1.Job{Id: mark.Job.Id, Bill: &hopcopyv1.Bill{}}}))
 		}
 	}
@@ -93,6 +94,9 @@ func (m *Machine) FinishRestore(marks []*hopcopyv1.Mark) {
 // compareWithMark withholds the money that records newer than the restored ones could have committed.
 // mark is nil if the work store has none.
 func (j *job) compareWithMark(mark *hopcopyv1.Mark) {
+	if mark != nil && mark.Job.Spec == nil {
+		mark = j.replaceCorruptMark(mark.Sequence)
+	}
 	if mark.GetSequence() > j.progress.MarkSequence {
 		j.rebuildFromMark(mark)
 		return
@@ -105,6 +109,18 @@ func (j *job) compareWithMark(mark *hopcopyv1.Mark) {
 		j.mirror.isConfirmed = mark.Sequence == j.progress.MarkSequence
 	}
 	j.ledger.WithholdUpTo(bound)
+}
+
+// replaceCorruptMark returns nil if the records cover the mark. Otherwise the amount is unknown, and it assumes the whole cap.
+func (j *job) replaceCorruptMark(sequence uint64) *hopcopyv1.Mark {
+	j.addEvent("recovered", "spend mark %016x in the work store is corrupt", sequence)
+	if sequence <= j.progress.MarkSequence {
+		return nil
+	}
+	return &hopcopyv1.Mark{
+		Sequence: sequence, Amount: max(j.record.Job.MaxCostNanodollars, j.progress.MarkAmount), Job: j.buildView(),
+		RemainingCost: int64(j.computeRelistedCost()), ChunkBytes: j.record.ChunkBytes, IsAdmitted: j.record.IsAdmitted, Outcome: j.record.Outcome,
+	}
 }
 
 // rebuildFromMark replaces records that are older than mark, or missing. The whole mark counts as spent,
