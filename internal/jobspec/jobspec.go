@@ -62,14 +62,19 @@ func resolveLocation(region, url string) (*hopcopyv1.Location, error) {
 
 // ResolvePath returns an absolute path without symbolic links. The last components need not exist.
 func ResolvePath(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
+	// The path is not cleaned first, because ".." after a symbolic link refers to the parent of the link's target.
+	if !filepath.IsAbs(path) {
+		workingDirectory, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path = workingDirectory + "/" + path
 	}
 	resolved, err := filepath.EvalSymlinks(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		resolved, err = ResolvePath(filepath.Dir(path))
-		return filepath.Join(resolved, filepath.Base(path)), err
+		parent, name := filepath.Split(strings.TrimRight(path, "/"))
+		resolved, err = ResolvePath(parent)
+		return filepath.Join(resolved, name), err
 	}
 	return resolved, err
 }
