@@ -61,6 +61,9 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 		if job.GetState() == hopcopyv1.JobState_JOB_STATE_DONE && job.GetObjectsTotal() == 0 && selection.IsPartial(spec.Selection) {
 			fmt.Fprintln(command.ErrOrStderr(), "Warning: no key is selected. To select the contents of a directory, use --include '/DIRECTORY/**'.")
 		}
+		if err := options.completeRequiredCost(command, job); err != nil {
+			fmt.Fprintln(command.ErrOrStderr(), "Warning: the full cost is not known:", escapeText(err.Error()))
+		}
 		return options.printJobOutcome(command, job)
 	}
 	return command

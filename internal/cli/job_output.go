@@ -21,6 +21,7 @@ type jobDocument struct {
 	SpentUSD        float64               `json:"spent_usd"`
 	CommittedUSD    float64               `json:"committed_usd"`
 	RequiredCostUSD float64               `json:"required_cost_usd"`
+	IsCostPartial   bool                  `json:"required_cost_is_partial,omitempty"`
 	ElapsedSeconds  float64               `json:"elapsed_seconds"`
 	ObjectsTotal    int64                 `json:"objects_total"`
 	ObjectsFailed   int64                 `json:"objects_failed"`
@@ -65,6 +66,7 @@ func buildJobDocument(job *hopcopyv1.Job) jobDocument {
 		SpentUSD:        units.Money(job.GetSpentNanodollars()).USD(),
 		CommittedUSD:    units.Money(job.GetCommittedNanodollars()).USD(),
 		RequiredCostUSD: units.Money(job.GetRequiredCostNanodollars()).USD(),
+		IsCostPartial:   job.GetIsRequiredCostPartial(),
 		ElapsedSeconds:  job.GetElapsedSeconds(),
 		ObjectsTotal:    job.GetObjectsTotal(),
 		ObjectsFailed:   job.GetObjectsFailed(),
@@ -141,7 +143,9 @@ func printJobSummary(output io.Writer, job *hopcopyv1.Job) {
 	}
 	fmt.Fprintf(output, "Elapsed\t%v\n", formatSeconds(job.GetElapsedSeconds()))
 	fmt.Fprintf(output, "Spent\t%s\n", formatSpend(job))
-	if required := units.Money(job.GetRequiredCostNanodollars()); required > 0 {
+	if required := units.Money(job.GetRequiredCostNanodollars()); job.GetIsRequiredCostPartial() {
+		fmt.Fprintf(output, "Required cap\t%v, plus the objects that were not listed\n", required)
+	} else if required > 0 {
 		fmt.Fprintf(output, "Sufficient cap\t%v\n", required)
 	}
 	if job.GetBytesResent() > 0 {

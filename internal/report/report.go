@@ -28,7 +28,7 @@ const (
 	StatusCopied Status = "copied"
 	// StatusAdopted means that the job found the right content in place, and wrote only a receipt.
 	StatusAdopted Status = "adopted"
-	// StatusUnchanged means that the object already had a valid receipt when the job last listed the source.
+	// StatusUnchanged means that the object has a valid receipt from an earlier job.
 	StatusUnchanged Status = "unchanged"
 	// StatusFailed means that the object cannot be copied.
 	StatusFailed Status = "failed"
@@ -148,6 +148,9 @@ func (d destination) buildResult(entry *manifest.Entry, stored *receipt.Receipt)
 	result := Result{
 		Key: safetext.NewKey(entry.Key), Kind: kindNames[entry.Kind], Size: entry.Size,
 		Region: location.GetRegion(), Destination: location.GetUrl(), Status: d.getPlannedStatus(entry),
+	}
+	if result.Status == StatusUnchanged && stored.JobID == d.job.GetId() {
+		result.Status = StatusCopied // By an earlier pass of the job.
 	}
 	switch {
 	case result.Status != StatusFailed && stored.DestinationVersion != "":

@@ -96,18 +96,16 @@ func TestSourceObjectsThatChangeVanishOrAreUnreadableFailByName(t *testing.T) {
 	runInUserNamespace(t, 1000, func(f *fixture) {
 		t, content := f.t, generateBytes(24e6)
 		f.generateSource(4*units.MB, 50)
-		// Objects are sent in descending key order, so only the last key is partly sent when the job pauses.
+		// Objects are sent in descending key order, so only the last key is partly sent when the source changes.
 		vanished, unreadable := f.writeSourceFile("a-vanished", content[:1e6]), f.writeSourceFile("b-unreadable", content[:100])
 		f.writeSourceFile("m-intact", content)
 		changed := f.writeSourceFile("z-changed", generateBytes(48e6))
 		require.NoError(t, os.Chmod(unreadable, 0))
-		process, job := f.startCopy("--max-cost", "1")
-		query[driver.Job](f, 0, "job", "pause", job.ID)
-		f.waitForJob(process, 4)
+		process, _ := f.startCopy("--max-cost", "1")
 		require.NoError(t, os.Remove(vanished))
 		require.NoError(t, os.WriteFile(changed, make([]byte, 48e6), 0o644))
 
-		result := f.cli.RunCommand(f.ctx, "job", "resume", job.ID, "--json")
+		result := process.WaitForResult()
 		failed, err := driver.DecodeResult[driver.Job](result, 1)
 		require.NoError(t, err)
 		require.Equal(t, "failed", failed.State)

@@ -689,6 +689,8 @@ type Job struct {
 	CommittedNanodollars int64 `protobuf:"varint,7,opt,name=committed_nanodollars,json=committedNanodollars,proto3" json:"committed_nanodollars,omitempty"`
 	// For a paused or refused job, a cap that would be accepted.
 	RequiredCostNanodollars int64 `protobuf:"varint,8,opt,name=required_cost_nanodollars,json=requiredCostNanodollars,proto3" json:"required_cost_nanodollars,omitempty"`
+	// The cap did not cover the listing, so the required cost omits the objects that were not listed.
+	IsRequiredCostPartial bool `protobuf:"varint,50,opt,name=is_required_cost_partial,json=isRequiredCostPartial,proto3" json:"is_required_cost_partial,omitempty"`
 	// For a refused job, the highest floor that would be accepted.
 	MaxThroughputGbps float64                `protobuf:"fixed64,9,opt,name=max_throughput_gbps,json=maxThroughputGbps,proto3" json:"max_throughput_gbps,omitempty"`
 	SubmitTime        *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=submit_time,json=submitTime,proto3" json:"submit_time,omitempty"`
@@ -800,6 +802,13 @@ func (x *Job) GetRequiredCostNanodollars() int64 {
 		return x.RequiredCostNanodollars
 	}
 	return 0
+}
+
+func (x *Job) GetIsRequiredCostPartial() bool {
+	if x != nil {
+		return x.IsRequiredCostPartial
+	}
+	return false
 }
 
 func (x *Job) GetMaxThroughputGbps() float64 {
@@ -2064,7 +2073,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"H\n" +
 	"\x0fLinkMeasurement\x12\x1e\n" +
 	"\vgbps_per_vm\x18\x01 \x01(\x01R\tgbpsPerVm\x12\x15\n" +
-	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\x9b\b\n" +
+	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xd4\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12*\n" +
@@ -2073,7 +2082,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x14max_cost_nanodollars\x18\x05 \x01(\x03R\x12maxCostNanodollars\x12+\n" +
 	"\x11spent_nanodollars\x18\x06 \x01(\x03R\x10spentNanodollars\x123\n" +
 	"\x15committed_nanodollars\x18\a \x01(\x03R\x14committedNanodollars\x12:\n" +
-	"\x19required_cost_nanodollars\x18\b \x01(\x03R\x17requiredCostNanodollars\x12.\n" +
+	"\x19required_cost_nanodollars\x18\b \x01(\x03R\x17requiredCostNanodollars\x127\n" +
+	"\x18is_required_cost_partial\x182 \x01(\bR\x15isRequiredCostPartial\x12.\n" +
 	"\x13max_throughput_gbps\x18\t \x01(\x01R\x11maxThroughputGbps\x12;\n" +
 	"\vsubmit_time\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\n" +

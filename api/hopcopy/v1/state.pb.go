@@ -327,9 +327,11 @@ type JobRecord struct {
 	PlanInvalidation string           `protobuf:"bytes,21,opt,name=plan_invalidation,json=planInvalidation,proto3" json:"plan_invalidation,omitempty"`
 	History          []*HistorySample `protobuf:"bytes,22,rep,name=history,proto3" json:"history,omitempty"`
 	// The cost of the work that lost segments described. It applies until the next listing is sealed.
-	UnlistedCost  int64 `protobuf:"varint,23,opt,name=unlisted_cost,json=unlistedCost,proto3" json:"unlisted_cost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnlistedCost int64 `protobuf:"varint,23,opt,name=unlisted_cost,json=unlistedCost,proto3" json:"unlisted_cost,omitempty"`
+	// The settled spend when the first listing was sealed.
+	FirstListingCost int64 `protobuf:"varint,50,opt,name=first_listing_cost,json=firstListingCost,proto3" json:"first_listing_cost,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -533,6 +535,13 @@ func (x *JobRecord) GetHistory() []*HistorySample {
 func (x *JobRecord) GetUnlistedCost() int64 {
 	if x != nil {
 		return x.UnlistedCost
+	}
+	return 0
+}
+
+func (x *JobRecord) GetFirstListingCost() int64 {
+	if x != nil {
+		return x.FirstListingCost
 	}
 	return 0
 }
@@ -751,11 +760,13 @@ type ProgressRecord struct {
 	LastTaskId      uint64        `protobuf:"varint,5,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
 	Pass            *PassProgress `protobuf:"bytes,6,opt,name=pass,proto3" json:"pass,omitempty"`
 	// Sums of the Report counters of all gateways.
-	PayloadBytes  int64 `protobuf:"varint,7,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
-	WireBytes     int64 `protobuf:"varint,8,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
-	ResentBytes   int64 `protobuf:"varint,9,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
-	ResentCost    int64 `protobuf:"varint,10,opt,name=resent_cost,json=resentCost,proto3" json:"resent_cost,omitempty"`
-	MarkAmount    int64 `protobuf:"varint,11,opt,name=mark_amount,json=markAmount,proto3" json:"mark_amount,omitempty"`
+	PayloadBytes int64 `protobuf:"varint,7,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	WireBytes    int64 `protobuf:"varint,8,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
+	ResentBytes  int64 `protobuf:"varint,9,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
+	ResentCost   int64 `protobuf:"varint,10,opt,name=resent_cost,json=resentCost,proto3" json:"resent_cost,omitempty"`
+	MarkAmount   int64 `protobuf:"varint,11,opt,name=mark_amount,json=markAmount,proto3" json:"mark_amount,omitempty"`
+	// What clients see while a job that was stopped lists again.
+	PreviousPass  *PassProgress `protobuf:"bytes,50,opt,name=previous_pass,json=previousPass,proto3" json:"previous_pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +876,13 @@ func (x *ProgressRecord) GetMarkAmount() int64 {
 		return x.MarkAmount
 	}
 	return 0
+}
+
+func (x *ProgressRecord) GetPreviousPass() *PassProgress {
+	if x != nil {
+		return x.PreviousPass
+	}
+	return nil
 }
 
 type PassProgress struct {
@@ -1418,7 +1436,7 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\agateway\x18\x04 \x01(\v2\x19.hopcopy.v1.GatewayRecordH\x00R\agateway\x125\n" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04markB\x06\n" +
-	"\x04kind\"\xa9\t\n" +
+	"\x04kind\"\xd7\t\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -1450,7 +1468,8 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\x0erequired_funds\x18\x14 \x01(\x03R\rrequiredFunds\x12+\n" +
 	"\x11plan_invalidation\x18\x15 \x01(\tR\x10planInvalidation\x123\n" +
 	"\ahistory\x18\x16 \x03(\v2\x19.hopcopy.v1.HistorySampleR\ahistory\x12#\n" +
-	"\runlisted_cost\x18\x17 \x01(\x03R\funlistedCost\x1aB\n" +
+	"\runlisted_cost\x18\x17 \x01(\x03R\funlistedCost\x12,\n" +
+	"\x12first_listing_cost\x182 \x01(\x03R\x10firstListingCost\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x85\x02\n" +
@@ -1468,7 +1487,7 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\fLinkOverride\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopcopy.v1.LinkR\x04link\x12\x1e\n" +
 	"\vgbps_per_vm\x18\x02 \x01(\x01R\tgbpsPerVm\x12*\n" +
-	"\x11expiry_unix_nanos\x18\x03 \x01(\x03R\x0fexpiryUnixNanos\"\xa3\x03\n" +
+	"\x11expiry_unix_nanos\x18\x03 \x01(\x03R\x0fexpiryUnixNanos\"\xe2\x03\n" +
 	"\x0eProgressRecord\x12!\n" +
 	"\fclosed_spend\x18\x01 \x01(\x03R\vclosedSpend\x12)\n" +
 	"\x10unverified_spend\x18\x02 \x01(\x03R\x0funverifiedSpend\x12#\n" +
@@ -1485,7 +1504,8 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"resentCost\x12\x1f\n" +
 	"\vmark_amount\x18\v \x01(\x03R\n" +
-	"markAmount\"\xe0\x01\n" +
+	"markAmount\x12=\n" +
+	"\rprevious_pass\x182 \x01(\v2\x18.hopcopy.v1.PassProgressR\fpreviousPass\"\xe0\x01\n" +
 	"\fPassProgress\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
@@ -1612,26 +1632,27 @@ var file_hopcopy_v1_state_proto_depIdxs = []int32{
 	20, // 15: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
 	20, // 16: hopcopy.v1.LinkOverride.link:type_name -> hopcopy.v1.Link
 	8,  // 17: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
-	21, // 18: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	22, // 19: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
-	9,  // 20: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	22, // 21: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	22, // 22: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	22, // 23: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	18, // 24: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	1,  // 25: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	11, // 26: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	23, // 27: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	24, // 28: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	25, // 29: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	26, // 30: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	15, // 31: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	16, // 32: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	8,  // 18: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
+	21, // 19: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	22, // 20: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	9,  // 21: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
+	22, // 22: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	22, // 23: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	22, // 24: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	18, // 25: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	1,  // 26: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	11, // 27: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	23, // 28: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	24, // 29: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	25, // 30: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	26, // 31: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	15, // 32: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	16, // 33: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_state_proto_init() }

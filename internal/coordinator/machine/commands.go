@@ -23,9 +23,11 @@ var (
 	ErrConflict = errors.New("conflict")
 )
 
+// MinChunkBytes is the smallest chunk size of a job.
+const MinChunkBytes = 64 * units.KiB
+
 const (
 	maxRequestIDCount = 32
-	minChunkBytes     = 64 * units.KiB
 	maxChunkBytes     = 4 * units.MiB
 	chunkDuration     = 20 * time.Millisecond
 	// minChunksPerCap keeps the loss of a few chunks small against the cap.
@@ -119,7 +121,7 @@ func (j *job) chooseChunkBytes() units.Bytes {
 	if price := j.m.config.Profile.HighestPrice(j.getSourceRegion()); price > 0 {
 		size = min(size, float64(j.getCap())/float64(price)/minChunksPerCap)
 	}
-	return 1 << (bits.Len64(uint64(clamp(size, float64(minChunkBytes), float64(maxChunkBytes)))) - 1)
+	return 1 << (bits.Len64(uint64(clamp(size, float64(MinChunkBytes), float64(maxChunkBytes)))) - 1)
 }
 
 // attach applies the constraints of a repeated submit, and resumes the job if it is paused.
@@ -149,6 +151,7 @@ func (j *job) resume(spec *hopcopyv1.JobSpec) error {
 	switch {
 	case j.isIdle():
 		j.addEvent("resumed", "job resumed")
+		j.markListingStale()
 		j.activate()
 	case j.record.Outcome == statePaused:
 		j.record.Outcome = stateRunning

@@ -209,5 +209,6 @@ func (j *job) checkStarvation() {
 func (j *job) refuseListing() {
 	transferCost := scaleMoney(j.computeMaxRemainingCost(), requiredFundsMargin)
 	j.record.Job.RequiredCostNanodollars = int64(transferCost + 2*(j.ledger.Settled()+j.computeMinimumFunds()))
+	j.record.Job.IsRequiredCostPartial = true
 	j.end(stateRefused, fmt.Sprintf("the cap of %v does not cover listing the source, so the full cost is not known", j.getCap()))
 }

@@ -92,7 +92,7 @@ func (j *job) startPass() {
 		j.adoptProbePlan(probe)
 	}
 	j.progress.PayloadBytes, j.progress.WireBytes = 0, 0
-	j.progress.Pass = newPassProgress(len(j.getSpec().Destinations))
+	j.progress.Pass, j.progress.PreviousPass = newPassProgress(len(j.getSpec().Destinations)), nil
 	j.markRecordChanged()
 }
 
@@ -180,7 +180,7 @@ func (j *job) repeatPass() {
 	j.addEvent("relisting", "listing again: %s", j.record.StateLoss)
 	j.record.RepeatedPassCount++
 	j.record.Outcome = stateUnspecified
-	j.startPass()
+	j.startRepeatedPass()
 	j.setPhase(phaseList)
 }
 
@@ -232,6 +232,7 @@ func (j *job) suspend() {
 	j.fleet.claims = nil
 	if j.drainTasks() {
 		j.stopGateways()
+		j.markListingStale()
 	}
 }
 

@@ -260,7 +260,8 @@ func (j *job) handleRefusal(request *PlanRequest, refusal *quote.RefusalError) {
 	if j.record.PlanBasis == nil && !isUnreachable {
 		j.record.RequiredFunds = 0 // The refusal's figure replaces one at direct prices.
 	}
-	j.record.RequiredFunds = max(j.record.RequiredFunds, j.record.UnlistedCost+int64(refusal.MinCost-request.request.Spent+j.computeMinimumFunds()))
+	j.record.RequiredFunds = max(j.record.RequiredFunds,
+		j.record.UnlistedCost+int64(refusal.MinCost-request.request.Spent+j.computeMinimumFunds()+j.estimateRelistingCost()))
 }
 
 // canDeferPause reports whether the job keeps its plan although no new one was found.

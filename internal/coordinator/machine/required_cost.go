@@ -7,7 +7,7 @@ import (
 
 // computeRequiredFunds returns an amount that finishes the job after all of its gateways have been released.
 func (j *job) computeRequiredFunds() units.Money {
-	funds := scaleMoney(j.computeMaxRemainingCost(), requiredFundsMargin) + j.computeMinimumFunds()
+	funds := scaleMoney(j.computeMaxRemainingCost(), requiredFundsMargin) + j.computeMinimumFunds() + j.estimateRelistingCost()
 	request := quote.Request{Profile: j.m.config.Profile, Lease: j.m.getBaseLeaseDuration()}
 	for _, region := range request.Profile.Regions {
 		if j.isEndpoint(region.Name) || j.record.Job.Plan.GetVms()[region.Name] > 0 {

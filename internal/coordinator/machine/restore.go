@@ -85,6 +85,9 @@ func (m *Machine) FinishRestore(marks []*hopcopyv1.Mark) {
 		})
 		j.restoredTopologyEpoch, j.storage.needsSnapshot = j.progress.TopologyEpoch, true
 		j.compareWithMark(marksByJobID[j.id])
+		if !j.isIdle() && !slices.ContainsFunc(j.gateways, func(g *gateway) bool { return m.now.Before(g.account.LeaseDeadline()) }) {
+			j.markListingStale()
+		}
 	}
 	slices.SortStableFunc(m.jobs, func(a, b *job) int {
 		return a.record.Job.SubmitTime.AsTime().Compare(b.record.Job.SubmitTime.AsTime())

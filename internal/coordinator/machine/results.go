@@ -134,9 +134,13 @@ func (j *job) sealListing(compressionRatioBound float64) {
 		record.CompressionRatioBound = compressionRatioBound
 	}
 	if !record.IsAdmitted {
-		record.InspectFromIndex = j.progress.Pass.Checkpoint.SegmentCount
+		record.InspectFromIndex, record.FirstListingCost = j.progress.Pass.Checkpoint.SegmentCount, int64(j.ledger.Settled())
 	}
-	if record.Phase == phaseList {
+	switch {
+	case record.Phase != phaseList:
+	case j.progress.PreviousPass != nil && j.segments.isFinished(true):
+		j.checkCompletion() // Nothing changed while the job was stopped, so it needs no plan.
+	default:
 		j.setPhase(phaseAdmit)
 	}
 	j.markRecordChanged()

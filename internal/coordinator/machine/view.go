@@ -13,7 +13,7 @@ import (
 
 // buildView returns a new message with the job's status.
 func (j *job) buildView() *hopcopyv1.Job {
-	view, pass := proto.CloneOf(j.record.Job), j.progress.Pass
+	view, pass := proto.CloneOf(j.record.Job), j.getReportedPass()
 	view.WorkStoreUrl = j.m.config.WorkStoreURL
 	view.SpentNanodollars, view.CommittedNanodollars = int64(j.ledger.Settled()), int64(j.ledger.Committed())
 	view.ObjectsTotal, view.BytesTotal = pass.Listed.Objects, pass.Listed.Bytes
@@ -52,7 +52,7 @@ func (j *job) buildView() *hopcopyv1.Job {
 
 func (j *job) listDestinationProgress() []*hopcopyv1.DestinationProgress {
 	var destinations []*hopcopyv1.DestinationProgress
-	for index, totals := range j.progress.Pass.Destinations {
+	for index, totals := range j.getReportedPass().Destinations {
 		verifiedBytes, deliveredBytes := totals.Unchanged.Bytes+totals.Verified.Bytes, totals.Unchanged.Bytes+totals.DeliveredBytes
 		for _, g := range j.gateways {
 			deliveredBytes += getElement(g.record.Counters.OpenDeliveredBytes, index)
@@ -61,9 +61,9 @@ func (j *job) listDestinationProgress() []*hopcopyv1.DestinationProgress {
 			Region:          j.getSpec().Destinations[index].Region,
 			ObjectsVerified: totals.Unchanged.Objects + totals.Verified.Objects,
 			BytesVerified:   verifiedBytes,
-			BytesDelivered:  clamp(deliveredBytes, verifiedBytes, j.progress.Pass.Listed.Bytes),
-			ObjectsNeeded:   totals.Needed.Objects,
-			BytesNeeded:     totals.Needed.Bytes,
+			BytesDelivered:  clamp(deliveredBytes, verifiedBytes, j.getReportedPass().Listed.Bytes),
+			ObjectsNeeded:   min(totals.Needed.Objects, j.getReportedPass().Listed.Objects),
+			BytesNeeded:     min(totals.Needed.Bytes, j.getReportedPass().Listed.Bytes),
 		})
 	}
 	return destinations

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/quote"
+	"github.com/hopcopy/hopcopy/internal/selection"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// listingMargin is the part of a transfer's cost that is added for the listing that precedes it.
+const listingMargin = 0.1
+
+// completeRequiredCost replaces the partial required cost of a job that could not afford its listing with an upper
+// bound. That is possible only for a directory on this machine, which costs nothing to list.
+func (o *globalOptions) completeRequiredCost(command *cobra.Command, job *hopcopyv1.Job) error {
+	if _, isDirectory := backend.GetDirectory(job.GetSpec().GetSource().GetUrl()); !isDirectory || !job.GetIsRequiredCostPartial() || o.isRemote() {
+		return nil
+	}
+	fmt.Fprintln(command.ErrOrStderr(), "The cap does not cover the listing. Measuring the source locally to state a sufficient cap.")
+	demand, demandErr := measureFullDemand(command.Context(), job.GetSpec())
+	cloud, _, profileErr := o.loadClusterProfile(command)
+	if err := errors.Join(demandErr, profileErr); err != nil {
+		return err
+	}
+	_, err := quote.Compute(quote.Request{
+		Profile: cloud, Spec: job.GetSpec(), Demands: []*hopcopyv1.Demand{demand},
+		MaxCost: new(units.Money(0)), PacketOverhead: quote.LoopbackPacketOverhead,
+	})
+	refusal, isRefusal := errors.AsType[*quote.RefusalError](err)
+	if !isRefusal || refusal.MinCost == 0 {
+		return err
+	}
+	job.RequiredCostNanodollars += int64(units.RoundUpUSD(refusal.MinCost.USD() * (1 + listingMargin)))
+	job.IsRequiredCostPartial = false
+	job.Reason = fmt.Sprintf("the cap of %v does not cover listing the source; a cap of %v would be accepted",
+		units.Money(job.GetMaxCostNanodollars()), units.Money(job.GetRequiredCostNanodollars()))
+	return nil
+}
+
+// measureFullDemand returns the demand of sending every key that the globs select to every destination, in the smallest chunks.
+func measureFullDemand(ctx context.Context, spec *hopcopyv1.JobSpec) (*hopcopyv1.Demand, error) {
+	matcher, err := selection.Compile(spec.GetSelection())
+	if err != nil {
+		return nil, err
+	}
+	source, err := backend.Open(ctx, spec.GetSource().GetUrl(), store.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	layout, destinationCount := manifest.Layout{ChunkBytes: machine.MinChunkBytes}, len(spec.GetDestinations())
+	total := &hopcopyv1.Demand{DestinationMask: 1<<destinationCount - 1, Payload: &hopcopyv1.Volume{}}
+	segmenter := manifest.NewSegmenter(layout, nil, func(output manifest.Output) error {
+		for _, demand := range output.Summarize(layout, destinationCount).Demands {
+			total.Payload.Objects += demand.Payload.Objects
+			total.Payload.Bytes += demand.Payload.Bytes
+			total.OverheadBytes += demand.OverheadBytes
+			total.ReadRequests += demand.ReadRequests
+			total.WriteRequests += demand.WriteRequests
+		}
+		return nil
+	})
+	for object, err := range source.List(ctx, "") {
+		if err == nil && matcher.IsIncluded(object.Key, false) {
+			err = segmenter.AddEntry(manifest.Entry{Object: object, NeedMask: total.DestinationMask}, false)
+		}
+		if _, isObjectError := errors.AsType[*store.ObjectError](err); err != nil && !isObjectError {
+			return nil, err
+		}
+	}
+	return total, segmenter.Flush()
+}
