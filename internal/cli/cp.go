@@ -94,7 +94,7 @@ func (o *globalOptions) validateLocalJob(command *cobra.Command, spec *hopcopyv1
 	if err := jobspec.Validate(spec, cloud); err != nil {
 		return err
 	}
-	for _, warning := range jobspec.ListModeWarnings(spec) {
+	for _, warning := range jobspec.ListWarnings(spec) {
 		fmt.Fprintln(command.ErrOrStderr(), "Warning:", warning)
 	}
 	return jobspec.CheckStores(command.Context(), spec)

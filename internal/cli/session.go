@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/jobspec"
 	"github.com/hopcopy/hopcopy/internal/profile"
 )
+
+// startNoticeDelay is how long a command waits for the start lock without a message. A suspended command holds it indefinitely.
+const startNoticeDelay = 3 * time.Second
 
 // locateCluster returns the local cluster and the options that the command line sets for it.
 func (o *globalOptions) locateCluster(command *cobra.Command) (local cluster.Cluster, options cluster.Options, err error) {
@@ -50,7 +54,11 @@ func (o *globalOptions) runWithClient(command *cobra.Command, purpose cluster.Pu
 	if err != nil {
 		return err
 	}
+	notice := time.AfterFunc(startNoticeDelay, func() {
+		fmt.Fprintf(command.ErrOrStderr(), "Waiting for the cluster in %s; another command may be starting or stopping it.\n", local.Directory)
+	})
 	session, err := local.OpenSession(options, purpose)
+	notice.Stop()
 	if err != nil {
 		return err
 	}

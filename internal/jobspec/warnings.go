@@ -4,13 +4,26 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 )
 
-// ListModeWarnings describes each existing destination directory that more users can enter than the source directory.
-func ListModeWarnings(spec *hopcopyv1.JobSpec) (warnings []string) {
+// ListWarnings describes what may surprise the user about the directories of a valid job on this machine.
+func ListWarnings(spec *hopcopyv1.JobSpec) []string {
+	warnings := listModeWarnings(spec)
+	if path, isDirectory := backend.GetDirectory(spec.GetSource().GetUrl()); isDirectory {
+		if _, err := os.Stat(filepath.Join(path, receipt.OwnerPath)); err == nil {
+			warnings = append(warnings, fmt.Sprintf("source %q is the destination of an unfinished job, so it may be incomplete.", path))
+		}
+	}
+	return warnings
+}
+
+// listModeWarnings describes each existing destination directory that more users can enter than the source directory.
+func listModeWarnings(spec *hopcopyv1.JobSpec) (warnings []string) {
 	const groupAndOtherSearch = 0o011
 	sourceMode, isSourceDirectory := readDirectoryMode(spec.GetSource())
 	for _, destination := range spec.GetDestinations() {

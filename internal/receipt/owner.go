@@ -12,7 +12,8 @@ import (
 
 const (
 	ownerName = "owner.json"
-	ownerPath = store.MetadataDirectory + "/" + ownerName
+	// OwnerPath is the owner record, relative to the root. It exists while a job is unfinished.
+	OwnerPath = store.MetadataDirectory + "/" + ownerName
 )
 
 // ErrOwned means that another unfinished job owns the destination. The error's text tells the user what to do.
@@ -84,7 +85,7 @@ func readClaimableOwner(ctx context.Context, destination store.Metadata, jobID s
 	if owner != nil && owner.JobID != jobID && !slices.Contains(finishedJobIDs, owner.JobID) {
 		return nil, fmt.Errorf("%w: job %q claimed it at %s; finish that job with `hopcopy job resume` or end it with "+
 			"`hopcopy job cancel`, or, if its cluster no longer exists, delete %s in the destination",
-			ErrOwned, owner.JobID, owner.ClaimTime.Format(time.RFC3339), ownerPath)
+			ErrOwned, owner.JobID, owner.ClaimTime.Format(time.RFC3339), OwnerPath)
 	}
 	return owner, err
 }

@@ -62,7 +62,7 @@ func TestUndecodableOwnerRecordBlocksClaims(t *testing.T) {
 		require.NoError(t, ReleaseOwner(t.Context(), destination, "job"))
 		err := ClaimOwner(t.Context(), destination, "job", nil)
 		require.ErrorIs(t, err, ErrOwned)
-		require.ErrorContains(t, err, ownerPath)
+		require.ErrorContains(t, err, OwnerPath)
 	}
 }
 

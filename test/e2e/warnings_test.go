@@ -1,0 +1,39 @@
+package e2e
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCommandReportsThatItWaitsForTheStartLock(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, os.MkdirAll(filepath.Join(f.cli.StateDirectory, "run"), 0o700))
+	lock, err := os.Create(filepath.Join(f.cli.StateDirectory, "run/start"))
+	require.NoError(t, err)
+	defer lock.Close()
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+
+	command := exec.CommandContext(f.ctx, f.cli.Binary, "job", "list", "--state-dir", f.cli.StateDirectory)
+	stderr, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	line, err := bufio.NewReader(stderr).ReadString('\n')
+	require.NoError(t, err)
+	require.Contains(t, line, "another command")
+	require.NoError(t, lock.Close())
+	require.NoError(t, command.Wait())
+}
+
+func TestSourceThatIsAnUnfinishedCopyCausesAWarning(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceFile(".hopcopy/owner.json", []byte(`{"format_version": 1, "job_id": "job-1"}`))
+	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	require.Zero(t, result.ExitCode, result.Stderr)
+	require.Contains(t, result.Stderr, "destination of an unfinished job")
+}
