@@ -27,7 +27,8 @@ The second listing costs money, so a paused job's required cost includes an esti
 does not count as a stop, so a crash under a tight cap does not also have to pay for a listing.
 
 A new pass starts its counters at zero, and the fault harness requires that counts do not decrease unless state was
-destroyed. Clients therefore see the previous pass's counters until the new listing is sealed.
+destroyed. Clients therefore see the previous pass's counters until the new listing is sealed. The first version
+reported the new pass number with them, and 2 of 60 fault schedules then saw a count decrease within one pass.
 
 One existing test used a pause to change source files, and expected them to fail by name. They are now copied, so that
 test changes them while the job runs.

@@ -14,6 +14,9 @@ import (
 // buildView returns a new message with the job's status.
 func (j *job) buildView() *hopcopyv1.Job {
 	view, pass := proto.CloneOf(j.record.Job), j.getReportedPass()
+	if pass != j.progress.Pass {
+		view.Pass--
+	}
 	view.WorkStoreUrl = j.m.config.WorkStoreURL
 	view.SpentNanodollars, view.CommittedNanodollars = int64(j.ledger.Settled()), int64(j.ledger.Committed())
 	view.ObjectsTotal, view.BytesTotal = pass.Listed.Objects, pass.Listed.Bytes
