@@ -14,6 +14,9 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/client"
 	"github.com/hopcopy/hopcopy/internal/cluster"
+	"github.com/hopcopy/hopcopy/internal/jobspec"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -69,10 +72,15 @@ func newClusterUpCommand(options *globalOptions) *cobra.Command {
 		})
 	command.Flags().BoolVar(&options.clusterOptions.FillGatewayBuffers, "fill-gateway-buffers", false,
 		"let a stalled relay fill its buffer, to test recovery; it adds no throughput")
+	command.Flags().StringVar(&options.workStoreURL, "work-store", "",
+		"`location` of manifests: a directory, or a bucket in the source region (default: in the state directory)")
 	detach := command.Flags().Bool("detach", false, "return once the cluster is ready, and leave it running")
 	command.RunE = options.bindCluster(func(command *cobra.Command, local cluster.Cluster) error {
 		if count := options.clusterOptions.CoordinatorCount; command.Flags().Changed("coordinators") && count != 1 && count != 3 {
 			return wrapExitCode(exitUsage, fmt.Errorf("--coordinators is %d, expected 1 or 3", count))
+		}
+		if err := options.resolveWorkStore(command.Context()); err != nil {
+			return wrapExitCode(exitUsage, fmt.Errorf("--work-store: %w", err))
 		}
 		err := options.runWithClient(command, cluster.PurposeStayUp, func(jobs *client.Client) error {
 			if _, err := jobs.GetCluster(command.Context(), connect.NewRequest(&hopcopyv1.GetClusterRequest{})); err != nil {
@@ -93,6 +101,23 @@ func newClusterUpCommand(options *globalOptions) *cobra.Command {
 		return err
 	})
 	return command
+}
+
+// resolveWorkStore makes a path absolute, and checks that the store opens before a cluster records it.
+func (o *globalOptions) resolveWorkStore(ctx context.Context) error {
+	if o.workStoreURL == "" {
+		return nil
+	}
+	location, err := jobspec.ParseStoreLocation(o.workStoreURL)
+	if err != nil {
+		return err
+	}
+	o.workStoreURL = location.GetUrl()
+	opened, err := backend.Open(ctx, o.workStoreURL, store.Options{Region: location.GetRegion()})
+	if err != nil {
+		return err
+	}
+	return opened.Close()
 }
 
 func newClusterNodeCommand(options *globalOptions) *cobra.Command {

@@ -62,7 +62,7 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	defer provider.Close()
 	config := coordinator.Config{
 		ID: id, Profile: cloud, Authority: authority, Provisioner: process.New(provider),
-		WorkStoreURL: c.joinPath("work"), IsSuspended: c.isSuspended, Logger: logger,
+		WorkStoreURL: c.getWorkStoreURL(current), IsSuspended: c.isSuspended, Logger: logger,
 		BufferBytes: current.GatewayBufferBytes, KeepStragglers: current.FillGatewayBuffers,
 	}
 	for _, peerID := range current.listCoordinatorIDs() {

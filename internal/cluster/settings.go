@@ -34,6 +34,8 @@ type Options struct {
 	ProfileDirectory string  `json:"profile"`
 	Scale            float64 `json:"scale"`
 	CoordinatorCount int     `json:"coordinators"`
+	// WorkStoreURL is an absolute path or a URL. The default is a directory in the state directory.
+	WorkStoreURL string `json:"work_store,omitempty"`
 	// GatewayBufferBytes bounds each gateway's chunk memory. The default follows the VM's rate.
 	GatewayBufferBytes units.Bytes `json:"gateway_buffer_bytes,omitempty"`
 	// FillGatewayBuffers sets gateway.Config.FullPoolWindows and coordinator.Config.KeepStragglers.
@@ -57,6 +59,10 @@ func (c Cluster) joinPath(elements ...string) string {
 	return filepath.Join(c.Directory, filepath.Join(elements...))
 }
 
+func (c Cluster) getWorkStoreURL(s settings) string {
+	return cmp.Or(s.WorkStoreURL, c.joinPath("work"))
+}
+
 func (s settings) listCoordinatorIDs() []string {
 	ids := make([]string, s.CoordinatorCount)
 	for index := range ids {
@@ -72,6 +78,7 @@ func (o Options) mergeOnto(base Options) Options {
 		ProfileDirectory:   cmp.Or(o.ProfileDirectory, base.ProfileDirectory),
 		Scale:              cmp.Or(o.Scale, base.Scale, 1),
 		CoordinatorCount:   cmp.Or(o.CoordinatorCount, base.CoordinatorCount, 1),
+		WorkStoreURL:       cmp.Or(o.WorkStoreURL, base.WorkStoreURL),
 		GatewayBufferBytes: cmp.Or(o.GatewayBufferBytes, base.GatewayBufferBytes),
 		FillGatewayBuffers: o.FillGatewayBuffers || base.FillGatewayBuffers,
 	}
@@ -123,6 +130,10 @@ func (c Cluster) writeSettings(stored settings, options Options) error {
 	updated := settings{Version: settingsVersion, Options: options.mergeOnto(stored.Options), Addresses: map[string]string{}}
 	if stored.CoordinatorCount != 0 && updated.CoordinatorCount != stored.CoordinatorCount {
 		return fmt.Errorf("%w: %s was created with --coordinators %d", ErrInvalidOptions, c.Directory, stored.CoordinatorCount)
+	}
+	// The work store holds the manifests and the mirrored spend of existing jobs.
+	if stored.Version != 0 && updated.WorkStoreURL != stored.WorkStoreURL {
+		return fmt.Errorf("%w: %s was created with --work-store %s; choose another --state-dir", ErrInvalidOptions, c.Directory, c.getWorkStoreURL(stored))
 	}
 	if options.ProfileDirectory != "" {
 		cloud, err := profile.Load(options.ProfileDirectory)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/dataset"
 	"github.com/hopcopy/hopcopy/internal/units"
 	"github.com/hopcopy/hopcopy/test/driver"
 )
@@ -109,4 +110,21 @@ func TestCancelAbortsBucketUploads(t *testing.T) {
 	f.destinations = append(f.destinations, "s3://data/copy")
 	f.requireNoStagedObjects()
 	require.NotContains(t, f.runRclone("backend", "list-multipart-uploads", "s3:data"), "copy/large")
+}
+
+func TestEachKindOfBucketServesAsWorkStore(t *testing.T) {
+	f := newBucketFixture(t)
+	f.generateSource(100*units.KB, 20)
+	for scheme, region := range map[string]string{"s3": sourceRegion, "gs": "gcp:west", "az": "azure:east"} {
+		f.cli.StateDirectory = t.TempDir()
+		query[driver.Status](f, 0, "cluster", "up", "--detach", "--work-store", scheme+"://data/work")
+		destination := t.TempDir()
+		job := query[driver.Job](f, 0, "cp", region+"="+f.source, relayRegion+"="+destination, "--max-cost", "1")
+		require.NoError(t, dataset.CompareTrees(f.source, destination))
+		require.Contains(t, f.runRclone("lsf", "-R", scheme+":data/work"), job.ID)
+		for _, arguments := range [][]string{{"job", "report", job.ID}, {"cluster", "down"}} {
+			result := f.cli.RunCommand(f.ctx, arguments...)
+			require.Zero(t, result.ExitCode, result.Stderr)
+		}
+	}
 }

@@ -159,7 +159,7 @@ func (j *job) admit(result PlanResult) {
 		return
 	}
 	for _, g := range j.gateways {
-		if g.record.BufferBytes < minBufferChunks*j.getMaxChunkBytes() {
+		if g.record.BufferBytes < j.computeMinBufferBytes() {
 			g.stop() // It was started before the listing found the largest part size.
 		}
 	}
