@@ -13,8 +13,10 @@ import (
 
 const (
 	fleetJobCount = 8
-	// Each job has twice the bytes of the previous one and fleetRateFactor times its rate, so that all jobs overlap.
-	fleetRateFactor = 1.8
+	// Each job is larger and faster than the previous one by these factors, so that all jobs overlap.
+	fleetSizeFactor, fleetRateFactor = 1.8, 1.6
+	// fleetCapFactor lets the smallest job afford all of its VMs.
+	fleetCapFactor = 3
 )
 
 // runFleet runs concurrent jobs that together need every VM of 40 regions.
@@ -33,11 +35,12 @@ func runFleet(b *testbed) error {
 	specs, jobs := make([]jobSpec, fleetJobCount), make([]driver.Job, fleetJobCount)
 	for index, group := range groups {
 		// Four objects hold half of the bytes. The mean size of the others is about 43 kB.
-		size := int64(smallestSize) << index
+		size := int64(float64(smallestSize) * math.Pow(fleetSizeFactor, float64(index)))
 		parameters := fmt.Sprintf("objects=%d&size=16kB&large_objects=4&large_size=%d", 4+size/2/43_000, size/8)
 		if specs[index], err = b.buildSyntheticSpec(group, parameters); err != nil {
 			return err
 		}
+		specs[index].capFactor = fleetCapFactor
 		if jobs[index], err = b.submitJob(specs[index]); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -16,8 +17,7 @@ import (
 const (
 	pollInterval     = 100 * time.Millisecond
 	progressInterval = 2 * time.Second
-	// capFactor is the cap as a multiple of the lowest accepted one.
-	capFactor = 1.25
+	defaultCapFactor = 1.25
 )
 
 // A testbed is one cluster and its measurements.
@@ -39,6 +39,8 @@ type jobSpec struct {
 	destinations []string
 	objectCount  int64
 	size         units.Bytes
+	// capFactor is the cap as a multiple of the lowest accepted one. Zero selects defaultCapFactor.
+	capFactor float64
 }
 
 func newTestbed(ctx context.Context, root string) (b *testbed, err error) {
@@ -80,7 +82,8 @@ func (b *testbed) submitJob(spec jobSpec) (driver.Job, error) {
 	if err != nil {
 		return driver.Job{}, err
 	}
-	return driver.Query[driver.Job](b.ctx, b.cli, append(copyArguments, "--max-cost", driver.FormatNumber(capFactor*refusal.MinCostUSD))...)
+	maxCostUSD := cmp.Or(spec.capFactor, defaultCapFactor) * refusal.MinCostUSD
+	return driver.Query[driver.Job](b.ctx, b.cli, append(copyArguments, "--max-cost", driver.FormatNumber(maxCostUSD))...)
 }
 
 func (b *testbed) getStatus(jobID string) (driver.Job, error) {

@@ -7,9 +7,9 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/hopcopy/hopcopy/internal/units"
-	"unicode/utf8"
 )
 
 // cell converts one field of a row from and to text.
