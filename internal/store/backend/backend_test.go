@@ -78,6 +78,8 @@ type faultyStore struct {
 	recoveryTime time.Time
 	listLimit    int
 	readCount    int64
+	// failingKey, if set, is the only key whose reads fail.
+	failingKey string
 }
 
 func newFaultyStore(t *testing.T, outage time.Duration, listLimit int) (*faultyStore, []store.Object) {
@@ -88,7 +90,7 @@ func newFaultyStore(t *testing.T, outage time.Duration, listLimit int) (*faultyS
 }
 
 func (s *faultyStore) ReadRange(ctx context.Context, object store.Object, offset units.Bytes, buffer []byte) (store.Attributes, error) {
-	if s.readCount++; time.Now().Before(s.recoveryTime) {
+	if s.readCount++; time.Now().Before(s.recoveryTime) && (s.failingKey == "" || object.Key == s.failingKey) {
 		return nil, syscall.EIO
 	}
 	return s.Store.ReadRange(ctx, object, offset, buffer)
@@ -125,7 +127,8 @@ func TestReadsThatFailForFiveSecondsAreRetriedAndAdmitted(t *testing.T) {
 
 func TestPersistentReadErrorFailsOnlyTheObject(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		faulty, objects := newFaultyStore(t, time.Hour, 1)
+		faulty, objects := newFaultyStore(t, time.Hour, 100)
+		faulty.failingKey = objects[0].Key
 		start := time.Now()
 		_, err := backend.WrapStore(faulty, nil).ReadRange(t.Context(), objects[0], 0, make([]byte, 10))
 		storetest.RequireObjectError(t, err, objects[0].Key)
@@ -143,6 +146,14 @@ func TestPersistentStoreOutageIsUnavailable(t *testing.T) {
 		_, err := source.ReadRange(t.Context(), objects[0], 0, make([]byte, 10))
 		require.ErrorIs(t, err, store.ErrUnavailable)
 		require.ErrorIs(t, findListError(t, source), store.ErrUnavailable)
+	})
+}
+
+func TestListableStoreWithoutReadableObjectsIsUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		faulty, objects := newFaultyStore(t, time.Hour, 100)
+		_, err := backend.WrapStore(faulty, nil).ReadRange(t.Context(), objects[50], 0, make([]byte, 10))
+		require.ErrorIs(t, err, store.ErrUnavailable)
 	})
 }
 

@@ -13,6 +13,9 @@ import (
 // listPageSize is the number of keys that a bucket returns for one list request.
 const listPageSize = 1000
 
+// outageProbeCount is the number of further unreadable objects from which a failed read counts as an outage.
+const outageProbeCount = 16
+
 var (
 	oneRead  = store.Usage{Reads: 1}
 	oneWrite = store.Usage{Writes: 1}
@@ -115,21 +118,37 @@ func (s *retryingStore) ReadRange(ctx context.Context, object store.Object, offs
 		return err
 	})
 	// An outage of the whole store pauses the job instead of failing each object after its own timeout.
-	if timeout, ok := errors.AsType[*retry.TimeoutError](err); ok && s.isListable(ctx) {
+	if timeout, ok := errors.AsType[*retry.TimeoutError](err); ok && s.isReadable(ctx, object.Key) {
 		err = &store.ObjectError{Key: object.Key, Err: timeout.Cause}
 	}
 	return attributes, err
 }
 
-func (s *retryingStore) isListable(ctx context.Context) bool {
+// isReadable reports whether the store can be listed and fewer than outageProbeCount objects
+// other than failedKey fail before one is read.
+func (s *retryingStore) isReadable(ctx context.Context, failedKey string) bool {
 	if s.admitUsage(ctx, oneWrite) != nil {
 		return false
 	}
-	for _, err := range s.inner.List(ctx, "") {
-		_, isObjectError := errors.AsType[*store.ObjectError](err)
-		return err == nil || isObjectError
+	failureCount, keyCount := 0, 0
+	for object, err := range s.inner.List(ctx, "") {
+		if _, isObjectError := errors.AsType[*store.ObjectError](err); err != nil && !isObjectError {
+			return false
+		}
+		if err == nil && object.Key != failedKey && object.Size > 0 {
+			if s.admitUsage(ctx, store.Usage{Reads: 1, BytesRead: 1}) != nil {
+				return false
+			}
+			if _, err := s.inner.ReadRange(ctx, object, 0, make([]byte, 1)); err == nil {
+				return true
+			}
+			failureCount++
+		}
+		if keyCount++; keyCount == listPageSize || failureCount == outageProbeCount {
+			break
+		}
 	}
-	return true
+	return failureCount < outageProbeCount
 }
 
 func (s *retryingStore) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.Writer, error) {
