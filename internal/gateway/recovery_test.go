@@ -267,3 +267,17 @@ func TestObjectsDeletedDuringTheTransferAreLostState(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAdoptedObjectsRequestAFinalSync(t *testing.T) {
+	j := startJob(t)
+	j.writeSource("large", 20*chunkBytes)
+	j.writeSource("small", 10)
+	segments := j.listSegments()
+	markerPath := filepath.Join(j.destinationDirectories[0], store.MetadataDirectory, store.UnsyncedMarker)
+	j.transferSegments(segments, false)
+	require.NoFileExists(t, markerPath)
+	totals := j.transferSegments(segments, true)
+	require.FileExists(t, markerPath)
+	j.requireCompleteCopy(totals)
+	require.NoFileExists(t, markerPath)
+}

@@ -350,9 +350,11 @@ type WriteReceiptsRequest struct {
 	// In the format of a receipt file.
 	Receipts []byte `protobuf:"bytes,4,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	// The receipt key that the destination has held longest. If its object is missing, the call reports lost state.
-	OldestKey     []byte `protobuf:"bytes,5,opt,name=oldest_key,json=oldestKey,proto3" json:"oldest_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OldestKey []byte `protobuf:"bytes,5,opt,name=oldest_key,json=oldestKey,proto3" json:"oldest_key,omitempty"`
+	// Set if an object was found at the destination, so that no writer has confirmed its durability.
+	HasAdoptedObjects bool `protobuf:"varint,6,opt,name=has_adopted_objects,json=hasAdoptedObjects,proto3" json:"has_adopted_objects,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WriteReceiptsRequest) Reset() {
@@ -418,6 +420,13 @@ func (x *WriteReceiptsRequest) GetOldestKey() []byte {
 		return x.OldestKey
 	}
 	return nil
+}
+
+func (x *WriteReceiptsRequest) GetHasAdoptedObjects() bool {
+	if x != nil {
+		return x.HasAdoptedObjects
+	}
+	return false
 }
 
 // A DestinationReply answers a call, or acknowledges a chunk. What it reports as written is durable.
@@ -584,14 +593,15 @@ const file_hopcopy_v1_destination_proto_rawDesc = "" +
 	"\vmtime_nanos\x18\x06 \x01(\x05R\n" +
 	"mtimeNanos\x12\x1b\n" +
 	"\tpart_size\x18\a \x01(\x03R\bpartSize\x12!\n" +
-	"\fparent_modes\x18\b \x01(\fR\vparentModes\"\xbf\x01\n" +
+	"\fparent_modes\x18\b \x01(\fR\vparentModes\"\xef\x01\n" +
 	"\x14WriteReceiptsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.hopcopy.v1.PassR\x04pass\x12#\n" +
 	"\rsegment_index\x18\x02 \x01(\x04R\fsegmentIndex\x12!\n" +
 	"\fpublish_last\x18\x03 \x01(\bR\vpublishLast\x12\x1a\n" +
 	"\breceipts\x18\x04 \x01(\fR\breceipts\x12\x1d\n" +
 	"\n" +
-	"oldest_key\x18\x05 \x01(\fR\toldestKey\"\xb7\x03\n" +
+	"oldest_key\x18\x05 \x01(\fR\toldestKey\x12.\n" +
+	"\x13has_adopted_objects\x18\x06 \x01(\bR\x11hasAdoptedObjects\"\xb7\x03\n" +
 	"\x10DestinationReply\x122\n" +
 	"\x05error\x18\x01 \x01(\v2\x1c.hopcopy.v1.DestinationErrorR\x05error\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\fR\bversions\x12S\n" +

@@ -10,6 +10,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/listing"
 	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
 )
 
 // HandleCall executes a sealed DestinationRequest and returns its sealed reply.
@@ -98,6 +99,11 @@ func (d *Destination) writeReceipts(ctx context.Context, target store.Store, req
 	receipts, err := receipt.Decode(request.GetReceipts())
 	if err != nil {
 		return outcome.WithClass(outcome.Fatal, err)
+	}
+	if request.GetHasAdoptedObjects() && !backend.IsBucket(d.getURL()) {
+		if err := target.WriteMetadata(ctx, store.UnsyncedMarker, nil); err != nil {
+			return err
+		}
 	}
 	err = receipt.WriteFile(ctx, target, receipt.FileID{
 		JobID: d.config.JobID, Pass: request.GetPass(),

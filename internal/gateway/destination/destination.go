@@ -124,5 +124,9 @@ func (d *Destination) sealReply(ctx context.Context, requestID chunk.ID, reply *
 }
 
 func (d *Destination) annotateError(err error) error {
-	return fmt.Errorf("destination %s: %w", d.config.Assignment.GetSpec().GetDestinations()[d.config.Index].GetUrl(), err)
+	return fmt.Errorf("destination %s: %w", d.getURL(), err)
+}
+
+func (d *Destination) getURL() string {
+	return d.config.Assignment.GetSpec().GetDestinations()[d.config.Index].GetUrl()
 }

@@ -60,7 +60,8 @@ func (t *Transfer) writeReceipts(ctx context.Context, destination *destinationCl
 	}
 	return volume, destination.writeReceipts(ctx, &hopcopyv1.WriteReceiptsRequest{
 		Pass: t.pass, SegmentIndex: t.task.GetIndex(), PublishLast: publishLast, Receipts: receipt.Encode(receipts),
-		OldestKey: []byte(cmp.Or(t.tracker.oldestKeys[destination.index], receipts[0].Key)),
+		OldestKey:         []byte(cmp.Or(t.tracker.oldestKeys[destination.index], receipts[0].Key)),
+		HasAdoptedObjects: len(receipts) > t.tracker.publishedCounts[destination.index],
 	})
 }
 

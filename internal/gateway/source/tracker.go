@@ -25,6 +25,8 @@ type tracker struct {
 	entries []manifest.Entry
 	// failures is keyed by entry index.
 	failures map[int]failure
+	// publishedCounts holds, by destination index, the number of objects that this transfer has written.
+	publishedCounts map[int]int
 	// retryCause is the last error that left an entry pending.
 	retryCause error
 	// oldestKeys holds, by destination index, the key that a destination verified first.
@@ -38,7 +40,10 @@ type failure struct {
 
 // newTracker takes ownership of entries, each of which needs content or a receipt.
 func newTracker(entries []manifest.Entry, dependencyFailure string, abortTransfer func(error)) *tracker {
-	t := &tracker{abortTransfer: abortTransfer, entries: entries, failures: map[int]failure{}, oldestKeys: map[int]string{}}
+	t := &tracker{
+		abortTransfer: abortTransfer, entries: entries,
+		failures: map[int]failure{}, publishedCounts: map[int]int{}, oldestKeys: map[int]string{},
+	}
 	if dependencyFailure != "" {
 		for index := range entries {
 			t.recordError(index, entries[index].NeedMask, outcome.WithClass(outcome.ObjectFailed, errors.New(dependencyFailure)))
@@ -77,6 +82,9 @@ func (t *tracker) recordPublished(entryIndex, destinationIndex int, version stor
 	entry := &t.entries[entryIndex]
 	if t.oldestKeys[destinationIndex] == "" {
 		t.oldestKeys[destinationIndex] = cmp.Or(t.findAdoptedKey(destinationIndex), entry.Key)
+	}
+	if entry.NeedMask&(1<<destinationIndex) != 0 {
+		t.publishedCounts[destinationIndex]++
 	}
 	entry.Adopt(destinationIndex, version, entry.Checksum)
 	if failed, ok := t.failures[entryIndex]; ok && failed.mask&^entry.AdoptMask == 0 {

@@ -79,21 +79,25 @@ func (s *Store) FinishJob(_ context.Context, jobID string) error {
 		return classifyError(err)
 	}
 	markerErr := ignoreMissing(os.Remove(s.resolvePath(newRootMarker)))
-	return classifyError(errors.Join(markerErr, s.removeStaleTemporaryFiles(), s.syncInterruptedCommits()))
+	return classifyError(errors.Join(markerErr, s.removeStaleTemporaryFiles(), s.syncAdoptedObjects()))
 }
 
-// syncInterruptedCommits syncs the names that a writer published just before it was killed. The job found those
-// objects in place and did not write them again, and no record says which directories hold them.
-func (s *Store) syncInterruptedCommits() error {
+// syncAdoptedObjects syncs the objects that a job found and did not write, such as those that a writer published just
+// before it was killed. No record names them, so it needs syncfs, which also waits for other programs' writes.
+func (s *Store) syncAdoptedObjects() error {
+	markerPath := s.resolvePath(metadataPrefix + store.UnsyncedMarker)
+	if _, err := os.Lstat(markerPath); err != nil {
+		return ignoreMissing(err)
+	}
 	fd, err := s.openDirectory("", false)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(fd)
-	if err := s.syncFileSystem(fd); !errors.Is(err, errors.ErrUnsupported) {
+	if err := s.syncFileSystem(fd); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return wrapPathError("syncfs", s.root, err)
 	}
-	return nil
+	return ignoreMissing(os.Remove(markerPath))
 }
 
 func (s *Store) enforceTombstones(jobID, gatewayID string) error {
