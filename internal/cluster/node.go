@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"syscall"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -15,10 +16,16 @@ import (
 	"github.com/hopcopy/hopcopy/internal/server"
 )
 
-const abandonmentPollInterval = 200 * time.Millisecond
+const (
+	abandonmentPollInterval = 200 * time.Millisecond
+	// lockDescriptor is the lock file that startNode passes to a node.
+	lockDescriptor = 3
+)
 
 // RunNode runs the emulator or a coordinator until ctx ends, or until no command uses a temporary cluster.
 func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger *slog.Logger) error {
+	// A child that inherited the lock would make this node count as running after its death.
+	syscall.CloseOnExec(lockDescriptor)
 	current, err := c.readSettings()
 	if err != nil {
 		return err

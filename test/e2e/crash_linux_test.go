@@ -129,3 +129,16 @@ func TestVMsOfAKilledCoordinatorExpireAndWerePrepaid(t *testing.T) {
 	require.GreaterOrEqual(t, query[driver.Job](f, 0, "job", "status", job.ID).SpentUSD, billed)
 	f.requireDone(query[driver.Job](f, 0, "job", "wait", job.ID))
 }
+
+// A killed gateway keeps its descriptors until its sync returns, and an inherited lock would delay the emulator's restart.
+func TestGatewaysDoNotInheritTheEmulatorsLock(t *testing.T) {
+	f := newFixture(t)
+	f.generateSource(20*units.MB, 10)
+	process, _ := f.startCopy("--max-cost", "1", "--strategy", "direct")
+	defer f.crashCluster(process)
+	openFiles := listOpenFiles(t, f.findGateway(sourceRegion).PID)
+	require.NotEmpty(t, openFiles)
+	for path := range openFiles {
+		require.NotContains(t, path, "run/emulator")
+	}
+}

@@ -23,9 +23,7 @@ import (
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
-// listListeningAddresses returns the TCP addresses on which the process listens, and requires that they are on loopback.
-func listListeningAddresses(t *testing.T, pid int) (addresses []string) {
-	const listenState = "0A"
+func listOpenFiles(t *testing.T, pid int) map[string]bool {
 	descriptors, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
 	require.NoError(t, err)
 	isOpen := map[string]bool{}
@@ -33,6 +31,13 @@ func listListeningAddresses(t *testing.T, pid int) (addresses []string) {
 		target, _ := os.Readlink(descriptor)
 		isOpen[target] = true
 	}
+	return isOpen
+}
+
+// listListeningAddresses returns the TCP addresses on which the process listens, and requires that they are on loopback.
+func listListeningAddresses(t *testing.T, pid int) (addresses []string) {
+	const listenState = "0A"
+	isOpen := listOpenFiles(t, pid)
 	for _, table := range []string{"tcp", "tcp6"} {
 		content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/net/%s", pid, table))
 		for line := range strings.Lines(string(content)) {
