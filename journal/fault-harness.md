@@ -1,0 +1,70 @@
+# Fault harness
+
+## Problem
+
+The coordinator's simulation replaces etcd, the gateways, the stores and the processes with models. A fault between two real components is invisible to it. `test/faults` runs the same kind of schedule against the binary.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How to read the job | Connect JSON over HTTPS to each coordinator | `job status` restarts exited nodes, which would end the fault, and hides which coordinator answered |
+| How to find processes | `/proc/PID/fd/1` points into the cluster's log directory | `cluster status` lists no gateway without a leader, and no leaked one |
+| What "verified" means for the no-recopy rule | A receipt on disk, read by a second decoder written from `docs/formats.md` | The API's counts name no key, so an unverified object could mask a recopied one |
+| When to corrupt staged data | Only before its final verification | A write after the last read is undetectable by any copier |
+| Whether verified counts may decrease | Only after a fault has destroyed their basis | A strict rule contradicts the listing pass that rebuilds lost receipts |
+
+## Runs
+
+The machines had 8 cores each and ran 10-12 schedules at a time. The median schedule took 28-31 s. No seed, limit or rule changed between runs.
+
+| Commit | Seeds | Passed | Failures |
+|---|---|---|---|
+| Before `95bd4fd` (one shared machine) | 1-8 | 6 | Bug 1 |
+| `95bd4fd` | 1-300 | 286 | Bugs 2-4 (13), bug 5 (1) |
+| `7e1e5b4` | 1-800 | 793 | Bug 6 (4), bug 7 (2), bug 8 (1) |
+| `f9f9835` | 1-1,024 | 1,023 | Bug 9 (seed 934) |
+
+The run at `f9f9835` injected 3,955 faults: 633 in listing, 749 in the ramp, 1,270 at the peak, 608 in the tail, 582 while finishing and 113 while the job was paused or had just ended. Jobs paused for their cap 283 times and were refused 23 times.
+
+No run saw a torn, lost or recopied object, a premature `done`, or an invoice above the cap.
+
+## Bugs
+
+| # | Seeds | Symptom | Cause | Fix |
+|---|---|---|---|---|
+| 1 | 4, 5 | A leader without followers kept answering | Its leadership check was an etcd transaction without operations, which etcd evaluates locally | The transaction reads a key |
+| 2 | 60, 72, 100, 223, 290 | The job paused again at `required_cost_usd`, up to twice more | An interrupted segment was credited with the progress of its fastest destination. In seed 290 one destination had 12.9 MB and the other 9.0 MB. | Plans and the required cost give an interrupted segment no credit; only the decision to pause does |
+| 3 | 119, 205, 296 | The same, up to three times more | A completion segment that had to resend lost parts had no cost | An interrupted completion counts as its whole object |
+| 4 | 129, 180, 200, 252, 265 | The same, after the loss of the job's records | The new listing pass was empty, so nothing seemed to remain | The mark in the work store carries the remaining cost |
+| 5 | 136 | The emulator could not restart | The host's ephemeral ports start at 16,384, and another socket had taken its port | On Linux each node has its own address in 127.1.0.0/16 |
+| 6 | 373, 619, 688, 763 | A resume at `required_cost_usd` was not admitted | The pause omitted the quote's reserve per VM, and a new listing counts staged parts as missing | The required cost includes both |
+| 7 | 454, 764 | Three running coordinators never elected a leader | The leader died while a member was a learner. A learner never campaigns, so it reported that leader forever and never joined the group's restart. | A learner asks its peers who leads |
+| 8 | 473 | The job paused with "writer is fenced" at every resume | One destination had finished and fenced the job. The other had lost a receipt, and the next pass had to write to both. | Each pass adds a staging ID, and writers use the first that is not fenced |
+| 9 | 934 | `cluster up` did not restart a killed emulator | Gateways inherited the lock that marks the emulator as running. That a dying gateway still held it is an inference: the logs show only that no emulator started. | The lock is close-on-exec |
+
+Bugs 1, 4, 7, 8 and 9 have regression tests that fail without the fix. The others are covered by their seeds only.
+
+For bug 8, checking the receipts of all destinations before fencing any was considered. It would add a round trip to every job, and would not cover a coordinator that is wiped after the fence.
+
+## Mistakes in the harness
+
+- The first 300 schedules injected no lost manifest, because the file search skipped `.hopcopy/`. A count of the injections by kind revealed it.
+- Seed 169 of that run had bug 5's symptom and passed, because `job resume` restarted the emulator. It took 117 s; a stall below the 5-minute timeout fails no schedule.
+- The sabotage test failed once on two overloaded cores. Its output was not kept, and 22 repetitions passed. The likely cause is that receipts appeared only when the job was ending, so the test no longer waits for them before it changes the prices. It then passed on 32 machines.
+
+## Can it fail?
+
+`TestSabotageIsDetected` breaks all four promises from outside in every test run. Four builds with a deliberate defect were also run with `-binary`, on three seeds each.
+
+| Defect | Rule that failed | Seeds that caught it |
+|---|---|---|
+| A completion ignores part digests | P1 | 296, the one that corrupts staging at the peak; not 2 or 8 |
+| The listing drops its last entry | P2 | 2, 6, 8 |
+| The coordinator adds 10% to the cap | P3 | 7, 60, 72 |
+| Comparison never matches | P4 | 2, 7, 8 |
+
+## Weaknesses that break no promise
+
+- A job that had run out of money kept its VMs for 5-8 s without progress before it paused (seeds 60, 223 and 290 at `95bd4fd`).
+- After the loss of all coordinator disks, admission counts staged parts as missing, so a job with a tight cap may pause although it would fit.
