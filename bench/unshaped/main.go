@@ -8,6 +8,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/bench/disk"
 	"github.com/hopcopy/hopcopy/bench/testbed"
@@ -23,9 +24,10 @@ var (
 	largeObjectCount = flag.Int("large-objects", 64, "number of large objects")
 	isSkewed         = flag.Bool("skewed", false, "draw log-normal sizes for the large objects instead of equal ones")
 	smallObjectCount = flag.Int("small-objects", 300_000, "number of 4 KiB objects")
-	vmCount          = flag.Int("vms", 8, "gateways in each region, except in the relay scenario")
-	vmGbps           = flag.Float64("vm-gbps", 10, "rate of one gateway in the profile, except in the relay scenario")
+	vmCount          = flag.Int("vms", 1, "gateways in each region, except in the relay scenario")
+	vmGbps           = flag.Float64("vm-gbps", 80, "rate of one gateway in the profile, except in the relay scenario")
 	toolPattern      = flag.String("tools", "", "regular expression that selects the tools")
+	otherBinaries    = flag.String("other-binaries", "", "space-separated hopcopy binaries to run as further tools")
 	rcloneFlags      = flag.String("rclone-flags", "--transfers=32 --checkers=32 --no-check-dest --use-mmap", "flags of rclone copy")
 )
 
@@ -50,7 +52,14 @@ func runRelay(ctx context.Context, bed *testbed.Testbed) error {
 
 func listCopyTools() []tool {
 	cluster := clusterSpec{regions: []string{sourceRegion, destinationRegion}, vmCount: *vmCount, vmGbps: *vmGbps}
-	return []tool{{"hopcopy", cluster.copyTree}, {"rclone", copyWithRclone}, {"rsync", copyWithRsync}}
+	tools := []tool{{"hopcopy", cluster.copyTree}, {"rclone", copyWithRclone}, {"rsync", copyWithRsync}}
+	for binary := range strings.FieldsSeq(*otherBinaries) {
+		tools = append(tools, tool{"hopcopy " + binary, func(ctx context.Context, t *trial) (measurement, error) {
+			t.binary = binary
+			return cluster.copyTree(ctx, t)
+		}})
+	}
+	return tools
 }
 
 func runLargeObjects(ctx context.Context, bed *testbed.Testbed) error {

@@ -1,5 +1,14 @@
 package local
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
 
 func syncFileSystem(fd int) error { return unix.Syncfs(fd) }
+
+// startWriteback keeps the device busy between syncs. It does not wait, so the next sync reports any error.
+func startWriteback(fd int, part store.Part) {
+	_ = unix.SyncFileRange(fd, int64(part.Offset), int64(part.Length), unix.SYNC_FILE_RANGE_WRITE)
+}

@@ -2,6 +2,12 @@
 
 package local
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
 
 func syncFileSystem(int) error { return errors.ErrUnsupported }
+
+func startWriteback(int, store.Part) {}

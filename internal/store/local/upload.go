@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/checksum"
@@ -77,8 +78,10 @@ func (w *Writer) logPart(ctx context.Context, directory string, part store.Part)
 	return w.ioSlots.runWithSlot(ctx, func() error { return appendPartRecord(directory+w.logSuffix, part) })
 }
 
+// stageContent writes one part of an upload at a time. The kernel serializes buffered writes to a file, and a thread
+// that waits there spins, and holds an I/O slot that another upload could use.
 func (w *Writer) stageContent(ctx context.Context, directory string, part store.Part, content []byte) error {
-	return w.ioSlots.runWithSlot(ctx, func() error {
+	writeContent := func() error {
 		if err := w.CheckFence(); err != nil {
 			return err
 		}
@@ -86,7 +89,9 @@ func (w *Writer) stageContent(ctx context.Context, directory string, part store.
 			return err
 		}
 		return wrapPathError("write part to", directory, writePart(directory+dataSuffix, part, content))
-	})
+	}
+	uploadLock := w.uploadLocks[xxhash.Sum64String(directory)%uploadLockCount]
+	return uploadLock.runWithSlot(ctx, func() error { return w.ioSlots.runWithSlot(ctx, writeContent) })
 }
 
 // writePart skips the write if a completion has locked or linked the file, which it does only when it has all parts.
@@ -102,6 +107,7 @@ func writePart(dataPath string, part store.Part, content []byte) (err error) {
 	if isOnlyName, err := hasOnlyName(fd, dataPath); !isOnlyName {
 		return err
 	}
+	defer startWriteback(fd, part)
 	return writeFull(fd, content, part.Offset)
 }
 

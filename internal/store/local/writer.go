@@ -18,6 +18,8 @@ import (
 const (
 	// ioConcurrency bounds the threads and descriptors that a writer uses to write, verify and rename.
 	ioConcurrency = 16
+	// uploadLockCount is the number of locks to which uploads are hashed.
+	uploadLockCount = 256
 	// maxIdleDirectories bounds the empty staging directories that a writer keeps for reuse.
 	maxIdleDirectories               = 1024
 	defaultFileMode      fs.FileMode = 0o644
@@ -34,11 +36,12 @@ type Writer struct {
 	logSuffix       string
 	ioSlots         semaphore
 	completionSlots semaphore
+	uploadLocks     [uploadLockCount]semaphore
 	idleDirectories chan string
 }
 
 func newWriter(s *Store, directory *os.File, jobID, gatewayID string) *Writer {
-	return &Writer{
+	w := &Writer{
 		store:           s,
 		syncer:          newSyncer(s, directory),
 		directory:       directory.Name(),
@@ -48,6 +51,10 @@ func newWriter(s *Store, directory *os.File, jobID, gatewayID string) *Writer {
 		completionSlots: make(semaphore, completionConcurrency),
 		idleDirectories: make(chan string, maxIdleDirectories),
 	}
+	for index := range w.uploadLocks {
+		w.uploadLocks[index] = make(semaphore, 1)
+	}
+	return w
 }
 
 // Close implements store.Writer.
