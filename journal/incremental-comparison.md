@@ -58,7 +58,29 @@ Receipts are sorted runs because any destination gateway may write any segment's
 
 `verify` invalidates a silently corrupt object's receipt by rewriting its file. A run of tombstones would have to sort between the last job and the next by the clock of a partner's machine.
 
-## Known limits
+## Reruns through the binary
 
-- An adopted object keeps the modification time and permission bits that it has at the destination. A change of only those at the source is not copied.
-- The destination never learns which keys the source has dropped, so their receipts remain, and `verify` reports them as missing if the user also deletes the copies.
+The first run of `bench/weekly` missed the goal of twice rclone's speed: unchanged reruns took 12.4, 14.3 and 12.8 s, against 19.0, 20.5 and 23.9 s. The first guess was the cost of `stat`, but the same comparison in one process took 4.8 to 5.6 s. The cause was the link. A link without a planned rate had one connection, and at `--scale 0.05` the longer link gives one connection little more than 1 MB/s, for an inventory of 12 MB. A listing now gets up to 16 connections. Hashes of key ranges would also have fixed the unchanged case, but not a rerun with scattered changes, and were not built.
+
+Copying the changed 1% had a separate limit. A segment of 8,192 entries kept all of its memory slots although about 80 entries had work, so four segments were in progress at a time.
+
+| 1% of 1 M files changed; three alternating runs, load average 190 to 310 | Before, s | After, s |
+|---|---|---|
+| Listing, which only the connections affect | 13.2, 12.3, 13.3 | 4.3, 9.8, 3.4 |
+| Copying, with both changes | 13.5, 13.9, 13.3 | 2.1, 2.9, 2.0 |
+
+## Modes and times
+
+A `chmod` or `touch` changes a file's version but not its content, so the copy is adopted, and at first kept its old mode and time. The inspection now reports the difference, so only those objects are quoted and billed for an update.
+
+A fence check before `chmod` would not stop a gateway that freezes between the two. The writer therefore links the file into its own directory and changes it through that path, which a fence removes. The update changes the copy's version, so a repeated call hashes the copy again. An empty directory has a constant version, and is inspected by name in every job.
+
+## Receipts of deleted objects
+
+The destination never learns the source's keys, so `verify` kept reporting an object that was deleted from both sides.
+
+| Option | Objection |
+|---|---|
+| At completion, delete each receipt without an object | Hides an unchanged object that was deleted during the job |
+| Send such keys to the source, which writes tombstones | Adds a second kind of receipt to the counts that decide when a job is done |
+| **Remember the keys that had no object during the inventory; at completion, delete those that got no new receipt** | The keys are in one gateway. If it is lost, or they follow the inventory page after the source's last key, the receipts remain. |
