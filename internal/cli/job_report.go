@@ -70,6 +70,11 @@ func newJobReportCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return wrapExitCode(exitUsage, err)
 		}
+		if options.isRemote() && *format != "bill" {
+			if err := checkReportDirectories(printer.job, indexes); err != nil {
+				return err
+			}
+		}
 		printer.objects = report.StreamResults(printer.job, indexes)
 		return printer.printFormat(*format)
 	}

@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -15,6 +17,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/provision/pool"
 	"github.com/hopcopy/hopcopy/internal/quote"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/units"
 	"github.com/hopcopy/hopcopy/internal/web"
 )
@@ -134,4 +138,21 @@ func (o *globalOptions) printRemoteStatus(command *cobra.Command) error {
 		}
 		return o.printNodes(command, response.Msg.GetNodes(), remote.Pool)
 	})
+}
+
+// checkReportDirectories keeps a report from presenting the receipts in a directory that is not mounted here as lost.
+func checkReportDirectories(job *hopcopyv1.Job, destinationIndexes []int) error {
+	urls := []string{job.GetWorkStoreUrl()}
+	for _, index := range destinationIndexes {
+		if job.GetDestinations()[index].GetObjectsVerified() > 0 {
+			urls = append(urls, job.GetSpec().GetDestinations()[index].GetUrl())
+		}
+	}
+	for _, url := range urls {
+		path, isDirectory := backend.GetDirectory(url)
+		if _, err := os.Stat(filepath.Join(path, store.MetadataDirectory)); isDirectory && err != nil {
+			return fmt.Errorf("a report reads the work store and the destinations on this machine; mount %q, or use --format bill: %w", url, err)
+		}
+	}
+	return nil
 }

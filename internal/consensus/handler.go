@@ -23,7 +23,7 @@ func (m *Member) Handler() http.Handler {
 	mux.Handle(hopcopyv1connect.NewMembershipServiceHandler(membershipService{m}))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		if replica := m.replica.Load(); replica != nil {
-			replica.peerHandler.ServeHTTP(writer, request)
+			replica.peerHandler.ServeHTTP(boundedWriter{writer}, request)
 		} else {
 			http.Error(writer, "replica is not running", http.StatusServiceUnavailable)
 		}

@@ -66,6 +66,7 @@ func Run(ctx context.Context, config Config) error {
 	httpServer := &http.Server{
 		Handler:           buildHandler(service, member, peers, readToken, config.Routes),
 		TLSConfig:         tlsConfig,
+		HTTP2:             &http.HTTP2Config{WriteByteTimeout: consensus.WriteTimeout},
 		IdleTimeout:       5 * time.Minute,
 		ReadHeaderTimeout: 10 * time.Second,
 		ErrorLog:          slog.NewLogLogger(config.Coordinator.Logger.Handler(), slog.LevelDebug),

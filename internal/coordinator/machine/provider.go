@@ -93,7 +93,19 @@ func (m *Machine) HandleStopConfirmation(gatewayID string) {
 func (m *Machine) HandleProviderFailure(err error) { m.providerFailure = err }
 
 // HandleCapacity limits plans and starts to the VMs that the provider has in each region.
-func (m *Machine) HandleCapacity(vmCounts map[string]int) { m.providerVMCounts = vmCounts }
+func (m *Machine) HandleCapacity(vmCounts map[string]int) {
+	for region, count := range vmCounts {
+		if count <= m.providerVMCounts[region] {
+			continue
+		}
+		for _, j := range m.jobs {
+			if health := j.fleet.health[region]; health != nil {
+				health.limitExpiry = time.Time{} // The limit was inferred before these VMs were added.
+			}
+		}
+	}
+	m.providerVMCounts = vmCounts
+}
 
 // getVMLimit returns the number of VMs that all jobs together can rent in a region.
 func (m *Machine) getVMLimit(region string) int {
