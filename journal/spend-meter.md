@@ -64,6 +64,7 @@ MTU 1500 and every other interface are still reconciled. The remaining 1% was no
 - Between two samples, retransmissions are covered by the hold, not by the reported spend.
 - A peer connection whose kernel outspends its hold, the grant and half the allowance is reset. A frozen
   process cannot do that.
-- The SYNs of a failed dial, and resets that answer packets after close, are not counted exactly: each socket
-  pays for three extra segments.
+- Resets that answer packets after close are not counted exactly: each socket pays for three extra segments.
+- A failed dial leaves no socket to read. It pays for one SYN and one answer per second, and is canceled when
+  the next one is not affordable.
 - The macOS counters compile and were not run.

@@ -24,7 +24,7 @@ import (
 
 const (
 	// DefaultPacketOverhead covers TLS records, headers and ACKs at MTU 1500 with up to 1% loss.
-	// See journal/spend-meter.md.
+	// See journal/host-pool.md.
 	DefaultPacketOverhead = 0.12
 	maxLease              = 24 * time.Hour
 )

@@ -169,10 +169,14 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 
 func (f *fixture) getStatus() driver.Status { return query[driver.Status](f, 0, "cluster", "status") }
 
+func areIdle(hosts []driver.Host) bool {
+	return !slices.ContainsFunc(hosts, func(host driver.Host) bool { return host.GatewayID != "" })
+}
+
 func (f *fixture) waitForIdleHosts(count int) {
 	f.waitUntil(fmt.Sprint(count, " hosts are idle"), func() bool {
 		hosts := f.getStatus().Hosts
-		return len(hosts) == count && !slices.ContainsFunc(hosts, func(host driver.Host) bool { return host.GatewayID != "" })
+		return len(hosts) == count && areIdle(hosts)
 	})
 }
 

@@ -113,6 +113,13 @@ func TestKernelCountersStayBelowLedgerUnderPacketLoss(t *testing.T) {
 
 			baseline := network.readSentBytes()
 			job := f.runCopy(0, "--detach", "--max-cost", driver.FormatNumber(capFactor*minCost))
+			// Until the ledger pays for a gateway, none may run. The pool's heartbeats meanwhile count in all later samples.
+			f.waitUntil("the ledger pays for a gateway", func() bool {
+				hosts := f.getStatus().Hosts
+				isPaid := query[driver.Job](f, 0, "job", "status", job.ID).CommittedUSD > 0
+				require.True(t, isPaid || areIdle(hosts))
+				return isPaid
+			})
 			sampleCount, highestRatio := 0, 0.0
 			f.waitUntil("the job ends", func() bool {
 				sentBytes := network.readSentBytes() - baseline

@@ -17,6 +17,9 @@ const (
 	maxStartFailureCount  = 6
 	startRetryInterval    = 100 * time.Millisecond
 	capacityRetryInterval = 500 * time.Millisecond
+	// shortageGracePeriod is how long a provider may refuse VMs that it has reported before plans avoid them.
+	// It covers the stop of an orphan on a host that returns after a partition.
+	shortageGracePeriod = 3 * time.Second
 	// vmWaitTimeout bounds how long a job pays for some VMs while it waits for another.
 	vmWaitTimeout = time.Minute
 )
@@ -29,12 +32,23 @@ type regionHealth struct {
 	lastFailure       time.Time
 	lastCause         string
 	nextStart         time.Time
+	// shortageStart and lastShortage bound the latest run of starts that found no capacity.
+	shortageStart, lastShortage time.Time
 	// vmLimit applies to plans until limitExpiry.
 	vmLimit     int
 	limitExpiry time.Time
 	// replacementCount counts the stragglers that were replaced.
 	replacementCount int
 	nextReplacement  time.Time
+}
+
+// recordShortage delays the next start, and returns how long starts have found no capacity.
+func (h *regionHealth) recordShortage(now time.Time) time.Duration {
+	if now.Sub(h.lastShortage) > shortageGracePeriod {
+		h.shortageStart = now
+	}
+	h.lastShortage, h.nextStart = now, now.Add(capacityRetryInterval)
+	return now.Sub(h.shortageStart)
 }
 
 func (j *job) getRegionHealth(region string) *regionHealth {
@@ -59,7 +73,9 @@ func (m *Machine) HandleStartResult(gatewayID string, err error) {
 	case errors.Is(err, provision.ErrNoCapacity) && g.record.Status == statusStarting:
 		g.account.Cancel()
 		g.remove()
-		j.getRegionHealth(g.region).nextStart = m.now.Add(capacityRetryInterval)
+		if duration := j.getRegionHealth(g.region).recordShortage(m.now); m.providerVMCounts != nil && duration < shortageGracePeriod {
+			return
+		}
 		count := j.countRentedVMs(g.region)
 		j.limitRegion(g.region, count, "the provider has no further VM in "+g.region)
 		if count == 0 && j.isEndpoint(g.region) {
@@ -93,19 +109,7 @@ func (m *Machine) HandleStopConfirmation(gatewayID string) {
 func (m *Machine) HandleProviderFailure(err error) { m.providerFailure = err }
 
 // HandleCapacity limits plans and starts to the VMs that the provider has in each region.
-func (m *Machine) HandleCapacity(vmCounts map[string]int) {
-	for region, count := range vmCounts {
-		if count <= m.providerVMCounts[region] {
-			continue
-		}
-		for _, j := range m.jobs {
-			if health := j.fleet.health[region]; health != nil {
-				health.limitExpiry = time.Time{} // The limit was inferred before these VMs were added.
-			}
-		}
-	}
-	m.providerVMCounts = vmCounts
-}
+func (m *Machine) HandleCapacity(vmCounts map[string]int) { m.providerVMCounts = vmCounts }
 
 // getVMLimit returns the number of VMs that all jobs together can rent in a region.
 func (m *Machine) getVMLimit(region string) int {
