@@ -26,7 +26,7 @@ func newGatewayCommand(options *globalOptions) *cobra.Command {
 		Short: "Join a cluster's pool of gateway hosts, or run one gateway on a rented VM",
 		Long: "With a join credential, offer this machine to the coordinators of --server (default " + defaultServerAddress + "),\n" +
 			"and run one gateway at a time for them. With --launch, run that one gateway until its lease ends.\n" +
-			"Each flag other than --launch can also be set as HOPCOPY_FLAG_NAME, in the environment or in the --config file.",
+			"Without --launch, each flag can also be set as HOPCOPY_FLAG_NAME, in the environment or in the --config file.",
 		Example: "  hopcopy gateway --server c1:7400,c2:7400,c3:7400 --credentials join-aws:us-east-1.pem --listen 10.0.1.7:7401\n" +
 			"  hopcopy gateway --launch /run/hopcopy/launch.json --listen :7401 --advertise 203.0.113.7",
 		Args: cobra.NoArgs,

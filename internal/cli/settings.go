@@ -44,6 +44,9 @@ func (o *globalOptions) addRemoteFlags(flags *pflag.FlagSet) {
 // applySettings sets the flags that the command line omits from the environment, or else from the --config file.
 func (o *globalOptions) applySettings(command *cobra.Command) error {
 	flags := command.Flags()
+	if flags.Changed("launch") {
+		return nil // A launched gateway inherits variables that are meant for the process that started it.
+	}
 	if isClient := command.Annotations[settingsAnnotation] == ""; isClient && flags.Changed("state-dir") {
 		if o.isRemote() {
 			return errors.New("--server names a remote cluster and --state-dir a local one; use one of them")
