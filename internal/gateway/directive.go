@@ -122,6 +122,7 @@ func (g *gateway) applyTopology() {
 		g.meter.SetPrice(link.GetRegion(), units.USDPerGB(link.GetUsdPerGb()))
 	}
 	g.roles.node.Update(g.topology)
+	g.findEmptyDestinations()
 }
 
 func (g *gateway) startTask(task *hopcopyv1.Task) {

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -86,6 +87,9 @@ type gateway struct {
 	// roles is nil until the assignment arrives. Peers wait in the listener's backlog until then.
 	roles   *roles
 	isFinal bool
+
+	hasCheckedEmptiness  bool
+	emptyDestinationMask atomic.Uint32
 }
 
 // Run runs a gateway until the leader stops it or ctx ends, and then returns nil after a final report.

@@ -628,9 +628,11 @@ type Topology struct {
 	// The first identity that was reported for each of the job's stores, by a hash of its URL.
 	StoreIdentities map[uint64]uint64 `protobuf:"bytes,20,rep,name=store_identities,json=storeIdentities,proto3" json:"store_identities,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The number of the current listing pass.
-	Pass          uint32 `protobuf:"varint,21,opt,name=pass,proto3" json:"pass,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pass uint32 `protobuf:"varint,21,opt,name=pass,proto3" json:"pass,omitempty"`
+	// Present during the listing that precedes admission: the destinations that were reported empty.
+	EmptyDestinationMask *uint32 `protobuf:"varint,30,opt,name=empty_destination_mask,json=emptyDestinationMask,proto3,oneof" json:"empty_destination_mask,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -750,6 +752,13 @@ func (x *Topology) GetStoreIdentities() map[uint64]uint64 {
 func (x *Topology) GetPass() uint32 {
 	if x != nil {
 		return x.Pass
+	}
+	return 0
+}
+
+func (x *Topology) GetEmptyDestinationMask() uint32 {
+	if x != nil && x.EmptyDestinationMask != nil {
+		return *x.EmptyDestinationMask
 	}
 	return 0
 }
@@ -1794,8 +1803,10 @@ type Report struct {
 	TopologyEpoch uint64 `protobuf:"varint,22,opt,name=topology_epoch,json=topologyEpoch,proto3" json:"topology_epoch,omitempty"`
 	// The identities that the gateway has read and that its topology does not confirm.
 	StoreIdentities map[uint64]uint64 `protobuf:"bytes,40,rep,name=store_identities,json=storeIdentities,proto3" json:"store_identities,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The destinations that had no object and no receipt when Topology.empty_destination_mask was first present.
+	EmptyDestinationMask uint32 `protobuf:"varint,50,opt,name=empty_destination_mask,json=emptyDestinationMask,proto3" json:"empty_destination_mask,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1989,6 +2000,13 @@ func (x *Report) GetStoreIdentities() map[uint64]uint64 {
 	return nil
 }
 
+func (x *Report) GetEmptyDestinationMask() uint32 {
+	if x != nil {
+		return x.EmptyDestinationMask
+	}
+	return 0
+}
+
 type LinkReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiving region, or "control".
@@ -2127,7 +2145,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x12read_request_price\x18\a \x01(\x03R\x10readRequestPrice\x12(\n" +
 	"\x10finished_job_ids\x18\b \x03(\tR\x0efinishedJobIds\x12'\n" +
 	"\x10store_usd_per_gb\x18\t \x01(\x01R\rstoreUsdPerGb\x120\n" +
-	"\x14check_store_identity\x18\x14 \x01(\bR\x12checkStoreIdentity\"\x9a\x05\n" +
+	"\x14check_store_identity\x18\x14 \x01(\bR\x12checkStoreIdentity\"\xf0\x05\n" +
 	"\bTopology\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rsource_region\x18\x02 \x01(\tR\fsourceRegion\x12/\n" +
@@ -2142,10 +2160,12 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	" \x03(\tR\x10fencedGatewayIds\x12/\n" +
 	"\x13require_compression\x18\v \x01(\bR\x12requireCompression\x12T\n" +
 	"\x10store_identities\x18\x14 \x03(\v2).hopcopy.v1.Topology.StoreIdentitiesEntryR\x0fstoreIdentities\x12\x12\n" +
-	"\x04pass\x18\x15 \x01(\rR\x04pass\x1aB\n" +
+	"\x04pass\x18\x15 \x01(\rR\x04pass\x129\n" +
+	"\x16empty_destination_mask\x18\x1e \x01(\rH\x00R\x14emptyDestinationMask\x88\x01\x01\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x9a\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x19\n" +
+	"\x17_empty_destination_mask\"\x9a\x01\n" +
 	"\fOutgoingLink\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\n" +
@@ -2225,7 +2245,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\x12#\n" +
 	"\rrange_failure\x18\a \x01(\tR\frangeFailure\x126\n" +
 	"\x17compression_ratio_bound\x18\b \x01(\x01R\x15compressionRatioBound\x12=\n" +
-	"\vmeasurement\x18\x0f \x01(\v2\x1b.hopcopy.v1.LinkMeasurementR\vmeasurement\"\xaf\a\n" +
+	"\vmeasurement\x18\x0f \x01(\v2\x1b.hopcopy.v1.LinkMeasurementR\vmeasurement\"\xe5\a\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -2252,7 +2272,8 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x04idle\x18\x14 \x01(\bR\x04idle\x12\x14\n" +
 	"\x05final\x18\x15 \x01(\bR\x05final\x12%\n" +
 	"\x0etopology_epoch\x18\x16 \x01(\x04R\rtopologyEpoch\x12R\n" +
-	"\x10store_identities\x18( \x03(\v2'.hopcopy.v1.Report.StoreIdentitiesEntryR\x0fstoreIdentities\x1aB\n" +
+	"\x10store_identities\x18( \x03(\v2'.hopcopy.v1.Report.StoreIdentitiesEntryR\x0fstoreIdentities\x124\n" +
+	"\x16empty_destination_mask\x182 \x01(\rR\x14emptyDestinationMask\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdc\x01\n" +
@@ -2373,6 +2394,7 @@ func file_hopcopy_v1_control_proto_init() {
 		return
 	}
 	file_hopcopy_v1_job_proto_init()
+	file_hopcopy_v1_control_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hopcopy_v1_control_proto_msgTypes[8].OneofWrappers = []any{
 		(*Task_List)(nil),
 		(*Task_Segment)(nil),

@@ -84,6 +84,9 @@ func (g *gateway) applyCounters(report *hopcopyv1.Report) {
 		}
 	}
 
+	if report.EmptyDestinationMask != previous.EmptyDestinationMask {
+		j.topology.isStale = true
+	}
 	links := previous.Links
 	for _, link := range report.Links {
 		index := slices.IndexFunc(links, func(known *hopcopyv1.LinkReport) bool { return known.Region == link.Region })

@@ -137,6 +137,13 @@ func (j *job) buildRegionTopology(region string, regions []string) *hopcopyv1.To
 	if j.isEndpoint(region) {
 		topology.StoreIdentities = j.record.StoreIdentities
 	}
+	// Nothing is written before admission, so an earlier report is still true.
+	if j.record.Phase == phaseList && !j.record.IsAdmitted {
+		topology.EmptyDestinationMask = new(uint32)
+		for _, g := range j.gateways {
+			*topology.EmptyDestinationMask |= g.record.Counters.EmptyDestinationMask
+		}
+	}
 	routes, _ := j.getFlows()
 	for _, route := range routes {
 		lacksRelay := func(link *hopcopyv1.Link) bool { return !slices.Contains(regions, link.Dst) && !j.isEndpoint(link.Dst) }

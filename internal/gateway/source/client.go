@@ -24,18 +24,11 @@ const (
 
 // A destinationClient makes sealed calls to one destination. It implements listing.Destination.
 type destinationClient struct {
-	index   int
-	url     string
-	key     *chunk.Key
-	network Network
-}
-
-func (c *destinationClient) ListInventory(ctx context.Context, request *hopcopyv1.ListInventoryRequest,
-) (*hopcopyv1.ListInventoryResponse, error) {
-	reply, err := c.sendCall(ctx, 0, &hopcopyv1.DestinationRequest{
-		Kind: &hopcopyv1.DestinationRequest_ListInventory{ListInventory: request},
-	})
-	return reply.GetInventory(), err
+	index     int
+	url       string
+	key       *chunk.Key
+	network   Network
+	emptiness emptinessHint
 }
 
 func (c *destinationClient) InspectObjects(ctx context.Context, request *hopcopyv1.InspectObjectsRequest,

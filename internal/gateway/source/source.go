@@ -132,10 +132,13 @@ func (s *Source) acquireReaderSlot() (release func()) {
 	return func() { <-s.readerSlots }
 }
 
-// UpdateTopology applies the planned rate and the compression requirement.
+// UpdateTopology applies the planned rate, the empty destinations and the compression requirement.
 func (s *Source) UpdateTopology(topology *hopcopyv1.Topology) {
 	if s.compressor != nil {
 		s.compressor.SetRequired(topology.GetRequireCompression())
+	}
+	for index, destination := range s.destinations {
+		destination.emptiness.setEmpty(topology.GetEmptyDestinationMask()&(1<<index) != 0)
 	}
 	totalRate, gatewayCount := 0.0, 0.0
 	for _, route := range topology.GetRoutes() {

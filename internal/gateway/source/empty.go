@@ -1,0 +1,49 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+// An emptinessHint says whether the current topology reports a destination as empty.
+type emptinessHint struct {
+	mutex   sync.Mutex
+	isEmpty bool
+	// cancelCall interrupts the inventory call in progress, if any. A listing makes one at a time.
+	cancelCall context.CancelFunc
+}
+
+func (h *emptinessHint) setEmpty(isEmpty bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isEmpty = isEmpty; isEmpty && h.cancelCall != nil {
+		h.cancelCall()
+	}
+}
+
+func (h *emptinessHint) registerCall(cancel context.CancelFunc) (isEmpty bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.cancelCall = cancel
+	return h.isEmpty
+}
+
+// ListInventory returns a page from the destination, or an empty last page as soon as the hint says that it is empty.
+func (c *destinationClient) ListInventory(ctx context.Context, request *hopcopyv1.ListInventoryRequest,
+) (*hopcopyv1.ListInventoryResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if c.emptiness.registerCall(cancel) {
+		return &hopcopyv1.ListInventoryResponse{}, nil
+	}
+	reply, err := c.sendCall(ctx, 0, &hopcopyv1.DestinationRequest{
+		Kind: &hopcopyv1.DestinationRequest_ListInventory{ListInventory: request},
+	})
+	if c.emptiness.registerCall(nil) && errors.Is(err, context.Canceled) {
+		return &hopcopyv1.ListInventoryResponse{}, nil
+	}
+	return reply.GetInventory(), err
+}
