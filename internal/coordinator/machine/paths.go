@@ -2,6 +2,7 @@ package machine
 
 import (
 	"slices"
+	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/profile"
@@ -72,4 +73,17 @@ func (j *job) findMessageRelays(regions []string) []string {
 		}
 	}
 	return relays
+}
+
+// computeLongestRoundTrip returns the highest sum of round-trip times on a path of plan's routes.
+func (m *Machine) computeLongestRoundTrip(plan *hopcopyv1.Plan) (longest time.Duration) {
+	for _, route := range plan.Routes {
+		roundTrips := map[string]time.Duration{}
+		for _, hop := range route.Links {
+			link, _ := m.config.Profile.LookupLink(hop.Src, hop.Dst)
+			roundTrips[hop.Dst] = roundTrips[hop.Src] + link.RTT
+			longest = max(longest, roundTrips[hop.Dst])
+		}
+	}
+	return longest
 }

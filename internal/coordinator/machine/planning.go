@@ -23,9 +23,10 @@ const (
 	minCostGain = 1.01
 
 	// A source gateway's bytes in flight are lost with it. They may cost inFlightSlackShare of its part
-	// of the slack, but always cover minInFlightDuration of its rate.
+	// of the slack, but always cover its rate for minInFlightDuration plus inFlightRoundTrips of the longest route.
 	inFlightSlackShare  = 0.5
 	minInFlightDuration = 750 * time.Millisecond
+	inFlightRoundTrips  = 2
 	minInFlightChunks   = 4
 )
 
@@ -221,7 +222,7 @@ func (j *job) buildPlanBasis(result PlanResult) *hopcopyv1.PlanBasis {
 
 	sourceCount := float64(max(plan.Vms[j.getSourceRegion()], 1))
 	affordableBytes := float64(budget-result.cheapestCost) * inFlightSlackShare / max(basis.ByteCost, 1e-9)
-	requiredBytes := float64(computeWireRate(plan).BytesIn(minInFlightDuration))
+	requiredBytes := float64(computeWireRate(plan).BytesIn(minInFlightDuration + inFlightRoundTrips*j.m.computeLongestRoundTrip(plan)))
 	basis.MaxInFlightBytes = int64(min(max(affordableBytes, requiredBytes)/sourceCount, float64(units.TiB)))
 
 	for _, key := range slices.SortedFunc(maps.Keys(result.quote.LinkRates), profile.LinkKey.Compare) {
