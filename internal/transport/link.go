@@ -151,15 +151,17 @@ func (l *link) dispatchHead(queue *laneQueue, sessions []*outboundSession) bool 
 	return true
 }
 
-// compareLoad orders sessions by bytes in flight, which steers chunks away from slow peers, then round-robin.
+// compareLoad orders sessions by unreleased bytes, then round-robin. That steers chunks away from slow peers,
+// and levels the peers' queues, the longest of which is the tail of a job.
 func compareLoad(a, b *outboundSession) int {
-	return cmp.Or(cmp.Compare(a.inFlightBytes, b.inFlightBytes), cmp.Compare(a.lastDispatchSequence, b.lastDispatchSequence))
+	return cmp.Or(cmp.Compare(a.unreleasedBytes, b.unreleasedBytes), cmp.Compare(a.lastDispatchSequence, b.lastDispatchSequence))
 }
 
 func (l *link) dispatchChunk(s *outboundSession, lane uint64, request *chunkRequest) {
 	size := request.bodySize
 	s.lanes[lane].availableBytes -= size
 	s.inFlightBytes += size
+	s.unreleasedBytes += size
 	s.lastDispatchSequence, s.lastChunkBytes = l.node.allocateSequence(), size
 	request.events <- nil
 	s.startTransfer(&transfer{payload: request.payload.Retain(), suffix: request.suffix, onFinish: func(err error) {

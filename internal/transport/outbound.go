@@ -35,6 +35,8 @@ type outboundSession struct {
 
 	// lanes holds the open lanes.
 	lanes map[uint64]*laneCredit
+	// unreleasedBytes counts chunks that are in flight or queued at the receiver.
+	unreleasedBytes units.Bytes
 	// inFlightBytes counts chunks that are dispatched and not confirmed.
 	inFlightBytes        units.Bytes
 	deliveryRate         rateEstimator
@@ -143,6 +145,8 @@ func (s *outboundSession) handleFrame(f frame) error {
 			credit.availableBytes -= size
 			s.sendFrame(frameReturn, f.fields[0], uint64(size))
 		}
+	case frameRelease:
+		s.unreleasedBytes -= units.Bytes(f.fields[0])
 	case frameRecall:
 		s.closeLane(f.fields[0])
 	case frameFragment, frameProgress:

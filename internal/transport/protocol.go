@@ -186,6 +186,7 @@ const (
 	frameFragment  // connection index: its oldest unreported fragment arrived
 	frameProgress  // connection index: bytes arrived, but no whole fragment
 	frameConfirm   // transfer ID: the whole body arrived
+	frameRelease   // bytes: the receiver has passed on or committed a chunk
 	frameTypeCount // not a frame
 	maxFieldCount  = 4
 )
@@ -203,6 +204,7 @@ var fieldLimits = [frameTypeCount][]uint64{
 	frameRecall:    {math.MaxUint64},
 	frameFragment:  {maxDataConnections},
 	frameProgress:  {maxDataConnections},
+	frameRelease:   {maxQuantity},
 	frameConfirm:   {math.MaxUint16},
 }
 
