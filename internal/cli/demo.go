@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -12,13 +14,16 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/cluster"
 	"github.com/hopcopy/hopcopy/internal/dataset"
+	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 const (
 	// demoScale keeps the emulated rates within what two cores can forward.
-	demoScale   = "0.003"
-	demoMaxCost = units.Dollar / 10
+	demoScale = "0.012"
+	// demoVMsPerRegion bounds the processes and connections, which cost CPU time at any rate.
+	demoVMsPerRegion = 2
+	demoMaxCost      = units.Dollar / 10
 )
 
 var demoDataset = dataset.Spec{Seed: 42, TotalBytes: 400 * units.MB, ObjectCount: 400, Content: dataset.ContentMixed}
@@ -41,9 +46,28 @@ func newDemoCommand(options *globalOptions) *cobra.Command {
 					return err
 				}
 			}
+			fmt.Fprintf(command.ErrOrStderr(), "Emulating the %s profile with %d VMs per region\n",
+				cmp.Or(options.profileDirectory, "built-in (modelled)"), demoVMsPerRegion)
+			if err := options.limitProfile(filepath.Join(root, "profile")); err != nil {
+				return wrapExitCode(exitUsage, err)
+			}
 			return options.runDemo(command, root)
 		},
 	}
+}
+
+// limitProfile saves the selected profile to directory with at most demoVMsPerRegion, and selects that copy.
+func (o *globalOptions) limitProfile(directory string) error {
+	selected, _, err := cluster.Cluster{Directory: o.stateDirectory}.LoadProfile(cluster.Options{ProfileDirectory: o.profileDirectory})
+	if err != nil {
+		return err
+	}
+	regions := slices.Clone(selected.Regions)
+	for index := range regions {
+		regions[index].MaxVMs = min(regions[index].MaxVMs, demoVMsPerRegion)
+	}
+	o.profileDirectory = directory
+	return profile.New(regions, selected.Links, selected.Tariff).Save(directory)
 }
 
 func (o *globalOptions) runDemo(command *cobra.Command, root string) error {
