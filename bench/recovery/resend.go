@@ -15,7 +15,7 @@ import (
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
-var heldSizeText = flag.String("held", "200MB", "what the relay of resend-full holds when it is killed; -size must be over ten times as much")
+var heldSizeText = flag.String("held", "200MB", "what the relay of resend-full holds when it is killed; -size must be larger")
 
 // The resend scenarios run on a profile with a single tree of six regions with ten VMs each.
 // Every link must then carry each byte exactly once, so its excess over a fault-free run was paid twice.
@@ -48,31 +48,45 @@ func buildLink(key profile.LinkKey, price units.USDPerGB) profile.Link {
 	return profile.Link{LinkKey: key, RatePerVM: vmRate, Price: price, RTT: 30 * time.Millisecond}
 }
 
-func buildTreeProfile() *profile.Profile {
+// buildTreeProfile returns 60 VMs, or 61 if a single large one serves branchRelays.
+func buildTreeProfile(hasSingleBranchRelay bool) *profile.Profile {
+	branchRate := vmRate
+	if hasSingleBranchRelay {
+		branchRate *= vmsPerRegion + 2
+	}
 	var regions []profile.Region
 	for _, name := range []string{sourceRegion, firstRelays, branchRelays, lastRelays, nearRegion, farRegion} {
 		region := buildRegion(name)
+		if hasSingleBranchRelay {
+			region.MaxVMs += 2
+		}
 		if name == branchRelays {
-			region.VMEgress *= 2
+			region.VMEgress, region.VMIngress = 2*branchRate, branchRate
+			region.MaxVMs /= int(branchRate / vmRate)
 		}
 		regions = append(regions, region)
 	}
 	var links []profile.Link
 	for _, key := range treeLinks {
-		links = append(links, buildLink(key, 0.05))
+		link := buildLink(key, 0.05)
+		if key.Src == branchRelays {
+			link.RatePerVM = branchRate
+		}
+		links = append(links, link)
 	}
 	return profile.New(regions, links, profile.Tariff{})
 }
 
-func buildTreeJob(bed *testbed.Testbed) (testbed.Job, error) {
+func buildTreeJob(bed *testbed.Testbed, hasSingleBranchRelay bool) (testbed.Job, error) {
 	job, err := buildJob(bed, 0)
 	job.Regions, job.ProfileDirectory = []string{sourceRegion, nearRegion, farRegion}, filepath.Join(bed.Directory, "profile")
-	return job.WithCopyFlags(testbed.FormatCapFlag(job.Source.Size.Gigabytes())), errors.Join(err, buildTreeProfile().Save(job.ProfileDirectory))
+	err = errors.Join(err, buildTreeProfile(hasSingleBranchRelay).Save(job.ProfileDirectory))
+	return job.WithCopyFlags(testbed.FormatCapFlag(job.Source.Size.Gigabytes())), err
 }
 
 // measureResends kills the fullest relay of each relay region, each in a run of its own.
 func measureResends(ctx context.Context, bed *testbed.Testbed) error {
-	job, err := buildTreeJob(bed)
+	job, err := buildTreeJob(bed, false)
 	if err != nil {
 		return err
 	}
@@ -81,28 +95,28 @@ func measureResends(ctx context.Context, bed *testbed.Testbed) error {
 	})
 }
 
-// measureResendsOfFullRelay enlarges all buffers, stalls one relay's output until it is full, and kills it.
+// measureResendsOfFullRelay enlarges all buffers, stalls one of the branch relay's two links until it is full, and kills it.
 func measureResendsOfFullRelay(ctx context.Context, bed *testbed.Testbed) error {
 	heldSize, sizeErr := units.ParseBytes(*heldSizeText)
-	job, err := buildTreeJob(bed)
+	job, err := buildTreeJob(bed, true)
 	if err := errors.Join(sizeErr, err); err != nil {
 		return err
 	}
 	// Half of a relay's buffer receives chunks, and up to a quarter of that half is kept free.
 	job.ClusterFlags = []string{"--fill-gateway-buffers", fmt.Sprint("--gateway-buffer=", int64(3*heldSize))}
-	return compareLinkBytes(ctx, bed, job, []string{lastRelays}, func(run *testbed.Run) error {
-		isLastRelay := func(node driver.Node) bool { return node.Region == lastRelays }
-		err := testbed.SleepUntil(ctx, time.Now().Add(3*time.Second))
-		relays, findErr := run.FindNodes(ctx, isLastRelay)
-		if err = errors.Join(err, findErr); err == nil {
-			err = run.ChangeLink(ctx, relays[0].ID, farRegion, "--rate-factor=0.01")
-		}
-		for err == nil && relays[0].BufferedBytes < int64(heldSize) {
-			if err = testbed.SleepUntil(ctx, time.Now().Add(time.Second/2)); err == nil {
-				relays, err = run.FindNodes(ctx, isLastRelay)
+	return compareLinkBytes(ctx, bed, job, []string{branchRelays}, func(run *testbed.Run) error {
+		for isStalled := false; ; isStalled = true {
+			if err := testbed.SleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
+				return err
+			}
+			relays, err := run.FindNodes(ctx, func(node driver.Node) bool { return node.Region == branchRelays })
+			if err == nil && !isStalled {
+				err = run.ChangeLink(ctx, relays[0].ID, lastRelays, "--rate-factor=0.001")
+			}
+			if err != nil || relays[0].BufferedBytes >= int64(heldSize) {
+				return err
 			}
 		}
-		return err
 	})
 }
 

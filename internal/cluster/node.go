@@ -70,7 +70,7 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	config := coordinator.Config{
 		ID: id, Profile: cloud, Authority: authority, Provisioner: process.New(provider),
 		WorkStoreURL: c.getWorkStoreURL(current), IsSuspended: c.isSuspended, Logger: logger,
-		BufferBytes: current.GatewayBufferBytes, KeepStragglers: current.FillGatewayBuffers,
+		BufferBytes: current.GatewayBufferBytes, IgnoreSlowdowns: current.FillGatewayBuffers,
 	}
 	for _, peerID := range current.listCoordinatorIDs() {
 		config.Coordinators = append(config.Coordinators, &hopcopyv1.Peer{Id: peerID, Address: current.Addresses[peerID]})

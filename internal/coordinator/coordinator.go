@@ -38,8 +38,8 @@ type Config struct {
 	WorkStoreURL string
 	// BufferBytes bounds each gateway's chunk memory. Zero derives it from the VM's rate.
 	BufferBytes units.Bytes
-	// KeepStragglers is passed to machine.Config.
-	KeepStragglers bool
+	// IgnoreSlowdowns is passed to machine.Config.
+	IgnoreSlowdowns bool
 	// LeaseDuration is the prepaid VM time. Zero derives it from each job's slack.
 	LeaseDuration time.Duration
 	// PacketOverhead is the fraction that packet headers and acknowledgements add to billed bytes.
@@ -93,7 +93,7 @@ func (c *Coordinator) Lead(ctx context.Context, term consensus.Term) error {
 
 func (c *Coordinator) loadMachine(ctx context.Context, term consensus.Term, work workStore) (*machine.Machine, error) {
 	config := machine.Config{
-		Profile: c.config.Profile, WorkStoreURL: c.config.WorkStoreURL, BufferBytes: c.config.BufferBytes, KeepStragglers: c.config.KeepStragglers,
+		Profile: c.config.Profile, WorkStoreURL: c.config.WorkStoreURL, BufferBytes: c.config.BufferBytes, IgnoreSlowdowns: c.config.IgnoreSlowdowns,
 		LeaseDuration: c.config.LeaseDuration, PacketOverhead: c.config.PacketOverhead, ChecksStoreIdentity: c.config.ChecksStoreIdentity,
 	}
 	rand.Read(config.Seed[:])

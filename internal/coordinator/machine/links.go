@@ -214,7 +214,7 @@ func (j *job) restoreHealedLinks() {
 func (j *job) checkLinkRates() {
 	links := &j.links
 	window := j.m.now.Sub(links.windowStart)
-	if window < rateWindow {
+	if window < rateWindow || j.m.config.IgnoreSlowdowns {
 		return
 	}
 	senderCounts := j.countGateways((*gateway).isPeer)

@@ -28,9 +28,9 @@ type Config struct {
 	WorkStoreURL string
 	// BufferBytes bounds a gateway's chunk memory. Zero derives it from the VM's rate.
 	BufferBytes units.Bytes
-	// KeepStragglers leaves slow gateways running. It is off because their buffers delay the end of a job.
+	// IgnoreSlowdowns keeps slow gateways and links in use. It is off because they delay a job.
 	// Turn it on to fill a relay in a test. See journal/replanning.md.
-	KeepStragglers bool
+	IgnoreSlowdowns bool
 	// LeaseDuration is the prepaid VM time. Zero derives it from the job's slack.
 	LeaseDuration time.Duration
 	// PacketOverhead is the fraction that packet headers and acknowledgements add to billed bytes.

@@ -65,7 +65,7 @@ func (g *gateway) isStraggling(regionBytes []units.Bytes) bool {
 
 // canReplaceStraggler reports whether a new VM in region is due and affordable.
 func (j *job) canReplaceStraggler(region string) bool {
-	return j.record.Phase == phaseCopy && !j.m.config.KeepStragglers &&
+	return j.record.Phase == phaseCopy &&
 		!j.m.now.Before(j.getRegionHealth(region).nextReplacement) && j.funds.slack > j.m.computeOpeningCost(region)
 }
 
