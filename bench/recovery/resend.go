@@ -5,7 +5,9 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,6 +40,9 @@ var treeLinks = []profile.LinkKey{
 	{Src: branchRelays, Dst: lastRelays},
 	{Src: lastRelays, Dst: farRegion},
 }
+
+// messageLink carries no chunk. Its excess shows the recovery queries that the source sends to each region.
+var messageLink = profile.LinkKey{Src: sourceRegion, Dst: lastRelays}
 
 func buildRegion(name string) profile.Region {
 	provider, _, _ := strings.Cut(name, ":")
@@ -129,21 +134,39 @@ func compareLinkBytes(ctx context.Context, bed *testbed.Testbed, job testbed.Job
 	expectedBytes := testbed.IndexLinkBytes(healthy.Invoice)
 	for _, region := range victimRegions {
 		var victim driver.Node
+		var killTime time.Time
 		run, err := bed.RunJob(ctx, job, func(run *testbed.Run) (err error) {
 			if err = prepareKill(run); err == nil {
 				victim, err = run.KillFullestNode(ctx, func(node driver.Node) bool { return node.Region == region })
+				killTime = time.Now()
 			}
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		fmt.Printf("killed in %s with %v buffered: %v\n  excess MB:", region, units.Bytes(victim.BufferedBytes), run)
+		fmt.Printf("killed in %s: %v\n  it last reported %v buffered; its region had yet to pass on %v\n  excess MB:",
+			region, run, units.Bytes(victim.BufferedBytes), computeBacklog(run, region, killTime))
 		actualBytes := testbed.IndexLinkBytes(run.Invoice)
-		for _, key := range treeLinks {
+		for _, key := range append(slices.Clone(treeLinks), messageLink) {
 			fmt.Printf(" [%v] %+.2f", key, float64(actualBytes[key]-expectedBytes[key])/float64(units.MB))
 		}
 		fmt.Println()
 	}
 	return nil
+}
+
+// computeBacklog returns the bytes that had entered region at when, but not left it on every link.
+func computeBacklog(run *testbed.Run, region string, when time.Time) units.Bytes {
+	rates := run.Timeline.ComputeLinkRates(run.SubmitTime, when)
+	incoming, outgoing := units.Gbps(0), units.Gbps(math.Inf(1))
+	for _, key := range treeLinks {
+		switch region {
+		case key.Dst:
+			incoming = rates[key]
+		case key.Src:
+			outgoing = min(outgoing, rates[key])
+		}
+	}
+	return (incoming - outgoing).BytesIn(when.Sub(run.SubmitTime))
 }
