@@ -14,7 +14,7 @@ const (
 	// A floor holds from submit to done, so its plan assumes that the gateways deliver only this fraction of
 	// the planned rate, and that start-up, ramp and the final commits take rampTime.
 	deliveredFraction = 0.95
-	rampTime          = 2 * time.Second
+	rampTime          = 4 * time.Second
 
 	rateTolerance = 1e-9
 )
