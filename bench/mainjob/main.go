@@ -37,6 +37,7 @@ func main() {
 		"strategies":  bindJob(compareStrategies),
 		"compression": bindJob(compareCompression),
 		"small-file":  timeSmallFile,
+		"overhead":    bindJob(measureOverhead),
 	}, "single")
 }
 
