@@ -7,7 +7,6 @@ package main
 import (
 	"context"
 	"flag"
-	"fmt"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/bench/disk"
@@ -41,18 +40,19 @@ func describeLargeObjects() dataset.Spec {
 
 // runRelay reports the CPU time of the relay alone.
 func runRelay(ctx context.Context, bed *testbed.Testbed) error {
-	var tools []tool
-	for _, hasTLSPayload := range []bool{false, true} {
-		hostFlag := fmt.Sprint("--tls-payload=", hasTLSPayload)
-		cluster := clusterSpec{regions: []string{sourceRegion, relayRegion, destinationRegion}, vmCount: 1, vmGbps: relayGbps, hostFlags: []string{hostFlag}}
-		tools = append(tools, tool{"relay " + hostFlag, cluster.copyTree})
-	}
-	return compareTools(ctx, bed, describeLargeObjects(), tools)
+	cluster := clusterSpec{regions: []string{sourceRegion, relayRegion, destinationRegion}, vmCount: 1, vmGbps: relayGbps}
+	tlsCluster := cluster
+	tlsCluster.hostFlags = []string{"--tls-payload"}
+	return compareTools(ctx, bed, describeLargeObjects(), append(listHopcopyTools(cluster), tool{"hopcopy --tls-payload", tlsCluster.copyTree}))
 }
 
 func listCopyTools() []tool {
 	cluster := clusterSpec{regions: []string{sourceRegion, destinationRegion}, vmCount: *vmCount, vmGbps: *vmGbps}
-	tools := []tool{{"hopcopy", cluster.copyTree}, {"rclone", copyWithRclone}, {"rsync", copyWithRsync}}
+	return append(listHopcopyTools(cluster), tool{"rclone", copyWithRclone}, tool{"rsync", copyWithRsync})
+}
+
+func listHopcopyTools(cluster clusterSpec) []tool {
+	tools := []tool{{"hopcopy", cluster.copyTree}}
 	for binary := range strings.FieldsSeq(*otherBinaries) {
 		tools = append(tools, tool{"hopcopy " + binary, func(ctx context.Context, t *trial) (measurement, error) {
 			t.binary = binary

@@ -23,7 +23,7 @@ type connection struct {
 
 // meterConn bills conn to region, and closes it when ctx ends.
 func (n *Node) meterConn(ctx context.Context, conn net.Conn, region string) *budget.Conn {
-	tuneSocket(conn)
+	tuneSocket(conn, 0)
 	metered := n.config.Meter.WrapConn(conn, region)
 	n.goroutines.Go(func() {
 		<-ctx.Done()

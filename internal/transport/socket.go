@@ -108,14 +108,14 @@ func (s *socket) flushBatch() error {
 
 // tuneSocket bounds the kernel's unsent queue and disables TCP keepalives, which the meter cannot see.
 // The options do not apply to streams other than TCP, so errors are ignored.
-func tuneSocket(conn net.Conn) {
+func tuneSocket(conn net.Conn, unsentBytes int) {
 	systemConn, ok := conn.(syscall.Conn)
 	if !ok {
 		return
 	}
 	if rawConn, err := systemConn.SyscallConn(); err == nil {
 		_ = rawConn.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLowWaterBytes)
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, max(unsentBytes, unsentLowWaterBytes))
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0)
 		})
 	}

@@ -11,6 +11,9 @@ import (
 // maxTransferCount bounds the transfers in flight on a session, and keeps their IDs at two bytes in a frame.
 const maxTransferCount = 1 << 14
 
+// batchDuration is the latency that a fast connection accepts for larger writes. See journal/hop-encryption.md.
+const batchDuration = 5 * time.Millisecond
+
 // A transfer is a chunk or a large message in flight. Its body is payload followed by suffix.
 type transfer struct {
 	layout
@@ -78,9 +81,15 @@ func (s *outboundSession) resizeStripe(width int) {
 		s.writers = append(s.writers, w)
 		s.startDial(len(s.writers), func(established *connection) {
 			w.connection, w.stalledTime = established, 0
+			tuneSocket(established.socket.Conn.Conn, s.computeBatchBytes()/width)
 			s.peer.node.startTask(func() error { return s.writeFragments(w) }, s.end)
 		})
 	}
+}
+
+// computeBatchBytes returns what the whole stripe sends in batchDuration at the planned rate.
+func (s *outboundSession) computeBatchBytes() int {
+	return int(min(s.peer.link.computeRatePerPeer()*batchDuration.Seconds(), maxBodyBytes))
 }
 
 // canStartTransfer requires half of the stripe, or the first connection would get a whole window.
@@ -104,7 +113,8 @@ func (s *outboundSession) startTransfer(t *transfer) {
 		s.lastTransferID = (s.lastTransferID + 1) % maxTransferCount
 	}
 	bodySize := len(t.payloadBytes()) + len(t.suffix)
-	t.layout = layout{t.payload == nil, bodySize, s.lastTransferID, selectExponent(bodySize, s.stripeWidth)}
+	stripeBytes := max(bodySize, s.computeBatchBytes())
+	t.layout = layout{t.payload == nil, bodySize, s.lastTransferID, selectExponent(stripeBytes, s.stripeWidth)}
 	t.queuedCount = t.countFragments()
 	s.transfers[t.transferID] = t
 	for index := range t.queuedCount {
