@@ -72,7 +72,7 @@ func newClusterUpCommand(options *globalOptions) *cobra.Command {
 		})
 	command.Flags().BoolVar(&options.clusterOptions.FillGatewayBuffers, "fill-gateway-buffers", false,
 		"let a stalled relay fill its buffer, to test recovery; it adds no throughput")
-	command.Flags().StringVar(&options.workStoreURL, "work-store", "",
+	command.Flags().StringVar(&options.clusterOptions.WorkStoreURL, "work-store", "",
 		"`location` of manifests: a directory, or a bucket in the source region (default: in the state directory)")
 	detach := command.Flags().Bool("detach", false, "return once the cluster is ready, and leave it running")
 	command.RunE = options.bindCluster(func(command *cobra.Command, local cluster.Cluster) error {
@@ -105,15 +105,15 @@ func newClusterUpCommand(options *globalOptions) *cobra.Command {
 
 // resolveWorkStore makes a path absolute, and checks that the store opens before a cluster records it.
 func (o *globalOptions) resolveWorkStore(ctx context.Context) error {
-	if o.workStoreURL == "" {
+	if o.clusterOptions.WorkStoreURL == "" {
 		return nil
 	}
-	location, err := jobspec.ParseStoreLocation(o.workStoreURL)
+	location, err := jobspec.ParseStoreLocation(o.clusterOptions.WorkStoreURL)
 	if err != nil {
 		return err
 	}
-	o.workStoreURL = location.GetUrl()
-	opened, err := backend.Open(ctx, o.workStoreURL, store.Options{Region: location.GetRegion()})
+	o.clusterOptions.WorkStoreURL = location.GetUrl()
+	opened, err := backend.Open(ctx, o.clusterOptions.WorkStoreURL, store.Options{Region: location.GetRegion()})
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,6 @@ type globalOptions struct {
 	credentialsPath, configPath string
 	// clusterOptions is set by "cluster up" only.
 	clusterOptions cluster.Options
-	workStoreURL   string
 }
 
 // Run executes one command line and returns the process's exit code.

@@ -36,7 +36,6 @@ func (o *globalOptions) locateCluster(command *cobra.Command) (local cluster.Clu
 		return local, options, wrapExitCode(exitUsage, fmt.Errorf("--state-dir: %w", err))
 	}
 	options = o.clusterOptions
-	options.WorkStoreURL = o.workStoreURL
 	if command.Flags().Changed("scale") {
 		options.Scale = o.scale
 	}
