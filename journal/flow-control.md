@@ -112,3 +112,21 @@ A session ends after 4 s without a byte from the peer, or after 15 s without pro
 counted below TLS, and the receiver reports partial fragments, so a link at 1/150 of its rate does not time out.
 A cut of only the forward direction can take two timeouts to show as unreachable: the receiver's, then the redial's.
 Heartbeats cost 24 stream bytes per second in each direction of an idle session.
+
+## Pools with fewer chunks than lanes
+
+The reservation of one chunk per (sender, lane) rules out deadlock only while all reservations fit. A bucket's parts are
+8 to 128 MiB, and the minimum buffer of four chunks left a destination a pool of one. Two gateways on crossing routes
+could then fill their pools with chunks that waited for each other. `TestCrossingRoutesFinishWhenPoolsHoldFewerChunksThanLanes`
+(four sources, eight routes, pools of four chunks) had not finished after 20 s.
+
+A buffer for every reservation was rejected by arithmetic: 8 senders, 17 routes and 128 MiB need a pool of 17 GiB.
+Instead a lane has a rank, the height of its remaining tree, and lanes of rank r and above stay out of r chunks of the
+pool. The test then takes 0.63 s. A pool needs one chunk more than its highest rank, so a job with a bucket destination
+gets buffers of 16 parts: 5 parts of pool at a destination and 7 at a relay. Nothing limits a plan's height, so
+crossing routes with more than 4 links after a destination, or 6 after a relay, are not covered.
+
+With a 1 TB object, four sources and two destinations that forward to each other, the gateways' peak RSS after 24 s was
+1.65-1.83 million kB with buffers of 2 GiB. The cancel took 55 s, because the parts in flight drained over 0.2 Gbps links.
+The guess that a larger pool would be faster was wrong: 700 MB on that topology, planned at 28 s, took 35.9 s with
+16 parts and 43.3 s with 48 (one run each, side by side on a busy machine).
