@@ -26,6 +26,9 @@ const (
 // uploadRequestCount is the number of requests that create an upload, list its parts and complete it.
 const uploadRequestCount = 3
 
+// deletionCheckCount is the number of objects that a destination stats after it writes a receipt file.
+const deletionCheckCount = 2
+
 // maskDemand accumulates the demand of one set of destinations.
 type maskDemand struct {
 	*hopcopyv1.Demand
@@ -169,6 +172,6 @@ func (d *maskDemand) addFraming(layout Layout) {
 	}
 	if d.hasReceipts {
 		d.OverheadBytes += CallFramingBytes
-		d.WriteRequests++
+		d.addDestinationUsage(store.Usage{Writes: 1, Reads: deletionCheckCount})
 	}
 }
