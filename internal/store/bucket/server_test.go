@@ -237,11 +237,19 @@ func testFrozenPut(t *testing.T, f *fixture) {
 }
 
 func testFrozenCompletion(t *testing.T, f *fixture) {
-	if f.scheme == "gs" {
-		t.Skip("fake-gcs-server ignores the precondition of a compose request")
-	}
 	writer, large := storetest.OpenWriter(t, f.store, "gateway"), f.generateMultipart("key")
 	large.PutParts(t, writer, 0, 1)
+	if f.scheme == "gs" {
+		// fake-gcs-server ignores the precondition of a composition, so only its presence can be checked.
+		var query atomic.Value
+		f.interceptRequests(1, isWrite, func(response http.ResponseWriter, request *http.Request, forward http.HandlerFunc) {
+			query.Store(request.URL.RawQuery)
+			forward(response, request)
+		})
+		large.CompleteUpload(t, writer)
+		require.Contains(t, query.Load(), "ifGenerationMatch=0")
+		return
+	}
 	f.requireNewerObjectSurvives(t, "gateway", "key", func() error {
 		_, _, err := writer.CompleteUpload(t.Context(), large.Upload)
 		return err
