@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,7 +20,10 @@ import (
 // Schemes lists the URL scheme of each kind of server.
 var Schemes = []string{"s3", "gs", "az"}
 
-const startTimeout = 2 * time.Minute
+const (
+	startTimeout          = 2 * time.Minute
+	minRcloneMinorVersion = 73
+)
 
 // Server is a running server.
 type Server struct {
@@ -90,8 +94,24 @@ func (s *Server) SetEnvironment(t *testing.T) {
 	}
 }
 
+// CheckRclone returns an error unless a recent rclone is installed. Version 1.60 cannot use a URL as its Azure endpoint.
+var CheckRclone = sync.OnceValue(func() error {
+	output, err := exec.Command("rclone", "version").Output()
+	if err != nil {
+		return err
+	}
+	var major, minor int
+	if _, err := fmt.Sscanf(string(output), "rclone v%d.%d", &major, &minor); err != nil || major == 1 && minor < minRcloneMinorVersion {
+		return fmt.Errorf("rclone has version %d.%d, expected at least 1.%d", major, minor, minRcloneMinorVersion)
+	}
+	return nil
+})
+
 // RunRclone runs rclone with the environment of one or more servers, and returns its standard output.
 func RunRclone(ctx context.Context, environment []string, arguments ...string) (string, error) {
+	if err := CheckRclone(); err != nil {
+		return "", err
+	}
 	command := exec.CommandContext(ctx, "rclone", append([]string{"--config", os.DevNull}, arguments...)...)
 	var diagnostics bytes.Buffer
 	command.Env, command.Stderr = environment, &diagnostics

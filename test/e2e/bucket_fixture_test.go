@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -13,7 +12,7 @@ import (
 
 // newBucketFixture copies from S3 to Cloud Storage and Azure, with request fees. f.source is a directory until uploadSource.
 func newBucketFixture(t *testing.T) *fixture {
-	if _, err := exec.LookPath("rclone"); err != nil {
+	if err := bucketserver.CheckRclone(); err != nil {
 		t.Skip(err)
 	}
 	f := newFixture(t)
