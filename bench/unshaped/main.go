@@ -27,7 +27,7 @@ var (
 	vmGbps           = flag.Float64("vm-gbps", 80, "rate of one gateway in the profile, except in the relay scenario")
 	toolPattern      = flag.String("tools", "", "regular expression that selects the tools")
 	otherBinaries    = flag.String("other-binaries", "", "space-separated hopcopy binaries to run as further tools")
-	rcloneFlags      = flag.String("rclone-flags", "--transfers=32 --checkers=32 --no-check-dest --use-mmap", "flags of rclone copy")
+	rcloneFlags      = flag.String("rclone-flags", "--transfers=64 --checkers=32 --no-check-dest --use-mmap", "flags of rclone copy")
 )
 
 func main() {
