@@ -1339,9 +1339,10 @@ type Mark struct {
 	IsAdmitted bool     `protobuf:"varint,5,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
 	Outcome    JobState `protobuf:"varint,6,opt,name=outcome,proto3,enum=hopcopy.v1.JobState" json:"outcome,omitempty"`
 	// An upper bound on the cost of the cheapest completion after a new listing.
-	RemainingCost int64 `protobuf:"varint,7,opt,name=remaining_cost,json=remainingCost,proto3" json:"remaining_cost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemainingCost    int64 `protobuf:"varint,7,opt,name=remaining_cost,json=remainingCost,proto3" json:"remaining_cost,omitempty"`
+	FirstListingCost int64 `protobuf:"varint,8,opt,name=first_listing_cost,json=firstListingCost,proto3" json:"first_listing_cost,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
@@ -1419,6 +1420,13 @@ func (x *Mark) GetOutcome() JobState {
 func (x *Mark) GetRemainingCost() int64 {
 	if x != nil {
 		return x.RemainingCost
+	}
+	return 0
+}
+
+func (x *Mark) GetFirstListingCost() int64 {
+	if x != nil {
+		return x.FirstListingCost
 	}
 	return 0
 }
@@ -1544,7 +1552,7 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x13.hopcopy.v1.SegmentR\asegment\x12#\n" +
 	"\rinspect_first\x18\x02 \x01(\bR\finspectFirst\x12-\n" +
 	"\x12delivered_fraction\x18\x03 \x01(\x01R\x11deliveredFraction\x12#\n" +
-	"\rrange_failure\x18\x04 \x01(\tR\frangeFailure\"\xf6\x01\n" +
+	"\rrange_failure\x18\x04 \x01(\tR\frangeFailure\"\xa4\x02\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
@@ -1554,7 +1562,8 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\vis_admitted\x18\x05 \x01(\bR\n" +
 	"isAdmitted\x12.\n" +
 	"\aoutcome\x18\x06 \x01(\x0e2\x14.hopcopy.v1.JobStateR\aoutcome\x12%\n" +
-	"\x0eremaining_cost\x18\a \x01(\x03R\rremainingCost*\x9d\x01\n" +
+	"\x0eremaining_cost\x18\a \x01(\x03R\rremainingCost\x12,\n" +
+	"\x12first_listing_cost\x18\b \x01(\x03R\x10firstListingCost*\x9d\x01\n" +
 	"\bJobPhase\x12\x12\n" +
 	"\x0eJOB_PHASE_IDLE\x10\x00\x12\x12\n" +
 	"\x0eJOB_PHASE_LIST\x10\x01\x12\x13\n" +

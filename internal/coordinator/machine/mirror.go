@@ -88,6 +88,7 @@ func (j *job) updateMark() {
 	j.m.output.Marks = append(j.m.output.Marks, &hopcopyv1.Mark{
 		Sequence: j.progress.MarkSequence, Amount: int64(amount), Job: view, RemainingCost: int64(j.computeRelistedCost()),
 		ChunkBytes: j.record.ChunkBytes, IsAdmitted: j.record.IsAdmitted, Outcome: j.record.Outcome,
+		FirstListingCost: j.record.FirstListingCost,
 	})
 }
 

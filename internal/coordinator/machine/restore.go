@@ -123,6 +123,7 @@ func (j *job) replaceCorruptMark(sequence uint64) *hopcopyv1.Mark {
 	return &hopcopyv1.Mark{
 		Sequence: sequence, Amount: max(j.record.Job.MaxCostNanodollars, j.progress.MarkAmount), Job: j.buildView(),
 		RemainingCost: int64(j.computeRelistedCost()), ChunkBytes: j.record.ChunkBytes, IsAdmitted: j.record.IsAdmitted, Outcome: j.record.Outcome,
+		FirstListingCost: j.record.FirstListingCost,
 	}
 }
 
@@ -145,6 +146,7 @@ func (j *job) rebuildFromMark(mark *hopcopyv1.Mark) {
 	view.Bill, view.Events, view.AdmittedPlan = record.Job.Bill, record.Job.Events, record.Job.AdmittedPlan
 	record.Job, record.ChunkBytes, record.IsAdmitted = view, mark.ChunkBytes, mark.IsAdmitted
 	record.Phase, record.Outcome, record.UnlistedCost = phaseIdle, view.State, mark.RemainingCost
+	record.FirstListingCost = mark.FirstListingCost
 	record.RequiredFunds = max(view.RequiredCostNanodollars-view.SpentNanodollars, 0)
 	record.EndUnixNanos = view.SubmitTime.AsTime().Add(units.ConvertSeconds(view.ElapsedSeconds)).UnixNano()
 	j.addEvent("recovered", "the coordinator's state was older than the work store's; %v counts as spent", j.ledger.Settled())
@@ -157,6 +159,8 @@ func (j *job) rebuildFromMark(mark *hopcopyv1.Mark) {
 	j.startPass()
 	if view.State.IsActive() {
 		j.activate()
+	} else {
+		record.RequiredFunds = max(record.RequiredFunds, int64(j.computeRequiredFunds()))
 	}
 	if mark.Outcome == stateCanceled || mark.Outcome == stateFailed {
 		j.end(mark.Outcome, mark.Job.Reason)
