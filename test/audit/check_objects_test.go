@@ -1,0 +1,143 @@
+//go:build linux
+
+package audit
+
+import (
+	"slices"
+
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+type objectVersion struct {
+	key     string
+	version int
+}
+
+// checkObjects checks that each object is a complete source version and never returns to an earlier one.
+// It returns the index of the last scan that found each version in a new inode.
+func (h *history) checkObjects(region string) map[objectVersion]int {
+	rewriteIndexes := map[objectVersion]int{}
+	var previous snapshot
+	for index, current := range h.snapshots[region] {
+		for key, changed := range current.Changes {
+			if changed.Digest != "" && h.findVersion(current, key) == 0 {
+				h.reportViolation(promiseIntact, "%q in %s has digest %s at %v, which the source never had", key, region, changed.Digest, current.end)
+			}
+		}
+		for key, before := range previous.objects {
+			after := current.objects[key]
+			if after == before {
+				continue
+			}
+			version := h.findVersion(previous, key)
+			isReverted := h.findVersion(current, key) < version
+			// A power loss restarts the scanner. It may undo a publication, but only one that was not reported as verified.
+			if after.Digest == before.Digest || isReverted && current.IsInitial {
+				rewriteIndexes[objectVersion{key, version}] = index
+			} else if isReverted {
+				h.reportViolation(promiseNoLoss, "%q in %s disappeared or reverted at %v", key, region, current.end)
+			}
+		}
+		previous = current
+	}
+	return rewriteIndexes
+}
+
+// checkVerifiedCounts checks that at least as many objects as each reply counts are in place and are not written again.
+func (h *history) checkVerifiedCounts(region string, job *jobHistory, rewriteIndexes map[objectVersion]int) {
+	for _, reply := range job.replies {
+		destinations := reply.document.Destinations
+		verifiedCount := int(destinations[slices.IndexFunc(destinations, func(d driver.Destination) bool { return d.Region == region })].ObjectsVerified)
+		index := h.findNextSnapshot(region, reply.end)
+		presentCount, stableCount := 0, 0
+		for key := range h.snapshots[region][index].objects {
+			required, isListed := job.requiredVersions[key]
+			if h.findVersion(h.snapshots[region][index], key) >= required && (isListed || h.isEditedDuring(job, key)) {
+				presentCount++
+				if rewriteIndexes[objectVersion{key, required}] <= index {
+					stableCount++
+				}
+			}
+		}
+		if presentCount < verifiedCount {
+			h.reportViolation(promiseVerified, "%s counts %d verified objects in %s at %v, but %d are in place", job.id, verifiedCount, region, reply.end, presentCount)
+		} else if stableCount < verifiedCount {
+			h.reportViolation(promiseNoRecopy, "%s counts %d verified objects in %s at %v, but %d keep their inode", job.id, verifiedCount, region, reply.end, stableCount)
+		}
+	}
+}
+
+// checkReports checks each object that a report names as verified or failed.
+func (h *history) checkReports(region string, job *jobHistory, rewriteIndexes map[objectVersion]int) {
+	for _, report := range job.reports {
+		index := h.findNextSnapshot(region, report.end)
+		for _, row := range report.document {
+			switch {
+			case row.Region != region:
+			case row.Status == "failed" && row.Key != sentinelKey && !h.isEditedDuring(job, row.Key):
+				h.reportViolation(promiseNoLoss, "%s failed %q, which did not change", job.id, row.Key)
+			case row.isVerified() && h.findVersion(h.snapshots[region][index], row.Key) < job.requiredVersions[row.Key]:
+				h.reportViolation(promiseVerified, "%s reports %q as %s in %s at %v, but it is not in place", job.id, row.Key, row.Status, region, report.end)
+			case row.isVerified() && rewriteIndexes[objectVersion{row.Key, job.requiredVersions[row.Key]}] > index:
+				h.reportViolation(promiseNoRecopy, "%s reports %q as %s in %s at %v, and it was written again", job.id, row.Key, row.Status, region, report.end)
+			}
+		}
+	}
+}
+
+// checkOutcome checks that a done job delivered every object, and a failed job every object that did not change.
+func (h *history) checkOutcome(region string, job *jobHistory) {
+	final, _ := job.findFinalReply()
+	state := final.document.State
+	for _, key := range h.listMissingKeys(h.snapshots[region][h.findNextSnapshot(region, final.end)], job) {
+		if state == "done" || state == "failed" && key != sentinelKey && !h.isEditedDuring(job, key) {
+			h.reportViolation(promiseVerified, "%s is %s at %v, but %s lacks %q", job.id, state, final.end, region, key)
+		}
+	}
+	hasMarker := slices.ContainsFunc(h.snapshots[region], func(s snapshot) bool { return s.MarkerAfter == job.id })
+	if state == "done" && !hasMarker || (state == "failed" || state == "refused") && hasMarker {
+		h.reportViolation(promiseMarker, "%s is %s, and the presence of its marker in %s is %t", job.id, state, region, hasMarker)
+	}
+}
+
+// checkMarkers checks that a marker appears after its job's last object and disappears before the next job's first.
+func (h *history) checkMarkers(region string) {
+	for _, s := range h.snapshots[region] {
+		if job := h.jobs[s.MarkerBefore]; s.MarkerBefore != "" && (job == nil || len(h.listMissingKeys(s, job)) > 0) {
+			h.reportViolation(promiseMarker, "%s has the marker of %s at %v without all of its objects", region, s.MarkerBefore, s.start)
+		}
+		job := h.jobs[s.MarkerAfter]
+		if job == nil {
+			continue
+		}
+		final, hasEnded := job.findFinalReply()
+		for key := range s.Changes {
+			if version := h.findVersion(s, key); hasEnded && version > 0 && h.sourceWrites[version-1].Start.After(final.end) {
+				h.reportViolation(promiseMarker, "%s keeps the marker of %s at %v after a later job wrote %q", region, job.id, s.end, key)
+			}
+		}
+	}
+}
+
+// checkSentinel checks that every destination has all other objects once the job's sentinel is visible in region.
+func (h *history) checkSentinel(region string, job *jobHistory) {
+	index := slices.IndexFunc(h.snapshots[region], func(s snapshot) bool { return h.findVersion(s, sentinelKey) == job.requiredVersions[sentinelKey] })
+	if index < 0 {
+		return
+	}
+	publication := h.snapshots[region][index]
+	final, hasEnded := job.findFinalReply()
+	if publication.end.Before(job.replies[0].start) || hasEnded && index > h.findNextSnapshot(region, final.end) {
+		return // Another job published this version.
+	}
+	if final.document.State == "failed" {
+		h.reportViolation(promiseSentinel, "%s failed, but published its sentinel in %s", job.id, region)
+	}
+	for other, snapshots := range h.snapshots {
+		for _, key := range h.listMissingKeys(snapshots[h.findNextSnapshot(other, publication.end)], job) {
+			if key != sentinelKey {
+				h.reportViolation(promiseSentinel, "%s has the sentinel of %s at %v, but %s lacks %q", region, job.id, publication.end, other, key)
+			}
+		}
+	}
+}

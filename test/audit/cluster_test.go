@@ -1,0 +1,161 @@
+//go:build linux
+
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+const (
+	scenarioTimeout = 5 * time.Minute
+
+	sourceRegion = "aws:source"
+	relayRegion  = "aws:relay"
+	spareRegion  = "aws:spare"
+	// offshoreRegion has the cheapest and fastest links, so that a plan uses it unless it is excluded.
+	offshoreRegion = "aws:offshore"
+	westRegion     = "gcp:west"
+	eastRegion     = "azure:east"
+)
+
+var destinationRegions = []string{westRegion, eastRegion}
+
+// cluster is the local cluster of one scenario.
+type cluster struct {
+	t      *testing.T
+	ctx    context.Context
+	cli    driver.CLI
+	root   string
+	random *rand.Rand
+	// profileFlags select the scenario's profile in a command that plans or starts the cluster.
+	profileFlags []string
+}
+
+// newCluster prepares a stopped cluster with maxVMs per region. It skips the test without -seed.
+func newCluster(t *testing.T, maxVMs int) *cluster {
+	if *seed == 0 {
+		t.Skip("the audit needs -seed")
+	}
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(context.Background(), scenarioTimeout)
+	c := &cluster{t: t, ctx: ctx, root: t.TempDir(), random: newRandom(t.Name())}
+	c.cli = driver.CLI{Binary: *binaryPath, StateDirectory: filepath.Join(c.root, "state")}
+	c.writeProfile(maxVMs)
+	t.Cleanup(func() {
+		defer cancel()
+		result := c.cli.RunCommand(ctx, "cluster", "down")
+		assert.Zero(t, result.ExitCode, result.Stderr)
+		for id, pid := range c.cli.FindProcesses() {
+			t.Errorf("%s is running after cluster down", id)
+			c.cli.SignalProcess(pid, syscall.SIGKILL)
+		}
+		if t.Failed() && *recordDirectory != "" {
+			assert.NoError(t, os.CopyFS(c.getRecordPath("logs"), os.DirFS(filepath.Join(c.cli.StateDirectory, "logs"))))
+		}
+	})
+	return c
+}
+
+func (c *cluster) getRecordPath(name string) string {
+	return filepath.Join(cmp.Or(*recordDirectory, c.root), fmt.Sprint(c.t.Name(), "-", *seed), name)
+}
+
+// writeProfile writes a cloud in which the source's direct links are slow and expensive.
+func (c *cluster) writeProfile(maxVMs int) {
+	regions := []string{sourceRegion, relayRegion, spareRegion, offshoreRegion, westRegion, eastRegion}
+	internetPrices := []float64{0.25, 0.06, 0.15, 0.03, 0.2, 0.2}
+	regionRows := []byte("region,provider,max_vms,vm_egress_gbps,vm_ingress_gbps,vm_usd_per_hour,usd_per_1000_reads,usd_per_1000_writes\n")
+	linkRows := []byte("src,dst,gbps_per_vm,usd_per_gb,rtt_ms\n")
+	for index, src := range regions {
+		provider, _, _ := strings.Cut(src, ":")
+		regionRows = fmt.Appendf(regionRows, "%s,%s,%d,10,16,2,0.00001,0.0001\n", src, provider, maxVMs)
+		for _, dst := range regions {
+			gbps, price := 6+3*c.random.Float64(), internetPrices[index]
+			switch {
+			case src == dst:
+				continue
+			case strings.HasPrefix(dst, provider):
+				price = 0.02
+			case src == sourceRegion:
+				gbps /= 2
+			case src == offshoreRegion:
+				gbps = 10
+			}
+			linkRows = fmt.Appendf(linkRows, "%s,%s,%.2f,%v,%d\n", src, dst, gbps, price, 5+c.random.IntN(100))
+		}
+	}
+	directory := c.t.TempDir()
+	require.NoError(c.t, os.WriteFile(filepath.Join(directory, "regions.csv"), regionRows, 0o644))
+	require.NoError(c.t, os.WriteFile(filepath.Join(directory, "links.csv"), linkRows, 0o644))
+	c.profileFlags = []string{"--profile", directory, "--scale", "0.0015"}
+}
+
+func (c *cluster) runCommand(expectedExitCode int, arguments ...string) driver.Result {
+	result := c.cli.RunCommand(c.ctx, arguments...)
+	require.Equal(c.t, expectedExitCode, result.ExitCode, "%q printed:\n%s%s", arguments, result.Stdout, result.Stderr)
+	return result
+}
+
+// startNodes starts the cluster, or restarts its exited processes.
+func (c *cluster) startNodes(coordinatorCount int) {
+	c.runCommand(0, append([]string{"cluster", "up", "--detach", "--coordinators", strconv.Itoa(coordinatorCount)}, c.profileFlags...)...)
+}
+
+func (c *cluster) setLink(arguments ...string) {
+	c.logFault("link %s", arguments)
+	c.runCommand(0, append([]string{"cluster", "link"}, arguments...)...)
+}
+
+// signalNode sends signal to a random matching node. It returns the node's PID, or 0 if none matches.
+func (c *cluster) signalNode(signal syscall.Signal, isMatch func(driver.Node) bool) int {
+	status, err := driver.Query[driver.Status](c.ctx, c.cli, "cluster", "status")
+	require.NoError(c.t, err)
+	nodes := slices.DeleteFunc(status.Nodes, func(node driver.Node) bool { return !isMatch(node) })
+	if len(nodes) == 0 {
+		return 0
+	}
+	node := nodes[c.random.IntN(len(nodes))]
+	if c.cli.SignalProcess(node.PID, signal) {
+		c.logFault("%s in %s: %v", node.ID, node.Region, signal)
+	}
+	return node.PID
+}
+
+// freezeNode stops a random matching node for 4 to 8 s, around the timeout of failure detection, and returns at once.
+func (c *cluster) freezeNode(isMatch func(driver.Node) bool) {
+	pid := c.signalNode(syscall.SIGSTOP, isMatch)
+	time.AfterFunc(time.Duration(4000+c.random.IntN(4000))*time.Millisecond, func() { c.cli.SignalProcess(pid, syscall.SIGCONT) })
+}
+
+func (c *cluster) killAllNodes() {
+	c.logFault("every node: killed")
+	for _, pid := range c.cli.FindProcesses() {
+		c.cli.SignalProcess(pid, syscall.SIGKILL)
+	}
+}
+
+func (c *cluster) logFault(format string, arguments ...any) {
+	c.t.Log("fault at", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+}
+
+func isLeader(node driver.Node) bool { return node.Leader }
+
+func matchRegions(regions ...string) func(driver.Node) bool {
+	return func(node driver.Node) bool { return slices.Contains(regions, node.Region) }
+}

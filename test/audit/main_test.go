@@ -1,0 +1,39 @@
+//go:build linux
+
+package audit
+
+import (
+	"flag"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+var (
+	seed            = flag.Uint64("seed", 0, "seed of the profiles, datasets and faults; 0 skips the audit")
+	binaryPath      = flag.String("binary", "", "hopcopy binary to check (default: build it)")
+	recordDirectory = flag.String("record", "", "directory that keeps the records, and the node logs of failed scenarios")
+)
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if *seed != 0 && *binaryPath == "" {
+		directory, err := os.MkdirTemp("", "hopcopy-audit-")
+		if err != nil {
+			panic(err)
+		}
+		defer os.RemoveAll(directory)
+		if *binaryPath, err = driver.BuildBinary(directory); err != nil {
+			panic(err)
+		}
+	}
+	m.Run()
+}
+
+// newRandom returns a generator that depends only on -seed and name.
+func newRandom(name string) *rand.Rand {
+	return rand.New(rand.NewPCG(*seed, uint64(crc32.ChecksumIEEE([]byte(name)))))
+}

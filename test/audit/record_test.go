@@ -1,0 +1,86 @@
+//go:build linux
+
+package audit
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+// event is one line of a record. Exactly one of the fields after End is set.
+type event struct {
+	Start, End time.Time
+	// SourceWrites maps each written source key to its new digest, which is empty for a deletion.
+	SourceWrites map[string]string `json:",omitempty"`
+	Scan         *scan             `json:",omitempty"`
+	Command      *command          `json:",omitempty"`
+}
+
+type command struct {
+	Arguments []string
+	driver.Result
+}
+
+// scan is one pass over a destination. Consecutive scans form its history.
+type scan struct {
+	Region string
+	// IsInitial marks the first scan of a process, whose Changes hold every object.
+	IsInitial bool `json:",omitempty"`
+	// Changes has the zero value for an object that disappeared.
+	Changes map[string]object `json:",omitempty"`
+	// MarkerBefore and MarkerAfter are the job IDs in the completion marker before and after the objects were read.
+	MarkerBefore, MarkerAfter string
+}
+
+type object struct {
+	Digest string
+	Inode  uint64
+}
+
+// recorder appends events to its own file in a record directory. It is safe for concurrent use.
+type recorder struct {
+	t    *testing.T
+	file *os.File
+}
+
+func newRecorder(t *testing.T, directory string) recorder {
+	require.NoError(t, os.MkdirAll(directory, 0o755))
+	file, err := os.CreateTemp(directory, "*.jsonl")
+	require.NoError(t, err)
+	t.Cleanup(func() { file.Close() })
+	return recorder{t: t, file: file}
+}
+
+// appendEvent sets the event's end to the current time and writes it unbuffered, because the process may be killed.
+func (r recorder) appendEvent(e event) {
+	e.End = time.Now()
+	assert.NoError(r.t, json.NewEncoder(r.file).Encode(e))
+}
+
+// readRecord merges the files of a record directory in order of start time.
+func readRecord(t *testing.T, directory string) (events []event) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*.jsonl"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		// A killed recorder can leave an unterminated last line.
+		for line := range bytes.Lines(content[:bytes.LastIndexByte(content, '\n')+1]) {
+			var e event
+			require.NoError(t, json.Unmarshal(line, &e), path)
+			events = append(events, e)
+		}
+	}
+	slices.SortStableFunc(events, func(a, b event) int { return a.Start.Compare(b.Start) })
+	return events
+}

@@ -1,0 +1,177 @@
+//go:build linux
+
+package audit
+
+import (
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+func TestConcurrentJobsSurviveFaults(t *testing.T) {
+	c := newCluster(t, 4)
+	c.startNodes(3)
+	// The floors leave VMs for the other jobs. The fifth job exceeds the quota and must wait.
+	transfers := []*transfer{
+		c.newTransfer("multicast", 40e6, "--min-gbps", "0.005"),
+		c.newTransfer("unicast", 20e6, "--min-gbps", "0.003", "--strategy", "unicast", "--deny-region", offshoreRegion),
+		c.newTransfer("direct", 20e6, "--min-gbps", "0.003", "--strategy", "direct", "--compress", "off"),
+		c.newTransfer("canceled", 60e6, "--min-gbps", "0.003"),
+		c.newTransfer("queued", 20e6),
+	}
+	for _, x := range transfers {
+		x.submitJob()
+	}
+	transfers[0].waitForProgress(0.1)
+	c.setLink("*", "*", "--corrupt", "5")
+	c.signalNode(syscall.SIGKILL, matchRegions(sourceRegion))
+	c.signalNode(syscall.SIGKILL, isLeader)
+	c.startNodes(3)
+	transfers[0].waitForProgress(0.3)
+	c.freezeNode(matchRegions(destinationRegions...))
+	c.freezeNode(isLeader)
+	canceled := transfers[3]
+	assert.Equal(t, "canceled", canceled.runJobCommand("job", "cancel", canceled.latestJob.Load().ID).State)
+	canceled.checkCleanup()
+	transfers[2].runJobCommand("job", "pause", transfers[2].latestJob.Load().ID)
+	c.signalNode(syscall.SIGKILL, matchRegions(relayRegion, offshoreRegion))
+	c.signalNode(syscall.SIGKILL, matchRegions(destinationRegions...))
+	for _, index := range []int{2, 0, 1, 4} {
+		transfers[index].completeJob()
+	}
+}
+
+func TestIncrementalJobsOverwriteWhileNodesDie(t *testing.T) {
+	c := newCluster(t, 2)
+	c.startNodes(3)
+	x := c.newTransfer("weekly", 60e6)
+	x.submitJob()
+	x.completeJob()
+	faults := []func(){
+		func() { c.signalNode(syscall.SIGKILL, matchRegions(sourceRegion)) },
+		func() { c.signalNode(syscall.SIGKILL, matchRegions(destinationRegions...)) },
+		func() { c.freezeNode(matchRegions(sourceRegion)) },
+		func() { c.freezeNode(matchRegions(destinationRegions...)) },
+		func() { c.signalNode(syscall.SIGKILL, isLeader); c.startNodes(3) },
+		func() { c.killAllNodes(); c.startNodes(3) },
+	}
+	for faultIndexes := range slices.Chunk(c.random.Perm(len(faults)), 3) {
+		x.source.prepareNextWeek()
+		x.submitJob()
+		for step, faultIndex := range faultIndexes {
+			x.waitForProgress(0.25 * (float64(step) + c.random.Float64()))
+			faults[faultIndex]()
+		}
+		x.completeJob()
+	}
+	x.submitJob()
+	for _, destination := range x.completeJob().Destinations {
+		assert.Zero(t, destination.ObjectsNeeded, "an unchanged rerun sends objects to %s", destination.Region)
+	}
+}
+
+func TestSourceChangesDuringTheCopy(t *testing.T) {
+	c := newCluster(t, 2)
+	c.startNodes(1)
+	x := c.newTransfer("edited", 80e6)
+	x.submitJob()
+	x.waitForProgress(0.1)
+	x.source.editFiles(0.3)
+	c.signalNode(syscall.SIGKILL, matchRegions(sourceRegion))
+	failed := x.finishJob()
+	require.Equal(t, "failed", failed.State)
+	assert.Positive(t, failed.ObjectsFailed)
+	x.runCommand("job", "report", failed.ID, "--format", "jsonl")
+	x.checkCleanup()
+	c.runCommand(1, "verify", x.getPath(westRegion))
+
+	// A job that is paused during the edits must deliver them too.
+	x.source.prepareNextWeek()
+	job := x.submitJob()
+	x.waitForProgress(0.2)
+	require.Equal(t, "paused", x.runJobCommand("job", "pause", job.ID).State)
+	x.source.editFiles(0.3)
+	assert.Equal(t, job.ID, x.submitJob().ID)
+	x.completeJob()
+	for _, region := range destinationRegions {
+		copies := (&scanner{root: x.getPath(region)}).scanChanges()
+		for key, file := range x.source.files {
+			assert.Equal(t, file.Digest, copies[key].Digest, "%q in %s", key, region)
+		}
+	}
+}
+
+func TestSentinelWaitsForALaggingDestination(t *testing.T) {
+	c := newCluster(t, 2)
+	c.startNodes(1)
+	x := c.newTransfer("lagging", 20e6, "--strategy", "direct")
+	x.submitJob()
+	x.waitForProgress(0.5 + 0.3*c.random.Float64())
+	c.setLink(sourceRegion, eastRegion, "--cut")
+	time.Sleep(8 * time.Second)
+	c.signalNode(syscall.SIGKILL, isLeader)
+	c.startNodes(1)
+	c.setLink("*", "*", "--heal")
+	x.waitForProgress(0.98)
+	c.signalNode(syscall.SIGKILL, matchRegions(eastRegion))
+	c.signalNode(syscall.SIGKILL, matchRegions(sourceRegion))
+	x.completeJob()
+}
+
+func TestReplansKeepTheCapAndAvoidADeniedRegion(t *testing.T) {
+	c := newCluster(t, 2)
+	c.startNodes(1)
+	x := c.newTransfer("resident", 50e6, "--deny-region", offshoreRegion, "--compress", "off")
+	x.maxCostUSD = 0.004
+	x.submitJob()
+	refused := x.waitForJob()
+	require.Equal(t, "refused", refused.State)
+	assert.Empty(t, (&scanner{root: x.getPath(westRegion)}).scanChanges(), "objects of a refused job")
+
+	x.maxCostUSD = refused.RequiredCostUSD
+	x.submitJob()
+	x.waitForProgress(0.1 + 0.2*c.random.Float64())
+	// Only the denied region could now finish the job under its cap.
+	c.setLink(sourceRegion, relayRegion, "--cut")
+	c.setLink(spareRegion, relayRegion, "--cut")
+	paused := x.waitForJob()
+	require.Equal(t, "paused", paused.State, paused.Reason)
+	invoice := c.runCommand(0, "cluster", "invoice", "--job", paused.ID, "--json")
+	c.killAllNodes()
+	c.startNodes(1)
+	time.Sleep(2 * time.Second)
+	assert.JSONEq(t, invoice.Stdout, c.runCommand(0, "cluster", "invoice", "--job", paused.ID, "--json").Stdout, "invoice of a paused job")
+
+	x.maxCostUSD = 2 * paused.RequiredCostUSD
+	x.runJobCommand("job", "resume", paused.ID, "--detach", "--max-cost", driver.FormatNumber(x.maxCostUSD))
+	assert.Equal(t, paused.ID, x.completeJob().ID)
+}
+
+func TestInterruptedCommandContinuesItsJob(t *testing.T) {
+	c := newCluster(t, 2)
+	x := c.newTransfer("interrupted", 80e6, c.profileFlags...)
+	destination := scanner{root: x.getPath(westRegion)}
+	for _, signal := range []os.Signal{syscall.SIGKILL, syscall.SIGINT, syscall.SIGHUP} {
+		process := c.cli.StartCommand(c.ctx, x.buildCopyCommand()...)
+		x.waitUntil("a new object", func() bool { return len(destination.scanChanges()) > 0 })
+		time.Sleep(time.Duration(c.random.IntN(1500)) * time.Millisecond)
+		c.logFault("cp: %v", signal)
+		require.NoError(t, process.Process.Signal(signal))
+		assert.NotZero(t, process.WaitForResult().ExitCode)
+		x.waitUntil("the end of the temporary cluster", func() bool { return len(c.cli.FindProcesses()) == 0 })
+		destination.scanChanges()
+	}
+	job := x.runJobCommand(x.buildCopyCommand()...)
+	x.latestJob.Store(&job)
+	x.completeJob()
+	list, err := driver.Query[driver.JobList](c.ctx, c.cli, "job", "list")
+	require.NoError(t, err)
+	assert.Len(t, list.Jobs, 1)
+}
