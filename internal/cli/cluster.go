@@ -40,7 +40,9 @@ func newClusterCommand(options *globalOptions) *cobra.Command {
 		&cobra.Command{
 			Use: "down", Short: "Release all VMs and stop the cluster; unfinished jobs continue at the next start", Args: cobra.NoArgs,
 			Example: "  hopcopy cluster down --state-dir ./cluster",
-			RunE:    options.bindCluster(func(_ *cobra.Command, local cluster.Cluster) error { return local.Stop() }),
+			RunE: options.bindCluster(func(command *cobra.Command, local cluster.Cluster) error {
+				return options.printEmptyResult(command, local.Stop())
+			}),
 		},
 		newClusterNodeCommand(options),
 	)

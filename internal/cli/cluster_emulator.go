@@ -70,7 +70,7 @@ func newClusterLinkCommand(options *globalOptions) *cobra.Command {
 		default:
 			fault.Change = &hopcopyv1.LinkFault_CorruptCount{CorruptCount: *corruptCount}
 		}
-		return local.SetLinkFault(command.Context(), fault)
+		return options.printEmptyResult(command, local.SetLinkFault(command.Context(), fault))
 	})
 	return command
 }

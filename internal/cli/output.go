@@ -28,6 +28,14 @@ func (o *globalOptions) printResult(command *cobra.Command, document any, printT
 	return table.Flush()
 }
 
+// printEmptyResult ends a command that has no output. Unless err is set, --json still prints a document.
+func (o *globalOptions) printEmptyResult(command *cobra.Command, err error) error {
+	if err != nil {
+		return err
+	}
+	return o.printResult(command, struct{}{}, func(io.Writer) {})
+}
+
 // escapeText replaces characters that a terminal would interpret, other than newline and tab, with Go escapes.
 func escapeText(text string) string {
 	var escaped strings.Builder
