@@ -1,0 +1,74 @@
+//go:build linux
+
+package audit
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+func buildReply(commandLine, state string, spentUSD float64, verifiedCount int) *command {
+	stdout := fmt.Sprintf(`{"id":"job","state":%q,"spent_usd":%v,"destinations":[{"region":"west","objects_verified":%d}]}`, state, spentUSD, verifiedCount)
+	return &command{strings.Fields(commandLine), driver.Result{Stdout: stdout}}
+}
+
+// exampleRecord is a correct record of one job, in the order of its fields.
+type exampleRecord struct {
+	submit, status, report *command
+	objectScan             *scan
+	sentinelScan           *scan
+	wait, invoice          *command
+	finalScan              *scan
+}
+
+func newExampleRecord() *exampleRecord {
+	return &exampleRecord{
+		submit:       buildReply("cp --detach --max-cost 3 --deny-region offshore", "listing", 0, 0),
+		status:       buildReply("job status job", "running", 1, 1),
+		report:       &command{strings.Fields("job report job"), driver.Result{Stdout: `{"key":"a","region":"west","status":"copied"}`}},
+		objectScan:   &scan{Region: "west", IsInitial: true, Changes: map[string]object{"a": {"digest-a", 1}}},
+		sentinelScan: &scan{Region: "west", Changes: map[string]object{sentinelKey: {"digest-s", 2}}},
+		wait:         buildReply("job wait job", "done", 2, 2),
+		invoice:      &command{strings.Fields("cluster invoice --job job"), driver.Result{Stdout: `{"total_usd":2}`}},
+		finalScan:    &scan{Region: "west", Changes: map[string]object{}, MarkerBefore: "job", MarkerAfter: "job"},
+	}
+}
+
+func (r *exampleRecord) findViolations() map[string][]string {
+	events := []event{
+		{SourceWrites: map[string]string{"a": "digest-a", sentinelKey: "digest-s"}}, {Command: r.submit}, {Command: r.status}, {Command: r.report},
+		{Scan: r.objectScan}, {Scan: r.sentinelScan}, {Command: r.wait}, {Command: r.invoice}, {Scan: r.finalScan},
+	}
+	for index := range events {
+		events[index].Start, events[index].End = time.Unix(int64(index), 0), time.Unix(int64(index), 1)
+	}
+	return buildHistory(events, 0).findViolations()
+}
+
+func TestChecksDetectEachViolation(t *testing.T) {
+	require.Empty(t, newExampleRecord().findViolations())
+	for promise, corruptRecord := range map[string]func(*exampleRecord){
+		promiseIntact:    func(r *exampleRecord) { r.objectScan.Changes["a"] = object{"truncated", 1} },
+		promiseVerified:  func(r *exampleRecord) { r.status = buildReply("job status job", "running", 1, 2) },
+		promiseCap:       func(r *exampleRecord) { r.invoice.Stdout = `{"total_usd":3.1}` },
+		promiseLedger:    func(r *exampleRecord) { r.status = buildReply("job status job", "running", 2.5, 1) },
+		promiseNoLoss:    func(r *exampleRecord) { r.finalScan.Changes["a"] = object{} },
+		promiseNoRecopy:  func(r *exampleRecord) { r.finalScan.Changes["a"] = object{"digest-a", 3} },
+		promiseMarker:    func(r *exampleRecord) { r.objectScan.MarkerBefore = "job" },
+		promiseResidency: func(r *exampleRecord) { r.invoice.Stdout = `{"links":[{"dst":"offshore"}]}` },
+		promiseContract:  func(r *exampleRecord) { r.wait.ExitCode = 1 },
+		promiseSentinel: func(r *exampleRecord) {
+			r.objectScan.Changes, r.finalScan.Changes = r.sentinelScan.Changes, r.objectScan.Changes
+		},
+	} {
+		record := newExampleRecord()
+		corruptRecord(record)
+		require.Contains(t, record.findViolations(), promise)
+	}
+}
