@@ -35,7 +35,7 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 		Long: "Read every object of a copy and check it against the receipts in the copy's .hopcopy directory.\n" +
 			"DESTINATION is REGION=PATH, REGION=URL, a path or a URL. Neither a cluster nor the source is needed.\n" +
 			"The exit code is 1 if an object is missing or altered, or if the last job has not completed.\n" +
-			"The next cp repairs what verify has found.",
+			"The next cp repairs what verify has found, if the source still has it.",
 		Example: "  hopcopy verify /mnt/a\n  hopcopy verify gcp:europe-west1=/mnt/a --json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -112,7 +112,7 @@ func convertSummaryToError(summary receipt.Summary) error {
 		errs = append(errs, errors.New("no completion marker: the last job has not completed, or this is not the root of a copy"))
 	}
 	if summary.ObjectsMissing+summary.ObjectsAltered+summary.ObjectsUnreadable > 0 {
-		errs = append(errs, fmt.Errorf("%d objects are missing, %d altered and %d unreadable; the next cp repairs them",
+		errs = append(errs, fmt.Errorf("%d objects are missing, %d altered and %d unreadable; the next cp repairs those that the source still has",
 			summary.ObjectsMissing, summary.ObjectsAltered, summary.ObjectsUnreadable))
 	}
 	if summary.ReceiptsMissing+summary.CorruptMetadataFiles > 0 {

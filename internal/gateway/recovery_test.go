@@ -236,6 +236,30 @@ func TestLaterPassWritesToAFinishedDestination(t *testing.T) {
 	j.requireCompleteCopy(j.transferSegments(j.listSegments(), false))
 }
 
+func TestOverwriteWithoutAReceiptVerifiesAfterTheSourceDeletesTheKey(t *testing.T) {
+	j := startJob(t)
+	j.writeSource("deleted", 100)
+	j.writeSource("kept", 100)
+	j.transferSegments(j.listSegments(), false)
+	j.writeSource("deleted", 200)
+	j.pass = &hopcopyv1.Pass{Number: 2, StartUnixNanos: time.Now().UnixNano()}
+	segments := j.listSegments()
+	j.transferSegments(segments, false)
+	// Without the run of pass 2, the state is that of a lease that ended between the publication and the receipt.
+	for _, directory := range j.destinationDirectories {
+		runs, err := filepath.Glob(filepath.Join(directory, store.MetadataDirectory, "receipts", "*.2"))
+		require.NoError(t, err)
+		require.Len(t, runs, 1)
+		require.NoError(t, os.RemoveAll(runs[0]))
+	}
+	require.NoError(t, os.Remove(filepath.Join(j.sourceDirectory, "deleted")))
+	delete(j.contents, "deleted")
+	require.Contains(t, j.transferSegments(segments, true).failures, "deleted")
+
+	j.pass = &hopcopyv1.Pass{Number: 3, StartUnixNanos: time.Now().UnixNano()}
+	j.requireCompleteCopy(j.transferSegments(j.listSegments(), false))
+}
+
 func TestObjectsDeletedDuringTheTransferAreLostState(t *testing.T) {
 	t.Parallel()
 	for name, secondSize := range map[string]int{"before their receipt": 2 * chunkBytes, "after their receipt": 20 * chunkBytes} {

@@ -75,3 +75,12 @@ func (r *Responder) PruneReceipts(ctx context.Context, jobID string, isSelected 
 		})
 	})
 }
+
+// MarkUnconfirmed calls receipt.Table.MarkUnconfirmed on the cached table.
+func (r *Responder) MarkUnconfirmed(ctx context.Context, id receipt.FileID, keys []string) error {
+	table, err := r.getTable(ctx)
+	if err != nil {
+		return err
+	}
+	return table.MarkUnconfirmed(ctx, id, keys)
+}

@@ -18,7 +18,7 @@ import (
 // ListPartsFunc returns the staged parts of one of the job's uploads, like store.Writer.ListParts.
 type ListPartsFunc func(ctx context.Context, upload store.Upload) ([]store.Part, error)
 
-// Responder implements Destination on a store. Only PruneReceipts writes, and its state is only a cache.
+// Responder implements Destination on a store. Only PruneReceipts and MarkUnconfirmed write, and its state is only a cache.
 type Responder struct {
 	destination store.Store
 	listParts   ListPartsFunc

@@ -27,37 +27,52 @@ func Prune(ctx context.Context, destination store.Store, jobID string, orphanKey
 		if keys, err = selectDeletedKeys(ctx, destination, table, jobID, keys); err != nil {
 			return err
 		}
-		// The oldest run is first, so an interruption never leaves a superseded receipt in force.
-		for _, run := range table.runs {
-			if err := table.deleteFromRun(ctx, run.files, keys); err != nil {
-				return fmt.Errorf("prune run %s: %w", run.directory, err)
-			}
-		}
-		return nil
+		return table.deleteKeys(ctx, keys)
 	})
 }
 
 // selectDeletedKeys returns the keys that have neither a receipt of jobID nor an object. A listing omits objects that
 // exist, such as a directory that is no longer empty.
-func selectDeletedKeys(ctx context.Context, destination store.Store, table *Table, jobID string, keys []string) (deleted []string, err error) {
+func selectDeletedKeys(ctx context.Context, destination store.Store, table *Table, jobID string, keys []string) ([]string, error) {
 	receipts, err := table.LookupKeys(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
 	receipts = slices.DeleteFunc(receipts, func(r Receipt) bool { return r.Key == "" || r.JobID == jobID })
-	err = pipeline.Map(pipeline.StreamSlice(receipts), checkWindow, func(ctx context.Context, orphan Receipt) (string, error) {
+	return selectKeys(ctx, receipts, func(ctx context.Context, orphan Receipt) (bool, error) {
 		_, err := destination.Stat(ctx, orphan.Key)
 		if errors.Is(err, store.ErrNotFound) {
-			return orphan.Key, nil
+			return true, nil
 		}
-		return "", err
+		return false, err
+	})
+}
+
+// selectKeys returns, in order, the keys of the receipts that isSelected accepts. It makes the calls concurrently.
+func selectKeys(ctx context.Context, receipts []Receipt, isSelected func(context.Context, Receipt) (bool, error)) (keys []string, err error) {
+	err = pipeline.Map(pipeline.StreamSlice(receipts), checkWindow, func(ctx context.Context, candidate Receipt) (string, error) {
+		if selected, err := isSelected(ctx, candidate); err != nil || !selected {
+			return "", err
+		}
+		return candidate.Key, nil
 	})(ctx, func(key string) error {
 		if key != "" {
-			deleted = append(deleted, key)
+			keys = append(keys, key)
 		}
 		return nil
 	})
-	return deleted, err
+	return keys, err
+}
+
+// deleteKeys deletes all receipts of keys, which ascend.
+func (t *Table) deleteKeys(ctx context.Context, keys []string) error {
+	// The oldest run is first, so an interruption never leaves a superseded receipt in force.
+	for _, run := range t.runs {
+		if err := t.deleteFromRun(ctx, run.files, keys); err != nil {
+			return fmt.Errorf("prune run %s: %w", run.directory, err)
+		}
+	}
+	return nil
 }
 
 // deleteFromRun rewrites the files that hold any of keys, which ascend.

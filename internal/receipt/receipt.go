@@ -47,6 +47,15 @@ func (r *Receipt) cloneStrings() Receipt {
 	return clone
 }
 
+// ListKeys returns the key of each receipt.
+func ListKeys(receipts []Receipt) []string {
+	keys := make([]string, len(receipts))
+	for i := range receipts {
+		keys[i] = receipts[i].Key
+	}
+	return keys
+}
+
 // Encode serializes the receipts of one segment, which are in strictly ascending key order.
 func Encode(receipts []Receipt) []byte {
 	writer := recordfile.NewWriter(len(receipts) * typicalReceiptBytes)

@@ -46,6 +46,8 @@ func (d *Destination) executeCall(ctx context.Context, request *hopcopyv1.Destin
 		})
 	case *hopcopyv1.DestinationRequest_WriteReceipts:
 		err = d.writers.useWriter(ctx, func(store.Writer) error { return d.writeReceipts(ctx, target, kind.WriteReceipts) })
+	case *hopcopyv1.DestinationRequest_MarkUnconfirmed:
+		err = d.writers.useWriter(ctx, func(store.Writer) error { return d.markUnconfirmed(ctx, target, kind.MarkUnconfirmed) })
 	case *hopcopyv1.DestinationRequest_SetModeAndTime:
 		err = d.setModeAndTime(ctx, target, kind.SetModeAndTime, reply)
 	default:
@@ -105,12 +107,23 @@ func (d *Destination) writeReceipts(ctx context.Context, target store.Store, req
 			return err
 		}
 	}
-	err = receipt.WriteFile(ctx, target, receipt.FileID{
-		JobID: d.config.JobID, Pass: request.GetPass(),
-		SegmentIndex: request.GetSegmentIndex(), PublishLast: request.GetPublishLast(),
-	}, receipts)
-	if err != nil {
+	if err := receipt.WriteFile(ctx, target, d.buildFileID(request), receipts); err != nil {
 		return err
 	}
 	return d.checkOldestObjects(ctx, target, request)
+}
+
+func (d *Destination) markUnconfirmed(ctx context.Context, target store.Store, request *hopcopyv1.WriteReceiptsRequest) error {
+	failed, err := receipt.Decode(request.GetReceipts())
+	if err != nil {
+		return outcome.WithClass(outcome.Fatal, err)
+	}
+	return d.getResponder(target).MarkUnconfirmed(ctx, d.buildFileID(request), receipt.ListKeys(failed))
+}
+
+func (d *Destination) buildFileID(request *hopcopyv1.WriteReceiptsRequest) receipt.FileID {
+	return receipt.FileID{
+		JobID: d.config.JobID, Pass: request.GetPass(),
+		SegmentIndex: request.GetSegmentIndex(), PublishLast: request.GetPublishLast(),
+	}
 }

@@ -69,6 +69,13 @@ func (c *destinationClient) writeReceipts(ctx context.Context, request *hopcopyv
 	return err
 }
 
+func (c *destinationClient) markUnconfirmed(ctx context.Context, request *hopcopyv1.WriteReceiptsRequest) error {
+	_, err := c.sendCall(ctx, request.GetSegmentIndex(), &hopcopyv1.DestinationRequest{
+		Kind: &hopcopyv1.DestinationRequest_MarkUnconfirmed{MarkUnconfirmed: request},
+	})
+	return err
+}
+
 // computeAffinity sends a repeated call to the gateway that may still be running it.
 func computeAffinity(subject []byte) uint64 { return uint64(crc32.ChecksumIEEE(subject)) }
 
