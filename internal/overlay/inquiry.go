@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,6 +18,9 @@ const (
 	queryTimeout = 10 * time.Second
 	// minResendBackoff doubles with each resend of one chunk, up to maxOverdueTimeout.
 	minResendBackoff = 100 * time.Millisecond
+
+	// maxInquiryCount bounds a source's concurrent inquiries, whose queries would otherwise delay their own answers.
+	maxInquiryCount = 256
 
 	initialOverdueTimeout = 1500 * time.Millisecond
 	minOverdueTimeout     = 300 * time.Millisecond
@@ -61,6 +65,8 @@ type tracking struct {
 	// overdueTime is when the next inquiry starts.
 	overdueTime time.Time
 	inquiry     *inquiry
+	// lastHolders lists the gateways at which the previous inquiry found the chunk.
+	lastHolders []gatewayKey
 	resendCount int
 	// A positive rejectionCount means that retained copies may be corrupt, so only the source may resend.
 	rejectionCount int
@@ -79,6 +85,8 @@ type inquiry struct {
 	queryCount    int
 	unanswered    []gatewayKey
 	holdings      map[gatewayKey]*hopcopyv1.ChunkHolding
+	// isPartial marks a round that asks only lastHolders. It can find the chunk, but cannot show that it is lost.
+	isPartial bool
 	// foundMask holds the destinations for which some gateway has the chunk pending or acknowledged.
 	foundMask uint32
 	// previousHoldings and previousLostMask are the result of the preceding round, if any.
@@ -86,9 +94,19 @@ type inquiry struct {
 	previousLostMask uint32
 }
 
+// listHolders returns the gateways that have the chunk pending or acknowledged for a destination in mask.
+func (i *inquiry) listHolders(mask uint32) (holders []gatewayKey) {
+	for key, holding := range i.holdings {
+		if (holding.GetPendingMask()|holding.GetAcknowledgedMask())&mask != 0 {
+			holders = append(holders, key)
+		}
+	}
+	return holders
+}
+
 // suspectLoss advances the next inquiry, subject to the backoff between resends.
 func (t *tracking) suspectLoss(now time.Time) {
-	t.overdueTime = now
+	t.overdueTime, t.lastHolders = now, nil
 	if t.resendCount > 0 {
 		t.overdueTime = t.sendTime.Add(computeBackoff(minResendBackoff, t.resendCount-1, maxOverdueTimeout))
 	}
@@ -104,7 +122,7 @@ func computeBackoff(base time.Duration, attemptCount int, limit time.Duration) t
 // its acknowledgement, and to new paths, which may reach a destination that was cut off.
 func (n *Node) restartInquiries(now time.Time) {
 	for _, d := range n.source.deliveries.entries {
-		d.inquiry, d.overdueTime = nil, now
+		d.inquiry, d.overdueTime, d.lastHolders = nil, now, nil
 	}
 }
 
@@ -120,18 +138,42 @@ func (n *Node) startInquiry(d *delivery, now time.Time) {
 	}
 }
 
-// advanceInquiries starts inquiries for overdue chunks, and sends their queries in batches.
+// startOverdueInquiries starts inquiries for the chunks that have been overdue the longest.
+func (n *Node) startOverdueInquiries(now time.Time) {
+	var overdue []*delivery
+	freeCount := maxInquiryCount
+	for _, d := range n.source.deliveries.entries {
+		switch {
+		case d.missingMask&^d.unsentMask == 0:
+		case d.inquiry != nil:
+			freeCount--
+		case !now.Before(d.overdueTime):
+			overdue = append(overdue, d)
+		}
+	}
+	slices.SortFunc(overdue, func(a, b *delivery) int { return cmp.Or(a.overdueTime.Compare(b.overdueTime), cmp.Compare(a.id, b.id)) })
+	for _, d := range overdue[:min(len(overdue), max(freeCount, 0))] {
+		n.startInquiry(d, now)
+		if len(d.lastHolders) > 0 {
+			d.inquiry.unanswered, d.inquiry.isPartial, d.lastHolders = d.lastHolders, true, nil
+		}
+		// The interval grows with the chunk's age, so a long stall costs few queries.
+		d.overdueTime = now.Add(min(max(n.recovery.latency.computeTimeout(), now.Sub(d.sendTime)/2), maxOverdueTimeout))
+	}
+}
+
+// advanceInquiries starts and times out inquiries, and sends their queries in batches.
 func (n *Node) advanceInquiries(now time.Time) {
+	n.startOverdueInquiries(now)
 	queries := map[queryTarget]map[uint64]uint32{}
 	for _, d := range n.source.deliveries.entries {
-		if d.missingMask&^d.unsentMask == 0 {
+		switch {
+		case d.inquiry == nil || d.missingMask&^d.unsentMask == 0:
 			continue
-		}
-		if d.inquiry == nil && !now.Before(d.overdueTime) {
+		case d.inquiry.isPartial && now.Sub(d.inquiry.startTime) >= queryRetryInterval:
 			n.startInquiry(d, now)
-			// The interval grows with the chunk's age, so a long stall costs few queries.
-			d.overdueTime = now.Add(min(max(n.recovery.latency.computeTimeout(), now.Sub(d.sendTime)/2), maxOverdueTimeout))
-		} else if d.inquiry != nil && now.Sub(d.inquiry.startTime) >= queryTimeout {
+			d.inquiry.queryCount = 1
+		case now.Sub(d.inquiry.startTime) >= queryTimeout:
 			n.concludeInquiry(d, now)
 		}
 		if d.inquiry == nil || now.Sub(d.inquiry.queryTime) < queryRetryInterval {
@@ -197,7 +239,16 @@ func (n *Node) handleHoldingReport(sender gatewayKey, report *hopcopyv1.HoldingR
 func (n *Node) concludeInquiry(d *delivery, now time.Time) {
 	round := d.inquiry
 	d.inquiry = nil
-	lostMask := n.filterAnsweredDestinations(d.missingMask&^d.unsentMask&^round.foundMask, round.holdings)
+	unfoundMask := d.missingMask &^ d.unsentMask &^ round.foundMask
+	if unfoundMask == 0 {
+		d.lastHolders = round.listHolders(d.missingMask)
+		return
+	}
+	if round.isPartial {
+		n.startInquiry(d, now)
+		return
+	}
+	lostMask := n.filterAnsweredDestinations(unfoundMask, round.holdings)
 	if lostMask == 0 {
 		return
 	}
@@ -229,7 +280,7 @@ func (n *Node) filterAnsweredDestinations(mask uint32, holdings map[gatewayKey]*
 
 // trackTransmission records that the source or a holder sends d over t, and returns the header.
 func (n *Node) trackTransmission(d *delivery, t *tree, now time.Time) header {
-	d.regions = t.appendRegions(d.regions)
+	d.regions, d.lastHolders = t.appendRegions(d.regions), nil
 	d.sendTime, d.overdueTime, d.inquiry = now, now.Add(n.recovery.latency.computeTimeout()), nil
 	return header{origin: n.key, chunkID: d.id, watermark: n.source.deliveries.watermark, tree: t}
 }
