@@ -72,9 +72,11 @@ func (j *job) canReplaceStraggler(region string) bool {
 // isDrainTooSlow reports whether the chunks of a draining gateway are better resent from their previous hop.
 func (g *gateway) isDrainTooSlow() bool {
 	j := g.job
-	isSlow := g.isStraggler || slices.ContainsFunc(j.record.LinkOverrides, func(override *hopcopyv1.LinkOverride) bool {
+	// A straggler occupies its replacement's VM. A gateway of a slow region delays nothing until the job ends.
+	isInSlowRegion := slices.ContainsFunc(j.record.LinkOverrides, func(override *hopcopyv1.LinkOverride) bool {
 		return override.Link.Src == g.region && override.GbpsPerVm > 0
 	})
+	delaysJob := g.isStraggler || isInSlowRegion && j.estimateRemainingTime() < 2*tailDuration
 	resendCost := roundUpMoney(float64(g.record.Counters.BufferedBytes) * j.record.PlanBasis.GetByteCost())
-	return isSlow && j.m.hasElapsed(g.statusTime, slowDrainTimeout) && resendCost <= scaleMoney(j.funds.planSlack, resendSlackShare)
+	return delaysJob && j.m.hasElapsed(g.statusTime, slowDrainTimeout) && resendCost <= scaleMoney(j.funds.planSlack, resendSlackShare)
 }
