@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -40,9 +39,6 @@ var treeLinks = []profile.LinkKey{
 	{Src: branchRelays, Dst: lastRelays},
 	{Src: lastRelays, Dst: farRegion},
 }
-
-// messageLink carries no chunk. Its excess shows the recovery queries that the source sends to each region.
-var messageLink = profile.LinkKey{Src: sourceRegion, Dst: lastRelays}
 
 func buildRegion(name string) profile.Region {
 	provider, _, _ := strings.Cut(name, ":")
@@ -148,8 +144,12 @@ func compareLinkBytes(ctx context.Context, bed *testbed.Testbed, job testbed.Job
 		fmt.Printf("killed in %s: %v\n  it last reported %v buffered; its region had yet to pass on %v\n  excess MB:",
 			region, run, units.Bytes(victim.BufferedBytes), computeBacklog(run, region, killTime))
 		actualBytes := testbed.IndexLinkBytes(run.Invoice)
-		for _, key := range append(slices.Clone(treeLinks), messageLink) {
-			fmt.Printf(" [%v] %+.2f", key, float64(actualBytes[key]-expectedBytes[key])/float64(units.MB))
+		computeExcess := func(key profile.LinkKey) float64 {
+			return float64(actualBytes[key]-expectedBytes[key]) / float64(units.MB)
+		}
+		// The reverse direction carries no chunk. Its excess is the answers to the recovery queries in the forward one.
+		for _, key := range treeLinks {
+			fmt.Printf(" [%v] %+.2f (reverse %+.2f)", key, computeExcess(key), computeExcess(profile.LinkKey{Src: key.Dst, Dst: key.Src}))
 		}
 		fmt.Println()
 	}
