@@ -10,10 +10,9 @@ import (
 )
 
 const (
-	// pacingGain lets a route make up for short interruptions.
-	pacingGain = 1.03
-	// burstDuration is the timer lateness that costs no throughput.
-	burstDuration = 25 * time.Millisecond
+	// burstDuration is the interruption that a route makes up. Routes are paced at no more than their planned rates,
+	// because any excess only queues in front of a saturated link. See journal/ramp-and-tail.md.
+	burstDuration = 100 * time.Millisecond
 	// stallTimeout is how long a route is backed up before the other routes' shares ignore it.
 	stallTimeout = 500 * time.Millisecond
 	// shareSlackChunks, plus one per route, is how many chunks the shares may deviate from the plan.
@@ -86,7 +85,7 @@ func (s *scheduler) setRoutes(v *view, now time.Time) {
 			hasNewRoute = true
 		}
 		r.price = v.computePrice(t)
-		r.bytesPerSecond = units.Gbps(planned.GetGbps()).BytesPerSecond() * pacingGain / float64(sourceCount)
+		r.bytesPerSecond = units.Gbps(planned.GetGbps()).BytesPerSecond() / float64(sourceCount)
 		s.routes = append(s.routes, r)
 	}
 	if hasNewRoute {

@@ -92,13 +92,13 @@ func TestRouteRatesFollowThePlan(t *testing.T) {
 		limits   bottleneck
 		expected []float64
 	}{
-		"no bottleneck":          {bottleneck{9, 9, [3]float64{9, 9, 9}}, []float64{1.03, 1.03, 1.03}},
+		"no bottleneck":          {bottleneck{9, 9, [3]float64{9, 9, 9}}, []float64{1, 1, 1}},
 		"slow loading":           {bottleneck{0.4, 9, [3]float64{9, 9, 9}}, []float64{0.4, 0.4, 0.4}},
 		"shared bottleneck":      {bottleneck{9, 0.4, [3]float64{9, 9, 9}}, []float64{0.4, 0.4, 0.4}},
 		"mild shared bottleneck": {bottleneck{9, 0.85, [3]float64{9, 9, 9}}, []float64{0.85, 0.85, 0.85}},
-		"slow minor route":       {bottleneck{9, 9, [3]float64{9, 0.1, 9}}, []float64{1.03, 0.1, 1.03}},
-		"slow major route":       {bottleneck{9, 9, [3]float64{0.1, 9, 9}}, []float64{0.1, 1.03, 1.03}},
-		"stalled major route":    {bottleneck{9, 9, [3]float64{0, 9, 9}}, []float64{0, 1.03, 1.03}},
+		"slow minor route":       {bottleneck{9, 9, [3]float64{9, 0.1, 9}}, []float64{1, 0.1, 1}},
+		"slow major route":       {bottleneck{9, 9, [3]float64{0.1, 9, 9}}, []float64{0.1, 1, 1}},
+		"stalled major route":    {bottleneck{9, 9, [3]float64{0, 9, 9}}, []float64{0, 1, 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			actual := simulateScheduler(test.limits)
