@@ -262,7 +262,7 @@ func (j *job) handleRefusal(request *PlanRequest, refusal *quote.RefusalError) {
 		j.record.RequiredFunds = 0 // The refusal's figure replaces one at direct prices.
 	}
 	j.record.RequiredFunds = max(j.record.RequiredFunds,
-		j.record.UnlistedCost+int64(refusal.MinCost-request.request.Spent+j.computeMinimumFunds()+j.estimateRelistingCost()))
+		j.record.UnlistedCost+int64(scaleMoney(refusal.MinCost-request.request.Spent, requiredFundsMargin)+j.computeMinimumFunds()+j.estimateRelistingCost()))
 }
 
 // canDeferPause reports whether the job keeps its plan although no new one was found.

@@ -84,7 +84,10 @@ func (j *job) priceDemands(demands []*hopcopyv1.Demand, compressionRatio float64
 func (j *job) computeUndelivered() remainder {
 	var deliveredBytes int64
 	for _, g := range j.gateways {
-		deliveredBytes += min(g.getOpenDeliveredBytes(), g.openPayloadBytes)
+		// Bytes that only some destinations have received must be sent again if the others' link is cut.
+		if delivered := g.record.Counters.GetOpenDeliveredBytes(); len(delivered) > 0 {
+			deliveredBytes += min(slices.Min(delivered), g.openPayloadBytes)
+		}
 	}
 	return j.priceDemands(j.segments.maxDemands.listDemands(deliveredBytes), j.estimateCompressionRatio())
 }
