@@ -37,9 +37,6 @@ func (g *gateway) applyDirective(directive *hopcopyv1.Directive) {
 		g.stop(fmt.Errorf("invalid assignment: %w", err))
 		return
 	}
-	if g.roles != nil && g.roles.source != nil {
-		g.roles.node.SetRemainingTime((*time.Duration)(directive.RemainingNanos))
-	}
 	for _, task := range directive.GetTasks() {
 		if g.tasks.claimID(task.GetId()) {
 			g.startTask(task)

@@ -57,8 +57,6 @@ type scheduler struct {
 	routes         []*route
 	maxChunkBytes  float64
 	isCPUSaturated bool
-	// lastLoadTime is when the job is expected to load its last chunk, or zero if that is unknown or far off.
-	lastLoadTime time.Time
 }
 
 // setRoutes adopts the routes of v, without the branches through regions that have no active
@@ -116,12 +114,14 @@ func (s *scheduler) resetShares() {
 func (s *scheduler) assignRoute(destinationIndex int, chunkSize units.Bytes, now time.Time) (*route, time.Duration) {
 	size := float64(chunkSize)
 	s.maxChunkBytes = max(s.maxChunkBytes, size)
-	candidates := slices.DeleteFunc(slices.Clone(s.routes), func(r *route) bool { return r.mask&(1<<destinationIndex) == 0 })
-	candidates = s.removeLateRoutes(candidates, now)
+	var candidates []*route
 	var totalRate, totalCostRate float64
-	for _, r := range candidates {
-		totalRate += r.bytesPerSecond
-		totalCostRate += r.bytesPerSecond * float64(r.price)
+	for _, r := range s.routes {
+		if r.mask&(1<<destinationIndex) != 0 {
+			candidates = append(candidates, r)
+			totalRate += r.bytesPerSecond
+			totalCostRate += r.bytesPerSecond * float64(r.price)
+		}
 	}
 	slices.SortStableFunc(candidates, func(a, b *route) int {
 		return cmp.Compare(a.computeFinishTime(size), b.computeFinishTime(size))

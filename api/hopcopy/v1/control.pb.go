@@ -336,10 +336,8 @@ type Directive struct {
 	SettledTaskIds []uint64 `protobuf:"varint,7,rep,packed,name=settled_task_ids,json=settledTaskIds,proto3" json:"settled_task_ids,omitempty"`
 	// The number of committed segments of the current listing pass.
 	CommittedSegmentCount uint64 `protobuf:"varint,8,opt,name=committed_segment_count,json=committedSegmentCount,proto3" json:"committed_segment_count,omitempty"`
-	// For a source gateway near the end of the job: the estimated time until the last chunk is loaded.
-	RemainingNanos *int64 `protobuf:"varint,15,opt,name=remaining_nanos,json=remainingNanos,proto3,oneof" json:"remaining_nanos,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
@@ -424,13 +422,6 @@ func (x *Directive) GetSettledTaskIds() []uint64 {
 func (x *Directive) GetCommittedSegmentCount() uint64 {
 	if x != nil {
 		return x.CommittedSegmentCount
-	}
-	return 0
-}
-
-func (x *Directive) GetRemainingNanos() int64 {
-	if x != nil && x.RemainingNanos != nil {
-		return *x.RemainingNanos
 	}
 	return 0
 }
@@ -2127,7 +2118,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bdraining\x18\x04 \x01(\bR\bdraining\"\xd2\x03\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\"\x90\x03\n" +
 	"\tDirective\x12+\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x17.hopcopy.v1.GatewayModeR\x04mode\x129\n" +
 	"\x19lease_deadline_unix_nanos\x18\x02 \x01(\x03R\x16leaseDeadlineUnixNanos\x12'\n" +
@@ -2138,9 +2129,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\btopology\x18\x05 \x01(\v2\x14.hopcopy.v1.TopologyR\btopology\x12&\n" +
 	"\x05tasks\x18\x06 \x03(\v2\x10.hopcopy.v1.TaskR\x05tasks\x12(\n" +
 	"\x10settled_task_ids\x18\a \x03(\x04R\x0esettledTaskIds\x126\n" +
-	"\x17committed_segment_count\x18\b \x01(\x04R\x15committedSegmentCount\x12,\n" +
-	"\x0fremaining_nanos\x18\x0f \x01(\x03H\x00R\x0eremainingNanos\x88\x01\x01B\x12\n" +
-	"\x10_remaining_nanos\"9\n" +
+	"\x17committed_segment_count\x18\b \x01(\x04R\x15committedSegmentCount\"9\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\x9b\x03\n" +
@@ -2405,7 +2394,6 @@ func file_hopcopy_v1_control_proto_init() {
 		return
 	}
 	file_hopcopy_v1_job_proto_init()
-	file_hopcopy_v1_control_proto_msgTypes[2].OneofWrappers = []any{}
 	file_hopcopy_v1_control_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hopcopy_v1_control_proto_msgTypes[8].OneofWrappers = []any{
 		(*Task_List)(nil),

@@ -125,9 +125,6 @@ func (g *gateway) buildDirective() *hopcopyv1.Directive {
 	if stream.grant != g.account.Grant() {
 		directive.Grant = g.account.Grant()
 	}
-	if g.region == j.getSourceRegion() && j.canBalanceTail() {
-		directive.RemainingNanos = new(int64(j.estimateRemainingTime()))
-	}
 	if g.needsTopology() {
 		directive.Topology = j.topology.byRegion[g.region]
 		stream.topologyEpoch = directive.Topology.Epoch

@@ -19,9 +19,6 @@ const (
 	hostBoundSlowdown = 2
 	// tailDuration is the remaining time below which a new plan cannot take effect.
 	tailDuration = 1500 * time.Millisecond
-	// Source gateways are told the remaining time below tailNoticeDuration, if the remaining cost may rise by tailPriceMargin.
-	tailNoticeDuration = 10 * time.Second
-	tailPriceMargin    = 0.25
 	// opportunityInterval spaces the attempts to find a better plan.
 	opportunityInterval = 3 * time.Second
 	// tightSurplusShare is the surplus beyond deposits, as a part of the total cost, below which a shrinking reserve is rebuilt.
@@ -134,12 +131,6 @@ func (j *job) computeSlowdown() float64 {
 func (j *job) estimateRemainingTime() time.Duration {
 	plannedSeconds := float64(j.funds.wireBytes) / max(computeWireRate(j.record.Job.Plan).BytesPerSecond(), 1)
 	return units.ConvertSeconds(plannedSeconds * j.computeSlowdown())
-}
-
-// canBalanceTail reports whether the job is near its end, and can afford to move the rest to other routes of its plan.
-func (j *job) canBalanceTail() bool {
-	return j.record.Phase == phaseCopy && j.estimateRemainingTime() < tailNoticeDuration &&
-		j.funds.planSlack > scaleMoney(j.funds.remainingCost, tailPriceMargin)
 }
 
 // computeDelayCost returns the cost of the projected VM time beyond the plan's.
