@@ -50,7 +50,7 @@ var scenarios = map[string]scenario{
 	"large":     {runLargeObject, 1, "1TB", 4, 2},
 	"files":     {runFiles, 3_000_000, "1KB", 2, 1},
 	"directory": {runFlatDirectory, 2_000_000, "0B", 0.5, 1},
-	"fleet":     {runFleet, 0, "60MB", 0.002, 8},
+	"fleet":     {runFleet, 0, "30MB", 0.001, 8},
 }
 
 func main() {
