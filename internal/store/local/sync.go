@@ -200,7 +200,9 @@ func (s *syncer) syncAllPaths() error {
 		return err
 	}
 	s.fileSystemStart.Store(new(time.Now()))
-	defer func() { s.recordSyncDuration(time.Since(*s.fileSystemStart.Swap(nil))) }()
+	// The time that fsync would take for the writer's own paths does not count as slow.
+	fsyncDuration := time.Duration(s.pendingCount.Load()) * hedgeDelayPerPath
+	defer func() { s.recordSyncDuration(time.Since(*s.fileSystemStart.Swap(nil)) - fsyncDuration) }()
 	controlErr := descriptor.Control(func(fd uintptr) { err = s.store.syncFileSystem(int(fd)) })
 	return errors.Join(controlErr, err)
 }

@@ -310,6 +310,22 @@ func TestRepeatedlySlowSyncfsIsSuspendedTemporarily(t *testing.T) {
 	})
 }
 
+func TestSyncfsThatIsFasterThanFsyncIsNotSuspended(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 2 * slowSyncDuration
+		s := openTestStore(t)
+		s.syncMode, s.syncFileSystem = SyncHedged, func(int) error {
+			time.Sleep(duration)
+			return nil
+		}
+		syncer := storetest.OpenWriter(t, s, "gateway").(*Writer).syncer
+		for range 3 {
+			require.NoError(t, syncer.syncPaths(t.Context(), slices.Repeat([]string{"path"}, int(duration/hedgeDelayPerPath))...))
+			require.False(t, syncer.isSuspended.Load())
+		}
+	})
+}
+
 func FuzzPartRecord(f *testing.F) {
 	f.Add(int64(1024), int64(7), uint16(100))
 	f.Fuzz(func(t *testing.T, offset, length int64, bitIndex uint16) {
