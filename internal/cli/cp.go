@@ -14,6 +14,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/jobspec"
 	"github.com/hopcopy/hopcopy/internal/keylist"
 	"github.com/hopcopy/hopcopy/internal/selection"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 func newCopyCommand(options *globalOptions) *cobra.Command {
@@ -82,7 +83,7 @@ func (o *globalOptions) validateLocalJob(command *cobra.Command, spec *hopcopyv1
 		return errors.New("--detach needs a running cluster; start one with 'hopcopy cluster up --detach'")
 	}
 	for _, location := range append([]*hopcopyv1.Location{spec.GetSource()}, spec.GetDestinations()...) {
-		if jobspec.ContainsLocation(location.GetUrl(), local.Directory) {
+		if storeurl.ContainsLocation(location.GetUrl(), local.Directory) {
 			return fmt.Errorf("state directory %q, which holds the cluster's keys, is inside %q; choose another with --state-dir",
 				local.Directory, location.GetUrl())
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -23,7 +24,7 @@ const listingMargin = 0.1
 // completeRequiredCost replaces the partial required cost of a job that could not afford its listing with an upper
 // bound. That is possible only for a directory on this machine, which costs nothing to list.
 func (o *globalOptions) completeRequiredCost(command *cobra.Command, job *hopcopyv1.Job) error {
-	if _, isDirectory := backend.GetDirectory(job.GetSpec().GetSource().GetUrl()); !isDirectory || !job.GetIsRequiredCostPartial() || o.isRemote() {
+	if _, isDirectory := storeurl.GetDirectory(job.GetSpec().GetSource().GetUrl()); !isDirectory || !job.GetIsRequiredCostPartial() || o.isRemote() {
 		return nil
 	}
 	fmt.Fprintln(command.ErrOrStderr(), "The cap does not cover the listing. Measuring the source locally to state a sufficient cap.")

@@ -18,7 +18,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/provision/pool"
 	"github.com/hopcopy/hopcopy/internal/quote"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
 	"github.com/hopcopy/hopcopy/internal/web"
 )
@@ -149,7 +149,7 @@ func checkReportDirectories(job *hopcopyv1.Job, destinationIndexes []int) error 
 		}
 	}
 	for _, url := range urls {
-		path, isDirectory := backend.GetDirectory(url)
+		path, isDirectory := storeurl.GetDirectory(url)
 		if _, err := os.Stat(filepath.Join(path, store.MetadataDirectory)); isDirectory && err != nil {
 			return fmt.Errorf("a report reads the work store and the destinations on this machine; mount %q, or use --format bill: %w", url, err)
 		}

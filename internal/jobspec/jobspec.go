@@ -18,6 +18,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -49,7 +50,7 @@ func ParseStoreLocation(text string) (*hopcopyv1.Location, error) {
 }
 
 func resolveLocation(region, url string) (*hopcopyv1.Location, error) {
-	path, isDirectory := backend.GetDirectory(url)
+	path, isDirectory := storeurl.GetDirectory(url)
 	if !isDirectory {
 		return &hopcopyv1.Location{Region: region, Url: strings.TrimSuffix(url, "/")}, nil
 	}
@@ -79,13 +80,6 @@ func ResolvePath(path string) (string, error) {
 	return resolved, err
 }
 
-// ContainsLocation reports whether inner is outer or lies below it.
-func ContainsLocation(outer, inner string) bool {
-	outer, _ = backend.GetDirectory(outer)
-	inner, _ = backend.GetDirectory(inner)
-	return strings.HasPrefix(inner+"/", strings.TrimSuffix(outer, "/")+"/")
-}
-
 // Validate checks everything about spec that needs no access to its stores.
 func Validate(spec *hopcopyv1.JobSpec, cloud *profile.Profile) error {
 	if err := errors.Join(quote.ValidateSpec(spec, cloud), selection.Validate(spec.GetSelection())); err != nil {
@@ -102,11 +96,11 @@ func Validate(spec *hopcopyv1.JobSpec, cloud *profile.Profile) error {
 		return fmt.Sprintf("destination %q", locations[index].GetUrl())
 	}
 	for innerIndex, inner := range locations {
-		if path, ok := backend.GetDirectory(inner.GetUrl()); ok && (!filepath.IsAbs(path) || filepath.Clean(path) != path) {
+		if path, ok := storeurl.GetDirectory(inner.GetUrl()); ok && (!filepath.IsAbs(path) || filepath.Clean(path) != path) {
 			return fmt.Errorf("%s is neither a URL nor a clean absolute path", describeLocation(innerIndex))
 		}
 		for outerIndex, outer := range locations {
-			if innerIndex != outerIndex && ContainsLocation(outer.GetUrl(), inner.GetUrl()) {
+			if innerIndex != outerIndex && storeurl.ContainsLocation(outer.GetUrl(), inner.GetUrl()) {
 				return fmt.Errorf("%s is inside %s", describeLocation(innerIndex), describeLocation(outerIndex))
 			}
 		}
@@ -139,7 +133,7 @@ func CheckStores(ctx context.Context, spec *hopcopyv1.JobSpec) error {
 
 func checkStore(ctx context.Context, location *hopcopyv1.Location) (err error) {
 	var opened io.Closer
-	if path, ok := backend.GetDirectory(location.GetUrl()); ok {
+	if path, ok := storeurl.GetDirectory(location.GetUrl()); ok {
 		// The trailing separator makes the open fail on anything else, instead of blocking on a FIFO.
 		opened, err = os.Open(path + "/")
 	} else {

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 // ParseRemoteLocation is ParseLocation for a path on other machines. It does not consult the local file system.
@@ -23,7 +23,7 @@ func ParseRemoteLocation(text string) (*hopcopyv1.Location, error) {
 
 // CleanRemoteURL returns the canonical spelling of a URL or an absolute path.
 func CleanRemoteURL(url string) (string, error) {
-	path, isDirectory := backend.GetDirectory(url)
+	path, isDirectory := storeurl.GetDirectory(url)
 	if !isDirectory {
 		return strings.TrimSuffix(url, "/"), nil
 	}

@@ -8,13 +8,13 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/receipt"
-	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 // ListWarnings describes what may surprise the user about the directories of a valid job on this machine.
 func ListWarnings(spec *hopcopyv1.JobSpec) []string {
 	warnings := listModeWarnings(spec)
-	if path, isDirectory := backend.GetDirectory(spec.GetSource().GetUrl()); isDirectory {
+	if path, isDirectory := storeurl.GetDirectory(spec.GetSource().GetUrl()); isDirectory {
 		if _, err := os.Stat(filepath.Join(path, receipt.OwnerPath)); err == nil {
 			warnings = append(warnings, fmt.Sprintf("source %q is the destination of an unfinished job, so it may be incomplete.", path))
 		}
@@ -36,7 +36,7 @@ func listModeWarnings(spec *hopcopyv1.JobSpec) (warnings []string) {
 }
 
 func readDirectoryMode(location *hopcopyv1.Location) (mode fs.FileMode, exists bool) {
-	if path, isDirectory := backend.GetDirectory(location.GetUrl()); isDirectory {
+	if path, isDirectory := storeurl.GetDirectory(location.GetUrl()); isDirectory {
 		if info, err := os.Stat(path); err == nil {
 			return info.Mode().Perm(), true
 		}

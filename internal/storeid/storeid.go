@@ -15,7 +15,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 const destinationDirectory = "identities"
@@ -26,7 +26,7 @@ func ComputeKey(url string) uint64 { return xxhash.Sum64String(url) }
 // IdentifySource writes nothing. It returns the inode number of a directory, which object versions already
 // require to be the same on all machines, and zero for a missing directory or another kind of store.
 func IdentifySource(url string) (uint64, error) {
-	path, isDirectory := backend.GetDirectory(url)
+	path, isDirectory := storeurl.GetDirectory(url)
 	if !isDirectory {
 		return 0, nil
 	}

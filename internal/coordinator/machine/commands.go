@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/jobspec"
 	"github.com/hopcopy/hopcopy/internal/selection"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -91,7 +91,7 @@ func hasSameLocations(a, b *hopcopyv1.JobSpec) bool {
 func findSharedDestination(a, b *hopcopyv1.JobSpec) (string, bool) {
 	for _, first := range a.Destinations {
 		for _, second := range b.Destinations {
-			if jobspec.ContainsLocation(first.Url, second.Url) || jobspec.ContainsLocation(second.Url, first.Url) {
+			if storeurl.ContainsLocation(first.Url, second.Url) || storeurl.ContainsLocation(second.Url, first.Url) {
 				return first.Url, true
 			}
 		}

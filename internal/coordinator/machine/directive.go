@@ -12,7 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/quote"
-	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -170,7 +170,7 @@ func (j *job) computeBufferBytes(region string) int64 {
 }
 
 func (j *job) computeMinBufferBytes() int64 {
-	if slices.ContainsFunc(j.getSpec().Destinations, func(location *hopcopyv1.Location) bool { return backend.IsBucket(location.Url) }) {
+	if slices.ContainsFunc(j.getSpec().Destinations, func(location *hopcopyv1.Location) bool { return storeurl.IsBucket(location.Url) }) {
 		return minBufferParts * max(j.getMaxChunkBytes(), int64(manifest.MinBucketPartSize))
 	}
 	return minBufferChunks * j.getMaxChunkBytes()

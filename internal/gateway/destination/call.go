@@ -10,7 +10,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/listing"
 	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 // HandleCall executes a sealed DestinationRequest and returns its sealed reply.
@@ -102,7 +102,7 @@ func (d *Destination) writeReceipts(ctx context.Context, target store.Store, req
 	if err != nil {
 		return outcome.WithClass(outcome.Fatal, err)
 	}
-	if request.GetHasAdoptedObjects() && !backend.IsBucket(d.getURL()) {
+	if request.GetHasAdoptedObjects() && !storeurl.IsBucket(d.getURL()) {
 		if err := target.WriteMetadata(ctx, store.UnsyncedMarker, nil); err != nil {
 			return err
 		}

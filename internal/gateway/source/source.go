@@ -18,7 +18,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/overlay"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -86,7 +86,7 @@ func New(config Config) *Source {
 		ChunkBytes: units.Bytes(config.Assignment.GetChunkBytes()),
 		HasBucket:  slices.ContainsFunc(spec.GetDestinations(), isBucket),
 		HasPartRecords: slices.ContainsFunc(spec.GetDestinations(), func(location *hopcopyv1.Location) bool {
-			return backend.HasPartRecords(location.GetUrl())
+			return storeurl.HasPartRecords(location.GetUrl())
 		}),
 	}
 	s := &Source{
@@ -108,7 +108,7 @@ func New(config Config) *Source {
 	return s
 }
 
-func isBucket(location *hopcopyv1.Location) bool { return backend.IsBucket(location.GetUrl()) }
+func isBucket(location *hopcopyv1.Location) bool { return storeurl.IsBucket(location.GetUrl()) }
 
 func (s *Source) openStores() (*stores, error) {
 	source, sourceErr := s.config.GetSourceStore()

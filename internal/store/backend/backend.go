@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net/url"
-	"regexp"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -14,26 +13,15 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/gcs"
 	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/store/s3"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/store/synthetic"
 )
 
-var bucketClients = map[string]bucket.NewClientFunc{"s3": s3.NewClient, "gs": gcs.NewClient, "az": azure.NewClient}
-
-var schemePattern = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.-]*)://`)
-
-// parseScheme returns "" for a directory path.
-func parseScheme(location string) string {
-	if match := schemePattern.FindStringSubmatch(location); match != nil {
-		return match[1]
-	}
-	return ""
+var bucketClients = map[string]bucket.NewClientFunc{
+	storeurl.SchemeS3:    s3.NewClient,
+	storeurl.SchemeGCS:   gcs.NewClient,
+	storeurl.SchemeAzure: azure.NewClient,
 }
-
-// IsBucket reports whether location is in an object storage service, whose multipart limits determine the part size.
-func IsBucket(location string) bool { return bucketClients[parseScheme(location)] != nil }
-
-// HasPartRecords reports whether the store at location needs a second write for each part.
-func HasPartRecords(location string) bool { return parseScheme(location) == "s3" }
 
 // Open returns the store at location, which is a directory path or a URL. It writes nothing.
 func Open(ctx context.Context, location string, options store.Options) (store.Store, error) {
@@ -41,12 +29,12 @@ func Open(ctx context.Context, location string, options store.Options) (store.St
 		opened store.Store
 		err    error
 	)
-	switch scheme := parseScheme(location); scheme {
+	switch scheme := storeurl.ParseScheme(location); scheme {
 	case "":
 		opened, err = local.Open(location, local.SyncHedged)
-	case "file":
+	case storeurl.SchemeFile:
 		opened, err = openFileURL(location)
-	case "synthetic":
+	case storeurl.SchemeSynthetic:
 		opened, err = synthetic.Open(location)
 	default:
 		opened, err = openBucket(ctx, scheme, location, options)
@@ -59,7 +47,7 @@ func Open(ctx context.Context, location string, options store.Options) (store.St
 }
 
 func openBucket(ctx context.Context, scheme, location string, options store.Options) (store.Store, error) {
-	if !IsBucket(location) {
+	if !storeurl.IsBucket(location) {
 		return nil, fmt.Errorf("unsupported URL scheme %q: expected a directory path, file://, s3://, gs://, az:// or synthetic://", scheme)
 	}
 	return bucket.Open(ctx, strings.TrimPrefix(location, scheme+"://"), bucketClients[scheme], options)

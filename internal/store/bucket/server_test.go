@@ -19,6 +19,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -135,7 +136,7 @@ func testUploadUsage(t *testing.T, f *fixture) {
 	}
 	require.NoError(t, group.Wait())
 	large.CompleteUpload(t, writers[0])
-	actual, parts, upload := f.takeUsage(), bucket.EstimatePartUsage(partCount, backend.HasPartRecords(f.location)), bucket.EstimateUploadUsage(partCount)
+	actual, parts, upload := f.takeUsage(), bucket.EstimatePartUsage(partCount, storeurl.HasPartRecords(f.location)), bucket.EstimateUploadUsage(partCount)
 	require.LessOrEqual(t, actual.Writes, parts.Writes+upload.Writes)
 	require.LessOrEqual(t, actual.Reads, parts.Reads+upload.Reads)
 	storetest.RequireObject(t, f.store, large.Object)

@@ -1,0 +1,52 @@
+// Package storeurl interprets the location of a store, which is a directory path or a URL, without opening it.
+package storeurl
+
+import (
+	"net/url"
+	"regexp"
+	"strings"
+)
+
+// The supported URL schemes.
+const (
+	SchemeFile      = "file"
+	SchemeSynthetic = "synthetic"
+	SchemeS3        = "s3"
+	SchemeGCS       = "gs"
+	SchemeAzure     = "az"
+)
+
+var schemePattern = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.-]*)://`)
+
+// ParseScheme returns "" for a directory path.
+func ParseScheme(location string) string {
+	if match := schemePattern.FindStringSubmatch(location); match != nil {
+		return match[1]
+	}
+	return ""
+}
+
+// IsBucket reports whether location is in an object storage service, whose multipart limits determine the part size.
+func IsBucket(location string) bool {
+	scheme := ParseScheme(location)
+	return scheme == SchemeS3 || scheme == SchemeGCS || scheme == SchemeAzure
+}
+
+// HasPartRecords reports whether the store at location needs a second write for each part.
+func HasPartRecords(location string) bool { return ParseScheme(location) == SchemeS3 }
+
+// GetDirectory returns the path of a directory location. It returns any other location unchanged, and false.
+func GetDirectory(location string) (path string, isDirectory bool) {
+	scheme := ParseScheme(location)
+	if parsed, err := url.Parse(location); err == nil && scheme == SchemeFile {
+		return parsed.Path, true
+	}
+	return location, scheme == ""
+}
+
+// ContainsLocation reports whether inner is outer or lies below it.
+func ContainsLocation(outer, inner string) bool {
+	outer, _ = GetDirectory(outer)
+	inner, _ = GetDirectory(inner)
+	return strings.HasPrefix(inner+"/", strings.TrimSuffix(outer, "/")+"/")
+}
