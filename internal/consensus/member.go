@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
 )
 
 const (
@@ -62,7 +64,7 @@ func NewMember(config Config) *Member { return &Member{config: config} }
 
 // Run takes part in the group until ctx ends. It calls lead for each term in which this member is the
 // leader, with a context that ends with the term.
-func (m *Member) Run(ctx context.Context, lead func(context.Context, Term) error) error {
+func (m *Member) Run(ctx context.Context, lead func(context.Context, replicated.Term) error) error {
 	if err := os.MkdirAll(m.config.Directory, 0o700); err != nil {
 		return err
 	}
@@ -108,7 +110,7 @@ func (m *Member) IsFollower() bool {
 	return replica != nil && replica.isVoter() && replica.hasLeader() && !replica.isLeader()
 }
 
-func (m *Member) runTerms(ctx context.Context, replica *replica, lead func(context.Context, Term) error) error {
+func (m *Member) runTerms(ctx context.Context, replica *replica, lead func(context.Context, replicated.Term) error) error {
 	// A group that has just been restarted from one log has one voter, and must not commit on one disk.
 	majority := (len(m.config.Peers)+1)/2 + 1
 	canLead := func() bool { return replica.isLeader() && replica.countVoters() >= majority }

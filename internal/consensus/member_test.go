@@ -22,6 +22,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
 	"github.com/hopcopy/hopcopy/internal/consensus"
+	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/pki"
 )
 
@@ -84,9 +85,9 @@ func runCounterMember(encodedConfig string) error {
 	})
 	mux.HandleFunc("/increment", func(writer http.ResponseWriter, request *http.Request) {
 		count := 1
-		term, ok := lastTerm.Load().(consensus.Term)
+		term, ok := lastTerm.Load().(replicated.Term)
 		if ok && term.LoadState(request.Context(), "", func(string, []byte) error { count++; return nil }) == nil &&
-			term.CommitWrites(request.Context(), []consensus.Write{{Key: strconv.Itoa(count), Value: []byte{1}}}) == nil {
+			term.CommitWrites(request.Context(), []replicated.Write{{Key: strconv.Itoa(count), Value: []byte{1}}}) == nil {
 			fmt.Fprint(writer, count)
 		}
 	})
@@ -95,7 +96,7 @@ func runCounterMember(encodedConfig string) error {
 	})
 	server := &http.Server{Handler: mux, TLSConfig: credentials.ServerConfig(isCoordinator)}
 	go func() { panic(server.ServeTLS(listener, "", "")) }()
-	return member.Run(context.Background(), func(ctx context.Context, term consensus.Term) error {
+	return member.Run(context.Background(), func(ctx context.Context, term replicated.Term) error {
 		lastTerm.Store(term)
 		<-ctx.Done()
 		return nil

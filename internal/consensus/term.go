@@ -7,25 +7,9 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
 )
-
-// Write is one change to the replicated state.
-type Write struct {
-	Key string
-	// Value is the new value. Nil deletes the key.
-	Value []byte
-	// IsPrefix makes a delete apply to all keys that start with Key.
-	IsPrefix bool
-}
-
-// Term is one coordinator's exclusive access to the replicated state while it is the leader.
-type Term interface {
-	// LoadState calls visit for each key with the prefix, in key order.
-	LoadState(ctx context.Context, prefix string, visit func(key string, value []byte) error) error
-	// CommitWrites applies writes atomically on a majority, if this term is still the newest.
-	// Keys must be distinct. After an error the outcome is unknown, and the caller must end the term.
-	CommitWrites(ctx context.Context, writes []Write) error
-}
 
 // ErrNotLeader means that this member does not hold the newest term.
 var ErrNotLeader = errors.New("this coordinator is not the leader")
@@ -72,7 +56,7 @@ func (t *etcdTerm) LoadState(ctx context.Context, prefix string, visit func(key 
 }
 
 // CommitWrites with no writes is a linearizable read, which confirms the term with a majority.
-func (t *etcdTerm) CommitWrites(ctx context.Context, writes []Write) error {
+func (t *etcdTerm) CommitWrites(ctx context.Context, writes []replicated.Write) error {
 	operations := make([]clientv3.Op, len(writes))
 	for index, write := range writes {
 		key := stateKeyPrefix + write.Key

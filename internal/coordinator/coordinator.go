@@ -15,7 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/consensus"
+	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/profile"
@@ -71,7 +71,7 @@ func New(config Config) *Coordinator {
 }
 
 // Lead runs one leadership term, until ctx ends or a commit fails. It always returns an error.
-func (c *Coordinator) Lead(ctx context.Context, term consensus.Term) error {
+func (c *Coordinator) Lead(ctx context.Context, term replicated.Term) error {
 	work, err := openWorkStore(ctx, c.config.WorkStoreURL)
 	if err != nil {
 		return fmt.Errorf("open the work store: %w", err)
@@ -91,7 +91,7 @@ func (c *Coordinator) Lead(ctx context.Context, term consensus.Term) error {
 	return l.runLoop()
 }
 
-func (c *Coordinator) loadMachine(ctx context.Context, term consensus.Term, work workStore) (*machine.Machine, error) {
+func (c *Coordinator) loadMachine(ctx context.Context, term replicated.Term, work workStore) (*machine.Machine, error) {
 	config := machine.Config{
 		Profile: c.config.Profile, WorkStoreURL: c.config.WorkStoreURL, BufferBytes: c.config.BufferBytes, IgnoreSlowdowns: c.config.IgnoreSlowdowns,
 		LeaseDuration: c.config.LeaseDuration, PacketOverhead: c.config.PacketOverhead, ChecksStoreIdentity: c.config.ChecksStoreIdentity,

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/consensus"
+	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/profile"
@@ -41,7 +41,7 @@ func (m *memoryTerm) LoadState(_ context.Context, prefix string, visit func(stri
 	return err
 }
 
-func (m *memoryTerm) CommitWrites(_ context.Context, writes []consensus.Write) error {
+func (m *memoryTerm) CommitWrites(_ context.Context, writes []replicated.Write) error {
 	if m.isDeposed.Load() {
 		return errDeposed
 	}

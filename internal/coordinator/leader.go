@@ -8,7 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/hopcopy/hopcopy/internal/consensus"
+	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 )
 
@@ -23,7 +23,7 @@ type leader struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	config  Config
-	term    consensus.Term
+	term    replicated.Term
 	work    workStore
 	status  *statusTable
 	events  chan func()
@@ -36,7 +36,7 @@ type leader struct {
 	commitCallbacks []func()
 }
 
-func newLeader(ctx context.Context, config Config, term consensus.Term, work workStore, state *machine.Machine) *leader {
+func newLeader(ctx context.Context, config Config, term replicated.Term, work workStore, state *machine.Machine) *leader {
 	ctx, cancel := context.WithCancel(ctx)
 	return &leader{
 		ctx: ctx, cancel: cancel, config: config, term: term, work: work, status: newStatusTable(),

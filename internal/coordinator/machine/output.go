@@ -4,13 +4,13 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/consensus"
+	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
 )
 
 // Output is the result of one Flush. The machine never modifies the messages in it.
 type Output struct {
 	// Writes must be committed atomically before any other field is acted on.
-	Writes     []consensus.Write
+	Writes     []replicated.Write
 	Directives []Directive
 	// Launches lack coordinators and credentials. Each is answered by HandleStartResult.
 	Launches        []*hopcopyv1.Launch

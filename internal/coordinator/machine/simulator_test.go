@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/consensus"
+	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -244,14 +244,16 @@ func (s *simulator) flush() {
 	}
 }
 
-func (s *simulator) applyWrites(writes []consensus.Write) {
+func (s *simulator) applyWrites(writes []replicated.Write) {
 	keys := map[string]bool{}
 	for _, write := range writes {
 		s.check(!keys[write.Key], "key %q is written twice in one commit", write.Key)
 		keys[write.Key] = true
 		switch {
 		case write.IsPrefix:
-			isOverlapping := func(other consensus.Write) bool { return other.Value != nil && strings.HasPrefix(other.Key, write.Key) }
+			isOverlapping := func(other replicated.Write) bool {
+				return other.Value != nil && strings.HasPrefix(other.Key, write.Key)
+			}
 			s.check(!slices.ContainsFunc(writes, isOverlapping), "a key under the deleted prefix %q is written", write.Key)
 			maps.DeleteFunc(s.records, func(key string, _ []byte) bool { return strings.HasPrefix(key, write.Key) })
 		case write.Value == nil:

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/consensus"
+	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
 )
 
 // The keys of one job sort in the order in which they must be restored:
@@ -70,15 +70,15 @@ func (j *job) formatSegmentPrefix() string {
 func (g *gateway) formatKey() string { return g.job.formatKey("4-gateways/" + g.id) }
 
 func (m *Machine) putRecord(key string, record *hopcopyv1.Record) {
-	m.output.Writes = append(m.output.Writes, consensus.Write{Key: key, Value: EncodeRecord(record)})
+	m.output.Writes = append(m.output.Writes, replicated.Write{Key: key, Value: EncodeRecord(record)})
 }
 
 func (m *Machine) deleteKey(key string) {
-	m.output.Writes = append(m.output.Writes, consensus.Write{Key: key})
+	m.output.Writes = append(m.output.Writes, replicated.Write{Key: key})
 }
 
 func (m *Machine) deletePrefix(prefix string) {
-	m.output.Writes = append(m.output.Writes, consensus.Write{Key: prefix, IsPrefix: true})
+	m.output.Writes = append(m.output.Writes, replicated.Write{Key: prefix, IsPrefix: true})
 }
 
 // requireCommit makes the output conditional on the term being the newest.
