@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/emulator"
 	"github.com/hopcopy/hopcopy/internal/units"
 	"github.com/hopcopy/hopcopy/test/driver"
@@ -159,9 +160,5 @@ func (r *Run) printHistory() {
 
 // SleepUntil waits until deadline, or returns the error of ctx.
 func SleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-time.After(time.Until(deadline)):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
+	return ctxtime.Sleep(ctx, time.Until(deadline))
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -60,9 +61,7 @@ func (m *Meter) Dial(ctx context.Context, region string, dial func(context.Conte
 // debitRepeatedSYNs pays for each SYN half an interval before it is sent, until ctx ends or the money does.
 func (c *Conn) debitRepeatedSYNs(ctx context.Context, price units.USDPerGB) {
 	for delay, isPaid := synInterval/2, true; isPaid; delay = synInterval {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if ctxtime.Sleep(ctx, delay) != nil {
 			return
 		}
 		c.meter.mutex.Lock()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -14,6 +13,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/client"
 	"github.com/hopcopy/hopcopy/internal/cluster"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/jobspec"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
@@ -91,11 +91,7 @@ func newClusterUpCommand(options *globalOptions) *cobra.Command {
 			return options.printClusterStatus(command, local)
 		})
 		for err == nil && !*detach && local.OutlivesCommands() {
-			select {
-			case <-command.Context().Done():
-				err = command.Context().Err()
-			case <-time.After(statusPollInterval):
-			}
+			err = ctxtime.Sleep(command.Context(), statusPollInterval)
 		}
 		if !*detach && errors.Is(command.Context().Err(), context.Canceled) {
 			return local.Stop()

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 )
 
 const (
@@ -114,10 +115,10 @@ func (m *Member) runTerms(ctx context.Context, replica *replica, lead func(conte
 	// A group that has just been restarted from one log has one voter, and must not commit on one disk.
 	majority := (len(m.config.Peers)+1)/2 + 1
 	canLead := func() bool { return replica.isLeader() && replica.countVoters() >= majority }
-	for waitUntil(ctx, leadershipPollInterval, canLead) {
+	for ctxtime.PollUntil(ctx, leadershipPollInterval, canLead) {
 		termContext, endTerm := context.WithCancel(ctx)
 		go func() {
-			waitUntil(termContext, leadershipPollInterval, func() bool { return !canLead() })
+			ctxtime.PollUntil(termContext, leadershipPollInterval, func() bool { return !canLead() })
 			endTerm()
 		}()
 		term, err := beginTerm(termContext, replica.client, m.config.ID)
@@ -134,18 +135,4 @@ func (m *Member) runTerms(ctx context.Context, replica *replica, lead func(conte
 		}
 	}
 	return ctx.Err()
-}
-
-// waitUntil polls condition, and returns false if ctx ends first.
-func waitUntil(ctx context.Context, interval time.Duration, condition func() bool) bool {
-	for ctx.Err() == nil {
-		if condition() {
-			return true
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(interval):
-		}
-	}
-	return false
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 )
 
 // leaderlessTimeout is how long a replica waits for an election before it considers rejoining.
@@ -23,7 +24,7 @@ func (m *Member) acquireReplica(ctx context.Context) (*replica, error) {
 	m.config.Logger.Info("waiting for a leader or for all coordinators",
 		"log_term", latest.position.term, "log_index", latest.position.index)
 	var started *replica
-	hasStarted := waitUntil(ctx, peerPollInterval, func() bool {
+	hasStarted := ctxtime.PollUntil(ctx, peerPollInterval, func() bool {
 		m.idlePosition.Store(&latest.position)
 		statuses := m.queryPeers(ctx)
 		if leaderID, ok := findLeader(statuses); ok {

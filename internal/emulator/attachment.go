@@ -10,6 +10,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/cpuload"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -92,7 +93,7 @@ func (a *Attachment) AdmitStoreUsage(ctx context.Context, usage store.Usage) err
 		a.reserveStoreLimit(storeReadBandwidth, float64(usage.BytesRead), read.Bandwidth.BytesPerSecond()),
 		a.reserveStoreLimit(storeWriteBandwidth, float64(usage.BytesWritten), write.Bandwidth.BytesPerSecond()),
 	)
-	if err := sleepContext(ctx, delay); err != nil {
+	if err := ctxtime.Sleep(ctx, delay); err != nil {
 		return err
 	}
 	a.record.counters[counterStoreReads].Add(usage.Reads)

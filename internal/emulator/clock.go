@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	"time"
+
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 // runClock bills VM time, expires leases and measures lag until ctx ends. Time is billed only after it has
 // passed, so the record of a VM that dies with the emulator is short by about one tick and never too long.
 func (f *fleet) runClock(ctx context.Context) {
-	for previous := time.Now(); sleepContext(ctx, tickInterval) == nil; {
+	for previous := time.Now(); ctxtime.Sleep(ctx, tickInterval) == nil; {
 		// A timer's goroutine runs first. Yielding adds the run queue's delay, which connections also suffer.
 		runtime.Gosched()
 		now := time.Now()

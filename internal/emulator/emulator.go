@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
@@ -103,15 +102,4 @@ func prepareDirectory(directory string) (*flock.Flock, error) {
 		err = fmt.Errorf("another emulator holds %s", lock.Path())
 	}
 	return lock, err
-}
-
-// sleepContext waits for duration, or returns the error of ctx.
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	if duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
 }

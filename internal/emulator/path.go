@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -118,7 +119,7 @@ func (p *path) transmitBlock(ctx context.Context, block []byte) error {
 			return err
 		}
 	}
-	if err := sleepContext(ctx, time.Until(p.coalescing.roundTime(p.busyUntil))); err != nil {
+	if err := ctxtime.Sleep(ctx, time.Until(p.coalescing.roundTime(p.busyUntil))); err != nil {
 		return err
 	}
 	if err := p.waitUntilConnected(ctx); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/subprocess"
@@ -17,7 +18,7 @@ import (
 
 // runGateway waits for the boot time, and then runs the VM's process until it exits or the VM is terminated.
 func (f *fleet) runGateway(running *vm) error {
-	if err := sleepContext(running.ctx, running.region.VMBootTime); err != nil {
+	if err := ctxtime.Sleep(running.ctx, running.region.VMBootTime); err != nil {
 		return err
 	}
 	launch, err := protojson.Marshal(running.launch)

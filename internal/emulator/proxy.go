@@ -11,6 +11,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 )
 
 const (
@@ -34,7 +35,7 @@ func (n *network) serveProxy(ctx context.Context, listener *net.TCPListener, log
 		conn, err := listener.AcceptTCP()
 		if err == nil {
 			connections.Go(func() { n.serveConnection(ctx, conn) })
-		} else if sleepContext(ctx, acceptRetryInterval) == nil {
+		} else if ctxtime.Sleep(ctx, acceptRetryInterval) == nil {
 			logger.Error("cannot accept a proxied connection", "error", err)
 		}
 	}
@@ -89,7 +90,7 @@ func (n *network) openTunnel(ctx context.Context, dialer *net.TCPConn) (*tunnel,
 	defer cancel()
 	t := &tunnel{forward: n.buildPath(source, target), reverse: n.buildPath(target, source)}
 	for _, p := range []*path{t.forward, t.reverse} {
-		if errors.Join(p.waitUntilConnected(ctx), sleepContext(ctx, p.delay)) != nil {
+		if errors.Join(p.waitUntilConnected(ctx), ctxtime.Sleep(ctx, p.delay)) != nil {
 			return nil, fmt.Errorf("no answer within %v", connectTimeout)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/gateway/probe"
 	"github.com/hopcopy/hopcopy/internal/gateway/source"
@@ -72,9 +73,7 @@ func (g *gateway) applyMode(mode hopcopyv1.GatewayMode) {
 // reportWhenDrained requests a report as soon as the gateway is idle, unless it resumes or stops first.
 func (g *gateway) reportWhenDrained(drainedCtx context.Context) {
 	for isPending := true; isPending; {
-		select {
-		case <-time.After(idlePollInterval):
-		case <-g.ctx.Done():
+		if ctxtime.Sleep(g.ctx, idlePollInterval) != nil {
 			return
 		}
 		g.mutex.Lock()

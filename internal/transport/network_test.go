@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 )
 
 // A network is an in-memory network for testing/synctest. Each direction between two nodes is a
@@ -147,10 +149,7 @@ func computeSerializationTime(size int, bytesPerSecond int64) time.Duration {
 }
 
 func sleepUntil(ctx context.Context, deadline time.Time) {
-	// Go 1.26 runs expired timers inline on the bubble's one race context, and concurrent use of it crashes -race.
-	if duration := time.Until(deadline); duration > 0 {
-		_ = waitFor(ctx, time.After(duration))
-	}
+	_ = ctxtime.Sleep(ctx, time.Until(deadline))
 }
 
 type pipeListener struct {

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
@@ -167,11 +168,7 @@ func (o *observer) scanDestinations() {
 
 // sleepContext waits for duration, and returns false if ctx ends first.
 func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
+	return ctxtime.Sleep(ctx, duration) == nil
 }
 
 // waitUntil polls condition, and returns false if ctx ends first.

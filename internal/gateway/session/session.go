@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/pki"
 )
 
@@ -118,10 +119,7 @@ func (s *Session) findLeader(ctx context.Context, delay time.Duration) (leader *
 				}
 				s.config.Logger.Debug("attach failed", "coordinator", coordinator.peer.GetId(), "error", err)
 				endDelay()
-				select {
-				case <-time.After(backoff):
-				case <-searchCtx.Done():
-				}
+				_ = ctxtime.Sleep(searchCtx, backoff) // The loop condition checks searchCtx.
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/chunk"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/overlay"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -97,10 +98,8 @@ func (c *destinationClient) sendCall(ctx context.Context, affinity uint64, reque
 		if err == nil || outcome.ClassifyError(err) != outcome.Rejected || attempt+1 == maxCallAttemptCount {
 			return reply, err
 		}
-		select {
-		case <-time.After(time.Duration(attempt) * callRetryDelay):
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if err := ctxtime.Sleep(ctx, time.Duration(attempt)*callRetryDelay); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/provision"
 )
 
@@ -163,10 +164,8 @@ func (p *Provisioner) getRegion(gatewayID string) (string, error) {
 
 // ListGateways waits for the list interval, and returns the listed VMs and those that are too new to be listed.
 func (p *Provisioner) ListGateways(ctx context.Context) ([]string, error) {
-	select {
-	case <-time.After(p.listLimiter.Reserve().Delay()):
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := ctxtime.Sleep(ctx, p.listLimiter.Reserve().Delay()); err != nil {
+		return nil, err
 	}
 	output, err := p.runExecutable(ctx, nil, p.config.ListExecutable)
 	if err != nil {

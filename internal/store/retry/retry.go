@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -63,11 +64,7 @@ func (b *Backoff) WaitForRetry(ctx context.Context, err error) error {
 	case time.Now().After(b.deadline):
 		return &TimeoutError{Cause: fmt.Errorf("retried for %v: %w", Timeout, err)}
 	}
-	select {
-	case <-time.After(b.delay/2 + rand.N(b.delay/2)):
-		b.delay = min(4*b.delay, maxRetryDelay)
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	jitteredDelay := b.delay/2 + rand.N(b.delay/2)
+	b.delay = min(4*b.delay, maxRetryDelay)
+	return ctxtime.Sleep(ctx, jitteredDelay)
 }
