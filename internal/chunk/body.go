@@ -23,6 +23,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/internal/varfield"
 )
 
 // MaxObjectCount is the largest number of objects in a chunk.
@@ -79,31 +80,19 @@ func appendIndex(output []byte, body Body) []byte {
 
 func appendRecord(output []byte, record *store.WholeObject, previous *store.Object) []byte {
 	object := &record.Source
-	output = appendDelta(output, previous.Key, object.Key)
+	output = varfield.AppendDelta(output, previous.Key, object.Key)
 	output = binary.AppendUvarint(output, uint64(object.Size))
-	output = appendString(output, string(object.Version))
+	output = varfield.AppendString(output, string(object.Version))
 	output = binary.AppendUvarint(output, uint64(object.Kind))
 	output = binary.AppendUvarint(output, uint64(object.Mode))
-	output = appendDelta(output, string(previous.ParentModes), string(object.ParentModes))
+	output = varfield.AppendDelta(output, string(previous.ParentModes), string(object.ParentModes))
 	output = binary.AppendUvarint(output, uint64(object.ModTime.Unix()))
 	output = binary.AppendUvarint(output, uint64(object.ModTime.Nanosecond()))
 	output = binary.AppendUvarint(output, uint64(len(record.Attributes)))
 	for name, value := range record.Attributes {
-		output = appendString(appendString(output, name), value)
+		output = varfield.AppendString(varfield.AppendString(output, name), value)
 	}
 	return append(output, record.Checksum[:]...)
-}
-
-func appendDelta(output []byte, previous, text string) []byte {
-	sharedLength := 0
-	for sharedLength < min(len(previous), len(text)) && previous[sharedLength] == text[sharedLength] {
-		sharedLength++
-	}
-	return appendString(binary.AppendUvarint(output, uint64(sharedLength)), text[sharedLength:])
-}
-
-func appendString(output []byte, text string) []byte {
-	return append(binary.AppendUvarint(output, uint64(len(text))), text...)
 }
 
 // decodeBody parses encoded. The contents in the result alias encoded.
@@ -113,98 +102,63 @@ func decodeBody(encoded []byte) (Body, error) {
 		return Body{}, fmt.Errorf("%w: the index does not fit in a body of %d bytes", ErrInvalid, len(encoded))
 	}
 	indexStart := indexEnd - int(binary.BigEndian.Uint32(encoded[indexEnd:]))
-	content, index := &decoder{input: encoded[:indexStart]}, &decoder{input: encoded[indexStart:indexEnd]}
+	content, index := varfield.NewDecoder(encoded[:indexStart]), varfield.NewDecoder(encoded[indexStart:indexEnd])
 	var body Body
-	if index.readInteger(indexKindPart) == indexKindPart {
+	if index.ReadInteger(indexKindPart) == indexKindPart {
 		body.Part = decodePart(index, content)
 	} else {
 		body.Objects = decodeObjects(index, content)
 	}
-	if !index.isConsumed() || !content.isConsumed() {
+	if !index.IsConsumed() || !content.IsConsumed() {
 		return Body{}, fmt.Errorf("%w: the index does not describe %d bytes of content", ErrInvalid, indexStart)
 	}
 	return body, nil
 }
 
-func decodeObjects(index, content *decoder) []store.WholeObject {
-	objects := make([]store.WholeObject, index.readInteger(MaxObjectCount))
+func decodeObjects(index, content *varfield.Decoder) []store.WholeObject {
+	objects := make([]store.WholeObject, index.ReadInteger(MaxObjectCount))
 	previous := &store.Object{}
 	for i := range objects {
-		objects[i] = index.readRecord(previous)
-		objects[i].Content = content.readBytes(uint64(objects[i].Source.Size))
+		objects[i] = decodeRecord(index, previous)
+		objects[i].Content = content.ReadBytes(uint64(objects[i].Source.Size))
 		previous = &objects[i].Source
 	}
 	return objects
 }
 
-func decodePart(index, content *decoder) *Part {
-	partSize := units.Bytes(index.readInteger(math.MaxInt64))
-	offset := units.Bytes(index.readInteger(math.MaxInt64))
-	record := index.readRecord(&store.Object{})
+func decodePart(index, content *varfield.Decoder) *Part {
+	partSize := units.Bytes(index.ReadInteger(math.MaxInt64))
+	offset := units.Bytes(index.ReadInteger(math.MaxInt64))
+	record := decodeRecord(index, &store.Object{})
 	if partSize == 0 || partSize&(partSize-1) != 0 || offset%partSize != 0 || offset >= record.Source.Size {
-		index.failed = true
+		index.RejectInput()
 		return nil
 	}
 	length := min(partSize, record.Source.Size-offset)
 	return &Part{
 		Part:    store.Part{Offset: offset, Length: length, Digest: record.Checksum},
 		Upload:  store.Upload{Source: record.Source, Attributes: record.Attributes, PartSize: partSize},
-		Content: content.readBytes(uint64(length)),
+		Content: content.ReadBytes(uint64(length)),
 	}
 }
 
-// A decoder consumes input. A malformed field sets failed and reads as its zero value.
-type decoder struct {
-	input  []byte
-	failed bool
-}
-
-func (d *decoder) isConsumed() bool { return !d.failed && len(d.input) == 0 }
-
-func (d *decoder) readInteger(limit uint64) uint64 {
-	value, length := binary.Uvarint(d.input)
-	if length <= 0 || value > limit {
-		d.input, d.failed = nil, true
-		return 0
-	}
-	d.input = d.input[length:]
-	return value
-}
-
-func (d *decoder) readBytes(length uint64) []byte {
-	if length > uint64(len(d.input)) {
-		d.input, d.failed = nil, true
-		return nil
-	}
-	field := d.input[:length:length]
-	d.input = d.input[length:]
-	return field
-}
-
-func (d *decoder) readField() []byte { return d.readBytes(d.readInteger(math.MaxUint64)) }
-
-func (d *decoder) readDelta(previous string) string {
-	sharedLength := d.readInteger(uint64(len(previous)))
-	return previous[:sharedLength] + string(d.readField())
-}
-
-func (d *decoder) readRecord(previous *store.Object) store.WholeObject {
+func decodeRecord(index *varfield.Decoder, previous *store.Object) store.WholeObject {
 	var record store.WholeObject
 	object := &record.Source
-	object.Key = d.readDelta(previous.Key)
-	object.Size = units.Bytes(d.readInteger(math.MaxInt64))
-	object.Version = store.Version(d.readField())
-	object.Kind = store.Kind(d.readInteger(uint64(store.KindDirectory)))
-	object.Mode = fs.FileMode(d.readInteger(math.MaxUint32))
-	object.ParentModes = store.DirectoryModes(d.readDelta(string(previous.ParentModes)))
-	object.ModTime = time.Unix(int64(d.readInteger(math.MaxUint64)), int64(d.readInteger(uint64(time.Second-1))))
-	if attributeCount := d.readInteger(uint64(len(d.input))); attributeCount > 0 {
+	object.Key = index.ReadDelta(previous.Key)
+	object.Size = units.Bytes(index.ReadInteger(math.MaxInt64))
+	object.Version = store.Version(index.ReadString())
+	object.Kind = store.Kind(index.ReadInteger(uint64(store.KindDirectory)))
+	object.Mode = fs.FileMode(index.ReadInteger(math.MaxUint32))
+	object.ParentModes = store.DirectoryModes(index.ReadDelta(string(previous.ParentModes)))
+	object.ModTime = time.Unix(int64(index.ReadInteger(math.MaxUint64)), int64(index.ReadInteger(uint64(time.Second-1))))
+	if attributeCount := index.ReadCount(); attributeCount > 0 {
 		record.Attributes = store.Attributes{}
 		for range attributeCount {
-			name := string(d.readField())
-			record.Attributes[name] = string(d.readField())
+			name := index.ReadString()
+			record.Attributes[name] = index.ReadString()
 		}
 	}
-	copy(record.Checksum[:], d.readBytes(uint64(len(record.Checksum))))
+	copy(record.Checksum[:], index.ReadBytes(uint64(len(record.Checksum))))
 	return record
 }

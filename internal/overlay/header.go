@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"github.com/hopcopy/hopcopy/internal/transport"
+	"github.com/hopcopy/hopcopy/internal/varfield"
 )
 
 // maxTreeNodes bounds the regions in one header.
@@ -58,8 +59,7 @@ func appendTree(data []byte, t *tree) []byte {
 	data = binary.AppendUvarint(data, uint64(t.localMask))
 	data = binary.AppendUvarint(data, uint64(len(t.children)))
 	for _, child := range t.children {
-		data = binary.AppendUvarint(data, uint64(len(child.region)))
-		data = appendTree(append(data, child.region...), child)
+		data = appendTree(varfield.AppendString(data, child.region), child)
 	}
 	return data
 }
@@ -69,51 +69,29 @@ func decodeHeader(data []byte) (header, error) {
 	if len(data) < originBytes {
 		return header{}, fmt.Errorf("chunk header has %d bytes, expected at least %d", len(data), originBytes)
 	}
-	decoder := headerDecoder{data: data[originBytes:]}
+	decoder := headerDecoder{Decoder: varfield.NewDecoder(data[originBytes:])}
 	h := header{origin: gatewayKey(binary.LittleEndian.Uint64(data))}
-	h.chunkID = decoder.readInteger(math.MaxUint64)
-	h.watermark = h.chunkID - decoder.readInteger(h.chunkID)
+	h.chunkID = decoder.ReadInteger(math.MaxUint64)
+	h.watermark = h.chunkID - decoder.ReadInteger(h.chunkID)
 	h.tree = &tree{}
 	decoder.readTree(h.tree)
-	if decoder.failed || len(decoder.data) > 0 {
+	if !decoder.IsConsumed() {
 		return header{}, errors.New("chunk header is truncated, has trailing bytes or has a field out of range")
 	}
 	return h, nil
 }
 
-// A headerDecoder returns zero values after its first failure.
+// A headerDecoder limits the size of the tree that it reads.
 type headerDecoder struct {
-	data      []byte
+	*varfield.Decoder
 	nodeCount uint64
-	failed    bool
-}
-
-func (d *headerDecoder) readInteger(limit uint64) uint64 {
-	value, length := binary.Uvarint(d.data)
-	if d.failed || length <= 0 || value > limit {
-		d.failed = true
-		return 0
-	}
-	d.data = d.data[length:]
-	return value
-}
-
-func (d *headerDecoder) readString() string {
-	length := d.readInteger(math.MaxUint64)
-	if length > uint64(len(d.data)) {
-		d.failed = true
-		return ""
-	}
-	text := string(d.data[:length])
-	d.data = d.data[length:]
-	return text
 }
 
 func (d *headerDecoder) readTree(t *tree) {
-	t.localMask = uint32(d.readInteger(math.MaxUint32))
-	childCount := d.readInteger(maxTreeNodes - d.nodeCount)
+	t.localMask = uint32(d.ReadInteger(math.MaxUint32))
+	childCount := d.ReadInteger(maxTreeNodes - d.nodeCount)
 	d.nodeCount += childCount
 	for range childCount {
-		d.readTree(t.addChild(d.readString()))
+		d.readTree(t.addChild(d.ReadString()))
 	}
 }

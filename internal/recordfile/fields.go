@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+
+	"github.com/hopcopy/hopcopy/internal/varfield"
 )
 
 // Writer appends the fields of records.
@@ -24,19 +26,11 @@ func (w *Writer) WriteInt(value int64) { w.body = binary.AppendVarint(w.body, va
 func (w *Writer) WriteFixed(value []byte) { w.body = append(w.body, value...) }
 
 // WriteText appends the length and the bytes of value.
-func (w *Writer) WriteText(value string) {
-	w.WriteUint(uint64(len(value)))
-	w.body = append(w.body, value...)
-}
+func (w *Writer) WriteText(value string) { w.body = varfield.AppendString(w.body, value) }
 
 // WriteDelta appends the length of the prefix that value shares with previous, and the remaining suffix.
 func (w *Writer) WriteDelta(previous, value string) {
-	prefixLength, limit := 0, min(len(previous), len(value))
-	for prefixLength < limit && previous[prefixLength] == value[prefixLength] {
-		prefixLength++
-	}
-	w.WriteUint(uint64(prefixLength))
-	w.WriteText(value[prefixLength:])
+	w.body = varfield.AppendDelta(w.body, previous, value)
 }
 
 // Reader reads the fields that a Writer wrote. After an error it returns zero values, and Finish reports the error.

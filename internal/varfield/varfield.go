@@ -1,0 +1,73 @@
+// Package varfield encodes and decodes the variable-length fields of binary formats.
+// An integer is a varint, and a string is a length followed by bytes.
+package varfield
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// AppendString appends the length and the bytes of text.
+func AppendString(output []byte, text string) []byte {
+	return append(binary.AppendUvarint(output, uint64(len(text))), text...)
+}
+
+// AppendDelta appends the length of the prefix that text shares with previous, and the remaining suffix.
+func AppendDelta(output []byte, previous, text string) []byte {
+	prefixLength, limit := 0, min(len(previous), len(text))
+	for prefixLength < limit && previous[prefixLength] == text[prefixLength] {
+		prefixLength++
+	}
+	return AppendString(binary.AppendUvarint(output, uint64(prefixLength)), text[prefixLength:])
+}
+
+// A Decoder consumes its input. A malformed field, and every field after it, reads as its zero value.
+type Decoder struct {
+	input     []byte
+	hasFailed bool
+}
+
+// NewDecoder returns a decoder of input, which it does not copy.
+func NewDecoder(input []byte) *Decoder { return &Decoder{input: input} }
+
+// IsConsumed reports whether all fields were valid and no byte remains.
+func (d *Decoder) IsConsumed() bool { return !d.hasFailed && len(d.input) == 0 }
+
+// RejectInput marks the input as malformed.
+func (d *Decoder) RejectInput() { d.input, d.hasFailed = nil, true }
+
+// ReadInteger reads a varint of at most limit.
+func (d *Decoder) ReadInteger(limit uint64) uint64 {
+	value, length := binary.Uvarint(d.input)
+	if length <= 0 || value > limit {
+		d.RejectInput()
+		return 0
+	}
+	d.input = d.input[length:]
+	return value
+}
+
+// ReadCount reads a number of elements, which must not exceed the number of remaining bytes.
+func (d *Decoder) ReadCount() uint64 { return d.ReadInteger(uint64(len(d.input))) }
+
+// ReadBytes returns the next length bytes. They alias the input.
+func (d *Decoder) ReadBytes(length uint64) []byte {
+	if length > uint64(len(d.input)) {
+		d.RejectInput()
+		return nil
+	}
+	field := d.input[:length:length]
+	d.input = d.input[length:]
+	return field
+}
+
+// ReadString reads a string that AppendString wrote.
+func (d *Decoder) ReadString() string { return string(d.readField()) }
+
+// ReadDelta reads a string that AppendDelta wrote with the same previous value.
+func (d *Decoder) ReadDelta(previous string) string {
+	prefixLength := d.ReadInteger(uint64(len(previous)))
+	return previous[:prefixLength] + string(d.readField())
+}
+
+func (d *Decoder) readField() []byte { return d.ReadBytes(d.ReadInteger(math.MaxUint64)) }
