@@ -72,3 +72,10 @@ content. `cloud.google.com/go/storage` was not measured; it would add its gRPC a
 | `hopcopy version`, CPU ms (three times 100 starts) | 39-43 | 44-51 |
 | Private RSS of a gateway that waits for its launch | 6.1 MB | 8.2 MB |
 | Its shared, file-backed RSS | 22.1 MB | 27.8 MB |
+
+## Open: large objects beside rclone
+
+2 GB from versitygw to itself took 6.5-7.2 s against rclone's 5.2-5.6 s on a busy machine. In a separate 1.6 GB run of 6.7 s,
+the cluster's start took 0.3 s, listing, sampling and planning 0.8 s, and the server's log shows few parts in the first second
+after the plan. Untested guess for that second: the benchmark's 100 Gbps profile gives a 12.5 GB buffer, so the source
+reads every part at once into memory that is not yet mapped. No remedy has been tried, nor a longer copy or a quiet machine.
