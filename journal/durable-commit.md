@@ -47,6 +47,10 @@ plus `unlink` has no such lock, so only a name that already exists is now rename
 Alone, this gives 2.0x with syncfs. The rename version is commit 953e3d6. `O_TMPFILE` was not tried: a file without
 a name is not in the writer's directory, so a fence could not stop a frozen writer from linking it.
 
+Completing an upload links in the same way. Setting `chattr +T` on the writer's directory, to spread inode allocation
+over block groups, lost three of three pairs on a loaded machine (4,360, 11,132 and 5,500 files/s against 11,600, 16,010
+and 7,054) and saved no system time.
+
 ## Beside a busy writer
 
 Two loops of `dd if=/dev/zero of=FILE bs=1M count=2048 conv=notrunc` ran on the same file system (16,384 files).

@@ -103,7 +103,7 @@ Three alternating runs:
 The read buffer was expected to help. It lost these three pairs and five of six more, so it was removed.
 Three later runs of the final code alone gave 1.96, 1.73 and 1.77 CPU-s/GB (8.1-9.2 Gbps).
 A profile of the first variant shows AES-GCM at 37%, system calls at 31% and memory copies at 25%.
-0.9 CPU-s/GB therefore needs another record layer; `connection.go` is the only file that uses TLS.
+0.9 CPU-s/GB therefore needs another record layer; see [Encryption on each hop](hop-encryption.md).
 
 ## Failure detection
 

@@ -1,0 +1,44 @@
+# Encryption on each hop
+
+## Problem
+
+A relay decrypted and encrypted payload that is already sealed end to end. With TLS records it needed 1.4-2.0 CPU-s/GB,
+against a target of 0.9. One core of the AMD EPYC guest processes 512 KiB blocks at these rates (one run):
+
+| AES-128-GCM | AES-256-GCM | Poly1305 | GMAC | BLAKE3 | XXH64 | CRC-32 |
+|---|---|---|---|---|---|---|
+| 3.5 GB/s | 3.4 | 2.9 | 5.8 | 6.2 | 13.6 | 24.4 |
+
+## Options
+
+All three start with mutual TLS 1.3, and keep the control connection in TLS. The last two then use an exported key to
+encrypt and authenticate fragment headers, chunk headers, messages and the payload's clear fields.
+
+| Payload | Corruption is detected by | A deliberate alteration is detected by | Code |
+|---|---|---|---|
+| TLS records | The next hop | The next hop | `--tls-payload` |
+| GMAC | The next hop | The next hop | Commit e14f195 |
+| **CRC-32 under the tag** | The next hop | The destination | Default |
+
+`taskset -c 2,3 go test ./internal/transport -run '^$' -bench RelayHop -benchtime 1000x` (2000x on the shared machine), in CPU-s/GB:
+
+| Machine | TLS records | GMAC | CRC-32 |
+|---|---|---|---|
+| Shared, loaded | 1.75 | 1.28, 1.24, 1.24 | 1.01, 0.97 |
+| Idle | 1.25, 1.14, 1.23 | Not run | 1.02, 0.79, 0.83 |
+
+GMAC was built first, because it keeps the integrity of TLS, and the guess was 8-10 GB/s. At 5.8 GB/s it was 27% of the
+profile. As a real process, a relay needs 0.64 of the CPU time of TLS ([figures](../docs/performance.md#unshaped-data-path)).
+
+**Decision:** CRC-32. It has two costs. An alteration that preserves the CRC is paid for on the remaining hops, within
+the cap, before the destination rejects it and the source sends it again. An observer of two hops can match their
+chunks by ciphertext.
+
+## The rest of a relay's time
+
+The process needs 0.95-0.98 CPU-s/GB, which misses the target. In a profile of 6 GB on the shared machine, a third was
+page faults from filling its buffer once, and the CRC was 12%.
+
+Fragments and `TCP_NOTSENT_LOWAT` now grow to 5 ms of a connection's planned rate. With 17 connections at 25 Gbps on the
+shared machine, the old sizes gave 1.05, 1.12 and 0.85 CPU-s/GB, larger fragments alone 0.87, 1.19 and 1.08 (no gain),
+and both changes 0.93, 0.81 and 0.73.
