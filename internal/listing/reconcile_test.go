@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/bitmask"
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -29,7 +30,7 @@ func TestReconcileLeavesOnlyMissingParts(t *testing.T) {
 
 	expected := map[units.Bytes]uint32{0: 0b10, 7: 0b01, 8: 0b11, 50: 0b01, 99: 0b11}
 	for partIndex := range units.Bytes(partCount) {
-		for i := range manifest.IterateMask(0b11 &^ expected[partIndex]) {
+		for i := range bitmask.IterateIndexes(0b11 &^ expected[partIndex]) {
 			f.destinations[i].stagedParts = append(f.destinations[i].stagedParts, store.Part{Offset: partIndex * partSize, Length: partSize})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/bitmask"
 	"github.com/hopcopy/hopcopy/internal/recordfile"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -73,7 +74,7 @@ func writeEntry(writer *recordfile.Writer, previous, entry *Entry) {
 	if entry.AdoptMask != 0 {
 		writer.WriteUint(uint64(entry.ModeTimeMask))
 		writer.WriteFixed(entry.Checksum[:])
-		for destinationIndex := range IterateMask(entry.AdoptMask) {
+		for destinationIndex := range bitmask.IterateIndexes(entry.AdoptMask) {
 			writer.WriteText(string(entry.AdoptedVersions[destinationIndex]))
 		}
 	}
@@ -105,7 +106,7 @@ func readEntry(reader *recordfile.Reader, previous, entry *Entry) {
 		entry.ModeTimeMask = uint32(reader.ReadUint(math.MaxUint32)) & entry.AdoptMask
 		reader.ReadFixed(entry.Checksum[:])
 		entry.AdoptedVersions = make([]store.Version, bits.Len32(entry.AdoptMask))
-		for destinationIndex := range IterateMask(entry.AdoptMask) {
+		for destinationIndex := range bitmask.IterateIndexes(entry.AdoptMask) {
 			entry.AdoptedVersions[destinationIndex] = store.Version(reader.ReadText())
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/hopcopy/hopcopy/internal/bitmask"
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	_ "github.com/hopcopy/hopcopy/internal/rapidseed"
 	"github.com/hopcopy/hopcopy/internal/recordfile"
@@ -40,7 +41,7 @@ func drawEntry(t *rapid.T) Entry {
 	case RoleRange:
 		entry.Offset, entry.Length = entry.Size/2, entry.Size/3
 	}
-	for destinationIndex := range IterateMask(rapid.Uint32Max(255).Draw(t, "adoptMask")) {
+	for destinationIndex := range bitmask.IterateIndexes(rapid.Uint32Max(255).Draw(t, "adoptMask")) {
 		entry.Adopt(destinationIndex, store.Version(text.Draw(t, "adoptedVersion")), checksum.HashObject([]byte(entry.Key)))
 	}
 	if rapid.Bool().Draw(t, "hasFailure") {

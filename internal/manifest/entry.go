@@ -2,7 +2,6 @@
 package manifest
 
 import (
-	"iter"
 	"math/bits"
 	"strings"
 
@@ -88,15 +87,4 @@ func (e *Entry) CountTextBytes() int {
 		total += len(version)
 	}
 	return total
-}
-
-// IterateMask yields the destination indexes of mask in ascending order.
-func IterateMask(mask uint32) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for rest := mask; rest != 0; rest &= rest - 1 {
-			if !yield(bits.TrailingZeros32(rest)) {
-				return
-			}
-		}
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/bitmask"
 	"github.com/hopcopy/hopcopy/internal/transport"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -81,7 +82,7 @@ func (n *Node) distributeChunk(h header, p *payload, firstHop *backlog) {
 		n.startBranch(o, record, childHeader, &branch{region: child.region, mask: child.computeMask(), payload: p, backlog: firstHop})
 	}
 	n.repeatAcknowledgements(o, record, h.tree.localMask)
-	for destinationIndex := range iterateMask(h.tree.localMask &^ record.handlingMask &^ record.acknowledgedMask) {
+	for destinationIndex := range bitmask.IterateIndexes(h.tree.localMask &^ record.handlingMask &^ record.acknowledgedMask) {
 		n.startChunkHandler(o, record, p, &hopcopyv1.ChunkResult{ChunkId: h.chunkID, DestinationIndex: uint32(destinationIndex)})
 	}
 }

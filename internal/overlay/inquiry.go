@@ -7,6 +7,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/bitmask"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -270,7 +271,7 @@ func (n *Node) filterAnsweredDestinations(mask uint32, holdings map[gatewayKey]*
 	for key := range holdings {
 		answeredRegions[n.view.peers[key].GetRegion()] = true
 	}
-	for destinationIndex := range iterateMask(mask) {
+	for destinationIndex := range bitmask.IterateIndexes(mask) {
 		if !answeredRegions[n.view.getDestinationRegion(destinationIndex)] {
 			mask &^= 1 << destinationIndex
 		}

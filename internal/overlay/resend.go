@@ -7,6 +7,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/bitmask"
 )
 
 const (
@@ -74,7 +75,7 @@ func planResend(v *view, links []*hopcopyv1.Link, holderRegions []string, mask u
 	for mask != 0 {
 		prices, parents := findCheapestPaths(v, links, subtrees)
 		bestIndex, bestPrice := -1, math.Inf(1)
-		for index := range iterateMask(mask) {
+		for index := range bitmask.IterateIndexes(mask) {
 			if price, isReachable := prices[v.getDestinationRegion(index)]; isReachable && price < bestPrice {
 				bestIndex, bestPrice = index, price
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/bitmask"
 	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -109,7 +110,7 @@ func (n *Node) routeReadyChunks() {
 			}
 			n.sendChunk(d, d.resendTree, &s.resendBacklog, now)
 		}
-		for destinationIndex := range iterateMask(d.unsentMask &^ blockedMask) {
+		for destinationIndex := range bitmask.IterateIndexes(d.unsentMask &^ blockedMask) {
 			if d.unsentMask&(1<<destinationIndex) == 0 {
 				continue
 			}

@@ -1,8 +1,6 @@
 package overlay
 
 import (
-	"iter"
-	"math/bits"
 	"slices"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -95,15 +93,4 @@ func (t *tree) findRelays(region string) (relays []string, isFound bool) {
 		}
 	}
 	return nil, false
-}
-
-// iterateMask yields the indexes of the set bits of mask in ascending order.
-func iterateMask(mask uint32) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for remaining := mask; remaining != 0; remaining &= remaining - 1 {
-			if !yield(bits.TrailingZeros32(remaining)) {
-				return
-			}
-		}
-	}
 }

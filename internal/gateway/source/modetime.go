@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/bitmask"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -18,7 +19,7 @@ func (t *Transfer) updateAdoptedCopies(ctx context.Context) error {
 	entryIndexes := make([][]int, len(requests))
 	for entryIndex := range t.tracker.entries {
 		entry := &t.tracker.entries[entryIndex]
-		for index := range manifest.IterateMask(entry.ModeTimeMask) {
+		for index := range bitmask.IterateIndexes(entry.ModeTimeMask) {
 			adopted := manifest.Entry{Object: entry.Object}
 			adopted.Adopt(index, entry.AdoptedVersions[index], entry.Checksum)
 			requests[index].Entries, entryIndexes[index] = append(requests[index].Entries, adopted), append(entryIndexes[index], entryIndex)

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/bitmask"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -94,7 +95,7 @@ func (t *Transfer) abortFailedUploads(ctx context.Context) {
 			continue
 		}
 		upload := store.Upload{Source: entry.Object, PartSize: t.source.layout.PartSize(entry.Size)}
-		for destinationIndex := range manifest.IterateMask(failed.mask) {
+		for destinationIndex := range bitmask.IterateIndexes(failed.mask) {
 			// After an error the parts remain until the job finishes.
 			t.operations.Go(func() { _ = t.source.destinations[destinationIndex].abortUpload(ctx, upload) })
 		}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/bitmask"
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/chunk"
 	"github.com/hopcopy/hopcopy/internal/listing"
@@ -91,7 +92,7 @@ func (t *Transfer) readPart(ctx context.Context, part *chunk.Part, pinned *check
 // addOpenCounts adds delta to the counts of mask, and finishes the entry at each destination whose count reaches zero.
 func (u *upload) addOpenCounts(ctx context.Context, mask uint32, delta int64) {
 	t := u.transfer
-	for destinationIndex := range manifest.IterateMask(mask) {
+	for destinationIndex := range bitmask.IterateIndexes(mask) {
 		switch {
 		case u.openCounts[destinationIndex].Add(delta) > 0:
 		case u.role == manifest.RoleRange:
