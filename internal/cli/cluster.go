@@ -15,6 +15,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/cluster"
 	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/jobspec"
+	"github.com/hopcopy/hopcopy/internal/safetext"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -185,7 +186,7 @@ func (o *globalOptions) printNodes(command *cobra.Command, nodes []*hopcopyv1.No
 			fmt.Fprintln(output, "\nPOOL HOST\tREGION\tADDRESS\tGATEWAY")
 		}
 		for _, host := range hosts {
-			fmt.Fprint(output, escapeText(fmt.Sprintf("%s\t%s\t%s\t%s\n", host.ID, host.Region, host.Address, cmp.Or(host.GatewayID, "idle"))))
+			fmt.Fprint(output, safetext.EscapeText(fmt.Sprintf("%s\t%s\t%s\t%s\n", host.ID, host.Region, host.Address, cmp.Or(host.GatewayID, "idle"))))
 		}
 	})
 }

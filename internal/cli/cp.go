@@ -13,6 +13,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/cluster"
 	"github.com/hopcopy/hopcopy/internal/jobspec"
 	"github.com/hopcopy/hopcopy/internal/keylist"
+	"github.com/hopcopy/hopcopy/internal/safetext"
 	"github.com/hopcopy/hopcopy/internal/selection"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
@@ -63,7 +64,7 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 			fmt.Fprintln(command.ErrOrStderr(), "Warning: no key is selected. To select the contents of a directory, use --include '/DIRECTORY/**'.")
 		}
 		if err := options.completeRequiredCost(command, job); err != nil {
-			fmt.Fprintln(command.ErrOrStderr(), "Warning: the full cost is not known:", escapeText(err.Error()))
+			fmt.Fprintln(command.ErrOrStderr(), "Warning: the full cost is not known:", safetext.EscapeText(err.Error()))
 		}
 		return options.printJobOutcome(command, job)
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -67,15 +66,11 @@ func (f *selectionFlags) readList(command *cobra.Command, path string, parse fun
 	if path == "" {
 		return nil, nil
 	}
-	input := command.InOrStdin()
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		input = file
+	input, err := openInput(path, command.InOrStdin())
+	if err != nil {
+		return nil, err
 	}
+	defer input.Close()
 	list, err := parse(command.Context(), input)
 	if err != nil {
 		return nil, err

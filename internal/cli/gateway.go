@@ -47,15 +47,12 @@ func newGatewayCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
-func readLaunch(path string, input io.Reader) (*hopcopyv1.Launch, error) {
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		input = file
+func readLaunch(path string, stdin io.Reader) (*hopcopyv1.Launch, error) {
+	input, err := openInput(path, stdin)
+	if err != nil {
+		return nil, err
 	}
+	defer input.Close()
 	launch := &hopcopyv1.Launch{}
 	encoded, err := io.ReadAll(io.LimitReader(input, maxLaunchBytes))
 	return launch, cmp.Or(err, protojson.Unmarshal(encoded, launch))

@@ -128,7 +128,7 @@ func convertJobStateToError(job *hopcopyv1.Job) error {
 func printJobSummary(output io.Writer, job *hopcopyv1.Job) {
 	fmt.Fprintf(output, "Job\t%s\nState\t%s\n", job.GetId(), job.GetState().Name())
 	if job.GetReason() != "" {
-		fmt.Fprintf(output, "Reason\t%s\n", escapeText(job.GetReason()))
+		fmt.Fprintf(output, "Reason\t%s\n", safetext.EscapeText(job.GetReason()))
 	}
 	fmt.Fprintf(output, "Source\t%s: %d objects, %v\n",
 		formatLocation(job.GetSpec().GetSource()), job.GetObjectsTotal(), units.Bytes(job.GetBytesTotal()))
@@ -156,7 +156,7 @@ func printJobSummary(output io.Writer, job *hopcopyv1.Job) {
 func printJobText(output io.Writer, job *hopcopyv1.Job) {
 	printJobSummary(output, job)
 	for _, failure := range job.GetFailures() {
-		fmt.Fprintf(output, "Failed\t%q: %s\n", failure.GetKey(), escapeText(failure.GetCause()))
+		fmt.Fprintf(output, "Failed\t%q: %s\n", failure.GetKey(), safetext.EscapeText(failure.GetCause()))
 	}
 	if omittedCount := job.GetObjectsFailed() - int64(len(job.GetFailures())); omittedCount > 0 {
 		fmt.Fprintf(output, "Failed\t%d more; 'hopcopy job report %s' lists all\n", omittedCount, job.GetId())
@@ -180,5 +180,5 @@ func formatSpend(job *hopcopyv1.Job) string {
 }
 
 func formatLocation(location *hopcopyv1.Location) string {
-	return escapeText(location.GetRegion() + "=" + location.GetUrl())
+	return safetext.EscapeText(location.GetRegion() + "=" + location.GetUrl())
 }

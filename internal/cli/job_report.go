@@ -19,6 +19,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/jobspec"
 	"github.com/hopcopy/hopcopy/internal/pipeline"
 	"github.com/hopcopy/hopcopy/internal/report"
+	"github.com/hopcopy/hopcopy/internal/safetext"
 )
 
 var reportFormats = []string{"text", "bill", "jsonl", "csv", "b3sum"}
@@ -132,11 +133,11 @@ func (r *jobReport) printFormat(format string) (err error) {
 	return cmp.Or(err, output.Flush())
 }
 
-// escapingWriter applies escapeText to each write.
+// escapingWriter applies safetext.EscapeText to each write.
 type escapingWriter struct{ output io.Writer }
 
 func (w escapingWriter) Write(content []byte) (int, error) {
-	_, err := io.WriteString(w.output, escapeText(string(content)))
+	_, err := io.WriteString(w.output, safetext.EscapeText(string(content)))
 	return len(content), err
 }
 
@@ -164,7 +165,7 @@ func (r *jobReport) printSummary(output *bufio.Writer) error {
 			counts[result.Destination] = map[report.Status]int64{}
 		}
 		if counts[result.Destination][result.Status]++; result.Cause != "" {
-			_, err = fmt.Fprintf(output, "%s at %s: %q: %s\n", result.Status, result.Region, result.Text, escapeText(result.Cause))
+			_, err = fmt.Fprintf(output, "%s at %s: %q: %s\n", result.Status, result.Region, result.Text, safetext.EscapeText(result.Cause))
 		}
 		return err
 	})

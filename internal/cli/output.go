@@ -4,10 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
-	"strconv"
-	"strings"
 	"text/tabwriter"
-	"unicode"
 
 	"github.com/hopcopy/hopcopy/internal/safetext"
 	"github.com/spf13/cobra"
@@ -34,19 +31,6 @@ func (o *globalOptions) printEmptyResult(command *cobra.Command, err error) erro
 		return err
 	}
 	return o.printResult(command, struct{}{}, func(io.Writer) {})
-}
-
-// escapeText replaces characters that a terminal would interpret, other than newline and tab, with Go escapes.
-func escapeText(text string) string {
-	var escaped strings.Builder
-	for _, character := range text {
-		if character == '\n' || character == '\t' || unicode.IsGraphic(character) {
-			escaped.WriteRune(character)
-		} else {
-			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
-		}
-	}
-	return escaped.String()
 }
 
 // newLogger returns the structured logger of a long-running process.

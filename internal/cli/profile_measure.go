@@ -13,6 +13,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/cluster"
 	"github.com/hopcopy/hopcopy/internal/profiler"
 	"github.com/hopcopy/hopcopy/internal/quote"
+	"github.com/hopcopy/hopcopy/internal/safetext"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -109,7 +110,7 @@ func (o *measureOptions) printMeasurements(command *cobra.Command, results []pro
 	document := map[string]any{"profile": o.outputDirectory, "spent_usd": spent.USD(), "links": links}
 	return errors.Join(err, o.printResult(command, document, func(output io.Writer) {
 		for _, link := range links {
-			fmt.Fprintf(output, "%s -> %s\t%v\t%.1f ms\t%s\n", link.Src, link.Dst, units.Gbps(link.GbpsPerVM), link.RTTMs, escapeText(link.Failure))
+			fmt.Fprintf(output, "%s -> %s\t%v\t%.1f ms\t%s\n", link.Src, link.Dst, units.Gbps(link.GbpsPerVM), link.RTTMs, safetext.EscapeText(link.Failure))
 		}
 		fmt.Fprintf(output, "Wrote %s after spending %v.\n", o.outputDirectory, spent)
 	}))

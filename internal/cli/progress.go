@@ -15,6 +15,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/client"
+	"github.com/hopcopy/hopcopy/internal/safetext"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -43,7 +44,7 @@ func followJob(command *cobra.Command, jobs *client.Client, job *hopcopyv1.Job) 
 			return nil, err
 		}
 		if reason := response.Msg.GetReason(); response.Msg.GetState().IsActive() && reason != "" && (recentJobs == nil || reason != job.GetReason()) {
-			fmt.Fprintf(display, "%s: %s\n", job.GetId(), escapeText(reason))
+			fmt.Fprintf(display, "%s: %s\n", job.GetId(), safetext.EscapeText(reason))
 		}
 		job = response.Msg
 		recentJobs = append(recentJobs[max(0, len(recentJobs)-int(rateWindow/statusPollInterval)):], job)

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hopcopy/hopcopy/internal/cluster"
+	"github.com/hopcopy/hopcopy/internal/safetext"
 )
 
 // globalOptions holds the flags that every command accepts.
@@ -53,7 +54,7 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 	if err == nil {
 		return exitDone
 	}
-	fmt.Fprintln(stderr, "hopcopy:", escapeText(err.Error()))
+	fmt.Fprintln(stderr, "hopcopy:", safetext.EscapeText(err.Error()))
 	if !hasStarted {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage

@@ -85,7 +85,7 @@ func printVerificationText(ctx context.Context, output io.Writer, target store.S
 	summary, err := findProblems(ctx, target, func(problem problemDocument) error {
 		line := fmt.Sprintf("%s: %q", problem.Status, problem.Text)
 		if problem.Cause != "" {
-			line += ": " + escapeText(problem.Cause)
+			line += ": " + safetext.EscapeText(problem.Cause)
 		}
 		_, err := fmt.Fprintln(output, line)
 		return err
@@ -99,7 +99,7 @@ func printVerificationText(ctx context.Context, output io.Writer, target store.S
 			scope = "a selection from the source"
 		}
 		fmt.Fprintf(output, "Job %s completed %s at %s: %d objects, %v.\n",
-			escapeText(marker.JobID), scope, marker.CompletionTime.Format(time.RFC3339), marker.Objects, marker.Bytes)
+			safetext.EscapeText(marker.JobID), scope, marker.CompletionTime.Format(time.RFC3339), marker.Objects, marker.Bytes)
 	}
 	_, err = fmt.Fprintf(output, "Verified %d objects, %v.\n", summary.ObjectsVerified, summary.BytesVerified)
 	return summary, err

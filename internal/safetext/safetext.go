@@ -55,3 +55,16 @@ func EscapeCell(text string) string {
 	}
 	return text
 }
+
+// EscapeText replaces characters that a terminal would interpret, other than newline and tab, with Go escapes.
+func EscapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if character == '\n' || character == '\t' || unicode.IsGraphic(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return escaped.String()
+}
