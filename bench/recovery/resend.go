@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/bench/testbed"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/units"
 	"github.com/hopcopy/hopcopy/test/driver"
@@ -107,7 +108,7 @@ func measureResendsOfFullRelay(ctx context.Context, bed *testbed.Testbed) error 
 	job.ClusterFlags = []string{"--fill-gateway-buffers", fmt.Sprint("--gateway-buffer=", int64(3*heldSize))}
 	return compareLinkBytes(ctx, bed, job, []string{branchRelays}, func(run *testbed.Run) error {
 		for isStalled := false; ; isStalled = true {
-			if err := testbed.SleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
+			if err := ctxtime.Sleep(ctx, time.Second); err != nil {
 				return err
 			}
 			relays, err := run.FindNodes(ctx, func(node driver.Node) bool { return node.Region == branchRelays })

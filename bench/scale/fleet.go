@@ -89,7 +89,7 @@ func (b *testbed) measureFleet(jobs []driver.Job) error {
 			if sample.time.Sub(windowStart.time) >= windowDuration {
 				maxCoreCount, windowStart = max(maxCoreCount, computeCoreCount(windowStart, sample)), sample
 			}
-			return hasEnded(job)
+			return job.HasStopped()
 		}); err != nil {
 			return err
 		}

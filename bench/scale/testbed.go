@@ -98,8 +98,6 @@ func (b *testbed) getStatus(jobID string) (driver.Job, error) {
 	return job, err
 }
 
-func hasEnded(job driver.Job) bool { return job.State != "listing" && job.State != "running" }
-
 // pollUntil returns the first status that satisfies condition. It fails if the job ends before that.
 func (b *testbed) pollUntil(jobID string, condition func(driver.Job) bool) (driver.Job, error) {
 	for ; ; time.Sleep(pollInterval) {
@@ -107,7 +105,7 @@ func (b *testbed) pollUntil(jobID string, condition func(driver.Job) bool) (driv
 		if err != nil || condition(job) {
 			return job, err
 		}
-		if hasEnded(job) {
+		if job.HasStopped() {
 			return job, fmt.Errorf("job %s is %s before the expected progress: %s", jobID, job.State, job.Reason)
 		}
 	}
@@ -115,7 +113,7 @@ func (b *testbed) pollUntil(jobID string, condition func(driver.Job) bool) (driv
 
 // finishJob waits for the job to end in expectedState, and checks its bill.
 func (b *testbed) finishJob(jobID, expectedState string) (job driver.Job, invoice driver.Invoice, err error) {
-	if job, err = b.pollUntil(jobID, hasEnded); err != nil {
+	if job, err = b.pollUntil(jobID, driver.Job.HasStopped); err != nil {
 		return job, invoice, err
 	}
 	for _, event := range job.Events {

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/units"
 	"github.com/hopcopy/hopcopy/test/driver"
 )
@@ -61,7 +62,7 @@ func (r *Run) MeasurePeakRSS(ctx context.Context, deadline time.Time) (peak unit
 				peak = max(peak, units.Bytes(kibibytes)*units.KiB)
 			}
 		}
-		err = errors.Join(err, SleepUntil(ctx, time.Now().Add(time.Second)))
+		err = errors.Join(err, ctxtime.Sleep(ctx, time.Second))
 	}
 	return peak, err
 }

@@ -97,7 +97,7 @@ func (r *Run) RefreshStatus(ctx context.Context) (err error) {
 func (r *Run) waitUntilDone(ctx context.Context, injectFaults func(*Run) error) (err error) {
 	if injectFaults != nil {
 		for r.Status.State == "listing" {
-			if err := errors.Join(SleepUntil(ctx, time.Now().Add(statusPollInterval)), r.RefreshStatus(ctx)); err != nil {
+			if err := errors.Join(ctxtime.Sleep(ctx, statusPollInterval), r.RefreshStatus(ctx)); err != nil {
 				return err
 			}
 		}

@@ -1,22 +1,15 @@
 package transport
 
 import (
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hopcopy/hopcopy/internal/buffer"
+	"github.com/hopcopy/hopcopy/internal/cpuload"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
-
-func readCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // BenchmarkRelayHop sends and receives each byte once over loopback, which is the work of one relay.
 func BenchmarkRelayHop(b *testing.B) {
@@ -36,7 +29,7 @@ func measureRelayHop(b *testing.B, hasTLSPayload bool) {
 	})
 	var sends errgroup.Group
 	sends.SetLimit(16)
-	startCPUTime := readCPUTime(b)
+	startCPUTime := cpuload.ReadCPUTime()
 	b.ResetTimer()
 	for range b.N {
 		sends.Go(func() error {
@@ -48,5 +41,5 @@ func measureRelayHop(b *testing.B, hasTLSPayload bool) {
 	require.NoError(b, sends.Wait())
 	size := units.Bytes(b.N * job.chunkBytes)
 	b.ReportMetric(float64(units.ComputeRate(size, b.Elapsed())), "Gbps")
-	b.ReportMetric((readCPUTime(b)-startCPUTime).Seconds()/size.Gigabytes(), "CPU-s/GB")
+	b.ReportMetric((cpuload.ReadCPUTime()-startCPUTime).Seconds()/size.Gigabytes(), "CPU-s/GB")
 }

@@ -36,15 +36,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "hopcopy-deployment-")
-	if err == nil {
-		defer os.RemoveAll(directory)
-		binaryPath, err = driver.BuildBinary(directory)
-	}
-	if err != nil {
-		panic(err)
-	}
-	m.Run()
+	driver.RunWithBinary(&binaryPath, m.Run)
 }
 
 type fixture struct {

@@ -127,7 +127,7 @@ func TestKernelCountersStayBelowLedgerUnderPacketLoss(t *testing.T) {
 				require.LessOrEqual(t, sentBytes, convertToBytes(job.CommittedUSD))
 				require.LessOrEqual(t, job.CommittedUSD, job.MaxCostUSD)
 				sampleCount, highestRatio = sampleCount+1, max(highestRatio, sentBytes/convertToBytes(job.CommittedUSD))
-				return job.State != "listing" && job.State != "running"
+				return job.HasStopped()
 			})
 			f.waitForIdleHosts(len(network.machines) - 1)
 			sentBytes := network.readSentBytes() - baseline

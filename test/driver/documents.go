@@ -37,6 +37,9 @@ type Job struct {
 	Events          []Event       `json:"events"`
 }
 
+// HasStopped reports whether the job has ended or paused.
+func (j Job) HasStopped() bool { return j.State != "listing" && j.State != "running" }
+
 // JobList is the output of "hopcopy job list".
 type JobList struct {
 	Jobs []Job `json:"jobs"`

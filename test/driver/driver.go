@@ -10,18 +10,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 )
-
-// BuildBinary builds hopcopy into directory. The working directory must be inside the repository.
-func BuildBinary(directory string) (string, error) {
-	path := filepath.Join(directory, "hopcopy")
-	command := exec.Command("go", "build", "-o", path, "github.com/hopcopy/hopcopy/cmd/hopcopy")
-	command.Stderr = os.Stderr
-	return path, command.Run()
-}
 
 // CLI runs commands against one state directory, or against a remote cluster if StateDirectory is empty.
 type CLI struct {

@@ -35,19 +35,8 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	if binaryPath = os.Getenv(binaryVariable); binaryPath != "" {
-		m.Run()
-		return
-	}
-	directory, err := os.MkdirTemp("", "hopcopy-e2e-")
-	if err == nil {
-		defer os.RemoveAll(directory)
-		binaryPath, err = driver.BuildBinary(directory)
-	}
-	if err != nil {
-		panic(err)
-	}
-	m.Run()
+	binaryPath = os.Getenv(binaryVariable)
+	driver.RunWithBinary(&binaryPath, m.Run)
 }
 
 type fixture struct {

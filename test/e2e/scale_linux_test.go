@@ -59,7 +59,7 @@ func TestEveryDeniedObjectIsReportedInBoundedMemory(t *testing.T) {
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
 	f.waitUntil("the job ends", func() bool {
 		job = query[driver.Job](f, 0, "job", "status", job.ID)
-		return job.State != "listing" && job.State != "running"
+		return job.HasStopped()
 	})
 	require.Equal(t, "failed", job.State, job.Reason)
 	require.EqualValues(t, objectCount, job.ObjectsFailed)
@@ -88,7 +88,7 @@ func TestConcurrentJobsShareTheVMLimits(t *testing.T) {
 		}
 		second = query[driver.Job](f, 0, "job", "status", second.ID)
 		hasWaited = hasWaited || strings.Contains(second.Reason, "waiting for a VM") && strings.Contains(second.Reason, "other jobs use all")
-		return second.State != "listing" && second.State != "running"
+		return second.HasStopped()
 	})
 	require.True(t, hasWaited, second.Events)
 	other.requireDone(second)

@@ -26,17 +26,7 @@ var (
 
 func TestMain(m *testing.M) {
 	flag.Parse()
-	if *binaryPath == "" {
-		directory, err := os.MkdirTemp("", "hopcopy-faults-")
-		if err == nil {
-			defer os.RemoveAll(directory)
-			*binaryPath, err = driver.BuildBinary(directory)
-		}
-		if err != nil {
-			panic(err)
-		}
-	}
-	m.Run()
+	driver.RunWithBinary(binaryPath, m.Run)
 }
 
 func parseSeeds(t *testing.T, list string) (seeds []uint64) {
