@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -15,7 +13,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/cluster"
 	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/jobspec"
-	"github.com/hopcopy/hopcopy/internal/safetext"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -127,66 +124,4 @@ func newClusterNodeCommand(options *globalOptions) *cobra.Command {
 		return local.RunNode(command.Context(), id, *bootstrap, newLogger(command).With("node", id))
 	})
 	return command
-}
-
-type nodeDocument struct {
-	ID            string `json:"id"`
-	Role          string `json:"role"`
-	Region        string `json:"region"`
-	PID           int32  `json:"pid"`
-	Leader        bool   `json:"leader"`
-	BytesSent     int64  `json:"bytes_sent"`
-	BufferedBytes int64  `json:"buffered_bytes"`
-	JobID         string `json:"job_id,omitempty"`
-	Address       string `json:"address,omitempty"`
-}
-
-func (o *globalOptions) printClusterStatus(command *cobra.Command, local cluster.Cluster) error {
-	nodes, err := local.ListNodes(command.Context())
-	if err != nil {
-		return err
-	}
-	return o.printNodes(command, nodes, nil)
-}
-
-type hostDocument struct {
-	ID        string `json:"id"`
-	Region    string `json:"region"`
-	Address   string `json:"address"`
-	GatewayID string `json:"gateway_id"`
-}
-
-// printNodes also prints the hosts of pool, which may be nil.
-func (o *globalOptions) printNodes(command *cobra.Command, nodes []*hopcopyv1.Node, pool *hopcopyv1.Pool) error {
-	hosts := []hostDocument{}
-	for _, host := range pool.GetHosts() {
-		hosts = append(hosts, hostDocument{host.GetId(), host.GetRegion(), host.GetAddress(), host.GetGatewayId()})
-	}
-	documents := make([]nodeDocument, len(nodes))
-	for index, node := range nodes {
-		documents[index] = nodeDocument{
-			ID: node.GetId(), Role: node.GetRole(), Region: node.GetRegion(), PID: node.GetPid(), Leader: node.GetLeader(),
-			BytesSent: node.GetBytesSent(), BufferedBytes: node.GetBufferedBytes(), JobID: node.GetJobId(), Address: node.GetAddress(),
-		}
-	}
-	return o.printResult(command, map[string]any{"nodes": documents, "hosts": hosts}, func(output io.Writer) {
-		if len(documents) == 0 {
-			fmt.Fprintln(output, "The cluster is not running.")
-			return
-		}
-		fmt.Fprintln(output, "ID\tROLE\tREGION\tPID\tADDRESS\tSENT\tBUFFERED")
-		for _, node := range documents {
-			if node.Leader {
-				node.Role += " (leader)"
-			}
-			fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%v\t%v\n",
-				node.ID, node.Role, node.Region, node.PID, node.Address, units.Bytes(node.BytesSent), units.Bytes(node.BufferedBytes))
-		}
-		if pool != nil {
-			fmt.Fprintln(output, "\nPOOL HOST\tREGION\tADDRESS\tGATEWAY")
-		}
-		for _, host := range hosts {
-			fmt.Fprint(output, safetext.EscapeText(fmt.Sprintf("%s\t%s\t%s\t%s\n", host.ID, host.Region, host.Address, cmp.Or(host.GatewayID, "idle"))))
-		}
-	})
 }

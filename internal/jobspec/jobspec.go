@@ -9,8 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
-	"unicode/utf8"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/profile"
@@ -21,64 +19,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
-
-// ParseLocation parses REGION=PATH or REGION=URL. It makes a path absolute and resolves its symbolic links,
-// so that two spellings of one directory name the same job.
-func ParseLocation(text string) (*hopcopyv1.Location, error) {
-	region, url, err := splitLocation(text)
-	if err != nil {
-		return nil, err
-	}
-	return resolveLocation(region, url)
-}
-
-func splitLocation(text string) (region, url string, err error) {
-	region, url, _ = strings.Cut(text, "=")
-	if region == "" || url == "" || !utf8.ValidString(text) {
-		return "", "", fmt.Errorf("invalid location %q: expected REGION=PATH or REGION=URL, such as aws:us-east-1=/data/run42", text)
-	}
-	return region, url, nil
-}
-
-// ParseStoreLocation is ParseLocation with an optional region. An existing path is never split at an "=".
-func ParseStoreLocation(text string) (*hopcopyv1.Location, error) {
-	region, _, hasRegion := strings.Cut(text, "=")
-	if _, err := os.Lstat(text); text == "" || err != nil && hasRegion && !strings.Contains(region, "/") {
-		return ParseLocation(text)
-	}
-	return resolveLocation("", text)
-}
-
-func resolveLocation(region, url string) (*hopcopyv1.Location, error) {
-	path, isDirectory := storeurl.GetDirectory(url)
-	if !isDirectory {
-		return &hopcopyv1.Location{Region: region, Url: strings.TrimSuffix(url, "/")}, nil
-	}
-	resolved, err := ResolvePath(path)
-	if err != nil {
-		return nil, fmt.Errorf("invalid path %q: %w", path, err)
-	}
-	return &hopcopyv1.Location{Region: region, Url: strings.Replace(url, path, resolved, 1)}, nil
-}
-
-// ResolvePath returns an absolute path without symbolic links. The last components need not exist.
-func ResolvePath(path string) (string, error) {
-	// The path is not cleaned first, because ".." after a symbolic link refers to the parent of the link's target.
-	if !filepath.IsAbs(path) {
-		workingDirectory, err := os.Getwd()
-		if err != nil {
-			return "", err
-		}
-		path = workingDirectory + "/" + path
-	}
-	resolved, err := filepath.EvalSymlinks(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		parent, name := filepath.Split(strings.TrimRight(path, "/"))
-		resolved, err = ResolvePath(parent)
-		return filepath.Join(resolved, name), err
-	}
-	return resolved, err
-}
 
 // Validate checks everything about spec that needs no access to its stores.
 func Validate(spec *hopcopyv1.JobSpec, cloud *profile.Profile) error {
