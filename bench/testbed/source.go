@@ -43,9 +43,6 @@ func (b *Testbed) GenerateSource(size units.Bytes, content dataset.Content) (sou
 	return source, dataset.Generate(source.directory, dataset.Spec{Seed: b.Seed, TotalBytes: size, ObjectCount: source.countObjects(), Content: content})
 }
 
-// RemoveFiles frees the source's disk space.
-func (s Source) RemoveFiles() error { return os.RemoveAll(s.directory) }
-
 // formatURL returns the location of the source, or of a copy, in directory.
 func (s Source) formatURL(directory string) string {
 	if s.syntheticQuery != "" {

@@ -60,12 +60,12 @@ func ClassifyError(err error) hopcopyv1.ErrorClass {
 	}
 }
 
-// FormatCause returns the text of err as valid UTF-8, which protobuf strings require.
-func FormatCause(err error) string { return strings.ToValidUTF8(err.Error(), "\uFFFD") }
+// formatCause returns the text of err as valid UTF-8, which protobuf strings require.
+func formatCause(err error) string { return strings.ToValidUTF8(err.Error(), "\uFFFD") }
 
 // EncodeError returns the wire form of err.
 func EncodeError(err error) *hopcopyv1.DestinationError {
-	return &hopcopyv1.DestinationError{ErrorClass: ClassifyError(err), Cause: FormatCause(err)}
+	return &hopcopyv1.DestinationError{ErrorClass: ClassifyError(err), Cause: formatCause(err)}
 }
 
 // DecodeError returns an error with the text and class of encoded.
@@ -75,7 +75,7 @@ func DecodeError(encoded *hopcopyv1.DestinationError) error {
 
 // BuildResult returns the result of a task that err ended.
 func BuildResult(err error) *hopcopyv1.TaskResult {
-	result := &hopcopyv1.TaskResult{Cause: FormatCause(err)}
+	result := &hopcopyv1.TaskResult{Cause: formatCause(err)}
 	switch ClassifyError(err) {
 	case Interrupted:
 		result.Outcome = hopcopyv1.TaskOutcome_TASK_OUTCOME_INTERRUPTED

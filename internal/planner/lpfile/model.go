@@ -12,9 +12,8 @@ type Relation string
 
 // The values of Relation.
 const (
-	AtMost  Relation = "<="
-	Equal   Relation = "="
-	AtLeast Relation = ">="
+	AtMost Relation = "<="
+	Equal  Relation = "="
 )
 
 // Expression is a linear expression. The zero value is empty.

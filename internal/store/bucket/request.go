@@ -59,8 +59,8 @@ type attempt struct {
 	admissionErr error
 }
 
-// NewRequester returns a Requester that calls admit, unless it is nil, before each billable HTTP request.
-func NewRequester(admit store.AdmitFunc) *Requester {
+// newRequester returns a Requester that calls admit, unless it is nil, before each billable HTTP request.
+func newRequester(admit store.AdmitFunc) *Requester {
 	r := &Requester{admit: admit, throttle: newThrottle()}
 	r.HTTPClient = &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

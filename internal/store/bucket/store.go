@@ -38,7 +38,7 @@ func Open(ctx context.Context, path string, newClient NewClientFunc, options sto
 	if !bucketNamePattern.MatchString(bucketName) || !fs.ValidPath(prefix+"key") {
 		return nil, errors.New(`expected SCHEME://BUCKET[/PREFIX] without an empty, "." or ".." component`)
 	}
-	requester := NewRequester(options.Admit)
+	requester := newRequester(options.Admit)
 	client, err := newClient(ctx, bucketName, requester)
 	if err != nil {
 		return nil, err
