@@ -51,11 +51,11 @@ For bug 8, checking the receipts of all destinations before fencing any was cons
 
 - The first 300 schedules injected no lost manifest, because the file search skipped `.hopcopy/`. A count of the injections by kind revealed it.
 - Seed 169 of that run had bug 5's symptom and passed, because `job resume` restarted the emulator. It took 117 s; a stall below the 5-minute timeout fails no schedule.
-- The sabotage test failed once on two overloaded cores. Its output was not kept, and 22 repetitions passed. The likely cause is that receipts appeared only when the job was ending, so the test no longer waits for them before it changes the prices. It then passed on 32 machines.
+- The violation detection test failed once on two overloaded cores. Its output was not kept, and 22 repetitions passed. The likely cause is that receipts appeared only when the job was ending, so the test no longer waits for them before it changes the prices. It then passed on 32 machines.
 
 ## Can it fail?
 
-`TestSabotageIsDetected` breaks all four promises from outside in every test run. Four builds with a deliberate defect were also run with `-binary`, on three seeds each.
+`TestInjectedViolationsAreDetected` breaks all four promises from outside in every test run. Four builds with a deliberate defect were also run with `-binary`, on three seeds each.
 
 | Defect | Rule that failed | Seeds that caught it |
 |---|---|---|

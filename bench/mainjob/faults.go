@@ -62,7 +62,7 @@ func runSlowRegion(ctx context.Context, bed *testbed.Testbed, job testbed.Job) e
 }
 
 func runSlowdown(ctx context.Context, bed *testbed.Testbed, job testbed.Job, isWholeRegion bool) error {
-	var victim driver.Node
+	var targetNode driver.Node
 	var faultTime time.Time
 	var peakRSS units.Bytes
 	run, err := bed.RunJob(ctx, job, func(run *testbed.Run) error {
@@ -70,10 +70,10 @@ func runSlowdown(ctx context.Context, bed *testbed.Testbed, job testbed.Job, isW
 		if err != nil {
 			return err
 		}
-		victim = relays[0]
-		selector := victim.ID
+		targetNode = relays[0]
+		selector := targetNode.ID
 		if isWholeRegion {
-			selector = victim.Region
+			selector = targetNode.Region
 		}
 		if err := run.ChangeLink(ctx, selector, "*", fmt.Sprint("--rate-factor=", slowRateFactor)); err != nil {
 			return err
@@ -84,7 +84,7 @@ func runSlowdown(ctx context.Context, bed *testbed.Testbed, job testbed.Job, isW
 	})
 	if err == nil && isWholeRegion {
 		job.ProfileDirectory = filepath.Join(bed.Directory, "slowed-profile")
-		err = saveSlowedProfile(job.ProfileDirectory, victim.Region)
+		err = saveSlowedProfile(job.ProfileDirectory, targetNode.Region)
 	}
 	if err != nil {
 		return err
@@ -95,8 +95,8 @@ func runSlowdown(ctx context.Context, bed *testbed.Testbed, job testbed.Job, isW
 	}
 	rate := run.ComputeArrivalRate(faultTime, run.SubmitTime.Add(units.ConvertSeconds(run.Status.ElapsedSeconds)))
 	fmt.Printf("slowed in %s: %v\n  fault to done: %v, %.1f%% of the new optimum; peak gateway RSS %v\n",
-		victim.Region, run, rate, 100*float64(rate)/optimum.ThroughputGbps, peakRSS)
-	printOtherRoutes(run, victim.Region, faultTime)
+		targetNode.Region, run, rate, 100*float64(rate)/optimum.ThroughputGbps, peakRSS)
+	printOtherRoutes(run, targetNode.Region, faultTime)
 	return nil
 }
 

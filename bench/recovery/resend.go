@@ -130,11 +130,11 @@ func compareLinkBytes(ctx context.Context, bed *testbed.Testbed, job testbed.Job
 	fmt.Printf("%v without a fault: %v\n", job.Source.Size, healthy)
 	expectedBytes := testbed.IndexLinkBytes(healthy.Invoice)
 	for _, region := range victimRegions {
-		var victim driver.Node
+		var targetNode driver.Node
 		var killTime time.Time
 		run, err := bed.RunJob(ctx, job, func(run *testbed.Run) (err error) {
 			if err = prepareKill(run); err == nil {
-				victim, err = run.KillFullestNode(ctx, func(node driver.Node) bool { return node.Region == region })
+				targetNode, err = run.KillFullestNode(ctx, func(node driver.Node) bool { return node.Region == region })
 				killTime = time.Now()
 			}
 			return err
@@ -143,7 +143,7 @@ func compareLinkBytes(ctx context.Context, bed *testbed.Testbed, job testbed.Job
 			return err
 		}
 		fmt.Printf("killed in %s: %v\n  it last reported %v buffered; its region had yet to pass on %v\n  excess MB:",
-			region, run, units.Bytes(victim.BufferedBytes), computeBacklog(run, region, killTime))
+			region, run, units.Bytes(targetNode.BufferedBytes), computeBacklog(run, region, killTime))
 		actualBytes := testbed.IndexLinkBytes(run.Invoice)
 		computeExcess := func(key profile.LinkKey) float64 {
 			return float64(actualBytes[key]-expectedBytes[key]) / float64(units.MB)

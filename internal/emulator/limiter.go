@@ -47,7 +47,7 @@ func newLimiter(rate units.Gbps) *limiter {
 
 // admit blocks until size bytes have passed the limit.
 func (l *limiter) admit(ctx context.Context, size float64) error {
-	request := l.enqueue(units.ConvertSeconds(size / l.bytesPerSecond))
+	request := l.enqueueRequest(units.ConvertSeconds(size / l.bytesPerSecond))
 	if request == nil {
 		return nil
 	}
@@ -63,8 +63,8 @@ func (l *limiter) admit(ctx context.Context, size float64) error {
 	}
 }
 
-// enqueue returns nil if a request of duration passes at once.
-func (l *limiter) enqueue(duration time.Duration) *limiterRequest {
+// enqueueRequest returns nil if a request of duration passes at once.
+func (l *limiter) enqueueRequest(duration time.Duration) *limiterRequest {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()

@@ -39,7 +39,7 @@ func (h *hasher) checkListedDigests(ctx context.Context, entry *manifest.Entry) 
 	for i, digest := range entry.ListedDigests {
 		hashes[i] = digest.NewHash()
 	}
-	if err := h.feedHashes(ctx, entry.Object, hashes); err != nil {
+	if err := h.updateHashes(ctx, entry.Object, hashes); err != nil {
 		return err
 	}
 	for i, expected := range entry.ListedDigests {
@@ -51,8 +51,8 @@ func (h *hasher) checkListedDigests(ctx context.Context, entry *manifest.Entry) 
 	return nil
 }
 
-// feedHashes reads object once, in order, because MD5 and SHA cannot combine the hashes of ranges.
-func (h *hasher) feedHashes(ctx context.Context, object store.Object, hashes []hash.Hash) error {
+// updateHashes reads object once, in order, because MD5 and SHA cannot combine the hashes of ranges.
+func (h *hasher) updateHashes(ctx context.Context, object store.Object, hashes []hash.Hash) error {
 	if err := h.memory.Acquire(ctx, int64(minHashBuffer)); err != nil {
 		return err
 	}

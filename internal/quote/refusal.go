@@ -7,8 +7,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
-// refuse returns the *RefusalError of a job for which no affordable plan reaches requiredRate.
-func (c *calculator) refuse(requiredRate units.Gbps) error {
+// buildRefusal returns the *RefusalError of a job for which no affordable plan reaches requiredRate.
+func (c *calculator) buildRefusal(requiredRate units.Gbps) error {
 	fastest, err := c.solver.FindFastest(c.computeMaxCeiling(), unlimitedRate)
 	isAffordable := err == nil
 	if isInfeasible(err) {

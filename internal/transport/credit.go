@@ -170,8 +170,8 @@ func (p *creditPool) releaseChunk(key accountKey, size units.Bytes) {
 	p.settleAccount(a)
 }
 
-// rebalance resizes the windows, and recalls credit while accounts wait for a reservation.
-func (p *creditPool) rebalance(now time.Time) {
+// rebalanceCredit resizes the windows, and recalls credit while accounts wait for a reservation.
+func (p *creditPool) rebalanceCredit(now time.Time) {
 	for _, a := range p.accounts {
 		a.drainRate.advance(now, a.heldBytes > a.grantedBytes)
 	}

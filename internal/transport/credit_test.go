@@ -91,7 +91,7 @@ func (m *poolModel) ReleaseChunk(t *rapid.T) {
 
 func (m *poolModel) AdvanceTime(*rapid.T) {
 	m.now = m.now.Add(time.Second / 2)
-	m.pool.rebalance(m.now)
+	m.pool.rebalanceCredit(m.now)
 }
 
 func (m *poolModel) Check(t *rapid.T) {

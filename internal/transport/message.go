@@ -11,11 +11,11 @@ import (
 const (
 	// maxQueuedMessageBytes bounds a peer's unsent inline messages, and separately its unconfirmed large ones.
 	maxQueuedMessageBytes = 4 * MaxMessageBytes
-	// minMessageWeight is the least that a message counts against that bound.
-	minMessageWeight = 64
+	// minMessageQuotaBytes is the least that a message counts against that bound.
+	minMessageQuotaBytes = 64
 )
 
-func weighMessage(message []byte) int64 { return int64(max(len(message), minMessageWeight)) }
+func computeQuotaBytes(message []byte) int64 { return int64(max(len(message), minMessageQuotaBytes)) }
 
 func (p *peer) selectQuota(message []byte) *semaphore.Weighted {
 	if len(message) > maxInlineMessageBytes {
@@ -24,7 +24,9 @@ func (p *peer) selectQuota(message []byte) *semaphore.Weighted {
 	return p.inlineQuota
 }
 
-func (p *peer) releaseQuota(message []byte) { p.selectQuota(message).Release(weighMessage(message)) }
+func (p *peer) releaseQuota(message []byte) {
+	p.selectQuota(message).Release(computeQuotaBytes(message))
+}
 
 // SendMessage queues a copy of message for peerID. Delivery is at most once and unordered.
 // Messages need no credit. A small one uses a control connection; a large one is striped over
@@ -42,7 +44,7 @@ func (n *Node) SendMessage(ctx context.Context, peerID string, message []byte) e
 	if p == nil {
 		return fmt.Errorf("%w: unknown ID %q", ErrUnreachable, peerID)
 	}
-	if err := p.selectQuota(message).Acquire(ctx, weighMessage(message)); err != nil {
+	if err := p.selectQuota(message).Acquire(ctx, computeQuotaBytes(message)); err != nil {
 		return err
 	}
 	message = bytes.Clone(message)

@@ -90,5 +90,5 @@ func (n *Node) handleTick(t tick, isCPUSaturated bool) {
 			l.networkLimitedTime += t.timeoutStep
 		}
 	}
-	n.pool.rebalance(t.now)
+	n.pool.rebalanceCredit(t.now)
 }

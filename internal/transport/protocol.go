@@ -108,17 +108,17 @@ func selectExponent(bodySize, connectionCount int) int {
 	return exponent
 }
 
-func (l layout) stride() int { return minFragmentBytes<<l.exponent - fragmentHeaderBytes }
+func (l layout) getStride() int { return minFragmentBytes<<l.exponent - fragmentHeaderBytes }
 
-func (l layout) countFragments() int { return max(1, (l.bodySize+l.stride()/2)/l.stride()) }
+func (l layout) countFragments() int { return max(1, (l.bodySize+l.getStride()/2)/l.getStride()) }
 
 // locateFragment returns the range of the body that the fragment at index carries.
 func (l layout) locateFragment(index int) (start, end int) {
-	start = index * l.stride()
+	start = index * l.getStride()
 	if index == l.countFragments()-1 {
 		return start, l.bodySize
 	}
-	return start, start + l.stride()
+	return start, start + l.getStride()
 }
 
 func (l layout) encodeFragmentHeader(index int) []byte {

@@ -17,7 +17,7 @@ func TestChunksOfBoundarySizesArriveIntact(t *testing.T) {
 	job := newLoopbackJob(t)
 	sender, receiver := job.startGateway("a1"), job.startGateway("b1")
 	job.publishTopology("ab")
-	stride := layout{}.stride()
+	stride := layout{}.getStride()
 	sizes := []int{0, 1, testChunkBytes, 9<<20 + 1}
 	for offset := -24; offset <= 2; offset++ {
 		sizes = append(sizes, recordBytes+offset, stride+offset, stride*3/2+offset, 2*stride+offset)

@@ -83,7 +83,7 @@ func (f *activeFault) changeLinks(links [][2]string, wait func(), change ...stri
 	}
 }
 
-func (f *activeFault) disturbLinks(links [][2]string, change ...string) {
+func (f *activeFault) injectLinkFaults(links [][2]string, change ...string) {
 	f.markStart("%v %v for %v", links, change, f.Duration)
 	f.changeLinks(links, f.waitForDuration, change...)
 }
@@ -91,7 +91,7 @@ func (f *activeFault) disturbLinks(links [][2]string, change ...string) {
 // cutBetween cuts one direction between two selectors, or both.
 func (f *activeFault) cutBetween(first, second string) {
 	links := [][2]string{{first, second}, {second, first}}
-	f.disturbLinks(chooseElement(f.random, links[:1], links[1:], links), "--cut")
+	f.injectLinkFaults(chooseElement(f.random, links[:1], links[1:], links), "--cut")
 }
 
 func (f *activeFault) cutRegions() { f.cutBetween(f.chooseLink()) }
@@ -104,11 +104,11 @@ func (f *activeFault) cutGateway() {
 
 func (f *activeFault) slowLink() {
 	src, dst := f.chooseLink()
-	f.disturbLinks([][2]string{{src, dst}}, "--rate-factor", driver.FormatNumber(chooseElement(f.random, 0.01, 0.1, 0.3)))
+	f.injectLinkFaults([][2]string{{src, dst}}, "--rate-factor", driver.FormatNumber(chooseElement(f.random, 0.01, 0.1, 0.3)))
 }
 
 func (f *activeFault) corruptWire() {
 	src, dst := f.chooseLink()
 	link := chooseElement(f.random, [2]string{src, dst}, [2]string{sourceRegion, "*"}, [2]string{"control", sourceRegion})
-	f.disturbLinks([][2]string{link}, "--corrupt", strconv.Itoa(1+f.random.IntN(30)))
+	f.injectLinkFaults([][2]string{link}, "--corrupt", strconv.Itoa(1+f.random.IntN(30)))
 }

@@ -30,10 +30,10 @@ func TestKilledRelayIsReplacedAndForfeitsLittle(t *testing.T) {
 func TestFrozenDestinationGatewayIsFenced(t *testing.T) {
 	s := newScenario(t, 100*units.GB, 2)
 	s.startJob(2 * time.Second)
-	victim := s.provider.listRunning("east")[0]
-	victim.frozenUntil = s.now.Add(time.Hour)
+	faultyGateway := s.provider.listRunning("east")[0]
+	faultyGateway.frozenUntil = s.now.Add(time.Hour)
 	s.runFor(6 * time.Second)
-	assert.Equal(t, []string{victim.launch.GatewayId}, s.provider.listRunning("east")[0].topology.FencedGatewayIds)
+	assert.Equal(t, []string{faultyGateway.launch.GatewayId}, s.provider.listRunning("east")[0].topology.FencedGatewayIds)
 	s.requireEnd(done)
 	assert.Zero(t, s.countEvents("link_unreachable"))
 }
@@ -99,8 +99,8 @@ func TestVMStartedByAKilledLeaderIsPrepaidAndExpires(t *testing.T) {
 func TestStopThatNeverReturnsIsReportedAndBlocksNoOther(t *testing.T) {
 	s := newScenario(t, mainJobBytes, 2)
 	s.startJob(3 * time.Second)
-	victim := s.provider.listRunning("fast")[0]
-	victim.isUnstoppable, victim.frozenUntil = true, s.now.Add(time.Hour)
+	faultyGateway := s.provider.listRunning("fast")[0]
+	faultyGateway.isUnstoppable, faultyGateway.frozenUntil = true, s.now.Add(time.Hour)
 	require.NoError(t, s.machine.CancelJob(s.id))
 	s.runFor(time.Second)
 	assert.Len(t, s.provider.running, 1)

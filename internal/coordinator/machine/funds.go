@@ -23,8 +23,8 @@ const (
 	finalLeaseMargin     = 3 * time.Second
 	// leaseSlackShare is the part of the slack that leases above the default may tie up.
 	leaseSlackShare = 1.0 / 32
-	// renewalHoldback is the VM time that grants leave free for the next lease renewals.
-	renewalHoldback = time.Second
+	// renewalReserveDuration is the VM time that grants leave free for the next lease renewals.
+	renewalReserveDuration = time.Second
 	// cleanupRequestCount is the number of store requests that are kept back for each FinishTask.
 	cleanupRequestCount = 32
 	// starvationTimeout gives recalls time to free money before the job pauses.
@@ -43,8 +43,8 @@ type fundsState struct {
 	deposits units.Money
 	// slack is what the job can lose and still finish on the cheapest plan, and planSlack on the plan in force.
 	slack, planSlack units.Money
-	// holdback is the part of the cap that grants and new gateways must leave free.
-	holdback units.Money
+	// reservedAmount is the part of the cap that grants and new gateways must leave free.
+	reservedAmount units.Money
 	// deferredAmount is what waits for a higher mark.
 	deferredAmount units.Money
 	// isStarved is set when the cap denies something that the job cannot continue without.
@@ -65,17 +65,17 @@ func (j *job) refreshFunds() {
 	available := j.computeBudget() - funds.deposits
 	funds.slack, funds.planSlack = max(available-funds.cheapestRemainingCost, 0), max(available-funds.remainingCost, 0)
 	if j.isWorking() {
-		funds.holdback = funds.vmRate.computeCost(renewalHoldback)
+		funds.reservedAmount = funds.vmRate.computeCost(renewalReserveDuration)
 	}
 	if j.record.Phase == phaseCopy {
-		funds.holdback = min(funds.holdback, funds.vmRate.computeCost(j.estimateRemainingTime()))
+		funds.reservedAmount = min(funds.reservedAmount, funds.vmRate.computeCost(j.estimateRemainingTime()))
 	}
 	if j.record.IsAdmitted && j.record.Phase != phaseFinish && len(j.gateways) > 0 {
 		cleanupCost := max(j.computeCleanupCost()-funds.deposits, 0)
 		if j.computeBudget()-funds.remainingCost > j.computeDeposits(finalLeaseMargin) {
 			cleanupCost = min(cleanupCost, funds.planSlack/2) // A job that can finish does not pause to save for a cancel.
 		}
-		funds.holdback += cleanupCost
+		funds.reservedAmount += cleanupCost
 	}
 	j.applyLimit()
 }
@@ -87,7 +87,7 @@ func (j *job) estimateTotalCost() units.Money { return j.ledger.Settled() + j.fu
 
 // computeSpendable returns what the cap leaves for grants and new gateways.
 func (j *job) computeSpendable() units.Money {
-	return max(j.getCap()-j.ledger.Committed()-j.funds.holdback, 0)
+	return max(j.getCap()-j.ledger.Committed()-j.funds.reservedAmount, 0)
 }
 
 func (m *Machine) getBaseLeaseDuration() time.Duration {

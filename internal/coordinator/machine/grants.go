@@ -67,7 +67,7 @@ func (j *job) updateGrants() {
 	isScarce := j.funds.isStarved || totalShortfall > j.computeSpendable()
 	for _, g := range peers {
 		if isScarce {
-			g.rationGrant()
+			g.grantOrRecallBalance()
 			continue
 		}
 		rate := max(plannedRates[g.region], g.computeObservedRate())
@@ -136,8 +136,8 @@ func (g *gateway) maintainWindow(window units.Money) {
 	}
 }
 
-// rationGrant gives a blocked gateway what is left, and recalls the balance of any other.
-func (g *gateway) rationGrant() {
+// grantOrRecallBalance gives a blocked gateway what is left, and recalls the balance of any other.
+func (g *gateway) grantOrRecallBalance() {
 	switch {
 	case g.computeShortfall() > 0:
 		g.raiseGrant(g.computeShortfall())

@@ -105,7 +105,7 @@ func (j *job) setOverride(key profile.LinkKey, ratePerVM units.Gbps) {
 }
 
 // renewExclusions keeps only the unreachable links of a job that is resumed. Its required cost pays for
-// routes around them, and not for the chunks that another attempt would strand in front of them.
+// routes around them, and not for the chunks that another attempt would leave queued for them.
 func (j *job) renewExclusions() {
 	previous := j.record.LinkOverrides
 	j.record.LinkOverrides = nil

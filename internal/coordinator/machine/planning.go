@@ -152,7 +152,7 @@ func (j *job) admit(result PlanResult) {
 	if !j.hasCap() {
 		// With an explicit reserve, the quote does not include prepaid leases.
 		record.Job.MaxCostNanodollars = int64(max(result.quote.MaxCost, j.ledger.Committed(),
-			j.ledger.Settled()+result.quote.Cost.Total()+j.funds.deposits+j.funds.holdback))
+			j.ledger.Settled()+result.quote.Cost.Total()+j.funds.deposits+j.funds.reservedAmount))
 	}
 	j.addEvent("planned", "%s", describePlan(result.quote.Plan))
 	if j.getSpec().DryRun {

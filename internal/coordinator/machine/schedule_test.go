@@ -101,9 +101,9 @@ func (s *simulator) driveToEnd(id string) {
 func (s *simulator) injectRandomFault(jobID string) {
 	duration := s.drawDuration(10 * time.Second)
 	region := s.profile.Regions[s.random.IntN(len(s.profile.Regions))].Name
-	victim := &fakeGateway{}
+	faultyGateway := &fakeGateway{}
 	if running := s.provider.running; len(running) > 0 {
-		victim = running[s.random.IntN(len(running))]
+		faultyGateway = running[s.random.IntN(len(running))]
 	}
 	runCommand := func(command func(*machine.Machine) error) {
 		s.deliverEvent(0, func(m *machine.Machine) {
@@ -112,10 +112,10 @@ func (s *simulator) injectRandomFault(jobID string) {
 		})
 	}
 	faults := []func(){
-		func() { victim.providerDeadline = s.now },
-		func() { victim.frozenUntil = s.now.Add(duration) },
-		func() { victim.partitionedUntil = s.now.Add(duration) },
-		func() { victim.isUnstoppable, victim.frozenUntil = true, s.now.Add(time.Hour) },
+		func() { faultyGateway.providerDeadline = s.now },
+		func() { faultyGateway.frozenUntil = s.now.Add(duration) },
+		func() { faultyGateway.partitionedUntil = s.now.Add(duration) },
+		func() { faultyGateway.isUnstoppable, faultyGateway.frozenUntil = true, s.now.Add(time.Hour) },
 		func() { s.killLeader(duration) },
 		func() { s.killAllProcesses(duration) },
 		func() { s.restoreBackup(map[string][]byte{}) },
@@ -124,7 +124,7 @@ func (s *simulator) injectRandomFault(jobID string) {
 			s.schedule(duration>>s.random.IntN(6), func() { s.restoreBackup(backup) })
 		},
 		func() {
-			key := profile.LinkKey{Src: victim.region.Name, Dst: region}
+			key := profile.LinkKey{Src: faultyGateway.region.Name, Dst: region}
 			s.linkFactors[key] = 0.1 * float64(s.random.IntN(2))
 			s.schedule(duration, func() { delete(s.linkFactors, key) })
 		},

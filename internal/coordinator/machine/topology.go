@@ -111,7 +111,7 @@ func (j *job) indexLinks(paths []*hopcopyv1.RegionPath) {
 	for _, rate := range linkRates {
 		j.topology.plannedRates[getLinkKey(rate.Link)] = units.Gbps(rate.Gbps)
 	}
-	// Dialing tests an excluded link without stranding chunks in front of it.
+	// Dialing tests an excluded link without queuing chunks for it.
 	for _, override := range j.record.LinkOverrides {
 		if override.GbpsPerVm == 0 {
 			j.topology.dialedLinks[getLinkKey(override.Link)] = true

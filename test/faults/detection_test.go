@@ -16,15 +16,15 @@ import (
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
-// TestSabotageIsDetected breaks each promise from outside a running cluster.
-func TestSabotageIsDetected(t *testing.T) {
+// TestInjectedViolationsAreDetected breaks each promise from outside a running cluster.
+func TestInjectedViolationsAreDetected(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t, schedule{
 		CoordinatorCount: 1, DestinationRegions: []string{westRegion}, Strategy: "direct", CapFactor: 2,
 		Dataset: dataset.Spec{TotalBytes: 24 * units.MB, ObjectCount: 400, Content: dataset.ContentBinary, Uniform: true},
-		Faults:  []fault{{Kind: "sabotage", Phase: phaseRamp}},
+		Faults:  []fault{{Kind: "violations", Phase: phaseRamp}},
 	})
-	actual := checkRecord(b.runSchedule(map[string]injector{"sabotage": {inject: (*activeFault).breakPromises}}))
+	actual := checkRecord(b.runSchedule(map[string]injector{"violations": {inject: (*activeFault).breakPromises}}))
 	for _, expected := range []rule{ruleIntact, ruleDone, ruleVerified, ruleCap, ruleLedger, ruleNoLoss, ruleNoRecopy} {
 		require.NotEmpty(t, actual[expected], expected)
 	}
