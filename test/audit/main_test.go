@@ -6,7 +6,6 @@ import (
 	"flag"
 	"hash/crc32"
 	"math/rand/v2"
-	"os"
 	"testing"
 
 	"github.com/hopcopy/hopcopy/test/driver"
@@ -20,17 +19,11 @@ var (
 
 func TestMain(m *testing.M) {
 	flag.Parse()
-	if *seed != 0 && *binaryPath == "" {
-		directory, err := os.MkdirTemp("", "hopcopy-audit-")
-		if err != nil {
-			panic(err)
-		}
-		defer os.RemoveAll(directory)
-		if *binaryPath, err = driver.BuildBinary(directory); err != nil {
-			panic(err)
-		}
+	if *seed == 0 {
+		m.Run()
+		return
 	}
-	m.Run()
+	driver.RunWithBinary(binaryPath, m.Run)
 }
 
 // newRandom returns a generator that depends only on -seed and name.
