@@ -43,7 +43,7 @@ func measureLeaderDeaths(ctx context.Context, bed *testbed.Testbed) error {
 	return measureDeaths(ctx, bed, 3, func(_ *testbed.Run, _ int, node driver.Node) bool { return node.Leader })
 }
 
-func measureDeaths(ctx context.Context, bed *testbed.Testbed, coordinatorCount int, isVictim func(*testbed.Run, int, driver.Node) bool) error {
+func measureDeaths(ctx context.Context, bed *testbed.Testbed, coordinatorCount int, isKillTarget func(*testbed.Run, int, driver.Node) bool) error {
 	killInterval := observationDuration
 	if coordinatorCount > 1 {
 		killInterval += restartDuration
@@ -58,7 +58,7 @@ func measureDeaths(ctx context.Context, bed *testbed.Testbed, coordinatorCount i
 	run, err := bed.RunJob(ctx, job.WithCopyFlags(testbed.FormatCapFlag(1.25*cheapestCost)), func(run *testbed.Run) error {
 		err := testbed.SleepUntil(ctx, run.SubmitTime.Add(rampDuration))
 		for killIndex := 0; err == nil && killIndex < *killCount; killIndex++ {
-			_, err = run.KillFullestNode(ctx, func(node driver.Node) bool { return isVictim(run, killIndex, node) })
+			_, err = run.KillFullestNode(ctx, func(node driver.Node) bool { return isKillTarget(run, killIndex, node) })
 			now := time.Now()
 			killTimes = append(killTimes, now)
 			err = errors.Join(err, testbed.SleepUntil(ctx, now.Add(observationDuration)), run.StartCluster(ctx), testbed.SleepUntil(ctx, now.Add(killInterval)))

@@ -122,14 +122,14 @@ func measureResendsOfFullRelay(ctx context.Context, bed *testbed.Testbed) error 
 	})
 }
 
-func compareLinkBytes(ctx context.Context, bed *testbed.Testbed, job testbed.Job, victimRegions []string, prepareKill func(*testbed.Run) error) error {
+func compareLinkBytes(ctx context.Context, bed *testbed.Testbed, job testbed.Job, targetRegions []string, prepareKill func(*testbed.Run) error) error {
 	healthy, err := bed.RunJob(ctx, job, nil)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("%v without a fault: %v\n", job.Source.Size, healthy)
 	expectedBytes := testbed.IndexLinkBytes(healthy.Invoice)
-	for _, region := range victimRegions {
+	for _, region := range targetRegions {
 		var targetNode driver.Node
 		var killTime time.Time
 		run, err := bed.RunJob(ctx, job, func(run *testbed.Run) (err error) {

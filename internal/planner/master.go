@@ -94,7 +94,7 @@ func newMaster(m *model) *master {
 	return result
 }
 
-func (m *master) register(kind elementKind, index int, variable lp.Variable) {
+func (m *master) registerElement(kind elementKind, index int, variable lp.Variable) {
 	m.variables[kind][index] = variable
 	m.elements = append(m.elements, element{kind, int32(index)})
 }
@@ -124,13 +124,13 @@ func (m *master) rebuild(node *subproblem, start *warmStart, maxCost float64) {
 	if m.costOffset = 0; !math.IsInf(maxCost, 1) {
 		m.costOffset, spendLimit = maxCost, -m.spendOffset
 	}
-	m.register(spendRow, 0, m.program.AddRow(math.Inf(-1), spendLimit))
-	m.register(totalVMRow, 0, m.program.AddRow(node.totalVMs.lower, node.totalVMs.upper))
-	m.register(rateColumn, 0, m.program.AddColumn(0, node.rate.lower, node.rate.upper, m.makeTerm(spendRow, 0, spendSlope-m.costOffset)))
+	m.registerElement(spendRow, 0, m.program.AddRow(math.Inf(-1), spendLimit))
+	m.registerElement(totalVMRow, 0, m.program.AddRow(node.totalVMs.lower, node.totalVMs.upper))
+	m.registerElement(rateColumn, 0, m.program.AddColumn(0, node.rate.lower, node.rate.upper, m.makeTerm(spendRow, 0, spendSlope-m.costOffset)))
 	// The idle column stands for VMs in regions that the program does not hold yet.
-	m.register(idleVMColumn, 0, m.program.AddColumn(0, 0, math.Inf(1), m.makeTerm(spendRow, 0, idleSpendRate), m.makeTerm(totalVMRow, 0, 1)))
+	m.registerElement(idleVMColumn, 0, m.program.AddColumn(0, 0, math.Inf(1), m.makeTerm(spendRow, 0, idleSpendRate), m.makeTerm(totalVMRow, 0, 1)))
 	for commodity := range m.model.commodities {
-		m.register(commodityRow, commodity, m.program.AddRow(0, 0, m.makeTerm(rateColumn, 0, -1)))
+		m.registerElement(commodityRow, commodity, m.program.AddRow(0, 0, m.makeTerm(rateColumn, 0, -1)))
 	}
 	for region, bounds := range node.vms {
 		if bounds.lower > 0 {
@@ -179,7 +179,7 @@ func (m *master) ensureVMColumns(index int) {
 	region, bounds := &m.model.regions[index], m.node.vms[index]
 	for class := range vmClassCount {
 		if upper := region.splitCount(class, bounds.upper); upper > 0 && m.variables[class][index] == absent {
-			m.register(elementKind(class), index, m.program.AddColumn(0, region.splitCount(class, bounds.lower), upper,
+			m.registerElement(elementKind(class), index, m.program.AddColumn(0, region.splitCount(class, bounds.lower), upper,
 				m.makeTerm(spendRow, 0, m.getVMSpendRate(index, class)), m.makeTerm(totalVMRow, 0, 1)))
 		}
 	}
@@ -194,7 +194,7 @@ func (m *master) addVMRow(kind elementKind, index, region int, loads ...lp.Term)
 			terms = append(terms, m.makeTerm(elementKind(class), region, -1))
 		}
 	}
-	m.register(kind, index, m.program.AddRow(math.Inf(-1), 0, terms...))
+	m.registerElement(kind, index, m.program.AddRow(math.Inf(-1), 0, terms...))
 }
 
 func (m *master) addTree(t *tree) {
@@ -215,13 +215,13 @@ func (m *master) addTree(t *tree) {
 		}
 		if !math.IsInf(link.capacity, 1) {
 			if m.variables[linkCapacityRow][index] == absent {
-				m.register(linkCapacityRow, index, m.program.AddRow(math.Inf(-1), 1))
+				m.registerElement(linkCapacityRow, index, m.program.AddRow(math.Inf(-1), 1))
 			}
 			m.terms = append(m.terms, m.makeTerm(linkCapacityRow, index, e.load/link.capacity))
 		}
 	}
 	column := m.program.AddColumn(0, 0, math.Inf(1), m.terms...)
-	m.register(treeColumn, 0, column)
+	m.registerElement(treeColumn, 0, column)
 	m.trees, m.treeColumns = append(m.trees, t), append(m.treeColumns, column)
 }
 

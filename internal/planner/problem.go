@@ -32,15 +32,13 @@ const (
 	Direct Strategy = "direct"
 )
 
-// ParseStrategy returns the named strategy. The empty name selects Multicast.
-func ParseStrategy(name string) (Strategy, error) {
-	switch strategy := Strategy(name); strategy {
-	case "":
-		return Multicast, nil
-	case Multicast, Unicast, Direct:
-		return strategy, nil
+// validateStrategy accepts the empty strategy, which selects Multicast.
+func validateStrategy(strategy Strategy) error {
+	switch strategy {
+	case "", Multicast, Unicast, Direct:
+		return nil
 	default:
-		return "", fmt.Errorf("strategy is %q, expected multicast, unicast or direct", name)
+		return fmt.Errorf("strategy is %q, expected multicast, unicast or direct", strategy)
 	}
 }
 
@@ -108,8 +106,7 @@ func (p *Problem) Validate() error {
 	if limit := MaxSize.Gigabytes() / highestPrice; gigabytes > limit {
 		return fmt.Errorf("the job has %.0f GB, which exceeds the limit of %.0f GB", gigabytes, limit)
 	}
-	_, err := ParseStrategy(string(p.Strategy))
-	return err
+	return validateStrategy(p.Strategy)
 }
 
 // ListEndpoints returns the source region and the destination regions, each once.

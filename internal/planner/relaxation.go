@@ -30,9 +30,9 @@ type flow struct {
 	rate float64
 }
 
-// relax solves node by column generation. It returns a lower bound on the objective of node, which is at least
+// solveNodeRelaxation solves node by column generation. It returns a lower bound on the objective of node, which is at least
 // bound, and a solution unless node is infeasible or the simplex failed.
-func (s *search) relax(node *subproblem, start *warmStart, bound float64) (*relaxation, float64) {
+func (s *search) solveNodeRelaxation(node *subproblem, start *warmStart, bound float64) (*relaxation, float64) {
 	var regions []int
 	for region, bounds := range node.vms {
 		if bounds.upper > 0 {

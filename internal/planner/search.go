@@ -92,7 +92,7 @@ func (s *search) processNode(queued *queuedNode) {
 		// Only faster plans matter, and a higher lower bound on the rate tightens the relaxed VM costs.
 		node.rate.lower = min(max(node.rate.lower, s.incumbent.rate), node.rate.upper)
 	}
-	solution, bound := s.relax(node, queued.start, queued.bound)
+	solution, bound := s.solveNodeRelaxation(node, queued.start, queued.bound)
 	var children []*subproblem
 	if solution != nil && !s.canPrune(bound) {
 		s.roundSolution(solution)
@@ -127,7 +127,7 @@ func (s *search) roundSolution(solution *relaxation) {
 		return
 	}
 	s.triedVMVectors[string(key)] = true
-	if optimized, _ := s.relax(fixed, solution.start, math.Inf(-1)); optimized != nil {
+	if optimized, _ := s.solveNodeRelaxation(fixed, solution.start, math.Inf(-1)); optimized != nil {
 		s.offerCandidate(s.model.roundUp(optimized))
 	}
 }
