@@ -70,6 +70,7 @@ func newClusterUpCommand(options *globalOptions) *cobra.Command {
 			options.clusterOptions.GatewayBufferBytes, err = units.ParseBytes(text)
 			return err
 		})
+	// Off because full buffers add no throughput. Turn it on to test recovery from a full relay. See journal/flow-control.md.
 	command.Flags().BoolVar(&options.clusterOptions.FillGatewayBuffers, "fill-gateway-buffers", false,
 		"let a stalled relay fill its buffer, to test recovery; it adds no throughput")
 	command.Flags().StringVar(&options.clusterOptions.WorkStoreURL, "work-store", "",

@@ -36,6 +36,7 @@ func newGatewayCommand(options *globalOptions) *cobra.Command {
 	launchPath := flags.String("launch", "", "`file` with a launch description from a coordinator; - is standard input")
 	flags.StringVar(&addresses.Listen, "listen", "127.0.0.1:0", "`address` on which to accept other gateways")
 	flags.StringVar(&addresses.Advertise, "advertise", "", "`HOST[:PORT]` at which other gateways reach --listen (default: --listen)")
+	// Off because of its CPU cost. Turn it on where a policy or a firewall requires TLS. See journal/hop-encryption.md.
 	hasTLSPayload := flags.Bool("tls-payload", false, "encrypt sealed chunks again with TLS when sending them, at a higher CPU cost")
 	declareSettings(command, "listen", "advertise", "tls-payload")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -45,7 +45,7 @@ type Config struct {
 	// PacketOverhead is the fraction that packet headers and acknowledgements add to billed bytes.
 	// Zero means quote.LoopbackPacketOverhead.
 	PacketOverhead float64
-	// ChecksStoreIdentity pauses a job whose gateways do not share their stores, as those on one machine always do.
+	// ChecksStoreIdentity is passed to machine.Config.
 	ChecksStoreIdentity bool
 	// IsSuspended may be nil. While it returns true, jobs keep their state but have no gateways.
 	IsSuspended func() bool

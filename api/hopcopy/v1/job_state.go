@@ -1,3 +1,4 @@
+// Package hopcopyv1 holds the protobuf messages of the API, the wire protocols and the stored state.
 package hopcopyv1
 
 import "strings"

@@ -28,14 +28,15 @@ type Config struct {
 	WorkStoreURL string
 	// BufferBytes bounds a gateway's chunk memory. Zero derives it from the VM's rate.
 	BufferBytes units.Bytes
-	// IgnoreSlowdowns keeps slow gateways and links in use. It is off because they delay a job.
-	// Turn it on to fill a relay in a test. See journal/replanning.md.
+	// IgnoreSlowdowns keeps slow gateways and links in use, so that a backlog can build up. It is off because
+	// they delay a job. Turn it on to fill a relay in a test. See journal/replanning.md.
 	IgnoreSlowdowns bool
 	// LeaseDuration is the prepaid VM time. Zero derives it from the job's slack.
 	LeaseDuration time.Duration
 	// PacketOverhead is the fraction that packet headers and acknowledgements add to billed bytes.
 	PacketOverhead float64
-	// ChecksStoreIdentity pauses a job whose gateways do not share their stores.
+	// ChecksStoreIdentity pauses a job whose gateways do not share their stores. It is off because gateways
+	// on one machine always share them. Turn it on for separate machines. See journal/host-pool.md.
 	ChecksStoreIdentity bool
 	// Seed generates IDs and job keys. It must be secret and unique to the machine.
 	Seed [32]byte
