@@ -3,7 +3,7 @@ package manifest
 import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/bucket"
+	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -136,8 +136,8 @@ func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
 func (d *maskDemand) addUploadRequests(layout Layout, entry *Entry, partCount int64) {
 	parts, completion := store.Usage{Writes: partCount}, store.Usage{Writes: uploadRequestCount}
 	if layout.HasBucket {
-		parts = bucket.EstimatePartUsage(partCount, layout.HasPartRecords)
-		completion = bucket.EstimateUploadUsage(int64(divideRoundingUp(entry.Size, layout.PartSize(entry.Size))))
+		parts = bucketusage.EstimatePartUsage(partCount, layout.HasPartRecords)
+		completion = bucketusage.EstimateUploadUsage(int64(divideRoundingUp(entry.Size, layout.PartSize(entry.Size))))
 	}
 	if d.addDestinationUsage(parts); entry.Role != RoleRange {
 		d.addDestinationUsage(completion)
@@ -166,7 +166,7 @@ func (d *maskDemand) addFraming(layout Layout) {
 	chunkCount := min(d.packedCount, int64(2*d.packedBytes/layout.ChunkBytes)+1)
 	d.OverheadBytes += chunkCount * ChunkFramingBytes
 	if layout.HasBucket {
-		d.addDestinationUsage(bucket.EstimatePutUsage(d.packedCount, chunkCount))
+		d.addDestinationUsage(bucketusage.EstimatePutUsage(d.packedCount, chunkCount))
 	} else {
 		d.WriteRequests += d.packedCount
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
+	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -113,7 +114,7 @@ func testPutUsage(t *testing.T, f *fixture) {
 	storetest.PutObjects(t, writer, objects[0])
 	require.Equal(t, store.Usage{Writes: 2, Reads: 3}, f.takeUsage(), "the first replacement wastes a write")
 	storetest.PutObjects(t, writer, objects...)
-	require.Equal(t, bucket.EstimatePutUsage(50, 1), f.takeUsage())
+	require.Equal(t, bucketusage.EstimatePutUsage(50, 1), f.takeUsage())
 	storetest.RequireObject(t, f.store, objects[0])
 	require.Equal(t, store.Usage{Reads: 2}, f.takeUsage(), "one stat and one read")
 }
@@ -136,7 +137,7 @@ func testUploadUsage(t *testing.T, f *fixture) {
 	}
 	require.NoError(t, group.Wait())
 	large.CompleteUpload(t, writers[0])
-	actual, parts, upload := f.takeUsage(), bucket.EstimatePartUsage(partCount, storeurl.HasPartRecords(f.location)), bucket.EstimateUploadUsage(partCount)
+	actual, parts, upload := f.takeUsage(), bucketusage.EstimatePartUsage(partCount, storeurl.HasPartRecords(f.location)), bucketusage.EstimateUploadUsage(partCount)
 	require.LessOrEqual(t, actual.Writes, parts.Writes+upload.Writes)
 	require.LessOrEqual(t, actual.Reads, parts.Reads+upload.Reads)
 	storetest.RequireObject(t, f.store, large.Object)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -22,7 +23,7 @@ const (
 	maxNameLength = 1024
 	// statFirstCount is the number of consecutive new keys after which a writer again assumes that keys are new.
 	// A wrong assumption wastes at most maxRequestCount writes.
-	statFirstCount = writesPerWastedWrite * maxRequestCount
+	statFirstCount = bucketusage.WritesPerWastedWrite * maxRequestCount
 	// maxConflictCount bounds the attempts on a key that other clients keep replacing.
 	maxConflictCount = 16
 )

@@ -1,12 +1,12 @@
-package bucket
+// Package bucketusage bounds the requests that package bucket sends to one destination when nothing fails.
+// Quotes use these bounds.
+package bucketusage
 
 import "github.com/hopcopy/hopcopy/internal/store"
 
-// The functions in this file bound the requests that one destination receives when nothing fails. Quotes use them.
-
 const (
-	// writesPerWastedWrite is the long-run number of objects per write that fails because its key exists.
-	writesPerWastedWrite = 64
+	// WritesPerWastedWrite is the long-run number of objects per write that fails because its key exists.
+	WritesPerWastedWrite = 64
 	// maxCreatorCount is the assumed number of gateways that try to create one upload at the same time.
 	maxCreatorCount = 8
 	// partsPerCompletionWrite covers one compose request per 31 parts, and the pages of three listings.
@@ -16,7 +16,7 @@ const (
 // EstimatePutUsage covers objectCount whole objects in batchCount calls of PutObjects.
 // The reads of objects are needed only where objects are being replaced.
 func EstimatePutUsage(objectCount, batchCount int64) store.Usage {
-	return store.Usage{Writes: objectCount + objectCount/writesPerWastedWrite, Reads: objectCount + batchCount}
+	return store.Usage{Writes: objectCount + objectCount/WritesPerWastedWrite, Reads: objectCount + batchCount}
 }
 
 // EstimatePartUsage covers partCount calls of PutPart. hasPartRecords means that a label is a separate object.
