@@ -116,7 +116,13 @@ func (r *replica) hasLeader() bool { return r.etcd.Server.Lead() != 0 }
 
 func (r *replica) isLeader() bool { return r.etcd.Server.Leader() == r.etcd.Server.MemberID() }
 
+// isVoter is false until the replica has applied its own addition, because etcd lists a joining member as a voter before that.
 func (r *replica) isVoter() bool {
+	select {
+	case <-r.etcd.Server.ReadyNotify():
+	default:
+		return r.isLeader()
+	}
 	member := r.etcd.Server.Cluster().Member(r.etcd.Server.MemberID())
 	return member != nil && !member.IsLearner
 }
