@@ -16,7 +16,7 @@ The coordinator's simulation replaces etcd, the gateways, the stores and the pro
 
 ## Runs
 
-The machines had 8 cores each and ran 10-12 schedules at a time. The median schedule took 28-31 s. No seed, limit or rule changed between runs.
+The machines had 8 cores each and ran 10-12 schedules at a time. The median schedule took 28-32 s. No seed, limit or rule changed between runs.
 
 | Commit | Seeds | Passed | Failures |
 |---|---|---|---|
@@ -24,6 +24,9 @@ The machines had 8 cores each and ran 10-12 schedules at a time. The median sche
 | `95bd4fd` | 1-300 | 286 | Bugs 2-4 (13), bug 5 (1) |
 | `7e1e5b4` | 1-800 | 793 | Bug 6 (4), bug 7 (2), bug 8 (1) |
 | `f9f9835` | 1-1,024 | 1,023 | Bug 9 (seed 934) |
+| `7b1d04b` (one shared machine) | 12 that had failed | 11 | Bug 10 (seed 373) |
+| `2c50fd9` | 1-384, and 7 higher ones that had failed | 390 | Bug 11 (seed 353) |
+| With bug 11 fixed (one overloaded machine) | 9 with three coordinators | 9 | |
 
 The run at `f9f9835` injected 3,955 faults: 633 in listing, 749 in the ramp, 1,270 at the peak, 608 in the tail, 582 while finishing and 113 while the job was paused or had just ended. Jobs paused for their cap 283 times and were refused 23 times.
 
@@ -42,8 +45,10 @@ No run saw a torn, lost or recopied object, a premature `done`, or an invoice ab
 | 7 | 454, 764 | Three running coordinators never elected a leader | The leader died while a member was a learner. A learner never campaigns, so it reported that leader forever and never joined the group's restart. | A learner asks its peers who leads |
 | 8 | 473 | The job paused with "writer is fenced" at every resume | One destination had finished and fenced the job. The other had lost a receipt, and the next pass had to write to both. | Each pass adds a staging ID, and writers use the first that is not fenced |
 | 9 | 934 | `cluster up` did not restart a killed emulator | Gateways inherited the lock that marks the emulator as running. That a dying gateway still held it is an inference: the logs show only that no emulator started. | The lock is close-on-exec |
+| 10 | 373 | Bug 6 again, when the disk was wiped during the pause | The rebuilt job kept the figure from before the wipe | The figure is computed again |
+| 11 | 353 | Bug 7 again, after a cut just as a member joined | etcd lists a joining member as a voter until it has applied its own addition, so bug 7's fix did not apply. The member could also delete its previous log before it had caught up. This was found by reading etcd's source, and was not reproduced. | A member is a voter only once etcd reports it ready |
 
-Bugs 1, 4, 7, 8 and 9 have regression tests that fail without the fix. The others are covered by their seeds only.
+Bugs 1, 4, 7, 8 and 9 have regression tests that fail without the fix. The others are covered by their seeds only, which is weak: seed 353 had passed twice before it failed.
 
 For bug 8, checking the receipts of all destinations before fencing any was considered. It would add a round trip to every job, and would not cover a coordinator that is wiped after the fence.
 
