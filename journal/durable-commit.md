@@ -92,6 +92,23 @@ A resumed job finds such an object in place and writes only its receipt. Nothing
 affected, so `FinishJob` calls syncfs once, at the price of waiting for any other writer. macOS has no equivalent.
 The power-loss model covers the fsync path, and neither this case nor syncfs.
 
+## End to end
+
+A whole job (`go run ./bench/unshaped -scenario small`) reaches 56-63% of the roofline, against a target of 70%.
+Three runs of 196,608 objects with all tools, which were also to compare 16 with 32 I/O slots, each exceeded a 130 s
+timeout. Their output was lost, so it is not known which tool was slow.
+
+The roofline writes, syncs, renames and syncs the same number of files on ext4, with no source and no network.
+
+| Objects/s | 130,000 objects, idle machine (`-vms 8 -vm-gbps 10`) | 65,536 objects, 16 loaded cores |
+|---|---|---|
+| hopcopy | 34,764, 33,051, 30,806 | 19,392, 14,983, 5,896 |
+| Roofline | 55,068, 54,049, 55,297 | 32,423, 2,332 |
+| rclone | Not run | 4,843, 4,765 |
+| 8 rsyncs | Not run | 27,773, 4,653 |
+
+hopcopy reaches 56-63% of the roofline on the idle machine, and 4.0 and 3.1 times the rate of rclone on the loaded one. There the load average rose from 64 to 339 after the first round, and the third round timed out, so that column is only indicative.
+
 ## Listing
 
 Warm, 100,000 files (`-bench List -benchtime 5x`):
