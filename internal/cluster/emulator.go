@@ -32,11 +32,18 @@ func (c Cluster) SetLinkFault(ctx context.Context, fault *hopcopyv1.LinkFault) e
 	if err != nil {
 		return err
 	}
-	credentials, err := pki.ReadCredentials(c.joinPath(pki.ClientFile), pki.RoleClient)
+	provider, err := c.newEmulatorClient(current)
 	if err != nil {
 		return err
 	}
-	provider := emulator.NewClient(current.Addresses[emulatorID], credentials)
 	defer provider.Close()
 	return provider.SetLinkFault(ctx, fault)
+}
+
+func (c Cluster) newEmulatorClient(current settings) (*emulator.Client, error) {
+	credentials, err := pki.ReadCredentials(c.joinPath(pki.ClientFile), pki.RoleClient)
+	if err != nil {
+		return nil, err
+	}
+	return emulator.NewClient(current.Addresses[emulatorID], credentials), nil
 }

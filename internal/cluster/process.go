@@ -1,9 +1,9 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"strconv"
@@ -96,11 +96,19 @@ func (c Cluster) startMissingNodes(current settings) error {
 			}
 		}
 	}
+	provider, err := c.newEmulatorClient(current)
+	if err != nil {
+		return err
+	}
+	defer provider.Close()
 	// A job that is submitted before the emulator listens would lose its first leases.
 	for deadline := time.Now().Add(terminationTimeout); time.Now().Before(deadline) && c.isLockHeld(emulatorID); time.Sleep(processPollInterval) {
-		if connection, err := net.Dial("tcp", current.Addresses[emulatorID]); err == nil {
-			return connection.Close()
+		if _, err := provider.GetStatus(context.Background()); err == nil {
+			return nil
 		}
+	}
+	if _, wasRunning := running[emulatorID]; wasRunning && !c.isLockHeld(emulatorID) {
+		return c.startMissingNodes(current) // The emulator had been killed, and was still exiting.
 	}
 	return nil
 }

@@ -88,3 +88,15 @@ func TestCancelRemovesStagedParts(t *testing.T) {
 		}))
 	}
 }
+
+func TestClusterUpReplacesAnEmulatorThatWasJustKilled(t *testing.T) {
+	f := newFixture(t)
+	previousPID := 0
+	for range 5 {
+		nodes := query[driver.Status](f, 0, "cluster", "up", "--detach").Nodes
+		require.Len(t, nodes, 2)
+		require.NotContains(t, []int{0, previousPID}, nodes[1].PID)
+		previousPID = nodes[1].PID
+		require.NoError(t, syscall.Kill(previousPID, syscall.SIGKILL))
+	}
+}
