@@ -48,7 +48,7 @@ With one of two relays killed and removed at once, the lowest rate was 1.02 in t
 
 ## Shares below the planned rate
 
-Each route has a token bucket at 1.03 times its planned rate, and weighted fair queueing orders the
+Each route has a token bucket, at that time at 1.03 times its planned rate (see ramp-and-tail.md), and weighted fair queueing orders the
 routes. Skipping a backed-up route is right when that route alone is slow. It is wrong when all
 routes share a slow CPU or disk, because thin, expensive routes would keep their full rate.
 
@@ -70,6 +70,14 @@ split 6061/2943/996, 6048/2957/995 and 6030/2972/998 in three runs.
 
 `TestMulticastCrossesEachLinkOnce` counted 502 stream bytes per 256 KiB chunk and hop (0.19%) in one
 run, over both directions, with TLS records, transport frames, headers and acknowledgements included.
+
+## Queries with deep buffers
+
+With 9 GB buffers that were allowed to fill, and 61 gateways on 8 overloaded cores, a 4.7 GB job resent nothing but was billed
+12% above its plan, and ended about 78 s after its first destination had the data. The probable cause: every overdue chunk was
+queried at every gateway of its route, and unanswered queries were repeated every 750 ms. A source now runs at most 256
+inquiries at once, and first asks only where the chunk was last found. That run was not repeated. After the death of a
+relay with 0.9 GB, the excess on the first link, which all queries cross, fell from 27.7 MB to 22.3 MB (one run each).
 
 ## Limits
 
