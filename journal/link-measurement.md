@@ -21,6 +21,7 @@ average near 200. Figures are the measured rate over the emulator's.
 |---|---|---|---|
 | Everything in flight at once | 0.89 | 0.998 | 1.54 |
 | Window that grows until latency doubles | 0.68 | 0.983 | 1.02 |
+| The same, on later code at a load average of 75 | 0.91 | 0.992 | 1.04 |
 
 The first guess was that a full queue gives the steadiest flow. The connections are sized for the VM's limit, so on a
 slow link dozens of chunks shared them and completed in a burst; the slowest link read 54% too high.
