@@ -81,7 +81,13 @@ func TestListingResumesAfterACrash(t *testing.T) {
 	f.requireDone(job)
 	require.Equal(t, jobs[0].ID, job.ID)
 	require.EqualValues(t, objectCount, job.ObjectsTotal)
-	segments, err := filepath.Glob(filepath.Join(f.cli.StateDirectory, "work/.hopcopy/jobs/*/*/*.segment"))
+	// A job that was interrupted may compare again after it has copied. It must be admitted on its first pass.
+	planIndex := slices.IndexFunc(job.Events, func(event driver.Event) bool { return event.Kind == "planned" })
+	require.Positive(t, planIndex)
+	for _, event := range job.Events[:planIndex] {
+		require.NotContains(t, []string{"relisting", "recovered"}, event.Kind)
+	}
+	segments, err := filepath.Glob(filepath.Join(f.cli.StateDirectory, "work/.hopcopy/jobs/*/1/*.segment"))
 	require.NoError(t, err)
 	firstSegments := slices.DeleteFunc(segments, func(path string) bool { return strings.TrimLeft(filepath.Base(path), "0")[0] != '-' })
 	require.Len(t, firstSegments, 1, "the committed part is listed once")
