@@ -29,6 +29,7 @@ func compareRelayKills(ctx context.Context, bed *testbed.Testbed, job testbed.Jo
 	if err != nil {
 		return err
 	}
+	fmt.Println("no fault:", healthy)
 	faulty, err := bed.RunJob(ctx, job, func(run *testbed.Run) error {
 		relays, err := findRelaysAtPeak(ctx, run)
 		if len(relays) < killedRelayCount {
@@ -39,7 +40,7 @@ func compareRelayKills(ctx context.Context, bed *testbed.Testbed, job testbed.Jo
 	if err != nil {
 		return err
 	}
-	fmt.Printf("no fault: %v\nrelays killed: %v\n  invoice %+.2f%%, ledger %+.2f%%\n", healthy, faulty,
+	fmt.Printf("relays killed: %v\n  invoice %+.2f%%, ledger %+.2f%%\n", faulty,
 		100*(faulty.Invoice.TotalUSD/healthy.Invoice.TotalUSD-1), 100*(faulty.Status.SpentUSD/healthy.Status.SpentUSD-1))
 	return nil
 }
