@@ -32,7 +32,7 @@ func TestServers(t *testing.T) {
 				}
 				storetest.RunSuite(t, storetest.Config{
 					OpenStore: func(t *testing.T) store.Store { return newFixture(t, server).store },
-					PartSize:  getMinPartSize(scheme), UnsupportedKeys: unsupportedKeys,
+					PartSize:  getMinPartSize(scheme), UnsupportedKeys: unsupportedKeys, HasUnorderedBatches: true,
 				})
 			})
 			for _, test := range serverTests {

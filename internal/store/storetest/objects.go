@@ -117,8 +117,10 @@ func testConflictingKeys(t *testing.T, f fixture) {
 			publishedKeys = append(publishedKeys, RequireObject(t, f.store, object).Key)
 		}
 	}
-	// A batch has no order, so either of two conflicting keys may be the one that is published.
-	for _, keys := range [][]string{{"a/b"}, {"e", "e/f"}, {"g", "g/h"}} {
+	for _, keys := range [][]string{{"a/b"}, {"e", "e/f"}, {"g/h", "g"}} {
+		if !f.hasUnorderedBatches {
+			keys = keys[:1]
+		}
 		require.True(t, slices.ContainsFunc(keys, func(key string) bool { return slices.Contains(publishedKeys, key) }), keys)
 	}
 	require.ElementsMatch(t, publishedKeys, ListKeys(t, f.store, ""))

@@ -22,6 +22,8 @@ type Config struct {
 	FixedDataset []store.WholeObject
 	// UnsupportedKeys lists the unusual keys that the store cannot hold, and that must fail by name.
 	UnsupportedKeys []string
+	// HasUnorderedBatches lets either of two conflicting keys in one batch be published. Otherwise the first must be.
+	HasUnorderedBatches bool
 }
 
 func generateDataset(partSize units.Bytes) []store.WholeObject {
@@ -40,7 +42,8 @@ type fixture struct {
 	objects []store.WholeObject
 	large   Multipart
 
-	unsupportedKeys []string
+	unsupportedKeys     []string
+	hasUnorderedBatches bool
 }
 
 const firstGatewayID = "gateway-1"
@@ -80,7 +83,7 @@ func RunSuite(t *testing.T, config Config) {
 }
 
 func newFixture(t *testing.T, config Config) fixture {
-	f := fixture{store: config.OpenStore(t), unsupportedKeys: config.UnsupportedKeys}
+	f := fixture{store: config.OpenStore(t), unsupportedKeys: config.UnsupportedKeys, hasUnorderedBatches: config.HasUnorderedBatches}
 	t.Cleanup(func() { require.NoError(t, f.store.Close()) })
 	f.writer = OpenWriter(t, f.store, firstGatewayID)
 	dataset := config.FixedDataset
