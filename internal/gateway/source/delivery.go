@@ -45,9 +45,9 @@ type load struct {
 	entryIndexes []int
 }
 
-// startDelivery blocks until earlier tasks have dispatched their chunks and the overlay has room for this one.
+// startDelivery blocks until the overlay has room for the chunk.
 func (t *Transfer) startDelivery(dispatchCtx context.Context, d *delivery) error {
-	if err := t.dispatchTicket.awaitTurn(dispatchCtx); err != nil {
+	if err := dispatchCtx.Err(); err != nil {
 		return err
 	}
 	d.transfer = t

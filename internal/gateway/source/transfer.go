@@ -136,6 +136,9 @@ func (t *Transfer) startRound(ctx, dispatchCtx context.Context, isRetry bool) (e
 	if !isRetry {
 		t.source.backlog.setInspectLatency(time.Since(startTime))
 	}
+	if err := t.dispatchTicket.awaitTurn(dispatchCtx); err != nil {
+		return err
+	}
 	packer := newPacker(t.source.layout.ChunkBytes, func(plan chunkPlan) error { return t.startPack(dispatchCtx, plan) })
 	for index := range t.tracker.entries {
 		object := &t.tracker.entries[index].Object
@@ -150,11 +153,7 @@ func (t *Transfer) startRound(ctx, dispatchCtx context.Context, isRetry bool) (e
 			return err
 		}
 	}
-	if err := packer.flushPacks(); err != nil {
-		return err
-	}
-	// A round without chunks, such as a completion, has not waited for dispatchTicket. Releasing it early would reorder later tasks.
-	return t.dispatchTicket.awaitTurn(dispatchCtx)
+	return packer.flushPacks()
 }
 
 func (t *Transfer) needsParts(entry manifest.Entry) bool {
