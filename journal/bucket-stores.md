@@ -58,6 +58,7 @@ request arrives before it was metered, and one of them drops responses.
 - versitygw stored `a//b` and `a/b` as one object and reported success for both. Such keys now fail by name on any endpoint but Amazon's.
 - A blob name with a control character made every later Azurite listing fail. Azure forbids such names, and they now fail by name.
 - The conformance suite assumed that the first of `e` and `e/f` in one batch wins, which concurrent requests do not ensure.
+  The first fix relaxed the test for directories too; now only a store that sets `HasUnorderedBatches` is exempt.
 
 ## SDK cost
 
@@ -73,9 +74,44 @@ content. `cloud.google.com/go/storage` was not measured; it would add its gRPC a
 | Private RSS of a gateway that waits for its launch | 6.1 MB | 8.2 MB |
 | Its shared, file-backed RSS | 22.1 MB | 27.8 MB |
 
-## Open: large objects beside rclone
+## Large objects beside rclone
 
-2 GB from versitygw to itself took 6.5-7.2 s against rclone's 5.2-5.6 s on a busy machine. In a separate 1.6 GB run of 6.7 s,
-the cluster's start took 0.3 s, listing, sampling and planning 0.8 s, and the server's log shows few parts in the first second
-after the plan. Untested guess for that second: the benchmark's 100 Gbps profile gives a 12.5 GB buffer, so the source
-reads every part at once into memory that is not yet mapped. No remedy has been tried, nor a longer copy or a quiet machine.
+The target is rclone's rate. **It is missed.** On a busy machine, hopcopy had 0.78 of it to versitygw and 0.85 to Azurite.
+To find the time, a temporary line in `SendRequest` logged the start and end of each request. The runs below are from
+`bench/buckets -datasets large -runs 1` on otherwise idle 32-core AMD EPYC VMs, with a new dataset for each pair.
+
+| Phase, s | 2 GB to versitygw | 1 GB to Azurite |
+|---|---|---|
+| Until the first part is read: cluster start, listing, sampling, planning | 0.58, 0.49, 0.49 | 0.47, 0.54, 0.47 |
+| Until the last full part is written | 2.11, 1.26, 1.15 | 4.56, 4.92, 4.50 |
+| Until the last request: completions, cleanup, receipts | 2.57, 0.90, 1.77 | 0.27, 0.18, 0.21 |
+| Until exit | 0.15, 0.16, 0.18 | 0.17, 0.17, 0.17 |
+| rclone, whole command | 1.83, 1.98, 1.94 | 4.19, 4.36, 4.08 |
+
+- Azurite is the bottleneck: the source had read everything after 0.9 s, and a block request took 2.7-2.8 s on average.
+  hopcopy's other phases add 0.9 s, which is most of the gap.
+- With versitygw, the tail is as long as the transfer. In one trace on the busy machine, a single
+  `CompleteMultipartUpload` took 4.1 s of a 4.5 s tail, while the other completions ran concurrently.
+- The guess that CRC32C makes that request read the content again has no support in versitygw's source: it combines the parts' stored checksums.
+
+| Change, each alone | Copy | hopcopy, s | rclone, s | Median rate ratio |
+|---|---|---|---|---|
+| None | 2 GB to versitygw | 5.43, 2.82, 3.60 | 1.83, 1.98, 1.94 | 0.54 |
+| At most 384 MiB in flight | | 2.88, 2.23, 2.86 | 1.94, 1.65, 2.24 | 0.68 |
+| Early completions* | | 2.80, 2.58, 2.56 | 1.92, 1.61, 1.73 | 0.67 |
+| None | 1 GB to Azurite | 5.47, 5.82, 5.36 | 4.19, 4.36, 4.08 | 0.77 |
+| At most 384 MiB in flight | | 5.47, 5.25, 5.13 | 4.71, 4.25, 4.27 | 0.81 |
+| Early completions* | | 5.47, 5.40, 5.19 | 4.79, 4.51, 4.30 | 0.84 |
+| None* | 6 GB to versitygw | 7.80, 6.68, 7.52 | 10.29, 6.15, 6.86 | 0.91 |
+| Early completions* | | 10.61, 7.67, 6.13 | 6.53, 5.17, 5.13 | 0.67 |
+
+Rows marked * are from a second VM, whose host was busy, and without the request log.
+
+- The benchmark's 100 Gbps profile lets the source load the whole dataset at once. A fixed limit helped a little, but was
+  not adopted: 384 MiB would limit a gateway to 16 Gbps when a chunk takes 200 ms to be acknowledged.
+- A completion segment waits until the gateway has dispatched the chunks of its earlier tasks. The commit
+  `source: start completions before earlier tasks' chunks` removes that wait, and the next one reverts it: the only
+  comparison within one VM, at 6 GB, showed no gain. The rows for smaller copies look better, but compare two VMs.
+
+Not tried: an in-flight limit that follows the measured rate, leasing the largest object first, deleting part records
+after the acknowledgement, and timing a cluster that is already running.
