@@ -91,7 +91,7 @@ To find the time, a temporary line in `SendRequest` logged the start and end of 
 - Azurite is the bottleneck: the source had read everything after 0.9 s, and a block request took 2.7-2.8 s on average.
   hopcopy's other phases add 0.9 s, which is most of the gap.
 - With versitygw, the tail is as long as the transfer. In one trace on the busy machine, a single
-  `CompleteMultipartUpload` took 4.1 s of a 4.5 s tail, while the other completions ran concurrently.
+  `CompleteMultipartUpload` took 4.1 s of a 4.5 s tail. Completions of different objects overlapped.
 - The guess that CRC32C makes that request read the content again has no support in versitygw's source: it combines the parts' stored checksums.
 
 | Change, each alone | Copy | hopcopy, s | rclone, s | Median rate ratio |
