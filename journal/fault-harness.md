@@ -27,6 +27,7 @@ The machines had 8 cores each and ran 10-12 schedules at a time. The median sche
 | `7b1d04b` (one shared machine) | 12 that had failed | 11 | Bug 10 (seed 373) |
 | `2c50fd9` | 1-384, and 7 higher ones that had failed | 390 | Bug 11 (seed 353) |
 | With bug 11 fixed (one overloaded machine) | 9 with three coordinators | 9 | |
+| `6bd3e4c` | 1-300 | 300 | |
 
 The run at `f9f9835` injected 3,955 faults: 633 in listing, 749 in the ramp, 1,270 at the peak, 608 in the tail, 582 while finishing and 113 while the job was paused or had just ended. Jobs paused for their cap 283 times and were refused 23 times.
 

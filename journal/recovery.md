@@ -79,6 +79,16 @@ queried at every gateway of its route, and unanswered queries were repeated ever
 inquiries at once, and first asks only where the chunk was last found. That run was not repeated. After the death of a
 relay with 0.9 GB, the excess on the first link, which all queries cross, fell from 27.7 MB to 22.3 MB (one run each).
 
+## A relay that holds 20 GB
+
+One run, 61 gateways, 21.19 GB, the relay's onward link slowed to 0.1% for nine minutes before the kill. The job finished
+and reported 21.06 GB resent. The expectation was an excess of about 20 GB on the link into the relay and none elsewhere.
+The invoice showed 25.7 GB there, 11.1 GB on the link before it, and 2.9, 0.6 and 0.3 GB on the links after it.
+
+This is not diagnosed. At least 4.6 GB on the relay's link was not counted as a resend, which points to messages. The reverse
+links gained at most 60 MB, so if those were queries, they were not answered. Eviction from the upstream retention caches
+would explain part of the first link. The next step is to count message bytes apart from chunk bytes.
+
 ## Limits
 
 - A holder resends only over links of the current plan. If a replan drops its region, the source resends.

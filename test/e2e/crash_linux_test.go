@@ -91,6 +91,7 @@ func TestListingResumesAfterACrash(t *testing.T) {
 	require.NoError(t, err)
 	firstSegments := slices.DeleteFunc(segments, func(path string) bool { return strings.TrimLeft(filepath.Base(path), "0")[0] != '-' })
 	require.Len(t, firstSegments, 1, "the committed part is listed once")
+	require.NoDirExists(t, filepath.Join(f.cli.StateDirectory, "work/.hopcopy/jobs", job.ID, "3"))
 }
 
 func TestCrashNearTheEndOfAnObjectKeepsItsDurableParts(t *testing.T) {
