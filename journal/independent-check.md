@@ -13,6 +13,7 @@ This is a model-run check by a checker that did not write the product. It took t
 | 7125366 | 7102-7105, 7107 | Pass; three seeds ran at once |
 | 7125366 | 7106 | One scenario reached its 5-minute timeout during cleanup, after a load average of up to 790. Its four jobs were done and its record had no violation. It was not rerun, and the timeout was not changed. |
 | cf33c7e | 7301-7303 | Pass: 45 jobs, 72 faults, 27,692 recorded events |
+| 1914c1f | 7501 | Pass, 74 s on 28 cores; repeated by an author of the product |
 
 ## Separate machines
 
