@@ -35,6 +35,8 @@ type branch struct {
 	startTime time.Time
 	cancel    context.CancelFunc
 	payload   *payload
+	// isQueued is true while the branch waits for credit.
+	isQueued bool
 	// backlog, if set, counts this branch until it is dispatched.
 	backlog *backlog
 }
@@ -58,7 +60,7 @@ func (n *Node) receiveChunk(received *transport.Received) {
 		return
 	}
 	if o := n.ensureOrigin(h.origin); o.chunks.advanceWatermark(h.watermark) {
-		o.lastReleaseTime = time.Now()
+		o.noteRelease()
 	}
 	n.distributeChunk(h, p, nil)
 }
@@ -89,14 +91,17 @@ func (n *Node) distributeChunk(h header, p *payload, firstHop *backlog) {
 
 func (n *Node) startBranch(o *origin, record *chunkRecord, h header, b *branch) {
 	ctx, cancel := context.WithCancel(n.ctx)
-	b.startTime, b.cancel = time.Now(), cancel
+	b.startTime, b.cancel, b.isQueued = time.Now(), cancel, true
 	b.payload.userCount++
 	b.payload.holdCount++
 	if b.backlog != nil {
 		b.backlog.addBranch(b.startTime)
 	}
 	record.branches = append(record.branches, b)
-	n.queuedBranches[b] = struct{}{}
+	if n.queuedBranches[b.region] == nil {
+		n.queuedBranches[b.region] = map[*branch]struct{}{}
+	}
+	n.queuedBranches[b.region][b] = struct{}{}
 	n.activeCount++
 	n.workers.Go(func() {
 		defer cancel()
@@ -118,13 +123,12 @@ func (n *Node) startBranch(o *origin, record *chunkRecord, h header, b *branch) 
 }
 
 func (n *Node) handleBranchFailure(o *origin, chunkID uint64, b *branch, err error) {
-	_, isQueued := n.queuedBranches[b]
 	switch {
 	case errors.Is(err, transport.ErrTooLarge):
 		n.queueResult(o, &hopcopyv1.ChunkResult{
 			ChunkId: chunkID, Outcome: hopcopyv1.ChunkOutcome_CHUNK_OUTCOME_UNDELIVERABLE, Reply: []byte(err.Error()),
 		})
-	case isQueued && o.key == n.key:
+	case b.isQueued && o.key == n.key:
 		n.rerouteChunk(chunkID, b.mask)
 	default:
 		b.payload.hasFailedBranch = true
@@ -134,10 +138,11 @@ func (n *Node) handleBranchFailure(o *origin, chunkID uint64, b *branch, err err
 
 // dequeueBranch records that b no longer waits for credit. It is idempotent.
 func (n *Node) dequeueBranch(b *branch) {
-	if _, isQueued := n.queuedBranches[b]; !isQueued {
+	if !b.isQueued {
 		return
 	}
-	delete(n.queuedBranches, b)
+	b.isQueued = false
+	delete(n.queuedBranches[b.region], b)
 	if b.backlog != nil {
 		b.backlog.branchCount--
 	}
@@ -193,7 +198,7 @@ func (n *Node) repeatAcknowledgements(o *origin, record *chunkRecord, mask uint3
 // discardChunk frees the resources of a settled chunk.
 func (n *Node) discardChunk(record *chunkRecord) {
 	for _, b := range record.branches {
-		if _, isQueued := n.queuedBranches[b]; isQueued {
+		if b.isQueued {
 			b.cancel()
 		}
 	}
@@ -203,11 +208,16 @@ func (n *Node) discardChunk(record *chunkRecord) {
 // cancelUnroutableBranches fails the queued branches that may never get credit, so that their
 // sources reroute them.
 func (n *Node) cancelUnroutableBranches(links map[string]transport.LinkStats, now time.Time) {
-	for b := range n.queuedBranches {
-		// Rerouting a chunk that has not left its source costs nothing.
-		isAbandoned := !n.view.plannedNextHops[b.region] && (links[b.region].Unreachable || b.backlog != nil)
-		if (isAbandoned || !n.view.hasActivePeers(b.region)) && now.Sub(b.startTime) >= topologyGracePeriod {
-			b.cancel()
+	for region, branches := range n.queuedBranches {
+		hasActivePeers := n.view.hasActivePeers(region)
+		if hasActivePeers && n.view.plannedNextHops[region] {
+			continue
+		}
+		for b := range branches {
+			// Rerouting a chunk that has not left its source costs nothing.
+			if (!hasActivePeers || links[region].Unreachable || b.backlog != nil) && now.Sub(b.startTime) >= topologyGracePeriod {
+				b.cancel()
+			}
 		}
 	}
 }

@@ -4,37 +4,61 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 )
 
+// A holding is the state of a chunk at one gateway; see ChunkHolding.
+type holding struct {
+	pendingMask, acknowledgedMask uint32
+	isRetained                    bool
+	generation                    uint32
+}
+
+func (r *chunkRecord) buildHolding() holding {
+	state := holding{r.handlingMask, r.acknowledgedMask, r.retained != nil, r.generation}
+	for _, b := range r.branches {
+		state.pendingMask |= b.mask
+	}
+	return state
+}
+
 // handleHoldingQuery reports what this gateway has of the queried chunks.
 func (n *Node) handleHoldingQuery(sender gatewayKey, query *hopcopyv1.HoldingQuery) {
 	n.returnRelays[sender] = query.GetReturnRelays()
 	o := n.ensureOrigin(sender)
-	report := &hopcopyv1.HoldingReport{Sequence: query.GetSequence()}
-	for chunkID, missingMask := range query.GetMissingMasks() {
-		holding := &hopcopyv1.ChunkHolding{ChunkId: chunkID}
-		if record := o.chunks.records[chunkID]; record != nil {
-			holding.PendingMask = record.handlingMask
-			for _, b := range record.branches {
-				holding.PendingMask |= b.mask
+	groups := idGroups[holding]{}
+	for missingMask, chunkIDs := range query.GetChunkIds() {
+		for chunkID := range iterateIDs(chunkIDs) {
+			var state holding
+			if record := o.chunks.records[chunkID]; record != nil {
+				state = record.buildHolding()
+				n.repeatAcknowledgements(o, record, missingMask)
 			}
-			holding.AcknowledgedMask = record.acknowledgedMask
-			holding.Retained = record.retained != nil
-			holding.Generation = record.generation
-			n.repeatAcknowledgements(o, record, missingMask)
+			groups.addID(state, chunkID)
 		}
-		report.Holdings = append(report.Holdings, holding)
+	}
+	report := &hopcopyv1.HoldingReport{Sequence: query.GetSequence()}
+	for state, chunkIDs := range groups {
+		report.Holdings = append(report.Holdings, &hopcopyv1.ChunkHolding{
+			ChunkIds: encodeIDs(chunkIDs), PendingMask: state.pendingMask, AcknowledgedMask: state.acknowledgedMask,
+			Retained: state.isRetained, Generation: state.generation,
+		})
 	}
 	n.sendMessage(sender, &hopcopyv1.OverlayMessage{Body: &hopcopyv1.OverlayMessage_HoldingReport{HoldingReport: report}})
 }
 
-// handleResendOrder distributes a retained chunk again, or reports that it was evicted.
 func (n *Node) handleResendOrder(order *hopcopyv1.ResendOrder) {
 	h, err := decodeHeader(order.GetHeader())
 	if err != nil {
 		return
 	}
+	for h.chunkID = range iterateIDs(order.GetChunkIds()) {
+		n.resendRetainedChunk(h, order.GetGeneration())
+	}
+}
+
+// resendRetainedChunk distributes a retained chunk again, or reports that it was evicted.
+func (n *Node) resendRetainedChunk(h header, generation uint32) {
 	o := n.ensureOrigin(h.origin)
 	record := o.chunks.records[h.chunkID]
-	if record == nil || record.generation != order.GetGeneration() {
+	if record == nil || record.generation != generation {
 		return
 	}
 	p := record.retained

@@ -20,8 +20,11 @@ const (
 	// minResendBackoff doubles with each resend of one chunk, up to maxOverdueTimeout.
 	minResendBackoff = 100 * time.Millisecond
 
-	// maxInquiryCount bounds a source's concurrent inquiries, whose queries would otherwise delay their own answers.
-	maxInquiryCount = 256
+	// maxInquiryCount bounds a source's concurrent inquiries, so that a report fits a control connection.
+	maxInquiryCount = 2048
+	// pollingTimePerChunk spaces the searches for overdue chunks by the number that earlier inquiries left open. A long
+	// queue therefore costs no more queries per second than a short one. A suspected loss does not wait for a search.
+	pollingTimePerChunk = 10 * time.Millisecond
 
 	initialOverdueTimeout = 1500 * time.Millisecond
 	minOverdueTimeout     = 300 * time.Millisecond
@@ -32,9 +35,12 @@ const (
 type recoveryState struct {
 	latency latencyEstimator
 	// sequence numbers the next batch of queries.
-	sequence    uint64
-	resentBytes units.Bytes
-	resentCost  units.Money
+	sequence uint64
+	// pollTime is the time of the last search for overdue chunks.
+	pollTime      time.Time
+	pendingOrders idGroups[resendOrder]
+	resentBytes   units.Bytes
+	resentCost    units.Money
 }
 
 // A latencyEstimator smooths acknowledgement latencies as TCP smooths round-trip times.
@@ -66,8 +72,10 @@ type tracking struct {
 	// overdueTime is when the next inquiry starts.
 	overdueTime time.Time
 	inquiry     *inquiry
-	// lastHolders lists the gateways at which the previous inquiry found the chunk.
-	lastHolders []gatewayKey
+	// isSuspected is true from a sign of loss until the inquiry starts.
+	isSuspected bool
+	// wasQueried is true if an inquiry has ended since the last transmission.
+	wasQueried  bool
 	resendCount int
 	// A positive rejectionCount means that retained copies may be corrupt, so only the source may resend.
 	rejectionCount int
@@ -85,29 +93,17 @@ type inquiry struct {
 	queryTime     time.Time
 	queryCount    int
 	unanswered    []gatewayKey
-	holdings      map[gatewayKey]*hopcopyv1.ChunkHolding
-	// isPartial marks a round that asks only lastHolders. It can find the chunk, but cannot show that it is lost.
-	isPartial bool
+	holdings      map[gatewayKey]holding
 	// foundMask holds the destinations for which some gateway has the chunk pending or acknowledged.
 	foundMask uint32
 	// previousHoldings and previousLostMask are the result of the preceding round, if any.
-	previousHoldings map[gatewayKey]*hopcopyv1.ChunkHolding
+	previousHoldings map[gatewayKey]holding
 	previousLostMask uint32
-}
-
-// listHolders returns the gateways that have the chunk pending or acknowledged for a destination in mask.
-func (i *inquiry) listHolders(mask uint32) (holders []gatewayKey) {
-	for key, holding := range i.holdings {
-		if (holding.GetPendingMask()|holding.GetAcknowledgedMask())&mask != 0 {
-			holders = append(holders, key)
-		}
-	}
-	return holders
 }
 
 // suspectLoss advances the next inquiry, subject to the backoff between resends.
 func (t *tracking) suspectLoss(now time.Time) {
-	t.overdueTime, t.lastHolders = now, nil
+	t.overdueTime, t.isSuspected = now, true
 	if t.resendCount > 0 {
 		t.overdueTime = t.sendTime.Add(computeBackoff(minResendBackoff, t.resendCount-1, maxOverdueTimeout))
 	}
@@ -123,7 +119,7 @@ func computeBackoff(base time.Duration, attemptCount int, limit time.Duration) t
 // its acknowledgement, and to new paths, which may reach a destination that was cut off.
 func (n *Node) restartInquiries(now time.Time) {
 	for _, d := range n.source.deliveries.entries {
-		d.inquiry, d.overdueTime, d.lastHolders = nil, now, nil
+		d.inquiry, d.overdueTime, d.isSuspected = nil, now, true
 	}
 }
 
@@ -132,7 +128,7 @@ func (n *Node) startInquiry(d *delivery, now time.Time) {
 		firstSequence: n.recovery.sequence,
 		startTime:     now,
 		unanswered:    []gatewayKey{n.key},
-		holdings:      map[gatewayKey]*hopcopyv1.ChunkHolding{},
+		holdings:      map[gatewayKey]holding{},
 	}
 	for _, region := range d.regions {
 		d.inquiry.unanswered = append(d.inquiry.unanswered, n.view.peersByRegion[region]...)
@@ -142,22 +138,29 @@ func (n *Node) startInquiry(d *delivery, now time.Time) {
 // startOverdueInquiries starts inquiries for the chunks that have been overdue the longest.
 func (n *Node) startOverdueInquiries(now time.Time) {
 	var overdue []*delivery
-	freeCount := maxInquiryCount
+	freeCount, pollingInterval := maxInquiryCount, time.Duration(0)
 	for _, d := range n.source.deliveries.entries {
 		switch {
 		case d.missingMask&^d.unsentMask == 0:
+			continue
 		case d.inquiry != nil:
 			freeCount--
+			continue
 		case !now.Before(d.overdueTime):
 			overdue = append(overdue, d)
 		}
+		if d.wasQueried {
+			pollingInterval += pollingTimePerChunk
+		}
 	}
+	if now.Sub(n.recovery.pollTime) >= pollingInterval {
+		n.recovery.pollTime = now
+	}
+	overdue = slices.DeleteFunc(overdue, func(d *delivery) bool { return !d.isSuspected && n.recovery.pollTime.Before(d.overdueTime) })
 	slices.SortFunc(overdue, func(a, b *delivery) int { return cmp.Or(a.overdueTime.Compare(b.overdueTime), cmp.Compare(a.id, b.id)) })
 	for _, d := range overdue[:min(len(overdue), max(freeCount, 0))] {
 		n.startInquiry(d, now)
-		if len(d.lastHolders) > 0 {
-			d.inquiry.unanswered, d.inquiry.isPartial, d.lastHolders = d.lastHolders, true, nil
-		}
+		d.isSuspected = false
 		// The interval grows with the chunk's age, so a long stall costs few queries.
 		d.overdueTime = now.Add(min(max(n.recovery.latency.computeTimeout(), now.Sub(d.sendTime)/2), maxOverdueTimeout))
 	}
@@ -166,14 +169,11 @@ func (n *Node) startOverdueInquiries(now time.Time) {
 // advanceInquiries starts and times out inquiries, and sends their queries in batches.
 func (n *Node) advanceInquiries(now time.Time) {
 	n.startOverdueInquiries(now)
-	queries := map[queryTarget]map[uint64]uint32{}
+	queries := map[queryTarget]idGroups[uint32]{}
 	for _, d := range n.source.deliveries.entries {
 		switch {
 		case d.inquiry == nil || d.missingMask&^d.unsentMask == 0:
 			continue
-		case d.inquiry.isPartial && now.Sub(d.inquiry.startTime) >= queryRetryInterval:
-			n.startInquiry(d, now)
-			d.inquiry.queryCount = 1
 		case now.Sub(d.inquiry.startTime) >= queryTimeout:
 			n.concludeInquiry(d, now)
 		}
@@ -189,14 +189,15 @@ func (n *Node) advanceInquiries(now time.Time) {
 		}
 		for _, target.key = range d.inquiry.unanswered {
 			if queries[target] == nil {
-				queries[target] = map[uint64]uint32{}
+				queries[target] = idGroups[uint32]{}
 			}
-			queries[target][d.id] = d.missingMask
+			queries[target].addID(d.missingMask, d.id)
 		}
 	}
-	for target, missingMasks := range queries {
-		n.sendQuery(target, &hopcopyv1.HoldingQuery{Sequence: n.recovery.sequence, MissingMasks: missingMasks})
+	for target, groups := range queries {
+		n.sendQuery(target, groups)
 	}
+	n.flushResendOrders()
 	n.recovery.sequence++
 }
 
@@ -206,7 +207,12 @@ type queryTarget struct {
 	route *route
 }
 
-func (n *Node) sendQuery(target queryTarget, query *hopcopyv1.HoldingQuery) {
+// sendQuery asks about chunks that are grouped by their missing destinations.
+func (n *Node) sendQuery(target queryTarget, groups idGroups[uint32]) {
+	query := &hopcopyv1.HoldingQuery{Sequence: n.recovery.sequence, ChunkIds: map[uint32][]byte{}}
+	for missingMask, chunkIDs := range groups {
+		query.ChunkIds[missingMask] = encodeIDs(chunkIDs)
+	}
 	var relays *hopcopyv1.RegionPath
 	if target.route != nil {
 		if regions, isFound := target.route.tree.findRelays(n.view.peers[target.key].GetRegion()); isFound {
@@ -219,43 +225,42 @@ func (n *Node) sendQuery(target queryTarget, query *hopcopyv1.HoldingQuery) {
 
 func (n *Node) handleHoldingReport(sender gatewayKey, report *hopcopyv1.HoldingReport) {
 	now := time.Now()
-	for _, holding := range report.GetHoldings() {
-		d := n.source.deliveries.entries[holding.GetChunkId()]
-		if d == nil || d.inquiry == nil || report.GetSequence() < d.inquiry.firstSequence ||
-			!slices.Contains(d.inquiry.unanswered, sender) {
-			continue
+	for _, group := range report.GetHoldings() {
+		state := holding{group.GetPendingMask(), group.GetAcknowledgedMask(), group.GetRetained(), group.GetGeneration()}
+		for chunkID := range iterateIDs(group.GetChunkIds()) {
+			d := n.source.deliveries.entries[chunkID]
+			if d != nil && d.inquiry != nil && report.GetSequence() >= d.inquiry.firstSequence && slices.Contains(d.inquiry.unanswered, sender) {
+				n.recordHolding(d, sender, state, now)
+			}
 		}
-		d.inquiry.holdings[sender] = holding
-		d.inquiry.unanswered = removeElement(d.inquiry.unanswered, sender)
-		d.inquiry.foundMask |= holding.GetPendingMask() | holding.GetAcknowledgedMask()
-		// A round that has found the chunk does not wait for a frozen gateway, so that the next
-		// round can recover a lost acknowledgement.
-		if len(d.inquiry.unanswered) == 0 || d.missingMask&^d.unsentMask&^d.inquiry.foundMask == 0 {
-			n.concludeInquiry(d, now)
-		}
+	}
+	n.flushResendOrders()
+}
+
+func (n *Node) recordHolding(d *delivery, holder gatewayKey, state holding, now time.Time) {
+	d.inquiry.holdings[holder] = state
+	d.inquiry.unanswered = removeElement(d.inquiry.unanswered, holder)
+	d.inquiry.foundMask |= state.pendingMask | state.acknowledgedMask
+	// A round that has found the chunk does not wait for a frozen gateway, so that the next
+	// round can recover a lost acknowledgement.
+	if len(d.inquiry.unanswered) == 0 || d.missingMask&^d.unsentMask&^d.inquiry.foundMask == 0 {
+		n.concludeInquiry(d, now)
 	}
 }
 
 // concludeInquiry ends a round, and starts a confirming round or a resend if the chunk seems lost.
 func (n *Node) concludeInquiry(d *delivery, now time.Time) {
 	round := d.inquiry
-	d.inquiry = nil
+	d.inquiry, d.wasQueried = nil, true
 	unfoundMask := d.missingMask &^ d.unsentMask &^ round.foundMask
 	if unfoundMask == 0 {
-		d.lastHolders = round.listHolders(d.missingMask)
-		return
-	}
-	if round.isPartial {
-		n.startInquiry(d, now)
 		return
 	}
 	lostMask := n.filterAnsweredDestinations(unfoundMask, round.holdings)
 	if lostMask == 0 {
 		return
 	}
-	isStable := maps.EqualFunc(round.holdings, round.previousHoldings, func(a, b *hopcopyv1.ChunkHolding) bool {
-		return a.GetGeneration() == b.GetGeneration()
-	})
+	isStable := maps.EqualFunc(round.holdings, round.previousHoldings, func(a, b holding) bool { return a.generation == b.generation })
 	if isStable && lostMask&^round.previousLostMask == 0 {
 		n.resendChunk(d, lostMask, round.holdings, now)
 		return
@@ -266,7 +271,7 @@ func (n *Node) concludeInquiry(d *delivery, now time.Time) {
 
 // filterAnsweredDestinations returns the destinations in mask of which a gateway answered.
 // A resend to any other could not be acknowledged either.
-func (n *Node) filterAnsweredDestinations(mask uint32, holdings map[gatewayKey]*hopcopyv1.ChunkHolding) uint32 {
+func (n *Node) filterAnsweredDestinations(mask uint32, holdings map[gatewayKey]holding) uint32 {
 	answeredRegions := map[string]bool{n.config.Region: true}
 	for key := range holdings {
 		answeredRegions[n.view.peers[key].GetRegion()] = true
@@ -281,7 +286,7 @@ func (n *Node) filterAnsweredDestinations(mask uint32, holdings map[gatewayKey]*
 
 // trackTransmission records that the source or a holder sends d over t, and returns the header.
 func (n *Node) trackTransmission(d *delivery, t *tree, now time.Time) header {
-	d.regions, d.lastHolders = t.appendRegions(d.regions), nil
+	d.regions, d.isSuspected, d.wasQueried = t.appendRegions(d.regions), false, false
 	d.sendTime, d.overdueTime, d.inquiry = now, now.Add(n.recovery.latency.computeTimeout()), nil
 	return header{origin: n.key, chunkID: d.id, watermark: n.source.deliveries.watermark, tree: t}
 }

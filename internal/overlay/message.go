@@ -119,7 +119,7 @@ func (n *Node) handleMessage(message *hopcopyv1.OverlayMessage) {
 	case *hopcopyv1.OverlayMessage_ResendOrder:
 		n.handleResendOrder(body.ResendOrder)
 	case *hopcopyv1.OverlayMessage_ReleaseQuery:
-		n.handleReleaseQuery(sender)
+		n.handleReleaseQuery(sender, body.ReleaseQuery)
 	case *hopcopyv1.OverlayMessage_ReleaseNotice:
 		n.handleReleaseNotice(sender, body.ReleaseNotice)
 	case *hopcopyv1.OverlayMessage_Call:

@@ -37,9 +37,10 @@ type Node struct {
 	// returnRelays overrides the message path to a source gateway; see HoldingQuery.
 	returnRelays map[gatewayKey]*hopcopyv1.RegionPath
 
-	cache          payloadCache
-	origins        map[gatewayKey]*origin
-	queuedBranches map[*branch]struct{}
+	cache   payloadCache
+	origins map[gatewayKey]*origin
+	// queuedBranches is keyed by the next region.
+	queuedBranches map[string]map[*branch]struct{}
 	// activeCount is the number of running branches and handlers.
 	activeCount int
 
@@ -67,7 +68,8 @@ func NewNode(config Config) (*Node, error) {
 		returnRelays:   map[gatewayKey]*hopcopyv1.RegionPath{},
 		cache:          payloadCache{capacity: config.BufferBytes - poolBytes},
 		origins:        map[gatewayKey]*origin{},
-		queuedBranches: map[*branch]struct{}{},
+		queuedBranches: map[string]map[*branch]struct{}{},
+		recovery:       recoveryState{pendingOrders: idGroups[resendOrder]{}},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.mutex.Lock()
@@ -108,6 +110,8 @@ func (n *Node) Update(topology *hopcopyv1.Topology) {
 			n.departedPeers[key] = true
 			n.lastDepartureTime = now
 			n.removeOrigin(key)
+			delete(n.source.deliveries.readers, key)
+			delete(n.calls.readers, key)
 		}
 	}
 	if n.lastDepartureTime.Equal(now) || n.view.hasNewPaths(previous) {

@@ -44,11 +44,13 @@ func (n *Node) ensureOrigin(key gatewayKey) *origin {
 		n.origins[key] = o
 	}
 	if o.isEmpty() {
-		o.lastReleaseTime = time.Now()
+		o.noteRelease()
 	}
-	o.releaseInterval = minReleaseInterval
 	return o
 }
+
+// noteRelease restarts the interval before the next ReleaseQuery.
+func (o *origin) noteRelease() { o.lastReleaseTime, o.releaseInterval = time.Now(), minReleaseInterval }
 
 func (o *origin) isEmpty() bool { return len(o.chunks.records) == 0 && len(o.calls.records) == 0 }
 
@@ -93,24 +95,34 @@ func (n *Node) requestReleases(now time.Time) {
 			o.lastReleaseTime = now
 			o.releaseInterval = min(2*o.releaseInterval, maxReleaseInterval)
 			n.sendMessage(key, &hopcopyv1.OverlayMessage{Body: &hopcopyv1.OverlayMessage_ReleaseQuery{
-				ReleaseQuery: &hopcopyv1.ReleaseQuery{},
+				ReleaseQuery: &hopcopyv1.ReleaseQuery{
+					SettledChunkCount: o.chunks.settled.GetCardinality(),
+					SettledCallCount:  o.calls.settled.GetCardinality(),
+				},
 			}})
 		}
 	}
 }
 
-func (n *Node) handleReleaseQuery(sender gatewayKey) {
-	n.sendMessage(sender, &hopcopyv1.OverlayMessage{Body: &hopcopyv1.OverlayMessage_ReleaseNotice{
-		ReleaseNotice: &hopcopyv1.ReleaseNotice{
-			Chunks: n.source.deliveries.buildSettledSet(),
-			Calls:  n.calls.buildSettledSet(),
-		},
-	}})
+func (n *Node) handleReleaseQuery(sender gatewayKey, query *hopcopyv1.ReleaseQuery) {
+	notice := &hopcopyv1.ReleaseNotice{
+		ChunkIds: n.source.deliveries.encodeNewlySettled(sender, query.GetSettledChunkCount()),
+		CallIds:  n.calls.encodeNewlySettled(sender, query.GetSettledCallCount()),
+	}
+	if notice.ChunkIds != nil || notice.CallIds != nil {
+		n.sendMessage(sender, &hopcopyv1.OverlayMessage{Body: &hopcopyv1.OverlayMessage_ReleaseNotice{ReleaseNotice: notice}})
+	}
 }
 
 func (n *Node) handleReleaseNotice(sender gatewayKey, notice *hopcopyv1.ReleaseNotice) {
-	if o := n.origins[sender]; o != nil {
-		o.chunks.applySettledSet(notice.GetChunks())
-		o.calls.applySettledSet(notice.GetCalls())
+	o := n.origins[sender]
+	if o == nil {
+		return
+	}
+	recordCount := len(o.chunks.records)
+	o.chunks.addSettledIDs(notice.GetChunkIds())
+	o.calls.addSettledIDs(notice.GetCallIds())
+	if len(o.chunks.records) < recordCount {
+		o.releaseInterval = minReleaseInterval
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -114,9 +115,11 @@ func TestSlowChunkIsNotResent(t *testing.T) {
 	var maxReportCount atomic.Int64
 	reportCounts := map[uint64]int64{}
 	w.interceptMessages("east", func(message *hopcopyv1.OverlayMessage) int {
-		for _, holding := range message.GetHoldingReport().GetHoldings() {
-			reportCounts[holding.GetChunkId()]++
-			maxReportCount.Store(max(maxReportCount.Load(), reportCounts[holding.GetChunkId()]))
+		for _, group := range message.GetHoldingReport().GetHoldings() {
+			for chunkID := range iterateIDs(group.GetChunkIds()) {
+				reportCounts[chunkID]++
+				maxReportCount.Store(max(maxReportCount.Load(), reportCounts[chunkID]))
+			}
 		}
 		return 1
 	})
@@ -207,4 +210,37 @@ func TestPersistentRejectionEndsTheDelivery(t *testing.T) {
 	w.publishRoutes(newRoute(10, 1, "source>east"))
 	w.startTransfer("source-1", 1, 1).requireResults(ErrRejected)
 	w.waitUntilIdle()
+}
+
+func TestMessagesAboutAStalledBacklogDoNotGrowWithIt(t *testing.T) {
+	const chunkCount, queryCount = 6000, 2
+	w := newTestNetwork(t, "east")
+	w.chunkBytes = units.KiB
+	_, unblock := w.blockHandlers("east")
+	w.startGateways("source-1", "first-1", "second-1")
+	w.bufferBytes = 64 * units.KiB
+	w.startGateways("east-1")
+	var forwardBytes, releaseQueryCount atomic.Int64
+	w.interceptMessages("first", func(message *hopcopyv1.OverlayMessage) int {
+		if gatewayKey(message.GetSender()) == computeGatewayKey("source-1") {
+			forwardBytes.Add(int64(proto.Size(message)))
+		} else if message.GetReleaseQuery() != nil {
+			releaseQueryCount.Add(1)
+		}
+		return 1
+	})
+	w.publishRoutes(newRoute(10, 1, "source>first>second>east"))
+	transfer := w.startTransfer("source-1", 1, chunkCount)
+	w.waitUntil("the second relay has every chunk", func() bool { return w.nodes["second-1"].Stats().BufferedBytes >= chunkCount*w.chunkBytes })
+	w.waitUntil("the first relay has asked for releases", func() bool { return releaseQueryCount.Load() >= queryCount })
+
+	w.killGateway("second-1")
+	w.bufferBytes = 128 * units.MiB
+	w.startGateways("second-2")
+	w.publishRoutes(w.routes...)
+	unblock()
+	transfer.requireResults(nil)
+	w.waitUntilIdle()
+	require.EqualValues(t, chunkCount, transfer.loadCount.Load())
+	require.Less(t, forwardBytes.Load(), int64(2*chunkCount), "bytes of queries, resend orders and release notices")
 }

@@ -18,12 +18,29 @@ const (
 	replacementTimeout = 2 * time.Second
 )
 
+// A resendOrder is what the chunks of one ResendOrder have in common.
+type resendOrder struct {
+	holder     gatewayKey
+	header     string
+	generation uint32
+}
+
+// flushResendOrders sends the orders that resendChunk has collected.
+func (n *Node) flushResendOrders() {
+	for order, chunkIDs := range n.recovery.pendingOrders {
+		n.sendMessage(order.holder, &hopcopyv1.OverlayMessage{Body: &hopcopyv1.OverlayMessage_ResendOrder{
+			ResendOrder: &hopcopyv1.ResendOrder{Header: []byte(order.header), Generation: order.generation, ChunkIds: encodeIDs(chunkIDs)},
+		}})
+	}
+	clear(n.recovery.pendingOrders)
+}
+
 // resendChunk orders the cheapest holders of d to send it to the destinations in lostMask.
 // Destinations that the plan's links do not reach are left for a later inquiry.
-func (n *Node) resendChunk(d *delivery, lostMask uint32, holdings map[gatewayKey]*hopcopyv1.ChunkHolding, now time.Time) {
+func (n *Node) resendChunk(d *delivery, lostMask uint32, holdings map[gatewayKey]holding, now time.Time) {
 	holders := map[string]gatewayKey{}
-	for key, holding := range holdings {
-		if holding.GetRetained() && d.rejectionCount == 0 {
+	for key, state := range holdings {
+		if state.isRetained && d.rejectionCount == 0 {
 			holders[n.view.peers[key].GetRegion()] = key
 		}
 	}
@@ -39,12 +56,9 @@ func (n *Node) resendChunk(d *delivery, lostMask uint32, holdings map[gatewayKey
 		holder := holders[t.region]
 		switch {
 		case holder != n.key:
-			n.sendMessage(holder, &hopcopyv1.OverlayMessage{Body: &hopcopyv1.OverlayMessage_ResendOrder{
-				ResendOrder: &hopcopyv1.ResendOrder{
-					Header:     n.trackTransmission(d, t, now).encode(),
-					Generation: holdings[holder].GetGeneration(),
-				},
-			}})
+			h := n.trackTransmission(d, t, now)
+			h.chunkID = h.watermark
+			n.recovery.pendingOrders.addID(resendOrder{holder, string(h.encode()), holdings[holder].generation}, d.id)
 		case d.payload != nil:
 			// The chunk is still loaded, because another destination waits for a route.
 			n.distributeChunk(n.trackTransmission(d, t, now), d.payload, &n.source.resendBacklog)

@@ -1,11 +1,6 @@
 package overlay
 
-import (
-	"maps"
-	"slices"
-
-	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-)
+import "github.com/RoaringBitmap/roaring/v2/roaring64"
 
 // An openTable assigns consecutive IDs to a source gateway's deliveries or calls, and holds
 // those that are not settled.
@@ -14,6 +9,14 @@ type openTable[T any] struct {
 	nextID  uint64
 	// watermark is the lowest open ID, or nextID if none is open.
 	watermark uint64
+	// settled only grows, so its cardinality identifies a version of it.
+	settled idSet
+	readers map[gatewayKey]*settledVersions
+}
+
+// settledVersions holds the version of openTable.settled that another gateway is known to have, and the last one sent to it.
+type settledVersions struct {
+	confirmed, sent *idSet
 }
 
 func (t *openTable[T]) addEntry(entry T) uint64 {
@@ -27,6 +30,7 @@ func (t *openTable[T]) addEntry(entry T) uint64 {
 
 func (t *openTable[T]) settleEntry(id uint64) {
 	delete(t.entries, id)
+	t.settled.Add(id)
 	for ; t.watermark < t.nextID; t.watermark++ {
 		if _, isOpen := t.entries[t.watermark]; isOpen {
 			return
@@ -34,8 +38,25 @@ func (t *openTable[T]) settleEntry(id uint64) {
 	}
 }
 
-func (t *openTable[T]) buildSettledSet() *hopcopyv1.SettledSet {
-	return &hopcopyv1.SettledSet{NextId: t.nextID, OpenIds: slices.Sorted(maps.Keys(t.entries))}
+// encodeNewlySettled returns a superset of the settled IDs that reader lacks, which knows of knownCount, or nil if it lacks none.
+func (t *openTable[T]) encodeNewlySettled(reader gatewayKey, knownCount uint64) []byte {
+	if knownCount >= t.settled.GetCardinality() {
+		return nil
+	}
+	if t.readers == nil {
+		t.readers = map[gatewayKey]*settledVersions{}
+	}
+	versions := t.readers[reader]
+	switch {
+	case versions == nil || knownCount < versions.confirmed.GetCardinality():
+		versions = &settledVersions{confirmed: &idSet{}}
+		t.readers[reader] = versions
+	case knownCount >= versions.sent.GetCardinality():
+		versions.confirmed = versions.sent
+	}
+	t.settled.RunOptimize()
+	versions.sent = t.settled.Clone()
+	return encodeIDs(roaring64.AndNot(versions.sent, versions.confirmed))
 }
 
 // A recordTable is the counterpart of an openTable at another gateway. It holds a record per
@@ -43,14 +64,14 @@ func (t *openTable[T]) buildSettledSet() *hopcopyv1.SettledSet {
 type recordTable[T any] struct {
 	records   map[uint64]*T
 	watermark uint64
-	settled   *hopcopyv1.SettledSet
+	// settled is a version of the openTable's set.
+	settled idSet
 	// onRemove, if set, is called with each removed record.
 	onRemove func(*T)
 }
 
 func (t *recordTable[T]) isSettled(id uint64) bool {
-	_, isOpen := slices.BinarySearch(t.settled.GetOpenIds(), id)
-	return id < t.watermark || id < t.settled.GetNextId() && !isOpen
+	return id < t.watermark || t.settled.Contains(id)
 }
 
 // ensureRecord returns the record of id, which it creates if necessary, or nil if id is settled.
@@ -69,16 +90,20 @@ func (t *recordTable[T]) advanceWatermark(watermark uint64) bool {
 	if watermark <= t.watermark {
 		return false
 	}
-	t.watermark = watermark
-	t.removeSettledRecords()
+	if watermark-t.watermark > uint64(len(t.records)) {
+		t.watermark = watermark
+		t.removeSettledRecords()
+	}
+	for ; t.watermark < watermark; t.watermark++ {
+		t.removeRecord(t.watermark)
+	}
 	return true
 }
 
-func (t *recordTable[T]) applySettledSet(settled *hopcopyv1.SettledSet) {
-	if settled.GetNextId() >= t.settled.GetNextId() {
-		t.settled = settled
-		t.removeSettledRecords()
-	}
+func (t *recordTable[T]) addSettledIDs(encodedIDs []byte) {
+	t.settled.Or(decodeIDs(encodedIDs))
+	t.settled.RunOptimize()
+	t.removeSettledRecords()
 }
 
 func (t *recordTable[T]) removeSettledRecords() {
