@@ -5,14 +5,18 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
 )
 
 // In the fake provider a VM is a gateway process, and a file named "REGION GATEWAY_ID" that holds its PID.
+// While the file hung/REGION exists, the VMs of that region are not deleted and their stops do not return.
 var fakeProviderScripts = map[string]string{
 	"start": `
 		echo "$* $(env | grep ^HOPCOPY_)" >>starts
@@ -20,29 +24,36 @@ var fakeProviderScripts = map[string]string{
 		cat >"$2.json"
 		(
 			sh -c 'echo $$ >"$0"; exec "$@"' "vms/$1 $2" "$binary" gateway --launch "$2.json"
-			rm -f "vms/$1 $2"
+			[ -e "hung/$1" ] || rm -f "vms/$1 $2"
 		) >>gateways.log 2>&1 &`,
-	"list":   `ls vms`,
-	"stop":   `[ ! -s "vms/$1 $2" ] || kill -KILL "$(cat "vms/$1 $2")"; rm -f "vms/$1 $2"`,
+	"list": `ls vms`,
+	"stop": `
+		while [ -e "hung/$1" ]; do sleep 0.1; done
+		[ ! -s "vms/$1 $2" ] || kill -KILL "$(cat "vms/$1 $2")"; rm -f "vms/$1 $2"`,
 	"extend": `echo "$*" >>extensions`,
 }
 
-func TestJobRunsOnVMsOfOperatorExecutables(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 0.02, chooseAddresses(1)...)
-	f.generateSource(30 * units.MB)
+// writeFakeProvider returns the flags of a coordinator that uses fakeProviderScripts.
+func (f *fixture) writeFakeProvider() []string {
 	flags := []string{"--bootstrap", "--provisioner=command", "--list-interval=200ms", "--lease=10s"}
 	for name, script := range fakeProviderScripts {
 		// A shell would split this path.
 		path := f.writeFile("provider; scripts/"+name, fmt.Sprintf("#!/bin/sh\ncd '%s' || exit\nbinary='%s'\n%s\n", f.root, binaryPath, script))
 		flags = append(flags, "--"+name+"-command", path)
 	}
+	return flags
+}
+
+func TestJobRunsOnVMsOfOperatorExecutables(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0.02, chooseAddresses(1)...)
+	f.generateSource(30 * units.MB)
 	f.writeFile("vms/relay gw-0rphan", "")
 	isFleetEmpty := func() bool {
 		entries, err := os.ReadDir(f.joinPath("vms"))
 		return err == nil && len(entries) == 0
 	}
-	f.startCoordinator(0, flags...)
+	f.startCoordinator(0, f.writeFakeProvider()...)
 	f.waitUntil("the orphan is deleted", isFleetEmpty)
 
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
@@ -60,4 +71,36 @@ func TestJobRunsOnVMsOfOperatorExecutables(t *testing.T) {
 	require.True(t, bytes.Contains(starts, []byte("HOPCOPY_CLUSTER_ID=cluster-")))
 	require.False(t, bytes.Contains(starts, []byte("credentialsPem")))
 	require.FileExists(t, f.joinPath("extensions"))
+}
+
+func TestOneHungStopOfFiveIsReportedAndFourVMsAreReleased(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0.02, chooseAddresses(1)...)
+	f.generateSource(30 * units.MB)
+	regionRows, err := os.ReadFile(f.joinPath("profile/regions.csv"))
+	require.NoError(t, err)
+	// The fastest plan then has two VMs in the source region and one in each of three others.
+	f.writeFile("profile/regions.csv", strings.NewReplacer("source,test,3", "source,test,2", "test,3", "test,1").Replace(string(regionRows)))
+	f.writeFile("hung/relay", "")
+	require.NoError(t, os.Mkdir(f.joinPath("vms"), 0o755))
+	listVMs := func() []os.DirEntry {
+		entries, err := os.ReadDir(f.joinPath("vms"))
+		require.NoError(t, err)
+		return entries
+	}
+	f.startCoordinator(0, f.writeFakeProvider()...)
+
+	job := f.runCopy(0, "--max-cost", "1", "--deny-region", "vacant", "--detach")
+	f.waitForDelivery(job, 0.2)
+	require.Len(t, listVMs(), 5)
+	query[driver.Job](f, 0, "job", "pause", job.ID)
+	job = query[driver.Job](f, 4, "job", "wait", job.ID)
+
+	remainingVMs := listVMs()
+	require.Len(t, remainingVMs, 1)
+	region, gatewayID, _ := strings.Cut(remainingVMs[0].Name(), " ")
+	require.Equal(t, "relay", region)
+	reports := slices.DeleteFunc(job.Events, func(event driver.Event) bool { return event.Kind != "stop_unconfirmed" })
+	require.Len(t, reports, 1)
+	require.Contains(t, reports[0].Message, gatewayID)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/quote"
 	"github.com/hopcopy/hopcopy/internal/units"
 	"github.com/hopcopy/hopcopy/test/driver"
@@ -94,17 +95,25 @@ func TestListingResumesAfterACrash(t *testing.T) {
 	require.NoDirExists(t, filepath.Join(f.cli.StateDirectory, "work/.hopcopy/jobs", job.ID, "3"))
 }
 
-func TestCrashNearTheEndOfAnObjectKeepsItsDurableParts(t *testing.T) {
-	const size = 100 << 19
+func TestCrashAfter95Of100PartsSendsOnlyTheRest(t *testing.T) {
+	// The rates of testdata/relay select the smallest chunk, and in a directory each chunk is a part.
+	const partSize = int64(machine.MinChunkBytes)
 	f := newFixture(t)
 	f.destinations = f.destinations[:1]
-	f.writeSourceFile("large", generateBytes(size))
-	process, job := f.startCopy("--max-cost", "1")
-	f.waitUntil("most parts are durable", func() bool {
-		job = query[driver.Job](f, 0, "job", "status", job.ID)
-		return job.Destinations[0].BytesDelivered > size*3/4
-	})
+	f.writeSourceFile("large", generateBytes(int(100*partSize)))
+	process, job := f.startCopy("--max-cost", "1", "--strategy", "direct")
+	waitForDurableParts := func(partCount int64) {
+		f.waitUntil(fmt.Sprint(partCount, " parts are durable"), func() bool {
+			job = query[driver.Job](f, 0, "job", "status", job.ID)
+			return job.Destinations[0].BytesDelivered >= partCount*partSize
+		})
+	}
+	waitForDurableParts(75)
+	// At two parts per second, the crash precedes the last part.
+	require.Zero(t, f.cli.RunCommand(f.ctx, "cluster", "link", sourceRegion, destinationRegions[0], "--rate-factor", "0.2").ExitCode)
+	waitForDurableParts(95)
 	f.crashCluster(process)
+	require.NoFileExists(t, filepath.Join(f.destinations[0], "large"))
 	sumReceivedBytes := func() (total int64) {
 		for _, link := range f.getInvoice(job).Links {
 			if link.Dst == destinationRegions[0] {
@@ -113,9 +122,9 @@ func TestCrashNearTheEndOfAnObjectKeepsItsDurableParts(t *testing.T) {
 		}
 		return total
 	}
-	receivedBytes, missingBytes := sumReceivedBytes(), size-job.Destinations[0].BytesDelivered
+	receivedBytes, missingBytes := sumReceivedBytes(), 100*partSize-job.Destinations[0].BytesDelivered
 	f.requireDone(query[driver.Job](f, 0, "job", "wait", job.ID))
-	require.Less(t, sumReceivedBytes()-receivedBytes, missingBytes+size/100)
+	require.Less(t, sumReceivedBytes()-receivedBytes, missingBytes+partSize, "no durable part is sent again")
 }
 
 func TestVMsOfAKilledCoordinatorExpireAndWerePrepaid(t *testing.T) {
