@@ -40,7 +40,7 @@ A job published a new version of a file and was paused before the segment's rece
 | Write each segment's keys to the destination before sending it | Complete, but adds a round trip, a write and the keys' egress to every segment |
 | Mark the keys that fail in transfer, and prune only those | No message unless an object fails; one more listing request when a job completes |
 
-The fix is partial. A job that is canceled, or loses its manifest or state, never leases the segment again and marks nothing. The false report can still occur then; this follows from the code, and the audit has no such scenario. It is a documented limit. The interleaving is rare, so a passing seed proves little: `TestOverwriteWithoutAReceiptVerifiesAfterTheSourceDeletesTheKey` constructs the state.
+The fix was partial, and [intents](overwrite-intents.md) have replaced it. At the time: a job that is canceled, or loses its manifest or state, never leases the segment again and marks nothing. The false report can still occur then; this follows from the code, and the audit has no such scenario. It is a documented limit. The interleaving is rare, so a passing seed proves little: `TestOverwriteWithoutAReceiptVerifiesAfterTheSourceDeletesTheKey` constructs the state.
 
 ### 2. `cluster link` and `cluster down` printed nothing with `--json`
 

@@ -9,6 +9,7 @@ package chunk
 //
 //	index:  0 | object count | record...        packed objects, whose contents are concatenated
 //	        1 | part size | offset | record     one part
+//	        2 | intent pass start | object count | record...
 //	record: length of the prefix shared with the previous key | key suffix | size | version | kind | mode |
 //	        parent modes, encoded like the key | mtime seconds | mtime nanoseconds |
 //	        attribute count | (name | value)... | digest (32)
@@ -32,6 +33,7 @@ const MaxObjectCount = 1024
 const (
 	indexKindObjects = 0
 	indexKindPart    = 1
+	indexKindIntents = 2
 	indexLengthSize  = 4
 	// maxIndexFramingSize bounds the bytes of an index, and of its length, that are outside records.
 	maxIndexFramingSize = 1 + 2*binary.MaxVarintLen64 + indexLengthSize
@@ -43,6 +45,8 @@ const (
 type Body struct {
 	Objects []store.WholeObject
 	Part    *Part
+	// IntentPassStart is the start time of the pass if any of Objects may replace a key that has a receipt, and otherwise zero.
+	IntentPassStart int64
 }
 
 // Part is one part of an upload, with its content.
@@ -67,7 +71,11 @@ func appendIndex(output []byte, body Body) []byte {
 		record := store.WholeObject{Source: part.Upload.Source, Attributes: part.Upload.Attributes, Checksum: part.Digest}
 		output = appendRecord(output, &record, &store.Object{})
 	} else {
-		output = append(output, indexKindObjects)
+		if body.IntentPassStart == 0 {
+			output = append(output, indexKindObjects)
+		} else {
+			output = binary.AppendUvarint(append(output, indexKindIntents), uint64(body.IntentPassStart))
+		}
 		output = binary.AppendUvarint(output, uint64(len(body.Objects)))
 		previous := &store.Object{}
 		for i := range body.Objects {
@@ -104,9 +112,13 @@ func decodeBody(encoded []byte) (Body, error) {
 	indexStart := indexEnd - int(binary.BigEndian.Uint32(encoded[indexEnd:]))
 	content, index := varfield.NewDecoder(encoded[:indexStart]), varfield.NewDecoder(encoded[indexStart:indexEnd])
 	var body Body
-	if index.ReadInteger(indexKindPart) == indexKindPart {
+	switch index.ReadInteger(indexKindIntents) {
+	case indexKindPart:
 		body.Part = decodePart(index, content)
-	} else {
+	case indexKindIntents:
+		body.IntentPassStart = int64(index.ReadInteger(math.MaxInt64))
+		fallthrough
+	default:
 		body.Objects = decodeObjects(index, content)
 	}
 	if !index.IsConsumed() || !content.IsConsumed() {

@@ -23,7 +23,7 @@ import (
 const KeySize = 32
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	idSize        = 16
 	prefixSize    = 1 + idSize
 	tagSize       = 16

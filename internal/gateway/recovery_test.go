@@ -239,9 +239,11 @@ func TestLaterPassWritesToAFinishedDestination(t *testing.T) {
 func TestOverwriteWithoutAReceiptVerifiesAfterTheSourceDeletesTheKey(t *testing.T) {
 	j := startJob(t)
 	j.writeSource("deleted", 100)
+	j.writeSource("deleted-multipart", 100)
 	j.writeSource("kept", 100)
 	j.transferSegments(j.listSegments(), false)
 	j.writeSource("deleted", 200)
+	j.writeSource("deleted-multipart", 2*chunkBytes)
 	j.pass = &hopcopyv1.Pass{Number: 2, StartUnixNanos: time.Now().UnixNano()}
 	segments := j.listSegments()
 	j.transferSegments(segments, false)
@@ -252,8 +254,9 @@ func TestOverwriteWithoutAReceiptVerifiesAfterTheSourceDeletesTheKey(t *testing.
 		require.Len(t, runs, 1)
 		require.NoError(t, os.RemoveAll(runs[0]))
 	}
-	require.NoError(t, os.Remove(filepath.Join(j.sourceDirectory, "deleted")))
-	delete(j.contents, "deleted")
+	for _, key := range []string{"deleted", "deleted-multipart"} {
+		require.NoError(t, os.Remove(filepath.Join(j.sourceDirectory, key)))
+	}
 	require.Contains(t, j.transferSegments(segments, true).failures, "deleted")
 
 	j.pass = &hopcopyv1.Pass{Number: 3, StartUnixNanos: time.Now().UnixNano()}

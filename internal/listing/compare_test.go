@@ -2,6 +2,7 @@ package listing
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/manifest"
 	_ "github.com/hopcopy/hopcopy/internal/rapidseed"
 	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -57,6 +59,24 @@ func (f *fixture) findDifferingKeys() (keys [2][]string) {
 		}
 	}
 	return keys
+}
+
+func TestOnlyKeysThatADestinationKnowsNeedAnIntent(t *testing.T) {
+	f := newFixture(t)
+	listReplacingKeys := func() []string {
+		return getKeys(slices.DeleteFunc(f.listJob(), func(entry manifest.Entry) bool { return !entry.MayReplace }))
+	}
+	for _, key := range []string{"edited", "lost", "resized"} {
+		f.source.PutObject(key, "old")
+	}
+	require.Empty(t, listReplacingKeys())
+	f.runJob()
+	f.source.PutObject("added", "new")
+	f.source.PutObject("edited", "new")
+	f.source.PutObject("resized", "longer")
+	require.Equal(t, []string{"edited", "resized"}, listReplacingKeys())
+	f.destinations[1].DeleteObject("lost")
+	require.Contains(t, listReplacingKeys(), "lost")
 }
 
 func TestJobRepairsExactlyWhatVerifyFound(t *testing.T) {

@@ -8,11 +8,17 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-const fingerprintSize = 12
+const (
+	fingerprintSize = 12
+	sizeHashBits    = 4
+	// fibonacciMultiplier is 2^64 divided by the golden ratio.
+	fibonacciMultiplier = 0x9e3779b97f4a7c15
+)
 
 // fingerprint summarizes an object for comparison.
 type fingerprint struct {
-	// identity hashes key, size and kind. A collision costs one needless inspection.
+	// identity hashes size and kind in its low sizeHashBits bits, and the key in the others.
+	// A collision costs one needless inspection or intent.
 	identity uint32
 	// provenance also hashes the source version, and is zero if that is unknown.
 	// A collision, of probability 2^-63 per changed object, leaves that object for the next job.
@@ -21,17 +27,15 @@ type fingerprint struct {
 
 // computeFingerprint returns the fingerprint of a source object or of its copy. sourceVersion is empty if unknown.
 func computeFingerprint(salt uint64, object *store.Object, sourceVersion store.Version) fingerprint {
-	var header [13]byte
-	binary.LittleEndian.PutUint64(header[:], uint64(object.Size))
-	binary.LittleEndian.PutUint32(header[8:], uint32(len(object.Key)))
-	header[12] = byte(object.Kind)
-
+	var field [8]byte
 	var hash xxhash.Digest
 	hash.ResetWithSeed(salt)
-	_, _ = hash.Write(header[:])
+	_, _ = hash.Write(binary.LittleEndian.AppendUint32(field[:0], uint32(len(object.Key))))
 	_, _ = hash.WriteString(object.Key)
-	result := fingerprint{identity: uint32(hash.Sum64())}
+	sizeAndKind := uint64(object.Size)<<2 | uint64(object.Kind)
+	result := fingerprint{identity: uint32(hash.Sum64()<<sizeHashBits | sizeAndKind*fibonacciMultiplier>>(64-sizeHashBits))}
 	if sourceVersion != "" {
+		_, _ = hash.Write(binary.LittleEndian.AppendUint64(field[:0], sizeAndKind))
 		_, _ = hash.WriteString(string(sourceVersion))
 		result.provenance = hash.Sum64() | 1
 	}

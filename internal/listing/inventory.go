@@ -12,9 +12,11 @@ import (
 type match uint8
 
 const (
-	// matchNone means that the destination has no object of the same key, size and kind.
+	// matchNone means that the destination has neither an object nor a receipt of the key.
 	matchNone match = iota
-	// matchIdentity means that it may have one, and only an inspection can tell whether the content is equal.
+	// matchKey means that it may have either, but has no object of the same key, size and kind.
+	matchKey
+	// matchIdentity means that it may have such an object, and only an inspection can tell whether the content is equal.
 	matchIdentity
 	// matchProvenance means that it has a copy of this source version, with a valid receipt.
 	matchProvenance
@@ -88,6 +90,9 @@ func (r *inventoryReader) matchObject(ctx context.Context, object *store.Object,
 		if object.Kind == store.KindDirectory && len(r.page.Fingerprints) > 0 {
 			return matchIdentity, nil // The destination does not list a directory that still holds older objects.
 		}
+		if r.mayHaveKey(source.identity) {
+			return matchKey, nil
+		}
 		return matchNone, nil
 	}
 	stored := decodeFingerprint(r.page.Fingerprints[r.offset:])
@@ -115,4 +120,15 @@ func (r *inventoryReader) seekIdentity(identity uint32) bool {
 		r.offset = int(offset)
 	}
 	return found
+}
+
+// mayHaveKey reports whether the destination may have an object or a receipt of the key that identity hashes.
+// It follows a call of seekIdentity that returned false.
+func (r *inventoryReader) mayHaveKey(identity uint32) bool {
+	for sizeHash := uint32(0); sizeHash < 1<<sizeHashBits && len(r.offsets) > 0; sizeHash++ {
+		if _, found := r.offsets[identity^sizeHash]; found {
+			return true
+		}
+	}
+	return r.page.HasOrphanReceipts
 }

@@ -18,10 +18,16 @@ type receiptCursor struct {
 	isExhausted bool
 	// isOrphan means that no listed object has had the key of current yet.
 	isOrphan bool
+	// hasPassedOrphan means that the cursor has passed the receipt of a missing object in the current page.
+	hasPassedOrphan bool
 }
 
-func (c *receiptCursor) advanceReceipt() error {
+// advanceReceipt passes the current receipt. next is the listed object that follows it, or zero at the end of the listing.
+func (c *receiptCursor) advanceReceipt(next store.Object) error {
 	if c.isOrphan {
+		// A directory store does not list a directory that is no longer empty, but no file can replace it.
+		isParent := c.current.Kind == store.KindDirectory && next.ParentModes != "" && strings.HasPrefix(next.Key, c.current.Key)
+		c.hasPassedOrphan = c.hasPassedOrphan || !isParent
 		if err := c.orphanKeys.AddValue(strings.Clone(c.current.Key)); err != nil {
 			return fmt.Errorf("record the key of a missing object: %w", err)
 		}
@@ -34,7 +40,7 @@ func (c *receiptCursor) advanceReceipt() error {
 // findSourceVersion returns the source version of which object is a copy, or "" if no receipt matches it.
 func (c *receiptCursor) findSourceVersion(object store.Object) (store.Version, error) {
 	for !c.isExhausted && c.current.Key < object.Key {
-		if err := c.advanceReceipt(); err != nil {
+		if err := c.advanceReceipt(object); err != nil {
 			return "", err
 		}
 	}
@@ -74,13 +80,4 @@ func (r *Responder) PruneReceipts(ctx context.Context, jobID string, isSelected 
 			return emit(key)
 		})
 	})
-}
-
-// MarkUnconfirmed calls receipt.Table.MarkUnconfirmed on the cached table.
-func (r *Responder) MarkUnconfirmed(ctx context.Context, id receipt.FileID, keys []string) error {
-	table, err := r.getTable(ctx)
-	if err != nil {
-		return err
-	}
-	return table.MarkUnconfirmed(ctx, id, keys)
 }

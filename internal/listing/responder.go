@@ -18,7 +18,7 @@ import (
 // ListPartsFunc returns the staged parts of one of the job's uploads, like store.Writer.ListParts.
 type ListPartsFunc func(ctx context.Context, upload store.Upload) ([]store.Part, error)
 
-// Responder implements Destination on a store. Only PruneReceipts and MarkUnconfirmed write, and its state is only a cache.
+// Responder implements Destination on a store. Only PruneReceipts writes, and its state is only a cache.
 type Responder struct {
 	destination store.Store
 	listParts   ListPartsFunc
@@ -136,6 +136,7 @@ func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInvent
 				continue
 			}
 			page.LastKey = []byte(objects[i].Key)
+			page.HasOrphanReceipts, receipts.hasPassedOrphan = receipts.hasPassedOrphan, false
 			if err := sendPage(ctx, pages, pageResult{page: page}); err != nil {
 				return err
 			}
@@ -144,11 +145,12 @@ func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInvent
 		return nil
 	})
 	for err == nil && !receipts.isExhausted {
-		err = receipts.advanceReceipt()
+		err = receipts.advanceReceipt(store.Object{})
 	}
 	if err != nil {
 		return err
 	}
+	page.HasOrphanReceipts = receipts.hasPassedOrphan
 	return sendPage(ctx, pages, pageResult{page: page})
 }
 

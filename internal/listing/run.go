@@ -148,6 +148,7 @@ func (b matchedBatch) matchEntries(ctx context.Context, inventories []*inventory
 			}
 			if result != matchProvenance {
 				entry.NeedMask |= 1 << destinationIndex
+				entry.MayReplace = entry.MayReplace || result != matchNone
 			}
 			if result == matchIdentity {
 				b.undecidedMasks[entryIndex] |= 1 << destinationIndex

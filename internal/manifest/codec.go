@@ -13,18 +13,17 @@ import (
 )
 
 // segmentFormat is specified in docs/formats.md.
-var segmentFormat = recordfile.Format{Magic: "HCSG", Version: 3}
+var segmentFormat = recordfile.Format{Magic: "HCSG", Version: 4, OlderVersions: []byte{versionWithoutMayReplace}}
 
-const typicalEntryBytes = 64
+const (
+	versionWithoutMayReplace = 3
+	typicalEntryBytes        = 64
+)
 
 // EncodeSegment serializes a segment of at most recordfile.MaxRecords entries.
 func EncodeSegment(segment Segment) []byte {
 	writer := recordfile.NewWriter(len(segment.Entries) * typicalEntryBytes)
-	if segment.PublishLast {
-		writer.WriteUint(1)
-	} else {
-		writer.WriteUint(0)
-	}
+	writeFlag(writer, segment.PublishLast)
 	previous := newBaseEntry()
 	for i := range segment.Entries {
 		writeEntry(writer, previous, &segment.Entries[i])
@@ -42,7 +41,7 @@ func DecodeSegment(content []byte) (Segment, error) {
 	segment := Segment{PublishLast: reader.ReadUint(1) == 1, Entries: make([]Entry, entryCount)}
 	previous := newBaseEntry()
 	for i := range segment.Entries {
-		readEntry(reader, previous, &segment.Entries[i])
+		readEntry(reader, recordfile.GetVersion(content), previous, &segment.Entries[i])
 		previous = &segment.Entries[i]
 	}
 	if err := reader.Finish(); err != nil {
@@ -53,6 +52,14 @@ func DecodeSegment(content []byte) (Segment, error) {
 
 // newBaseEntry returns the entry against which the first entry is delta-encoded.
 func newBaseEntry() *Entry { return &Entry{Object: store.Object{ModTime: time.Unix(0, 0)}} }
+
+func writeFlag(writer *recordfile.Writer, isSet bool) {
+	if isSet {
+		writer.WriteUint(1)
+	} else {
+		writer.WriteUint(0)
+	}
+}
 
 func writeEntry(writer *recordfile.Writer, previous, entry *Entry) {
 	writer.WriteDelta(previous.Key, entry.Key)
@@ -78,9 +85,12 @@ func writeEntry(writer *recordfile.Writer, previous, entry *Entry) {
 			writer.WriteText(string(entry.AdoptedVersions[destinationIndex]))
 		}
 	}
+	if entry.NeedMask != 0 {
+		writeFlag(writer, entry.MayReplace)
+	}
 }
 
-func readEntry(reader *recordfile.Reader, previous, entry *Entry) {
+func readEntry(reader *recordfile.Reader, formatVersion byte, previous, entry *Entry) {
 	entry.Key = reader.ReadDelta(previous.Key)
 	entry.Kind = store.Kind(reader.ReadUint(uint64(store.KindDirectory)))
 	entry.Mode = fs.FileMode(reader.ReadUint(math.MaxUint32))
@@ -109,5 +119,8 @@ func readEntry(reader *recordfile.Reader, previous, entry *Entry) {
 		for destinationIndex := range bitmask.IterateIndexes(entry.AdoptMask) {
 			entry.AdoptedVersions[destinationIndex] = store.Version(reader.ReadText())
 		}
+	}
+	if entry.NeedMask != 0 {
+		entry.MayReplace = formatVersion == versionWithoutMayReplace || reader.ReadUint(1) == 1
 	}
 }

@@ -47,6 +47,7 @@ func drawEntry(t *rapid.T) Entry {
 	if rapid.Bool().Draw(t, "hasFailure") {
 		entry.SetFailure("denied" + string(text.Draw(t, "cause")))
 	}
+	entry.MayReplace = entry.NeedMask != 0 && rapid.Bool().Draw(t, "mayReplace")
 	return entry
 }
 

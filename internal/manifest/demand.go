@@ -35,7 +35,9 @@ type maskDemand struct {
 	// packedBytes counts the content and headers of objects that share chunks.
 	packedBytes units.Bytes
 	packedCount int64
-	hasReceipts bool
+	// replacingCount is the number of packed objects that need an intent.
+	replacingCount int64
+	hasReceipts    bool
 }
 
 // demandSet holds one demand per mask, in order of first use.
@@ -127,6 +129,11 @@ func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
 	if isMultipart {
 		d.OverheadBytes += CallFramingBytes
 	}
+	if entry.MayReplace && isMultipart {
+		d.WriteRequests++ // The intent file.
+	} else if entry.MayReplace {
+		d.replacingCount++
+	}
 	d.Payload.Objects++
 	d.OverheadBytes += headerBytes + AcknowledgementBytes
 	d.addReceipt(entry)
@@ -160,11 +167,12 @@ func (d *maskDemand) addModeTimeUpdate(entry *Entry) {
 	d.WriteRequests++
 }
 
-// addFraming adds the costs that entries share: packed chunks and the receipt file.
+// addFraming adds the costs that entries share: packed chunks, their intent files and the receipt file.
 func (d *maskDemand) addFraming(layout Layout) {
 	// Objects are packed in order, so any two consecutive chunks together exceed the chunk size.
 	chunkCount := min(d.packedCount, int64(2*d.packedBytes/layout.ChunkBytes)+1)
 	d.OverheadBytes += chunkCount * ChunkFramingBytes
+	d.WriteRequests += min(chunkCount, d.replacingCount)
 	if layout.HasBucket {
 		d.addDestinationUsage(bucketusage.EstimatePutUsage(d.packedCount, chunkCount))
 	} else {

@@ -37,6 +37,8 @@ type Entry struct {
 	Offset, Length units.Bytes
 	// NeedMask holds the destinations that lack the content.
 	NeedMask uint32
+	// MayReplace means that a destination of NeedMask may have a receipt of the key, so publishing it needs an intent.
+	MayReplace bool
 	// AdoptMask holds the destinations that have the content and need only a receipt.
 	AdoptMask uint32
 	// ModeTimeMask holds the destinations of AdoptMask whose copy also needs the permission bits and modification time.

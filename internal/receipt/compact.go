@@ -68,11 +68,8 @@ func formatMergedDirectory(newest run) (string, error) {
 
 func groupIntoFiles(receipts pipeline.Stream[locatedReceipt], runDirectory string) pipeline.Stream[fileContent] {
 	return func(ctx context.Context, emit func(fileContent) error) error {
-		countText := func(r locatedReceipt) int {
-			return len(r.Key) + len(r.JobID) + len(r.SourceVersion) + len(r.DestinationVersion)
-		}
 		var fileCount uint64
-		batches := pipeline.Batch(receipts, recordfile.MaxRecords, recordfile.TargetTextBytes, countText)
+		batches := pipeline.Batch(receipts, recordfile.MaxRecords, recordfile.TargetTextBytes, locatedReceipt.countTextBytes)
 		return batches(ctx, func(batch []locatedReceipt) error {
 			file := fileContent{formatFileName(runDirectory, fileCount), make([]Receipt, len(batch))}
 			for i := range batch {

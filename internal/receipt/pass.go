@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"strings"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/pipeline"
@@ -54,7 +53,7 @@ func WriteFile(ctx context.Context, destination store.Metadata, id FileID, recei
 	if len(receipts) > recordfile.MaxRecords {
 		return fmt.Errorf("segment %d has %d receipts, expected at most %d", id.SegmentIndex, len(receipts), recordfile.MaxRecords)
 	}
-	slices.SortFunc(receipts, func(a, b Receipt) int { return strings.Compare(a.Key, b.Key) })
+	slices.SortFunc(receipts, compareKeys)
 	previousKey := ""
 	for i := range receipts {
 		if receipts[i].Key == previousKey {

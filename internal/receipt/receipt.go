@@ -47,8 +47,14 @@ func (r *Receipt) cloneStrings() Receipt {
 	return clone
 }
 
-// ListKeys returns the key of each receipt.
-func ListKeys(receipts []Receipt) []string {
+func (r *Receipt) countTextBytes() int {
+	return len(r.Key) + len(r.JobID) + len(r.SourceVersion) + len(r.DestinationVersion)
+}
+
+func compareKeys(a, b Receipt) int { return strings.Compare(a.Key, b.Key) }
+
+// listKeys returns the key of each receipt.
+func listKeys(receipts []Receipt) []string {
 	keys := make([]string, len(receipts))
 	for i := range receipts {
 		keys[i] = receipts[i].Key

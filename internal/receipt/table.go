@@ -59,15 +59,32 @@ func OpenTable(ctx context.Context, destination store.Metadata) (*Table, error) 
 
 // LookupKeys returns the newest receipt of each of keys, which ascend, or a zero Receipt if there is none.
 func (t *Table) LookupKeys(ctx context.Context, keys []string) ([]Receipt, error) {
-	return t.LookupMatches(ctx, keys, func(int, *Receipt) bool { return true })
+	return t.LookupMatches(ctx, keys, matchAny)
 }
+
+func matchAny(int, *Receipt) bool { return true }
 
 // MatchFunc reports whether a lookup accepts a receipt of the key at keyIndex.
 type MatchFunc func(keyIndex int, receipt *Receipt) bool
 
 // LookupMatches is LookupKeys restricted to the receipts that isMatch accepts, including superseded ones.
 func (t *Table) LookupMatches(ctx context.Context, keys []string, isMatch MatchFunc) ([]Receipt, error) {
-	results := make([]Receipt, len(keys))
+	located, err := t.locateMatches(ctx, keys, isMatch)
+	if err != nil {
+		return nil, err
+	}
+	receipts := make([]Receipt, len(keys))
+	for i := range located {
+		if located[i].Receipt != nil {
+			receipts[i] = *located[i].Receipt
+		}
+	}
+	return receipts, nil
+}
+
+// locateMatches is LookupMatches with file names. The element of a key without a match has a nil Receipt.
+func (t *Table) locateMatches(ctx context.Context, keys []string, isMatch MatchFunc) ([]locatedReceipt, error) {
+	results := make([]locatedReceipt, len(keys))
 	for _, run := range slices.Backward(t.runs) {
 		if err := t.lookupInRun(ctx, run.files, keys, isMatch, results); err != nil {
 			return nil, err
@@ -77,10 +94,11 @@ func (t *Table) LookupMatches(ctx context.Context, keys []string, isMatch MatchF
 }
 
 // lookupInRun fills the elements of results that are still zero.
-func (t *Table) lookupInRun(ctx context.Context, files []*tableFile, keys []string, isMatch MatchFunc, results []Receipt) (err error) {
+func (t *Table) lookupInRun(ctx context.Context, files []*tableFile, keys []string, isMatch MatchFunc, results []locatedReceipt) (err error) {
+	var fileName string
 	var receipts []Receipt
 	for i, key := range keys {
-		if results[i].Key != "" {
+		if results[i].Receipt != nil {
 			continue
 		}
 		for receipts = skipReceipts(receipts, key); len(receipts) == 0; receipts = skipReceipts(receipts, key) {
@@ -90,10 +108,10 @@ func (t *Table) lookupInRun(ctx context.Context, files []*tableFile, keys []stri
 			if receipts, err = t.loadFile(ctx, files[0]); err != nil {
 				return err
 			}
-			files = files[1:]
+			fileName, files = files[0].name, files[1:]
 		}
 		if receipts[0].Key == key && isMatch(i, &receipts[0]) {
-			results[i] = receipts[0].cloneStrings()
+			results[i] = locatedReceipt{new(receipts[0].cloneStrings()), fileName}
 		}
 	}
 	return nil
@@ -150,12 +168,17 @@ func (t *Table) loadFile(ctx context.Context, file *tableFile) ([]Receipt, error
 
 // listFiles streams the names of the receipt files, oldest run first. It ignores files of other programs.
 func listFiles(destination store.Metadata) pipeline.Stream[string] {
+	return listNames(destination, receiptDirectory, fileNamePattern.MatchString)
+}
+
+// listNames streams the names below directory that isSelected accepts.
+func listNames(destination store.Metadata, directory string, isSelected func(name string) bool) pipeline.Stream[string] {
 	return func(ctx context.Context, emit func(string) error) error {
-		for name, err := range destination.ListMetadata(ctx, receiptDirectory) {
+		for name, err := range destination.ListMetadata(ctx, directory) {
 			if err != nil {
-				return fmt.Errorf("list receipts: %w", err)
+				return fmt.Errorf("list %s: %w", directory, err)
 			}
-			if !fileNamePattern.MatchString(name) {
+			if !isSelected(name) {
 				continue
 			}
 			if err := emit(name); err != nil {

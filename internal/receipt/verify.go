@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/hopcopy/hopcopy/internal/pipeline"
+	"github.com/hopcopy/hopcopy/internal/recordfile"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -18,7 +19,7 @@ const verifyWindow = 32
 type Status string
 
 const (
-	// StatusVerified means that the object's content has the checksum of its receipt.
+	// StatusVerified means that the object's content has the checksum of its receipt, or of a newer intent.
 	StatusVerified Status = "verified"
 	// StatusMissing means that the object does not exist.
 	StatusMissing Status = "missing"
@@ -113,14 +114,15 @@ func Verify(ctx context.Context, destination store.Store, report func(Result) er
 		summary.countResult(result)
 		return report(result)
 	}
-	invalidator := newInvalidator(destination)
+	invalidator := newRewriter(destination)
 	var receiptCount int64
-	err = pipeline.Map(table.mergeRuns(""), verifyWindow, func(ctx context.Context, located locatedReceipt) (verification, error) {
-		return verifyObject(ctx, destination, located)
-	})(ctx, func(verified verification) error {
+	err = verifyObjects(destination, table)(ctx, func(verified verification) error {
 		receiptCount++
 		if verified.isSilent {
-			invalidator.addReceipt(ctx, verified.fileName, verified.Receipt)
+			// Without a destination version, the receipt matches no object but still states the expected checksum.
+			invalid := verified.Receipt
+			invalid.DestinationVersion = ""
+			invalidator.addReplacement(ctx, replacement{locatedReceipt{new(verified.Receipt), verified.fileName}, invalid})
 		}
 		return recordResult(verified.Result)
 	})
@@ -135,6 +137,23 @@ func Verify(ctx context.Context, destination store.Store, report func(Result) er
 	}
 	err = pipeline.StreamSlice(corruptFiles)(ctx, recordResult)
 	return summary, err
+}
+
+// verifyObjects streams the outcome for each receipt of table, in key order.
+func verifyObjects(destination store.Store, table *Table) pipeline.Stream[verification] {
+	verifications := pipeline.Map(table.mergeRuns(""), verifyWindow, func(ctx context.Context, located locatedReceipt) (verification, error) {
+		return verifyObject(ctx, destination, located)
+	})
+	batches := pipeline.Batch(verifications, recordfile.MaxRecords, recordfile.TargetTextBytes, func(v verification) int { return len(v.Key) })
+	return func(ctx context.Context, emit func(verification) error) error {
+		rechecker := rechecker{destination: destination}
+		return batches(ctx, func(batch []verification) error {
+			if err := rechecker.recheckBatch(ctx, batch); err != nil {
+				return err
+			}
+			return pipeline.StreamSlice(batch)(ctx, emit)
+		})
+	}
 }
 
 func verifyObject(ctx context.Context, destination store.Store, located locatedReceipt) (verification, error) {

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -54,8 +55,11 @@ var (
 // Format identifies the record layout of a file.
 type Format struct {
 	// Magic has four bytes.
-	Magic   string
+	Magic string
+	// Version is the version that Encode writes.
 	Version byte
+	// OlderVersions lists the other versions that Check and Decode accept.
+	OlderVersions []byte
 }
 
 // Encode returns the file that holds the recordCount records in writer.
@@ -75,7 +79,7 @@ func (f Format) Check(content []byte) (int, error) {
 	if !bytes.Equal(GetChecksum(content), computeChecksum(content[:len(content)-ChecksumSize])) {
 		return 0, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
 	}
-	if version := content[magicSize]; version != f.Version {
+	if version := content[magicSize]; version != f.Version && !slices.Contains(f.OlderVersions, version) {
 		return 0, fmt.Errorf("%w %d, expected %d: upgrade hopcopy", ErrVersion, version, f.Version)
 	}
 	recordCount := binary.LittleEndian.Uint32(content[magicSize+1:])
@@ -97,6 +101,9 @@ func (f Format) Decode(content []byte) (*Reader, int, error) {
 	}
 	return &Reader{body: body, text: string(body)}, recordCount, nil
 }
+
+// GetVersion returns the format version of a file that Check accepted.
+func GetVersion(content []byte) byte { return content[magicSize] }
 
 // GetChecksum returns the checksum of a file that Encode returned or Check accepted.
 func GetChecksum(content []byte) []byte { return content[len(content)-ChecksumSize:] }

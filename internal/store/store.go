@@ -114,6 +114,19 @@ type WholeObject struct {
 	Attributes Attributes
 	Checksum   checksum.Digest
 	Content    []byte
+	Guard      PublishGuard
+}
+
+// A PublishGuard delays the publication of content with the given checksum until it returns. A Writer calls it as late
+// as possible, and may call it repeatedly. Its error fails the Writer's call, and leaves the object unpublished.
+type PublishGuard func(ctx context.Context, digest checksum.Digest) error
+
+// Wait calls the guard, unless it is nil.
+func (g PublishGuard) Wait(ctx context.Context, digest checksum.Digest) error {
+	if g == nil {
+		return nil
+	}
+	return g(ctx, digest)
 }
 
 // PutResult is the version of a published object, or the reason why that object alone was not published.
@@ -129,6 +142,8 @@ type Upload struct {
 	Attributes Attributes
 	// PartSize is a power of two. Only the last part is shorter.
 	PartSize units.Bytes
+	// Guard is set for CompleteUpload only.
+	Guard PublishGuard
 }
 
 // Part is an aligned range of an upload, with its BLAKE3 chaining value.

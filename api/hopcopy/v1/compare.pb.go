@@ -88,13 +88,15 @@ func (x *ListInventoryRequest) GetSalt() uint64 {
 // A ListInventoryResponse describes all objects whose keys are in (start_after, last_key].
 type ListInventoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 12 little-endian bytes per object, in key order: a 32-bit hash of (key, size, kind), then a 64-bit hash that
-	// also covers the source version in the object's receipt. The second is zero if no receipt matches the object.
+	// 12 little-endian bytes per object, in key order: 32 bits, of which 28 hash the key and 4 the size and kind, then a 64-bit
+	// hash that also covers the source version in the object's receipt. The second is zero if no receipt matches the object.
 	Fingerprints []byte `protobuf:"bytes,1,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// Empty in the last page, which has no upper bound.
-	LastKey       []byte `protobuf:"bytes,2,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastKey []byte `protobuf:"bytes,2,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// A key in the page's range has a receipt but no object.
+	HasOrphanReceipts bool `protobuf:"varint,3,opt,name=has_orphan_receipts,json=hasOrphanReceipts,proto3" json:"has_orphan_receipts,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListInventoryResponse) Reset() {
@@ -139,6 +141,13 @@ func (x *ListInventoryResponse) GetLastKey() []byte {
 		return x.LastKey
 	}
 	return nil
+}
+
+func (x *ListInventoryResponse) GetHasOrphanReceipts() bool {
+	if x != nil {
+		return x.HasOrphanReceipts
+	}
+	return false
 }
 
 type InspectObjectsRequest struct {
@@ -443,10 +452,11 @@ const file_hopcopy_v1_compare_proto_rawDesc = "" +
 	"\vstart_after\x18\x01 \x01(\fR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04salt\x18\x03 \x01(\x06R\x04salt\"V\n" +
+	"\x04salt\x18\x03 \x01(\x06R\x04salt\"\x86\x01\n" +
 	"\x15ListInventoryResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x01(\fR\ffingerprints\x12\x19\n" +
-	"\blast_key\x18\x02 \x01(\fR\alastKey\"a\n" +
+	"\blast_key\x18\x02 \x01(\fR\alastKey\x12.\n" +
+	"\x13has_orphan_receipts\x18\x03 \x01(\bR\x11hasOrphanReceipts\"a\n" +
 	"\x15InspectObjectsRequest\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12.\n" +
 	"\x06layout\x18\x02 \x01(\v2\x16.hopcopy.v1.PartLayoutR\x06layout\"L\n" +

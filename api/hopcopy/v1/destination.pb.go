@@ -103,10 +103,11 @@ type DestinationRequest struct {
 	//	*DestinationRequest_AbortUpload
 	//	*DestinationRequest_WriteReceipts
 	//	*DestinationRequest_SetModeAndTime
-	//	*DestinationRequest_MarkUnconfirmed
-	Kind          isDestinationRequest_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isDestinationRequest_Kind `protobuf_oneof:"kind"`
+	// If not zero, complete_upload may replace a key that has a receipt, and records an intent of the pass with this start time.
+	IntentPassStart int64 `protobuf:"varint,14,opt,name=intent_pass_start,json=intentPassStart,proto3" json:"intent_pass_start,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DestinationRequest) Reset() {
@@ -200,13 +201,11 @@ func (x *DestinationRequest) GetSetModeAndTime() []byte {
 	return nil
 }
 
-func (x *DestinationRequest) GetMarkUnconfirmed() *WriteReceiptsRequest {
+func (x *DestinationRequest) GetIntentPassStart() int64 {
 	if x != nil {
-		if x, ok := x.Kind.(*DestinationRequest_MarkUnconfirmed); ok {
-			return x.MarkUnconfirmed
-		}
+		return x.IntentPassStart
 	}
-	return nil
+	return 0
 }
 
 type isDestinationRequest_Kind interface {
@@ -238,11 +237,6 @@ type DestinationRequest_SetModeAndTime struct {
 	SetModeAndTime []byte `protobuf:"bytes,12,opt,name=set_mode_and_time,json=setModeAndTime,proto3,oneof"`
 }
 
-type DestinationRequest_MarkUnconfirmed struct {
-	// The keys that failed in transfer, and that an interrupted attempt may have published. Its receipts have only keys.
-	MarkUnconfirmed *WriteReceiptsRequest `protobuf:"bytes,13,opt,name=mark_unconfirmed,json=markUnconfirmed,proto3,oneof"`
-}
-
 func (*DestinationRequest_ListInventory) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_InspectObjects) isDestinationRequest_Kind() {}
@@ -254,8 +248,6 @@ func (*DestinationRequest_AbortUpload) isDestinationRequest_Kind() {}
 func (*DestinationRequest_WriteReceipts) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_SetModeAndTime) isDestinationRequest_Kind() {}
-
-func (*DestinationRequest_MarkUnconfirmed) isDestinationRequest_Kind() {}
 
 // UploadReference describes the source object of an upload.
 type UploadReference struct {
@@ -592,16 +584,16 @@ var File_hopcopy_v1_destination_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_destination_proto_rawDesc = "" +
 	"\n" +
 	"\x1chopcopy/v1/destination.proto\x12\n" +
-	"hopcopy.v1\x1a\x18hopcopy/v1/compare.proto\x1a\x18hopcopy/v1/control.proto\"\x86\x04\n" +
+	"hopcopy.v1\x1a\x18hopcopy/v1/compare.proto\x1a\x18hopcopy/v1/control.proto\"\xe9\x03\n" +
 	"\x12DestinationRequest\x12I\n" +
 	"\x0elist_inventory\x18\x01 \x01(\v2 .hopcopy.v1.ListInventoryRequestH\x00R\rlistInventory\x12L\n" +
 	"\x0finspect_objects\x18\x02 \x01(\v2!.hopcopy.v1.InspectObjectsRequestH\x00R\x0einspectObjects\x12F\n" +
 	"\x0fcomplete_upload\x18\x03 \x01(\v2\x1b.hopcopy.v1.UploadReferenceH\x00R\x0ecompleteUpload\x12@\n" +
 	"\fabort_upload\x18\x04 \x01(\v2\x1b.hopcopy.v1.UploadReferenceH\x00R\vabortUpload\x12I\n" +
 	"\x0ewrite_receipts\x18\x05 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestH\x00R\rwriteReceipts\x12+\n" +
-	"\x11set_mode_and_time\x18\f \x01(\fH\x00R\x0esetModeAndTime\x12M\n" +
-	"\x10mark_unconfirmed\x18\r \x01(\v2 .hopcopy.v1.WriteReceiptsRequestH\x00R\x0fmarkUnconfirmedB\x06\n" +
-	"\x04kind\"\xeb\x01\n" +
+	"\x11set_mode_and_time\x18\f \x01(\fH\x00R\x0esetModeAndTime\x12*\n" +
+	"\x11intent_pass_start\x18\x0e \x01(\x03R\x0fintentPassStartB\x06\n" +
+	"\x04kindJ\x04\b\r\x10\x0e\"\xeb\x01\n" +
 	"\x0fUploadReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x18\n" +
@@ -680,19 +672,18 @@ var file_hopcopy_v1_destination_proto_depIdxs = []int32{
 	2,  // 2: hopcopy.v1.DestinationRequest.complete_upload:type_name -> hopcopy.v1.UploadReference
 	2,  // 3: hopcopy.v1.DestinationRequest.abort_upload:type_name -> hopcopy.v1.UploadReference
 	3,  // 4: hopcopy.v1.DestinationRequest.write_receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
-	3,  // 5: hopcopy.v1.DestinationRequest.mark_unconfirmed:type_name -> hopcopy.v1.WriteReceiptsRequest
-	9,  // 6: hopcopy.v1.WriteReceiptsRequest.pass:type_name -> hopcopy.v1.Pass
-	5,  // 7: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
-	6,  // 8: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
-	10, // 9: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
-	11, // 10: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
-	0,  // 11: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
-	5,  // 12: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 5: hopcopy.v1.WriteReceiptsRequest.pass:type_name -> hopcopy.v1.Pass
+	5,  // 6: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
+	6,  // 7: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
+	10, // 8: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
+	11, // 9: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
+	0,  // 10: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
+	5,  // 11: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_destination_proto_init() }
@@ -709,7 +700,6 @@ func file_hopcopy_v1_destination_proto_init() {
 		(*DestinationRequest_AbortUpload)(nil),
 		(*DestinationRequest_WriteReceipts)(nil),
 		(*DestinationRequest_SetModeAndTime)(nil),
-		(*DestinationRequest_MarkUnconfirmed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

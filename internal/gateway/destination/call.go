@@ -35,8 +35,9 @@ func (d *Destination) executeCall(ctx context.Context, request *hopcopyv1.Destin
 	case *hopcopyv1.DestinationRequest_InspectObjects:
 		reply.Inspection, err = d.inspectObjects(ctx, target, kind.InspectObjects)
 	case *hopcopyv1.DestinationRequest_CompleteUpload:
+		upload := d.guardUpload(chunk.DecodeUpload(kind.CompleteUpload), request.GetIntentPassStart())
 		err = d.writers.useWriter(ctx, func(writer store.Writer) error {
-			version, digest, err := writer.CompleteUpload(ctx, chunk.DecodeUpload(kind.CompleteUpload))
+			version, digest, err := writer.CompleteUpload(ctx, upload)
 			reply.Versions, reply.Checksum = [][]byte{[]byte(version)}, digest[:]
 			return err
 		})
@@ -46,8 +47,6 @@ func (d *Destination) executeCall(ctx context.Context, request *hopcopyv1.Destin
 		})
 	case *hopcopyv1.DestinationRequest_WriteReceipts:
 		err = d.writers.useWriter(ctx, func(store.Writer) error { return d.writeReceipts(ctx, target, kind.WriteReceipts) })
-	case *hopcopyv1.DestinationRequest_MarkUnconfirmed:
-		err = d.writers.useWriter(ctx, func(store.Writer) error { return d.markUnconfirmed(ctx, target, kind.MarkUnconfirmed) })
 	case *hopcopyv1.DestinationRequest_SetModeAndTime:
 		err = d.setModeAndTime(ctx, target, kind.SetModeAndTime, reply)
 	default:
@@ -107,23 +106,12 @@ func (d *Destination) writeReceipts(ctx context.Context, target store.Store, req
 			return err
 		}
 	}
-	if err := receipt.WriteFile(ctx, target, d.buildFileID(request), receipts); err != nil {
-		return err
-	}
-	return d.checkOldestObjects(ctx, target, request)
-}
-
-func (d *Destination) markUnconfirmed(ctx context.Context, target store.Store, request *hopcopyv1.WriteReceiptsRequest) error {
-	failed, err := receipt.Decode(request.GetReceipts())
-	if err != nil {
-		return outcome.WithClass(outcome.Fatal, err)
-	}
-	return d.getResponder(target).MarkUnconfirmed(ctx, d.buildFileID(request), receipt.ListKeys(failed))
-}
-
-func (d *Destination) buildFileID(request *hopcopyv1.WriteReceiptsRequest) receipt.FileID {
-	return receipt.FileID{
+	id := receipt.FileID{
 		JobID: d.config.JobID, Pass: request.GetPass(),
 		SegmentIndex: request.GetSegmentIndex(), PublishLast: request.GetPublishLast(),
 	}
+	if err := receipt.WriteFile(ctx, target, id, receipts); err != nil {
+		return err
+	}
+	return d.checkOldestObjects(ctx, target, request)
 }

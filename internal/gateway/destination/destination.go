@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/chunk"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/listing"
+	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -39,6 +40,7 @@ type Destination struct {
 	config  Config
 	memory  *semaphore.Weighted
 	writers *writerProvider
+	intents *receipt.IntentLog
 	// firstKeys maps a pass number to the oldest key of the first receipt file that this gateway wrote for it.
 	firstKeys sync.Map
 
@@ -52,11 +54,13 @@ func New(config Config) *Destination {
 		config:  config,
 		memory:  semaphore.NewWeighted(int64(config.MemoryLimit)),
 		writers: &writerProvider{config: config, fencedIDs: map[string]bool{}},
+		intents: receipt.NewIntentLog(config.GetStore),
 	}
 }
 
 // Close releases the writer and open listings. No other method may be running.
 func (d *Destination) Close() error {
+	d.intents.Close()
 	if d.responder != nil {
 		d.responder.Close()
 	}
@@ -85,6 +89,7 @@ func (d *Destination) HandleChunk(ctx context.Context, sealed []byte) ([]byte, e
 		if part := opened.Part; part != nil {
 			return writer.PutPart(ctx, part.Upload, part.Part, part.Content)
 		}
+		d.guardObjects(opened.Objects, opened.IntentPassStart)
 		return putObjects(ctx, writer, opened.Objects, reply)
 	})
 	return d.sealReply(ctx, opened.ID, reply, err)

@@ -41,7 +41,7 @@ func (d *Destination) completeJob(ctx context.Context, target store.Store, pass 
 	if err := d.finishStaging(ctx, target, pass); err != nil {
 		return err
 	}
-	if err := errors.Join(d.pruneReceipts(ctx, target), receipt.PruneUnconfirmed(ctx, target)); err != nil {
+	if err := errors.Join(d.pruneReceipts(ctx, target), receipt.ResolveIntents(ctx, target, pass)); err != nil {
 		d.config.Logger.Warn("receipt pruning failed; the next job repeats it", "error", d.annotateError(err))
 	}
 	if err := receipt.Compact(ctx, target, pass); err != nil {

@@ -40,10 +40,10 @@ func (c *destinationClient) InspectObjects(ctx context.Context, request *hopcopy
 	return reply.GetInspection(), err
 }
 
-func (c *destinationClient) completeUpload(ctx context.Context, upload store.Upload) (store.Version, checksum.Digest, error) {
+func (c *destinationClient) completeUpload(ctx context.Context, upload store.Upload, intentPassStart int64) (store.Version, checksum.Digest, error) {
 	reference := chunk.EncodeUpload(upload)
 	reply, err := c.sendCall(ctx, computeAffinity(reference.GetKey()), &hopcopyv1.DestinationRequest{
-		Kind: &hopcopyv1.DestinationRequest_CompleteUpload{CompleteUpload: reference},
+		Kind: &hopcopyv1.DestinationRequest_CompleteUpload{CompleteUpload: reference}, IntentPassStart: intentPassStart,
 	})
 	if err == nil && (len(reply.GetVersions()) != 1 || len(reply.GetChecksum()) != len(checksum.Digest{})) {
 		err = c.annotateError(fmt.Errorf("completion of %q returned %d versions and a checksum of %d bytes",
@@ -66,13 +66,6 @@ func (c *destinationClient) abortUpload(ctx context.Context, upload store.Upload
 func (c *destinationClient) writeReceipts(ctx context.Context, request *hopcopyv1.WriteReceiptsRequest) error {
 	_, err := c.sendCall(ctx, request.GetSegmentIndex(), &hopcopyv1.DestinationRequest{
 		Kind: &hopcopyv1.DestinationRequest_WriteReceipts{WriteReceipts: request},
-	})
-	return err
-}
-
-func (c *destinationClient) markUnconfirmed(ctx context.Context, request *hopcopyv1.WriteReceiptsRequest) error {
-	_, err := c.sendCall(ctx, request.GetSegmentIndex(), &hopcopyv1.DestinationRequest{
-		Kind: &hopcopyv1.DestinationRequest_MarkUnconfirmed{MarkUnconfirmed: request},
 	})
 	return err
 }

@@ -89,7 +89,17 @@ func (t *Transfer) readPack(ctx context.Context, plan chunkPlan, content []byte)
 		objects[len(entryIndexes)] = objects[i]
 		entryIndexes = append(entryIndexes, entryIndex)
 	}
-	return chunk.Body{Objects: objects[:len(entryIndexes)]}, entryIndexes
+	return chunk.Body{Objects: objects[:len(entryIndexes)], IntentPassStart: t.getIntentPassStart(entryIndexes...)}, entryIndexes
+}
+
+// getIntentPassStart returns the start time of the pass if any of the entries needs an intent, and otherwise zero.
+func (t *Transfer) getIntentPassStart(entryIndexes ...int) int64 {
+	for _, entryIndex := range entryIndexes {
+		if t.tracker.entries[entryIndex].MayReplace {
+			return t.pass.GetStartUnixNanos()
+		}
+	}
+	return 0
 }
 
 func (t *Transfer) readObject(ctx context.Context, entryIndex int, object *store.WholeObject) (err error) {

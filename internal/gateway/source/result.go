@@ -30,9 +30,6 @@ func (t *Transfer) recordResult(ctx context.Context, publishLast bool) (*hopcopy
 	if len(failed) > 0 && failed[0].Role == manifest.RoleRange {
 		result.RangeFailure, failed = failed[0].Failure, nil // The object's completion segment records it.
 	}
-	for _, destination := range t.source.destinations {
-		group.Go(func() error { return t.markUnconfirmed(ctx, destination, failed) })
-	}
 	result.FailedObjects = int64(len(failed))
 	for _, entry := range failed[:min(len(failed), maxReportedFailureCount)] {
 		result.Failures = append(result.Failures, &hopcopyv1.ObjectFailure{Key: []byte(entry.Key), Cause: entry.Failure})
@@ -66,24 +63,6 @@ func (t *Transfer) writeReceipts(ctx context.Context, destination *destinationCl
 		Pass: t.pass, SegmentIndex: t.task.GetIndex(), PublishLast: publishLast, Receipts: receipt.Encode(receipts),
 		OldestKey:         []byte(cmp.Or(t.tracker.oldestKeys[destination.index], receipts[0].Key)),
 		HasAdoptedObjects: len(receipts) > t.tracker.publishedCounts[destination.index],
-	})
-}
-
-// markUnconfirmed names the failed keys for which the destination gets no receipt, although it may have published them.
-func (t *Transfer) markUnconfirmed(ctx context.Context, destination *destinationClient, failed []manifest.Entry) error {
-	var receipts []receipt.Receipt
-	previousKey := ""
-	for i := range failed {
-		// A key may have failed because it is empty or repeated, which the receipt format does not allow.
-		if key := failed[i].Key; key > previousKey && failed[i].AdoptMask&(1<<destination.index) == 0 {
-			receipts, previousKey = append(receipts, receipt.Receipt{Key: key}), key
-		}
-	}
-	if len(receipts) == 0 {
-		return nil
-	}
-	return destination.markUnconfirmed(ctx, &hopcopyv1.WriteReceiptsRequest{
-		Pass: t.pass, SegmentIndex: t.task.GetIndex(), Receipts: receipt.Encode(receipts),
 	})
 }
 

@@ -120,7 +120,7 @@ func (u *upload) completeAt(ctx context.Context, destination *destinationClient)
 			return err
 		}
 	}
-	version, digest, err := destination.completeUpload(ctx, u.Upload)
+	version, digest, err := destination.completeUpload(ctx, u.Upload, u.transfer.getIntentPassStart(u.entryIndex))
 	if err != nil {
 		return err
 	}

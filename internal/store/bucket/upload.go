@@ -173,15 +173,16 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 		}
 		return version, err
 	}
-	err = w.publishObjects(ctx, []*publication{{key: upload.Source.Key, result: &result, write: complete}}, true)
-	if err = cmp.Or(err, result.Err); err != nil {
-		return "", checksum.Digest{}, err
-	}
 	digests := make([]checksum.Digest, len(parts))
 	for index, part := range parts {
 		digests[index] = part.Digest
 	}
-	return result.Version, checksum.CombineParts(digests), w.store.deleteDirectory(ctx, w.formatUploadDirectory(upload))
+	digest := checksum.CombineParts(digests)
+	err = w.publishObjects(ctx, []*publication{{key: upload.Source.Key, result: &result, write: complete, guard: upload.Guard, digest: digest}}, true)
+	if err = cmp.Or(err, result.Err); err != nil {
+		return "", checksum.Digest{}, err
+	}
+	return result.Version, digest, w.store.deleteDirectory(ctx, w.formatUploadDirectory(upload))
 }
 
 func (w *writer) AbortUpload(ctx context.Context, upload store.Upload) error {

@@ -66,8 +66,10 @@ func (s *Store) validateObject(source store.Object) error {
 
 // A publication is one conditional write of a data key.
 type publication struct {
-	key   string
-	write func(ctx context.Context, precondition store.Version) (store.Version, error)
+	key    string
+	write  func(ctx context.Context, precondition store.Version) (store.Version, error)
+	guard  store.PublishGuard
+	digest checksum.Digest
 	// observed is the key's version in this round, or empty if it has not been read.
 	observed store.Version
 	result   *store.PutResult
@@ -96,6 +98,7 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 		publications[index] = &publication{key: key, result: result, write: func(ctx context.Context, precondition store.Version) (store.Version, error) {
 			return w.store.client.PutObject(ctx, Target{Name: w.store.prefix + key, Attributes: object.Attributes, Precondition: precondition}, object.Content)
 		}}
+		publications[index].guard, publications[index].digest = object.Guard, object.Checksum
 	}
 	return results, w.publishObjects(ctx, publications, false)
 }
@@ -110,6 +113,11 @@ func (w *writer) publishObjects(ctx context.Context, pending []*publication, sta
 		}
 		if statFirst || w.statFirstRemaining.Load() > 0 {
 			if err := VisitConcurrently(ctx, pending, w.observeVersion); err != nil {
+				return err
+			}
+		}
+		for _, p := range pending {
+			if err := p.guard.Wait(ctx, p.digest); err != nil {
 				return err
 			}
 		}

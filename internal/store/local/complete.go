@@ -102,6 +102,9 @@ func (c *completion) commitUpload(ctx context.Context) error {
 	if err := c.discardCorruptParts(records, isWritable); err != nil {
 		return err
 	}
+	if err := c.upload.Guard.Wait(ctx, checksum.CombineParts(c.digests)); err != nil {
+		return err
+	}
 	return c.publishStaged(ctx, status)
 }
 

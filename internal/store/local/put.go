@@ -92,6 +92,11 @@ func (b *objectBatch) attemptCommit(ctx context.Context) error {
 	if err := b.writer.syncer.syncPaths(ctx, paths...); err != nil {
 		return err
 	}
+	for _, index := range b.listPending() {
+		if err := b.objects[index].Guard.Wait(ctx, b.objects[index].Checksum); err != nil {
+			return err
+		}
+	}
 	return b.processPending(ctx, b.publishObject)
 }
 

@@ -59,6 +59,7 @@ func RunSuite(t *testing.T, config Config) {
 	}{
 		{"PublishedObjectsAreListedAndRead", testPublishedObjects, false},
 		{"CorruptObjectIsNotPublished", testCorruptObject, false},
+		{"FailedGuardPreventsPublication", testPublishGuard, false},
 		{"ConcurrentDuplicateWritesSucceed", testConcurrentDuplicates, false},
 		{"ReplacedObjectFailsPinnedRead", testReplacedObject, true},
 		{"UnusualKeysArePreserved", testUnusualKeys, true},

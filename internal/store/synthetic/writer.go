@@ -43,10 +43,13 @@ func (w *writer) verifyContent(source store.Object, offset units.Bytes, content 
 	return index, nil
 }
 
-func (w *writer) PutObjects(_ context.Context, objects []store.WholeObject) ([]store.PutResult, error) {
+func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([]store.PutResult, error) {
 	results, indexes := make([]store.PutResult, len(objects)), make([]uint64, 0, len(objects))
 	var byteCount units.Bytes
 	for i, object := range objects {
+		if err := object.Guard.Wait(ctx, object.Checksum); err != nil {
+			return nil, err
+		}
 		isIntact := len(object.Content) == int(object.Source.Size) && checksum.HashObject(object.Content) == object.Checksum
 		index, err := w.verifyContent(object.Source, 0, object.Content, isIntact)
 		if results[i].Err = err; err == nil {
@@ -95,6 +98,10 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 	for i, part := range parts {
 		digests[i] = part.Digest
 	}
+	digest := checksum.CombineParts(digests)
+	if err := upload.Guard.Wait(ctx, digest); err != nil {
+		return "", checksum.Digest{}, err
+	}
 	index, _ := w.store.dataset.parseKey(upload.Source.Key) // PutPart has verified the key.
 	err = w.store.useArrivals(os.O_CREATE, func(arrivals *arrivalTable) {
 		if arrivals.recordArrival(index) {
@@ -104,5 +111,5 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 	if err != nil {
 		return "", checksum.Digest{}, err
 	}
-	return w.store.dataset.version, checksum.CombineParts(digests), w.AbortUpload(ctx, upload)
+	return w.store.dataset.version, digest, w.AbortUpload(ctx, upload)
 }

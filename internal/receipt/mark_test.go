@@ -6,12 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPruneUnconfirmedDeletesOnlyMarkedReceiptsOfReplacedObjects(t *testing.T) {
+func TestFailureMarksDeleteOnlyTheReceiptsOfReplacedObjects(t *testing.T) {
 	destination := newCompleteCopy(t, "deleted", "flipped", "intact", "recopied", "replaced", "touched", "unmarked")
 	table, err := OpenTable(t.Context(), destination)
 	require.NoError(t, err)
-	failedKeys := []string{"deleted", "flipped", "intact", "new", "recopied", "replaced", "touched"}
-	require.NoError(t, table.MarkUnconfirmed(t.Context(), newFileID(2, 0), failedKeys))
+	marked, err := table.LookupKeys(t.Context(), []string{"deleted", "flipped", "intact", "recopied", "replaced", "touched"})
+	require.NoError(t, err)
+	require.NoError(t, writeReceipts(t.Context(), destination, "unconfirmed/job-2.1/0000000000", marked))
 	writeKeys(t, destination, newFileID(3, 0), "recopied")
 	destination.DeleteObject("deleted")
 	destination.CorruptObject("flipped", "dat`")
@@ -20,7 +21,7 @@ func TestPruneUnconfirmedDeletesOnlyMarkedReceiptsOfReplacedObjects(t *testing.T
 		destination.PutObject(key, "next")
 	}
 
-	require.NoError(t, PruneUnconfirmed(t.Context(), destination))
+	require.NoError(t, ResolveIntents(t.Context(), destination, newFileID(3, 0).Pass))
 	_, outcomes := runVerify(t, destination)
 	require.Equal(t, []string{
 		"deleted missing", "flipped altered", "intact verified", "recopied altered", "touched verified", "unmarked altered",
