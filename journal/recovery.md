@@ -81,13 +81,41 @@ relay with 0.9 GB, the excess on the first link, which all queries cross, fell f
 
 ## A relay that holds 20 GB
 
-One run, 61 gateways, 21.19 GB, the relay's onward link slowed to 0.1% for nine minutes before the kill. The job finished
-and reported 21.06 GB resent. The expectation was an excess of about 20 GB on the link into the relay and none elsewhere.
-The invoice showed 25.7 GB there, 11.1 GB on the link before it, and 2.9, 0.6 and 0.3 GB on the links after it.
+61 gateways, 21 GB, the relay's onward link slowed to 0.1% until the relay is full. The expectation was an excess of
+about 20 GB on the link into the relay and none elsewhere. The invoice showed 25.7 GB there, 11.1 GB on the link before
+it, and 2.9, 0.6 and 0.3 GB on the links after it.
 
-This is not diagnosed. At least 4.6 GB on the relay's link was not counted as a resend, which points to messages. The reverse
-links gained at most 60 MB, so if those were queries, they were not answered. Eviction from the upstream retention caches
-would explain part of the first link. The next step is to count message bytes apart from chunk bytes.
+The first guesses, unanswered queries and eviction from the upstream caches, were wrong. While a watermark stalls, each
+gateway asks each source what is settled. The answer listed every open chunk, and any message reset the interval to
+400 ms. Twelve sources, 49 gateways and 14 kB per answer give 20 MB/s, or 11 GB in the nine minutes of that stall.
+
+Four changes were made together:
+
+- A release notice holds only the IDs settled since the version that the holder confirmed, and none is sent if there are none.
+- Queries, reports and resend orders name sets of chunks as Roaring bitmaps, in which a queue is one run. That made it
+  unnecessary to ask first where a chunk was last found.
+- The search for overdue chunks waits 10 ms for each chunk that earlier inquiries left open. A departure or a failed send
+  does not wait.
+- Two scans that were linear in the backlog, per tick and per received chunk, are gone.
+
+`TestMessagesAboutAStalledBacklogDoNotGrowWithIt` stalls 6,000 chunks and kills their relay. These are the messages from
+the source to one holder:
+
+| Message | Before: count, bytes | After |
+|---|---|---|
+| Release notices | 10, 77,021 | 1, 49 |
+| Holding queries | 61, 108,063 | 7, 442 |
+| Resend orders | 5,979, 319,992 | 3, 272 |
+
+| One run each, excess MB | Link before the relay's | Link into the relay | Links after it |
+|---|---|---|---|
+| 0.9 GB held, before | 22.3 | 1,020 | 6.2, 7.9, 2.6 |
+| 0.9 GB held, after | 4.0 | 982 | 1.1, 2.8, 0.9 |
+| 20 GB held, before | 11,058 | 25,677 | 2,903, 612, 300 |
+| 20 GB held, after | 16.7 | 20,202 | 3.7, 11.6, 4.7 |
+
+Not built: run-length coding of the whole open set would have served this scenario, but not one stalled route beside a
+flowing one, whose IDs alternate.
 
 ## Limits
 
@@ -95,4 +123,5 @@ would explain part of the first link. The next step is to count message bytes ap
 - A resend waits 2 s for a planned region to get a new gateway, and then takes a path around it.
 - A gateway that is silent for two rounds of 10 s, but still in the topology, is assumed to hold nothing.
 - A chunk that a destination rejects is resent from the source, because retained copies may be corrupt.
+- Behind a backlog of N overdue chunks, a loss that no gateway notices is found after up to N times 10 ms.
 - A chunk on a slow route is never duplicated onto a faster one.
