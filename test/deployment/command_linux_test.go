@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 
@@ -63,7 +62,7 @@ func TestJobRunsOnVMsOfOperatorExecutables(t *testing.T) {
 			require.NoError(t, exec.Command(f.joinPath("provider; scripts/stop"), node.Region, node.ID).Run())
 		}
 	}
-	require.Positive(t, countEvents(f.requireDone(job), "gateway_lost"))
+	require.NotEmpty(t, f.requireDone(job).FindEvents("gateway_lost"))
 	f.waitUntil("all VMs are deleted", isFleetEmpty)
 
 	starts, err := os.ReadFile(f.joinPath("starts"))
@@ -100,7 +99,7 @@ func TestOneHungStopOfFiveIsReportedAndFourVMsAreReleased(t *testing.T) {
 	require.Len(t, remainingVMs, 1)
 	region, gatewayID, _ := strings.Cut(remainingVMs[0].Name(), " ")
 	require.Equal(t, "relay", region)
-	reports := slices.DeleteFunc(job.Events, func(event driver.Event) bool { return event.Kind != "stop_unconfirmed" })
+	reports := job.FindEvents("stop_unconfirmed")
 	require.Len(t, reports, 1)
 	require.Contains(t, reports[0].Message, gatewayID)
 }

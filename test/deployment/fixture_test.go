@@ -24,9 +24,8 @@ import (
 
 const (
 	// usdPerGB is the price of every link, so that money converts to bytes.
-	usdPerGB = 0.1
-	// testTimeout only ends a hung test.
-	testTimeout = 4 * time.Minute
+	usdPerGB     = 0.1
+	pollInterval = 50 * time.Millisecond
 )
 
 var (
@@ -47,29 +46,32 @@ type fixture struct {
 	addresses []string
 }
 
-// newFixture creates credentials and a profile in which the source's direct links have a fifth of gbpsPerVM.
+// newFixture creates credentials and the profile of buildProfile.
 func newFixture(t *testing.T, gbpsPerVM float64, addresses ...string) *fixture {
-	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
-	t.Cleanup(cancel)
-	f := &fixture{t: t, ctx: ctx, root: t.TempDir(), addresses: addresses, cli: driver.CLI{Binary: binaryPath}}
-	regionRows := "region,provider,max_vms,vm_egress_gbps,vm_ingress_gbps,vm_usd_per_hour\n"
-	linkRows := "src,dst,gbps_per_vm,usd_per_gb,rtt_ms\n"
-	for _, src := range regions {
-		regionRows += fmt.Sprintf("%s,test,3,%v,%v,0\n", src, gbpsPerVM, 2*gbpsPerVM)
-		for _, dst := range regions {
-			if src == "source" && (dst == "west" || dst == "east") {
-				linkRows += fmt.Sprintf("%s,%s,%v,%v,5\n", src, dst, gbpsPerVM/5, usdPerGB)
-			} else if src != dst {
-				linkRows += fmt.Sprintf("%s,%s,%v,%v,5\n", src, dst, gbpsPerVM, usdPerGB)
-			}
-		}
-	}
-	f.writeFile("profile/regions.csv", regionRows)
-	f.writeFile("profile/links.csv", linkRows)
+	f := &fixture{t: t, ctx: driver.NewTestContext(t), root: t.TempDir(), addresses: addresses, cli: driver.CLI{Binary: binaryPath}}
+	require.NoError(t, buildProfile(gbpsPerVM).WriteFiles(f.joinPath("profile")))
 	query[any](f, 0, "cluster", "credentials", f.joinPath("keys"), "--profile", f.joinPath("profile"), "--region", strings.Join(regions, ","))
 	f.cli.Flags = []string{"--config", f.writeFile("client.env",
 		fmt.Sprintf("HOPCOPY_SERVER=%s\nHOPCOPY_CREDENTIALS=%s\n", strings.Join(addresses, ","), f.joinPath("keys/client.pem")))}
 	return f
+}
+
+// buildProfile returns a full mesh in which the source's direct links have a fifth of gbpsPerVM.
+func buildProfile(gbpsPerVM float64) (profile driver.Profile) {
+	for _, src := range regions {
+		profile.Regions = append(profile.Regions,
+			driver.ProfileRegion{Name: src, Provider: "test", MaxVMCount: 3, EgressGbps: gbpsPerVM, IngressGbps: 2 * gbpsPerVM})
+		for _, dst := range regions {
+			link := driver.ProfileLink{Src: src, Dst: dst, GbpsPerVM: gbpsPerVM, USDPerGB: usdPerGB, RTTMilliseconds: 5}
+			if src == "source" && (dst == "west" || dst == "east") {
+				link.GbpsPerVM /= 5
+			}
+			if src != dst {
+				profile.Links = append(profile.Links, link)
+			}
+		}
+	}
+	return profile
 }
 
 // chooseAddresses returns free loopback addresses below the ephemeral port range.
@@ -118,9 +120,7 @@ func (f *fixture) startMachine(arguments ...string) machine {
 	require.NoError(f.t, started.Start())
 	f.t.Cleanup(func() {
 		started.killAndWait()
-		if content, _ := os.ReadFile(log.Name()); f.t.Failed() {
-			f.t.Logf("%v:\n%s", arguments, content[max(0, len(content)-4000):])
-		}
+		driver.PrintLogOnFailure(f.t, fmt.Sprint(arguments), log.Name())
 	})
 	return started
 }
@@ -146,17 +146,12 @@ func (f *fixture) startHosts(regions ...string) (hosts []machine) {
 
 func query[Document any](f *fixture, expectedExitCode int, arguments ...string) Document {
 	f.t.Helper()
-	document, err := driver.DecodeResult[Document](f.cli.RunCommand(f.ctx, append(arguments, "--json")...), expectedExitCode)
-	require.NoError(f.t, err)
-	return document
+	return driver.RequireDocument[Document](f.ctx, f.t, f.cli, expectedExitCode, arguments...)
 }
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.t.Helper()
-	for !condition() {
-		require.NoError(f.t, f.ctx.Err(), "waiting until %s", description)
-		time.Sleep(50 * time.Millisecond)
-	}
+	driver.WaitUntil(f.ctx, f.t, pollInterval, description, condition)
 }
 
 func (f *fixture) getStatus() driver.Status { return query[driver.Status](f, 0, "cluster", "status") }
@@ -201,8 +196,4 @@ func (f *fixture) requireDone(job driver.Job) driver.Job {
 		require.NoError(f.t, dataset.CompareTrees(f.joinPath("source"), f.joinPath(destination.Region)))
 	}
 	return job
-}
-
-func countEvents(job driver.Job, kind string) int {
-	return len(slices.DeleteFunc(slices.Clone(job.Events), func(event driver.Event) bool { return event.Kind != kind }))
 }

@@ -32,7 +32,7 @@ func (n namespace) runScript(t *testing.T, script string) string {
 }
 
 func (f *fixture) createNamespace() namespace {
-	created := namespace(f.startMachine("unshare", "--net", "sleep", fmt.Sprint(testTimeout.Seconds())).Process.Pid)
+	created := namespace(f.startMachine("unshare", "--net", "sleep", fmt.Sprint(driver.TestTimeout.Seconds())).Process.Pid)
 	f.waitUntil("the namespace exists", func() bool {
 		name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", created))
 		return string(name) == "sleep\n"

@@ -59,7 +59,7 @@ func TestJobSurvivesLossOfLeaderAndHosts(t *testing.T) {
 	require.NoError(t, hosts[2].Wait())
 	f.startHosts("source")
 
-	require.Positive(t, countEvents(f.requireDone(job), "gateway_lost"))
+	require.NotEmpty(t, f.requireDone(job).FindEvents("gateway_lost"))
 	hosts[1].sendSignal(syscall.SIGCONT)
 	f.waitForIdleHosts(len(hosts) - 1)
 	f.requireDone(job)

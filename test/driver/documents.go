@@ -1,5 +1,10 @@
 package driver
 
+import (
+	"fmt"
+	"slices"
+)
+
 // Plan is the output of "hopcopy plan", or a refusal.
 type Plan struct {
 	Feasible        bool           `json:"feasible"`
@@ -39,6 +44,19 @@ type Job struct {
 
 // HasStopped reports whether the job has ended or paused.
 func (j Job) HasStopped() bool { return j.State != "listing" && j.State != "running" }
+
+// FindEvents returns the job's events of one kind, oldest first.
+func (j Job) FindEvents(kind string) []Event {
+	return slices.DeleteFunc(slices.Clone(j.Events), func(event Event) bool { return event.Kind != kind })
+}
+
+// CheckBill returns an error unless invoiceUSD <= SpentUSD <= MaxCostUSD.
+func (j Job) CheckBill(invoiceUSD float64) error {
+	if invoiceUSD > j.SpentUSD || j.SpentUSD > j.MaxCostUSD {
+		return fmt.Errorf("job %s: expected invoice $%v <= ledger $%v <= cap $%v", j.ID, invoiceUSD, j.SpentUSD, j.MaxCostUSD)
+	}
+	return nil
+}
 
 // JobList is the output of "hopcopy job list".
 type JobList struct {

@@ -25,8 +25,7 @@ const (
 	relayRegion  = "aws:relay"
 	// binaryVariable names a built binary to test.
 	binaryVariable = "HOPCOPY_TEST_BINARY"
-	// testTimeout only ends a hung test.
-	testTimeout = 4 * time.Minute
+	pollInterval   = 100 * time.Millisecond
 )
 
 var (
@@ -49,31 +48,26 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
-	t.Cleanup(cancel)
 	root := t.TempDir()
 	f := &fixture{
-		t: t, ctx: ctx,
+		t: t, ctx: driver.NewTestContext(t),
 		cli:          driver.CLI{Binary: binaryPath, StateDirectory: filepath.Join(root, "state"), Flags: []string{"--profile", "testdata/relay"}},
 		source:       filepath.Join(root, "source"),
 		destinations: []string{filepath.Join(root, "west"), filepath.Join(root, "east")},
 	}
 	require.NoError(t, os.Mkdir(f.source, 0o755))
 	t.Cleanup(func() {
-		result := f.cli.RunCommand(context.Background(), "cluster", "down")
-		if t.Failed() {
-			printLogs(t, f.cli.StateDirectory)
-		}
-		require.Zero(t, result.ExitCode, result.Stderr)
+		err := f.cli.StopCluster()
+		printLogsOnFailure(t, f.cli.StateDirectory)
+		require.NoError(t, err)
 	})
 	return f
 }
 
-func printLogs(t *testing.T, stateDirectory string) {
+func printLogsOnFailure(t *testing.T, stateDirectory string) {
 	_ = filepath.WalkDir(stateDirectory, func(path string, _ fs.DirEntry, _ error) error {
 		if filepath.Ext(path) == ".log" {
-			content, _ := os.ReadFile(path)
-			t.Logf("%s:\n%s", filepath.Base(path), content[max(0, len(content)-4000):])
+			driver.PrintLogOnFailure(t, filepath.Base(path), path)
 		}
 		return nil
 	})
@@ -81,9 +75,7 @@ func printLogs(t *testing.T, stateDirectory string) {
 
 func query[Document any](f *fixture, expectedExitCode int, arguments ...string) Document {
 	f.t.Helper()
-	document, err := driver.DecodeResult[Document](f.cli.RunCommand(f.ctx, append(arguments, "--json")...), expectedExitCode)
-	require.NoError(f.t, err)
-	return document
+	return driver.RequireDocument[Document](f.ctx, f.t, f.cli, expectedExitCode, arguments...)
 }
 
 func (f *fixture) generateSource(size units.Bytes, objectCount int) {
@@ -135,10 +127,7 @@ func (f *fixture) waitForJob(process *driver.Process, expectedExitCode int) driv
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.t.Helper()
-	for !condition() {
-		require.NoError(f.t, f.ctx.Err(), "waiting until %s", description)
-		time.Sleep(100 * time.Millisecond)
-	}
+	driver.WaitUntil(f.ctx, f.t, pollInterval, description, condition)
 }
 
 func (f *fixture) listNodes() []driver.Node {
@@ -158,8 +147,7 @@ func (f *fixture) getInvoice(job driver.Job) driver.Invoice {
 
 func (f *fixture) requireWithinCap(job driver.Job) {
 	f.t.Helper()
-	require.LessOrEqual(f.t, f.getInvoice(job).TotalUSD, job.SpentUSD)
-	require.LessOrEqual(f.t, job.SpentUSD, job.MaxCostUSD)
+	require.NoError(f.t, job.CheckBill(f.getInvoice(job).TotalUSD))
 }
 
 // requireDone checks the job's counts, its bill, and every byte of both copies.
