@@ -6,15 +6,13 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"log"
-	"math/rand/v2"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/hopcopy/hopcopy/bench/testbed"
 	"github.com/hopcopy/hopcopy/internal/dataset"
 	"github.com/hopcopy/hopcopy/internal/units"
 	"github.com/hopcopy/hopcopy/test/bucketserver"
@@ -22,7 +20,6 @@ import (
 )
 
 var (
-	binaryPath  = flag.String("binary", "", "hopcopy binary (default: build it)")
 	schemeList  = flag.String("to", "s3,gs,az", "destination schemes; the source is s3")
 	datasetList = flag.String("datasets", "small,large", "datasets to copy")
 	runCount    = flag.Int("runs", 3, "runs of each tool")
@@ -45,34 +42,23 @@ var rcloneFlags = []string{
 
 func main() {
 	flag.Parse()
-	if err := runBenchmark(); err != nil {
-		log.Fatal(err)
-	}
+	testbed.RunScenario(runBenchmark)
 }
 
 type benchmark struct {
-	root   string
+	*testbed.Testbed
 	source *bucketserver.Server
 }
 
-func runBenchmark() (err error) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	defer stop()
-	var b benchmark
-	if b.root, err = os.MkdirTemp("", "hopcopy-bench-"); err != nil {
-		return err
-	}
-	defer os.RemoveAll(b.root)
-	if *binaryPath == "" {
-		*binaryPath, err = driver.BuildBinary(b.root)
-	}
-	err = errors.Join(err, os.Mkdir(filepath.Join(b.root, "source"), 0o700),
-		os.WriteFile(filepath.Join(b.root, "regions.csv"), []byte(regionsCSV), 0o644),
-		os.WriteFile(filepath.Join(b.root, "links.csv"), []byte(linksCSV), 0o644))
+func runBenchmark(ctx context.Context, bed *testbed.Testbed) error {
+	b := benchmark{Testbed: bed}
+	err := errors.Join(os.Mkdir(filepath.Join(b.Directory, "source"), 0o700),
+		os.WriteFile(filepath.Join(b.Directory, "regions.csv"), []byte(regionsCSV), 0o644),
+		os.WriteFile(filepath.Join(b.Directory, "links.csv"), []byte(linksCSV), 0o644))
 	if err != nil {
 		return err
 	}
-	if b.source, err = bucketserver.Start(ctx, "s3", region, filepath.Join(b.root, "source")); err != nil {
+	if b.source, err = bucketserver.Start(ctx, "s3", region, filepath.Join(b.Directory, "source")); err != nil {
 		return err
 	}
 	defer b.source.Stop()
@@ -98,9 +84,9 @@ func runBenchmark() (err error) {
 }
 
 func (b benchmark) uploadDataset(ctx context.Context, name string, spec dataset.Spec) error {
-	directory := filepath.Join(b.root, name)
+	directory := filepath.Join(b.Directory, name)
 	defer os.RemoveAll(directory)
-	spec.Seed, spec.Content = rand.Uint64(), dataset.ContentBinary
+	spec.Seed, spec.Content = b.Seed, dataset.ContentBinary
 	if err := errors.Join(dataset.Generate(directory, spec), b.source.CreateBucket(ctx, name)); err != nil {
 		return err
 	}
@@ -130,14 +116,14 @@ func (b benchmark) compareTools(ctx context.Context, name, scheme string, spec d
 // timeCopy returns the wall time of one command that copies to a new server, and checks every byte.
 // The time of hopcopy includes the start and stop of its cluster.
 func (b benchmark) timeCopy(ctx context.Context, tool, source, scheme string) (_ time.Duration, err error) {
-	directory, destination := filepath.Join(b.root, "run"), scheme+"://copy"
+	directory, destination := filepath.Join(b.Directory, "run"), scheme+"://copy"
 	defer os.RemoveAll(directory)
 	if err := os.MkdirAll(filepath.Join(directory, "server"), 0o700); err != nil {
 		return 0, err
 	}
 	// One endpoint serves all s3:// locations, so that copy goes to a new bucket on the source's server.
 	server := b.source
-	defer os.RemoveAll(filepath.Join(b.root, "source", "copy"))
+	defer os.RemoveAll(filepath.Join(b.Directory, "source", "copy"))
 	if scheme != server.Scheme {
 		if server, err = bucketserver.Start(ctx, scheme, region, filepath.Join(directory, "server")); err != nil {
 			return 0, err
@@ -152,8 +138,8 @@ func (b benchmark) timeCopy(ctx context.Context, tool, source, scheme string) (_
 	if tool == "rclone" {
 		_, err = bucketserver.RunRclone(ctx, environment, append(rcloneFlags, "copy", "--disable=Copy", bucketserver.FormatRemote(source), bucketserver.FormatRemote(destination))...)
 	} else {
-		cli := driver.CLI{Binary: *binaryPath, StateDirectory: filepath.Join(directory, "state"), Environment: environment}
-		_, err = driver.Query[driver.Job](ctx, cli, "cp", "a:"+region+"="+source, "b:"+region+"="+destination, "--max-cost", "100", "--profile", b.root)
+		cli := driver.CLI{Binary: b.Binary, StateDirectory: filepath.Join(directory, "state"), Environment: environment}
+		_, err = driver.Query[driver.Job](ctx, cli, "cp", "a:"+region+"="+source, "b:"+region+"="+destination, "--max-cost", "100", "--profile", b.Directory)
 	}
 	duration := time.Since(startTime)
 	if err != nil {

@@ -1,27 +1,14 @@
-//go:build linux
-
 // Package disk measures and cleans the file system that a benchmark uses.
 package disk
 
 import (
-	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
-	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
-
-	"github.com/hopcopy/hopcopy/internal/units"
 )
 
-const (
-	workerCount = 32
-	// rooflineBatchSize is the number of files that each worker writes between two syncs.
-	rooflineBatchSize = 1024
-)
+const workerCount = 32
 
 // RunInParallel calls work for each index below count, on workerCount goroutines.
 func RunInParallel(count int, work func(index int) error) error {
@@ -38,41 +25,4 @@ func RemoveTree(root string) {
 	paths, _ := filepath.Glob(filepath.Join(root, "*", "lane*", "*"))
 	_ = RunInParallel(len(paths), func(index int) error { return os.RemoveAll(paths[index]) })
 	_ = os.RemoveAll(root)
-}
-
-// SyncFileSystem makes all writes to the file system of path durable.
-func SyncFileSystem(path string) error {
-	handle, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer handle.Close()
-	return unix.Syncfs(int(handle.Fd()))
-}
-
-// MeasureDurableWrites returns the files per second of the fewest steps that publish a file atomically and durably:
-// write, syncfs, rename and syncfs. Each worker has its own directories, and one syncfs serves a batch of every worker.
-func MeasureDurableWrites(root string, minFileCount int, fileSize units.Bytes) (float64, error) {
-	if err := os.MkdirAll(root, 0o755); err != nil {
-		return 0, err
-	}
-	err := SyncFileSystem(root)
-	content, fileCount, startTime := make([]byte, fileSize), 0, time.Now()
-	runStep := func(step func(path string) error) error {
-		return errors.Join(RunInParallel(workerCount, func(workerIndex int) error {
-			directory := filepath.Join(root, fmt.Sprint("lane", workerIndex), strconv.Itoa(fileCount))
-			err := os.MkdirAll(directory, 0o755)
-			for index := 0; index < rooflineBatchSize && err == nil; index++ {
-				err = step(filepath.Join(directory, strconv.Itoa(index)))
-			}
-			return err
-		}), SyncFileSystem(root))
-	}
-	for ; fileCount < minFileCount && err == nil; fileCount += workerCount * rooflineBatchSize {
-		err = errors.Join(
-			runStep(func(path string) error { return os.WriteFile(path+".tmp", content, 0o644) }),
-			runStep(func(path string) error { return unix.Rename(path+".tmp", path) }),
-		)
-	}
-	return float64(fileCount) / time.Since(startTime).Seconds(), err
 }

@@ -18,11 +18,11 @@ const (
 	rooflineDivisor = 5
 )
 
-func (b *testbed) buildDirectorySpec() (spec jobSpec, objectSize units.Bytes, err error) {
+func (b *benchmark) buildDirectorySpec() (spec jobSpec, objectSize units.Bytes, err error) {
 	objectSize, err = units.ParseBytes(*sizeText)
-	spec = jobSpec{group: getDefaultGroup(), source: filepath.Join(b.root, "source"), objectCount: int64(*objectCount), size: objectSize * units.Bytes(*objectCount)}
+	spec = jobSpec{group: getDefaultGroup(), source: filepath.Join(b.Directory, "source"), objectCount: int64(*objectCount), size: objectSize * units.Bytes(*objectCount)}
 	for _, region := range spec.group.listDestinationRegions() {
-		spec.destinations = append(spec.destinations, filepath.Join(b.root, region))
+		spec.destinations = append(spec.destinations, filepath.Join(b.Directory, region))
 	}
 	return spec, objectSize, err
 }
@@ -36,15 +36,15 @@ func compareDirectories(spec jobSpec) error {
 }
 
 // runFiles copies a skewed tree of real files, and compares the rate with the disk's.
-func runFiles(b *testbed) error {
+func runFiles(b *benchmark) error {
 	spec, objectSize, err := b.buildDirectorySpec()
 	if err != nil {
 		return err
 	}
-	if err := dataset.Generate(spec.source, dataset.Spec{Seed: *seed, TotalBytes: spec.size, ObjectCount: *objectCount, Content: dataset.ContentBinary}); err != nil {
+	if err := dataset.Generate(spec.source, dataset.Spec{Seed: b.Seed, TotalBytes: spec.size, ObjectCount: *objectCount, Content: dataset.ContentBinary}); err != nil {
 		return err
 	}
-	roofline, err := disk.MeasureDurableWrites(filepath.Join(b.root, "roofline"), *objectCount/rooflineDivisor, objectSize)
+	roofline, err := disk.MeasureDurableWrites(filepath.Join(b.Directory, "roofline"), *objectCount/rooflineDivisor, objectSize)
 	if err != nil {
 		return err
 	}
@@ -58,14 +58,14 @@ func runFiles(b *testbed) error {
 }
 
 // runFlatDirectory copies one directory that holds all files, and then compares it in a second job.
-func runFlatDirectory(b *testbed) error {
+func runFlatDirectory(b *benchmark) error {
 	spec, objectSize, err := b.buildDirectorySpec()
 	if err := errors.Join(err, os.Mkdir(spec.source, 0o755)); err != nil {
 		return err
 	}
 	content := make([]byte, objectSize)
 	for index := range *objectCount {
-		if err := os.WriteFile(filepath.Join(spec.source, fmt.Sprintf("sample-%016x-%d.fastq", *seed, index)), content, 0o644); err != nil {
+		if err := os.WriteFile(filepath.Join(spec.source, fmt.Sprintf("sample-%016x-%d.fastq", b.Seed, index)), content, 0o644); err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ const (
 )
 
 // runFleet runs concurrent jobs that together need every VM of 40 regions.
-func runFleet(b *testbed) error {
+func runFleet(b *benchmark) error {
 	smallestSize, err := units.ParseBytes(*sizeText)
 	if err != nil {
 		return err
@@ -73,7 +73,7 @@ func computeCoreCount(first, last fleetSample) float64 {
 }
 
 // measureFleet waits for jobs to end, and prints the coordinator's CPU use while the most gateways ran.
-func (b *testbed) measureFleet(jobs []driver.Job) error {
+func (b *benchmark) measureFleet(jobs []driver.Job) error {
 	const windowDuration = 3 * time.Second
 	var peakStart, peakEnd, windowStart fleetSample
 	maxCoreCount := 0.0

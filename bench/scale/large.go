@@ -10,7 +10,7 @@ import (
 )
 
 // runLargeObject copies one object. It kills a source gateway at a third of the bytes, and a destination gateway at two thirds.
-func runLargeObject(b *testbed) error {
+func runLargeObject(b *benchmark) error {
 	spec, err := b.buildSyntheticSpec(getDefaultGroup(), formatDefaultParameters()+"&spread=0")
 	if err != nil {
 		return err
@@ -37,7 +37,7 @@ func runLargeObject(b *testbed) error {
 	return reportArrivals(spec)
 }
 
-func (b *testbed) killGateway(region string) error {
+func (b *benchmark) killGateway(region string) error {
 	status, err := driver.Query[driver.Status](b.ctx, b.cli, "cluster", "status")
 	if err != nil {
 		return err

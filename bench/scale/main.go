@@ -9,33 +9,24 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"log"
 	"maps"
-	"math/rand/v2"
-	"os"
-	"os/signal"
 	"slices"
-	"syscall"
 
-	"github.com/hopcopy/hopcopy/bench/disk"
+	"github.com/hopcopy/hopcopy/bench/testbed"
 )
 
 var (
-	binaryPath       = flag.String("binary", "", "hopcopy binary (default: build it)")
 	objectCount      = flag.Int("objects", 0, "object count (default: the scenario's)")
 	sizeText         = flag.String("size", "", "object size; for fleet, the size of the smallest job (default: the scenario's)")
 	vmGbps           = flag.Float64("vm-gbps", 0, "egress limit of a source or destination VM (default: the scenario's)")
 	vmCount          = flag.Int("vms", 0, "VM limit of each region (default: the scenario's)")
 	destinationCount = flag.Int("destinations", 2, "destination count, 1 or 2")
-	seed             = flag.Uint64("seed", rand.Uint64(), "seed of the dataset")
-	isVerbose        = flag.Bool("v", false, "print progress and job events")
-	keepsFiles       = flag.Bool("keep", false, "keep the temporary directory")
 )
 
 // A scenario is a benchmark and its flag defaults.
 type scenario struct {
-	run         func(*testbed) error
+	run         func(*benchmark) error
 	objectCount int
 	size        string
 	vmGbps      float64
@@ -61,27 +52,10 @@ func main() {
 	}
 	*objectCount, *sizeText = cmp.Or(*objectCount, selected.objectCount), cmp.Or(*sizeText, selected.size)
 	*vmGbps, *vmCount = cmp.Or(*vmGbps, selected.vmGbps), cmp.Or(*vmCount, selected.vmCount)
-	fmt.Printf("== %s, seed %d\n", flag.Arg(0), *seed)
-	if err := runScenario(selected); err != nil {
-		log.Fatal(err)
-	}
-}
-
-func runScenario(selected scenario) error {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	root, err := os.MkdirTemp("", "hopcopy-scale-")
-	if err != nil {
-		return err
-	}
-	if !*keepsFiles {
-		defer disk.RemoveTree(root)
-	}
-	bed, err := newTestbed(ctx, root)
-	if err != nil {
-		return err
-	}
-	err = selected.run(bed)
-	bed.printUsage()
-	return errors.Join(err, bed.stopCluster())
+	testbed.RunScenario(func(ctx context.Context, bed *testbed.Testbed) error {
+		b := newBenchmark(ctx, bed)
+		err := selected.run(b)
+		b.printUsage()
+		return errors.Join(err, b.cli.StopCluster())
+	})
 }

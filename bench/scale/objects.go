@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hopcopy/hopcopy/bench/testbed"
 	"github.com/hopcopy/hopcopy/internal/store/synthetic"
 	"github.com/hopcopy/hopcopy/internal/units"
 	"github.com/hopcopy/hopcopy/test/driver"
@@ -23,11 +24,11 @@ func formatDefaultParameters() string {
 }
 
 // buildSyntheticSpec returns a job that copies the synthetic dataset with the given URL parameters.
-func (b *testbed) buildSyntheticSpec(group regionGroup, parameters string) (jobSpec, error) {
-	query := fmt.Sprintf("?seed=%d&%s", *seed, parameters)
+func (b *benchmark) buildSyntheticSpec(group regionGroup, parameters string) (jobSpec, error) {
+	query := fmt.Sprintf("?seed=%d&%s", b.Seed, parameters)
 	spec := jobSpec{group: group, source: "synthetic://" + query}
 	for _, region := range group.listDestinationRegions() {
-		spec.destinations = append(spec.destinations, "synthetic://"+filepath.Join(b.root, region)+query)
+		spec.destinations = append(spec.destinations, "synthetic://"+filepath.Join(b.Directory, region)+query)
 	}
 	summary, err := synthetic.ReadSummary(spec.source)
 	spec.objectCount, spec.size = summary.TotalObjects, summary.TotalBytes
@@ -38,12 +39,9 @@ func (b *testbed) buildSyntheticSpec(group regionGroup, parameters string) (jobS
 // It returns the largest count of objects, and of bytes, that one destination received more than once.
 func checkArrivals(spec jobSpec) (rewrittenCount int64, rewrittenBytes units.Bytes, err error) {
 	for _, url := range spec.destinations {
-		summary, err := synthetic.ReadSummary(url)
+		summary, err := testbed.CheckSyntheticCopy(url)
 		if err != nil {
 			return 0, 0, err
-		}
-		if summary.ArrivedObjects != spec.objectCount || summary.RejectedWrites > 0 {
-			return 0, 0, fmt.Errorf("%s has %+v, expected all objects and no rejected write", url, summary)
 		}
 		rewrittenCount, rewrittenBytes = max(rewrittenCount, summary.RewrittenObjects), max(rewrittenBytes, summary.WrittenBytes-summary.TotalBytes)
 	}
@@ -58,12 +56,12 @@ func reportArrivals(spec jobSpec) error {
 	return err
 }
 
-func runObjects(b *testbed) error { return b.repeatSyntheticJob(1) }
+func runObjects(b *benchmark) error { return b.repeatSyntheticJob(1) }
 
 // runSkipped repeats a finished copy, so that the second job skips every object.
-func runSkipped(b *testbed) error { return b.repeatSyntheticJob(2) }
+func runSkipped(b *benchmark) error { return b.repeatSyntheticJob(2) }
 
-func (b *testbed) repeatSyntheticJob(runCount int) error {
+func (b *benchmark) repeatSyntheticJob(runCount int) error {
 	spec, err := b.buildSyntheticSpec(getDefaultGroup(), formatDefaultParameters())
 	for ; err == nil && runCount > 0; runCount-- {
 		_, err = b.runJob(spec, "done")
@@ -75,13 +73,13 @@ func (b *testbed) repeatSyntheticJob(runCount int) error {
 }
 
 // runDenied copies to destinations that reject every object, because they expect another seed.
-func runDenied(b *testbed) error {
+func runDenied(b *benchmark) error {
 	spec, err := b.buildSyntheticSpec(getDefaultGroup(), formatDefaultParameters())
 	if err != nil {
 		return err
 	}
 	for index, url := range spec.destinations {
-		spec.destinations[index] = strings.Replace(url, fmt.Sprint("seed=", *seed), fmt.Sprint("seed=", *seed+1), 1)
+		spec.destinations[index] = strings.Replace(url, fmt.Sprint("seed=", b.Seed), fmt.Sprint("seed=", b.Seed+1), 1)
 	}
 	job, err := b.runJob(spec, "failed")
 	if err != nil {
@@ -94,7 +92,7 @@ func runDenied(b *testbed) error {
 }
 
 // checkFailureReport streams the job's report, which must have a row for each failed object and destination.
-func (b *testbed) checkFailureReport(job driver.Job) error {
+func (b *benchmark) checkFailureReport(job driver.Job) error {
 	startTime := time.Now()
 	command := exec.CommandContext(b.ctx, b.cli.Binary, "job", "report", job.ID, "--format", "csv", "--state-dir", b.cli.StateDirectory)
 	output, err := command.StdoutPipe()
@@ -122,7 +120,7 @@ func (b *testbed) checkFailureReport(job driver.Job) error {
 }
 
 // killCluster kills every process and waits until all have exited.
-func (b *testbed) killCluster() error {
+func (b *benchmark) killCluster() error {
 	for {
 		pids := b.cli.FindProcesses()
 		for _, pid := range pids {
@@ -136,7 +134,7 @@ func (b *testbed) killCluster() error {
 }
 
 // runRestart kills every process when half of the objects are verified, and starts the cluster again.
-func runRestart(b *testbed) error {
+func runRestart(b *benchmark) error {
 	spec, err := b.buildSyntheticSpec(getDefaultGroup(), formatDefaultParameters())
 	if err != nil {
 		return err

@@ -3,11 +3,10 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
+
+	"github.com/hopcopy/hopcopy/test/driver"
 )
 
 var (
@@ -32,29 +31,26 @@ func (g regionGroup) listDestinationRegions() []string {
 	return []string{g.formatRegion("west"), g.formatRegion("east")}[:*destinationCount]
 }
 
-// writeProfile writes a profile in which the regions of different groups have slow and expensive links.
-func writeProfile(directory string, groups []regionGroup) error {
-	regions := []byte("region,provider,max_vms,vm_egress_gbps,vm_ingress_gbps,vm_usd_per_hour\n")
-	links := []byte("src,dst,gbps_per_vm,usd_per_gb,rtt_ms\n")
+// buildProfile returns a profile in which the regions of different groups have slow and expensive links.
+func buildProfile(groups []regionGroup) (profile driver.Profile) {
 	for _, group := range groups {
 		for _, role := range regionRoles {
 			gbps := group.vmGbps
 			if slices.Contains(receiverRoles["source"], role) {
 				gbps /= 2
 			}
-			regions = fmt.Appendf(regions, "%s,cloud%d,%d,%f,%f,%f\n", group.formatRegion(role), group.index, *vmCount, gbps, gbps, 0.15*gbps)
-			links = group.appendLinks(links, role, groups)
+			profile.Regions = append(profile.Regions, driver.ProfileRegion{
+				Name: group.formatRegion(role), Provider: fmt.Sprint("cloud", group.index), MaxVMCount: *vmCount,
+				EgressGbps: gbps, IngressGbps: gbps, USDPerHour: 0.15 * gbps,
+			})
+			profile.Links = append(profile.Links, group.listLinks(role, groups)...)
 		}
 	}
-	return errors.Join(
-		os.MkdirAll(directory, 0o755),
-		os.WriteFile(filepath.Join(directory, "regions.csv"), regions, 0o644),
-		os.WriteFile(filepath.Join(directory, "links.csv"), links, 0o644),
-	)
+	return profile
 }
 
-// appendLinks appends the rows of the links that leave the region of senderRole.
-func (g regionGroup) appendLinks(links []byte, senderRole string, groups []regionGroup) []byte {
+// listLinks returns the links that leave the region of senderRole.
+func (g regionGroup) listLinks(senderRole string, groups []regionGroup) (links []driver.ProfileLink) {
 	for _, group := range groups {
 		for _, role := range regionRoles {
 			gbps, usdPerGB := g.vmGbps/10, 0.15
@@ -62,7 +58,9 @@ func (g regionGroup) appendLinks(links []byte, senderRole string, groups []regio
 				gbps, usdPerGB = g.vmGbps, 0.03
 			}
 			if group != g || slices.Contains(receiverRoles[senderRole], role) || slices.Contains(receiverRoles[role], senderRole) {
-				links = fmt.Appendf(links, "%s,%s,%f,%f,40\n", g.formatRegion(senderRole), group.formatRegion(role), gbps, usdPerGB)
+				links = append(links, driver.ProfileLink{
+					Src: g.formatRegion(senderRole), Dst: group.formatRegion(role), GbpsPerVM: gbps, USDPerGB: usdPerGB, RTTMilliseconds: 40,
+				})
 			}
 		}
 	}

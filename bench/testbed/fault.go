@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -55,12 +53,7 @@ func (r *Run) MeasurePeakRSS(ctx context.Context, deadline time.Time) (peak unit
 		var gateways []driver.Node
 		gateways, err = r.FindNodes(ctx, func(node driver.Node) bool { return node.Role == "gateway" })
 		for _, gateway := range gateways {
-			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", gateway.PID)) // The gateway may have exited.
-			_, field, _ := strings.Cut(string(status), "VmHWM:")
-			var kibibytes int64
-			if _, err := fmt.Sscan(field, &kibibytes); err == nil {
-				peak = max(peak, units.Bytes(kibibytes)*units.KiB)
-			}
+			peak = max(peak, units.Bytes(driver.ReadPeakRSS(gateway.PID)))
 		}
 		err = errors.Join(err, ctxtime.Sleep(ctx, time.Second))
 	}

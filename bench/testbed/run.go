@@ -3,7 +3,6 @@ package testbed
 import (
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,8 +15,6 @@ import (
 )
 
 const statusPollInterval = 500 * time.Millisecond
-
-var isVerbose = flag.Bool("v", false, "print each job's events and its rate over time")
 
 // A Run is one job on its own cluster.
 type Run struct {
@@ -42,14 +39,14 @@ func (b *Testbed) RunJob(ctx context.Context, job Job, injectFaults func(*Run) e
 	}
 	defer os.RemoveAll(r.directory)
 	r.CLI = b.NewCLI(job, r.directory)
-	defer r.CLI.RunCommand(context.WithoutCancel(ctx), "cluster", "down")
+	defer func() { err = errors.Join(err, r.CLI.StopCluster()) }()
 	if err := r.submitJob(ctx); err != nil {
 		return nil, err
 	}
 	stopRecording := recordTimeline(r.CLI.StateDirectory)
 	err = r.waitUntilDone(ctx, injectFaults)
 	r.Timeline = stopRecording()
-	if *isVerbose || err != nil {
+	if b.IsVerbose || err != nil {
 		r.printHistory()
 	}
 	if err != nil {
@@ -60,8 +57,7 @@ func (b *Testbed) RunJob(ctx context.Context, job Job, injectFaults func(*Run) e
 
 // StartCluster starts the processes of the cluster that are not running.
 func (r *Run) StartCluster(ctx context.Context) error {
-	_, err := driver.Query[driver.Status](ctx, r.CLI, append([]string{"cluster", "up", "--detach"}, r.Job.ClusterFlags...)...)
-	return err
+	return r.CLI.StartCluster(ctx, r.Job.ClusterFlags...)
 }
 
 // ListCopyDirectories returns the directory of each destination.
@@ -114,10 +110,7 @@ func (r *Run) checkOutcome() (err error) {
 	for _, directory := range r.ListCopyDirectories() {
 		err = errors.Join(err, r.Job.Source.checkCopy(directory))
 	}
-	if r.Invoice.TotalUSD > r.Status.SpentUSD || r.Status.SpentUSD > r.Status.MaxCostUSD {
-		err = errors.Join(err, fmt.Errorf("expected invoice <= ledger <= cap: %v", r))
-	}
-	return err
+	return errors.Join(err, r.Status.CheckBill(r.Invoice.TotalUSD))
 }
 
 // GetPlannedTime returns the time at which fraction of the admitted plan's duration has passed since submit.

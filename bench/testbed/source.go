@@ -55,9 +55,15 @@ func (s Source) checkCopy(directory string) error {
 	if s.syntheticQuery == "" {
 		return dataset.CompareTrees(s.directory, directory)
 	}
-	summary, err := synthetic.ReadSummary(s.formatURL(directory))
-	if err == nil && (summary.ArrivedObjects != summary.TotalObjects || summary.RejectedWrites > 0) {
-		err = fmt.Errorf("the copy in %s is incomplete or had wrong content: %+v", directory, summary)
-	}
+	_, err := CheckSyntheticCopy(s.formatURL(directory))
 	return err
+}
+
+// CheckSyntheticCopy fails unless the synthetic destination at url has received every object intact.
+func CheckSyntheticCopy(url string) (synthetic.Summary, error) {
+	summary, err := synthetic.ReadSummary(url)
+	if err == nil && (summary.ArrivedObjects != summary.TotalObjects || summary.RejectedWrites > 0) {
+		err = fmt.Errorf("%s has %+v, expected all objects and no rejected write", url, summary)
+	}
+	return summary, err
 }

@@ -12,8 +12,17 @@ import (
 	"os/signal"
 	"slices"
 	"strings"
+	"syscall"
 
+	"github.com/hopcopy/hopcopy/bench/disk"
 	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+var (
+	binaryPath = flag.String("binary", "", "hopcopy binary (default: build it)")
+	seed       = flag.Uint64("seed", rand.Uint64(), "seed of the dataset and of all random choices")
+	isVerbose  = flag.Bool("v", false, "print each job's events and progress, if the benchmark records them")
+	keepsFiles = flag.Bool("keep", false, "keep the temporary directory")
 )
 
 // Testbed holds what the runs of one command share.
@@ -22,6 +31,7 @@ type Testbed struct {
 	// Directory is temporary.
 	Directory string
 	Seed      uint64
+	IsVerbose bool
 }
 
 // A Scenario is one benchmark. It returns an error for a wrong copy or bill, and only prints its timings.
@@ -31,25 +41,30 @@ type Scenario func(context.Context, *Testbed) error
 func RunCommand(scenarios map[string]Scenario, defaultName string) {
 	names := strings.Join(slices.Sorted(maps.Keys(scenarios)), ", ")
 	name := flag.String("scenario", defaultName, "one of "+names)
-	bed := &Testbed{}
-	flag.StringVar(&bed.Binary, "binary", "", "hopcopy binary (default: build it)")
-	flag.Uint64Var(&bed.Seed, "seed", rand.Uint64(), "seed of the dataset and of all random choices")
 	flag.Parse()
 	if scenarios[*name] == nil {
 		log.Fatalf("-scenario is %q, expected one of %s", *name, names)
 	}
-	if err := bed.runScenario(scenarios[*name]); err != nil {
+	RunScenario(scenarios[*name])
+}
+
+// RunScenario runs scenario on a new testbed, and exits the process if it fails. The flags must have been parsed.
+func RunScenario(scenario Scenario) {
+	bed := &Testbed{Binary: *binaryPath, Seed: *seed, IsVerbose: *isVerbose}
+	if err := bed.runScenario(scenario); err != nil {
 		log.Fatal(err)
 	}
 }
 
 func (b *Testbed) runScenario(scenario Scenario) (err error) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if b.Directory, err = os.MkdirTemp("", "hopcopy-bench-"); err != nil {
 		return err
 	}
-	defer os.RemoveAll(b.Directory)
+	if !*keepsFiles {
+		defer disk.RemoveTree(b.Directory)
+	}
 	if b.Binary == "" {
 		if b.Binary, err = driver.BuildBinary(b.Directory); err != nil {
 			return err

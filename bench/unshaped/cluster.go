@@ -5,9 +5,7 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -50,7 +48,7 @@ func (c clusterSpec) copyTree(ctx context.Context, t *trial) (measurement, error
 func (c clusterSpec) startCluster(ctx context.Context, t *trial) (cli driver.CLI, relays []*exec.Cmd, err error) {
 	cli.Binary = t.binary
 	address, err := chooseAddress()
-	if err := cmp.Or(err, c.writeProfile(t)); err != nil {
+	if err := cmp.Or(err, c.buildProfile().WriteFiles(t.directory)); err != nil {
 		return cli, nil, err
 	}
 	profileFlag, serverFlag := "--profile="+t.directory, "--server="+address.String()
@@ -87,14 +85,14 @@ func (c clusterSpec) startCluster(ctx context.Context, t *trial) (cli driver.CLI
 	})
 }
 
-func (c clusterSpec) writeProfile(t *trial) error {
-	regions := []byte("region,provider,max_vms,vm_egress_gbps,vm_ingress_gbps,vm_usd_per_hour\n")
-	links := []byte("src,dst,gbps_per_vm,usd_per_gb,rtt_ms\n")
+func (c clusterSpec) buildProfile() (profile driver.Profile) {
 	for index, region := range c.regions {
-		regions = fmt.Appendf(regions, "%s,loopback,%d,%v,%[3]v,0\n", region, c.vmCount, c.vmGbps)
+		profile.Regions = append(profile.Regions,
+			driver.ProfileRegion{Name: region, Provider: "loopback", MaxVMCount: c.vmCount, EgressGbps: c.vmGbps, IngressGbps: c.vmGbps})
 		if index > 0 {
-			links = fmt.Appendf(links, "%s,%s,%v,0.1,1\n", c.regions[index-1], region, c.vmGbps)
+			profile.Links = append(profile.Links,
+				driver.ProfileLink{Src: c.regions[index-1], Dst: region, GbpsPerVM: c.vmGbps, USDPerGB: 0.1, RTTMilliseconds: 1})
 		}
 	}
-	return errors.Join(os.WriteFile(t.joinPath("regions.csv"), regions, 0o644), os.WriteFile(t.joinPath("links.csv"), links, 0o644))
+	return profile
 }

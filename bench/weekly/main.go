@@ -7,11 +7,9 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"log"
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -19,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hopcopy/hopcopy/bench/testbed"
 	"github.com/hopcopy/hopcopy/internal/dataset"
 	"github.com/hopcopy/hopcopy/internal/units"
 	"github.com/hopcopy/hopcopy/test/driver"
@@ -27,13 +26,11 @@ import (
 const changedFraction = 0.01
 
 var (
-	binaryPath  = flag.String("binary", "", "hopcopy binary (default: build it)")
 	rclonePath  = flag.String("rclone", "rclone", "rclone binary")
 	objectCount = flag.Int("objects", 1_000_000, "number of files")
 	sizeText    = flag.String("size", "4GB", "size of the dataset, in files of equal size")
 	scale       = flag.String("scale", "0.05", "factor for the profile's rates and hourly prices")
 	runCount    = flag.Int("runs", 3, "number of unchanged reruns of each tool")
-	seed        = flag.Uint64("seed", rand.Uint64(), "seed of the dataset and of the changes")
 
 	// regions starts with the source.
 	regions = []string{"aws:us-east-1", "gcp:europe-west1", "azure:koreacentral"}
@@ -47,20 +44,11 @@ type benchmark struct {
 
 func main() {
 	flag.Parse()
-	if err := runBenchmark(); err != nil {
-		log.Fatal(err)
-	}
+	testbed.RunScenario(runBenchmark)
 }
 
-func runBenchmark() error {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	root, err := os.MkdirTemp("", "hopcopy-bench-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(root)
-	b, err := prepareBenchmark(root)
+func runBenchmark(ctx context.Context, bed *testbed.Testbed) error {
+	b, err := prepareBenchmark(bed)
 	if err != nil {
 		return err
 	}
@@ -72,7 +60,7 @@ func runBenchmark() error {
 	if err != nil {
 		return err
 	}
-	changedCount, err := changeFiles(b.directories[0])
+	changedCount, err := changeFiles(b.directories[0], bed.Seed)
 	if err != nil {
 		return err
 	}
@@ -81,28 +69,23 @@ func runBenchmark() error {
 		err = errors.Join(err, dataset.CompareTrees(b.directories[0], destination))
 	}
 	if err == nil {
-		fmt.Printf("seed %d, every byte checked: the second bill is %.2f%% of the first; unchanged reruns are %.2f times as fast as rclone\n",
-			*seed, 100*secondUSD/firstUSD, speedups)
+		fmt.Printf("every byte checked: the second bill is %.2f%% of the first; unchanged reruns are %.2f times as fast as rclone\n",
+			100*secondUSD/firstUSD, speedups)
 	}
 	return err
 }
 
-func prepareBenchmark(root string) (*benchmark, error) {
+func prepareBenchmark(bed *testbed.Testbed) (*benchmark, error) {
 	size, sizeErr := units.ParseBytes(*sizeText)
 	_, err := exec.LookPath(*rclonePath)
 	if err := errors.Join(sizeErr, err); err != nil {
 		return nil, err
 	}
-	b := &benchmark{cli: driver.CLI{Binary: *binaryPath, StateDirectory: filepath.Join(root, "state"), Flags: []string{"--scale", *scale}}}
-	if b.cli.Binary == "" {
-		if b.cli.Binary, err = driver.BuildBinary(root); err != nil {
-			return nil, err
-		}
-	}
+	b := &benchmark{cli: driver.CLI{Binary: bed.Binary, StateDirectory: filepath.Join(bed.Directory, "state"), Flags: []string{"--scale", *scale}}}
 	for index := range regions {
-		b.directories = append(b.directories, filepath.Join(root, fmt.Sprint("store", index)))
+		b.directories = append(b.directories, filepath.Join(bed.Directory, fmt.Sprint("store", index)))
 	}
-	spec := dataset.Spec{Seed: *seed, TotalBytes: size, ObjectCount: *objectCount, Content: dataset.ContentBinary, Uniform: true}
+	spec := dataset.Spec{Seed: bed.Seed, TotalBytes: size, ObjectCount: *objectCount, Content: dataset.ContentBinary, Uniform: true}
 	defer syscall.Sync()
 	return b, dataset.Generate(b.directories[0], spec)
 }
@@ -157,12 +140,12 @@ func (b *benchmark) runRclone(ctx context.Context) error {
 }
 
 // changeFiles edits a random changedFraction of the files, and keeps their sizes and modification times.
-func changeFiles(root string) (int, error) {
+func changeFiles(root string, seed uint64) (int, error) {
 	paths, err := filepath.Glob(filepath.Join(root, "*/*/*"))
 	if err != nil {
 		return 0, err
 	}
-	indexes := rand.New(rand.NewPCG(*seed, 1)).Perm(len(paths))[:int(changedFraction*float64(len(paths)))]
+	indexes := rand.New(rand.NewPCG(seed, 1)).Perm(len(paths))[:int(changedFraction*float64(len(paths)))]
 	for _, index := range indexes {
 		path := paths[index]
 		info, statErr := os.Stat(path)

@@ -2,9 +2,6 @@ package driver
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -17,11 +14,7 @@ const (
 	GatewayPrefix     = "gw"
 )
 
-const (
-	sampleInterval = 200 * time.Millisecond
-	// clockTick is the unit of the CPU times in /proc.
-	clockTick = 10 * time.Millisecond
-)
+const sampleInterval = 200 * time.Millisecond
 
 // Usage describes the processes of one role. It omits what a process used after its last sample.
 type Usage struct {
@@ -75,27 +68,4 @@ func (m *Monitor) sampleProcesses(pids map[string]int) {
 		m.usageByPrefix[prefix] = usage
 	}
 	m.cpuTimeByPID = cpuTimeByPID
-}
-
-// ReadPeakRSS returns the largest resident set size that a process has had, in bytes, or zero if it has exited.
-func ReadPeakRSS(pid int) int64 {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	_, value, _ := strings.Cut(string(status), "VmHWM:")
-	var kibibytes int64
-	_, _ = fmt.Sscan(value, &kibibytes)
-	return kibibytes << 10
-}
-
-// readCPUTime returns the user and system time of a process, or zero if it has exited.
-func readCPUTime(pid int) time.Duration {
-	const userTimeIndex, systemTimeIndex = 11, 12
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	_, afterName, _ := strings.Cut(string(stat), ") ")
-	fields := strings.Fields(afterName)
-	if len(fields) <= systemTimeIndex {
-		return 0
-	}
-	userTicks, _ := strconv.Atoi(fields[userTimeIndex])
-	systemTicks, _ := strconv.Atoi(fields[systemTimeIndex])
-	return time.Duration(userTicks+systemTicks) * clockTick
 }

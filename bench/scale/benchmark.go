@@ -5,11 +5,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/hopcopy/hopcopy/bench/testbed"
 	"github.com/hopcopy/hopcopy/internal/units"
 	"github.com/hopcopy/hopcopy/test/driver"
 )
@@ -20,10 +21,10 @@ const (
 	defaultCapFactor = 1.25
 )
 
-// A testbed is one cluster and its measurements.
-type testbed struct {
+// A benchmark is one cluster and its measurements. Unlike a testbed.Run, it may run many jobs.
+type benchmark struct {
+	*testbed.Testbed
 	ctx     context.Context
-	root    string
 	cli     driver.CLI
 	monitor *driver.Monitor
 	// statusLatencies holds the duration of each "job status" process.
@@ -43,32 +44,19 @@ type jobSpec struct {
 	capFactor float64
 }
 
-func newTestbed(ctx context.Context, root string) (b *testbed, err error) {
-	b = &testbed{ctx: ctx, root: root, eventCounts: map[string]int{}}
-	b.cli = driver.CLI{Binary: *binaryPath, StateDirectory: filepath.Join(root, "state"), Flags: []string{"--profile", filepath.Join(root, "profile")}}
-	if b.cli.Binary == "" {
-		b.cli.Binary, err = driver.BuildBinary(root)
-	}
-	b.monitor = b.cli.StartMonitor(ctx)
-	return b, err
+func newBenchmark(ctx context.Context, bed *testbed.Testbed) *benchmark {
+	cli := bed.NewCLI(testbed.Job{ProfileDirectory: bed.Directory, Scale: 1}, bed.Directory)
+	return &benchmark{Testbed: bed, ctx: ctx, cli: cli, monitor: cli.StartMonitor(ctx), eventCounts: map[string]int{}}
 }
 
-func (b *testbed) startCluster(groups ...regionGroup) error {
-	if err := writeProfile(filepath.Join(b.root, "profile"), groups); err != nil {
+func (b *benchmark) startCluster(groups ...regionGroup) error {
+	if err := buildProfile(groups).WriteFiles(b.Directory); err != nil {
 		return err
 	}
-	_, err := driver.Query[driver.Status](b.ctx, b.cli, "cluster", "up", "--detach")
-	return err
+	return b.cli.StartCluster(b.ctx)
 }
 
-func (b *testbed) stopCluster() error {
-	if result := b.cli.RunCommand(context.Background(), "cluster", "down"); result.ExitCode != 0 {
-		return fmt.Errorf("cluster down: %s", result.Stderr)
-	}
-	return nil
-}
-
-func (b *testbed) submitJob(spec jobSpec) (driver.Job, error) {
+func (b *benchmark) submitJob(spec jobSpec) (driver.Job, error) {
 	sourceRegion := spec.group.formatRegion("source")
 	planArguments := []string{
 		"plan", "--json", "--max-cost", "0", "--size", fmt.Sprint(max(int64(spec.size), 1)), "--objects", fmt.Sprint(spec.objectCount), "--from", sourceRegion,
@@ -86,11 +74,11 @@ func (b *testbed) submitJob(spec jobSpec) (driver.Job, error) {
 	return driver.Query[driver.Job](b.ctx, b.cli, append(copyArguments, "--max-cost", driver.FormatNumber(maxCostUSD))...)
 }
 
-func (b *testbed) getStatus(jobID string) (driver.Job, error) {
+func (b *benchmark) getStatus(jobID string) (driver.Job, error) {
 	startTime := time.Now()
 	job, err := driver.Query[driver.Job](b.ctx, b.cli, "job", "status", jobID)
 	b.statusLatencies = append(b.statusLatencies, time.Since(startTime))
-	if *isVerbose && time.Since(b.lastProgress) >= progressInterval {
+	if b.IsVerbose && time.Since(b.lastProgress) >= progressInterval {
 		b.lastProgress = time.Now()
 		fmt.Printf("%.1f s: %s, %d listed, %v, %d gateways %s\n",
 			job.ElapsedSeconds, job.State, job.ObjectsTotal, job.Destinations, b.monitor.GetUsage(driver.GatewayPrefix).ProcessCount, job.Reason)
@@ -99,7 +87,7 @@ func (b *testbed) getStatus(jobID string) (driver.Job, error) {
 }
 
 // pollUntil returns the first status that satisfies condition. It fails if the job ends before that.
-func (b *testbed) pollUntil(jobID string, condition func(driver.Job) bool) (driver.Job, error) {
+func (b *benchmark) pollUntil(jobID string, condition func(driver.Job) bool) (driver.Job, error) {
 	for ; ; time.Sleep(pollInterval) {
 		job, err := b.getStatus(jobID)
 		if err != nil || condition(job) {
@@ -112,12 +100,12 @@ func (b *testbed) pollUntil(jobID string, condition func(driver.Job) bool) (driv
 }
 
 // finishJob waits for the job to end in expectedState, and checks its bill.
-func (b *testbed) finishJob(jobID, expectedState string) (job driver.Job, invoice driver.Invoice, err error) {
+func (b *benchmark) finishJob(jobID, expectedState string) (job driver.Job, invoice driver.Invoice, err error) {
 	if job, err = b.pollUntil(jobID, driver.Job.HasStopped); err != nil {
 		return job, invoice, err
 	}
 	for _, event := range job.Events {
-		if b.eventCounts[event.Kind]++; *isVerbose {
+		if b.eventCounts[event.Kind]++; b.IsVerbose {
 			fmt.Println(event.Time, event.Kind, event.Message)
 		}
 	}
@@ -125,14 +113,11 @@ func (b *testbed) finishJob(jobID, expectedState string) (job driver.Job, invoic
 		return job, invoice, fmt.Errorf("job %s is %s, expected %s: %s", jobID, job.State, expectedState, job.Reason)
 	}
 	invoice, err = driver.Query[driver.Invoice](b.ctx, b.cli, "cluster", "invoice", "--job", jobID)
-	if err == nil && (invoice.TotalUSD > job.SpentUSD || job.SpentUSD > job.MaxCostUSD) {
-		err = fmt.Errorf("expected invoice $%f <= ledger $%f <= cap $%f", invoice.TotalUSD, job.SpentUSD, job.MaxCostUSD)
-	}
-	return job, invoice, err
+	return job, invoice, errors.Join(err, job.CheckBill(invoice.TotalUSD))
 }
 
 // runJob starts the cluster if necessary, runs a job to expectedState and prints its rates.
-func (b *testbed) runJob(spec jobSpec, expectedState string) (job driver.Job, err error) {
+func (b *benchmark) runJob(spec jobSpec, expectedState string) (job driver.Job, err error) {
 	listed, err := b.startJob(spec, func(job driver.Job) bool { return job.State != "listing" })
 	if err != nil {
 		return job, err
@@ -150,7 +135,7 @@ func (b *testbed) runJob(spec jobSpec, expectedState string) (job driver.Job, er
 }
 
 // startJob starts the cluster if necessary, submits a job and waits until it satisfies condition.
-func (b *testbed) startJob(spec jobSpec, condition func(driver.Job) bool) (job driver.Job, err error) {
+func (b *benchmark) startJob(spec jobSpec, condition func(driver.Job) bool) (job driver.Job, err error) {
 	if err := b.startCluster(spec.group); err != nil {
 		return job, err
 	}
@@ -166,7 +151,7 @@ func printJob(job driver.Job, invoice driver.Invoice) {
 		8e-9*float64(job.BytesTotal)/job.ElapsedSeconds, invoice.TotalUSD, job.AdmittedPlan.CostUSD, job.MaxCostUSD)
 }
 
-func (b *testbed) printUsage() {
+func (b *benchmark) printUsage() {
 	for _, prefix := range []string{driver.CoordinatorPrefix, driver.GatewayPrefix, driver.EmulatorPrefix} {
 		usage := b.monitor.GetUsage(prefix)
 		fmt.Printf("%s %d MiB RSS, %.0f CPU-s; ", prefix, usage.PeakRSSBytes>>20, usage.CPUTime.Seconds())
