@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/arm"
+	"github.com/Azure/azure-sdk-for-go/sdk/azcore/policy"
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/runtime"
 	"github.com/Azure/azure-sdk-for-go/sdk/azidentity"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
@@ -25,6 +26,7 @@ func NewClient(_ context.Context, bucketName string, requester *bucket.Requester
 	requester.ClassifyError = classifyError
 	options := &container.ClientOptions{}
 	options.Transport, options.Retry.MaxRetries = requester.HTTPClient, -1
+	options.PerCallPolicies = []policy.Policy{startFromPolicy{}}
 	containerName, accountName, _ := strings.Cut(bucketName, "@")
 	api, err := connectContainer(containerName, accountName, options)
 	return &client{api: api, containerName: containerName, isDefaultAccount: isDefaultAccount(accountName), requester: requester}, err

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/policy"
@@ -27,6 +28,8 @@ type client struct {
 	containerName    string
 	isDefaultAccount bool
 	requester        *bucket.Requester
+	// startFromSupport maps each prefix whose listing had several pages to the result of probeStartFrom.
+	startFromSupport sync.Map
 }
 
 func classifyError(err error) error {
@@ -62,25 +65,6 @@ func encodeConditions(precondition store.Version) *blob.AccessConditions {
 func computeChecksum(content []byte) blob.TransferValidationType {
 	digest := md5.Sum(content)
 	return blob.TransferValidationTypeMD5(digest[:])
-}
-
-// SupportsStartAfter is false because a listing continues only from an opaque marker.
-func (c *client) SupportsStartAfter() bool { return false }
-
-func (c *client) ListPage(ctx context.Context, request bucket.ListRequest) (bucket.Page, error) {
-	options := &container.ListBlobsFlatOptions{Prefix: bucket.OmitEmpty(request.Prefix), Marker: bucket.OmitEmpty(request.Token)}
-	response, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(request.Prefix, nil), func(ctx context.Context) (container.ListBlobsFlatResponse, error) {
-		return c.api.NewListBlobsFlatPager(options).NextPage(ctx)
-	})
-	page := bucket.Page{NextToken: bucket.Dereference(response.NextMarker)}
-	for _, item := range bucket.Dereference(response.Segment).BlobItems {
-		properties := bucket.Dereference(item.Properties)
-		page.Objects = append(page.Objects, store.Object{
-			Key: bucket.Dereference(item.Name), Size: units.Bytes(bucket.Dereference(properties.ContentLength)),
-			Version: bucket.ParseETag(properties.ETag), ModTime: bucket.Dereference(properties.LastModified),
-		})
-	}
-	return page, err
 }
 
 func (c *client) StatObject(ctx context.Context, name string) (store.Object, error) {
@@ -120,9 +104,29 @@ func (c *client) PutObject(ctx context.Context, target bucket.Target, content []
 	return bucket.ParseETag(response.ETag), err
 }
 
+// ChangeVersion sets the blob's properties to their current values.
+func (c *client) ChangeVersion(ctx context.Context, object store.Object) error {
+	api, conditions := c.api.NewBlobClient(object.Key), encodeConditions(object.Version)
+	properties, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(object.Key, 0), func(ctx context.Context) (blob.GetPropertiesResponse, error) {
+		return api.GetProperties(ctx, &blob.GetPropertiesOptions{AccessConditions: conditions})
+	})
+	if err != nil {
+		return err
+	}
+	return c.requester.RunRequest(ctx, bucket.DescribeWrite(object.Key, nil), func(ctx context.Context) error {
+		_, err := api.SetHTTPHeaders(ctx, blob.ParseHTTPHeaders(properties), &blob.SetHTTPHeadersOptions{AccessConditions: conditions})
+		return err
+	})
+}
+
 func (c *client) DeleteObject(ctx context.Context, name string) error {
-	return c.requester.RunRequest(ctx, bucket.Request{Name: name}, func(ctx context.Context) error {
-		_, err := c.api.NewBlobClient(name).Delete(ctx, nil)
+	return c.deleteBlob(ctx, name, nil)
+}
+
+// deleteBlob is metered as a read, because a general-purpose v1 account bills it.
+func (c *client) deleteBlob(ctx context.Context, name string, options *blob.DeleteOptions) error {
+	return c.requester.RunRequest(ctx, bucket.DescribeRead(name, 0), func(ctx context.Context) error {
+		_, err := c.api.NewBlobClient(name).Delete(ctx, options)
 		return err
 	})
 }

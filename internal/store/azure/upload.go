@@ -5,8 +5,11 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"errors"
+	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/streaming"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blockblob"
 
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -22,9 +25,24 @@ func (c *client) CreateUpload(context.Context, bucket.Target) (string, error) {
 	return rand.Text()[:uploadIDLength], nil
 }
 
-// AbortUpload leaves the blocks to expire, because only writing or deleting the blob itself would discard them.
-// No later upload has the same ID, so none uses them.
-func (c *client) AbortUpload(context.Context, bucket.Upload) error { return nil }
+// AbortUpload deletes a blob that consists only of the upload's uncommitted blocks. Blocks beside a committed blob or
+// another upload are left to expire, because they cannot be discarded separately.
+func (c *client) AbortUpload(ctx context.Context, upload bucket.Upload) error {
+	parts, blockCount, err := c.listBlocks(ctx, upload)
+	if err != nil || len(parts) == 0 || len(parts) < blockCount {
+		return err
+	}
+	if _, err := c.StatObject(ctx, upload.Name); !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	// The condition is false for a blob that is committed meanwhile. Delete Blob ignores "If-None-Match: *".
+	conditions := &blob.ModifiedAccessConditions{IfUnmodifiedSince: new(time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC))}
+	err = c.deleteBlob(ctx, upload.Name, &blob.DeleteOptions{AccessConditions: &blob.AccessConditions{ModifiedAccessConditions: conditions}})
+	if _, isRejected := errors.AsType[*store.ObjectError](err); isRejected || errors.Is(err, store.ErrChanged) {
+		return nil
+	}
+	return err
+}
 
 func (c *client) PutPart(ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content []byte) error {
 	blockID := base64.StdEncoding.EncodeToString(append([]byte(upload.ID), label.Encode()...))
@@ -35,7 +53,13 @@ func (c *client) PutPart(ctx context.Context, upload bucket.Upload, label bucket
 	})
 }
 
-func (c *client) ListParts(ctx context.Context, upload bucket.Upload) (parts []bucket.StagedPart, err error) {
+func (c *client) ListParts(ctx context.Context, upload bucket.Upload) ([]bucket.StagedPart, error) {
+	parts, _, err := c.listBlocks(ctx, upload)
+	return parts, err
+}
+
+// listBlocks returns the upload's parts, and the number of the blob's uncommitted blocks of any upload.
+func (c *client) listBlocks(ctx context.Context, upload bucket.Upload) (parts []bucket.StagedPart, blockCount int, err error) {
 	response, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(upload.Name, 0), func(ctx context.Context) (blockblob.GetBlockListResponse, error) {
 		return c.api.NewBlockBlobClient(upload.Name).GetBlockList(ctx, blockblob.BlockListTypeUncommitted, nil)
 	})
@@ -47,7 +71,7 @@ func (c *client) ListParts(ctx context.Context, upload bucket.Upload) (parts []b
 			parts = append(parts, bucket.StagedPart{PartLabel: label, ID: blockID})
 		}
 	}
-	return parts, err
+	return parts, len(response.UncommittedBlocks), err
 }
 
 func (c *client) CompleteUpload(ctx context.Context, upload bucket.Upload, parts []bucket.StagedPart) (store.Version, error) {

@@ -20,8 +20,8 @@ import (
 type Client interface {
 	// LocateBucket is the first call. It returns the provider's name of the bucket's region, or "" if the server has no regions.
 	LocateBucket(ctx context.Context) (string, error)
-	// SupportsStartAfter reports whether ListPage applies ListRequest.StartAfter.
-	SupportsStartAfter() bool
+	// SupportsStartAfter reports whether ListPage applies ListRequest.StartAfter below prefix.
+	SupportsStartAfter(prefix string) bool
 	// ValidateName rejects a name that the server may treat as another name.
 	ValidateName(name string) error
 	ListPage(ctx context.Context, request ListRequest) (Page, error)
@@ -30,6 +30,9 @@ type Client interface {
 	GetObject(ctx context.Context, request GetRequest, consume func(Download) error) error
 	// PutObject and PutPart send a checksum for the provider to verify.
 	PutObject(ctx context.Context, target Target, content []byte) (store.Version, error)
+	// ChangeVersion gives an object another version with the same content and attributes.
+	// It returns store.ErrChanged if the object no longer has object.Version.
+	ChangeVersion(ctx context.Context, object store.Object) error
 	DeleteObject(ctx context.Context, name string) error
 
 	// CreateUpload returns a new Upload.ID.

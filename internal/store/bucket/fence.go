@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -14,6 +15,7 @@ import (
 //
 //	writers/JOB/GATEWAY          writerOpen, or writerFenced
 //	finished/JOB                 empty; the job admits no writer
+//	intents/JOB/GATEWAY/ID       an intentRecord
 //	staging/JOB/UPLOAD/record    an uploadRecord
 //	staging/JOB/UPLOAD/...       the Client's objects
 //
@@ -21,6 +23,7 @@ import (
 const (
 	writersDirectory  = "writers"
 	finishedDirectory = "finished"
+	intentsDirectory  = "intents"
 	stagingDirectory  = "staging"
 	recordName        = "record"
 
@@ -28,13 +31,17 @@ const (
 	writerFenced = "fenced 1\n"
 )
 
+// maxFenceCheckAge is below the silence after which a gateway is declared lost,
+// so a gateway that wakes from such a freeze reads its fence before it sends another write.
+var maxFenceCheckAge = 2 * time.Second
+
 // joinName does not clean the result, so that resolveMetadata rejects an empty or ".." ID.
 func joinName(components ...string) string { return strings.Join(components, "/") }
 
 // OpenWriter implements store.Store. It creates the writer's file before it checks the job,
 // so a concurrent FinishJob either deletes that file or is seen here.
 func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.Writer, error) {
-	w := newWriter(s, jobID, joinName(writersDirectory, jobID, gatewayID))
+	w := newWriter(s, jobID, gatewayID)
 	if err := s.CreateMetadata(ctx, w.fenceName, []byte(writerOpen)); errors.Is(err, store.ErrExists) {
 		if err := w.checkFence(ctx); err != nil {
 			return nil, err
@@ -51,11 +58,34 @@ func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.
 }
 
 func (w *writer) checkFence(ctx context.Context) error {
+	startTime := time.Now()
 	content, err := w.store.ReadMetadata(ctx, w.fenceName)
 	if ignoreNotFound(err) == nil && string(content) != writerOpen {
 		return fmt.Errorf("%q: %w", w.fenceName, store.ErrFenced)
 	}
+	if err == nil {
+		// The wall clock also advances while a VM is suspended.
+		w.fenceCheckUnixNanos.Store(startTime.UnixNano())
+	}
 	return err
+}
+
+func (w *writer) isFenceCheckStale() bool {
+	return time.Since(time.Unix(0, w.fenceCheckUnixNanos.Load())).Abs() > maxFenceCheckAge
+}
+
+// refreshFenceCheck repeats a stale check. The second attempt covers a freeze during the first,
+// and there is no third, so that a slow store still makes progress.
+func (w *writer) refreshFenceCheck(ctx context.Context) error {
+	for attemptCount := 0; attemptCount < 2 && w.isFenceCheckStale(); {
+		_, err, _ := w.fenceChecks.Do("", func() (any, error) { return nil, w.checkFence(ctx) })
+		if err == nil {
+			attemptCount++
+		} else if ctx.Err() != nil || !errors.Is(err, context.Canceled) { // The shared check has another call's context.
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Store) isJobFinished(ctx context.Context, jobID string) (bool, error) {
@@ -63,10 +93,12 @@ func (s *Store) isJobFinished(ctx context.Context, jobID string) (bool, error) {
 	return err == nil, ignoreNotFound(err)
 }
 
-// FenceWriter implements store.Store. A write that has passed its fence check can still take effect,
-// but only if the key has the version that it had before that check.
+// FenceWriter implements store.Store. A request that is already in flight can still create a key that is absent.
 func (s *Store) FenceWriter(ctx context.Context, jobID, gatewayID string) error {
-	return s.WriteMetadata(ctx, joinName(writersDirectory, jobID, gatewayID), []byte(writerFenced))
+	if err := s.WriteMetadata(ctx, joinName(writersDirectory, jobID, gatewayID), []byte(writerFenced)); err != nil {
+		return err
+	}
+	return s.revokeIntents(ctx, joinName(intentsDirectory, jobID, gatewayID))
 }
 
 // FinishJob implements store.Store.
@@ -75,6 +107,9 @@ func (s *Store) FinishJob(ctx context.Context, jobID string) error {
 		return err
 	}
 	if err := s.deleteDirectory(ctx, joinName(writersDirectory, jobID)); err != nil {
+		return err
+	}
+	if err := s.revokeIntents(ctx, joinName(intentsDirectory, jobID)); err != nil {
 		return err
 	}
 	return s.discardAbandonedUploads(ctx)

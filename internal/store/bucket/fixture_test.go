@@ -11,17 +11,20 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
 	"github.com/hopcopy/hopcopy/internal/units"
 	"github.com/hopcopy/hopcopy/test/bucketserver"
 )
 
 func TestServers(t *testing.T) {
+	bucket.SetMaxFenceCheckAge(t, time.Hour) // Request counts must not depend on the speed of the machine.
 	for _, scheme := range bucketserver.Schemes {
 		t.Run(scheme, func(t *testing.T) {
 			server := bucketserver.StartForTest(t, scheme, "west")
@@ -110,7 +113,7 @@ func (f *fixture) countRequest(request *http.Request) bool {
 	query := request.URL.Query()
 	isListing := query.Has("list-type") || query.Has("uploadId") || query.Get("comp") == "list" || strings.HasSuffix(request.URL.Path, "/o")
 	switch {
-	case request.Method == http.MethodDelete:
+	case request.Method == http.MethodDelete && f.scheme != "az":
 	case isWrite(request) || isListing:
 		f.received.Writes++
 	default:

@@ -144,7 +144,7 @@ func (l *lister) addPage(result pageResult) error {
 		}
 	}
 	r.pages = append(r.pages, objects)
-	if !r.isListed && l.client.SupportsStartAfter() {
+	if !r.isListed && l.client.SupportsStartAfter(r.request.Prefix) {
 		l.splitRange(r, estimateSplitName(objects))
 	}
 	return nil

@@ -26,7 +26,7 @@ type listingClient struct {
 	requestCount atomic.Int64
 }
 
-func (c *listingClient) SupportsStartAfter() bool { return true }
+func (c *listingClient) SupportsStartAfter(string) bool { return true }
 
 func (c *listingClient) ListPage(_ context.Context, request ListRequest) (page Page, err error) {
 	c.requestCount.Add(1)

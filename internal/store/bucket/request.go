@@ -24,7 +24,7 @@ const (
 // ErrRejected means that the provider refuses a request because of the object's name, size, attributes or state.
 var ErrRejected = errors.New("the bucket does not accept the request")
 
-// Request describes one HTTP request. Deletions are free, and have no Usage.
+// Request describes one HTTP request. A free request has no Usage.
 type Request struct {
 	Name  string
 	Usage store.Usage
@@ -53,8 +53,17 @@ type Requester struct {
 
 type attemptKey struct{}
 
+type writeGuardKey struct{}
+
+// withWriteGuard makes each write request under the result call guard after all waiting, just before it is sent.
+func withWriteGuard(ctx context.Context, guard func(context.Context) error) context.Context {
+	return context.WithValue(ctx, writeGuardKey{}, guard)
+}
+
 // attempt connects one SDK call to the HTTP requests that it causes.
 type attempt struct {
+	// ctx lacks the values that the SDK adds for its own call.
+	ctx          context.Context
 	usage        store.Usage
 	admissionErr error
 }
@@ -86,19 +95,33 @@ func (r *Requester) admitRequest(request *http.Request) (*url.URL, error) {
 			return nil, current.admissionErr
 		}
 	}
+	if guard, isGuarded := request.Context().Value(writeGuardKey{}).(func(context.Context) error); isGuarded && current.usage.Writes > 0 {
+		if current.admissionErr = guard(current.ctx); current.admissionErr != nil {
+			return nil, current.admissionErr
+		}
+	}
 	return http.ProxyFromEnvironment(request)
+}
+
+// acquireSlot lets the request of a write guard use the slot of the write that waits for it.
+func (r *Requester) acquireSlot(ctx context.Context) (release func(isThrottled bool), err error) {
+	if ctx.Value(attemptKey{}) != nil {
+		return func(bool) {}, nil
+	}
+	return r.throttle.acquireSlot(ctx)
 }
 
 // SendRequest runs send, which makes one SDK call with the given context, until it succeeds or fails permanently.
 func SendRequest[T any](ctx context.Context, r *Requester, request Request, send func(context.Context) (T, error)) (response T, err error) {
 	var failures retry.Backoff
 	for {
-		release, err := r.throttle.acquireSlot(ctx)
+		release, err := r.acquireSlot(ctx)
 		if err != nil {
 			return response, err
 		}
 		current := &attempt{usage: request.Usage}
-		if response, err = send(context.WithValue(ctx, attemptKey{}, current)); err != nil {
+		current.ctx = context.WithValue(ctx, attemptKey{}, current)
+		if response, err = send(current.ctx); err != nil {
 			err = r.convertError(request.Name, err)
 		}
 		release(errors.Is(err, errThrottled))

@@ -11,7 +11,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -40,6 +42,9 @@ var serverTests = []struct {
 	{"RejectedListingIsNotAnEmptyListing", testRejectedListing},
 	{"FrozenPutDoesNotReplaceNewerObject", testFrozenPut},
 	{"FrozenCompletionDoesNotReplaceNewerObject", testFrozenCompletion},
+	{"FrozenPutDoesNotReplaceUnchangedObject", testRevokedReplacement},
+	{"WokenWriterSendsNoFurtherWrite", testStaleFenceCheck},
+	{"AbortKeepsCommittedObjectAndOtherUploads", testSelectiveAbort},
 	{"FinishedJobLeavesNoUpload", testAbandonedUploads},
 }
 
@@ -112,9 +117,15 @@ func testPutUsage(t *testing.T, f *fixture) {
 	storetest.PutObjects(t, writer, objects...)
 	require.Equal(t, store.Usage{Writes: 50, Reads: 1}, f.takeUsage())
 	storetest.PutObjects(t, writer, objects[0])
-	require.Equal(t, store.Usage{Writes: 2, Reads: 3}, f.takeUsage(), "the first replacement wastes a write")
+	var freeDeletionCount int64
+	if f.scheme != "az" {
+		freeDeletionCount = 1
+	}
+	require.Equal(t, store.Usage{Writes: 3, Reads: 4 - freeDeletionCount}, f.takeUsage(), "the first replacement wastes a write")
 	storetest.PutObjects(t, writer, objects...)
-	require.Equal(t, bucketusage.EstimatePutUsage(50, 1), f.takeUsage())
+	expected := bucketusage.EstimatePutUsage(50, 1)
+	expected.Reads -= freeDeletionCount
+	require.Equal(t, expected, f.takeUsage())
 	storetest.RequireObject(t, f.store, objects[0])
 	require.Equal(t, store.Usage{Reads: 2}, f.takeUsage(), "one stat and one read")
 }
@@ -275,4 +286,63 @@ func testAbandonedUploads(t *testing.T, f *fixture) {
 	})
 	require.ErrorIs(t, err, store.ErrFenced)
 	require.Empty(t, storetest.CollectItems(t, f.store.ListMetadata(t.Context(), "staging")))
+	// Azurite refuses this write while the key has uncommitted blocks.
+	nextWriter, err := f.store.OpenWriter(t.Context(), "next-job", "gateway")
+	require.NoError(t, err)
+	storetest.PutObjects(t, nextWriter, storetest.GenerateObject("key", 10))
+}
+
+// A later job may accept the previous object as current, so the frozen write must fail although nothing replaces the key.
+func testRevokedReplacement(t *testing.T, f *fixture) {
+	for _, previous := range []store.WholeObject{storetest.NewObject("a+b %é", []byte("previous")), storetest.NewObject("empty", nil)} {
+		previous.Attributes = bucket.ParseAttributes(http.Header{"Content-Type": {"text/x-vcf"}, "Meta-Lane": {"3"}}, "meta-")
+		storetest.PutObjects(t, storetest.OpenWriter(t, f.store, "gateway"), previous)
+		for index, fenceWriter := range []func(jobID string) error{
+			func(jobID string) error { return f.store.FenceWriter(t.Context(), jobID, "gateway") },
+			func(jobID string) error { return f.store.FinishJob(t.Context(), jobID) },
+		} {
+			jobID := fmt.Sprintf("job-%d-%d", len(previous.Content), index)
+			writer, err := f.store.OpenWriter(t.Context(), jobID, "gateway")
+			require.NoError(t, err)
+			err = f.freezeWrite(isReplacement, func() error {
+				_, err := writer.PutObjects(t.Context(), []store.WholeObject{storetest.NewObject(previous.Source.Key, []byte("stale"))})
+				return err
+			}, func() { require.NoError(t, fenceWriter(jobID)) })
+			require.ErrorIs(t, err, store.ErrFenced)
+			attributes, err := f.store.ReadRange(t.Context(), storetest.RequireObject(t, f.store, previous), 0, nil)
+			require.NoError(t, err)
+			require.Equal(t, previous.Attributes, attributes)
+			require.Empty(t, storetest.CollectItems(t, f.store.ListMetadata(t.Context(), "intents")))
+		}
+	}
+}
+
+func isReplacement(request *http.Request) bool {
+	return isWrite(request) && (request.Header.Get("If-Match") != "" || len(request.URL.Query().Get("ifGenerationMatch")) > 1)
+}
+
+func testStaleFenceCheck(t *testing.T, f *fixture) {
+	bucket.SetMaxFenceCheckAge(t, time.Nanosecond)
+	writer := storetest.OpenWriter(t, f.store, "gateway")
+	storetest.PutObjects(t, writer, storetest.GenerateObject("before", 10))
+	f.interceptRequests(1, isWrite, func(response http.ResponseWriter, _ *http.Request, _ http.HandlerFunc) {
+		assert.NoError(t, f.store.FenceWriter(t.Context(), storetest.JobID, "gateway"))
+		response.WriteHeader(http.StatusInternalServerError)
+	})
+	_, err := writer.PutObjects(t.Context(), []store.WholeObject{storetest.GenerateObject("after", 10)})
+	require.ErrorIs(t, err, store.ErrFenced)
+	require.Equal(t, []string{"before"}, storetest.ListKeys(t, f.store, ""))
+}
+
+func testSelectiveAbort(t *testing.T, f *fixture) {
+	writer, abandoned, current := storetest.OpenWriter(t, f.store, "gateway"), f.generateMultipart("key"), f.generateMultipart("key")
+	abandoned.Upload.Source.Version = "older"
+	abortUpload := func() error { return writer.AbortUpload(t.Context(), abandoned.Upload) }
+	abandoned.PutParts(t, writer, 1)
+	require.NoError(t, f.freezeWrite(func(request *http.Request) bool { return request.Method == http.MethodDelete }, abortUpload, func() {
+		current.PutParts(t, writer, 0, 1)
+		require.NoError(t, abortUpload())
+		current.CompleteUpload(t, writer)
+	}))
+	storetest.RequireObject(t, f.store, current.Object)
 }

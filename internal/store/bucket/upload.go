@@ -98,9 +98,9 @@ func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Pa
 		return fmt.Errorf("%q at offset %d: %w", upload.Source.Key, part.Offset, store.ErrCorrupt)
 	}
 	directory, label := w.formatUploadDirectory(upload), PartLabel{Index: int(part.Offset / upload.PartSize), Digest: part.Digest}
-	err := w.stagePart(ctx, directory, upload, label, content)
+	shared, err := w.stagePart(ctx, directory, upload, label, content)
 	if errors.Is(err, store.ErrNotFound) {
-		err = w.stagePart(ctx, directory, upload, label, content)
+		shared, err = w.stagePart(ctx, directory, upload, label, content)
 	}
 	if err != nil {
 		return err
@@ -108,24 +108,24 @@ func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Pa
 	// The check follows the write, so a part that FinishJob did not see is discarded here.
 	if err = w.checkFence(ctx); errors.Is(err, store.ErrFenced) {
 		if isFinished, _ := w.store.isJobFinished(ctx, w.jobID); isFinished {
-			err = errors.Join(err, w.store.discardUpload(ctx, directory))
+			err = errors.Join(err, ignoreNotFound(w.store.client.AbortUpload(ctx, shared)), w.store.discardUpload(ctx, directory))
 		}
 	}
 	return err
 }
 
 // stagePart returns store.ErrNotFound, and deletes the record, if the provider has completed or expired the upload.
-func (w *writer) stagePart(ctx context.Context, directory string, upload store.Upload, label PartLabel, content []byte) error {
+func (w *writer) stagePart(ctx context.Context, directory string, upload store.Upload, label PartLabel, content []byte) (Upload, error) {
 	shared, err := w.joinUpload(ctx, directory, upload)
 	if err != nil {
-		return err
+		return shared, err
 	}
 	if err = w.store.client.PutPart(ctx, shared, label, content); errors.Is(err, store.ErrNotFound) {
 		if current, _ := w.store.readUpload(ctx, directory); current.ID == shared.ID {
-			return cmp.Or(w.store.deleteFile(ctx, joinName(directory, recordName)), err)
+			err = cmp.Or(w.store.deleteFile(ctx, joinName(directory, recordName)), err)
 		}
 	}
-	return err
+	return shared, err
 }
 
 // findParts returns the shared upload and its parts in index order. An unknown upload has no parts.

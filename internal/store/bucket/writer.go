@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -29,8 +30,11 @@ const (
 )
 
 type writer struct {
-	store            *Store
-	jobID, fenceName string
+	store                       *Store
+	jobID, gatewayID, fenceName string
+	// fenceCheckUnixNanos is the start of a recent successful checkFence.
+	fenceCheckUnixNanos atomic.Int64
+	fenceChecks         singleflight.Group
 	// writeSlots delays the choice of a precondition until the request can be sent.
 	writeSlots *semaphore.Weighted
 	// statFirstRemaining is positive while keys are expected to exist, so that a read saves a failed write.
@@ -39,8 +43,11 @@ type writer struct {
 	uploadMutexes [256]sync.Mutex
 }
 
-func newWriter(s *Store, jobID, fenceName string) *writer {
-	return &writer{store: s, jobID: jobID, fenceName: fenceName, writeSlots: semaphore.NewWeighted(maxRequestCount)}
+func newWriter(s *Store, jobID, gatewayID string) *writer {
+	return &writer{
+		store: s, jobID: jobID, gatewayID: gatewayID, fenceName: joinName(writersDirectory, jobID, gatewayID),
+		writeSlots: semaphore.NewWeighted(maxRequestCount),
+	}
 }
 
 // validateObject returns a *store.ObjectError if the bucket cannot hold source under its key.
@@ -121,10 +128,7 @@ func (w *writer) publishObjects(ctx context.Context, pending []*publication, sta
 				return err
 			}
 		}
-		if err := w.checkFence(ctx); err != nil {
-			return err
-		}
-		if err := VisitConcurrently(ctx, pending, w.writeConditionally); err != nil {
+		if err := w.writeUnlessFenced(ctx, pending); err != nil {
 			return err
 		}
 		statFirst = true
@@ -133,6 +137,23 @@ func (w *writer) publishObjects(ctx context.Context, pending []*publication, sta
 		p.result.Err = &store.ObjectError{Key: p.key, Err: fmt.Errorf("%d conditional writes failed because the destination object changed", maxConflictCount)}
 	}
 	return nil
+}
+
+// writeUnlessFenced keeps its intent record after a failed write, which may still take effect.
+func (w *writer) writeUnlessFenced(ctx context.Context, pending []*publication) error {
+	intentName, err := w.recordIntents(ctx, pending)
+	if err != nil {
+		return err
+	}
+	if err = w.checkFence(ctx); err == nil {
+		if err := VisitConcurrently(withWriteGuard(ctx, w.refreshFenceCheck), pending, w.writeConditionally); err != nil {
+			return err
+		}
+	}
+	if intentName != "" {
+		err = cmp.Or(err, w.store.deleteFile(ctx, intentName))
+	}
+	return err
 }
 
 func (w *writer) observeVersion(ctx context.Context, p *publication) error {

@@ -14,9 +14,9 @@ const (
 )
 
 // EstimatePutUsage covers objectCount whole objects in batchCount calls of PutObjects.
-// The reads of objects are needed only where objects are being replaced.
+// The reads of objects, and the write and deletion of an intent record per batch, are needed only where objects are being replaced.
 func EstimatePutUsage(objectCount, batchCount int64) store.Usage {
-	return store.Usage{Writes: objectCount + objectCount/WritesPerWastedWrite, Reads: objectCount + batchCount}
+	return store.Usage{Writes: objectCount + objectCount/WritesPerWastedWrite + batchCount, Reads: objectCount + 2*batchCount}
 }
 
 // EstimatePartUsage covers partCount calls of PutPart. hasPartRecords means that a label is a separate object.
@@ -31,5 +31,5 @@ func EstimatePartUsage(partCount int64, hasPartRecords bool) store.Usage {
 // EstimateUploadUsage covers the creation, completion and cleanup of an upload of partCount parts.
 func EstimateUploadUsage(partCount int64) store.Usage {
 	creatorCount := min(partCount, maxCreatorCount)
-	return store.Usage{Writes: 2*creatorCount + 4 + partCount/partsPerCompletionWrite, Reads: creatorCount + 4}
+	return store.Usage{Writes: 2*creatorCount + 5 + partCount/partsPerCompletionWrite, Reads: 2*creatorCount + 6}
 }

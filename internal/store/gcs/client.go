@@ -90,7 +90,7 @@ func parseGeneration(version store.Version) int64 {
 
 func (c *client) ValidateName(string) error { return nil }
 
-func (c *client) SupportsStartAfter() bool { return true }
+func (c *client) SupportsStartAfter(string) bool { return true }
 
 // ListPage includes request.StartAfter itself, which the caller skips.
 func (c *client) ListPage(ctx context.Context, request bucket.ListRequest) (bucket.Page, error) {
@@ -175,6 +175,20 @@ func (c *client) PutObject(ctx context.Context, target bucket.Target, content []
 		return call.Context(ctx).Do()
 	})
 	return convertObject(object).Version, err
+}
+
+// ChangeVersion rewrites the object onto itself.
+func (c *client) ChangeVersion(ctx context.Context, object store.Object) error {
+	call := c.api.Objects.Rewrite(c.bucketName, object.Key, c.bucketName, object.Key, &storage.Object{}).IfGenerationMatch(parseGeneration(object.Version))
+	for {
+		response, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(object.Key, nil), func(ctx context.Context) (*storage.RewriteResponse, error) {
+			return call.Context(ctx).Do()
+		})
+		if err != nil || response.Done {
+			return err
+		}
+		call.RewriteToken(response.RewriteToken)
+	}
 }
 
 func (c *client) DeleteObject(ctx context.Context, name string) error {

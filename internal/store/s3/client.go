@@ -105,7 +105,7 @@ func (c *client) ValidateName(name string) error {
 	return nil
 }
 
-func (c *client) SupportsStartAfter() bool { return true }
+func (c *client) SupportsStartAfter(string) bool { return true }
 
 func (c *client) ListPage(ctx context.Context, request bucket.ListRequest) (bucket.Page, error) {
 	output, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(request.Prefix, nil), func(ctx context.Context) (*s3.ListObjectsV2Output, error) {

@@ -15,14 +15,18 @@ import (
 )
 
 func (c *client) CreateUpload(ctx context.Context, target bucket.Target) (string, error) {
-	output, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(target.Name, nil), func(ctx context.Context) (*s3.CreateMultipartUploadOutput, error) {
-		return c.api.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
-			Bucket: c.bucketName, Key: &target.Name,
-			ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c, Metadata: bucket.ExtractUserMetadata(target.Attributes),
-			ContentType: target.LookupAttribute(bucket.ContentType), ContentEncoding: target.LookupAttribute(bucket.ContentEncoding),
-			ContentLanguage: target.LookupAttribute(bucket.ContentLanguage), CacheControl: target.LookupAttribute(bucket.CacheControl),
-			ContentDisposition: target.LookupAttribute(bucket.ContentDisposition),
-		})
+	return c.startUpload(ctx, s3.CreateMultipartUploadInput{
+		Key: &target.Name, Metadata: bucket.ExtractUserMetadata(target.Attributes),
+		ContentType: target.LookupAttribute(bucket.ContentType), ContentEncoding: target.LookupAttribute(bucket.ContentEncoding),
+		ContentLanguage: target.LookupAttribute(bucket.ContentLanguage), CacheControl: target.LookupAttribute(bucket.CacheControl),
+		ContentDisposition: target.LookupAttribute(bucket.ContentDisposition),
+	})
+}
+
+func (c *client) startUpload(ctx context.Context, input s3.CreateMultipartUploadInput) (string, error) {
+	input.Bucket, input.ChecksumAlgorithm = c.bucketName, types.ChecksumAlgorithmCrc32c
+	output, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(*input.Key, nil), func(ctx context.Context) (*s3.CreateMultipartUploadOutput, error) {
+		return c.api.CreateMultipartUpload(ctx, &input)
 	})
 	if err != nil {
 		return "", err
