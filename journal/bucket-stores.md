@@ -19,6 +19,22 @@ Counted by a proxy on all three servers: 50 new objects take 50 writes and 1 rea
 51 reads. The fence is one file per writer, which finishing a job deletes, so one read per chunk checks both the gateway
 and the job. An `If-Unmodified-Since` on the job's start would need no read, but S3 has none for writes.
 
+### A write to an unchanged key
+
+A conditional write only protects a key that has changed. If a job is canceled and the next one accepts the previous object,
+a frozen write still replaced it, against its receipt. A woken gateway also sent the rest of its chunk on one old fence check.
+
+| Option | Outcome |
+|---|---|
+| Repeat a fence check that is older than 2 s, after the request has waited for its slot and its money | Chosen, but alone it leaves the requests in flight |
+| Replace through one-part multipart uploads, which an abort revokes | Not built: three writes per object |
+| Let the next job rewrite the keys at risk | Not built: on S3 the same content gets the same ETag |
+| Record the versions to be replaced, one file per chunk, and change them in place when fencing | Chosen. Replacing 50 objects takes 51 writes instead of 50; new objects cost nothing more |
+
+On S3 a version changes with the part count. The first attempt returned a one-part ETag to a plain one with `CopyObject`, and
+the frozen write still succeeded on versitygw. Such an object is now split in two, or below 10 MiB downloaded and uploaded.
+A replacement gateway also used to fence only before its first write, which follows its listing; it now fences before both.
+
 ## Shared uploads
 
 Completion needs each part's BLAKE3 chaining value without reading the part. It fits in an Azure block ID and in the name
@@ -27,7 +43,9 @@ of a Cloud Storage part. An S3 part carries nothing, so it gets an empty record 
 Gateways find an upload through a record that is created conditionally. A cache of records was designed and dropped:
 after a completion or abort elsewhere, a gateway would stage parts that no record refers to. One read per part costs 8% of its write.
 
-Azure has no abort. Deleting the blob would discard its blocks, but could delete a committed blob in a race, so they are left to expire.
+Azure has no abort. Committing an empty block list and deleting the result would show an empty object. The obvious deletion with
+`If-None-Match: *` would lose data: Azurite's source ignores that condition, and a report in OpenDAL says that the service does too.
+`If-Unmodified-Since` with a date in 2000 is false for every committed blob; a test commits one while the deletion is in flight.
 
 ## Listing
 
@@ -43,14 +61,22 @@ shows. The new range does the same from its first page, so errors do not accumul
 | Dates | 3.3 x | 1.12 x |
 | Zipf-sized directories | 3.6 x | 1.17 x |
 
-Azure stays sequential. Its SDK has a `StartFrom` option, but the flat pager of 1.8.0 does not send it and Azurite does
-not implement it. A misreading of its meaning would skip keys without an error.
+Azure has `startFrom`, but the flat pager of SDK 1.8.0 does not send it, Azurite ignores it, and OneLake is reported to answer it
+with nothing. The Go SDK calls the name relative and the .NET SDK fully qualified. A misreading would skip keys without an error,
+so the first page of a long listing supplies a known answer for one probe. Splitting by prefix was not built: it cannot divide a flat directory.
 
 ## Metering
 
 A `RoundTripper` misses the requests that Go's transport repeats when a reused connection closes. The transport's `Proxy`
 function runs before each of them, so admission is there. Every server test runs behind a proxy that fails the test if a
 request arrives before it was metered, and one of them drops responses.
+
+The coordinator has no grant, so a job prepays its spend marks. Charging each mark when it is due would leave no money for the
+marks that end a job at its cap, so eight stay prepaid. The count is not stored, because a rollback would spend it twice.
+A mark's step is at least 2,000 times its price ($0.023 at list prices), which keeps the steps' fees near 0.1% of the spend.
+The fault simulation with a billed work store found four errors in the first version: a job without a cap could not pay for its last mark,
+a job that had forfeited its whole cap withheld its status for good, a paused job kept paying for retries, and spend fell
+after a lost disk, because a failed mark had been settled. Such a charge is now withheld until a mark covers it.
 
 ## What the servers showed
 

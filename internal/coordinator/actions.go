@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -73,12 +74,16 @@ func (l *leader) postOnSuccess(err error, event func()) error {
 }
 
 func (l *leader) mirrorMark(ctx context.Context, mark *hopcopyv1.Mark) error {
+	ctx = withMarkAllowance(ctx)
 	err := l.work.writeMark(ctx, mark)
 	l.postEvent(func() { l.machine.HandleMarkResult(mark, err) })
 	if err != nil {
 		return err
 	}
-	return l.work.deleteMarksBefore(ctx, mark)
+	if err := l.work.deleteMarksBefore(ctx, mark); !errors.Is(err, errNotPrepaid) {
+		return err
+	}
+	return nil // The next mark continues the deletion.
 }
 
 func (l *leader) startGateway(ctx context.Context, launch *hopcopyv1.Launch) error {

@@ -2,18 +2,21 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
 	"regexp"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 // markDirectory holds JOB_ID/SEQUENCE files. Each mark has its own name, so that a deposed leader's
@@ -26,8 +29,32 @@ var markNamePattern = regexp.MustCompile(`^` + markDirectory + `/[^/]+/[0-9a-f]{
 type workStore struct{ store.Store }
 
 func openWorkStore(ctx context.Context, url string) (workStore, error) {
-	opened, err := backend.Open(ctx, url, store.Options{})
+	var admit store.AdmitFunc
+	if storeurl.IsBucket(url) {
+		admit = admitPrepaidUsage
+	}
+	opened, err := backend.Open(ctx, url, store.Options{Admit: admit})
 	return workStore{opened}, err
+}
+
+var errNotPrepaid = errors.New("the spend mark's prepaid requests are exhausted")
+
+// A markAllowance counts the requests that are made for one spend mark.
+type markAllowance struct{ writeCount, readCount atomic.Int64 }
+
+type markAllowanceKey struct{}
+
+// withMarkAllowance limits the bucket requests under the result to those that the job has prepaid for one mark.
+func withMarkAllowance(ctx context.Context) context.Context {
+	return context.WithValue(ctx, markAllowanceKey{}, &markAllowance{})
+}
+
+func admitPrepaidUsage(ctx context.Context, usage store.Usage) error {
+	used, isLimited := ctx.Value(markAllowanceKey{}).(*markAllowance)
+	if isLimited && (used.writeCount.Add(usage.Writes) > machine.MarkWriteCount || used.readCount.Add(usage.Reads) > machine.MarkReadCount) {
+		return errNotPrepaid
+	}
+	return nil
 }
 
 func formatMarkName(mark *hopcopyv1.Mark) string {

@@ -44,16 +44,21 @@ func ClaimOwner(ctx context.Context, destination store.Metadata, jobID string, f
 	return err
 }
 
+// IsOwner reports whether the owner record names jobID.
+func IsOwner(ctx context.Context, destination store.Metadata, jobID string) (bool, error) {
+	owner, err := readDocument[ownerRecord](ctx, destination, ownerName)
+	if isUndecodable(err) {
+		return false, nil // The record may be another job's.
+	}
+	return owner != nil && owner.JobID == jobID, err
+}
+
 // ReleaseOwner deletes the owner record if it names jobID.
 func ReleaseOwner(ctx context.Context, destination store.Metadata, jobID string) error {
-	owner, err := readDocument[ownerRecord](ctx, destination, ownerName)
-	if owner != nil && owner.JobID == jobID {
-		return destination.DeleteMetadata(ctx, ownerName)
+	if isOwner, err := IsOwner(ctx, destination, jobID); !isOwner {
+		return err
 	}
-	if isUndecodable(err) {
-		return nil // The record may be another job's.
-	}
-	return err
+	return destination.DeleteMetadata(ctx, ownerName)
 }
 
 func writeOwner(ctx context.Context, destination store.Metadata, jobID string, finishedJobIDs []string) error {

@@ -25,6 +25,8 @@ func TestBucketCopyFitsItsStatedMinimumCapAndIsIncremental(t *testing.T) {
 	f.generateSource(units.MB, 600)
 	f.writeSourceFile("large", generateBytes(9e6))
 	f.uploadSource()
+	query[driver.Status](f, 0, "cluster", "up", "--detach", "--work-store", "s3://data/work")
+	defer f.cli.RunCommand(f.ctx, "cluster", "down")
 	refused := f.runCopy(3, "--max-cost", "0.003")
 	f.requireBucketsDone(f.runCopy(0, "--max-cost", driver.FormatNumber(refused.RequiredCostUSD)))
 

@@ -52,6 +52,7 @@ func (m *Machine) SubmitJob(spec *hopcopyv1.JobSpec, requestID string) (string, 
 	} else if err := j.attach(spec); err != nil {
 		return "", err
 	}
+	j.addSubmissionCharges()
 	if requestID != "" {
 		j.record.RequestIds = keepLast(append(j.record.RequestIds, requestID), maxRequestIDCount)
 	}

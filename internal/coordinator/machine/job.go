@@ -49,6 +49,7 @@ type job struct {
 	fleet      fleetState
 	funds      fundsState
 	mirror     mirrorState
+	prepayment prepaymentState
 	planning   planningState
 	projection projectionState
 	links      linkState

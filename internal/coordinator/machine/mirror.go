@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"fmt"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -54,7 +55,9 @@ func summarizeForMark(view *hopcopyv1.Job, outcome hopcopyv1.JobState, isAdmitte
 	return markSummary{state: view.State, outcome: outcome, pass: view.Pass, maxCost: view.MaxCostNanodollars, isAdmitted: isAdmitted}
 }
 
-func (j *job) applyLimit() { j.ledger.SetLimit(min(j.getCap(), j.mirror.limit)) }
+func (j *job) applyLimit() {
+	j.ledger.SetLimit(min(j.getCap(), j.mirror.limit) - j.prepayment.unpaid.cost)
+}
 
 // requestHeadroom reports whether the mark covers amount. If not, the next mark will.
 func (j *job) requestHeadroom(amount units.Money) bool {
@@ -66,6 +69,7 @@ func (j *job) requestHeadroom(amount units.Money) bool {
 }
 
 func (j *job) updateMark() {
+	j.prepayRequests()
 	mirror := &j.mirror
 	amount, isDue := j.chooseMarkAmount()
 	isLowering := amount < units.Money(j.progress.MarkAmount) && isDue
@@ -77,6 +81,14 @@ func (j *job) updateMark() {
 	if !isDue && mirror.isConfirmed && mirror.summary == summary {
 		return
 	}
+	if !j.payForMark() {
+		if j.ledger.Unverified() == 0 {
+			mirror.durableSummary.recoveryCount = mirror.recoveryCount // The status must not wait for this mark.
+			j.recordMarkFailure(fmt.Sprintf("the cap of %v does not cover another write to the work store", j.getCap()))
+		}
+		return
+	}
+	amount, _ = j.chooseMarkAmount()
 	// Sequences follow the clock, so that they also order the histories that a rollback leaves.
 	j.progress.MarkSequence = max(j.progress.MarkSequence+1, uint64(j.m.now.UnixNano()))
 	j.progress.MarkAmount, j.storage.isUrgent = int64(amount), true
@@ -96,18 +108,19 @@ func (j *job) updateMark() {
 func (j *job) chooseMarkAmount() (amount units.Money, isDue bool) {
 	funds, current := &j.funds, units.Money(j.progress.MarkAmount)
 	if len(j.gateways) == 0 && (j.isIdle() || j.m.isSuspended) {
-		return j.ledger.Committed(), j.ledger.Committed() != current
+		amount = max(j.ledger.Committed(), min(j.computeCommittedAndUnpaid(), j.getCap()))
+		return amount, amount != current
 	}
 	var observedRate spendRate
 	for _, g := range j.gateways {
 		observedRate += g.computeObservedRate()
 	}
-	required := j.ledger.Committed() + funds.deferredAmount
+	required := j.computeCommittedAndUnpaid() + funds.deferredAmount
 	step := min(scaleMoney(funds.slack, markSlackShare), required-j.ledger.Settled()-j.ledger.Unverified())
 	if j.record.PlanBasis != nil {
 		step = min(step, scaleMoney(j.estimateTotalCost(), markCostShare)+j.computeMinimumFunds())
 	}
-	step = max(step, observedRate.computeCost(markSpendDuration)+funds.vmRate.computeCost(markVMDuration))
+	step = max(step, observedRate.computeCost(markSpendDuration)+funds.vmRate.computeCost(markVMDuration), markStepCostRatio*j.priceMarks(1).cost)
 	return min(max(required+step, current), j.getCap()), min(required+step/2, j.getCap()) > current
 }
 
@@ -124,10 +137,15 @@ func (m *Machine) HandleMarkResult(mark *hopcopyv1.Mark, err error) {
 		mirror.durableSummary = mirror.summary
 		return
 	}
+	j.recordMarkFailure("the work store is not writable: " + err.Error())
+}
+
+func (j *job) recordMarkFailure(reason string) {
+	m, mirror := j.m, &j.mirror
 	if mirror.lastFailure = m.now; mirror.failingSince.IsZero() {
 		mirror.failingSince = m.now
 	}
 	if (j.isWorking() || j.record.Phase == phaseFinish) && m.hasElapsed(mirror.failingSince, markTimeout) {
-		j.pause("the work store is not writable: " + err.Error())
+		j.pause(reason)
 	}
 }

@@ -261,7 +261,7 @@ func (j *job) advanceRelease() {
 		record.JobKey, record.FencedGateways = nil, nil
 	}
 	if !j.hasCap() && isTerminal(record.Outcome) {
-		record.Job.MaxCostNanodollars = int64(j.ledger.Settled())
+		record.Job.MaxCostNanodollars = int64(j.ledger.Settled() + j.prepayment.unpaid.cost + j.priceMarks(markBatchCount).cost)
 	}
 	j.setPhase(phaseIdle)
 	name := record.Outcome.Name()

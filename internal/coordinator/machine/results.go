@@ -72,6 +72,7 @@ func (g *gateway) applyListBatch(batch *hopcopyv1.ListBatch) error {
 			j.segments.addSegment(listed)
 		}
 	}
+	j.addCollectionCharge(int64(pass.Checkpoint.SegmentCount), int64(newCount))
 	pass.Checkpoint = batch.Checkpoint
 	j.addFailures(batch.Failures)
 	j.recordProgress()

@@ -32,19 +32,31 @@ func TestRandomFaultSchedulesKeepThePromises(t *testing.T) {
 	}
 }
 
+func TestRandomFaultSchedulesKeepThePromisesWithABilledWorkStore(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			t.Parallel()
+			runSchedule(t, uint64(seed), (*simulator).useBucketWorkStore)
+		})
+	}
+}
+
 func TestScheduleIsDeterministic(t *testing.T) {
 	for seed := range uint64(3) {
 		require.Equal(t, runSchedule(t, seed).formatEvents(), runSchedule(t, seed).formatEvents())
 	}
 }
 
-func runSchedule(t *testing.T, seed uint64) *simulator {
+func runSchedule(t *testing.T, seed uint64, options ...func(*simulator)) *simulator {
 	s := newSimulator(t, seed, buildProfile(func(region *profile.Region) {
 		region.MaxVMs = 1 + int(seed%3)
 		if seed%5 == 0 {
 			region.VMBootTime, region.VMMinimumBilling = time.Second, 20*time.Second
 		}
 	}))
+	for _, applyOption := range options {
+		applyOption(s)
+	}
 	var ids []string
 	for range 1 + s.random.IntN(2) {
 		size := units.Bytes(1+s.random.IntN(8)) * units.GB

@@ -72,6 +72,8 @@ type simulator struct {
 	records      map[string][]byte
 	marks        map[string]*hopcopyv1.Mark
 	lastStreamID uint64
+	workStoreURL string
+	markCount    int64
 	// commitFailureRate is the probability that a commit fails, having taken effect or not.
 	commitFailureRate   float64
 	isWorkStoreReadOnly bool
@@ -149,7 +151,7 @@ func (s *simulator) drawDuration(limit time.Duration) time.Duration {
 }
 
 func (s *simulator) electLeader() {
-	config := machine.Config{Profile: s.profile}
+	config := machine.Config{Profile: s.profile, WorkStoreURL: s.workStoreURL}
 	for index := range config.Seed {
 		config.Seed[index] = byte(s.random.Uint32())
 	}
@@ -265,6 +267,7 @@ func (s *simulator) applyWrites(writes []replicated.Write) {
 }
 
 func (s *simulator) writeMark(mark *hopcopyv1.Mark) {
+	s.markCount++
 	s.deliverEvent(s.drawDuration(2*stepDuration), func(m *machine.Machine) {
 		if s.isWorkStoreReadOnly {
 			m.HandleMarkResult(mark, errors.New("read-only file system"))

@@ -62,6 +62,9 @@ func (d *Destination) listInventory(ctx context.Context, target store.Store, req
 		if err := receipt.CheckOwner(ctx, target, d.config.JobID, d.config.Assignment.GetFinishedJobIds()); err != nil {
 			return nil, err
 		}
+		if err := d.writers.prepareListing(ctx, target); err != nil {
+			return nil, err
+		}
 	}
 	return d.getResponder(target).ListInventory(ctx, request)
 }

@@ -82,6 +82,25 @@ func (p *writerProvider) prepareWrite(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return p.fenceLostGateways(ctx, target)
+}
+
+// prepareListing keeps a lost gateway from replacing an object that the listing accepts as current.
+// No gateway has written unless the job owns the destination.
+func (p *writerProvider) prepareListing(ctx context.Context, target store.Store) error {
+	if len(p.topology.Load().GetFencedGatewayIds()) == 0 {
+		return nil
+	}
+	if isOwner, err := receipt.IsOwner(ctx, target, p.config.JobID); !isOwner {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.fenceLostGateways(ctx, target)
+}
+
+// fenceLostGateways requires mutex.
+func (p *writerProvider) fenceLostGateways(ctx context.Context, target store.Store) error {
 	topology := p.topology.Load()
 	for _, gatewayID := range topology.GetFencedGatewayIds() {
 		if p.fencedIDs[gatewayID] {

@@ -15,17 +15,17 @@ import (
 //
 //	writers/JOB/GATEWAY          writerOpen, or writerFenced
 //	finished/JOB                 empty; the job admits no writer
-//	intents/JOB/GATEWAY/ID       an intentRecord
+//	replacements/JOB/GATEWAY/ID       a replacementRecord
 //	staging/JOB/UPLOAD/record    an uploadRecord
 //	staging/JOB/UPLOAD/...       the Client's objects
 //
 // A writer may publish only while its file holds writerOpen, so one read checks both kinds of fence.
 const (
-	writersDirectory  = "writers"
-	finishedDirectory = "finished"
-	intentsDirectory  = "intents"
-	stagingDirectory  = "staging"
-	recordName        = "record"
+	writersDirectory      = "writers"
+	finishedDirectory     = "finished"
+	replacementsDirectory = "replacements"
+	stagingDirectory      = "staging"
+	recordName            = "record"
 
 	writerOpen   = "open 1\n"
 	writerFenced = "fenced 1\n"
@@ -98,7 +98,7 @@ func (s *Store) FenceWriter(ctx context.Context, jobID, gatewayID string) error 
 	if err := s.WriteMetadata(ctx, joinName(writersDirectory, jobID, gatewayID), []byte(writerFenced)); err != nil {
 		return err
 	}
-	return s.revokeIntents(ctx, joinName(intentsDirectory, jobID, gatewayID))
+	return s.revokeReplacements(ctx, joinName(replacementsDirectory, jobID, gatewayID))
 }
 
 // FinishJob implements store.Store.
@@ -109,7 +109,7 @@ func (s *Store) FinishJob(ctx context.Context, jobID string) error {
 	if err := s.deleteDirectory(ctx, joinName(writersDirectory, jobID)); err != nil {
 		return err
 	}
-	if err := s.revokeIntents(ctx, joinName(intentsDirectory, jobID)); err != nil {
+	if err := s.revokeReplacements(ctx, joinName(replacementsDirectory, jobID)); err != nil {
 		return err
 	}
 	return s.discardAbandonedUploads(ctx)

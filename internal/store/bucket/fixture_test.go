@@ -146,7 +146,7 @@ func (f *fixture) interceptRequests(count int64, isSelected func(*http.Request) 
 	})))
 }
 
-func (f *fixture) generateMultipart(key string) storetest.Multipart {
+func (f *fixture) generateMultipart() storetest.Multipart {
 	partSize := getMinPartSize(f.scheme)
-	return storetest.SplitObject(storetest.GenerateObject(key, partSize+100), partSize)
+	return storetest.SplitObject(storetest.GenerateObject("key", partSize+100), partSize)
 }

@@ -114,6 +114,7 @@ func (r *Requester) acquireSlot(ctx context.Context) (release func(isThrottled b
 // SendRequest runs send, which makes one SDK call with the given context, until it succeeds or fails permanently.
 func SendRequest[T any](ctx context.Context, r *Requester, request Request, send func(context.Context) (T, error)) (response T, err error) {
 	var failures retry.Backoff
+	var previousErr error
 	for {
 		release, err := r.acquireSlot(ctx)
 		if err != nil {
@@ -125,11 +126,15 @@ func SendRequest[T any](ctx context.Context, r *Requester, request Request, send
 			err = r.convertError(request.Name, err)
 		}
 		release(errors.Is(err, errThrottled))
-		if err == nil {
+		switch {
+		case err == nil:
 			return response, nil
-		} else if current.admissionErr != nil {
+		case current.admissionErr != nil && previousErr != nil:
+			return response, retry.MarkFinal(fmt.Errorf("%w after: %w", current.admissionErr, previousErr))
+		case current.admissionErr != nil:
 			return response, retry.MarkFinal(current.admissionErr)
 		}
+		previousErr = err
 		if err := failures.WaitForRetry(ctx, err); err != nil {
 			return response, err
 		}

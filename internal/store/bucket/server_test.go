@@ -250,7 +250,7 @@ func testFrozenPut(t *testing.T, f *fixture) {
 }
 
 func testFrozenCompletion(t *testing.T, f *fixture) {
-	writer, large := storetest.OpenWriter(t, f.store, "gateway"), f.generateMultipart("key")
+	writer, large := storetest.OpenWriter(t, f.store, "gateway"), f.generateMultipart()
 	large.PutParts(t, writer, 0, 1)
 	if f.scheme == "gs" {
 		// fake-gcs-server ignores the precondition of a composition, so only its presence can be checked.
@@ -270,7 +270,7 @@ func testFrozenCompletion(t *testing.T, f *fixture) {
 }
 
 func testAbandonedUploads(t *testing.T, f *fixture) {
-	writer, large := storetest.OpenWriter(t, f.store, "gateway"), f.generateMultipart("key")
+	writer, large := storetest.OpenWriter(t, f.store, "gateway"), f.generateMultipart()
 	large.PutParts(t, writer, 0)
 	part, content := large.GetPart(1)
 	var abortCount atomic.Int64
@@ -312,7 +312,7 @@ func testRevokedReplacement(t *testing.T, f *fixture) {
 			attributes, err := f.store.ReadRange(t.Context(), storetest.RequireObject(t, f.store, previous), 0, nil)
 			require.NoError(t, err)
 			require.Equal(t, previous.Attributes, attributes)
-			require.Empty(t, storetest.CollectItems(t, f.store.ListMetadata(t.Context(), "intents")))
+			require.Empty(t, storetest.CollectItems(t, f.store.ListMetadata(t.Context(), "replacements")))
 		}
 	}
 }
@@ -335,7 +335,7 @@ func testStaleFenceCheck(t *testing.T, f *fixture) {
 }
 
 func testSelectiveAbort(t *testing.T, f *fixture) {
-	writer, abandoned, current := storetest.OpenWriter(t, f.store, "gateway"), f.generateMultipart("key"), f.generateMultipart("key")
+	writer, abandoned, current := storetest.OpenWriter(t, f.store, "gateway"), f.generateMultipart(), f.generateMultipart()
 	abandoned.Upload.Source.Version = "older"
 	abortUpload := func() error { return writer.AbortUpload(t.Context(), abandoned.Upload) }
 	abandoned.PutParts(t, writer, 1)

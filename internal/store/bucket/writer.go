@@ -139,9 +139,9 @@ func (w *writer) publishObjects(ctx context.Context, pending []*publication, sta
 	return nil
 }
 
-// writeUnlessFenced keeps its intent record after a failed write, which may still take effect.
+// writeUnlessFenced keeps its replacement record after a failed write, which may still take effect.
 func (w *writer) writeUnlessFenced(ctx context.Context, pending []*publication) error {
-	intentName, err := w.recordIntents(ctx, pending)
+	replacementName, err := w.recordReplacements(ctx, pending)
 	if err != nil {
 		return err
 	}
@@ -150,8 +150,8 @@ func (w *writer) writeUnlessFenced(ctx context.Context, pending []*publication) 
 			return err
 		}
 	}
-	if intentName != "" {
-		err = cmp.Or(err, w.store.deleteFile(ctx, intentName))
+	if replacementName != "" {
+		err = cmp.Or(err, w.store.deleteFile(ctx, replacementName))
 	}
 	return err
 }

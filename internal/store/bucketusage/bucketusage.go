@@ -14,7 +14,7 @@ const (
 )
 
 // EstimatePutUsage covers objectCount whole objects in batchCount calls of PutObjects.
-// The reads of objects, and the write and deletion of an intent record per batch, are needed only where objects are being replaced.
+// The reads of objects, and the write and deletion of a replacement record per batch, are needed only where objects are being replaced.
 func EstimatePutUsage(objectCount, batchCount int64) store.Usage {
 	return store.Usage{Writes: objectCount + objectCount/WritesPerWastedWrite + batchCount, Reads: objectCount + 2*batchCount}
 }

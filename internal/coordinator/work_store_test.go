@@ -1,0 +1,34 @@
+package coordinator
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+)
+
+func TestRetriesOfAMarkEndWithItsPrepaidRequests(t *testing.T) {
+	var writeCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			writeCount.Add(1)
+			response.WriteHeader(http.StatusBadGateway)
+		}
+		fmt.Fprint(response, "{}")
+	}))
+	defer server.Close()
+	t.Setenv("STORAGE_EMULATOR_HOST", server.URL)
+	work, err := openWorkStore(t.Context(), "gs://work")
+	require.NoError(t, err)
+	defer work.Close()
+	err = work.writeMark(withMarkAllowance(t.Context()), &hopcopyv1.Mark{Job: &hopcopyv1.Job{Id: "job-1"}})
+	require.ErrorIs(t, err, errNotPrepaid)
+	require.ErrorContains(t, err, "502")
+	require.EqualValues(t, machine.MarkWriteCount, writeCount.Load())
+}

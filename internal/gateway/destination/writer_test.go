@@ -1,0 +1,29 @@
+package destination
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/storetest"
+)
+
+func TestLostGatewayIsFencedBeforeAListing(t *testing.T) {
+	target, err := backend.Open(t.Context(), t.TempDir(), store.Options{})
+	require.NoError(t, err)
+	defer target.Close()
+	lostWriter := storetest.OpenWriter(t, target, "lost")
+	require.NoError(t, receipt.ClaimOwner(t.Context(), target, storetest.JobID, nil))
+
+	replacement := New(Config{JobID: storetest.JobID, GatewayID: "replacement"})
+	defer replacement.Close()
+	replacement.UpdateTopology(&hopcopyv1.Topology{Pass: 2, FencedGatewayIds: []string{"lost"}})
+	_, err = replacement.listInventory(t.Context(), target, &hopcopyv1.ListInventoryRequest{Limit: 1})
+	require.NoError(t, err)
+	_, err = lostWriter.PutObjects(t.Context(), []store.WholeObject{storetest.GenerateObject("key", 1)})
+	require.ErrorIs(t, err, store.ErrFenced)
+}
