@@ -83,6 +83,20 @@ func TestCutLinkIsDetectedAndRedialed(t *testing.T) {
 	}
 }
 
+func TestReceiverDetectsAOneWayCutFromSeveralSendersInOneTimeout(t *testing.T) {
+	runSimulation(t, func(t *testing.T, job *testJob) {
+		_, receiver, _ := job.startPair()
+		job.startGateway("a2")
+		job.publishTopology("ab")
+		for _, senderID := range []string{"a1", "a2"} {
+			time.Sleep(heartbeatInterval)
+			job.network.ensurePath(senderID, "b1").isCut.Store(true)
+		}
+		time.Sleep(silenceTimeout + heartbeatInterval/2)
+		require.True(t, receiver.Stats().Links["a"].Unreachable)
+	})
+}
+
 func TestConnectionFaultEndsSessionAndDeliversNothingCorrupt(t *testing.T) {
 	corruptPath := func(p *path) { p.corruptNextBulk.Store(true) }
 	for name, test := range map[string]struct {

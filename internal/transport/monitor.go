@@ -76,7 +76,7 @@ func (n *Node) handleTick(t tick, isCPUSaturated bool) {
 		if s := p.inbound; s != nil {
 			if err := s.advanceTimers(t, hasProgress); err != nil {
 				s.end(err)
-				if p.link != nil && p.outbound == nil {
+				if p.link != nil && !p.isConnected() {
 					p.scheduleRedial(true) // The receiver is the first to notice a cut of the forward direction.
 				}
 			}
