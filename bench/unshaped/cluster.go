@@ -9,7 +9,9 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/hopcopy/hopcopy/internal/provision/pool"
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
@@ -75,6 +77,8 @@ func (c clusterSpec) startCluster(ctx context.Context, t *trial) (cli driver.CLI
 			relays = append(relays, host)
 		}
 	}
+	// A coordinator that has just started launches no gateway. Like the start of the other servers, that is not timed.
+	time.Sleep(pool.DiscoveryDuration)
 	cli.Flags = []string{serverFlag, formatCredentialsFlag("client")}
 	return cli, relays, retryUntilTimeout(func() error {
 		status, err := driver.Query[driver.Status](ctx, cli, "cluster", "status")

@@ -24,6 +24,9 @@ import (
 const (
 	startTimeout = 30 * time.Second
 	pollInterval = 20 * time.Millisecond
+	// maxDeletedObjectCount is the largest copy that is deleted before the next trial. For a minute or more, ext4
+	// without a journal steps over each deleted inode whenever it allocates one, which slows the next tool.
+	maxDeletedObjectCount = 1000
 )
 
 type tool struct {
@@ -58,12 +61,27 @@ func compareTools(ctx context.Context, bed *testbed.Testbed, spec dataset.Spec, 
 	if err := dataset.Generate(source, spec); err != nil {
 		return err
 	}
+	// The first read of a file writes its access time, which would otherwise slow only the first tool.
+	if err := dataset.CompareTrees(source, source); err != nil {
+		return err
+	}
+	var keptDirectories []string
+	defer func() {
+		for _, directory := range keptDirectories {
+			disk.RemoveTree(directory)
+		}
+	}()
 	results := make([][]measurement, len(tools))
 	for round := range *runCount {
 		for index, tool := range tools {
 			directory := filepath.Join(bed.Directory, fmt.Sprint(round, "-", index))
 			t := &trial{binary: bed.Binary, source: source, directory: directory, destination: filepath.Join(directory, "copy"), spec: spec}
 			result, err := t.runTool(ctx, tool)
+			if spec.ObjectCount > maxDeletedObjectCount {
+				keptDirectories = append(keptDirectories, directory)
+			} else {
+				disk.RemoveTree(directory)
+			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", tool.name, err)
 			}
@@ -87,7 +105,6 @@ func compareTools(ctx context.Context, bed *testbed.Testbed, spec dataset.Spec, 
 }
 
 func (t *trial) runTool(ctx context.Context, tool tool) (measurement, error) {
-	defer disk.RemoveTree(t.directory)
 	defer func() { stopServers(t.servers...) }()
 	if err := os.MkdirAll(t.destination, 0o755); err != nil {
 		return measurement{}, err

@@ -27,8 +27,8 @@ const (
 	reconnectInterval = 250 * time.Millisecond
 	// reconnectTimeout is how long the gateway of a disconnected host is still listed.
 	reconnectTimeout = 1500 * time.Millisecond
-	// discoveryDuration is the time that hosts get to join a coordinator that has just started.
-	discoveryDuration = 2 * time.Second
+	// DiscoveryDuration is the time that hosts get to join a coordinator that has just started.
+	DiscoveryDuration = 2 * time.Second
 	// exitRetention is how long the exit of a gateway can be confirmed to StopGateway.
 	exitRetention = time.Minute
 )
@@ -80,7 +80,7 @@ func (m *member) sendCommand(command *hopcopyv1.HostCommand) error {
 func New(network *profile.Profile, logger *slog.Logger) *Pool {
 	p := &Pool{network: network, logger: logger, exitedGatewayIDs: map[string]bool{}, isDiscovering: true}
 	p.changed = sync.NewCond(&p.mutex)
-	time.AfterFunc(discoveryDuration, func() { p.applyChange(func() { p.isDiscovering = false }) })
+	time.AfterFunc(DiscoveryDuration, func() { p.applyChange(func() { p.isDiscovering = false }) })
 	return p
 }
 
