@@ -43,7 +43,7 @@ A local cluster shares its stores by construction and skips the check.
 
 On 21 machines, one follower was cut off for 20 s. Within a second of the heal the leader stopped committing; the other
 follower lost it, the group restarted, and the next term began after 15 s. Two gateways did not report to the new term
-within 5 s and were replaced; why was not established. No data was lost.
+within 5 s and were replaced; why was not established in that run; [finding-the-leader.md](finding-the-leader.md) reproduces the symptom. No data was lost.
 
 A second run with a 17 s partition stalled too, and a goroutine dump gave the cause. The returning follower asked to
 rejoin, and etcd's `RemovePeer` waited for the old identity's stream writers. Those were blocked in an HTTP/2 flush on the

@@ -3,16 +3,39 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/pki"
 )
 
 // maxQueuedDirectiveCount ends a stream that does not drain. The gateway's next stream starts from full state.
 const maxQueuedDirectiveCount = 256
+
+const (
+	// leadershipWaitTimeout ends an AwaitLeadership call, which lets the gateway detect a dead connection.
+	leadershipWaitTimeout  = 2 * time.Second
+	leadershipPollInterval = 20 * time.Millisecond
+)
+
+// AwaitLeadership returns once this coordinator leads and its event loop responds.
+func (c *Coordinator) AwaitLeadership(ctx context.Context, _ *connect.Request[emptypb.Empty]) (*connect.Response[emptypb.Empty], error) {
+	ctx, cancel := context.WithTimeout(ctx, leadershipWaitTimeout)
+	defer cancel()
+	isLeading := ctxtime.PollUntil(ctx, leadershipPollInterval, func() bool {
+		l := c.leader.Load()
+		return l != nil && l.commitCommand(ctx, func() error { return nil }) == nil
+	})
+	if !isLeading {
+		return nil, connect.NewError(connect.CodeUnavailable, errNotLeader)
+	}
+	return connect.NewResponse(&emptypb.Empty{}), nil
+}
 
 // controlStream connects one Attach call to the event loop, which owns id and closes directives.
 type controlStream struct {

@@ -116,6 +116,18 @@ func TestHandlersAreUnavailableOutsideATerm(t *testing.T) {
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 }
 
+func TestAwaitLeadershipSucceedsOnlyInATerm(t *testing.T) {
+	f := newFixture(t)
+	ctx, cancel := context.WithTimeout(t.Context(), leadershipPollInterval)
+	defer cancel()
+	_, err := f.AwaitLeadership(ctx, nil)
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	require.Error(t, ctx.Err(), "the call returned before its timeout")
+	f.startTerm()
+	_, err = f.AwaitLeadership(t.Context(), nil)
+	require.NoError(t, err)
+}
+
 func TestFailedCommitReleasesNothingAndEndsTheTerm(t *testing.T) {
 	f := newFixture(t)
 	endTerm := f.startTerm()

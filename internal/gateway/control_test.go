@@ -10,6 +10,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/budget"
+	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 func TestUnsettledStateIsReplayedToTheNextLeader(t *testing.T) {
@@ -37,6 +38,21 @@ func TestUnsettledStateIsReplayedToTheNextLeader(t *testing.T) {
 	require.Empty(t, g.results, "a settled result was replayed")
 	require.Empty(t, g.batches)
 	require.EqualValues(t, 1, listCount.Load(), "a repeated task ID ran again")
+}
+
+func TestControlAllowanceOutlastsAPeriodWithoutALeader(t *testing.T) {
+	t.Parallel()
+	j := createJob(t)
+	j.controlAllowance = controlPrice.ComputeCost(32 * units.KiB)
+	g := j.startGateway("relay")
+	j.waitUntil(func() bool { return g.report.GetGrant().GetSequence() == 1 })
+	j.updateState(func() { g.directive.Grant = &hopcopyv1.Grant{Sequence: 2, Limit: g.report.GetSpent()} })
+	j.waitUntil(func() bool { return g.report.GetGrant().GetSequence() == 2 })
+
+	j.updateState(func() { j.leaderID, g.report = "", nil })
+	time.Sleep(4 * time.Second)
+	j.updateState(func() { j.leaderID = "coordinator-2" })
+	j.waitUntil(func() bool { return g.report != nil })
 }
 
 func TestGatewayExitsAtItsExtendedLeaseDeadline(t *testing.T) {

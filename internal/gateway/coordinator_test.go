@@ -15,15 +15,19 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 const (
 	waitTimeout  = 30 * time.Second
 	pollInterval = 2 * time.Millisecond
+	controlPrice = units.USDPerGB(0.1)
 )
 
 // A controlPlane is a set of coordinators that send whatever directives a test writes, and record the reports.
@@ -102,6 +106,20 @@ func (p *controlPlane) waitUntil(condition func() bool) {
 		defer p.mutex.Unlock()
 		return condition()
 	}, waitTimeout, pollInterval)
+}
+
+func (c scriptedCoordinator) AwaitLeadership(ctx context.Context, _ *connect.Request[emptypb.Empty]) (*connect.Response[emptypb.Empty], error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	isLeader := ctxtime.PollUntil(ctx, pollInterval, func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return c.leaderID == c.id
+	})
+	if !isLeader {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("not the leader"))
+	}
+	return connect.NewResponse(&emptypb.Empty{}), nil
 }
 
 func (c scriptedCoordinator) Attach(ctx context.Context, stream *connect.BidiStream[hopcopyv1.Report, hopcopyv1.Directive]) error {

@@ -47,6 +47,7 @@ type testJob struct {
 	destinationDirectories []string
 	assignment             *hopcopyv1.Assignment
 	leaseDuration          time.Duration
+	controlAllowance       units.Money
 	maxInFlightBytes       int64
 	pass                   *hopcopyv1.Pass
 	// dial is nil for plain TCP.
@@ -64,7 +65,7 @@ type testJob struct {
 func createJob(t testing.TB) *testJob {
 	j := &testJob{
 		controlPlane: startControlPlane(t), storeFaults: &storeFaults{},
-		id: "job-1", sourceDirectory: t.TempDir(), leaseDuration: time.Hour, maxInFlightBytes: 4 * chunkBytes,
+		id: "job-1", sourceDirectory: t.TempDir(), leaseDuration: time.Hour, controlAllowance: units.Dollar, maxInFlightBytes: 4 * chunkBytes,
 		pass:     &hopcopyv1.Pass{Number: 1, StartUnixNanos: time.Now().UnixNano()},
 		contents: map[string][]byte{}, random: rand.NewChaCha8([32]byte{}), live: map[string]*scriptedGateway{},
 	}
@@ -121,7 +122,7 @@ func (j *testJob) startGateway(region string) *scriptedGateway {
 			GatewayId: g.peer.GetId(), JobId: j.id, Region: region, Coordinators: j.peers,
 			CredentialsPem:         j.issueCredentials(pki.Identity{Role: pki.RoleGateway, Name: g.peer.GetId(), JobID: j.id}).PEM(),
 			LeaseDeadlineUnixNanos: time.Now().Add(j.leaseDuration).UnixNano(),
-			ControlAllowance:       int64(units.Dollar), ControlSendUsdPerGb: 0.1, ControlReceiveUsdPerGb: 0.1,
+			ControlAllowance:       int64(j.controlAllowance), ControlSendUsdPerGb: float64(controlPrice), ControlReceiveUsdPerGb: float64(controlPrice),
 		},
 		Listener: listener, Dial: j.dial, OpenStore: j.openStore, SharesProcess: true, Logger: slog.New(slog.DiscardHandler),
 	}

@@ -11,6 +11,7 @@ package hopcopyv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	emptypb "google.golang.org/protobuf/types/known/emptypb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -2100,7 +2101,7 @@ var File_hopcopy_v1_control_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"\x18hopcopy/v1/control.proto\x12\n" +
-	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\"\xbd\x03\n" +
+	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x14hopcopy/v1/job.proto\"\xbd\x03\n" +
 	"\x06Launch\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\tR\tgatewayId\x12\x15\n" +
@@ -2294,9 +2295,10 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x18TASK_OUTCOME_INTERRUPTED\x10\x01\x12\"\n" +
 	"\x1eTASK_OUTCOME_STORE_UNAVAILABLE\x10\x02\x12\x1b\n" +
 	"\x17TASK_OUTCOME_STATE_LOST\x10\x03\x12\x16\n" +
-	"\x12TASK_OUTCOME_FATAL\x10\x042I\n" +
+	"\x12TASK_OUTCOME_FATAL\x10\x042\x8c\x01\n" +
 	"\x0eControlService\x127\n" +
-	"\x06Attach\x12\x12.hopcopy.v1.Report\x1a\x15.hopcopy.v1.Directive(\x010\x01B5Z3github.com/hopcopy/hopcopy/api/hopcopy/v1;hopcopyv1b\x06proto3"
+	"\x06Attach\x12\x12.hopcopy.v1.Report\x1a\x15.hopcopy.v1.Directive(\x010\x01\x12A\n" +
+	"\x0fAwaitLeadership\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.EmptyB5Z3github.com/hopcopy/hopcopy/api/hopcopy/v1;hopcopyv1b\x06proto3"
 
 var (
 	file_hopcopy_v1_control_proto_rawDescOnce sync.Once
@@ -2342,6 +2344,7 @@ var file_hopcopy_v1_control_proto_goTypes = []any{
 	(*Route)(nil),           // 26: hopcopy.v1.Route
 	(*ObjectFailure)(nil),   // 27: hopcopy.v1.ObjectFailure
 	(*LinkMeasurement)(nil), // 28: hopcopy.v1.LinkMeasurement
+	(*emptypb.Empty)(nil),   // 29: google.protobuf.Empty
 }
 var file_hopcopy_v1_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -2380,9 +2383,11 @@ var file_hopcopy_v1_control_proto_depIdxs = []int32{
 	14, // 33: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
 	24, // 34: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
 	21, // 35: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	4,  // 36: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	36, // [36:37] is the sub-list for method output_type
-	35, // [35:36] is the sub-list for method input_type
+	29, // 36: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 37: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	29, // 38: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	37, // [37:39] is the sub-list for method output_type
+	35, // [35:37] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name

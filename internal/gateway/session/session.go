@@ -109,7 +109,8 @@ func (s *Session) findLeader(ctx context.Context, delay time.Duration) (leader *
 				<-delayCtx.Done()
 			}
 			for backoff := minAttachBackoff; searchCtx.Err() == nil; backoff = min(2*backoff, maxAttachBackoff) {
-				candidate, err := coordinator.attach(ctx, searchCtx, s.config.BuildReport)
+				isExpectedLeader := delay > 0 && index == 0 && backoff == minAttachBackoff
+				candidate, err := s.attachToLeader(ctx, searchCtx, coordinator, isExpectedLeader)
 				if err == nil {
 					selection.Do(func() { leader = candidate; endSearch() })
 					if leader != candidate {
@@ -125,6 +126,16 @@ func (s *Session) findLeader(ctx context.Context, delay time.Duration) (leader *
 	}
 	attempts.Wait()
 	return leader
+}
+
+// attachToLeader spends a full report only on a coordinator that is expected or confirmed to lead.
+func (s *Session) attachToLeader(ctx, attemptCtx context.Context, coordinator *client, isExpectedLeader bool) (*stream, error) {
+	if !isExpectedLeader {
+		if err := coordinator.awaitLeadership(attemptCtx); err != nil {
+			return nil, err
+		}
+	}
+	return coordinator.attach(ctx, attemptCtx, s.config.BuildReport)
 }
 
 // serveStream exchanges messages until the stream ends. It returns nil if the leader ended it after a final report.

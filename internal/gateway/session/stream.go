@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
@@ -18,7 +19,9 @@ import (
 
 const (
 	// directiveTimeout is four of the leader's heartbeat intervals.
-	directiveTimeout  = 2 * time.Second
+	directiveTimeout = 2 * time.Second
+	// leadershipTimeout adds a round trip to the time for which a coordinator holds an AwaitLeadership call.
+	leadershipTimeout = 3 * time.Second
 	maxDirectiveBytes = 16 << 20
 )
 
@@ -50,6 +53,39 @@ func (c *client) disconnect() {
 	}
 }
 
+// connectService returns the service on the current connection, or on a new one.
+func (c *client) connectService(ctx context.Context) (service hopcopyv1connect.ControlServiceClient, err error) {
+	if c.connection == nil || c.connection.Err() != nil {
+		ctx, cancel := context.WithTimeout(ctx, directiveTimeout)
+		defer cancel()
+		if c.connection, err = c.transport.NewClientConn(ctx, "https", net.JoinHostPort(pki.ServerName, "443")); err != nil {
+			return nil, err
+		}
+	}
+	return hopcopyv1connect.NewControlServiceClient(&http.Client{Transport: c.connection}, "https://"+pki.ServerName,
+		connect.WithReadMaxBytes(maxDirectiveBytes),
+		connect.WithAcceptCompression("gzip", nil, nil), // Disables gzip, which enlarges heartbeats.
+	), nil
+}
+
+// awaitLeadership returns nil if the coordinator leads, or if its version lacks the call.
+func (c *client) awaitLeadership(ctx context.Context) error {
+	service, err := c.connectService(ctx)
+	if err != nil {
+		return err
+	}
+	callCtx, cancel := context.WithTimeout(ctx, leadershipTimeout)
+	defer cancel()
+	_, err = service.AwaitLeadership(callCtx, connect.NewRequest(&emptypb.Empty{}))
+	if err == nil || connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil
+	}
+	if !connect.IsWireError(err) {
+		c.disconnect()
+	}
+	return err
+}
+
 // A stream is one call of Attach.
 type stream struct {
 	client         *client
@@ -75,16 +111,11 @@ func (c *client) attach(ctx, attemptCtx context.Context, buildReport func() *hop
 }
 
 func (s *stream) open(buildReport func() *hopcopyv1.Report) (err error) {
-	c := s.client
-	if c.connection == nil || c.connection.Err() != nil {
-		if c.connection, err = c.transport.NewClientConn(s.ctx, "https", net.JoinHostPort(pki.ServerName, "443")); err != nil {
-			return err
-		}
+	service, err := s.client.connectService(s.ctx)
+	if err != nil {
+		return err
 	}
-	s.rpc = hopcopyv1connect.NewControlServiceClient(&http.Client{Transport: c.connection}, "https://"+pki.ServerName,
-		connect.WithReadMaxBytes(maxDirectiveBytes),
-		connect.WithAcceptCompression("gzip", nil, nil), // Disables gzip, which enlarges heartbeats.
-	).Attach(s.ctx)
+	s.rpc = service.Attach(s.ctx)
 	// Send returns io.EOF if the coordinator has already answered with an error, which Receive then returns.
 	if err := s.sendReport(buildReport()); err != nil && !errors.Is(err, io.EOF) {
 		return err

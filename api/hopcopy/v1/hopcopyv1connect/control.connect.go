@@ -11,6 +11,7 @@ import (
 	context "context"
 	errors "errors"
 	v1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	emptypb "google.golang.org/protobuf/types/known/emptypb"
 	http "net/http"
 	strings "strings"
 )
@@ -37,6 +38,9 @@ const (
 const (
 	// ControlServiceAttachProcedure is the fully-qualified name of the ControlService's Attach RPC.
 	ControlServiceAttachProcedure = "/hopcopy.v1.ControlService/Attach"
+	// ControlServiceAwaitLeadershipProcedure is the fully-qualified name of the ControlService's
+	// AwaitLeadership RPC.
+	ControlServiceAwaitLeadershipProcedure = "/hopcopy.v1.ControlService/AwaitLeadership"
 )
 
 // ControlServiceClient is a client for the hopcopy.v1.ControlService service.
@@ -46,6 +50,9 @@ type ControlServiceClient interface {
 	// The first message of each side on a stream carries full state. Later messages omit
 	// unchanged sub-messages, and tasks and results that the stream has already carried.
 	Attach(context.Context) *connect.BidiStreamForClient[v1.Report, v1.Directive]
+	// AwaitLeadership returns once this coordinator can serve Attach, and fails as unavailable after 2 s.
+	// A gateway without a leader gets no grant, so it cannot afford to poll with Attach.
+	AwaitLeadership(context.Context, *connect.Request[emptypb.Empty]) (*connect.Response[emptypb.Empty], error)
 }
 
 // NewControlServiceClient constructs a client for the hopcopy.v1.ControlService service. By
@@ -65,17 +72,29 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(controlServiceMethods.ByName("Attach")),
 			connect.WithClientOptions(opts...),
 		),
+		awaitLeadership: connect.NewClient[emptypb.Empty, emptypb.Empty](
+			httpClient,
+			baseURL+ControlServiceAwaitLeadershipProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("AwaitLeadership")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // controlServiceClient implements ControlServiceClient.
 type controlServiceClient struct {
-	attach *connect.Client[v1.Report, v1.Directive]
+	attach          *connect.Client[v1.Report, v1.Directive]
+	awaitLeadership *connect.Client[emptypb.Empty, emptypb.Empty]
 }
 
 // Attach calls hopcopy.v1.ControlService.Attach.
 func (c *controlServiceClient) Attach(ctx context.Context) *connect.BidiStreamForClient[v1.Report, v1.Directive] {
 	return c.attach.CallBidiStream(ctx)
+}
+
+// AwaitLeadership calls hopcopy.v1.ControlService.AwaitLeadership.
+func (c *controlServiceClient) AwaitLeadership(ctx context.Context, req *connect.Request[emptypb.Empty]) (*connect.Response[emptypb.Empty], error) {
+	return c.awaitLeadership.CallUnary(ctx, req)
 }
 
 // ControlServiceHandler is an implementation of the hopcopy.v1.ControlService service.
@@ -85,6 +104,9 @@ type ControlServiceHandler interface {
 	// The first message of each side on a stream carries full state. Later messages omit
 	// unchanged sub-messages, and tasks and results that the stream has already carried.
 	Attach(context.Context, *connect.BidiStream[v1.Report, v1.Directive]) error
+	// AwaitLeadership returns once this coordinator can serve Attach, and fails as unavailable after 2 s.
+	// A gateway without a leader gets no grant, so it cannot afford to poll with Attach.
+	AwaitLeadership(context.Context, *connect.Request[emptypb.Empty]) (*connect.Response[emptypb.Empty], error)
 }
 
 // NewControlServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -100,10 +122,18 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		connect.WithSchema(controlServiceMethods.ByName("Attach")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlServiceAwaitLeadershipHandler := connect.NewUnaryHandler(
+		ControlServiceAwaitLeadershipProcedure,
+		svc.AwaitLeadership,
+		connect.WithSchema(controlServiceMethods.ByName("AwaitLeadership")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/hopcopy.v1.ControlService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ControlServiceAttachProcedure:
 			controlServiceAttachHandler.ServeHTTP(w, r)
+		case ControlServiceAwaitLeadershipProcedure:
+			controlServiceAwaitLeadershipHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -115,4 +145,8 @@ type UnimplementedControlServiceHandler struct{}
 
 func (UnimplementedControlServiceHandler) Attach(context.Context, *connect.BidiStream[v1.Report, v1.Directive]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("hopcopy.v1.ControlService.Attach is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) AwaitLeadership(context.Context, *connect.Request[emptypb.Empty]) (*connect.Response[emptypb.Empty], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopcopy.v1.ControlService.AwaitLeadership is not implemented"))
 }
