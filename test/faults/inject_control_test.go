@@ -165,6 +165,16 @@ func (f *activeFault) pauseJob() {
 	assert.False(f.t, job.isActive(), "the job is %s after the pause command returned %+v", job.State, result)
 	if job.State == statePaused {
 		f.observePause(job)
-		f.runCommand("job", "resume", jobID, "--detach")
+		f.resumeUnderSameCap(jobID)
+	}
+}
+
+// resumeUnderSameCap accepts an immediate pause only if the job then requires more than its cap.
+func (f *activeFault) resumeUnderSameCap(jobID string) {
+	const exitPaused = 4
+	if result := f.cli.RunCommand(f.ctx, "job", "resume", jobID, "--detach"); result.ExitCode != 0 {
+		job := f.waitForReply().Job
+		assert.True(f.t, result.ExitCode == exitPaused && job.State == statePaused && job.Required > job.Cap,
+			"the job is %+v after the resume command returned %+v", job, result)
 	}
 }

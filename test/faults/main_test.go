@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,7 +22,8 @@ import (
 var (
 	seedList          = flag.String("seeds", "1-4", "comma-separated seeds and ranges FIRST-LAST of the schedules to run")
 	binaryPath        = flag.String("binary", "", "hopcopy binary to test (default: build it)")
-	evidenceDirectory = flag.String("evidence", "", "directory that receives the record and the logs of each failed schedule")
+	evidenceDirectory = flag.String("evidence", "", "directory that receives the record and the logs of each failed or stalled schedule")
+	stallThreshold    = flag.Duration("stall", 10*time.Second, "time without a fault and without progress after which a schedule counts as stalled")
 )
 
 func TestMain(m *testing.M) {
@@ -57,9 +59,11 @@ func TestSchedulesKeepThePromises(t *testing.T) {
 	}
 }
 
-// saveEvidence makes the remaining nodes of a failed schedule log their goroutines, and copies the logs and the record.
+// saveEvidence makes the remaining nodes of a failed or stalled schedule log their goroutines, and copies the logs and the record.
 func (b *testbed) saveEvidence() {
-	if !b.t.Failed() || *evidenceDirectory == "" {
+	stall := b.record.findLongestStall()
+	b.t.Logf("the longest stall lasted %.1f s, from %.3f s", stall.getDuration().Seconds(), stall.Start.Seconds())
+	if !b.t.Failed() && stall.getDuration() < *stallThreshold || *evidenceDirectory == "" {
 		return
 	}
 	b.signalNodes(syscall.SIGQUIT, b.listGatewayIDs()...)

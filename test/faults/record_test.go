@@ -37,6 +37,7 @@ type jobStatus struct {
 	State        string              `json:"state"`
 	Reason       string              `json:"reason"`
 	Pass         int                 `json:"pass"`
+	Cap          nanodollars         `json:"maxCostNanodollars,string"`
 	Spent        nanodollars         `json:"spentNanodollars,string"`
 	Committed    nanodollars         `json:"committedNanodollars,string"`
 	Required     nanodollars         `json:"requiredCostNanodollars,string"`
