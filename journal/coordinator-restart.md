@@ -17,8 +17,40 @@ Only the last was built. The others were rejected by argument, not by measuremen
 | Without a leader, resume the two most recent logs | Their member lists may not contain each other, because every rejoin changes an identity |
 | Always rejoin as a new learner; without a leader, wait for all three and restart from the most recent log | Chosen: one path for a clean, old, empty or corrupt disk |
 
-The price is availability. After two coordinators have stopped, two are not enough to start again, and a rejoin copies
+The price is availability. After two coordinators have stopped, two are not enough to start again (but see below), and a rejoin copies
 the whole state. A coordinator that is still running keeps its vote, so two survivors do recover from a partition.
+
+## Restarting without a coordinator that is gone
+
+With C gone for good, a plain restart of B stopped the cluster until an operator replaced C. A and B cannot tell that
+case from the one above, so no rule that looks only at the moment of the restart is safe. The loss must be recorded earlier.
+
+| Option | Result |
+|---|---|
+| Trust A, which never stopped | Unsafe. A may have lagged while B and C committed. |
+| A flag that forces the restart | Not built. Starting an empty replacement already does that. |
+| Record each term in the work store, as a witness | Not built. It does not show whether A lagged within a term. |
+| The leader removes a voter that has been unreachable for 30 s | Chosen. Each later commit is on both remaining disks, so if both logs name the same two voters, the intact one has every commit. |
+
+The eviction has a price. If C was only cut off, and A dies before C has rejoined, B and C now wait for A; before, they
+elected a leader. No design without a witness has both, because {A, B} and {B, C} intersect only in B, whose disk may
+be old. A lost machine stays lost for hours and most partitions are short, hence the 30 s.
+
+Three details were needed for safety or liveness.
+
+- A restart by A and B, after which only C joins, leaves B with a log that still names the pair. If A is then rolled
+  back, both name it again. So each member durably dissolves the pair before any restart. With that step disabled,
+  `TestRollbackDoesNotRestoreAPairThatARestartEnded` lost a confirmed commit.
+- A removal counts only if it is committed, and a promotion even if it is not.
+- A status query returns once the partner has answered. Waiting 1.5 s for the absent member in each query made the test
+  of two restarts take 23 s instead of 11 s; that figure includes the change below.
+
+## When to give up a replica
+
+A replica used to stop 4 s after it last saw a leader, if all peers answered. After a longer partition or freeze, that
+was true at the moment of the heal, so healthy voters discarded their votes instead of holding an election. In seeds 855
+and 916, two did so and the third then waited its own 4 s: 6 s without a leader. The timeout now starts when the peers
+answer again, and does not apply if the other voters are idle.
 
 ## What went wrong on the way
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 	"time"
@@ -45,11 +46,27 @@ func (s membershipService) getLeaderReplica() (*replica, error) {
 func (s membershipService) GetMemberStatus(
 	context.Context, *connect.Request[emptypb.Empty],
 ) (*connect.Response[hopcopyv1.MemberStatus], error) {
-	if position := s.member.idlePosition.Load(); position != nil {
-		return connect.NewResponse(&hopcopyv1.MemberStatus{Idle: true, LogTerm: position.term, LogIndex: position.index}), nil
+	if log := s.member.idleLog.Load(); log != nil {
+		// A member that has dissolved its own pair meanwhile is about to restart the group.
+		if status := log.buildIdleStatus(); s.member.idleLog.Load() == log {
+			return connect.NewResponse(status), nil
+		}
 	}
 	_, err := s.getLeaderReplica()
 	return connect.NewResponse(&hopcopyv1.MemberStatus{Leader: err == nil}), nil
+}
+
+func (s membershipService) DissolvePair(
+	_ context.Context, request *connect.Request[hopcopyv1.DissolvePairRequest],
+) (*connect.Response[emptypb.Empty], error) {
+	log := s.member.idleLog.Load()
+	if log == nil || log.pairID != request.Msg.GetPairId() {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the member is not idle in pair %q", request.Msg.GetPairId()))
+	}
+	if err := log.dissolvePair(); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&emptypb.Empty{}), nil
 }
 
 func (s membershipService) AddLearner(
@@ -62,12 +79,8 @@ func (s membershipService) AddLearner(
 		return nil, err
 	}
 	server, id := replica.etcd.Server, request.Msg.GetCoordinatorId()
-	for _, member := range server.Cluster().Members() {
-		if member.Name == id {
-			if _, err := server.RemoveMember(ctx, uint64(member.ID)); err != nil {
-				return nil, err
-			}
-		}
+	if err := replica.removeMember(ctx, id); err != nil {
+		return nil, err
 	}
 	now := time.Now()
 	learner := membership.NewMemberAsLearner(id, []url.URL{buildPeerURL(id)}, now.String(), &now)

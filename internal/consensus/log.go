@@ -35,6 +35,8 @@ func (p logPosition) compare(other logPosition) int {
 type storedLog struct {
 	directory string
 	position  logPosition
+	// pairID is empty unless the log has exactly two voters.
+	pairID string
 }
 
 // findLatestLog returns the most recent log in which this member is a voter, because a learner's log counts
@@ -49,7 +51,7 @@ func findLatestLog(root string, logger *slog.Logger) (storedLog, error) {
 			continue
 		}
 		if log.isOwnerVoter() && log.getPosition().compare(latest.position) > 0 {
-			latest = storedLog{directory: directory, position: log.getPosition()}
+			latest = storedLog{directory: directory, position: log.getPosition(), pairID: formatPairID(log.listVoters(log.state.GetCommit()))}
 		}
 		log.file.Close()
 	}
@@ -131,15 +133,25 @@ func (l *writeAheadLog) getPosition() logPosition {
 }
 
 func (l *writeAheadLog) isOwnerVoter() bool {
-	isVoter := slices.Contains(l.snapshot.GetConfState().GetVoters(), l.ownerID)
+	return slices.Contains(l.listVoters(l.getPosition().index), l.ownerID)
+}
+
+// listVoters returns the Raft IDs of the voters after all promotions, and after the removals up to lastRemovalIndex.
+func (l *writeAheadLog) listVoters(lastRemovalIndex uint64) []uint64 {
+	voterIDs := slices.Clone(l.snapshot.GetConfState().GetVoters())
 	for _, entry := range l.entries {
 		change := &raftpb.ConfChange{}
-		if entry.GetType() == raftpb.EntryConfChange && proto.Unmarshal(entry.GetData(), change) == nil &&
-			change.GetNodeId() == l.ownerID {
-			isVoter = change.GetType() == raftpb.ConfChangeAddNode
+		if entry.GetType() != raftpb.EntryConfChange || proto.Unmarshal(entry.GetData(), change) != nil {
+			continue
+		}
+		switch index := slices.Index(voterIDs, change.GetNodeId()); {
+		case index < 0 && change.GetType() == raftpb.ConfChangeAddNode:
+			voterIDs = append(voterIDs, change.GetNodeId())
+		case index >= 0 && change.GetType() == raftpb.ConfChangeRemoveNode && entry.GetIndex() <= lastRemovalIndex:
+			voterIDs = slices.Delete(voterIDs, index, index+1)
 		}
 	}
-	return isVoter
+	return voterIDs
 }
 
 // HasState reports whether a member's directory holds a log. It does not interfere with a running member.

@@ -3,7 +3,8 @@
 // Raft assumes that a member's disk never goes back in time, and a member cannot tell whether its own did.
 // So a member of a replicated group never resumes its Raft identity. It rejoins through the leader as a new
 // learner, and votes only once it has caught up. If there is no leader, all members must be present, and
-// the one with the most recent log restarts the group. No commit is lost while at most one disk has regressed.
+// the one with the most recent log restarts the group. Two of three suffice if both of their logs show that the
+// third had no vote. No commit is lost while at most one disk has regressed.
 //
 // etcd opens no TCP port. Its peer traffic passes through the coordinators' authenticated HTTP servers.
 package consensus
@@ -40,7 +41,9 @@ type Config struct {
 	Peers map[string]Peer
 	// Bootstrap permits the creation of an empty group when no member has any data.
 	Bootstrap bool
-	Logger    *slog.Logger
+	// EvictionTimeout is how long one of three members may be unreachable before it loses its vote. Zero means 30 s.
+	EvictionTimeout time.Duration
+	Logger          *slog.Logger
 }
 
 // Peer is another member's HTTPS endpoint.
@@ -52,10 +55,10 @@ type Peer struct {
 // Member is one coordinator's part of the replicated state.
 type Member struct {
 	config Config
-	// idlePosition is set only while the member has no replica and is not about to start one.
-	idlePosition atomic.Pointer[logPosition]
-	replica      atomic.Pointer[replica]
-	term         atomic.Pointer[etcdTerm]
+	// idleLog is set only while the member has no replica and is not about to start one.
+	idleLog atomic.Pointer[storedLog]
+	replica atomic.Pointer[replica]
+	term    atomic.Pointer[etcdTerm]
 	// reconfiguration serializes membership changes, because Raft drops one that overlaps another.
 	reconfiguration sync.Mutex
 }
@@ -114,7 +117,7 @@ func (m *Member) IsFollower() bool {
 func (m *Member) runTerms(ctx context.Context, replica *replica, lead func(context.Context, replicated.Term) error) error {
 	// A group that has just been restarted from one log has one voter, and must not commit on one disk.
 	majority := (len(m.config.Peers)+1)/2 + 1
-	canLead := func() bool { return replica.isLeader() && replica.countVoters() >= majority }
+	canLead := func() bool { return replica.isLeader() && len(replica.listVoters()) >= majority }
 	for ctxtime.PollUntil(ctx, leadershipPollInterval, canLead) {
 		termContext, endTerm := context.WithCancel(ctx)
 		go func() {
@@ -125,6 +128,7 @@ func (m *Member) runTerms(ctx context.Context, replica *replica, lead func(conte
 		if err == nil {
 			m.config.Logger.Info("term began", "revision", term.revision)
 			m.term.Store(term)
+			go m.evictUnreachableVoters(termContext, replica, term, endTerm)
 			err = lead(termContext, term)
 			m.term.Store(nil)
 		}

@@ -32,12 +32,25 @@ const childConfigVariable = "CONSENSUS_TEST_MEMBER"
 // exitOnPromotionFile in a member's directory makes it exit when a learner asks to be promoted.
 const exitOnPromotionFile = "exit-on-promotion"
 
+// exitOnJoinFile in a member's directory makes it exit before it asks to be added as a learner.
+const exitOnJoinFile = "exit-on-join"
+
+type exitingTransport struct{ http.RoundTripper }
+
+func (t exitingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == consensus.HandlerPath+hopcopyv1connect.MembershipServiceAddLearnerProcedure && os.Remove(exitOnJoinFile) == nil {
+		os.Exit(1)
+	}
+	return t.RoundTripper.RoundTrip(request)
+}
+
 type childConfig struct {
-	Index       int
-	Addresses   []string
-	Directory   string
-	Credentials []byte
-	Bootstrap   bool
+	Index           int
+	Addresses       []string
+	Directory       string
+	Credentials     []byte
+	Bootstrap       bool
+	EvictionTimeout time.Duration
 }
 
 var isCoordinator = pki.HasRole(pki.RoleCoordinator)
@@ -66,12 +79,12 @@ func runCounterMember(encodedConfig string) error {
 	peers := map[string]consensus.Peer{}
 	for index, address := range config.Addresses {
 		if index != config.Index {
-			peers[fmt.Sprint("member-", index)] = consensus.Peer{Address: address, Transport: credentials.NewTransport(isCoordinator)}
+			peers[fmt.Sprint("member-", index)] = consensus.Peer{Address: address, Transport: exitingTransport{credentials.NewTransport(isCoordinator)}}
 		}
 	}
 	member := consensus.NewMember(consensus.Config{
 		ID: fmt.Sprint("member-", config.Index), Directory: config.Directory, Peers: peers,
-		Bootstrap: config.Bootstrap, Logger: slog.Default(),
+		Bootstrap: config.Bootstrap, EvictionTimeout: config.EvictionTimeout, Logger: slog.Default(),
 	})
 	// The term is never cleared, so that a deposed leader still tries to commit.
 	var lastTerm atomic.Value
@@ -113,14 +126,15 @@ type testGroup struct {
 	lastCount int
 }
 
-func startGroup(t *testing.T, size int, bootstrap bool) *testGroup {
+func startGroup(t *testing.T, size int, config childConfig) *testGroup {
 	t.Parallel()
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	credentials, err := authority.IssueCredentials(pki.Identity{Role: pki.RoleCoordinator})
 	require.NoError(t, err)
 	group := &testGroup{t: t, root: t.TempDir(), tlsConfig: credentials.ClientConfig(isCoordinator), processes: make([]*exec.Cmd, size)}
-	group.config = childConfig{Credentials: credentials.PEM(), Bootstrap: bootstrap}
+	config.Credentials = credentials.PEM()
+	group.config = config
 	for range size {
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 		require.NoError(t, err)
@@ -153,12 +167,27 @@ func (g *testGroup) startMembers(indexes ...int) {
 	}
 }
 
+func (g *testGroup) signalMembers(signal syscall.Signal, indexes ...int) {
+	for _, index := range indexes {
+		require.NoError(g.t, g.processes[index].Process.Signal(signal))
+	}
+}
+
 func (g *testGroup) killMembers(indexes ...int) {
 	for _, index := range indexes {
 		_ = g.processes[index].Process.Kill()
 	}
 	for _, index := range indexes {
 		_ = g.processes[index].Wait()
+	}
+}
+
+func (g *testGroup) backUpDisk(index int) (restoreDisk func()) {
+	backup := g.getDirectory(index) + ".backup"
+	require.NoError(g.t, exec.Command("cp", "-a", g.getDirectory(index), backup).Run())
+	return func() {
+		require.NoError(g.t, os.RemoveAll(g.getDirectory(index)))
+		require.NoError(g.t, os.Rename(backup, g.getDirectory(index)))
 	}
 }
 
@@ -215,7 +244,7 @@ func (g *testGroup) requireNoCommit(indexes ...int) {
 }
 
 func TestSoleMemberKeepsCommitsAcrossKill(t *testing.T) {
-	group := startGroup(t, 1, true)
+	group := startGroup(t, 1, childConfig{Bootstrap: true})
 	group.incrementOnLeader(0)
 	group.killMembers(0)
 	group.startMembers(0)
@@ -223,27 +252,43 @@ func TestSoleMemberKeepsCommitsAcrossKill(t *testing.T) {
 }
 
 func TestEmptyGroupDoesNotBootstrapImplicitly(t *testing.T) {
-	startGroup(t, 3, false).requireNoCommit(0, 1, 2)
+	startGroup(t, 3, childConfig{}).requireNoCommit(0, 1, 2)
 }
 
 func TestFrozenLeaderCannotCommitAfterWaking(t *testing.T) {
-	group := startGroup(t, 3, true)
+	group := startGroup(t, 3, childConfig{Bootstrap: true})
 	leader, first, second := group.waitForLeaderAndFollowers()
-	require.NoError(t, group.processes[leader].Process.Signal(syscall.SIGSTOP))
+	group.signalMembers(syscall.SIGSTOP, leader)
 	group.incrementOnLeader(first, second)
-	require.NoError(t, group.processes[leader].Process.Signal(syscall.SIGCONT))
+	group.signalMembers(syscall.SIGCONT, leader)
 	group.requireNoCommit(leader)
 }
 
 func TestLeaderWithoutFollowersCannotConfirmItsTerm(t *testing.T) {
-	group := startGroup(t, 3, true)
+	group := startGroup(t, 3, childConfig{Bootstrap: true})
 	leader, first, second := group.waitForLeaderAndFollowers()
 	group.killMembers(first, second)
 	require.NotEqual(t, "true", group.callMember(leader, "/confirm"))
 }
 
+func TestVotersKeepTheirLogsThroughALongFreeze(t *testing.T) {
+	group := startGroup(t, 3, childConfig{Bootstrap: true})
+	_, first, second := group.waitForLeaderAndFollowers()
+	listLogs := func() []string {
+		paths, err := filepath.Glob(filepath.Join(group.root, "*", "log-*"))
+		require.NoError(t, err)
+		return paths
+	}
+	expectedLogs := listLogs()
+	group.signalMembers(syscall.SIGSTOP, first, second)
+	time.Sleep(6 * time.Second)
+	group.signalMembers(syscall.SIGCONT, first, second)
+	group.incrementOnLeader(0, 1, 2)
+	require.Equal(t, expectedLogs, listLogs())
+}
+
 func TestWipedMemberCatchesUpAndVotes(t *testing.T) {
-	group := startGroup(t, 3, true)
+	group := startGroup(t, 3, childConfig{Bootstrap: true})
 	_, wiped, _ := group.waitForLeaderAndFollowers()
 	group.killMembers(wiped)
 	require.NoError(t, os.RemoveAll(group.getDirectory(wiped)))
@@ -254,7 +299,7 @@ func TestWipedMemberCatchesUpAndVotes(t *testing.T) {
 }
 
 func TestGroupRestartsAfterTheLeaderDiesBeforeAPromotion(t *testing.T) {
-	group := startGroup(t, 3, true)
+	group := startGroup(t, 3, childConfig{Bootstrap: true})
 	leader, learner, _ := group.waitForLeaderAndFollowers()
 	group.killMembers(learner)
 	require.NoError(t, os.WriteFile(filepath.Join(group.getDirectory(leader), exitOnPromotionFile), nil, 0o600))
@@ -268,16 +313,14 @@ func TestGroupRestartsAfterTheLeaderDiesBeforeAPromotion(t *testing.T) {
 }
 
 func TestRolledBackAndLaggingMembersWaitForLatestLog(t *testing.T) {
-	group := startGroup(t, 3, true)
+	group := startGroup(t, 3, childConfig{Bootstrap: true})
 	leader, intact, lagging := group.waitForLeaderAndFollowers()
 	group.killMembers(lagging)
-	backup := filepath.Join(group.root, "backup")
-	require.NoError(t, exec.Command("cp", "-a", group.getDirectory(leader), backup).Run())
+	restoreDisk := group.backUpDisk(leader)
 	// Only the intact follower keeps this commit, and it may not know that the entry is committed.
 	group.incrementOnLeader(leader, intact)
 	group.killMembers(leader, intact)
-	require.NoError(t, os.RemoveAll(group.getDirectory(leader)))
-	require.NoError(t, os.Rename(backup, group.getDirectory(leader)))
+	restoreDisk()
 
 	group.startMembers(leader, lagging)
 	group.requireNoCommit(leader, lagging)

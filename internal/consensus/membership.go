@@ -25,14 +25,17 @@ func (m *Member) acquireReplica(ctx context.Context) (*replica, error) {
 		"log_term", latest.position.term, "log_index", latest.position.index)
 	var started *replica
 	hasStarted := ctxtime.PollUntil(ctx, peerPollInterval, func() bool {
-		m.idlePosition.Store(&latest.position)
-		statuses := m.queryPeers(ctx)
+		m.idleLog.Store(&latest)
+		statuses := m.queryPeers(ctx, latest.buildIdleStatus().GetPairId())
+		statuses[m.config.ID] = latest.buildIdleStatus()
 		if leaderID, ok := findLeader(statuses); ok {
-			m.idlePosition.Store(nil)
+			m.idleLog.Store(nil)
 			started, err = m.joinGroup(ctx, leaderID, latest)
-		} else if m.shouldRestartGroup(latest.position, statuses) {
-			m.idlePosition.Store(nil)
-			started, err = m.restartGroup(latest)
+		} else if candidates := m.selectCandidates(statuses); m.shouldRestartGroup(candidates) {
+			m.idleLog.Store(nil)
+			if err = m.dissolvePairs(ctx, latest, candidates); err == nil {
+				started, err = m.restartGroup(latest)
+			}
 		} else {
 			return false
 		}
@@ -47,7 +50,7 @@ func (m *Member) acquireReplica(ctx context.Context) (*replica, error) {
 	return started, nil
 }
 
-func findLeader(statuses map[string]*hopcopyv1.MemberStatus) (string, bool) {
+func findLeader(statuses memberStatuses) (string, bool) {
 	for id, status := range statuses {
 		if status.GetLeader() {
 			return id, true
@@ -56,22 +59,40 @@ func findLeader(statuses map[string]*hopcopyv1.MemberStatus) (string, bool) {
 	return "", false
 }
 
-// shouldRestartGroup reports whether all peers are idle and none has a more recent log. The lowest ID wins a tie.
-func (m *Member) shouldRestartGroup(own logPosition, statuses map[string]*hopcopyv1.MemberStatus) bool {
+// selectCandidates returns idle members of which one has every commit, even if a disk has regressed:
+// a pair, or else all members. It returns nil if statuses holds neither.
+func (m *Member) selectCandidates(statuses memberStatuses) memberStatuses {
+	if pair := m.findPair(statuses); pair != nil {
+		return pair
+	}
 	for id := range m.config.Peers {
-		status := statuses[id]
-		order := own.compare(logPosition{term: status.GetLogTerm(), index: status.GetLogIndex()})
-		if !status.GetIdle() || order < 0 || order == 0 && id < m.config.ID {
+		if !statuses[id].GetIdle() {
+			return nil
+		}
+	}
+	return statuses
+}
+
+// shouldRestartGroup reports whether this member is the candidate with the most recent log. The lowest ID wins a tie.
+func (m *Member) shouldRestartGroup(candidates memberStatuses) bool {
+	getPosition := func(id string) logPosition {
+		return logPosition{term: candidates[id].GetLogTerm(), index: candidates[id].GetLogIndex()}
+	}
+	own := getPosition(m.config.ID)
+	for id := range candidates {
+		if order := own.compare(getPosition(id)); order < 0 || order == 0 && id < m.config.ID {
 			return false
 		}
 	}
-	return own != logPosition{} || m.config.Bootstrap
+	return candidates[m.config.ID] != nil && (own != logPosition{} || m.config.Bootstrap)
 }
 
 // maintainMembership has a learner promoted, and returns when the replica must be replaced.
 func (m *Member) maintainMembership(ctx context.Context, replica *replica) error {
-	lastLeaderTime := time.Now()
-	hasRemovedOldLogs := false
+	// replaceableSince is when a new replica could first have started, or zero. Counting from then,
+	// and not from the loss of the leader, leaves time for an election after a partition or a freeze.
+	var replaceableSince time.Time
+	hasHadLeader, hasRemovedOldLogs := false, false
 	for {
 		select {
 		case <-ctx.Done():
@@ -81,23 +102,34 @@ func (m *Member) maintainMembership(ctx context.Context, replica *replica) error
 		case <-time.After(peerPollInterval):
 		}
 		// A learner never campaigns, so it keeps reporting a leader that has died.
-		if !replica.hasLeader() || !replica.isVoter() && !m.requestPromotion(ctx, replica) {
-			if time.Since(lastLeaderTime) > leaderlessTimeout && m.canReplaceReplica(ctx) {
-				return errors.New("replica has no leader")
+		if replica.hasLeader() && (replica.isVoter() || m.requestPromotion(ctx, replica)) {
+			hasHadLeader, replaceableSince = true, time.Time{}
+			if replica.isVoter() && !hasRemovedOldLogs {
+				hasRemovedOldLogs = removeOtherLogs(m.config.Directory, replica.etcd.Config().Dir) == nil
 			}
 			continue
 		}
-		lastLeaderTime = time.Now()
-		if replica.isVoter() && !hasRemovedOldLogs {
-			hasRemovedOldLogs = removeOtherLogs(m.config.Directory, replica.etcd.Config().Dir) == nil
+		switch canReplace, canElect := m.assessPeers(ctx, replica); {
+		case !canReplace:
+			replaceableSince = time.Time{}
+		case !canElect && hasHadLeader: // A replica that restarts the group elects itself.
+			return errors.New("the other voters have stopped their replicas")
+		case replaceableSince.IsZero():
+			replaceableSince = time.Now()
+		case time.Since(replaceableSince) > leaderlessTimeout:
+			return errors.New("replica has no leader")
 		}
 	}
 }
 
-// canReplaceReplica reports whether a new replica could start. Otherwise the present one keeps its vote,
-// so that two members recover from a partition without the third.
-func (m *Member) canReplaceReplica(ctx context.Context) bool {
-	statuses := m.queryPeers(ctx)
+// assessPeers reports whether a new replica could start, and whether an election may still succeed. Unless it can be
+// replaced, the present replica keeps its vote, so that two members recover from a partition without the third.
+func (m *Member) assessPeers(ctx context.Context, replica *replica) (canReplace, canElect bool) {
+	own := &hopcopyv1.MemberStatus{PairId: formatPairID(replica.listVoters())}
+	statuses := m.queryPeers(ctx, own.GetPairId())
 	_, hasLeader := findLeader(statuses)
-	return hasLeader || len(statuses) == len(m.config.Peers)
+	canReplace = hasLeader || len(statuses) == len(m.config.Peers)
+	statuses[m.config.ID] = own
+	canElect = m.selectCandidates(statuses) == nil
+	return canReplace || !canElect, canElect
 }

@@ -69,19 +69,30 @@ func (m *Member) newPeerClient(id string) hopcopyv1connect.MembershipServiceClie
 	return hopcopyv1connect.NewMembershipServiceClient(httpClient, buildHandlerURL(peer).String())
 }
 
-// queryPeers returns the status of each peer that answers.
-func (m *Member) queryPeers(ctx context.Context) map[string]*hopcopyv1.MemberStatus {
+// memberStatuses maps member IDs to statuses.
+type memberStatuses map[string]*hopcopyv1.MemberStatus
+
+// queryPeers returns the status of each peer that answers. It does not wait for the others once a peer
+// leads or reports pairID, which may be empty.
+func (m *Member) queryPeers(ctx context.Context, pairID string) memberStatuses {
 	var (
 		mutex sync.Mutex
 		calls sync.WaitGroup
 	)
-	statuses := map[string]*hopcopyv1.MemberStatus{}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	statuses := memberStatuses{}
 	for id := range m.config.Peers {
 		calls.Go(func() {
-			if response, err := m.newPeerClient(id).GetMemberStatus(ctx, connect.NewRequest(&emptypb.Empty{})); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				statuses[id] = response.Msg
+			response, err := m.newPeerClient(id).GetMemberStatus(ctx, connect.NewRequest(&emptypb.Empty{}))
+			if err != nil {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			statuses[id] = response.Msg
+			if response.Msg.GetLeader() || m.isPairMember(response.Msg, pairID) {
+				cancel()
 			}
 		})
 	}
@@ -91,7 +102,7 @@ func (m *Member) queryPeers(ctx context.Context) map[string]*hopcopyv1.MemberSta
 
 // requestPromotion reports whether there was a leader to ask.
 func (m *Member) requestPromotion(ctx context.Context, replica *replica) bool {
-	leaderID, ok := findLeader(m.queryPeers(ctx))
+	leaderID, ok := findLeader(m.queryPeers(ctx, ""))
 	if !ok {
 		return false
 	}

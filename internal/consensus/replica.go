@@ -127,12 +127,24 @@ func (r *replica) isVoter() bool {
 	return member != nil && !member.IsLearner
 }
 
-func (r *replica) countVoters() int {
-	count := 0
+// listVoters returns the Raft IDs of the voters.
+func (r *replica) listVoters() (voterIDs []uint64) {
 	for _, member := range r.etcd.Server.Cluster().Members() {
 		if !member.IsLearner {
-			count++
+			voterIDs = append(voterIDs, uint64(member.ID))
 		}
 	}
-	return count
+	return voterIDs
+}
+
+// removeMember removes the Raft identity of coordinatorID, if it has one.
+func (r *replica) removeMember(ctx context.Context, coordinatorID string) error {
+	for _, member := range r.etcd.Server.Cluster().Members() {
+		if member.Name == coordinatorID {
+			if _, err := r.etcd.Server.RemoveMember(ctx, uint64(member.ID)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

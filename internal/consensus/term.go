@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -17,6 +18,7 @@ var ErrNotLeader = errors.New("this coordinator is not the leader")
 const (
 	leaderKey      = "leader"
 	stateKeyPrefix = "state/"
+	unusedKey      = "unused"
 	loadPageSize   = 20000
 	commitTimeout  = 10 * time.Second
 )
@@ -25,6 +27,8 @@ const (
 type etcdTerm struct {
 	client   *clientv3.Client
 	revision int64
+	// writeMutex is shared by the writes in progress. An eviction acquires it.
+	writeMutex sync.RWMutex
 }
 
 func beginTerm(ctx context.Context, client *clientv3.Client, memberID string) (*etcdTerm, error) {
@@ -72,6 +76,12 @@ func (t *etcdTerm) CommitWrites(ctx context.Context, writes []replicated.Write) 
 	if len(operations) == 0 {
 		// etcd evaluates a transaction without operations on its local state alone.
 		operations = append(operations, clientv3.OpGet(leaderKey))
+	} else {
+		t.writeMutex.RLock()
+		defer t.writeMutex.RUnlock()
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()

@@ -27,10 +27,12 @@ const (
 type MemberStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Leader bool                   `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	// The member runs no replica. Only then are log_term and log_index set.
-	Idle          bool   `protobuf:"varint,2,opt,name=idle,proto3" json:"idle,omitempty"`
-	LogTerm       uint64 `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	LogIndex      uint64 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// The member runs no replica. Only then are log_term, log_index and pair_id set.
+	Idle     bool   `protobuf:"varint,2,opt,name=idle,proto3" json:"idle,omitempty"`
+	LogTerm  uint64 `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	LogIndex uint64 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// Identifies the voters of the member's log if there are exactly two.
+	PairId        string `protobuf:"bytes,5,opt,name=pair_id,json=pairId,proto3" json:"pair_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +95,57 @@ func (x *MemberStatus) GetLogIndex() uint64 {
 	return 0
 }
 
+func (x *MemberStatus) GetPairId() string {
+	if x != nil {
+		return x.PairId
+	}
+	return ""
+}
+
+type DissolvePairRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PairId        string                 `protobuf:"bytes,1,opt,name=pair_id,json=pairId,proto3" json:"pair_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DissolvePairRequest) Reset() {
+	*x = DissolvePairRequest{}
+	mi := &file_hopcopy_v1_consensus_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DissolvePairRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DissolvePairRequest) ProtoMessage() {}
+
+func (x *DissolvePairRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_consensus_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DissolvePairRequest.ProtoReflect.Descriptor instead.
+func (*DissolvePairRequest) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_consensus_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DissolvePairRequest) GetPairId() string {
+	if x != nil {
+		return x.PairId
+	}
+	return ""
+}
+
 type AddLearnerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CoordinatorId string                 `protobuf:"bytes,1,opt,name=coordinator_id,json=coordinatorId,proto3" json:"coordinator_id,omitempty"`
@@ -102,7 +155,7 @@ type AddLearnerRequest struct {
 
 func (x *AddLearnerRequest) Reset() {
 	*x = AddLearnerRequest{}
-	mi := &file_hopcopy_v1_consensus_proto_msgTypes[1]
+	mi := &file_hopcopy_v1_consensus_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -114,7 +167,7 @@ func (x *AddLearnerRequest) String() string {
 func (*AddLearnerRequest) ProtoMessage() {}
 
 func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_consensus_proto_msgTypes[1]
+	mi := &file_hopcopy_v1_consensus_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,7 +180,7 @@ func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerRequest.ProtoReflect.Descriptor instead.
 func (*AddLearnerRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_consensus_proto_rawDescGZIP(), []int{1}
+	return file_hopcopy_v1_consensus_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AddLearnerRequest) GetCoordinatorId() string {
@@ -147,7 +200,7 @@ type AddLearnerResponse struct {
 
 func (x *AddLearnerResponse) Reset() {
 	*x = AddLearnerResponse{}
-	mi := &file_hopcopy_v1_consensus_proto_msgTypes[2]
+	mi := &file_hopcopy_v1_consensus_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +212,7 @@ func (x *AddLearnerResponse) String() string {
 func (*AddLearnerResponse) ProtoMessage() {}
 
 func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_consensus_proto_msgTypes[2]
+	mi := &file_hopcopy_v1_consensus_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +225,7 @@ func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerResponse.ProtoReflect.Descriptor instead.
 func (*AddLearnerResponse) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_consensus_proto_rawDescGZIP(), []int{2}
+	return file_hopcopy_v1_consensus_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AddLearnerResponse) GetCoordinatorIds() []string {
@@ -191,7 +244,7 @@ type PromoteLearnerRequest struct {
 
 func (x *PromoteLearnerRequest) Reset() {
 	*x = PromoteLearnerRequest{}
-	mi := &file_hopcopy_v1_consensus_proto_msgTypes[3]
+	mi := &file_hopcopy_v1_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +256,7 @@ func (x *PromoteLearnerRequest) String() string {
 func (*PromoteLearnerRequest) ProtoMessage() {}
 
 func (x *PromoteLearnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_consensus_proto_msgTypes[3]
+	mi := &file_hopcopy_v1_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +269,7 @@ func (x *PromoteLearnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteLearnerRequest.ProtoReflect.Descriptor instead.
 func (*PromoteLearnerRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_consensus_proto_rawDescGZIP(), []int{3}
+	return file_hopcopy_v1_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PromoteLearnerRequest) GetRaftId() uint64 {
@@ -231,23 +284,27 @@ var File_hopcopy_v1_consensus_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"\x1ahopcopy/v1/consensus.proto\x12\n" +
-	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\"r\n" +
+	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\"\x8b\x01\n" +
 	"\fMemberStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\bR\x06leader\x12\x12\n" +
 	"\x04idle\x18\x02 \x01(\bR\x04idle\x12\x19\n" +
 	"\blog_term\x18\x03 \x01(\x04R\alogTerm\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\":\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x17\n" +
+	"\apair_id\x18\x05 \x01(\tR\x06pairId\".\n" +
+	"\x13DissolvePairRequest\x12\x17\n" +
+	"\apair_id\x18\x01 \x01(\tR\x06pairId\":\n" +
 	"\x11AddLearnerRequest\x12%\n" +
 	"\x0ecoordinator_id\x18\x01 \x01(\tR\rcoordinatorId\"=\n" +
 	"\x12AddLearnerResponse\x12'\n" +
 	"\x0fcoordinator_ids\x18\x01 \x03(\tR\x0ecoordinatorIds\"0\n" +
 	"\x15PromoteLearnerRequest\x12\x17\n" +
-	"\araft_id\x18\x01 \x01(\x04R\x06raftId2\xf2\x01\n" +
+	"\araft_id\x18\x01 \x01(\x04R\x06raftId2\xbb\x02\n" +
 	"\x11MembershipService\x12C\n" +
 	"\x0fGetMemberStatus\x12\x16.google.protobuf.Empty\x1a\x18.hopcopy.v1.MemberStatus\x12K\n" +
 	"\n" +
 	"AddLearner\x12\x1d.hopcopy.v1.AddLearnerRequest\x1a\x1e.hopcopy.v1.AddLearnerResponse\x12K\n" +
-	"\x0ePromoteLearner\x12!.hopcopy.v1.PromoteLearnerRequest\x1a\x16.google.protobuf.EmptyB5Z3github.com/hopcopy/hopcopy/api/hopcopy/v1;hopcopyv1b\x06proto3"
+	"\x0ePromoteLearner\x12!.hopcopy.v1.PromoteLearnerRequest\x1a\x16.google.protobuf.Empty\x12G\n" +
+	"\fDissolvePair\x12\x1f.hopcopy.v1.DissolvePairRequest\x1a\x16.google.protobuf.EmptyB5Z3github.com/hopcopy/hopcopy/api/hopcopy/v1;hopcopyv1b\x06proto3"
 
 var (
 	file_hopcopy_v1_consensus_proto_rawDescOnce sync.Once
@@ -261,23 +318,26 @@ func file_hopcopy_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_hopcopy_v1_consensus_proto_rawDescData
 }
 
-var file_hopcopy_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_hopcopy_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_hopcopy_v1_consensus_proto_goTypes = []any{
 	(*MemberStatus)(nil),          // 0: hopcopy.v1.MemberStatus
-	(*AddLearnerRequest)(nil),     // 1: hopcopy.v1.AddLearnerRequest
-	(*AddLearnerResponse)(nil),    // 2: hopcopy.v1.AddLearnerResponse
-	(*PromoteLearnerRequest)(nil), // 3: hopcopy.v1.PromoteLearnerRequest
-	(*emptypb.Empty)(nil),         // 4: google.protobuf.Empty
+	(*DissolvePairRequest)(nil),   // 1: hopcopy.v1.DissolvePairRequest
+	(*AddLearnerRequest)(nil),     // 2: hopcopy.v1.AddLearnerRequest
+	(*AddLearnerResponse)(nil),    // 3: hopcopy.v1.AddLearnerResponse
+	(*PromoteLearnerRequest)(nil), // 4: hopcopy.v1.PromoteLearnerRequest
+	(*emptypb.Empty)(nil),         // 5: google.protobuf.Empty
 }
 var file_hopcopy_v1_consensus_proto_depIdxs = []int32{
-	4, // 0: hopcopy.v1.MembershipService.GetMemberStatus:input_type -> google.protobuf.Empty
-	1, // 1: hopcopy.v1.MembershipService.AddLearner:input_type -> hopcopy.v1.AddLearnerRequest
-	3, // 2: hopcopy.v1.MembershipService.PromoteLearner:input_type -> hopcopy.v1.PromoteLearnerRequest
-	0, // 3: hopcopy.v1.MembershipService.GetMemberStatus:output_type -> hopcopy.v1.MemberStatus
-	2, // 4: hopcopy.v1.MembershipService.AddLearner:output_type -> hopcopy.v1.AddLearnerResponse
-	4, // 5: hopcopy.v1.MembershipService.PromoteLearner:output_type -> google.protobuf.Empty
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
+	5, // 0: hopcopy.v1.MembershipService.GetMemberStatus:input_type -> google.protobuf.Empty
+	2, // 1: hopcopy.v1.MembershipService.AddLearner:input_type -> hopcopy.v1.AddLearnerRequest
+	4, // 2: hopcopy.v1.MembershipService.PromoteLearner:input_type -> hopcopy.v1.PromoteLearnerRequest
+	1, // 3: hopcopy.v1.MembershipService.DissolvePair:input_type -> hopcopy.v1.DissolvePairRequest
+	0, // 4: hopcopy.v1.MembershipService.GetMemberStatus:output_type -> hopcopy.v1.MemberStatus
+	3, // 5: hopcopy.v1.MembershipService.AddLearner:output_type -> hopcopy.v1.AddLearnerResponse
+	5, // 6: hopcopy.v1.MembershipService.PromoteLearner:output_type -> google.protobuf.Empty
+	5, // 7: hopcopy.v1.MembershipService.DissolvePair:output_type -> google.protobuf.Empty
+	4, // [4:8] is the sub-list for method output_type
+	0, // [0:4] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -294,7 +354,7 @@ func file_hopcopy_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_consensus_proto_rawDesc), len(file_hopcopy_v1_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

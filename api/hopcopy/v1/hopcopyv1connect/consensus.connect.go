@@ -45,6 +45,9 @@ const (
 	// MembershipServicePromoteLearnerProcedure is the fully-qualified name of the MembershipService's
 	// PromoteLearner RPC.
 	MembershipServicePromoteLearnerProcedure = "/hopcopy.v1.MembershipService/PromoteLearner"
+	// MembershipServiceDissolvePairProcedure is the fully-qualified name of the MembershipService's
+	// DissolvePair RPC.
+	MembershipServiceDissolvePairProcedure = "/hopcopy.v1.MembershipService/DissolvePair"
 )
 
 // MembershipServiceClient is a client for the hopcopy.v1.MembershipService service.
@@ -54,6 +57,8 @@ type MembershipServiceClient interface {
 	AddLearner(context.Context, *connect.Request[v1.AddLearnerRequest]) (*connect.Response[v1.AddLearnerResponse], error)
 	// PromoteLearner fails until the learner has caught up.
 	PromoteLearner(context.Context, *connect.Request[v1.PromoteLearnerRequest]) (*connect.Response[emptypb.Empty], error)
+	// DissolvePair makes an idle member stop reporting pair_id, durably. It succeeds at most once per pair.
+	DissolvePair(context.Context, *connect.Request[v1.DissolvePairRequest]) (*connect.Response[emptypb.Empty], error)
 }
 
 // NewMembershipServiceClient constructs a client for the hopcopy.v1.MembershipService service. By
@@ -85,6 +90,12 @@ func NewMembershipServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(membershipServiceMethods.ByName("PromoteLearner")),
 			connect.WithClientOptions(opts...),
 		),
+		dissolvePair: connect.NewClient[v1.DissolvePairRequest, emptypb.Empty](
+			httpClient,
+			baseURL+MembershipServiceDissolvePairProcedure,
+			connect.WithSchema(membershipServiceMethods.ByName("DissolvePair")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -93,6 +104,7 @@ type membershipServiceClient struct {
 	getMemberStatus *connect.Client[emptypb.Empty, v1.MemberStatus]
 	addLearner      *connect.Client[v1.AddLearnerRequest, v1.AddLearnerResponse]
 	promoteLearner  *connect.Client[v1.PromoteLearnerRequest, emptypb.Empty]
+	dissolvePair    *connect.Client[v1.DissolvePairRequest, emptypb.Empty]
 }
 
 // GetMemberStatus calls hopcopy.v1.MembershipService.GetMemberStatus.
@@ -110,6 +122,11 @@ func (c *membershipServiceClient) PromoteLearner(ctx context.Context, req *conne
 	return c.promoteLearner.CallUnary(ctx, req)
 }
 
+// DissolvePair calls hopcopy.v1.MembershipService.DissolvePair.
+func (c *membershipServiceClient) DissolvePair(ctx context.Context, req *connect.Request[v1.DissolvePairRequest]) (*connect.Response[emptypb.Empty], error) {
+	return c.dissolvePair.CallUnary(ctx, req)
+}
+
 // MembershipServiceHandler is an implementation of the hopcopy.v1.MembershipService service.
 type MembershipServiceHandler interface {
 	GetMemberStatus(context.Context, *connect.Request[emptypb.Empty]) (*connect.Response[v1.MemberStatus], error)
@@ -117,6 +134,8 @@ type MembershipServiceHandler interface {
 	AddLearner(context.Context, *connect.Request[v1.AddLearnerRequest]) (*connect.Response[v1.AddLearnerResponse], error)
 	// PromoteLearner fails until the learner has caught up.
 	PromoteLearner(context.Context, *connect.Request[v1.PromoteLearnerRequest]) (*connect.Response[emptypb.Empty], error)
+	// DissolvePair makes an idle member stop reporting pair_id, durably. It succeeds at most once per pair.
+	DissolvePair(context.Context, *connect.Request[v1.DissolvePairRequest]) (*connect.Response[emptypb.Empty], error)
 }
 
 // NewMembershipServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -144,6 +163,12 @@ func NewMembershipServiceHandler(svc MembershipServiceHandler, opts ...connect.H
 		connect.WithSchema(membershipServiceMethods.ByName("PromoteLearner")),
 		connect.WithHandlerOptions(opts...),
 	)
+	membershipServiceDissolvePairHandler := connect.NewUnaryHandler(
+		MembershipServiceDissolvePairProcedure,
+		svc.DissolvePair,
+		connect.WithSchema(membershipServiceMethods.ByName("DissolvePair")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/hopcopy.v1.MembershipService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MembershipServiceGetMemberStatusProcedure:
@@ -152,6 +177,8 @@ func NewMembershipServiceHandler(svc MembershipServiceHandler, opts ...connect.H
 			membershipServiceAddLearnerHandler.ServeHTTP(w, r)
 		case MembershipServicePromoteLearnerProcedure:
 			membershipServicePromoteLearnerHandler.ServeHTTP(w, r)
+		case MembershipServiceDissolvePairProcedure:
+			membershipServiceDissolvePairHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -171,4 +198,8 @@ func (UnimplementedMembershipServiceHandler) AddLearner(context.Context, *connec
 
 func (UnimplementedMembershipServiceHandler) PromoteLearner(context.Context, *connect.Request[v1.PromoteLearnerRequest]) (*connect.Response[emptypb.Empty], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopcopy.v1.MembershipService.PromoteLearner is not implemented"))
+}
+
+func (UnimplementedMembershipServiceHandler) DissolvePair(context.Context, *connect.Request[v1.DissolvePairRequest]) (*connect.Response[emptypb.Empty], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopcopy.v1.MembershipService.DissolvePair is not implemented"))
 }
