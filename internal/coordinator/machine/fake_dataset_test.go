@@ -22,6 +22,8 @@ type fakeObject struct {
 	isVerified     bool
 	isUnreadable   bool
 	isSentinel     bool
+	// lostBytes is the size of the staged parts that the completion must send again.
+	lostBytes int64
 }
 
 // fakeSegment is one range of an object, its completion (rangeIndex -1), or the whole of a one-range object.
@@ -79,9 +81,17 @@ func (s fakeSegment) isFinal() bool { return s.rangeIndex < 0 || len(s.object.de
 
 func (s fakeSegment) countMissingBytes() int64 {
 	if s.rangeIndex < 0 {
-		return 0
+		return s.object.lostBytes
 	}
 	return s.object.size/int64(len(s.object.deliveredBytes)) - s.object.deliveredBytes[s.rangeIndex]
+}
+
+func (s fakeSegment) deliverBytes(size int64) {
+	if s.rangeIndex < 0 {
+		s.object.lostBytes -= size
+	} else {
+		s.object.deliveredBytes[s.rangeIndex] += size
+	}
 }
 
 func (o *fakeObject) listVolumes() []*hopcopyv1.Volume {
@@ -99,6 +109,9 @@ func (d *dataset) describeSegment(index uint64) *hopcopyv1.Segment {
 	}
 	if s.rangeIndex < 0 {
 		listed.DependencyCount = rangesPerObject
+		if s.object.lostBytes > 0 {
+			listed.Demands = []*hopcopyv1.Demand{{DestinationMask: allDestinations, Payload: &hopcopyv1.Volume{Objects: 1}}}
+		}
 	} else if listed.HasWork {
 		payload := &hopcopyv1.Volume{Objects: listed.Listed.GetObjects(), Bytes: s.object.size / int64(len(s.object.deliveredBytes))}
 		listed.Demands = []*hopcopyv1.Demand{{DestinationMask: allDestinations, Payload: payload}}

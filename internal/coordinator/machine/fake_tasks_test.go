@@ -162,7 +162,7 @@ func (g *fakeGateway) sendPayload() {
 			}
 			segment := data.segments[task.GetSegment().Index]
 			if size := g.sendOnRoute(route, min(budgetBytes, segment.countMissingBytes())); size > 0 {
-				segment.object.deliveredBytes[segment.rangeIndex] += size
+				segment.deliverBytes(size)
 				budgetBytes, task.sentBytes, data.sentBytes = budgetBytes-size, task.sentBytes+size, data.sentBytes+size
 			}
 		}

@@ -256,6 +256,10 @@ func (j *job) advanceRelease() {
 		return
 	}
 	record.Job.State, record.EndUnixNanos = record.Outcome, j.m.now.UnixNano()
+	if record.Outcome == statePaused && record.PlanBasis != nil {
+		// The drain may have interrupted a completion, or found state lost.
+		record.RequiredFunds = max(record.RequiredFunds, int64(j.computeRequiredFunds()))
+	}
 	if isTerminal(record.Outcome) {
 		j.discardSegments()
 		record.JobKey, record.FencedGateways = nil, nil

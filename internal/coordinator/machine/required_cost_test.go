@@ -27,10 +27,29 @@ func TestRequiredCostCoversWorkThatMustBeListedAgain(t *testing.T) {
 			s := newScenario(t, 100*units.GB, 2)
 			s.startJob(2 * time.Second)
 			loseState(s)
-			s.deliverEvent(0, func(m *machine.Machine) { require.NoError(t, m.PauseJob(s.id)) })
-			requiredCost := s.requireEnd(paused).RequiredCostNanodollars
-			require.NoError(t, s.machine.ResumeJob(s.id, &requiredCost))
-			s.requireEnd(done)
+			s.requireRequiredCostToSuffice()
 		})
 	}
+}
+
+func TestRequiredCostCoversACompletionThatThePauseInterrupts(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 1.2)
+	s.data, s.spec = s.addDataset(100*units.GB, multiRangeInterval, computeCap(100*units.GB, 1.2))
+	object := s.data.objects[multiRangeInterval-1]
+	object.lostBytes = object.size / 2
+	s.startJob(0)
+	s.runUntil(func() bool { return object.lostBytes < object.size/2 })
+	for _, other := range s.data.objects[:multiRangeInterval-1] {
+		other.deliveredBytes[0] = other.size
+	}
+	s.runFor(200 * time.Millisecond)
+	s.requireRequiredCostToSuffice()
+}
+
+// requireRequiredCostToSuffice pauses the job, and resumes it under the cap that it states.
+func (s *scenario) requireRequiredCostToSuffice() {
+	s.deliverEvent(0, func(m *machine.Machine) { require.NoError(s.t, m.PauseJob(s.id)) })
+	requiredCost := s.requireEnd(paused).RequiredCostNanodollars
+	require.NoError(s.t, s.machine.ResumeJob(s.id, &requiredCost))
+	s.requireEnd(done)
 }
