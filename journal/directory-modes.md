@@ -14,8 +14,24 @@ Only empty directories were objects. In a copy made by a non-root user, a 0444 f
 | Remove from each file the bits that its ancestors deny | Not built: file modes would no longer be preserved |
 | Send the ancestors' modes with each object | Chosen: one byte per level, prefix-encoded, and applied before the object is published |
 
-The owner always keeps full access, so a later job can write into a copy of a read-only directory. An existing
-destination root is never changed, because it may be `/tmp` or a shared mount.
+The owner always keeps full access, so a later job can write into a copy of a read-only directory. A destination
+root that the user created is never changed, because it may be `/tmp` or a shared mount.
 
-A change of only a directory's mode is not detected. Adding the modes to the inventory fingerprint would detect it,
-but one `chmod` of a top-level directory would then cost a write request and a receipt for every object below it.
+## A change of only a directory's mode
+
+At first a rerun did not detect it, so a copy stayed readable after `chmod 700` of its source directory.
+
+| Option | Outcome |
+|---|---|
+| Add the modes to each object's fingerprint | Not built: one `chmod` would cost a write request and a receipt for every object below it |
+| Send a fingerprint for each directory | Not built: every rerun would pay for every directory |
+| Send only the modes that differ from the parent's | Chosen: 13 bytes per inventory page for a uniform tree, and 13 more for each exception |
+
+The source inspects the first object below each directory that differs. That object gets the existing mode and time
+update, which sets the modes of its whole path. The file itself is left alone if it is right, because it may have
+another owner.
+
+`chmod 700` of the source's root is the likeliest case, so a root that hopcopy created has a marker with the mode that
+hopcopy set. While the root has that mode, a job removes the bits that the source's root lacks. It never adds bits: the
+root may also hold the copy of a more private source. A root that an earlier release created has no marker, and keeps
+its mode with a warning.

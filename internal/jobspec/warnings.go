@@ -8,6 +8,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
@@ -27,12 +28,20 @@ func listModeWarnings(spec *hopcopyv1.JobSpec) (warnings []string) {
 	const groupAndOtherSearch = 0o011
 	sourceMode, isSourceDirectory := readDirectoryMode(spec.GetSource())
 	for _, destination := range spec.GetDestinations() {
-		if mode, _ := readDirectoryMode(destination); isSourceDirectory && mode&^sourceMode&groupAndOtherSearch != 0 {
+		if mode, _ := readDirectoryMode(destination); isSourceDirectory && mode&^sourceMode&groupAndOtherSearch != 0 &&
+			!hasRootMarker(destination, mode) {
 			warnings = append(warnings, fmt.Sprintf("destination %q exists and keeps its mode %04o, which admits more users than the source's %04o.",
 				destination.GetUrl(), uint32(mode), uint32(sourceMode)))
 		}
 	}
 	return warnings
+}
+
+// hasRootMarker reports whether a job will restrict the mode of a destination directory.
+func hasRootMarker(destination *hopcopyv1.Location, mode fs.FileMode) bool {
+	path, _ := storeurl.GetDirectory(destination.GetUrl())
+	_, err := os.Stat(filepath.Join(path, store.MetadataDirectory, store.FormatRootMarker(byte(mode&0o077))))
+	return err == nil
 }
 
 func readDirectoryMode(location *hopcopyv1.Location) (mode fs.FileMode, exists bool) {

@@ -118,7 +118,11 @@ func (r *Responder) resolveChecksum(ctx context.Context, inspected *inspection, 
 			return err
 		}
 	}
-	inspected.result.HasOtherModeOrTime = !inspected.published.HasModeAndTimeOf(inspected.entry.Object)
+	needsDirectoryUpdate, err := r.needsDirectoryUpdate(ctx, inspected.published.ParentModes, inspected.entry.ParentModes)
+	if err != nil {
+		return err
+	}
+	inspected.result.HasOtherModeOrTime = !inspected.published.HasModeAndTimeOf(inspected.entry.Object) || needsDirectoryUpdate
 	inspected.result.Checksum, inspected.result.Version = digest[:], []byte(inspected.published.Version)
 	return nil
 }

@@ -49,21 +49,24 @@ func receivePage(ctx context.Context, pages <-chan pageResult) (*hopcopyv1.ListI
 
 // inventoryReader is the source's view of one destination's inventory.
 type inventoryReader struct {
-	pages chan pageResult
-	page  *hopcopyv1.ListInventoryResponse
+	salt uint64
+	// previousKey is the key of the last call of matchObject.
+	previousKey string
+	pages       chan pageResult
+	page        *hopcopyv1.ListInventoryResponse
 	// offset follows the last matched fingerprint. Both sides are in key order, so the next match is usually there.
 	offset int
 	// offsets maps identities to offsets in the page. It is built on the first miss.
 	offsets map[uint32]uint32
 }
 
-func newInventoryReader() *inventoryReader {
-	return &inventoryReader{pages: make(chan pageResult), offsets: map[uint32]uint32{}}
+func newInventoryReader(salt uint64) *inventoryReader {
+	return &inventoryReader{salt: salt, pages: make(chan pageResult), offsets: map[uint32]uint32{}}
 }
 
 // fetchPages stays one page ahead of matchObject, until the last page, an error or the end of ctx.
-func (r *inventoryReader) fetchPages(ctx context.Context, destination Destination, startAfter []byte, salt uint64) {
-	request := &hopcopyv1.ListInventoryRequest{StartAfter: startAfter, Limit: firstPageLimit, Salt: salt}
+func (r *inventoryReader) fetchPages(ctx context.Context, destination Destination, startAfter []byte) {
+	request := &hopcopyv1.ListInventoryRequest{StartAfter: startAfter, Limit: firstPageLimit, Salt: r.salt}
 	for request != nil {
 		page, err := destination.ListInventory(ctx, request)
 		if length := len(page.GetFingerprints()); length%fingerprintSize != 0 {
@@ -78,6 +81,8 @@ func (r *inventoryReader) fetchPages(ctx context.Context, destination Destinatio
 
 // matchObject looks up a source object. The keys of successive calls ascend.
 func (r *inventoryReader) matchObject(ctx context.Context, object *store.Object, source fingerprint) (match, error) {
+	previousKey := r.previousKey
+	r.previousKey = object.Key
 	for r.page == nil || len(r.page.LastKey) > 0 && object.Key > string(r.page.LastKey) {
 		page, err := receivePage(ctx, r.pages)
 		if err != nil {
@@ -98,7 +103,8 @@ func (r *inventoryReader) matchObject(ctx context.Context, object *store.Object,
 	stored := decodeFingerprint(r.page.Fingerprints[r.offset:])
 	r.offset += fingerprintSize
 	// A directory's version covers neither its mode nor its time, which only an inspection compares.
-	if stored.provenance != 0 && stored == source && object.Kind != store.KindDirectory {
+	if stored.provenance != 0 && stored == source && object.Kind != store.KindDirectory &&
+		!hasOtherDirectoryMode(r.page, r.salt, object, previousKey) {
 		return matchProvenance, nil
 	}
 	return matchIdentity, nil

@@ -31,6 +31,9 @@ type Responder struct {
 	scanMutex sync.Mutex
 	scan      *inventoryScan
 
+	// rootMarkers caches, by name, whether a root marker exists.
+	rootMarkers sync.Map
+
 	tableMutex sync.Mutex
 	table      *receipt.Table
 }
@@ -100,6 +103,7 @@ func (r *Responder) stopScan() {
 func (r *Responder) restartScan(request *hopcopyv1.ListInventoryRequest) {
 	r.stopScan()
 	r.discardTable()
+	r.rootMarkers.Clear()
 	ctx, cancel := context.WithCancel(r.lifetime)
 	pages, orphanKeys := make(chan pageResult), extsort.New(extsort.DefaultRunBytes)
 	var scanner sync.WaitGroup
@@ -123,7 +127,7 @@ func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInvent
 	defer stop()
 	receipts := receiptCursor{next: nextReceipt, orphanKeys: orphanKeys}
 
-	page := &hopcopyv1.ListInventoryResponse{}
+	page, previousKey := &hopcopyv1.ListInventoryResponse{}, ""
 	batches := pipeline.Batch(r.listObjects(startAfter), batchEntryCount, batchTextBytes, func(o store.Object) int { return len(o.Key) })
 	err := pipeline.Prefetch(batches, listWindow)(ctx, func(objects []store.Object) error {
 		for i := range objects {
@@ -132,6 +136,8 @@ func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInvent
 				return err
 			}
 			page.Fingerprints = appendFingerprint(page.Fingerprints, computeFingerprint(request.Salt, &objects[i], sourceVersion))
+			addDirectoryModes(page, request.Salt, &objects[i], previousKey)
+			previousKey = objects[i].Key
 			if len(page.Fingerprints) < int(limit)*fingerprintSize {
 				continue
 			}
@@ -140,7 +146,7 @@ func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInvent
 			if err := sendPage(ctx, pages, pageResult{page: page}); err != nil {
 				return err
 			}
-			page, limit = &hopcopyv1.ListInventoryResponse{}, growPageLimit(limit)
+			page, previousKey, limit = &hopcopyv1.ListInventoryResponse{}, "", growPageLimit(limit)
 		}
 		return nil
 	})

@@ -121,8 +121,8 @@ func (c *Config) matchInventories(batches pipeline.Stream[[]manifest.Entry]) pip
 		salt := rand.Uint64()
 		inventories := make([]*inventoryReader, len(c.Destinations))
 		for i, destination := range c.Destinations {
-			inventories[i] = newInventoryReader()
-			fetchers.Go(func() { inventories[i].fetchPages(ctx, destination, c.Checkpoint.GetLastKey(), salt) })
+			inventories[i] = newInventoryReader(salt)
+			fetchers.Go(func() { inventories[i].fetchPages(ctx, destination, c.Checkpoint.GetLastKey()) })
 		}
 		return batches(ctx, func(entries []manifest.Entry) error {
 			batch := matchedBatch{entries, map[int]uint32{}}

@@ -1,6 +1,9 @@
 package store
 
-import "context"
+import (
+	"context"
+	"fmt"
+)
 
 // ModeTimeWriter is implemented by the Writer of a store that can change an object's permission bits and
 // modification time without writing its content.
@@ -10,13 +13,14 @@ type ModeTimeWriter interface {
 	SetModeAndTime(ctx context.Context, updates []ModeTimeUpdate) ([]PutResult, error)
 }
 
-// ModeTimeUpdate gives the published copy of Source, which has Version, the mode and modification time of Source.
+// ModeTimeUpdate gives the published copy of Source, which has Version, the mode and modification time of Source,
+// and gives its directories the ParentModes of Source.
 type ModeTimeUpdate struct {
 	Source  Object
 	Version Version
 }
 
-// HasModeAndTimeOf reports whether a copy needs no ModeTimeUpdate. A copy in a store without modes never needs one.
+// HasModeAndTimeOf reports whether a copy has the mode and modification time of source, or is in a store without modes.
 func (o Object) HasModeAndTimeOf(source Object) bool {
 	difference := o.Mode ^ source.Mode
 	if o.Kind == KindDirectory {
@@ -24,3 +28,7 @@ func (o Object) HasModeAndTimeOf(source Object) bool {
 	}
 	return o.Mode == 0 || (source.Mode == 0 || difference == 0) && (source.ModTime.IsZero() || o.ModTime.Equal(source.ModTime))
 }
+
+// FormatRootMarker names an empty metadata file, which states that hopcopy created the root and gave it these group and
+// other permission bits. While the root has those bits, a Writer removes any that the source's root lacks.
+func FormatRootMarker(mode byte) string { return fmt.Sprintf("root-mode-v1-%02o", mode) }

@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +42,50 @@ func TestDirectoriesKeepGroupAndOtherPermissions(t *testing.T) {
 	requireMode(t, 0o755, existing)
 	require.Contains(t, result.Stderr, `east" exists and keeps its mode 0755`)
 	requireMode(t, 0o700, filepath.Join(f.cli.StateDirectory, "work"))
+}
+
+func TestRerunCopiesAChangeOfOnlyADirectoryMode(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("a/deleted", "a/first", "a/second", "b/inner/first", "b/second", "c/first", "c/inner/first", "d/first", "e/first")
+	require.NoError(t, os.Chmod(filepath.Join(f.source, "d"), 0o700))
+	require.NoError(t, os.Chmod(filepath.Join(f.source, "e"), 0o710))
+	require.NoError(t, os.MkdirAll(filepath.Join(f.source, "f/empty"), 0o755))
+	f.runCopy(0, "--max-cost", "1")
+	require.NoError(t, os.Remove(filepath.Join(f.source, "a/deleted")))
+	modes := map[string]fs.FileMode{"a": 0o700, "b": 0o750, "c/inner": 0o711, "d": 0o755, "f": 0o700}
+	for key, mode := range modes {
+		require.NoError(t, os.Chmod(filepath.Join(f.source, key), mode))
+	}
+
+	for _, expectedKeys := range [][]string{{"a/first", "b/inner/first", "c/inner/first", "d/first", "f/empty/"}, nil} {
+		job := f.runCopy(0, "--max-cost", "1")
+		for index, destination := range f.destinations {
+			for key, mode := range modes {
+				requireMode(t, mode, filepath.Join(destination, key))
+			}
+			statuses := f.getStatuses(job, index)
+			maps.DeleteFunc(statuses, func(_, status string) bool { return status == "unchanged" })
+			require.Equal(t, expectedKeys, slices.Sorted(maps.Keys(statuses)))
+			require.Zero(t, job.Destinations[index].BytesNeeded)
+		}
+	}
+}
+
+func TestRerunRestrictsOnlyARootWhoseModeHopcopySet(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("directory/object")
+	require.NoError(t, os.Chmod(f.source, 0o755))
+	f.runCopy(0, "--max-cost", "1")
+	require.NoError(t, os.Chmod(f.destinations[1], 0o775))
+	for _, step := range []struct{ source, expected fs.FileMode }{{0o770, 0o750}, {0o700, 0o700}} {
+		require.NoError(t, os.Chmod(f.source, step.source))
+		result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+		require.Zero(t, result.ExitCode, result.Stderr)
+		requireMode(t, step.expected, f.destinations[0])
+		requireMode(t, 0o775, f.destinations[1])
+		require.NotContains(t, result.Stderr, `west" exists`)
+		require.Contains(t, result.Stderr, `east" exists and keeps its mode 0775`)
+	}
 }
 
 func TestStateDirectoryInsideDestinationIsRejected(t *testing.T) {

@@ -95,8 +95,11 @@ type ListInventoryResponse struct {
 	LastKey []byte `protobuf:"bytes,2,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	// A key in the page's range has a receipt but no object.
 	HasOrphanReceipts bool `protobuf:"varint,3,opt,name=has_orphan_receipts,json=hasOrphanReceipts,proto3" json:"has_orphan_receipts,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The group and other permission bits of the root, and of each ancestor of the objects whose bits differ from those
+	// of its parent. The key is a hash of the directory's path. It is empty in a store without modes.
+	DirectoryModes map[uint64]uint32 `protobuf:"bytes,4,rep,name=directory_modes,json=directoryModes,proto3" json:"directory_modes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListInventoryResponse) Reset() {
@@ -148,6 +151,13 @@ func (x *ListInventoryResponse) GetHasOrphanReceipts() bool {
 		return x.HasOrphanReceipts
 	}
 	return false
+}
+
+func (x *ListInventoryResponse) GetDirectoryModes() map[uint64]uint32 {
+	if x != nil {
+		return x.DirectoryModes
+	}
+	return nil
 }
 
 type InspectObjectsRequest struct {
@@ -312,7 +322,7 @@ type InspectedObject struct {
 	HasSourceVersion bool `protobuf:"varint,4,opt,name=has_source_version,json=hasSourceVersion,proto3" json:"has_source_version,omitempty"`
 	// The staged parts, merged, in offset order.
 	StagedExtents []*StagedExtent `protobuf:"bytes,5,rep,name=staged_extents,json=stagedExtents,proto3" json:"staged_extents,omitempty"`
-	// The permission bits or modification time of the published object differ from those of the source object.
+	// The permission bits or modification time of the published object, or the modes of its directories, differ from the source's.
 	HasOtherModeOrTime bool `protobuf:"varint,6,opt,name=has_other_mode_or_time,json=hasOtherModeOrTime,proto3" json:"has_other_mode_or_time,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -452,11 +462,15 @@ const file_hopcopy_v1_compare_proto_rawDesc = "" +
 	"\vstart_after\x18\x01 \x01(\fR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04salt\x18\x03 \x01(\x06R\x04salt\"\x86\x01\n" +
+	"\x04salt\x18\x03 \x01(\x06R\x04salt\"\xa9\x02\n" +
 	"\x15ListInventoryResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x01(\fR\ffingerprints\x12\x19\n" +
 	"\blast_key\x18\x02 \x01(\fR\alastKey\x12.\n" +
-	"\x13has_orphan_receipts\x18\x03 \x01(\bR\x11hasOrphanReceipts\"a\n" +
+	"\x13has_orphan_receipts\x18\x03 \x01(\bR\x11hasOrphanReceipts\x12^\n" +
+	"\x0fdirectory_modes\x18\x04 \x03(\v25.hopcopy.v1.ListInventoryResponse.DirectoryModesEntryR\x0edirectoryModes\x1aA\n" +
+	"\x13DirectoryModesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"a\n" +
 	"\x15InspectObjectsRequest\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12.\n" +
 	"\x06layout\x18\x02 \x01(\v2\x16.hopcopy.v1.PartLayoutR\x06layout\"L\n" +
@@ -491,7 +505,7 @@ func file_hopcopy_v1_compare_proto_rawDescGZIP() []byte {
 	return file_hopcopy_v1_compare_proto_rawDescData
 }
 
-var file_hopcopy_v1_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_hopcopy_v1_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_hopcopy_v1_compare_proto_goTypes = []any{
 	(*ListInventoryRequest)(nil),   // 0: hopcopy.v1.ListInventoryRequest
 	(*ListInventoryResponse)(nil),  // 1: hopcopy.v1.ListInventoryResponse
@@ -500,16 +514,18 @@ var file_hopcopy_v1_compare_proto_goTypes = []any{
 	(*InspectObjectsResponse)(nil), // 4: hopcopy.v1.InspectObjectsResponse
 	(*InspectedObject)(nil),        // 5: hopcopy.v1.InspectedObject
 	(*StagedExtent)(nil),           // 6: hopcopy.v1.StagedExtent
+	nil,                            // 7: hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
 }
 var file_hopcopy_v1_compare_proto_depIdxs = []int32{
-	3, // 0: hopcopy.v1.InspectObjectsRequest.layout:type_name -> hopcopy.v1.PartLayout
-	5, // 1: hopcopy.v1.InspectObjectsResponse.objects:type_name -> hopcopy.v1.InspectedObject
-	6, // 2: hopcopy.v1.InspectedObject.staged_extents:type_name -> hopcopy.v1.StagedExtent
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 0: hopcopy.v1.ListInventoryResponse.directory_modes:type_name -> hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
+	3, // 1: hopcopy.v1.InspectObjectsRequest.layout:type_name -> hopcopy.v1.PartLayout
+	5, // 2: hopcopy.v1.InspectObjectsResponse.objects:type_name -> hopcopy.v1.InspectedObject
+	6, // 3: hopcopy.v1.InspectedObject.staged_extents:type_name -> hopcopy.v1.StagedExtent
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_compare_proto_init() }
@@ -523,7 +539,7 @@ func file_hopcopy_v1_compare_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_compare_proto_rawDesc), len(file_hopcopy_v1_compare_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

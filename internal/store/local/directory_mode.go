@@ -36,7 +36,7 @@ func (s *Store) createPublishedDirectory(relativePath string, modes store.Direct
 		case depth >= len(modes):
 			return nil
 		case depth == 0:
-			return setNewRootMode(fd, modes[0])
+			return setRootMode(fd, modes[0])
 		}
 		return setDirectoryMode(fd, modes[depth])
 	})
@@ -49,14 +49,30 @@ func (s *Store) markNewRoot() error {
 	return os.WriteFile(s.resolvePath(newRootMarker), nil, metadataMode)
 }
 
-func setNewRootMode(rootFD int, mode byte) error {
-	if unix.Fstatat(rootFD, newRootMarker, &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW) != nil {
-		return nil
+// setRootMode gives a new root the bits of mode. Later it only removes bits, because the root may also hold the objects
+// of another source, and only while the root has the mode that hopcopy gave it.
+func setRootMode(rootFD int, mode byte) error {
+	hasFile := func(path string) bool {
+		return unix.Fstatat(rootFD, path, &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW) == nil
+	}
+	oldMarker := newRootMarker
+	if !hasFile(oldMarker) {
+		var status unix.Stat_t
+		if err := unix.Fstat(rootFD, &status); err != nil {
+			return err
+		}
+		current := byte(status.Mode & groupAndOtherBits)
+		if mode &= current; mode == current {
+			return nil
+		}
+		if oldMarker = metadataPrefix + store.FormatRootMarker(current); !hasFile(oldMarker) {
+			return nil
+		}
 	}
 	if err := setDirectoryMode(rootFD, mode); err != nil {
 		return err
 	}
-	return ignoreMissing(unix.Unlinkat(rootFD, newRootMarker, 0))
+	return ignoreMissing(unix.Renameat(rootFD, oldMarker, rootFD, metadataPrefix+store.FormatRootMarker(mode)))
 }
 
 // setDirectoryMode replaces the group and other permission bits. A directory of another owner keeps its mode.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -75,6 +77,10 @@ func (w *Writer) applyUpdate(parents *parentCache, update store.ModeTimeUpdate) 
 	}
 	if err != nil || computeVersion(&status) != update.Version {
 		return "", cmp.Or(err, store.ErrChanged)
+	}
+	published := store.Object{Mode: fs.FileMode(status.Mode).Perm() | ownerRead, ModTime: time.Unix(status.Mtim.Unix())}
+	if published.HasModeAndTimeOf(source) {
+		return update.Version, w.CheckFence() // Only a directory differed, and the file may have another owner.
 	}
 	linkPath := w.generateStagingPath()
 	if err := unix.Linkat(parentFD, name, unix.AT_FDCWD, linkPath, 0); err != nil {
