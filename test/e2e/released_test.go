@@ -1,0 +1,197 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/consensus"
+	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+// releasedFixture holds what commit 783e7e4 stored for a done and a paused job. See testdata/released/generate.
+type releasedFixture struct {
+	*fixture
+	root string
+}
+
+func extractReleasedFixture(t *testing.T) releasedFixture {
+	f := releasedFixture{fixture: newFixture(t)}
+	f.root, f.cli.Flags = filepath.Dir(f.source), nil
+	output, err := exec.CommandContext(f.ctx, "tar", "-xzf", "testdata/released/783e7e4.tar.gz", "-C", f.root).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.NoError(t, os.Mkdir(filepath.Join(f.cli.StateDirectory, "run"), 0o700))
+	return f
+}
+
+func (f releasedFixture) relocatePaths(text []byte) string {
+	return strings.ReplaceAll(string(text), "/srv/", f.root+"/")
+}
+
+// visitRecords passes each record file below directory to visit, with its paths relocated.
+func (f releasedFixture) visitRecords(directory string, visit func(name string, record *hopcopyv1.Record)) {
+	files := os.DirFS(filepath.Join(f.root, directory))
+	require.NoError(f.t, fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := fs.ReadFile(files, name)
+		require.NoError(f.t, err)
+		record, err := machine.DecodeRecord(content)
+		require.NoError(f.t, err)
+		text, err := protojson.Marshal(record)
+		require.NoError(f.t, err)
+		knownFields := &hopcopyv1.Record{}
+		require.NoError(f.t, protojson.Unmarshal(text, knownFields))
+		require.True(f.t, proto.Equal(record, knownFields), "%s has unknown fields", name)
+		require.NoError(f.t, protojson.Unmarshal([]byte(f.relocatePaths(text)), record))
+		visit(name, record)
+		return nil
+	}))
+}
+
+// restoreCluster adds what the archive omits: the credentials, and a Raft log that holds the job records.
+func (f releasedFixture) restoreCluster() {
+	_, err := pki.CreateFiles(f.cli.StateDirectory)
+	require.NoError(f.t, err)
+	const markDirectory = "state/work/.hopcopy/marks"
+	f.visitRecords(markDirectory, func(name string, record *hopcopyv1.Record) {
+		require.NoError(f.t, os.WriteFile(filepath.Join(f.root, markDirectory, name), machine.EncodeRecord(record), 0))
+	})
+	var writes []replicated.Write
+	f.visitRecords("records", func(name string, record *hopcopyv1.Record) {
+		writes = append(writes, replicated.Write{Key: name, Value: machine.EncodeRecord(record)})
+	})
+	const id = "coordinator-1"
+	member := consensus.NewMember(consensus.Config{
+		ID: id, Directory: filepath.Join(f.cli.StateDirectory, id), Bootstrap: true, Logger: slog.New(slog.DiscardHandler),
+	})
+	ctx, cancel := context.WithCancelCause(f.ctx)
+	defer cancel(nil)
+	require.NoError(f.t, member.Run(ctx, func(ctx context.Context, term replicated.Term) error {
+		cancel(term.CommitWrites(ctx, writes))
+		return nil
+	}))
+	require.Equal(f.t, context.Canceled, context.Cause(ctx))
+}
+
+// readReleasedOutput returns a document that the released binary printed.
+func readReleasedOutput[Document any](f releasedFixture, name string) Document {
+	content, err := os.ReadFile(filepath.Join(f.root, "expected", name+".json"))
+	require.NoError(f.t, err)
+	document, err := driver.DecodeResult[Document](driver.Result{Stdout: f.relocatePaths(content)}, 0)
+	require.NoError(f.t, err)
+	return document
+}
+
+// requireReleasedOutput requires that a command prints every value that the released binary printed. It may add fields.
+func (f releasedFixture) requireReleasedOutput(name string, arguments ...string) {
+	actual := map[string]any{}
+	visitLeaves(name, query[any](f.fixture, 0, arguments...), func(path string, value any) { actual[path] = value })
+	visitLeaves(name, readReleasedOutput[any](f, name), func(path string, expected any) { require.Equal(f.t, expected, actual[path], path) })
+}
+
+func visitLeaves(path string, value any, visit func(path string, value any)) {
+	switch value := value.(type) {
+	case map[string]any:
+		for name, field := range value {
+			visitLeaves(path+"."+name, field, visit)
+		}
+	case []any:
+		for index, element := range value {
+			visitLeaves(fmt.Sprint(path, ".", index), element, visit)
+		}
+	default:
+		visit(path, value)
+	}
+}
+
+func (f releasedFixture) requireResumable(paused driver.Job) {
+	job := query[driver.Job](f.fixture, 0, "job", "resume", paused.ID)
+	require.Greater(f.t, job.SpentUSD, paused.SpentUSD)
+	for _, destination := range f.destinations {
+		query[verification](f.fixture, 0, "verify", destination)
+		require.NoError(f.t, os.Remove(filepath.Join(destination, "m-failed"))) // The source no longer has it.
+	}
+	f.requireDone(job)
+}
+
+// truncateLargeFiles saves the time to send them, because the extraction has changed their versions.
+func (f releasedFixture) truncateLargeFiles() { f.writeSourceKeys("large", "z-large") }
+
+func TestReleasedDestinationVerifiesAndNeedsOnlyChanges(t *testing.T) {
+	f := extractReleasedFixture(t)
+	f.destinations, f.cli.Flags = []string{filepath.Join(f.root, "complete")}, []string{"--profile", "testdata/relay"}
+	f.cli.StateDirectory += "-new"
+	f.requireReleasedOutput("verify", "verify", f.destinations[0])
+	f.truncateLargeFiles()
+	require.EqualValues(t, 4, f.runCopy(0, "--max-cost", "1").Destinations[0].ObjectsNeeded)
+	require.EqualValues(t, 8, query[verification](f.fixture, 0, "verify", f.destinations[0]).ObjectsVerified)
+}
+
+func TestReleasedPausedJobOpensAndResumes(t *testing.T) {
+	f := extractReleasedFixture(t)
+	f.restoreCluster()
+	paused := readReleasedOutput[driver.Job](f, "status")
+	f.requireReleasedOutput("status", "job", "status", paused.ID)
+	f.requireReleasedOutput("report", "job", "report", paused.ID)
+	f.requireReleasedOutput("invoice", "cluster", "invoice", "--job", paused.ID)
+
+	// Only its failure mark keeps verify from reporting a key that the interrupted lease replaced.
+	require.NoError(t, os.WriteFile(filepath.Join(f.destinations[0], "m-failed"), []byte("second m-failed\n"), 0))
+	f.truncateLargeFiles()
+	f.requireResumable(paused)
+}
+
+func TestReleasedSpendMarkRestoresAJobWithoutRecords(t *testing.T) {
+	f := extractReleasedFixture(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(f.root, "records/jobs")))
+	f.restoreCluster()
+	f.truncateLargeFiles()
+	f.requireResumable(readReleasedOutput[driver.Job](f, "status"))
+}
+
+func TestReleasedSegmentsNeedIntentsAndFindTheirStagedParts(t *testing.T) {
+	f := extractReleasedFixture(t)
+	openStore := func(path string) store.Store {
+		opened, err := backend.Open(f.ctx, filepath.Join(f.root, path), store.Options{})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, opened.Close()) })
+		return opened
+	}
+	jobID := readReleasedOutput[driver.Job](f, "status").ID
+	writer, err := openStore("west").OpenWriter(f.ctx, jobID, "gateway")
+	require.NoError(t, err)
+	defer writer.Close()
+	partCounts := map[string]int{}
+	for segment, err := range manifest.StreamPass(openStore("state/work"), jobID, 1).Iterate(f.ctx) {
+		require.NoError(t, err)
+		for _, entry := range segment.Entries {
+			require.Equal(t, entry.NeedMask != 0, entry.MayReplace, entry.Key)
+			if entry.Role == manifest.RoleCompletion {
+				parts, err := writer.ListParts(f.ctx, store.Upload{Source: entry.Object, PartSize: 64 * units.KiB})
+				require.NoError(t, err)
+				partCounts[entry.Key] = len(parts)
+			}
+		}
+	}
+	require.Equal(t, map[string]int{"large": 10, "z-large": 384}, partCounts)
+}
