@@ -3,6 +3,7 @@ package checksum
 import (
 	"encoding/binary"
 	"math/bits"
+	"runtime"
 
 	"lukechampine.com/blake3/guts"
 
@@ -54,6 +55,7 @@ func hashSubtree(content []byte, chunkIndex uint64) guts.Node {
 		return guts.CompressSlice(content, &guts.IV, chunkIndex, 0)
 	}
 	if len(content) == groupBytes {
+		prefetchContent(content)
 		var values [guts.MaxSIMD][8]uint32
 		for i := range values {
 			vector := (*[vectorBytes]byte)(content[i*vectorBytes:])
@@ -66,6 +68,17 @@ func hashSubtree(content []byte, chunkIndex uint64) guts.Node {
 	left := guts.ChainingValue(hashSubtree(content[:split], chunkIndex))
 	right := guts.ChainingValue(hashSubtree(content[split:], chunkIndex+uint64(split/guts.ChunkSize)))
 	return guts.ParentNode(left, right, &guts.IV, 0)
+}
+
+// prefetchContent loads content into the CPU cache in address order. The SIMD code reads 16 interleaved
+// streams, which the hardware prefetcher does not follow.
+func prefetchContent(content []byte) {
+	const cacheLineBytes = 64
+	var sum byte
+	for offset := 0; offset < len(content); offset += cacheLineBytes {
+		sum += content[offset]
+	}
+	runtime.KeepAlive(sum)
 }
 
 func mergeParts(parts []Digest) guts.Node {
