@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// transitSlack is the part of the transit time that absorbs scheduling jitter.
-	transitSlack = 100 * time.Millisecond
+	// transitSlack is the part of the transit time that absorbs scheduling jitter. It carries at most maxSlackBytes.
+	transitSlack  = 100 * time.Millisecond
+	maxSlackBytes = 128 * units.MiB
 	// These bound the terms of the transit time that come from one handshake and from a tiny planned rate.
 	maxMeasuredRoundTripTime = time.Second
 	maxSerializationTime     = time.Second
@@ -87,12 +88,13 @@ func (s *outboundSession) startDial(connectionIndex int, attach func(*connection
 // congestion. It exceeds the real time, so a window of rate * transit time lets the rate grow.
 func (s *outboundSession) computeTransitTime() time.Duration {
 	l := s.peer.link
-	transitTime := 2*max(l.roundTripTime, s.roundTripTime) + transitSlack
+	transitTime, slack := 2*max(l.roundTripTime, s.roundTripTime), transitSlack
 	if rate := l.computeRatePerPeer(); rate > 0 {
+		slack = min(slack, units.ConvertSeconds(float64(maxSlackBytes)/rate))
 		stripeBytes := max(units.Bytes(s.stripeWidth*minFragmentBytes), s.peer.node.maxChunkBytes)
 		transitTime += min(units.ConvertSeconds(float64(stripeBytes)/rate), maxSerializationTime)
 	}
-	return min(transitTime, maxTransitTime)
+	return min(transitTime+slack, maxTransitTime)
 }
 
 // isCongested reports whether the chunks in flight exceed the bandwidth-delay product by at least size.

@@ -11,6 +11,10 @@ const (
 	// scheduling jitter at a relay, and a durable commit at a destination.
 	relayHoldTime       = 150 * time.Millisecond
 	destinationHoldTime = time.Second
+	// maxHoldChunks bounds that part of one window. More chunks only wait for the consumer, in memory that
+	// must first be faulted in. Smaller chunks count as minHoldChunkBytes. See journal/large-objects.md.
+	maxHoldChunks     = 64
+	minHoldChunkBytes = 4 * units.MiB
 	// maxHeadroomChunks bounds the part of the pool that is kept free for lanes that open later.
 	maxHeadroomChunks = 128
 )
@@ -29,7 +33,8 @@ func (p *creditPool) computeDemand(a *account) units.Bytes {
 	if p.fullPoolWindows {
 		return p.capacity
 	}
-	return min(a.drainRate.predictBytes(a.transitTime+p.holdTime)+2*a.chunkBytes, p.capacity)
+	holdBytes := min(a.drainRate.predictBytes(p.holdTime), maxHoldChunks*max(a.chunkBytes, minHoldChunkBytes))
+	return min(a.drainRate.predictBytes(a.transitTime)+holdBytes+2*a.chunkBytes, p.capacity)
 }
 
 func (p *creditPool) sumDemand() {
