@@ -59,9 +59,8 @@ func (t *Transfer) startDelivery(dispatchCtx context.Context, d *delivery) error
 		t.operations.Done()
 		return err
 	}
-	dispatchedBytes := min(d.contentSize, t.backlogBytes)
-	t.backlogBytes -= dispatchedBytes
-	t.source.backlog.recordDispatched(workload{bytes: dispatchedBytes})
+	previousBytes := units.Bytes(t.backlogBytes.Add(-int64(d.contentSize))) + d.contentSize
+	t.source.backlog.recordDispatched(workload{bytes: min(d.contentSize, max(previousBytes, 0))})
 	return nil
 }
 

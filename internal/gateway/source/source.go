@@ -66,6 +66,7 @@ type Source struct {
 	entrySlots       *semaphore.Weighted
 	// Transfers reserve entry slots, and start their chunks, in task order.
 	reservationOrder, dispatchOrder ticketQueue
+	streams                         *streamPool
 	backlog                         *backlog
 	payloadBytes, wireBytes         atomic.Int64
 }
@@ -95,6 +96,7 @@ func New(config Config) *Source {
 		readerSlots:      make(chan struct{}, readerCount),
 		chunkReaderCount: readerCount / 8,
 		entrySlots:       semaphore.NewWeighted(max(int64(config.MemoryLimit/entryBytes), 4*maxSegmentEntryCount)),
+		streams:          newStreamPool(),
 		backlog:          &backlog{chunkBytes: layout.ChunkBytes, requestReport: config.RequestReport},
 	}
 	s.getStores = sync.OnceValues(s.openStores)
@@ -149,7 +151,11 @@ func (s *Source) UpdateTopology(topology *hopcopyv1.Topology) {
 			gatewayCount++
 		}
 	}
-	s.backlog.setPlannedRate(units.Gbps(totalRate / max(gatewayCount, 1)))
+	plannedRate := units.Gbps(totalRate / max(gatewayCount, 1))
+	s.backlog.setPlannedRate(plannedRate)
+	if slices.ContainsFunc(s.destinations, func(client *destinationClient) bool { return !storeurl.IsBucket(client.url) }) {
+		s.streams.setPlannedRate(plannedRate)
+	}
 }
 
 // FillReport sets the source's counters and its request for segments.

@@ -24,8 +24,8 @@ type Transfer struct {
 	pass                              *hopcopyv1.Pass
 	task                              *hopcopyv1.SegmentTask
 	reservationTicket, dispatchTicket ticket
-	// backlogBytes is the part of the task's payload that is not dispatched. Only the goroutine of Run uses it.
-	backlogBytes units.Bytes
+	// backlogBytes is the part of the task's payload that is not dispatched. A retry makes it negative.
+	backlogBytes atomic.Int64
 	// endTurn removes the task from the backlog and lets the next one dispatch. It is idempotent.
 	endTurn func()
 	// deliveredBytes is indexed by destination.
@@ -45,15 +45,14 @@ func (s *Source) AcceptSegment(pass *hopcopyv1.Pass, task *hopcopyv1.SegmentTask
 		source: s, pass: pass, task: task,
 		reservationTicket: s.reservationOrder.takeTicket(),
 		dispatchTicket:    s.dispatchOrder.takeTicket(),
-		backlogBytes:      units.Bytes(task.GetPayloadBytes()),
 		deliveredBytes:    make([]atomic.Int64, len(s.destinations)),
 	}
-	s.backlog.recordAccepted(workload{t.backlogBytes, 1})
+	t.backlogBytes.Store(task.GetPayloadBytes())
+	s.backlog.recordAccepted(workload{units.Bytes(task.GetPayloadBytes()), 1})
 	t.endTurn = sync.OnceFunc(func() {
 		t.reservationTicket.release()
 		t.dispatchTicket.release()
-		s.backlog.recordDispatched(workload{t.backlogBytes, 1})
-		t.backlogBytes = 0
+		s.backlog.recordDispatched(workload{units.Bytes(max(t.backlogBytes.Swap(0), 0)), 1})
 	})
 	return t
 }
@@ -139,13 +138,23 @@ func (t *Transfer) startRound(ctx, dispatchCtx context.Context, isRetry bool) (e
 	if err := t.dispatchTicket.awaitTurn(dispatchCtx); err != nil {
 		return err
 	}
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	defer t.dispatchTicket.release()
 	packer := newPacker(t.source.layout.ChunkBytes, func(plan chunkPlan) error { return t.startPack(dispatchCtx, plan) })
 	for index := range t.tracker.entries {
 		object := &t.tracker.entries[index].Object
 		switch mask := t.tracker.getPendingMask(index); {
 		case mask == 0:
 		case t.source.layout.IsMultipart(object.Size):
-			err = t.startUpload(ctx, dispatchCtx, index, staged, isRetry)
+			uploads.Add(1)
+			t.source.streams.startRange(object.Key, func() {
+				defer uploads.Done()
+				if err := t.startUpload(ctx, dispatchCtx, index, staged, isRetry); err != nil {
+					t.stopDispatch(err)
+				}
+			})
+			err = context.Cause(dispatchCtx)
 		default:
 			err = packer.addObject(index, object, mask)
 		}
