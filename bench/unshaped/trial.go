@@ -71,10 +71,6 @@ func compareTools(ctx context.Context, bed *testbed.Testbed, spec dataset.Spec, 
 			disk.RemoveTree(directory)
 		}
 	}()
-	// The kernel moves pages between its lists on their first reads, which would otherwise slow only the first tool.
-	if err := dataset.CompareTrees(source, source); err != nil {
-		return err
-	}
 	results := make([][]measurement, len(tools))
 	for round := range *runCount {
 		for index, tool := range tools {
