@@ -50,7 +50,7 @@ func (c *calculator) choosePlan() (*planner.Plan, error) {
 	if !isInfeasible(err) {
 		return plan, err
 	}
-	return nil, c.buildRefusal(0)
+	return c.findPlanWithShortLeases(0)
 }
 
 // findFastestAffordable returns the plan that finishes first on what the reserve leaves of the cap,

@@ -39,7 +39,7 @@ func (c *calculator) chooseCheapestPlan() (*planner.Plan, error) {
 		}
 	}
 	if isInfeasible(err) {
-		return nil, c.buildRefusal(requiredRate)
+		return c.findPlanWithShortLeases(requiredRate)
 	}
 	return plan, err
 }

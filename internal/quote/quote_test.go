@@ -117,6 +117,20 @@ func TestTwoGigabytesAreAdmittedFivePercentAboveCheapestPlan(t *testing.T) {
 	}
 }
 
+func TestTightCapShortensLeasesAndBuysNoSpeed(t *testing.T) {
+	request := newRequest(2 * units.GB)
+	request.Spec.MinGbps = 0.001
+	cheapest := requireQuote(t, request)
+	request.Spec.MinGbps = 0
+	costPerSecond := float64(cheapest.Cost.VMs) / cheapest.Plan.GetDurationSeconds()
+	for _, spareSeconds := range []float64{-4, 0, 8} {
+		request.MaxCost = new(addFraction(cheapest.Cost.Ceiling, minimumRetryFraction) + units.Money(spareSeconds*costPerSecond))
+		require.InDelta(t, cheapest.Cost.Total().USD(), requireQuote(t, request).Cost.Total().USD(), 1e-6)
+	}
+	request.MaxCost = new(cheapest.Cost.Total() + units.Money(FinalLeaseMargin.Seconds()*costPerSecond))
+	requireRefusal(t, request)
+}
+
 func TestSmallJobRentsOnlyEndpointVMs(t *testing.T) {
 	for _, size := range []units.Bytes{0, 1, 100 * units.MB} {
 		require.Equal(t, endpointPlan, requireQuote(t, newRequest(size)).Plan.GetVms())

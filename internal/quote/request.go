@@ -16,6 +16,8 @@ import (
 const (
 	// DefaultLease is the VM time that is prepaid at every instant.
 	DefaultLease = 8 * time.Second
+	// FinalLeaseMargin is how far beyond its projected end a job with a tight cap extends its leases.
+	FinalLeaseMargin = 3 * time.Second
 	// ControlAllowance is the control traffic that each VM prepays, at the profile's highest price.
 	ControlAllowance = 128 * units.KiB
 	// LoopbackPacketOverhead is the Request.PacketOverhead of a local cluster.
@@ -60,7 +62,7 @@ type Request struct {
 
 	// PacketOverhead is the fraction that TLS records, packet headers and acknowledgements add to a link's bytes.
 	PacketOverhead float64
-	// Lease is DefaultLease when zero.
+	// Lease is a fixed lease duration. Zero means DefaultLease, shortened at the end of a job with a tight cap.
 	Lease time.Duration
 	// TimeLimit bounds each solver call. Zero selects planner.DefaultTimeLimit.
 	TimeLimit time.Duration

@@ -16,6 +16,8 @@ const (
 	rerunVMTime        = 2 * time.Second
 	// overrunVMTime is the delay, beyond twice the planned time, that the cap of a job with only a floor covers.
 	overrunVMTime = 30 * time.Second
+	// slowdownVMTime is the delay that a cap must cover before any of it is spent on speed.
+	slowdownVMTime = 10 * time.Second
 )
 
 func addFraction(amount units.Money, fraction float64) units.Money {
@@ -39,11 +41,25 @@ func (c *calculator) computeMaxCeiling() units.Money {
 func (c *calculator) computePlanBudget(cheapest *planner.Plan) units.Money {
 	maxCost, _ := c.getCap()
 	_, preferred := c.getReserveFractions()
-	tightBudget := cheapest.Cost.Ceiling
-	if c.hasAutomaticReserve() {
-		tightBudget = (tightBudget + c.computeMaxCeiling()) / 2
+	tightBudget, maxBudget := cheapest.Cost.Ceiling, c.computeMaxCeiling()
+	if c.hasAutomaticReserve() && tightBudget < maxBudget {
+		tightBudget = (tightBudget + maxBudget) / 2
+		maxBudget = max(maxBudget-c.computeDelayCost(cheapest, slowdownVMTime), cheapest.Cost.Ceiling)
 	}
-	return min(c.computeMaxCeiling(), max(tightBudget, removeFraction(maxCost-c.Spent, preferred)))
+	return min(maxBudget, max(tightBudget, removeFraction(maxCost-c.Spent, preferred)))
+}
+
+// findPlanWithShortLeases returns the cheapest plan that reaches requiredRate, if it fits with leases that end
+// FinalLeaseMargin after the transfer or with the first lease, whichever is later. Otherwise it returns a *RefusalError.
+func (c *calculator) findPlanWithShortLeases(requiredRate units.Gbps) (*planner.Plan, error) {
+	if cheapest, err := c.solver.FindCheapest(requiredRate, 0); err == nil && c.hasAutomaticReserve() && c.Lease == 0 {
+		problem, plan := *c.problem, *cheapest
+		problem.Reserve.Lease = max(DefaultLease-plan.TransferTime, FinalLeaseMargin)
+		if plan.Cost = problem.ComputeCost(&plan); plan.Cost.Ceiling <= c.computeMaxCeiling() {
+			return &plan, nil
+		}
+	}
+	return nil, c.buildRefusal(requiredRate)
 }
 
 // computeDelayCost returns the cost of keeping the VMs of plan for delay.
