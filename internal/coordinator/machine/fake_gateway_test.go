@@ -41,6 +41,8 @@ type fakeGateway struct {
 	topology   *hopcopyv1.Topology
 	counters   *hopcopyv1.Report
 	lowBalance int64
+	// drainEndBytes is the value of the payload counter at which a drain has emptied the source queue.
+	drainEndBytes int64
 
 	tasks          []*fakeTask
 	lastTaskID     uint64
@@ -174,10 +176,14 @@ func (g *fakeGateway) sendReport() {
 			report.Results, g.carriedResults[result] = append(report.Results, result), true
 		}
 	}
-	var openBytes int64
+	var openBytes, queuedBytes int64
 	for _, task := range g.tasks {
 		openBytes += task.sentBytes
+		if lease := task.GetSegment(); lease != nil {
+			queuedBytes = min(queuedBytes+g.getDataset().segments[lease.Index].countMissingBytes(), s.sourceQueueBytes)
+		}
 	}
+	report.PayloadBytes, report.WireBytes = report.PayloadBytes+queuedBytes, report.WireBytes+queuedBytes
 	report.OpenDeliveredBytes = []int64{openBytes, openBytes}
 	g.lastReport, g.hasNews = s.now, false
 	s.deliverEvent(0, func(m *machine.Machine) {

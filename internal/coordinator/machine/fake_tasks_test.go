@@ -38,6 +38,9 @@ func (g *fakeGateway) runTasks() {
 	}
 	if g.mode == hopcopyv1.GatewayMode_GATEWAY_MODE_RUN {
 		g.sendPayload()
+		g.drainEndBytes = g.counters.PayloadBytes + g.s.sourceQueueBytes
+	} else if g.counters.PayloadBytes < g.drainEndBytes {
+		g.sendPayload()
 	}
 	g.tasks = slices.DeleteFunc(g.tasks, func(task *fakeTask) bool {
 		result := g.advanceTask(task)
@@ -57,7 +60,7 @@ func (g *fakeGateway) advanceTask(task *fakeTask) *hopcopyv1.TaskResult {
 	switch {
 	case task.GetFinish() != nil:
 		return data.finishDestination(task.GetFinish())
-	case g.mode == hopcopyv1.GatewayMode_GATEWAY_MODE_DRAIN:
+	case g.mode == hopcopyv1.GatewayMode_GATEWAY_MODE_DRAIN && g.counters.PayloadBytes >= g.drainEndBytes:
 		return &hopcopyv1.TaskResult{Outcome: hopcopyv1.TaskOutcome_TASK_OUTCOME_INTERRUPTED}
 	case !g.canCallDestinations():
 		return nil

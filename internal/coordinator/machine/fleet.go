@@ -185,7 +185,13 @@ func (j *job) startFirstGateways(regions []string, serving map[string]int) bool 
 
 // startFurtherGateways fills the claims evenly, for as long as the prepaid leases leave enough to finish the job.
 func (j *job) startFurtherGateways(regions []string, serving map[string]int) {
-	budget := min(j.funds.slack, j.computeSpendable())
+	// The remaining cost already includes the part of each lease that the transfer uses.
+	var usedTime time.Duration
+	if j.m.config.LeaseDuration == 0 {
+		usedTime = min(j.estimateRemainingTime(), defaultLeaseDuration-finalLeaseMargin)
+	}
+	slack := j.computeBudget() - j.funds.deposits - j.funds.cheapestRemainingCost + j.funds.vmRate.computeCost(usedTime)
+	spendable := j.computeSpendable()
 	for {
 		best := ""
 		for _, region := range regions {
@@ -198,7 +204,8 @@ func (j *job) startFurtherGateways(regions []string, serving map[string]int) {
 			return
 		}
 		cost := j.m.computeOpeningCost(best)
-		if budget -= cost; budget < 0 {
+		slack -= cost - j.m.getRegion(best).VMPrice.ComputeCost(usedTime)
+		if spendable -= cost; min(slack, spendable) < 0 {
 			return
 		}
 		if j.requestHeadroom(cost) {

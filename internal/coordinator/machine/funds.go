@@ -18,9 +18,12 @@ const (
 	maxLeaseDuration     = 30 * time.Second
 	leaseRenewalDivisor  = 8
 	// A job whose surplus pays for less VM time than tightSurplusDuration gets the shortest leases,
-	// which end at most finalLeaseMargin after its projected end.
+	// which end between minFinalLeaseMargin and finalLeaseMargin after its projected end.
 	tightSurplusDuration = 12 * time.Second
-	finalLeaseMargin     = 3 * time.Second
+	minFinalLeaseMargin  = time.Second
+	finalLeaseMargin     = quote.FinalLeaseMargin
+	// finalLeaseSurplusShare is the part of the surplus that leases beyond the job's end may tie up.
+	finalLeaseSurplusShare = 2.0 / 3
 	// leaseSlackShare is the part of the slack that leases above the default may tie up.
 	leaseSlackShare = 1.0 / 32
 	// renewalReserveDuration is the VM time that grants leave free for the next lease renewals.
@@ -37,6 +40,8 @@ const (
 type fundsState struct {
 	// remainder counts the chunks in flight as paid for, so it is a lower bound.
 	remainder
+	// queuedCost estimates the part of the chunks in flight that is not paid for yet.
+	queuedCost units.Money
 	// vmRate is the price of all rented VMs.
 	vmRate spendRate
 	// deposits is prepaid lease time and allowances, which are refunded only when gateways stop.
@@ -48,13 +53,14 @@ type fundsState struct {
 	// deferredAmount is what waits for a higher mark.
 	deferredAmount units.Money
 	// isStarved is set when the cap denies something that the job cannot continue without.
-	isStarved    bool
-	starvedSince time.Time
+	isStarved bool
+	// starvedSince and lastStarved bound the present period of starvation.
+	starvedSince, lastStarved time.Time
 }
 
 func (j *job) refreshFunds() {
 	funds := &j.funds
-	*funds = fundsState{starvedSince: funds.starvedSince}
+	*funds = fundsState{starvedSince: funds.starvedSince, lastStarved: funds.lastStarved}
 	var sentBytes int64
 	for _, g := range j.gateways {
 		sentBytes += g.openPayloadBytes
@@ -62,8 +68,9 @@ func (j *job) refreshFunds() {
 		funds.deposits += g.account.ComputeDeposit()
 	}
 	funds.remainder = j.computeRemainder(sentBytes)
+	funds.queuedCost = j.estimateQueuedCost()
 	available := j.computeBudget() - funds.deposits
-	funds.slack, funds.planSlack = max(available-funds.cheapestRemainingCost, 0), max(available-funds.remainingCost, 0)
+	funds.slack, funds.planSlack = max(available-funds.cheapestRemainingCost, 0), max(available-funds.remainingCost-funds.queuedCost, 0)
 	if j.isWorking() {
 		funds.reservedAmount = funds.vmRate.computeCost(renewalReserveDuration)
 	}
@@ -72,7 +79,7 @@ func (j *job) refreshFunds() {
 	}
 	if j.record.IsAdmitted && j.record.Phase != phaseFinish && len(j.gateways) > 0 {
 		cleanupCost := max(j.computeCleanupCost()-funds.deposits, 0)
-		if j.computeBudget()-funds.remainingCost > j.computeDeposits(finalLeaseMargin) {
+		if j.canAfford(funds.remainingCost) {
 			cleanupCost = min(cleanupCost, funds.planSlack/2) // A job that can finish does not pause to save for a cancel.
 		}
 		funds.reservedAmount += cleanupCost
@@ -138,13 +145,28 @@ func (j *job) computeDeposits(leaseDuration time.Duration) units.Money {
 	return j.funds.vmRate.computeCost(leaseDuration) + units.Money(len(j.gateways))*(allowances.Control+allowances.Closing)
 }
 
+// canAfford reports whether the unspent part of the cap covers remainingCost and the shortest final leases.
+func (j *job) canAfford(remainingCost units.Money) bool {
+	return j.computeBudget()-remainingCost > j.computeDeposits(minFinalLeaseMargin)
+}
+
+// computeFinalLeaseMargin returns the VM time, up to limit, that surplus can prepay beyond the job's end.
+func (j *job) computeFinalLeaseMargin(surplus units.Money, limit time.Duration) time.Duration {
+	seconds := float64(max(surplus-j.computeDeposits(0), 0)) * finalLeaseSurplusShare / float64(max(j.funds.vmRate, 1))
+	return clamp(units.ConvertSeconds(seconds), minFinalLeaseMargin, limit)
+}
+
 func (j *job) chooseLeaseDuration() time.Duration {
-	switch {
-	case j.m.config.LeaseDuration > 0 || j.record.Phase != phaseCopy:
+	if j.m.config.LeaseDuration > 0 || !j.record.IsAdmitted || j.record.Phase == phaseList || j.record.Phase == phaseAdmit {
 		return j.m.getBaseLeaseDuration()
-	case j.computeBudget()-j.funds.remainingCost < j.computeDeposits(tightSurplusDuration):
-		// Prepaying time beyond the end of the job would pause it with money left.
-		return min(min(j.estimateRemainingTime(), minLeaseDuration)+finalLeaseMargin, minLeaseDuration)
+	}
+	if j.record.Phase != phaseCopy {
+		return j.computeFinalLeaseMargin(j.computeBudget(), defaultLeaseDuration)
+	}
+	surplus := j.computeBudget() - j.funds.remainingCost - j.funds.queuedCost - j.computeDelayCost()
+	if surplus < j.computeDeposits(tightSurplusDuration) {
+		// A lease cannot be shortened, so prepaying time beyond the end of the job would pause it with money left.
+		return min(min(j.estimateRemainingTime(), minLeaseDuration)+j.computeFinalLeaseMargin(surplus, finalLeaseMargin), minLeaseDuration)
 	}
 	affordable := units.ConvertSeconds(float64(j.funds.planSlack) * leaseSlackShare / float64(j.funds.vmRate))
 	return clamp(affordable, defaultLeaseDuration, maxLeaseDuration)
@@ -181,11 +203,16 @@ func (j *job) emitLeaseExtensions() {
 // checkStarvation ends the job's activity once the cap has blocked it for starvationTimeout.
 func (j *job) checkStarvation() {
 	funds := &j.funds
-	if !funds.isStarved || j.m.isSuspended || !j.isWorking() && j.record.Phase != phaseFinish || j.ledger.Unverified() > 0 {
+	// A recall or a small grant unblocks a gateway for a moment without ending the starvation.
+	hasRecovered := !funds.isStarved && (j.lastProgress.After(funds.starvedSince) || j.m.now.Sub(funds.lastStarved) >= responsiveInterval)
+	if hasRecovered || j.m.isSuspended || !j.isWorking() && j.record.Phase != phaseFinish || j.ledger.Unverified() > 0 {
 		funds.starvedSince = time.Time{}
 		return
 	}
-	if funds.starvedSince.IsZero() {
+	if !funds.isStarved {
+		return
+	}
+	if funds.lastStarved = j.m.now; funds.starvedSince.IsZero() {
 		funds.starvedSince = j.m.now
 	}
 	if len(j.gateways) > 0 && !j.m.hasElapsed(funds.starvedSince, starvationTimeout) {

@@ -30,6 +30,8 @@ const (
 	// A grant is topped up below topUpThreshold windows, and recalled above recallThreshold windows.
 	topUpThreshold  = 0.75
 	recallThreshold = 4
+	// minTopUpShare is the least part of the spendable money that a blocked gateway may take, and that any top-up leaves.
+	minTopUpShare = 0.25
 )
 
 // computeUsed returns the part of the grant that the gateway last reported as spent or held.
@@ -54,24 +56,31 @@ func (g *gateway) hasAppliedGrant() bool {
 // updateGrants tops up and recalls grants. While the cap denies a blocked gateway, only blocked gateways hold money.
 func (j *job) updateGrants() {
 	var peers []*gateway
-	var totalRate spendRate
+	var totalRate, totalObservedRate spendRate
 	var totalShortfall units.Money
 	plannedRates := j.computePlannedSpendRates()
 	for _, g := range j.gateways {
 		if g.isPeer() && g.isResponsive() {
 			peers = append(peers, g)
 			totalRate += max(plannedRates[g.region], g.computeObservedRate())
+			totalObservedRate += g.computeObservedRate()
 			totalShortfall += g.computeShortfall()
 		}
 	}
 	isScarce := j.funds.isStarved || totalShortfall > j.computeSpendable()
 	for _, g := range peers {
+		// Near the cap, a top-up leaves money for the other gateways, and an idle gateway takes little.
+		minShare := minTopUpShare
+		if g.computeShortfall() == 0 {
+			minShare = min(minShare, 0.5/float64(len(peers)))
+		}
+		maxTopUp := scaleMoney(j.computeSpendable(), clamp(float64(g.computeObservedRate()/max(totalObservedRate, 1)), minShare, 1-minTopUpShare))
 		if isScarce {
 			g.grantOrRecallBalance()
 			continue
 		}
 		rate := max(plannedRates[g.region], g.computeObservedRate())
-		g.maintainWindow(g.widenWindow(g.computeWindow(rate, float64(rate/max(totalRate, 1)))))
+		g.maintainWindow(g.widenWindow(g.computeWindow(rate, float64(rate/max(totalRate, 1)))), maxTopUp)
 	}
 	if totalShortfall > 0 && isScarce && j.m.now.Sub(j.lastProgress) >= heartbeatInterval {
 		j.funds.isStarved = true
@@ -122,12 +131,12 @@ func (g *gateway) widenWindow(window units.Money) units.Money {
 	return clamp(scaleMoney(g.job.funds.slack, widenedSlackShare), window, scaleMoney(window, factor))
 }
 
-func (g *gateway) maintainWindow(window units.Money) {
+// maintainWindow recalls a grant, or raises it by at most the gateway's shortfall plus maxTopUp.
+func (g *gateway) maintainWindow(window, maxTopUp units.Money) {
 	balance, blocked := g.computeBalance(), units.Money(g.record.Counters.Blocked)
 	switch {
 	case balance-blocked < scaleMoney(window, topUpThreshold):
-		// Near the cap, each top-up leaves most of the remaining money to the other gateways.
-		increase := min(window+blocked-balance, g.computeShortfall()+g.job.computeSpendable()/4)
+		increase := min(window+blocked-balance, g.computeShortfall()+maxTopUp)
 		if increase >= window/8 || g.hasAppliedGrant() && increase > balance-blocked {
 			g.raiseGrant(increase)
 		}
@@ -141,7 +150,7 @@ func (g *gateway) grantOrRecallBalance() {
 	switch {
 	case g.computeShortfall() > 0:
 		g.raiseGrant(g.computeShortfall())
-	case g.hasAppliedGrant() && g.record.Counters.Blocked == 0 && g.computeBalance() > 0:
+	case g.record.Counters.Blocked == 0 && g.computeBalance() > 0:
 		g.issueGrant(g.computeUsed())
 	}
 }

@@ -191,7 +191,21 @@ func (j *job) drainTasks() bool {
 			g.setStatus(statusDraining)
 		}
 	}
-	return !j.hasTasks() || j.m.hasElapsed(j.phaseStart, drainTimeout) && j.m.hasElapsed(j.lastProgress, drainTimeout)
+	minDuration, progressTimeout := drainTimeout, drainTimeout
+	if j.isDeliveryBlocked() {
+		minDuration, progressTimeout = minDrainDuration, starvationTimeout
+	}
+	return !j.hasTasks() || j.m.hasElapsed(j.phaseStart, minDuration) && j.m.hasElapsed(j.lastProgress, progressTimeout)
+}
+
+// isDeliveryBlocked reports whether chunks in flight wait for an unreachable link, or for money that the cap does not leave.
+func (j *job) isDeliveryBlocked() bool {
+	for key := range j.topology.plannedRates {
+		if j.isLinkExcluded(key) && j.isReportedUnreachable(key) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(j.gateways, func(g *gateway) bool { return g.isPeer() && g.computeShortfall() > j.computeSpendable() })
 }
 
 func (j *job) hasTasks() bool {

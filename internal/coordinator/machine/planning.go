@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/quote"
@@ -96,24 +98,24 @@ func (j *job) requestPlan() {
 	undelivered := j.computeUndelivered()
 	request := &PlanRequest{
 		jobID: j.id, remainder: undelivered, exclusiveVMLimits: j.computeExclusiveVMLimits(),
-		optimisticRatio: j.estimateOptimisticRatio(), optimisticDemands: j.funds.demands,
+		optimisticRatio: j.estimateOptimisticRatio(), optimisticDemands: j.funds.demands, optimisticLease: m.config.LeaseDuration,
 		extraReserve: j.computeCleanupMargin(),
-		inFlightCost: undelivered.remainingCost - j.funds.remainingCost,
-		cause:        cmp.Or(cause, planning.opportunity), isOptional: j.record.Phase == phaseCopy && cause == "",
+		inFlightCost: undelivered.remainingCost - j.funds.remainingCost, queuedCost: j.funds.queuedCost,
+		cause: cmp.Or(cause, planning.opportunity), isOptional: j.record.Phase == phaseCopy && cause == "",
 		request: quote.Request{
 			Profile: m.config.Profile, Spec: j.getSpec(),
 			Demands: undelivered.demands, CompressionRatio: undelivered.compressionRatio,
 			Spent: j.ledger.Settled(), Elapsed: j.computeElapsed(), IsAdmitted: j.record.IsAdmitted,
 			TotalPayload: units.Bytes(j.progress.Pass.Checkpoint.NeededBytes),
 			VMLimits:     j.computeVMLimits(), LiveVMs: j.countGateways((*gateway).isServing), LinkRates: j.listLinkRates(),
-			PacketOverhead: m.config.PacketOverhead, Lease: m.getBaseLeaseDuration(),
+			PacketOverhead: m.config.PacketOverhead, Lease: m.config.LeaseDuration,
 		},
 	}
 	if j.hasCap() {
 		request.request.MaxCost = new(j.getCap())
 	}
 	if j.record.Phase == phaseCopy {
-		request.delayCost = j.computeDelayCost()
+		request.delayCost, request.optimisticLease = j.computeDelayCost(), cmp.Or(m.config.LeaseDuration, minFinalLeaseMargin)
 		request.extraReserve += scaleMoney(j.ledger.Settled(), replanReserveShare)
 	}
 	planning.request, planning.lastRequest, planning.vmLimits = request, m.now, request.request.VMLimits
@@ -185,6 +187,10 @@ func computeWireRate(plan *hopcopyv1.Plan) (rate units.Gbps) {
 	return rate
 }
 
+func hasSameFlows(a, b *hopcopyv1.Plan) bool {
+	return maps.Equal(a.Vms, b.Vms) && slices.EqualFunc(a.Routes, b.Routes, func(a, b *hopcopyv1.Route) bool { return proto.Equal(a, b) })
+}
+
 func (j *job) replacePlan(result PlanResult) {
 	if result.quote.MissesFloor {
 		j.reportMissedFloor()
@@ -193,6 +199,11 @@ func (j *job) replacePlan(result PlanResult) {
 	rateGain := float64(computeWireRate(result.quote.Plan) / computeWireRate(j.record.Job.Plan))
 	isCheaper := basis.ByteCost*minCostGain < j.record.PlanBasis.ByteCost && (j.hasFloor() || rateGain*minCostGain >= 1)
 	if result.request.isOptional && rateGain < minRateGain && !isCheaper {
+		return
+	}
+	if j.record.PlanInvalidation == "" && basis.RequireCompression == j.record.PlanBasis.RequireCompression && hasSameFlows(result.quote.Plan, j.record.Job.Plan) {
+		j.record.PlanBasis = basis // The topology and the rate samples remain valid.
+		j.markRecordChanged()
 		return
 	}
 	j.adoptPlan(result)
@@ -279,5 +290,6 @@ func (j *job) canDeferPause(request *PlanRequest, isUnreachable bool) bool {
 	if isUnreachable {
 		return !j.m.hasElapsed(j.planning.refusedSince, outageTimeout)
 	}
-	return !j.m.hasElapsed(j.planning.refusedSince, faultGracePeriod)
+	// Waiting is useless once the job could not finish even if the fault healed.
+	return !j.m.hasElapsed(j.planning.refusedSince, faultGracePeriod) && j.canAfford(j.funds.cheapestRemainingCost+j.funds.queuedCost)
 }

@@ -50,6 +50,8 @@ type projectionState struct {
 	samples []units.Gbps
 	// hostRate is the last wire rate that was measured below the plan's, or zero.
 	hostRate units.Gbps
+	// unbilledEgress is the planned egress cost of the bytes that the sources have sent, less the reported spend on them.
+	unbilledEgress units.Money
 }
 
 // computeRemainder returns the remainder, given sentBytes of payload that unfinished tasks have already sent.
@@ -81,12 +83,40 @@ func (j *job) priceDemands(demands []*hopcopyv1.Demand, compressionRatio float64
 func (j *job) computeUndelivered() remainder {
 	var deliveredBytes int64
 	for _, g := range j.gateways {
-		// Bytes that only some destinations have received must be sent again if the others' link is cut.
-		if delivered := g.record.Counters.GetOpenDeliveredBytes(); len(delivered) > 0 {
-			deliveredBytes += min(slices.Min(delivered), g.openPayloadBytes)
-		}
+		deliveredBytes += g.countFullyDeliveredBytes()
 	}
 	return j.priceDemands(j.segments.maxDemands.listDemands(deliveredBytes), j.estimateCompressionRatio())
+}
+
+// countFullyDeliveredBytes returns the part of openPayloadBytes that every destination has received.
+// Bytes that only some have received must be sent again if the others' link is cut.
+func (g *gateway) countFullyDeliveredBytes() int64 {
+	if delivered := g.record.Counters.GetOpenDeliveredBytes(); len(delivered) > 0 {
+		return min(slices.Min(delivered), g.openPayloadBytes)
+	}
+	return 0
+}
+
+// computePlannedEgress returns the egress cost of wireBytes over all hops of the plan in force.
+func (j *job) computePlannedEgress(wireBytes int64) units.Money {
+	var costRate float64
+	for _, rate := range j.record.PlanBasis.GetLinkRates() {
+		costRate += rate.Gbps * rate.Link.UsdPerGb
+	}
+	if costRate == 0 {
+		return 0
+	}
+	return roundUpMoney(float64(wireBytes) * (1 + j.m.config.PacketOverhead) * costRate / float64(computeWireRate(j.record.Job.Plan)))
+}
+
+// estimateQueuedCost returns the cost of the hops that the chunks in flight have yet to cross.
+// Unbilled egress beyond the whole cost of those chunks is a saving.
+func (j *job) estimateQueuedCost() units.Money {
+	var inFlightBytes int64
+	for _, g := range j.gateways {
+		inFlightBytes += g.openPayloadBytes - g.countFullyDeliveredBytes()
+	}
+	return clamp(j.projection.unbilledEgress, 0, j.computePlannedEgress(inFlightBytes))
 }
 
 func (j *job) getCompressionBound() float64 {
@@ -166,7 +196,7 @@ func (j *job) checkProjection() {
 	deposits := min(j.funds.deposits, j.computeDeposits(minLeaseDuration))
 	requiredSurplus := deposits + clamp((plannedSurplus-deposits)/2, 0, scaleMoney(j.estimateTotalCost(), tightSurplusShare))
 	switch {
-	case budget-j.funds.remainingCost < requiredSurplus:
+	case budget-j.funds.remainingCost-j.funds.queuedCost < requiredSurplus:
 		j.limitHostBoundFleet()
 		j.scheduleReplan("the projected cost nears the cap")
 	case j.m.now.Sub(j.planning.lastRequest) < opportunityInterval || j.computeSlowdown() >= hostBoundSlowdown:

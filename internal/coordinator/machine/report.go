@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -77,6 +78,7 @@ func (g *gateway) applyCounters(report *hopcopyv1.Report) {
 	j.progress.WireBytes += report.WireBytes - previous.WireBytes
 	j.progress.ResentBytes += report.ResentBytes - previous.ResentBytes
 	j.progress.ResentCost += report.ResentCost - previous.ResentCost
+	j.projection.unbilledEgress += j.computePlannedEgress(report.WireBytes - previous.WireBytes)
 	g.openPayloadBytes += report.PayloadBytes - previous.PayloadBytes
 	for index, delivered := range report.OpenDeliveredBytes {
 		if delivered > getElement(previous.OpenDeliveredBytes, index) {
@@ -94,6 +96,9 @@ func (g *gateway) applyCounters(report *hopcopyv1.Report) {
 			index, links = len(links), append(links, &hopcopyv1.LinkReport{})
 		}
 		g.observeLink(links[index], link)
+		if link.Region != profile.ControlRegion {
+			j.projection.unbilledEgress -= units.Money(link.Spent - links[index].Spent)
+		}
 		links[index] = link
 	}
 	report.Links, report.Pid = links, max(report.Pid, previous.Pid)

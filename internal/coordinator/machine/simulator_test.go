@@ -85,6 +85,8 @@ type simulator struct {
 	linkFactors map[profile.LinkKey]float64
 	// hostRate, if positive, limits each job's total rate.
 	hostRate units.Gbps
+	// sourceQueueBytes is the payload that a source gateway reports as sent before it pays for it.
+	sourceQueueBytes int64
 	// packetOverhead is a fraction of billed bytes that the planner does not know of.
 	packetOverhead float64
 

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"maps"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,11 +20,13 @@ type PlanRequest struct {
 	request quote.Request
 	// The plan leaves delayCost, for VM time beyond its own, and extraReserve unspent if it can.
 	delayCost, extraReserve units.Money
-	// A job is paused only if it does not fit even with optimisticDemands at optimisticRatio.
+	// A job is paused only if it does not fit even with optimisticDemands at optimisticRatio, and leases of optimisticLease.
 	optimisticDemands []*hopcopyv1.Demand
 	optimisticRatio   float64
+	optimisticLease   time.Duration
 	// inFlightCost is the cost of the chunks that are in the demands although they are partly paid for.
-	inFlightCost units.Money
+	// queuedCost is its unpaid part, which optimisticDemands omit.
+	inFlightCost, queuedCost units.Money
 	// exclusiveVMLimits are the limits without other jobs, whose VMs the job waits for rather than fail.
 	exclusiveVMLimits map[string]int
 	remainder         remainder
@@ -54,8 +57,9 @@ func (r *PlanRequest) solveWithLimits(vmLimits map[string]int) PlanResult {
 	expected := r.request
 	expected.VMLimits = vmLimits
 	optimistic := expected
+	optimistic.Spent += r.queuedCost
 	expected.Spent += r.delayCost + r.extraReserve
-	optimistic.Demands, optimistic.CompressionRatio = r.optimisticDemands, r.optimisticRatio
+	optimistic.Demands, optimistic.CompressionRatio, optimistic.Lease = r.optimisticDemands, r.optimisticRatio, r.optimisticLease
 
 	chosen, refusal := quote.Compute(expected)
 	if refusal != nil {

@@ -110,6 +110,7 @@ func (g *gateway) requeueTask(task *hopcopyv1.Task) {
 	if lease := task.GetSegment(); lease != nil {
 		s := g.job.segments.byIndex[lease.Index]
 		g.job.segments.requeueSegment(s, g.deductOpenPayload(s))
+		g.job.projection.unbilledEgress = 0 // An unknown part of it is for chunks that will never be sent.
 	}
 }
 

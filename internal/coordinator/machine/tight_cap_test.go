@@ -1,0 +1,63 @@
+package machine_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// newSlowHostScenario returns a job that is planned at 3 Gbps for 5.3 s, and whose cap pays for its VMs for 15.7 s.
+func newSlowHostScenario(t *testing.T, hostRate units.Gbps) *scenario {
+	s := newScenario(t, 2*units.GB, 1.07)
+	s.data, s.spec = s.addDataset(2*units.GB, 20, computeCap(2*units.GB, 1.07))
+	s.hostRate, s.sourceQueueBytes = hostRate, int64(150*units.MB)
+	return s
+}
+
+func TestSlowHostSpendsTheMarginOnVMTimeInsteadOfPrepaidLeases(t *testing.T) {
+	for _, hostRate := range []units.Gbps{2, 1.5, 1.25} {
+		t.Run(fmt.Sprint(hostRate), func(t *testing.T) {
+			s := newSlowHostScenario(t, hostRate)
+			s.runJob(done)
+			assert.Zero(t, s.countEvents("gateway_lost"))
+			assert.Zero(t, s.countEvents("replanned"))
+		})
+	}
+}
+
+func TestHostTooSlowForTheCapPausesWithMoneyForACancel(t *testing.T) {
+	s := newSlowHostScenario(t, 0.7)
+	s.runJob(paused)
+	assert.Zero(t, s.countEvents("gateway_lost"))
+	require.NoError(t, s.machine.CancelJob(s.id))
+	assert.Equal(t, "canceled on request", s.requireEnd(canceled).Reason)
+}
+
+func TestPauseDoesNotWaitForChunksThatCannotBeDelivered(t *testing.T) {
+	for name, test := range map[string]struct {
+		sentPercent int64
+		injectFault func(*scenario)
+		maxIdleTime time.Duration
+	}{
+		"cut link":      {20, func(s *scenario) { s.linkFactors[cheapestLink] = 0 }, 9 * time.Second},
+		"exhausted cap": {97, func(s *scenario) { s.packetOverhead = 10 }, 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, 10*units.GB, 1.02)
+			s.profile, s.sourceQueueBytes = buildProfile(func(region *profile.Region) { region.MaxVMs = 1 }), int64(150*units.MB)
+			s.electLeader()
+			s.startJob(0)
+			s.runUntil(func() bool { return s.data.sentBytes > int64(10*units.GB)/100*test.sentPercent })
+			test.injectFault(s)
+			faultTime := s.now
+			s.requireEnd(paused)
+			assert.Less(t, s.now.Sub(faultTime), test.maxIdleTime, "virtual time")
+		})
+	}
+}
