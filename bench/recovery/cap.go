@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/bench/testbed"
-	"github.com/hopcopy/hopcopy/internal/profile"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
@@ -18,17 +19,22 @@ const (
 	tightCapFactor = 1.05
 	restartCount   = 3
 	exitPaused     = 4
+	pollInterval   = 100 * time.Millisecond
 )
 
+// cutLinkRegions has two destinations with a link so cheap that no detour around it fits within tightCapFactor.
+var cutLinkRegions = []string{"aws:us-east-1", "gcp:europe-west1", "gcp:europe-west2"}
+
 // buildTightJob returns a job whose cap is 5% above the cheapest plan without any reserve.
-func buildTightJob(ctx context.Context, bed *testbed.Testbed) (testbed.Job, error) {
+func buildTightJob(ctx context.Context, bed *testbed.Testbed, regions []string) (testbed.Job, error) {
 	job, err := buildJob(bed, 0)
+	job.Regions = regions
 	cheapestCost, planErr := bed.ComputeCheapestCost(ctx, job)
 	return job.WithCopyFlags(testbed.FormatCapFlag(tightCapFactor * cheapestCost)), errors.Join(err, planErr)
 }
 
 func runWithTightCap(ctx context.Context, bed *testbed.Testbed) error {
-	job, err := buildTightJob(ctx, bed)
+	job, err := buildTightJob(ctx, bed, mainJobRegions)
 	if err != nil {
 		return err
 	}
@@ -42,23 +48,20 @@ func runWithTightCap(ctx context.Context, bed *testbed.Testbed) error {
 // runWithCutLink cuts the job's cheapest link for good. The job must pause under its cap, keep its spend over
 // full restarts, and finish on the cap that it asks for without rewriting a published object.
 func runWithCutLink(ctx context.Context, bed *testbed.Testbed) error {
-	*profileDirectory = filepath.Join(bed.Directory, "profile")
-	if err := buildDetourProfile().Save(*profileDirectory); err != nil {
-		return err
-	}
-	job, err := buildTightJob(ctx, bed)
+	job, err := buildTightJob(ctx, bed, cutLinkRegions)
 	if err != nil {
 		return err
 	}
 	run, err := bed.RunJob(ctx, job, func(run *testbed.Run) error {
 		for run.Status.State == "running" && run.Status.Destinations[1].BytesDelivered < run.Status.BytesTotal/5 {
-			if err := run.RefreshStatus(ctx); err != nil {
+			if err := errors.Join(ctxtime.Sleep(ctx, pollInterval), run.RefreshStatus(ctx)); err != nil {
 				return err
 			}
 		}
-		if err := run.ChangeLink(ctx, cheapLink.Src, cheapLink.Dst, "--cut"); err != nil {
+		if err := run.ChangeLink(ctx, cutLinkRegions[1], cutLinkRegions[2], "--cut"); err != nil {
 			return err
 		}
+		fmt.Printf("cut %s -> %s after %.1f s\n", cutLinkRegions[1], cutLinkRegions[2], time.Since(run.SubmitTime).Seconds())
 		paused, err := driver.DecodeResult[driver.Job](run.CLI.RunCommand(ctx, "job", "wait", run.Status.ID, "--json"), exitPaused)
 		if err != nil {
 			return err
@@ -74,21 +77,6 @@ func runWithCutLink(ctx context.Context, bed *testbed.Testbed) error {
 		fmt.Println(run)
 	}
 	return err
-}
-
-var cheapLink = profile.LinkKey{Src: mainJobRegions[1], Dst: mainJobRegions[2]}
-
-// buildDetourProfile returns three regions. In a large profile, a detour around any one link fits within 5%.
-func buildDetourProfile() *profile.Profile {
-	var regions []profile.Region
-	var links []profile.Link
-	for _, name := range mainJobRegions {
-		regions = append(regions, buildRegion(name))
-		if name != mainJobRegions[0] {
-			links = append(links, buildLink(profile.LinkKey{Src: mainJobRegions[0], Dst: name}, 0.09))
-		}
-	}
-	return profile.New(regions, append(links, buildLink(cheapLink, 0.05)), profile.Tariff{})
 }
 
 func checkSpendOverRestarts(ctx context.Context, run *testbed.Run, paused driver.Job) error {

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	profileDirectory = flag.String("profile", "", "profile directory (default: the built-in profile); the resend and cut-link scenarios have their own")
+	profileDirectory = flag.String("profile", "", "profile directory (default: the built-in profile); the resend scenarios have their own")
 	scale            = flag.Float64("scale", 0.01, "factor for the profile's rates and hourly prices")
 	sizeText         = flag.String("size", "2GB", "size of the dataset; the death scenarios derive it from -kills")
 	content          = flag.String("content", "binary", "binary, or synthetic to use no disk space")
