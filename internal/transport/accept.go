@@ -29,16 +29,17 @@ func (n *Node) acceptConnections() {
 func (n *Node) admitConnection(conn net.Conn) {
 	ctx, closeConn := context.WithCancel(n.ctx)
 	handshakeTimer := time.AfterFunc(stallTimeout, closeConn)
-	accepted, greeting, err := n.acceptConnection(ctx, conn)
+	accepted, err := n.acceptConnection(ctx, &socket{Conn: n.meterConn(ctx, conn, "")})
 	handshakeTimer.Stop()
 	if err == nil {
+		accepted.socket.SetRegion(accepted.greeting.region)
 		err = n.runLocked(ctx, func() error {
-			session, err := n.ensurePeer(accepted.peerID).ensureInboundSession(greeting.sessionID)
+			session, err := n.ensurePeer(accepted.peerID).ensureInboundSession(accepted.greeting.sessionID)
 			if err != nil {
 				return err
 			}
 			context.AfterFunc(session.ctx, closeConn)
-			return session.attachConnection(accepted, greeting.connectionIndex)
+			return session.attachConnection(accepted)
 		})
 	}
 	if err != nil {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
-	"time"
 
 	"github.com/hopcopy/hopcopy/internal/budget"
 	"github.com/hopcopy/hopcopy/internal/pki"
@@ -13,10 +13,12 @@ import (
 
 // A connection is an authenticated, metered stream to a peer.
 type connection struct {
-	socket        *socket
-	tls           *tls.Conn
-	peerID        string
-	handshakeTime time.Duration
+	socket *socket
+	// tls is nil on a connection that has joined its session.
+	tls      *tls.Conn
+	tlsState tls.ConnectionState
+	peerID   string
+	greeting hello
 	// records is nil on a control connection.
 	records recordLayer
 }
@@ -48,58 +50,54 @@ func minimizeOverhead(config *tls.Config) *tls.Config {
 // An endpoint is a snapshot of how to reach a peer, for use without the mutex.
 type endpoint struct{ id, region, address string }
 
-// dialConnection opens a connection that lasts until ctx ends.
-func (n *Node) dialConnection(ctx context.Context, remote endpoint, greeting hello) (*connection, error) {
+// dialSocket opens a stream that lasts until ctx ends.
+func (n *Node) dialSocket(ctx context.Context, remote endpoint) (*socket, error) {
 	conn, err := n.config.Meter.Dial(ctx, remote.region, func(ctx context.Context) (net.Conn, error) {
 		return n.config.Dial(ctx, remote.id, remote.address)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", remote.address, err)
 	}
-	c := &connection{socket: &socket{Conn: n.meterConn(ctx, conn, remote.region)}, peerID: remote.id}
-	c.tls = tls.Client(c.socket, minimizeOverhead(n.config.Credentials.ClientConfig(func(identity pki.Identity) bool {
+	return &socket{Conn: n.meterConn(ctx, conn, remote.region)}, nil
+}
+
+// writeHello authenticates a dialed stream with TLS, and sends greeting.
+func (n *Node) writeHello(stream *socket, remote endpoint, greeting hello) (*connection, error) {
+	conn := tls.Client(stream, minimizeOverhead(n.config.Credentials.ClientConfig(func(identity pki.Identity) bool {
 		return n.isJobGateway(identity) && identity.Name == remote.id
 	})))
-	startTime := time.Now()
-	if err := c.tls.Handshake(); err != nil {
+	if _, err := conn.Write(greeting.encode()); err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", remote.address, err)
 	}
-	c.handshakeTime = time.Since(startTime)
-	if err := c.writeFrames(greeting.encode()); err != nil {
+	return newTLSConnection(stream, conn, greeting), nil
+}
+
+// acceptConnection authenticates a stream that starts with a join or with a TLS handshake.
+func (n *Node) acceptConnection(ctx context.Context, stream *socket) (*connection, error) {
+	var first [1]byte
+	if _, err := io.ReadFull(stream, first[:]); err != nil {
 		return nil, err
 	}
-	return c, c.startRecordLayer(greeting)
-}
-
-// acceptConnection authenticates conn, which lasts until ctx ends.
-func (n *Node) acceptConnection(ctx context.Context, conn net.Conn) (*connection, hello, error) {
-	metered := n.meterConn(ctx, conn, "")
-	c := &connection{socket: &socket{Conn: metered}}
-	c.tls = tls.Server(c.socket, minimizeOverhead(n.config.Credentials.ServerConfig(n.isJobGateway)))
-	greeting, err := readHello(c)
+	if first[0] == joinMarker {
+		return n.acceptJoin(ctx, stream)
+	}
+	stream.unread = first[:]
+	conn := tls.Server(stream, minimizeOverhead(n.config.Credentials.ServerConfig(n.isJobGateway)))
+	greeting, err := readHello(conn)
 	if err != nil {
-		return nil, hello{}, err
+		return nil, err
 	}
-	metered.SetRegion(greeting.region)
-	identity, _ := pki.PeerIdentity(c.tls.ConnectionState())
-	c.peerID = identity.Name
-	return c, greeting, c.startRecordLayer(greeting)
+	return newTLSConnection(stream, conn, greeting), nil
 }
 
-func (c *connection) startRecordLayer(greeting hello) error {
-	c.socket.isPastHello = true
-	switch {
-	case greeting.connectionIndex == 0:
-		return nil
-	case greeting.hasTLSPayload:
+func newTLSConnection(stream *socket, conn *tls.Conn, greeting hello) *connection {
+	c := &connection{socket: stream, tls: conn, tlsState: conn.ConnectionState(), greeting: greeting}
+	identity, _ := pki.PeerIdentity(c.tlsState)
+	c.peerID = identity.Name
+	if greeting.connectionIndex > 0 {
 		c.records = tlsRecords{c}
-		return nil
 	}
-	key, err := exportKey(c.tls)
-	if err == nil {
-		c.records, err = newOpaqueRecords(key, c.socket, c.socket)
-	}
-	return err
+	return c
 }
 
 func (c *connection) Read(destination []byte) (int, error) { return c.tls.Read(destination) }

@@ -27,8 +27,9 @@ type control struct {
 	peer   *peer
 	ctx    context.Context
 	cancel context.CancelFunc
-	// connection is nil until it is established.
-	connection *connection
+	// connection is nil until established is closed.
+	connection  *connection
+	established chan struct{}
 
 	pendingFrames []byte
 	wakeWriter    signal
@@ -45,7 +46,7 @@ type control struct {
 
 func newControl(p *peer) control {
 	ctx, cancel := context.WithCancel(p.node.ctx)
-	return control{peer: p, ctx: ctx, cancel: cancel, wakeWriter: newSignal()}
+	return control{peer: p, ctx: ctx, cancel: cancel, established: make(chan struct{}), wakeWriter: newSignal()}
 }
 
 // deferFrame queues a frame that is not worth a TLS record of its own.
@@ -61,6 +62,7 @@ func (c *control) sendFrame(kind frameType, fields ...uint64) {
 // start runs the reader and the writer. It calls handleFrame and endSession with the mutex held.
 func (c *control) start(established *connection, handleFrame func(frame) error, endSession func(error)) {
 	c.connection = established
+	close(c.established)
 	c.peer.node.startTask(func() error { return c.readFrames(handleFrame) }, endSession)
 	c.peer.node.startTask(c.writeFrames, endSession)
 	c.wakeWriter.notify()

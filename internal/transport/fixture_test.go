@@ -41,10 +41,12 @@ type testJob struct {
 	network  *network
 	gateways []*testGateway
 
-	chunkBytes      int
-	plannedRate     units.Gbps
-	connectionCount int32
-	hasTLSPayload   bool
+	chunkBytes        int
+	plannedRate       units.Gbps
+	connectionCount   int32
+	hasTLSPayload     bool
+	initialCredit     uint32
+	expectedPeerCount int32
 }
 
 type testGateway struct {
@@ -157,6 +159,7 @@ func (g *testGateway) buildTopology(peers []*testGateway, links ...string) *hopc
 		if regions[:1] == g.config.Region {
 			topology.Links = append(topology.Links, &hopcopyv1.OutgoingLink{
 				Region: regions[1:], Gbps: float64(g.job.plannedRate), ConnectionCount: g.job.connectionCount,
+				InitialCreditBytes: g.job.initialCredit, ExpectedPeerCount: g.job.expectedPeerCount,
 			})
 		}
 	}

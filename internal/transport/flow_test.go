@@ -164,7 +164,7 @@ func startMesh(job *testJob) (sender *testGateway, receivers []*testGateway) {
 func TestHealthyPeersGetEqualShares(t *testing.T) {
 	runSimulation(t, func(t *testing.T, job *testJob) {
 		sender, receivers := startMesh(job)
-		time.Sleep(time.Millisecond)
+		time.Sleep(testRoundTripTime + time.Millisecond)
 		for _, receiver := range receivers {
 			require.EqualValues(t, 1+testConnectionCount/4, job.network.ensurePath("a1", receiver.id).dialCount.Load())
 		}

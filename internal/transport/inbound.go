@@ -27,9 +27,16 @@ func newInboundSession(p *peer) *inboundSession {
 	return s
 }
 
-func (s *inboundSession) attachConnection(accepted *connection, index uint8) error {
-	switch {
+func (s *inboundSession) attachConnection(accepted *connection) error {
+	switch index := accepted.greeting.connectionIndex; {
 	case index == 0 && s.connection == nil:
+		if s.unusedCredit = units.Bytes(accepted.greeting.initialCredit); s.unusedCredit > 0 {
+			if err := s.peer.node.pool.claimInitialCredit(s.peer.id, s.unusedCredit); err != nil {
+				s.end(err)
+				return err
+			}
+		}
+		s.peer.node.allowJoins(s.ctx, accepted)
 		s.start(accepted, s.handleFrame, s.end)
 	case index > 0 && s.readers[index] == nil:
 		s.readers[index] = &fragmentReader{session: s, connection: accepted, index: index}

@@ -12,6 +12,9 @@ import (
 const (
 	// laneIdleTimeout is how long a lane keeps its credit without a chunk to send.
 	laneIdleTimeout = 2 * time.Second
+	// peerStartTimeout is how long a newly planned link keeps shares for starting gateways. Without them, the first
+	// gateway of a region would get all connections, and a backlog.
+	peerStartTimeout = 2 * time.Second
 	// chunkSlackBytes is added to the topology's largest chunk for headers. A larger chunk enlarges its lane's reservation.
 	chunkSlackBytes = 4 * units.KiB
 )
@@ -27,6 +30,10 @@ type link struct {
 	plannedRate     units.Gbps
 	roundTripTime   time.Duration
 	connectionCount int
+	initialCredit   uint32
+	// expectedPeerCount includes the gateways that are starting. It divides the link until startDeadline.
+	expectedPeerCount int
+	startDeadline     time.Time
 
 	lanes map[uint64]*laneQueue
 
@@ -48,7 +55,7 @@ func (n *Node) ensureLink(region string) *link {
 	return n.links[region]
 }
 
-// countActivePeers returns the number of peers that share the link's rate and connections, at least 1.
+// countActivePeers returns the number of peers that are not draining, at least 1.
 func (l *link) countActivePeers() int {
 	count := 0
 	for _, p := range l.peers {
@@ -59,14 +66,23 @@ func (l *link) countActivePeers() int {
 	return max(count, 1)
 }
 
+// countShares returns the number of peers that share the link's rate and connections.
+func (l *link) countShares() int {
+	count := l.countActivePeers()
+	if count < l.expectedPeerCount && time.Now().Before(l.startDeadline) {
+		return l.expectedPeerCount
+	}
+	return count
+}
+
 func (l *link) countConnectionsPerPeer() int {
-	peerCount := l.countActivePeers()
+	peerCount := l.countShares()
 	return min(max((l.connectionCount+peerCount-1)/peerCount, 1), maxDataConnections)
 }
 
 // computeRatePerPeer returns one peer's share of the planned rate in bytes per second.
 func (l *link) computeRatePerPeer() float64 {
-	return min(l.plannedRate.BytesPerSecond()/float64(l.countActivePeers()), maxQuantity)
+	return min(l.plannedRate.BytesPerSecond()/float64(l.countShares()), maxQuantity)
 }
 
 func (l *link) requireDataConnections() {
@@ -135,7 +151,7 @@ func (l *link) dispatchHead(queue *laneQueue, sessions []*outboundSession) bool 
 			continue
 		}
 		credit := s.openLane(queue.lane, max(size, l.node.maxChunkBytes+chunkSlackBytes))
-		if credit.availableBytes >= size && !s.isCongested(size) && (best == nil || compareLoad(s, best) < 0) {
+		if max(credit.availableBytes, s.initialCredit) >= size && !s.isCongested(size) && (best == nil || compareLoad(s, best) < 0) {
 			best = s
 		}
 	}
@@ -159,7 +175,7 @@ func compareLoad(a, b *outboundSession) int {
 
 func (l *link) dispatchChunk(s *outboundSession, lane uint64, request *chunkRequest) {
 	size := request.bodySize
-	s.lanes[lane].availableBytes -= size
+	s.debitCredit(lane, request)
 	s.inFlightBytes += size
 	s.unreleasedBytes += size
 	s.lastDispatchSequence, s.lastChunkBytes = l.node.allocateSequence(), size

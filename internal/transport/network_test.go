@@ -72,6 +72,7 @@ func (n *network) dial(ctx context.Context, fromID, toID string) (net.Conn, erro
 	n.mutex.Lock()
 	listener := n.listeners[toID]
 	n.mutex.Unlock()
+	sleepUntil(ctx, time.Now().Add(2*n.oneWayDelay)) // The TCP handshake.
 	client, clientProxy := net.Pipe()
 	server, serverProxy := net.Pipe()
 	select {

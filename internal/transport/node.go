@@ -64,7 +64,8 @@ type Config struct {
 
 // Received is a chunk from a peer. Its owner must release Payload and call ReleaseCredit, in any order.
 type Received struct {
-	FromID  string
+	FromID string
+	// Lane is unspecified if the chunk used the initial credit of its session.
 	Lane    uint64
 	Header  []byte
 	Payload *buffer.Buffer
@@ -91,6 +92,9 @@ type Node struct {
 	maxChunkBytes  units.Bytes
 	sequence       uint64
 	isCPUSaturated bool
+	// controlsByToken holds the control connections of the inbound sessions. Each addition closes and replaces controlAdded.
+	controlsByToken map[sessionToken]*connection
+	controlAdded    chan struct{}
 }
 
 // NewNode starts accepting connections on config.Listener.
@@ -104,6 +108,9 @@ func NewNode(config Config) *Node {
 		peers:  map[string]*peer{},
 		links:  map[string]*link{},
 		pool:   newCreditPool(config.BufferBytes, config.FullPoolWindows),
+
+		controlsByToken: map[sessionToken]*connection{},
+		controlAdded:    make(chan struct{}),
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(n.acceptConnections)

@@ -21,11 +21,11 @@ const (
 // An outboundSession is the sending end of a session.
 type outboundSession struct {
 	control
-	id     uint32
-	remote endpoint
+	greeting hello
+	remote   endpoint
 	// poolBytes is the receiver's BufferBytes, or maxQuantity until it is known.
 	poolBytes units.Bytes
-	// roundTripTime is the duration of the fastest TLS handshake.
+	// roundTripTime is the duration of the fastest TCP or TLS handshake.
 	roundTripTime time.Duration
 
 	// writers[i] has connection index i+1. Only the first stripeWidth get new fragments.
@@ -36,6 +36,9 @@ type outboundSession struct {
 
 	// lanes holds the open lanes.
 	lanes map[uint64]*laneCredit
+	// initialCredit is the unused part of the hello's claim.
+	initialCredit units.Bytes
+	age           time.Duration
 	// unreleasedBytes counts chunks that are in flight or queued at the receiver.
 	unreleasedBytes units.Bytes
 	// inFlightBytes counts chunks that are dispatched and not confirmed.
@@ -55,12 +58,15 @@ func dialSession(p *peer) *outboundSession {
 	p.lastOutboundID++
 	s := &outboundSession{
 		control:       newControl(p),
-		id:            p.lastOutboundID,
+		greeting:      hello{sessionID: p.lastOutboundID, region: p.node.config.Region},
 		remote:        endpoint{p.id, p.link.region, p.address},
 		poolBytes:     maxQuantity,
 		roundTripTime: maxMeasuredRoundTripTime,
 		transfers:     map[uint16]*transfer{},
 		lanes:         map[uint64]*laneCredit{},
+	}
+	if p.lastOutboundID == 1 {
+		s.greeting.initialCredit, s.initialCredit = p.link.initialCredit, units.Bytes(p.link.initialCredit)
 	}
 	s.startDial(0, func(established *connection) { s.start(established, s.handleFrame, s.end) })
 	return s
@@ -70,18 +76,39 @@ func dialSession(p *peer) *outboundSession {
 func (s *outboundSession) startDial(connectionIndex int, attach func(*connection)) {
 	node := s.peer.node
 	node.goroutines.Go(func() {
-		established, err := node.dialConnection(s.ctx, s.remote, hello{s.id, uint8(connectionIndex), node.config.Region, node.config.TLSPayload})
+		established, roundTripTime, err := s.dialConnection(uint8(connectionIndex))
 		node.mutex.Lock()
 		defer node.mutex.Unlock()
 		if err != nil {
 			s.end(err)
 		} else if s.peer.outbound == s {
-			s.roundTripTime = min(s.roundTripTime, established.handshakeTime)
+			s.roundTripTime = min(s.roundTripTime, roundTripTime)
 			attach(established)
 			s.peer.flushMessages()
 			s.peer.link.dispatchChunks()
 		}
 	})
+}
+
+// dialConnection performs I/O. It returns a connection that lasts as long as the session, and a sample of the round-trip time.
+func (s *outboundSession) dialConnection(index uint8) (established *connection, roundTripTime time.Duration, err error) {
+	node, startTime := s.peer.node, time.Now()
+	stream, err := node.dialSocket(s.ctx, s.remote)
+	if err != nil {
+		return nil, 0, err
+	}
+	connectTime := time.Now()
+	if index == 0 || node.config.TLSPayload {
+		greeting := s.greeting
+		greeting.connectionIndex = index
+		established, err = node.writeHello(stream, s.remote, greeting)
+		return established, time.Since(connectTime), err
+	}
+	if err := waitFor(s.ctx, s.established); err != nil {
+		return nil, 0, err
+	}
+	established, err = s.connection.writeJoin(stream, index)
+	return established, connectTime.Sub(startTime), err
 }
 
 // computeTransitTime returns a generous bound on the time from dispatch to confirmation without
@@ -169,6 +196,7 @@ func (s *outboundSession) handleFrame(f frame) error {
 
 // handleTick returns an error if the session timed out.
 func (s *outboundSession) handleTick(t tick, hasPeerProgress bool) error {
+	s.expireInitialCredit()
 	s.deliveryRate.advance(t.now, s.isCongested(0))
 	for i, w := range s.writers {
 		if w.connection != nil && w.outstandingBytes == 0 {

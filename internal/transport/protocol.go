@@ -1,12 +1,13 @@
 package transport
 
-// The wire protocol, version 2. Fixed-width integers are big-endian.
+// The wire protocol, version 3. Fixed-width integers are big-endian.
 //
 // A session carries chunks in one direction. The sender dials one control connection (index 0)
-// and up to 255 data connections. Each starts with a mutual TLS 1.3 handshake, after which the
-// sender writes a hello. An error on any connection ends the whole session.
+// and up to 255 data connections. The control connection starts with a mutual TLS 1.3 handshake, after
+// which the sender writes a hello. A data connection starts with a join (see join.go), or like the
+// control connection if it uses TLS records. An error on any connection ends the whole session.
 //
-//	hello: version u8 | session ID u32 | connection index u8 | has TLS payload u8 | region length u8 | region
+//	hello: version u8 | session ID u32 | connection index u8 | initial credit u32 | region length u8 | region
 //
 // A sender's session IDs increase, and a new session replaces the previous one.
 //
@@ -39,7 +40,7 @@ const (
 	// MaxMessageBytes is the largest message.
 	MaxMessageBytes = 16 << 20
 
-	protocolVersion       = 2
+	protocolVersion       = 3
 	maxDataConnections    = math.MaxUint8
 	maxBodyBytes          = math.MaxInt32
 	maxInlineMessageBytes = 4 << 10
@@ -47,7 +48,7 @@ const (
 	// maxQuantity bounds byte counts and rates in frames, so that sums of them do not overflow.
 	maxQuantity = 1 << 48
 
-	helloFixedBytes     = 8
+	helloFixedBytes     = 11
 	chunkTrailerBytes   = 10
 	fragmentHeaderBytes = 8
 	minFragmentBytes    = 32 << 10
@@ -61,18 +62,15 @@ type hello struct {
 	sessionID       uint32
 	connectionIndex uint8
 	region          string
-	hasTLSPayload   bool
+	initialCredit   uint32
 }
 
 func (h hello) encode() []byte {
 	encoded := binary.BigEndian.AppendUint32([]byte{protocolVersion}, h.sessionID)
 	// The region only selects a price. A truncated name is unknown, and is metered at the highest price.
 	region := h.region[:min(len(h.region), math.MaxUint8)]
-	var hasTLSPayload uint8
-	if h.hasTLSPayload {
-		hasTLSPayload = 1
-	}
-	return append(append(encoded, h.connectionIndex, hasTLSPayload, uint8(len(region))), region...)
+	encoded = binary.BigEndian.AppendUint32(append(encoded, h.connectionIndex), h.initialCredit)
+	return append(append(encoded, uint8(len(region))), region...)
 }
 
 func readHello(reader io.Reader) (hello, error) {
@@ -83,12 +81,9 @@ func readHello(reader io.Reader) (hello, error) {
 	if fixed[0] != protocolVersion {
 		return hello{}, fmt.Errorf("%w: version %d, expected %d", errProtocol, fixed[0], protocolVersion)
 	}
-	if fixed[6] > 1 {
-		return hello{}, fmt.Errorf("%w: TLS payload flag is %d, expected 0 or 1", errProtocol, fixed[6])
-	}
-	region := make([]byte, fixed[7])
+	region := make([]byte, fixed[10])
 	_, err := io.ReadFull(reader, region)
-	return hello{binary.BigEndian.Uint32(fixed[1:]), fixed[5], string(region), fixed[6] == 1}, err
+	return hello{binary.BigEndian.Uint32(fixed[1:]), fixed[5], string(region), binary.BigEndian.Uint32(fixed[6:])}, err
 }
 
 // A layout is the part of the fragment header that all fragments of a transfer share.

@@ -37,7 +37,7 @@ func TestInvalidFieldsAreRejectedBeforeContentIsRead(t *testing.T) {
 	}
 	_, _, err := readFragmentHeader(bytes.NewReader(layout{isMessage: true, bodySize: MaxMessageBytes + 1}.encodeFragmentHeader(0)))
 	require.ErrorIs(t, err, errProtocol)
-	_, err = readHello(bytes.NewReader([]byte{protocolVersion + 1, 0, 0, 0, 1, 0, 0, 0}))
+	_, err = readHello(bytes.NewReader([]byte{protocolVersion + 1, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0}))
 	require.ErrorIs(t, err, errProtocol)
 }
 
@@ -52,7 +52,7 @@ func TestFragmentWithoutCreditOrRepeatedIsRejected(t *testing.T) {
 }
 
 func FuzzDecoders(f *testing.F) {
-	f.Add(hello{7, 3, "aws:us-east-1", true}.encode())
+	f.Add(hello{7, 3, "aws:us-east-1", 1 << 20}.encode())
 	f.Add(layout{bodySize: 1 << 20, transferID: 9, exponent: 1}.encodeFragmentHeader(5))
 	f.Add(append([]byte("payload"), encodeChunkSuffix([]byte("header"), 42)...))
 	f.Add(append(appendFrame(nil, frameMessage, 2), "hi"...))

@@ -34,6 +34,10 @@ func (r *fragmentReader) reportProgress(kind frameType) {
 }
 
 func (r *fragmentReader) readFragments() error {
+	// The hello of the control connection may carry the credit for the first fragment.
+	if err := waitFor(r.session.ctx, r.session.established); err != nil {
+		return err
+	}
 	for {
 		if err := r.readFragment(); err != nil {
 			return fmt.Errorf("read data connection %d: %w", r.index, err)

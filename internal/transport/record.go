@@ -1,10 +1,10 @@
 package transport
 
-// After its hello, a data connection uses one of two record layers. journal/hop-encryption.md compares them.
+// After its hello or join, a data connection uses one of two record layers. journal/hop-encryption.md compares them.
 //
 // With TLS records, each fragment is its header followed by its bytes.
 //
-// By default, the connection leaves TLS and uses AES-128-GCM with a key that is exported from the handshake:
+// By default, the connection uses AES-128-GCM with the key of its join:
 //
 //	fragment: encrypted header (8) | header tag (12) | content tag (12) | content
 //	content:  encrypted head | opaque bytes | encrypted tail
@@ -17,7 +17,6 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -28,9 +27,7 @@ import (
 )
 
 const (
-	exporterLabel = "EXPORTER-hopcopy-fragments-v1"
-	keyBytes      = 16
-	tagBytes      = 12
+	tagBytes = 12
 	// sealedHeaderBytes is the offset of the content tag, and preambleBytes that of the content.
 	sealedHeaderBytes = fragmentHeaderBytes + tagBytes
 	preambleBytes     = sealedHeaderBytes + tagBytes
@@ -60,11 +57,6 @@ type opaqueRecords struct {
 	aead     cipher.AEAD
 	nonce    [12]byte
 	preamble [preambleBytes]byte
-}
-
-func exportKey(conn *tls.Conn) ([]byte, error) {
-	state := conn.ConnectionState()
-	return state.ExportKeyingMaterial(exporterLabel, nil, keyBytes)
 }
 
 func newOpaqueRecords(key []byte, reader io.Reader, writer bufferWriter) (*opaqueRecords, error) {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"encoding/binary"
 	"net"
 	"sync/atomic"
 	"syscall"
@@ -30,42 +29,17 @@ type socket struct {
 	// end never reads, so TLS does not write alerts concurrently.
 	batch []byte
 
-	// Until isPastHello, no read crosses the end of a TLS record, so TLS buffers no byte of another record layer.
-	isPastHello bool
-	cursor      recordCursor
-}
-
-// A recordCursor follows the record boundaries of a TLS stream.
-type recordCursor struct {
-	// header is a type, a version and a length.
-	header             [5]byte
-	headerSize         int
-	remainingBodyBytes int
-}
-
-// countReadableBytes returns the bytes that remain of the current header or body.
-func (c *recordCursor) countReadableBytes() int {
-	if c.remainingBodyBytes > 0 {
-		return c.remainingBodyBytes
-	}
-	return len(c.header) - c.headerSize
-}
-
-func (c *recordCursor) consumeBytes(content []byte) {
-	if c.remainingBodyBytes > 0 {
-		c.remainingBodyBytes -= len(content)
-	} else if c.headerSize += copy(c.header[c.headerSize:], content); c.headerSize == len(c.header) {
-		c.headerSize, c.remainingBodyBytes = 0, int(binary.BigEndian.Uint16(c.header[3:]))
-	}
+	// unread holds bytes that were read to tell a join from a TLS handshake.
+	unread []byte
 }
 
 // Read is unbuffered: TLS reads ahead by itself, and another copy costs more than the system calls it saves.
 func (s *socket) Read(destination []byte) (size int, err error) {
-	if s.isPastHello {
+	if len(s.unread) == 0 {
 		size, err = s.Conn.Read(destination)
 	} else {
-		size, err = s.Conn.Read(destination[:min(len(destination), s.cursor.countReadableBytes())])
-		s.cursor.consumeBytes(destination[:size])
+		size = copy(destination, s.unread)
+		s.unread = s.unread[size:]
 	}
 	if size > 0 {
 		s.hasRead.Store(true)

@@ -32,6 +32,10 @@ func (n *Node) Update(topology *hopcopyv1.Topology) {
 		l := n.ensureLink(planned.GetRegion())
 		l.plannedRate, l.isPlanned = units.Gbps(planned.GetGbps()), planned.GetConnectionCount() > 0
 		l.roundTripTime = time.Duration(planned.GetRttMs() * float64(time.Millisecond))
+		l.initialCredit, l.expectedPeerCount = planned.GetInitialCreditBytes(), int(planned.GetExpectedPeerCount())
+		if l.plannedRate > 0 && l.startDeadline.IsZero() {
+			l.startDeadline = time.Now().Add(peerStartTimeout)
+		}
 		if count := int(planned.GetConnectionCount()); l.plannedRate > 0 || count > l.connectionCount {
 			l.connectionCount = count
 		}
@@ -45,7 +49,7 @@ func (n *Node) Update(topology *hopcopyv1.Topology) {
 		for _, p := range l.peers {
 			p.needsSession = p.needsSession || l.isPlanned
 			p.connect()
-			// One data connection, opened during the listing, saves a small job two round trips.
+			// One data connection, opened during the listing, saves a small job a round trip.
 			if isListing && p.outbound != nil && len(p.outbound.writers) == 0 {
 				p.outbound.resizeStripe(1)
 			}

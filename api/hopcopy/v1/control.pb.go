@@ -773,8 +773,12 @@ type OutgoingLink struct {
 	RttMs float64 `protobuf:"fixed64,4,opt,name=rtt_ms,json=rttMs,proto3" json:"rtt_ms,omitempty"`
 	// Parallel connections from this gateway, summed over the region's peers.
 	ConnectionCount int32 `protobuf:"varint,5,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What a new session may send to one peer before that peer has granted credit.
+	InitialCreditBytes uint32 `protobuf:"varint,6,opt,name=initial_credit_bytes,json=initialCreditBytes,proto3" json:"initial_credit_bytes,omitempty"`
+	// The planned gateways of the region, of which some may still be starting.
+	ExpectedPeerCount int32 `protobuf:"varint,7,opt,name=expected_peer_count,json=expectedPeerCount,proto3" json:"expected_peer_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OutgoingLink) Reset() {
@@ -838,6 +842,20 @@ func (x *OutgoingLink) GetRttMs() float64 {
 func (x *OutgoingLink) GetConnectionCount() int32 {
 	if x != nil {
 		return x.ConnectionCount
+	}
+	return 0
+}
+
+func (x *OutgoingLink) GetInitialCreditBytes() uint32 {
+	if x != nil {
+		return x.InitialCreditBytes
+	}
+	return 0
+}
+
+func (x *OutgoingLink) GetExpectedPeerCount() int32 {
+	if x != nil {
+		return x.ExpectedPeerCount
 	}
 	return 0
 }
@@ -2166,14 +2184,16 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x19\n" +
-	"\x17_empty_destination_mask\"\x9a\x01\n" +
+	"\x17_empty_destination_mask\"\xfc\x01\n" +
 	"\fOutgoingLink\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\n" +
 	"usd_per_gb\x18\x02 \x01(\x01R\busdPerGb\x12\x12\n" +
 	"\x04gbps\x18\x03 \x01(\x01R\x04gbps\x12\x15\n" +
 	"\x06rtt_ms\x18\x04 \x01(\x01R\x05rttMs\x12)\n" +
-	"\x10connection_count\x18\x05 \x01(\x05R\x0fconnectionCount\"&\n" +
+	"\x10connection_count\x18\x05 \x01(\x05R\x0fconnectionCount\x120\n" +
+	"\x14initial_credit_bytes\x18\x06 \x01(\rR\x12initialCreditBytes\x12.\n" +
+	"\x13expected_peer_count\x18\a \x01(\x05R\x11expectedPeerCount\"&\n" +
 	"\n" +
 	"RegionPath\x12\x18\n" +
 	"\aregions\x18\x01 \x03(\tR\aregions\"\xd7\x01\n" +

@@ -19,6 +19,10 @@ const (
 	connectionBytes = 64 * units.KiB
 	// connectionSlackShare is the part of the slack that all connections together may tie up.
 	connectionSlackShare = 0.5
+	// initialCreditShare is the part of a gateway's buffer that all its senders together may use without asking.
+	initialCreditShare = 0.125
+	// chunkFramingBytes covers the headers and the index of a chunk with one part.
+	chunkFramingBytes = 4 * units.KiB
 )
 
 // topologyState is the topology of the current epoch.
@@ -183,5 +187,28 @@ func (j *job) buildOutgoingLink(key profile.LinkKey) *hopcopyv1.OutgoingLink {
 		count := min(clamp(affordableCount, 1.25*requiredCount, 2*requiredCount), chunkCount)
 		outgoing.ConnectionCount = int32(clamp(math.Ceil(count), 1, maxConnectionCount))
 	}
+	if rate > 0 {
+		outgoing.ExpectedPeerCount = j.record.Job.Plan.GetVms()[key.Dst]
+		outgoing.InitialCreditBytes = j.computeInitialCredit(key.Dst, rate.BytesIn(link.RTT))
+	}
 	return outgoing
+}
+
+// computeInitialCredit returns one peer's part of a sender's bandwidth-delay product to region, in whole chunks.
+// It is zero once a segment is done, because the receivers' pools may then be full.
+func (j *job) computeInitialCredit(region string, productBytes units.Bytes) uint32 {
+	hasDelivered := func(totals *hopcopyv1.DestinationTotals) bool { return totals.DeliveredBytes > 0 }
+	if slices.ContainsFunc(j.progress.Pass.Destinations, hasDelivered) {
+		return 0
+	}
+	vms, senderCount := j.record.Job.Plan.GetVms(), int32(0)
+	for key := range j.topology.plannedRates {
+		if key.Dst == region {
+			senderCount += vms[key.Src]
+		}
+	}
+	chunkBytes := float64(j.getMaxChunkBytes() + int64(chunkFramingBytes))
+	limit := min(float64(j.computeBufferBytes(region))*initialCreditShare/float64(max(senderCount, 1)), math.MaxUint32)
+	chunkCount := math.Ceil(float64(productBytes) / float64(max(vms[region], 1)) / chunkBytes)
+	return uint32(min(chunkCount, math.Floor(limit/chunkBytes)) * chunkBytes)
 }

@@ -1,0 +1,108 @@
+package transport
+
+// By default a data connection has no TLS handshake of its own. It joins its session with secrets that are exported from
+// the handshake of the control connection. See journal/ramp-and-tail.md.
+//
+//	join: 0 u8 | connection index u8 | session token (16) | proof (16)
+//
+// The proof and the record key are specific to the index, which a session accepts once, so a join cannot be replayed.
+
+import (
+	"context"
+	"crypto/subtle"
+	"fmt"
+	"io"
+	"slices"
+)
+
+const (
+	// joinMarker differs from the first byte of every TLS record.
+	joinMarker = 0
+	tokenLabel = "EXPORTER-hopcopy-session-v1"
+	joinLabel  = "EXPORTER-hopcopy-join-v1"
+	tokenBytes = 16
+	proofBytes = 16
+	keyBytes   = 16
+)
+
+// A sessionToken names a session in a join. It is not secret.
+type sessionToken [tokenBytes]byte
+
+// exportSecret requires a completed TLS 1.3 handshake.
+func (c *connection) exportSecret(label string, index uint8, size int) []byte {
+	secret, err := c.tlsState.ExportKeyingMaterial(label, []byte{index}, size)
+	if err != nil {
+		panic(err) // Only earlier TLS versions can refuse an export.
+	}
+	return secret
+}
+
+func (c *connection) exportToken() sessionToken {
+	return sessionToken(c.exportSecret(tokenLabel, 0, tokenBytes))
+}
+
+// deriveDataConnection returns the data connection with index of control connection c, and the proof of its join.
+func (c *connection) deriveDataConnection(stream *socket, index uint8) (data *connection, proof []byte, err error) {
+	secret := c.exportSecret(joinLabel, index, keyBytes+proofBytes)
+	data = &connection{socket: stream, peerID: c.peerID, greeting: c.greeting}
+	data.greeting.connectionIndex = index
+	data.records, err = newOpaqueRecords(secret[:keyBytes], stream, stream)
+	return data, secret[keyBytes:], err
+}
+
+// writeJoin makes stream the data connection with index of control connection c.
+func (c *connection) writeJoin(stream *socket, index uint8) (*connection, error) {
+	data, proof, err := c.deriveDataConnection(stream, index)
+	if err != nil {
+		return nil, err
+	}
+	token := c.exportToken()
+	_, err = stream.Write(slices.Concat([]byte{joinMarker, index}, token[:], proof))
+	return data, err
+}
+
+// acceptJoin authenticates a join whose marker has been read.
+func (n *Node) acceptJoin(ctx context.Context, stream *socket) (*connection, error) {
+	var encoded [1 + tokenBytes + proofBytes]byte
+	if _, err := io.ReadFull(stream, encoded[:]); err != nil {
+		return nil, err
+	}
+	index, token, proof := encoded[0], sessionToken(encoded[1:]), encoded[1+tokenBytes:]
+	control, err := n.awaitControlConnection(ctx, token)
+	if err != nil {
+		return nil, err
+	}
+	data, expectedProof, err := control.deriveDataConnection(stream, index)
+	if err == nil && (index == 0 || subtle.ConstantTimeCompare(proof, expectedProof) != 1) {
+		return nil, fmt.Errorf("%w: invalid join of connection %d", errProtocol, index)
+	}
+	return data, err
+}
+
+// awaitControlConnection locks the mutex. It waits, because a join may overtake the last handshake message of its session.
+func (n *Node) awaitControlConnection(ctx context.Context, token sessionToken) (*connection, error) {
+	for {
+		n.mutex.Lock()
+		control, added := n.controlsByToken[token], n.controlAdded
+		n.mutex.Unlock()
+		if control != nil {
+			return control, nil
+		}
+		if err := waitFor(ctx, added); err != nil {
+			return nil, fmt.Errorf("join of an unknown session: %w", err)
+		}
+	}
+}
+
+// allowJoins lets data connections join an accepted control connection until ctx ends.
+func (n *Node) allowJoins(ctx context.Context, control *connection) {
+	token := control.exportToken()
+	n.controlsByToken[token] = control
+	close(n.controlAdded)
+	n.controlAdded = make(chan struct{})
+	context.AfterFunc(ctx, func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		delete(n.controlsByToken, token)
+	})
+}
