@@ -14,6 +14,8 @@ type payload struct {
 	size   units.Bytes
 	// releaseAccount returns the memory to the producer. It is nil once the cache holds the payload.
 	releaseAccount func()
+	// reportFinished, if set, is called when the last user ends.
+	reportFinished func()
 	isCacheable    bool
 	// userCount counts the branches, handlers and deliveries that use the buffer.
 	userCount int
@@ -43,6 +45,9 @@ func (c *payloadCache) updatePayload(p *payload) {
 	if p.evictionEntry != nil {
 		c.evictionQueue.Remove(p.evictionEntry)
 		p.evictionEntry = nil
+	}
+	if p.userCount == 0 && p.reportFinished != nil {
+		p.reportFinished()
 	}
 	isNeeded := p.userCount > 0 || p.record != nil
 	if isNeeded && p.isCacheable && p.releaseAccount != nil && p.holdCount == 0 {

@@ -46,6 +46,7 @@ func (n *Node) receiveChunk(received *transport.Received) {
 		buffer:         received.Payload,
 		size:           units.Bytes(received.Payload.Len()),
 		releaseAccount: received.ReleaseCredit,
+		reportFinished: received.ReportFinished,
 		isCacheable:    true,
 		userCount:      1,
 	}

@@ -223,12 +223,14 @@ func (g *testGateway) consumeChunk(chunk *Received) {
 	assert.Equal(g.job.t, chunk.Header, encodeChecksum(chunk.Payload.Bytes()))
 	chunk.Payload.Release()
 	chunk.ReleaseCredit()
+	chunk.ReportFinished()
 	g.consumedCount.Add(1)
 }
 
 // forwardChunk acts as a relay that holds the chunk's credit until the next hop confirms it.
 func (g *testGateway) forwardChunk(chunk *Received, region string) {
 	go func() {
+		defer chunk.ReportFinished()
 		defer chunk.ReleaseCredit()
 		defer chunk.Payload.Release()
 		_ = g.SendChunk(g.job.t.Context(), region, chunk.Lane, chunk.Header, chunk.Payload, nil)

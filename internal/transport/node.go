@@ -62,7 +62,7 @@ type Config struct {
 	areProcessorsBusy func() bool
 }
 
-// Received is a chunk from a peer. Its owner must release Payload and call ReleaseCredit, in any order.
+// Received is a chunk from a peer. Its owner must release Payload and call ReleaseCredit and ReportFinished, in any order.
 type Received struct {
 	FromID string
 	// Lane is unspecified if the chunk used the initial credit of its session.
@@ -70,11 +70,15 @@ type Received struct {
 	Header  []byte
 	Payload *buffer.Buffer
 
-	releaseCredit func()
+	releaseCredit, reportFinished func()
 }
 
 // ReleaseCredit returns the chunk's bytes to the credit pool. Further calls have no effect.
 func (r *Received) ReleaseCredit() { r.releaseCredit() }
+
+// ReportFinished tells the sender that the chunk is committed, and confirmed by its next hops. The sender prefers
+// the peers with the fewest unfinished bytes. Further calls have no effect.
+func (r *Received) ReportFinished() { r.reportFinished() }
 
 // A Node is one gateway's endpoint. Its methods are safe for concurrent use.
 type Node struct {

@@ -39,7 +39,7 @@ type outboundSession struct {
 	// initialCredit is the unused part of the hello's claim.
 	initialCredit units.Bytes
 	age           time.Duration
-	// unreleasedBytes counts chunks that are in flight or queued at the receiver.
+	// unreleasedBytes counts chunks that are in flight, or that the receiver has not finished.
 	unreleasedBytes units.Bytes
 	// inFlightBytes counts chunks that are dispatched and not confirmed.
 	inFlightBytes        units.Bytes

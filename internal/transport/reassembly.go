@@ -143,8 +143,15 @@ func (s *inboundSession) acceptChunk(body *buffer.Buffer) (*Received, error) {
 	releaseCredit := sync.OnceFunc(func() {
 		node.mutex.Lock()
 		defer node.mutex.Unlock()
-		s.deferFrame(frameRelease, uint64(size))
 		node.pool.releaseChunk(key, size)
 	})
-	return &Received{FromID: s.peer.id, Lane: lane, Header: header, Payload: body.Retain(), releaseCredit: releaseCredit}, nil
+	reportFinished := sync.OnceFunc(func() {
+		node.mutex.Lock()
+		defer node.mutex.Unlock()
+		s.deferFrame(frameRelease, uint64(size))
+	})
+	return &Received{
+		FromID: s.peer.id, Lane: lane, Header: header, Payload: body.Retain(),
+		releaseCredit: releaseCredit, reportFinished: reportFinished,
+	}, nil
 }

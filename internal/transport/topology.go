@@ -60,8 +60,14 @@ func (n *Node) Update(topology *hopcopyv1.Topology) {
 
 func (n *Node) updatePeers(listed []*hopcopyv1.Peer) {
 	isListed := make(map[*peer]bool, len(listed))
+	// ownIndex is the position of this gateway among the siblingCount gateways of its region.
+	ownIndex, siblingCount := 0, 0
 	for _, entry := range listed {
+		if entry.GetRegion() == n.config.Region {
+			siblingCount++
+		}
 		if entry.GetId() == n.config.Credentials.Identity().Name {
+			ownIndex = max(siblingCount-1, 0)
 			continue
 		}
 		p := n.ensurePeer(entry.GetId())
@@ -69,6 +75,11 @@ func (n *Node) updatePeers(listed []*hopcopyv1.Peer) {
 		p.hasDeparted, isListed[p] = false, true
 		p.address, p.isDraining, p.link = entry.GetAddress(), entry.GetDraining(), n.ensureLink(entry.GetRegion())
 		p.link.peers = append(p.link.peers, p)
+	}
+	// Senders start their round robin at different peers, so that no peer is idle while another gets a burst.
+	for _, l := range n.links {
+		offset := ownIndex * len(l.peers) / max(siblingCount, 1)
+		l.peers = slices.Concat(l.peers[offset:], l.peers[:offset])
 	}
 	for _, p := range n.peers {
 		if p.link != nil && !isListed[p] {
