@@ -214,8 +214,7 @@ func (j *job) resolveUnverifiedSpend() {
 func (j *job) forfeitUnverifiedSpend() {
 	j.ledger.ForfeitUnverified()
 	j.mirror.recoveryCount++
-	if s := j.segments.findNext(true); s != nil {
-		index := s.record.Segment.Index
+	for _, index := range j.segments.listHeads() {
 		j.record.InspectFromIndex = min(j.record.InspectFromIndex, index-min(index, unrecordedSegmentCount))
 	}
 	j.markRecordChanged()

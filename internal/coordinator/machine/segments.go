@@ -1,8 +1,6 @@
 package machine
 
 import (
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -23,8 +21,8 @@ type segment struct {
 // segmentQueue orders the unfinished segments of a pass. No operation visits all of them.
 type segmentQueue struct {
 	byIndex map[uint64]*segment
-	// ready and readyLast hold the indexes that can be leased, without and with publish_last.
-	ready, readyLast *roaring64.Bitmap
+	// ready and readyLast hold the segments that can be leased, without and with publish_last.
+	ready, readyLast leaseOrder
 	// ordinaryCount is the number of unfinished segments without publish_last.
 	ordinaryCount int
 	leasedCount   int
@@ -38,7 +36,7 @@ type segmentQueue struct {
 
 func newSegmentQueue() *segmentQueue {
 	return &segmentQueue{
-		byIndex: map[uint64]*segment{}, ready: roaring64.New(), readyLast: roaring64.New(),
+		byIndex: map[uint64]*segment{},
 		demands: demandTotals{}, maxDemands: demandTotals{}, dirty: map[uint64]struct{}{},
 	}
 }
@@ -82,28 +80,33 @@ func (q *segmentQueue) restoreSegment(record *hopcopyv1.SegmentRecord) {
 	q.enqueueIfReady(s)
 }
 
-func (q *segmentQueue) getReadySet(s *segment) *roaring64.Bitmap {
+func (q *segmentQueue) getReadySet(s *segment) *leaseOrder {
 	if s.record.Segment.PublishLast {
-		return q.readyLast
+		return &q.readyLast
 	}
-	return q.ready
+	return &q.ready
 }
 
 func (q *segmentQueue) enqueueIfReady(s *segment) {
 	if s.pendingRangeCount == 0 {
-		q.getReadySet(s).Add(s.record.Segment.Index)
+		q.getReadySet(s).addSegment(s)
 	}
 }
 
-// findNext returns the ready segment with the highest index, or nil. Segments grow with their index.
+// findNext returns the segment to lease next, or nil.
 func (q *segmentQueue) findNext(canPublishLast bool) *segment {
-	switch {
-	case !q.ready.IsEmpty():
-		return q.byIndex[q.ready.Maximum()]
-	case canPublishLast && q.ordinaryCount == 0 && !q.readyLast.IsEmpty():
-		return q.byIndex[q.readyLast.Maximum()]
+	if canPublishLast && q.ordinaryCount == 0 {
+		return q.readyLast.findNext(q.byIndex)
 	}
-	return nil
+	return q.ready.findNext(q.byIndex)
+}
+
+// listHeads returns the indexes from which leasing proceeds downwards.
+func (q *segmentQueue) listHeads() []uint64 {
+	if q.ordinaryCount == 0 {
+		return q.readyLast.listHeads()
+	}
+	return q.ready.listHeads()
 }
 
 func (q *segmentQueue) isFinished(canPublishLast bool) bool {
@@ -111,7 +114,7 @@ func (q *segmentQueue) isFinished(canPublishLast bool) bool {
 }
 
 func (q *segmentQueue) leaseSegment(s *segment) {
-	q.getReadySet(s).Remove(s.record.Segment.Index)
+	q.getReadySet(s).removeSegment(s)
 	q.leasedCount++
 }
 

@@ -1,0 +1,85 @@
+package machine
+
+import (
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+const (
+	// A dense segment has so many objects per byte that a store, and not a link, may limit its rate.
+	minDenseObjectCount = 64
+	maxDenseMeanBytes   = 128 * units.KiB
+	// denseLead is how much faster than the other segments the dense ones advance, so that none is left for the end.
+	denseLead = 1.5
+	// A segment with more than 1/balanceDivisor of the unleased bytes goes first, or its gateway would finish last.
+	balanceDivisor = 32
+)
+
+// A leaseOrder holds the segments that can be leased. Segments grow with their index, so the highest index goes first.
+// Dense segments are spread among the others, so that stores and links work at the same time. See journal/segment-size.md.
+type leaseOrder struct {
+	dense, sparse                             roaring64.Bitmap
+	denseObjectCount, denseBytes, sparseBytes int64
+	// dueObjectCount is the number of dense objects that the sparse bytes leased so far call for.
+	dueObjectCount float64
+}
+
+// countDenseObjects returns the number of objects to send, or zero if s is not dense.
+func (s *segment) countDenseObjects() (count int64) {
+	for _, demand := range s.record.Segment.Demands {
+		count += demand.Payload.GetObjects()
+	}
+	if count < minDenseObjectCount || s.computePayloadBytes() > count*int64(maxDenseMeanBytes) {
+		return 0
+	}
+	return count
+}
+
+// adjustTotals adds (sign 1) or subtracts (sign -1) the work of s, and returns the set that s belongs to.
+func (o *leaseOrder) adjustTotals(s *segment, sign int64) *roaring64.Bitmap {
+	if count := s.countDenseObjects(); count > 0 {
+		o.denseObjectCount += sign * count
+		o.denseBytes += sign * s.computePayloadBytes()
+		return &o.dense
+	}
+	o.sparseBytes += sign * s.computePayloadBytes()
+	return &o.sparse
+}
+
+func (o *leaseOrder) addSegment(s *segment) { o.adjustTotals(s, 1).Add(s.record.Segment.Index) }
+
+func (o *leaseOrder) removeSegment(s *segment) {
+	if count := s.countDenseObjects(); count > 0 {
+		o.dueObjectCount -= float64(count)
+	} else {
+		o.dueObjectCount += denseLead * float64(o.denseObjectCount) * float64(s.computePayloadBytes()) / float64(max(o.sparseBytes, 1))
+	}
+	o.adjustTotals(s, -1).Remove(s.record.Segment.Index)
+}
+
+// listHeads returns the highest index of each kind that has a segment.
+func (o *leaseOrder) listHeads() (indexes []uint64) {
+	for _, set := range []*roaring64.Bitmap{&o.dense, &o.sparse} {
+		if !set.IsEmpty() {
+			indexes = append(indexes, set.Maximum())
+		}
+	}
+	return indexes
+}
+
+// findNext returns the segment of byIndex to lease next, or nil.
+func (o *leaseOrder) findNext(byIndex map[uint64]*segment) *segment {
+	heads := o.listHeads()
+	if len(heads) == 0 {
+		return nil
+	}
+	denseIndex, sparseIndex := heads[0], heads[len(heads)-1]
+	switch highest := byIndex[max(denseIndex, sparseIndex)]; {
+	case highest.computePayloadBytes() > (o.denseBytes+o.sparseBytes)/balanceDivisor:
+		return highest
+	case o.dueObjectCount >= 0:
+		return byIndex[denseIndex]
+	}
+	return byIndex[sparseIndex]
+}
