@@ -118,7 +118,7 @@ func (s *outboundSession) computeTransitTime() time.Duration {
 	transitTime, slack := 2*max(l.roundTripTime, s.roundTripTime), transitSlack
 	if rate := l.computeRatePerPeer(); rate > 0 {
 		slack = min(slack, units.ConvertSeconds(float64(maxSlackBytes)/rate))
-		stripeBytes := max(units.Bytes(s.stripeWidth*minFragmentBytes), s.peer.node.maxChunkBytes)
+		stripeBytes := max(units.Bytes(s.computeMinStripeBytes()), s.peer.node.maxChunkBytes)
 		transitTime += min(units.ConvertSeconds(float64(stripeBytes)/rate), maxSerializationTime)
 	}
 	return min(transitTime+slack, maxTransitTime)

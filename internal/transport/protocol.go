@@ -17,7 +17,7 @@ package transport
 //	fragment:   is message u1 | body size u31 | transfer ID u16 | size exponent u3 | index u13 | bytes
 //	chunk body: payload | header | lane u64 | header length u16
 //
-// A fragment has 32 KiB << exponent bytes, a whole number of TLS records. record.go describes its protection.
+// A fragment has 8 KiB << exponent bytes, its header included. record.go describes its protection.
 // The last fragment takes the remainder of the body, up to 1.5 times that size.
 //
 // The control connection carries frames in both directions: a type byte, then the uvarint
@@ -51,8 +51,8 @@ const (
 	helloFixedBytes     = 11
 	chunkTrailerBytes   = 10
 	fragmentHeaderBytes = 8
-	minFragmentBytes    = 32 << 10
-	maxFragmentExponent = 4
+	minFragmentBytes    = 8 << 10
+	maxFragmentExponent = 6
 	maxFragmentCount    = 1 << 13
 )
 

@@ -14,6 +14,14 @@ const maxTransferCount = 1 << 14
 // batchDuration is the latency that a fast connection accepts for larger writes. See journal/hop-encryption.md.
 const batchDuration = 5 * time.Millisecond
 
+const (
+	// efficientFragmentBytes keeps the framing of fragments at 0.1%.
+	efficientFragmentBytes = 32 << 10
+	// Fragments are smaller if the planned rate needs more than maxStripeDuration to send one on each connection,
+	// because every hop stores a chunk until its last fragment has arrived. See journal/ramp-and-tail.md.
+	maxStripeDuration = 600 * time.Millisecond
+)
+
 // A transfer is a chunk or a large message in flight. Its body is payload followed by suffix.
 type transfer struct {
 	layout
@@ -92,6 +100,15 @@ func (s *outboundSession) computeBatchBytes() int {
 	return int(min(s.peer.link.computeRatePerPeer()*batchDuration.Seconds(), maxBodyBytes))
 }
 
+// computeMinStripeBytes returns the size of one fragment for each connection, unless chunks or batches are larger.
+func (s *outboundSession) computeMinStripeBytes() int {
+	size := s.stripeWidth * efficientFragmentBytes
+	if rate := s.peer.link.computeRatePerPeer(); rate > 0 {
+		return min(size, int(rate*maxStripeDuration.Seconds()))
+	}
+	return size
+}
+
 // canStartTransfer requires half of the stripe, or the first connection would get a whole window.
 func (s *outboundSession) canStartTransfer() bool {
 	establishedCount := 0
@@ -113,7 +130,7 @@ func (s *outboundSession) startTransfer(t *transfer) {
 		s.lastTransferID = (s.lastTransferID + 1) % maxTransferCount
 	}
 	bodySize := len(t.payloadBytes()) + len(t.suffix)
-	stripeBytes := max(bodySize, s.computeBatchBytes())
+	stripeBytes := max(bodySize, s.computeBatchBytes(), s.computeMinStripeBytes())
 	t.layout = layout{t.payload == nil, bodySize, s.lastTransferID, selectExponent(stripeBytes, s.stripeWidth)}
 	t.queuedCount = t.countFragments()
 	s.transfers[t.transferID] = t
