@@ -113,7 +113,7 @@ func Run(ctx context.Context, config Config) error {
 		Coordinators: launch.GetCoordinators(), Credentials: credentials, Dial: g.dialCoordinator,
 		BuildReport: g.buildReport, ApplyDirective: g.applyDirective, Logger: config.Logger,
 	})
-	g.tasks, g.identities = newTaskTable(g.session.RequestReport), newIdentityTable()
+	g.tasks, g.identities = newTaskTable(g.session.RequestReport, g.session.RequestUrgentReport), newIdentityTable()
 	g.meter.SetPrice(budget.ControlLink, units.USDPerGB(launch.GetControlSendUsdPerGb()))
 
 	// The session outlives g.ctx, because it carries the final report.
@@ -131,7 +131,7 @@ func Run(ctx context.Context, config Config) error {
 
 	g.reportLowBalance()
 	g.stopSpending()
-	g.session.RequestReport()
+	g.session.RequestUrgentReport()
 	defer time.AfterFunc(finalReportTimeout, endSession).Stop()
 	sessionGroup.Wait()
 	if cause := context.Cause(g.ctx); !errors.Is(cause, context.Canceled) {

@@ -17,8 +17,8 @@ const maxUncommittedSegmentCount = 4096
 
 // A taskTable holds the running tasks, and the results and list batches that the leader has not committed.
 type taskTable struct {
-	requestReport func()
-	segmentSlots  *semaphore.Weighted
+	requestReport, requestUrgentReport func()
+	segmentSlots                       *semaphore.Weighted
 
 	mutex      sync.Mutex
 	claimedIDs roaring64.Bitmap
@@ -28,11 +28,12 @@ type taskTable struct {
 	batches []*hopcopyv1.ListBatch
 }
 
-func newTaskTable(requestReport func()) *taskTable {
+func newTaskTable(requestReport, requestUrgentReport func()) *taskTable {
 	return &taskTable{
-		requestReport: requestReport,
-		segmentSlots:  semaphore.NewWeighted(maxUncommittedSegmentCount),
-		running:       map[uint64]*source.Transfer{},
+		requestReport:       requestReport,
+		requestUrgentReport: requestUrgentReport,
+		segmentSlots:        semaphore.NewWeighted(maxUncommittedSegmentCount),
+		running:             map[uint64]*source.Transfer{},
 	}
 }
 
@@ -75,7 +76,11 @@ func (t *taskTable) recordResult(taskID uint64, result *hopcopyv1.TaskResult) {
 	result.TaskId = taskID
 	delete(t.running, taskID)
 	t.results = append(t.results, result)
-	t.requestReport()
+	if len(t.running) == 0 {
+		t.requestUrgentReport()
+	} else {
+		t.requestReport()
+	}
 }
 
 // applyCommits discards the results and batches that the leader has committed.

@@ -23,6 +23,9 @@ const (
 	// Control bytes are billed, so reports are limited to a burst and then one per reportInterval.
 	reportInterval = 100 * time.Millisecond
 	reportBurst    = 16
+	// Urgent reports have a limit of their own, because a busy transfer exhausts the other one.
+	urgentReportInterval = time.Second
+	urgentReportBurst    = 3
 	// hedgeDelay is how long the expected leader is tried alone, which usually saves the other handshakes.
 	hedgeDelay       = 250 * time.Millisecond
 	minAttachBackoff = 100 * time.Millisecond
@@ -48,6 +51,8 @@ type Session struct {
 	clients        []*client
 	reportRequests chan struct{}
 	limiter        *rate.Limiter
+	urgentRequests chan struct{}
+	urgentLimiter  *rate.Limiter
 }
 
 // New returns a Session that connects when Run is called.
@@ -56,6 +61,8 @@ func New(config Config) *Session {
 		config:         config,
 		reportRequests: make(chan struct{}, 1),
 		limiter:        rate.NewLimiter(rate.Every(reportInterval), reportBurst),
+		urgentRequests: make(chan struct{}, 1),
+		urgentLimiter:  rate.NewLimiter(rate.Every(urgentReportInterval), urgentReportBurst),
 	}
 	for _, coordinator := range config.Coordinators {
 		s.clients = append(s.clients, newClient(config, coordinator))
@@ -64,9 +71,20 @@ func New(config Config) *Session {
 }
 
 // RequestReport schedules a report ahead of the next heartbeat. It does not block, and requests coalesce.
-func (s *Session) RequestReport() {
+func (s *Session) RequestReport() { queueRequest(s.reportRequests) }
+
+// RequestUrgentReport is RequestReport for a report that the job's next phase may be waiting for.
+func (s *Session) RequestUrgentReport() {
+	if s.urgentLimiter.Allow() {
+		queueRequest(s.urgentRequests)
+	} else {
+		s.RequestReport()
+	}
+}
+
+func queueRequest(requests chan<- struct{}) {
 	select {
-	case s.reportRequests <- struct{}{}:
+	case requests <- struct{}{}:
 	default:
 	}
 }
@@ -156,12 +174,7 @@ func (s *Session) serveStream(leader *stream) error {
 // sendReports returns true after it sends a final report, and false when the stream ends first.
 func (s *Session) sendReports(leader *stream) bool {
 	for {
-		select {
-		case <-s.reportRequests:
-		case <-time.After(heartbeatInterval):
-		case <-leader.ctx.Done():
-		}
-		if s.limiter.Wait(leader.ctx) != nil {
+		if s.waitUntilReportIsDue(leader.ctx); leader.ctx.Err() != nil {
 			return false
 		}
 		report := s.config.BuildReport()
@@ -171,5 +184,23 @@ func (s *Session) sendReports(leader *stream) bool {
 		if report.GetFinal() {
 			return leader.rpc.CloseRequest() == nil
 		}
+	}
+}
+
+// waitUntilReportIsDue also returns when ctx ends.
+func (s *Session) waitUntilReportIsDue(ctx context.Context) {
+	select {
+	case <-s.urgentRequests:
+		return
+	case <-s.reportRequests:
+	case <-time.After(heartbeatInterval):
+	case <-ctx.Done():
+	}
+	reservation := s.limiter.Reserve()
+	select {
+	case <-s.urgentRequests:
+		reservation.Cancel()
+	case <-time.After(reservation.Delay()):
+	case <-ctx.Done():
 	}
 }
