@@ -20,8 +20,8 @@ const (
 	ioConcurrency = 16
 	// uploadLockCount is the number of locks to which uploads are hashed.
 	uploadLockCount = 256
-	// maxIdleDirectories bounds the empty staging directories that a writer keeps for reuse.
-	maxIdleDirectories               = 1024
+	// maxIdleDirectories bounds the empty staging directories that a writer keeps for reuse. FinishJob removes them one by one.
+	maxIdleDirectories               = ioConcurrency
 	defaultFileMode      fs.FileMode = 0o644
 	defaultDirectoryMode fs.FileMode = 0o755
 )
