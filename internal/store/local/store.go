@@ -31,6 +31,8 @@ type Store struct {
 	root     string
 	syncMode SyncMode
 	spelling *spellingChecker
+	// ancestorSyncer lets concurrent metadata writes share the syncs of their directories. It never calls syncfs.
+	ancestorSyncer *syncer
 	// runLimitBytes is extsort.DefaultRunBytes, except in tests.
 	runLimitBytes int
 	// syncPath makes a file's content or a directory's entries durable. Crash tests replace it.
@@ -50,14 +52,16 @@ func Open(root string, syncMode SyncMode) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("resolve directory %q: %w", root, err)
 	}
-	return &Store{
+	s := &Store{
 		root:           absoluteRoot,
 		syncMode:       syncMode,
 		spelling:       newSpellingChecker(),
 		runLimitBytes:  extsort.DefaultRunBytes,
 		syncPath:       syncPath,
 		syncFileSystem: syncFileSystem,
-	}, nil
+	}
+	s.ancestorSyncer = newSyncer(s, nil)
+	return s, nil
 }
 
 // Close implements store.Store.

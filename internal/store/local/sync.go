@@ -228,9 +228,5 @@ func syncPath(path string) error {
 
 // syncAncestors makes the name of relativePath durable, for callers that have no writer.
 func (s *Store) syncAncestors(relativePath string) error {
-	var group errgroup.Group
-	for _, path := range s.listAncestors(relativePath) {
-		group.Go(func() error { return s.syncPath(path) })
-	}
-	return group.Wait()
+	return s.ancestorSyncer.syncEachPath(context.Background(), s.listAncestors(relativePath))
 }
