@@ -93,6 +93,9 @@ func (s *Store) ReadRange(_ context.Context, object store.Object, offset units.B
 	if err := errors.Join(s.validateKey(object.Key), object.ValidateRange(offset, len(content))); err != nil {
 		return nil, err
 	}
+	if s.tryDirectRead(object, offset, content) {
+		return nil, nil
+	}
 	parents := parentCache{store: s}
 	defer parents.close()
 	parentFD, name, err := parents.openParent(object.Key)
@@ -113,11 +116,25 @@ func (s *Store) ReadRange(_ context.Context, object store.Object, offset units.B
 	return nil, wrapPathError("read", object.Key, err)
 }
 
+// tryDirectRead reads a file that the kernel can open in one lookup. If it returns false, the caller
+// opens the path one component at a time, which also shows whether the file or a directory is at fault.
+func (s *Store) tryDirectRead(object store.Object, offset units.Bytes, content []byte) bool {
+	if object.Kind != store.KindFile || s.spelling.foldsNames.Load() {
+		return false
+	}
+	fd, err := openWithoutSymlinks(s.root, object.Key)
+	return err == nil && readAndClose(fd, object.Version, offset, content) == nil
+}
+
 func readFileRange(parentFD int, name string, version store.Version, offset units.Bytes, content []byte) error {
 	fd, err := unix.Openat(parentFD, name, unix.O_RDONLY|fileFlags, 0)
 	if err != nil {
 		return err
 	}
+	return readAndClose(fd, version, offset, content)
+}
+
+func readAndClose(fd int, version store.Version, offset units.Bytes, content []byte) error {
 	defer unix.Close(fd)
 	if err := checkVersion(fd, version); err != nil {
 		return err
