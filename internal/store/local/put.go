@@ -214,7 +214,10 @@ func verifyStaged(path string, object *store.WholeObject, status *unix.Stat_t) (
 		target, err := os.Readlink(path)
 		return target == string(object.Content), errors.Join(err, unix.Lstat(path, status))
 	}
-	fd, err := unix.Open(path, unix.O_RDONLY|fileFlags, 0)
+	fd, err := unix.Open(path, unix.O_RDONLY|noAccessTimeFlag|fileFlags, 0)
+	if errors.Is(err, unix.EPERM) { // A mount that maps users, such as NFS, gave the file another owner.
+		fd, err = unix.Open(path, unix.O_RDONLY|fileFlags, 0)
+	}
 	if err != nil {
 		return false, err
 	}
