@@ -34,6 +34,9 @@ const (
 	linksCSV   = "src,dst,gbps_per_vm,usd_per_gb,rtt_ms\na:local,b:local,100,0.02,0\nb:local,a:local,100,0.02,0\n"
 )
 
+// runningClusterTool is hopcopy on a cluster that is already up. It still starts its gateways.
+const runningClusterTool = "running cluster"
+
 // rcloneFlags gives rclone more concurrency than its defaults, and no request beyond one read and one write per object.
 var rcloneFlags = []string{
 	"--transfers=64", "--checkers=64", "--fast-list", "--no-check-dest", "--use-server-modtime", "--s3-no-head",
@@ -96,7 +99,7 @@ func (b benchmark) uploadDataset(ctx context.Context, name string, spec dataset.
 
 func (b benchmark) compareTools(ctx context.Context, name, scheme string, spec dataset.Spec) error {
 	seconds := map[string][]float64{}
-	tools := []string{"hopcopy", "rclone"}
+	tools := []string{"hopcopy", "rclone", runningClusterTool}
 	for _, tool := range slices.Repeat(tools, *runCount) {
 		duration, err := b.timeCopy(ctx, tool, "s3://"+name, scheme)
 		if err != nil {
@@ -106,10 +109,11 @@ func (b benchmark) compareTools(ctx context.Context, name, scheme string, spec d
 	}
 	computeMedian := func(tool string) float64 { return slices.Sorted(slices.Values(seconds[tool]))[*runCount/2] }
 	for _, tool := range tools {
-		fmt.Printf("%s to %s, %-7s %.2f s: %.0f objects/s, %.2f Gbps\n", name, scheme, tool, seconds[tool],
+		fmt.Printf("%s to %s, %-15s %.2f s: %.0f objects/s, %.2f Gbps\n", name, scheme, tool, seconds[tool],
 			float64(spec.ObjectCount)/computeMedian(tool), 8*spec.TotalBytes.Gigabytes()/computeMedian(tool))
 	}
-	fmt.Printf("%s to %s: hopcopy has %.2f x rclone's median rate\n", name, scheme, computeMedian("rclone")/computeMedian("hopcopy"))
+	fmt.Printf("%s to %s: hopcopy has %.2f x rclone's median rate, and %.2f x on a running cluster\n", name, scheme,
+		computeMedian("rclone")/computeMedian("hopcopy"), computeMedian("rclone")/computeMedian(runningClusterTool))
 	return nil
 }
 
@@ -139,6 +143,13 @@ func (b benchmark) timeCopy(ctx context.Context, tool, source, scheme string) (_
 		_, err = bucketserver.RunRclone(ctx, environment, append(rcloneFlags, "copy", "--disable=Copy", bucketserver.FormatRemote(source), bucketserver.FormatRemote(destination))...)
 	} else {
 		cli := driver.CLI{Binary: b.Binary, StateDirectory: filepath.Join(directory, "state"), Environment: environment}
+		if tool == runningClusterTool {
+			if _, err := driver.Query[driver.Status](ctx, cli, "cluster", "up", "--detach", "--profile", b.Directory); err != nil {
+				return 0, err
+			}
+			defer cli.RunCommand(context.WithoutCancel(ctx), "cluster", "down")
+			startTime = time.Now()
+		}
 		_, err = driver.Query[driver.Job](ctx, cli, "cp", "a:"+region+"="+source, "b:"+region+"="+destination, "--max-cost", "100", "--profile", b.Directory)
 	}
 	duration := time.Since(startTime)
