@@ -15,7 +15,7 @@ const leaderlessTimeout = 4 * time.Second
 // acquireReplica waits until it is safe to start a replica, and starts it.
 func (m *Member) acquireReplica(ctx context.Context) (*replica, error) {
 	if len(m.config.Peers) == 0 {
-		return m.startSoleReplica()
+		return m.startSoleReplica(ctx)
 	}
 	latest, err := findLatestLog(m.config.Directory, m.config.Logger)
 	if err != nil {

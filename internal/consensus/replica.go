@@ -9,15 +9,22 @@ import (
 	"net/url"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/ctxtime"
 )
+
+// etcd preallocates two log files at each start, which with its default of 64 MB takes 70 ms on tmpfs.
+func init() { wal.SegmentSizeBytes = 8 << 20 }
 
 // replica is one run of embedded etcd under one Raft identity.
 type replica struct {
@@ -27,14 +34,17 @@ type replica struct {
 }
 
 // startSoleReplica starts a group of one, which has no other disk to compare its own with.
-func (m *Member) startSoleReplica() (*replica, error) {
+func (m *Member) startSoleReplica(ctx context.Context) (*replica, error) {
 	config := m.buildEtcdConfig(filepath.Join(m.config.Directory, logDirectoryPrefix+"sole"), m.config.ID)
 	if !m.config.Bootstrap && !HasState(m.config.Directory) {
 		return nil, errors.New("the directory holds no state, and bootstrapping was not requested")
 	}
-	// There is nobody to wait for, and the election timeout adds to every start.
-	config.TickMs, config.ElectionMs = 10, 50
-	return startReplica(config)
+	started, err := startReplica(config)
+	if err == nil {
+		// There is nobody to wait for, and the election timeout would add to every start.
+		ctxtime.PollUntil(ctx, time.Millisecond, func() bool { return started.isLeader() || started.startElection(ctx) != nil })
+	}
+	return started, err
 }
 
 // restartGroup starts a group whose only voter is this member, from its latest log or from nothing.
@@ -110,6 +120,11 @@ func (r *replica) close() {
 	// A graceful stop would wait to transfer leadership to peers that may be stopping too.
 	r.etcd.Server.HardStop()
 	r.etcd.Close()
+}
+
+func (r *replica) startElection(ctx context.Context) error {
+	id := uint64(r.etcd.Server.MemberID())
+	return r.etcd.Server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id})
 }
 
 func (r *replica) hasLeader() bool { return r.etcd.Server.Lead() != 0 }
