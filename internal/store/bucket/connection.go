@@ -2,9 +2,14 @@ package bucket
 
 import (
 	"context"
+	"io"
 	"net"
 	"time"
+
+	"github.com/hopcopy/hopcopy/internal/buffer"
 )
+
+const copyBlockBytes = 256 << 10
 
 func dialWithStallTimeout(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, address)
@@ -25,4 +30,11 @@ func (c deadlineConn) Read(buffer []byte) (int, error) {
 func (c deadlineConn) Write(buffer []byte) (int, error) {
 	_ = c.SetDeadline(time.Now().Add(stallTimeout))
 	return c.Conn.Write(buffer)
+}
+
+// ReadFrom sends a request body in larger writes than the 32 KiB of io.Copy.
+func (c deadlineConn) ReadFrom(body io.Reader) (int64, error) {
+	block := buffer.Get(copyBlockBytes)
+	defer block.Release()
+	return io.CopyBuffer(struct{ io.Writer }{c}, body, block.Bytes())
 }

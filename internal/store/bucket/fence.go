@@ -58,8 +58,12 @@ func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.
 }
 
 func (w *writer) checkFence(ctx context.Context) error {
+	return w.checkFenceWith(ctx, w.store.ReadMetadata)
+}
+
+func (w *writer) checkFenceWith(ctx context.Context, readMetadata func(context.Context, string) ([]byte, error)) error {
 	startTime := time.Now()
-	content, err := w.store.ReadMetadata(ctx, w.fenceName)
+	content, err := readMetadata(ctx, w.fenceName)
 	if ignoreNotFound(err) == nil && string(content) != writerOpen {
 		return fmt.Errorf("%q: %w", w.fenceName, store.ErrFenced)
 	}

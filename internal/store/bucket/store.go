@@ -28,6 +28,7 @@ var bucketNamePattern = regexp.MustCompile(`^[A-Za-z0-9$][A-Za-z0-9._@-]*$`)
 type Store struct {
 	client    Client
 	requester *Requester
+	reads     sharedReads
 	// prefix is empty or ends in "/".
 	prefix string
 }
@@ -43,7 +44,7 @@ func Open(ctx context.Context, path string, newClient NewClientFunc, options sto
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{client: client, requester: requester, prefix: prefix}
+	s := &Store{client: client, requester: requester, prefix: prefix, reads: sharedReads{latest: map[string]*sharedRead{}}}
 	if err := s.checkRegion(ctx, options.Region); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

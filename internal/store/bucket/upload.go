@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -36,7 +34,7 @@ func (w *writer) formatUploadDirectory(upload store.Upload) string {
 // so that the upload can start again.
 func (s *Store) readUpload(ctx context.Context, directory string) (Upload, error) {
 	name := joinName(directory, recordName)
-	content, err := s.ReadMetadata(ctx, name)
+	content, err := s.readSharedMetadata(ctx, name)
 	if err != nil {
 		return Upload{}, err
 	}
@@ -61,9 +59,16 @@ func (w *writer) joinUpload(ctx context.Context, directory string, upload store.
 	if shared, err := s.readUpload(ctx, directory); !errors.Is(err, store.ErrNotFound) {
 		return shared, err
 	}
-	mutex := &w.uploadMutexes[xxhash.Sum64String(directory)%uint64(len(w.uploadMutexes))]
-	mutex.Lock()
-	defer mutex.Unlock()
+	for {
+		shared, err, _ := w.creations.Do(directory, func() (any, error) { return s.createUpload(ctx, directory, upload) })
+		if ctx.Err() != nil || !errors.Is(err, context.Canceled) { // The shared creation has another call's context.
+			return shared.(Upload), err
+		}
+	}
+}
+
+// createUpload reads the record again, because another creation may have ended since the caller's read.
+func (s *Store) createUpload(ctx context.Context, directory string, upload store.Upload) (Upload, error) {
 	if shared, err := s.readUpload(ctx, directory); !errors.Is(err, store.ErrNotFound) {
 		return shared, err
 	}
@@ -106,7 +111,7 @@ func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Pa
 		return err
 	}
 	// The check follows the write, so a part that FinishJob did not see is discarded here.
-	if err = w.checkFence(ctx); errors.Is(err, store.ErrFenced) {
+	if err = w.checkFenceWith(ctx, w.store.readSharedMetadata); errors.Is(err, store.ErrFenced) {
 		if isFinished, _ := w.store.isJobFinished(ctx, w.jobID); isFinished {
 			err = errors.Join(err, ignoreNotFound(w.store.client.AbortUpload(ctx, shared)), w.store.discardUpload(ctx, directory))
 		}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"unicode/utf8"
 
@@ -39,8 +38,8 @@ type writer struct {
 	writeSlots *semaphore.Weighted
 	// statFirstRemaining is positive while keys are expected to exist, so that a read saves a failed write.
 	statFirstRemaining atomic.Int64
-	// uploadMutexes, selected by hash, keep the concurrent parts of one upload from each creating it.
-	uploadMutexes [256]sync.Mutex
+	// creations keeps the concurrent parts of one upload from each creating it.
+	creations singleflight.Group
 }
 
 func newWriter(s *Store, jobID, gatewayID string) *writer {
