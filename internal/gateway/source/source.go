@@ -68,6 +68,7 @@ type Source struct {
 	reservationOrder, dispatchOrder ticketQueue
 	streams                         *streamPool
 	backlog                         *backlog
+	window                          *window
 	payloadBytes, wireBytes         atomic.Int64
 }
 
@@ -100,6 +101,9 @@ func New(config Config) *Source {
 		backlog:          &backlog{chunkBytes: layout.ChunkBytes, requestReport: config.RequestReport},
 	}
 	s.getStores = sync.OnceValues(s.openStores)
+	if layout.HasBucket {
+		s.window = newWindow()
+	}
 	if !spec.GetDisableCompression() {
 		s.compressor = chunk.NewCompressor()
 	}

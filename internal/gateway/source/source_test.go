@@ -254,3 +254,35 @@ func TestSmallJobIsNotSampled(t *testing.T) {
 	sampler.addObject(store.Object{Key: "zeros", Size: 10 * units.MB})
 	require.Equal(t, 1.0, sampler.computeRatioBound(t.Context(), nil))
 }
+
+func TestCompletionDoesNotWaitForTheChunksOfEarlierTasks(t *testing.T) {
+	f := createFixture(t)
+	f.deliver = func(delivery overlay.Delivery) { delivery.OnAcknowledge(0, f.commitChunk(delivery, 0)) }
+	acceptEntry := func(index uint64, entry manifest.Entry) *Transfer {
+		entry.NeedMask = 1
+		digest, err := manifest.WriteSegment(t.Context(), f.objects, "job", testPass.GetNumber(), index, 0, manifest.Segment{Entries: []manifest.Entry{entry}})
+		require.NoError(t, err)
+		return f.source.AcceptSegment(testPass, &hopcopyv1.SegmentTask{Index: index, Digest: digest})
+	}
+	large, small := f.objects.PutObject("large", strings.Repeat("x", 2*testChunkBytes)), f.objects.PutObject("small", "x")
+	_, err := acceptEntry(0, manifest.Entry{Object: large, Role: manifest.RoleRange, Length: large.Size}).Run(t.Context(), t.Context())
+	require.NoError(t, err)
+
+	earlier := acceptEntry(2, manifest.Entry{Object: small, Length: small.Size})
+	completion := acceptEntry(1, manifest.Entry{Object: large, Role: manifest.RoleCompletion})
+	f.deliver = func(delivery overlay.Delivery) {
+		assert.EventuallyWithT(t, func(collector *assert.CollectT) {
+			assert.FileExists(collector, filepath.Join(f.directories[0], "large"))
+		}, 10*time.Second, time.Millisecond)
+		delivery.OnAcknowledge(0, f.commitChunk(delivery, 0))
+	}
+	completionErr := make(chan error, 1)
+	go func() {
+		_, err := completion.Run(t.Context(), t.Context())
+		completionErr <- err
+	}()
+	_, err = earlier.Run(t.Context(), t.Context())
+	require.NoError(t, err)
+	require.NoError(t, <-completionErr)
+	require.Equal(t, []string{"large", "small"}, f.listVerifiedKeys(0))
+}

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -134,6 +135,10 @@ func (t *Transfer) startRound(ctx, dispatchCtx context.Context, isRetry bool) (e
 	}
 	if !isRetry {
 		t.source.backlog.setInspectLatency(time.Since(startTime))
+	}
+	if !isRetry && t.tracker.entries[0].Role == manifest.RoleCompletion {
+		// A completion has no chunk, so it starts at once. Releasing dispatchTicket before its turn would reorder later tasks.
+		return cmp.Or(t.startUpload(ctx, dispatchCtx, 0, staged, false), t.dispatchTicket.awaitTurn(dispatchCtx))
 	}
 	if err := t.dispatchTicket.awaitTurn(dispatchCtx); err != nil {
 		return err
