@@ -136,6 +136,9 @@ func (w *Writer) ListParts(ctx context.Context, upload store.Upload) ([]store.Pa
 	if err != nil {
 		return nil, err
 	}
+	if err := w.removePublishedUpload(ctx, directory, upload.Source.Key); err != nil {
+		return nil, w.classifyUploadError(upload, err, nil)
+	}
 	var records []partRecord
 	err = w.ioSlots.runWithSlot(ctx, func() (err error) {
 		if _, err = os.Lstat(directory + dataSuffix); err == nil {
@@ -144,6 +147,27 @@ func (w *Writer) ListParts(ctx context.Context, upload store.Upload) ([]store.Pa
 		return err
 	})
 	return listDistinctParts(records), w.classifyUploadError(upload, err, nil)
+}
+
+// removePublishedUpload finishes a completion that was interrupted after its publication. The remaining link
+// must be removed before a receipt records the object's version, because its removal changes the ctime.
+func (w *Writer) removePublishedUpload(ctx context.Context, directory, key string) error {
+	data, err := os.OpenFile(directory+dataSuffix, os.O_RDWR|fileFlags, 0)
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	if _, err := hasOnlyName(int(data.Fd()), w.store.resolvePath(key)); err != nil {
+		return nil //nolint:nilerr // The key is not a link to the data file.
+	}
+	// A running completion holds the lock, and removes the upload itself.
+	if isLocked, err := tryLock(int(data.Fd()), unix.LOCK_EX); !isLocked {
+		return err
+	}
+	if err := w.syncer.syncPaths(ctx, w.store.listAncestors(key)...); err != nil {
+		return err
+	}
+	return w.removeUpload(directory)
 }
 
 // AbortUpload implements store.Writer.

@@ -194,11 +194,11 @@ func TestFrozenPartWriteCannotModifyPublishedObject(t *testing.T) {
 	require.Equal(t, version, storetest.RequireObject(t, s, multipart.Object).Version)
 }
 
-func TestPartWriteAfterInterruptedCompletionCannotModifyPublishedObject(t *testing.T) {
+// interruptCompletion publishes an upload, and fails before the upload is removed.
+func interruptCompletion(t *testing.T) (*Store, store.Writer, storetest.Multipart) {
 	s := openTestStore(t)
 	writer, multipart := storetest.OpenWriter(t, s, "gateway"), generateMultipart("key")
 	multipart.PutParts(t, writer, 0, 1, 2, 3)
-	part, _ := multipart.GetPart(1)
 	isInterrupted := false
 	s.syncPath = func(path string) error {
 		if path != s.root || isInterrupted {
@@ -208,6 +208,21 @@ func TestPartWriteAfterInterruptedCompletionCannotModifyPublishedObject(t *testi
 		return unix.EIO
 	}
 	multipart.RequireCompletionError(t, writer, unix.EIO)
+	return s, writer, multipart
+}
+
+func TestInspectedVersionOfAnInterruptedCompletionOutlastsTheJob(t *testing.T) {
+	s, writer, multipart := interruptCompletion(t)
+	_, err := writer.ListParts(t.Context(), multipart.Upload)
+	require.NoError(t, err)
+	version := storetest.RequireObject(t, s, multipart.Object).Version
+	require.NoError(t, s.FinishJob(t.Context(), storetest.JobID))
+	require.Equal(t, version, storetest.RequireObject(t, s, multipart.Object).Version)
+}
+
+func TestPartWriteAfterInterruptedCompletionCannotModifyPublishedObject(t *testing.T) {
+	s, writer, multipart := interruptCompletion(t)
+	part, _ := multipart.GetPart(1)
 	require.NoError(t, writer.PutPart(t.Context(), multipart.Upload, part, make([]byte, part.Length)))
 	storetest.RequireObject(t, s, multipart.Object)
 	version := multipart.CompleteUpload(t, writer)
