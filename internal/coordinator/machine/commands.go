@@ -197,6 +197,7 @@ func (m *Machine) CancelJob(id string) error {
 		j.record.Job.State = stateRunning
 	}
 	j.end(stateCanceled, "canceled on request")
+	j.requireMark()
 	return nil
 }
 

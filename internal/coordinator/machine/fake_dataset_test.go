@@ -22,6 +22,8 @@ type fakeObject struct {
 	isVerified     bool
 	isUnreadable   bool
 	isSentinel     bool
+	// hasLostRange is set if a range has ended without reading the source.
+	hasLostRange bool
 	// lostBytes is the size of the staged parts that the completion must send again.
 	lostBytes int64
 }
@@ -127,7 +129,7 @@ func (s *simulator) completeSegment(data *dataset, task *hopcopyv1.SegmentTask) 
 	case object.isUnreadable && !segment.isFinal():
 		return &hopcopyv1.TaskResult{RangeFailure: "permission denied"}
 	case object.isUnreadable:
-		s.check(segment.rangeIndex == 0 || task.DependencyFailure != "", "segment %d lacks the failure of its ranges", task.Index)
+		s.check(segment.rangeIndex == 0 || task.DependencyFailure != "" || object.hasLostRange, "segment %d lacks the failure of its ranges", task.Index)
 		return &hopcopyv1.TaskResult{FailedObjects: 1, Failures: []*hopcopyv1.ObjectFailure{{Key: []byte("bad\xff"), Cause: "permission denied"}}}
 	case !segment.isFinal():
 		return &hopcopyv1.TaskResult{}

@@ -19,17 +19,23 @@ type fakeTask struct {
 	listedCount float64
 	checkpoint  *hopcopyv1.ListCheckpoint
 	sentBytes   int64
+	isStarted   bool
 }
 
 func (g *fakeGateway) getDataset() *dataset { return g.s.datasets[g.assignment.Spec.Source.Url] }
 
 func (g *fakeGateway) acceptTask(task *hopcopyv1.Task) {
+	checkpoint := task.GetList().GetCheckpoint()
+	g.tasks = append(g.tasks, &fakeTask{Task: task, checkpoint: checkpoint, listedCount: float64(checkpoint.GetSegmentCount())})
+}
+
+// startTask is not called for a task that a stop has followed in the same step, as after a freeze.
+func (g *fakeGateway) startTask(task *fakeTask) {
+	task.isStarted = true
 	if lease := task.GetSegment(); lease != nil && !lease.InspectFirst {
 		segment := g.getDataset().segments[lease.Index]
 		g.s.check(segment.rangeIndex < 0 || segment.object.deliveredBytes[segment.rangeIndex] == 0, "segment %d would be sent again", lease.Index)
 	}
-	checkpoint := task.GetList().GetCheckpoint()
-	g.tasks = append(g.tasks, &fakeTask{Task: task, checkpoint: checkpoint, listedCount: float64(checkpoint.GetSegmentCount())})
 }
 
 func (g *fakeGateway) runTasks() {
@@ -37,6 +43,11 @@ func (g *fakeGateway) runTasks() {
 		return
 	}
 	if g.mode == hopcopyv1.GatewayMode_GATEWAY_MODE_RUN {
+		for _, task := range g.tasks {
+			if !task.isStarted {
+				g.startTask(task)
+			}
+		}
 		g.sendPayload()
 		g.drainEndBytes = g.counters.PayloadBytes + g.s.sourceQueueBytes
 	} else if g.counters.PayloadBytes < g.drainEndBytes {
@@ -67,6 +78,9 @@ func (g *fakeGateway) advanceTask(task *fakeTask) *hopcopyv1.TaskResult {
 	case task.GetList() != nil:
 		return g.advanceListing(task)
 	case data.segmentOutcome != hopcopyv1.TaskOutcome_TASK_OUTCOME_DONE:
+		if segment := data.segments[task.GetSegment().Index]; !segment.isFinal() && data.segmentOutcome == hopcopyv1.TaskOutcome_TASK_OUTCOME_STATE_LOST {
+			segment.object.hasLostRange = true
+		}
 		return &hopcopyv1.TaskResult{Outcome: data.segmentOutcome, Cause: "injected store fault"}
 	}
 	if segment := data.segments[task.GetSegment().Index]; segment.countMissingBytes() > 0 && !segment.object.isUnreadable {

@@ -159,7 +159,10 @@ func (g *gateway) release() {
 		g.job.forfeitUnverifiedSpend()
 	}
 	g.abandonTasks()
-	g.account.ForfeitGrant()
+	settled := g.job.ledger.Settled()
+	if g.account.ForfeitGrant(); g.job.ledger.Settled() > settled {
+		g.job.requireMark()
+	}
 	g.setStatus(statusReleasing)
 }
 

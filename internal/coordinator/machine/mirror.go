@@ -32,8 +32,9 @@ type mirrorState struct {
 	isWriting   bool
 	// summary is that of the last mark issued, and durableSummary that of the last one confirmed.
 	summary, durableSummary markSummary
-	// recoveryCount counts the times that this term has forfeited money because records may be lost.
-	recoveryCount int
+	// requestCount counts this term's calls of requireMark, and requestTime is that of the oldest one without a durable mark.
+	requestCount int
+	requestTime  time.Time
 	// launchCount counts the gateways that this term has opened accounts for.
 	launchCount int
 
@@ -42,14 +43,32 @@ type mirrorState struct {
 
 // markSummary is the part of a job whose change calls for a new mark.
 type markSummary struct {
-	state, outcome             hopcopyv1.JobState
-	pass                       uint32
-	maxCost                    int64
-	isAdmitted                 bool
-	recoveryCount, launchCount int
+	state, outcome            hopcopyv1.JobState
+	pass                      uint32
+	maxCost                   int64
+	isAdmitted                bool
+	requestCount, launchCount int
 }
 
-func (s *mirrorState) isRecovering() bool { return s.recoveryCount != s.durableSummary.recoveryCount }
+func (s *mirrorState) hasPendingRequest() bool {
+	return s.requestCount != s.durableSummary.requestCount
+}
+
+// requireMark withholds the job's status until a new mark is durable. It is for a change that
+// no gateway has to echo, so that only the mark can reveal its rollback.
+func (j *job) requireMark() {
+	if !j.mirror.hasPendingRequest() {
+		j.mirror.requestTime = j.m.now
+	}
+	j.mirror.requestCount++
+	j.needsReconcile = true
+}
+
+// isProvisional reports whether a rollback could still lower the spend or undo a cancel. Each wait is bounded.
+func (j *job) isProvisional() bool {
+	return j.hasUnverifiedGateway() && j.m.now.Sub(j.m.listeningSince) <= silenceTimeout ||
+		j.mirror.hasPendingRequest() && j.m.now.Sub(j.mirror.requestTime) <= silenceTimeout
+}
 
 func summarizeForMark(view *hopcopyv1.Job, outcome hopcopyv1.JobState, isAdmitted bool) markSummary {
 	return markSummary{state: view.State, outcome: outcome, pass: view.Pass, maxCost: view.MaxCostNanodollars, isAdmitted: isAdmitted}
@@ -77,13 +96,13 @@ func (j *job) updateMark() {
 		return
 	}
 	summary := summarizeForMark(j.record.Job, j.record.Outcome, j.record.IsAdmitted)
-	summary.recoveryCount, summary.launchCount = mirror.recoveryCount, mirror.launchCount
+	summary.requestCount, summary.launchCount = mirror.requestCount, mirror.launchCount
 	if !isDue && mirror.isConfirmed && mirror.summary == summary {
 		return
 	}
 	if !j.payForMark() {
 		if j.ledger.Unverified() == 0 {
-			mirror.durableSummary.recoveryCount = mirror.recoveryCount // The status must not wait for this mark.
+			mirror.durableSummary.requestCount = mirror.requestCount // The status must not wait for this mark.
 			j.recordMarkFailure(fmt.Sprintf("the cap of %v does not cover another write to the work store", j.getCap()))
 		}
 		return

@@ -140,7 +140,7 @@ func (j *job) rebuildFromMark(mark *hopcopyv1.Mark) {
 	j.ledger.ForfeitUnverified()
 	j.discardSegments()
 	j.progress.MarkSequence, j.progress.MarkAmount = mark.Sequence, mark.Amount
-	j.mirror.recoveryCount++
+	j.requireMark()
 
 	record, view := j.record, proto.CloneOf(mark.Job)
 	view.Bill, view.Events, view.AdmittedPlan = record.Job.Bill, record.Job.Events, record.Job.AdmittedPlan
@@ -213,7 +213,7 @@ func (j *job) resolveUnverifiedSpend() {
 // forfeitUnverifiedSpend assumes that the restored records missed the last commits under the mark.
 func (j *job) forfeitUnverifiedSpend() {
 	j.ledger.ForfeitUnverified()
-	j.mirror.recoveryCount++
+	j.requireMark()
 	for _, index := range j.segments.listHeads() {
 		j.record.InspectFromIndex = min(j.record.InspectFromIndex, index-min(index, unrecordedSegmentCount))
 	}

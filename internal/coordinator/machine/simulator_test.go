@@ -284,7 +284,11 @@ func (s *simulator) writeMark(mark *hopcopyv1.Mark) {
 
 func (s *simulator) publishJob(job *hopcopyv1.Job) {
 	previous, data := s.jobs[job.Id], s.datasets[job.Spec.Source.Url]
-	s.jobs[job.Id], s.highestCaps[job.Id] = job, max(s.highestCaps[job.Id], job.MaxCostNanodollars)
+	s.jobs[job.Id] = job
+	// A job that is canceled before it has a cap reports its spend as one.
+	if job.State != canceled || s.highestCaps[job.Id] > 0 {
+		s.highestCaps[job.Id] = max(s.highestCaps[job.Id], job.MaxCostNanodollars)
+	}
 	s.check(job.SpentNanodollars >= previous.GetSpentNanodollars(), "spend fell from %d to %d", previous.GetSpentNanodollars(), job.SpentNanodollars)
 	s.check(job.SpentNanodollars <= job.CommittedNanodollars, "spend %d exceeds the committed %d", job.SpentNanodollars, job.CommittedNanodollars)
 	s.check(job.MaxCostNanodollars == 0 || job.CommittedNanodollars <= job.MaxCostNanodollars,
@@ -315,7 +319,7 @@ func (s *simulator) runUntil(condition func() bool) {
 func (s *simulator) waitForJob(id string) *hopcopyv1.Job {
 	s.t.Helper()
 	s.step()
-	s.runUntil(func() bool { return s.machine != nil && !s.jobs[id].State.IsActive() })
+	s.runUntil(func() bool { return s.machine != nil && !s.isProvisional[id] && !s.jobs[id].State.IsActive() })
 	return s.jobs[id]
 }
 

@@ -106,7 +106,7 @@ func (j *job) discardSegments() {
 // emitWrites writes all of the job's changes or none, so that the stored records are always consistent.
 func (j *job) emitWrites() {
 	m, storage := j.m, &j.storage
-	isProvisional := (j.hasUnverifiedGateway() || j.mirror.isRecovering()) && m.now.Sub(m.listeningSince) <= silenceTimeout
+	isProvisional := j.isProvisional()
 	if isProvisional != storage.isProvisional || len(j.gateways) > 0 && m.now.Sub(storage.lastSnapshot) >= counterWriteInterval {
 		storage.needsSnapshot = true
 	}
