@@ -169,8 +169,12 @@ func (j *job) computeBufferBytes(region string) int64 {
 	return max(int64(cmp.Or(j.m.config.BufferBytes, automatic)), j.computeMinBufferBytes())
 }
 
+func (j *job) hasBucketDestination() bool {
+	return slices.ContainsFunc(j.getSpec().Destinations, func(location *hopcopyv1.Location) bool { return storeurl.IsBucket(location.Url) })
+}
+
 func (j *job) computeMinBufferBytes() int64 {
-	if slices.ContainsFunc(j.getSpec().Destinations, func(location *hopcopyv1.Location) bool { return storeurl.IsBucket(location.Url) }) {
+	if j.hasBucketDestination() {
 		return minBufferParts * max(j.getMaxChunkBytes(), int64(manifest.MinBucketPartSize))
 	}
 	return minBufferChunks * j.getMaxChunkBytes()

@@ -214,6 +214,9 @@ func (j *job) resolveUnverifiedSpend() {
 func (j *job) forfeitUnverifiedSpend() {
 	j.ledger.ForfeitUnverified()
 	j.requireMark()
+	if j.findDominantSegment() != nil {
+		j.record.InspectFromIndex = 0 // The next leases are not in index order.
+	}
 	for _, index := range j.segments.listHeads() {
 		j.record.InspectFromIndex = min(j.record.InspectFromIndex, index-min(index, unrecordedSegmentCount))
 	}

@@ -23,6 +23,8 @@ type segmentQueue struct {
 	byIndex map[uint64]*segment
 	// ready and readyLast hold the segments that can be leased, without and with publish_last.
 	ready, readyLast leaseOrder
+	// largestCompletions is in descending order of object size, and may hold finished segments.
+	largestCompletions []*segment
 	// ordinaryCount is the number of unfinished segments without publish_last.
 	ordinaryCount int
 	leasedCount   int
@@ -71,6 +73,9 @@ func (q *segmentQueue) restoreSegment(record *hopcopyv1.SegmentRecord) {
 			s.pendingRangeCount++
 			q.stagedBytes -= units.Bytes(dependency.computePayloadBytes())
 		}
+	}
+	if record.Segment.DependencyCount > 0 {
+		q.trackLargeObject(s)
 	}
 	q.stagedBytes += units.Bytes(record.Segment.Listed.GetBytes())
 	if !record.Segment.PublishLast {

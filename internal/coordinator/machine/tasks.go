@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"slices"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -41,7 +42,7 @@ func (j *job) assignListTask() {
 // assignSegmentTasks leases segments once the work store records the admission, which no rollback can then undo.
 func (j *job) assignSegmentTasks() {
 	for j.mirror.durableSummary.isAdmitted {
-		s := j.segments.findNext(j.canPublishLast())
+		s := cmp.Or(j.findDominantSegment(), j.segments.findNext(j.canPublishLast()))
 		if s == nil {
 			return
 		}
