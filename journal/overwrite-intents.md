@@ -23,6 +23,23 @@ Only the last was built.
 - Intents share `unconfirmed/` with the earlier marks, so a completing job makes no additional listing request.
 - `verify` reads intents only after a mismatch, and then reads the receipts again, which also covers a running job.
 
+## Cost
+
+Commit 783e7e4 ("before") alternated with a build that had intents, the [comparison of directory modes](directory-modes.md) and unrelated overlay changes ("after"), so the intents were not measured alone. All runs are listed. They used 3 cores of a shared AMD EPYC guest at a load average near 100.
+
+| Workload | Before | After |
+|---|---|---|
+| `bench/weekly -objects 200000 -size 800MB -runs 1`, seeds 1-3: bill after 1% changed | $0.0025 and 21.9 MB each | $0.0025 and 21.9 MB each |
+| The same, as a share of the first bill | 1.31%, 1.32%, 1.32% | 1.09%, 1.23%, 1.33% |
+| The same, speedup of the unchanged rerun over rclone | 1.70, 1.40, 1.78 | 1.23, 1.43, 1.45 |
+| A separate first copy of that size, spend | $0.1854 | $0.1862 |
+| Its unchanged reruns, s | 3.84, 4.35, 4.60, 4.21, 5.13 | 3.84, 4.40, 4.51, 4.39, 4.62 |
+| First copy of 30,000 files of 4 kB to a disk, with request fees | $0.17703, 6.45 s | $0.17705, 5.34 s |
+| Overwriting all of them, spend | $0.17758, $0.17754, $0.17755 | $0.17793, $0.17788, $0.17797 |
+| The same, s | 7.51, 5.99, 5.30 | 7.74, 6.30, 5.81 |
+
+A job that overwrites only small files was 3-10% slower and cost 0.2% more. The shares of 1.09% and 1.23% are no gain: those two first copies cost more. Their details were not kept, and the separate first copy did not reproduce it. The five direct pairs did not reproduce the lower speedups either.
+
 ## Wrong guesses
 
 - A plain `job cancel` was expected to reproduce the bug reliably. It drains the chunks in flight: five cancels in the end-to-end test left 12, 1, 0, 0 and 0 objects without a receipt, and the last three jobs finished. The test now kills the source gateways first. Commit 783e7e4 fails it in a directory and in a bucket.
