@@ -362,8 +362,10 @@ type WriteReceiptsRequest struct {
 	OldestKey []byte `protobuf:"bytes,5,opt,name=oldest_key,json=oldestKey,proto3" json:"oldest_key,omitempty"`
 	// Set if an object was found at the destination, so that no writer has confirmed its durability.
 	HasAdoptedObjects bool `protobuf:"varint,6,opt,name=has_adopted_objects,json=hasAdoptedObjects,proto3" json:"has_adopted_objects,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Completed first. Each has a receipt without a version, whose checksum may be zero. If one fails, no receipt is written.
+	Uploads       []*UploadReference `protobuf:"bytes,7,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteReceiptsRequest) Reset() {
@@ -438,16 +440,23 @@ func (x *WriteReceiptsRequest) GetHasAdoptedObjects() bool {
 	return false
 }
 
+func (x *WriteReceiptsRequest) GetUploads() []*UploadReference {
+	if x != nil {
+		return x.Uploads
+	}
+	return nil
+}
+
 // A DestinationReply answers a call, or acknowledges a chunk. What it reports as written is durable.
 type DestinationReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the whole call or chunk failed and no other field is set.
 	Error *DestinationError `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	// The published version of each packed object in chunk order, or of the completed upload.
+	// The published version of each packed object in chunk order, or of each completed upload.
 	Versions [][]byte `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
-	// The packed objects that were not published, by index in the chunk.
+	// The packed objects or uploads that were not published, by index in the chunk or request.
 	ObjectErrors map[uint32]*DestinationError `protobuf:"bytes,3,rep,name=object_errors,json=objectErrors,proto3" json:"object_errors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The checksum of the completed upload.
+	// The concatenated checksums of the completed uploads.
 	Checksum      []byte                  `protobuf:"bytes,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Inventory     *ListInventoryResponse  `protobuf:"bytes,5,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	Inspection    *InspectObjectsResponse `protobuf:"bytes,6,opt,name=inspection,proto3" json:"inspection,omitempty"`
@@ -603,7 +612,7 @@ const file_hopcopy_v1_destination_proto_rawDesc = "" +
 	"\vmtime_nanos\x18\x06 \x01(\x05R\n" +
 	"mtimeNanos\x12\x1b\n" +
 	"\tpart_size\x18\a \x01(\x03R\bpartSize\x12!\n" +
-	"\fparent_modes\x18\b \x01(\fR\vparentModes\"\xef\x01\n" +
+	"\fparent_modes\x18\b \x01(\fR\vparentModes\"\xa6\x02\n" +
 	"\x14WriteReceiptsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.hopcopy.v1.PassR\x04pass\x12#\n" +
 	"\rsegment_index\x18\x02 \x01(\x04R\fsegmentIndex\x12!\n" +
@@ -611,7 +620,8 @@ const file_hopcopy_v1_destination_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x01(\fR\breceipts\x12\x1d\n" +
 	"\n" +
 	"oldest_key\x18\x05 \x01(\fR\toldestKey\x12.\n" +
-	"\x13has_adopted_objects\x18\x06 \x01(\bR\x11hasAdoptedObjects\"\xb7\x03\n" +
+	"\x13has_adopted_objects\x18\x06 \x01(\bR\x11hasAdoptedObjects\x125\n" +
+	"\auploads\x18\a \x03(\v2\x1b.hopcopy.v1.UploadReferenceR\auploads\"\xb7\x03\n" +
 	"\x10DestinationReply\x122\n" +
 	"\x05error\x18\x01 \x01(\v2\x1c.hopcopy.v1.DestinationErrorR\x05error\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\fR\bversions\x12S\n" +
@@ -673,17 +683,18 @@ var file_hopcopy_v1_destination_proto_depIdxs = []int32{
 	2,  // 3: hopcopy.v1.DestinationRequest.abort_upload:type_name -> hopcopy.v1.UploadReference
 	3,  // 4: hopcopy.v1.DestinationRequest.write_receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
 	9,  // 5: hopcopy.v1.WriteReceiptsRequest.pass:type_name -> hopcopy.v1.Pass
-	5,  // 6: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
-	6,  // 7: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
-	10, // 8: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
-	11, // 9: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
-	0,  // 10: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
-	5,  // 11: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 6: hopcopy.v1.WriteReceiptsRequest.uploads:type_name -> hopcopy.v1.UploadReference
+	5,  // 7: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
+	6,  // 8: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
+	10, // 9: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
+	11, // 10: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
+	0,  // 11: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
+	5,  // 12: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_destination_proto_init() }

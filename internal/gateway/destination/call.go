@@ -35,18 +35,15 @@ func (d *Destination) executeCall(ctx context.Context, request *hopcopyv1.Destin
 	case *hopcopyv1.DestinationRequest_InspectObjects:
 		reply.Inspection, err = d.inspectObjects(ctx, target, kind.InspectObjects)
 	case *hopcopyv1.DestinationRequest_CompleteUpload:
-		upload := d.guardUpload(chunk.DecodeUpload(kind.CompleteUpload), request.GetIntentPassStart())
-		err = d.writers.useWriter(ctx, func(writer store.Writer) error {
-			version, digest, err := writer.CompleteUpload(ctx, upload)
-			reply.Versions, reply.Checksum = [][]byte{[]byte(version)}, digest[:]
-			return err
-		})
+		version, digest, err := d.completeUpload(ctx, kind.CompleteUpload, request.GetIntentPassStart())
+		reply.Versions, reply.Checksum = [][]byte{[]byte(version)}, digest[:]
+		return err
 	case *hopcopyv1.DestinationRequest_AbortUpload:
 		err = d.writers.useWriter(ctx, func(writer store.Writer) error {
 			return writer.AbortUpload(ctx, chunk.DecodeUpload(kind.AbortUpload))
 		})
 	case *hopcopyv1.DestinationRequest_WriteReceipts:
-		err = d.writers.useWriter(ctx, func(store.Writer) error { return d.writeReceipts(ctx, target, kind.WriteReceipts) })
+		err = d.finishSegment(ctx, target, request, reply)
 	case *hopcopyv1.DestinationRequest_SetModeAndTime:
 		err = d.setModeAndTime(ctx, target, kind.SetModeAndTime, reply)
 	default:
@@ -99,11 +96,20 @@ func (d *Destination) listParts(ctx context.Context, upload store.Upload) (parts
 	return parts, err
 }
 
-func (d *Destination) writeReceipts(ctx context.Context, target store.Store, request *hopcopyv1.WriteReceiptsRequest) error {
+// finishSegment completes the uploads of a WriteReceiptsRequest, and writes its receipts unless one of them fails.
+func (d *Destination) finishSegment(ctx context.Context, target store.Store, call *hopcopyv1.DestinationRequest, reply *hopcopyv1.DestinationReply) error {
+	request := call.GetWriteReceipts()
 	receipts, err := receipt.Decode(request.GetReceipts())
 	if err != nil {
 		return outcome.WithClass(outcome.Fatal, err)
 	}
+	if err := d.completeUploads(ctx, request.GetUploads(), call.GetIntentPassStart(), receipts, reply); err != nil || len(reply.ObjectErrors) > 0 {
+		return err
+	}
+	return d.writers.useWriter(ctx, func(store.Writer) error { return d.writeReceipts(ctx, target, request, receipts) })
+}
+
+func (d *Destination) writeReceipts(ctx context.Context, target store.Store, request *hopcopyv1.WriteReceiptsRequest, receipts []receipt.Receipt) error {
 	if request.GetHasAdoptedObjects() && !storeurl.IsBucket(d.getURL()) {
 		if err := target.WriteMetadata(ctx, store.UnsyncedMarker, nil); err != nil {
 			return err

@@ -120,12 +120,16 @@ func encodeResults(results []store.PutResult, reply *hopcopyv1.DestinationReply)
 // sealReply seals reply, or storeErr if it is not nil. A stopping gateway leaves the request to another one.
 func (d *Destination) sealReply(ctx context.Context, requestID chunk.ID, reply *hopcopyv1.DestinationReply, storeErr error) ([]byte, error) {
 	if storeErr != nil {
-		if ctx.Err() != nil || outcome.ClassifyError(storeErr) == outcome.Interrupted {
+		if isInterrupted(ctx, storeErr) {
 			return nil, storeErr
 		}
 		reply = &hopcopyv1.DestinationReply{Error: outcome.EncodeError(storeErr)}
 	}
 	return d.config.Key.SealReply(d.config.Index, requestID, reply)
+}
+
+func isInterrupted(ctx context.Context, err error) bool {
+	return ctx.Err() != nil || outcome.ClassifyError(err) == outcome.Interrupted
 }
 
 func (d *Destination) annotateError(err error) error {

@@ -40,19 +40,31 @@ func (c *destinationClient) InspectObjects(ctx context.Context, request *hopcopy
 	return reply.GetInspection(), err
 }
 
-func (c *destinationClient) completeUpload(ctx context.Context, upload store.Upload, intentPassStart int64) (store.Version, checksum.Digest, error) {
-	reference := chunk.EncodeUpload(upload)
-	reply, err := c.sendCall(ctx, computeAffinity(reference.GetKey()), &hopcopyv1.DestinationRequest{
-		Kind: &hopcopyv1.DestinationRequest_CompleteUpload{CompleteUpload: reference}, IntentPassStart: intentPassStart,
-	})
-	if err == nil && (len(reply.GetVersions()) != 1 || len(reply.GetChecksum()) != len(checksum.Digest{})) {
-		err = c.annotateError(fmt.Errorf("completion of %q returned %d versions and a checksum of %d bytes",
-			upload.Source.Key, len(reply.GetVersions()), len(reply.GetChecksum())))
+// A completion is the outcome of one upload at one destination.
+type completion struct {
+	version store.Version
+	digest  checksum.Digest
+	err     error
+}
+
+// completeUploads sends a request that completes uploadCount uploads.
+func (c *destinationClient) completeUploads(ctx context.Context, affinity uint64, uploadCount int, request *hopcopyv1.DestinationRequest) []completion {
+	const digestSize = len(checksum.Digest{})
+	reply, err := c.sendCall(ctx, affinity, request)
+	if err == nil && (len(reply.GetVersions()) != uploadCount || len(reply.GetChecksum()) != uploadCount*digestSize) {
+		err = c.annotateError(fmt.Errorf("completion of %d uploads returned %d versions and %d bytes of checksums",
+			uploadCount, len(reply.GetVersions()), len(reply.GetChecksum())))
 	}
-	if err != nil {
-		return "", checksum.Digest{}, err
+	completions := make([]completion, uploadCount)
+	for i := range completions {
+		if completions[i].err = err; err == nil {
+			completions[i] = completion{
+				store.Version(reply.GetVersions()[i]), checksum.Digest(reply.GetChecksum()[i*digestSize:]),
+				c.decodeError(reply.GetObjectErrors()[uint32(i)]),
+			}
+		}
 	}
-	return store.Version(reply.GetVersions()[0]), checksum.Digest(reply.GetChecksum()), nil
+	return completions
 }
 
 func (c *destinationClient) abortUpload(ctx context.Context, upload store.Upload) error {

@@ -17,12 +17,12 @@ import (
 const maxReportedFailureCount = 8
 
 // recordResult makes the receipts and failures of a segment without pending entries durable.
-func (t *Transfer) recordResult(ctx context.Context, publishLast bool) (*hopcopyv1.TaskResult, error) {
+func (t *Transfer) recordResult(ctx context.Context) (*hopcopyv1.TaskResult, error) {
 	result := &hopcopyv1.TaskResult{Verified: make([]*hopcopyv1.Volume, len(t.source.destinations))}
 	group, ctx := errgroup.WithContext(ctx)
 	for index, destination := range t.source.destinations {
 		group.Go(func() (err error) {
-			result.Verified[index], err = t.writeReceipts(ctx, destination, publishLast)
+			result.Verified[index], err = t.writeReceipts(ctx, destination)
 			return err
 		})
 	}
@@ -43,27 +43,46 @@ func (t *Transfer) recordResult(ctx context.Context, publishLast bool) (*hopcopy
 	return result, group.Wait()
 }
 
-func (t *Transfer) writeReceipts(ctx context.Context, destination *destinationClient, publishLast bool) (*hopcopyv1.Volume, error) {
-	volume := &hopcopyv1.Volume{}
-	receipts := make([]receipt.Receipt, 0, len(t.tracker.entries))
-	for i := range t.tracker.entries {
-		if entry := &t.tracker.entries[i]; entry.AdoptMask&(1<<destination.index) != 0 {
-			receipts = append(receipts, receipt.Receipt{
-				Key: entry.Key, Size: entry.Size, Kind: entry.Kind, Checksum: entry.Checksum,
-				SourceVersion: entry.Version, DestinationVersion: entry.AdoptedVersions[destination.index],
-			})
-			volume.Objects++
-			volume.Bytes += int64(entry.Size)
-		}
+func (t *Transfer) writeReceipts(ctx context.Context, destination *destinationClient) (*hopcopyv1.Volume, error) {
+	receipts := t.listReceipts(destination.index)
+	volume := &hopcopyv1.Volume{Objects: int64(len(receipts))}
+	for i := range receipts {
+		volume.Bytes += int64(receipts[i].Size)
 	}
-	if len(receipts) == 0 {
+	if len(receipts) == 0 || t.hasReceipts[destination.index] {
 		return volume, nil
 	}
-	return volume, destination.writeReceipts(ctx, &hopcopyv1.WriteReceiptsRequest{
-		Pass: t.pass, SegmentIndex: t.task.GetIndex(), PublishLast: publishLast, Receipts: receipt.Encode(receipts),
-		OldestKey:         []byte(cmp.Or(t.tracker.oldestKeys[destination.index], receipts[0].Key)),
-		HasAdoptedObjects: len(receipts) > t.tracker.publishedCounts[destination.index],
-	})
+	return volume, destination.writeReceipts(ctx, t.buildReceiptsRequest(destination.index, receipts, 0))
+}
+
+// listReceipts returns the receipts of what a destination holds, and receipts without a version for its pending uploads.
+func (t *Transfer) listReceipts(destinationIndex int) []receipt.Receipt {
+	t.tracker.mutex.Lock()
+	defer t.tracker.mutex.Unlock()
+	receipts := make([]receipt.Receipt, 0, len(t.tracker.entries))
+	for i := range t.tracker.entries {
+		entry := &t.tracker.entries[i]
+		r := receipt.Receipt{Key: entry.Key, Size: entry.Size, Kind: entry.Kind, Checksum: entry.Checksum, SourceVersion: entry.Version}
+		if entry.AdoptMask&(1<<destinationIndex) != 0 {
+			r.DestinationVersion = entry.AdoptedVersions[destinationIndex]
+		} else if entry.NeedMask&(1<<destinationIndex) == 0 {
+			continue
+		}
+		receipts = append(receipts, r)
+	}
+	return receipts
+}
+
+// buildReceiptsRequest requires at least one receipt. uploadCount of them are for pending uploads.
+func (t *Transfer) buildReceiptsRequest(destinationIndex int, receipts []receipt.Receipt, uploadCount int) *hopcopyv1.WriteReceiptsRequest {
+	encoded := receipt.Encode(receipts)
+	t.tracker.mutex.Lock()
+	defer t.tracker.mutex.Unlock()
+	return &hopcopyv1.WriteReceiptsRequest{
+		Pass: t.pass, SegmentIndex: t.task.GetIndex(), PublishLast: t.publishLast, Receipts: encoded,
+		OldestKey:         []byte(cmp.Or(t.tracker.oldestKeys[destinationIndex], receipts[0].Key)),
+		HasAdoptedObjects: len(receipts) > t.tracker.publishedCounts[destinationIndex]+uploadCount,
+	}
 }
 
 // abortFailedUploads frees the staged parts of failed objects, which might otherwise fill a destination.

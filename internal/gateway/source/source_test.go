@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,7 +41,8 @@ type fixture struct {
 	stores       []store.Store
 	destinations []*destination.Destination
 	// deliver runs synchronously for each chunk.
-	deliver func(overlay.Delivery)
+	deliver   func(overlay.Delivery)
+	callCount atomic.Int64
 }
 
 func createFixture(t *testing.T) *fixture {
@@ -73,6 +75,7 @@ func (f *fixture) StartDelivery(_ context.Context, delivery overlay.Delivery) er
 }
 
 func (f *fixture) Call(ctx context.Context, destinationIndex int, _ uint64, request []byte) ([]byte, error) {
+	f.callCount.Add(1)
 	return f.destinations[destinationIndex].HandleCall(ctx, request)
 }
 
@@ -91,6 +94,11 @@ func (f *fixture) acceptSegment(index uint64, objects ...store.Object) *Transfer
 	for _, object := range objects {
 		segment.Entries = append(segment.Entries, manifest.Entry{Object: object, Length: object.Size, NeedMask: 3})
 	}
+	return f.acceptEntries(index, segment.Entries...)
+}
+
+func (f *fixture) acceptEntries(index uint64, entries ...manifest.Entry) *Transfer {
+	segment := manifest.Segment{Entries: entries}
 	digest, err := manifest.WriteSegment(f.t.Context(), f.objects, "job", testPass.GetNumber(), index, 0, segment)
 	require.NoError(f.t, err)
 	return f.source.AcceptSegment(testPass, &hopcopyv1.SegmentTask{Index: index, Digest: digest})

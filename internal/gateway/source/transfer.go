@@ -32,8 +32,12 @@ type Transfer struct {
 	// deliveredBytes is indexed by destination.
 	deliveredBytes []atomic.Int64
 
-	stores  *stores
-	tracker *tracker
+	stores      *stores
+	tracker     *tracker
+	publishLast bool
+	// deferredUploads, which the tracker's mutex guards, and hasReceipts are indexed by destination.
+	deferredUploads [][]*upload
+	hasReceipts     []bool
 	// operations counts the open deliveries and completion calls.
 	operations sync.WaitGroup
 	// stopDispatch ends the transfer with an error once its open operations are done.
@@ -47,6 +51,8 @@ func (s *Source) AcceptSegment(pass *hopcopyv1.Pass, task *hopcopyv1.SegmentTask
 		reservationTicket: s.reservationOrder.takeTicket(),
 		dispatchTicket:    s.dispatchOrder.takeTicket(),
 		deliveredBytes:    make([]atomic.Int64, len(s.destinations)),
+		deferredUploads:   make([][]*upload, len(s.destinations)),
+		hasReceipts:       make([]bool, len(s.destinations)),
 	}
 	t.backlogBytes.Store(task.GetPayloadBytes())
 	s.backlog.recordAccepted(workload{units.Bytes(task.GetPayloadBytes()), 1})
@@ -81,6 +87,7 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *hopcopyv1.Task
 		return nil, err
 	}
 	defer t.source.entrySlots.Release(countEntrySlots(segment))
+	t.publishLast = segment.PublishLast
 	t.tracker = newTracker(segment.Entries, t.task.GetDependencyFailure(), t.stopDispatch)
 	for round := 0; t.tracker.hasPendingEntries(); round++ {
 		if dispatchCtx.Err() != nil {
@@ -94,12 +101,13 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *hopcopyv1.Task
 		}
 		t.endTurn()
 		t.operations.Wait()
+		t.completeDeferredUploads(ctx)
 	}
 	t.endTurn()
 	if err := t.updateAdoptedCopies(ctx); err != nil {
 		return nil, err
 	}
-	return t.recordResult(ctx, segment.PublishLast)
+	return t.recordResult(ctx)
 }
 
 // readSegment returns the segment, for which the caller releases countEntrySlots.

@@ -98,36 +98,35 @@ func (u *upload) addOpenCounts(ctx context.Context, mask uint32, delta int64) {
 		case u.role == manifest.RoleRange:
 			t.tracker.recordStaged(u.entryIndex, destinationIndex)
 		default:
-			t.operations.Go(func() {
-				if err := u.completeAt(ctx, t.source.destinations[destinationIndex]); err != nil {
-					t.tracker.recordError(u.entryIndex, 1<<destinationIndex, err)
-				}
-			})
+			u.startCompletion(ctx, destinationIndex)
 		}
 	}
 }
 
-// completeAt publishes the object at one destination.
+// recordCompletion reports whether a destination has published the object with the right checksum.
 //
 // The store combines the digests that source gateways computed and sealed with the parts, and against which
 // it verified their content. The result is therefore the source's checksum even if this gateway read no part.
 // It must also agree with this gateway's own digests, if it has all of them, and with the other destinations.
-func (u *upload) completeAt(ctx context.Context, destination *destinationClient) error {
+func (u *upload) recordCompletion(destination *destinationClient, result completion) bool {
 	tracker := u.transfer.tracker
-	pinned := &tracker.entries[u.entryIndex].Checksum
+	if result.err == nil && tracker.pinDigest(&tracker.entries[u.entryIndex].Checksum, result.digest) != nil {
+		result.err = destination.annotateError(fmt.Errorf("%w: %q was completed with checksum %x", store.ErrCorrupt, u.Source.Key, result.digest[:]))
+	}
+	if result.err != nil {
+		tracker.recordError(u.entryIndex, 1<<destination.index, result.err)
+		return false
+	}
+	tracker.recordPublished(u.entryIndex, destination.index, result.version)
+	return true
+}
+
+// pinChecksum pins the object's checksum if this round has read all of its parts.
+func (u *upload) pinChecksum() error {
+	tracker := u.transfer.tracker
 	if expected, ok := u.combineDigests(); ok {
-		if err := tracker.pinDigest(pinned, expected); err != nil {
-			return err
-		}
+		return tracker.pinDigest(&tracker.entries[u.entryIndex].Checksum, expected)
 	}
-	version, digest, err := destination.completeUpload(ctx, u.Upload, u.transfer.getIntentPassStart(u.entryIndex))
-	if err != nil {
-		return err
-	}
-	if tracker.pinDigest(pinned, digest) != nil {
-		return destination.annotateError(fmt.Errorf("%w: %q was completed with checksum %x", store.ErrCorrupt, u.Source.Key, digest[:]))
-	}
-	tracker.recordPublished(u.entryIndex, destination.index, version)
 	return nil
 }
 
