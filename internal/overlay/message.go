@@ -66,6 +66,9 @@ func (n *Node) runMessageSend(message *hopcopyv1.OverlayMessage, needsPath bool)
 		message.ViaRegions = v.listMessageRelays(n.config.Region, v.peers[target].GetRegion())
 	}
 	nextHop := n.popNextHop(v, message)
+	if message.GetSender() == uint64(n.key) && nextHop == v.peers[target] {
+		message.Sender, message.Target = 0, 0
+	}
 	data, err := proto.Marshal(message)
 	if err == nil {
 		err = n.transport.SendMessage(ctx, nextHop.GetId(), data)
@@ -95,6 +98,9 @@ func (n *Node) receiveMessage(fromID string, data []byte) {
 	if err := proto.Unmarshal(data, message); err != nil {
 		n.config.Logger.Warn("malformed overlay message dropped", "peer", fromID, "error", err)
 		return
+	}
+	if message.GetSender() == 0 {
+		message.Sender, message.Target = uint64(computeGatewayKey(fromID)), uint64(n.key)
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

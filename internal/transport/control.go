@@ -16,6 +16,10 @@ const (
 	stallTimeout = 15 * time.Second
 	// flushDelay lets a confirmation, the credit for that chunk and a message share one TLS record.
 	flushDelay = time.Millisecond
+	// A confirmation waits for the acknowledgement and the credit that follow it once the chunk is committed,
+	// for 1/confirmDelayDivisor of the transit time and at most maxConfirmDelay.
+	confirmDelayDivisor = 64
+	maxConfirmDelay     = 10 * time.Millisecond
 	// deferredFlushDelay is how long a deferred frame waits for an urgent one.
 	deferredFlushDelay = 200 * time.Millisecond
 )

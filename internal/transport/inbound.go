@@ -19,6 +19,9 @@ type inboundSession struct {
 	unusedCredit        units.Bytes
 	partialChunkBytes   units.Bytes
 	partialMessageBytes units.Bytes
+	confirmDelay        time.Duration
+	// flushTime is when the last timer of sendFrameSoon fires.
+	flushTime time.Time
 }
 
 func newInboundSession(p *peer) *inboundSession {
@@ -51,6 +54,7 @@ func (s *inboundSession) handleFrame(f frame) error {
 	pool, key, size := &s.peer.node.pool, accountKey{s.peer.id, f.fields[0]}, units.Bytes(f.fields[1])
 	switch f.kind {
 	case frameOpenLane:
+		s.confirmDelay = min(time.Duration(f.fields[3])/confirmDelayDivisor, maxConfirmDelay)
 		pool.openLane(key, laneTerms{size, float64(f.fields[2]), time.Duration(f.fields[3])}, s)
 		return nil
 	case frameCloseLane:
@@ -64,9 +68,20 @@ func (s *inboundSession) handleFrame(f frame) error {
 	}
 }
 
+// sendFrameSoon sends a frame with the next urgent one or message, or after confirmDelay.
+func (s *inboundSession) sendFrameSoon(kind frameType, fields ...uint64) {
+	s.deferFrame(kind, fields...)
+	if s.confirmDelay <= 2*flushDelay {
+		s.wakeWriter.notify()
+	} else if now := time.Now(); !now.Before(s.flushTime) {
+		s.flushTime = now.Add(s.confirmDelay)
+		time.AfterFunc(s.confirmDelay, s.wakeWriter.notify)
+	}
+}
+
 func (s *inboundSession) grantCredit(lane uint64, size units.Bytes) {
 	s.unusedCredit += size
-	s.sendFrame(frameCredit, lane, uint64(size))
+	s.sendFrameSoon(frameCredit, lane, uint64(size))
 }
 
 func (s *inboundSession) reclaimCredit(lane uint64, size units.Bytes) {

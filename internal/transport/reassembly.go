@@ -85,7 +85,7 @@ func (r *fragmentReader) readFragment() error {
 		node.config.HandleChunk(chunk)
 	}
 	return node.runLocked(s.ctx, func() error {
-		s.sendFrame(frameConfirm, uint64(l.transferID))
+		s.sendFrameSoon(frameConfirm, uint64(l.transferID))
 		return nil
 	})
 }

@@ -137,7 +137,7 @@ func (OverlayCallState) EnumDescriptor() ([]byte, []int) {
 // An OverlayMessage travels hop by hop between a source gateway and another gateway.
 type OverlayMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Gateway keys: 64-bit hashes of gateway IDs.
+	// Gateway keys: 64-bit hashes of gateway IDs. Both are omitted if the message takes one hop.
 	Sender uint64 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	Target uint64 `protobuf:"fixed64,2,opt,name=target,proto3" json:"target,omitempty"`
 	// The regions to traverse between the gateway that receives this copy and the target.

@@ -13,7 +13,7 @@ import (
 
 const (
 	// joinInterval batches the topology updates of a ramp, each of which is billed once per gateway.
-	joinInterval       = 100 * time.Millisecond
+	joinInterval       = 50 * time.Millisecond
 	maxConnectionCount = 128
 	// connectionBytes is the handshake and the retransmission exposure of one connection.
 	connectionBytes = 64 * units.KiB
