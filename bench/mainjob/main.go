@@ -21,11 +21,13 @@ var (
 	scale            = flag.Float64("scale", 0.01, "factor for the profile's rates and hourly prices")
 	regionList       = flag.String("regions", "aws:us-east-1,gcp:europe-west1,azure:koreacentral",
 		"the source region, then the destination regions; or \"random\" for regions of three providers")
-	sizeText  = flag.String("size", "6GB", "size of the dataset")
-	duration  = flag.Duration("duration", 0, "replace -size by the size that the optimum copies in this time")
-	content   = flag.String("content", "binary", "binary (incompressible), text (FASTQ and VCF), mixed or synthetic (no disk space)")
-	capFactor = flag.Float64("cap-factor", 1.25, "the cap, as a multiple of the cheapest plan's cost")
-	floor     = flag.Float64("floor", 0, "replace the cap by a floor of this fraction of the rate that the cap allows")
+	sizeText        = flag.String("size", "6GB", "size of the dataset")
+	duration        = flag.Duration("duration", 0, "replace -size by the size that the optimum copies in this time")
+	content         = flag.String("content", "binary", "binary (incompressible), text (FASTQ and VCF), mixed or synthetic (no disk space)")
+	sourceDirectory = flag.String("source", "", "copy this directory instead of a generated dataset")
+	isRerun         = flag.Bool("rerun", false, "copy one generated file first, so that the destinations are not empty")
+	capFactor       = flag.Float64("cap-factor", 1.25, "the cap, as a multiple of the cheapest plan's cost")
+	floor           = flag.Float64("floor", 0, "replace the cap by a floor of this fraction of the rate that the cap allows")
 )
 
 func main() {
@@ -48,8 +50,10 @@ func bindJob(run func(context.Context, *testbed.Testbed, testbed.Job) error) tes
 		if err != nil {
 			return err
 		}
-		if job.Source, err = bed.GenerateSource(job.Source.Size, dataset.Content(*content)); err != nil {
-			return err
+		if *sourceDirectory == "" {
+			if job.Source, err = bed.GenerateSource(job.Source.Size, dataset.Content(*content)); err != nil {
+				return err
+			}
 		}
 		fmt.Println(job.Source.Size, strings.Join(job.Regions, ","), strings.Join(job.CopyFlags, " "))
 		return run(ctx, bed, job)
@@ -58,15 +62,20 @@ func bindJob(run func(context.Context, *testbed.Testbed, testbed.Job) error) tes
 
 // buildJob returns a job whose first copy flag is its constraint, and whose source is not generated yet.
 func buildJob(ctx context.Context, bed *testbed.Testbed) (job testbed.Job, err error) {
-	job = testbed.Job{ProfileDirectory: *profileDirectory, Scale: *scale}
+	job = testbed.Job{ProfileDirectory: *profileDirectory, Scale: *scale, IsRerun: *isRerun}
 	if job.Regions, err = selectRegions(bed.Seed); err != nil {
 		return job, err
 	}
-	if job.Source.Size, err = units.ParseBytes(*sizeText); err != nil {
+	if *sourceDirectory == "" {
+		job.Source.Size, err = units.ParseBytes(*sizeText)
+	} else {
+		job.Source, err = testbed.MeasureSource(*sourceDirectory)
+	}
+	if err != nil {
 		return job, err
 	}
 	constraint, optimum, err := computeConstraint(ctx, bed, job)
-	if err == nil && *duration > 0 {
+	if err == nil && *duration > 0 && *sourceDirectory == "" {
 		job.Source.Size = units.Gbps(optimum.ThroughputGbps).BytesIn(*duration)
 		constraint, _, err = computeConstraint(ctx, bed, job)
 	}

@@ -73,11 +73,17 @@ func (r *Run) submitJob(ctx context.Context) (err error) {
 		return err
 	}
 	source := r.Job.Source
-	arguments := []string{"cp", "--detach", r.Job.Regions[0] + "=" + source.formatURL(source.directory)}
+	arguments := []string{"cp", r.Job.Regions[0] + "=" + source.formatURL(source.directory)}
 	for index, directory := range r.ListCopyDirectories() {
 		arguments = append(arguments, r.Job.Regions[index+1]+"="+source.formatURL(directory))
 	}
-	if r.Status, err = driver.Query[driver.Job](ctx, r.CLI, append(arguments, r.Job.CopyFlags...)...); err != nil {
+	arguments = append(arguments, r.Job.CopyFlags...)
+	if r.Job.IsRerun {
+		if _, err := driver.Query[driver.Job](ctx, r.CLI, append(arguments, "--include=tile0000000.*")...); err != nil {
+			return err
+		}
+	}
+	if r.Status, err = driver.Query[driver.Job](ctx, r.CLI, append(arguments, "--detach")...); err != nil {
 		return err
 	}
 	r.SubmitTime, err = time.Parse(time.RFC3339Nano, r.Status.Events[0].Time)
@@ -106,7 +112,7 @@ func (r *Run) waitUntilDone(ctx context.Context, injectFaults func(*Run) error) 
 }
 
 func (r *Run) checkOutcome() (err error) {
-	r.Invoice, err = emulator.ReadInvoice(r.CLI.StateDirectory, "")
+	r.Invoice, err = emulator.ReadInvoice(r.CLI.StateDirectory, r.Status.ID)
 	for _, directory := range r.ListCopyDirectories() {
 		err = errors.Join(err, r.Job.Source.checkCopy(directory))
 	}

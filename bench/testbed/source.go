@@ -1,8 +1,11 @@
 package testbed
 
 import (
+	"cmp"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/hopcopy/hopcopy/internal/dataset"
@@ -20,9 +23,24 @@ type Source struct {
 	Size units.Bytes
 	// Exactly one of directory and syntheticQuery is set once the source is generated.
 	directory, syntheticQuery string
+	// objectCount is set only for an existing directory.
+	objectCount int
 }
 
-func (s Source) countObjects() int { return int(max(1, s.Size/meanObjectSize)) }
+func (s Source) countObjects() int { return cmp.Or(s.objectCount, int(max(1, s.Size/meanObjectSize))) }
+
+// MeasureSource returns the source for an existing directory.
+func MeasureSource(directory string) (Source, error) {
+	source := Source{directory: directory}
+	err := filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			source.Size += units.Bytes(info.Size())
+			source.objectCount++
+		}
+		return err
+	})
+	return source, err
+}
 
 // GenerateSource creates a dataset of size bytes. A synthetic one only approximates size.
 func (b *Testbed) GenerateSource(size units.Bytes, content dataset.Content) (source Source, err error) {
