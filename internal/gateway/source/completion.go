@@ -6,6 +6,7 @@ package source
 import (
 	"context"
 	"math/bits"
+	"sync"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/chunk"
@@ -29,21 +30,21 @@ func (u *upload) startCompletion(ctx context.Context, destinationIndex int) {
 	}
 }
 
-// completeDeferredUploads ends a round. No operation may be open.
+// completeDeferredUploads ends a round. No other operation may be open.
 func (t *Transfer) completeDeferredUploads(ctx context.Context) {
 	isLastStep := t.lacksOnlyDeferredUploads()
-	clear(t.hasReceipts)
+	var calls sync.WaitGroup
 	for index, uploads := range t.deferredUploads {
 		destination := t.source.destinations[index]
 		if isLastStep && len(uploads) > 0 {
-			t.operations.Go(func() { t.hasReceipts[index] = t.completeWithReceipts(ctx, destination, uploads) })
+			calls.Go(func() { t.hasReceipts[index] = t.completeWithReceipts(ctx, destination, uploads) })
 			continue
 		}
 		for _, u := range uploads {
-			t.operations.Go(func() { u.completeAt(ctx, destination) })
+			calls.Go(func() { u.completeAt(ctx, destination) })
 		}
 	}
-	t.operations.Wait()
+	calls.Wait()
 	clear(t.deferredUploads)
 }
 

@@ -96,6 +96,7 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *hopcopyv1.Task
 		if round == maxRoundCount {
 			return nil, fmt.Errorf("segment %d failed %d times: %w", t.task.GetIndex(), round, t.tracker.retryCause)
 		}
+		clear(t.hasReceipts)
 		if err := t.startRound(ctx, dispatchCtx, round > 0); err != nil {
 			t.stopDispatch(err)
 		}
@@ -146,7 +147,9 @@ func (t *Transfer) startRound(ctx, dispatchCtx context.Context, isRetry bool) (e
 	}
 	if !isRetry && t.tracker.entries[0].Role == manifest.RoleCompletion {
 		// A completion has no chunk, so it starts at once. Releasing dispatchTicket before its turn would reorder later tasks.
-		return cmp.Or(t.startUpload(ctx, dispatchCtx, 0, staged, false), t.dispatchTicket.awaitTurn(dispatchCtx))
+		err := t.startUpload(ctx, dispatchCtx, 0, staged, false)
+		t.operations.Go(func() { t.completeDeferredUploads(ctx) })
+		return cmp.Or(err, t.dispatchTicket.awaitTurn(dispatchCtx))
 	}
 	if err := t.dispatchTicket.awaitTurn(dispatchCtx); err != nil {
 		return err
