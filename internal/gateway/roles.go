@@ -21,8 +21,9 @@ import (
 
 const (
 	// The assignment's buffer is divided by these to give the memory of a source's segment entries, and of
-	// the decrypted chunks of all destinations. The overlay gets the rest.
-	sourceMemoryDivisor      = 8
+	// the decrypted chunks of all destinations. The overlay gets the rest. An entry is held for two round trips
+	// to the farthest destination, so the source's share limits the rate of small objects. See journal/scale.md.
+	sourceMemoryDivisor      = 4
 	destinationMemoryDivisor = 4
 	// runtimeMemoryBytes is the Go memory beyond the buffer. With the mapped executable it stays under 100 MiB.
 	runtimeMemoryBytes = 64 * units.MiB
