@@ -19,6 +19,37 @@ The first restart trial (6 M objects) took 7.6 s to its first write, of which 5 
 `cluster up` ran directly after SIGKILL, and probably found the exiting emulator's lock still held. The benchmark now
 waits until the processes have exited, and measures 1.8 s. The race remains in `cluster up`.
 
+## An apparent regression from 107 s to 156 s
+
+Commit 783e7e4 took 156.1 s on another machine. The first two guesses, the machine and the later pacing of routes, were
+wrong. All runs below are alternated on one otherwise idle 32-core AMD EPYC VM, and every copy was checked.
+
+At 27 M objects, a98f50a took 53.6, 47.8 and 48.4 s, and 783e7e4 took 48.3, 47.2 and 48.4 s, which cleared the commits
+between them. At 9 M, the benchmark's first commit, fe548b0, took 13.6, 13.7 and 13.0 s against 17.8, 17.0 and 17.3 s.
+The gateways' CPU time was within 7%, but the invoice was 16% higher, so the two jobs were not the same. Commit 9e21f67
+had reduced the benchmark's profile from a full mesh to five links, to fit the `fleet` scenario's descriptors.
+Acknowledgements and receipts then took up to three hops of 40 ms instead of one. Crossing binaries and profiles
+(`-binary`, `-objects 9000000 objects`) confirmed it:
+
+| Binary | Full mesh, s | Five links, s |
+|---|---|---|
+| fe548b0 | 12.6, 11.9, 12.5 | 18.6, 16.5, 16.6 |
+| 783e7e4 | 11.6, 11.8, 11.7 | 17.1, 16.6, 17.3 |
+| 783e7e4 with a quarter of the source's buffer for entries, not an eighth | Not run | 11.6, 12.0, 11.5 |
+
+The product had not regressed, but the longer path exposed a limit. A segment's entries stay in memory for two round
+trips, one for its chunks and one for its receipts, and an eighth of 238 MiB holds only seven segments. The quarter was
+kept. By itself it gains a factor of 1.47, and the gateways' peak RSS was 322-333 MiB against 318-320 MiB.
+
+It costs chunk memory: a source now has 0.75 s of its VM's rate instead of 0.875 s. For 1.7 GB of mostly large objects
+on one 1 Gbps link with a round trip of 300 ms, on two cores of a busy machine, the eighth took 21.0, 21.3 and 19.7 s and
+the quarter 22.1, 20.3 and 19.6 s. That trial could not show a cost, because both ran at about 0.75 Gbps. With four times
+the destination VM's rates, and so four times its buffer, both reached 1 Gbps and took 15.7, 16.0 and 15.7 s.
+
+The limit remains for paths with a still longer round trip. Two ways to raise it were not tried: one pool for entries and
+chunks, since tiny objects leave the chunk memory mostly unused, and releasing entries once their receipts are encoded.
+The 90 M job was not run again.
+
 ## 3 million files
 
 | Trial, one run each | Files/s per destination | Both, as a share of the roofline in the same run |
