@@ -10,6 +10,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/emulator"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/provision/process"
@@ -68,9 +69,11 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	provider := emulator.NewClient(current.Addresses[emulatorID], credentials)
 	defer provider.Close()
 	config := coordinator.Config{
-		ID: id, Profile: cloud, Authority: authority, Provisioner: process.New(provider),
-		WorkStoreURL: c.getWorkStoreURL(current), IsSuspended: c.isSuspended, Logger: logger,
-		BufferBytes: current.GatewayBufferBytes, IgnoreSlowdowns: current.FillGatewayBuffers,
+		ID: id, Authority: authority, Provisioner: process.New(provider), IsSuspended: c.isSuspended, Logger: logger,
+		Machine: machine.Config{
+			Profile: cloud, WorkStoreURL: c.getWorkStoreURL(current),
+			BufferBytes: current.GatewayBufferBytes, IgnoreSlowdowns: current.FillGatewayBuffers,
+		},
 	}
 	for _, peerID := range current.listCoordinatorIDs() {
 		config.Coordinators = append(config.Coordinators, &hopcopyv1.Peer{Id: peerID, Address: current.Addresses[peerID]})

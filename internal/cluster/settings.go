@@ -38,7 +38,7 @@ type Options struct {
 	WorkStoreURL string `json:"work_store,omitempty"`
 	// GatewayBufferBytes bounds each gateway's chunk memory. The default follows the VM's rate.
 	GatewayBufferBytes units.Bytes `json:"gateway_buffer_bytes,omitempty"`
-	// FillGatewayBuffers sets gateway.Config.FullPoolWindows and coordinator.Config.IgnoreSlowdowns.
+	// FillGatewayBuffers sets gateway.Config.FullPoolWindows and machine.Config.IgnoreSlowdowns.
 	FillGatewayBuffers bool `json:"fill_gateway_buffers,omitempty"`
 }
 

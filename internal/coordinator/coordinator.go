@@ -18,10 +18,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/pki"
-	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/quote"
-	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 var errNotLeader = errors.New("this coordinator is not the leader")
@@ -31,22 +29,10 @@ type Config struct {
 	ID string
 	// Coordinators lists the addresses at which gateways reach all coordinators, this one included.
 	Coordinators []*hopcopyv1.Peer
-	Profile      *profile.Profile
 	Authority    *pki.Authority
 	Provisioner  provision.Provisioner
-	// WorkStoreURL names a store that coordinators and source gateways can write to.
-	WorkStoreURL string
-	// BufferBytes bounds each gateway's chunk memory. Zero derives it from the VM's rate.
-	BufferBytes units.Bytes
-	// IgnoreSlowdowns is passed to machine.Config.
-	IgnoreSlowdowns bool
-	// LeaseDuration is the prepaid VM time. Zero derives it from each job's slack.
-	LeaseDuration time.Duration
-	// PacketOverhead is the fraction that packet headers and acknowledgements add to billed bytes.
-	// Zero means quote.LoopbackPacketOverhead.
-	PacketOverhead float64
-	// ChecksStoreIdentity is passed to machine.Config.
-	ChecksStoreIdentity bool
+	// Machine configures the state machine of each term. A zero PacketOverhead means quote.LoopbackPacketOverhead.
+	Machine machine.Config
 	// IsSuspended may be nil. While it returns true, jobs keep their state but have no gateways.
 	IsSuspended func() bool
 	// Logger defaults to slog.Default().
@@ -63,7 +49,7 @@ type Coordinator struct {
 // New returns a coordinator whose handlers answer connect.CodeUnavailable until Lead runs.
 func New(config Config) *Coordinator {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.PacketOverhead = cmp.Or(config.PacketOverhead, quote.LoopbackPacketOverhead)
+	config.Machine.PacketOverhead = cmp.Or(config.Machine.PacketOverhead, quote.LoopbackPacketOverhead)
 	if config.IsSuspended == nil {
 		config.IsSuspended = func() bool { return false }
 	}
@@ -72,7 +58,7 @@ func New(config Config) *Coordinator {
 
 // Lead runs one leadership term, until ctx ends or a commit fails. It always returns an error.
 func (c *Coordinator) Lead(ctx context.Context, term replicated.Term) error {
-	work, err := openWorkStore(ctx, c.config.WorkStoreURL)
+	work, err := openWorkStore(ctx, c.config.Machine.WorkStoreURL)
 	if err != nil {
 		return fmt.Errorf("open the work store: %w", err)
 	}
@@ -92,12 +78,9 @@ func (c *Coordinator) Lead(ctx context.Context, term replicated.Term) error {
 }
 
 func (c *Coordinator) loadMachine(ctx context.Context, term replicated.Term, work workStore) (*machine.Machine, error) {
-	config := machine.Config{
-		Profile: c.config.Profile, WorkStoreURL: c.config.WorkStoreURL, BufferBytes: c.config.BufferBytes, IgnoreSlowdowns: c.config.IgnoreSlowdowns,
-		LeaseDuration: c.config.LeaseDuration, PacketOverhead: c.config.PacketOverhead, ChecksStoreIdentity: c.config.ChecksStoreIdentity,
-	}
-	rand.Read(config.Seed[:])
-	state := machine.New(config, time.Now())
+	var seed [32]byte
+	rand.Read(seed[:])
+	state := machine.New(c.config.Machine, seed, time.Now())
 	if err := term.LoadState(ctx, machine.KeyPrefix, state.RestoreRecord); err != nil {
 		return nil, fmt.Errorf("load the replicated state: %w", err)
 	}

@@ -17,6 +17,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/profile"
@@ -79,8 +80,8 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, term: &memoryTerm{values: map[string][]byte{}}, launches: make(chan *hopcopyv1.Launch, 1000)}
 	f.Coordinator = New(Config{
 		ID: "coordinator-2", Coordinators: []*hopcopyv1.Peer{{Id: "coordinator-1"}, {Id: "coordinator-2"}},
-		Profile: profile.Builtin(), Authority: authority, Provisioner: exhaustedProvisioner{launches: f.launches},
-		WorkStoreURL: filepath.Join(t.TempDir(), "work"),
+		Authority: authority, Provisioner: exhaustedProvisioner{launches: f.launches},
+		Machine: machine.Config{Profile: profile.Builtin(), WorkStoreURL: filepath.Join(t.TempDir(), "work")},
 	})
 	return f
 }
@@ -136,7 +137,7 @@ func TestFailedCommitReleasesNothingAndEndsTheTerm(t *testing.T) {
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 	require.ErrorIs(t, endTerm(), errDeposed)
 	require.Empty(t, f.launches)
-	require.NoDirExists(t, f.config.WorkStoreURL)
+	require.NoDirExists(t, f.config.Machine.WorkStoreURL)
 }
 
 func TestLaunchHasItsOwnCredentialsAndListsTheLeaderFirst(t *testing.T) {
@@ -234,7 +235,7 @@ func TestUndecodableMarkDoesNotPreventATerm(t *testing.T) {
 			require.NoError(t, err)
 			<-f.launches
 			require.ErrorIs(t, endTerm(), context.Canceled)
-			work, err := openWorkStore(ctx, f.config.WorkStoreURL)
+			work, err := openWorkStore(ctx, f.config.Machine.WorkStoreURL)
 			require.NoError(t, err)
 			defer work.Close()
 			marks, err := work.readMarks(ctx)

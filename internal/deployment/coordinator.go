@@ -14,6 +14,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
 	"github.com/hopcopy/hopcopy/internal/coordinator"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/provision"
@@ -115,9 +116,11 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) error {
 	logger.Info("listening", "address", listener.Addr().String())
 	return server.Run(ctx, server.Config{
 		Coordinator: coordinator.Config{
-			ID: self.Id, Coordinators: peers, Profile: config.Profile.Scale(config.Scale), Authority: config.Authority,
-			Provisioner: config.Provisioner, WorkStoreURL: config.WorkStoreURL, LeaseDuration: config.Lease,
-			PacketOverhead: config.PacketOverhead, ChecksStoreIdentity: true, Logger: logger,
+			ID: self.Id, Coordinators: peers, Authority: config.Authority, Provisioner: config.Provisioner, Logger: logger,
+			Machine: machine.Config{
+				Profile: config.Profile.Scale(config.Scale), WorkStoreURL: config.WorkStoreURL, LeaseDuration: config.Lease,
+				PacketOverhead: config.PacketOverhead, ChecksStoreIdentity: true,
+			},
 		},
 		DataDirectory: config.DataDirectory, Bootstrap: config.Bootstrap, Listener: listener, Routes: routes,
 		DialPeer: func(ctx context.Context, _, address string) (net.Conn, error) {

@@ -24,7 +24,8 @@ const (
 
 // Config is constant for the life of a Machine.
 type Config struct {
-	Profile      *profile.Profile
+	Profile *profile.Profile
+	// WorkStoreURL names a store that coordinators and source gateways can write to.
 	WorkStoreURL string
 	// BufferBytes bounds a gateway's chunk memory. Zero derives it from the VM's rate.
 	BufferBytes units.Bytes
@@ -38,8 +39,6 @@ type Config struct {
 	// ChecksStoreIdentity pauses a job whose gateways do not share their stores. It is off because gateways
 	// on one machine always share them. Turn it on for separate machines. See journal/host-pool.md.
 	ChecksStoreIdentity bool
-	// Seed generates IDs and job keys. It must be secret and unique to the machine.
-	Seed [32]byte
 }
 
 // Machine holds the state of all jobs during one leadership term. It is not safe for concurrent use.
@@ -64,10 +63,11 @@ type Machine struct {
 }
 
 // New returns a machine without jobs. Call RestoreRecord for each stored key, then FinishRestore.
-func New(config Config, now time.Time) *Machine {
+// The seed generates IDs and job keys, so it must be secret and unique to the machine.
+func New(config Config, seed [32]byte, now time.Time) *Machine {
 	return &Machine{
 		config:         config,
-		random:         rand.NewChaCha8(config.Seed),
+		random:         rand.NewChaCha8(seed),
 		now:            now,
 		listeningSince: now,
 		jobsByID:       map[string]*job{},

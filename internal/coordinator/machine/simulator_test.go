@@ -154,10 +154,11 @@ func (s *simulator) drawDuration(limit time.Duration) time.Duration {
 
 func (s *simulator) electLeader() {
 	config := machine.Config{Profile: s.profile, WorkStoreURL: s.workStoreURL}
-	for index := range config.Seed {
-		config.Seed[index] = byte(s.random.Uint32())
+	var seed [32]byte
+	for index := range seed {
+		seed[index] = byte(s.random.Uint32())
 	}
-	s.machine = machine.New(config, s.now)
+	s.machine = machine.New(config, seed, s.now)
 	for _, key := range slices.Sorted(maps.Keys(s.records)) {
 		if strings.HasPrefix(key, machine.KeyPrefix) {
 			require.NoError(s.t, s.machine.RestoreRecord(key, s.records[key]))

@@ -19,7 +19,7 @@ import (
 func TestUnknownFormatVersionIsRejected(t *testing.T) {
 	encoded, err := proto.Marshal(&hopcopyv1.Record{FormatVersion: 2})
 	require.NoError(t, err)
-	m := machine.New(machine.Config{Profile: buildProfile(nil)}, time.Now())
+	m := machine.New(machine.Config{Profile: buildProfile(nil)}, [32]byte{}, time.Now())
 	require.EqualError(t, m.RestoreRecord("jobs/a/1-job", encoded), `restore "jobs/a/1-job": unsupported format version 2: expected 1`)
 }
 
@@ -67,7 +67,7 @@ func BenchmarkRestore(b *testing.B) {
 	s := startLargeJob(b, 500_000)
 	keys := slices.Sorted(maps.Keys(s.records))
 	for b.Loop() {
-		m := machine.New(machine.Config{Profile: s.profile}, s.now)
+		m := machine.New(machine.Config{Profile: s.profile}, [32]byte{}, s.now)
 		for _, key := range keys {
 			if err := m.RestoreRecord(key, s.records[key]); err != nil {
 				b.Fatal(err)
