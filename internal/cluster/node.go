@@ -13,7 +13,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/emulator"
 	"github.com/hopcopy/hopcopy/internal/pki"
-	"github.com/hopcopy/hopcopy/internal/provision/process"
 	"github.com/hopcopy/hopcopy/internal/server"
 )
 
@@ -69,7 +68,7 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	provider := emulator.NewClient(current.Addresses[emulatorID], credentials)
 	defer provider.Close()
 	config := coordinator.Config{
-		ID: id, Authority: authority, Provisioner: process.New(provider), IsSuspended: c.isSuspended, Logger: logger,
+		ID: id, Authority: authority, Provisioner: emulator.NewProvisioner(provider), IsSuspended: c.isSuspended, Logger: logger,
 		Machine: machine.Config{
 			Profile: cloud, WorkStoreURL: c.getWorkStoreURL(current),
 			BufferBytes: current.GatewayBufferBytes, IgnoreSlowdowns: current.FillGatewayBuffers,

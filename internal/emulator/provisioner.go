@@ -1,5 +1,4 @@
-// Package process provisions gateways as local processes, which the emulator starts, bills and expires.
-package process
+package emulator
 
 import (
 	"context"
@@ -9,16 +8,15 @@ import (
 	"connectrpc.com/connect"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/emulator"
 	"github.com/hopcopy/hopcopy/internal/provision"
 )
 
 type provisioner struct {
-	client *emulator.Client
+	client *Client
 }
 
-// New returns a provisioner that rents VMs through client, which has a coordinator's credentials.
-func New(client *emulator.Client) provision.Provisioner { return provisioner{client: client} }
+// NewProvisioner returns a provisioner that rents VMs through client, which has a coordinator's credentials.
+func NewProvisioner(client *Client) provision.Provisioner { return provisioner{client: client} }
 
 func (p provisioner) StartGateway(ctx context.Context, launch *hopcopyv1.Launch) error {
 	_, err := p.client.API.StartVM(ctx, connect.NewRequest(launch))

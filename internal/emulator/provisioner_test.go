@@ -1,4 +1,4 @@
-package process_test
+package emulator_test
 
 import (
 	"net"
@@ -14,7 +14,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/provision"
-	"github.com/hopcopy/hopcopy/internal/provision/process"
 )
 
 // startEmulator runs an emulator with one region of one VM, whose gateways run the shell command.
@@ -45,7 +44,7 @@ func buildLaunch(gatewayID string) *hopcopyv1.Launch {
 }
 
 func TestCallsAreIdempotentAndRespectTheVMLimit(t *testing.T) {
-	provisioner, ctx := process.New(startEmulator(t, "exec sleep 3600")), t.Context()
+	provisioner, ctx := emulator.NewProvisioner(startEmulator(t, "exec sleep 3600")), t.Context()
 	for range 2 {
 		require.NoError(t, provisioner.StartGateway(ctx, buildLaunch("first")))
 	}
@@ -61,7 +60,7 @@ func TestCallsAreIdempotentAndRespectTheVMLimit(t *testing.T) {
 
 func TestLeaseMovesOnlyForward(t *testing.T) {
 	client, ctx := startEmulator(t, "exec sleep 3600"), t.Context()
-	provisioner, deadline := process.New(client), time.Now().Add(2*time.Hour)
+	provisioner, deadline := emulator.NewProvisioner(client), time.Now().Add(2*time.Hour)
 	require.ErrorContains(t, provisioner.ExtendLease(ctx, "first", deadline), "is not running")
 	require.NoError(t, provisioner.StartGateway(ctx, buildLaunch("first")))
 	require.NoError(t, provisioner.ExtendLease(ctx, "first", deadline))
@@ -72,7 +71,7 @@ func TestLeaseMovesOnlyForward(t *testing.T) {
 }
 
 func TestVMEndsWhenItsGatewayExits(t *testing.T) {
-	provisioner := process.New(startEmulator(t, "exit 0"))
+	provisioner := emulator.NewProvisioner(startEmulator(t, "exit 0"))
 	require.NoError(t, provisioner.StartGateway(t.Context(), buildLaunch("first")))
 	require.Eventually(t, func() bool {
 		gatewayIDs, err := provisioner.ListGateways(t.Context())
