@@ -130,3 +130,18 @@ With a 1 TB object, four sources and two destinations that forward to each other
 1.65-1.83 million kB with buffers of 2 GiB. The cancel took 55 s, because the parts in flight drained over 0.2 Gbps links.
 The guess that a larger pool would be faster was wrong: 700 MB on that topology, planned at 28 s, took 35.9 s with
 16 parts and 43.3 s with 48 (one run each, side by side on a busy machine).
+
+## Buffers at full rates
+
+A buffer held one second of the VM's egress, and at least 64 MiB. Every benchmark ran at a scale at which that minimum is
+many seconds. At full rates, a destination's receive pool was 0.375 s of its egress, although it receives at its higher
+ingress rate and must cover a round trip and a commit. The buffer now holds one second plus three round trips, at the
+ingress rate for a destination.
+
+`bench/mainjob -regions random -scale 0.15 -duration 20s -content synthetic` on the 40-region profile with one VM per
+region, on 8 cores, one run each. About 2.5 s of each time is ramp and tail.
+
+| Seed | Planned, s | Before, s | After, s |
+|---|---|---|---|
+| 3 | 19.1 | 28.1 | 21.6 |
+| 4 | 19.7 | 27.6 | 22.2 |

@@ -1,18 +1,14 @@
 package machine
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/ledger"
-	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/quote"
-	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -27,12 +23,6 @@ const (
 	// directiveFramingBytes bounds the Connect, HTTP/2, TLS and TCP/IP framing of one directive.
 	directiveFramingBytes = 128
 
-	bufferDuration  = time.Second
-	minBufferBytes  = 64 * units.MiB
-	minBufferChunks = 4
-	// minBufferParts gives a receive pool of 5 bucket parts at a destination and 7 at a relay. Crossing routes
-	// cannot deadlock while a pool holds one part more than the number of links that follow it on a route.
-	minBufferParts = 16
 	// maxFinishedJobIDCount bounds Assignment.finished_job_ids.
 	maxFinishedJobIDCount = 64
 )
@@ -162,20 +152,4 @@ func (g *gateway) buildAssignment() *hopcopyv1.Assignment {
 		}
 	}
 	return assignment
-}
-
-func (j *job) computeBufferBytes(region string) int64 {
-	automatic := max(j.m.getRegion(region).VMEgress.BytesIn(bufferDuration), minBufferBytes)
-	return max(int64(cmp.Or(j.m.config.BufferBytes, automatic)), j.computeMinBufferBytes())
-}
-
-func (j *job) hasBucketDestination() bool {
-	return slices.ContainsFunc(j.getSpec().Destinations, func(location *hopcopyv1.Location) bool { return storeurl.IsBucket(location.Url) })
-}
-
-func (j *job) computeMinBufferBytes() int64 {
-	if j.hasBucketDestination() {
-		return minBufferParts * max(j.getMaxChunkBytes(), int64(manifest.MinBucketPartSize))
-	}
-	return minBufferChunks * j.getMaxChunkBytes()
 }
