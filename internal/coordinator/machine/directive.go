@@ -7,6 +7,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/ledger"
+	"github.com/hopcopy/hopcopy/internal/decay"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/quote"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -41,7 +42,7 @@ type streamState struct {
 	settledTaskIDs  []uint64
 	unansweredBytes units.Bytes
 	// sendRate estimates the bytes that may still be in flight when the final report arrives.
-	sendRate decayingRate
+	sendRate decay.Sum
 }
 
 func (m *Machine) getControlPrice() units.USDPerGB {
@@ -55,7 +56,7 @@ func (m *Machine) computeAllowances() ledger.Allowances {
 
 // estimateUnreadBytes bounds the directives that the gateway's meter misses if its stream ends now.
 func (g *gateway) estimateUnreadBytes() units.Bytes {
-	return max(g.stream.unansweredBytes, units.Bytes(2*g.stream.sendRate.computeTotal(g.stream.lastSend)))
+	return max(g.stream.unansweredBytes, units.Bytes(2*g.stream.sendRate.ComputeTotal(g.stream.lastSend)))
 }
 
 // chargeUnmeteredBytes keeps the closing allowances whole when streams are replaced.
@@ -128,7 +129,7 @@ func (g *gateway) buildDirective() *hopcopyv1.Directive {
 	stream.segmentCount, stream.settledTaskIDs = directive.CommittedSegmentCount, nil
 	size := proto.Size(directive) + directiveFramingBytes
 	stream.unansweredBytes += units.Bytes(size)
-	stream.sendRate.addSample(j.m.now, float64(size))
+	stream.sendRate.AddSample(j.m.now, float64(size))
 	return directive
 }
 

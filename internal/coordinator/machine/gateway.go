@@ -7,6 +7,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/ledger"
+	"github.com/hopcopy/hopcopy/internal/decay"
 )
 
 const (
@@ -53,9 +54,9 @@ type gateway struct {
 	// isUnverified is set from a leader change until a report agrees with the restored record.
 	isUnverified bool
 
-	spendRate decayingRate
+	spendRate decay.Sum
 	// stalls counts the grants that the gateway exhausted before their top-up arrived.
-	stalls decayingRate
+	stalls decay.Sum
 	// openPayloadBytes estimates the payload already sent for tasks that have no result.
 	openPayloadBytes int64
 	// unreachableSince holds the regions that the gateway reports as unreachable.
@@ -71,7 +72,7 @@ func (j *job) addGateway(record *hopcopyv1.GatewayRecord, account *ledger.Accoun
 	g := &gateway{
 		job: j, id: record.Peer.Id, region: record.Peer.Region, record: record, account: account,
 		statusTime: j.m.now, startTime: j.m.now, unreachableSince: map[string]time.Time{},
-		stalls: decayingRate{decayTime: stallDecayTime},
+		stalls: decay.Sum{TimeConstant: stallDecayTime},
 	}
 	j.gateways = append(j.gateways, g)
 	j.m.gatewaysByID[g.id] = g

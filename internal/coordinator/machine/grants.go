@@ -89,7 +89,7 @@ func (j *job) updateGrants() {
 }
 
 func (g *gateway) computeObservedRate() spendRate {
-	return spendRate(g.spendRate.computePerSecond(g.lastReport))
+	return spendRate(g.spendRate.ComputePerSecond(g.lastReport))
 }
 
 // computePlannedSpendRates returns the planned egress spend of one gateway in each region.
@@ -127,7 +127,7 @@ func (g *gateway) computeWindow(rate spendRate, share float64) units.Money {
 
 // widenWindow adapts window to bursts and commit latencies that have blocked the gateway.
 func (g *gateway) widenWindow(window units.Money) units.Money {
-	factor := min(1+wideningPerStall*g.stalls.computeTotal(g.job.m.now), maxWidening)
+	factor := min(1+wideningPerStall*g.stalls.ComputeTotal(g.job.m.now), maxWidening)
 	return clamp(scaleMoney(g.job.funds.slack, widenedSlackShare), window, scaleMoney(window, factor))
 }
 

@@ -69,9 +69,9 @@ func (g *gateway) applyCounters(report *hopcopyv1.Report) {
 	j, previous, now := g.job, g.record.Counters, g.job.m.now
 	g.account.RecordReport(report.Grant, units.Money(report.Spent))
 	g.account.AccrueVMTime(now)
-	g.spendRate.addSample(now, float64(report.Spent-previous.Spent))
+	g.spendRate.AddSample(now, float64(report.Spent-previous.Spent))
 	if report.Blocked > 0 && (previous.Blocked == 0 || report.Grant.GetLimit() > previous.Grant.GetLimit()) {
-		g.stalls.addSample(now, 1)
+		g.stalls.AddSample(now, 1)
 	}
 
 	j.progress.PayloadBytes += report.PayloadBytes - previous.PayloadBytes

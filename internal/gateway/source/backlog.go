@@ -1,10 +1,10 @@
 package source
 
 import (
-	"math"
 	"sync"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/decay"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -43,9 +43,13 @@ type backlog struct {
 	accepted, dispatched, publishedLimit workload
 	plannedRate                          units.Gbps
 	inspectLatency                       time.Duration
-	// bytesPerSecond and segmentsPerSecond are moving averages as of rateTime.
-	bytesPerSecond, segmentsPerSecond float64
-	rateTime                          time.Time
+	// recentBytes and recentSegments measure the dispatch rate.
+	recentBytes, recentSegments decay.Sum
+}
+
+func newBacklog(chunkBytes units.Bytes, requestReport func()) *backlog {
+	empty := decay.Sum{TimeConstant: rateTimeConstant}
+	return &backlog{chunkBytes: chunkBytes, requestReport: requestReport, recentBytes: empty, recentSegments: empty}
 }
 
 func (b *backlog) setPlannedRate(rate units.Gbps) {
@@ -63,8 +67,9 @@ func (b *backlog) recordAccepted(work workload) {
 func (b *backlog) recordDispatched(work workload) {
 	b.updateState(func() {
 		b.dispatched = b.dispatched.addWorkload(work)
-		b.bytesPerSecond += float64(work.bytes) / rateTimeConstant.Seconds()
-		b.segmentsPerSecond += float64(work.segmentCount) / rateTimeConstant.Seconds()
+		now := time.Now()
+		b.recentBytes.AddSample(now, float64(work.bytes))
+		b.recentSegments.AddSample(now, float64(work.segmentCount))
 	})
 }
 
@@ -81,9 +86,6 @@ func (b *backlog) publishLimit() (limit workload) {
 func (b *backlog) updateState(change func()) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	now := time.Now()
-	decay := math.Exp(-now.Sub(b.rateTime).Seconds() / rateTimeConstant.Seconds())
-	b.bytesPerSecond, b.segmentsPerSecond, b.rateTime = b.bytesPerSecond*decay, b.segmentsPerSecond*decay, now
 	change()
 	if b.accepted.reachesLimit(b.publishedLimit) && !b.accepted.reachesLimit(b.computeLimit()) {
 		b.requestReport()
@@ -91,11 +93,11 @@ func (b *backlog) updateState(change func()) {
 }
 
 func (b *backlog) computeLimit() workload {
-	seconds := (backlogDuration + b.inspectLatency).Seconds()
+	now, seconds := time.Now(), (backlogDuration + b.inspectLatency).Seconds()
 	// The plan stands in for the measured rate at the start. A CPU- or disk-bound gateway may never reach it.
-	bytesPerSecond := max(b.bytesPerSecond, b.plannedRate.BytesPerSecond()/2)
+	bytesPerSecond := max(b.recentBytes.ComputePerSecond(now), b.plannedRate.BytesPerSecond()/2)
 	return b.dispatched.addWorkload(workload{
 		bytes:        max(units.Bytes(bytesPerSecond*seconds), b.chunkBytes),
-		segmentCount: max(int64(b.segmentsPerSecond*seconds), minBacklogSegmentCount),
+		segmentCount: max(int64(b.recentSegments.ComputePerSecond(now)*seconds), minBacklogSegmentCount),
 	})
 }

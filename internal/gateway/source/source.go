@@ -98,7 +98,7 @@ func New(config Config) *Source {
 		chunkReaderCount: readerCount / 8,
 		entrySlots:       semaphore.NewWeighted(max(int64(config.MemoryLimit/entryBytes), 4*maxSegmentEntryCount)),
 		streams:          newStreamPool(),
-		backlog:          &backlog{chunkBytes: layout.ChunkBytes, requestReport: config.RequestReport},
+		backlog:          newBacklog(layout.ChunkBytes, config.RequestReport),
 	}
 	s.getStores = sync.OnceValues(s.openStores)
 	if layout.HasBucket {

@@ -216,7 +216,7 @@ func TestPackerBoundsBytesAndObjectCount(t *testing.T) {
 func TestBacklogFollowsTheDispatchRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		requestCount := 0
-		b := &backlog{chunkBytes: testChunkBytes, requestReport: func() { requestCount++ }}
+		b := newBacklog(testChunkBytes, func() { requestCount++ })
 		require.Equal(t, workload{testChunkBytes, minBacklogSegmentCount}, b.publishLimit())
 		b.recordAccepted(workload{units.GB, 1})
 		for requestCount == 0 {
