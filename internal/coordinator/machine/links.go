@@ -18,9 +18,6 @@ const (
 	isolationTimeout = 6 * time.Second
 	// outageTimeout is how long a job with unreachable links may go without progress.
 	outageTimeout = 30 * time.Second
-	// An override is relaxed after overrideDuration, which doubles each time that the link fails again.
-	overrideDuration     = 20 * time.Second
-	maxOverrideDoublings = 5
 
 	// A link is slow if, for slowWindowCount windows, its senders wait for the network for limitedTimeShare
 	// of the time and deliver less than slowRateShare of the planned rate.
@@ -28,8 +25,6 @@ const (
 	slowWindowCount  = 2
 	limitedTimeShare = 0.5
 	slowRateShare    = 0.7
-	// probeFactor raises a slow link's rate when its override expires.
-	probeFactor = 2
 )
 
 // linkState is a job's recent experience with links.
@@ -81,56 +76,6 @@ func (j *job) checkLinks() {
 	j.relaxOverrides()
 	j.checkLinkRates()
 	j.checkReachability()
-}
-
-func (j *job) isLinkExcluded(key profile.LinkKey) bool {
-	return slices.ContainsFunc(j.record.LinkOverrides, func(override *hopcopyv1.LinkOverride) bool {
-		return override.GbpsPerVm == 0 && getLinkKey(override.Link) == key
-	})
-}
-
-func (j *job) removeOverride(key profile.LinkKey) {
-	j.record.LinkOverrides = slices.DeleteFunc(j.record.LinkOverrides, func(override *hopcopyv1.LinkOverride) bool {
-		return getLinkKey(override.Link) == key
-	})
-	j.markRecordChanged()
-}
-
-func (j *job) setOverride(key profile.LinkKey, ratePerVM units.Gbps) {
-	j.removeOverride(key)
-	j.record.LinkOverrides = append(j.record.LinkOverrides, &hopcopyv1.LinkOverride{
-		Link: &hopcopyv1.Link{Src: key.Src, Dst: key.Dst}, GbpsPerVm: float64(ratePerVM),
-		ExpiryUnixNanos: j.m.now.Add(overrideDuration << min(j.links.overrideCounts[key], maxOverrideDoublings)).UnixNano(),
-	})
-}
-
-// renewExclusions keeps only the unreachable links of a job that is resumed. Its required cost pays for
-// routes around them, and not for the chunks that another attempt would leave queued for them.
-func (j *job) renewExclusions() {
-	previous := j.record.LinkOverrides
-	j.record.LinkOverrides = nil
-	for _, override := range previous {
-		if override.GbpsPerVm == 0 && j.record.IsAdmitted && j.record.IsListingSealed {
-			j.setOverride(getLinkKey(override.Link), 0)
-			j.links.hasRenewedExclusions = true
-		}
-	}
-}
-
-// relaxOverrides retries excluded links that are no longer reported, and probes slow links at a higher rate.
-func (j *job) relaxOverrides() {
-	for _, override := range slices.Clone(j.record.LinkOverrides) {
-		if j.m.now.UnixNano() < override.ExpiryUnixNanos || override.GbpsPerVm == 0 && j.isReportedUnreachable(getLinkKey(override.Link)) {
-			continue
-		}
-		key, rate := getLinkKey(override.Link), units.Gbps(override.GbpsPerVm*probeFactor)
-		if link, _ := j.m.config.Profile.LookupLink(key.Src, key.Dst); rate > 0 && rate < link.RatePerVM {
-			j.setOverride(key, rate)
-		} else {
-			j.removeOverride(key)
-		}
-		j.planning.opportunity = fmt.Sprintf("link %v is tried again", key)
-	}
 }
 
 // isUnreachable reports whether g has failed for delay to reach a region that has a responsive gateway.
@@ -269,33 +214,4 @@ func (j *job) extendSlowdownToRegion(slowKey profile.LinkKey) {
 			j.links.overrideCounts[link.LinkKey]++
 		}
 	}
-}
-
-// discardObservedRates removes the overrides of slow links, and reports whether there were any.
-func (j *job) discardObservedRates() bool {
-	count := len(j.record.LinkOverrides)
-	for key, rate := range j.listLinkRates() {
-		if rate > 0 {
-			j.removeOverride(key)
-			j.links.hasDiscardedRates = true
-		}
-	}
-	return len(j.record.LinkOverrides) < count
-}
-
-// getLinkRate returns the rate per VM that plans assume.
-func (j *job) getLinkRate(key profile.LinkKey) units.Gbps {
-	if rate, exists := j.listLinkRates()[key]; exists {
-		return rate
-	}
-	link, _ := j.m.config.Profile.LookupLink(key.Src, key.Dst)
-	return link.RatePerVM
-}
-
-func (j *job) listLinkRates() map[profile.LinkKey]units.Gbps {
-	rates := map[profile.LinkKey]units.Gbps{}
-	for _, override := range j.record.LinkOverrides {
-		rates[getLinkKey(override.Link)] = units.Gbps(override.GbpsPerVm)
-	}
-	return rates
 }

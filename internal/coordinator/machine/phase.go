@@ -88,8 +88,8 @@ func (j *job) startPass() {
 	record.Pass = &hopcopyv1.Pass{Number: record.Job.Pass, StartUnixNanos: max(j.m.now.UnixNano(), record.Pass.GetStartUnixNanos()+1)}
 	record.IsListingSealed, record.StateLoss, record.FinishedMask, record.InspectFromIndex = false, "", 0, 0
 	record.Job.Failures, record.PlanBasis = nil, nil
-	if probe := j.getSpec().Probe; probe != nil {
-		j.adoptProbePlan(probe)
+	if j.isProbe() {
+		j.adoptProbePlan()
 	}
 	j.progress.PayloadBytes, j.progress.WireBytes = 0, 0
 	j.progress.Pass, j.progress.PreviousPass = newPassProgress(len(j.getSpec().Destinations)), nil

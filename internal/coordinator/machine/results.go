@@ -111,12 +111,11 @@ func (g *gateway) completeTask(task *hopcopyv1.Task, result *hopcopyv1.TaskResul
 	j.recordProgress()
 	switch kind := task.Kind.(type) {
 	case *hopcopyv1.Task_List:
-		if j.getSpec().Probe != nil {
-			j.record.Job.Measurement = result.Measurement
-			j.end(stateDone, "")
-			return
+		if j.isProbe() {
+			j.completeProbe(result.Measurement)
+		} else {
+			j.sealListing(result.CompressionRatioBound)
 		}
-		j.sealListing(result.CompressionRatioBound)
 	case *hopcopyv1.Task_Segment:
 		s := j.segments.byIndex[kind.Segment.Index]
 		g.deductOpenPayload(s)

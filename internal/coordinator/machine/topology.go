@@ -42,7 +42,7 @@ type topologyState struct {
 
 // getFlows returns the routes on which chunks may be in flight, and the planned rates of their links.
 func (j *job) getFlows() ([]*hopcopyv1.Route, []*hopcopyv1.LinkRate) {
-	if j.record.PlanBasis == nil || j.record.Phase != phaseCopy && j.record.Phase != phaseDrain && j.getSpec().Probe == nil {
+	if j.record.PlanBasis == nil || j.record.Phase != phaseCopy && j.record.Phase != phaseDrain && !j.isProbe() {
 		return nil, nil
 	}
 	return j.record.Job.Plan.Routes, j.record.PlanBasis.LinkRates

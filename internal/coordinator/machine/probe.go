@@ -1,0 +1,27 @@
+package machine
+
+import (
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+// isProbe reports whether the job measures a link. It ends in phaseList: the source gateway
+// answers its ListTask with a measurement.
+func (j *job) isProbe() bool { return j.getSpec().Probe != nil }
+
+// adoptProbePlan gives a link probe its one route. The rate is the VM's limit, because the link's is unknown.
+func (j *job) adoptProbePlan() {
+	probe := j.getSpec().Probe
+	link := &hopcopyv1.Link{Src: j.getSourceRegion(), Dst: j.listDestinationRegions()[0]}
+	link.UsdPerGb = float64(j.m.config.Profile.CeilingPrice(link.Src, link.Dst))
+	rate := float64(j.m.getRegion(link.Src).VMEgress)
+	j.record.Job.Plan = &hopcopyv1.Plan{
+		ThroughputGbps: rate, DurationSeconds: probe.Seconds, Vms: map[string]int32{link.Src: 1, link.Dst: 1},
+		Routes: []*hopcopyv1.Route{{Gbps: rate, Links: []*hopcopyv1.Link{link}, DestinationMask: 1}},
+	}
+	j.record.PlanBasis = &hopcopyv1.PlanBasis{LinkRates: []*hopcopyv1.LinkRate{{Link: link, Gbps: rate}}, MaxInFlightBytes: probe.MaxBytes}
+}
+
+func (j *job) completeProbe(measurement *hopcopyv1.LinkMeasurement) {
+	j.record.Job.Measurement = measurement
+	j.end(stateDone, "")
+}
