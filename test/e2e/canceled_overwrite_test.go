@@ -62,8 +62,11 @@ func checkCanceledOverwrite(f *fixture, objectSize int, destination destinationA
 	// A cancel between two segments leaves no object without a receipt, so another job may be needed.
 	var unconfirmedKeys []string
 	for len(unconfirmedKeys) < 2 {
-		f.cli.StateDirectory += "-next" // startCopy expects a cluster without other jobs.
-		process, job := f.startCopy("--max-cost", "1")
+		// The low rate keeps the job from finishing before the cancel.
+		previousCount := len(destination.listNonEmptyKeys())
+		process := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--max-cost", "1", "--scale", "0.05")...)
+		f.waitUntil("the job has replaced objects", func() bool { return len(destination.listNonEmptyKeys()) >= previousCount+2 })
+		job := slices.DeleteFunc(query[driver.JobList](f, 0, "job", "list").Jobs, driver.Job.HasStopped)[0]
 		// A live source gateway would write the receipts of most chunks in flight before it stops.
 		for _, node := range f.listNodes() {
 			if node.Region == sourceRegion && node.Role == "gateway" && node.PID > 0 {
