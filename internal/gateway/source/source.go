@@ -30,6 +30,10 @@ const (
 	entryBytes = 512
 	// maxSegmentEntryCount is the reservation for a segment that has not been read yet.
 	maxSegmentEntryCount = 8192
+	minOpenEntryCount    = 4 * maxSegmentEntryCount
+	// maxOpenEntryCount keeps small objects, which are bound by the store and not by the link, from filling a
+	// destination's buffer with chunks that only wait there.
+	maxOpenEntryCount = 16 * maxSegmentEntryCount
 )
 
 // Network is the part of overlay.Node that a source uses.
@@ -96,7 +100,7 @@ func New(config Config) *Source {
 		layout:           layout,
 		readerSlots:      make(chan struct{}, readerCount),
 		chunkReaderCount: readerCount / 8,
-		entrySlots:       semaphore.NewWeighted(max(int64(config.MemoryLimit/entryBytes), 4*maxSegmentEntryCount)),
+		entrySlots:       semaphore.NewWeighted(min(max(int64(config.MemoryLimit/entryBytes), minOpenEntryCount), maxOpenEntryCount)),
 		streams:          newStreamPool(),
 		backlog:          newBacklog(layout.ChunkBytes, config.RequestReport),
 	}
