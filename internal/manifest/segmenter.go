@@ -12,6 +12,9 @@ const (
 	minSegmentChunks  = 8
 	maxSegmentBytes   = 4 * units.GiB
 	minSegmentObjects = 256
+	// A segment also holds at least one object per chunkBytesPerObject of the chunk size, which grows with the
+	// gateways' rate. This spreads the syncs of its file and its receipts over up to 1,024 objects.
+	chunkBytesPerObject = 4 * units.KiB
 	// maxRangeCount bounds the segments of one object, which the coordinator commits in one transaction.
 	maxRangeCount = 4096
 )
@@ -83,7 +86,7 @@ func (s *Segmenter) AddEntry(entry Entry, publishLast bool) error {
 	}
 	if len(open.Entries) == recordfile.MaxRecords || open.textBytes >= recordfile.TargetTextBytes ||
 		open.neededBytes >= s.computeTargetBytes() ||
-		open.neededObjects >= max(minSegmentObjects, s.neededObjects/growthDivisor) {
+		open.neededObjects >= max(minSegmentObjects, int64(s.layout.ChunkBytes/chunkBytesPerObject), s.neededObjects/growthDivisor) {
 		return s.Flush()
 	}
 	return nil

@@ -136,6 +136,16 @@ func TestAdoptedObjectDemandsAReceiptButNoPayload(t *testing.T) {
 	require.EqualValues(t, 1, summary.Demands[0].WriteRequests)
 }
 
+func TestFirstSegmentHoldsMoreObjectsWithLargerChunks(t *testing.T) {
+	entries := make([]Entry, 2000)
+	for index := range entries {
+		entries[index] = newEntry(index, 1, 1)
+	}
+	for chunkBytes, expectedCount := range map[units.Bytes]int{64 * units.KiB: 256, 4 * units.MiB: 1024} {
+		require.Len(t, buildOutputs(t, Layout{ChunkBytes: chunkBytes}, nil, entries)[0].Entries, expectedCount)
+	}
+}
+
 func TestHugeObjectFitsInOneCommit(t *testing.T) {
 	outputs := buildOutputs(t, directoryLayout, nil, []Entry{newEntry(0, 50*units.TB, 1)})
 	require.LessOrEqual(t, len(outputs), maxRangeCount+1)
