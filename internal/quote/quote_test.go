@@ -128,7 +128,7 @@ func TestTightCapShortensLeasesAndBuysNoSpeed(t *testing.T) {
 		require.InDelta(t, cheapest.Cost.Total().USD(), requireQuote(t, request).Cost.Total().USD(), 1e-6)
 	}
 	request.MaxCost = new(cheapest.Cost.Total() + units.Money(FinalLeaseMargin.Seconds()*costPerSecond))
-	requireRefusal(t, request)
+	_ = requireRefusal(t, request)
 }
 
 func TestSmallJobRentsOnlyEndpointVMs(t *testing.T) {

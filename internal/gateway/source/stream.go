@@ -10,8 +10,8 @@ import (
 const (
 	// streamRate is half of what one thread writes to a file. The kernel admits one writer per file, so a faster
 	// gateway must interleave the parts of several objects. See journal/large-objects.md.
-	streamRate     units.Gbps = 4
-	maxStreamCount            = 16
+	streamRate     = units.Gbps(4)
+	maxStreamCount = 16
 )
 
 // A streamPool dispatches the parts of several objects concurrently, and the ranges of one object in order.
