@@ -163,6 +163,7 @@ func (c *completion) hashStaged(ctx context.Context) (status unix.Stat_t, err er
 			return c.writer.ioSlots.runWithSlot(groupCtx, func() (err error) {
 				block := buffer.Get(int(verifyBlockBytes))
 				defer block.Release()
+				defer dropCachedPages(fd, offset, length)
 				c.digests[index], err = checksum.HashPartInBlocks(offset, length, block.Bytes(), func(content []byte, offset units.Bytes) error {
 					return readFull(fd, content, offset)
 				})

@@ -4,6 +4,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 func syncFileSystem(fd int) error { return unix.Syncfs(fd) }
@@ -11,4 +12,9 @@ func syncFileSystem(fd int) error { return unix.Syncfs(fd) }
 // startWriteback keeps the device busy between syncs. It does not wait, so the next sync reports any error.
 func startWriteback(fd int, part store.Part) {
 	_ = unix.SyncFileRange(fd, int64(part.Offset), int64(part.Length), unix.SYNC_FILE_RANGE_WRITE)
+}
+
+// dropCachedPages frees the page cache of a synced range, so that later writes reuse that memory.
+func dropCachedPages(fd int, offset, length units.Bytes) {
+	_ = unix.Fadvise(fd, int64(offset), int64(length), unix.FADV_DONTNEED)
 }

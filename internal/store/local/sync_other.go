@@ -6,8 +6,11 @@ import (
 	"errors"
 
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 func syncFileSystem(int) error { return errors.ErrUnsupported }
 
 func startWriteback(int, store.Part) {}
+
+func dropCachedPages(int, units.Bytes, units.Bytes) {}
