@@ -109,6 +109,9 @@ func (m *Member) maintainMembership(ctx context.Context, replica *replica) error
 			}
 			continue
 		}
+		if replica.isOnlyMember() {
+			_ = replica.startElection(ctx) // If it fails, the election timeout applies.
+		}
 		switch canReplace, canElect := m.assessPeers(ctx, replica); {
 		case !canReplace:
 			replaceableSince = time.Time{}

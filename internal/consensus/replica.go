@@ -142,6 +142,11 @@ func (r *replica) isVoter() bool {
 	return member != nil && !member.IsLearner
 }
 
+func (r *replica) isOnlyMember() bool {
+	members := r.etcd.Server.Cluster().Members()
+	return len(members) == 1 && members[0].ID == r.etcd.Server.MemberID()
+}
+
 // listVoters returns the Raft IDs of the voters.
 func (r *replica) listVoters() (voterIDs []uint64) {
 	for _, member := range r.etcd.Server.Cluster().Members() {
