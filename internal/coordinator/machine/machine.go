@@ -96,7 +96,7 @@ func (m *Machine) SetSuspended(isSuspended bool) {
 // HandleTick makes the next Flush check all timeouts.
 func (m *Machine) HandleTick() {
 	for _, j := range m.jobs {
-		if !j.isIdle() || !j.mirror.isConfirmed {
+		if !j.isIdle() || !j.mirror.isConfirmed || j.storage.isProvisional {
 			j.needsReconcile = true
 		} else {
 			j.collectIfExpired()

@@ -38,3 +38,7 @@ func TestReportedForfeitSurvivesARollback(t *testing.T) {
 	s.restoreBackup(backup)
 	s.requireEnd(done)
 }
+
+func TestCancelIsReportedAlthoughTheCapCoversNoMark(t *testing.T) {
+	runSchedule(t, 101729, (*simulator).useBucketWorkStore)
+}
