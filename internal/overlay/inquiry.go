@@ -74,6 +74,8 @@ type tracking struct {
 	inquiry     *inquiry
 	// isSuspected is true from a sign of loss until the inquiry starts.
 	isSuspected bool
+	// hasDeferredResend is true if a lost chunk waits for the end of a reload for other destinations.
+	hasDeferredResend bool
 	// wasQueried is true if an inquiry has ended since the last transmission.
 	wasQueried  bool
 	resendCount int

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -243,4 +244,26 @@ func TestMessagesAboutAStalledBacklogDoNotGrowWithIt(t *testing.T) {
 	w.waitUntilIdle()
 	require.EqualValues(t, chunkCount, transfer.loadCount.Load())
 	require.Less(t, forwardBytes.Load(), int64(2*chunkCount), "bytes of queries, resend orders and release notices")
+}
+
+func TestSendToOneDestinationKeepsTheSuspectedLossOfAnother(t *testing.T) {
+	w := newTestNetwork(t, "east", "west")
+	blockedCount, unblock := w.blockHandlers("west")
+	w.startGateways("source-1", "east-1", "west-1")
+	w.publishRoutes(newRoute(10, 0b10, "source>west"))
+	transfer := w.startTransfer("source-1", 0b11, 1)
+	w.waitUntil("west has the chunk", func() bool { return blockedCount.Load() == 1 })
+
+	source, eastRoute, isSuspected := w.nodes["source-1"], newRoute(10, 0b01, "source>east"), false
+	source.withLock(func() {
+		source.restartInquiries(time.Now())
+		for _, d := range source.source.deliveries.entries {
+			source.sendChunk(d, buildTree(source.view.topology, eastRoute), nil, time.Now())
+			isSuspected = d.isSuspected && !d.overdueTime.After(time.Now())
+		}
+	})
+	require.True(t, isSuspected)
+	w.publishRoutes(newRoute(10, 0b10, "source>west"), eastRoute)
+	unblock()
+	transfer.requireResults(nil)
 }

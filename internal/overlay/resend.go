@@ -66,7 +66,8 @@ func (n *Node) resendChunk(d *delivery, lostMask uint32, holdings map[gatewayKey
 			d.unsentMask, d.resendTree = t.computeMask(), t
 			n.source.reloadQueue = append(n.source.reloadQueue, d)
 		default:
-			// A reload for other destinations is in progress. A later inquiry covers these.
+			// A reload for other destinations is in progress. An inquiry follows it.
+			d.hasDeferredResend = true
 			continue
 		}
 		d.resendCount++

@@ -139,7 +139,12 @@ func (n *Node) routeReadyChunks() {
 func (n *Node) sendChunk(d *delivery, t *tree, firstHop *backlog, now time.Time) {
 	t = t.prune(d.unsentMask)
 	d.unsentMask &^= t.computeMask()
+	mayBeLost := d.isSuspected || d.inquiry != nil || d.hasDeferredResend
 	n.distributeChunk(n.trackTransmission(d, t, now), d.payload, firstHop)
+	// This transmission does not replace the earlier ones to other destinations.
+	if d.hasDeferredResend = false; mayBeLost && d.missingMask&^d.unsentMask&^t.computeMask() != 0 {
+		d.suspectLoss(now)
+	}
 }
 
 // rerouteChunk returns the destinations of a branch that never left the source to the pipeline.
