@@ -31,6 +31,23 @@ func TestSlowHostSpendsTheMarginOnVMTimeInsteadOfPrepaidLeases(t *testing.T) {
 	}
 }
 
+func TestTightCapOpensFewerConnections(t *testing.T) {
+	s := newSlowHostScenario(t, 0)
+	s.spec.MinGbps = 0.001
+	countConnections := func() (count int32) {
+		s.startJob(time.Second)
+		for _, link := range s.provider.listRunning("source")[0].topology.Links {
+			count += link.ConnectionCount
+		}
+		s.requireEnd(done)
+		return count
+	}
+	tightCount := countConnections()
+	s.data, s.spec = s.addDataset(2*units.GB, 20, computeCap(2*units.GB, 2))
+	s.spec.MinGbps = 0.001
+	assert.Less(t, tightCount, countConnections())
+}
+
 func TestHostTooSlowForTheCapPausesWithMoneyForACancel(t *testing.T) {
 	s := newSlowHostScenario(t, 0.7)
 	s.runJob(paused)

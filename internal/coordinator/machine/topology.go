@@ -182,7 +182,9 @@ func (j *job) buildOutgoingLink(key profile.LinkKey) *hopcopyv1.OutgoingLink {
 	outgoing.ConnectionCount = j.countMessageConnections(key)
 	if connectionRate := network.ConnectionRate(key.Src, key.Dst); connectionRate > 0 && rate > 0 {
 		requiredCount := float64(rate / connectionRate)
-		affordableCount := float64(j.funds.slack) * connectionSlackShare / float64(len(j.gateways)) / float64(price.ComputeCost(connectionBytes)+1)
+		// Spare connections also cost CPU time, so they get only the slack that a slow host does not need.
+		slack := j.funds.slack - j.funds.vmRate.computeCost(tightSurplusDuration)
+		affordableCount := float64(slack) * connectionSlackShare / float64(len(j.gateways)) / float64(price.ComputeCost(connectionBytes)+1)
 		chunkCount := rate.BytesPerSecond() * j.record.Job.Plan.GetDurationSeconds() / float64(j.record.ChunkBytes)
 		count := min(clamp(affordableCount, 1.25*requiredCount, 2*requiredCount), chunkCount)
 		outgoing.ConnectionCount = int32(clamp(math.Ceil(count), 1, maxConnectionCount))
