@@ -33,9 +33,9 @@ A job that paused for a cut link, and was resumed on the cap that it asked for, 
 | The estimate counted bytes that only one destination had received | It counts the least of the destinations, and adds 10% |
 
 The last cause was found by reading the code, and its two changes were not tested separately.
-Detecting a cut under a tight cap took up to 10 s instead of the expected 5.5 s. The reason was not found.
+Detecting a cut under a tight cap took up to 10 s instead of the expected 5.5 s. [tight-cap.md](tight-cap.md) has the reason.
 
 ## A 5% margin at scale 1
 
 Three VMs cost $0.0013 per second, so the margin of a 2 GB job pays for about 14 s in all, prepaid leases included. Runs
-that took up to 9.2 s finished. Two runs that stalled, each the first on a new VM, paused under the cap. This was not changed.
+that took up to 9.2 s finished. Two runs that stalled, each the first on a new VM, paused under the cap. [tight-cap.md](tight-cap.md) continues this.
