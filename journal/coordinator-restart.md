@@ -45,6 +45,9 @@ Three details were needed for safety or liveness.
 - A status query returns once the partner has answered. Waiting 1.5 s for the absent member in each query made the test
   of two restarts take 23 s instead of 11 s; that figure includes the change below.
 
+With the binary, a running job and a follower frozen for over 35 s, killing and restarting the leader or the other follower
+interrupted the API for 5.1 and 6.6 s, in one run each on three busy cores. No gateway was lost.
+
 ## When to give up a replica
 
 A replica used to stop 4 s after it last saw a leader, if all peers answered. After a longer partition or freeze, that

@@ -16,7 +16,7 @@ The coordinator's simulation replaces etcd, the gateways, the stores and the pro
 
 ## Runs
 
-The machines had 8 cores each and ran 10-12 schedules at a time. The median schedule took 28-32 s. No seed, limit or rule changed between runs.
+The machines had 8 cores each and ran 10-12 schedules at a time. The median schedule took 28-32 s. No seed, limit or rule changed between runs, apart from the correction for seed 1479.
 
 | Commit | Seeds | Passed | Failures |
 |---|---|---|---|
@@ -28,6 +28,10 @@ The machines had 8 cores each and ran 10-12 schedules at a time. The median sche
 | `2c50fd9` | 1-384, and 7 higher ones that had failed | 390 | Bug 11 (seed 353) |
 | With bug 11 fixed (one overloaded machine) | 9 with three coordinators | 9 | |
 | `6bd3e4c` | 1-300 | 300 | |
+| `e4974ec` | 301-1,500 | 1,199 | A mistake in the harness (seed 1479) |
+| Before `286e692`, with an eviction timeout of 1 s; on tmpfs from here on | 1,501-2,700 | 1,198 | Bug 12 (2) |
+| `286e692` without the fix of bug 12 | 2,701-3,780 | 1,078 | Bug 12 (1), bug 13 (1) |
+| `549b155`, with more logging | 3,781-4,680, and 54 replays | 954 | |
 
 The run at `f9f9835` injected 3,955 faults: 633 in listing, 749 in the ramp, 1,270 at the peak, 608 in the tail, 582 while finishing and 113 while the job was paused or had just ended. Jobs paused for their cap 283 times and were refused 23 times.
 
@@ -48,13 +52,37 @@ No run saw a torn, lost or recopied object, a premature `done`, or an invoice ab
 | 9 | 934 | `cluster up` did not restart a killed emulator | Gateways inherited the lock that marks the emulator as running. That a dying gateway still held it is an inference: the logs show only that no emulator started. | The lock is close-on-exec |
 | 10 | 373 | Bug 6 again, when the disk was wiped during the pause | The rebuilt job kept the figure from before the wipe | The figure is computed again |
 | 11 | 353 | Bug 7 again, after a cut just as a member joined | etcd lists a joining member as a voter until it has applied its own addition, so bug 7's fix did not apply. The member could also delete its previous log before it had caught up. This was found by reading etcd's source, and was not reproduced. | A member is a voter only once etcd reports it ready |
+| 12 | 1794, 2213, 3280 | Bug 3 again | The required cost was computed when the pause began, and the drain interrupted the completion later | It is computed again after the drain |
+| 13 | 2761 | A verified count fell by one | A SIGKILL just after a publication left the upload's hard link. The object got a receipt, and removing the link later changed its ctime. The sequence is inferred from the scans, and reproduced in the store's test. | Listing the parts of a published upload removes it, before the version is read |
+| 14 | 855, 916, 2666 | No leader for 6-7 s after a heal | [Voters gave up their replicas](coordinator-restart.md#when-to-give-up-a-replica) instead of voting | The timeout starts at the heal |
+| 15 | 3272, 4499; probably 699 | No progress for 6-9 s after a gateway's death | Sending a chunk to one destination erased the suspicion that its copy for another was lost | The suspicion is kept. Seed 3272 stalled for over 6 s in 5 of 18 runs before, and for at most 1.7 s in 18 runs after, on another machine. |
 
-Bugs 1, 4, 7, 8 and 9 have regression tests that fail without the fix. The others are covered by their seeds only, which is weak: seed 353 had passed twice before it failed.
+Bugs 1, 4, 7-9 and 12-15 have regression tests that fail without the fix. The others are covered by their seeds only, which is weak: seed 353 had passed twice before it failed.
 
 For bug 8, checking the receipts of all destinations before fencing any was considered. It would add a round trip to every job, and would not cover a coordinator that is wiped after the fence.
 
+## Stalls
+
+Each schedule logs its longest interval without a fault and without reported progress. In seeds 301-1,500, 28 were 6 s or longer. Bugs 14 and 15 were found this way. The others that were examined had three causes.
+
+- A completion was resending lost parts, which `bytes_delivered` does not show.
+- The job had run out of money and had not paused yet.
+- Probably the disk that 12 schedules shared: three stalled on one machine in the same seconds, and gateways did not exit when killed. No such stall was noticed on tmpfs.
+
+The logs did not explain bug 15. Guesses were the 8 s callee timeout and an exhausted grant, and both were wrong. A build that logged each gateway's overdue chunks every 2 s showed a chunk that had never been queried.
+
+## Simulated schedules above 10,000
+
+| Seeds | Failures | Cause |
+|---|---|---|
+| 10,000-79,999 | 31090: the spend fell | A cancel forfeited the allowances of booting gateways, the disk was rolled back, and those gateways confirmed the old records. A cancel or forfeit is now reported only after a mark is durable. |
+| | 21895, 56940: the bill exceeded the cap | A false alarm: the job had no cap, and reported its spend as one when it was canceled. That cancel was lost, because the work store was read-only and then all disks were wiped. |
+| | 25499, 70345 | False alarms: a range with a lost manifest records no failure, and a woken gateway got a task together with its stop |
+| 80,000-139,999, each with both kinds of work store | 101729: the status was never published | The fix for 31090: no tick revisited an idle job whose cap did not cover the mark |
+
 ## Mistakes in the harness
 
+- Seed 1479 paused for its cap just as `job pause` ran. The harness resumed it under that cap and expected exit code 0. It now accepts 4 if the job requires more than its cap.
 - The first 300 schedules injected no lost manifest, because the file search skipped `.hopcopy/`. A count of the injections by kind revealed it.
 - Seed 169 of that run had bug 5's symptom and passed, because `job resume` restarted the emulator. It took 117 s; a stall below the 5-minute timeout fails no schedule.
 - The violation detection test failed once on two overloaded cores. Its output was not kept, and 22 repetitions passed. The likely cause is that receipts appeared only when the job was ending, so the test no longer waits for them before it changes the prices. It then passed on 32 machines.
@@ -73,4 +101,5 @@ For bug 8, checking the receipts of all destinations before fencing any was cons
 ## Weaknesses that break no promise
 
 - A job that had run out of money kept its VMs for 5-8 s without progress before it paused (seeds 60, 223 and 290 at `95bd4fd`).
+- One source gateway resends all lost parts of an object, while the plan may rent several. In the simulation, a 14 GB object that had lost every part at both destinations paused again at its required cost; with half of them lost, it finished.
 - After the loss of all coordinator disks, admission counts staged parts as missing, so a job with a tight cap may pause although it would fit.
