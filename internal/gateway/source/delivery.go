@@ -29,8 +29,7 @@ func (p *chunkPlan) computeSealedSize() units.Bytes {
 // A delivery is one chunk in flight. The overlay calls its methods sequentially.
 type delivery struct {
 	chunkPlan
-	transfer      *Transfer
-	releaseWindow func()
+	transfer *Transfer
 	// readBody reads into content. It returns the indexes of the entries in the body, and records the errors of the others.
 	readBody func(ctx context.Context, content []byte) (chunk.Body, []int)
 	// applyReply processes a destination's reply to the body that held entryIndexes. Its error applies to all of them.
@@ -51,17 +50,12 @@ func (t *Transfer) startDelivery(dispatchCtx context.Context, d *delivery) error
 	if err := dispatchCtx.Err(); err != nil {
 		return err
 	}
-	releaseWindow, err := t.source.window.reserveChunk(dispatchCtx, d.contentSize)
-	if err != nil {
-		return err
-	}
-	d.transfer, d.releaseWindow = t, releaseWindow
+	d.transfer = t
 	t.operations.Add(1)
-	err = t.source.config.Network.StartDelivery(dispatchCtx, overlay.Delivery{
+	err := t.source.config.Network.StartDelivery(dispatchCtx, overlay.Delivery{
 		Mask: d.mask, Size: d.computeSealedSize(), Load: d.loadChunk, OnAcknowledge: d.handleAcknowledgement, OnDone: d.handleDone,
 	})
 	if err != nil {
-		releaseWindow()
 		t.operations.Done()
 		return err
 	}
@@ -110,7 +104,6 @@ func (d *delivery) applySealedReply(destinationIndex int, sealedReply []byte) (e
 
 func (d *delivery) handleDone(err error) {
 	defer d.transfer.operations.Done()
-	d.releaseWindow()
 	if err != nil && !errors.Is(err, errEmptyChunk) {
 		d.transfer.stopDispatch(err)
 	}

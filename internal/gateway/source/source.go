@@ -72,7 +72,6 @@ type Source struct {
 	reservationOrder, dispatchOrder ticketQueue
 	streams                         *streamPool
 	backlog                         *backlog
-	window                          *window
 	payloadBytes, wireBytes         atomic.Int64
 }
 
@@ -105,9 +104,6 @@ func New(config Config) *Source {
 		backlog:          newBacklog(layout.ChunkBytes, config.RequestReport),
 	}
 	s.getStores = sync.OnceValues(s.openStores)
-	if layout.HasBucket {
-		s.window = newWindow()
-	}
 	if !spec.GetDisableCompression() {
 		s.compressor = chunk.NewCompressor()
 	}
