@@ -283,7 +283,7 @@ func TestVotersKeepTheirLogsThroughALongFreeze(t *testing.T) {
 	group.signalMembers(syscall.SIGSTOP, first, second)
 	time.Sleep(6 * time.Second)
 	group.signalMembers(syscall.SIGCONT, first, second)
-	group.incrementOnLeader(0, 1, 2)
+	group.waitForLeaderAndFollowers()
 	require.Equal(t, expectedLogs, listLogs())
 }
 
