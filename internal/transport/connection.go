@@ -61,15 +61,17 @@ func (n *Node) dialSocket(ctx context.Context, remote endpoint) (*socket, error)
 	return &socket{Conn: n.meterConn(ctx, conn, remote.region)}, nil
 }
 
-// writeHello authenticates a dialed stream with TLS, and sends greeting.
-func (n *Node) writeHello(stream *socket, remote endpoint, greeting hello) (*connection, error) {
+// writeHello authenticates a dialed stream with TLS, and then sends the result of buildHello.
+func (n *Node) writeHello(stream *socket, remote endpoint, buildHello func() hello) (*connection, error) {
 	conn := tls.Client(stream, minimizeOverhead(n.config.Credentials.ClientConfig(func(identity pki.Identity) bool {
 		return n.isJobGateway(identity) && identity.Name == remote.id
 	})))
-	if _, err := conn.Write(greeting.encode()); err != nil {
+	if err := conn.Handshake(); err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", remote.address, err)
 	}
-	return newTLSConnection(stream, conn, greeting), nil
+	greeting := buildHello()
+	_, err := conn.Write(greeting.encode())
+	return newTLSConnection(stream, conn, greeting), err
 }
 
 // acceptConnection authenticates a stream that starts with a join or with a TLS handshake.

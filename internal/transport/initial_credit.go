@@ -30,6 +30,17 @@ func (p *creditPool) claimInitialCredit(senderID string, size units.Bytes) error
 	return nil
 }
 
+// takeInitialCredit locks the mutex, and returns what the hello of the connection with index claims.
+func (s *outboundSession) takeInitialCredit(index uint8) uint32 {
+	if index > 0 || s.id > 1 {
+		return 0
+	}
+	s.peer.node.mutex.Lock()
+	defer s.peer.node.mutex.Unlock()
+	s.initialCredit = units.Bytes(s.peer.link.initialCredit)
+	return s.peer.link.initialCredit
+}
+
 // debitCredit charges a chunk to its lane, or else to the initial credit.
 func (s *outboundSession) debitCredit(lane uint64, request *chunkRequest) {
 	if credit := s.lanes[lane]; credit.availableBytes >= request.bodySize {

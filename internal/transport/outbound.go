@@ -21,8 +21,8 @@ const (
 // An outboundSession is the sending end of a session.
 type outboundSession struct {
 	control
-	greeting hello
-	remote   endpoint
+	id     uint32
+	remote endpoint
 	// poolBytes is the receiver's BufferBytes, or maxQuantity until it is known.
 	poolBytes units.Bytes
 	// roundTripTime is the duration of the fastest TCP or TLS handshake.
@@ -58,15 +58,12 @@ func dialSession(p *peer) *outboundSession {
 	p.lastOutboundID++
 	s := &outboundSession{
 		control:       newControl(p),
-		greeting:      hello{sessionID: p.lastOutboundID, region: p.node.config.Region},
+		id:            p.lastOutboundID,
 		remote:        endpoint{p.id, p.link.region, p.address},
 		poolBytes:     maxQuantity,
 		roundTripTime: maxMeasuredRoundTripTime,
 		transfers:     map[uint16]*transfer{},
 		lanes:         map[uint64]*laneCredit{},
-	}
-	if p.lastOutboundID == 1 {
-		s.greeting.initialCredit, s.initialCredit = p.link.initialCredit, units.Bytes(p.link.initialCredit)
 	}
 	s.startDial(0, func(established *connection) { s.start(established, s.handleFrame, s.end) })
 	return s
@@ -99,9 +96,9 @@ func (s *outboundSession) dialConnection(index uint8) (established *connection, 
 	}
 	connectTime := time.Now()
 	if index == 0 || node.config.TLSPayload {
-		greeting := s.greeting
-		greeting.connectionIndex = index
-		established, err = node.writeHello(stream, s.remote, greeting)
+		established, err = node.writeHello(stream, s.remote, func() hello {
+			return hello{s.id, index, node.config.Region, s.takeInitialCredit(index)}
+		})
 		return established, time.Since(connectTime), err
 	}
 	if err := waitFor(s.ctx, s.established); err != nil {
