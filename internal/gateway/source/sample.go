@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"math"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +19,10 @@ const (
 	maxSampleCount = 256
 	// sampleBytes is the smallest chunk size, so a chunk has at least a sample's context to compress with.
 	sampleBytes       = 64 * units.KiB
-	sampleConcurrency = 16
+	sampleConcurrency = 32
+	// Sampling ends if none of the first samples is compressible. A bound below 1 needs about 12% of them to be,
+	// and the first round misses such a share less than once in 3,000 jobs.
+	firstRoundSampleCount = 64
 	// boundErrorProbability is the chance that the mean ratio of all samples that could be drawn exceeds the bound.
 	boundErrorProbability = 0.001
 )
@@ -65,9 +69,23 @@ func (s *byteSampler) computeRatioBound(ctx context.Context, source store.Store)
 	if len(ratios) < minSampleCount {
 		return 1
 	}
+	firstCount := min(len(ratios), firstRoundSampleCount)
+	if measureRatios(ctx, source, s.samples[:], ratios[:firstCount]); slices.Min(ratios[:firstCount]) == 1 {
+		return 1
+	}
+	measureRatios(ctx, source, s.samples[firstCount:], ratios[firstCount:])
+	sum, count := 0.0, float64(len(ratios))
+	for _, ratio := range ratios {
+		sum += ratio
+	}
+	return min(1, sum/count+math.Sqrt(-math.Log(boundErrorProbability)/(2*count)))
+}
+
+// measureRatios fills ratios from the first samples.
+func measureRatios(ctx context.Context, source store.Store, samples []sample, ratios []float64) {
 	var group errgroup.Group
 	group.SetLimit(sampleConcurrency)
-	for i, drawn := range s.samples[:len(ratios)] {
+	for i, drawn := range samples[:len(ratios)] {
 		group.Go(func() error {
 			ratios[i] = 1
 			content := make([]byte, min(sampleBytes, drawn.object.Size-drawn.offset))
@@ -78,9 +96,4 @@ func (s *byteSampler) computeRatioBound(ctx context.Context, source store.Store)
 		})
 	}
 	_ = group.Wait() // No goroutine returns an error.
-	sum, count := 0.0, float64(len(ratios))
-	for _, ratio := range ratios {
-		sum += ratio
-	}
-	return min(1, sum/count+math.Sqrt(-math.Log(boundErrorProbability)/(2*count)))
 }

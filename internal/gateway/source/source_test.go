@@ -257,6 +257,25 @@ func TestRatioBoundIsWeightedBySizeAndConservative(t *testing.T) {
 	}
 }
 
+// randomStore serves incompressible content, and counts its reads.
+type randomStore struct {
+	store.Store
+	readCount atomic.Int64
+}
+
+func (s *randomStore) ReadRange(_ context.Context, _ store.Object, _ units.Bytes, buffer []byte) (store.Attributes, error) {
+	s.readCount.Add(1)
+	_, err := rand.NewChaCha8([32]byte{}).Read(buffer)
+	return nil, err
+}
+
+func TestSamplingOfIncompressibleContentEndsEarly(t *testing.T) {
+	sampler, source := &byteSampler{drawUniform: rand.Float64}, &randomStore{}
+	sampler.addObject(store.Object{Key: "random", Size: 10 * units.GB})
+	require.Equal(t, 1.0, sampler.computeRatioBound(t.Context(), source))
+	require.EqualValues(t, firstRoundSampleCount, source.readCount.Load())
+}
+
 func TestSmallJobIsNotSampled(t *testing.T) {
 	sampler := &byteSampler{drawUniform: rand.Float64}
 	sampler.addObject(store.Object{Key: "zeros", Size: 10 * units.MB})
