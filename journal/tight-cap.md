@@ -44,7 +44,7 @@ Each ran beside an unchanged job, on two cores each.
 
 The guess was that the transport's timers stop while the meter blocks. The trace showed no blocked gateway. After a one-way
 cut the receivers time out first. The first timeout made a receiver dial all other senders, and a pending dial kept their
-timeouts from counting, so the link was reported only when those dials failed: 9.6 s after the cut instead of about 5.5 s.
+timeouts from counting, so the link was reported only when those dials failed, 9.6 s after the cut. It now takes 6.3 s.
 
 A pausing job also waited 3 s for chunks that had no link or no money. It now waits 0.5 s. With the same detection time, a
 job paused 12.2 s after its cut instead of 14.5 s. The 5 s for a link to heal are skipped once the job could not finish
