@@ -294,7 +294,9 @@ func testAbandonedUploads(t *testing.T, f *fixture) {
 
 // A later job may accept the previous object as current, so the frozen write must fail although nothing replaces the key.
 func testRevokedReplacement(t *testing.T, f *fixture) {
-	for _, previous := range []store.WholeObject{storetest.NewObject("a+b %é", []byte("previous")), storetest.NewObject("empty", nil)} {
+	for _, previous := range []store.WholeObject{
+		storetest.NewObject("a+b %é", []byte("previous")), storetest.NewObject("empty", nil), storetest.GenerateObject("large", 3*getMinPartSize(f.scheme)/2+1),
+	} {
 		previous.Attributes = bucket.ParseAttributes(http.Header{"Content-Type": {"text/x-vcf"}, "Meta-Lane": {"3"}}, "meta-")
 		storetest.PutObjects(t, storetest.OpenWriter(t, f.store, "gateway"), previous)
 		for index, fenceWriter := range []func(jobID string) error{
