@@ -16,7 +16,7 @@ import (
 
 func (c *client) CreateUpload(ctx context.Context, target bucket.Target) (string, error) {
 	return c.startUpload(ctx, s3.CreateMultipartUploadInput{
-		Key: &target.Name, Metadata: bucket.ExtractUserMetadata(target.Attributes),
+		Key: &target.Name, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c, Metadata: bucket.ExtractUserMetadata(target.Attributes),
 		ContentType: target.LookupAttribute(bucket.ContentType), ContentEncoding: target.LookupAttribute(bucket.ContentEncoding),
 		ContentLanguage: target.LookupAttribute(bucket.ContentLanguage), CacheControl: target.LookupAttribute(bucket.CacheControl),
 		ContentDisposition: target.LookupAttribute(bucket.ContentDisposition),
@@ -24,7 +24,7 @@ func (c *client) CreateUpload(ctx context.Context, target bucket.Target) (string
 }
 
 func (c *client) startUpload(ctx context.Context, input s3.CreateMultipartUploadInput) (string, error) {
-	input.Bucket, input.ChecksumAlgorithm = c.bucketName, types.ChecksumAlgorithmCrc32c
+	input.Bucket = c.bucketName
 	output, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(*input.Key, nil), func(ctx context.Context) (*s3.CreateMultipartUploadOutput, error) {
 		return c.api.CreateMultipartUpload(ctx, &input)
 	})

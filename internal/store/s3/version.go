@@ -101,5 +101,5 @@ func (c *client) copyPart(ctx context.Context, upload bucket.Upload, size units.
 		})
 	})
 	result := bucket.Dereference(bucket.Dereference(output).CopyPartResult)
-	return bucket.StagedPart{PartLabel: bucket.PartLabel{Index: index}, ID: aws.ToString(result.ETag), Checksum: aws.ToString(result.ChecksumCRC32C)}, err
+	return bucket.StagedPart{PartLabel: bucket.PartLabel{Index: index}, ID: aws.ToString(result.ETag)}, err
 }
