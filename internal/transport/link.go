@@ -15,6 +15,9 @@ const (
 	// peerStartTimeout is how long a newly planned link keeps shares for starting gateways. Without them, the first
 	// gateway of a region would get all connections, and a backlog.
 	peerStartTimeout = 2 * time.Second
+	// A session's connections can carry about stripeRateFactor times its planned rate.
+	stripeRateFactor = 1.5
+	unsentWeight     = 2
 	// chunkSlackBytes is added to the topology's largest chunk for headers. A larger chunk enlarges its lane's reservation.
 	chunkSlackBytes = 4 * units.KiB
 )
@@ -167,15 +170,29 @@ func (l *link) dispatchHead(queue *laneQueue, sessions []*outboundSession) bool 
 	return true
 }
 
-// compareLoad orders sessions by unreleased bytes, then round-robin. That steers chunks away from slow peers,
+// compareLoad orders sessions by load, then round-robin. That steers chunks away from slow peers,
 // and levels the peers' queues, the longest of which is the tail of a job.
 func compareLoad(a, b *outboundSession) int {
-	return cmp.Or(cmp.Compare(a.unreleasedBytes, b.unreleasedBytes), cmp.Compare(a.lastDispatchSequence, b.lastDispatchSequence))
+	now := time.Now()
+	return cmp.Or(cmp.Compare(a.estimateLoad(now), b.estimateLoad(now)), cmp.Compare(a.lastDispatchSequence, b.lastDispatchSequence))
+}
+
+// estimateLoad returns the unreleased bytes, with a higher weight for those that a new chunk would queue behind.
+func (s *outboundSession) estimateLoad(now time.Time) float64 {
+	return float64(s.unreleasedBytes) + unsentWeight*s.estimateUnsentBytes(now)
+}
+
+// estimateUnsentBytes models the data connections, whose reports arrive a round trip too late.
+func (s *outboundSession) estimateUnsentBytes(now time.Time) float64 {
+	rate := cmp.Or(s.deliveryRate.plannedBytesPerSecond, s.deliveryRate.bytesPerSecond)
+	return max(s.unsentBytes-now.Sub(s.lastDispatchTime).Seconds()*stripeRateFactor*rate, 0)
 }
 
 func (l *link) dispatchChunk(s *outboundSession, lane uint64, request *chunkRequest) {
 	size := request.bodySize
 	s.debitCredit(lane, request)
+	now := time.Now()
+	s.unsentBytes, s.lastDispatchTime = s.estimateUnsentBytes(now)+float64(size), now
 	s.inFlightBytes += size
 	s.unreleasedBytes += size
 	s.lastDispatchSequence, s.lastChunkBytes = l.node.allocateSequence(), size

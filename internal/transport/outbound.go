@@ -46,6 +46,9 @@ type outboundSession struct {
 	deliveryRate         rateEstimator
 	lastDispatchSequence uint64
 	lastChunkBytes       units.Bytes
+	// unsentBytes is an estimate as of lastDispatchTime.
+	unsentBytes      float64
+	lastDispatchTime time.Time
 }
 
 // A laneCredit is a sender's view of an open lane.
