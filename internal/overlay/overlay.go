@@ -62,6 +62,8 @@ type Delivery struct {
 	Mask uint32
 	// Size is the memory to reserve for Load. The loaded chunk's length then replaces it.
 	Size units.Bytes
+	// RemainingBytes estimates what this gateway has yet to send for the job, this chunk included. Zero means unknown.
+	RemainingBytes units.Bytes
 	// Load returns the chunk, and passes one reference to the overlay. It is called again,
 	// never concurrently with itself, when the source must resend. An error ends the delivery.
 	Load func(ctx context.Context) (*buffer.Buffer, error)

@@ -51,6 +51,10 @@ type route struct {
 
 func (r *route) computeFinishTime(size float64) float64 { return r.virtualTime + size/r.bytesPerSecond }
 
+func (r *route) isStalled(now time.Time) bool {
+	return r.backlog.branchCount > 0 && now.Sub(r.backlog.startTime) >= stallTimeout
+}
+
 // A scheduler assigns chunks to routes by weighted fair queueing, with a token bucket per route.
 // It reads no clock.
 type scheduler struct {
@@ -111,17 +115,15 @@ func (s *scheduler) resetShares() {
 // A backed-up route is skipped. But when most of the planned rate falls behind at a bottleneck
 // that the routes share, such as a CPU or a disk, those priced above the plan's mean slow down
 // with the rest, so the price per byte does not rise.
-func (s *scheduler) assignRoute(destinationIndex int, chunkSize units.Bytes, now time.Time) (*route, time.Duration) {
+func (s *scheduler) assignRoute(destinationIndex int, chunkSize units.Bytes, remainingBytes float64, now time.Time) (*route, time.Duration) {
 	size := float64(chunkSize)
 	s.maxChunkBytes = max(s.maxChunkBytes, size)
-	var candidates []*route
+	candidates := slices.DeleteFunc(slices.Clone(s.routes), func(r *route) bool { return r.mask&(1<<destinationIndex) == 0 })
+	candidates = removeLateRoutes(candidates, remainingBytes, now)
 	var totalRate, totalCostRate float64
-	for _, r := range s.routes {
-		if r.mask&(1<<destinationIndex) != 0 {
-			candidates = append(candidates, r)
-			totalRate += r.bytesPerSecond
-			totalCostRate += r.bytesPerSecond * float64(r.price)
-		}
+	for _, r := range candidates {
+		totalRate += r.bytesPerSecond
+		totalCostRate += r.bytesPerSecond * float64(r.price)
 	}
 	slices.SortStableFunc(candidates, func(a, b *route) int {
 		return cmp.Compare(a.computeFinishTime(size), b.computeFinishTime(size))
@@ -167,9 +169,7 @@ func (s *scheduler) sharesBottleneck(r, lagging *route) bool {
 
 // findMedianRoute returns the rate-weighted median of the routes that are not stalled, or nil.
 func findMedianRoute(routes []*route, now time.Time) *route {
-	flowing := slices.DeleteFunc(slices.Clone(routes), func(r *route) bool {
-		return r.backlog.branchCount > 0 && now.Sub(r.backlog.startTime) >= stallTimeout
-	})
+	flowing := slices.DeleteFunc(slices.Clone(routes), func(r *route) bool { return r.isStalled(now) })
 	var remainingRate float64
 	for _, r := range flowing {
 		remainingRate += r.bytesPerSecond / 2

@@ -114,7 +114,7 @@ func (n *Node) routeReadyChunks() {
 			if d.unsentMask&(1<<destinationIndex) == 0 {
 				continue
 			}
-			if r, delay := n.scheduler.assignRoute(destinationIndex, d.wireSize, now); r != nil {
+			if r, delay := n.scheduler.assignRoute(destinationIndex, d.wireSize, d.estimateRemainingWireBytes(), now); r != nil {
 				d.assignments = append(d.assignments, assignment{route: r, mask: r.mask & d.unsentMask, sendTime: now})
 				n.sendChunk(d, r.tree, &r.backlog, now)
 			} else {

@@ -1530,8 +1530,11 @@ type SegmentTask struct {
 	PayloadBytes int64 `protobuf:"varint,4,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	// For a completion segment: why one of its ranges failed. The object is then recorded as failed.
 	DependencyFailure string `protobuf:"bytes,5,opt,name=dependency_failure,json=dependencyFailure,proto3" json:"dependency_failure,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// One source gateway's share of the payload that was not leased yet. It is set near the end of a job
+	// that can afford to move its last chunks to the routes with the lowest latency.
+	FollowingBytes *int64 `protobuf:"varint,6,opt,name=following_bytes,json=followingBytes,proto3,oneof" json:"following_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SegmentTask) Reset() {
@@ -1597,6 +1600,13 @@ func (x *SegmentTask) GetDependencyFailure() string {
 		return x.DependencyFailure
 	}
 	return ""
+}
+
+func (x *SegmentTask) GetFollowingBytes() int64 {
+	if x != nil && x.FollowingBytes != nil {
+		return *x.FollowingBytes
+	}
+	return 0
 }
 
 // FinishTask makes a destination gateway fence all writers, remove staged data and release the owner record.
@@ -2243,13 +2253,15 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x0eoverhead_bytes\x18\x03 \x01(\x03R\roverheadBytes\x12#\n" +
 	"\rread_requests\x18\x04 \x01(\x03R\freadRequests\x12%\n" +
 	"\x0ewrite_requests\x18\x05 \x01(\x03R\rwriteRequests\x12:\n" +
-	"\x19destination_read_requests\x18\x06 \x01(\x03R\x17destinationReadRequests\"\xb4\x01\n" +
+	"\x19destination_read_requests\x18\x06 \x01(\x03R\x17destinationReadRequests\"\xf6\x01\n" +
 	"\vSegmentTask\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12#\n" +
 	"\rinspect_first\x18\x03 \x01(\bR\finspectFirst\x12#\n" +
 	"\rpayload_bytes\x18\x04 \x01(\x03R\fpayloadBytes\x12-\n" +
-	"\x12dependency_failure\x18\x05 \x01(\tR\x11dependencyFailure\"\xad\x01\n" +
+	"\x12dependency_failure\x18\x05 \x01(\tR\x11dependencyFailure\x12,\n" +
+	"\x0ffollowing_bytes\x18\x06 \x01(\x03H\x00R\x0efollowingBytes\x88\x01\x01B\x12\n" +
+	"\x10_following_bytes\"\xad\x01\n" +
 	"\n" +
 	"FinishTask\x12+\n" +
 	"\x11destination_index\x18\x01 \x01(\rR\x10destinationIndex\x12\x1a\n" +
@@ -2425,6 +2437,7 @@ func file_hopcopy_v1_control_proto_init() {
 		(*Task_Segment)(nil),
 		(*Task_Finish)(nil),
 	}
+	file_hopcopy_v1_control_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

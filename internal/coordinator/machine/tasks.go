@@ -3,13 +3,19 @@ package machine
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
-// maxTasksPerGateway bounds the size of a gateway's record and of a directive.
-const maxTasksPerGateway = 256
+const (
+	// maxTasksPerGateway bounds the size of a gateway's record and of a directive.
+	maxTasksPerGateway = 256
+	// Tasks announce the end of the job tailNoticeDuration ahead, if its remaining cost may rise by tailPriceMargin.
+	tailNoticeDuration = 10 * time.Second
+	tailPriceMargin    = 0.5
+)
 
 func (g *gateway) addTask(task *hopcopyv1.Task) {
 	g.job.progress.LastTaskId++
@@ -58,10 +64,21 @@ func (j *job) assignSegmentTasks() {
 			task.DependencyFailure = s.failedRanges[0].record.RangeFailure
 		}
 		j.segments.leaseSegment(s)
+		task.FollowingBytes = j.computeFollowingBytes(s)
 		g.record.LeasedSegmentBytes += task.PayloadBytes
 		g.record.LeasedSegmentCount++
 		g.addTask(&hopcopyv1.Task{Kind: &hopcopyv1.Task_Segment{Segment: task}})
 	}
+}
+
+// computeFollowingBytes returns SegmentTask.following_bytes for the leased segment s.
+func (j *job) computeFollowingBytes(s *segment) *int64 {
+	order, plan := j.segments.getReadySet(s), j.record.Job.Plan
+	size := order.denseBytes + order.sparseBytes
+	if units.Bytes(size) > computeWireRate(plan).BytesIn(tailNoticeDuration) || j.funds.planSlack <= scaleMoney(j.funds.remainingCost, tailPriceMargin) {
+		return nil
+	}
+	return new(size / int64(max(plan.GetVms()[j.getSourceRegion()], 1)))
 }
 
 // chooseSourceGateway returns the gateway with the fewest tasks among those that ask for a segment, or nil.

@@ -51,9 +51,14 @@ func (t *Transfer) startDelivery(dispatchCtx context.Context, d *delivery) error
 		return err
 	}
 	d.transfer = t
+	var remainingBytes units.Bytes
+	if following := t.task.FollowingBytes; following != nil {
+		remainingBytes = units.Bytes(*following + max(t.backlogBytes.Load(), 0))
+	}
 	t.operations.Add(1)
 	err := t.source.config.Network.StartDelivery(dispatchCtx, overlay.Delivery{
 		Mask: d.mask, Size: d.computeSealedSize(), Load: d.loadChunk, OnAcknowledge: d.handleAcknowledgement, OnDone: d.handleDone,
+		RemainingBytes: remainingBytes,
 	})
 	if err != nil {
 		t.operations.Done()

@@ -1,0 +1,28 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+)
+
+// estimateRemainingWireBytes assumes that the rest of the job compresses like this chunk.
+func (d *delivery) estimateRemainingWireBytes() float64 {
+	return float64(d.RemainingBytes) * float64(d.wireSize) / float64(max(d.Size, 1))
+}
+
+// removeLateRoutes removes each route that would acknowledge a chunk later than the routes of lower latency can acknowledge
+// all of remainingBytes, which is zero if unknown. The routes then finish together. See journal/ramp-and-tail.md.
+func removeLateRoutes(routes []*route, remainingBytes float64, now time.Time) []*route {
+	if remainingBytes == 0 {
+		return routes
+	}
+	return slices.DeleteFunc(slices.Clone(routes), func(r *route) bool {
+		var earlierBytes float64
+		for _, other := range routes {
+			if other.latency.mean > 0 && !other.isStalled(now) {
+				earlierBytes += other.bytesPerSecond * max(r.latency.mean-other.latency.mean, 0).Seconds()
+			}
+		}
+		return earlierBytes > remainingBytes
+	})
+}

@@ -1,0 +1,23 @@
+package overlay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLateRoutesStopBeforeTheEnd(t *testing.T) {
+	now := time.Now()
+	near := &route{bytesPerSecond: 100, latency: latencyEstimator{mean: time.Second}}
+	middle := &route{bytesPerSecond: 600, latency: latencyEstimator{mean: 2 * time.Second}}
+	far := &route{bytesPerSecond: 300, latency: latencyEstimator{mean: 3 * time.Second}}
+	routes := []*route{far, middle, near}
+	for remainingBytes, expected := range map[float64][]*route{0: routes, 801: routes, 799: {middle, near}, 99: {near}} {
+		require.Equal(t, expected, removeLateRoutes(routes, remainingBytes, now), "%v remaining bytes", remainingBytes)
+	}
+
+	near.backlog.addBranch(now.Add(-stallTimeout))
+	middle.latency.mean = 0
+	require.Equal(t, routes, removeLateRoutes(routes, 1, now), "a stalled or unmeasured route replaces no other")
+}
