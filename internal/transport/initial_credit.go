@@ -41,14 +41,15 @@ func (s *outboundSession) takeInitialCredit(index uint8) uint32 {
 	return s.peer.link.initialCredit
 }
 
-// debitCredit charges a chunk to its lane, or else to the initial credit.
-func (s *outboundSession) debitCredit(lane uint64, request *chunkRequest) {
+// debitCredit charges a chunk to its lane, or else to initialLane, and returns which.
+func (s *outboundSession) debitCredit(lane uint64, request *chunkRequest) uint64 {
 	if credit := s.lanes[lane]; credit.availableBytes >= request.bodySize {
 		credit.availableBytes -= request.bodySize
-		return
+		return lane
 	}
 	s.initialCredit -= request.bodySize
 	binary.BigEndian.PutUint64(request.suffix[len(request.suffix)-chunkTrailerBytes:], initialLane)
+	return initialLane
 }
 
 // expireInitialCredit is called at every tick. It returns the credit that is still unused after initialCreditTimeout.

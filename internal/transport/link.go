@@ -154,7 +154,7 @@ func (l *link) dispatchHead(queue *laneQueue, sessions []*outboundSession) bool 
 			continue
 		}
 		credit := s.openLane(queue.lane, max(size, l.node.maxChunkBytes+chunkSlackBytes))
-		if max(credit.availableBytes, s.initialCredit) >= size && !s.isCongested(size) && (best == nil || compareLoad(s, best) < 0) {
+		if max(credit.availableBytes, s.initialCredit) >= size && !s.isCongested(size) && (best == nil || compareLoad(s, best, queue.lane) < 0) {
 			best = s
 		}
 	}
@@ -172,14 +172,16 @@ func (l *link) dispatchHead(queue *laneQueue, sessions []*outboundSession) bool 
 
 // compareLoad orders sessions by load, then round-robin. That steers chunks away from slow peers,
 // and levels the peers' queues, the longest of which is the tail of a job.
-func compareLoad(a, b *outboundSession) int {
+func compareLoad(a, b *outboundSession, lane uint64) int {
 	now := time.Now()
-	return cmp.Or(cmp.Compare(a.estimateLoad(now), b.estimateLoad(now)), cmp.Compare(a.lastDispatchSequence, b.lastDispatchSequence))
+	return cmp.Or(cmp.Compare(a.estimateLoad(lane, now), b.estimateLoad(lane, now)), cmp.Compare(a.lastDispatchSequence, b.lastDispatchSequence))
 }
 
-// estimateLoad returns the unreleased bytes, with a higher weight for those that a new chunk would queue behind.
-func (s *outboundSession) estimateLoad(now time.Time) float64 {
-	return float64(s.unreleasedBytes) + unsentWeight*s.estimateUnsentBytes(now)
+// estimateLoad returns the unreleased bytes, with a higher weight for those that a new chunk of lane would queue behind:
+// the lane's own, which wait for the same next hops, and those that are not sent yet.
+func (s *outboundSession) estimateLoad(lane uint64, now time.Time) float64 {
+	laneBytes := s.unreleasedByLane[lane%laneKeyCount] * units.Bytes(len(s.peer.link.lanes))
+	return float64(s.unreleasedBytes+laneBytes)/2 + unsentWeight*s.estimateUnsentBytes(now)
 }
 
 // estimateUnsentBytes models the data connections, whose reports arrive a round trip too late.
@@ -190,7 +192,7 @@ func (s *outboundSession) estimateUnsentBytes(now time.Time) float64 {
 
 func (l *link) dispatchChunk(s *outboundSession, lane uint64, request *chunkRequest) {
 	size := request.bodySize
-	s.debitCredit(lane, request)
+	s.unreleasedByLane[s.debitCredit(lane, request)%laneKeyCount] += size
 	now := time.Now()
 	s.unsentBytes, s.lastDispatchTime = s.estimateUnsentBytes(now)+float64(size), now
 	s.inFlightBytes += size

@@ -41,6 +41,8 @@ type outboundSession struct {
 	age           time.Duration
 	// unreleasedBytes counts chunks that are in flight, or that the receiver has not finished.
 	unreleasedBytes units.Bytes
+	// unreleasedByLane divides them by lane modulo laneKeyCount.
+	unreleasedByLane map[uint64]units.Bytes
 	// inFlightBytes counts chunks that are dispatched and not confirmed.
 	inFlightBytes        units.Bytes
 	deliveryRate         rateEstimator
@@ -67,6 +69,8 @@ func dialSession(p *peer) *outboundSession {
 		roundTripTime: maxMeasuredRoundTripTime,
 		transfers:     map[uint16]*transfer{},
 		lanes:         map[uint64]*laneCredit{},
+
+		unreleasedByLane: map[uint64]units.Bytes{},
 	}
 	s.startDial(0, func(established *connection) { s.start(established, s.handleFrame, s.end) })
 	return s
@@ -176,6 +180,7 @@ func (s *outboundSession) handleFrame(f frame) error {
 		}
 	case frameRelease:
 		s.unreleasedBytes -= units.Bytes(f.fields[0])
+		s.unreleasedByLane[f.fields[1]] -= units.Bytes(f.fields[0])
 	case frameRecall:
 		s.closeLane(f.fields[0])
 	case frameFragment, frameProgress:

@@ -47,6 +47,8 @@ const (
 	maxTransitTime        = 10 * time.Second
 	// maxQuantity bounds byte counts and rates in frames, so that sums of them do not overflow.
 	maxQuantity = 1 << 48
+	// laneKeyCount keeps a lane at two bytes where a collision only affects load balancing.
+	laneKeyCount = 1 << 14
 
 	helloFixedBytes     = 11
 	chunkTrailerBytes   = 10
@@ -181,7 +183,7 @@ const (
 	frameFragment  // connection index: its oldest unreported fragment arrived
 	frameProgress  // connection index: bytes arrived, but no whole fragment
 	frameConfirm   // transfer ID: the whole body arrived
-	frameRelease   // bytes: the receiver has passed on or committed a chunk
+	frameRelease   // bytes, lane modulo laneKeyCount: the receiver has finished a chunk
 	frameTypeCount // not a frame
 	maxFieldCount  = 4
 )
@@ -199,7 +201,7 @@ var fieldLimits = [frameTypeCount][]uint64{
 	frameRecall:    {math.MaxUint64},
 	frameFragment:  {maxDataConnections},
 	frameProgress:  {maxDataConnections},
-	frameRelease:   {maxQuantity},
+	frameRelease:   {maxQuantity, laneKeyCount - 1},
 	frameConfirm:   {math.MaxUint16},
 }
 

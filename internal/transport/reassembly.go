@@ -148,7 +148,7 @@ func (s *inboundSession) acceptChunk(body *buffer.Buffer) (*Received, error) {
 	reportFinished := sync.OnceFunc(func() {
 		node.mutex.Lock()
 		defer node.mutex.Unlock()
-		s.deferFrame(frameRelease, uint64(size))
+		s.deferFrame(frameRelease, uint64(size), lane%laneKeyCount)
 	})
 	return &Received{
 		FromID: s.peer.id, Lane: lane, Header: header, Payload: body.Retain(),
