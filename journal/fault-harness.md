@@ -32,10 +32,11 @@ The machines had 8 cores each and ran 10-12 schedules at a time. The median sche
 | Before `286e692`, with an eviction timeout of 1 s; on tmpfs from here on | 1,501-2,700 | 1,198 | Bug 12 (2) |
 | `286e692` without the fix of bug 12 | 2,701-3,780 | 1,078 | Bug 12 (1), bug 13 (1) |
 | `549b155`, with more logging | 3,781-4,680, and 54 replays | 954 | |
+| `500a9b8`, with more logging | 1-300 and 4,681-5,380 | 999 | Bug 16 (seed 5223) |
 
 The run at `f9f9835` injected 3,955 faults: 633 in listing, 749 in the ramp, 1,270 at the peak, 608 in the tail, 582 while finishing and 113 while the job was paused or had just ended. Jobs paused for their cap 283 times and were refused 23 times.
 
-No run saw a torn, lost or recopied object, a premature `done`, or an invoice above the cap.
+Apart from the recopy of bug 16, no run saw a torn, lost or recopied object, a premature `done`, or an invoice above the cap.
 
 ## Bugs
 
@@ -56,8 +57,9 @@ No run saw a torn, lost or recopied object, a premature `done`, or an invoice ab
 | 13 | 2761 | A verified count fell by one | A SIGKILL just after a publication left the upload's hard link. The object got a receipt, and removing the link later changed its ctime. The sequence is inferred from the scans, and reproduced in the store's test. | Listing the parts of a published upload removes it, before the version is read |
 | 14 | 855, 916, 2666 | No leader for 6-7 s after a heal | [Voters gave up their replicas](coordinator-restart.md#when-to-give-up-a-replica) instead of voting | The timeout starts at the heal |
 | 15 | 3272, 4499; probably 699 | No progress for 6-9 s after a gateway's death | Sending a chunk to one destination erased the suspicion that its copy for another was lost | The suspicion is kept. Seed 3272 stalled for over 6 s in 5 of 18 runs before, and for at most 1.7 s in 18 runs after, on another machine. |
+| 16 | 5223 | Five objects with receipts were rewritten, with the same content | Inferred from the timing: a dead source's chunk waited in a relay behind a cut, and arrived after the successor had sent and verified the same objects | A chunk whose source has left the topology publishes only absent keys. Dropping such chunks would waste what their hops had cost. |
 
-Bugs 1, 4, 7-9 and 12-15 have regression tests that fail without the fix. The others are covered by their seeds only, which is weak: seed 353 had passed twice before it failed.
+Bugs 1, 4, 7-9 and 12-16 have regression tests that fail without the fix. The others are covered by their seeds only, which is weak: seed 353 had passed twice before it failed.
 
 For bug 8, checking the receipts of all destinations before fencing any was considered. It would add a round trip to every job, and would not cover a coordinator that is wiped after the fence.
 

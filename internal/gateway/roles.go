@@ -64,13 +64,14 @@ func (g *gateway) startRoles(assignment *hopcopyv1.Assignment) (_ *roles, err er
 		overlayBytes -= bufferBytes / destinationMemoryDivisor
 	}
 	handleChunk, handleCall := r.routeRequests((*destination.Destination).HandleChunk), r.routeRequests((*destination.Destination).HandleCall)
+	handleOrphanChunk := r.routeRequests((*destination.Destination).HandleOrphanChunk)
 	if spec.GetProbe() != nil {
-		handleChunk, handleCall = probe.DiscardPayload, probe.DiscardPayload
+		handleChunk, handleOrphanChunk, handleCall = probe.DiscardPayload, nil, probe.DiscardPayload
 	}
 	r.node, err = overlay.NewNode(overlay.Config{
 		Credentials: g.credentials, Region: launch.GetRegion(), Listener: g.config.Listener, Dial: g.config.Dial,
 		Meter: g.meter, BufferBytes: overlayBytes, FullPoolWindows: g.config.FullPoolWindows, Logger: g.config.Logger,
-		HandleChunk: handleChunk, HandleCall: handleCall, TLSPayload: g.config.TLSPayload,
+		HandleChunk: handleChunk, HandleOrphanChunk: handleOrphanChunk, HandleCall: handleCall, TLSPayload: g.config.TLSPayload,
 	})
 	if err != nil {
 		return nil, err

@@ -158,8 +158,12 @@ func (n *Node) startChunkHandler(o *origin, record *chunkRecord, p *payload, res
 	p.userCount++
 	p.holdCount++
 	n.activeCount++
+	handler, hasSource := n.config.HandleChunk, o.key == n.key || n.view.peers[o.key] != nil
 	n.workers.Go(func() {
-		reply, err := n.runHandler(n.config.HandleChunk, int(result.GetDestinationIndex()), p.buffer.Bytes())
+		if !hasSource && n.config.HandleOrphanChunk != nil && !n.waitForPeer(o.key) {
+			handler = n.config.HandleOrphanChunk
+		}
+		reply, err := n.runHandler(handler, int(result.GetDestinationIndex()), p.buffer.Bytes())
 		if err != nil && !n.isClosed() {
 			n.config.Logger.Warn("chunk rejected", "destination_index", result.GetDestinationIndex(), "error", err)
 		}
@@ -179,6 +183,14 @@ func (n *Node) startChunkHandler(o *origin, record *chunkRecord, p *payload, res
 		p.holdCount--
 		n.finishUse(p)
 	})
+}
+
+// waitForPeer reports whether key is in the topology, which may arrive after a new gateway's first chunks.
+func (n *Node) waitForPeer(key gatewayKey) bool {
+	ctx, cancel := context.WithTimeout(n.ctx, topologyGracePeriod)
+	defer cancel()
+	v, err := n.waitForView(ctx, func() bool { return n.view.peers[key] != nil || n.departedPeers[key] })
+	return err == nil && v.peers[key] != nil
 }
 
 // finishUse ends a branch or a handler that used p.

@@ -35,6 +35,7 @@ const (
 
 // A testNetwork runs gateways on loopback. A gateway's ID is "REGION-NUMBER", and the source region is "source".
 type testNetwork struct {
+	orphanCount  atomic.Int64
 	t            *testing.T
 	authority    *pki.Authority
 	destinations []string
@@ -132,6 +133,10 @@ func (w *testNetwork) startGateways(gatewayIDs ...string) {
 		node, err := NewNode(Config{
 			Credentials: base.Credentials, Region: base.Region, Listener: base.Listener, Dial: base.Dial, Meter: base.Meter,
 			BufferBytes: base.BufferBytes, Logger: base.Logger, FullPoolWindows: true,
+			HandleOrphanChunk: func(context.Context, int, []byte) ([]byte, error) {
+				w.orphanCount.Add(1)
+				return nil, nil
+			},
 			HandleChunk: func(ctx context.Context, _ int, payload []byte) ([]byte, error) {
 				if err := w.beforeChunk(ctx, gatewayID); err != nil {
 					return nil, err

@@ -267,3 +267,22 @@ func TestSendToOneDestinationKeepsTheSuspectedLossOfAnother(t *testing.T) {
 	unblock()
 	transfer.requireResults(nil)
 }
+
+func TestChunksThatArriveAfterTheirSourceDiedAreOrphans(t *testing.T) {
+	const chunkCount = 20
+	w := newTestNetwork(t, "east")
+	_, unblock := w.blockHandlers("east")
+	w.startGateways("source-1", "relay-1")
+	w.bufferBytes = 8 * testChunkBytes
+	w.startGateways("east-1")
+	w.publishRoutes(newRoute(10, 1, "source>relay>east"))
+	w.startTransfer("source-1", 1, chunkCount)
+	w.waitUntil("the relay has every chunk", func() bool { return w.countSentChunks("source", "relay") == chunkCount })
+	require.Zero(t, w.orphanCount.Load())
+
+	w.killGateway("source-1")
+	w.publishRoutes(newRoute(10, 1, "source>relay>east"))
+	unblock()
+	w.waitUntil("east has every chunk", func() bool { return w.handledCount.Load()+w.orphanCount.Load() == chunkCount })
+	require.GreaterOrEqual(t, w.orphanCount.Load(), int64(chunkCount-8))
+}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -70,6 +71,16 @@ func (d *Destination) Close() error {
 // HandleChunk commits a sealed chunk and returns its sealed acknowledgement.
 // An error means that the chunk must be delivered again; store errors are part of the acknowledgement.
 func (d *Destination) HandleChunk(ctx context.Context, sealed []byte) ([]byte, error) {
+	return d.commitChunk(ctx, sealed, false)
+}
+
+// HandleOrphanChunk is HandleChunk for a chunk of a lost source gateway. It replaces no object, because the
+// chunk may have been delayed until after that gateway's successor has verified the same keys.
+func (d *Destination) HandleOrphanChunk(ctx context.Context, sealed []byte) ([]byte, error) {
+	return d.commitChunk(ctx, sealed, true)
+}
+
+func (d *Destination) commitChunk(ctx context.Context, sealed []byte, isOrphan bool) ([]byte, error) {
 	size, err := chunk.ReadOpenedSize(sealed)
 	if err != nil {
 		return nil, err
@@ -84,15 +95,52 @@ func (d *Destination) HandleChunk(ctx context.Context, sealed []byte) ([]byte, e
 		return nil, err
 	}
 	defer opened.Release()
+	objects := opened.Objects
+	if isOrphan {
+		if objects, err = d.selectAbsentObjects(ctx, objects); err != nil {
+			return nil, err
+		}
+	}
 	reply := &hopcopyv1.DestinationReply{}
 	err = d.writers.useWriter(ctx, func(writer store.Writer) error {
 		if part := opened.Part; part != nil {
 			return writer.PutPart(ctx, part.Upload, part.Part, part.Content)
 		}
-		d.guardObjects(opened.Objects, opened.IntentPassStart)
-		return putObjects(ctx, writer, opened.Objects, reply)
+		if len(objects) == 0 {
+			return nil
+		}
+		d.guardObjects(objects, opened.IntentPassStart)
+		return putObjects(ctx, writer, objects, reply)
 	})
+	if skippedCount := len(opened.Objects) - len(objects); skippedCount > 0 {
+		return nil, fmt.Errorf("the source gateway is not in the topology, and %d keys already exist", skippedCount)
+	}
 	return d.sealReply(ctx, opened.ID, reply, err)
+}
+
+// selectAbsentObjects returns the objects whose keys are known not to exist.
+func (d *Destination) selectAbsentObjects(ctx context.Context, objects []store.WholeObject) (absent []store.WholeObject, err error) {
+	const statConcurrency = 32
+	target, err := d.config.GetStore()
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(statConcurrency)
+	statErrors := make([]error, len(objects))
+	for index, object := range objects {
+		group.Go(func() error {
+			_, statErrors[index] = target.Stat(ctx, object.Source.Key)
+			return ctx.Err()
+		})
+	}
+	err = group.Wait()
+	for index, object := range objects {
+		if errors.Is(statErrors[index], store.ErrNotFound) {
+			absent = append(absent, object)
+		}
+	}
+	return absent, err
 }
 
 func putObjects(ctx context.Context, writer store.Writer, objects []store.WholeObject, reply *hopcopyv1.DestinationReply) error {
