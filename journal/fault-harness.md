@@ -33,6 +33,7 @@ The machines had 8 cores each and ran 10-12 schedules at a time. The median sche
 | `286e692` without the fix of bug 12 | 2,701-3,780 | 1,078 | Bug 12 (1), bug 13 (1) |
 | `549b155`, with more logging | 3,781-4,680, and 54 replays | 954 | |
 | `500a9b8`, with more logging | 1-300 and 4,681-5,380 | 999 | Bug 16 (seed 5223) |
+| With bug 16 fixed | 1-300, 5,381-5,980, and 5223 30 times | 930 | |
 
 The run at `f9f9835` injected 3,955 faults: 633 in listing, 749 in the ramp, 1,270 at the peak, 608 in the tail, 582 while finishing and 113 while the job was paused or had just ended. Jobs paused for their cap 283 times and were refused 23 times.
 
