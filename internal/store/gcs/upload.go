@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"google.golang.org/api/storage/v1"
@@ -51,7 +50,7 @@ func (c *client) CompleteUpload(ctx context.Context, upload bucket.Upload, parts
 		names = append(names, part.ID)
 	}
 	for len(names) > maxComposeSourceCount {
-		groups := slices.Collect(slices.Chunk(names, maxComposeSourceCount))
+		groups, remainingNames := groupSources(names)
 		err := bucket.VisitConcurrently(ctx, groups, func(ctx context.Context, group []string) error {
 			_, err := c.composeObject(ctx, bucket.Target{Name: formatName(group)}, group)
 			return err
@@ -63,8 +62,18 @@ func (c *client) CompleteUpload(ctx context.Context, upload bucket.Upload, parts
 		for _, group := range groups {
 			names = append(names, formatName(group))
 		}
+		names = append(names, remainingNames...)
 	}
 	return c.composeObject(ctx, upload.Target, names)
+}
+
+// groupSources selects as few leading names as possible for intermediate objects, so that one composition can take the result.
+func groupSources(names []string) (groups [][]string, remainingNames []string) {
+	for len(names) > 1 && len(groups)+len(names) > maxComposeSourceCount {
+		size := min(len(groups)+len(names)-maxComposeSourceCount+1, maxComposeSourceCount, len(names))
+		groups, names = append(groups, names[:size]), names[size:]
+	}
+	return groups, names
 }
 
 func (c *client) composeObject(ctx context.Context, target bucket.Target, sourceNames []string) (store.Version, error) {
