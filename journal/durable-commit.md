@@ -94,7 +94,8 @@ The power-loss model covers the fsync path, and neither this case nor syncfs.
 
 ## End to end
 
-A whole job (`go run ./bench/unshaped -scenario small`) reaches 56-63% of the roofline, against a target of 70%.
+A whole job (`go run ./bench/unshaped -scenario small`) first reached 56-63% of the roofline, against a target of 70%.
+[Small objects](small-objects.md) continues from there, and explains the timeouts.
 Three runs of 196,608 objects with all tools, which were also to compare 16 with 32 I/O slots, each exceeded a 130 s
 timeout. Their output was lost, so it is not known which tool was slow.
 
