@@ -36,9 +36,14 @@ chunks by ciphertext.
 
 ## The rest of a relay's time
 
-The process needs 0.95-0.98 CPU-s/GB, which misses the target. In a profile of 6 GB on the shared machine, a third was
+The process needed 0.95-0.98 CPU-s/GB, which missed the target. In a profile of 6 GB on the shared machine, a third was
 page faults from filling its buffer once, and the CRC was 12%.
 
 Fragments and `TCP_NOTSENT_LOWAT` now grow to 5 ms of a connection's planned rate. With 17 connections at 25 Gbps on the
 shared machine, the old sizes gave 1.05, 1.12 and 0.85 CPU-s/GB, larger fragments alone 0.87, 1.19 and 1.08 (no gain),
 and both changes 0.93, 0.81 and 0.73.
+
+The CRC first covered each fragment, so a relay computed it once to check and once more for each branch. It now covers the
+chunk, travels in the encrypted trailer, and is computed once per gateway. Alternating runs of 8 GB on the shared machine
+gave 1.18, 1.08, 1.16 and 1.11 CPU-s/GB before, and 1.08, 1.05, 1.03 and 0.96 after. A stored CRC would make every resend
+of a copy that was corrupted in a relay's memory fail at the next hop, so a failed send discards it.

@@ -3,6 +3,7 @@ package buffer
 
 import (
 	"fmt"
+	"hash/crc32"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,8 @@ type Buffer struct {
 	data           []byte
 	classIndex     int
 	referenceCount atomic.Int32
+	// crc is nil until ComputeCRC is called.
+	crc atomic.Pointer[uint32]
 }
 
 // Get returns a buffer of length size with one reference. Its contents are unspecified.
@@ -41,6 +44,7 @@ func Get(size int) *Buffer {
 		}
 	}
 	b.data = b.data[:size]
+	b.ForgetCRC()
 	b.referenceCount.Store(1)
 	return b
 }
@@ -68,7 +72,21 @@ func (b *Buffer) Truncate(size int) {
 		panic(fmt.Sprintf("buffer: Truncate size %d exceeds length %d", size, len(b.data)))
 	}
 	b.data = b.data[:size]
+	b.ForgetCRC()
 }
+
+// ComputeCRC returns the CRC-32 of the contents. Later calls reuse the result, so the contents must not change.
+func (b *Buffer) ComputeCRC() uint32 {
+	crc := b.crc.Load()
+	if crc == nil {
+		crc = new(crc32.ChecksumIEEE(b.data))
+		b.crc.Store(crc)
+	}
+	return *crc
+}
+
+// ForgetCRC makes the next ComputeCRC read the contents again.
+func (b *Buffer) ForgetCRC() { b.crc.Store(nil) }
 
 // Retain adds a reference and returns b. The caller must already hold one.
 func (b *Buffer) Retain() *Buffer {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/pki"
 )
 
@@ -120,6 +121,25 @@ func TestConnectionFaultEndsSessionAndDeliversNothingCorrupt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPayloadThatChangesInMemoryIsRejectedOnce(t *testing.T) {
+	runSimulation(t, func(t *testing.T, job *testJob) {
+		sender, receiver, _ := job.startPair()
+		receiver.handleChunks(func(chunk *Received) {
+			chunk.Payload.Release()
+			chunk.ReleaseCredit()
+		})
+		payload := buffer.Get(testChunkBytes)
+		defer payload.Release()
+		sendPayload := func() error { return sender.SendChunk(t.Context(), "b", 1, nil, payload, nil) }
+		require.NoError(t, sendPayload())
+		for _, offset := range []int{0, encryptedPrefixBytes, testChunkBytes / 2, testChunkBytes - 1} {
+			payload.Bytes()[offset] ^= 1
+			require.ErrorIs(t, sendPayload(), ErrOutcomeUnknown)
+			require.NoError(t, sendPayload())
+		}
+	})
 }
 
 func TestExhaustedGrantIsNotAFailure(t *testing.T) {

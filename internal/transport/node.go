@@ -70,6 +70,7 @@ type Received struct {
 	Header  []byte
 	Payload *buffer.Buffer
 
+	expectedCRC                   uint32
 	releaseCredit, reportFinished func()
 }
 

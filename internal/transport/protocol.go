@@ -15,7 +15,7 @@ package transport
 // message; its body is split into fragments, which may arrive on any data connection in any order.
 //
 //	fragment:   is message u1 | body size u31 | transfer ID u16 | size exponent u3 | index u13 | bytes
-//	chunk body: payload | header | lane u64 | header length u16
+//	chunk body: payload | header | lane u64 | header length u16 | payload CRC u32
 //
 // A fragment has 8 KiB << exponent bytes, its header included. record.go describes its protection.
 // The last fragment takes the remainder of the body, up to 1.5 times that size.
@@ -51,7 +51,7 @@ const (
 	laneKeyCount = 1 << 14
 
 	helloFixedBytes     = 11
-	chunkTrailerBytes   = 10
+	chunkTrailerBytes   = 14
 	fragmentHeaderBytes = 8
 	minFragmentBytes    = 8 << 10
 	maxFragmentExponent = 6
@@ -141,10 +141,14 @@ func readFragmentHeader(reader io.Reader) (l layout, index int, err error) {
 }
 
 // encodeChunkSuffix returns what follows the payload in a chunk body.
-func encodeChunkSuffix(header []byte, lane uint64) []byte {
+func encodeChunkSuffix(header []byte, lane uint64, payloadCRC uint32) []byte {
 	suffix := append(make([]byte, 0, len(header)+chunkTrailerBytes), header...)
-	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(suffix, lane), uint16(len(header)))
+	suffix = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(suffix, lane), uint16(len(header)))
+	return binary.BigEndian.AppendUint32(suffix, payloadCRC)
 }
+
+// readPayloadCRC requires a body that decodeChunkBody accepts.
+func readPayloadCRC(body []byte) uint32 { return binary.BigEndian.Uint32(body[len(body)-4:]) }
 
 // decodeChunkBody returns the size of the payload that starts body, and a copy of the header.
 func decodeChunkBody(body []byte) (payloadSize int, header []byte, lane uint64, err error) {

@@ -54,7 +54,7 @@ func TestFragmentWithoutCreditOrRepeatedIsRejected(t *testing.T) {
 func FuzzDecoders(f *testing.F) {
 	f.Add(hello{7, 3, "aws:us-east-1", 1 << 20}.encode())
 	f.Add(layout{bodySize: 1 << 20, transferID: 9, exponent: 1}.encodeFragmentHeader(5))
-	f.Add(append([]byte("payload"), encodeChunkSuffix([]byte("header"), 42)...))
+	f.Add(append([]byte("payload"), encodeChunkSuffix([]byte("header"), 42, 7)...))
 	f.Add(append(appendFrame(nil, frameMessage, 2), "hi"...))
 	for kind, limits := range fieldLimits {
 		f.Add(appendFrame(nil, frameType(kind), limits...))
@@ -69,7 +69,7 @@ func FuzzDecoders(f *testing.F) {
 			require.True(t, 0 <= start && start <= end && end <= l.bodySize)
 		}
 		if payloadSize, header, lane, err := decodeChunkBody(input); err == nil {
-			require.Equal(t, input[payloadSize:], encodeChunkSuffix(header, lane))
+			require.Equal(t, input[payloadSize:], encodeChunkSuffix(header, lane, readPayloadCRC(input)))
 		}
 		if decoded, err := readFrame(bufio.NewReader(bytes.NewReader(input))); err == nil {
 			encoded := appendFrame(nil, decoded.kind, decoded.fields[:len(fieldLimits[decoded.kind])]...)

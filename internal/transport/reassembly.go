@@ -81,6 +81,10 @@ func (r *fragmentReader) readFragment() error {
 		return err
 	case l.isMessage:
 		node.config.HandleMessage(s.peer.id, bytes.Clone(a.body.Bytes()))
+	case chunk.Payload.ComputeCRC() != chunk.expectedCRC:
+		chunk.Payload.Release()
+		chunk.ReleaseCredit()
+		return fmt.Errorf("the payload of transfer %d does not match its CRC", l.transferID)
 	default:
 		node.config.HandleChunk(chunk)
 	}
@@ -139,6 +143,7 @@ func (s *inboundSession) acceptChunk(body *buffer.Buffer) (*Received, error) {
 	if err := node.pool.holdChunk(key, size); err != nil {
 		return nil, err
 	}
+	expectedCRC := readPayloadCRC(body.Bytes())
 	body.Truncate(payloadSize)
 	releaseCredit := sync.OnceFunc(func() {
 		node.mutex.Lock()
@@ -152,6 +157,6 @@ func (s *inboundSession) acceptChunk(body *buffer.Buffer) (*Received, error) {
 	})
 	return &Received{
 		FromID: s.peer.id, Lane: lane, Header: header, Payload: body.Retain(),
-		releaseCredit: releaseCredit, reportFinished: reportFinished,
+		expectedCRC: expectedCRC, releaseCredit: releaseCredit, reportFinished: reportFinished,
 	}, nil
 }

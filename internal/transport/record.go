@@ -9,9 +9,9 @@ package transport
 //	fragment: encrypted header (8) | header tag (12) | content tag (12) | content
 //	content:  encrypted head | opaque bytes | encrypted tail
 //
-// The opaque bytes are payload that is already encrypted end to end. Their CRC-32 is the associated data of the content
-// tag, so each hop detects corruption. An alteration that preserves the CRC is detected by the destination, which opens
-// the payload. The nonce counts the tags, so no fragment can be replayed, reordered or dropped.
+// The opaque bytes are payload that is already encrypted end to end. Their CRC-32 is in the chunk's encrypted trailer, so
+// each hop detects corruption. An alteration that preserves the CRC is detected by the destination, which opens the
+// payload. The nonce counts the tags, so no fragment can be replayed, reordered or dropped.
 
 import (
 	"bytes"
@@ -19,7 +19,6 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"net"
 
@@ -73,10 +72,6 @@ func (r *opaqueRecords) advanceNonce() []byte {
 	return r.nonce[:]
 }
 
-func computeCRC(opaque []byte) []byte {
-	return binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(opaque))
-}
-
 // locateOpaqueBytes returns the part of the body's range from start to end that a hop does not encrypt.
 func (l layout) locateOpaqueBytes(start, end int) (opaqueStart, opaqueEnd int) {
 	opaqueStart, opaqueEnd = max(start, encryptedPrefixBytes), min(end, l.bodySize-encryptedSuffixBytes)
@@ -95,7 +90,7 @@ func (r *opaqueRecords) writeFragment(t *transfer, index int) error {
 	defer storage.Release()
 	encrypted := t.appendBody(t.appendBody(storage.Bytes()[:0], start, opaqueStart), opaqueEnd, end)
 	r.aead.Seal(r.preamble[:0], r.advanceNonce(), t.encodeFragmentHeader(index), nil)
-	copy(r.preamble[sealedHeaderBytes:], r.aead.Seal(encrypted[:0], r.advanceNonce(), encrypted, computeCRC(opaque))[len(encrypted):])
+	copy(r.preamble[sealedHeaderBytes:], r.aead.Seal(encrypted[:0], r.advanceNonce(), encrypted, nil)[len(encrypted):])
 	return r.writer.WriteBuffers(net.Buffers{r.preamble[:], encrypted[:headSize], opaque, encrypted[headSize:]})
 }
 
@@ -120,7 +115,7 @@ func (r *opaqueRecords) readContent(l layout, index int, body []byte) error {
 	storage := buffer.Get(len(head) + len(tail) + tagBytes)
 	defer storage.Release()
 	sealed := append(append(append(storage.Bytes()[:0], head...), tail...), r.preamble[sealedHeaderBytes:]...)
-	decrypted, err := r.aead.Open(sealed[:0], r.advanceNonce(), sealed, computeCRC(body[opaqueStart:opaqueEnd]))
+	decrypted, err := r.aead.Open(sealed[:0], r.advanceNonce(), sealed, nil)
 	if err != nil {
 		return fmt.Errorf("fragment %d of transfer %d: %w", index, l.transferID, err)
 	}

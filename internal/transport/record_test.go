@@ -79,8 +79,15 @@ func TestOpaqueRecordsRejectBitErrorsReplayAndReordering(t *testing.T) {
 		_, err := openBody(key, slices.Concat(fragments...), len(body))
 		require.ErrorContains(t, err, "authentication failed")
 	}
-	for _, fragment := range fragments {
+	bodyLayout := layout{bodySize: len(body)}
+	for index, fragment := range fragments {
+		start, end := bodyLayout.locateFragment(index)
+		opaqueStart, opaqueEnd := bodyLayout.locateOpaqueBytes(start, end)
 		for offset := range fragment {
+			// The chunk's CRC covers the opaque bytes.
+			if bodyOffset := start + offset - preambleBytes; offset >= preambleBytes && opaqueStart <= bodyOffset && bodyOffset < opaqueEnd {
+				continue
+			}
 			if offset < 2*encryptedPrefixBytes || (len(fragment)-1-offset)%499 == 0 {
 				fragment[offset] ^= 1
 				requireRejected(testKey, fragments...)

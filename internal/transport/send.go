@@ -28,7 +28,7 @@ type chunkRequest struct {
 //
 // header is encrypted and authenticated. payload is only checked for corruption, so the caller must seal it.
 func (n *Node) SendChunk(ctx context.Context, region string, lane uint64, header []byte, payload *buffer.Buffer, onDispatch func()) error {
-	request := &chunkRequest{payload: payload, suffix: encodeChunkSuffix(header, lane), events: make(chan error, 2)}
+	request := &chunkRequest{payload: payload, suffix: encodeChunkSuffix(header, lane, payload.ComputeCRC()), events: make(chan error, 2)}
 	request.bodySize = units.Bytes(payload.Len() + len(request.suffix))
 	switch {
 	case len(header) > MaxHeaderBytes:
@@ -55,6 +55,10 @@ func (n *Node) SendChunk(ctx context.Context, region string, lane uint64, header
 		onDispatch()
 	}
 	isInterrupted, err := n.awaitEvent(ctx, request)
+	if err != nil {
+		// A payload that was corrupted in this memory must reach a destination, whose rejection makes the source resend.
+		payload.ForgetCRC()
+	}
 	if isInterrupted {
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
