@@ -32,4 +32,37 @@ with `sync_file_range`, whose gain has not been measured.
 `O_DIRECT` was not built. On the shared machine, eight `dd` processes wrote 1.04 GB/s with it and 0.91 without, and read
 1.24 GB/s (one run each). The read-back would then come from the device, which loses more than the write gains.
 
-Not tried: `fallocate`, decryption in place, and interleaving the parts of several objects at the source.
+## Where the CPU time goes
+
+The times above include up to 2 s in which a coordinator that has just started waits for its hosts. The benchmark now
+starts its clock after that, as it does for the peers' servers. That accounts for most of the rise from 18 to about 30 Gbps.
+
+A profile of 8 GB on tmpfs, on 8 cores with AVX-512, in CPU-s/GB:
+
+| | File I/O | Socket | AES-GCM | BLAKE3 | CRC | Page faults | Other |
+|---|---|---|---|---|---|---|---|
+| Source | 0.58 | 0.37 | 0.38 | 0.41 | 0.09 | 0.27 | 0.32 |
+| Destination | 0.90 write, 0.52 read-back | 0.24 | 0.38 | 0.20 | 0.06 | 0.58 | 0.36 |
+
+Half of rclone's CPU time is 2.95. The system calls and the cryptography alone exceed that.
+
+| Change | Effect by itself |
+|---|---|
+| Byte bounds on the jitter and hold parts of a credit window | Page faults fell from 0.85 to 0.07 with a 64 MiB jitter bound. With the final 128 MiB, CPU time fell by 8-11% in four pairs on 8 cores. On 32 cores the hold bound saves 0-3% |
+| Interleaving up to 16 objects, one per 4 Gbps of the plan | None on 8 cores. On 32 cores 0.92, 1.12 and 1.05 times the rate, for 5-9% more CPU time |
+| Loading each 256 KiB into the cache before hashing it | BLAKE3 from 0.32 to 0.26 in a microbenchmark. No effect on 32 cores without AVX-512 |
+| Dropping verified parts from the page cache | On ext4 and 8 cores, 1.53 and 1.70 times the rate at 0.68 and 0.64 of the CPU time. This VM pays about 4 CPU-s for each GB of memory that it has not used recently, so other machines may gain less |
+
+On 32 cores, eight rsyncs also stop at 32-37 Gbps, and every step of hopcopy costs more than on 8. Memory bandwidth and
+shared processor cores are the likely causes; no hardware counter was available.
+
+## Tried and not adopted
+
+| Option | Result |
+|---|---|
+| AES-CTR, with the content authenticated only by its BLAKE3 digest | 0.24 instead of 0.37 CPU-s/GB on each side in a microbenchmark. A relay's alteration would be found only at completion |
+| Read-back through a memory mapping | On tmpfs a first read moves each page to the active list under a lock: 1.46 against 0.53 CPU-s/GB on 14 threads. A whole copy gained 5-18%. On ext4 both cost 0.3, and a page fault on a slow disk would block a Go processor |
+| Writing through a mapping; `fallocate` first | 1.69 and 0.90 CPU-s/GB against 0.81 for `pwrite`, on tmpfs |
+| Queues a quarter as deep; also 1 MiB chunks | 0.90-1.13 and 0.80-1.00 times the rate |
+
+Not tried: decryption in place.
