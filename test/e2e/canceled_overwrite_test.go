@@ -79,7 +79,16 @@ func checkCanceledOverwrite(f *fixture, objectSize int, destination destinationA
 		unconfirmedKeys = slices.DeleteFunc(destination.listNonEmptyKeys(), func(key string) bool { return statuses[key] != "pending" })
 	}
 	for _, location := range f.destinations {
-		require.Empty(t, query[verification](f, 1, "verify", location).Problems, "only the completion marker is missing")
+		// A destination that the canceled jobs did not reach keeps its empty objects and its marker.
+		result := f.cli.RunCommand(f.ctx, "verify", location, "--json")
+		if untouched, err := driver.DecodeResult[verification](result, 0); err == nil && location != f.destinations[0] {
+			require.EqualValues(t, objectCount, untouched.ObjectsVerified)
+			require.Zero(t, untouched.BytesVerified)
+			continue
+		}
+		touched, err := driver.DecodeResult[verification](result, 1)
+		require.NoError(t, err)
+		require.Empty(t, touched.Problems, "only the completion marker is missing")
 	}
 
 	var expected []objectStatus

@@ -28,6 +28,7 @@ type objectStatus struct {
 type verification struct {
 	Complete        bool
 	ObjectsVerified int64 `json:"objects_verified"`
+	BytesVerified   int64 `json:"bytes_verified"`
 	Problems        []objectStatus
 	Marker          struct{ Partial bool }
 }
