@@ -41,7 +41,8 @@ Completion needs each part's BLAKE3 chaining value without reading the part. It 
 of a Cloud Storage part. An S3 part carries nothing, so it gets an empty record object: $0.0006 per GB at 8 MiB and list prices.
 
 Gateways find an upload through a record that is created conditionally. A cache of records was designed and dropped:
-after a completion or abort elsewhere, a gateway would stage parts that no record refers to. One read per part costs 8% of its write.
+after a completion or abort elsewhere, a gateway would stage parts that no record refers to. One read per part costs 8% of its write,
+and concurrent parts share a read that starts after all of them have arrived.
 
 Azure has no abort. Committing an empty block list and deleting the result would show an empty object. The obvious deletion with
 `If-None-Match: *` would lose data: Azurite's source ignores that condition, and a report in OpenDAL says that the service does too.
@@ -139,5 +140,36 @@ Rows marked * are from a second VM, whose host was busy, and without the request
   `source: start completions before earlier tasks' chunks` removes that wait, and the next one reverts it: the only
   comparison within one VM, at 6 GB, showed no gain. The rows for smaller copies look better, but compare two VMs.
 
-Not tried: an in-flight limit that follows the measured rate, leasing the largest object first, deleting part records
-after the acknowledgement, and timing a cluster that is already running.
+### Second attempt
+
+A profile of a 1 GB copy had 37% of hopcopy's CPU time in the first touch of new buffers. The transport's byte bounds on its windows
+arrived at the same time and have the same aim. Each column below is a new 2 GB dataset, copied to versitygw on an idle 32-core VM.
+
+| Build | Seconds |
+|---|---|
+| rclone, faster of two runs | 1.91, 1.57, 1.37, 1.97, 2.72, 1.67 |
+| Previous release | 4.72, 2.37, 2.46, 2.64, 3.37, 2.53 |
+| Early completions, dominant objects first, shared reads, faster start | 2.61, 2.13, 1.97, 2.37, 3.04, 2.09 |
+| The same with a slow start from 32 parts (two runs) | 4.10 and 2.33, 2.01 and 1.92, 1.95 and 1.89, 2.39 and 2.45, 3.17 and 3.26, 2.02 and 1.98 |
+| Slow start from 16 parts | 2.48, 2.04, 2.08, 2.43, 3.24, 2.16 |
+| Slow start from 32 parts, without dominant objects first | 2.66, 2.10, 2.02, 2.51, 3.15, 2.30 |
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Slow start of the bytes in flight, growing by 1/16 of those delivered | None on versitygw. 1 GB to Azurite took 4.75, 4.64, 4.77 s with it, 5.11-5.17 s from 16 parts, and 4.34, 4.43, 4.63 s without | No: commit `source: remove the slow start for buckets` |
+| Objects with 1/16 of the job's bytes or more go first | About 0.1 s; none if one object is most of the job | Yes |
+| A completion does not wait for earlier tasks' chunks | Not measured alone; the order above gains nothing without it | Yes |
+| Concurrent parts share reads of the record and the fence | 475-485 requests became 431-438 for 0.5 GB to Azurite; no measurable time | Yes |
+| Request bodies in writes of 256 KiB | Not measured alone | Yes |
+| A sole coordinator campaigns at once, and preallocates 8 MiB logs | First term after 0.09-0.12 s instead of 0.13-0.19 s (4 busy cores) | Yes |
+| Sampling ends after 64 incompressible samples | 0.03 s instead of 0.15 s (one trace each, on 10 and 4 cores) | Yes |
+| Parts of 32 MiB | 7.81, 6.85, 6.15 s against 7.64, 6.05, 5.68 s (4 busy cores), although the server used 10% less CPU | No |
+| Cloud Storage composes only the excess parts twice | 14.3, 13.4, 16.0 s against 17.6, 16.6, 16.5 s for 1 GB (10 busy cores) | Yes |
+
+The guess that Azurite would gain from fewer concurrent blocks was wrong. Neither server has a cheaper checksum: versitygw computes
+MD5 whatever is sent, and CRC32C was 2% of its CPU time; Azurite computes MD5 for every block. A single put would avoid versitygw's
+concatenation of about 0.7 s per GB, but its serial MD5 takes 1.5 s per GB, so it was not built.
+
+What remains is about 0.5 s outside the transfer: three process starts in a row, the emulator's 20 ms round trips to the
+coordinator, and the exit of the gateways. Between those, both tools wait for the same server work.
+fake-gcs-server copies each composed byte again under one lock.

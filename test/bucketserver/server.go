@@ -39,6 +39,16 @@ type Server struct {
 // Start runs a server that keeps its data in directory, or for "gs" in memory if directory is empty.
 // The error is exec.ErrNotFound if it is not installed.
 func Start(ctx context.Context, scheme, region, directory string) (*Server, error) {
+	for {
+		// Another socket may take the chosen port before the server binds it.
+		s, err := startOnFreePort(ctx, scheme, region, directory)
+		if err == nil || ctx.Err() != nil || !strings.Contains(err.Error(), "address already in use") {
+			return s, err
+		}
+	}
+}
+
+func startOnFreePort(ctx context.Context, scheme, region, directory string) (*Server, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
