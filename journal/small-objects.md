@@ -76,3 +76,25 @@ One kernel thread allocates and submits the blocks of all files in a `syncfs`. I
 | Nothing | 3.09, 3.53, 2.98 | 67, 78, 66 |
 | `sync_file_range` after the write | 4.31, 4.59, 3.97 | 73, 76, 70 |
 | `fallocate` before the write | 2.81, 2.89, 2.81 | 60, 65, 60 |
+
+`fallocate` seemed to win, but the first tool of a run tends to be slower, for a reason that was not found. The same
+effect may overstate the gain of the five changes above. With the order alternated, on a VM whose host was busy,
+`fallocate` lost three of three pairs (3.46, 4.46 and 5.07 s against 3.22, 3.54 and 3.59 s), so it was not kept.
+
+In those runs rclone took 37.4, 42.0 and 35.7 s, eight rsyncs 3.95, 4.32 and 4.02 s, and the roofline 3.16 and 2.90 s.
+The second run timed out before the roofline.
+
+## Each change by itself
+
+One change was removed at a time, in random order, on the VM with the busy host. An asterisk marks the first tool of a run.
+
+| Removed | Time, s | CPU-s/GB | Direct evidence, loaded |
+|---|---|---|---|
+| Nothing | 3.39, 3.13, 4.20 | 65, 61, 77 | |
+| Limit of idle directories | 3.95, 3.64, 3.51 | 74, 68, 65 | Removing the staging area takes 7-81 ms instead of 180-626 ms |
+| Urgent reports | 3.69, 3.65, 4.22* | 70, 71, 86 | See above |
+| `openat2` | 4.61*, 4.24, 3.72 | 89, 84, 80 | The source's opens take 0.8 CPU-s instead of 1.6 |
+| `O_NOATIME` | 3.04, 4.44*, 3.03 | 59, 89, 65 | The read-back's `pread` takes 0.2 CPU-s instead of 0.7 |
+| Shared directory syncs | 2.99, 3.64, 4.20 | 62, 74, 80 | None |
+
+No difference in time exceeds the noise of that machine. Only `openat2` saved CPU time in every run.
