@@ -10,6 +10,9 @@ func (d *delivery) estimateRemainingWireBytes() float64 {
 	return float64(d.RemainingBytes) * float64(d.wireSize) / float64(max(d.Size, 1))
 }
 
+// estimateTailLatency exceeds the mean, because the slowest of a route's last chunks ends it.
+func (r *route) estimateTailLatency() time.Duration { return r.latency.mean + r.latency.deviation }
+
 // removeLateRoutes removes each route that would acknowledge a chunk later than the routes of lower latency can acknowledge
 // all of remainingBytes, which is zero if unknown. The routes then finish together. See journal/ramp-and-tail.md.
 func removeLateRoutes(routes []*route, remainingBytes float64, now time.Time) []*route {
@@ -20,7 +23,7 @@ func removeLateRoutes(routes []*route, remainingBytes float64, now time.Time) []
 		var earlierBytes float64
 		for _, other := range routes {
 			if other.latency.mean > 0 && !other.isStalled(now) {
-				earlierBytes += other.bytesPerSecond * max(r.latency.mean-other.latency.mean, 0).Seconds()
+				earlierBytes += other.bytesPerSecond * max(r.estimateTailLatency()-other.estimateTailLatency(), 0).Seconds()
 			}
 		}
 		return earlierBytes > remainingBytes

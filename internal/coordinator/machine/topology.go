@@ -19,6 +19,8 @@ const (
 	connectionBytes = 64 * units.KiB
 	// connectionSlackShare is the part of the slack that all connections together may tie up.
 	connectionSlackShare = 0.5
+	// maxChunkSendTime gives a link with a low planned rate enough connections that its last chunk does not end the job late.
+	maxChunkSendTime = 500 * time.Millisecond
 	// initialCreditShare is the part of a gateway's buffer that all its senders together may use without asking.
 	initialCreditShare = 0.125
 	// chunkFramingBytes covers the headers and the index of a chunk with one part.
@@ -186,7 +188,9 @@ func (j *job) buildOutgoingLink(key profile.LinkKey) *hopcopyv1.OutgoingLink {
 		slack := j.funds.slack - j.funds.vmRate.computeCost(tightSurplusDuration)
 		affordableCount := float64(slack) * connectionSlackShare / float64(len(j.gateways)) / float64(price.ComputeCost(connectionBytes)+1)
 		chunkCount := rate.BytesPerSecond() * j.record.Job.Plan.GetDurationSeconds() / float64(j.record.ChunkBytes)
-		count := min(clamp(affordableCount, 1.25*requiredCount, 2*requiredCount), chunkCount)
+		stripeWidth := math.Ceil(float64(j.record.ChunkBytes) / connectionRate.BytesPerSecond() / maxChunkSendTime.Seconds())
+		latencyCount := stripeWidth * float64(j.record.Job.Plan.GetVms()[key.Dst])
+		count := min(clamp(affordableCount, 1.25*requiredCount, max(2*requiredCount, latencyCount)), chunkCount)
 		outgoing.ConnectionCount = int32(clamp(math.Ceil(count), 1, maxConnectionCount))
 	}
 	if rate > 0 {
