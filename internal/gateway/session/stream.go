@@ -68,7 +68,7 @@ func (c *client) connectService(ctx context.Context) (service hopcopyv1connect.C
 	), nil
 }
 
-// awaitLeadership returns nil if the coordinator leads, or if its version lacks the call.
+// awaitLeadership returns nil if the coordinator leads.
 func (c *client) awaitLeadership(ctx context.Context) error {
 	service, err := c.connectService(ctx)
 	if err != nil {
@@ -77,10 +77,7 @@ func (c *client) awaitLeadership(ctx context.Context) error {
 	callCtx, cancel := context.WithTimeout(ctx, leadershipTimeout)
 	defer cancel()
 	_, err = service.AwaitLeadership(callCtx, connect.NewRequest(&emptypb.Empty{}))
-	if err == nil || connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil
-	}
-	if !connect.IsWireError(err) {
+	if err != nil && !connect.IsWireError(err) {
 		c.disconnect()
 	}
 	return err
