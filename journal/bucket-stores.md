@@ -173,3 +173,6 @@ concatenation of about 0.7 s per GB, but its serial MD5 takes 1.5 s per GB, so i
 What remains is about 0.5 s outside the transfer: three process starts in a row, the emulator's 20 ms round trips to the
 coordinator, and the exit of the gateways. Between those, both tools wait for the same server work.
 fake-gcs-server copies each composed byte again under one lock.
+
+Before the change to composition, three 1 GB datasets had 0.71, 0.73 and 2.65 of rclone's rate to fake-gcs-server on an idle VM.
+Two of 2 GB had 0.86 and 0.74 to versitygw. The final figures are in [Performance](../docs/performance.md#buckets-beside-rclone).
