@@ -14,7 +14,7 @@ type objectVersion struct {
 }
 
 // checkObjects checks that each object is a complete source version and never returns to an earlier one.
-// It returns the index of the last scan that found each version in a new inode.
+// It returns the index of the last scan that found each version with a new WriteID.
 func (h *history) checkObjects(region string) map[objectVersion]int {
 	rewriteIndexes := map[objectVersion]int{}
 	var previous snapshot
@@ -31,6 +31,9 @@ func (h *history) checkObjects(region string) map[objectVersion]int {
 			}
 			version := h.findVersion(previous, key)
 			isReverted := h.findVersion(current, key) < version
+			if current.IsBucket && after.Digest == before.Digest && h.isSuperseded(objectVersion{key, version}, current.end) {
+				continue // Fencing gives an object that is being replaced a new bucket version with the same content.
+			}
 			// A power loss restarts the scanner. It may undo a publication, but only one that was not reported as verified.
 			if after.Digest == before.Digest || isReverted && current.IsInitial {
 				rewriteIndexes[objectVersion{key, version}] = index
@@ -62,7 +65,7 @@ func (h *history) checkVerifiedCounts(region string, job *jobHistory, rewriteInd
 		if presentCount < verifiedCount {
 			h.reportViolation(promiseVerified, "%s counts %d verified objects in %s at %v, but %d are in place", job.id, verifiedCount, region, reply.end, presentCount)
 		} else if stableCount < verifiedCount {
-			h.reportViolation(promiseNoRecopy, "%s counts %d verified objects in %s at %v, but %d keep their inode", job.id, verifiedCount, region, reply.end, stableCount)
+			h.reportViolation(promiseNoRecopy, "%s counts %d verified objects in %s at %v, but %d are not written again", job.id, verifiedCount, region, reply.end, stableCount)
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/test/bucketserver"
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
@@ -45,6 +46,8 @@ type cluster struct {
 	random *rand.Rand
 	// profileFlags select the scenario's profile in a command that plans or starts the cluster.
 	profileFlags []string
+	// bucketServers holds the server of each destination region, or nothing if the destinations are directories.
+	bucketServers map[string]*bucketserver.Server
 }
 
 // newCluster prepares a stopped cluster with maxVMs per region. It skips the test without -seed.
@@ -147,6 +150,18 @@ func (c *cluster) killAllNodes() {
 	c.logFault("every node: killed")
 	for _, pid := range c.cli.FindProcesses() {
 		c.cli.SignalProcess(pid, syscall.SIGKILL)
+	}
+}
+
+// listNodeFaults returns functions that each inject one fault into a cluster of three coordinators.
+func (c *cluster) listNodeFaults() []func() {
+	return []func(){
+		func() { c.signalNode(syscall.SIGKILL, matchRegions(sourceRegion)) },
+		func() { c.signalNode(syscall.SIGKILL, matchRegions(destinationRegions...)) },
+		func() { c.freezeNode(matchRegions(sourceRegion)) },
+		func() { c.freezeNode(matchRegions(destinationRegions...)) },
+		func() { c.signalNode(syscall.SIGKILL, isLeader); c.startNodes(3) },
+		func() { c.killAllNodes(); c.startNodes(3) },
 	}
 }
 

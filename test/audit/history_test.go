@@ -136,6 +136,11 @@ func (h *history) findVersion(s snapshot, key string) int {
 	return 1 + slices.IndexFunc(h.sourceWrites, func(e event) bool { return digest != "" && e.SourceWrites[key] == digest })
 }
 
+// isSuperseded reports whether the source had replaced a version by instant.
+func (h *history) isSuperseded(v objectVersion, instant time.Time) bool {
+	return slices.ContainsFunc(h.sourceWrites[v.version:], func(e event) bool { return e.SourceWrites[v.key] != "" && e.End.Before(instant) })
+}
+
 // findNextSnapshot returns the index of the region's first scan that certainly began after instant, or that of its last scan.
 func (h *history) findNextSnapshot(region string, instant time.Time) int {
 	index, _ := slices.BinarySearchFunc(h.snapshots[region], instant.Add(h.clockSkew), func(s snapshot, t time.Time) int { return s.start.Compare(t) })

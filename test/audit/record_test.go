@@ -36,6 +36,7 @@ type scan struct {
 	Region string
 	// IsInitial marks the first scan of a process, whose Changes hold every object.
 	IsInitial bool `json:",omitempty"`
+	IsBucket  bool `json:",omitempty"`
 	// Changes has the zero value for an object that disappeared.
 	Changes map[string]object `json:",omitempty"`
 	// MarkerBefore and MarkerAfter are the job IDs in the completion marker before and after the objects were read.
@@ -44,7 +45,8 @@ type scan struct {
 
 type object struct {
 	Digest string
-	Inode  uint64
+	// WriteID changes when the object is written again: a file's inode number, or a bucket object's version.
+	WriteID string
 }
 
 // recorder appends events to its own file in a record directory. It is safe for concurrent use.

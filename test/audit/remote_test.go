@@ -25,6 +25,7 @@ var (
 	remoteLocations = flag.String("locations", "", "comma-separated REGION=PATH: the source and destinations of a client, or the destination of a scanner")
 	remoteBytes     = flag.Int64("bytes", 500e6, "size of the source that a client generates")
 	remoteJobCount  = flag.Int("jobs", 3, "number of jobs that a client runs; it edits the source between them")
+	remoteCapPerGB  = flag.Float64("cap-per-gb", 1, "initial cap of each job in USD per GB of -bytes; after a refusal or pause, the client uses the cap that the job states")
 )
 
 // TestSeparateMachines runs one role of a check on a deployed cluster, whose operator injects the faults.
@@ -41,7 +42,7 @@ func TestSeparateMachines(t *testing.T) {
 	case "scanner":
 		ctx, cancel := signal.NotifyContext(t.Context(), syscall.SIGINT, syscall.SIGTERM)
 		defer cancel()
-		newRecorder(t, *recordDirectory).recordScans(ctx, region, path)
+		newRecorder(t, *recordDirectory).recordScans(ctx, region, &destination{storeScanner: &scanner{root: path}})
 	case "checker":
 		checkRecord(t, *recordDirectory, remoteClockSkew)
 	default:
@@ -62,7 +63,7 @@ func runRemoteClient(t *testing.T, sourcePath string, locations []string) {
 		if index > 0 {
 			s.prepareNextWeek()
 		}
-		c.maxCostUSD = float64(*remoteBytes) / 1e9
+		c.maxCostUSD = *remoteCapPerGB * float64(*remoteBytes) / 1e9
 		c.submitJob()
 		job := c.finishJob()
 		require.Equal(t, "done", job.State, job.Reason)

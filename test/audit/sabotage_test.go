@@ -32,8 +32,8 @@ func newExampleRecord() *exampleRecord {
 		submit:       buildReply("cp --detach --max-cost 3 --deny-region offshore", "listing", 0, 0),
 		status:       buildReply("job status job", "running", 1, 1),
 		report:       &command{strings.Fields("job report job"), driver.Result{Stdout: `{"key":"a","region":"west","status":"copied"}`}},
-		objectScan:   &scan{Region: "west", IsInitial: true, Changes: map[string]object{"a": {"digest-a", 1}}},
-		sentinelScan: &scan{Region: "west", Changes: map[string]object{sentinelKey: {"digest-s", 2}}},
+		objectScan:   &scan{Region: "west", IsInitial: true, Changes: map[string]object{"a": {"digest-a", "1"}}},
+		sentinelScan: &scan{Region: "west", Changes: map[string]object{sentinelKey: {"digest-s", "2"}}},
 		wait:         buildReply("job wait job", "done", 2, 2),
 		invoice:      &command{strings.Fields("cluster invoice --job job"), driver.Result{Stdout: `{"total_usd":2}`}},
 		finalScan:    &scan{Region: "west", Changes: map[string]object{}, MarkerBefore: "job", MarkerAfter: "job"},
@@ -54,12 +54,12 @@ func (r *exampleRecord) findViolations() map[string][]string {
 func TestChecksDetectEachViolation(t *testing.T) {
 	require.Empty(t, newExampleRecord().findViolations())
 	for promise, corruptRecord := range map[string]func(*exampleRecord){
-		promiseIntact:    func(r *exampleRecord) { r.objectScan.Changes["a"] = object{"truncated", 1} },
+		promiseIntact:    func(r *exampleRecord) { r.objectScan.Changes["a"] = object{"truncated", "1"} },
 		promiseVerified:  func(r *exampleRecord) { r.status = buildReply("job status job", "running", 1, 2) },
 		promiseCap:       func(r *exampleRecord) { r.invoice.Stdout = `{"total_usd":3.1}` },
 		promiseLedger:    func(r *exampleRecord) { r.status = buildReply("job status job", "running", 2.5, 1) },
 		promiseNoLoss:    func(r *exampleRecord) { r.finalScan.Changes["a"] = object{} },
-		promiseNoRecopy:  func(r *exampleRecord) { r.finalScan.Changes["a"] = object{"digest-a", 3} },
+		promiseNoRecopy:  func(r *exampleRecord) { r.finalScan.Changes["a"] = object{"digest-a", "3"} },
 		promiseMarker:    func(r *exampleRecord) { r.objectScan.MarkerBefore = "job" },
 		promiseResidency: func(r *exampleRecord) { r.invoice.Stdout = `{"links":[{"dst":"offshore"}]}` },
 		promiseContract:  func(r *exampleRecord) { r.wait.ExitCode = 1 },

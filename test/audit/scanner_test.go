@@ -9,13 +9,27 @@ import (
 	"encoding/json"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"syscall"
 	"time"
 )
 
-const scanInterval = 100 * time.Millisecond
+const (
+	scanInterval  = 100 * time.Millisecond
+	stagingPrefix = ".hopcopy/staging/"
+)
+
+// storeScanner reads a directory or a bucket.
+type storeScanner interface {
+	// scanChanges returns the objects that differ from the previous call's. It is not safe for concurrent use.
+	scanChanges() map[string]object
+	readObject(key string) ([]byte, error)
+	listStagedKeys() []string
+}
 
 // scanner reports the changes of a directory tree. It reads a file again only if its inode or ctime has changed.
 type scanner struct {
@@ -28,7 +42,6 @@ type scannedFile struct {
 	changeTime syscall.Timespec
 }
 
-// scanChanges returns the objects that differ from the previous call's.
 func (s *scanner) scanChanges() map[string]object {
 	files, changes := map[string]scannedFile{}, map[string]object{}
 	// An unreadable object counts as absent, which the checks report if it must exist.
@@ -64,17 +77,31 @@ func (s *scanner) readFile(key string) (scannedFile, error) {
 	if err := syscall.Fstat(int(file.Fd()), &stat); err != nil {
 		return scannedFile{}, err
 	}
-	if previous := s.files[key]; previous.Inode == stat.Ino && previous.changeTime == stat.Ctim {
+	inode := strconv.FormatUint(stat.Ino, 10)
+	if previous := s.files[key]; previous.WriteID == inode && previous.changeTime == stat.Ctim {
 		return previous, nil
 	}
+	digest, err := hashContent(file)
+	return scannedFile{object{Digest: digest, WriteID: inode}, stat.Ctim}, err
+}
+
+func hashContent(content io.Reader) (string, error) {
 	hash := sha256.New()
-	_, err = io.Copy(hash, file)
-	return scannedFile{object{Digest: hex.EncodeToString(hash.Sum(nil)), Inode: stat.Ino}, stat.Ctim}, err
+	_, err := io.Copy(hash, content)
+	return hex.EncodeToString(hash.Sum(nil)), err
+}
+
+func (s *scanner) readObject(key string) ([]byte, error) {
+	return os.ReadFile(filepath.Join(s.root, key))
+}
+
+func (s *scanner) listStagedKeys() []string {
+	return slices.Collect(maps.Keys((&scanner{root: filepath.Join(s.root, stagingPrefix)}).scanChanges()))
 }
 
 // readMarker returns the job ID of a destination's completion marker, or an empty string if there is none.
-func readMarker(root string) string {
-	content, err := os.ReadFile(filepath.Join(root, ".hopcopy", "complete.json"))
+func readMarker(s storeScanner) string {
+	content, err := s.readObject(".hopcopy/complete.json")
 	if err != nil {
 		return ""
 	}
@@ -88,14 +115,16 @@ func readMarker(root string) string {
 }
 
 // recordScans scans a destination until ctx ends, and once more after that.
-func (r recorder) recordScans(ctx context.Context, region, root string) {
-	s := scanner{root: root}
-	for isLast := false; !isLast; time.Sleep(scanInterval) {
+func (r recorder) recordScans(ctx context.Context, region string, d *destination) {
+	_, isBucket := d.storeScanner.(*bucketScanner)
+	for isInitial, isLast := true, false; !isLast; isInitial = false {
 		isLast = ctx.Err() != nil
 		start := time.Now()
-		result := scan{Region: region, IsInitial: s.files == nil, MarkerBefore: readMarker(root)}
-		result.Changes = s.scanChanges()
-		result.MarkerAfter = readMarker(root)
+		result := scan{Region: region, IsInitial: isInitial, IsBucket: isBucket, MarkerBefore: readMarker(d)}
+		result.Changes = d.scanChanges()
+		result.MarkerAfter = readMarker(d)
 		r.appendEvent(event{Start: start, Scan: &result})
+		d.scanCount.Add(1)
+		time.Sleep(scanInterval)
 	}
 }

@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"maps"
 	"os"
 	"slices"
 	"syscall"
@@ -49,19 +50,21 @@ func TestConcurrentJobsSurviveFaults(t *testing.T) {
 }
 
 func TestIncrementalJobsOverwriteWhileNodesDie(t *testing.T) {
+	runIncrementalJobs(newCluster(t, 2))
+}
+
+func TestIncrementalJobsOverwriteBucketsWhileNodesDie(t *testing.T) {
 	c := newCluster(t, 2)
+	c.startBucketServers()
+	runIncrementalJobs(c)
+}
+
+func runIncrementalJobs(c *cluster) {
 	c.startNodes(3)
 	x := c.newTransfer("weekly", 60e6)
 	x.submitJob()
 	x.completeJob()
-	faults := []func(){
-		func() { c.signalNode(syscall.SIGKILL, matchRegions(sourceRegion)) },
-		func() { c.signalNode(syscall.SIGKILL, matchRegions(destinationRegions...)) },
-		func() { c.freezeNode(matchRegions(sourceRegion)) },
-		func() { c.freezeNode(matchRegions(destinationRegions...)) },
-		func() { c.signalNode(syscall.SIGKILL, isLeader); c.startNodes(3) },
-		func() { c.killAllNodes(); c.startNodes(3) },
-	}
+	faults := c.listNodeFaults()
 	for faultIndexes := range slices.Chunk(c.random.Perm(len(faults)), 3) {
 		x.source.prepareNextWeek()
 		x.submitJob()
@@ -73,8 +76,67 @@ func TestIncrementalJobsOverwriteWhileNodesDie(t *testing.T) {
 	}
 	x.submitJob()
 	for _, destination := range x.completeJob().Destinations {
-		assert.Zero(t, destination.ObjectsNeeded, "an unchanged rerun sends objects to %s", destination.Region)
+		assert.Zero(c.t, destination.ObjectsNeeded, "an unchanged rerun sends objects to %s", destination.Region)
 	}
+}
+
+func TestCanceledOverwriteVerifies(t *testing.T) {
+	runCanceledOverwrite(newCluster(t, 2))
+}
+
+func TestCanceledOverwriteOfBucketsVerifies(t *testing.T) {
+	c := newCluster(t, 2)
+	c.startBucketServers()
+	runCanceledOverwrite(c)
+}
+
+func runCanceledOverwrite(c *cluster) {
+	c.startNodes(1)
+	x := c.newTransfer("overwritten", 50e6, "--compress", "off")
+	x.submitJob()
+	x.completeJob()
+	x.source.prepareNextWeek()
+	job := x.submitJob()
+	x.waitForProgress(0.05 + 0.25*c.random.Float64())
+	// The open segments of a dead source gateway get no receipts, and the frozen gateway resumes after the cancel.
+	frozenPID := c.signalNode(syscall.SIGSTOP, matchRegions(destinationRegions...))
+	c.signalNode(syscall.SIGKILL, matchRegions(sourceRegion))
+	require.Equal(c.t, "canceled", x.runJobCommand("job", "cancel", job.ID).State)
+	c.cli.SignalProcess(frozenPID, syscall.SIGCONT)
+	x.checkCleanup()
+	x.verifyIncompleteCopies()
+
+	// No later job can write a receipt for a key that the source no longer has.
+	x.source.deleteFiles(slices.DeleteFunc(slices.Sorted(maps.Keys(x.source.files)), func(key string) bool {
+		return key == sentinelKey || c.random.IntN(2) == 0
+	}))
+	x.source.prepareNextWeek()
+	x.submitJob()
+	x.completeJob()
+}
+
+func TestLowestAcceptedCapHoldsUnderFaults(t *testing.T) {
+	c := newCluster(t, 2)
+	c.startNodes(3)
+	x := c.newTransfer("tight", 40e6, "--compress", "off")
+	x.maxCostUSD = 0.002
+	x.submitJob()
+	require.Equal(t, "refused", x.waitForJob().State)
+	faults := append(c.listNodeFaults(),
+		func() { c.signalNode(syscall.SIGKILL, matchRegions(relayRegion, offshoreRegion)) },
+		func() { c.setLink("*", "*", "--corrupt", "20") })
+	for step, faultIndex := range c.random.Perm(len(faults))[:4] {
+		// Each stated cap is the lowest that is accepted, so the next fault again has no slack.
+		if job := x.runJobCommand("job", "status", x.latestJob.Load().ID); job.State == "refused" || job.State == "paused" {
+			x.maxCostUSD = max(x.maxCostUSD, job.RequiredCostUSD)
+			x.submitJob()
+		}
+		x.waitForProgress(0.24 * (float64(step) + c.random.Float64()))
+		require.NotEqual(t, "refused", x.latestJob.Load().State, "state under the stated cap of $%v", x.maxCostUSD)
+		faults[faultIndex]()
+	}
+	job := x.completeJob()
+	assert.Greater(t, job.SpentUSD, 0.8*job.MaxCostUSD, "the cap is too high to be tested")
 }
 
 func TestSourceChangesDuringTheCopy(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -26,15 +27,22 @@ type source struct {
 	recorder
 	scanner
 	random *rand.Rand
+	// isForBuckets selects fewer objects, because Azurite serves few requests per second, and only keys that Azure accepts.
+	isForBuckets bool
 }
 
 func (s *source) generateFiles(size units.Bytes) {
 	s.recordWrites(func() {
 		spec := dataset.Spec{Seed: s.random.Uint64(), TotalBytes: size, ObjectCount: 300 + s.random.IntN(500), Content: dataset.ContentMixed}
+		if s.isForBuckets {
+			spec.ObjectCount /= 5
+		}
 		require.NoError(s.t, dataset.Generate(s.root, spec))
 		sizes := []int64{0, 1, 1<<16 - 1, 1 << 16, 1<<16 + 1, 1 << 20}
 		for index, key := range []string{"empty", "-dash", "line\nbreak", `back\slash`, "日本語 .txt", "=1+1,\"quote\""} {
-			s.writeFile(key, sizes[index])
+			if !s.isForBuckets || !strings.ContainsAny(key, "\n\\") {
+				s.writeFile(key, sizes[index])
+			}
 		}
 		s.writeFile(sentinelKey, 32)
 	})
@@ -61,6 +69,14 @@ func (s *source) editFiles(fraction float64) {
 			}
 		}
 		s.writeFile("added-"+strconv.Itoa(s.random.Int()), 100_000)
+	})
+}
+
+func (s *source) deleteFiles(keys []string) {
+	s.recordWrites(func() {
+		for _, key := range keys {
+			require.NoError(s.t, os.Remove(filepath.Join(s.root, key)))
+		}
 	})
 }
 

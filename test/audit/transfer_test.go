@@ -4,12 +4,14 @@ package audit
 
 import (
 	"context"
+	"maps"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -18,28 +20,43 @@ import (
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
-// transfer is a source, two destinations and their client on a local cluster.
+// transfer is a source, its destinations and their client on a local cluster.
 type transfer struct {
 	*client
 	source *source
 	root   string
+	// destinations is indexed by region.
+	destinations map[string]*destination
+}
+
+type destination struct {
+	location string
+	storeScanner
+	scanCount atomic.Int64
 }
 
 // newTransfer generates a source and starts recording. The record is checked when the test ends.
 func (c *cluster) newTransfer(name string, size units.Bytes, flags ...string) *transfer {
 	r, root := newRecorder(c.t, c.getRecordPath(name)), filepath.Join(c.root, name)
 	x := &transfer{
-		client: &client{recorder: r, ctx: c.ctx, cli: c.cli, maxCostUSD: 0.1, copyArguments: flags},
-		source: &source{recorder: r, scanner: scanner{root: filepath.Join(root, sourceRegion)}, random: newRandom(c.t.Name() + name)},
-		root:   root,
+		client:       &client{recorder: r, ctx: c.ctx, cli: c.cli, maxCostUSD: 0.1, copyArguments: flags},
+		source:       &source{recorder: r, scanner: scanner{root: filepath.Join(root, sourceRegion)}, random: newRandom(c.t.Name() + name)},
+		root:         root,
+		destinations: c.createBuckets(name),
+	}
+	if x.source.isForBuckets = len(x.destinations) > 0; !x.source.isForBuckets {
+		for _, region := range destinationRegions {
+			x.destinations[region] = &destination{location: x.getPath(region), storeScanner: &scanner{root: x.getPath(region)}}
+		}
 	}
 	x.source.generateFiles(size)
 	x.copyArguments = append(x.copyArguments, sourceRegion+"="+x.source.root)
 	// Cleanups run in reverse order: polling stops first, so that a scan follows every reply.
 	c.t.Cleanup(func() { checkRecord(c.t, c.getRecordPath(name), 0) })
-	for _, region := range destinationRegions {
-		x.copyArguments = append(x.copyArguments, region+"="+x.getPath(region))
-		runUntilCleanup(c.t, func(ctx context.Context) { r.recordScans(ctx, region, x.getPath(region)) })
+	for _, region := range slices.Sorted(maps.Keys(x.destinations)) {
+		d := x.destinations[region]
+		x.copyArguments = append(x.copyArguments, region+"="+d.location)
+		runUntilCleanup(c.t, func(ctx context.Context) { r.recordScans(ctx, region, d) })
 	}
 	runUntilCleanup(c.t, x.pollJob)
 	return x
@@ -71,9 +88,12 @@ func (x *transfer) completeJob() driver.Job {
 	for _, destination := range job.Destinations {
 		assert.Equal(x.t, job.ObjectsTotal, destination.ObjectsVerified)
 		assert.Equal(x.t, job.BytesTotal, destination.BytesVerified)
-		path := x.getPath(destination.Region)
+		path := x.destinations[destination.Region].location
 		result := x.cli.RunCommand(x.ctx, "verify", path)
 		assert.Zero(x.t, result.ExitCode, "verify %s: %+v", path, result)
+		if !filepath.IsAbs(path) {
+			continue // b3sum cannot read a bucket.
+		}
 		b3sum := exec.CommandContext(x.ctx, "b3sum", "--check", "--quiet", "--num-threads", "1")
 		b3sum.Dir, b3sum.Stdin = path, strings.NewReader(checksums.Stdout)
 		output, err := b3sum.CombinedOutput()
@@ -82,16 +102,32 @@ func (x *transfer) completeJob() driver.Job {
 	x.checkCleanup()
 	x.checkBill(job)
 	// The scanners must see the completion marker before the next job deletes it.
-	time.Sleep(10 * scanInterval)
+	for region, d := range x.destinations {
+		expectedCount := d.scanCount.Load() + 2
+		x.waitUntil("a whole scan of "+region, func() bool { return d.scanCount.Load() >= expectedCount })
+	}
 	return job
 }
 
 // checkCleanup checks that an ended job left no staged data and no owner record.
 func (x *transfer) checkCleanup() {
-	for _, region := range destinationRegions {
-		staging := scanner{root: filepath.Join(x.getPath(region), ".hopcopy", "staging")}
-		assert.Empty(x.t, staging.scanChanges(), "staged files in %s", region)
-		assert.NoFileExists(x.t, filepath.Join(x.getPath(region), ".hopcopy", "owner.json"))
+	for region, d := range x.destinations {
+		assert.Empty(x.t, d.listStagedKeys(), "staged objects in %s", region)
+		_, err := d.readObject(".hopcopy/owner.json")
+		assert.Error(x.t, err, "owner record in %s", region)
+	}
+}
+
+// verifyIncompleteCopies checks that verify finds no damaged object, and fails only for the absent completion marker.
+func (x *transfer) verifyIncompleteCopies() {
+	for _, d := range x.destinations {
+		result, err := driver.DecodeResult[struct {
+			Complete bool
+			Problems []any
+		}](x.cli.RunCommand(x.ctx, "verify", d.location, "--json"), 1)
+		require.NoError(x.t, err, d.location)
+		assert.False(x.t, result.Complete, d.location)
+		assert.Empty(x.t, result.Problems, d.location)
 	}
 }
 

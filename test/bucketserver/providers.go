@@ -1,17 +1,8 @@
 package bucketserver
 
 import (
-	"context"
 	"net"
-	"net/http"
 	"os"
-
-	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
-	"github.com/aws/aws-sdk-go-v2/credentials"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"google.golang.org/api/option"
-	"google.golang.org/api/storage/v1"
 )
 
 // The static credentials of the servers.
@@ -70,30 +61,5 @@ func (s *Server) ListEnvironment() []string {
 			"RCLONE_CONFIG_AZ_TYPE=azureblob", "RCLONE_CONFIG_AZ_ENDPOINT=" + endpoint + "/" + accountName,
 			"RCLONE_CONFIG_AZ_ACCOUNT=" + accountName, "RCLONE_CONFIG_AZ_KEY=" + SecretKey, "RCLONE_CONFIG_AZ_NO_CHECK_CONTAINER=true",
 		}
-	}
-}
-
-// CreateBucket creates an empty bucket.
-func (s *Server) CreateBucket(ctx context.Context, name string) error {
-	endpoint := "http://" + s.Address
-	switch s.Scheme {
-	case "s3":
-		api := s3.New(s3.Options{BaseEndpoint: &endpoint, Region: s.Region, Credentials: credentials.NewStaticCredentialsProvider(accountName, SecretKey, "")})
-		_, err := api.CreateBucket(ctx, &s3.CreateBucketInput{
-			Bucket: &name, CreateBucketConfiguration: &types.CreateBucketConfiguration{LocationConstraint: types.BucketLocationConstraint(s.Region)},
-		})
-		return err
-	case "gs":
-		api, err := storage.NewService(ctx, option.WithHTTPClient(http.DefaultClient), option.WithEndpoint(endpoint+"/storage/v1/"))
-		if err == nil {
-			_, err = api.Buckets.Insert(accountName, &storage.Bucket{Name: name}).Context(ctx).Do()
-		}
-		return err
-	default:
-		api, err := container.NewClientFromConnectionString(s.formatConnectionString(), name, nil)
-		if err == nil {
-			_, err = api.Create(ctx, nil)
-		}
-		return err
 	}
 }

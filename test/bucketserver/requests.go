@@ -1,0 +1,146 @@
+package bucketserver
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"google.golang.org/api/option"
+	"google.golang.org/api/storage/v1"
+)
+
+// Bucket accesses one bucket through its provider's SDK, without product code.
+// A version changes with every write; on S3, only if the content or the second of the write differs.
+type Bucket interface {
+	// ListVersions returns the version of each key.
+	ListVersions(ctx context.Context) (map[string]string, error)
+	// OpenObject returns the content and the version of key.
+	OpenObject(ctx context.Context, key string) (io.ReadCloser, string, error)
+	createBucket(ctx context.Context) error
+}
+
+// OpenBucket returns a client for the named bucket, and sends no request.
+func (s *Server) OpenBucket(ctx context.Context, name string) (Bucket, error) {
+	endpoint := "http://" + s.Address
+	switch s.Scheme {
+	case "s3":
+		provider := credentials.NewStaticCredentialsProvider(accountName, SecretKey, "")
+		return s3Bucket{s3.New(s3.Options{BaseEndpoint: &endpoint, Region: s.Region, Credentials: provider}), name}, nil
+	case "gs":
+		api, err := storage.NewService(ctx, option.WithHTTPClient(http.DefaultClient), option.WithEndpoint(endpoint+"/storage/v1/"))
+		return gcsBucket{api, name}, err
+	default:
+		api, err := azblob.NewClientFromConnectionString(s.formatConnectionString(), nil)
+		return azureBucket{api, name}, err
+	}
+}
+
+// CreateBucket creates an empty bucket.
+func (s *Server) CreateBucket(ctx context.Context, name string) error {
+	bucket, err := s.OpenBucket(ctx, name)
+	if err != nil {
+		return err
+	}
+	return bucket.createBucket(ctx)
+}
+
+type s3Bucket struct {
+	api  *s3.Client
+	name string
+}
+
+func (b s3Bucket) createBucket(ctx context.Context) error {
+	configuration := types.CreateBucketConfiguration{LocationConstraint: types.BucketLocationConstraint(b.api.Options().Region)}
+	_, err := b.api.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &b.name, CreateBucketConfiguration: &configuration})
+	return err
+}
+
+func (b s3Bucket) ListVersions(ctx context.Context) (map[string]string, error) {
+	versions := map[string]string{}
+	for pager := s3.NewListObjectsV2Paginator(b.api, &s3.ListObjectsV2Input{Bucket: &b.name}); pager.HasMorePages(); {
+		page, err := pager.NextPage(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range page.Contents {
+			versions[*object.Key] = fmt.Sprint(*object.ETag, object.LastModified.Unix())
+		}
+	}
+	return versions, nil
+}
+
+func (b s3Bucket) OpenObject(ctx context.Context, key string) (io.ReadCloser, string, error) {
+	response, err := b.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: &key})
+	if err != nil {
+		return nil, "", err
+	}
+	return response.Body, fmt.Sprint(*response.ETag, response.LastModified.Unix()), nil
+}
+
+type gcsBucket struct {
+	api  *storage.Service
+	name string
+}
+
+func (b gcsBucket) createBucket(ctx context.Context) error {
+	_, err := b.api.Buckets.Insert(accountName, &storage.Bucket{Name: b.name}).Context(ctx).Do()
+	return err
+}
+
+func (b gcsBucket) ListVersions(ctx context.Context) (map[string]string, error) {
+	versions := map[string]string{}
+	return versions, b.api.Objects.List(b.name).Pages(ctx, func(page *storage.Objects) error {
+		for _, object := range page.Items {
+			versions[object.Name] = strconv.FormatInt(object.Generation, 10)
+		}
+		return nil
+	})
+}
+
+func (b gcsBucket) OpenObject(ctx context.Context, key string) (io.ReadCloser, string, error) {
+	response, err := b.api.Objects.Get(b.name, key).Context(ctx).Download()
+	if err != nil {
+		return nil, "", err
+	}
+	return response.Body, response.Header.Get("X-Goog-Generation"), nil
+}
+
+type azureBucket struct {
+	api  *azblob.Client
+	name string
+}
+
+func (b azureBucket) createBucket(ctx context.Context) error {
+	_, err := b.api.CreateContainer(ctx, b.name, nil)
+	return err
+}
+
+func (b azureBucket) ListVersions(ctx context.Context) (map[string]string, error) {
+	versions := map[string]string{}
+	for pager := b.api.NewListBlobsFlatPager(b.name, nil); pager.More(); {
+		page, err := pager.NextPage(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, blob := range page.Segment.BlobItems {
+			versions[*blob.Name] = string(*blob.Properties.ETag)
+		}
+	}
+	return versions, nil
+}
+
+func (b azureBucket) OpenObject(ctx context.Context, key string) (io.ReadCloser, string, error) {
+	response, err := b.api.DownloadStream(ctx, b.name, key, nil)
+	if err != nil {
+		return nil, "", err
+	}
+	// A header quotes the ETag, and a listing does not.
+	return response.Body, strings.Trim(string(*response.ETag), `"`), nil
+}
