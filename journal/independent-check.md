@@ -1,8 +1,10 @@
 # Independent check of the promises
 
+## First check, up to 783e7e4
+
 This is a model-run check by a checker that did not write the product. It took the promises from the README, the docs and the project's stated requirements, and wrote `test/audit` before it read any product code. [Guarantees](../docs/guarantees.md) lists the promises. The same checker then wrote the two fixes below, so those had no independent review.
 
-## One machine
+### One machine
 
 `go test ./test/audit -v -parallel 16 -seed SEED -record DIRECTORY`, on 16 cores of a shared AMD EPYC guest. These are all runs.
 
@@ -15,7 +17,7 @@ This is a model-run check by a checker that did not write the product. It took t
 | cf33c7e | 7301-7303 | Pass: 45 jobs, 72 faults, 27,692 recorded events |
 | 1914c1f | 7501 | Pass, 74 s on 28 cores; repeated by an author of the product |
 
-## Separate machines
+### Separate machines
 
 Commit cf33c7e on ten VMs at MTU 1500, deployed as a pool: three coordinators, a source and two destinations with two hosts each, and four relays. Each run is a first copy and two overwriting copies: `audit.test -test.run Separate -role client -seed SEED -bytes BYTES -jobs 3`, with a scanner on each destination. A power loss discards unsynced writes.
 
@@ -28,9 +30,9 @@ Commit cf33c7e on ten VMs at MTU 1500, deployed as a pool: three coordinators, a
 
 These runs say little about the cap: a pool has no invoice, and no job spent a quarter of its cap. The source machine held the client's record and never lost power. The coordinators did not share the work store, so spend marks were not tested. The processes ran without systemd.
 
-## Findings
+### Findings
 
-### 1. `verify` reported an intact copy as altered after a done job
+#### 1. `verify` reported an intact copy as altered after a done job
 
 A job published a new version of a file and was paused before the segment's receipt. The file was then deleted from the source. The resumed job was done, but the previous version's receipt stayed in force. `verify` exited with 1 and said that the next `cp` would repair the object, which no `cp` could.
 
@@ -42,15 +44,15 @@ A job published a new version of a file and was paused before the segment's rece
 
 The fix was partial, and [intents](overwrite-intents.md) have replaced it. At the time: a job that is canceled, or loses its manifest or state, never leases the segment again and marks nothing. The false report can still occur then; this follows from the code, and the audit has no such scenario. It is a documented limit. The interleaving is rare, so a passing seed proves little: `TestOverwriteWithoutAReceiptVerifiesAfterTheSourceDeletesTheKey` constructs the state.
 
-### 2. `cluster link` and `cluster down` printed nothing with `--json`
+#### 2. `cluster link` and `cluster down` printed nothing with `--json`
 
 They now print `{}`.
 
-## Examples in the docs
+### Examples in the docs
 
 At 30e544e, the `hopcopy` examples of the README and of the usage, weekly runs, local cloud, planner, profiles, monitoring and API pages ran as a user without root, with the paths replaced. All passed. The bucket, systemd and provisioner examples, the Prometheus configuration and the `go` commands were not run, and the synthetic example ran with 9,000 objects. The audit itself uses directories only.
 
-## Changed fault tests
+### Changed fault tests
 
 Both were reviewed by reading the change.
 
@@ -58,3 +60,71 @@ Both were reviewed by reading the change.
 |---|---|---|
 | `TestKernelCountersStayBelowLedgerUnderPacketLoss` (43c9378) | Comparisons start at the first committed money | As strict for the job's traffic. Until then every host must be idle, and the earlier heartbeat bytes still count in all later samples. |
 | `TestListingResumesAfterACrash` (cf33c7e) | Counts first segments only in pass 1 | As strict about resuming: a restart within the pass gives two first segments, and a new pass before admission gives an event. It no longer bounds the passes after admission, of which one is documented behaviour. |
+
+## Second check, after 783e7e4
+
+This is also a model-run check, by another checker that wrote no product code and no fix. It listed the promises again from the README, the docs, the changelog and the project's stated requirements. Six were missing from [Guarantees](../docs/guarantees.md), and the audit had four gaps.
+
+| Gap | New scenario |
+|---|---|
+| Only directories | Overwrites under node faults to S3, Cloud Storage and Azure servers at once, scanned through the providers' SDKs |
+| No `verify` after a cancel | An overwrite is canceled with a dead source gateway and a frozen destination gateway, and the source then deletes half its keys. The binary of 783e7e4 fails it (seed 8103), as finding 1 predicts. |
+| Node faults only under ample caps | Four faults under the lowest accepted cap |
+| No upgrade of a running cluster | The binary of 783e7e4 pauses an overwrite on three coordinators, and the new one finishes it; directories and buckets |
+
+In a bucket, a new version with the same content is not counted as a recopy if the source has already replaced that content, because fencing creates such versions. The source is always a directory.
+
+### Runs before the final commit
+
+`audit.test -test.v -test.parallel 16 -seed SEED -binary PATH -record DIRECTORY`, on 6 cores of a shared AMD EPYC guest.
+
+| Commit | Seed | Result |
+|---|---|---|
+| de49057 | 8101, with `-test.parallel 8` | One false alarm: no scan saw a completion marker on Azure. One scan of Azurite took 59 s and spanned the marker's whole life. |
+| 036d88f | 8102 | Pass, 240 s |
+| d855275 | 8104, only the upgrades | Pass, 120 s |
+
+After the false alarm, the client waits for a whole scan instead of one second, a scan reads 32 objects at a time, and bucket datasets have a fifth of the objects. The check itself is unchanged. With seed 8102 the median bucket scan took 11-32 ms and the longest 6 s, so short states can escape on buckets.
+
+### Examples in the docs
+
+At de49057, 49 commands and script blocks ran as `nobody`, with paths and addresses replaced, and all passed. Two earlier failures were the checker's: a bucket that it had not created, and a client's `HOPCOPY_CREDENTIALS` in a coordinator's environment.
+
+| Examples | How they ran |
+|---|---|
+| README, usage, weekly runs, local cloud, planner, profiles, API | Extracted from the pages; `profile measure` at `--scale 0.01` |
+| Stores | The bucket block on the three loopback servers; the synthetic source with 90,000 objects |
+| Monitoring | Debian's Prometheus 2.42 scraped a cluster with the page's configuration and evaluated the three alerts; `promtool check config` and `check metrics` |
+| Deployment | Three coordinators and two hosts on loopback; `systemd-analyze verify` on both units |
+| Provisioners | The dispatch script, with executables that start local processes |
+| Not run | `useradd`, `systemctl`, the cloud CLI scripts, the 1 TB object, and the `go` commands of the benchmarks and larger test runs |
+
+One statement was imprecise: `--tls-payload` applies only to the connections that a gateway dials, so every host needs it.
+
+### Changed fault tests
+
+Reviewed by reading `git diff 783e7e4 -- '*_test.go'`. The other edits add checks or adapt to changed signatures and formats.
+
+| Test | Change | Assessment |
+|---|---|---|
+| `faults`, `pauseJob` (99da014) | A resume may exit with 4 | Accepts only the documented case: paused, with a required cost above the cap |
+| Simulation (549b155) | A canceled job's reported cap is ignored if it never had one | As strict for every job that has a cap; the bill is still compared with the spend |
+| Simulation (549b155) | A completion need not carry its ranges' failure after a range lost its manifest | Slightly weaker: the exemption lasts for that object in later passes. The object must still fail. |
+| Simulation (549b155) | The recopy check runs when a task starts, not when it arrives; `waitForJob` ignores provisional states | As strict for every task that runs, and for every state that a client can see |
+| Crash near the end of an object (cdd954d) | 95 of 100 parts on a direct route, instead of 75% of 52 MB through a relay | The tolerance falls from 512 to 64 KiB, but the relay is no longer covered. The old test passed once on de49057. |
+| `TestOpaqueRecordsRejectBitErrors...` (10447be) | Skips the opaque bytes, whose CRC moved to the chunk | `TestConnectionFaultEndsSession...` fails if that CRC check is removed |
+| Bucket servers | The fence check's age limit is an hour | Only makes request counts deterministic; a new test covers the limit |
+| `TestHealthyPeersGetEqualShares` | Waits one more round trip | The simulated dial now takes one; the assertions are unchanged |
+
+### Joins and initial credit
+
+Reviewed by reading, which is no substitute for a cryptographic review. Each mechanism was then disabled in a scratch copy, and a `transport` test failed for each of the six mutations.
+
+| Claim | Why it holds | Mutations |
+|---|---|---|
+| A peer without credentials is rejected | The 128-bit proof is exported from a mutual TLS handshake with a gateway of the same job, and compared in constant time | No comparison |
+| No key or nonce is reused | The key depends on the session and the index. A session dials each of at most 255 indexes once, only the dialer seals, and the nonce is a 64-bit counter. | Constant index; constant nonce; repeated index accepted |
+| Tampering is detected | GCM covers headers, messages and the CRC, and the job key covers the payload | No CRC check |
+| Relay memory is bounded | The claim is charged to the pool before any fragment is read, and the leader limits all claims to an eighth of it | No check of free bytes |
+
+The proof is sent in the clear. An observer on the path can present it first and so end the session, as it could by resetting the connection; it learns no key.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,8 @@ type client struct {
 	copyArguments []string
 	maxCostUSD    float64
 	latestJob     atomic.Pointer[driver.Job]
+	// pollMutex suspends pollJob while it is held.
+	pollMutex sync.Mutex
 }
 
 func (c *client) runCommand(arguments ...string) driver.Result {
@@ -100,6 +103,7 @@ func (c *client) pollJob(ctx context.Context) {
 		if previous == nil {
 			continue
 		}
+		c.pollMutex.Lock()
 		if job := c.runJobCommand("job", "status", previous.ID); job.ID != "" {
 			c.latestJob.CompareAndSwap(previous, &job)
 		}
@@ -107,6 +111,7 @@ func (c *client) pollJob(ctx context.Context) {
 			c.runCommand("cluster", "invoice", "--job", previous.ID, "--json")
 			c.runCommand("job", "report", previous.ID, "--format", "jsonl")
 		}
+		c.pollMutex.Unlock()
 	}
 }
 

@@ -1,0 +1,61 @@
+//go:build linux
+
+package audit
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var previousBinaryPath = flag.String("previous-binary", "", "absolute path of the previous release's binary; without it, the upgrade is not checked")
+
+func TestUpgradeResumesAPausedOverwrite(t *testing.T) {
+	runUpgrade(newCluster(t, 2))
+}
+
+func TestUpgradeResumesAPausedOverwriteOfBuckets(t *testing.T) {
+	c := newCluster(t, 2)
+	c.startBucketServers()
+	runUpgrade(c)
+}
+
+// runUpgrade follows the upgrade steps of CHANGELOG.md.
+func runUpgrade(c *cluster) {
+	if *previousBinaryPath == "" {
+		c.t.Skip("the upgrade needs -previous-binary")
+	}
+	c.cli.Binary = filepath.Join(c.root, "hopcopy")
+	require.NoError(c.t, os.Symlink(*previousBinaryPath, c.cli.Binary))
+	c.startNodes(3)
+	x := c.newTransfer("upgraded", 50e6, "--compress", "off")
+	x.submitJob()
+	x.completeJob()
+	x.source.prepareNextWeek()
+	job := x.submitJob()
+	x.waitForProgress(0.1 + 0.3*c.random.Float64())
+	require.Equal(c.t, "paused", x.runJobCommand("job", "pause", job.ID).State)
+
+	c.replaceBinary(x.client)
+	x.submitJob()
+	x.waitForProgress(0.6)
+	c.signalNode(syscall.SIGKILL, matchRegions(destinationRegions...))
+	assert.Equal(c.t, job.ID, x.completeJob().ID)
+}
+
+// replaceBinary restarts the cluster with the binary under test.
+func (c *cluster) replaceBinary(poller *client) {
+	// A poll of a stopped cluster would start a temporary one with the previous binary.
+	poller.pollMutex.Lock()
+	defer poller.pollMutex.Unlock()
+	c.runCommand(0, "cluster", "down")
+	currentPath, err := filepath.Abs(*binaryPath)
+	require.NoError(c.t, errors.Join(err, os.Remove(c.cli.Binary), os.Symlink(currentPath, c.cli.Binary)))
+	c.startNodes(3)
+}
