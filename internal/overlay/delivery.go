@@ -124,6 +124,8 @@ func (n *Node) runDelivery(d *delivery) error {
 				return err
 			}
 			loaded = compactBuffer(loaded)
+			// The transport reuses the result. Loads run in parallel, but a route dispatches one chunk at a time.
+			loaded.ComputeCRC()
 			n.withLock(func() { n.finishLoad(d, loaded) })
 		}
 	}
