@@ -12,7 +12,8 @@ against a target of 0.9. One core of the AMD EPYC guest processes 512 KiB blocks
 ## Options
 
 All three start with mutual TLS 1.3, and keep the control connection in TLS. The last two then use an exported key to
-encrypt and authenticate fragment headers, chunk headers, messages and the payload's clear fields.
+encrypt and authenticate fragment headers, chunk headers, messages and the payload's clear fields. Their data connections
+have since [lost their own handshake](ramp-and-tail.md#second-round).
 
 | Payload | Corruption is detected by | A deliberate alteration is detected by | Code |
 |---|---|---|---|

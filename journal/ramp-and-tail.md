@@ -52,10 +52,71 @@ The leader told sources the remaining time, and they skipped routes that would f
 -0.03, -0.16, 0.07, -0.13, 0.34, 0.04 and 0.25 s, so it was removed. The guess that one route was late was wrong:
 the late chunks were behind single gateways, on routes of ordinary mean latency.
 
+## Second round
+
+Jobs with round trips near 300 ms still lost 3.2 to 3.8 s. These runs used 8-core AMD EPYC VMs, one per seed, at scale 0.008.
+Cells are the seconds above a plan of 8.04 s. The rows are cumulative, and have one run each.
+
+| Change | Seed 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| None | 3.11 | 3.22 | 4.11 | 3.82 | 1.72 |
+| Session start (below) | 2.55 | 2.69 | 3.43 | 3.23 | 1.45 |
+| A relay reports a chunk only when its next hops have it; senders start their round robin at different peers | 2.62 | 2.69 | 3.20 | 3.17 | 1.23 |
+| Fragments down to 8 KiB on slow connections; mixed segments | 2.60 | 2.78 | 3.23 | 3.18 | 1.34 |
+
+The first run on each new VM lost 0.5 to 1.3 s more than the first row, which at first doubled the apparent gain.
+
+The session start has three parts, which were not measured separately:
+
+- Data connections join their session with exported secrets. TLS handshakes had been 11% of the CPU time of a 3 s job.
+  Session resumption was rejected without a trial, because its ticket arrives a round trip after the first handshake.
+- The hello claims one round trip of credit. Each hop had waited that long for its first chunk.
+- A link keeps the shares of peers that are still starting. Seed 3 opened 2,962 connections instead of 3,945.
+
+Smaller fragments gain nothing at this scale. At 0.003, where a 32 KiB fragment took 0.8 s per hop, the time from the
+last chunk's departure to its acknowledgement was 2.1 and 2.6 s before, and 1.9 s after (single runs on a busy machine).
+
+Later changes, as medians of three alternating runs. The first row also has unrelated commits.
+
+| Change | Seed 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| New gateways are announced every 50 instead of 100 ms | 2.48 | 2.70 | 2.94 | 3.03 |
+| A small segment's uploads are completed by the call that writes its receipts | 2.20 | 2.61 | 2.56 | 2.65 |
+| A chunk avoids the peer whose connections still carry the previous one | 2.13 | 2.44 | 2.58 | 2.50 |
+
+A receipt in that call is written before the source has compared the destinations' checksums. The destination therefore checks the
+source's checksum if one gateway has read the whole object. Otherwise the source revokes a receipt that disagrees.
+That needs content that changed without a new version, between two reads of one part.
+
+With even queues, the failed idea above was tried again, because one route of seed 25 ended 0.65 s after all others. Its old form
+gained 0.03, 0.24, 0.02 and 0.05 s. Now each late task says how many bytes follow it. On seeds 21 to 30 (15 s jobs, the better of two
+runs) that gained a median of 0.03 s, from -0.34 to 0.27. The trace then showed one lane queued for 1.1 s behind one gateway, so
+senders level each lane and not only their totals. Both together gained a median of 0.07 s, from -0.06 to 0.42. That is close to the noise.
+
+Seeds 11 to 15 were then run for the first time, three times for 60 s. Seed 11 reached 94.7-96.0% of its plan and seed 13 93.1-95.2%.
+Seed 12 had one run of 87.1% with a lagging emulator, and the other runs had 95.5% or more. The code before this round had 89.0-96.0%.
+In seed 13, a route with 2% of the traffic had one connection per peer, and needed 2.8 s for a full chunk. Links now get enough connections to
+send a chunk in 0.5 s, and routes are compared by mean latency plus deviation. On another machine, seed 11 then reached
+96.2-96.8% and seed 13 95.5-95.9%.
+
+Before that last change, old and new code alternated three times for 60 s, in percent of the plan. The emulator lagged in five of the old runs.
+
+| Seed | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Old | 93.4-95.1 | 94.9-95.5 | 92.5-92.7 | 92.8-93.6 | 94.5-96.3 |
+| New | 96.2-96.4 | 97.1-97.2 | 95.2-95.7 | 95.5-96.1 | 97.2-97.7 |
+
+One further run of seed 35 is missing from docs/performance.md: another benchmark filled its file system.
+
+## Billed bytes
+
+At scale 0.01 a chunk has 128 KiB, so 0.2% is 262 B. The invoice showed about 490 B: 329 forward, 138 in reverse and 24 of control traffic.
+By the formats, the forward part is 128 B for four fragments, about 100 B for the index, 38 B for the seal and 23 B for the route.
+Sending a confirmation in the TLS record of the acknowledgement, and omitting the addresses of one-hop messages, together
+took the total from 0.374% to 0.349%. Only larger chunks and fragments reach 0.2%, and each hop would then store them for longer.
+
 ## Not built
 
-Jobs with round trips near 300 ms still lose 3.2 to 3.8 s. Two more round trips could go:
-
-- Sending before the first credit needs a second way to reserve a receiver's memory.
-- Writing a receipt in the call that completes an upload would record it before the source has compared the
-  destinations' checksums.
+- The aim of losing under 2 s at 300 ms was missed by up to 0.8 s. About 1 s passes before the first hop is full, the last chunk
+  needs 1.1 s, its receipts a round trip, and the VMs 0.25 s to stop.
+- Renting the fleet during the listing would save a rerun up to 1 s. It would spend money before the job is admitted.

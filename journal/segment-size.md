@@ -36,3 +36,10 @@ The divisor 128 was chosen before measuring, and the simulation does not show th
 - The target keeps growing inside one huge object, and a range is at least 1/4,096 of its object. The ranges and the completion share a checkpoint, so they must fit in one coordinator transaction.
 - Files named only by index and content hash cannot be read without the coordinator, because an interrupted listing leaves uncommitted files with the same indexes. Deleting them on resume would let a frozen lister that wakes up delete committed files. The name therefore includes the attempt's start time, and readers prefer the latest attempt. Only reports depend on that clock: a gateway reads by the committed digest.
 - One core encodes 2.1 M entries/s and decodes 3.9 M/s (one run of `BenchmarkSegmentCodec` on a shared AMD EPYC guest). An entry takes 25.9 bytes, of which 16 are its random version token.
+
+## Runs of small files
+
+Leasing strictly by index sent the 15,000 files of a Go installation after a 2 GiB file, and the links idled while the
+destinations' disk worked. Segments of at least 64 objects with a mean below 128 KiB are now spread among the others.
+On an 8-core AMD EPYC VM, alternately, that job took 34.8 and 34.0 s before, and 29.6 and 29.0 s after. Its plan is 24.0 s.
+The emulator lagged by 4 to 6 s in all four runs, so the rest of the loss is probably CPU time.
