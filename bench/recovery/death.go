@@ -22,7 +22,9 @@ const (
 	observationDuration = 7 * time.Second
 	// restartDuration lets a killed coordinator rejoin before the next kill.
 	restartDuration = 2 * time.Second
-	rampDuration    = 5 * time.Second
+	// selectionDuration allows for the status request that selects each node to kill.
+	selectionDuration = 500 * time.Millisecond
+	rampDuration      = 5 * time.Second
 	// sourceRegionRate is the unscaled rate of the main job.
 	sourceRegionRate units.Gbps = 80
 )
@@ -48,7 +50,7 @@ func measureDeaths(ctx context.Context, bed *testbed.Testbed, coordinatorCount i
 	if coordinatorCount > 1 {
 		killInterval += restartDuration
 	}
-	job, err := buildJob(bed, (sourceRegionRate * units.Gbps(*scale)).BytesIn(2*rampDuration+time.Duration(*killCount)*killInterval))
+	job, err := buildJob(bed, (sourceRegionRate * units.Gbps(*scale)).BytesIn(2*rampDuration+time.Duration(*killCount)*(killInterval+selectionDuration)))
 	cheapestCost, planErr := bed.ComputeCheapestCost(ctx, job)
 	if err := errors.Join(err, planErr); err != nil {
 		return err
@@ -69,7 +71,10 @@ func measureDeaths(ctx context.Context, bed *testbed.Testbed, coordinatorCount i
 		return err
 	}
 	var recoverySeconds, lostSeconds []float64
-	for _, killTime := range killTimes {
+	for index, killTime := range killTimes {
+		if overrun := killTime.Add(observationDuration).Sub(run.GetPlannedTime(1)); overrun > 0 {
+			return fmt.Errorf("the observation of kill %d ends %v after the planned end of the transfer", index+1, overrun)
+		}
 		recoverySeconds = append(recoverySeconds, computeRecoveryTime(run, killTime).Seconds())
 		lostSeconds = append(lostSeconds, (1-run.ComputePlanFraction(killTime, killTime.Add(observationDuration)))*observationDuration.Seconds())
 	}
