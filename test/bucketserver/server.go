@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/driver"
 )
 
 // Schemes lists the URL scheme of each kind of server.
@@ -49,16 +51,12 @@ func Start(ctx context.Context, scheme, region, directory string) (*Server, erro
 }
 
 func startOnFreePort(ctx context.Context, scheme, region, directory string) (*Server, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, err
-	}
-	s := &Server{Scheme: scheme, Region: region, Address: listener.Addr().String()}
+	s := &Server{Scheme: scheme, Region: region, Address: driver.ChooseAddresses(1)[0]}
 	arguments := s.buildArguments(directory)
 	command := exec.Command(arguments[0], arguments[1:]...)
 	var output bytes.Buffer
 	command.Env, command.Stderr = append(os.Environ(), "AZURITE_ACCOUNTS="+accountName+":"+SecretKey), &output
-	if err := errors.Join(listener.Close(), command.Start()); err != nil {
+	if err := command.Start(); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)

@@ -45,7 +45,7 @@ func (f *fixture) writeFakeProvider() []string {
 
 func TestJobRunsOnVMsOfOperatorExecutables(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 0.02, chooseAddresses(1)...)
+	f := newFixture(t, 0.02, driver.ChooseAddresses(1)...)
 	f.generateSource(30 * units.MB)
 	f.writeFile("vms/relay gw-0rphan", "")
 	isFleetEmpty := func() bool {
@@ -74,7 +74,7 @@ func TestJobRunsOnVMsOfOperatorExecutables(t *testing.T) {
 
 func TestOneHungStopOfFiveIsReportedAndFourVMsAreReleased(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 0.02, chooseAddresses(1)...)
+	f := newFixture(t, 0.02, driver.ChooseAddresses(1)...)
 	f.generateSource(30 * units.MB)
 	regionRows, err := os.ReadFile(f.joinPath("profile/regions.csv"))
 	require.NoError(t, err)

@@ -4,8 +4,6 @@ package deployment
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -72,17 +70,6 @@ func buildProfile(gbpsPerVM float64) (profile driver.Profile) {
 		}
 	}
 	return profile
-}
-
-// chooseAddresses returns free loopback addresses below the ephemeral port range.
-func chooseAddresses(count int) (addresses []string) {
-	for len(addresses) < count {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10000+rand.N(22000))); err == nil {
-			defer listener.Close()
-			addresses = append(addresses, listener.Addr().String())
-		}
-	}
-	return addresses
 }
 
 func (f *fixture) joinPath(name string) string { return filepath.Join(f.root, name) }

@@ -13,7 +13,7 @@ import (
 
 func TestPlansUseOnlyHostsThatExist(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 0.05, chooseAddresses(1)...)
+	f := newFixture(t, 0.05, driver.ChooseAddresses(1)...)
 	f.generateSource(10 * units.MB)
 	f.startCoordinator(0, "--bootstrap")
 	f.startHosts("source", "source", "relay", "west")
@@ -38,7 +38,7 @@ func TestPlansUseOnlyHostsThatExist(t *testing.T) {
 
 func TestJobSurvivesLossOfLeaderAndHosts(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 0.015, chooseAddresses(3)...)
+	f := newFixture(t, 0.015, driver.ChooseAddresses(3)...)
 	f.generateSource(50 * units.MB)
 	var coordinators []machine
 	for index := range f.addresses {
@@ -67,7 +67,7 @@ func TestJobSurvivesLossOfLeaderAndHosts(t *testing.T) {
 
 func TestInvalidSettingsAreRejectedWithTheirCause(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 1, chooseAddresses(1)...)
+	f := newFixture(t, 1, driver.ChooseAddresses(1)...)
 	f.startCoordinator(0, "--bootstrap")
 	f.getStatus()
 	query[any](f, 0, "cluster", "credentials", f.joinPath("keys"), "--region=aws:us-east-1")
