@@ -86,9 +86,41 @@ In a bucket, a new version with the same content is not counted as a recopy if t
 
 After the false alarm, the client waits for a whole scan instead of one second, a scan reads 32 objects at a time, and bucket datasets have a fifth of the objects. The check itself is unchanged. With seed 8102 the median bucket scan took 11-32 ms and the longest 6 s, so short states can escape on buckets.
 
+### Final commit on one machine
+
+The last product change is in 49a754d. No run on it violated a promise, so there was no fix. The command is the one above with `-previous-binary`; the load average reached 245.
+
+| Seed | Jobs | Faults | Events | Result |
+|---|---|---|---|---|
+| 8111 | 31 | 39 | 14,149 | Pass, 272 s |
+| 8112 | 31 | 38 | 15,523 | Pass, 282 s |
+| 8113 | 27 | 33 | 11,755 | No violation, but one scenario failed before its first job: the audit's own request to create a container was reset |
+| 8113, only that scenario | 4 | 6 | 4,040 | Pass, 153 s |
+
+The reset's likely cause, which was not confirmed, is that another process took Azurite's ephemeral port while it started. The servers used ports below that range in the last run. The longest bucket scan took 35 s, and the longest scenario came within 18 s of its timeout. Under the lowest accepted cap, two jobs were done at 96% and 94% of it, and one paused at 97%.
+
+### Final commit on separate machines
+
+Ten VMs with 13 cores at MTU 1500, in the first check's layout. The work store was an S3 server on the source machine, so the coordinators shared their spend marks. The client ran `audit.test -test.run Separate -role client -seed SEED -bytes BYTES -jobs COUNT`; `-cap-per-gb 0.01` selects the lowest accepted cap.
+
+| Seed, size, cap | Faults, in order | Spend of each job, as a part of its cap | Events | Violations |
+|---|---|---|---|---|
+| 8201, 800 MB, lowest | Power loss at all relays, then at west; coordinators partitioned from the rest; east paused; power loss at all coordinators | 94%; 96% | 2,867 | 0 |
+| 8202, 800 MB, lowest | Source hosts killed; one-way cut from the source to all relays; power loss at both destinations; 5% packet loss | Paused by the cut at 54%; paused at 99.9%. Both were done under the caps that they then stated. | 2,755 | 0 |
+| 8203, 800 MB, ample | A relay destroyed; coordinators partitioned from each other; relays paused; a coordinator destroyed; power loss at east, then at both other coordinators and west; the source partitioned; a relay destroyed; west paused | 18%; 17%; 16% | 3,179 | 0 |
+| 8204, 600 MB, lowest | On the seven remaining VMs with 5% packet loss: power loss at all relays, then at east; both coordinators paused | 94% | 1,396 | 0 |
+
+`hopcopy verify` passed at both destinations after each run. In 8203, the two coordinators served again without the third.
+
+A pool has no invoice. For 8204, the interface counters of all VMs at the profile's prices give $0.0988, against a spend of $0.1031 and a cap of $0.1101; VM time was free. Those counters may omit dropped packets and the headers of offloaded segments. The other runs compare the cap only with the ledger, because the checker destroyed VMs before it had fetched their counters. The source machine never lost power, and the processes ran without systemd.
+
+### Installation
+
+At 49a754d, `scripts/release` built four archives whose checksums match. As `nobody` and outside the checkout, the linux-amd64 binary and one from `git clone file://...` and `go install ./cmd/hopcopy` each ran `hopcopy demo` and copied 416 files (74 MB) to two destinations. `diff -r` and `hopcopy verify` passed. The same had passed at d855275. The other three binaries were not run.
+
 ### Examples in the docs
 
-At de49057, 49 commands and script blocks ran as `nobody`, with paths and addresses replaced, and all passed. Two earlier failures were the checker's: a bucket that it had not created, and a client's `HOPCOPY_CREDENTIALS` in a coordinator's environment.
+At de49057 and at 49a754d, 49 commands and script blocks ran as `nobody`, with paths and addresses replaced, and all passed. Two earlier failures were the checker's: a bucket that it had not created, and a client's `HOPCOPY_CREDENTIALS` in a coordinator's environment.
 
 | Examples | How they ran |
 |---|---|
