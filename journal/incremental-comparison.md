@@ -84,3 +84,7 @@ The destination never learns the source's keys, so `verify` kept reporting an ob
 | At completion, delete each receipt without an object | Hides an unchanged object that was deleted during the job |
 | Send such keys to the source, which writes tombstones | Adds a second kind of receipt to the counts that decide when a job is done |
 | **Remember the keys that had no object during the inventory; at completion, delete those that got no new receipt** | The keys are in one gateway. If it is lost, or they follow the inventory page after the source's last key, the receipts remain. |
+
+A later change gave connections only to the directions that gateways dial in advance. An inventory travels the other way,
+so unchanged reruns took 12.4 to 12.6 s again, and no test noticed. The reverse direction now has a count too, and is
+dialed on demand. With 300,000 files an unchanged rerun fell from 5.0 to 2.2 s (one run each).

@@ -11,7 +11,7 @@ import (
 
 var errDeparted = errors.New("peer left the topology")
 
-// Update applies a topology. It dials the peers of every link that has a connection count, and
+// Update applies a topology. It dials the peers of every link that is not dialed on demand, and
 // disconnects and refuses the peers that an earlier topology listed and this one does not.
 func (n *Node) Update(topology *hopcopyv1.Topology) {
 	n.mutex.Lock()
@@ -30,7 +30,7 @@ func (n *Node) Update(topology *hopcopyv1.Topology) {
 	}
 	for _, planned := range topology.GetLinks() {
 		l := n.ensureLink(planned.GetRegion())
-		l.plannedRate, l.isPlanned = units.Gbps(planned.GetGbps()), planned.GetConnectionCount() > 0
+		l.plannedRate, l.isPlanned = units.Gbps(planned.GetGbps()), planned.GetConnectionCount() > 0 && !planned.GetDialsOnDemand()
 		l.roundTripTime = time.Duration(planned.GetRttMs() * float64(time.Millisecond))
 		l.initialCredit, l.expectedPeerCount = planned.GetInitialCreditBytes(), int(planned.GetExpectedPeerCount())
 		if l.plannedRate > 0 && l.startDeadline.IsZero() {

@@ -777,8 +777,10 @@ type OutgoingLink struct {
 	InitialCreditBytes uint32 `protobuf:"varint,6,opt,name=initial_credit_bytes,json=initialCreditBytes,proto3" json:"initial_credit_bytes,omitempty"`
 	// The planned gateways of the region, of which some may still be starting.
 	ExpectedPeerCount int32 `protobuf:"varint,7,opt,name=expected_peer_count,json=expectedPeerCount,proto3" json:"expected_peer_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// No route or message path starts on this link, so its connections are dialed only for a large reply.
+	DialsOnDemand bool `protobuf:"varint,8,opt,name=dials_on_demand,json=dialsOnDemand,proto3" json:"dials_on_demand,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutgoingLink) Reset() {
@@ -858,6 +860,13 @@ func (x *OutgoingLink) GetExpectedPeerCount() int32 {
 		return x.ExpectedPeerCount
 	}
 	return 0
+}
+
+func (x *OutgoingLink) GetDialsOnDemand() bool {
+	if x != nil {
+		return x.DialsOnDemand
+	}
+	return false
 }
 
 type RegionPath struct {
@@ -2194,7 +2203,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x19\n" +
-	"\x17_empty_destination_mask\"\xfc\x01\n" +
+	"\x17_empty_destination_mask\"\xa4\x02\n" +
 	"\fOutgoingLink\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\n" +
@@ -2203,7 +2212,8 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x06rtt_ms\x18\x04 \x01(\x01R\x05rttMs\x12)\n" +
 	"\x10connection_count\x18\x05 \x01(\x05R\x0fconnectionCount\x120\n" +
 	"\x14initial_credit_bytes\x18\x06 \x01(\rR\x12initialCreditBytes\x12.\n" +
-	"\x13expected_peer_count\x18\a \x01(\x05R\x11expectedPeerCount\"&\n" +
+	"\x13expected_peer_count\x18\a \x01(\x05R\x11expectedPeerCount\x12&\n" +
+	"\x0fdials_on_demand\x18\b \x01(\bR\rdialsOnDemand\"&\n" +
 	"\n" +
 	"RegionPath\x12\x18\n" +
 	"\aregions\x18\x01 \x03(\tR\aregions\"\xd7\x01\n" +

@@ -140,7 +140,7 @@ func (g *fakeGateway) isReachable(src, dst string) bool {
 
 func (g *fakeGateway) probeLinks() {
 	for _, link := range g.topology.GetLinks() {
-		g.getLink(link.Region).Unreachable = link.ConnectionCount > 0 && !g.isReachable(g.region.Name, link.Region)
+		g.getLink(link.Region).Unreachable = !link.DialsOnDemand && !g.isReachable(g.region.Name, link.Region)
 	}
 }
 

@@ -178,10 +178,10 @@ func (j *job) buildOutgoingLink(key profile.LinkKey) *hopcopyv1.OutgoingLink {
 	price := network.CeilingPrice(key.Src, key.Dst)
 	rate := j.topology.plannedRates[key] / units.Gbps(max(j.record.Job.Plan.GetVms()[key.Src], 1))
 	outgoing := &hopcopyv1.OutgoingLink{Region: key.Dst, UsdPerGb: float64(price), Gbps: float64(rate), RttMs: link.RTT.Seconds() * 1000}
-	if !j.topology.dialedLinks[key] {
+	outgoing.ConnectionCount, outgoing.DialsOnDemand = j.countMessageConnections(key), !j.topology.dialedLinks[key]
+	if outgoing.DialsOnDemand {
 		return outgoing
 	}
-	outgoing.ConnectionCount = j.countMessageConnections(key)
 	if connectionRate := network.ConnectionRate(key.Src, key.Dst); connectionRate > 0 && rate > 0 {
 		requiredCount := float64(rate / connectionRate)
 		// Spare connections also cost CPU time, so they get only the slack that a slow host does not need.
