@@ -96,22 +96,31 @@ func TestListingResumesAfterACrash(t *testing.T) {
 }
 
 func TestCrashAfter95Of100PartsSendsOnlyTheRest(t *testing.T) {
+	checkCrashWithinAnObject(t, "direct", 100, func(f *fixture, waitForDurableParts func(int64)) {
+		waitForDurableParts(75)
+		// At two parts per second, the crash precedes the last part.
+		require.Zero(t, f.cli.RunCommand(f.ctx, "cluster", "link", sourceRegion, destinationRegions[0], "--rate-factor", "0.2").ExitCode)
+		waitForDurableParts(95)
+	})
+}
+
+func TestCrashWithinARelayedObjectSendsOnlyTheRest(t *testing.T) {
+	checkCrashWithinAnObject(t, "multicast", 800, func(_ *fixture, waitForDurableParts func(int64)) { waitForDurableParts(601) })
+}
+
+func checkCrashWithinAnObject(t *testing.T, strategy string, partCount int64, waitForCrashPoint func(*fixture, func(int64))) {
 	// The rates of testdata/relay select the smallest chunk, and in a directory each chunk is a part.
 	const partSize = int64(machine.MinChunkBytes)
 	f := newFixture(t)
 	f.destinations = f.destinations[:1]
-	f.writeSourceFile("large", generateBytes(int(100*partSize)))
-	process, job := f.startCopy("--max-cost", "1", "--strategy", "direct")
-	waitForDurableParts := func(partCount int64) {
-		f.waitUntil(fmt.Sprint(partCount, " parts are durable"), func() bool {
+	f.writeSourceFile("large", generateBytes(int(partCount*partSize)))
+	process, job := f.startCopy("--max-cost", "1", "--strategy", strategy)
+	waitForCrashPoint(f, func(durableCount int64) {
+		f.waitUntil(fmt.Sprint(durableCount, " parts are durable"), func() bool {
 			job = query[driver.Job](f, 0, "job", "status", job.ID)
-			return job.Destinations[0].BytesDelivered >= partCount*partSize
+			return job.Destinations[0].BytesDelivered >= durableCount*partSize
 		})
-	}
-	waitForDurableParts(75)
-	// At two parts per second, the crash precedes the last part.
-	require.Zero(t, f.cli.RunCommand(f.ctx, "cluster", "link", sourceRegion, destinationRegions[0], "--rate-factor", "0.2").ExitCode)
-	waitForDurableParts(95)
+	})
 	f.crashCluster(process)
 	require.NoFileExists(t, filepath.Join(f.destinations[0], "large"))
 	sumReceivedBytes := func() (total int64) {
@@ -122,9 +131,9 @@ func TestCrashAfter95Of100PartsSendsOnlyTheRest(t *testing.T) {
 		}
 		return total
 	}
-	receivedBytes, missingBytes := sumReceivedBytes(), 100*partSize-job.Destinations[0].BytesDelivered
+	receivedBytes, missingBytes := sumReceivedBytes(), partCount*partSize-job.Destinations[0].BytesDelivered
 	f.requireDone(query[driver.Job](f, 0, "job", "wait", job.ID))
-	require.Less(t, sumReceivedBytes()-receivedBytes, missingBytes+partSize, "no durable part is sent again")
+	require.Less(t, sumReceivedBytes()-receivedBytes, missingBytes+partCount*partSize/100, "no durable part is sent again")
 }
 
 func TestVMsOfAKilledCoordinatorExpireAndWerePrepaid(t *testing.T) {

@@ -22,8 +22,8 @@ type fakeObject struct {
 	isVerified     bool
 	isUnreadable   bool
 	isSentinel     bool
-	// hasLostRange is set if a range has ended without reading the source.
-	hasLostRange bool
+	// lostRangePass is the last pass in which a range ended without reading the source.
+	lostRangePass uint32
 	// lostBytes is the size of the staged parts that the completion must send again.
 	lostBytes int64
 }
@@ -122,14 +122,14 @@ func (d *dataset) describeSegment(index uint64) *hopcopyv1.Segment {
 }
 
 // completeSegment returns the result of a segment whose bytes have all been sent.
-func (s *simulator) completeSegment(data *dataset, task *hopcopyv1.SegmentTask) *hopcopyv1.TaskResult {
+func (s *simulator) completeSegment(data *dataset, pass uint32, task *hopcopyv1.SegmentTask) *hopcopyv1.TaskResult {
 	segment := data.segments[task.Index]
 	object := segment.object
 	switch {
 	case object.isUnreadable && !segment.isFinal():
 		return &hopcopyv1.TaskResult{RangeFailure: "permission denied"}
 	case object.isUnreadable:
-		s.check(segment.rangeIndex == 0 || task.DependencyFailure != "" || object.hasLostRange, "segment %d lacks the failure of its ranges", task.Index)
+		s.check(segment.rangeIndex == 0 || task.DependencyFailure != "" || object.lostRangePass == pass, "segment %d lacks the failure of its ranges", task.Index)
 		return &hopcopyv1.TaskResult{FailedObjects: 1, Failures: []*hopcopyv1.ObjectFailure{{Key: []byte("bad\xff"), Cause: "permission denied"}}}
 	case !segment.isFinal():
 		return &hopcopyv1.TaskResult{}

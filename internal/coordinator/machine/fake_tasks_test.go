@@ -79,14 +79,14 @@ func (g *fakeGateway) advanceTask(task *fakeTask) *hopcopyv1.TaskResult {
 		return g.advanceListing(task)
 	case data.segmentOutcome != hopcopyv1.TaskOutcome_TASK_OUTCOME_DONE:
 		if segment := data.segments[task.GetSegment().Index]; !segment.isFinal() && data.segmentOutcome == hopcopyv1.TaskOutcome_TASK_OUTCOME_STATE_LOST {
-			segment.object.hasLostRange = true
+			segment.object.lostRangePass = task.GetPass().GetNumber()
 		}
 		return &hopcopyv1.TaskResult{Outcome: data.segmentOutcome, Cause: "injected store fault"}
 	}
 	if segment := data.segments[task.GetSegment().Index]; segment.countMissingBytes() > 0 && !segment.object.isUnreadable {
 		return nil
 	}
-	return g.s.completeSegment(data, task.GetSegment())
+	return g.s.completeSegment(data, task.GetPass().GetNumber(), task.GetSegment())
 }
 
 func (g *fakeGateway) advanceListing(task *fakeTask) *hopcopyv1.TaskResult {
