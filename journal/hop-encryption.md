@@ -47,4 +47,6 @@ and both changes 0.93, 0.81 and 0.73.
 The CRC first covered each fragment, so a relay computed it once to check and once more for each branch. It now covers the
 chunk, travels in the encrypted trailer, and is computed once per gateway. Alternating runs of 8 GB on the shared machine
 gave 1.18, 1.08, 1.16 and 1.11 CPU-s/GB before, and 1.08, 1.05, 1.03 and 0.96 after. A stored CRC would make every resend
-of a copy that was corrupted in a relay's memory fail at the next hop, so a failed send discards it.
+of a copy that was corrupted in a relay's memory fail at the next hop, so a failed send discards it. The source first
+computed it while dispatching, which a route does for one chunk at a time: 22.4 and 29.1 Gbps on 32 cores, against 29.2
+and 35.1 when the parallel loads compute it.

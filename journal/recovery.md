@@ -117,6 +117,12 @@ the source to one holder:
 Not built: run-length coding of the whole open set would have served this scenario, but not one stalled route beside a
 flowing one, whose IDs alternate.
 
+## A false slow recovery
+
+One run of `relay-death` reported 7.0 s for its twentieth kill and zero for the others. The status requests before the
+kills had probably moved that observation past the end of the transfer. The benchmark now sizes the job for them, and fails
+if an observation ends too late. The next run gave zero for all twenty.
+
 ## Limits
 
 - A holder resends only over links of the current plan. If a replan drops its region, the source resends.
