@@ -88,7 +88,7 @@ After the false alarm, the client waits for a whole scan instead of one second, 
 
 ### Final commit on one machine
 
-The last product change is in 49a754d. No run on it violated a promise, so there was no fix. The command is the one above with `-previous-binary`; the load average reached 245.
+The last product change at that time was in 49a754d. No run on it violated a promise, so there was no fix. The command is the one above with `-previous-binary`; the load average reached 245.
 
 | Seed | Jobs | Faults | Events | Result |
 |---|---|---|---|---|
@@ -160,3 +160,51 @@ Reviewed by reading, which is no substitute for a cryptographic review. Each mec
 | Relay memory is bounded | The claim is charged to the pool before any fragment is read, and the leader limits all claims to an eighth of it | No check of free bytes |
 
 The proof is sent in the clear. An observer on the path can present it first and so end the session, as it could by resetting the connection; it learns no key.
+
+## Third check, of 59a1a7d
+
+One product change followed 49a754d: 59a1a7d stripes a destination's inventory over several connections. This is a model-run check by a third checker, which wrote no product code and no test. It found no violation of a promise, but only one of its four runs on one machine passed, and one record from separate machines failed the audit. Each failure is assessed below. No test, limit or timeout was changed.
+
+### One machine
+
+The second check's command, with `-previous-binary`. Both seeds ran at once on 6 cores each, and the load average reached 440. The checker started the first pair under `nohup` by mistake, and repeated it once without.
+
+| Seed | Jobs | Faults | Events | Result |
+|---|---|---|---|---|
+| 8121, under `nohup` | 31 | 39 | 16,605 | Failure A |
+| 8122, under `nohup` | 31 | 41 | 16,995 | Failures A and B |
+| 8121 | 31 | 40 | 17,537 | Pass, 269 s |
+| 8122 | 30 | 40 | 18,602 | Failures B and C |
+
+- **A, `TestInterruptedCommandContinuesItsJob`.** `cp` inherited the ignored SIGHUP and finished its job. The record has no reply of that job, so the audit reported its marker. All 127 scans with a marker have every object.
+- **B, `TestIncrementalJobsOverwriteBucketsWhileNodesDie`.** It reached its 5-minute timeout: first 2 s after its last job was done, then during its third job. The scanner records a failed listing as an empty bucket, which gave 453 reports of lost objects each time. Both records pass `-role checker` up to the timeout. The third job took 84 s and more than 97 s, against 65-69 s with seeds 8111, 8112 and the first 8121. In the slower run it delivered 6 MB in the 38 s after every node was killed. The cause was not found, and seed 8122 did not run on 49a754d, so a slower recovery is not excluded.
+- **C, `TestLowestAcceptedCapHoldsUnderFaults`.** The job paused at $0.004100 of $0.004561, stated a cap of $0.005903, and was done at $0.004664. That is 79% of the cap, and the test requires more than 80% to count the cap as tested. Both caps held. The stated cap allowed 3.2 times the remaining cost; the docs promise only that it is sufficient.
+
+B and C remain open.
+
+### Separate machines
+
+Ten VMs with 15 cores at MTU 1500, in the second check's layout, under ample caps. The audit's 300 to 800 objects give an inventory of at most 10 kB, so 8212 and 8213 used a scratch build of the client with about 20,000 objects in 500 MB.
+
+| Seed, VMs | Faults, in order | Job times | Events | Result |
+|---|---|---|---|---|
+| 8211, ten | Seven faults on an idle cluster, including a destroyed relay | None | Not checked | The checker gave both destinations one path, which `cp` rejects |
+| 8212, nine | First copy: power loss at west, then at the leader. Second rerun: a coordinator and east partitioned. A relay was destroyed only after the last job. | 23.6, 12.7, 21.8 s | 617 | Pass |
+| 8213, eight | 60 ms of delay at both destinations. First copy: a relay destroyed. During the listings of three reruns: power loss at east; a one-way cut from west to the source; power loss at all coordinators. Then power loss at west. | 14.1, 21.9, 23.0, 26.4, 12.6, 10.9 s | 952 | 120 false reports against "done means verified" |
+
+Every rerun overwrote most objects. `hopcopy verify` passed at both destinations after 8212 and 8213. West had up to seven connections to one source gateway. The source machine never lost power.
+
+In 8213, the five reruns counted 1, 2, 3, 4 and 5 more verified objects than the scanners found. The client's deletions had emptied exactly that many source directories. An empty directory is an object, but the scanner skips directories. The first two jobs gave the same counts on one machine without faults, and `find` showed the empty directory. A separate script reproduced all 120 reports from the record, and none once it counted these directories. Every file had the expected digest at both destinations after every job. The scanner still has this gap.
+
+After a restart, each coordinator logged up to 112 etcd errors, "can only promote a learner member", although the cluster served again.
+
+### Changed tests
+
+Reviewed by reading.
+
+| Commit | Change | Assessment |
+|---|---|---|
+| de49057 | After a canceled overwrite, `verify` may exit with 0 at the second destination | As strict about the promise: it must then verify all 300 objects with 0 bytes, so a marker beside any new version still fails. It no longer requires that a job which wrote nothing there deleted the marker, which is not promised. |
+| 440fae4 | The recovery benchmark's job is 0.5 s longer per kill, and an observation after the planned end is an error | The window, the threshold and the number of kills are unchanged, and the error is a new check. The job is 5-7% larger, which may enlarge grants and so slightly favour `leader-death`. |
+| 1f75953 | Adds a crash within a relayed object | Stricter: it restores the size, crash point and tolerance of the test that cdd954d replaced. The direct test keeps its tolerance of one part. |
+| 1f75953 | The simulation's exemption after a lost range lasts one pass | Stricter. Passes start at 1, so the zero value exempts nothing. |
