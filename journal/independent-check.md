@@ -177,7 +177,7 @@ The second check's command, with `-previous-binary`. Both seeds ran at once on 6
 | 8122 | 30 | 40 | 18,602 | Failures B and C |
 
 - **A, `TestInterruptedCommandContinuesItsJob`.** `cp` inherited the ignored SIGHUP and finished its job. The record has no reply of that job, so the audit reported its marker. All 127 scans with a marker have every object.
-- **B, `TestIncrementalJobsOverwriteBucketsWhileNodesDie`.** It reached its 5-minute timeout: first 2 s after its last job was done, then during its third job. The scanner records a failed listing as an empty bucket, which gave 453 reports of lost objects each time. Both records pass `-role checker` up to the timeout. The third job took 84 s and more than 97 s, against 65-69 s with seeds 8111, 8112 and the first 8121. In the slower run it delivered 6 MB in the 38 s after every node was killed. The cause was not found, and seed 8122 did not run on 49a754d, so a slower recovery is not excluded.
+- **B, `TestIncrementalJobsOverwriteBucketsWhileNodesDie`.** It reached its 5-minute timeout: first 2 s after its last job was done, then during its third job. The scanner records a failed listing as an empty bucket, which gave 453 reports of lost objects each time. Both records pass `-role checker` up to the timeout. The third job took 84 s and more than 97 s, against 65-69 s with seeds 8111, 8112 and the first 8121. In the slower run it delivered 6 MB in the 38 s after every node was killed. The cause was not found. For comparison, only this scenario then ran once with seed 8122 on 49a754d and on 59a1a7d at the same time. They passed in 217 and 228 s, and their third jobs took 89 and 98 s, so this seed is slow without the change too.
 - **C, `TestLowestAcceptedCapHoldsUnderFaults`.** The job paused at $0.004100 of $0.004561, stated a cap of $0.005903, and was done at $0.004664. That is 79% of the cap, and the test requires more than 80% to count the cap as tested. Both caps held. The stated cap allowed 3.2 times the remaining cost; the docs promise only that it is sufficient.
 
 B and C remain open.
