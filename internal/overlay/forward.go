@@ -160,7 +160,7 @@ func (n *Node) startChunkHandler(o *origin, record *chunkRecord, p *payload, res
 	n.activeCount++
 	handler, hasSource := n.config.HandleChunk, o.key == n.key || n.view.peers[o.key] != nil
 	n.workers.Go(func() {
-		if !hasSource && n.config.HandleOrphanChunk != nil && !n.waitForPeer(o.key) {
+		if !hasSource && n.config.HandleOrphanChunk != nil && !n.waitForSource(o.key) {
 			handler = n.config.HandleOrphanChunk
 		}
 		reply, err := n.runHandler(handler, int(result.GetDestinationIndex()), p.buffer.Bytes())
@@ -185,12 +185,11 @@ func (n *Node) startChunkHandler(o *origin, record *chunkRecord, p *payload, res
 	})
 }
 
-// waitForPeer reports whether key is in the topology, which may arrive after a new gateway's first chunks.
-func (n *Node) waitForPeer(key gatewayKey) bool {
+// waitForSource reports whether key is in the topology, which may arrive after a new gateway's first chunks.
+func (n *Node) waitForSource(key gatewayKey) bool {
 	ctx, cancel := context.WithTimeout(n.ctx, topologyGracePeriod)
 	defer cancel()
-	v, err := n.waitForView(ctx, func() bool { return n.view.peers[key] != nil || n.departedPeers[key] })
-	return err == nil && v.peers[key] != nil
+	return n.waitForPeer(ctx, key) != nil
 }
 
 // finishUse ends a branch or a handler that used p.

@@ -58,8 +58,8 @@ func (n *Node) runMessageSend(message *hopcopyv1.OverlayMessage, needsPath bool)
 	ctx, cancel := context.WithTimeout(n.ctx, messageTimeout+estimateTransferTime(proto.Size(message)))
 	defer cancel()
 	target := gatewayKey(message.GetTarget())
-	v, err := n.waitForView(ctx, func() bool { return n.view.peers[target] != nil || n.departedPeers[target] })
-	if err != nil || v.peers[target] == nil {
+	v := n.waitForPeer(ctx, target)
+	if v == nil {
 		return
 	}
 	if needsPath {

@@ -223,3 +223,13 @@ func (n *Node) waitForView(ctx context.Context, isReady func() bool) (*view, err
 		}
 	}
 }
+
+// waitForPeer returns the first view that has key, or nil if that gateway has departed or ctx ends.
+// The caller must not hold the mutex.
+func (n *Node) waitForPeer(ctx context.Context, key gatewayKey) *view {
+	v, err := n.waitForView(ctx, func() bool { return n.view.peers[key] != nil || n.departedPeers[key] })
+	if err != nil || v.peers[key] == nil {
+		return nil
+	}
+	return v
+}
