@@ -318,12 +318,5 @@ func TestRolledBackAndLaggingMembersWaitForLatestLog(t *testing.T) {
 	group.killMembers(lagging)
 	restoreDisk := group.backUpDisk(leader)
 	// Only the intact follower keeps this commit, and it may not know that the entry is committed.
-	group.incrementOnLeader(leader, intact)
-	group.killMembers(leader, intact)
-	restoreDisk()
-
-	group.startMembers(leader, lagging)
-	group.requireNoCommit(leader, lagging)
-	group.startMembers(intact)
-	group.incrementOnLeader(0, 1, 2)
+	group.requireRestartWaitsForThird(leader, lagging, intact, restoreDisk)
 }

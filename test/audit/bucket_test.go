@@ -22,6 +22,12 @@ const maxConcurrentReads = 32
 
 var schemeByRegion = map[string]string{spareRegion: "s3", westRegion: "gs", eastRegion: "az"}
 
+func newBucketCluster(t *testing.T) *cluster {
+	c := newCluster(t, 2)
+	c.startBucketServers()
+	return c
+}
+
 // startBucketServers makes buckets the destinations of later transfers. It must precede startNodes.
 func (c *cluster) startBucketServers() {
 	c.bucketServers = map[string]*bucketserver.Server{}

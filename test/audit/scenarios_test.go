@@ -54,9 +54,7 @@ func TestIncrementalJobsOverwriteWhileNodesDie(t *testing.T) {
 }
 
 func TestIncrementalJobsOverwriteBucketsWhileNodesDie(t *testing.T) {
-	c := newCluster(t, 2)
-	c.startBucketServers()
-	runIncrementalJobs(c)
+	runIncrementalJobs(newBucketCluster(t))
 }
 
 func runIncrementalJobs(c *cluster) {
@@ -85,9 +83,7 @@ func TestCanceledOverwriteVerifies(t *testing.T) {
 }
 
 func TestCanceledOverwriteOfBucketsVerifies(t *testing.T) {
-	c := newCluster(t, 2)
-	c.startBucketServers()
-	runCanceledOverwrite(c)
+	runCanceledOverwrite(newBucketCluster(t))
 }
 
 func runCanceledOverwrite(c *cluster) {

@@ -21,9 +21,7 @@ func TestUpgradeResumesAPausedOverwrite(t *testing.T) {
 }
 
 func TestUpgradeResumesAPausedOverwriteOfBuckets(t *testing.T) {
-	c := newCluster(t, 2)
-	c.startBucketServers()
-	runUpgrade(c)
+	runUpgrade(newBucketCluster(t))
 }
 
 // runUpgrade follows the upgrade steps of CHANGELOG.md.
