@@ -61,7 +61,7 @@ func (m *Monitor) sampleProcesses(pids map[string]int) {
 	for id, pid := range pids {
 		prefix, _, _ := strings.Cut(id, "-")
 		usage := m.usageByPrefix[prefix]
-		cpuTimeByPID[pid] = max(readCPUTime(pid), m.cpuTimeByPID[pid])
+		cpuTimeByPID[pid] = max(ReadCPUTime(pid), m.cpuTimeByPID[pid])
 		usage.CPUTime += cpuTimeByPID[pid] - m.cpuTimeByPID[pid]
 		usage.PeakRSSBytes = max(usage.PeakRSSBytes, ReadPeakRSS(pid))
 		usage.ProcessCount++

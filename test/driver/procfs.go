@@ -21,8 +21,8 @@ func ReadPeakRSS(pid int) int64 {
 	return kibibytes << 10
 }
 
-// readCPUTime returns the user and system time of a process, or zero if it has exited.
-func readCPUTime(pid int) time.Duration {
+// ReadCPUTime returns the user and system time of a process, or zero if it has exited.
+func ReadCPUTime(pid int) time.Duration {
 	const userTimeIndex, systemTimeIndex = 11, 12
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	_, afterName, _ := strings.Cut(string(stat), ") ")
