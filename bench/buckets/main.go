@@ -20,11 +20,12 @@ import (
 )
 
 var (
-	schemeList  = flag.String("to", "s3,gs,az", "destination schemes; the source is s3")
-	datasetList = flag.String("datasets", "small,large", "datasets to copy")
-	runCount    = flag.Int("runs", 3, "runs of each tool")
-	smallCount  = flag.Int("small-objects", 20_000, "number of 4 KiB objects")
-	largeGB     = flag.Int("large-gb", 4, "total size of the 16 large objects, whose sizes are log-normal")
+	schemeList         = flag.String("to", "s3,gs,az", "destination schemes; the source is s3")
+	datasetList        = flag.String("datasets", "small,large", "datasets to copy")
+	runCount           = flag.Int("runs", 3, "timed runs of each tool, each with a new dataset, after one untimed run")
+	usesRunningCluster = flag.Bool("running-cluster", false, "start hopcopy's cluster before the timed command, which still starts the gateways")
+	smallCount         = flag.Int("small-objects", 20_000, "number of 4 KiB objects")
+	largeGB            = flag.Int("large-gb", 4, "total size of the 16 large objects, whose sizes are log-normal")
 )
 
 // The profile has one VM per region, and no limit that this machine can reach.
@@ -33,9 +34,6 @@ const (
 	regionsCSV = "region,provider,max_vms,vm_egress_gbps,vm_ingress_gbps,vm_usd_per_hour\na:local,a,1,100,100,1\nb:local,b,1,100,100,1\n"
 	linksCSV   = "src,dst,gbps_per_vm,usd_per_gb,rtt_ms\na:local,b:local,100,0.02,0\nb:local,a:local,100,0.02,0\n"
 )
-
-// runningClusterTool is hopcopy on a cluster that is already up. It still starts its gateways.
-const runningClusterTool = "running cluster"
 
 // rcloneFlags gives rclone more concurrency than its defaults, and no request beyond one read and one write per object.
 var rcloneFlags = []string{
@@ -74,13 +72,8 @@ func runBenchmark(ctx context.Context, bed *testbed.Testbed) error {
 		if !isKnown {
 			return fmt.Errorf("dataset is %q, expected small or large", name)
 		}
-		if err := b.uploadDataset(ctx, name, spec); err != nil {
+		if err := b.compareTools(ctx, name, spec); err != nil {
 			return err
-		}
-		for scheme := range strings.SplitSeq(*schemeList, ",") {
-			if err := b.compareTools(ctx, name, scheme, spec); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
@@ -89,36 +82,47 @@ func runBenchmark(ctx context.Context, bed *testbed.Testbed) error {
 func (b benchmark) uploadDataset(ctx context.Context, name string, spec dataset.Spec) error {
 	directory := filepath.Join(b.Directory, name)
 	defer os.RemoveAll(directory)
-	spec.Seed, spec.Content = b.Seed, dataset.ContentBinary
-	if err := errors.Join(dataset.Generate(directory, spec), b.source.CreateBucket(ctx, name)); err != nil {
+	if err := errors.Join(dataset.Generate(directory, spec), os.RemoveAll(filepath.Join(b.Directory, "source", name)), b.source.CreateBucket(ctx, name)); err != nil {
 		return err
 	}
 	_, err := bucketserver.RunRclone(ctx, b.source.ListEnvironment(), append(rcloneFlags, "copy", directory, "s3:"+name)...)
 	return err
 }
 
-func (b benchmark) compareTools(ctx context.Context, name, scheme string, spec dataset.Spec) error {
-	seconds := map[string][]float64{}
-	tools := []string{"hopcopy", "rclone", runningClusterTool}
-	for _, tool := range slices.Repeat(tools, *runCount) {
-		duration, err := b.timeCopy(ctx, tool, "s3://"+name, scheme)
-		if err != nil {
+func (b benchmark) compareTools(ctx context.Context, name string, spec dataset.Spec) error {
+	type series struct{ scheme, tool string }
+	seconds, schemes, tools := map[series][]float64{}, strings.Split(*schemeList, ","), []string{"hopcopy", "rclone"}
+	for runIndex := range *runCount + 1 {
+		spec.Seed, spec.Content = b.Seed+uint64(runIndex), dataset.ContentBinary
+		if err := b.uploadDataset(ctx, name, spec); err != nil {
 			return err
 		}
-		seconds[tool] = append(seconds[tool], duration.Seconds())
+		for _, scheme := range schemes {
+			for _, tool := range tools {
+				duration, err := b.timeCopy(ctx, tool, "s3://"+name, scheme)
+				if err != nil {
+					return err
+				}
+				if runIndex > 0 {
+					seconds[series{scheme, tool}] = append(seconds[series{scheme, tool}], duration.Seconds())
+				}
+			}
+		}
+		slices.Reverse(tools)
 	}
-	computeMedian := func(tool string) float64 { return slices.Sorted(slices.Values(seconds[tool]))[*runCount/2] }
-	for _, tool := range tools {
-		fmt.Printf("%s to %s, %-15s %.2f s: %.0f objects/s, %.2f Gbps\n", name, scheme, tool, seconds[tool],
-			float64(spec.ObjectCount)/computeMedian(tool), 8*spec.TotalBytes.Gigabytes()/computeMedian(tool))
+	for _, scheme := range schemes {
+		hopcopySeconds, rcloneSeconds := seconds[series{scheme, "hopcopy"}], seconds[series{scheme, "rclone"}]
+		ratios := make([]float64, *runCount)
+		for index := range ratios {
+			ratios[index] = rcloneSeconds[index] / hopcopySeconds[index]
+		}
+		fmt.Printf("%s to %s: hopcopy %.2f s, rclone %.2f s, rate ratio %.2f\n", name, scheme, hopcopySeconds, rcloneSeconds, ratios)
 	}
-	fmt.Printf("%s to %s: hopcopy has %.2f x rclone's median rate, and %.2f x on a running cluster\n", name, scheme,
-		computeMedian("rclone")/computeMedian("hopcopy"), computeMedian("rclone")/computeMedian(runningClusterTool))
 	return nil
 }
 
 // timeCopy returns the wall time of one command that copies to a new server, and checks every byte.
-// The time of hopcopy includes the start and stop of its cluster.
+// With -v it prints the CPU use of the destination's server.
 func (b benchmark) timeCopy(ctx context.Context, tool, source, scheme string) (_ time.Duration, err error) {
 	directory, destination := filepath.Join(b.Directory, "run"), scheme+"://copy"
 	defer os.RemoveAll(directory)
@@ -138,21 +142,23 @@ func (b benchmark) timeCopy(ctx context.Context, tool, source, scheme string) (_
 	if err := server.CreateBucket(ctx, "copy"); err != nil {
 		return 0, err
 	}
-	startTime := time.Now()
+	cli := driver.CLI{Binary: b.Binary, StateDirectory: filepath.Join(directory, "state"), Environment: environment}
+	if tool == "hopcopy" && *usesRunningCluster {
+		if _, err := driver.Query[driver.Status](ctx, cli, "cluster", "up", "--detach", "--profile", b.Directory); err != nil {
+			return 0, err
+		}
+		defer cli.RunCommand(context.WithoutCancel(ctx), "cluster", "down")
+	}
+	stopTimeline, startTime := startCPUTimeline(ctx, server.PID), time.Now()
 	if tool == "rclone" {
 		_, err = bucketserver.RunRclone(ctx, environment, append(rcloneFlags, "copy", "--disable=Copy", bucketserver.FormatRemote(source), bucketserver.FormatRemote(destination))...)
 	} else {
-		cli := driver.CLI{Binary: b.Binary, StateDirectory: filepath.Join(directory, "state"), Environment: environment}
-		if tool == runningClusterTool {
-			if _, err := driver.Query[driver.Status](ctx, cli, "cluster", "up", "--detach", "--profile", b.Directory); err != nil {
-				return 0, err
-			}
-			defer cli.RunCommand(context.WithoutCancel(ctx), "cluster", "down")
-			startTime = time.Now()
-		}
 		_, err = driver.Query[driver.Job](ctx, cli, "cp", "a:"+region+"="+source, "b:"+region+"="+destination, "--max-cost", "100", "--profile", b.Directory)
 	}
 	duration := time.Since(startTime)
+	if coreCounts := stopTimeline(); b.IsVerbose {
+		fmt.Printf("%s to %s, %.2f s; busy server cores per %s: %.1f\n", tool, scheme, duration.Seconds(), sampleInterval, coreCounts)
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -34,6 +34,7 @@ type Server struct {
 	Region string
 	// Address is the HOST:PORT that clients use. A copy of a Server may name a proxy instead.
 	Address string
+	PID     int
 	// Stop kills the server and waits for it to exit.
 	Stop func()
 }
@@ -59,6 +60,7 @@ func startOnFreePort(ctx context.Context, scheme, region, directory string) (*Se
 	if err := command.Start(); err != nil {
 		return nil, err
 	}
+	s.PID = command.Process.Pid
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	exited := make(chan struct{})
 	go func() {

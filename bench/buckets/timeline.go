@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+const sampleInterval = 100 * time.Millisecond
+
+// startCPUTimeline samples a process until stop is called, which returns its mean number of busy cores in each interval.
+func startCPUTimeline(ctx context.Context, pid int) (stop func() []float64) {
+	ctx, cancel := context.WithCancel(ctx)
+	result := make(chan []float64, 1)
+	go func() {
+		var coreCounts []float64
+		ticks := time.Tick(sampleInterval)
+		for previous := driver.ReadCPUTime(pid); ctx.Err() == nil; {
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+			}
+			current := driver.ReadCPUTime(pid)
+			coreCounts, previous = append(coreCounts, float64(current-previous)/float64(sampleInterval)), current
+		}
+		result <- coreCounts
+	}()
+	return func() []float64 {
+		cancel()
+		return <-result
+	}
+}
