@@ -147,10 +147,10 @@ func (g *gateway) prepareTask(task *hopcopyv1.Task) (func() (*hopcopyv1.TaskResu
 		assigned = &roles{}
 	}
 	finisher := assigned.destinations[int(task.GetFinish().GetDestinationIndex())]
-	switch probeSpec := assigned.assignment.GetSpec().GetProbe(); {
-	case probeSpec != nil:
+	switch {
+	case task.GetProbe() != nil && assigned.node != nil:
 		return func() (*hopcopyv1.TaskResult, error) {
-			measurement, err := probe.MeasureLink(dispatchCtx, assigned.node, probeSpec, units.Bytes(assigned.assignment.GetChunkBytes()))
+			measurement, err := probe.MeasureLink(dispatchCtx, assigned.node, task.GetProbe().GetLimits(), units.Bytes(assigned.assignment.GetChunkBytes()))
 			return &hopcopyv1.TaskResult{Measurement: measurement}, err
 		}, nil
 	case task.GetSegment() != nil && assigned.source != nil:

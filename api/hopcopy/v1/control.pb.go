@@ -922,6 +922,7 @@ type Task struct {
 	//	*Task_List
 	//	*Task_Segment
 	//	*Task_Finish
+	//	*Task_Probe
 	Kind          isTask_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1005,6 +1006,15 @@ func (x *Task) GetFinish() *FinishTask {
 	return nil
 }
 
+func (x *Task) GetProbe() *ProbeTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
 type isTask_Kind interface {
 	isTask_Kind()
 }
@@ -1021,11 +1031,17 @@ type Task_Finish struct {
 	Finish *FinishTask `protobuf:"bytes,5,opt,name=finish,proto3,oneof"`
 }
 
+type Task_Probe struct {
+	Probe *ProbeTask `protobuf:"bytes,6,opt,name=probe,proto3,oneof"`
+}
+
 func (*Task_List) isTask_Kind() {}
 
 func (*Task_Segment) isTask_Kind() {}
 
 func (*Task_Finish) isTask_Kind() {}
+
+func (*Task_Probe) isTask_Kind() {}
 
 // A Pass is one listing of the source. A job starts another when manifests, receipts or staged parts are lost.
 type Pass struct {
@@ -1689,6 +1705,51 @@ func (x *FinishTask) GetTotal() *Volume {
 	return nil
 }
 
+// ProbeTask makes the source gateway of a link probe measure the link to the destination's region.
+type ProbeTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Limits        *LinkProbe             `protobuf:"bytes,1,opt,name=limits,proto3" json:"limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeTask) Reset() {
+	*x = ProbeTask{}
+	mi := &file_hopcopy_v1_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeTask) ProtoMessage() {}
+
+func (x *ProbeTask) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeTask.ProtoReflect.Descriptor instead.
+func (*ProbeTask) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ProbeTask) GetLimits() *LinkProbe {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 type TaskResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	TaskId  uint64                 `protobuf:"varint,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
@@ -1704,7 +1765,7 @@ type TaskResult struct {
 	RangeFailure string           `protobuf:"bytes,7,opt,name=range_failure,json=rangeFailure,proto3" json:"range_failure,omitempty"`
 	// For a ListTask: a conservative upper bound on wire bytes per payload byte, at most 1.
 	CompressionRatioBound float64 `protobuf:"fixed64,8,opt,name=compression_ratio_bound,json=compressionRatioBound,proto3" json:"compression_ratio_bound,omitempty"`
-	// For the ListTask of a link probe.
+	// For a ProbeTask.
 	Measurement   *LinkMeasurement `protobuf:"bytes,15,opt,name=measurement,proto3" json:"measurement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1712,7 +1773,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[18]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1785,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[18]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1798,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TaskResult) GetTaskId() uint64 {
@@ -1849,7 +1910,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1922,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1935,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Report) GetAddress() string {
@@ -2063,7 +2124,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2136,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2149,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LinkReport) GetRegion() string {
@@ -2216,13 +2277,14 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x0fdials_on_demand\x18\b \x01(\bR\rdialsOnDemand\"&\n" +
 	"\n" +
 	"RegionPath\x12\x18\n" +
-	"\aregions\x18\x01 \x03(\tR\aregions\"\xd7\x01\n" +
+	"\aregions\x18\x01 \x03(\tR\aregions\"\x86\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04pass\x18\x02 \x01(\v2\x10.hopcopy.v1.PassR\x04pass\x12*\n" +
 	"\x04list\x18\x03 \x01(\v2\x14.hopcopy.v1.ListTaskH\x00R\x04list\x123\n" +
 	"\asegment\x18\x04 \x01(\v2\x17.hopcopy.v1.SegmentTaskH\x00R\asegment\x120\n" +
-	"\x06finish\x18\x05 \x01(\v2\x16.hopcopy.v1.FinishTaskH\x00R\x06finishB\x06\n" +
+	"\x06finish\x18\x05 \x01(\v2\x16.hopcopy.v1.FinishTaskH\x00R\x06finish\x12-\n" +
+	"\x05probe\x18\x06 \x01(\v2\x15.hopcopy.v1.ProbeTaskH\x00R\x05probeB\x06\n" +
 	"\x04kind\"H\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12(\n" +
@@ -2277,7 +2339,9 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x11destination_index\x18\x01 \x01(\rR\x10destinationIndex\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12,\n" +
 	"\x12receipt_file_count\x18\x03 \x01(\x03R\x10receiptFileCount\x12(\n" +
-	"\x05total\x18\x04 \x01(\v2\x12.hopcopy.v1.VolumeR\x05total\"\x98\x03\n" +
+	"\x05total\x18\x04 \x01(\v2\x12.hopcopy.v1.VolumeR\x05total\":\n" +
+	"\tProbeTask\x12-\n" +
+	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\x98\x03\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x121\n" +
@@ -2355,7 +2419,7 @@ func file_hopcopy_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_hopcopy_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_hopcopy_v1_control_proto_goTypes = []any{
 	(GatewayMode)(0),        // 0: hopcopy.v1.GatewayMode
 	(TaskOutcome)(0),        // 1: hopcopy.v1.TaskOutcome
@@ -2377,16 +2441,18 @@ var file_hopcopy_v1_control_proto_goTypes = []any{
 	(*Demand)(nil),          // 17: hopcopy.v1.Demand
 	(*SegmentTask)(nil),     // 18: hopcopy.v1.SegmentTask
 	(*FinishTask)(nil),      // 19: hopcopy.v1.FinishTask
-	(*TaskResult)(nil),      // 20: hopcopy.v1.TaskResult
-	(*Report)(nil),          // 21: hopcopy.v1.Report
-	(*LinkReport)(nil),      // 22: hopcopy.v1.LinkReport
-	nil,                     // 23: hopcopy.v1.Topology.StoreIdentitiesEntry
-	nil,                     // 24: hopcopy.v1.Report.StoreIdentitiesEntry
-	(*JobSpec)(nil),         // 25: hopcopy.v1.JobSpec
-	(*Route)(nil),           // 26: hopcopy.v1.Route
-	(*ObjectFailure)(nil),   // 27: hopcopy.v1.ObjectFailure
-	(*LinkMeasurement)(nil), // 28: hopcopy.v1.LinkMeasurement
-	(*emptypb.Empty)(nil),   // 29: google.protobuf.Empty
+	(*ProbeTask)(nil),       // 20: hopcopy.v1.ProbeTask
+	(*TaskResult)(nil),      // 21: hopcopy.v1.TaskResult
+	(*Report)(nil),          // 22: hopcopy.v1.Report
+	(*LinkReport)(nil),      // 23: hopcopy.v1.LinkReport
+	nil,                     // 24: hopcopy.v1.Topology.StoreIdentitiesEntry
+	nil,                     // 25: hopcopy.v1.Report.StoreIdentitiesEntry
+	(*JobSpec)(nil),         // 26: hopcopy.v1.JobSpec
+	(*Route)(nil),           // 27: hopcopy.v1.Route
+	(*ObjectFailure)(nil),   // 28: hopcopy.v1.ObjectFailure
+	(*LinkProbe)(nil),       // 29: hopcopy.v1.LinkProbe
+	(*LinkMeasurement)(nil), // 30: hopcopy.v1.LinkMeasurement
+	(*emptypb.Empty)(nil),   // 31: google.protobuf.Empty
 }
 var file_hopcopy_v1_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -2395,44 +2461,46 @@ var file_hopcopy_v1_control_proto_depIdxs = []int32{
 	6,  // 3: hopcopy.v1.Directive.assignment:type_name -> hopcopy.v1.Assignment
 	7,  // 4: hopcopy.v1.Directive.topology:type_name -> hopcopy.v1.Topology
 	10, // 5: hopcopy.v1.Directive.tasks:type_name -> hopcopy.v1.Task
-	25, // 6: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
+	26, // 6: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
 	3,  // 7: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
-	26, // 8: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
+	27, // 8: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
 	8,  // 9: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
 	9,  // 10: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
-	23, // 11: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
+	24, // 11: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
 	11, // 12: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
 	12, // 13: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
 	18, // 14: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
 	19, // 15: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
-	13, // 16: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	15, // 17: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
-	13, // 18: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	27, // 19: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
-	16, // 20: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
-	16, // 21: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
-	16, // 22: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
-	17, // 23: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
-	16, // 24: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
-	16, // 25: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	1,  // 26: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	16, // 27: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	27, // 28: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	28, // 29: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	5,  // 30: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	22, // 31: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	20, // 32: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	14, // 33: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	24, // 34: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	21, // 35: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	29, // 36: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 37: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	29, // 38: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	37, // [37:39] is the sub-list for method output_type
-	35, // [35:37] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	20, // 16: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
+	13, // 17: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	15, // 18: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
+	13, // 19: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	28, // 20: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
+	16, // 21: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
+	16, // 22: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
+	16, // 23: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
+	17, // 24: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
+	16, // 25: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
+	16, // 26: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	29, // 27: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 28: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	16, // 29: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	28, // 30: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	30, // 31: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	5,  // 32: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	23, // 33: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	21, // 34: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	14, // 35: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	25, // 36: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	22, // 37: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	31, // 38: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 39: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	31, // 40: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	39, // [39:41] is the sub-list for method output_type
+	37, // [37:39] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_control_proto_init() }
@@ -2446,6 +2514,7 @@ func file_hopcopy_v1_control_proto_init() {
 		(*Task_List)(nil),
 		(*Task_Segment)(nil),
 		(*Task_Finish)(nil),
+		(*Task_Probe)(nil),
 	}
 	file_hopcopy_v1_control_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
@@ -2454,7 +2523,7 @@ func file_hopcopy_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_control_proto_rawDesc), len(file_hopcopy_v1_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -11,6 +11,7 @@ import (
 const (
 	maxOpenSegmentCount = 8
 	fakeChunkBytes      = 1 << 20
+	fakeProbedGbps      = 1.5
 )
 
 type fakeTask struct {
@@ -77,6 +78,8 @@ func (g *fakeGateway) advanceTask(task *fakeTask) *hopcopyv1.TaskResult {
 		return nil
 	case task.GetList() != nil:
 		return g.advanceListing(task)
+	case task.GetProbe() != nil:
+		return &hopcopyv1.TaskResult{Measurement: &hopcopyv1.LinkMeasurement{GbpsPerVm: fakeProbedGbps}}
 	case data.segmentOutcome != hopcopyv1.TaskOutcome_TASK_OUTCOME_DONE:
 		if segment := data.segments[task.GetSegment().Index]; !segment.isFinal() && data.segmentOutcome == hopcopyv1.TaskOutcome_TASK_OUTCOME_STATE_LOST {
 			segment.object.lostRangePass = task.GetPass().GetNumber()

@@ -46,7 +46,7 @@ func (j *job) advancePhase() {
 	phase := j.record.Phase
 	switch phase {
 	case phaseList:
-		steps = []func(){j.checkLinks, j.resizeFleet, j.assignListTask}
+		steps = []func(){j.checkLinks, j.resizeFleet, j.assignInitialTask}
 	case phaseAdmit:
 		steps = []func(){j.requestPlan}
 	case phaseCopy:

@@ -4,8 +4,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 )
 
-// isProbe reports whether the job measures a link. It ends in phaseList: the source gateway
-// answers its ListTask with a measurement.
+// isProbe reports whether the job measures a link. Its one task replaces the listing, and ends the job.
 func (j *job) isProbe() bool { return j.getSpec().Probe != nil }
 
 // adoptProbePlan gives a link probe its one route. The rate is the VM's limit, because the link's is unknown.
@@ -19,6 +18,17 @@ func (j *job) adoptProbePlan() {
 		Routes: []*hopcopyv1.Route{{Gbps: rate, Links: []*hopcopyv1.Link{link}, DestinationMask: 1}},
 	}
 	j.record.PlanBasis = &hopcopyv1.PlanBasis{LinkRates: []*hopcopyv1.LinkRate{{Link: link, Gbps: rate}}, MaxInFlightBytes: probe.MaxBytes}
+}
+
+func (j *job) buildProbeTask() *hopcopyv1.Task {
+	return &hopcopyv1.Task{Kind: &hopcopyv1.Task_Probe{Probe: &hopcopyv1.ProbeTask{Limits: j.getSpec().Probe}}}
+}
+
+// migrateProbeTask converts the ListTask as which earlier releases stored the task of a link probe.
+func (j *job) migrateProbeTask(task *hopcopyv1.Task) {
+	if j.isProbe() && task.GetList() != nil {
+		task.Kind = j.buildProbeTask().Kind
+	}
 }
 
 func (j *job) completeProbe(measurement *hopcopyv1.LinkMeasurement) {

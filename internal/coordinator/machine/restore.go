@@ -58,6 +58,7 @@ func (j *job) restoreGateway(record *hopcopyv1.GatewayRecord) error {
 	g.hasUnsentExtension = g.isServing() && j.m.now.Before(g.account.LeaseDeadline())
 	g.openPayloadBytes = g.getOpenDeliveredBytes()
 	for _, task := range record.Tasks {
+		j.migrateProbeTask(task)
 		if lease := task.GetSegment(); lease != nil {
 			s, exists := j.segments.byIndex[lease.Index]
 			if !exists {

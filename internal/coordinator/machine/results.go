@@ -111,11 +111,9 @@ func (g *gateway) completeTask(task *hopcopyv1.Task, result *hopcopyv1.TaskResul
 	j.recordProgress()
 	switch kind := task.Kind.(type) {
 	case *hopcopyv1.Task_List:
-		if j.isProbe() {
-			j.completeProbe(result.Measurement)
-		} else {
-			j.sealListing(result.CompressionRatioBound)
-		}
+		j.sealListing(result.CompressionRatioBound)
+	case *hopcopyv1.Task_Probe:
+		j.completeProbe(result.Measurement)
 	case *hopcopyv1.Task_Segment:
 		s := j.segments.byIndex[kind.Segment.Index]
 		g.deductOpenPayload(s)

@@ -36,13 +36,19 @@ func (j *job) findActiveGateway(region string) *gateway {
 	return nil
 }
 
-// assignListTask starts or continues the listing once every endpoint region has a gateway.
-func (j *job) assignListTask() {
+// assignInitialTask starts or continues the listing, or the link probe, once every endpoint region has a gateway.
+func (j *job) assignInitialTask() {
 	if j.hasTasks() || slices.ContainsFunc(j.listEndpointRegions(), func(region string) bool { return j.findActiveGateway(region) == nil }) {
 		return
 	}
-	list := &hopcopyv1.ListTask{Checkpoint: j.progress.Pass.Checkpoint}
-	j.findActiveGateway(j.getSourceRegion()).addTask(&hopcopyv1.Task{Kind: &hopcopyv1.Task_List{List: list}})
+	j.findActiveGateway(j.getSourceRegion()).addTask(j.buildInitialTask())
+}
+
+func (j *job) buildInitialTask() *hopcopyv1.Task {
+	if j.isProbe() {
+		return j.buildProbeTask()
+	}
+	return &hopcopyv1.Task{Kind: &hopcopyv1.Task_List{List: &hopcopyv1.ListTask{Checkpoint: j.progress.Pass.Checkpoint}}}
 }
 
 // assignSegmentTasks leases segments once the work store records the admission, which no rollback can then undo.
@@ -122,8 +128,8 @@ func (j *job) assignFinishTasks() {
 	}
 }
 
-// requeueTask makes a task that g will not finish available again. List and finish tasks are derived
-// from the job's state, so only a segment needs any action.
+// requeueTask makes a task that g will not finish available again. Only a segment needs any action,
+// because other tasks are derived from the job's state.
 func (g *gateway) requeueTask(task *hopcopyv1.Task) {
 	if lease := task.GetSegment(); lease != nil {
 		s := g.job.segments.byIndex[lease.Index]
