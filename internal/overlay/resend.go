@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/bitmask"
+	"github.com/hopcopy/hopcopy/internal/shortestpath"
 )
 
 const (
@@ -88,52 +90,47 @@ func planResend(v *view, links []*hopcopyv1.Link, holderRegions []string, mask u
 		roots = append(roots, subtrees[region])
 	}
 	for mask != 0 {
-		prices, parents := findCheapestPaths(v, links, subtrees)
-		bestIndex, bestPrice := -1, math.Inf(1)
+		paths := findCheapestPaths(v, links, subtrees)
+		bestIndex, best := -1, shortestpath.Path{Length: math.Inf(1)}
 		for index := range bitmask.IterateIndexes(mask) {
-			if price, isReachable := prices[v.getDestinationRegion(index)]; isReachable && price < bestPrice {
-				bestIndex, bestPrice = index, price
+			if path, isReachable := paths[v.getDestinationRegion(index)]; isReachable && path.Length < best.Length {
+				bestIndex, best = index, path
 			}
 		}
 		if bestIndex < 0 {
 			break
 		}
-		attachPath(subtrees, parents, v.getDestinationRegion(bestIndex)).localMask |= 1 << bestIndex
+		attachPath(subtrees, best.Nodes).localMask |= 1 << bestIndex
 		mask &^= 1 << bestIndex
 	}
 	return slices.DeleteFunc(roots, func(t *tree) bool { return t.computeMask() == 0 })
 }
 
-// findCheapestPaths runs Bellman-Ford from all regions of subtrees.
-// It returns each reachable region's price and predecessor.
-func findCheapestPaths(v *view, links []*hopcopyv1.Link, subtrees map[string]*tree) (prices map[string]float64, parents map[string]string) {
-	prices, parents = map[string]float64{}, map[string]string{}
+// findCheapestPaths returns the cheapest path from any region of subtrees to each reachable region.
+func findCheapestPaths(v *view, links []*hopcopyv1.Link, subtrees map[string]*tree) map[string]shortestpath.Path {
+	startPrices := map[string]float64{}
 	for region := range subtrees {
-		prices[region] = 0
+		startPrices[region] = 0
 	}
 	// The source loses ties: it has to load the chunk again, and its egress limits the job.
-	prices[v.topology.GetSourceRegion()] = hopPenalty / 2
-	for hasChanged := true; hasChanged; {
-		hasChanged = false
-		for _, link := range links {
-			price, isReachable := prices[link.GetSrc()]
-			if !isReachable {
-				continue
-			}
-			price += link.GetUsdPerGb() + hopPenalty
-			if best, isKnown := prices[link.GetDst()]; !isKnown || price < best {
-				prices[link.GetDst()], parents[link.GetDst()] = price, link.GetSrc()
-				hasChanged = true
+	startPrices[v.topology.GetSourceRegion()] = hopPenalty / 2
+	return shortestpath.FindPaths(startPrices, func(src string) iter.Seq2[string, float64] {
+		return func(yield func(string, float64) bool) {
+			for _, link := range links {
+				if link.GetSrc() == src && !yield(link.GetDst(), link.GetUsdPerGb()+hopPenalty) {
+					return
+				}
 			}
 		}
-	}
-	return prices, parents
+	})
 }
 
-// attachPath adds region and its missing predecessors to subtrees, and returns its subtree.
-func attachPath(subtrees map[string]*tree, parents map[string]string, region string) *tree {
-	if subtrees[region] == nil {
-		subtrees[region] = attachPath(subtrees, parents, parents[region]).addChild(region)
+// attachPath adds a path that starts in a region of subtrees, and returns the subtree of its last region.
+func attachPath(subtrees map[string]*tree, regions []string) *tree {
+	last := subtrees[regions[0]]
+	for _, region := range regions[1:] {
+		last = last.addChild(region)
+		subtrees[region] = last
 	}
-	return subtrees[region]
+	return last
 }

@@ -112,7 +112,8 @@ func (s *steinerSolver) mergeSubtrees(mask uint32, regions []int) {
 }
 
 // extendPaths runs Dijkstra's algorithm on reversed links. It stops at the source, because a subtree that is
-// longer than the source's own can be replaced by it.
+// longer than the source's own can be replaced by it. As the solver's inner loop, it works in place on dense arrays,
+// unlike package shortestpath.
 func (s *steinerSolver) extendPaths(mask uint32, regions []int) {
 	lengths, steps, load := s.lengths[mask], s.steps[mask], s.model.loadFactors[mask]
 	s.unsettled = append(s.unsettled[:0], regions...)

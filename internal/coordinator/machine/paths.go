@@ -1,12 +1,14 @@
 package machine
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/quote"
+	"github.com/hopcopy/hopcopy/internal/shortestpath"
 )
 
 // hopWeight is added to each link's price per GB, so that the path with the fewest hops wins.
@@ -28,29 +30,19 @@ func (m *Machine) lookupEitherDirection(key profile.LinkKey) (profile.Link, bool
 }
 
 // findPaths returns the shortest message path from the source region to each reachable one of regions,
-// passing through those regions only (Dijkstra's algorithm).
-func (j *job) findPaths(regions []string) map[string][]string {
-	current := j.getSourceRegion()
-	paths, distances := map[string][]string{current: {current}}, map[string]float64{current: 0}
-	unvisited := slices.Clone(regions)
-	for current != "" {
-		unvisited = slices.DeleteFunc(unvisited, func(region string) bool { return region == current })
-		nearest := ""
-		for _, region := range unvisited {
-			key := profile.LinkKey{Src: current, Dst: region}
-			if _, exists := j.m.lookupEitherDirection(key); exists && !j.isLinkExcluded(key) {
-				distance := distances[current] + hopWeight + float64(j.m.config.Profile.CeilingPrice(current, region))
-				if paths[region] == nil || distance < distances[region] {
-					paths[region], distances[region] = append(slices.Clone(paths[current]), region), distance
+// passing through those regions only.
+func (j *job) findPaths(regions []string) map[string]shortestpath.Path {
+	return shortestpath.FindPaths(map[string]float64{j.getSourceRegion(): 0}, func(src string) iter.Seq2[string, float64] {
+		return func(yield func(string, float64) bool) {
+			for _, dst := range regions {
+				key := profile.LinkKey{Src: src, Dst: dst}
+				_, exists := j.m.lookupEitherDirection(key)
+				if exists && !j.isLinkExcluded(key) && !yield(dst, hopWeight+float64(j.m.config.Profile.CeilingPrice(src, dst))) {
+					return
 				}
 			}
-			if paths[region] != nil && (nearest == "" || distances[region] < distances[nearest]) {
-				nearest = region
-			}
 		}
-		current = nearest
-	}
-	return paths
+	})
 }
 
 // findMessageRelays returns the further regions that messages need to reach all of regions.
@@ -68,8 +60,8 @@ func (j *job) findMessageRelays(regions []string) []string {
 	detours := j.findPaths(candidates)
 	var relays []string
 	for _, region := range regions {
-		if paths[region] == nil {
-			relays = append(relays, detours[region]...)
+		if _, isReached := paths[region]; !isReached {
+			relays = append(relays, detours[region].Nodes...)
 		}
 	}
 	return relays

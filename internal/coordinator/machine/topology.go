@@ -92,8 +92,8 @@ func (j *job) listMessagePaths(regions []string) []*hopcopyv1.RegionPath {
 	shortest := j.findPaths(regions)
 	var paths []*hopcopyv1.RegionPath
 	for _, region := range regions {
-		path, exists := shortest[region]
-		if !exists {
+		path := shortest[region].Nodes
+		if path == nil {
 			path = []string{j.getSourceRegion(), region}
 		}
 		if region != j.getSourceRegion() {
