@@ -3,8 +3,8 @@ package receipt
 import (
 	"context"
 	"slices"
-	"sync"
 
+	"github.com/hopcopy/hopcopy/internal/groupcommit"
 	"github.com/hopcopy/hopcopy/internal/recordfile"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -16,22 +16,26 @@ type IntentLog struct {
 	// lifetime ends at Close. A write is shared, so it outlives the context of any one caller.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
-	writers     sync.WaitGroup
-
-	mutex sync.Mutex
-	// newest is nil before the first intent.
-	newest *intentGroup
+	// writes is keyed by the start of the pass.
+	writes groupcommit.Queue[int64, intentGroup]
 }
 
-// intentGroup is the content of one intent file, and the result of its write.
+// intentGroup is the content of one intent file.
 type intentGroup struct {
-	passStart int64
 	intents   []Receipt
 	textBytes int
-	// isSealed means that the write has started.
-	isSealed bool
-	done     chan struct{}
-	err      error
+}
+
+// addIntents returns false if the file has no capacity for intents.
+func (g *intentGroup) addIntents(intents []Receipt) bool {
+	if len(g.intents) > 0 && (len(g.intents)+len(intents) > recordfile.MaxRecords || g.textBytes >= recordfile.TargetTextBytes) {
+		return false
+	}
+	g.intents = append(g.intents, intents...)
+	for i := range intents {
+		g.textBytes += intents[i].countTextBytes()
+	}
+	return true
 }
 
 // NewIntentLog returns a log, which must be closed. It calls getStore for each write.
@@ -44,52 +48,16 @@ func NewIntentLog(getStore func() (store.Store, error)) *IntentLog {
 // Close cancels the pending writes and waits for them.
 func (l *IntentLog) Close() {
 	l.endLifetime()
-	l.writers.Wait()
+	l.writes.Wait()
 }
 
 // AppendIntents starts to write at most recordfile.MaxRecords intents of the pass that started at passStart.
 func (l *IntentLog) AppendIntents(passStart int64, intents ...Receipt) (waitUntilDurable func(context.Context) error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	group := l.newest
-	if group == nil || group.isSealed || group.passStart != passStart ||
-		len(group.intents)+len(intents) > recordfile.MaxRecords || group.textBytes >= recordfile.TargetTextBytes {
-		group = l.startGroup(passStart)
-	}
-	group.intents = append(group.intents, intents...)
-	for i := range intents {
-		group.textBytes += intents[i].countTextBytes()
-	}
-	return func(ctx context.Context) error {
-		select {
-		case <-group.done:
-			return group.err
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+	addIntents := func(group *intentGroup) bool { return group.addIntents(intents) }
+	return l.writes.JoinGroup(passStart, addIntents, func(group *intentGroup) error { return l.writeGroup(passStart, group) }).Wait
 }
 
-// startGroup requires mutex. A group waits for the write in progress but not for a full group, so the latency of a
-// write does not limit the rate of intents.
-func (l *IntentLog) startGroup(passStart int64) *intentGroup {
-	previous, group := l.newest, &intentGroup{passStart: passStart, done: make(chan struct{})}
-	followsWrite := previous != nil && previous.isSealed
-	l.newest = group
-	l.writers.Go(func() {
-		defer close(group.done)
-		if followsWrite {
-			<-previous.done
-		}
-		l.mutex.Lock()
-		group.isSealed = true
-		l.mutex.Unlock()
-		group.err = l.writeGroup(group)
-	})
-	return group
-}
-
-func (l *IntentLog) writeGroup(group *intentGroup) error {
+func (l *IntentLog) writeGroup(passStart int64, group *intentGroup) error {
 	destination, err := l.getStore()
 	if err != nil {
 		return err
@@ -98,5 +66,5 @@ func (l *IntentLog) writeGroup(group *intentGroup) error {
 	intents := slices.DeleteFunc(group.intents, func(r Receipt) bool { return r.Key == "" })
 	slices.SortFunc(intents, compareKeys)
 	intents = slices.CompactFunc(intents, func(a, b Receipt) bool { return a.Key == b.Key })
-	return writeReceipts(l.lifetime, destination, generateIntentName(group.passStart), intents)
+	return writeReceipts(l.lifetime, destination, generateIntentName(passStart), intents)
 }

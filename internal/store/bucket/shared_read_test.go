@@ -35,7 +35,7 @@ func (c *clockClient) GetObject(ctx context.Context, _ GetRequest, consume func(
 func TestSharedReadStartsAfterEachOfItsCallers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := &clockClient{}
-		s := &Store{client: client, reads: sharedReads{latest: map[string]*sharedRead{}}}
+		s := &Store{client: client, reads: sharedReads{MaxDelay: maxSharedReadDelay}}
 		var callers sync.WaitGroup
 		for index := range 50 {
 			callers.Go(func() {
@@ -53,6 +53,5 @@ func TestSharedReadStartsAfterEachOfItsCallers(t *testing.T) {
 		}
 		callers.Wait()
 		require.LessOrEqual(t, client.readCount.Load(), int64(4))
-		require.Empty(t, s.reads.latest)
 	})
 }

@@ -44,7 +44,7 @@ func Open(ctx context.Context, path string, newClient NewClientFunc, options sto
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{client: client, requester: requester, prefix: prefix, reads: sharedReads{latest: map[string]*sharedRead{}}}
+	s := &Store{client: client, requester: requester, prefix: prefix, reads: sharedReads{MaxDelay: maxSharedReadDelay}}
 	if err := s.checkRegion(ctx, options.Region); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

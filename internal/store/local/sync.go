@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/groupcommit"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
@@ -66,29 +67,17 @@ type syncer struct {
 	// fileSystemStart is the start time of the running syncfs, or nil.
 	fileSystemStart atomic.Pointer[time.Time]
 	// fileSystemErr is sticky. syncfs reports an error once, without naming the file, so after one error
-	// only fsync can show that a file is durable. Only the goroutine that syncs fileSystemTarget accesses it.
+	// only fsync can show that a file is durable. Only the running sync of fileSystemTarget accesses it.
 	fileSystemErr error
 	// slowSyncCount counts consecutive slow syncfs calls, and is accessed like fileSystemErr.
 	slowSyncCount int
 	isSuspended   atomic.Bool
-
-	mutex sync.Mutex
-	// nextRounds has a key for each target with a running goroutine. The value is nil if no caller is waiting.
-	nextRounds map[string]*syncRound
-}
-
-type syncRound struct {
-	done chan struct{}
-	err  error
+	// rounds is keyed by target, and runs one sync of a target at a time.
+	rounds groupcommit.Queue[string, struct{}]
 }
 
 func newSyncer(s *Store, directory *os.File) *syncer {
-	return &syncer{
-		store:      s,
-		directory:  directory,
-		fsyncSlots: make(chan struct{}, fsyncConcurrency),
-		nextRounds: map[string]*syncRound{},
-	}
+	return &syncer{store: s, directory: directory, fsyncSlots: make(chan struct{}, fsyncConcurrency)}
 }
 
 // syncPaths makes all earlier writes to the given files and directories durable.
@@ -108,10 +97,10 @@ func (s *syncer) syncPaths(ctx context.Context, paths ...string) error {
 	fsyncResult := make(chan error, 1)
 	startFsync := sync.OnceFunc(func() { go func() { fsyncResult <- s.syncEachPath(fsyncCtx, paths) }() })
 	round := s.requestSync(fileSystemTarget)
-	for roundDone := round.done; ; {
+	for roundDone := round.Done(); ; {
 		select {
 		case <-roundDone:
-			if round.err == nil {
+			if round.Err == nil {
 				return nil
 			}
 			roundDone = nil
@@ -141,9 +130,9 @@ func (s *syncer) syncEachPath(ctx context.Context, paths []string) error {
 		case s.fsyncSlots <- struct{}{}:
 			group.Go(func() error {
 				round := s.requestSync(paths[index])
-				<-round.done
+				<-round.Done()
 				<-s.fsyncSlots
-				return round.err
+				return round.Err
 			})
 		case <-groupCtx.Done():
 		}
@@ -152,45 +141,20 @@ func (s *syncer) syncEachPath(ctx context.Context, paths []string) error {
 }
 
 // requestSync returns a sync of target that has not started yet.
-func (s *syncer) requestSync(target string) *syncRound {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	round, isRunning := s.nextRounds[target]
-	if round == nil {
-		round = &syncRound{done: make(chan struct{})}
-		s.nextRounds[target] = round
-	}
-	if !isRunning {
-		go s.runRounds(target)
-	}
-	return round
+func (s *syncer) requestSync(target string) *groupcommit.Group[struct{}] {
+	return s.rounds.JoinGroup(target, nil, func(*struct{}) error { return s.syncTarget(target) })
 }
 
-func (s *syncer) runRounds(target string) {
-	for round := s.takeRound(target); round != nil; round = s.takeRound(target) {
-		switch {
-		case target != fileSystemTarget:
-			round.err = s.store.syncPath(target)
-		case s.isSuspended.Load():
-			round.err = errors.New("syncfs is suspended")
-		default:
-			if s.fileSystemErr == nil {
-				s.fileSystemErr = s.syncAllPaths()
-			}
-			round.err = s.fileSystemErr
-		}
-		close(round.done)
+func (s *syncer) syncTarget(target string) error {
+	switch {
+	case target != fileSystemTarget:
+		return s.store.syncPath(target)
+	case s.isSuspended.Load():
+		return errors.New("syncfs is suspended")
+	case s.fileSystemErr == nil:
+		s.fileSystemErr = s.syncAllPaths()
 	}
-}
-
-func (s *syncer) takeRound(target string) *syncRound {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	round := s.nextRounds[target]
-	if s.nextRounds[target] = nil; round == nil {
-		delete(s.nextRounds, target)
-	}
-	return round
+	return s.fileSystemErr
 }
 
 // syncAllPaths holds a reference to the descriptor, because a syncfs that fsync overtook can outlive the writer.

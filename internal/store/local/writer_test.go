@@ -284,9 +284,9 @@ func TestCallersShareOnlyASyncThatHasNotStarted(t *testing.T) {
 	release <- nil
 	<-started
 	release <- unix.EIO
-	<-next.done
-	require.NoError(t, running.err)
-	require.ErrorIs(t, next.err, unix.EIO)
+	<-next.Done()
+	require.NoError(t, running.Err)
+	require.ErrorIs(t, next.Err, unix.EIO)
 }
 
 func TestFsyncCompletesCommitWhenSyncfsBlocksOrFails(t *testing.T) {
