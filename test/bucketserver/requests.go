@@ -2,6 +2,7 @@ package bucketserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,9 +10,11 @@ import (
 	"strings"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"google.golang.org/api/googleapi"
 	"google.golang.org/api/option"
 	"google.golang.org/api/storage/v1"
 )
@@ -49,6 +52,13 @@ func (s *Server) CreateBucket(ctx context.Context, name string) error {
 		return err
 	}
 	return bucket.createBucket(ctx)
+}
+
+// IsObjectAbsent reports whether an error of OpenObject means that the key does not exist.
+func IsObjectAbsent(err error) bool {
+	_, isAbsentFromS3 := errors.AsType[*types.NoSuchKey](err)
+	gcsErr, isFromGCS := errors.AsType[*googleapi.Error](err)
+	return isAbsentFromS3 || isFromGCS && gcsErr.Code == http.StatusNotFound || bloberror.HasCode(err, bloberror.BlobNotFound)
 }
 
 type s3Bucket struct {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -40,21 +41,25 @@ type Server struct {
 }
 
 // Start runs a server that keeps its data in directory, or for "gs" in memory if directory is empty.
-// The error is exec.ErrNotFound if it is not installed.
-func Start(ctx context.Context, scheme, region, directory string) (*Server, error) {
+// The error is exec.ErrNotFound if it is not installed. wrapper is an optional command that execs the server.
+func Start(ctx context.Context, scheme, region, directory string, wrapper ...string) (*Server, error) {
 	for {
 		// Another socket may take the chosen port before the server binds it.
-		s, err := startOnFreePort(ctx, scheme, region, directory)
+		s, err := startOnFreePort(ctx, scheme, region, directory, wrapper)
 		if err == nil || ctx.Err() != nil || !strings.Contains(err.Error(), "address already in use") {
 			return s, err
 		}
 	}
 }
 
-func startOnFreePort(ctx context.Context, scheme, region, directory string) (*Server, error) {
+func startOnFreePort(ctx context.Context, scheme, region, directory string, wrapper []string) (*Server, error) {
 	s := &Server{Scheme: scheme, Region: region, Address: driver.ChooseAddresses(1)[0]}
 	arguments := s.buildArguments(directory)
-	command := exec.Command(arguments[0], arguments[1:]...)
+	if _, err := exec.LookPath(arguments[0]); err != nil {
+		return nil, err
+	}
+	commandLine := slices.Concat(wrapper, arguments)
+	command := exec.Command(commandLine[0], commandLine[1:]...)
 	var output bytes.Buffer
 	command.Env, command.Stderr = append(os.Environ(), "AZURITE_ACCOUNTS="+accountName+":"+SecretKey), &output
 	if err := command.Start(); err != nil {
@@ -82,12 +87,12 @@ func startOnFreePort(ctx context.Context, scheme, region, directory string) (*Se
 }
 
 // StartForTest runs a server until the test ends. It skips the test if the server is not installed.
-func StartForTest(t *testing.T, scheme, region string) *Server {
+func StartForTest(t *testing.T, scheme, region string, wrapper ...string) *Server {
 	directory := t.TempDir()
 	if scheme == "gs" {
 		directory = "" // In memory, it holds keys that are not valid paths.
 	}
-	s, err := Start(t.Context(), scheme, region, directory)
+	s, err := Start(t.Context(), scheme, region, directory, wrapper...)
 	if errors.Is(err, exec.ErrNotFound) {
 		t.Skip(err)
 	}
