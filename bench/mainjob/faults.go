@@ -102,7 +102,7 @@ func runSlowdown(ctx context.Context, bed *testbed.Testbed, job testbed.Job, isW
 }
 
 func saveSlowedProfile(directory, region string) error {
-	network, err := loadProfile()
+	network, err := profile.LoadOrBuiltin(*profileDirectory)
 	if err != nil {
 		return err
 	}

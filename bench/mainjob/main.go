@@ -95,18 +95,11 @@ func computeConstraint(ctx context.Context, bed *testbed.Testbed, job testbed.Jo
 	return constraint, optimum, err
 }
 
-func loadProfile() (*profile.Profile, error) {
-	if *profileDirectory == "" {
-		return profile.Builtin(), nil
-	}
-	return profile.Load(*profileDirectory)
-}
-
 func selectRegions(seed uint64) ([]string, error) {
 	if *regionList != "random" {
 		return strings.Split(*regionList, ","), nil
 	}
-	network, err := loadProfile()
+	network, err := profile.LoadOrBuiltin(*profileDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -35,10 +35,7 @@ func (o *globalOptions) loadUnscaledProfile() (*profile.Profile, error) {
 	if err := o.validateScale(); err != nil {
 		return nil, err
 	}
-	if o.profileDirectory == "" {
-		return profile.Builtin(), nil
-	}
-	network, err := profile.Load(o.profileDirectory)
+	network, err := profile.LoadOrBuiltin(o.profileDirectory)
 	return network, wrapExitCode(exitUsage, err)
 }
 

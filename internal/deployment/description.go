@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -42,17 +40,7 @@ func (s *descriptionService) GetDeployment(context.Context, *connect.Request[hop
 
 // ParseProfile returns the scaled profile of a remote cluster.
 func ParseProfile(description *hopcopyv1.Deployment) (*profile.Profile, error) {
-	directory, err := os.MkdirTemp("", "hopcopy-profile-")
-	if err != nil {
-		return nil, err
-	}
-	defer os.RemoveAll(directory)
-	for name, content := range description.GetProfileFiles() {
-		if err := os.WriteFile(filepath.Join(directory, filepath.Base(name)), content, 0o600); err != nil {
-			return nil, err
-		}
-	}
-	network, err := profile.Load(directory)
+	network, err := profile.ParseFiles(description.GetProfileFiles())
 	if err != nil {
 		return nil, fmt.Errorf("the coordinator's profile: %w", err)
 	}

@@ -1,10 +1,13 @@
 package profile
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -12,6 +15,7 @@ import (
 
 // loader accumulates the rows of a profile and checks the references between them.
 type loader struct {
+	openFile    fileOpener
 	regions     []Region
 	links       []Link
 	tariff      Tariff
@@ -21,7 +25,30 @@ type loader struct {
 
 // Load reads and validates the profile in directory. An error names the file, the line and the cause.
 func Load(directory string) (*Profile, error) {
+	return loadFiles(directory, func(path string) (io.ReadCloser, error) { return os.Open(path) })
+}
+
+// LoadOrBuiltin is Load, except that an empty directory name selects Builtin.
+func LoadOrBuiltin(directory string) (*Profile, error) {
+	if directory == "" {
+		return Builtin(), nil
+	}
+	return Load(directory)
+}
+
+// ParseFiles is the inverse of Profile.FormatFiles.
+func ParseFiles(files map[string][]byte) (*Profile, error) {
+	return loadFiles("", func(name string) (io.ReadCloser, error) {
+		if content, exists := files[name]; exists {
+			return io.NopCloser(bytes.NewReader(content)), nil
+		}
+		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
+	})
+}
+
+func loadFiles(directory string, openFile fileOpener) (*Profile, error) {
 	l := &loader{
+		openFile:    openFile,
 		tariff:      Tariff{Schedules: map[string][]Tier{}, MonthToDate: map[TierPool]units.Bytes{}},
 		regionNames: map[string]bool{},
 		linkKeys:    map[LinkKey]bool{},
@@ -34,19 +61,19 @@ func Load(directory string) (*Profile, error) {
 
 func (l *loader) readFiles(directory string) error {
 	regionsPath := filepath.Join(directory, regionsFile)
-	if err := readTable(regionsPath, (*regionRow).bindColumns, l.addRegion); err != nil {
+	if err := readTable(l.openFile, regionsPath, (*regionRow).bindColumns, l.addRegion); err != nil {
 		return err
 	}
 	if len(l.regions) == 0 {
 		return fmt.Errorf("%s: the file defines no region", regionsPath)
 	}
-	if err := readTable(filepath.Join(directory, tiersFile), (*tierRow).bindColumns, l.addTier); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := readTable(l.openFile, filepath.Join(directory, tiersFile), (*tierRow).bindColumns, l.addTier); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := readTable(filepath.Join(directory, usageFile), (*usageRow).bindColumns, l.addUsage); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := readTable(l.openFile, filepath.Join(directory, usageFile), (*usageRow).bindColumns, l.addUsage); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return readTable(filepath.Join(directory, linksFile), (*linkRow).bindColumns, l.addLink)
+	return readTable(l.openFile, filepath.Join(directory, linksFile), (*linkRow).bindColumns, l.addLink)
 }
 
 func (l *loader) addRegion(row regionRow) error {

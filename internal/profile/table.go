@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 
@@ -37,9 +36,11 @@ type column struct {
 	cell     cell
 }
 
+type fileOpener func(path string) (io.ReadCloser, error)
+
 // readTable calls acceptRow with each data row of the CSV file at path. Errors name the file and the line.
-func readTable[Row any](path string, bindColumns func(*Row) []column, acceptRow func(Row) error) error {
-	file, err := os.Open(path)
+func readTable[Row any](openFile fileOpener, path string, bindColumns func(*Row) []column, acceptRow func(Row) error) error {
+	file, err := openFile(path)
 	if err != nil {
 		return err
 	}
