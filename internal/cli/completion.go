@@ -31,11 +31,11 @@ func (o *globalOptions) registerCompletions(command *cobra.Command) {
 
 // completeRegion offers the regions of --profile, or of the built-in profile.
 func (o *globalOptions) completeRegion(_ *cobra.Command, _ []string, prefix string) (names []string, _ cobra.ShellCompDirective) {
-	cloud, err := o.loadProfile()
+	network, err := o.loadProfile()
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveError
 	}
-	for _, region := range cloud.Regions {
+	for _, region := range network.Regions {
 		if strings.HasPrefix(region.Name, prefix) {
 			names = append(names, region.Name)
 		}

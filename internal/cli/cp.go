@@ -89,11 +89,11 @@ func (o *globalOptions) validateLocalJob(command *cobra.Command, spec *hopcopyv1
 				local.Directory, location.GetUrl())
 		}
 	}
-	cloud, _, err := local.LoadProfile(options)
+	network, _, err := local.LoadProfile(options)
 	if err != nil {
 		return err
 	}
-	if err := jobspec.Validate(spec, cloud); err != nil {
+	if err := jobspec.Validate(spec, network); err != nil {
 		return err
 	}
 	for _, warning := range jobspec.ListWarnings(spec) {

@@ -29,12 +29,12 @@ func (o *globalOptions) completeRequiredCost(command *cobra.Command, job *hopcop
 	}
 	fmt.Fprintln(command.ErrOrStderr(), "The cap does not cover the listing. Measuring the source locally to state a sufficient cap.")
 	demand, demandErr := measureFullDemand(command.Context(), job.GetSpec())
-	cloud, _, profileErr := o.loadClusterProfile(command)
+	network, _, profileErr := o.loadClusterProfile(command)
 	if err := errors.Join(demandErr, profileErr); err != nil {
 		return err
 	}
 	_, err := quote.Compute(quote.Request{
-		Profile: cloud, Spec: job.GetSpec(), Demands: []*hopcopyv1.Demand{demand},
+		Profile: network, Spec: job.GetSpec(), Demands: []*hopcopyv1.Demand{demand},
 		MaxCost: new(units.Money(0)), PacketOverhead: quote.LoopbackPacketOverhead,
 	})
 	refusal, isRefusal := errors.AsType[*quote.RefusalError](err)

@@ -34,7 +34,7 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	if !ok {
 		return fmt.Errorf("the cluster in %s has no node %q", c.Directory, id)
 	}
-	cloud, _, err := c.LoadProfile(Options{})
+	network, _, err := c.LoadProfile(Options{})
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	}()
 	if id == emulatorID {
 		return c.runEmulator(ctx, emulator.Config{
-			Profile: cloud, Credentials: credentials, Listener: listener, CoordinatorIDs: current.listCoordinatorIDs(), Logger: logger,
+			Profile: network, Credentials: credentials, Listener: listener, CoordinatorIDs: current.listCoordinatorIDs(), Logger: logger,
 			FillGatewayBuffers: current.FillGatewayBuffers,
 		})
 	}
@@ -70,7 +70,7 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	config := coordinator.Config{
 		ID: id, Authority: authority, Provisioner: emulator.NewProvisioner(provider), IsSuspended: c.isSuspended, Logger: logger,
 		Machine: machine.Config{
-			Profile: cloud, WorkStoreURL: c.getWorkStoreURL(current),
+			Profile: network, WorkStoreURL: c.getWorkStoreURL(current),
 			BufferBytes: current.GatewayBufferBytes, IgnoreSlowdowns: current.FillGatewayBuffers,
 		},
 	}

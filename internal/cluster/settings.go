@@ -115,14 +115,14 @@ func (c Cluster) LoadProfile(options Options) (*profile.Profile, float64, error)
 	if err != nil {
 		return nil, 0, err
 	}
-	cloud := profile.Builtin()
+	network := profile.Builtin()
 	if options.ProfileDirectory != "" || stored.ProfileDirectory != "" {
-		if cloud, err = profile.Load(cmp.Or(options.ProfileDirectory, c.joinPath("profile"))); err != nil {
+		if network, err = profile.Load(cmp.Or(options.ProfileDirectory, c.joinPath("profile"))); err != nil {
 			return nil, 0, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 		}
 	}
 	scale := options.mergeOnto(stored.Options).Scale
-	return cloud.Scale(scale), scale, nil
+	return network.Scale(scale), scale, nil
 }
 
 // writeSettings prepares the state directory for a start from stopped.
@@ -136,11 +136,11 @@ func (c Cluster) writeSettings(stored settings, options Options) error {
 		return fmt.Errorf("%w: %s was created with --work-store %s; choose another --state-dir", ErrInvalidOptions, c.Directory, c.getWorkStoreURL(stored))
 	}
 	if options.ProfileDirectory != "" {
-		cloud, err := profile.Load(options.ProfileDirectory)
+		network, err := profile.Load(options.ProfileDirectory)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 		}
-		if err := cloud.Save(c.joinPath("profile")); err != nil {
+		if err := network.Save(c.joinPath("profile")); err != nil {
 			return err
 		}
 	}

@@ -21,8 +21,8 @@ import (
 )
 
 // Validate checks everything about spec that needs no access to its stores.
-func Validate(spec *hopcopyv1.JobSpec, cloud *profile.Profile) error {
-	if err := errors.Join(quote.ValidateSpec(spec, cloud), selection.Validate(spec.GetSelection())); err != nil {
+func Validate(spec *hopcopyv1.JobSpec, network *profile.Profile) error {
+	if err := errors.Join(quote.ValidateSpec(spec, network), selection.Validate(spec.GetSelection())); err != nil {
 		return err
 	}
 	if spec.GetProbe() != nil {
