@@ -21,15 +21,11 @@ type job struct {
 
 // buildRequest returns the request of "hopcopy plan --reserve 0".
 func (j job) buildRequest(network *profile.Profile, strategy planner.Strategy) quote.Request {
-	spec := &hopcopyv1.JobSpec{
-		Source: &hopcopyv1.Location{Region: j.Source}, MinGbps: j.MinGbps, Strategy: string(strategy), ReserveFraction: proto.Float64(0),
-	}
-	for _, region := range j.Destinations {
-		spec.Destinations = append(spec.Destinations, &hopcopyv1.Location{Region: region})
-	}
+	spec := &hopcopyv1.JobSpec{MinGbps: j.MinGbps, Strategy: string(strategy), ReserveFraction: proto.Float64(0)}
+	spec.SetRegions(j.Source, j.Destinations...)
 	if j.MaxCostUSD > 0 {
 		spec.MaxCostNanodollars = proto.Int64(int64(units.RoundUpUSD(j.MaxCostUSD)))
 	}
-	demand := &hopcopyv1.Demand{DestinationMask: 1<<len(j.Destinations) - 1, Payload: &hopcopyv1.Volume{Bytes: int64(j.SizeGB * float64(units.GB))}}
+	demand := &hopcopyv1.Demand{DestinationMask: spec.ComputeFullMask(), Payload: &hopcopyv1.Volume{Bytes: int64(j.SizeGB * float64(units.GB))}}
 	return quote.Request{Profile: network, Spec: spec, Demands: []*hopcopyv1.Demand{demand}}
 }

@@ -83,7 +83,7 @@ func (o *globalOptions) validateLocalJob(command *cobra.Command, spec *hopcopyv1
 	if detach && !local.OutlivesCommands() {
 		return errors.New("--detach needs a running cluster; start one with 'hopcopy cluster up --detach'")
 	}
-	for _, location := range append([]*hopcopyv1.Location{spec.GetSource()}, spec.GetDestinations()...) {
+	for _, location := range spec.ListLocations() {
 		if storeurl.ContainsLocation(location.GetUrl(), local.Directory) {
 			return fmt.Errorf("state directory %q, which holds the cluster's keys, is inside %q; choose another with --state-dir",
 				local.Directory, location.GetUrl())

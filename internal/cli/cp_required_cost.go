@@ -60,7 +60,7 @@ func measureFullDemand(ctx context.Context, spec *hopcopyv1.JobSpec) (*hopcopyv1
 	}
 	defer source.Close()
 	layout, destinationCount := manifest.Layout{ChunkBytes: machine.MinChunkBytes}, len(spec.GetDestinations())
-	total := &hopcopyv1.Demand{DestinationMask: 1<<destinationCount - 1, Payload: &hopcopyv1.Volume{}}
+	total := &hopcopyv1.Demand{DestinationMask: spec.ComputeFullMask(), Payload: &hopcopyv1.Volume{}}
 	segmenter := manifest.NewSegmenter(layout, nil, func(output manifest.Output) error {
 		for _, demand := range output.Summarize(layout, destinationCount).Demands {
 			total.Payload.Objects += demand.Payload.Objects

@@ -110,16 +110,13 @@ func (o *planOptions) completeRequest(command *cobra.Command, request quote.Requ
 		return request, err
 	}
 	spec := request.Spec
-	spec.Source = &hopcopyv1.Location{Region: o.source}
-	for _, region := range o.destinations {
-		spec.Destinations = append(spec.Destinations, &hopcopyv1.Location{Region: region})
-	}
+	spec.SetRegions(o.source, o.destinations...)
 	if !hasConstraint {
 		spec.MaxCostNanodollars = proto.Int64(int64(units.MaxMoney))
 	}
 	requestCount := max(o.objectCount, int64(size/assumedPartSize))
 	demand := &hopcopyv1.Demand{
-		DestinationMask: 1<<len(o.destinations) - 1, Payload: &hopcopyv1.Volume{Objects: o.objectCount, Bytes: int64(size)},
+		DestinationMask: spec.ComputeFullMask(), Payload: &hopcopyv1.Volume{Objects: o.objectCount, Bytes: int64(size)},
 		ReadRequests: requestCount, WriteRequests: requestCount,
 	}
 	if !request.IsBareModel() {

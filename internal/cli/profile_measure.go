@@ -64,8 +64,8 @@ func (o *measureOptions) measureProfile(command *cobra.Command) error {
 		return err
 	}
 	spec := &hopcopyv1.JobSpec{AllowRegions: o.allowRegions, DenyRegions: append(emptyRegions, o.denyRegions...)}
-	for _, region := range o.destinations {
-		spec.Source, spec.Destinations = &hopcopyv1.Location{Region: o.source}, append(spec.Destinations, &hopcopyv1.Location{Region: region})
+	if len(o.destinations) > 0 {
+		spec.SetRegions(o.source, o.destinations...)
 	}
 	links, err := profiler.SelectLinks(network, spec)
 	if err == nil && len(links) == 0 {

@@ -28,7 +28,7 @@ func Validate(spec *hopcopyv1.JobSpec, network *profile.Profile) error {
 	if spec.GetProbe() != nil {
 		return validateProbe(spec)
 	}
-	locations := append([]*hopcopyv1.Location{spec.GetSource()}, spec.GetDestinations()...)
+	locations := spec.ListLocations()
 	describeLocation := func(index int) string {
 		if index == 0 {
 			return fmt.Sprintf("source %q", locations[index].GetUrl())

@@ -20,7 +20,7 @@ func SelectLinks(network *profile.Profile, spec *hopcopyv1.JobSpec) ([]profile.L
 		spec.MaxCostNanodollars = new(int64(units.MaxMoney))
 		err := quote.ValidateSpec(spec, network)
 		if err == nil {
-			demand := &hopcopyv1.Demand{DestinationMask: 1<<len(spec.GetDestinations()) - 1, Payload: &hopcopyv1.Volume{Bytes: int64(100 * units.TB)}}
+			demand := &hopcopyv1.Demand{DestinationMask: spec.ComputeFullMask(), Payload: &hopcopyv1.Volume{Bytes: int64(100 * units.TB)}}
 			frontier, err = quote.ComputeFrontier(quote.Request{Profile: network, Spec: spec, Demands: []*hopcopyv1.Demand{demand}})
 		}
 		if err != nil {

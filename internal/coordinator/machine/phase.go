@@ -230,7 +230,7 @@ func (j *job) advanceDrain() {
 
 func (j *job) checkFinished() {
 	switch {
-	case j.record.FinishedMask == 1<<len(j.getSpec().Destinations)-1:
+	case j.record.FinishedMask == j.getSpec().ComputeFullMask():
 		j.setPhase(phaseRelease)
 	case j.needsAnotherPass() && !j.hasTasks():
 		j.repeatPass()

@@ -1,7 +1,6 @@
 package machine
 
 import (
-	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -62,7 +61,7 @@ func (j *job) addUnpaidCharge(charge requestCharge) {
 // addSubmissionCharges covers the client's region checks and list uploads, and the deletion of the job's directories.
 func (j *job) addSubmissionCharges() {
 	spec := j.getSpec()
-	for _, location := range append([]*hopcopyv1.Location{spec.Source}, spec.Destinations...) {
+	for _, location := range spec.ListLocations() {
 		j.addUnpaidCharge(j.m.priceRequests(location.Url, location.Region, 1, 0))
 	}
 	pieceCount := int64(spec.Selection.GetFileList().GetPieceCount()) + int64(spec.Selection.GetChecksumList().GetPieceCount())
