@@ -87,7 +87,7 @@ func (o *coordinatorOptions) completeConfig(command *cobra.Command) (err error) 
 	if config.Authority, err = pki.ReadAuthority(o.credentialsPath); err != nil {
 		return fmt.Errorf("--credentials: %w", err)
 	}
-	if config.DataDirectory, err = jobspec.ResolvePath(filepath.Join(o.stateDirectory, fmt.Sprint("coordinator-", config.Number))); err != nil {
+	if config.DataDirectory, err = jobspec.ResolvePath(filepath.Join(o.stateDirectory, pki.FormatCoordinatorID(config.Number))); err != nil {
 		return fmt.Errorf("--state-dir: %w", err)
 	}
 	if config.WorkStoreURL, err = jobspec.CleanRemoteURL(config.WorkStoreURL); err != nil {

@@ -5,13 +5,11 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/client"
@@ -143,7 +141,7 @@ func (w escapingWriter) Write(content []byte) (int, error) {
 
 func (r *jobReport) printChecksumList(output io.Writer) error {
 	// The format has no escapes for most control characters.
-	if file, ok := r.command.OutOrStdout().(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+	if isTerminal(r.command.OutOrStdout()) {
 		output = escapingWriter{output}
 	}
 	omittedCount, err := report.WriteChecksumList(r.command.Context(), output, r.objects)

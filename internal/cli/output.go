@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"os"
 	"text/tabwriter"
 
 	"github.com/hopcopy/hopcopy/internal/safetext"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 )
 
 // printResult prints document as JSON under --json, and otherwise calls printText.
@@ -36,4 +38,9 @@ func (o *globalOptions) printEmptyResult(command *cobra.Command, err error) erro
 // newLogger returns the structured logger of a long-running process.
 func newLogger(command *cobra.Command) *slog.Logger {
 	return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
-	"golang.org/x/term"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/client"
@@ -28,8 +26,8 @@ const (
 // followJob shows the job's progress on stderr until it is no longer listing or running.
 func followJob(command *cobra.Command, jobs *client.Client, job *hopcopyv1.Job) (*hopcopyv1.Job, error) {
 	var display progressDisplay = &lineDisplay{Writer: command.ErrOrStderr()}
-	if file, ok := command.ErrOrStderr().(*os.File); ok && term.IsTerminal(int(file.Fd())) {
-		display = &barDisplay{Progress: mpb.New(mpb.WithOutput(file), mpb.WithWidth(24))}
+	if isTerminal(command.ErrOrStderr()) {
+		display = &barDisplay{Progress: mpb.New(mpb.WithOutput(command.ErrOrStderr()), mpb.WithWidth(24))}
 	}
 	defer display.close()
 	// recentJobs holds the statuses of the last rateWindow, oldest first.

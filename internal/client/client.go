@@ -3,8 +3,6 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -74,9 +72,8 @@ func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFu
 				}
 			}
 			response, err := next(ctx, request)
-			_, isForeignCluster := errors.AsType[*tls.CertificateVerificationError](err)
 			switch {
-			case isForeignCluster && !c.hasAnswered.Load():
+			case pki.IsForeignCluster(err) && !c.hasAnswered.Load():
 				return nil, fmt.Errorf("the credentials are not of the cluster at %s: %w", c.GetLeaderAddress(), err)
 			case err == nil || ctx.Err() != nil || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable:
 				c.hasAnswered.Store(true)

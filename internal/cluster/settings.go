@@ -66,7 +66,7 @@ func (c Cluster) getWorkStoreURL(s settings) string {
 func (s settings) listCoordinatorIDs() []string {
 	ids := make([]string, s.CoordinatorCount)
 	for index := range ids {
-		ids[index] = fmt.Sprint("coordinator-", index+1)
+		ids[index] = pki.FormatCoordinatorID(index + 1)
 	}
 	return ids
 }

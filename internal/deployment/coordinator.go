@@ -102,7 +102,7 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) error {
 	}
 	var peers []*hopcopyv1.Peer
 	for index, address := range config.Addresses {
-		peers = append(peers, &hopcopyv1.Peer{Id: fmt.Sprint("coordinator-", index+1), Region: profile.ControlRegion, Address: address})
+		peers = append(peers, &hopcopyv1.Peer{Id: pki.FormatCoordinatorID(index + 1), Region: profile.ControlRegion, Address: address})
 	}
 	self := peers[config.Number-1]
 	if config.ListenAddress == "" {

@@ -1,6 +1,8 @@
 package pki
 
 import (
+	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"time"
@@ -19,4 +21,10 @@ func (c *Credentials) NewTransport(accept func(Identity) bool) *http.Transport {
 		ForceAttemptHTTP2:   true,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: unresponsiveTimeout},
 	}
+}
+
+// IsForeignCluster reports whether err means that the server's certificate is not of the client's cluster.
+func IsForeignCluster(err error) bool {
+	_, isForeign := errors.AsType[*tls.CertificateVerificationError](err)
+	return isForeign
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"fmt"
 	"slices"
 	"strings"
 )
@@ -31,6 +32,9 @@ type Identity struct {
 	// JobID is set for gateways only.
 	JobID string
 }
+
+// FormatCoordinatorID returns the node ID of the coordinator with the given number, from 1.
+func FormatCoordinatorID(number int) string { return fmt.Sprint("coordinator-", number) }
 
 // HasRole returns a predicate that accepts identities with any of the roles.
 func HasRole(roles ...Role) func(Identity) bool {

@@ -13,6 +13,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
+	"github.com/hopcopy/hopcopy/internal/planner"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/quote"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -71,7 +72,7 @@ func buildProbe(network *profile.Profile, link profile.Link, share float64) *hop
 		source.ComputeVMCost(source.VMBootTime+vmDuration) + destination.ComputeVMCost(destination.VMBootTime+vmDuration)
 	return &hopcopyv1.JobSpec{
 		Source: &hopcopyv1.Location{Region: link.Src}, Destinations: []*hopcopyv1.Location{{Region: link.Dst}},
-		MaxCostNanodollars: new(int64(maxCost)), Strategy: "direct", DryRun: true,
+		MaxCostNanodollars: new(int64(maxCost)), Strategy: string(planner.Direct), DryRun: true,
 		Probe: &hopcopyv1.LinkProbe{MaxBytes: int64(size), Seconds: probeDuration.Seconds()},
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/planner"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/quote"
 	"github.com/hopcopy/hopcopy/internal/shortestpath"
@@ -48,7 +49,7 @@ func (j *job) findPaths(regions []string) map[string]shortestpath.Path {
 // findMessageRelays returns the further regions that messages need to reach all of regions.
 func (j *job) findMessageRelays(regions []string) []string {
 	paths := j.findPaths(regions)
-	if len(paths) == len(regions) || j.getSpec().Strategy == "direct" {
+	if len(paths) == len(regions) || j.getSpec().Strategy == string(planner.Direct) {
 		return nil
 	}
 	candidates, limits := slices.Clone(regions), j.computeVMLimits()

@@ -3,8 +3,6 @@ package pool
 import (
 	"context"
 	"crypto/rand"
-	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -79,11 +77,10 @@ func (h *host) maintainStream(ctx context.Context, address string) error {
 			wasFailing = false
 			logger.Info("joined the pool", "region", h.Credentials.Identity().Name)
 		})
-		_, isForeignCluster := errors.AsType[*tls.CertificateVerificationError](err)
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case (isForeignCluster || connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeInvalidArgument) && !h.hasJoined.Load():
+		case (pki.IsForeignCluster(err) || connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeInvalidArgument) && !h.hasJoined.Load():
 			return fmt.Errorf("join the pool at %s: %w", address, err)
 		case !wasFailing:
 			logger.Warn("coordinator is unreachable; retrying", "error", err)
