@@ -4,7 +4,6 @@ package keylist
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"strings"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/extsort"
 	"github.com/hopcopy/hopcopy/internal/pipeline"
 	"github.com/hopcopy/hopcopy/internal/recordfile"
+	"github.com/hopcopy/hopcopy/internal/varfield"
 )
 
 const (
@@ -85,8 +85,7 @@ func (l *List) computeReference(ctx context.Context) (*hopcopyv1.ListReference, 
 	err := l.streamPieces(ctx, func(p piece) error {
 		encoded = encoded[:0]
 		for _, record := range p.records {
-			encoded = append(binary.AppendUvarint(encoded, uint64(len(record.Key))), record.Key...)
-			encoded = append(binary.AppendUvarint(encoded, uint64(len(record.Digest))), record.Digest...)
+			encoded = varfield.AppendString(varfield.AppendString(encoded, record.Key), string(record.Digest))
 		}
 		reference.PieceCount++
 		reference.RecordCount += int64(len(p.records))
@@ -99,7 +98,7 @@ func (l *List) computeReference(ctx context.Context) (*hopcopyv1.ListReference, 
 
 // UploadPieces passes each piece to upload, which it calls concurrently.
 func (l *List) UploadPieces(ctx context.Context, upload func(context.Context, *hopcopyv1.ListPiece) error) error {
-	return pipeline.Map(l.streamPieces, uploadWindow, func(ctx context.Context, p piece) (struct{}, error) {
-		return struct{}{}, upload(ctx, &hopcopyv1.ListPiece{List: l.Reference, Index: p.index, Content: encodePiece(p.records)})
-	})(ctx, func(struct{}) error { return nil })
+	return pipeline.RunEach(ctx, l.streamPieces, uploadWindow, func(ctx context.Context, p piece) error {
+		return upload(ctx, &hopcopyv1.ListPiece{List: l.Reference, Index: p.index, Content: encodePiece(p.records)})
+	})
 }

@@ -40,11 +40,10 @@ func Compact(ctx context.Context, destination store.Metadata, pass *hopcopyv1.Pa
 	if err != nil {
 		return err
 	}
-	writes := pipeline.Map(groupIntoFiles(table.mergeRuns(""), outputDirectory), compactWriteWindow,
-		func(ctx context.Context, file fileContent) (struct{}, error) {
-			return struct{}{}, writeReceipts(ctx, destination, file.name, file.receipts)
-		})
-	if err := writes(ctx, func(struct{}) error { return nil }); err != nil {
+	err = pipeline.RunEach(ctx, groupIntoFiles(table.mergeRuns(""), outputDirectory), compactWriteWindow, func(ctx context.Context, file fileContent) error {
+		return writeReceipts(ctx, destination, file.name, file.receipts)
+	})
+	if err != nil {
 		return fmt.Errorf("compact receipts: %w", err)
 	}
 	for _, input := range table.runs {
