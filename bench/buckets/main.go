@@ -28,12 +28,19 @@ var (
 	largeGB            = flag.Int("large-gb", 4, "total size of the 16 large objects, whose sizes are log-normal")
 )
 
-// The profile has one VM per region, and no limit that this machine can reach.
-const (
-	region     = "local"
-	regionsCSV = "region,provider,max_vms,vm_egress_gbps,vm_ingress_gbps,vm_usd_per_hour\na:local,a,1,100,100,1\nb:local,b,1,100,100,1\n"
-	linksCSV   = "src,dst,gbps_per_vm,usd_per_gb,rtt_ms\na:local,b:local,100,0.02,0\nb:local,a:local,100,0.02,0\n"
-)
+const region = "local"
+
+// unlimitedProfile has one VM per region, and no limit that this machine can reach.
+var unlimitedProfile = driver.Profile{
+	Regions: []driver.ProfileRegion{
+		{Name: "a:local", Provider: "a", MaxVMCount: 1, EgressGbps: 100, IngressGbps: 100, USDPerHour: 1},
+		{Name: "b:local", Provider: "b", MaxVMCount: 1, EgressGbps: 100, IngressGbps: 100, USDPerHour: 1},
+	},
+	Links: []driver.ProfileLink{
+		{Src: "a:local", Dst: "b:local", GbpsPerVM: 100, USDPerGB: 0.02},
+		{Src: "b:local", Dst: "a:local", GbpsPerVM: 100, USDPerGB: 0.02},
+	},
+}
 
 // rcloneFlags gives rclone more concurrency than its defaults, and no request beyond one read and one write per object.
 var rcloneFlags = []string{
@@ -53,9 +60,7 @@ type benchmark struct {
 
 func runBenchmark(ctx context.Context, bed *testbed.Testbed) error {
 	b := benchmark{Testbed: bed}
-	err := errors.Join(os.Mkdir(filepath.Join(b.Directory, "source"), 0o700),
-		os.WriteFile(filepath.Join(b.Directory, "regions.csv"), []byte(regionsCSV), 0o644),
-		os.WriteFile(filepath.Join(b.Directory, "links.csv"), []byte(linksCSV), 0o644))
+	err := errors.Join(os.Mkdir(filepath.Join(b.Directory, "source"), 0o700), unlimitedProfile.WriteFiles(b.Directory))
 	if err != nil {
 		return err
 	}
@@ -144,10 +149,10 @@ func (b benchmark) timeCopy(ctx context.Context, tool, source, scheme string) (_
 	}
 	cli := driver.CLI{Binary: b.Binary, StateDirectory: filepath.Join(directory, "state"), Environment: environment}
 	if tool == "hopcopy" && *usesRunningCluster {
-		if _, err := driver.Query[driver.Status](ctx, cli, "cluster", "up", "--detach", "--profile", b.Directory); err != nil {
+		if err := cli.StartCluster(ctx, "--profile", b.Directory); err != nil {
 			return 0, err
 		}
-		defer cli.RunCommand(context.WithoutCancel(ctx), "cluster", "down")
+		defer func() { err = errors.Join(err, cli.StopCluster()) }()
 	}
 	stopTimeline, startTime := startCPUTimeline(ctx, server.PID), time.Now()
 	if tool == "rclone" {

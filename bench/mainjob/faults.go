@@ -49,7 +49,7 @@ func findRelaysAtPeak(ctx context.Context, run *testbed.Run) ([]driver.Node, err
 	if err := testbed.SleepUntil(ctx, run.GetPlannedTime(faultFraction)); err != nil {
 		return nil, err
 	}
-	return run.FindNodes(ctx, run.IsRelay)
+	return run.CLI.FindNodes(ctx, run.IsRelay)
 }
 
 // runSlowRelay slows all that one gateway sends. The optimum is unchanged, because the VM can be replaced.

@@ -19,7 +19,7 @@ import (
 var (
 	profileDirectory = flag.String("profile", "", "profile directory (default: the built-in profile)")
 	scale            = flag.Float64("scale", 0.01, "factor for the profile's rates and hourly prices")
-	regionList       = flag.String("regions", "aws:us-east-1,gcp:europe-west1,azure:koreacentral",
+	regionList       = flag.String("regions", strings.Join(testbed.DefaultRegions, ","),
 		"the source region, then the destination regions; or \"random\" for regions of three providers")
 	sizeText        = flag.String("size", "6GB", "size of the dataset")
 	duration        = flag.Duration("duration", 0, "replace -size by the size that the optimum copies in this time")

@@ -18,7 +18,6 @@ import (
 const (
 	tightCapFactor = 1.05
 	restartCount   = 3
-	exitPaused     = 4
 	pollInterval   = 100 * time.Millisecond
 )
 
@@ -34,7 +33,7 @@ func buildTightJob(ctx context.Context, bed *testbed.Testbed, regions []string) 
 }
 
 func runWithTightCap(ctx context.Context, bed *testbed.Testbed) error {
-	job, err := buildTightJob(ctx, bed, mainJobRegions)
+	job, err := buildTightJob(ctx, bed, testbed.DefaultRegions)
 	if err != nil {
 		return err
 	}
@@ -62,7 +61,7 @@ func runWithCutLink(ctx context.Context, bed *testbed.Testbed) error {
 			return err
 		}
 		fmt.Printf("cut %s -> %s after %.1f s\n", cutLinkRegions[1], cutLinkRegions[2], time.Since(run.SubmitTime).Seconds())
-		paused, err := driver.DecodeResult[driver.Job](run.CLI.RunCommand(ctx, "job", "wait", run.Status.ID, "--json"), exitPaused)
+		paused, err := driver.DecodeResult[driver.Job](run.CLI.RunCommand(ctx, "job", "wait", run.Status.ID, "--json"), driver.ExitPaused)
 		if err != nil {
 			return err
 		}
@@ -81,7 +80,7 @@ func runWithCutLink(ctx context.Context, bed *testbed.Testbed) error {
 
 func checkSpendOverRestarts(ctx context.Context, run *testbed.Run, paused driver.Job) error {
 	for range restartCount {
-		nodes, err := run.FindNodes(ctx, func(driver.Node) bool { return true })
+		nodes, err := run.CLI.FindNodes(ctx, func(driver.Node) bool { return true })
 		if err := errors.Join(err, testbed.KillNodes(nodes...), run.StartCluster(ctx), run.RefreshStatus(ctx)); err != nil {
 			return err
 		}

@@ -17,8 +17,6 @@ var (
 	content          = flag.String("content", "binary", "binary, or synthetic to use no disk space")
 )
 
-var mainJobRegions = []string{"aws:us-east-1", "gcp:europe-west1", "azure:koreacentral"}
-
 func main() {
 	testbed.RunCommand(map[string]testbed.Scenario{
 		"resend":       measureResends,
@@ -32,7 +30,7 @@ func main() {
 
 // buildJob returns a job without a constraint. A size of zero selects -size.
 func buildJob(bed *testbed.Testbed, size units.Bytes) (testbed.Job, error) {
-	job := testbed.Job{Regions: mainJobRegions, ProfileDirectory: *profileDirectory, Scale: *scale}
+	job := testbed.Job{Regions: testbed.DefaultRegions, ProfileDirectory: *profileDirectory, Scale: *scale}
 	flagSize, err := units.ParseBytes(*sizeText)
 	if err == nil {
 		job.Source, err = bed.GenerateSource(cmp.Or(size, flagSize), dataset.Content(*content))

@@ -111,7 +111,7 @@ func measureResendsOfFullRelay(ctx context.Context, bed *testbed.Testbed) error 
 			if err := ctxtime.Sleep(ctx, time.Second); err != nil {
 				return err
 			}
-			relays, err := run.FindNodes(ctx, func(node driver.Node) bool { return node.Region == branchRelays })
+			relays, err := run.CLI.FindNodes(ctx, func(node driver.Node) bool { return node.Region == branchRelays })
 			if err == nil && !isStalled {
 				err = run.ChangeLink(ctx, relays[0].ID, lastRelays, "--rate-factor=0.001")
 			}

@@ -58,20 +58,17 @@ func (b *benchmark) startCluster(groups ...regionGroup) error {
 
 func (b *benchmark) submitJob(spec jobSpec) (driver.Job, error) {
 	sourceRegion := spec.group.formatRegion("source")
-	planArguments := []string{
-		"plan", "--json", "--max-cost", "0", "--size", fmt.Sprint(max(int64(spec.size), 1)), "--objects", fmt.Sprint(spec.objectCount), "--from", sourceRegion,
-	}
+	planArguments := driver.FormatPlanArguments(append([]string{sourceRegion}, spec.group.listDestinationRegions()...), max(int64(spec.size), 1), spec.objectCount)
 	copyArguments := []string{"cp", "--detach", sourceRegion + "=" + spec.source}
 	for index, region := range spec.group.listDestinationRegions() {
-		planArguments = append(planArguments, "--to", region)
 		copyArguments = append(copyArguments, region+"="+spec.destinations[index])
 	}
-	refusal, err := driver.DecodeResult[driver.Plan](b.cli.RunCommand(b.ctx, planArguments...), 3)
+	refusal, err := driver.DecodeResult[driver.Plan](b.cli.RunCommand(b.ctx, append(planArguments, testbed.FormatCapFlag(0))...), driver.ExitRefused)
 	if err != nil {
 		return driver.Job{}, err
 	}
 	maxCostUSD := cmp.Or(spec.capFactor, defaultCapFactor) * refusal.MinCostUSD
-	return driver.Query[driver.Job](b.ctx, b.cli, append(copyArguments, "--max-cost", driver.FormatNumber(maxCostUSD))...)
+	return driver.Query[driver.Job](b.ctx, b.cli, append(copyArguments, testbed.FormatCapFlag(maxCostUSD))...)
 }
 
 func (b *benchmark) getStatus(jobID string) (driver.Job, error) {

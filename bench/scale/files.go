@@ -13,10 +13,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
-const (
-	// rooflineDivisor is the ratio of the job's object count to the files that the roofline writes.
-	rooflineDivisor = 5
-)
+// rooflineDivisor is the ratio of the job's object count to the files that the roofline writes.
+const rooflineDivisor = 5
 
 func (b *benchmark) buildDirectorySpec() (spec jobSpec, objectSize units.Bytes, err error) {
 	objectSize, err = units.ParseBytes(*sizeText)

@@ -4,8 +4,8 @@ package main
 
 import (
 	"fmt"
-	"syscall"
 
+	"github.com/hopcopy/hopcopy/bench/testbed"
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
@@ -38,16 +38,11 @@ func runLargeObject(b *benchmark) error {
 }
 
 func (b *benchmark) killGateway(region string) error {
-	status, err := driver.Query[driver.Status](b.ctx, b.cli, "cluster", "status")
+	gateways, err := b.cli.FindNodes(b.ctx, func(node driver.Node) bool { return node.Region == region })
 	if err != nil {
 		return err
 	}
-	for _, node := range status.Nodes {
-		if node.Region == region && b.cli.SignalProcess(node.PID, syscall.SIGKILL) {
-			return nil
-		}
-	}
-	return fmt.Errorf("no gateway runs in %s", region)
+	return testbed.KillNodes(gateways[0])
 }
 
 // printLinkShares compares the invoiced bytes of each link with the admitted plan.

@@ -1,7 +1,6 @@
 package testbed
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,17 +13,6 @@ import (
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
-// FindNodes returns the running nodes that match, the one that buffers the most first. It fails if there is none.
-func (r *Run) FindNodes(ctx context.Context, isMatch func(driver.Node) bool) ([]driver.Node, error) {
-	status, err := driver.Query[driver.Status](ctx, r.CLI, "cluster", "status")
-	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node driver.Node) bool { return node.PID <= 0 || !isMatch(node) })
-	if err == nil && len(nodes) == 0 {
-		err = fmt.Errorf("none of the cluster's %d nodes is suitable for the fault", len(status.Nodes))
-	}
-	slices.SortFunc(nodes, func(a, b driver.Node) int { return cmp.Compare(b.BufferedBytes, a.BufferedBytes) })
-	return nodes, err
-}
-
 // IsRelay reports whether node is a gateway outside the job's own regions.
 func (r *Run) IsRelay(node driver.Node) bool {
 	return node.Role == "gateway" && !slices.Contains(r.Job.Regions, node.Region)
@@ -32,7 +20,7 @@ func (r *Run) IsRelay(node driver.Node) bool {
 
 // KillFullestNode sends SIGKILL to the first node of FindNodes, and returns it.
 func (r *Run) KillFullestNode(ctx context.Context, isMatch func(driver.Node) bool) (driver.Node, error) {
-	nodes, err := r.FindNodes(ctx, isMatch)
+	nodes, err := r.CLI.FindNodes(ctx, isMatch)
 	if err != nil {
 		return driver.Node{}, err
 	}
@@ -51,7 +39,7 @@ func KillNodes(nodes ...driver.Node) (err error) {
 func (r *Run) MeasurePeakRSS(ctx context.Context, deadline time.Time) (peak units.Bytes, err error) {
 	for err == nil && time.Now().Before(deadline) {
 		var gateways []driver.Node
-		gateways, err = r.FindNodes(ctx, func(node driver.Node) bool { return node.Role == "gateway" })
+		gateways, err = r.CLI.FindNodes(ctx, func(node driver.Node) bool { return node.Role == "gateway" })
 		for _, gateway := range gateways {
 			peak = max(peak, units.Bytes(driver.ReadPeakRSS(gateway.PID)))
 		}

@@ -2,14 +2,14 @@ package testbed
 
 import (
 	"context"
-	"fmt"
 	"path/filepath"
 	"slices"
 
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
-const exitRefused = 3
+// DefaultRegions holds a source and two destinations of three providers in the built-in profile.
+var DefaultRegions = []string{"aws:us-east-1", "gcp:europe-west1", "azure:koreacentral"}
 
 // A Job describes a copy and the cluster that runs it.
 type Job struct {
@@ -43,13 +43,7 @@ func (b *Testbed) NewCLI(job Job, directory string) driver.CLI {
 }
 
 func (b *Testbed) runPlanCommand(ctx context.Context, job Job, flags ...string) driver.Result {
-	arguments := []string{
-		"plan", "--json", "--reserve", "0", "--from", job.Regions[0],
-		"--size", fmt.Sprint(int64(job.Source.Size)), "--objects", fmt.Sprint(job.Source.countObjects()),
-	}
-	for _, region := range job.Regions[1:] {
-		arguments = append(arguments, "--to", region)
-	}
+	arguments := append(driver.FormatPlanArguments(job.Regions, int64(job.Source.Size), int64(job.Source.countObjects())), "--reserve=0")
 	return b.NewCLI(job, b.Directory).RunCommand(ctx, append(arguments, flags...)...)
 }
 
@@ -60,6 +54,6 @@ func (b *Testbed) ComputeOptimum(ctx context.Context, job Job, flags ...string) 
 
 // ComputeCheapestCost returns the cost in USD of the cheapest plan without a reserve.
 func (b *Testbed) ComputeCheapestCost(ctx context.Context, job Job) (float64, error) {
-	refusal, err := driver.DecodeResult[driver.Plan](b.runPlanCommand(ctx, job, FormatCapFlag(0)), exitRefused)
+	refusal, err := driver.DecodeResult[driver.Plan](b.runPlanCommand(ctx, job, FormatCapFlag(0)), driver.ExitRefused)
 	return refusal.MinCostUSD, err
 }

@@ -31,14 +31,11 @@ var (
 	sizeText    = flag.String("size", "4GB", "size of the dataset, in files of equal size")
 	scale       = flag.String("scale", "0.05", "factor for the profile's rates and hourly prices")
 	runCount    = flag.Int("runs", 3, "number of unchanged reruns of each tool")
-
-	// regions starts with the source.
-	regions = []string{"aws:us-east-1", "gcp:europe-west1", "azure:koreacentral"}
 )
 
 type benchmark struct {
 	cli driver.CLI
-	// directories is indexed like regions.
+	// directories is indexed like testbed.DefaultRegions.
 	directories []string
 }
 
@@ -82,7 +79,7 @@ func prepareBenchmark(bed *testbed.Testbed) (*benchmark, error) {
 		return nil, err
 	}
 	b := &benchmark{cli: driver.CLI{Binary: bed.Binary, StateDirectory: filepath.Join(bed.Directory, "state"), Flags: []string{"--scale", *scale}}}
-	for index := range regions {
+	for index := range testbed.DefaultRegions {
 		b.directories = append(b.directories, filepath.Join(bed.Directory, fmt.Sprint("store", index)))
 	}
 	spec := dataset.Spec{Seed: bed.Seed, TotalBytes: size, ObjectCount: *objectCount, Content: dataset.ContentBinary, Uniform: true}
@@ -93,7 +90,7 @@ func prepareBenchmark(bed *testbed.Testbed) (*benchmark, error) {
 // runCopy returns the emulator's invoice, and the wall time including the cluster's start and stop.
 func (b *benchmark) runCopy(ctx context.Context, label string, expectedSentCount int) (invoiceUSD float64, elapsed time.Duration, err error) {
 	arguments := []string{"cp", "--max-cost", "1000"}
-	for index, region := range regions {
+	for index, region := range testbed.DefaultRegions {
 		arguments = append(arguments, region+"="+b.directories[index])
 	}
 	startTime := time.Now()

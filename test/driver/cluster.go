@@ -1,8 +1,10 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 )
 
 // StartCluster starts the processes of the local cluster that are not running, and leaves them in the background.
@@ -17,4 +19,15 @@ func (c CLI) StopCluster() error {
 		return fmt.Errorf("cluster down exited with code %d: %s", result.ExitCode, result.Stderr)
 	}
 	return nil
+}
+
+// FindNodes returns the running nodes that match, the one that buffers the most first. It fails if there is none.
+func (c CLI) FindNodes(ctx context.Context, isMatch func(Node) bool) ([]Node, error) {
+	status, err := Query[Status](ctx, c, "cluster", "status")
+	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node Node) bool { return node.PID <= 0 || !isMatch(node) })
+	if err == nil && len(nodes) == 0 {
+		err = fmt.Errorf("none of the cluster's %d nodes matches", len(status.Nodes))
+	}
+	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Compare(b.BufferedBytes, a.BufferedBytes) })
+	return nodes, err
 }

@@ -14,6 +14,12 @@ import (
 	"strconv"
 )
 
+// The exit codes of a job that has not failed and is not done.
+const (
+	ExitRefused = 3
+	ExitPaused  = 4
+)
+
 // CLI runs commands against one state directory, or against a remote cluster if StateDirectory is empty.
 type CLI struct {
 	Binary         string
@@ -84,3 +90,12 @@ func Query[Document any](ctx context.Context, cli CLI, arguments ...string) (Doc
 
 // FormatNumber formats a flag's value without loss.
 func FormatNumber(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
+
+// FormatPlanArguments returns a "plan --json" command without a constraint. regions starts with the source's.
+func FormatPlanArguments(regions []string, sizeBytes, objectCount int64) []string {
+	arguments := []string{"plan", "--json", "--from", regions[0], "--size", fmt.Sprint(sizeBytes), "--objects", fmt.Sprint(objectCount)}
+	for _, region := range regions[1:] {
+		arguments = append(arguments, "--to", region)
+	}
+	return arguments
+}
