@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/provision/pool"
 	"github.com/hopcopy/hopcopy/test/driver"
@@ -17,9 +20,9 @@ import (
 
 const (
 	sourceRegion, relayRegion, destinationRegion = "source", "relay", "destination"
-	// relayGbps is the profile's rate in the relay scenario. It is more than the relay can forward on relayCores.
-	relayGbps  = 25
-	relayCores = "0,1"
+	// relayGbps is the profile's rate in the relay scenario. It is more than the relay can forward on relayCoreCount cores.
+	relayGbps      = 25
+	relayCoreCount = 2
 )
 
 // A clusterSpec describes a coordinator and pool hosts. Each region has a link to the next one only.
@@ -67,7 +70,11 @@ func (c clusterSpec) startCluster(ctx context.Context, t *trial) (cli driver.CLI
 	for _, region := range hostRegions {
 		arguments := append([]string{t.binary, "gateway", serverFlag, formatCredentialsFlag("join-" + region)}, c.hostFlags...)
 		if region == relayRegion {
-			arguments = append([]string{"taskset", "--cpu-list", relayCores}, arguments...)
+			cores, err := selectRelayCores()
+			if err != nil {
+				return cli, nil, err
+			}
+			arguments = append([]string{"taskset", "--cpu-list", cores}, arguments...)
 		}
 		host, err := t.startServer(arguments...)
 		if err != nil {
@@ -87,6 +94,19 @@ func (c clusterSpec) startCluster(ctx context.Context, t *trial) (cli driver.CLI
 		}
 		return err
 	})
+}
+
+// selectRelayCores lists the first relayCoreCount cores that this process may use.
+func selectRelayCores() (string, error) {
+	var allowed unix.CPUSet
+	err := unix.SchedGetaffinity(0, &allowed)
+	var cores []string
+	for core := 0; len(cores) < min(relayCoreCount, allowed.Count()); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	return strings.Join(cores, ","), err
 }
 
 func (c clusterSpec) buildProfile() (profile driver.Profile) {
