@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/socketio"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -21,7 +22,8 @@ const (
 // Conn is a connection that pays for what its own kernel sends. It belongs directly above the TCP socket.
 type Conn struct {
 	net.Conn
-	meter *Meter
+	stream socketio.Stream
+	meter  *Meter
 	// control is nil on a connection to a peer.
 	control *controlAccount
 
@@ -64,7 +66,7 @@ func (m *Meter) WrapControlConn(conn net.Conn, sendPrice, receivePrice units.USD
 }
 
 func (m *Meter) registerConn(conn net.Conn, region string, control *controlAccount) *Conn {
-	c := &Conn{Conn: conn, meter: m, control: control, link: &link{}, overhead: newOverheadModel(conn.RemoteAddr())}
+	c := &Conn{Conn: conn, stream: socketio.NewStream(conn), meter: m, control: control, link: &link{}, overhead: newOverheadModel(conn.RemoteAddr())}
 	c.SetRegion(region)
 	m.mutex.Lock()
 	if control != nil {
@@ -95,7 +97,7 @@ func (c *Conn) SetRegion(region string) {
 // Write debits and then writes, in pieces if money is short. It blocks until a grant covers the rest,
 // the write deadline or the lease deadline passes, or the connection is closed.
 func (c *Conn) Write(content []byte) (int, error) {
-	return c.writePieces(len(content), func(start, end int) (int, error) { return c.Conn.Write(content[start:end]) })
+	return c.writePieces(len(content), func(start, end int) (int, error) { return c.stream.WriteBuffers(net.Buffers{content[start:end]}) })
 }
 
 // WriteBuffers is Write for the concatenation of buffers. It uses writev on a TCP socket.
@@ -112,8 +114,7 @@ func (c *Conn) WriteBuffers(buffers net.Buffers) error {
 			}
 			start, end = start-len(content), end-len(content)
 		}
-		count, err := piece.WriteTo(c.Conn)
-		return int(count), err
+		return c.stream.WriteBuffers(piece)
 	})
 	return err
 }
@@ -182,7 +183,7 @@ func (c *Conn) tryDebitWrite(size units.Bytes) (paid units.Bytes, fullCost units
 // only when the signalling share of the control allowance is used up too. A control connection never waits.
 func (c *Conn) Read(buffer []byte) (int, error) {
 	if c.control != nil {
-		count, err := c.Conn.Read(buffer)
+		count, err := c.stream.Read(buffer)
 		c.meter.mutex.Lock()
 		defer c.meter.mutex.Unlock()
 		c.control.estimatedBytes += c.overhead.computeWireBytes(units.Bytes(count))
@@ -194,7 +195,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 	}
-	count, err := c.Conn.Read(buffer)
+	count, err := c.stream.Read(buffer)
 	c.unpaidReadBytes.Add(int64(count))
 	return count, err
 }

@@ -1,0 +1,21 @@
+// Package socketio reads and writes sockets at a lower CPU cost than package net.
+package socketio
+
+import (
+	"io"
+	"net"
+)
+
+// A Stream performs the I/O of a net.Conn, whose deadlines and Close apply to it.
+type Stream interface {
+	io.Reader
+	// WriteBuffers writes the concatenation of buffers, and may modify the elements of that slice.
+	WriteBuffers(buffers net.Buffers) (int, error)
+}
+
+type portableStream struct{ net.Conn }
+
+func (s portableStream) WriteBuffers(buffers net.Buffers) (int, error) {
+	size, err := buffers.WriteTo(s.Conn)
+	return int(size), err
+}
