@@ -66,7 +66,7 @@ type account struct {
 type creditPool struct {
 	capacity        units.Bytes
 	fullPoolWindows bool
-	holdTime        time.Duration
+	isDestination   bool
 
 	accounts     map[accountKey]*account
 	waiting      []*account
@@ -80,7 +80,6 @@ func newCreditPool(capacity units.Bytes, fullPoolWindows bool) creditPool {
 	return creditPool{
 		capacity:        min(capacity, maxQuantity),
 		fullPoolWindows: fullPoolWindows,
-		holdTime:        relayHoldTime,
 		accounts:        map[accountKey]*account{},
 	}
 }

@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// transitSlack is the part of the transit time that absorbs scheduling jitter. It carries at most maxSlackBytes.
-	transitSlack  = 100 * time.Millisecond
-	maxSlackBytes = 128 * units.MiB
+	// transitSlack is the part of the transit time that absorbs scheduling jitter.
+	transitSlack = 100 * time.Millisecond
 	// These bound the terms of the transit time that come from one handshake and from a tiny planned rate.
 	maxMeasuredRoundTripTime = time.Second
 	maxSerializationTime     = time.Second
@@ -119,19 +118,18 @@ func (s *outboundSession) dialConnection(index uint8) (established *connection, 
 // congestion. It exceeds the real time, so a window of rate * transit time lets the rate grow.
 func (s *outboundSession) computeTransitTime() time.Duration {
 	l := s.peer.link
-	transitTime, slack := 2*max(l.roundTripTime, s.roundTripTime), transitSlack
+	transitTime := 2*max(l.roundTripTime, s.roundTripTime) + transitSlack
 	if rate := l.computeRatePerPeer(); rate > 0 {
-		slack = min(slack, units.ConvertSeconds(float64(maxSlackBytes)/rate))
 		stripeBytes := max(units.Bytes(s.computeMinStripeBytes()), s.peer.node.maxChunkBytes)
 		transitTime += min(units.ConvertSeconds(float64(stripeBytes)/rate), maxSerializationTime)
 	}
-	return min(transitTime+slack, maxTransitTime)
+	return min(transitTime, maxTransitTime)
 }
 
 // isCongested reports whether the chunks in flight exceed the bandwidth-delay product by at least size.
 // A further chunk would only wait in a socket, where it cannot be steered to another peer.
 func (s *outboundSession) isCongested(size units.Bytes) bool {
-	return s.inFlightBytes >= s.deliveryRate.predictBytes(s.deliveryRate.interval)+size
+	return s.inFlightBytes >= s.deliveryRate.predictTransitBytes(s.peer.node.maxChunkBytes)+size
 }
 
 // openLane asks for credit, unless the lane is open with at least chunkBytes and the planned rate.

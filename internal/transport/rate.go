@@ -19,7 +19,7 @@ type rateEstimator struct {
 	bytesPerSecond        float64
 	plannedBytesPerSecond float64
 
-	interval    time.Duration
+	transitTime time.Duration
 	sampleStart time.Time
 	sampleBytes units.Bytes
 	// The ticks of the current sample, and those at which the queue was backlogged.
@@ -32,7 +32,7 @@ func (e *rateEstimator) applyPlan(plannedBytesPerSecond float64, transitTime tim
 	if plannedBytesPerSecond > e.plannedBytesPerSecond {
 		e.bytesPerSecond = max(e.bytesPerSecond, plannedBytesPerSecond)
 	}
-	e.plannedBytesPerSecond, e.interval = plannedBytesPerSecond, transitTime
+	e.plannedBytesPerSecond, e.transitTime = plannedBytesPerSecond, transitTime
 }
 
 func (e *rateEstimator) recordBytes(size units.Bytes) { e.sampleBytes += size }
@@ -46,7 +46,7 @@ func (e *rateEstimator) advance(now time.Time, isBacklogged bool) {
 	if isBacklogged {
 		e.backloggedTickCount++
 	}
-	elapsed, interval := now.Sub(e.sampleStart), max(e.interval, minSampleInterval)
+	elapsed, interval := now.Sub(e.sampleStart), max(e.transitTime, minSampleInterval)
 	sample := float64(e.sampleBytes) / max(elapsed, interval).Seconds()
 	e.bytesPerSecond = max(e.bytesPerSecond, sample)
 	if elapsed < interval {

@@ -20,10 +20,7 @@ func (n *Node) Update(topology *hopcopyv1.Topology) {
 		return
 	}
 	n.maxChunkBytes = units.Bytes(topology.GetMaxChunkBytes())
-	n.pool.holdTime = relayHoldTime
-	if slices.Contains(topology.GetDestinationRegions(), n.config.Region) {
-		n.pool.holdTime = destinationHoldTime
-	}
+	n.pool.isDestination = slices.Contains(topology.GetDestinationRegions(), n.config.Region)
 	for _, l := range n.links {
 		// A link that the plan dropped keeps its connection count for the chunks still routed over it.
 		l.peers, l.plannedRate, l.isPlanned = nil, 0, false

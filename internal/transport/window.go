@@ -11,10 +11,13 @@ const (
 	// scheduling jitter at a relay, and a durable commit at a destination.
 	relayHoldTime       = 150 * time.Millisecond
 	destinationHoldTime = time.Second
-	// maxHoldChunks bounds that part of one window. More chunks only wait for the consumer, in memory that
-	// must first be faulted in. Smaller chunks count as minHoldChunkBytes. See journal/large-objects.md.
-	maxHoldChunks     = 64
-	minHoldChunkBytes = 4 * units.MiB
+	// On a short path, these bound the parts of a window that cover jitter and a commit. More chunks only wait for the
+	// consumer, outside the CPU caches and in memory that must first be faulted in. Smaller chunks count as
+	// minQueueChunkBytes, and each bound is at least what drains in minQueueTime. See journal/relay-cpu.md.
+	maxJitterChunks    = 8
+	maxCommitChunks    = 64
+	minQueueChunkBytes = 4 * units.MiB
+	minQueueTime       = 10 * time.Millisecond
 	// maxHeadroomChunks bounds the part of the pool that is kept free for lanes that open later.
 	maxHeadroomChunks = 128
 )
@@ -33,8 +36,25 @@ func (p *creditPool) computeDemand(a *account) units.Bytes {
 	if p.fullPoolWindows {
 		return p.capacity
 	}
-	holdBytes := min(a.drainRate.predictBytes(p.holdTime), maxHoldChunks*max(a.chunkBytes, minHoldChunkBytes))
-	return min(a.drainRate.predictBytes(a.transitTime)+holdBytes+2*a.chunkBytes, p.capacity)
+	holdTime, maxQueueChunks := relayHoldTime, maxJitterChunks
+	if p.isDestination {
+		holdTime, maxQueueChunks = destinationHoldTime, maxCommitChunks
+	}
+	return min(a.drainRate.predictTransitBytes(a.chunkBytes)+a.drainRate.predictQueueBytes(holdTime, maxQueueChunks, a.chunkBytes)+2*a.chunkBytes, p.capacity)
+}
+
+// getWireTime returns the transit time without its allowance for jitter.
+func (e *rateEstimator) getWireTime() time.Duration { return max(e.transitTime-transitSlack, 0) }
+
+// predictTransitBytes returns what is dispatched and not confirmed when nothing is congested.
+func (e *rateEstimator) predictTransitBytes(chunkBytes units.Bytes) units.Bytes {
+	return e.predictBytes(e.getWireTime()) + e.predictQueueBytes(e.transitTime-e.getWireTime(), maxJitterChunks, chunkBytes)
+}
+
+// predictQueueBytes returns what drains in queueTime, which on a short path is at most maxChunkCount chunks.
+func (e *rateEstimator) predictQueueBytes(queueTime time.Duration, maxChunkCount int, chunkBytes units.Bytes) units.Bytes {
+	limit := max(units.Bytes(maxChunkCount)*max(chunkBytes, minQueueChunkBytes), e.predictBytes(max(e.getWireTime(), minQueueTime)))
+	return min(e.predictBytes(queueTime), limit)
 }
 
 func (p *creditPool) sumDemand() {
