@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// headroom is added to every size class, so a power-of-two payload with a small header
-	// stays in the payload's class.
-	headroom = 4 << 10
+	// ChunkFramingBytes covers what the index, the seal and the headers add to a chunk of one part. Size classes and
+	// credit reservations include it, so such a chunk stays in the class and in the reservation of its part.
+	ChunkFramingBytes = 4 << 10
 	// stepBits gives 2^stepBits size classes per doubling, which bounds unused capacity at 12.5%.
 	stepBits = 3
 	// minStepShift is log2 of the smallest difference between two size classes.
@@ -51,13 +51,13 @@ func Get(size int) *Buffer {
 
 // selectClass returns the smallest size class that holds size bytes.
 func selectClass(size int) (classIndex, capacity int) {
-	if size <= headroom {
-		return 0, headroom
+	if size <= ChunkFramingBytes {
+		return 0, ChunkFramingBytes
 	}
-	lastOffset := size - headroom - 1
+	lastOffset := size - ChunkFramingBytes - 1
 	shift := max(bits.Len(uint(lastOffset))-stepBits-1, minStepShift)
 	stepCount := lastOffset>>shift + 1
-	return (shift-minStepShift)<<stepBits + stepCount, stepCount<<shift + headroom
+	return (shift-minStepShift)<<stepBits + stepCount, stepCount<<shift + ChunkFramingBytes
 }
 
 // Bytes returns the contents, which are valid until the caller releases its reference.

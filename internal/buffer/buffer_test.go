@@ -12,7 +12,7 @@ func TestSizeClassesFitTightly(t *testing.T) {
 		size := rapid.IntRange(0, 1<<30).Draw(t, "size")
 		classIndex, capacity := selectClass(size)
 		require.GreaterOrEqual(t, capacity, size)
-		require.LessOrEqual(t, capacity, size+max(size/8, headroom))
+		require.LessOrEqual(t, capacity, size+max(size/8, ChunkFramingBytes))
 
 		sameIndex, sameCapacity := selectClass(capacity)
 		require.Equal(t, classIndex, sameIndex)
@@ -25,7 +25,7 @@ func TestSizeClassesFitTightly(t *testing.T) {
 func TestSmallHeaderKeepsSizeClass(t *testing.T) {
 	for size := 64 << 10; size <= 1<<30; size *= 2 {
 		_, capacity := selectClass(size + 1000)
-		require.Equal(t, size+headroom, capacity)
+		require.Equal(t, size+ChunkFramingBytes, capacity)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -18,8 +19,6 @@ const (
 	// A session's connections can carry about stripeRateFactor times its planned rate.
 	stripeRateFactor = 1.5
 	unsentWeight     = 2
-	// chunkSlackBytes is added to the topology's largest chunk for headers. A larger chunk enlarges its lane's reservation.
-	chunkSlackBytes = 4 * units.KiB
 )
 
 // A link schedules the chunks for one region over that region's peers.
@@ -153,7 +152,7 @@ func (l *link) dispatchHead(queue *laneQueue, sessions []*outboundSession) bool 
 			undersizedCount++
 			continue
 		}
-		credit := s.openLane(queue.lane, max(size, l.node.maxChunkBytes+chunkSlackBytes))
+		credit := s.openLane(queue.lane, max(size, l.node.maxChunkBytes+buffer.ChunkFramingBytes))
 		if max(credit.availableBytes, s.initialCredit) >= size && !s.isCongested(size) && (best == nil || compareLoad(s, best, queue.lane) < 0) {
 			best = s
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -23,8 +24,6 @@ const (
 	maxChunkSendTime = 500 * time.Millisecond
 	// initialCreditShare is the part of a gateway's buffer that all its senders together may use without asking.
 	initialCreditShare = 0.125
-	// chunkFramingBytes covers the headers and the index of a chunk with one part.
-	chunkFramingBytes = 4 * units.KiB
 )
 
 // topologyState is the topology of the current epoch.
@@ -213,7 +212,7 @@ func (j *job) computeInitialCredit(region string, productBytes units.Bytes) uint
 			senderCount += vms[key.Src]
 		}
 	}
-	chunkBytes := float64(j.getMaxChunkBytes() + int64(chunkFramingBytes))
+	chunkBytes := float64(j.getMaxChunkBytes() + buffer.ChunkFramingBytes)
 	limit := min(float64(j.computeBufferBytes(region))*initialCreditShare/float64(max(senderCount, 1)), math.MaxUint32)
 	chunkCount := math.Ceil(float64(productBytes) / float64(max(vms[region], 1)) / chunkBytes)
 	return uint32(min(chunkCount, math.Floor(limit/chunkBytes)) * chunkBytes)
