@@ -29,7 +29,7 @@ type Buffer struct {
 	data           []byte
 	classIndex     int
 	referenceCount atomic.Int32
-	// crc is nil until ComputeCRC is called.
+	// crc is nil until ComputeCRC or SetCRC is called.
 	crc atomic.Pointer[uint32]
 }
 
@@ -84,6 +84,9 @@ func (b *Buffer) ComputeCRC() uint32 {
 	}
 	return *crc
 }
+
+// SetCRC gives ComputeCRC a result that the caller has computed.
+func (b *Buffer) SetCRC(crc uint32) { b.crc.Store(&crc) }
 
 // ForgetCRC makes the next ComputeCRC read the contents again.
 func (b *Buffer) ForgetCRC() { b.crc.Store(nil) }

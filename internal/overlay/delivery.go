@@ -125,7 +125,9 @@ func (n *Node) runDelivery(d *delivery) error {
 			}
 			loaded = compactBuffer(loaded)
 			// The transport reuses the result. Loads run in parallel, but a route dispatches one chunk at a time.
-			loaded.ComputeCRC()
+			if n.hasRelayedRoute.Load() {
+				loaded.ComputeCRC()
+			}
 			n.withLock(func() { n.finishLoad(d, loaded) })
 		}
 	}

@@ -50,7 +50,7 @@ func (n *Node) receiveChunk(received *transport.Received) {
 		isCacheable:    true,
 		userCount:      1,
 	}
-	h, err := decodeHeader(received.Header)
+	h, err := decodeHeader(received.Header, computeGatewayKey(received.FromID))
 	if err != nil {
 		n.config.Logger.Warn("chunk dropped", "error", err)
 	}
@@ -104,9 +104,11 @@ func (n *Node) startBranch(o *origin, record *chunkRecord, h header, b *branch) 
 	}
 	n.queuedBranches[b.region][b] = struct{}{}
 	n.activeCount++
+	omitsCRC := n.canOmitCRC(h)
 	n.workers.Go(func() {
 		defer cancel()
-		err := n.transport.SendChunk(ctx, b.region, h.computeLane(), h.encode(), b.payload.buffer, func() {
+		chunk := transport.Chunk{Lane: h.computeLane(), Header: h.encode(n.key), Payload: b.payload.buffer, OmitsCRC: omitsCRC}
+		err := n.transport.SendChunk(ctx, b.region, chunk, func() {
 			n.mutex.Lock()
 			defer n.mutex.Unlock()
 			n.dequeueBranch(b)
@@ -121,6 +123,13 @@ func (n *Node) startBranch(o *origin, record *chunkRecord, h header, b *branch) 
 		record.branches = removeElement(record.branches, b)
 		n.finishUse(b.payload)
 	})
+}
+
+// canOmitCRC reports whether the hop of h leads from the source to a leaf. HandleChunk then rejects a corrupt copy, and the
+// resend costs the same. A rejected chunk gets a CRC, so that a faulty link cannot use up maxRejectionCount.
+func (n *Node) canOmitCRC(h header) bool {
+	d := n.source.deliveries.entries[h.chunkID]
+	return h.origin == n.key && len(h.tree.children) == 0 && d != nil && d.rejectionCount == 0
 }
 
 func (n *Node) handleBranchFailure(o *origin, chunkID uint64, b *branch, err error) {

@@ -3,7 +3,6 @@ package overlay
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/fnv"
 	"math"
 
@@ -29,10 +28,10 @@ func hashBytes(data []byte) uint64 {
 
 // A header precedes each chunk. All integers but origin are unsigned varints:
 //
-//	header = origin (8 bytes) chunkID (chunkID - watermark) tree
+//	header = (2 * chunkID + hasOrigin) [origin (8 bytes)] (chunkID - watermark) tree
 //	tree   = localMask childCount {regionLength region tree}
 //
-// The root's region is the receiver's, and is not encoded.
+// The root's region is the receiver's, and is not encoded. Neither is an origin that is the sender.
 type header struct {
 	origin  gatewayKey
 	chunkID uint64
@@ -41,9 +40,13 @@ type header struct {
 	tree      *tree
 }
 
-func (h header) encode() []byte {
-	data := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), uint64(h.origin))
-	data = binary.AppendUvarint(data, h.chunkID)
+func (h header) encode(sender gatewayKey) []byte {
+	data := make([]byte, 0, 64)
+	if h.origin == sender {
+		data = binary.AppendUvarint(data, 2*h.chunkID)
+	} else {
+		data = binary.LittleEndian.AppendUint64(binary.AppendUvarint(data, 2*h.chunkID+1), uint64(h.origin))
+	}
 	data = binary.AppendUvarint(data, h.chunkID-h.watermark)
 	return appendTree(data, h.tree)
 }
@@ -51,8 +54,8 @@ func (h header) encode() []byte {
 // computeLane returns the flow-control lane of the chunk. Chunks share a lane only if their
 // remaining trees are equal, so a stalled branch blocks no other route. A lane waits only for
 // lanes with lower trees, so routes that cross cannot deadlock.
-func (h header) computeLane() uint64 {
-	return transport.ComposeLane(uint8(h.tree.computeHeight()), hashBytes(appendTree(nil, h.tree)))
+func (h header) computeLane() uint32 {
+	return transport.ComposeLane(uint8(h.tree.computeHeight()), uint32(hashBytes(appendTree(nil, h.tree))))
 }
 
 func appendTree(data []byte, t *tree) []byte {
@@ -64,14 +67,15 @@ func appendTree(data []byte, t *tree) []byte {
 	return data
 }
 
-func decodeHeader(data []byte) (header, error) {
-	const originBytes = 8
-	if len(data) < originBytes {
-		return header{}, fmt.Errorf("chunk header has %d bytes, expected at least %d", len(data), originBytes)
+func decodeHeader(data []byte, sender gatewayKey) (header, error) {
+	decoder := headerDecoder{Decoder: varfield.NewDecoder(data)}
+	firstField := decoder.ReadInteger(math.MaxUint64)
+	h := header{origin: sender, chunkID: firstField / 2}
+	if firstField%2 == 1 {
+		var origin [8]byte
+		copy(origin[:], decoder.ReadBytes(uint64(len(origin))))
+		h.origin = gatewayKey(binary.LittleEndian.Uint64(origin[:]))
 	}
-	decoder := headerDecoder{Decoder: varfield.NewDecoder(data[originBytes:])}
-	h := header{origin: gatewayKey(binary.LittleEndian.Uint64(data))}
-	h.chunkID = decoder.ReadInteger(math.MaxUint64)
 	h.watermark = h.chunkID - decoder.ReadInteger(h.chunkID)
 	h.tree = &tree{}
 	decoder.readTree(h.tree)

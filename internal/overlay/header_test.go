@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var testRelayKey = computeGatewayKey("relay-1")
+
 func newTestHeader() header {
 	root := &tree{localMask: 0b001}
 	root.addChild("gcp:europe-west1").localMask = 0b010
@@ -14,34 +16,42 @@ func newTestHeader() header {
 }
 
 func TestHeaderDecoderAcceptsOnlyWholeHeaders(t *testing.T) {
-	data := newTestHeader().encode()
-	decoded, err := decodeHeader(data)
+	data := newTestHeader().encode(testRelayKey)
+	decoded, err := decodeHeader(data, testRelayKey)
 	require.NoError(t, err)
 	require.Equal(t, newTestHeader(), decoded)
 	for length := range data {
-		_, err := decodeHeader(data[:length])
+		_, err := decodeHeader(data[:length], testRelayKey)
 		require.Error(t, err, "length %d", length)
 	}
-	_, err = decodeHeader(append(data, 0))
+	_, err = decodeHeader(append(data, 0), testRelayKey)
 	require.Error(t, err)
 
 	subtree := decoded.tree
 	for range maxTreeNodes {
 		subtree = subtree.addChild("region")
 	}
-	_, err = decodeHeader(decoded.encode())
+	_, err = decodeHeader(decoded.encode(testRelayKey), testRelayKey)
 	require.Error(t, err)
 }
 
+func TestHeaderOmitsAnOriginThatIsTheSender(t *testing.T) {
+	h := newTestHeader()
+	require.Len(t, h.encode(h.origin), len(h.encode(testRelayKey))-8)
+	decoded, err := decodeHeader(h.encode(h.origin), h.origin)
+	require.NoError(t, err)
+	require.Equal(t, h, decoded)
+}
+
 func FuzzDecodeHeader(f *testing.F) {
-	f.Add(newTestHeader().encode())
+	f.Add(newTestHeader().encode(testRelayKey))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		decoded, err := decodeHeader(data)
+		decoded, err := decodeHeader(data, testRelayKey)
 		if err != nil {
 			return
 		}
 		require.LessOrEqual(t, decoded.watermark, decoded.chunkID)
-		redecoded, err := decodeHeader(decoded.encode())
+		redecoded, err := decodeHeader(decoded.encode(testRelayKey), testRelayKey)
 		require.NoError(t, err)
 		require.Equal(t, decoded, redecoded)
 	})

@@ -44,8 +44,8 @@ func (n *Node) handleHoldingQuery(sender gatewayKey, query *hopcopyv1.HoldingQue
 	n.sendMessage(sender, &hopcopyv1.OverlayMessage{Body: &hopcopyv1.OverlayMessage_HoldingReport{HoldingReport: report}})
 }
 
-func (n *Node) handleResendOrder(order *hopcopyv1.ResendOrder) {
-	h, err := decodeHeader(order.GetHeader())
+func (n *Node) handleResendOrder(sender gatewayKey, order *hopcopyv1.ResendOrder) {
+	h, err := decodeHeader(order.GetHeader(), sender)
 	if err != nil {
 		return
 	}

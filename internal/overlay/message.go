@@ -123,7 +123,7 @@ func (n *Node) handleMessage(message *hopcopyv1.OverlayMessage) {
 	case *hopcopyv1.OverlayMessage_HoldingReport:
 		n.handleHoldingReport(sender, body.HoldingReport)
 	case *hopcopyv1.OverlayMessage_ResendOrder:
-		n.handleResendOrder(body.ResendOrder)
+		n.handleResendOrder(sender, body.ResendOrder)
 	case *hopcopyv1.OverlayMessage_ReleaseQuery:
 		n.handleReleaseQuery(sender, body.ReleaseQuery)
 	case *hopcopyv1.OverlayMessage_ReleaseNotice:

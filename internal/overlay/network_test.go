@@ -54,6 +54,8 @@ type testNetwork struct {
 	frozenID     atomic.Pointer[string]
 	wireBytes    atomic.Int64
 	handledCount atomic.Int64
+	// corruptionCount is the number of writes of opaque payload that are yet to be corrupted.
+	corruptionCount atomic.Int64
 }
 
 func newTestNetwork(t *testing.T, destinations ...string) *testNetwork {
@@ -69,7 +71,7 @@ func newTestNetwork(t *testing.T, destinations ...string) *testNetwork {
 
 // A testConn counts the stream bytes of both directions, and blocks while either end is frozen.
 type testConn struct {
-	*net.TCPConn
+	net.Conn
 	network    *testNetwork
 	gatewayIDs []string
 	ctx        context.Context
@@ -84,7 +86,7 @@ func (c testConn) passBytes(count int) {
 }
 
 func (c testConn) Read(data []byte) (int, error) {
-	count, err := c.TCPConn.Read(data)
+	count, err := c.Conn.Read(data)
 	if c.passBytes(count); c.ctx.Err() != nil {
 		return 0, net.ErrClosed
 	}
@@ -93,12 +95,17 @@ func (c testConn) Read(data []byte) (int, error) {
 
 func (c testConn) Write(data []byte) (int, error) {
 	c.passBytes(len(data))
-	return c.TCPConn.Write(data)
+	if len(data) > 1024 && isZero(data) && c.network.corruptionCount.Add(-1) >= 0 {
+		data = append([]byte{1}, data[1:]...)
+	}
+	return c.Conn.Write(data)
 }
+
+func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data) }
 
 func (c testConn) Close() error {
 	defer c.cancel()
-	return c.TCPConn.Close()
+	return c.Conn.Close()
 }
 
 func (w *testNetwork) newDialer(gatewayID string) transport.DialFunc {
@@ -108,7 +115,7 @@ func (w *testNetwork) newDialer(gatewayID string) transport.DialFunc {
 			return nil, err
 		}
 		ctx, cancel := context.WithCancel(w.t.Context())
-		return testConn{conn.(*net.TCPConn), w, []string{gatewayID, peerID}, ctx, cancel}, nil
+		return testConn{conn, w, []string{gatewayID, peerID}, ctx, cancel}, nil
 	}
 }
 
@@ -143,6 +150,9 @@ func (w *testNetwork) startGateways(gatewayIDs ...string) {
 				}
 				assert.Len(w.t, payload, int(w.chunkBytes))
 				assert.Equal(w.t, payload[:8], payload[len(payload)-8:])
+				if !isZero(payload[8 : len(payload)-8]) {
+					return nil, errors.New("payload is corrupt")
+				}
 				w.handledCount.Add(1)
 				return bytes.Clone(payload[:8]), nil
 			},
@@ -297,6 +307,7 @@ func (r *testTransfer) newDelivery(index int, mask uint32) Delivery {
 		Load: func(context.Context) (*buffer.Buffer, error) {
 			r.loadCount.Add(1)
 			loaded := buffer.Get(int(size))
+			clear(loaded.Bytes())
 			copy(loaded.Bytes(), stamp)
 			copy(loaded.Bytes()[size-8:], stamp)
 			return loaded, nil

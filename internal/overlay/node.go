@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -23,6 +25,8 @@ type Node struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
+	// hasRelayedRoute is true if a planned route has more than one hop.
+	hasRelayedRoute atomic.Bool
 
 	// mutex guards the fields below and everything reachable from them. Unexported methods
 	// require it, except those named run* and receive*, which acquire it. It is never held
@@ -118,6 +122,7 @@ func (n *Node) Update(topology *hopcopyv1.Topology) {
 		n.restartInquiries(now)
 	}
 	n.scheduler.setRoutes(n.view, now)
+	n.hasRelayedRoute.Store(slices.ContainsFunc(n.scheduler.routes, func(r *route) bool { return r.tree.computeHeight() > 1 }))
 	n.advanceDeliveries()
 }
 

@@ -48,7 +48,7 @@ type Config struct {
 	FullPoolWindows, TLSPayload bool
 	// HandleChunk returns the reply that Delivery.OnAcknowledge receives. An error means that
 	// the chunk was not processed: the source loads and sends it again. After a failure one
-	// chunk may be handled by more than one gateway of a destination.
+	// chunk may be handled by more than one gateway of a destination. The handler must authenticate the payload.
 	HandleChunk Handler
 	// HandleOrphanChunk, if set, replaces HandleChunk for a chunk whose source gateway is not in the topology.
 	HandleOrphanChunk Handler

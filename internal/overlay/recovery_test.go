@@ -213,6 +213,24 @@ func TestPersistentRejectionEndsTheDelivery(t *testing.T) {
 	w.waitUntilIdle()
 }
 
+func TestRepeatedCorruptionOnADirectLinkIsRejectedOnlyOnce(t *testing.T) {
+	w := newTestNetwork(t, "east")
+	w.chunkBytes = 20 * units.KiB
+	w.corruptionCount.Store(2)
+	var arrivalCount atomic.Int64
+	w.beforeChunk = func(context.Context, string) error {
+		arrivalCount.Add(1)
+		return nil
+	}
+	w.startGateways("source-1", "east-1")
+	w.publishRoutes(newRoute(10, 1, "source>east"))
+	transfer := w.startTransfer("source-1", 1, 1)
+	transfer.requireResults(nil)
+	// The first copy has no CRC and reaches the handler. The transport discards the second.
+	require.EqualValues(t, 3, transfer.loadCount.Load())
+	require.EqualValues(t, 2, arrivalCount.Load())
+}
+
 func TestMessagesAboutAStalledBacklogDoNotGrowWithIt(t *testing.T) {
 	const chunkCount, queryCount = 6000, 2
 	w := newTestNetwork(t, "east")

@@ -60,7 +60,7 @@ func (n *Node) resendChunk(d *delivery, lostMask uint32, holdings map[gatewayKey
 		case holder != n.key:
 			h := n.trackTransmission(d, t, now)
 			h.chunkID = h.watermark
-			n.recovery.pendingOrders.addID(resendOrder{holder, string(h.encode()), holdings[holder].generation}, d.id)
+			n.recovery.pendingOrders.addID(resendOrder{holder, string(h.encode(n.key)), holdings[holder].generation}, d.id)
 		case d.payload != nil:
 			// The chunk is still loaded, because another destination waits for a route.
 			n.distributeChunk(n.trackTransmission(d, t, now), d.payload, &n.source.resendBacklog)

@@ -29,7 +29,7 @@ func TestAlternatingLanesAreEachSpreadOverAllPeers(t *testing.T) {
 		sender, receiver := job.startGateway("a1"), job.startGateway("b1")
 		job.startGateway("b2")
 		job.publishTopology("ab")
-		for index := range uint64(40) {
+		for index := range uint32(40) {
 			require.Empty(t, sender.sendChunks("b", index%2, 1))
 		}
 		var counts [2]int

@@ -35,7 +35,7 @@ func measureRelayHop(b *testing.B, hasTLSPayload bool) {
 		sends.Go(func() error {
 			payload := buffer.Get(job.chunkBytes)
 			defer payload.Release()
-			return sender.SendChunk(b.Context(), "b", 1, nil, payload, nil)
+			return sender.SendChunk(b.Context(), "b", Chunk{Lane: 1, Payload: payload}, nil)
 		})
 	}
 	require.NoError(b, sends.Wait())

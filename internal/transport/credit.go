@@ -10,23 +10,23 @@ import (
 
 // A creditSink is the session through which a sender receives credit.
 type creditSink interface {
-	grantCredit(lane uint64, size units.Bytes)
+	grantCredit(lane uint32, size units.Bytes)
 	// reclaimCredit asks for a call of returnCredit, and recallCredit for a call of closeLane.
-	reclaimCredit(lane uint64, size units.Bytes)
-	recallCredit(lane uint64)
+	reclaimCredit(lane uint32, size units.Bytes)
+	recallCredit(lane uint32)
 }
 
 type accountKey struct {
 	senderID string
-	lane     uint64
+	lane     uint32
 }
 
 // laneRankShift is the position of the rank in a lane number.
-const laneRankShift = 56
+const laneRankShift = 24
 
 // ComposeLane returns a lane number for SendChunk. A received chunk may wait only for lanes of a lower rank.
-func ComposeLane(rank uint8, hash uint64) uint64 {
-	return uint64(rank)<<laneRankShift | hash&(1<<laneRankShift-1)
+func ComposeLane(rank uint8, hash uint32) uint32 {
+	return uint32(rank)<<laneRankShift | hash&(1<<laneRankShift-1)
 }
 
 func (k accountKey) getRank() uint8 { return uint8(k.lane >> laneRankShift) }

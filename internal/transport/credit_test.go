@@ -12,11 +12,11 @@ import (
 )
 
 // A recordingSink is one sender's unused credit by lane.
-type recordingSink map[uint64]units.Bytes
+type recordingSink map[uint32]units.Bytes
 
-func (s recordingSink) grantCredit(lane uint64, size units.Bytes) { s[lane] += size }
-func (recordingSink) reclaimCredit(uint64, units.Bytes)           {}
-func (recordingSink) recallCredit(uint64)                         {}
+func (s recordingSink) grantCredit(lane uint32, size units.Bytes) { s[lane] += size }
+func (recordingSink) reclaimCredit(uint32, units.Bytes)           {}
+func (recordingSink) recallCredit(uint32)                         {}
 
 type heldChunk struct {
 	key  accountKey
@@ -32,7 +32,7 @@ type poolModel struct {
 }
 
 func drawAccountKey(t *rapid.T) accountKey {
-	return accountKey{rapid.SampledFrom([]string{"a1", "a2"}).Draw(t, "sender"), rapid.Uint64Range(0, 2).Draw(t, "lane")}
+	return accountKey{rapid.SampledFrom([]string{"a1", "a2"}).Draw(t, "sender"), rapid.Uint32Range(0, 2).Draw(t, "lane")}
 }
 
 func (m *poolModel) OpenLane(t *rapid.T) {

@@ -132,7 +132,7 @@ func TestPayloadThatChangesInMemoryIsRejectedOnce(t *testing.T) {
 		})
 		payload := buffer.Get(testChunkBytes)
 		defer payload.Release()
-		sendPayload := func() error { return sender.SendChunk(t.Context(), "b", 1, nil, payload, nil) }
+		sendPayload := func() error { return sender.SendChunk(t.Context(), "b", Chunk{Lane: 1, Payload: payload}, nil) }
 		require.NoError(t, sendPayload())
 		for _, offset := range []int{0, encryptedPrefixBytes, testChunkBytes / 2, testChunkBytes - 1} {
 			payload.Bytes()[offset] ^= 1

@@ -177,15 +177,15 @@ func encodeChecksum(content []byte) []byte {
 }
 
 // sendChunk sends size bytes that depend on index, with their checksum as the header.
-func (g *testGateway) sendChunk(ctx context.Context, region string, lane uint64, index, size int, onDispatch func()) error {
+func (g *testGateway) sendChunk(ctx context.Context, region string, lane uint32, index, size int, onDispatch func()) error {
 	payload := buffer.Get(size)
 	defer payload.Release()
 	copy(payload.Bytes(), randomContent()[index%(1<<20):])
-	return g.SendChunk(ctx, region, lane, encodeChecksum(payload.Bytes()), payload, onDispatch)
+	return g.SendChunk(ctx, region, Chunk{Lane: lane, Header: encodeChecksum(payload.Bytes()), Payload: payload}, onDispatch)
 }
 
 // sendChunks keeps one chunk queued until count are dispatched or the test ends, and returns the errors of the sends.
-func (g *testGateway) sendChunks(region string, lane uint64, count int) (failures []error) {
+func (g *testGateway) sendChunks(region string, lane uint32, count int) (failures []error) {
 	ctx := g.job.t.Context()
 	var sends sync.WaitGroup
 	var mutex sync.Mutex
@@ -233,7 +233,7 @@ func (g *testGateway) forwardChunk(chunk *Received, region string) {
 		defer chunk.ReportFinished()
 		defer chunk.ReleaseCredit()
 		defer chunk.Payload.Release()
-		_ = g.SendChunk(g.job.t.Context(), region, chunk.Lane, chunk.Header, chunk.Payload, nil)
+		_ = g.SendChunk(g.job.t.Context(), region, Chunk{Lane: chunk.Lane, Header: chunk.Header, Payload: chunk.Payload}, nil)
 	}()
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -100,9 +101,9 @@ func TestCrossingLanesDoNotDeadlock(t *testing.T) {
 	runSimulation(t, func(t *testing.T, job *testJob) {
 		const chunkCount = 20
 		// Lane 1 runs a, b, c, d and lane 2 runs a, c, b, d. Each relay has room for one chunk per lane.
-		twoChunks := withBufferBytes(2 * (testChunkBytes + chunkSlackBytes))
+		twoChunks := withBufferBytes(2 * (testChunkBytes + buffer.ChunkFramingBytes))
 		source, destination := job.startGateway("a1"), job.startGateway("d1")
-		for id, nextRegions := range map[string]map[uint64]string{"b1": {1: "c", 2: "d"}, "c1": {1: "d", 2: "b"}} {
+		for id, nextRegions := range map[string]map[uint32]string{"b1": {1: "c", 2: "d"}, "c1": {1: "d", 2: "b"}} {
 			relay := job.startGateway(id, twoChunks)
 			relay.handleChunks(func(chunk *Received) { relay.forwardChunk(chunk, nextRegions[chunk.Lane]) })
 		}
@@ -118,7 +119,7 @@ func TestOversubscribedPoolServesEveryLane(t *testing.T) {
 	runSimulation(t, func(t *testing.T, job *testJob) {
 		sender, receiver, _ := job.startPair(withBufferBytes(600 * units.KiB))
 		receiver.handleChunks(receiver.consumeChunk)
-		for lane := range uint64(4) {
+		for lane := range uint32(4) {
 			go sender.sendChunks("b", lane, math.MaxInt)
 		}
 		time.Sleep(time.Second)
@@ -225,9 +226,9 @@ func TestWireOverheadIsBounded(t *testing.T) {
 		require.LessOrEqual(t, takeByteCount(), int64(60*50), "idle bytes per minute")
 
 		const chunkCount = 100
-		require.Empty(t, sender.sendChunks("b", math.MaxUint64, chunkCount))
+		require.Empty(t, sender.sendChunks("b", math.MaxUint32, chunkCount))
 		overhead := takeByteCount()/chunkCount - testChunkBytes
 		t.Logf("overhead: %d bytes per chunk", overhead)
-		require.Less(t, overhead, int64(testChunkBytes/500))
+		require.Less(t, overhead, int64(testChunkBytes/1000))
 	})
 }

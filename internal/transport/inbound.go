@@ -51,7 +51,7 @@ func (s *inboundSession) attachConnection(accepted *connection) error {
 }
 
 func (s *inboundSession) handleFrame(f frame) error {
-	pool, key, size := &s.peer.node.pool, accountKey{s.peer.id, f.fields[0]}, units.Bytes(f.fields[1])
+	pool, key, size := &s.peer.node.pool, accountKey{s.peer.id, f.getLane()}, units.Bytes(f.fields[1])
 	switch f.kind {
 	case frameOpenLane:
 		s.confirmDelay = min(time.Duration(f.fields[3])/confirmDelayDivisor, maxConfirmDelay)
@@ -79,16 +79,16 @@ func (s *inboundSession) sendFrameSoon(kind frameType, fields ...uint64) {
 	}
 }
 
-func (s *inboundSession) grantCredit(lane uint64, size units.Bytes) {
+func (s *inboundSession) grantCredit(lane uint32, size units.Bytes) {
 	s.unusedCredit += size
-	s.sendFrameSoon(frameCredit, lane, uint64(size))
+	s.sendFrameSoon(frameCredit, uint64(lane), uint64(size))
 }
 
-func (s *inboundSession) reclaimCredit(lane uint64, size units.Bytes) {
-	s.sendFrame(frameReclaim, lane, uint64(size))
+func (s *inboundSession) reclaimCredit(lane uint32, size units.Bytes) {
+	s.sendFrame(frameReclaim, uint64(lane), uint64(size))
 }
 
-func (s *inboundSession) recallCredit(lane uint64) { s.sendFrame(frameRecall, lane) }
+func (s *inboundSession) recallCredit(lane uint32) { s.sendFrame(frameRecall, uint64(lane)) }
 
 // pollProgress reports whether bytes arrived on any connection since the last tick. It also tells
 // the sender about connections that are too slow to complete a fragment, so that they do not time out.

@@ -15,7 +15,7 @@ import (
 
 const (
 	// initialLane replaces the lane of a chunk that uses initial credit. No tree is as high as its rank.
-	initialLane          = math.MaxUint64 - 1
+	initialLane          = math.MaxUint32 - 1
 	initialCreditTimeout = 5 * time.Second
 )
 
@@ -42,13 +42,13 @@ func (s *outboundSession) takeInitialCredit(index uint8) uint32 {
 }
 
 // debitCredit charges a chunk to its lane, or else to initialLane, and returns which.
-func (s *outboundSession) debitCredit(lane uint64, request *chunkRequest) uint64 {
+func (s *outboundSession) debitCredit(lane uint32, request *chunkRequest) uint32 {
 	if credit := s.lanes[lane]; credit.availableBytes >= request.bodySize {
 		credit.availableBytes -= request.bodySize
 		return lane
 	}
 	s.initialCredit -= request.bodySize
-	binary.BigEndian.PutUint64(request.suffix[len(request.suffix)-chunkTrailerBytes:], initialLane)
+	binary.BigEndian.PutUint32(request.suffix[len(request.suffix)-chunkTrailerBytes:], initialLane)
 	return initialLane
 }
 

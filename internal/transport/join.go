@@ -5,7 +5,7 @@ package transport
 //
 //	join: 0 u8 | connection index u8 | session token (16) | proof (16)
 //
-// The proof and the record key are specific to the index, which a session accepts once, so a join cannot be replayed.
+// The proof and the record keys are specific to the index, which a session accepts once, so a join cannot be replayed.
 
 import (
 	"context"
@@ -22,7 +22,6 @@ const (
 	joinLabel  = "EXPORTER-hopcopy-join-v1"
 	tokenBytes = 16
 	proofBytes = 16
-	keyBytes   = 16
 )
 
 // A sessionToken names a session in a join. It is not secret.

@@ -37,7 +37,7 @@ type link struct {
 	expectedPeerCount int
 	startDeadline     time.Time
 
-	lanes map[uint64]*laneQueue
+	lanes map[uint32]*laneQueue
 
 	deliveredBytes     units.Bytes
 	networkLimitedTime time.Duration
@@ -45,14 +45,14 @@ type link struct {
 
 // A laneQueue holds the undispatched chunks of one lane.
 type laneQueue struct {
-	lane     uint64
+	lane     uint32
 	requests []*chunkRequest
 	idleTime time.Duration
 }
 
 func (n *Node) ensureLink(region string) *link {
 	if n.links[region] == nil {
-		n.links[region] = &link{node: n, region: region, lanes: map[uint64]*laneQueue{}}
+		n.links[region] = &link{node: n, region: region, lanes: map[uint32]*laneQueue{}}
 	}
 	return n.links[region]
 }
@@ -106,7 +106,7 @@ func (l *link) listReadySessions() (sessions []*outboundSession) {
 	return sessions
 }
 
-func (l *link) enqueueChunk(lane uint64, request *chunkRequest) *laneQueue {
+func (l *link) enqueueChunk(lane uint32, request *chunkRequest) *laneQueue {
 	queue := l.lanes[lane]
 	if queue == nil {
 		queue = &laneQueue{lane: lane}
@@ -171,14 +171,14 @@ func (l *link) dispatchHead(queue *laneQueue, sessions []*outboundSession) bool 
 
 // compareLoad orders sessions by load, then round-robin. That steers chunks away from slow peers,
 // and levels the peers' queues, the longest of which is the tail of a job.
-func compareLoad(a, b *outboundSession, lane uint64) int {
+func compareLoad(a, b *outboundSession, lane uint32) int {
 	now := time.Now()
 	return cmp.Or(cmp.Compare(a.estimateLoad(lane, now), b.estimateLoad(lane, now)), cmp.Compare(a.lastDispatchSequence, b.lastDispatchSequence))
 }
 
 // estimateLoad returns the unreleased bytes, with a higher weight for those that a new chunk of lane would queue behind:
 // the lane's own, which wait for the same next hops, and those that are not sent yet.
-func (s *outboundSession) estimateLoad(lane uint64, now time.Time) float64 {
+func (s *outboundSession) estimateLoad(lane uint32, now time.Time) float64 {
 	laneBytes := s.unreleasedByLane[lane%laneKeyCount] * units.Bytes(len(s.peer.link.lanes))
 	return float64(s.unreleasedBytes+laneBytes)/2 + unsentWeight*s.estimateUnsentBytes(now)
 }
@@ -189,7 +189,7 @@ func (s *outboundSession) estimateUnsentBytes(now time.Time) float64 {
 	return max(s.unsentBytes-now.Sub(s.lastDispatchTime).Seconds()*stripeRateFactor*rate, 0)
 }
 
-func (l *link) dispatchChunk(s *outboundSession, lane uint64, request *chunkRequest) {
+func (l *link) dispatchChunk(s *outboundSession, lane uint32, request *chunkRequest) {
 	size := request.bodySize
 	s.unreleasedByLane[s.debitCredit(lane, request)%laneKeyCount] += size
 	now := time.Now()
@@ -198,7 +198,7 @@ func (l *link) dispatchChunk(s *outboundSession, lane uint64, request *chunkRequ
 	s.unreleasedBytes += size
 	s.lastDispatchSequence, s.lastChunkBytes = l.node.allocateSequence(), size
 	request.events <- nil
-	s.startTransfer(&transfer{payload: request.payload.Retain(), suffix: request.suffix, onFinish: func(err error) {
+	s.startTransfer(&transfer{layout: layout{hasCRC: request.hasCRC}, payload: request.payload.Retain(), suffix: request.suffix, onFinish: func(err error) {
 		s.inFlightBytes -= size
 		if err == nil {
 			s.deliveryRate.recordBytes(size)

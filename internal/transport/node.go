@@ -66,7 +66,7 @@ type Config struct {
 type Received struct {
 	FromID string
 	// Lane is unspecified if the chunk used the initial credit of its session.
-	Lane    uint64
+	Lane    uint32
 	Header  []byte
 	Payload *buffer.Buffer
 

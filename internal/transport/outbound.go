@@ -34,14 +34,14 @@ type outboundSession struct {
 	lastTransferID uint16
 
 	// lanes holds the open lanes.
-	lanes map[uint64]*laneCredit
+	lanes map[uint32]*laneCredit
 	// initialCredit is the unused part of the hello's claim.
 	initialCredit units.Bytes
 	age           time.Duration
 	// unreleasedBytes counts chunks that are in flight, or that the receiver has not finished.
 	unreleasedBytes units.Bytes
 	// unreleasedByLane divides them by lane modulo laneKeyCount.
-	unreleasedByLane map[uint64]units.Bytes
+	unreleasedByLane map[uint32]units.Bytes
 	// inFlightBytes counts chunks that are dispatched and not confirmed.
 	inFlightBytes        units.Bytes
 	deliveryRate         rateEstimator
@@ -67,9 +67,9 @@ func dialSession(p *peer) *outboundSession {
 		poolBytes:     maxQuantity,
 		roundTripTime: maxMeasuredRoundTripTime,
 		transfers:     map[uint16]*transfer{},
-		lanes:         map[uint64]*laneCredit{},
+		lanes:         map[uint32]*laneCredit{},
 
-		unreleasedByLane: map[uint64]units.Bytes{},
+		unreleasedByLane: map[uint32]units.Bytes{},
 	}
 	s.startDial(0, func(established *connection) { s.start(established, s.handleFrame, s.end) })
 	return s
@@ -133,7 +133,7 @@ func (s *outboundSession) isCongested(size units.Bytes) bool {
 }
 
 // openLane asks for credit, unless the lane is open with at least chunkBytes and the planned rate.
-func (s *outboundSession) openLane(lane uint64, chunkBytes units.Bytes) *laneCredit {
+func (s *outboundSession) openLane(lane uint32, chunkBytes units.Bytes) *laneCredit {
 	credit, rate := s.lanes[lane], s.peer.link.computeRatePerPeer()
 	if credit == nil {
 		if len(s.lanes) == 0 && s.inFlightBytes == 0 {
@@ -146,15 +146,15 @@ func (s *outboundSession) openLane(lane uint64, chunkBytes units.Bytes) *laneCre
 	if chunkBytes > credit.chunkBytes || rate > credit.plannedBytesPerSecond {
 		credit.laneTerms = laneTerms{max(chunkBytes, credit.chunkBytes), rate, s.computeTransitTime()}
 		s.deliveryRate.applyPlan(rate, credit.transitTime)
-		s.sendFrame(frameOpenLane, lane, uint64(credit.chunkBytes), uint64(rate), uint64(credit.transitTime))
+		s.sendFrame(frameOpenLane, uint64(lane), uint64(credit.chunkBytes), uint64(rate), uint64(credit.transitTime))
 	}
 	return credit
 }
 
 // closeLane returns the lane's unused credit, if it is open.
-func (s *outboundSession) closeLane(lane uint64) {
+func (s *outboundSession) closeLane(lane uint32) {
 	if credit := s.lanes[lane]; credit != nil {
-		s.sendFrame(frameCloseLane, lane, uint64(credit.availableBytes))
+		s.sendFrame(frameCloseLane, uint64(lane), uint64(credit.availableBytes))
 		delete(s.lanes, lane)
 	}
 }
@@ -165,22 +165,22 @@ func (s *outboundSession) handleFrame(f frame) error {
 		// The first frame proves that the peer accepted the session.
 		s.poolBytes, s.peer.isFailing = units.Bytes(f.fields[0]), false
 	case frameCredit:
-		if credit := s.lanes[f.fields[0]]; credit != nil {
+		if credit := s.lanes[f.getLane()]; credit != nil {
 			credit.availableBytes += units.Bytes(f.fields[1])
 		} else {
 			s.sendFrame(frameCloseLane, f.fields[0], f.fields[1])
 		}
 	case frameReclaim:
-		if credit := s.lanes[f.fields[0]]; credit != nil {
+		if credit := s.lanes[f.getLane()]; credit != nil {
 			size := min(units.Bytes(f.fields[1]), max(credit.availableBytes-credit.chunkBytes, 0))
 			credit.availableBytes -= size
 			s.sendFrame(frameReturn, f.fields[0], uint64(size))
 		}
 	case frameRelease:
 		s.unreleasedBytes -= units.Bytes(f.fields[0])
-		s.unreleasedByLane[f.fields[1]] -= units.Bytes(f.fields[0])
+		s.unreleasedByLane[uint32(f.fields[1])] -= units.Bytes(f.fields[0])
 	case frameRecall:
-		s.closeLane(f.fields[0])
+		s.closeLane(f.getLane())
 	case frameFragment, frameProgress:
 		return s.recordProgress(int(f.fields[0]), f.kind == frameFragment)
 	case frameConfirm:

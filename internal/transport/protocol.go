@@ -1,6 +1,6 @@
 package transport
 
-// The wire protocol, version 3. Fixed-width integers are big-endian.
+// The wire protocol, version 4. Fixed-width integers are big-endian.
 //
 // A session carries chunks in one direction. The sender dials one control connection (index 0)
 // and up to 255 data connections. The control connection starts with a mutual TLS 1.3 handshake, after
@@ -14,8 +14,8 @@ package transport
 // A data connection carries fragments from the sender. A transfer is one chunk or one large
 // message; its body is split into fragments, which may arrive on any data connection in any order.
 //
-//	fragment:   is message u1 | body size u31 | transfer ID u16 | size exponent u3 | index u13 | bytes
-//	chunk body: payload | header | lane u64 | header length u16 | payload CRC u32
+//	fragment:   is message u1 | body size u31 | has CRC u1 | transfer ID u15 | size exponent u3 | index u13 | bytes
+//	chunk body: payload | header | lane u32 | header length u16 | payload CRC or zero u32
 //
 // A fragment has 8 KiB << exponent bytes, its header included. record.go describes its protection.
 // The last fragment takes the remainder of the body, up to 1.5 times that size.
@@ -40,7 +40,7 @@ const (
 	// MaxMessageBytes is the largest message.
 	MaxMessageBytes = 16 << 20
 
-	protocolVersion       = 3
+	protocolVersion       = 4
 	maxDataConnections    = math.MaxUint8
 	maxBodyBytes          = math.MaxInt32
 	maxInlineMessageBytes = 4 << 10
@@ -51,7 +51,8 @@ const (
 	laneKeyCount = 1 << 14
 
 	helloFixedBytes     = 11
-	chunkTrailerBytes   = 14
+	chunkTrailerBytes   = 10
+	maxSuffixBytes      = MaxHeaderBytes + chunkTrailerBytes
 	fragmentHeaderBytes = 8
 	minFragmentBytes    = 8 << 10
 	maxFragmentExponent = 6
@@ -92,6 +93,7 @@ func readHello(reader io.Reader) (hello, error) {
 type layout struct {
 	isMessage  bool
 	bodySize   int
+	hasCRC     bool
 	transferID uint16
 	exponent   int
 }
@@ -123,6 +125,9 @@ func (l layout) encodeFragmentHeader(index int) []byte {
 	if l.isMessage {
 		word |= 1 << 63
 	}
+	if l.hasCRC {
+		word |= 1 << 31
+	}
 	return binary.BigEndian.AppendUint64(nil, word)
 }
 
@@ -131,7 +136,7 @@ func readFragmentHeader(reader io.Reader) (l layout, index int, err error) {
 	if err := binary.Read(reader, binary.BigEndian, &word); err != nil {
 		return layout{}, 0, err
 	}
-	l = layout{word>>63 == 1, int(word >> 32 & maxBodyBytes), uint16(word >> 16), int(word >> 13 & 7)}
+	l = layout{word>>63 == 1, int(word >> 32 & maxBodyBytes), word>>31&1 == 1, uint16(word >> 16 & math.MaxInt16), int(word >> 13 & 7)}
 	index = int(word % maxFragmentCount)
 	if l.exponent > maxFragmentExponent || l.countFragments() > maxFragmentCount || index >= l.countFragments() ||
 		l.isMessage && l.bodySize > MaxMessageBytes {
@@ -141,9 +146,9 @@ func readFragmentHeader(reader io.Reader) (l layout, index int, err error) {
 }
 
 // encodeChunkSuffix returns what follows the payload in a chunk body.
-func encodeChunkSuffix(header []byte, lane uint64, payloadCRC uint32) []byte {
+func encodeChunkSuffix(header []byte, lane uint32, payloadCRC uint32) []byte {
 	suffix := append(make([]byte, 0, len(header)+chunkTrailerBytes), header...)
-	suffix = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(suffix, lane), uint16(len(header)))
+	suffix = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(suffix, lane), uint16(len(header)))
 	return binary.BigEndian.AppendUint32(suffix, payloadCRC)
 }
 
@@ -151,17 +156,17 @@ func encodeChunkSuffix(header []byte, lane uint64, payloadCRC uint32) []byte {
 func readPayloadCRC(body []byte) uint32 { return binary.BigEndian.Uint32(body[len(body)-4:]) }
 
 // decodeChunkBody returns the size of the payload that starts body, and a copy of the header.
-func decodeChunkBody(body []byte) (payloadSize int, header []byte, lane uint64, err error) {
+func decodeChunkBody(body []byte) (payloadSize int, header []byte, lane uint32, err error) {
 	trailerOffset := len(body) - chunkTrailerBytes
 	if trailerOffset < 0 {
 		return 0, nil, 0, fmt.Errorf("%w: chunk body of %d bytes has no trailer", errProtocol, len(body))
 	}
-	headerSize := int(binary.BigEndian.Uint16(body[trailerOffset+8:]))
+	headerSize := int(binary.BigEndian.Uint16(body[trailerOffset+4:]))
 	if headerSize > min(trailerOffset, MaxHeaderBytes) {
 		return 0, nil, 0, fmt.Errorf("%w: header of %d bytes in a chunk body of %d", errProtocol, headerSize, len(body))
 	}
 	payloadSize = trailerOffset - headerSize
-	return payloadSize, bytes.Clone(body[payloadSize:trailerOffset]), binary.BigEndian.Uint64(body[trailerOffset:]), nil
+	return payloadSize, bytes.Clone(body[payloadSize:trailerOffset]), binary.BigEndian.Uint32(body[trailerOffset:]), nil
 }
 
 type frameType uint8
@@ -196,13 +201,13 @@ const (
 var fieldLimits = [frameTypeCount][]uint64{
 	frameHeartbeat: {1},
 	frameMessage:   {maxInlineMessageBytes},
-	frameOpenLane:  {math.MaxUint64, maxQuantity, maxQuantity, uint64(maxTransitTime)},
-	frameCloseLane: {math.MaxUint64, maxQuantity},
-	frameReturn:    {math.MaxUint64, maxQuantity},
+	frameOpenLane:  {math.MaxUint32, maxQuantity, maxQuantity, uint64(maxTransitTime)},
+	frameCloseLane: {math.MaxUint32, maxQuantity},
+	frameReturn:    {math.MaxUint32, maxQuantity},
 	framePoolSize:  {maxQuantity},
-	frameCredit:    {math.MaxUint64, maxQuantity},
-	frameReclaim:   {math.MaxUint64, maxQuantity},
-	frameRecall:    {math.MaxUint64},
+	frameCredit:    {math.MaxUint32, maxQuantity},
+	frameReclaim:   {math.MaxUint32, maxQuantity},
+	frameRecall:    {math.MaxUint32},
 	frameFragment:  {maxDataConnections},
 	frameProgress:  {maxDataConnections},
 	frameRelease:   {maxQuantity, laneKeyCount - 1},
@@ -214,6 +219,9 @@ type frame struct {
 	fields  [maxFieldCount]uint64
 	message []byte
 }
+
+// getLane requires a frame whose first field is a lane.
+func (f frame) getLane() uint32 { return uint32(f.fields[0]) }
 
 func appendFrame(encoded []byte, kind frameType, fields ...uint64) []byte {
 	encoded = append(encoded, byte(kind))

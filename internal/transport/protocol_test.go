@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"bytes"
+	"hash/crc32"
 	"math"
 	"testing"
 
@@ -14,7 +15,8 @@ func TestFragmentsCoverBodyExactly(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		bodySize := rapid.IntRange(1, maxBodyBytes).Draw(t, "bodySize")
 		exponent := selectExponent(bodySize, rapid.IntRange(1, maxDataConnections).Draw(t, "connectionCount"))
-		l := layout{bodySize: bodySize, transferID: rapid.Uint16().Draw(t, "transferID"), exponent: exponent}
+		l := layout{bodySize: bodySize, hasCRC: rapid.Bool().Draw(t, "hasCRC"), exponent: exponent}
+		l.transferID = rapid.Uint16Max(maxTransferCount-1).Draw(t, "transferID")
 		offset := 0
 		for index := range l.countFragments() {
 			decoded, decodedIndex, err := readFragmentHeader(bytes.NewReader(l.encodeFragmentHeader(index)))
@@ -23,6 +25,19 @@ func TestFragmentsCoverBodyExactly(t *testing.T) {
 			offset = end
 		}
 		require.Equal(t, bodySize, offset)
+	})
+}
+
+func TestCRCTermsOfFragmentsSumToTheCRCOfTheContent(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		l := layout{bodySize: rapid.IntRange(1, 1<<20).Draw(t, "bodySize"), exponent: rapid.IntRange(0, maxFragmentExponent).Draw(t, "exponent")}
+		content := randomContent()[:l.bodySize-rapid.IntRange(0, l.bodySize).Draw(t, "suffixSize")]
+		var crc uint32
+		for index := range l.countFragments() {
+			start, end := l.locateFragment(index)
+			crc ^= computeCRCTerm(content, start, end)
+		}
+		require.Equal(t, crc32.ChecksumIEEE(content), crc)
 	})
 }
 

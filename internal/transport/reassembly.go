@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 	"sync"
 	"time"
 
@@ -16,6 +17,20 @@ type assembly struct {
 	body         *buffer.Buffer
 	isClaimed    []bool
 	missingCount int
+	// prefixCRC becomes the CRC of getPayloadPrefix, if the transfer has one.
+	prefixCRC uint32
+}
+
+// getPayloadPrefix returns the part of the body that is payload whatever the length of the header.
+func (a *assembly) getPayloadPrefix() []byte {
+	return a.body.Bytes()[:max(a.bodySize-maxSuffixBytes, 0)]
+}
+
+// verifyCRC reports whether the chunk of a complete assembly is intact, and keeps its CRC for the next hops.
+func (a *assembly) verifyCRC(chunk *Received) bool {
+	crc := crc32.Update(a.prefixCRC, crc32.IEEETable, chunk.Payload.Bytes()[len(a.getPayloadPrefix()):])
+	chunk.Payload.SetCRC(crc)
+	return crc == chunk.expectedCRC
 }
 
 // A fragmentReader is the receiving end of a data connection.
@@ -65,11 +80,16 @@ func (r *fragmentReader) readFragment() error {
 	if err := r.connection.records.readContent(l, index, a.body.Bytes()); err != nil {
 		return err
 	}
+	var crcTerm uint32
+	if start, end := l.locateFragment(index); l.hasCRC {
+		crcTerm = computeCRCTerm(a.getPayloadPrefix(), start, end)
+	}
 
 	var isComplete bool
 	var chunk *Received
 	err = node.runLocked(s.ctx, func() (err error) {
 		r.reportProgress(frameFragment)
+		a.prefixCRC ^= crcTerm
 		a.missingCount--
 		if isComplete = a.missingCount == 0; isComplete {
 			chunk, err = s.completeAssembly(a)
@@ -81,7 +101,7 @@ func (r *fragmentReader) readFragment() error {
 		return err
 	case l.isMessage:
 		node.config.HandleMessage(s.peer.id, bytes.Clone(a.body.Bytes()))
-	case chunk.Payload.ComputeCRC() != chunk.expectedCRC:
+	case l.hasCRC && !a.verifyCRC(chunk):
 		chunk.Payload.Release()
 		chunk.ReleaseCredit()
 		return fmt.Errorf("the payload of transfer %d does not match its CRC", l.transferID)
@@ -153,7 +173,7 @@ func (s *inboundSession) acceptChunk(body *buffer.Buffer) (*Received, error) {
 	reportFinished := sync.OnceFunc(func() {
 		node.mutex.Lock()
 		defer node.mutex.Unlock()
-		s.deferFrame(frameRelease, uint64(size), lane%laneKeyCount)
+		s.deferFrame(frameRelease, uint64(size), uint64(lane%laneKeyCount))
 	})
 	return &Received{
 		FromID: s.peer.id, Lane: lane, Header: header, Payload: body.Retain(),

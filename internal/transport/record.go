@@ -4,14 +4,18 @@ package transport
 //
 // With TLS records, each fragment is its header followed by its bytes.
 //
-// By default, the connection uses AES-128-GCM with the key of its join:
+// By default, the connection uses the two AES-128 keys of its join:
 //
-//	fragment: encrypted header (8) | header tag (12) | content tag (12) | content
+//	fragment: header block (16) | content tag (12, unless all content is opaque) | content
 //	content:  encrypted head | opaque bytes | encrypted tail
+//
+// The header block is one AES block: the header, and the fragment's 64-bit sequence number on this connection. A block
+// that is altered, replayed, reordered or follows a dropped one decrypts to another number. The head and the tail are
+// sealed with AES-GCM under the second key, with that number as the nonce.
 //
 // The opaque bytes are payload that is already encrypted end to end. Their CRC-32 is in the chunk's encrypted trailer, so
 // each hop detects corruption. An alteration that preserves the CRC is detected by the destination, which opens the
-// payload. The nonce counts the tags, so no fragment can be replayed, reordered or dropped.
+// payload.
 
 import (
 	"bytes"
@@ -26,14 +30,11 @@ import (
 )
 
 const (
+	// keyBytes covers the header key and the content key.
+	keyBytes = 32
 	tagBytes = 12
-	// sealedHeaderBytes is the offset of the content tag, and preambleBytes that of the content.
-	sealedHeaderBytes = fragmentHeaderBytes + tagBytes
-	preambleBytes     = sealedHeaderBytes + tagBytes
 	// encryptedPrefixBytes is the part of a chunk's payload that every hop encrypts. It hides the payload's clear fields.
 	encryptedPrefixBytes = 64
-	// encryptedSuffixBytes covers the header and the trailer of any chunk.
-	encryptedSuffixBytes = MaxHeaderBytes + chunkTrailerBytes
 )
 
 // A recordLayer protects the fragments of one end of a data connection. It is not safe for concurrent use.
@@ -51,30 +52,38 @@ type bufferWriter interface {
 
 // opaqueRecords is the default recordLayer.
 type opaqueRecords struct {
-	reader   io.Reader
-	writer   bufferWriter
-	aead     cipher.AEAD
-	nonce    [12]byte
-	preamble [preambleBytes]byte
+	reader        io.Reader
+	writer        bufferWriter
+	headerCipher  cipher.Block
+	contentCipher cipher.AEAD
+	// sequence is the number of the current fragment, and starts nonce.
+	sequence    uint64
+	nonce       [12]byte
+	headerBlock [aes.BlockSize]byte
+	tag         [tagBytes]byte
 }
 
 func newOpaqueRecords(key []byte, reader io.Reader, writer bufferWriter) (*opaqueRecords, error) {
-	block, err := aes.NewCipher(key)
+	headerCipher, err := aes.NewCipher(key[:keyBytes/2])
 	if err != nil {
 		return nil, err
 	}
-	aead, err := cipher.NewGCMWithTagSize(block, tagBytes)
-	return &opaqueRecords{reader: reader, writer: writer, aead: aead}, err
+	block, err := aes.NewCipher(key[keyBytes/2:])
+	if err != nil {
+		return nil, err
+	}
+	contentCipher, err := cipher.NewGCMWithTagSize(block, tagBytes)
+	return &opaqueRecords{reader: reader, writer: writer, headerCipher: headerCipher, contentCipher: contentCipher}, err
 }
 
-func (r *opaqueRecords) advanceNonce() []byte {
-	binary.BigEndian.PutUint64(r.nonce[:], binary.BigEndian.Uint64(r.nonce[:])+1)
-	return r.nonce[:]
+func (r *opaqueRecords) advanceSequence() {
+	r.sequence++
+	binary.BigEndian.PutUint64(r.nonce[:], r.sequence)
 }
 
 // locateOpaqueBytes returns the part of the body's range from start to end that a hop does not encrypt.
 func (l layout) locateOpaqueBytes(start, end int) (opaqueStart, opaqueEnd int) {
-	opaqueStart, opaqueEnd = max(start, encryptedPrefixBytes), min(end, l.bodySize-encryptedSuffixBytes)
+	opaqueStart, opaqueEnd = max(start, encryptedPrefixBytes), min(end, l.bodySize-maxSuffixBytes)
 	if l.isMessage || opaqueStart >= opaqueEnd {
 		return start, start
 	}
@@ -82,40 +91,52 @@ func (l layout) locateOpaqueBytes(start, end int) (opaqueStart, opaqueEnd int) {
 }
 
 func (r *opaqueRecords) writeFragment(t *transfer, index int) error {
+	r.advanceSequence()
+	r.headerCipher.Encrypt(r.headerBlock[:], binary.BigEndian.AppendUint64(t.encodeFragmentHeader(index), r.sequence))
 	start, end := t.locateFragment(index)
 	opaqueStart, opaqueEnd := t.locateOpaqueBytes(start, end)
 	opaque, _ := t.sliceBody(opaqueStart, opaqueEnd)
+	if len(opaque) == end-start {
+		return r.writer.WriteBuffers(net.Buffers{r.headerBlock[:], opaque})
+	}
 	headSize := opaqueStart - start
 	storage := buffer.Get(headSize + end - opaqueEnd + tagBytes)
 	defer storage.Release()
 	encrypted := t.appendBody(t.appendBody(storage.Bytes()[:0], start, opaqueStart), opaqueEnd, end)
-	r.aead.Seal(r.preamble[:0], r.advanceNonce(), t.encodeFragmentHeader(index), nil)
-	copy(r.preamble[sealedHeaderBytes:], r.aead.Seal(encrypted[:0], r.advanceNonce(), encrypted, nil)[len(encrypted):])
-	return r.writer.WriteBuffers(net.Buffers{r.preamble[:], encrypted[:headSize], opaque, encrypted[headSize:]})
+	tag := r.contentCipher.Seal(encrypted[:0], r.nonce[:], encrypted, nil)[len(encrypted):]
+	return r.writer.WriteBuffers(net.Buffers{r.headerBlock[:], tag, encrypted[:headSize], opaque, encrypted[headSize:]})
 }
 
 func (r *opaqueRecords) readHeader() (layout, int, error) {
-	if _, err := io.ReadFull(r.reader, r.preamble[:]); err != nil {
+	block := r.headerBlock[:]
+	if _, err := io.ReadFull(r.reader, block); err != nil {
 		return layout{}, 0, err
 	}
-	header, err := r.aead.Open(r.preamble[:0], r.advanceNonce(), r.preamble[:sealedHeaderBytes], nil)
-	if err != nil {
-		return layout{}, 0, fmt.Errorf("fragment header: %w", err)
+	r.advanceSequence()
+	r.headerCipher.Decrypt(block, block)
+	if binary.BigEndian.Uint64(block[fragmentHeaderBytes:]) != r.sequence {
+		return layout{}, 0, fmt.Errorf("fragment header %d: authentication failed", r.sequence)
 	}
-	return readFragmentHeader(bytes.NewReader(header))
+	return readFragmentHeader(bytes.NewReader(block))
 }
 
 func (r *opaqueRecords) readContent(l layout, index int, body []byte) error {
 	start, end := l.locateFragment(index)
-	if _, err := io.ReadFull(r.reader, body[start:end]); err != nil {
-		return err
-	}
 	opaqueStart, opaqueEnd := l.locateOpaqueBytes(start, end)
 	head, tail := body[start:opaqueStart], body[opaqueEnd:end]
+	hasTag := len(head)+len(tail) > 0
+	if hasTag {
+		if _, err := io.ReadFull(r.reader, r.tag[:]); err != nil {
+			return err
+		}
+	}
+	if _, err := io.ReadFull(r.reader, body[start:end]); err != nil || !hasTag {
+		return err
+	}
 	storage := buffer.Get(len(head) + len(tail) + tagBytes)
 	defer storage.Release()
-	sealed := append(append(append(storage.Bytes()[:0], head...), tail...), r.preamble[sealedHeaderBytes:]...)
-	decrypted, err := r.aead.Open(sealed[:0], r.advanceNonce(), sealed, nil)
+	sealed := append(append(append(storage.Bytes()[:0], head...), tail...), r.tag[:]...)
+	decrypted, err := r.contentCipher.Open(sealed[:0], r.nonce[:], sealed, nil)
 	if err != nil {
 		return fmt.Errorf("fragment %d of transfer %d: %w", index, l.transferID, err)
 	}

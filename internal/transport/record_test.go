@@ -54,7 +54,7 @@ func openBody(key, wire []byte, bodySize int) ([]byte, error) {
 func TestOpaqueRecordsRoundTripAndHideAllButThePayload(t *testing.T) {
 	const sampleBytes = 16
 	rapid.Check(t, func(t *rapid.T) {
-		suffixSize := rapid.IntRange(sampleBytes, encryptedSuffixBytes).Draw(t, "suffixSize")
+		suffixSize := rapid.IntRange(sampleBytes, maxSuffixBytes).Draw(t, "suffixSize")
 		payloadSize := rapid.IntRange(0, 5*minFragmentBytes).Draw(t, "payloadSize")
 		isMessage, body := rapid.Bool().Draw(t, "isMessage"), randomContent()[:payloadSize+suffixSize]
 		wire := slices.Concat(sealBody(t, body, suffixSize, isMessage)...)
@@ -73,7 +73,7 @@ func TestOpaqueRecordsRoundTripAndHideAllButThePayload(t *testing.T) {
 }
 
 func TestOpaqueRecordsRejectBitErrorsReplayAndReordering(t *testing.T) {
-	body := randomContent()[:3*minFragmentBytes]
+	body := randomContent()[:5*minFragmentBytes]
 	fragments := sealBody(t, body, 100, false)
 	requireRejected := func(key []byte, fragments ...[]byte) {
 		_, err := openBody(key, slices.Concat(fragments...), len(body))
@@ -83,6 +83,7 @@ func TestOpaqueRecordsRejectBitErrorsReplayAndReordering(t *testing.T) {
 	for index, fragment := range fragments {
 		start, end := bodyLayout.locateFragment(index)
 		opaqueStart, opaqueEnd := bodyLayout.locateOpaqueBytes(start, end)
+		preambleBytes := len(fragment) - (end - start)
 		for offset := range fragment {
 			// The chunk's CRC covers the opaque bytes.
 			if bodyOffset := start + offset - preambleBytes; offset >= preambleBytes && opaqueStart <= bodyOffset && bodyOffset < opaqueEnd {

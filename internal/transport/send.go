@@ -9,10 +9,22 @@ import (
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
+// A Chunk is what SendChunk sends.
+type Chunk struct {
+	Lane uint32
+	// Header is encrypted and authenticated.
+	Header []byte
+	// Payload is at most checked for corruption, so the caller must seal it.
+	Payload *buffer.Buffer
+	// OmitsCRC saves both ends a pass over Payload. The receiver's handler may then get a corrupt copy.
+	OmitsCRC bool
+}
+
 // A chunkRequest is one call of SendChunk.
 type chunkRequest struct {
 	payload  *buffer.Buffer
 	suffix   []byte
+	hasCRC   bool
 	bodySize units.Bytes
 	sequence uint64
 	// events receives nil on dispatch and then the outcome, or only the error that prevents dispatch.
@@ -24,22 +36,26 @@ type chunkRequest struct {
 // non-draining peer that granted credit; until there is one, the chunk waits. They may arrive in any order.
 //
 // If the chunk is dispatched, onDispatch (which may be nil) runs on the calling goroutine, and any
-// error wraps ErrOutcomeUnknown. The caller keeps its reference to payload and must not modify it.
-//
-// header is encrypted and authenticated. payload is only checked for corruption, so the caller must seal it.
-func (n *Node) SendChunk(ctx context.Context, region string, lane uint64, header []byte, payload *buffer.Buffer, onDispatch func()) error {
-	request := &chunkRequest{payload: payload, suffix: encodeChunkSuffix(header, lane, payload.ComputeCRC()), events: make(chan error, 2)}
-	request.bodySize = units.Bytes(payload.Len() + len(request.suffix))
+// error wraps ErrOutcomeUnknown. The caller keeps its reference to the payload and must not modify it.
+func (n *Node) SendChunk(ctx context.Context, region string, chunk Chunk, onDispatch func()) error {
+	var crc uint32
+	if !chunk.OmitsCRC {
+		crc = chunk.Payload.ComputeCRC()
+	}
+	request := &chunkRequest{
+		payload: chunk.Payload, suffix: encodeChunkSuffix(chunk.Header, chunk.Lane, crc), hasCRC: !chunk.OmitsCRC, events: make(chan error, 2),
+	}
+	request.bodySize = units.Bytes(chunk.Payload.Len() + len(request.suffix))
 	switch {
-	case len(header) > MaxHeaderBytes:
-		return fmt.Errorf("%w: chunk header of %d bytes, limit %d", ErrTooLarge, len(header), MaxHeaderBytes)
+	case len(chunk.Header) > MaxHeaderBytes:
+		return fmt.Errorf("%w: chunk header of %d bytes, limit %d", ErrTooLarge, len(chunk.Header), MaxHeaderBytes)
 	case request.bodySize > maxBodyBytes:
 		return fmt.Errorf("%w: chunk of %d bytes, limit %d", ErrTooLarge, request.bodySize, maxBodyBytes)
 	case ctx.Err() != nil:
 		return ctx.Err()
 	}
 	n.mutex.Lock()
-	queue := n.ensureLink(region).enqueueChunk(lane, request)
+	queue := n.ensureLink(region).enqueueChunk(chunk.Lane, request)
 	n.mutex.Unlock()
 
 	if isInterrupted, err := n.awaitEvent(ctx, request); err != nil {
@@ -57,7 +73,7 @@ func (n *Node) SendChunk(ctx context.Context, region string, lane uint64, header
 	isInterrupted, err := n.awaitEvent(ctx, request)
 	if err != nil {
 		// A payload that was corrupted in this memory must reach a destination, whose rejection makes the source resend.
-		payload.ForgetCRC()
+		chunk.Payload.ForgetCRC()
 	}
 	if isInterrupted {
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)

@@ -15,7 +15,7 @@ const maxTransferCount = 1 << 14
 const batchDuration = 5 * time.Millisecond
 
 const (
-	// efficientFragmentBytes keeps the framing of fragments at 0.1%.
+	// efficientFragmentBytes keeps the framing of fragments at 0.05%.
 	efficientFragmentBytes = 32 << 10
 	// Fragments are smaller if the planned rate needs more than maxStripeDuration to send one on each connection,
 	// because every hop stores a chunk until its last fragment has arrived. See journal/ramp-and-tail.md.
@@ -131,7 +131,7 @@ func (s *outboundSession) startTransfer(t *transfer) {
 	}
 	bodySize := len(t.payloadBytes()) + len(t.suffix)
 	stripeBytes := max(bodySize, s.computeBatchBytes(), s.computeMinStripeBytes())
-	t.layout = layout{t.payload == nil, bodySize, s.lastTransferID, selectExponent(stripeBytes, s.stripeWidth)}
+	t.layout = layout{t.payload == nil, bodySize, t.hasCRC, s.lastTransferID, selectExponent(stripeBytes, s.stripeWidth)}
 	t.queuedCount = t.countFragments()
 	s.transfers[t.transferID] = t
 	for index := range t.queuedCount {
