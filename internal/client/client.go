@@ -18,7 +18,9 @@ import (
 const (
 	// leaderTimeout is how long a call looks for a leader after its first failure.
 	leaderTimeout = 45 * time.Second
-	retryInterval = 15 * time.Millisecond
+	// The first retries are frequent, because a coordinator that a command has just started leads within milliseconds.
+	retryDelayStep = time.Millisecond / 2
+	maxRetryDelay  = 15 * time.Millisecond
 )
 
 // Client is a job API client that retries on the other coordinators. Every call of the API is idempotent.
@@ -65,7 +67,7 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		var deadline time.Time
-		for {
+		for delay := retryDelayStep; ; delay = min(delay+retryDelayStep, maxRetryDelay) {
 			if c.beforeAttempt != nil {
 				if err := c.beforeAttempt(); err != nil {
 					return nil, err
@@ -84,7 +86,7 @@ func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFu
 				return nil, fmt.Errorf("no leader at %s for %v: %w", strings.Join(c.addresses, ", "), leaderTimeout, err)
 			}
 			c.failureCount.Add(1)
-			time.Sleep(retryInterval)
+			time.Sleep(delay)
 		}
 	}
 }

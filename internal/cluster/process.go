@@ -29,7 +29,7 @@ const (
 )
 
 const (
-	processPollInterval = 5 * time.Millisecond
+	processPollInterval = time.Millisecond
 	terminationTimeout  = 5 * time.Second
 )
 

@@ -30,7 +30,8 @@ const (
 
 const (
 	// releaseTimeout bounds the wait for gateways to drain and settle before the cluster stops.
-	releaseTimeout = 15 * time.Second
+	releaseTimeout      = 15 * time.Second
+	releasePollInterval = 20 * time.Millisecond
 	// maxRestartCount bounds how often one session restarts nodes that have exited.
 	maxRestartCount = 10
 )
@@ -216,6 +217,6 @@ func (c Cluster) waitForGatewayRelease(current settings) error {
 		if err != nil || !slices.ContainsFunc(response.Msg.GetNodes(), isGateway) {
 			return nil
 		}
-		time.Sleep(4 * processPollInterval)
+		time.Sleep(releasePollInterval)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	_ "github.com/hopcopy/hopcopy/internal/consensus/nometrics" // Shortens the initialization of etcd's packages.
 	"github.com/hopcopy/hopcopy/internal/ctxtime"
 )
 

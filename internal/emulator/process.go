@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -15,6 +16,10 @@ import (
 	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/subprocess"
 )
+
+// startupGCVariable avoids a garbage collection during package initialization, when all VMs of a job compete for
+// this machine's CPU. The gateway sets its own percentage afterwards.
+const startupGCVariable = "GOGC=400"
 
 // runGateway waits for the boot time, and then runs the VM's process until it exits or the VM is terminated.
 func (f *fleet) runGateway(running *vm) error {
@@ -45,7 +50,8 @@ func (f *fleet) runGateway(running *vm) error {
 	defer logFile.Close()
 
 	command := exec.CommandContext(running.ctx, f.config.Executable, "gateway", "--launch", "-")
-	command.Env = append(provision.FilterEnvironment(os.Environ(), running.launch), attachmentVariable+"="+string(settings))
+	inherited := provision.FilterEnvironment(os.Environ(), running.launch)
+	command.Env = slices.Concat([]string{startupGCVariable}, inherited, []string{attachmentVariable + "=" + string(settings)})
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(launch), logFile, logFile
 	return subprocess.RunBoundToParent(command, func(process *os.Process) {
 		f.mutex.Lock()
