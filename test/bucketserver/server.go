@@ -92,6 +92,11 @@ func StartForTest(t *testing.T, scheme, region string, wrapper ...string) *Serve
 	if scheme == "gs" {
 		directory = "" // In memory, it holds keys that are not valid paths.
 	}
+	return StartInDirectory(t, scheme, region, directory, wrapper...)
+}
+
+// StartInDirectory is StartForTest for a server that keeps its data in directory.
+func StartInDirectory(t *testing.T, scheme, region, directory string, wrapper ...string) *Server {
 	s, err := Start(t.Context(), scheme, region, directory, wrapper...)
 	if errors.Is(err, exec.ErrNotFound) {
 		t.Skip(err)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io/fs"
@@ -24,19 +25,28 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/bucketserver"
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
-// releasedFixture holds what commit 783e7e4 stored for a done and a paused job. See testdata/released/generate.
+// releasedFixture holds what a released binary stored for done and paused jobs. See testdata/released/generate.
 type releasedFixture struct {
 	*fixture
-	root string
+	commit, root string
 }
 
-func extractReleasedFixture(t *testing.T) releasedFixture {
-	f := releasedFixture{fixture: newFixture(t)}
+// checkEachRelease runs check in one subtest per fixture.
+func checkEachRelease(t *testing.T, check func(t *testing.T, f releasedFixture)) {
+	t.Parallel()
+	for _, commit := range []string{"783e7e4", "85e5831"} {
+		t.Run(commit, func(t *testing.T) { check(t, extractReleasedFixture(t, commit)) })
+	}
+}
+
+func extractReleasedFixture(t *testing.T, commit string) releasedFixture {
+	f := releasedFixture{fixture: newFixture(t), commit: commit}
 	f.root, f.cli.Flags = filepath.Dir(f.source), nil
-	output, err := exec.CommandContext(f.ctx, "tar", "-xzf", "testdata/released/783e7e4.tar.gz", "-C", f.root).CombinedOutput()
+	output, err := exec.CommandContext(f.ctx, "tar", "--xattrs", "-xzf", "testdata/released/"+commit+".tar.gz", "-C", f.root).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.NoError(t, os.Mkdir(filepath.Join(f.cli.StateDirectory, "run"), 0o700))
 	return f
@@ -138,60 +148,99 @@ func (f releasedFixture) requireResumable(paused driver.Job) {
 func (f releasedFixture) truncateLargeFiles() { f.writeSourceKeys("large", "z-large") }
 
 func TestReleasedDestinationVerifiesAndNeedsOnlyChanges(t *testing.T) {
-	f := extractReleasedFixture(t)
-	f.destinations, f.cli.Flags = []string{filepath.Join(f.root, "complete")}, []string{"--profile", "testdata/relay"}
-	f.cli.StateDirectory += "-new"
-	f.requireReleasedOutput("verify", "verify", f.destinations[0])
-	f.truncateLargeFiles()
-	require.EqualValues(t, 4, f.runCopy(0, "--max-cost", "1").Destinations[0].ObjectsNeeded)
-	require.EqualValues(t, 8, query[verification](f.fixture, 0, "verify", f.destinations[0]).ObjectsVerified)
+	checkEachRelease(t, func(t *testing.T, f releasedFixture) {
+		f.destinations, f.cli.Flags = []string{filepath.Join(f.root, "complete")}, []string{"--profile", "testdata/relay"}
+		f.cli.StateDirectory += "-new"
+		f.requireReleasedOutput("verify", "verify", f.destinations[0])
+		f.truncateLargeFiles()
+		expected := map[string]struct{ neededCount, totalCount int }{"783e7e4": {4, 8}, "85e5831": {5, 9}}[f.commit]
+		require.EqualValues(t, expected.neededCount, f.runCopy(0, "--max-cost", "1").Destinations[0].ObjectsNeeded)
+		require.EqualValues(t, expected.totalCount, query[verification](f.fixture, 0, "verify", f.destinations[0]).ObjectsVerified)
+	})
 }
 
 func TestReleasedPausedJobOpensAndResumes(t *testing.T) {
-	f := extractReleasedFixture(t)
-	f.restoreCluster()
-	paused := readReleasedOutput[driver.Job](f, "status")
-	f.requireReleasedOutput("status", "job", "status", paused.ID)
-	f.requireReleasedOutput("report", "job", "report", paused.ID)
-	f.requireReleasedOutput("invoice", "cluster", "invoice", "--job", paused.ID)
+	checkEachRelease(t, func(t *testing.T, f releasedFixture) {
+		f.restoreCluster()
+		paused := readReleasedOutput[driver.Job](f, "status")
+		f.requireReleasedOutput("status", "job", "status", paused.ID)
+		f.requireReleasedOutput("report", "job", "report", paused.ID)
+		f.requireReleasedOutput("invoice", "cluster", "invoice", "--job", paused.ID)
 
-	// Only its failure mark keeps verify from reporting a key that the interrupted lease replaced.
-	require.NoError(t, os.WriteFile(filepath.Join(f.destinations[0], "m-failed"), []byte("second m-failed\n"), 0))
-	f.truncateLargeFiles()
-	f.requireResumable(paused)
+		if f.commit == "783e7e4" {
+			// Only its failure mark keeps verify from reporting a key that the interrupted lease replaced.
+			require.NoError(t, os.WriteFile(filepath.Join(f.destinations[0], "m-failed"), []byte("second m-failed\n"), 0))
+		}
+		f.truncateLargeFiles()
+		f.requireResumable(paused)
+	})
 }
 
 func TestReleasedSpendMarkRestoresAJobWithoutRecords(t *testing.T) {
-	f := extractReleasedFixture(t)
-	require.NoError(t, os.RemoveAll(filepath.Join(f.root, "records/jobs")))
-	f.restoreCluster()
-	f.truncateLargeFiles()
-	f.requireResumable(readReleasedOutput[driver.Job](f, "status"))
+	checkEachRelease(t, func(t *testing.T, f releasedFixture) {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.root, "records/jobs")))
+		f.restoreCluster()
+		f.truncateLargeFiles()
+		f.requireResumable(readReleasedOutput[driver.Job](f, "status"))
+	})
 }
 
 func TestReleasedSegmentsNeedIntentsAndFindTheirStagedParts(t *testing.T) {
-	f := extractReleasedFixture(t)
-	openStore := func(path string) store.Store {
-		opened, err := backend.Open(f.ctx, filepath.Join(f.root, path), store.Options{})
+	checkEachRelease(t, func(t *testing.T, f releasedFixture) {
+		openStore := func(path string) store.Store {
+			opened, err := backend.Open(f.ctx, filepath.Join(f.root, path), store.Options{})
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, opened.Close()) })
+			return opened
+		}
+		jobID := readReleasedOutput[driver.Job](f, "status").ID
+		writer, err := openStore("west").OpenWriter(f.ctx, jobID, "gateway")
 		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, opened.Close()) })
-		return opened
-	}
-	jobID := readReleasedOutput[driver.Job](f, "status").ID
-	writer, err := openStore("west").OpenWriter(f.ctx, jobID, "gateway")
-	require.NoError(t, err)
-	defer writer.Close()
-	partCounts := map[string]int{}
-	for segment, err := range manifest.StreamPass(openStore("state/work"), jobID, 1).Iterate(f.ctx) {
-		require.NoError(t, err)
-		for _, entry := range segment.Entries {
-			require.Equal(t, entry.NeedMask != 0, entry.MayReplace, entry.Key)
-			if entry.Role == manifest.RoleCompletion {
-				parts, err := writer.ListParts(f.ctx, store.Upload{Source: entry.Object, PartSize: 64 * units.KiB})
-				require.NoError(t, err)
-				partCounts[entry.Key] = len(parts)
+		defer writer.Close()
+		partCounts := map[string]int{}
+		for segment, err := range manifest.StreamPass(openStore("state/work"), jobID, 1).Iterate(f.ctx) {
+			require.NoError(t, err)
+			for _, entry := range segment.Entries {
+				isKnownNew := f.commit != "783e7e4" && strings.HasSuffix(entry.Key, "large")
+				require.Equal(t, entry.NeedMask != 0 && !isKnownNew, entry.MayReplace, entry.Key)
+				if entry.Role == manifest.RoleCompletion {
+					parts, err := writer.ListParts(f.ctx, store.Upload{Source: entry.Object, PartSize: 64 * units.KiB})
+					require.NoError(t, err)
+					partCounts[entry.Key] = len(parts)
+				}
 			}
 		}
+		expected := map[string]map[string]int{"783e7e4": {"large": 10, "z-large": 384}, "85e5831": {"large": 91, "z-large": 384}}
+		require.Equal(t, expected[f.commit], partCounts)
+	})
+}
+
+func TestReleasedIntentCoversAReplacedObjectWithoutAReceipt(t *testing.T) {
+	f := extractReleasedFixture(t, "85e5831")
+	metadataDirectory := filepath.Join(f.destinations[0], ".hopcopy")
+	runs, err := filepath.Glob(filepath.Join(metadataDirectory, "receipts", "*"+readReleasedOutput[driver.Job](f, "status").ID+".1"))
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(runs[0]))
+	require.Empty(t, query[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+
+	require.NoError(t, os.RemoveAll(filepath.Join(metadataDirectory, "unconfirmed")))
+	require.Equal(t, []objectStatus{{Key: "n-replaced", Status: "altered"}}, query[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+}
+
+func TestReleasedBucketJobResumesFromItsStagedParts(t *testing.T) {
+	f := extractReleasedFixture(t, "85e5831")
+	f.cli.Environment = bucketserver.StartInDirectory(t, "s3", "source", filepath.Join(f.root, "s3")).ListEnvironment()
+	f.restoreCluster()
+	paused := readReleasedOutput[driver.Job](f, "bucket-status")
+	f.requireReleasedOutput("bucket-status", "job", "status", paused.ID)
+
+	// The server keeps the ETag, so only a part that is sent again gets this content. The staged parts hold zeros.
+	require.NoError(t, os.WriteFile(filepath.Join(f.root, "s3/data/source/multipart"), bytes.Repeat([]byte{1}, int(paused.BytesTotal)), 0))
+	f.requireWithinCap(query[driver.Job](f.fixture, 0, "job", "resume", paused.ID))
+	for location, directory := range map[string]string{"s3://data/copy": "s3/data/copy", filepath.Join(f.root, "from-bucket"): "from-bucket"} {
+		require.EqualValues(t, 1, query[verification](f.fixture, 0, "verify", location).ObjectsVerified)
+		content, err := os.ReadFile(filepath.Join(f.root, directory, "multipart"))
+		require.NoError(t, err)
+		require.EqualValues(t, paused.BytesTotal, bytes.Count(content, []byte{0}), location)
 	}
-	require.Equal(t, map[string]int{"large": 10, "z-large": 384}, partCounts)
 }
