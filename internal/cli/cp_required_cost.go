@@ -48,7 +48,7 @@ func (o *globalOptions) completeRequiredCost(command *cobra.Command, job *hopcop
 	return nil
 }
 
-// measureFullDemand returns the demand of sending every key that the globs select to every destination, in the smallest chunks.
+// measureFullDemand returns the demand of replacing every key that the globs select at every destination, in the smallest chunks.
 func measureFullDemand(ctx context.Context, spec *hopcopyv1.JobSpec) (*hopcopyv1.Demand, error) {
 	matcher, err := selection.Compile(spec.GetSelection())
 	if err != nil {
@@ -59,21 +59,17 @@ func measureFullDemand(ctx context.Context, spec *hopcopyv1.JobSpec) (*hopcopyv1
 		return nil, err
 	}
 	defer source.Close()
-	layout, destinationCount := manifest.Layout{ChunkBytes: machine.MinChunkBytes}, len(spec.GetDestinations())
+	layout, destinationCount := manifest.NewLayout(machine.MinChunkBytes, spec.GetDestinations()), len(spec.GetDestinations())
 	total := &hopcopyv1.Demand{DestinationMask: spec.ComputeFullMask(), Payload: &hopcopyv1.Volume{}}
 	segmenter := manifest.NewSegmenter(layout, nil, func(output manifest.Output) error {
 		for _, demand := range output.Summarize(layout, destinationCount).Demands {
-			total.Payload.Objects += demand.Payload.Objects
-			total.Payload.Bytes += demand.Payload.Bytes
-			total.OverheadBytes += demand.OverheadBytes
-			total.ReadRequests += demand.ReadRequests
-			total.WriteRequests += demand.WriteRequests
+			total.AddScaled(demand, 1)
 		}
 		return nil
 	})
 	for object, err := range source.List(ctx, "") {
 		if err == nil && matcher.IsIncluded(object.Key, false) {
-			err = segmenter.AddEntry(manifest.Entry{Object: object, NeedMask: total.DestinationMask}, false)
+			err = segmenter.AddEntry(manifest.Entry{Object: object, NeedMask: total.DestinationMask, MayReplace: true}, false)
 		}
 		if _, isObjectError := errors.AsType[*store.ObjectError](err); err != nil && !isObjectError {
 			return nil, err

@@ -3,6 +3,8 @@ package manifest
 import (
 	"math/bits"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -20,6 +22,16 @@ type Layout struct {
 	HasBucket bool
 	// HasPartRecords means that at least one destination needs a second write for each part.
 	HasPartRecords bool
+}
+
+// NewLayout returns the layout of a job with the given chunk size and destinations.
+func NewLayout(chunkBytes units.Bytes, destinations []*hopcopyv1.Location) Layout {
+	layout := Layout{ChunkBytes: chunkBytes}
+	for _, destination := range destinations {
+		layout.HasBucket = layout.HasBucket || storeurl.IsBucket(destination.GetUrl())
+		layout.HasPartRecords = layout.HasPartRecords || storeurl.HasPartRecords(destination.GetUrl())
+	}
+	return layout
 }
 
 // PartSize returns the part size, a power of two, of an object of the given size.

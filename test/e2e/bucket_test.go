@@ -41,6 +41,19 @@ func TestBucketCopyFitsItsStatedMinimumCapAndIsIncremental(t *testing.T) {
 	}
 }
 
+func TestCapStatedWithoutAListingCoversABucketsRequests(t *testing.T) {
+	f := newBucketFixture(t)
+	f.destinations = f.destinations[:1]
+	// Request fees dominate at this size, and no two objects share a chunk.
+	first := f.writeSourceFile("first", generateBytes(33_000))
+	for index := range 3000 {
+		require.NoError(t, os.Link(first, fmt.Sprint(first, index)))
+	}
+	refused := f.runCopy(3, "--max-cost", "0.0000001", "--compress", "off")
+	require.Zero(t, refused.SpentUSD)
+	f.runCopy(0, "--max-cost", driver.FormatNumber(refused.RequiredCostUSD), "--compress", "off", "--dry-run")
+}
+
 func TestGzipEncodedMultipartObjectKeepsBytesAndAttributesAcrossAllProviders(t *testing.T) {
 	f := newBucketFixture(t)
 	for _, size := range []int{100, 9e6} {

@@ -32,12 +32,9 @@ func (totals demandTotals) addDemand(part *hopcopyv1.Demand, sign int64) {
 		total = &hopcopyv1.Demand{DestinationMask: part.DestinationMask, Payload: &hopcopyv1.Volume{}}
 		totals[part.DestinationMask] = total
 	}
-	total.Payload.Objects += sign * part.Payload.Objects
-	total.Payload.Bytes += sign * part.Payload.Bytes
-	total.OverheadBytes += sign * max(part.OverheadBytes, 1)
-	total.DestinationReadRequests += sign * part.DestinationReadRequests
-	total.ReadRequests += sign * part.ReadRequests
-	total.WriteRequests += sign * part.WriteRequests
+	if total.AddScaled(part, sign); part.OverheadBytes == 0 {
+		total.OverheadBytes += sign // Only an empty total may have no overhead.
+	}
 	if total.OverheadBytes == 0 {
 		delete(totals, part.DestinationMask)
 	}

@@ -84,16 +84,10 @@ type stores struct {
 func New(config Config) *Source {
 	spec := config.Assignment.GetSpec()
 	readerCount := max(minDirectoryReaderCount, cpuload.CountCores())
-	if isBucket(spec.GetSource()) {
+	if storeurl.IsBucket(spec.GetSource().GetUrl()) {
 		readerCount = bucketReaderCount
 	}
-	layout := manifest.Layout{
-		ChunkBytes: units.Bytes(config.Assignment.GetChunkBytes()),
-		HasBucket:  slices.ContainsFunc(spec.GetDestinations(), isBucket),
-		HasPartRecords: slices.ContainsFunc(spec.GetDestinations(), func(location *hopcopyv1.Location) bool {
-			return storeurl.HasPartRecords(location.GetUrl())
-		}),
-	}
+	layout := manifest.NewLayout(units.Bytes(config.Assignment.GetChunkBytes()), spec.GetDestinations())
 	s := &Source{
 		config:           config,
 		layout:           layout,
@@ -113,8 +107,6 @@ func New(config Config) *Source {
 	}
 	return s
 }
-
-func isBucket(location *hopcopyv1.Location) bool { return storeurl.IsBucket(location.GetUrl()) }
 
 func (s *Source) openStores() (*stores, error) {
 	source, sourceErr := s.config.GetSourceStore()
