@@ -71,7 +71,7 @@ func measureFullDemand(ctx context.Context, spec *hopcopyv1.JobSpec) (*hopcopyv1
 		if err == nil && matcher.IsIncluded(object.Key, false) {
 			err = segmenter.AddEntry(manifest.Entry{Object: object, NeedMask: total.DestinationMask, MayReplace: true}, false)
 		}
-		if _, isObjectError := errors.AsType[*store.ObjectError](err); err != nil && !isObjectError {
+		if err != nil && !store.IsObjectError(err) {
 			return nil, err
 		}
 	}

@@ -16,8 +16,7 @@ func describeFailure(err error) string {
 
 // isObjectFailure reports whether err is permanent and concerns only the requested object.
 func isObjectFailure(err error) bool {
-	_, isObjectError := errors.AsType[*store.ObjectError](err)
-	return isObjectError || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged)
+	return store.IsObjectError(err) || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged)
 }
 
 // ignoreObjectFailure treats a destination object that is missing, changing or unreadable as absent.

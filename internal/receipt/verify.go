@@ -162,11 +162,10 @@ func verifyObject(ctx context.Context, destination store.Store, located locatedR
 	if err == nil {
 		verified.Cause, err = describeDifference(ctx, destination, object, located.Receipt)
 	}
-	_, isObjectError := errors.AsType[*store.ObjectError](err)
 	switch {
 	case errors.Is(err, store.ErrNotFound):
 		verified.Status = StatusMissing
-	case isObjectError || errors.Is(err, store.ErrChanged):
+	case store.IsObjectError(err) || errors.Is(err, store.ErrChanged):
 		verified.Status, verified.Cause = StatusUnreadable, err.Error()
 	case err != nil:
 		return verified, fmt.Errorf("verify %q: %w", located.Key, err)

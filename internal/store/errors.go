@@ -33,3 +33,9 @@ type ObjectError struct {
 func (e *ObjectError) Error() string { return fmt.Sprintf("%q: %v", e.Key, e.Err) }
 
 func (e *ObjectError) Unwrap() error { return e.Err }
+
+// IsObjectError reports whether err is or wraps an *ObjectError.
+func IsObjectError(err error) bool {
+	_, isObjectError := errors.AsType[*ObjectError](err)
+	return isObjectError
+}

@@ -41,7 +41,6 @@ func ClassifyError(err error) hopcopyv1.ErrorClass {
 	if classified, ok := errors.AsType[*classifiedError](err); ok {
 		return classified.class
 	}
-	_, isObjectError := errors.AsType[*store.ObjectError](err)
 	switch {
 	case errors.Is(err, context.Canceled), errors.Is(err, budget.ErrLeaseExpired):
 		return Interrupted
@@ -53,7 +52,7 @@ func ClassifyError(err error) hopcopyv1.ErrorClass {
 		return Rejected
 	case errors.Is(err, store.ErrIncomplete):
 		return Incomplete
-	case isObjectError, errors.Is(err, store.ErrChanged), errors.Is(err, store.ErrNotFound):
+	case store.IsObjectError(err), errors.Is(err, store.ErrChanged), errors.Is(err, store.ErrNotFound):
 		return ObjectFailed
 	default:
 		return Unavailable

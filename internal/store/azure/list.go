@@ -2,7 +2,6 @@ package azure
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -56,7 +55,7 @@ func (c *client) ListPage(ctx context.Context, request bucket.ListRequest) (buck
 func (c *client) probeStartFrom(ctx context.Context, prefix string, objects []store.Object) (bool, error) {
 	previousName, expectedName := objects[len(objects)-2].Key, objects[len(objects)-1].Key
 	page, err := c.fetchPage(ctx, bucket.ListRequest{Prefix: prefix, StartAfter: min(previousName+"0", expectedName)}, new(int32(1)))
-	if _, isRejected := errors.AsType[*store.ObjectError](err); isRejected {
+	if store.IsObjectError(err) {
 		return false, nil
 	}
 	return len(page.Objects) > 0 && page.Objects[0].Key == expectedName, err

@@ -38,7 +38,7 @@ func (c *client) AbortUpload(ctx context.Context, upload bucket.Upload) error {
 	// The condition is false for a blob that is committed meanwhile. Delete Blob ignores "If-None-Match: *".
 	conditions := &blob.ModifiedAccessConditions{IfUnmodifiedSince: new(time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC))}
 	err = c.deleteBlob(ctx, upload.Name, &blob.DeleteOptions{AccessConditions: &blob.AccessConditions{ModifiedAccessConditions: conditions}})
-	if _, isRejected := errors.AsType[*store.ObjectError](err); isRejected || errors.Is(err, store.ErrChanged) {
+	if store.IsObjectError(err) || errors.Is(err, store.ErrChanged) {
 		return nil
 	}
 	return err

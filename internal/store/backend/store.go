@@ -132,7 +132,7 @@ func (s *retryingStore) isReadable(ctx context.Context, failedKey string) bool {
 	}
 	failureCount, keyCount := 0, 0
 	for object, err := range s.inner.List(ctx, "") {
-		if _, isObjectError := errors.AsType[*store.ObjectError](err); err != nil && !isObjectError {
+		if err != nil && !store.IsObjectError(err) {
 			return false
 		}
 		if err == nil && object.Key != failedKey && object.Size > 0 {

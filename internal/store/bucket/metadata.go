@@ -93,8 +93,5 @@ func (s *Store) deleteFile(ctx context.Context, name string) error {
 }
 
 func (s *Store) deleteDirectory(ctx context.Context, directory string) error {
-	deletions := pipeline.Map(s.streamMetadataNames(directory), callConcurrency, func(ctx context.Context, name string) (string, error) {
-		return name, s.deleteFile(ctx, name)
-	})
-	return deletions(ctx, func(string) error { return nil })
+	return pipeline.RunEach(ctx, s.streamMetadataNames(directory), callConcurrency, s.deleteFile)
 }

@@ -66,7 +66,7 @@ func (s *Store) revokeReplacement(ctx context.Context, recorded replacement) err
 	if err == nil && object.Version == recorded.Version {
 		err = s.client.ChangeVersion(ctx, object)
 	}
-	if _, isRejected := errors.AsType[*store.ObjectError](err); isRejected || errors.Is(err, store.ErrChanged) {
+	if store.IsObjectError(err) || errors.Is(err, store.ErrChanged) {
 		return nil
 	}
 	return ignoreNotFound(err)

@@ -64,8 +64,8 @@ func (s *Store) List(ctx context.Context, startAfter string) iter.Seq2[store.Obj
 func yieldEntries(entries []listEntry, yield func(store.Object, error) bool) bool {
 	for _, entry := range entries {
 		err := entry.err
-		switch _, isObjectError := errors.AsType[*store.ObjectError](err); {
-		case err == nil || isObjectError:
+		switch {
+		case err == nil || store.IsObjectError(err):
 		case errors.Is(err, store.ErrNotFound):
 			continue // The file was deleted after its directory was read.
 		case errors.Is(err, store.ErrChanged) || errors.Is(err, fs.ErrPermission) && !errors.Is(err, errRoot):

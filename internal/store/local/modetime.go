@@ -48,8 +48,8 @@ func (w *Writer) SetModeAndTime(ctx context.Context, updates []store.ModeTimeUpd
 
 // convertUpdateError returns a *store.ObjectError if err concerns only key, and otherwise nil.
 func convertUpdateError(key string, err error) error {
-	switch _, isObjectError := errors.AsType[*store.ObjectError](err); {
-	case isObjectError:
+	switch {
+	case store.IsObjectError(err):
 		return err
 	case errors.Is(err, errRoot):
 		return nil

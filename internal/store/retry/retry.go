@@ -31,7 +31,7 @@ var errFinal = errors.New("the request is not repeated")
 func MarkFinal(err error) error { return fmt.Errorf("%w; %w", err, errFinal) }
 
 func isTransient(err error) bool {
-	if _, isObjectError := errors.AsType[*store.ObjectError](err); err == nil || isObjectError {
+	if err == nil || store.IsObjectError(err) {
 		return false
 	}
 	return !slices.ContainsFunc(permanentErrors, func(target error) bool { return errors.Is(err, target) })
