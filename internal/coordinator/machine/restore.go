@@ -215,7 +215,7 @@ func (j *job) resolveUnverifiedSpend() {
 func (j *job) forfeitUnverifiedSpend() {
 	j.ledger.ForfeitUnverified()
 	j.requireMark()
-	if j.findDominantSegment() != nil {
+	if _, hasDominantObject := j.segments.ready.findDominantIndex(j.computeMinDominantBytes()); hasDominantObject {
 		j.record.InspectFromIndex = 0 // The next leases are not in index order.
 	}
 	for _, index := range j.segments.listHeads() {

@@ -1,6 +1,10 @@
 package machine
 
 import (
+	"cmp"
+	"math"
+	"slices"
+
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -14,6 +18,9 @@ const (
 	denseLead = 1.5
 	// A segment with more than 1/balanceDivisor of the unleased bytes goes first, or its gateway would finish last.
 	balanceDivisor = 32
+	// A bucket may take as long to complete an upload as to receive it. Objects that hold at least 1/maxDominantCount of
+	// a job are therefore sent first, so that their completions overlap the other transfers. See journal/bucket-stores.md.
+	maxDominantCount = 16
 )
 
 // A leaseOrder holds the segments that can be leased. Segments grow with their index, so the highest index goes first.
@@ -23,6 +30,42 @@ type leaseOrder struct {
 	denseObjectCount, denseBytes, sparseBytes int64
 	// dueObjectCount is the number of dense objects that the sparse bytes leased so far call for.
 	dueObjectCount float64
+	// largestCompletions is in descending order of object size. Its segments may be waiting for their ranges, or finished.
+	largestCompletions []*segment
+}
+
+// computeMinDominantBytes returns the size from which an object is sent before all others.
+func (j *job) computeMinDominantBytes() (size int64) {
+	if !j.hasBucketDestination() {
+		return math.MaxInt64
+	}
+	for _, totals := range j.progress.Pass.Destinations {
+		size = max(size, totals.Needed.Bytes/maxDominantCount)
+	}
+	return size
+}
+
+// trackLargeObject keeps completion in largestCompletions if its object is among the largest.
+func (o *leaseOrder) trackLargeObject(completion *segment) {
+	index, _ := slices.BinarySearchFunc(o.largestCompletions, completion, func(a, b *segment) int {
+		return cmp.Compare(b.record.Segment.Listed.GetBytes(), a.record.Segment.Listed.GetBytes())
+	})
+	largest := slices.Insert(o.largestCompletions, index, completion)
+	o.largestCompletions = largest[:min(len(largest), maxDominantCount)]
+}
+
+// findDominantIndex returns a range or the completion of the largest dominant object that has one in o.
+func (o *leaseOrder) findDominantIndex(minDominantBytes int64) (index uint64, isFound bool) {
+	for _, completion := range o.largestCompletions {
+		listed := completion.record.Segment
+		if listed.Listed.GetBytes() < minDominantBytes {
+			break
+		}
+		if index, err := o.sparse.Select(o.sparse.Rank(listed.Index) - 1); err == nil && listed.Index-index <= uint64(listed.DependencyCount) {
+			return index, true
+		}
+	}
+	return 0, false
 }
 
 // countDenseObjects returns the number of objects to send, or zero if s is not dense.
@@ -69,7 +112,10 @@ func (o *leaseOrder) listHeads() (indexes []uint64) {
 }
 
 // findNext returns the segment of byIndex to lease next, or nil.
-func (o *leaseOrder) findNext(byIndex map[uint64]*segment) *segment {
+func (o *leaseOrder) findNext(byIndex map[uint64]*segment, minDominantBytes int64) *segment {
+	if index, isFound := o.findDominantIndex(minDominantBytes); isFound {
+		return byIndex[index]
+	}
 	heads := o.listHeads()
 	if len(heads) == 0 {
 		return nil

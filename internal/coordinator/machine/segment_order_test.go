@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +17,7 @@ func addSegments(q *segmentQueue, count int, objectCount, size int64) {
 }
 
 func leaseAllSegments(q *segmentQueue) (indexes []uint64) {
-	for s := q.findNext(true); s != nil; s = q.findNext(true) {
+	for s := q.ready.findNext(q.byIndex, math.MaxInt64); s != nil; s = q.ready.findNext(q.byIndex, math.MaxInt64) {
 		q.leaseSegment(s)
 		indexes = append(indexes, s.record.Segment.Index)
 	}
@@ -46,4 +47,25 @@ func TestLargeSegmentIsNotDelayedByDenseOnes(t *testing.T) {
 	addSegments(q, 3, 256, 1<<20)
 	addSegments(q, 2, 1, 8<<20)
 	require.Equal(t, []uint64{4, 3, 2, 1, 0}, leaseAllSegments(q))
+}
+
+func TestDominantObjectsGoToABucketFirst(t *testing.T) {
+	for url, expected := range map[string][]uint64{"s3://copy": {1, 0, 2, 4, 3, 5, 9, 7, 6, 8}, "/copy": {9, 7, 6, 8, 4, 3, 5, 1, 0, 2}} {
+		j := newJob(&Machine{}, &hopcopyv1.JobRecord{Job: &hopcopyv1.Job{Spec: &hopcopyv1.JobSpec{Destinations: []*hopcopyv1.Location{{Url: url}}}}})
+		j.progress.Pass = newPassProgress(1)
+		j.progress.Pass.Destinations[0].Needed.Bytes = 1000
+		for _, size := range []int64{600, 380, 10} {
+			addSegments(j.segments, 2, 0, size/2)
+			j.segments.addSegment(&hopcopyv1.Segment{Index: uint64(len(j.segments.byIndex)), DependencyCount: 2, Listed: &hopcopyv1.Volume{Bytes: size}})
+		}
+		addSegments(j.segments, 1, 1, 10)
+		var indexes []uint64
+		for !j.segments.isFinished(true) {
+			s := j.findNextSegment()
+			j.segments.leaseSegment(s)
+			j.segments.finishSegment(s, "")
+			indexes = append(indexes, s.record.Segment.Index)
+		}
+		require.Equal(t, expected, indexes, url)
+	}
 }

@@ -23,8 +23,6 @@ type segmentQueue struct {
 	byIndex map[uint64]*segment
 	// ready and readyLast hold the segments that can be leased, without and with publish_last.
 	ready, readyLast leaseOrder
-	// largestCompletions is in descending order of object size, and may hold finished segments.
-	largestCompletions []*segment
 	// ordinaryCount is the number of unfinished segments without publish_last.
 	ordinaryCount int
 	leasedCount   int
@@ -75,7 +73,7 @@ func (q *segmentQueue) restoreSegment(record *hopcopyv1.SegmentRecord) {
 		}
 	}
 	if record.Segment.DependencyCount > 0 {
-		q.trackLargeObject(s)
+		q.ready.trackLargeObject(s)
 	}
 	q.stagedBytes += units.Bytes(record.Segment.Listed.GetBytes())
 	if !record.Segment.PublishLast {
@@ -98,24 +96,23 @@ func (q *segmentQueue) enqueueIfReady(s *segment) {
 	}
 }
 
-// findNext returns the segment to lease next, or nil.
-func (q *segmentQueue) findNext(canPublishLast bool) *segment {
+func (q *segmentQueue) getCurrentOrder(canPublishLast bool) *leaseOrder {
 	if canPublishLast && q.ordinaryCount == 0 {
-		return q.readyLast.findNext(q.byIndex)
+		return &q.readyLast
 	}
-	return q.ready.findNext(q.byIndex)
+	return &q.ready
+}
+
+// findNextSegment returns the segment to lease next, or nil.
+func (j *job) findNextSegment() *segment {
+	return j.segments.getCurrentOrder(j.canPublishLast()).findNext(j.segments.byIndex, j.computeMinDominantBytes())
 }
 
 // listHeads returns the indexes from which leasing proceeds downwards.
-func (q *segmentQueue) listHeads() []uint64 {
-	if q.ordinaryCount == 0 {
-		return q.readyLast.listHeads()
-	}
-	return q.ready.listHeads()
-}
+func (q *segmentQueue) listHeads() []uint64 { return q.getCurrentOrder(true).listHeads() }
 
 func (q *segmentQueue) isFinished(canPublishLast bool) bool {
-	return q.leasedCount == 0 && q.findNext(canPublishLast) == nil
+	return q.leasedCount == 0 && len(q.getCurrentOrder(canPublishLast).listHeads()) == 0
 }
 
 func (q *segmentQueue) leaseSegment(s *segment) {

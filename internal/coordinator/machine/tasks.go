@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -54,7 +53,7 @@ func (j *job) buildInitialTask() *hopcopyv1.Task {
 // assignSegmentTasks leases segments once the work store records the admission, which no rollback can then undo.
 func (j *job) assignSegmentTasks() {
 	for j.mirror.durableSummary.isAdmitted {
-		s := cmp.Or(j.findDominantSegment(), j.segments.findNext(j.canPublishLast()))
+		s := j.findNextSegment()
 		if s == nil {
 			return
 		}
