@@ -99,15 +99,13 @@ type DestinationRequest struct {
 	//
 	//	*DestinationRequest_ListInventory
 	//	*DestinationRequest_InspectObjects
-	//	*DestinationRequest_CompleteUpload
+	//	*DestinationRequest_CompleteUploads
 	//	*DestinationRequest_AbortUpload
 	//	*DestinationRequest_WriteReceipts
 	//	*DestinationRequest_SetModeAndTime
-	Kind isDestinationRequest_Kind `protobuf_oneof:"kind"`
-	// If not zero, complete_upload may replace a key that has a receipt, and records an intent of the pass with this start time.
-	IntentPassStart int64 `protobuf:"varint,14,opt,name=intent_pass_start,json=intentPassStart,proto3" json:"intent_pass_start,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Kind          isDestinationRequest_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DestinationRequest) Reset() {
@@ -165,10 +163,10 @@ func (x *DestinationRequest) GetInspectObjects() *InspectObjectsRequest {
 	return nil
 }
 
-func (x *DestinationRequest) GetCompleteUpload() *UploadReference {
+func (x *DestinationRequest) GetCompleteUploads() *CompleteUploadsRequest {
 	if x != nil {
-		if x, ok := x.Kind.(*DestinationRequest_CompleteUpload); ok {
-			return x.CompleteUpload
+		if x, ok := x.Kind.(*DestinationRequest_CompleteUploads); ok {
+			return x.CompleteUploads
 		}
 	}
 	return nil
@@ -201,13 +199,6 @@ func (x *DestinationRequest) GetSetModeAndTime() []byte {
 	return nil
 }
 
-func (x *DestinationRequest) GetIntentPassStart() int64 {
-	if x != nil {
-		return x.IntentPassStart
-	}
-	return 0
-}
-
 type isDestinationRequest_Kind interface {
 	isDestinationRequest_Kind()
 }
@@ -220,8 +211,8 @@ type DestinationRequest_InspectObjects struct {
 	InspectObjects *InspectObjectsRequest `protobuf:"bytes,2,opt,name=inspect_objects,json=inspectObjects,proto3,oneof"`
 }
 
-type DestinationRequest_CompleteUpload struct {
-	CompleteUpload *UploadReference `protobuf:"bytes,3,opt,name=complete_upload,json=completeUpload,proto3,oneof"`
+type DestinationRequest_CompleteUploads struct {
+	CompleteUploads *CompleteUploadsRequest `protobuf:"bytes,6,opt,name=complete_uploads,json=completeUploads,proto3,oneof"`
 }
 
 type DestinationRequest_AbortUpload struct {
@@ -241,13 +232,75 @@ func (*DestinationRequest_ListInventory) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_InspectObjects) isDestinationRequest_Kind() {}
 
-func (*DestinationRequest_CompleteUpload) isDestinationRequest_Kind() {}
+func (*DestinationRequest_CompleteUploads) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_AbortUpload) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_WriteReceipts) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_SetModeAndTime) isDestinationRequest_Kind() {}
+
+type CompleteUploadsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Uploads []*UploadReference     `protobuf:"bytes,1,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	// If not zero, an upload may replace a key that has a receipt, and records an intent of the pass with this start time.
+	IntentPassStart int64 `protobuf:"varint,2,opt,name=intent_pass_start,json=intentPassStart,proto3" json:"intent_pass_start,omitempty"`
+	// If set, it is written unless an upload fails. Each upload has a receipt in it without a version, whose checksum may be zero.
+	Receipts      *WriteReceiptsRequest `protobuf:"bytes,3,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompleteUploadsRequest) Reset() {
+	*x = CompleteUploadsRequest{}
+	mi := &file_hopcopy_v1_destination_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteUploadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteUploadsRequest) ProtoMessage() {}
+
+func (x *CompleteUploadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_destination_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteUploadsRequest.ProtoReflect.Descriptor instead.
+func (*CompleteUploadsRequest) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_destination_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CompleteUploadsRequest) GetUploads() []*UploadReference {
+	if x != nil {
+		return x.Uploads
+	}
+	return nil
+}
+
+func (x *CompleteUploadsRequest) GetIntentPassStart() int64 {
+	if x != nil {
+		return x.IntentPassStart
+	}
+	return 0
+}
+
+func (x *CompleteUploadsRequest) GetReceipts() *WriteReceiptsRequest {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
 
 // UploadReference describes the source object of an upload.
 type UploadReference struct {
@@ -267,7 +320,7 @@ type UploadReference struct {
 
 func (x *UploadReference) Reset() {
 	*x = UploadReference{}
-	mi := &file_hopcopy_v1_destination_proto_msgTypes[1]
+	mi := &file_hopcopy_v1_destination_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +332,7 @@ func (x *UploadReference) String() string {
 func (*UploadReference) ProtoMessage() {}
 
 func (x *UploadReference) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_destination_proto_msgTypes[1]
+	mi := &file_hopcopy_v1_destination_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +345,7 @@ func (x *UploadReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReference.ProtoReflect.Descriptor instead.
 func (*UploadReference) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_destination_proto_rawDescGZIP(), []int{1}
+	return file_hopcopy_v1_destination_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UploadReference) GetKey() []byte {
@@ -362,15 +415,13 @@ type WriteReceiptsRequest struct {
 	OldestKey []byte `protobuf:"bytes,5,opt,name=oldest_key,json=oldestKey,proto3" json:"oldest_key,omitempty"`
 	// Set if an object was found at the destination, so that no writer has confirmed its durability.
 	HasAdoptedObjects bool `protobuf:"varint,6,opt,name=has_adopted_objects,json=hasAdoptedObjects,proto3" json:"has_adopted_objects,omitempty"`
-	// Completed first. Each has a receipt without a version, whose checksum may be zero. If one fails, no receipt is written.
-	Uploads       []*UploadReference `protobuf:"bytes,7,rep,name=uploads,proto3" json:"uploads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WriteReceiptsRequest) Reset() {
 	*x = WriteReceiptsRequest{}
-	mi := &file_hopcopy_v1_destination_proto_msgTypes[2]
+	mi := &file_hopcopy_v1_destination_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +433,7 @@ func (x *WriteReceiptsRequest) String() string {
 func (*WriteReceiptsRequest) ProtoMessage() {}
 
 func (x *WriteReceiptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_destination_proto_msgTypes[2]
+	mi := &file_hopcopy_v1_destination_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +446,7 @@ func (x *WriteReceiptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReceiptsRequest.ProtoReflect.Descriptor instead.
 func (*WriteReceiptsRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_destination_proto_rawDescGZIP(), []int{2}
+	return file_hopcopy_v1_destination_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WriteReceiptsRequest) GetPass() *Pass {
@@ -440,13 +491,6 @@ func (x *WriteReceiptsRequest) GetHasAdoptedObjects() bool {
 	return false
 }
 
-func (x *WriteReceiptsRequest) GetUploads() []*UploadReference {
-	if x != nil {
-		return x.Uploads
-	}
-	return nil
-}
-
 // A DestinationReply answers a call, or acknowledges a chunk. What it reports as written is durable.
 type DestinationReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -466,7 +510,7 @@ type DestinationReply struct {
 
 func (x *DestinationReply) Reset() {
 	*x = DestinationReply{}
-	mi := &file_hopcopy_v1_destination_proto_msgTypes[3]
+	mi := &file_hopcopy_v1_destination_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +522,7 @@ func (x *DestinationReply) String() string {
 func (*DestinationReply) ProtoMessage() {}
 
 func (x *DestinationReply) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_destination_proto_msgTypes[3]
+	mi := &file_hopcopy_v1_destination_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +535,7 @@ func (x *DestinationReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationReply.ProtoReflect.Descriptor instead.
 func (*DestinationReply) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_destination_proto_rawDescGZIP(), []int{3}
+	return file_hopcopy_v1_destination_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DestinationReply) GetError() *DestinationError {
@@ -546,7 +590,7 @@ type DestinationError struct {
 
 func (x *DestinationError) Reset() {
 	*x = DestinationError{}
-	mi := &file_hopcopy_v1_destination_proto_msgTypes[4]
+	mi := &file_hopcopy_v1_destination_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +602,7 @@ func (x *DestinationError) String() string {
 func (*DestinationError) ProtoMessage() {}
 
 func (x *DestinationError) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_destination_proto_msgTypes[4]
+	mi := &file_hopcopy_v1_destination_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +615,7 @@ func (x *DestinationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationError.ProtoReflect.Descriptor instead.
 func (*DestinationError) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_destination_proto_rawDescGZIP(), []int{4}
+	return file_hopcopy_v1_destination_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DestinationError) GetErrorClass() ErrorClass {
@@ -593,16 +637,19 @@ var File_hopcopy_v1_destination_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_destination_proto_rawDesc = "" +
 	"\n" +
 	"\x1chopcopy/v1/destination.proto\x12\n" +
-	"hopcopy.v1\x1a\x18hopcopy/v1/compare.proto\x1a\x18hopcopy/v1/control.proto\"\xe9\x03\n" +
+	"hopcopy.v1\x1a\x18hopcopy/v1/compare.proto\x1a\x18hopcopy/v1/control.proto\"\xd2\x03\n" +
 	"\x12DestinationRequest\x12I\n" +
 	"\x0elist_inventory\x18\x01 \x01(\v2 .hopcopy.v1.ListInventoryRequestH\x00R\rlistInventory\x12L\n" +
-	"\x0finspect_objects\x18\x02 \x01(\v2!.hopcopy.v1.InspectObjectsRequestH\x00R\x0einspectObjects\x12F\n" +
-	"\x0fcomplete_upload\x18\x03 \x01(\v2\x1b.hopcopy.v1.UploadReferenceH\x00R\x0ecompleteUpload\x12@\n" +
+	"\x0finspect_objects\x18\x02 \x01(\v2!.hopcopy.v1.InspectObjectsRequestH\x00R\x0einspectObjects\x12O\n" +
+	"\x10complete_uploads\x18\x06 \x01(\v2\".hopcopy.v1.CompleteUploadsRequestH\x00R\x0fcompleteUploads\x12@\n" +
 	"\fabort_upload\x18\x04 \x01(\v2\x1b.hopcopy.v1.UploadReferenceH\x00R\vabortUpload\x12I\n" +
 	"\x0ewrite_receipts\x18\x05 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestH\x00R\rwriteReceipts\x12+\n" +
-	"\x11set_mode_and_time\x18\f \x01(\fH\x00R\x0esetModeAndTime\x12*\n" +
-	"\x11intent_pass_start\x18\x0e \x01(\x03R\x0fintentPassStartB\x06\n" +
-	"\x04kindJ\x04\b\r\x10\x0e\"\xeb\x01\n" +
+	"\x11set_mode_and_time\x18\f \x01(\fH\x00R\x0esetModeAndTimeB\x06\n" +
+	"\x04kindJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0f\"\xb9\x01\n" +
+	"\x16CompleteUploadsRequest\x125\n" +
+	"\auploads\x18\x01 \x03(\v2\x1b.hopcopy.v1.UploadReferenceR\auploads\x12*\n" +
+	"\x11intent_pass_start\x18\x02 \x01(\x03R\x0fintentPassStart\x12<\n" +
+	"\breceipts\x18\x03 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestR\breceipts\"\xeb\x01\n" +
 	"\x0fUploadReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x18\n" +
@@ -612,7 +659,7 @@ const file_hopcopy_v1_destination_proto_rawDesc = "" +
 	"\vmtime_nanos\x18\x06 \x01(\x05R\n" +
 	"mtimeNanos\x12\x1b\n" +
 	"\tpart_size\x18\a \x01(\x03R\bpartSize\x12!\n" +
-	"\fparent_modes\x18\b \x01(\fR\vparentModes\"\xa6\x02\n" +
+	"\fparent_modes\x18\b \x01(\fR\vparentModes\"\xf5\x01\n" +
 	"\x14WriteReceiptsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.hopcopy.v1.PassR\x04pass\x12#\n" +
 	"\rsegment_index\x18\x02 \x01(\x04R\fsegmentIndex\x12!\n" +
@@ -620,8 +667,7 @@ const file_hopcopy_v1_destination_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x01(\fR\breceipts\x12\x1d\n" +
 	"\n" +
 	"oldest_key\x18\x05 \x01(\fR\toldestKey\x12.\n" +
-	"\x13has_adopted_objects\x18\x06 \x01(\bR\x11hasAdoptedObjects\x125\n" +
-	"\auploads\x18\a \x03(\v2\x1b.hopcopy.v1.UploadReferenceR\auploads\"\xb7\x03\n" +
+	"\x13has_adopted_objects\x18\x06 \x01(\bR\x11hasAdoptedObjectsJ\x04\b\a\x10\b\"\xb7\x03\n" +
 	"\x10DestinationReply\x122\n" +
 	"\x05error\x18\x01 \x01(\v2\x1c.hopcopy.v1.DestinationErrorR\x05error\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\fR\bversions\x12S\n" +
@@ -661,40 +707,42 @@ func file_hopcopy_v1_destination_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_destination_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hopcopy_v1_destination_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_hopcopy_v1_destination_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_hopcopy_v1_destination_proto_goTypes = []any{
 	(ErrorClass)(0),                // 0: hopcopy.v1.ErrorClass
 	(*DestinationRequest)(nil),     // 1: hopcopy.v1.DestinationRequest
-	(*UploadReference)(nil),        // 2: hopcopy.v1.UploadReference
-	(*WriteReceiptsRequest)(nil),   // 3: hopcopy.v1.WriteReceiptsRequest
-	(*DestinationReply)(nil),       // 4: hopcopy.v1.DestinationReply
-	(*DestinationError)(nil),       // 5: hopcopy.v1.DestinationError
-	nil,                            // 6: hopcopy.v1.DestinationReply.ObjectErrorsEntry
-	(*ListInventoryRequest)(nil),   // 7: hopcopy.v1.ListInventoryRequest
-	(*InspectObjectsRequest)(nil),  // 8: hopcopy.v1.InspectObjectsRequest
-	(*Pass)(nil),                   // 9: hopcopy.v1.Pass
-	(*ListInventoryResponse)(nil),  // 10: hopcopy.v1.ListInventoryResponse
-	(*InspectObjectsResponse)(nil), // 11: hopcopy.v1.InspectObjectsResponse
+	(*CompleteUploadsRequest)(nil), // 2: hopcopy.v1.CompleteUploadsRequest
+	(*UploadReference)(nil),        // 3: hopcopy.v1.UploadReference
+	(*WriteReceiptsRequest)(nil),   // 4: hopcopy.v1.WriteReceiptsRequest
+	(*DestinationReply)(nil),       // 5: hopcopy.v1.DestinationReply
+	(*DestinationError)(nil),       // 6: hopcopy.v1.DestinationError
+	nil,                            // 7: hopcopy.v1.DestinationReply.ObjectErrorsEntry
+	(*ListInventoryRequest)(nil),   // 8: hopcopy.v1.ListInventoryRequest
+	(*InspectObjectsRequest)(nil),  // 9: hopcopy.v1.InspectObjectsRequest
+	(*Pass)(nil),                   // 10: hopcopy.v1.Pass
+	(*ListInventoryResponse)(nil),  // 11: hopcopy.v1.ListInventoryResponse
+	(*InspectObjectsResponse)(nil), // 12: hopcopy.v1.InspectObjectsResponse
 }
 var file_hopcopy_v1_destination_proto_depIdxs = []int32{
-	7,  // 0: hopcopy.v1.DestinationRequest.list_inventory:type_name -> hopcopy.v1.ListInventoryRequest
-	8,  // 1: hopcopy.v1.DestinationRequest.inspect_objects:type_name -> hopcopy.v1.InspectObjectsRequest
-	2,  // 2: hopcopy.v1.DestinationRequest.complete_upload:type_name -> hopcopy.v1.UploadReference
-	2,  // 3: hopcopy.v1.DestinationRequest.abort_upload:type_name -> hopcopy.v1.UploadReference
-	3,  // 4: hopcopy.v1.DestinationRequest.write_receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
-	9,  // 5: hopcopy.v1.WriteReceiptsRequest.pass:type_name -> hopcopy.v1.Pass
-	2,  // 6: hopcopy.v1.WriteReceiptsRequest.uploads:type_name -> hopcopy.v1.UploadReference
-	5,  // 7: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
-	6,  // 8: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
-	10, // 9: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
-	11, // 10: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
-	0,  // 11: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
-	5,  // 12: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 0: hopcopy.v1.DestinationRequest.list_inventory:type_name -> hopcopy.v1.ListInventoryRequest
+	9,  // 1: hopcopy.v1.DestinationRequest.inspect_objects:type_name -> hopcopy.v1.InspectObjectsRequest
+	2,  // 2: hopcopy.v1.DestinationRequest.complete_uploads:type_name -> hopcopy.v1.CompleteUploadsRequest
+	3,  // 3: hopcopy.v1.DestinationRequest.abort_upload:type_name -> hopcopy.v1.UploadReference
+	4,  // 4: hopcopy.v1.DestinationRequest.write_receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
+	3,  // 5: hopcopy.v1.CompleteUploadsRequest.uploads:type_name -> hopcopy.v1.UploadReference
+	4,  // 6: hopcopy.v1.CompleteUploadsRequest.receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
+	10, // 7: hopcopy.v1.WriteReceiptsRequest.pass:type_name -> hopcopy.v1.Pass
+	6,  // 8: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
+	7,  // 9: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
+	11, // 10: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
+	12, // 11: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
+	0,  // 12: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
+	6,  // 13: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_destination_proto_init() }
@@ -707,7 +755,7 @@ func file_hopcopy_v1_destination_proto_init() {
 	file_hopcopy_v1_destination_proto_msgTypes[0].OneofWrappers = []any{
 		(*DestinationRequest_ListInventory)(nil),
 		(*DestinationRequest_InspectObjects)(nil),
-		(*DestinationRequest_CompleteUpload)(nil),
+		(*DestinationRequest_CompleteUploads)(nil),
 		(*DestinationRequest_AbortUpload)(nil),
 		(*DestinationRequest_WriteReceipts)(nil),
 		(*DestinationRequest_SetModeAndTime)(nil),
@@ -718,7 +766,7 @@ func file_hopcopy_v1_destination_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_destination_proto_rawDesc), len(file_hopcopy_v1_destination_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

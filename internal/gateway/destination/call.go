@@ -34,16 +34,17 @@ func (d *Destination) executeCall(ctx context.Context, request *hopcopyv1.Destin
 		reply.Inventory, err = d.listInventory(ctx, target, kind.ListInventory)
 	case *hopcopyv1.DestinationRequest_InspectObjects:
 		reply.Inspection, err = d.inspectObjects(ctx, target, kind.InspectObjects)
-	case *hopcopyv1.DestinationRequest_CompleteUpload:
-		version, digest, err := d.completeUpload(ctx, kind.CompleteUpload, request.GetIntentPassStart())
-		reply.Versions, reply.Checksum = [][]byte{[]byte(version)}, digest[:]
-		return err
+	case *hopcopyv1.DestinationRequest_CompleteUploads:
+		err = d.completeUploads(ctx, target, kind.CompleteUploads, reply)
 	case *hopcopyv1.DestinationRequest_AbortUpload:
 		err = d.writers.useWriter(ctx, func(writer store.Writer) error {
 			return writer.AbortUpload(ctx, chunk.DecodeUpload(kind.AbortUpload))
 		})
 	case *hopcopyv1.DestinationRequest_WriteReceipts:
-		err = d.finishSegment(ctx, target, request, reply)
+		var receipts []receipt.Receipt
+		if receipts, err = decodeReceipts(kind.WriteReceipts); err == nil {
+			err = d.writeReceipts(ctx, target, kind.WriteReceipts, receipts)
+		}
 	case *hopcopyv1.DestinationRequest_SetModeAndTime:
 		err = d.setModeAndTime(ctx, target, kind.SetModeAndTime, reply)
 	default:
@@ -96,31 +97,32 @@ func (d *Destination) listParts(ctx context.Context, upload store.Upload) (parts
 	return parts, err
 }
 
-// finishSegment completes the uploads of a WriteReceiptsRequest, and writes its receipts unless one of them fails.
-func (d *Destination) finishSegment(ctx context.Context, target store.Store, call *hopcopyv1.DestinationRequest, reply *hopcopyv1.DestinationReply) error {
-	request := call.GetWriteReceipts()
+// decodeReceipts returns no receipt for a nil request.
+func decodeReceipts(request *hopcopyv1.WriteReceiptsRequest) ([]receipt.Receipt, error) {
+	if request == nil {
+		return nil, nil
+	}
 	receipts, err := receipt.Decode(request.GetReceipts())
 	if err != nil {
-		return outcome.WithClass(outcome.Fatal, err)
+		return nil, outcome.WithClass(outcome.Fatal, err)
 	}
-	if err := d.completeUploads(ctx, request.GetUploads(), call.GetIntentPassStart(), receipts, reply); err != nil || len(reply.ObjectErrors) > 0 {
-		return err
-	}
-	return d.writers.useWriter(ctx, func(store.Writer) error { return d.writeReceipts(ctx, target, request, receipts) })
+	return receipts, nil
 }
 
 func (d *Destination) writeReceipts(ctx context.Context, target store.Store, request *hopcopyv1.WriteReceiptsRequest, receipts []receipt.Receipt) error {
-	if request.GetHasAdoptedObjects() && !storeurl.IsBucket(d.getURL()) {
-		if err := target.WriteMetadata(ctx, store.UnsyncedMarker, nil); err != nil {
+	return d.writers.useWriter(ctx, func(store.Writer) error {
+		if request.GetHasAdoptedObjects() && !storeurl.IsBucket(d.getURL()) {
+			if err := target.WriteMetadata(ctx, store.UnsyncedMarker, nil); err != nil {
+				return err
+			}
+		}
+		id := receipt.FileID{
+			JobID: d.config.JobID, Pass: request.GetPass(),
+			SegmentIndex: request.GetSegmentIndex(), PublishLast: request.GetPublishLast(),
+		}
+		if err := receipt.WriteFile(ctx, target, id, receipts); err != nil {
 			return err
 		}
-	}
-	id := receipt.FileID{
-		JobID: d.config.JobID, Pass: request.GetPass(),
-		SegmentIndex: request.GetSegmentIndex(), PublishLast: request.GetPublishLast(),
-	}
-	if err := receipt.WriteFile(ctx, target, id, receipts); err != nil {
-		return err
-	}
-	return d.checkOldestObjects(ctx, target, request)
+		return d.checkOldestObjects(ctx, target, request)
+	})
 }

@@ -14,41 +14,31 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-func (d *Destination) completeUpload(ctx context.Context, reference *hopcopyv1.UploadReference, passStart int64,
-) (version store.Version, digest checksum.Digest, err error) {
-	upload := d.guardUpload(chunk.DecodeUpload(reference), passStart)
-	err = d.writers.useWriter(ctx, func(writer store.Writer) (err error) {
-		version, digest, err = writer.CompleteUpload(ctx, upload)
+// completeUploads completes uploads concurrently, and then writes the request's receipts unless one of them has failed.
+func (d *Destination) completeUploads(ctx context.Context, target store.Store, request *hopcopyv1.CompleteUploadsRequest, reply *hopcopyv1.DestinationReply) error {
+	receipts, err := decodeReceipts(request.GetReceipts())
+	if err != nil {
 		return err
-	})
-	return version, digest, err
-}
-
-// completeUploads completes uploads concurrently, and records each outcome in reply and in the upload's receipt.
-func (d *Destination) completeUploads(ctx context.Context, uploads []*hopcopyv1.UploadReference, passStart int64,
-	receipts []receipt.Receipt, reply *hopcopyv1.DestinationReply,
-) error {
-	pending, errs := make([]*receipt.Receipt, len(uploads)), make([]error, len(uploads))
+	}
+	uploads := request.GetUploads()
+	results, errs := make([]*receipt.Receipt, len(uploads)), make([]error, len(uploads))
 	for i, reference := range uploads {
-		index := slices.IndexFunc(receipts, func(r receipt.Receipt) bool { return r.Key == string(reference.GetKey()) })
-		if index < 0 {
+		results[i] = &receipt.Receipt{}
+		if index := slices.IndexFunc(receipts, func(r receipt.Receipt) bool { return r.Key == string(reference.GetKey()) }); index >= 0 {
+			results[i] = &receipts[index]
+		} else if request.GetReceipts() != nil {
 			return outcome.WithClass(outcome.Fatal, fmt.Errorf("upload %q has no receipt in the request", reference.GetKey()))
 		}
-		pending[i] = &receipts[index]
 	}
 	var group sync.WaitGroup
-	for i, r := range pending {
+	for i, reference := range uploads {
 		group.Go(func() {
-			expected := r.Checksum
-			r.DestinationVersion, r.Checksum, errs[i] = d.completeUpload(ctx, uploads[i], passStart)
-			if errs[i] == nil && expected != (checksum.Digest{}) && expected != r.Checksum {
-				errs[i] = fmt.Errorf("%w: %q was completed with checksum %x, expected %x", store.ErrCorrupt, r.Key, r.Checksum[:], expected[:])
-			}
+			errs[i] = d.completeUpload(ctx, d.guardUpload(chunk.DecodeUpload(reference), request.GetIntentPassStart()), results[i])
 		})
 	}
 	group.Wait()
 	reply.ObjectErrors = map[uint32]*hopcopyv1.DestinationError{}
-	for i, r := range pending {
+	for i, r := range results {
 		reply.Versions, reply.Checksum = append(reply.Versions, []byte(r.DestinationVersion)), append(reply.Checksum, r.Checksum[:]...)
 		if errs[i] != nil {
 			if isInterrupted(ctx, errs[i]) {
@@ -57,5 +47,21 @@ func (d *Destination) completeUploads(ctx context.Context, uploads []*hopcopyv1.
 			reply.ObjectErrors[uint32(i)] = outcome.EncodeError(errs[i])
 		}
 	}
-	return nil
+	if request.GetReceipts() == nil || len(reply.ObjectErrors) > 0 {
+		return nil
+	}
+	return d.writeReceipts(ctx, target, request.GetReceipts(), receipts)
+}
+
+// completeUpload sets the version and checksum of result. A checksum that is already set is the expected one.
+func (d *Destination) completeUpload(ctx context.Context, upload store.Upload, result *receipt.Receipt) error {
+	expected := result.Checksum
+	err := d.writers.useWriter(ctx, func(writer store.Writer) (err error) {
+		result.DestinationVersion, result.Checksum, err = writer.CompleteUpload(ctx, upload)
+		return err
+	})
+	if err == nil && expected != (checksum.Digest{}) && expected != result.Checksum {
+		return fmt.Errorf("%w: %q was completed with checksum %x, expected %x", store.ErrCorrupt, upload.Source.Key, result.Checksum[:], expected[:])
+	}
+	return err
 }

@@ -47,10 +47,13 @@ type completion struct {
 	err     error
 }
 
-// completeUploads sends a request that completes uploadCount uploads.
-func (c *destinationClient) completeUploads(ctx context.Context, affinity uint64, uploadCount int, request *hopcopyv1.DestinationRequest) []completion {
+// completeUploads returns one outcome for each upload of request, which has at least one.
+func (c *destinationClient) completeUploads(ctx context.Context, request *hopcopyv1.CompleteUploadsRequest) []completion {
 	const digestSize = len(checksum.Digest{})
-	reply, err := c.sendCall(ctx, affinity, request)
+	uploadCount := len(request.GetUploads())
+	reply, err := c.sendCall(ctx, computeAffinity(request.GetUploads()[0].GetKey()), &hopcopyv1.DestinationRequest{
+		Kind: &hopcopyv1.DestinationRequest_CompleteUploads{CompleteUploads: request},
+	})
 	if err == nil && (len(reply.GetVersions()) != uploadCount || len(reply.GetChecksum()) != uploadCount*digestSize) {
 		err = c.annotateError(fmt.Errorf("completion of %d uploads returned %d versions and %d bytes of checksums",
 			uploadCount, len(reply.GetVersions()), len(reply.GetChecksum())))

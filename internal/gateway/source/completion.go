@@ -22,7 +22,7 @@ func (u *upload) startCompletion(ctx context.Context, destinationIndex int) {
 	if err := u.pinChecksum(); err != nil {
 		t.tracker.recordError(u.entryIndex, 1<<destinationIndex, err)
 	} else if units.Bytes(t.task.GetPayloadBytes()) > maxDeferringChunkCount*t.source.layout.ChunkBytes {
-		t.operations.Go(func() { u.completeAt(ctx, t.source.destinations[destinationIndex]) })
+		t.operations.Go(func() { t.completeUploads(ctx, destinationIndex, []*upload{u}, false) })
 	} else {
 		t.tracker.mutex.Lock()
 		defer t.tracker.mutex.Unlock()
@@ -35,13 +35,8 @@ func (t *Transfer) completeDeferredUploads(ctx context.Context) {
 	isLastStep := t.lacksOnlyDeferredUploads()
 	var calls sync.WaitGroup
 	for index, uploads := range t.deferredUploads {
-		destination := t.source.destinations[index]
-		if isLastStep && len(uploads) > 0 {
-			calls.Go(func() { t.hasReceipts[index] = t.completeWithReceipts(ctx, destination, uploads) })
-			continue
-		}
-		for _, u := range uploads {
-			calls.Go(func() { u.completeAt(ctx, destination) })
+		if len(uploads) > 0 {
+			calls.Go(func() { t.completeUploads(ctx, index, uploads, isLastStep) })
 		}
 	}
 	calls.Wait()
@@ -64,36 +59,27 @@ func (t *Transfer) lacksOnlyDeferredUploads() bool {
 	return remainingCount == 0
 }
 
-func (u *upload) completeAt(ctx context.Context, destination *destinationClient) {
-	reference := chunk.EncodeUpload(u.Upload)
-	completions := destination.completeUploads(ctx, computeAffinity(reference.GetKey()), 1, &hopcopyv1.DestinationRequest{
-		Kind:            &hopcopyv1.DestinationRequest_CompleteUpload{CompleteUpload: reference},
-		IntentPassStart: u.transfer.getIntentPassStart(u.entryIndex),
-	})
-	u.recordCompletion(destination, completions[0])
-}
-
-// completeWithReceipts reports whether the destination has published all uploads and written the segment's receipts.
-func (t *Transfer) completeWithReceipts(ctx context.Context, destination *destinationClient, uploads []*upload) bool {
-	request, passStart := t.buildReceiptsRequest(destination.index, t.listReceipts(destination.index), len(uploads)), int64(0)
+// completeUploads publishes uploads at one destination. With includesReceipts, the same call writes the segment's receipts.
+func (t *Transfer) completeUploads(ctx context.Context, destinationIndex int, uploads []*upload, includesReceipts bool) {
+	destination, request := t.source.destinations[destinationIndex], &hopcopyv1.CompleteUploadsRequest{}
 	for _, u := range uploads {
 		request.Uploads = append(request.Uploads, chunk.EncodeUpload(u.Upload))
-		passStart = max(passStart, t.getIntentPassStart(u.entryIndex))
+		request.IntentPassStart = max(request.IntentPassStart, t.getIntentPassStart(u.entryIndex))
 	}
-	completions := destination.completeUploads(ctx, request.GetSegmentIndex(), len(uploads), &hopcopyv1.DestinationRequest{
-		Kind: &hopcopyv1.DestinationRequest_WriteReceipts{WriteReceipts: request}, IntentPassStart: passStart,
-	})
-	isWritten, isAccepted := true, true
-	for i, u := range uploads {
-		isWritten = isWritten && completions[i].err == nil
-		isAccepted = u.recordCompletion(destination, completions[i]) && isAccepted
+	if includesReceipts {
+		request.Receipts = t.buildReceiptsRequest(destinationIndex, t.listReceipts(destinationIndex), len(uploads))
 	}
-	if isWritten && !isAccepted {
+	isWritten, isAccepted := includesReceipts, true
+	for i, result := range destination.completeUploads(ctx, request) {
+		isWritten = isWritten && result.err == nil
+		isAccepted = uploads[i].recordCompletion(destination, result) && isAccepted
+	}
+	if isWritten && isAccepted {
+		t.hasReceipts[destinationIndex] = true
+	} else if isWritten {
 		// The destinations disagree on a checksum. Without its upload, a receipt keeps its empty version, which matches no object.
-		request.Uploads = nil
-		if err := destination.writeReceipts(ctx, request); err != nil {
+		if err := destination.writeReceipts(ctx, request.Receipts); err != nil {
 			t.stopDispatch(err)
 		}
 	}
-	return isAccepted
 }

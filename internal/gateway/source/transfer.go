@@ -1,7 +1,6 @@
 package source
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -49,10 +48,13 @@ func (s *Source) AcceptSegment(pass *hopcopyv1.Pass, task *hopcopyv1.SegmentTask
 	t := &Transfer{
 		source: s, pass: pass, task: task,
 		reservationTicket: s.reservationOrder.takeTicket(),
-		dispatchTicket:    s.dispatchOrder.takeTicket(),
+		dispatchTicket:    ticket{release: func() {}},
 		deliveredBytes:    make([]atomic.Int64, len(s.destinations)),
 		deferredUploads:   make([][]*upload, len(s.destinations)),
 		hasReceipts:       make([]bool, len(s.destinations)),
+	}
+	if task.GetPayloadBytes() > 0 { // A completion must not wait for the chunks of earlier tasks.
+		t.dispatchTicket = s.dispatchOrder.takeTicket()
 	}
 	t.backlogBytes.Store(task.GetPayloadBytes())
 	s.backlog.recordAccepted(workload{units.Bytes(task.GetPayloadBytes()), 1})
@@ -145,12 +147,6 @@ func (t *Transfer) startRound(ctx, dispatchCtx context.Context, isRetry bool) (e
 	if !isRetry {
 		t.source.backlog.setInspectLatency(time.Since(startTime))
 	}
-	if !isRetry && t.tracker.entries[0].Role == manifest.RoleCompletion {
-		// A completion has no chunk, so it starts at once. Releasing dispatchTicket before its turn would reorder later tasks.
-		err := t.startUpload(ctx, dispatchCtx, 0, staged, false)
-		t.operations.Go(func() { t.completeDeferredUploads(ctx) })
-		return cmp.Or(err, t.dispatchTicket.awaitTurn(dispatchCtx))
-	}
 	if err := t.dispatchTicket.awaitTurn(dispatchCtx); err != nil {
 		return err
 	}
@@ -162,6 +158,8 @@ func (t *Transfer) startRound(ctx, dispatchCtx context.Context, isRetry bool) (e
 		object := &t.tracker.entries[index].Object
 		switch mask := t.tracker.getPendingMask(index); {
 		case mask == 0:
+		case t.tracker.entries[index].Role == manifest.RoleCompletion:
+			err = t.startUpload(ctx, dispatchCtx, index, staged, isRetry)
 		case t.source.layout.IsMultipart(object.Size):
 			uploads.Add(1)
 			t.source.streams.startRange(object.Key, func() {
