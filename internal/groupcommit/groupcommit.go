@@ -1,19 +1,15 @@
-// Package groupcommit lets concurrent callers share one operation, such as a sync, a write or a read.
+// Package groupcommit lets concurrent callers share one operation, such as a sync or a write.
 // Unlike with singleflight, the shared operation always starts after each of its callers has joined it.
 package groupcommit
 
 import (
 	"context"
 	"sync"
-	"time"
 )
 
 // Queue collects the callers that arrive during a key's operation into one group, whose operation runs next.
 // The zero value is ready for use.
 type Queue[Key comparable, Value any] struct {
-	// MaxDelay, if positive, limits how long a group waits for the running operation.
-	MaxDelay time.Duration
-
 	runners sync.WaitGroup
 	mutex   sync.Mutex
 	// newest holds the last group of each key, until its operation ends.
@@ -22,7 +18,7 @@ type Queue[Key comparable, Value any] struct {
 
 // Group is one operation and its result. Its fields may be read once Done is closed.
 type Group[Value any] struct {
-	// Value holds the callers' input, or the operation's output.
+	// Value holds the callers' input.
 	Value Value
 	Err   error
 
@@ -68,7 +64,7 @@ func (q *Queue[Key, Value]) JoinGroup(key Key, addInput func(*Value) bool, opera
 	q.newest[key] = group
 	q.runners.Go(func() {
 		if running != nil {
-			q.waitForGroup(running)
+			<-running.done
 		}
 		q.runGroup(key, group, operation)
 	})
@@ -77,17 +73,6 @@ func (q *Queue[Key, Value]) JoinGroup(key Key, addInput func(*Value) bool, opera
 
 // Wait returns when all operations have ended. It must not overlap with JoinGroup.
 func (q *Queue[Key, Value]) Wait() { q.runners.Wait() }
-
-func (q *Queue[Key, Value]) waitForGroup(running *Group[Value]) {
-	var timeout <-chan time.Time
-	if q.MaxDelay > 0 {
-		timeout = time.After(q.MaxDelay)
-	}
-	select {
-	case <-running.done:
-	case <-timeout:
-	}
-}
 
 func (q *Queue[Key, Value]) runGroup(key Key, group *Group[Value], operation func(*Value) error) {
 	defer close(group.done)

@@ -30,18 +30,16 @@ func joinBatch(queue *Queue[string, batch], key string, input int) *batch {
 }
 
 func TestGroupWaitsOnlyForTheRunningOperationOfItsKey(t *testing.T) {
-	for maxDelay, expectedDelay := range map[time.Duration]time.Duration{0: time.Second, time.Millisecond: time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
-			queue, start := &Queue[string, batch]{MaxDelay: maxDelay}, time.Now()
-			running, queued := joinBatch(queue, "key", 1), joinBatch(queue, "key", 2)
-			assert.Same(t, queued, joinBatch(queue, "key", 3))
-			overflow, unrelated := joinBatch(queue, "key", 4), joinBatch(queue, "other", 5)
-			queue.Wait()
-			assert.Equal(t, &batch{[]int{1}, start}, running)
-			assert.Equal(t, &batch{[]int{2, 3}, start.Add(expectedDelay)}, queued)
-			assert.Equal(t, &batch{[]int{4}, start}, overflow)
-			assert.Equal(t, &batch{[]int{5}, start}, unrelated)
-			assert.Empty(t, queue.newest)
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		queue, start := &Queue[string, batch]{}, time.Now()
+		running, queued := joinBatch(queue, "key", 1), joinBatch(queue, "key", 2)
+		assert.Same(t, queued, joinBatch(queue, "key", 3))
+		overflow, unrelated := joinBatch(queue, "key", 4), joinBatch(queue, "other", 5)
+		queue.Wait()
+		assert.Equal(t, &batch{[]int{1}, start}, running)
+		assert.Equal(t, &batch{[]int{2, 3}, start.Add(time.Second)}, queued)
+		assert.Equal(t, &batch{[]int{4}, start}, overflow)
+		assert.Equal(t, &batch{[]int{5}, start}, unrelated)
+		assert.Empty(t, queue.newest)
+	})
 }

@@ -58,12 +58,8 @@ func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.
 }
 
 func (w *writer) checkFence(ctx context.Context) error {
-	return w.checkFenceWith(ctx, w.store.ReadMetadata)
-}
-
-func (w *writer) checkFenceWith(ctx context.Context, readMetadata func(context.Context, string) ([]byte, error)) error {
 	startTime := time.Now()
-	content, err := readMetadata(ctx, w.fenceName)
+	content, err := w.store.ReadMetadata(ctx, w.fenceName)
 	if ignoreNotFound(err) == nil && string(content) != writerOpen {
 		return fmt.Errorf("%q: %w", w.fenceName, store.ErrFenced)
 	}
@@ -81,11 +77,8 @@ func (w *writer) isFenceCheckStale() bool {
 // refreshFenceCheck repeats a stale check. The second attempt covers a freeze during the first,
 // and there is no third, so that a slow store still makes progress.
 func (w *writer) refreshFenceCheck(ctx context.Context) error {
-	for attemptCount := 0; attemptCount < 2 && w.isFenceCheckStale(); {
-		_, err, _ := w.fenceChecks.Do("", func() (any, error) { return nil, w.checkFence(ctx) })
-		if err == nil {
-			attemptCount++
-		} else if ctx.Err() != nil || !errors.Is(err, context.Canceled) { // The shared check has another call's context.
+	for attemptCount := 0; attemptCount < 2 && w.isFenceCheckStale(); attemptCount++ {
+		if _, err := shareCall(ctx, &w.fenceChecks, func() (struct{}, error) { return struct{}{}, w.checkFence(ctx) }); err != nil {
 			return err
 		}
 	}

@@ -35,6 +35,7 @@ var serverTests = []struct {
 	{"EmptyDirectoryIsCopiedAndSymlinkFailsByName", testKinds},
 	{"NewObjectNeedsOneRequest", testPutUsage},
 	{"EstimateCoversUploadRequests", testUploadUsage},
+	{"OverlappingPartsShareReadsAndCleanup", testOverlappingParts},
 	{"RefusedRequestIsNotSent", testRefusedAdmission},
 	{"FailedRequestsAreRepeatedAndMetered", testTransientFailures},
 	{"ContentCorruptedInTransitIsSentAgain", testProviderChecksum},
@@ -152,6 +153,21 @@ func testUploadUsage(t *testing.T, f *fixture) {
 	require.LessOrEqual(t, actual.Writes, parts.Writes+upload.Writes)
 	require.LessOrEqual(t, actual.Reads, parts.Reads+upload.Reads)
 	storetest.RequireObject(t, f.store, large.Object)
+	require.Empty(t, storetest.CollectItems(t, f.store.ListMetadata(t.Context(), "staging")))
+}
+
+func testOverlappingParts(t *testing.T, f *fixture) {
+	writer, large := storetest.OpenWriter(t, f.store, "gateway"), f.generateMultipart()
+	large.PutParts(t, writer, 1)
+	part, content := large.GetPart(1)
+	err := f.freezeWrite(isWrite, func() error { return writer.PutPart(t.Context(), large.Upload, part, content) }, func() {
+		f.takeUsage()
+		large.PutParts(t, writer, 1, 1, 1)
+		require.EqualValues(t, 1, f.takeUsage().Reads)
+		require.NoError(t, f.store.FinishJob(t.Context(), storetest.JobID))
+		large.PutParts(t, writer, 1)
+	})
+	require.ErrorIs(t, err, store.ErrFenced)
 	require.Empty(t, storetest.CollectItems(t, f.store.ListMetadata(t.Context(), "staging")))
 }
 

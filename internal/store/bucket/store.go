@@ -28,7 +28,6 @@ var bucketNamePattern = regexp.MustCompile(`^[A-Za-z0-9$][A-Za-z0-9._@-]*$`)
 type Store struct {
 	client    Client
 	requester *Requester
-	reads     sharedReads
 	// prefix is empty or ends in "/".
 	prefix string
 }
@@ -44,7 +43,7 @@ func Open(ctx context.Context, path string, newClient NewClientFunc, options sto
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{client: client, requester: requester, prefix: prefix, reads: sharedReads{MaxDelay: maxSharedReadDelay}}
+	s := &Store{client: client, requester: requester, prefix: prefix}
 	if err := s.checkRegion(ctx, options.Region); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

@@ -34,7 +34,7 @@ func (w *writer) formatUploadDirectory(upload store.Upload) string {
 // so that the upload can start again.
 func (s *Store) readUpload(ctx context.Context, directory string) (Upload, error) {
 	name := joinName(directory, recordName)
-	content, err := s.readSharedMetadata(ctx, name)
+	content, err := s.ReadMetadata(ctx, name)
 	if err != nil {
 		return Upload{}, err
 	}
@@ -54,21 +54,7 @@ func (s *Store) convertRecord(directory string, record uploadRecord) Upload {
 }
 
 // joinUpload returns the shared upload, which it creates if necessary. Of concurrent creators, the first to write the record wins.
-func (w *writer) joinUpload(ctx context.Context, directory string, upload store.Upload) (Upload, error) {
-	s := w.store
-	if shared, err := s.readUpload(ctx, directory); !errors.Is(err, store.ErrNotFound) {
-		return shared, err
-	}
-	for {
-		shared, err, _ := w.creations.Do(directory, func() (any, error) { return s.createUpload(ctx, directory, upload) })
-		if ctx.Err() != nil || !errors.Is(err, context.Canceled) { // The shared creation has another call's context.
-			return shared.(Upload), err
-		}
-	}
-}
-
-// createUpload reads the record again, because another creation may have ended since the caller's read.
-func (s *Store) createUpload(ctx context.Context, directory string, upload store.Upload) (Upload, error) {
+func (s *Store) joinUpload(ctx context.Context, directory string, upload store.Upload) (Upload, error) {
 	if shared, err := s.readUpload(ctx, directory); !errors.Is(err, store.ErrNotFound) {
 		return shared, err
 	}
@@ -91,44 +77,6 @@ func (s *Store) createUpload(ctx context.Context, directory string, upload store
 	shared, err := s.readUpload(ctx, directory)
 	if ignoreNotFound(err) == nil && shared.ID != created.ID {
 		err = cmp.Or(ignoreNotFound(s.client.AbortUpload(ctx, created)), err)
-	}
-	return shared, err
-}
-
-func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, content []byte) error {
-	if err := cmp.Or(upload.ValidatePart(part, len(content)), w.store.validateObject(upload.Source)); err != nil {
-		return err
-	}
-	if checksum.HashPart(content, part.Offset) != part.Digest {
-		return fmt.Errorf("%q at offset %d: %w", upload.Source.Key, part.Offset, store.ErrCorrupt)
-	}
-	directory, label := w.formatUploadDirectory(upload), PartLabel{Index: int(part.Offset / upload.PartSize), Digest: part.Digest}
-	shared, err := w.stagePart(ctx, directory, upload, label, content)
-	if errors.Is(err, store.ErrNotFound) {
-		shared, err = w.stagePart(ctx, directory, upload, label, content)
-	}
-	if err != nil {
-		return err
-	}
-	// The check follows the write, so a part that FinishJob did not see is discarded here.
-	if err = w.checkFenceWith(ctx, w.store.readSharedMetadata); errors.Is(err, store.ErrFenced) {
-		if isFinished, _ := w.store.isJobFinished(ctx, w.jobID); isFinished {
-			err = errors.Join(err, ignoreNotFound(w.store.client.AbortUpload(ctx, shared)), w.store.discardUpload(ctx, directory))
-		}
-	}
-	return err
-}
-
-// stagePart returns store.ErrNotFound, and deletes the record, if the provider has completed or expired the upload.
-func (w *writer) stagePart(ctx context.Context, directory string, upload store.Upload, label PartLabel, content []byte) (Upload, error) {
-	shared, err := w.joinUpload(ctx, directory, upload)
-	if err != nil {
-		return shared, err
-	}
-	if err = w.store.client.PutPart(ctx, shared, label, content); errors.Is(err, store.ErrNotFound) {
-		if current, _ := w.store.readUpload(ctx, directory); current.ID == shared.ID {
-			err = cmp.Or(w.store.deleteFile(ctx, joinName(directory, recordName)), err)
-		}
 	}
 	return shared, err
 }

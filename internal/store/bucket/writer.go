@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"unicode/utf8"
 
@@ -38,14 +39,16 @@ type writer struct {
 	writeSlots *semaphore.Weighted
 	// statFirstRemaining is positive while keys are expected to exist, so that a read saves a failed write.
 	statFirstRemaining atomic.Int64
-	// creations keeps the concurrent parts of one upload from each creating it.
-	creations singleflight.Group
+
+	batchMutex sync.Mutex
+	// batches holds the newest open batch of each upload directory.
+	batches map[string]*partBatch
 }
 
 func newWriter(s *Store, jobID, gatewayID string) *writer {
 	return &writer{
 		store: s, jobID: jobID, gatewayID: gatewayID, fenceName: joinName(writersDirectory, jobID, gatewayID),
-		writeSlots: semaphore.NewWeighted(maxRequestCount),
+		writeSlots: semaphore.NewWeighted(maxRequestCount), batches: map[string]*partBatch{},
 	}
 }
 
