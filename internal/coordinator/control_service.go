@@ -32,7 +32,7 @@ func (c *Coordinator) AwaitLeadership(ctx context.Context, _ *connect.Request[em
 		return l != nil && l.commitCommand(ctx, func() error { return nil }) == nil
 	})
 	if !isLeading {
-		return nil, connect.NewError(connect.CodeUnavailable, errNotLeader)
+		return nil, newNotLeaderError()
 	}
 	return connect.NewResponse(&emptypb.Empty{}), nil
 }
@@ -67,7 +67,7 @@ func (c *Coordinator) Attach(ctx context.Context, connection *connect.BidiStream
 				return err
 			}
 		case <-l.ctx.Done():
-			return connect.NewError(connect.CodeUnavailable, errNotLeader)
+			return newNotLeaderError()
 		}
 	}
 }

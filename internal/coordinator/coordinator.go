@@ -22,7 +22,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/quote"
 )
 
-var errNotLeader = errors.New("this coordinator is not the leader")
+func newNotLeaderError() error {
+	return connect.NewError(connect.CodeUnavailable, errors.New("this coordinator is not the leader"))
+}
 
 // Config configures a Coordinator.
 type Config struct {
@@ -96,5 +98,5 @@ func (c *Coordinator) getLeader() (*leader, error) {
 	if l := c.leader.Load(); l != nil {
 		return l, nil
 	}
-	return nil, connect.NewError(connect.CodeUnavailable, errNotLeader)
+	return nil, newNotLeaderError()
 }

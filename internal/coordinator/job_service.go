@@ -13,6 +13,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/jobspec"
+	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -108,7 +109,7 @@ func (l *leader) waitForStatus(ctx context.Context, timeout time.Duration, isRea
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-l.ctx.Done():
-			return connect.NewError(connect.CodeUnavailable, errNotLeader)
+			return newNotLeaderError()
 		}
 	}
 	return nil
@@ -145,7 +146,7 @@ func (c *Coordinator) GetCluster(context.Context, *connect.Request[hopcopyv1.Get
 func (c *Coordinator) listCoordinatorNodes() []*hopcopyv1.Node {
 	var nodes []*hopcopyv1.Node
 	for _, peer := range c.config.Coordinators {
-		node := &hopcopyv1.Node{Id: peer.Id, Role: "coordinator", Region: peer.Region, Address: peer.Address, Leader: peer.Id == c.config.ID}
+		node := &hopcopyv1.Node{Id: peer.Id, Role: string(pki.RoleCoordinator), Region: peer.Region, Address: peer.Address, Leader: peer.Id == c.config.ID}
 		if node.Leader {
 			node.Pid = int32(os.Getpid())
 		}

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/hopcopy/hopcopy/internal/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 )
@@ -119,6 +117,6 @@ func (l *leader) commitCommand(ctx context.Context, command func() error) error 
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-l.ctx.Done():
-		return connect.NewError(connect.CodeUnavailable, errNotLeader)
+		return newNotLeaderError()
 	}
 }

@@ -24,7 +24,7 @@ func (j *job) buildProbeTask() *hopcopyv1.Task {
 	return &hopcopyv1.Task{Kind: &hopcopyv1.Task_Probe{Probe: &hopcopyv1.ProbeTask{Limits: j.getSpec().Probe}}}
 }
 
-// migrateProbeTask converts the ListTask as which earlier releases stored the task of a link probe.
+// migrateProbeTask converts the task of a link probe, which earlier releases stored as a ListTask.
 func (j *job) migrateProbeTask(task *hopcopyv1.Task) {
 	if j.isProbe() && task.GetList() != nil {
 		task.Kind = j.buildProbeTask().Kind
