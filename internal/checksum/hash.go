@@ -26,19 +26,16 @@ func HashPart(content []byte, offset units.Bytes) Digest {
 	return encodeWords(guts.ChainingValue(hashSubtree(content, uint64(offset)/guts.ChunkSize)))
 }
 
-// HashPartInBlocks is HashPart for length bytes that readAt supplies one block at a time.
-// The length of block must be a power of two of at least 1 KiB.
-func HashPartInBlocks(offset, length units.Bytes, block []byte, readAt func(content []byte, offset units.Bytes) error) (Digest, error) {
-	var digests []Digest
-	for end := offset + length; offset < end; offset += units.Bytes(len(block)) {
-		content := block[:min(units.Bytes(len(block)), end-offset)]
-		if err := readAt(content, offset); err != nil {
-			return Digest{}, err
-		}
-		digests = append(digests, HashPart(content, offset))
-	}
-	return encodeWords(reduceParts(digests)), nil
+// A PartHasher computes HashPart one block at a time. Its zero value is ready to use.
+type PartHasher struct{ digests []Digest }
+
+// AddBlock adds the next block, which is at offset in the object. The rules for the size of a part apply to it.
+func (h *PartHasher) AddBlock(offset units.Bytes, block []byte) {
+	h.digests = append(h.digests, HashPart(block, offset))
 }
+
+// ComputeDigest returns the chaining value of the blocks, of which there must be at least one.
+func (h *PartHasher) ComputeDigest() Digest { return encodeWords(reduceParts(h.digests)) }
 
 // CombineParts returns the BLAKE3 hash of an object from the HashPart results of all its parts, in offset order.
 // It panics if there are fewer than two parts, because the hash cannot be derived from a single chaining value.

@@ -50,9 +50,13 @@ func TestCombinePartsMatchesHashObject(t *testing.T) {
 		partSize := 1 << rapid.IntRange(10, 20).Draw(t, "partShift")
 		content := data[:rapid.IntRange(partSize+1, min(len(data), 40*partSize)).Draw(t, "size")]
 		var parts []checksum.Digest
+		var hasher checksum.PartHasher
 		for offset := 0; offset < len(content); offset += partSize {
-			parts = append(parts, checksum.HashPart(content[offset:min(offset+partSize, len(content))], units.Bytes(offset)))
+			part := content[offset:min(offset+partSize, len(content))]
+			parts = append(parts, checksum.HashPart(part, units.Bytes(offset)))
+			hasher.AddBlock(units.Bytes(offset), part)
 		}
+		require.Equal(t, checksum.HashPart(content, 0), hasher.ComputeDigest())
 		require.EqualValues(t, blake3.Sum256(content), checksum.CombineParts(parts))
 	})
 }

@@ -49,10 +49,11 @@ type Body struct {
 	IntentPassStart int64
 }
 
-// Part is one part of an upload, with its content.
+// Part is one part of an upload.
 type Part struct {
 	store.Part
-	Upload  store.Upload
+	Upload store.Upload
+	// Content is set for sealing only. See Opened.GetPartContent.
 	Content []byte
 }
 
@@ -103,8 +104,8 @@ func appendRecord(output []byte, record *store.WholeObject, previous *store.Obje
 	return append(output, record.Checksum[:]...)
 }
 
-// decodeBody parses encoded. The contents in the result alias encoded.
-func decodeBody(encoded []byte) (Body, error) {
+// decodeBody parses encoded, which lacks the first omittedSize bytes of a part. The contents in the result alias encoded.
+func decodeBody(encoded []byte, omittedSize units.Bytes) (Body, error) {
 	indexEnd := len(encoded) - indexLengthSize
 	if indexEnd < 0 || int64(binary.BigEndian.Uint32(encoded[indexEnd:])) > int64(indexEnd) {
 		return Body{}, fmt.Errorf("%w: the index does not fit in a body of %d bytes", ErrInvalid, len(encoded))
@@ -114,7 +115,7 @@ func decodeBody(encoded []byte) (Body, error) {
 	var body Body
 	switch index.ReadInteger(indexKindIntents) {
 	case indexKindPart:
-		body.Part = decodePart(index, content)
+		body.Part = decodePart(index, content, omittedSize)
 	case indexKindIntents:
 		body.IntentPassStart = int64(index.ReadInteger(math.MaxInt64))
 		fallthrough
@@ -138,19 +139,19 @@ func decodeObjects(index, content *varfield.Decoder) []store.WholeObject {
 	return objects
 }
 
-func decodePart(index, content *varfield.Decoder) *Part {
+func decodePart(index, content *varfield.Decoder, omittedSize units.Bytes) *Part {
 	partSize := units.Bytes(index.ReadInteger(math.MaxInt64))
 	offset := units.Bytes(index.ReadInteger(math.MaxInt64))
 	record := decodeRecord(index, &store.Object{})
-	if partSize == 0 || partSize&(partSize-1) != 0 || offset%partSize != 0 || offset >= record.Source.Size {
+	length := min(partSize, record.Source.Size-offset)
+	if partSize == 0 || partSize&(partSize-1) != 0 || offset%partSize != 0 || length <= omittedSize {
 		index.RejectInput()
 		return nil
 	}
-	length := min(partSize, record.Source.Size-offset)
 	return &Part{
 		Part:    store.Part{Offset: offset, Length: length, Digest: record.Checksum},
 		Upload:  store.Upload{Source: record.Source, Attributes: record.Attributes, PartSize: partSize},
-		Content: content.ReadBytes(uint64(length)),
+		Content: content.ReadBytes(uint64(length - omittedSize)),
 	}
 }
 

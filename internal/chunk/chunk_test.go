@@ -43,9 +43,9 @@ func generateFASTQ(size int) []byte {
 	return content[:size]
 }
 
-func createPart(content []byte) *Part {
+func createPart(size int, content []byte) *Part {
 	const partSize = 4 * units.MiB
-	length := units.Bytes(len(content))
+	length := units.Bytes(size)
 	object := store.Object{Key: "run/lane1.fastq", Size: partSize + length, Version: "v1", Mode: 0o640, ModTime: time.Unix(5, 6)}
 	return &Part{
 		Part:    store.Part{Offset: partSize, Length: length, Digest: checksum.Digest{7}},
@@ -55,10 +55,20 @@ func createPart(content []byte) *Part {
 }
 
 func sealPart(content []byte, compressor *Compressor) []byte {
-	builder := NewBuilder(units.Bytes(len(content)), 128)
-	copy(builder.Content(), content)
-	sealed, _ := builder.Seal(testKey, Body{Part: createPart(builder.Content())}, compressor)
-	return sealed.Bytes()
+	builder := NewBuilder(testKey, compressor, units.Bytes(len(content)), 128)
+	addBlocks(builder, content)
+	return builder.Seal(Body{Part: createPart(len(content), builder.Content())}).Frame.Bytes()
+}
+
+func requirePart(t require.TestingT, expected, sealed []byte) {
+	opened, err := testKey.OpenChunk(sealed)
+	require.NoError(t, err)
+	defer opened.Release()
+	require.Equal(t, createPart(len(expected), nil), opened.Part)
+	require.EqualValues(t, len(expected), opened.GetPartContent().GetLength())
+	content, err := opened.GetPartContent().ReadAll()
+	require.NoError(t, err)
+	require.Equal(t, expected, content)
 }
 
 func createFixedCompressor(codec Codec) *Compressor {
@@ -94,7 +104,7 @@ func TestPackedObjectsRoundTripWithOmissions(t *testing.T) {
 		for _, object := range planned {
 			contentSize, recordsSize = contentSize+object.Source.Size, recordsSize+EstimateRecordSize(object.Source)
 		}
-		builder := NewBuilder(contentSize, recordsSize)
+		builder := NewBuilder(testKey, createFixedCompressor(Codec(rapid.IntRange(0, 2).Draw(t, "codec"))), contentSize, recordsSize)
 		memory, expected, body := builder.Content(), []store.WholeObject{}, Body{}
 		for _, object := range planned {
 			size := copy(memory, object.Content)
@@ -105,13 +115,13 @@ func TestPackedObjectsRoundTripWithOmissions(t *testing.T) {
 			}
 			memory = memory[size:]
 		}
-		sealed, id := builder.Seal(testKey, body, createFixedCompressor(Codec(rapid.IntRange(0, 2).Draw(t, "codec"))))
-		defer sealed.Release()
+		sealed := builder.Seal(body)
+		defer sealed.Frame.Release()
 
-		opened, err := testKey.OpenChunk(sealed.Bytes())
+		opened, err := testKey.OpenChunk(sealed.Frame.Bytes())
 		require.NoError(t, err)
 		defer opened.Release()
-		require.Equal(t, id, opened.ID)
+		require.Equal(t, sealed.ID, opened.ID)
 		require.Equal(t, Body{Objects: expected}, opened.Body)
 	})
 }
@@ -124,9 +134,7 @@ func TestPartRoundTripsWithoutModifyingTheInput(t *testing.T) {
 		require.EqualValues(t, codec, sealed[codecOffset])
 		require.NotContains(t, string(sealed), "lane1")
 		original := slices.Clone(sealed)
-		opened, err := testKey.OpenChunk(sealed)
-		require.NoError(t, err)
-		require.Equal(t, createPart(content), opened.Part)
+		requirePart(t, content, sealed)
 		require.Equal(t, original, sealed)
 		lengths = append(lengths, len(sealed))
 	}
@@ -134,7 +142,7 @@ func TestPartRoundTripsWithoutModifyingTheInput(t *testing.T) {
 }
 
 func TestUploadReferenceRoundTrips(t *testing.T) {
-	upload := createPart([]byte("x")).Upload
+	upload := createPart(1, nil).Upload
 	require.Equal(t, upload, DecodeUpload(EncodeUpload(upload)))
 }
 
@@ -183,20 +191,20 @@ func TestNewKeyRejectsWrongLength(t *testing.T) {
 }
 
 func FuzzDecodeBody(f *testing.F) {
-	f.Add(appendIndex([]byte("abc"), Body{Part: createPart([]byte("abc"))}))
+	f.Add(appendIndex([]byte("abc"), Body{Part: createPart(3, []byte("abc"))}))
 	f.Add(appendIndex([]byte("abc"), Body{Objects: []store.WholeObject{
 		{Source: store.Object{Key: "a/b", Size: 1}, Attributes: store.Attributes{"Content-Type": "text/plain"}},
 		{Source: store.Object{Key: "a/c", Size: 2}},
 	}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		body, err := decodeBody(encoded)
+		body, err := decodeBody(encoded, 0)
 		if err != nil {
 			require.ErrorIs(t, err, ErrInvalid)
 			return
 		}
 		indexEnd := len(encoded) - indexLengthSize
 		content := bytes.Clone(encoded[:indexEnd-int(binary.BigEndian.Uint32(encoded[indexEnd:]))])
-		again, err := decodeBody(appendIndex(content, body))
+		again, err := decodeBody(appendIndex(content, body), 0)
 		require.NoError(t, err)
 		require.Equal(t, body, again)
 	})

@@ -8,7 +8,6 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -24,7 +23,7 @@ func TestProbeSkipsOnlyIncompressibleContent(t *testing.T) {
 	}
 	require.True(t, isCompressible(generateFASTQ(probeWindowSize)))
 	require.True(t, isCompressible(slices.Concat(random[:3<<20], generateFASTQ(200<<10))))
-	require.EqualValues(t, CodecNone, sealPart(random[:1<<20], NewCompressor())[codecOffset])
+	require.EqualValues(t, codecBlocks, sealPart(random[:1<<20], NewCompressor())[codecOffset])
 	require.Equal(t, 1.0, MeasureCompressionRatio(random[:64<<10]))
 	require.Less(t, MeasureCompressionRatio(generateFASTQ(64<<10)), 0.5)
 }
@@ -81,7 +80,7 @@ func FuzzDecompress(f *testing.F) {
 	})
 }
 
-// BenchmarkChunk measures each end's work on a 4 MiB part. A copy stands in for the read from the store.
+// BenchmarkChunk seals and opens a 4 MiB part.
 func BenchmarkChunk(b *testing.B) {
 	random, fastq := generateRandom(4<<20), generateFASTQ(4<<20)
 	for _, test := range []struct {
@@ -98,12 +97,9 @@ func BenchmarkChunk(b *testing.B) {
 		b.Run("seal/"+test.name, func(b *testing.B) {
 			b.SetBytes(int64(len(test.content)))
 			for b.Loop() {
-				builder := NewBuilder(units.Bytes(len(test.content)), 128)
-				part := createPart(builder.Content())
-				copy(part.Content, test.content)
-				part.Digest = checksum.HashPart(part.Content, part.Offset)
-				frame, _ := builder.Seal(testKey, Body{Part: part}, test.compressor)
-				frame.Release()
+				builder := NewBuilder(testKey, test.compressor, units.Bytes(len(test.content)), 128)
+				addBlocks(builder, test.content)
+				builder.Seal(Body{Part: createPart(len(test.content), builder.Content())}).Frame.Release()
 			}
 			b.ReportMetric(float64(len(test.content))/float64(len(sealed)), "ratio")
 		})
@@ -112,6 +108,7 @@ func BenchmarkChunk(b *testing.B) {
 			for b.Loop() {
 				opened, err := testKey.OpenChunk(sealed)
 				require.NoError(b, err)
+				require.NoError(b, opened.GetPartContent().ReadBlocks(func([]byte) error { return nil }))
 				opened.Release()
 			}
 		})

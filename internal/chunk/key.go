@@ -23,7 +23,7 @@ import (
 const KeySize = 32
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	idSize        = 16
 	prefixSize    = 1 + idSize
 	tagSize       = 16
@@ -61,7 +61,7 @@ type binding struct {
 	requestID        ID
 }
 
-// zeroNonce is safe because each derived key seals one message.
+// zeroNonce is safe because each derived key seals one message. The leading blocks of a chunk use other nonces.
 var zeroNonce [12]byte
 
 func (k *Key) deriveCipher(context binding, id ID) cipher.AEAD {
@@ -80,28 +80,27 @@ func (k *Key) deriveCipher(context binding, id ID) cipher.AEAD {
 	return aead
 }
 
-// sealInPlace fills the prefix and the tag of message, and encrypts the bytes between headerSize and the tag.
-func (k *Key) sealInPlace(context binding, message []byte, headerSize int) ID {
-	var id ID
-	rand.Read(id[:])
+// writePrefix gives message a new ID, and returns the cipher that seals it.
+func (k *Key) writePrefix(context binding, message []byte) cipher.AEAD {
 	message[0] = formatVersion
-	copy(message[1:], id[:])
-	plaintext := message[headerSize : len(message)-tagSize]
-	k.deriveCipher(context, id).Seal(plaintext[:0], zeroNonce[:], plaintext, message[:headerSize])
-	return id
+	rand.Read(message[1:prefixSize])
+	return k.deriveCipher(context, readID(message))
 }
 
-// decrypt appends the plaintext of message to output. It does not modify message.
-func (k *Key) decrypt(context binding, output, message []byte, headerSize int) ([]byte, ID, error) {
-	if err := checkEnvelope(message, headerSize); err != nil {
-		return nil, ID{}, err
-	}
-	id := ID(message[1:prefixSize])
-	plaintext, err := k.deriveCipher(context, id).Open(output, zeroNonce[:], message[headerSize:], message[:headerSize])
+func readID(message []byte) ID { return ID(message[1:prefixSize]) }
+
+// encryptInPlace encrypts all but the last tagSize bytes of text, and writes the tag there.
+func encryptInPlace(aead cipher.AEAD, header, text []byte) {
+	aead.Seal(text[:0], zeroNonce[:], text[:len(text)-tagSize], header)
+}
+
+// decrypt appends the plaintext of the result of encryptInPlace to output.
+func decrypt(aead cipher.AEAD, output, header, text []byte) ([]byte, error) {
+	plaintext, err := aead.Open(output, zeroNonce[:], text, header)
 	if err != nil {
-		return nil, ID{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	return plaintext, id, nil
+	return plaintext, nil
 }
 
 func checkEnvelope(message []byte, headerSize int) error {

@@ -35,11 +35,16 @@ func (k *Key) sealMessage(context binding, message proto.Message) ([]byte, ID, e
 		return nil, ID{}, fmt.Errorf("encode %s: %w", proto.MessageName(message), err)
 	}
 	sealed = append(sealed, make([]byte, tagSize)...)
-	return sealed, k.sealInPlace(context, sealed, prefixSize), nil
+	encryptInPlace(k.writePrefix(context, sealed), sealed[:prefixSize], sealed[prefixSize:])
+	return sealed, readID(sealed), nil
 }
 
 func (k *Key) openMessage(context binding, sealed []byte, message proto.Message) (ID, error) {
-	plaintext, id, err := k.decrypt(context, nil, sealed, prefixSize)
+	if err := checkEnvelope(sealed, prefixSize); err != nil {
+		return ID{}, err
+	}
+	id := readID(sealed)
+	plaintext, err := decrypt(k.deriveCipher(context, id), nil, sealed[:prefixSize], sealed[prefixSize:])
 	if err != nil {
 		return ID{}, err
 	}

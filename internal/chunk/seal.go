@@ -3,10 +3,12 @@ package chunk
 // A frame is a pooled buffer with the layout of a sealed chunk:
 //
 //	version (1) | ID (16) | codec (1) | uncompressed body size (4, big endian) | body | tag (16)
+//
+// blocks.go describes a variant for large parts.
 
 import (
+	"crypto/cipher"
 	"encoding/binary"
-	"fmt"
 
 	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -14,8 +16,8 @@ import (
 
 const (
 	codecOffset     = prefixSize
-	bodySizeOffset  = codecOffset + 1
-	chunkHeaderSize = bodySizeOffset + 4
+	sizeOffset      = codecOffset + 1
+	chunkHeaderSize = sizeOffset + 4
 	// maxBodySize admits the 1 GiB parts of a 10 TB bucket object.
 	maxBodySize = 1<<30 + 16<<20
 )
@@ -32,61 +34,93 @@ func getFrameBody(frame *buffer.Buffer) []byte {
 	return frame.Bytes()[chunkHeaderSize:end:end]
 }
 
-// reallocateFrame releases frame, and returns one of bodySize that starts with the same copySize body bytes.
+// reallocateFrame releases frame, and returns one of bodySize that starts with the same header and copySize body bytes.
 func reallocateFrame(frame *buffer.Buffer, bodySize, copySize int) *buffer.Buffer {
 	defer frame.Release()
 	replacement := allocateFrame(bodySize)
-	copy(getFrameBody(replacement), getFrameBody(frame)[:copySize])
+	copy(replacement.Bytes(), frame.Bytes()[:chunkHeaderSize+copySize])
 	return replacement
 }
 
 // A Builder is the pooled memory into which a chunk's content is read, and in which it is then sealed.
 // The caller ends it with either Seal or Discard.
 type Builder struct {
-	frame                         *buffer.Buffer
-	contentSize, uncompressedSize units.Bytes
+	key *Key
+	// compressor is nil if compression is disabled.
+	compressor  *Compressor
+	frame       *buffer.Buffer
+	contentSize units.Bytes
+	leading     leadingBlocks
+}
+
+// Sealed is the result of Seal.
+type Sealed struct {
+	// Frame is released by the caller.
+	Frame *buffer.Buffer
+	ID    ID
+	// UncompressedSize is the length that Frame would have had without compression.
+	UncompressedSize units.Bytes
 }
 
 // NewBuilder allocates a chunk. recordsSize is the sum of EstimateRecordSize over its objects.
-func NewBuilder(contentSize, recordsSize units.Bytes) *Builder {
-	return &Builder{frame: allocateFrame(int(contentSize+recordsSize) + maxIndexFramingSize), contentSize: contentSize}
+// A nil compressor disables compression.
+func NewBuilder(key *Key, compressor *Compressor, contentSize, recordsSize units.Bytes) *Builder {
+	frame := allocateFrame(int(contentSize+ComputeBlockTagsSize(contentSize)+recordsSize) + maxIndexFramingSize)
+	return &Builder{key: key, compressor: compressor, frame: frame, contentSize: contentSize}
 }
 
-// Content returns the memory for the chunk's content.
-func (b *Builder) Content() []byte { return getFrameBody(b.frame)[:b.contentSize] }
+// Content returns the memory for the chunk's content, without the blocks that AddBlock has sealed.
+func (b *Builder) Content() []byte {
+	return b.getTail()[:int(b.contentSize)-b.leading.countBlocks()*blockSize]
+}
 
-// GetUncompressedSize returns the length that the result of Seal would have had without compression.
-func (b *Builder) GetUncompressedSize() units.Bytes { return b.uncompressedSize }
+func (b *Builder) getTail() []byte { return getFrameBody(b.frame)[len(b.leading.sealed):] }
 
 // Discard releases the memory of a chunk that is not sealed.
 func (b *Builder) Discard() { b.frame.Release() }
 
-// Seal returns the sealed chunk, which the caller releases. The contents in body must be disjoint slices of
-// Content in ascending order; they are moved only to close gaps. A nil compressor disables compression.
-func (b *Builder) Seal(key *Key, body Body, compressor *Compressor) (*buffer.Buffer, ID) {
+// Seal ends the builder. The contents in body must be disjoint slices of Content in ascending order;
+// they are moved only to close gaps.
+func (b *Builder) Seal(body Body) Sealed {
 	contentSize := b.encodeBody(body)
-	b.uncompressedSize = units.Bytes(b.frame.Len())
-	frame, codec := b.frame, CodecNone
-	bodySize := len(getFrameBody(frame))
-	probeSize := bodySize
-	if 4*contentSize >= 3*bodySize {
-		probeSize = contentSize // A small index passes the probe, but saves too little to compress the content for.
+	uncompressedSize, aead := units.Bytes(b.frame.Len()), b.leading.aead
+	if aead == nil {
+		bodySize := len(getFrameBody(b.frame))
+		aead = b.writeHeader(b.compressBody(contentSize), bodySize)
 	}
-	if compressor != nil && isCompressible(getFrameBody(frame)[:probeSize]) {
-		var compressed *buffer.Buffer
-		if compressed, codec = compressor.compressFrame(getFrameBody(frame)); compressed != nil {
-			frame.Release()
-			frame = compressed
-		}
-	}
-	frame.Bytes()[codecOffset] = byte(codec)
-	binary.BigEndian.PutUint32(frame.Bytes()[bodySizeOffset:], uint32(bodySize))
-	return frame, key.sealInPlace(binding{purpose: purposeChunk}, frame.Bytes(), chunkHeaderSize)
+	frame := b.frame.Bytes()
+	encryptInPlace(aead, frame[:chunkHeaderSize], frame[chunkHeaderSize+len(b.leading.sealed):])
+	return Sealed{Frame: b.frame, ID: readID(frame), UncompressedSize: uncompressedSize}
 }
 
-// encodeBody makes the frame's body the exact encoding of body, and returns the size of its content.
+// writeHeader returns the cipher that seals the frame.
+func (b *Builder) writeHeader(codec Codec, size int) cipher.AEAD {
+	b.frame.Bytes()[codecOffset] = byte(codec)
+	binary.BigEndian.PutUint32(b.frame.Bytes()[sizeOffset:], uint32(size))
+	return b.key.writePrefix(binding{purpose: purposeChunk}, b.frame.Bytes())
+}
+
+// compressBody replaces the frame with a compressed one, unless it returns CodecNone.
+func (b *Builder) compressBody(contentSize int) Codec {
+	body := getFrameBody(b.frame)
+	probeSize := len(body)
+	if 4*contentSize >= 3*len(body) {
+		probeSize = contentSize // A small index passes the probe, but saves too little to compress the content for.
+	}
+	if b.compressor == nil || !isCompressible(body[:probeSize]) {
+		return CodecNone
+	}
+	compressed, codec := b.compressor.compressFrame(body)
+	if compressed != nil {
+		b.frame.Release()
+		b.frame = compressed
+	}
+	return codec
+}
+
+// encodeBody makes the frame's tail the exact encoding of body, and returns the size of its content.
 func (b *Builder) encodeBody(body Body) int {
-	output, contentSize := getFrameBody(b.frame), 0
+	output, contentSize := b.getTail(), 0
 	if body.Part != nil {
 		contentSize = moveBytes(output, body.Part.Content)
 	}
@@ -94,12 +128,12 @@ func (b *Builder) encodeBody(body Body) int {
 		contentSize += moveBytes(output[contentSize:], body.Objects[i].Content)
 	}
 	index := appendIndex(output[contentSize:contentSize], body)
-	bodySize := contentSize + len(index)
-	if bodySize > len(output) { // Attributes exceeded the estimate, so append allocated the index.
-		b.frame = reallocateFrame(b.frame, bodySize, contentSize)
-		copy(getFrameBody(b.frame)[contentSize:], index)
+	indexOffset := len(b.leading.sealed) + contentSize
+	if contentSize+len(index) > len(output) { // Attributes exceeded the estimate, so append allocated the index.
+		b.frame = reallocateFrame(b.frame, indexOffset+len(index), indexOffset)
+		copy(b.getTail()[contentSize:], index)
 	}
-	b.frame.Truncate(chunkHeaderSize + bodySize + tagSize)
+	b.frame.Truncate(chunkHeaderSize + indexOffset + len(index) + tagSize)
 	return contentSize
 }
 
@@ -109,50 +143,4 @@ func moveBytes(target, source []byte) int {
 		copy(target, source)
 	}
 	return len(source)
-}
-
-// Opened is an authenticated, decoded chunk. Its contents are valid until Release.
-type Opened struct {
-	Body
-	ID     ID
-	memory *buffer.Buffer
-}
-
-// Release returns the chunk's memory to the pool.
-func (o *Opened) Release() { o.memory.Release() }
-
-// ReadOpenedSize returns the memory that the result of OpenChunk occupies. The value is not yet authenticated.
-func ReadOpenedSize(sealed []byte) (units.Bytes, error) {
-	if err := checkEnvelope(sealed, chunkHeaderSize); err != nil {
-		return 0, err
-	}
-	bodySize := binary.BigEndian.Uint32(sealed[bodySizeOffset:])
-	if bodySize > maxBodySize {
-		return 0, fmt.Errorf("%w: body of %d bytes exceeds the limit of %d", ErrInvalid, bodySize, maxBodySize)
-	}
-	return units.Bytes(bodySize), nil
-}
-
-// OpenChunk authenticates, decompresses and decodes sealed into pooled memory. It does not modify sealed.
-func (k *Key) OpenChunk(sealed []byte) (*Opened, error) {
-	bodySize, err := ReadOpenedSize(sealed)
-	if err != nil {
-		return nil, err
-	}
-	opened := &Opened{memory: buffer.Get(len(sealed) - chunkHeaderSize - tagSize)}
-	_, opened.ID, err = k.decrypt(binding{purpose: purposeChunk}, opened.memory.Bytes()[:0], sealed, chunkHeaderSize)
-	if codec := Codec(sealed[codecOffset]); err == nil && codec != CodecNone {
-		compressed := opened.memory
-		opened.memory = buffer.Get(int(bodySize))
-		err = codec.decompress(opened.memory.Bytes(), compressed.Bytes())
-		compressed.Release()
-	}
-	if err == nil {
-		opened.Body, err = decodeBody(opened.memory.Bytes())
-	}
-	if err != nil {
-		opened.Release()
-		return nil, err
-	}
-	return opened, nil
 }

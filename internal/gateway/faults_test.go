@@ -72,6 +72,17 @@ func (s faultyStore) ReadRange(ctx context.Context, object store.Object, offset 
 	return s.Store.ReadRange(ctx, object, offset, buffer)
 }
 
+// ReadBlocks is intercepted as the method "ReadRange", and afterwards as "ReadBlocks.reply".
+func (s faultyStore) ReadBlocks(ctx context.Context, object store.Object, offset, length units.Bytes, consume func(units.Bytes, []byte)) error {
+	if err := s.injectFault(ctx, "ReadRange", object.Key, offset); err != nil {
+		return err
+	}
+	if err := s.Store.(store.BlockReader).ReadBlocks(ctx, object, offset, length, consume); err != nil {
+		return err
+	}
+	return s.injectFault(ctx, "ReadBlocks.reply", object.Key, offset)
+}
+
 func (s faultyStore) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.Writer, error) {
 	writer, err := s.Store.OpenWriter(ctx, jobID, gatewayID)
 	return faultyWriter{writer, s}, err
@@ -92,11 +103,11 @@ func (w faultyWriter) PutObjects(ctx context.Context, objects []store.WholeObjec
 	return w.Writer.PutObjects(ctx, objects)
 }
 
-func (w faultyWriter) PutPart(ctx context.Context, upload store.Upload, part store.Part, content []byte) error {
+func (w faultyWriter) PutPart(ctx context.Context, upload store.Upload, part store.Part, content store.Content) error {
 	if err := w.store.injectFault(ctx, "PutPart", upload.Source.Key, part.Offset); err != nil {
 		return err
 	}
-	w.store.faults.writtenBytes.Add(int64(len(content)))
+	w.store.faults.writtenBytes.Add(int64(part.Length))
 	return w.Writer.PutPart(ctx, upload, part, content)
 }
 

@@ -39,6 +39,24 @@ func TestTransientReadErrorsAreRetried(t *testing.T) {
 	j.requireCompleteCopy(j.transferSegments(segments, false))
 }
 
+func TestPartOfSeveralBlocksIsReadAgainAfterAnError(t *testing.T) {
+	const partBytes = int(4 * store.BlockBytes)
+	t.Parallel()
+	j := createJob(t)
+	j.assignment.ChunkBytes = int64(partBytes)
+	j.startGateways()
+	j.writeSource("large", 2*partBytes+int(store.BlockBytes)+1)
+	var readCount atomic.Int64
+	j.interceptCalls(func(_ context.Context, call storeCall) error {
+		if call.method == "ReadBlocks.reply" && readCount.Add(1) <= 3 {
+			return syscall.EIO
+		}
+		return nil
+	})
+	j.requireCompleteCopy(j.transferSegments(j.listSegments(), false))
+	require.EqualValues(t, 6, readCount.Load())
+}
+
 func TestSourceFaultsFailOnlyTheirObjects(t *testing.T) {
 	j := startJob(t)
 	sizes := map[string]int{

@@ -97,7 +97,7 @@ type Writer interface {
 	// A non-nil error applies to the whole batch, of which any subset may be published.
 	PutObjects(ctx context.Context, objects []WholeObject) ([]PutResult, error)
 	// PutPart stages one part. Any writer of the job may write any part of an upload.
-	PutPart(ctx context.Context, upload Upload, part Part, content []byte) error
+	PutPart(ctx context.Context, upload Upload, part Part, content Content) error
 	// ListParts returns the staged parts in offset order, without duplicates.
 	ListParts(ctx context.Context, upload Upload) ([]Part, error)
 	// CompleteUpload publishes the object if intact parts cover it exactly. Otherwise it discards the corrupt

@@ -27,12 +27,12 @@ func (u Upload) Validate() error {
 }
 
 // ValidatePart returns an *ObjectError unless part is one of the upload's parts and has contentLength bytes.
-func (u Upload) ValidatePart(part Part, contentLength int) error {
+func (u Upload) ValidatePart(part Part, contentLength units.Bytes) error {
 	if err := u.Validate(); err != nil {
 		return err
 	}
 	if part.Offset < 0 || part.Offset >= u.Source.Size || part.Offset%u.PartSize != 0 ||
-		part.Length != min(u.PartSize, u.Source.Size-part.Offset) || part.Length != units.Bytes(contentLength) {
+		part.Length != min(u.PartSize, u.Source.Size-part.Offset) || part.Length != contentLength {
 		return &ObjectError{Key: u.Source.Key, Err: fmt.Errorf(
 			"invalid part (offset %d, length %d, content length %d) for size %d and part size %d",
 			part.Offset, part.Length, contentLength, u.Source.Size, u.PartSize)}

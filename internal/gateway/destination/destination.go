@@ -104,7 +104,7 @@ func (d *Destination) commitChunk(ctx context.Context, sealed []byte, isOrphan b
 	reply := &hopcopyv1.DestinationReply{}
 	err = d.writers.useWriter(ctx, func(writer store.Writer) error {
 		if part := opened.Part; part != nil {
-			return writer.PutPart(ctx, part.Upload, part.Part, part.Content)
+			return writer.PutPart(ctx, part.Upload, part.Part, opened.GetPartContent())
 		}
 		if len(objects) == 0 {
 			return nil
@@ -112,6 +112,9 @@ func (d *Destination) commitChunk(ctx context.Context, sealed []byte, isOrphan b
 		d.guardObjects(objects, opened.IntentPassStart)
 		return putObjects(ctx, writer, objects, reply)
 	})
+	if errors.Is(err, chunk.ErrInvalid) {
+		return nil, err
+	}
 	if skippedCount := len(opened.Objects) - len(objects); skippedCount > 0 {
 		return nil, fmt.Errorf("the source gateway is not in the topology, and %d keys already exist", skippedCount)
 	}

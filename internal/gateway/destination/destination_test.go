@@ -28,7 +28,7 @@ func TestOrphanChunkPublishesOnlyAbsentKeys(t *testing.T) {
 	defer d.Close()
 	d.UpdateTopology(&hopcopyv1.Topology{Pass: 1})
 	sealObjects := func(objects ...store.WholeObject) []byte {
-		sealed, _ := chunk.NewBuilder(0, units.KiB).Seal(key, chunk.Body{Objects: objects}, chunk.NewCompressor())
+		sealed := chunk.NewBuilder(key, chunk.NewCompressor(), 0, units.KiB).Seal(chunk.Body{Objects: objects}).Frame
 		t.Cleanup(sealed.Release)
 		return sealed.Bytes()
 	}

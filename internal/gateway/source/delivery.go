@@ -23,15 +23,15 @@ type chunkPlan struct {
 }
 
 func (p *chunkPlan) computeSealedSize() units.Bytes {
-	return p.contentSize + p.recordsSize + chunk.FramingSize
+	return p.contentSize + chunk.ComputeBlockTagsSize(p.contentSize) + p.recordsSize + chunk.FramingSize
 }
 
 // A delivery is one chunk in flight. The overlay calls its methods sequentially.
 type delivery struct {
 	chunkPlan
 	transfer *Transfer
-	// readBody reads into content. It returns the indexes of the entries in the body, and records the errors of the others.
-	readBody func(ctx context.Context, content []byte) (chunk.Body, []int)
+	// readBody reads into builder. It returns the indexes of the entries in the body, and records the errors of the others.
+	readBody func(ctx context.Context, builder *chunk.Builder) (chunk.Body, []int)
 	// applyReply processes a destination's reply to the body that held entryIndexes. Its error applies to all of them.
 	applyReply func(destinationIndex int, entryIndexes []int, reply *hopcopyv1.DestinationReply) error
 
@@ -71,19 +71,19 @@ func (t *Transfer) startDelivery(dispatchCtx context.Context, d *delivery) error
 
 func (d *delivery) loadChunk(ctx context.Context) (*buffer.Buffer, error) {
 	source := d.transfer.source
-	builder := chunk.NewBuilder(d.contentSize, d.recordsSize)
-	body, entryIndexes := d.readBody(ctx, builder.Content())
+	builder := chunk.NewBuilder(source.config.Key, source.compressor, d.contentSize, d.recordsSize)
+	body, entryIndexes := d.readBody(ctx, builder)
 	if len(entryIndexes) == 0 {
 		builder.Discard()
 		return nil, errEmptyChunk
 	}
-	sealed, id := builder.Seal(source.config.Key, body, source.compressor)
+	sealed := builder.Seal(body)
 	if len(d.loads) == 0 {
-		source.payloadBytes.Add(int64(builder.GetUncompressedSize()))
-		source.wireBytes.Add(int64(sealed.Len()))
+		source.payloadBytes.Add(int64(sealed.UncompressedSize))
+		source.wireBytes.Add(int64(sealed.Frame.Len()))
 	}
-	d.loads = append(d.loads, load{id, entryIndexes})
-	return sealed, nil
+	d.loads = append(d.loads, load{sealed.ID, entryIndexes})
+	return sealed.Frame, nil
 }
 
 func (d *delivery) handleAcknowledgement(destinationIndex int, sealedReply []byte) {

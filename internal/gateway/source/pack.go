@@ -54,8 +54,10 @@ func (p *packer) flushPacks() error {
 // startPack starts the delivery of packed objects.
 func (t *Transfer) startPack(dispatchCtx context.Context, plan chunkPlan) error {
 	return t.startDelivery(dispatchCtx, &delivery{
-		chunkPlan:  plan,
-		readBody:   func(ctx context.Context, content []byte) (chunk.Body, []int) { return t.readPack(ctx, plan, content) },
+		chunkPlan: plan,
+		readBody: func(ctx context.Context, builder *chunk.Builder) (chunk.Body, []int) {
+			return t.readPack(ctx, plan, builder.Content())
+		},
 		applyReply: t.applyPackReply,
 	})
 }

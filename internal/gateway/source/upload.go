@@ -64,9 +64,9 @@ func (u *upload) planPart(ctx context.Context, offset units.Bytes, mask uint32, 
 		mask: mask, entryIndexes: []int{u.entryIndex},
 		contentSize: min(u.PartSize, u.Source.Size-offset), recordsSize: chunk.EstimateRecordSize(u.Source),
 	}
-	readPart := func(ctx context.Context, content []byte) (chunk.Body, []int) {
-		part := &chunk.Part{Part: store.Part{Offset: offset, Length: plan.contentSize}, Upload: u.Upload, Content: content}
-		if err := t.readPart(ctx, part, pinned); err != nil {
+	readPart := func(ctx context.Context, builder *chunk.Builder) (chunk.Body, []int) {
+		part := &chunk.Part{Part: store.Part{Offset: offset, Length: plan.contentSize}, Upload: u.Upload}
+		if err := t.readPart(ctx, builder, part, pinned); err != nil {
 			t.tracker.recordError(u.entryIndex, mask, err)
 			return chunk.Body{}, nil
 		}
@@ -80,12 +80,25 @@ func (u *upload) planPart(ctx context.Context, offset units.Bytes, mask uint32, 
 	return &delivery{chunkPlan: plan, readBody: readPart, applyReply: applyReply}
 }
 
-func (t *Transfer) readPart(ctx context.Context, part *chunk.Part, pinned *checksum.Digest) (err error) {
+// readPart sets the content, attributes and digest of part.
+func (t *Transfer) readPart(ctx context.Context, builder *chunk.Builder, part *chunk.Part, pinned *checksum.Digest) (err error) {
 	defer t.source.acquireReaderSlot()()
-	if part.Upload.Attributes, err = t.stores.source.ReadRange(ctx, part.Upload.Source, part.Offset, part.Content); err != nil {
+	var hasher checksum.PartHasher
+	if reader, ok := t.stores.source.(store.BlockReader); ok {
+		err = reader.ReadBlocks(ctx, part.Upload.Source, part.Offset, part.Length, func(offset units.Bytes, block []byte) {
+			if offset == part.Offset {
+				hasher = checksum.PartHasher{}
+			}
+			hasher.AddBlock(offset, block)
+			builder.AddBlock(offset-part.Offset, block)
+		})
+	} else if part.Upload.Attributes, err = t.stores.source.ReadRange(ctx, part.Upload.Source, part.Offset, builder.Content()); err == nil {
+		hasher.AddBlock(part.Offset, builder.Content())
+	}
+	if err != nil {
 		return err
 	}
-	part.Digest = checksum.HashPart(part.Content, part.Offset)
+	part.Content, part.Digest = builder.Content(), hasher.ComputeDigest()
 	return t.tracker.pinDigest(pinned, part.Digest)
 }
 

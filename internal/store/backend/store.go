@@ -32,7 +32,11 @@ type retryingStore struct {
 // *store.ObjectError and any other failure is store.ErrUnavailable. If admit is not nil, it is called before
 // each attempt with the requests that a bucket would need.
 func WrapStore(inner store.Store, admit store.AdmitFunc) store.Store {
-	return &retryingStore{retrier: retrier{admit: admit}, inner: inner}
+	wrapped := &retryingStore{retrier: retrier{admit: admit}, inner: inner}
+	if reader, ok := inner.(store.BlockReader); ok {
+		return retryingBlockReader{wrapped, reader}
+	}
+	return wrapped
 }
 
 // List resumes after the last yielded key when it retries.
@@ -113,15 +117,29 @@ func (s *retryingStore) Stat(ctx context.Context, key string) (object store.Obje
 }
 
 func (s *retryingStore) ReadRange(ctx context.Context, object store.Object, offset units.Bytes, buffer []byte) (attributes store.Attributes, err error) {
-	err = s.retryRequest(ctx, store.Usage{Reads: 1, BytesRead: units.Bytes(len(buffer))}, func() (err error) {
+	err = s.retryRead(ctx, object.Key, units.Bytes(len(buffer)), func() (err error) {
 		attributes, err = s.inner.ReadRange(ctx, object, offset, buffer)
 		return err
 	})
-	// An outage of the whole store pauses the job instead of failing each object after its own timeout.
-	if timeout, ok := errors.AsType[*retry.TimeoutError](err); ok && s.isReadable(ctx, object.Key) {
-		err = &store.ObjectError{Key: object.Key, Err: timeout.Cause}
-	}
 	return attributes, err
+}
+
+type retryingBlockReader struct {
+	*retryingStore
+	reader store.BlockReader
+}
+
+func (s retryingBlockReader) ReadBlocks(ctx context.Context, object store.Object, offset, length units.Bytes, consume func(units.Bytes, []byte)) error {
+	return s.retryRead(ctx, object.Key, length, func() error { return s.reader.ReadBlocks(ctx, object, offset, length, consume) })
+}
+
+func (s *retryingStore) retryRead(ctx context.Context, key string, length units.Bytes, read func() error) error {
+	err := s.retryRequest(ctx, store.Usage{Reads: 1, BytesRead: length}, read)
+	// An outage of the whole store pauses the job instead of failing each object after its own timeout.
+	if timeout, ok := errors.AsType[*retry.TimeoutError](err); ok && s.isReadable(ctx, key) {
+		return &store.ObjectError{Key: key, Err: timeout.Cause}
+	}
+	return err
 }
 
 // isReadable reports whether the store can be listed and fewer than outageProbeCount objects

@@ -41,8 +41,8 @@ func (w *retryingWriter) SetModeAndTime(ctx context.Context, updates []store.Mod
 	return results, err
 }
 
-func (w *retryingWriter) PutPart(ctx context.Context, upload store.Upload, part store.Part, content []byte) error {
-	usage := store.Usage{Writes: 1, BytesWritten: units.Bytes(len(content))}
+func (w *retryingWriter) PutPart(ctx context.Context, upload store.Upload, part store.Part, content store.Content) error {
+	usage := store.Usage{Writes: 1, BytesWritten: part.Length}
 	return w.retryRequest(ctx, usage, func() error { return w.inner.PutPart(ctx, upload, part, content) })
 }
 

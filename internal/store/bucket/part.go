@@ -52,8 +52,9 @@ func (w *writer) leaveBatch(batch *partBatch, isStaged bool) (needsFenceCheck bo
 	return isStaged
 }
 
-func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, content []byte) error {
-	if err := cmp.Or(upload.ValidatePart(part, len(content)), w.store.validateObject(upload.Source)); err != nil {
+func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, partContent store.Content) error {
+	content, err := partContent.ReadAll()
+	if err := cmp.Or(err, upload.ValidatePart(part, partContent.GetLength()), w.store.validateObject(upload.Source)); err != nil {
 		return err
 	}
 	if checksum.HashPart(content, part.Offset) != part.Digest {

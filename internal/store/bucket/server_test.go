@@ -145,7 +145,9 @@ func testUploadUsage(t *testing.T, f *fixture) {
 	var group errgroup.Group
 	for index := range int(partCount) {
 		part, content := large.GetPart(index)
-		group.Go(func() error { return writers[index%len(writers)].PutPart(t.Context(), large.Upload, part, content) })
+		group.Go(func() error {
+			return writers[index%len(writers)].PutPart(t.Context(), large.Upload, part, store.Bytes(content))
+		})
 	}
 	require.NoError(t, group.Wait())
 	large.CompleteUpload(t, writers[0])
@@ -160,7 +162,7 @@ func testOverlappingParts(t *testing.T, f *fixture) {
 	writer, large := storetest.OpenWriter(t, f.store, "gateway"), f.generateMultipart()
 	large.PutParts(t, writer, 1)
 	part, content := large.GetPart(1)
-	err := f.freezeWrite(isWrite, func() error { return writer.PutPart(t.Context(), large.Upload, part, content) }, func() {
+	err := f.freezeWrite(isWrite, func() error { return writer.PutPart(t.Context(), large.Upload, part, store.Bytes(content)) }, func() {
 		f.takeUsage()
 		large.PutParts(t, writer, 1, 1, 1)
 		require.EqualValues(t, 1, f.takeUsage().Reads)
@@ -296,7 +298,7 @@ func testAbandonedUploads(t *testing.T, f *fixture) {
 		}
 		return isWrite(request)
 	}
-	err := f.freezeWrite(isSelected, func() error { return writer.PutPart(t.Context(), large.Upload, part, content) }, func() {
+	err := f.freezeWrite(isSelected, func() error { return writer.PutPart(t.Context(), large.Upload, part, store.Bytes(content)) }, func() {
 		require.NoError(t, f.store.FinishJob(t.Context(), storetest.JobID))
 		require.Equal(t, f.scheme == "s3", abortCount.Load() == 1)
 	})

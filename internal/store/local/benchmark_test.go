@@ -82,7 +82,7 @@ func BenchmarkUpload(b *testing.B) {
 			measureCalls(b, 32, func(index int) error {
 				upload := store.Upload{Source: store.Object{Key: fmt.Sprint(index / partCount), Size: partSize * partCount}, PartSize: partSize}
 				offset := units.Bytes(index%partCount) * partSize
-				err := writer.PutPart(b.Context(), upload, store.Part{Offset: offset, Length: partSize, Digest: checksum.HashPart(content, offset)}, content)
+				err := writer.PutPart(b.Context(), upload, store.Part{Offset: offset, Length: partSize, Digest: checksum.HashPart(content, offset)}, store.Bytes(content))
 				if err == nil && stagedCounts[index/partCount].Add(1) == partCount {
 					_, _, err = writer.CompleteUpload(b.Context(), upload)
 				}

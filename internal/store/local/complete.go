@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -22,8 +21,6 @@ const (
 	// completionConcurrency bounds the descriptors that completions hold while they wait for syncs.
 	completionConcurrency = 128
 	verifyConcurrency     = 8
-	// verifyBlockBytes is small enough that a block is hashed from the CPU cache.
-	verifyBlockBytes = 256 * units.KiB
 	// A completion waits for its lock for minLockTimeout plus the duration of a copy at assumedCopyRate.
 	minLockTimeout               = time.Second
 	assumedCopyRate   units.Gbps = 4
@@ -160,13 +157,13 @@ func (c *completion) hashStaged(ctx context.Context) (status unix.Stat_t, err er
 			break
 		}
 		group.Go(func() error {
-			return c.writer.ioSlots.runWithSlot(groupCtx, func() (err error) {
-				block := buffer.Get(int(verifyBlockBytes))
-				defer block.Release()
+			return c.writer.ioSlots.runWithSlot(groupCtx, func() error {
 				defer dropCachedPages(fd, offset, length)
-				c.digests[index], err = checksum.HashPartInBlocks(offset, length, block.Bytes(), func(content []byte, offset units.Bytes) error {
-					return readFull(fd, content, offset)
-				})
+				var hasher checksum.PartHasher
+				err := useBlockRead(offset, length, hasher.AddBlock, func(read rangeRead) error { return read.readFile(fd) })
+				if err == nil {
+					c.digests[index] = hasher.ComputeDigest()
+				}
 				return err
 			})
 		})

@@ -144,7 +144,7 @@ func TestPowerLossNeverRequiresAnAcknowledgedPartAgain(t *testing.T) {
 		successor := storetest.OpenWriter(t, recovered, "successor")
 		if findContentIndex(t, recovered, "a/key", multipart.Object.Content) == 0 {
 			part, _ := multipart.GetPart(0)
-			require.NoError(t, successor.PutPart(t.Context(), multipart.Upload, part, make([]byte, part.Length)))
+			require.NoError(t, successor.PutPart(t.Context(), multipart.Upload, part, store.Bytes(make([]byte, part.Length))))
 		} else {
 			require.Less(t, returnedCount, len(steps), "the completed object is missing")
 			resumeUpload(t, successor, multipart, returnedCount-1)

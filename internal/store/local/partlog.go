@@ -93,7 +93,7 @@ func readPartRecords(directory string, upload store.Upload) ([]partRecord, error
 		}
 		for offset := 0; offset+partRecordBytes <= len(log); offset += partRecordBytes {
 			part, ok := decodePartRecord([partRecordBytes]byte(log[offset:]))
-			if ok && upload.ValidatePart(part, int(part.Length)) == nil {
+			if ok && upload.ValidatePart(part, part.Length) == nil {
 				records = append(records, partRecord{Part: part, logPath: logPath, logOffset: int64(offset)})
 			}
 		}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -90,56 +91,97 @@ func (s *Store) Stat(_ context.Context, key string) (store.Object, error) {
 // ReadRange implements store.Store. A file that denies access or has vanished fails with a *store.ObjectError.
 // A root or parent directory that was listed but cannot be opened now is a transient error.
 func (s *Store) ReadRange(_ context.Context, object store.Object, offset units.Bytes, content []byte) (store.Attributes, error) {
-	if err := errors.Join(s.validateKey(object.Key), object.ValidateRange(offset, len(content))); err != nil {
-		return nil, err
+	return nil, s.readObject(object, rangeRead{offset: offset, length: units.Bytes(len(content)), block: content})
+}
+
+// ReadBlocks implements store.BlockReader.
+func (s *Store) ReadBlocks(_ context.Context, object store.Object, offset, length units.Bytes, consume func(units.Bytes, []byte)) error {
+	return useBlockRead(offset, length, consume, func(read rangeRead) error { return s.readObject(object, read) })
+}
+
+// A rangeRead passes a range through block.
+type rangeRead struct {
+	offset, length units.Bytes
+	block          []byte
+	// consume is nil if block holds the whole range.
+	consume func(offset units.Bytes, block []byte)
+}
+
+// useBlockRead calls run with a read whose block is pooled memory.
+func useBlockRead(offset, length units.Bytes, consume func(units.Bytes, []byte), run func(rangeRead) error) error {
+	block := buffer.Get(int(min(length, store.BlockBytes)))
+	defer block.Release()
+	return run(rangeRead{offset, length, block.Bytes(), consume})
+}
+
+func (r rangeRead) fillBlocks(readAt func(block []byte, offset units.Bytes) error) error {
+	for offset, end := r.offset, r.offset+r.length; offset < end; offset += units.Bytes(len(r.block)) {
+		block := r.block[:min(units.Bytes(len(r.block)), end-offset)]
+		if err := readAt(block, offset); err != nil {
+			return err
+		}
+		if r.consume != nil {
+			r.consume(offset, block)
+		}
 	}
-	if s.tryDirectRead(object, offset, content) {
-		return nil, nil
+	return nil
+}
+
+func (r rangeRead) readFile(fd int) error {
+	return r.fillBlocks(func(block []byte, offset units.Bytes) error { return readFull(fd, block, offset) })
+}
+
+func (s *Store) readObject(object store.Object, read rangeRead) error {
+	if err := errors.Join(s.validateKey(object.Key), object.ValidateRange(read.offset, int(read.length))); err != nil {
+		return err
+	}
+	if s.tryDirectRead(object, read) {
+		return nil
 	}
 	parents := parentCache{store: s}
 	defer parents.close()
 	parentFD, name, err := parents.openParent(object.Key)
 	switch {
 	case err != nil && (errors.Is(err, errRoot) || !isMissing(err)):
-		return nil, err
+		return err
 	case err == nil && object.Kind == store.KindFile:
-		err = readFileRange(parentFD, name, object.Version, offset, content)
+		err = readFileRange(parentFD, name, object.Version, read)
 	case err == nil:
-		err = readLinkOrDirectory(&parents, object, offset, content)
+		err = readLinkOrDirectory(&parents, object, read)
 	}
 	switch {
 	case isMissing(err) || errors.Is(err, store.ErrNotFound):
-		return nil, &store.ObjectError{Key: object.Key, Err: fmt.Errorf("%w: %w", store.ErrChanged, store.ErrNotFound)}
+		return &store.ObjectError{Key: object.Key, Err: fmt.Errorf("%w: %w", store.ErrChanged, store.ErrNotFound)}
 	case errors.Is(err, store.ErrChanged) || hasErrno(err, unix.EACCES, unix.EPERM, unix.ENXIO):
-		return nil, &store.ObjectError{Key: object.Key, Err: err}
+		return &store.ObjectError{Key: object.Key, Err: err}
 	}
-	return nil, wrapPathError("read", object.Key, err)
+	return wrapPathError("read", object.Key, err)
 }
 
 // tryDirectRead reads a file that the kernel can open in one lookup. If it returns false, the caller
 // opens the path one component at a time, which also shows whether the file or a directory is at fault.
-func (s *Store) tryDirectRead(object store.Object, offset units.Bytes, content []byte) bool {
+func (s *Store) tryDirectRead(object store.Object, read rangeRead) bool {
 	if object.Kind != store.KindFile || s.spelling.foldsNames.Load() {
 		return false
 	}
 	fd, err := openWithoutSymlinks(s.root, object.Key)
-	return err == nil && readAndClose(fd, object.Version, offset, content) == nil
+	return err == nil && readAndClose(fd, object.Version, read) == nil
 }
 
-func readFileRange(parentFD int, name string, version store.Version, offset units.Bytes, content []byte) error {
+func readFileRange(parentFD int, name string, version store.Version, read rangeRead) error {
 	fd, err := unix.Openat(parentFD, name, unix.O_RDONLY|fileFlags, 0)
 	if err != nil {
 		return err
 	}
-	return readAndClose(fd, version, offset, content)
+	return readAndClose(fd, version, read)
 }
 
-func readAndClose(fd int, version store.Version, offset units.Bytes, content []byte) error {
+func readAndClose(fd int, version store.Version, read rangeRead) error {
 	defer unix.Close(fd)
 	if err := checkVersion(fd, version); err != nil {
 		return err
 	}
-	readErr := readFull(fd, content, offset)
+	readErr := read.readFile(fd)
 	if err := checkVersion(fd, version); err != nil {
 		return err
 	}
@@ -150,13 +192,16 @@ func readAndClose(fd int, version store.Version, offset units.Bytes, content []b
 }
 
 // readLinkOrDirectory requires that parents has the object's parent open.
-func readLinkOrDirectory(parents *parentCache, object store.Object, offset units.Bytes, content []byte) error {
+func readLinkOrDirectory(parents *parentCache, object store.Object, read rangeRead) error {
 	var readErr error
 	if object.Kind == store.KindSymlink {
 		_, name := splitKey(object.Key)
 		target := make([]byte, object.Size)
-		_, readErr = unix.Readlinkat(parents.fd, name, target)
-		copy(content, target[offset:])
+		readErr = read.fillBlocks(func(block []byte, offset units.Bytes) error {
+			_, err := unix.Readlinkat(parents.fd, name, target)
+			copy(block, target[offset:])
+			return err
+		})
 	}
 	current, err := statKey(parents, object.Key)
 	if err != nil {

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 // The data file of an upload becomes the published object, so no write may reach it after its verification.
@@ -40,12 +42,12 @@ func (w *Writer) classifyUploadError(upload store.Upload, err, ifRemoved error) 
 }
 
 // PutPart syncs the content before it appends the record, so ListParts returns only durable content.
-func (w *Writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, content []byte) error {
+func (w *Writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, content store.Content) error {
 	directory, err := w.locateUpload(upload)
 	if err != nil {
 		return err
 	}
-	if err := upload.ValidatePart(part, len(content)); err != nil {
+	if err := upload.ValidatePart(part, content.GetLength()); err != nil {
 		return err
 	}
 	err = w.stageContent(ctx, directory, part, content)
@@ -68,7 +70,7 @@ func (w *Writer) RecordPart(ctx context.Context, upload store.Upload, part store
 	if err != nil {
 		return err
 	}
-	if err = w.stageContent(ctx, directory, part, nil); err == nil {
+	if err = w.stageContent(ctx, directory, part, store.Bytes(nil)); err == nil {
 		err = w.logPart(ctx, directory, part)
 	}
 	return w.classifyUploadError(upload, err, nil)
@@ -78,9 +80,16 @@ func (w *Writer) logPart(ctx context.Context, directory string, part store.Part)
 	return w.ioSlots.runWithSlot(ctx, func() error { return appendPartRecord(directory+w.logSuffix, part) })
 }
 
-// stageContent writes one part of an upload at a time. The kernel serializes buffered writes to a file, and a thread
+// An uploadLock limits the writers of one data file. The kernel serializes buffered writes to a file, and a thread
 // that waits there spins, and holds an I/O slot that another upload could use.
-func (w *Writer) stageContent(ctx context.Context, directory string, part store.Part, content []byte) error {
+type uploadLock struct {
+	// partSlots admits a second part, which decrypts a block while the first one writes.
+	partSlots  semaphore
+	writeMutex sync.Mutex
+}
+
+func (w *Writer) stageContent(ctx context.Context, directory string, part store.Part, content store.Content) error {
+	lock := &w.uploadLocks[xxhash.Sum64String(directory)%uploadLockCount]
 	writeContent := func() error {
 		if err := w.CheckFence(); err != nil {
 			return err
@@ -88,14 +97,13 @@ func (w *Writer) stageContent(ctx context.Context, directory string, part store.
 		if err := ignoreExisting(os.Mkdir(directory, directoryMode)); err != nil {
 			return err
 		}
-		return wrapPathError("write part to", directory, writePart(directory+dataSuffix, part, content))
+		return wrapPathError("write part to", directory, lock.writePart(directory+dataSuffix, part, content))
 	}
-	uploadLock := w.uploadLocks[xxhash.Sum64String(directory)%uploadLockCount]
-	return uploadLock.runWithSlot(ctx, func() error { return w.ioSlots.runWithSlot(ctx, writeContent) })
+	return lock.partSlots.runWithSlot(ctx, func() error { return w.ioSlots.runWithSlot(ctx, writeContent) })
 }
 
 // writePart skips the write if a completion has locked or linked the file, which it does only when it has all parts.
-func writePart(dataPath string, part store.Part, content []byte) (err error) {
+func (l *uploadLock) writePart(dataPath string, part store.Part, content store.Content) (err error) {
 	fd, err := unix.Open(dataPath, unix.O_RDWR|unix.O_CREAT|fileFlags, stagingMode)
 	if err != nil {
 		return err
@@ -108,7 +116,14 @@ func writePart(dataPath string, part store.Part, content []byte) (err error) {
 		return err
 	}
 	defer startWriteback(fd, part)
-	return writeFull(fd, content, part.Offset)
+	offset := part.Offset
+	return content.ReadBlocks(func(block []byte) error {
+		l.writeMutex.Lock()
+		defer l.writeMutex.Unlock()
+		err := writeFull(fd, block, offset)
+		offset += units.Bytes(len(block))
+		return err
+	})
 }
 
 func tryLock(fd, lockType int) (isLocked bool, err error) {

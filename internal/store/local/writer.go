@@ -36,7 +36,7 @@ type Writer struct {
 	logSuffix       string
 	ioSlots         semaphore
 	completionSlots semaphore
-	uploadLocks     [uploadLockCount]semaphore
+	uploadLocks     [uploadLockCount]uploadLock
 	idleDirectories chan string
 }
 
@@ -52,7 +52,7 @@ func newWriter(s *Store, directory *os.File, jobID, gatewayID string) *Writer {
 		idleDirectories: make(chan string, maxIdleDirectories),
 	}
 	for index := range w.uploadLocks {
-		w.uploadLocks[index] = make(semaphore, 1)
+		w.uploadLocks[index].partSlots = make(semaphore, 2)
 	}
 	return w
 }

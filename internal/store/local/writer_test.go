@@ -99,7 +99,7 @@ func TestUnrepresentableKeysFailByNameAndModifyNothing(t *testing.T) {
 		storetest.RequireObjectError(t, results[0].Err, key)
 		for index := range 4 {
 			part, content := multipart.GetPart(index)
-			if err := writer.PutPart(t.Context(), multipart.Upload, part, content); err != nil {
+			if err := writer.PutPart(t.Context(), multipart.Upload, part, store.Bytes(content)); err != nil {
 				storetest.RequireObjectError(t, err, key)
 			}
 		}
@@ -223,7 +223,7 @@ func TestInspectedVersionOfAnInterruptedCompletionOutlastsTheJob(t *testing.T) {
 func TestPartWriteAfterInterruptedCompletionCannotModifyPublishedObject(t *testing.T) {
 	s, writer, multipart := interruptCompletion(t)
 	part, _ := multipart.GetPart(1)
-	require.NoError(t, writer.PutPart(t.Context(), multipart.Upload, part, make([]byte, part.Length)))
+	require.NoError(t, writer.PutPart(t.Context(), multipart.Upload, part, store.Bytes(make([]byte, part.Length))))
 	storetest.RequireObject(t, s, multipart.Object)
 	version := multipart.CompleteUpload(t, writer)
 	require.Equal(t, version, storetest.RequireObject(t, s, multipart.Object).Version)
@@ -250,7 +250,7 @@ func TestFinishJobAfterTwoOfFourPartsLeavesNoStagedData(t *testing.T) {
 	require.NoError(t, s.FinishJob(t.Context(), storetest.JobID))
 	require.NoError(t, s.FenceWriter(t.Context(), storetest.JobID, "gateway"))
 	part, content := multipart.GetPart(2)
-	require.ErrorIs(t, writer.PutPart(t.Context(), multipart.Upload, part, content), store.ErrFenced)
+	require.ErrorIs(t, writer.PutPart(t.Context(), multipart.Upload, part, store.Bytes(content)), store.ErrFenced)
 	require.Equal(t, []string{s.resolvePath(locateJobTombstone(storetest.JobID))}, listFiles(t, s.root))
 }
 
@@ -264,7 +264,7 @@ func TestFullOrReadOnlyFileSystemIsUnavailable(t *testing.T) {
 		require.ErrorIs(t, s.WriteMetadata(t.Context(), "owner", nil), store.ErrUnavailable)
 		require.Empty(t, listFiles(t, s.root))
 		part, content := multipart.GetPart(0)
-		require.ErrorIs(t, writer.PutPart(t.Context(), multipart.Upload, part, content), store.ErrUnavailable)
+		require.ErrorIs(t, writer.PutPart(t.Context(), multipart.Upload, part, store.Bytes(content)), store.ErrUnavailable)
 	}
 }
 

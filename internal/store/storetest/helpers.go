@@ -73,7 +73,7 @@ func (m Multipart) PutParts(t testing.TB, writer store.Writer, indexes ...int) {
 	t.Helper()
 	for _, index := range indexes {
 		part, content := m.GetPart(index)
-		require.NoError(t, writer.PutPart(t.Context(), m.Upload, part, content))
+		require.NoError(t, writer.PutPart(t.Context(), m.Upload, part, store.Bytes(content)))
 	}
 }
 

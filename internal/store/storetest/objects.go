@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 func testPublishedObjects(t *testing.T, f fixture) {
@@ -53,7 +54,7 @@ func testConcurrentDuplicates(t *testing.T, f fixture) {
 		})
 		for _, index := range allParts {
 			part, content := f.large.GetPart(index)
-			group.Go(func() error { return writer.PutPart(t.Context(), f.large.Upload, part, content) })
+			group.Go(func() error { return writer.PutPart(t.Context(), f.large.Upload, part, store.Bytes(content)) })
 		}
 	}
 	require.NoError(t, group.Wait())
@@ -72,6 +73,9 @@ func testReplacedObject(t *testing.T, f fixture) {
 	require.NotEqual(t, pinned.Version, RequireObject(t, f.store, replacement).Version)
 	_, err := f.store.ReadRange(t.Context(), pinned, 0, make([]byte, 3))
 	require.ErrorIs(t, err, store.ErrChanged)
+	if reader, ok := f.store.(store.BlockReader); ok {
+		require.ErrorIs(t, reader.ReadBlocks(t.Context(), pinned, 0, 3, func(units.Bytes, []byte) {}), store.ErrChanged)
+	}
 }
 
 // requireRoundTrip publishes keys, and requires that they are read back and listed in byte order.

@@ -41,7 +41,7 @@ func requireOnlyPartMissing(t *testing.T, f fixture, missingIndex int, stagedInd
 // putCorruptPart allows a store to verify a part either when it is staged or when the upload is completed.
 func putCorruptPart(t *testing.T, f fixture, index int) {
 	part, content := f.large.GetPart(index)
-	if err := f.writer.PutPart(t.Context(), f.large.Upload, part, corruptContent(content)); err != nil {
+	if err := f.writer.PutPart(t.Context(), f.large.Upload, part, store.Bytes(corruptContent(content))); err != nil {
 		require.ErrorIs(t, err, store.ErrCorrupt)
 	}
 }
@@ -69,7 +69,7 @@ func testMisalignedPart(t *testing.T, f fixture) {
 		{Offset: -valid.Offset, Length: valid.Length},
 		{Offset: 8 * valid.Offset, Length: valid.Length},
 	} {
-		RequireObjectError(t, f.writer.PutPart(t.Context(), f.large.Upload, part, content[:part.Length]), f.large.Upload.Source.Key)
+		RequireObjectError(t, f.writer.PutPart(t.Context(), f.large.Upload, part, store.Bytes(content[:part.Length])), f.large.Upload.Source.Key)
 	}
 	require.Empty(t, f.large.ListPartIndexes(t, f.writer))
 }

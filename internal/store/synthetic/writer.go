@@ -70,8 +70,9 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 	})
 }
 
-func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, content []byte) error {
-	if err := upload.ValidatePart(part, len(content)); err != nil {
+func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, partContent store.Content) error {
+	content, err := partContent.ReadAll()
+	if err := errors.Join(err, upload.ValidatePart(part, partContent.GetLength())); err != nil {
 		return err
 	}
 	if _, err := w.verifyContent(upload.Source, part.Offset, content, checksum.HashPart(content, part.Offset) == part.Digest); err != nil {
