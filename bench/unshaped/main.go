@@ -9,7 +9,6 @@ import (
 	"flag"
 	"strings"
 
-	"github.com/hopcopy/hopcopy/bench/disk"
 	"github.com/hopcopy/hopcopy/bench/testbed"
 	"github.com/hopcopy/hopcopy/internal/dataset"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -63,15 +62,10 @@ func listHopcopyTools(cluster clusterSpec) []tool {
 }
 
 func runLargeObjects(ctx context.Context, bed *testbed.Testbed) error {
-	return compareTools(ctx, bed, describeLargeObjects(), listCopyTools())
+	return compareTools(ctx, bed, describeLargeObjects(), append(listCopyTools(), tool{"roofline", copyLocally}))
 }
 
 func runSmallObjects(ctx context.Context, bed *testbed.Testbed) error {
 	spec := dataset.Spec{TotalBytes: units.Bytes(*smallObjectCount) * smallObjectSize, ObjectCount: *smallObjectCount, Uniform: true}
-	return compareTools(ctx, bed, spec, append(listCopyTools(), tool{"roofline", measureRoofline}))
-}
-
-func measureRoofline(_ context.Context, t *trial) (measurement, error) {
-	filesPerSecond, err := disk.MeasureDurableWrites(t.destination, t.spec.ObjectCount, smallObjectSize)
-	return measurement{elapsed: units.ConvertSeconds(float64(t.spec.ObjectCount) / filesPerSecond)}, err
+	return compareTools(ctx, bed, spec, append(listCopyTools(), tool{"roofline", measureDurableWrites}))
 }

@@ -71,17 +71,26 @@ func compareTools(ctx context.Context, bed *testbed.Testbed, spec dataset.Spec, 
 			disk.RemoveTree(directory)
 		}
 	}()
+	runTrial := func(name string, tool tool) (measurement, error) {
+		directory := filepath.Join(bed.Directory, name)
+		if spec.ObjectCount > maxDeletedObjectCount {
+			keptDirectories = append(keptDirectories, directory)
+		} else {
+			defer disk.RemoveTree(directory)
+		}
+		t := &trial{binary: bed.Binary, source: source, directory: directory, destination: filepath.Join(directory, "copy"), spec: spec}
+		return t.runTool(ctx, tool)
+	}
+	// A VM's first use of its memory takes faults in the host, which would also slow only the first tool.
+	if spec.ObjectCount <= maxDeletedObjectCount {
+		if _, err := runTrial("warm-up", tool{measure: copyLocally}); err != nil {
+			return err
+		}
+	}
 	results := make([][]measurement, len(tools))
 	for round := range *runCount {
 		for index, tool := range tools {
-			directory := filepath.Join(bed.Directory, fmt.Sprint(round, "-", index))
-			t := &trial{binary: bed.Binary, source: source, directory: directory, destination: filepath.Join(directory, "copy"), spec: spec}
-			result, err := t.runTool(ctx, tool)
-			if spec.ObjectCount > maxDeletedObjectCount {
-				keptDirectories = append(keptDirectories, directory)
-			} else {
-				disk.RemoveTree(directory)
-			}
+			result, err := runTrial(fmt.Sprint(round, "-", index), tool)
 			if err != nil {
 				return fmt.Errorf("%s: %w", tool.name, err)
 			}
