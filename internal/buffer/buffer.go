@@ -75,11 +75,19 @@ func (b *Buffer) Truncate(size int) {
 	b.ForgetCRC()
 }
 
-// ComputeCRC returns the CRC-32 of the contents. Later calls reuse the result, so the contents must not change.
+// CRCPolynomial has a processor instruction, which is the fastest CRC without AVX-512. See journal/relay-cpu.md.
+const CRCPolynomial = crc32.Castagnoli
+
+// UpdateCRC returns the CRC of the bytes that crc covers, followed by content.
+func UpdateCRC(crc uint32, content []byte) uint32 {
+	return crc32.Update(crc, crc32.MakeTable(CRCPolynomial), content)
+}
+
+// ComputeCRC returns the CRC of the contents. Later calls reuse the result, so the contents must not change.
 func (b *Buffer) ComputeCRC() uint32 {
 	crc := b.crc.Load()
 	if crc == nil {
-		crc = new(crc32.ChecksumIEEE(b.data))
+		crc = new(UpdateCRC(0, b.data))
 		b.crc.Store(crc)
 	}
 	return *crc

@@ -4,16 +4,17 @@ import (
 	"bytes"
 	"context"
 	"crypto/subtle"
-	"hash/crc32"
 	"net"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/buffer"
 )
 
-// crcPolynomial is the CRC-32 generator. XOR with it leaves the CRC of any message unchanged.
-var crcPolynomial = []byte{0x41, 0x06, 0x71, 0xdb, 0x01}
+// crcPolynomial is the CRC-32C generator. XOR with it leaves the CRC of any message unchanged.
+var crcPolynomial = []byte{0xf1, 0x76, 0xec, 0x05, 0x01}
 
 // A wireRecorder records what gateways write to the connections that they dial, and alters the first large write.
 type wireRecorder struct {
@@ -44,7 +45,7 @@ func (c recordedConn) Write(content []byte) (int, error) {
 	if !r.hasAltered && len(sent) > chunkBytes/4 {
 		middle := sent[len(sent)/2:]
 		subtle.XORBytes(middle, middle, r.xorPattern)
-		r.hasAltered, r.hasPreservedCRC = true, crc32.ChecksumIEEE(sent) == crc32.ChecksumIEEE(content)
+		r.hasAltered, r.hasPreservedCRC = true, buffer.UpdateCRC(0, sent) == buffer.UpdateCRC(0, content)
 	}
 	r.written = append(r.written, sent...)
 	r.mutex.Unlock()

@@ -4,7 +4,7 @@ package transport
 // The CRC of a concatenation is the sum of the parts' CRCs, each multiplied by x to the number of bits that follow it.
 // Polynomials are bit-reversed, as in hash/crc32. See journal/relay-cpu.md.
 
-import "hash/crc32"
+import "github.com/hopcopy/hopcopy/internal/buffer"
 
 // byteShifts[i] is x^(8 * 2^i) modulo the generator.
 var byteShifts = func() (shifts [32]uint32) {
@@ -18,7 +18,7 @@ var byteShifts = func() (shifts [32]uint32) {
 func multiplyPolynomials(a, b uint32) (product uint32) {
 	for ; a != 0; a <<= 1 {
 		product ^= b & -(a >> 31)
-		b = b>>1 ^ crc32.IEEE&-(b&1)
+		b = b>>1 ^ buffer.CRCPolynomial&-(b&1)
 	}
 	return product
 }
@@ -26,7 +26,7 @@ func multiplyPolynomials(a, b uint32) (product uint32) {
 // computeCRCTerm returns what the bytes from start to end add to the CRC of content. The range may exceed content.
 func computeCRCTerm(content []byte, start, end int) uint32 {
 	start, end = min(start, len(content)), min(end, len(content))
-	term := crc32.ChecksumIEEE(content[start:end])
+	term := buffer.UpdateCRC(0, content[start:end])
 	for i, shift := range byteShifts {
 		if (len(content)-end)>>i&1 == 1 {
 			term = multiplyPolynomials(term, shift)

@@ -37,7 +37,7 @@ func TestCRCTermsOfFragmentsSumToTheCRCOfTheContent(t *testing.T) {
 			start, end := l.locateFragment(index)
 			crc ^= computeCRCTerm(content, start, end)
 		}
-		require.Equal(t, crc32.ChecksumIEEE(content), crc)
+		require.Equal(t, crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli)), crc)
 	})
 }
 

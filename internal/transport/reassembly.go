@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"fmt"
-	"hash/crc32"
 	"sync"
 	"time"
 
@@ -28,7 +27,7 @@ func (a *assembly) getPayloadPrefix() []byte {
 
 // verifyCRC reports whether the chunk of a complete assembly is intact, and keeps its CRC for the next hops.
 func (a *assembly) verifyCRC(chunk *Received) bool {
-	crc := crc32.Update(a.prefixCRC, crc32.IEEETable, chunk.Payload.Bytes()[len(a.getPayloadPrefix()):])
+	crc := buffer.UpdateCRC(a.prefixCRC, chunk.Payload.Bytes()[len(a.getPayloadPrefix()):])
 	chunk.Payload.SetCRC(crc)
 	return crc == chunk.expectedCRC
 }

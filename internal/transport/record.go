@@ -13,7 +13,7 @@ package transport
 // that is altered, replayed, reordered or follows a dropped one decrypts to another number. The head and the tail are
 // sealed with AES-GCM under the second key, with that number as the nonce.
 //
-// The opaque bytes are payload that is already encrypted end to end. Their CRC-32 is in the chunk's encrypted trailer, so
+// The opaque bytes are payload that is already encrypted end to end. Their CRC-32C is in the chunk's encrypted trailer, so
 // each hop detects corruption. An alteration that preserves the CRC is detected by the destination, which opens the
 // payload.
 
