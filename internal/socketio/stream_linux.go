@@ -21,7 +21,7 @@ type rawStream struct{ socket syscall.RawConn }
 func NewStream(conn net.Conn) Stream {
 	if tcpConn, isTCP := conn.(*net.TCPConn); isTCP {
 		if socket, err := tcpConn.SyscallConn(); err == nil {
-			return &spliceStream{rawStream: rawStream{socket}}
+			return rawStream{socket}
 		}
 	}
 	return portableStream{conn}
