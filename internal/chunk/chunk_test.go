@@ -185,6 +185,21 @@ func TestMessagesAreBoundToRequestAndDestination(t *testing.T) {
 	require.ErrorIs(t, err, ErrInvalid, "call for another destination")
 }
 
+func TestEmptyReplyIsOneTagThatIsBoundToItsRequest(t *testing.T) {
+	requestID, decoded := ID{1}, &hopcopyv1.Volume{Objects: 3}
+	reply, err := testKey.SealReply(1, requestID, &hopcopyv1.Volume{})
+	require.NoError(t, err)
+	require.Len(t, reply, tagSize)
+	require.NoError(t, testKey.OpenReply(1, requestID, reply, decoded))
+	require.Zero(t, decoded.GetObjects())
+
+	require.ErrorIs(t, testKey.OpenReply(0, requestID, reply, decoded), ErrInvalid, "reply of another destination")
+	require.ErrorIs(t, testKey.OpenReply(1, ID{2}, reply, decoded), ErrInvalid, "reply to another request")
+	longReply, err := testKey.SealReply(1, requestID, &hopcopyv1.Volume{Objects: 4})
+	require.NoError(t, err)
+	require.ErrorIs(t, testKey.OpenReply(1, requestID, longReply[len(longReply)-tagSize:], decoded), ErrInvalid, "truncated reply")
+}
+
 func TestNewKeyRejectsWrongLength(t *testing.T) {
 	_, err := NewKey(make([]byte, 16))
 	require.EqualError(t, err, "job key has 16 bytes, expected 32")

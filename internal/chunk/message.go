@@ -6,6 +6,10 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// emptyReplyID is implied by a reply that is only a tag, such as the acknowledgement of a part.
+// It need not be random, because its AES key only ever seals the empty message.
+var emptyReplyID ID
+
 // SealCall seals a request that is valid only for the destination at destinationIndex.
 func (k *Key) SealCall(destinationIndex int, request proto.Message) ([]byte, ID, error) {
 	return k.sealMessage(binding{purpose: purposeCall, destinationIndex: destinationIndex}, request)
@@ -18,13 +22,23 @@ func (k *Key) OpenCall(destinationIndex int, sealed []byte, request proto.Messag
 
 // SealReply seals a reply that is valid only as that destination's answer to the call or chunk requestID.
 func (k *Key) SealReply(destinationIndex int, requestID ID, reply proto.Message) ([]byte, error) {
-	sealed, _, err := k.sealMessage(binding{purposeReply, destinationIndex, requestID}, reply)
+	context := binding{purposeReply, destinationIndex, requestID}
+	if proto.Size(reply) == 0 {
+		return k.deriveCipher(context, emptyReplyID).Seal(nil, zeroNonce[:], nil, nil), nil
+	}
+	sealed, _, err := k.sealMessage(context, reply)
 	return sealed, err
 }
 
 // OpenReply decodes the result of SealReply into reply.
 func (k *Key) OpenReply(destinationIndex int, requestID ID, sealed []byte, reply proto.Message) error {
-	_, err := k.openMessage(binding{purposeReply, destinationIndex, requestID}, sealed, reply)
+	context := binding{purposeReply, destinationIndex, requestID}
+	if len(sealed) == tagSize {
+		proto.Reset(reply)
+		_, err := decrypt(k.deriveCipher(context, emptyReplyID), nil, nil, sealed)
+		return err
+	}
+	_, err := k.openMessage(context, sealed, reply)
 	return err
 }
 
