@@ -85,9 +85,10 @@ linters:
             - *control
             - *providers
             - *gateway
-            - &planning "!**/internal/{jobspec,quote,planner,planchart,profile}/**"
+            - &planning "!**/internal/{jobspec,forecast,quote,planner,planchart,profile}/**"
           deny:
             - pkg: github.com/hopcopy/hopcopy/internal/jobspec
+            - pkg: github.com/hopcopy/hopcopy/internal/forecast
             - pkg: github.com/hopcopy/hopcopy/internal/quote
             - pkg: github.com/hopcopy/hopcopy/internal/planner
             - pkg: github.com/hopcopy/hopcopy/internal/planchart

@@ -59,21 +59,14 @@ func measureFullDemand(ctx context.Context, spec *hopcopyv1.JobSpec) (*hopcopyv1
 		return nil, err
 	}
 	defer source.Close()
-	layout, destinationCount := manifest.NewLayout(machine.MinChunkBytes, spec.GetDestinations()), len(spec.GetDestinations())
-	total := &hopcopyv1.Demand{DestinationMask: spec.ComputeFullMask(), Payload: &hopcopyv1.Volume{}}
-	segmenter := manifest.NewSegmenter(layout, nil, func(output manifest.Output) error {
-		for _, demand := range output.Summarize(layout, destinationCount).Demands {
-			total.AddScaled(demand, 1)
-		}
-		return nil
-	})
+	counter := manifest.NewDemandCounter(manifest.NewLayout(machine.MinChunkBytes, spec.GetDestinations()), len(spec.GetDestinations()))
 	for object, err := range source.List(ctx, "") {
 		if err == nil && matcher.IsIncluded(object.Key, false) {
-			err = segmenter.AddEntry(manifest.Entry{Object: object, NeedMask: total.DestinationMask, MayReplace: true}, false)
+			counter.AddObject(object)
 		}
 		if err != nil && !store.IsObjectError(err) {
 			return nil, err
 		}
 	}
-	return total, segmenter.Flush()
+	return counter.ComputeTotal(), nil
 }

@@ -121,7 +121,7 @@ func (g *gateway) applyTopology() {
 		g.meter.SetPrice(link.GetRegion(), units.USDPerGB(link.GetUsdPerGb()))
 	}
 	g.roles.node.Update(g.topology)
-	g.findEmptyDestinations()
+	g.surveyDestinations()
 }
 
 func (g *gateway) startTask(task *hopcopyv1.Task) {
@@ -159,7 +159,7 @@ func (g *gateway) prepareTask(task *hopcopyv1.Task) (func() (*hopcopyv1.TaskResu
 	case task.GetList() != nil && assigned.source != nil:
 		emit := func(batch *hopcopyv1.ListBatch) error { return g.tasks.addBatch(dispatchCtx, task.GetId(), batch) }
 		return func() (*hopcopyv1.TaskResult, error) {
-			return assigned.source.RunListing(dispatchCtx, task.GetPass(), task.GetList(), emit)
+			return assigned.source.RunListing(dispatchCtx, task.GetPass(), task.GetList(), emit, g.reportSample)
 		}, nil
 	case task.GetFinish() != nil && finisher != nil:
 		return func() (*hopcopyv1.TaskResult, error) {

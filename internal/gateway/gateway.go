@@ -87,8 +87,10 @@ type gateway struct {
 	// roles is nil until the assignment arrives. Peers wait in the listener's backlog until then.
 	roles   *roles
 	isFinal bool
+	// samples is reported for as long as the topology has a survey salt.
+	samples     []*hopcopyv1.StoreSample
+	hasSurveyed bool
 
-	hasCheckedEmptiness  bool
 	emptyDestinationMask atomic.Uint32
 }
 

@@ -55,6 +55,7 @@ func (g *gateway) buildState() *hopcopyv1.Report {
 	}
 	report.StoreIdentities = g.identities.listUnconfirmed()
 	report.EmptyDestinationMask = g.emptyDestinationMask.Load()
+	report.Samples = g.samples
 	g.tasks.fillReport(report)
 	report.Idle = report.Idle && stats.Idle
 	return report

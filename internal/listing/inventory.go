@@ -66,7 +66,7 @@ func newInventoryReader(salt uint64) *inventoryReader {
 
 // fetchPages stays one page ahead of matchObject, until the last page, an error or the end of ctx.
 func (r *inventoryReader) fetchPages(ctx context.Context, destination Destination, startAfter []byte) {
-	request := &hopcopyv1.ListInventoryRequest{StartAfter: startAfter, Limit: firstPageLimit, Salt: r.salt}
+	request := BuildFirstRequest(r.salt, startAfter)
 	for request != nil {
 		page, err := destination.ListInventory(ctx, request)
 		if length := len(page.GetFingerprints()); length%fingerprintSize != 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/pipeline"
 	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 // ListPartsFunc returns the staged parts of one of the job's uploads, like store.Writer.ListParts.
@@ -44,6 +45,8 @@ type inventoryScan struct {
 	stop  func()
 	// orphanKeys holds the keys that have a receipt but no object. The scan owns it until stop returns.
 	orphanKeys *extsort.Sorter
+	// firstSizes holds the object sizes of the first page. It is constant once that page is sent.
+	firstSizes []units.Bytes
 	// nextRequest asks for the page that the scan is preparing.
 	nextRequest *hopcopyv1.ListInventoryRequest
 	// lastRequest and lastPage answer a repeated call.
@@ -105,27 +108,25 @@ func (r *Responder) restartScan(request *hopcopyv1.ListInventoryRequest) {
 	r.discardTable()
 	r.rootMarkers.Clear()
 	ctx, cancel := context.WithCancel(r.lifetime)
-	pages, orphanKeys := make(chan pageResult), extsort.New(extsort.DefaultRunBytes)
 	var scanner sync.WaitGroup
-	scanner.Go(func() {
-		if err := r.scanPages(ctx, request, pages, orphanKeys); err != nil {
-			_ = sendPage(ctx, pages, pageResult{err: err})
-		}
-	})
-	r.scan = &inventoryScan{pages: pages, orphanKeys: orphanKeys, stop: func() {
+	scan := &inventoryScan{pages: make(chan pageResult), orphanKeys: extsort.New(extsort.DefaultRunBytes), stop: func() {
 		cancel()
 		scanner.Wait()
 	}}
+	r.scan = scan
+	scanner.Go(func() {
+		if err := r.scanPages(ctx, request, scan); err != nil {
+			_ = sendPage(ctx, scan.pages, pageResult{err: err})
+		}
+	})
 }
 
 // scanPages joins the destination's objects with their receipts, and sends the requested page and all later ones.
-func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInventoryRequest, pages chan<- pageResult,
-	orphanKeys *extsort.Sorter,
-) error {
+func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInventoryRequest, scan *inventoryScan) error {
 	startAfter, limit := string(request.StartAfter), request.Limit
 	nextReceipt, stop := iter.Pull2(receipt.Iterate(ctx, r.destination, startAfter))
 	defer stop()
-	receipts := receiptCursor{next: nextReceipt, orphanKeys: orphanKeys}
+	receipts := receiptCursor{next: nextReceipt, orphanKeys: scan.orphanKeys}
 
 	page, previousKey := &hopcopyv1.ListInventoryResponse{}, ""
 	batches := pipeline.Batch(r.listObjects(startAfter), batchEntryCount, batchTextBytes, func(o store.Object) int { return len(o.Key) })
@@ -138,12 +139,15 @@ func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInvent
 			page.Fingerprints = appendFingerprint(page.Fingerprints, computeFingerprint(request.Salt, &objects[i], sourceVersion))
 			addDirectoryModes(page, request.Salt, &objects[i], previousKey)
 			previousKey = objects[i].Key
+			if len(scan.firstSizes) < int(request.Limit) {
+				scan.firstSizes = append(scan.firstSizes, objects[i].Size)
+			}
 			if len(page.Fingerprints) < int(limit)*fingerprintSize {
 				continue
 			}
 			page.LastKey = []byte(objects[i].Key)
 			page.HasOrphanReceipts, receipts.hasPassedOrphan = receipts.hasPassedOrphan, false
-			if err := sendPage(ctx, pages, pageResult{page: page}); err != nil {
+			if err := sendPage(ctx, scan.pages, pageResult{page: page}); err != nil {
 				return err
 			}
 			page, previousKey, limit = &hopcopyv1.ListInventoryResponse{}, "", growPageLimit(limit)
@@ -157,7 +161,7 @@ func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInvent
 		return err
 	}
 	page.HasOrphanReceipts = receipts.hasPassedOrphan
-	return sendPage(ctx, pages, pageResult{page: page})
+	return sendPage(ctx, scan.pages, pageResult{page: page})
 }
 
 // listObjects streams the destination's objects. A key that cannot be listed counts as absent,

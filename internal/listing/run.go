@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,10 @@ type Config struct {
 	PublishLast func(key string) bool
 	// ObserveNeeded, if set, is called in key order for each object that at least one destination lacks.
 	ObserveNeeded func(store.Object)
+	// Salt seeds the fingerprints. Zero selects a random one. A destination may answer from its previous scan with the same salt.
+	Salt uint64
+	// EmitSample, if set, receives a sample of a small source once that is listed, without waiting for any destination.
+	EmitSample func(*hopcopyv1.StoreSample)
 }
 
 // ApplySelection sets the lists, Include and PublishLast from a job's selection, which may be nil.
@@ -70,7 +75,12 @@ type matchedBatch struct {
 // Run lists the source from the checkpoint on, compares it with the destinations and writes the segments.
 // It returns nil only after it has emitted the batch that covers the source's last key.
 func Run(ctx context.Context, config Config) error {
+	config.Salt = cmp.Or(config.Salt, rand.Uint64())
 	batches := config.selectEntries()
+	// With a checksum list, the listing lasts until the source has been read.
+	if config.EmitSample != nil && config.Checkpoint.GetSegmentCount() == 0 && config.ChecksumList == nil {
+		batches = config.sampleBatches(batches)
+	}
 	reconciler := NewReconciler(config.Source, config.Destinations, config.Layout)
 	if config.ChecksumList != nil {
 		batches = reconciler.hasher.checkBatches(batches)
@@ -118,15 +128,14 @@ func (c *Config) matchInventories(batches pipeline.Stream[[]manifest.Entry]) pip
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 
-		salt := rand.Uint64()
 		inventories := make([]*inventoryReader, len(c.Destinations))
 		for i, destination := range c.Destinations {
-			inventories[i] = newInventoryReader(salt)
+			inventories[i] = newInventoryReader(c.Salt)
 			fetchers.Go(func() { inventories[i].fetchPages(ctx, destination, c.Checkpoint.GetLastKey()) })
 		}
 		return batches(ctx, func(entries []manifest.Entry) error {
 			batch := matchedBatch{entries, map[int]uint32{}}
-			if err := batch.matchEntries(ctx, inventories, salt); err != nil {
+			if err := batch.matchEntries(ctx, inventories, c.Salt); err != nil {
 				return err
 			}
 			return emit(batch)

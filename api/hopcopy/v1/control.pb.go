@@ -630,10 +630,12 @@ type Topology struct {
 	StoreIdentities map[uint64]uint64 `protobuf:"bytes,20,rep,name=store_identities,json=storeIdentities,proto3" json:"store_identities,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The number of the current listing pass.
 	Pass uint32 `protobuf:"varint,21,opt,name=pass,proto3" json:"pass,omitempty"`
-	// Present during the listing that precedes admission: the destinations that were reported empty.
-	EmptyDestinationMask *uint32 `protobuf:"varint,30,opt,name=empty_destination_mask,json=emptyDestinationMask,proto3,oneof" json:"empty_destination_mask,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// During the listing that precedes admission: the destinations that were reported empty.
+	EmptyDestinationMask uint32 `protobuf:"varint,30,opt,name=empty_destination_mask,json=emptyDestinationMask,proto3" json:"empty_destination_mask,omitempty"`
+	// If not zero, a destination gateway prepares the first inventory page with this salt, and reports a StoreSample.
+	SurveySalt    uint64 `protobuf:"fixed64,31,opt,name=survey_salt,json=surveySalt,proto3" json:"survey_salt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -758,8 +760,15 @@ func (x *Topology) GetPass() uint32 {
 }
 
 func (x *Topology) GetEmptyDestinationMask() uint32 {
-	if x != nil && x.EmptyDestinationMask != nil {
-		return *x.EmptyDestinationMask
+	if x != nil {
+		return x.EmptyDestinationMask
+	}
+	return 0
+}
+
+func (x *Topology) GetSurveySalt() uint64 {
+	if x != nil {
+		return x.SurveySalt
 	}
 	return 0
 }
@@ -1099,8 +1108,10 @@ func (x *Pass) GetStartUnixNanos() int64 {
 
 // ListTask makes a source gateway list the source, compare it with the destinations and write segments.
 type ListTask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoint    *ListCheckpoint        `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint *ListCheckpoint        `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// If not zero, the listing uses this salt, and reports a StoreSample if it starts at the first key.
+	SurveySalt    uint64 `protobuf:"fixed64,10,opt,name=survey_salt,json=surveySalt,proto3" json:"survey_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1140,6 +1151,13 @@ func (x *ListTask) GetCheckpoint() *ListCheckpoint {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *ListTask) GetSurveySalt() uint64 {
+	if x != nil {
+		return x.SurveySalt
+	}
+	return 0
 }
 
 type ListCheckpoint struct {
@@ -1902,10 +1920,12 @@ type Report struct {
 	TopologyEpoch uint64 `protobuf:"varint,22,opt,name=topology_epoch,json=topologyEpoch,proto3" json:"topology_epoch,omitempty"`
 	// The identities that the gateway has read and that its topology does not confirm.
 	StoreIdentities map[uint64]uint64 `protobuf:"bytes,40,rep,name=store_identities,json=storeIdentities,proto3" json:"store_identities,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// The destinations that had no object and no receipt when Topology.empty_destination_mask was first present.
+	// The destinations that had no object and no receipt when Topology.survey_salt was first set.
 	EmptyDestinationMask uint32 `protobuf:"varint,50,opt,name=empty_destination_mask,json=emptyDestinationMask,proto3" json:"empty_destination_mask,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Each is sent once on a stream.
+	Samples       []*StoreSample `protobuf:"bytes,51,rep,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -2106,6 +2126,153 @@ func (x *Report) GetEmptyDestinationMask() uint32 {
 	return 0
 }
 
+func (x *Report) GetSamples() []*StoreSample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+// StoreSample is a size-weighted sample of the source or of a destination. Large stores have none.
+type StoreSample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Salt  uint64                 `protobuf:"fixed64,1,opt,name=salt,proto3" json:"salt,omitempty"`
+	// Set only for the source: the demand of replacing every object at every destination.
+	SourceDemand     *Demand `protobuf:"bytes,2,opt,name=source_demand,json=sourceDemand,proto3" json:"source_demand,omitempty"`
+	DestinationIndex uint32  `protobuf:"varint,3,opt,name=destination_index,json=destinationIndex,proto3" json:"destination_index,omitempty"`
+	// All objects whose priority exceeds threshold; see package forecast.
+	Objects       []*SampledObject `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`
+	Threshold     float64          `protobuf:"fixed64,5,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreSample) Reset() {
+	*x = StoreSample{}
+	mi := &file_hopcopy_v1_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreSample) ProtoMessage() {}
+
+func (x *StoreSample) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreSample.ProtoReflect.Descriptor instead.
+func (*StoreSample) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *StoreSample) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+func (x *StoreSample) GetSourceDemand() *Demand {
+	if x != nil {
+		return x.SourceDemand
+	}
+	return nil
+}
+
+func (x *StoreSample) GetDestinationIndex() uint32 {
+	if x != nil {
+		return x.DestinationIndex
+	}
+	return 0
+}
+
+func (x *StoreSample) GetObjects() []*SampledObject {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+func (x *StoreSample) GetThreshold() float64 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+type SampledObject struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hashes of an inventory fingerprint. provenance is truncated.
+	Identity      uint32 `protobuf:"fixed32,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Provenance    uint32 `protobuf:"fixed32,2,opt,name=provenance,proto3" json:"provenance,omitempty"`
+	Size          int64  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SampledObject) Reset() {
+	*x = SampledObject{}
+	mi := &file_hopcopy_v1_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampledObject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampledObject) ProtoMessage() {}
+
+func (x *SampledObject) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampledObject.ProtoReflect.Descriptor instead.
+func (*SampledObject) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SampledObject) GetIdentity() uint32 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
+}
+
+func (x *SampledObject) GetProvenance() uint32 {
+	if x != nil {
+		return x.Provenance
+	}
+	return 0
+}
+
+func (x *SampledObject) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 type LinkReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiving region, or "control".
@@ -2124,7 +2291,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[21]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2303,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[21]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2316,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LinkReport) GetRegion() string {
@@ -2244,7 +2411,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x12read_request_price\x18\a \x01(\x03R\x10readRequestPrice\x12(\n" +
 	"\x10finished_job_ids\x18\b \x03(\tR\x0efinishedJobIds\x12'\n" +
 	"\x10store_usd_per_gb\x18\t \x01(\x01R\rstoreUsdPerGb\x120\n" +
-	"\x14check_store_identity\x18\x14 \x01(\bR\x12checkStoreIdentity\"\xf0\x05\n" +
+	"\x14check_store_identity\x18\x14 \x01(\bR\x12checkStoreIdentity\"\xf1\x05\n" +
 	"\bTopology\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rsource_region\x18\x02 \x01(\tR\fsourceRegion\x12/\n" +
@@ -2259,12 +2426,13 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	" \x03(\tR\x10fencedGatewayIds\x12/\n" +
 	"\x13require_compression\x18\v \x01(\bR\x12requireCompression\x12T\n" +
 	"\x10store_identities\x18\x14 \x03(\v2).hopcopy.v1.Topology.StoreIdentitiesEntryR\x0fstoreIdentities\x12\x12\n" +
-	"\x04pass\x18\x15 \x01(\rR\x04pass\x129\n" +
-	"\x16empty_destination_mask\x18\x1e \x01(\rH\x00R\x14emptyDestinationMask\x88\x01\x01\x1aB\n" +
+	"\x04pass\x18\x15 \x01(\rR\x04pass\x124\n" +
+	"\x16empty_destination_mask\x18\x1e \x01(\rR\x14emptyDestinationMask\x12\x1f\n" +
+	"\vsurvey_salt\x18\x1f \x01(\x06R\n" +
+	"surveySalt\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x19\n" +
-	"\x17_empty_destination_mask\"\xa4\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa4\x02\n" +
 	"\fOutgoingLink\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\n" +
@@ -2288,11 +2456,14 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x04kind\"H\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12(\n" +
-	"\x10start_unix_nanos\x18\x02 \x01(\x03R\x0estartUnixNanos\"F\n" +
+	"\x10start_unix_nanos\x18\x02 \x01(\x03R\x0estartUnixNanos\"g\n" +
 	"\bListTask\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
-	"checkpoint\"\xc2\x01\n" +
+	"checkpoint\x12\x1f\n" +
+	"\vsurvey_salt\x18\n" +
+	" \x01(\x06R\n" +
+	"surveySalt\"\xc2\x01\n" +
 	"\x0eListCheckpoint\x12\x19\n" +
 	"\blast_key\x18\x01 \x01(\fR\alastKey\x12#\n" +
 	"\rsegment_count\x18\x02 \x01(\x04R\fsegmentCount\x12%\n" +
@@ -2352,7 +2523,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\x12#\n" +
 	"\rrange_failure\x18\a \x01(\tR\frangeFailure\x126\n" +
 	"\x17compression_ratio_bound\x18\b \x01(\x01R\x15compressionRatioBound\x12=\n" +
-	"\vmeasurement\x18\x0f \x01(\v2\x1b.hopcopy.v1.LinkMeasurementR\vmeasurement\"\xe5\a\n" +
+	"\vmeasurement\x18\x0f \x01(\v2\x1b.hopcopy.v1.LinkMeasurementR\vmeasurement\"\x98\b\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -2380,10 +2551,23 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x05final\x18\x15 \x01(\bR\x05final\x12%\n" +
 	"\x0etopology_epoch\x18\x16 \x01(\x04R\rtopologyEpoch\x12R\n" +
 	"\x10store_identities\x18( \x03(\v2'.hopcopy.v1.Report.StoreIdentitiesEntryR\x0fstoreIdentities\x124\n" +
-	"\x16empty_destination_mask\x182 \x01(\rR\x14emptyDestinationMask\x1aB\n" +
+	"\x16empty_destination_mask\x182 \x01(\rR\x14emptyDestinationMask\x121\n" +
+	"\asamples\x183 \x03(\v2\x17.hopcopy.v1.StoreSampleR\asamples\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdc\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xda\x01\n" +
+	"\vStoreSample\x12\x12\n" +
+	"\x04salt\x18\x01 \x01(\x06R\x04salt\x127\n" +
+	"\rsource_demand\x18\x02 \x01(\v2\x12.hopcopy.v1.DemandR\fsourceDemand\x12+\n" +
+	"\x11destination_index\x18\x03 \x01(\rR\x10destinationIndex\x123\n" +
+	"\aobjects\x18\x04 \x03(\v2\x19.hopcopy.v1.SampledObjectR\aobjects\x12\x1c\n" +
+	"\tthreshold\x18\x05 \x01(\x01R\tthreshold\"_\n" +
+	"\rSampledObject\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\aR\bidentity\x12\x1e\n" +
+	"\n" +
+	"provenance\x18\x02 \x01(\aR\n" +
+	"provenance\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\xdc\x01\n" +
 	"\n" +
 	"LinkReport\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
@@ -2419,7 +2603,7 @@ func file_hopcopy_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_hopcopy_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_hopcopy_v1_control_proto_goTypes = []any{
 	(GatewayMode)(0),        // 0: hopcopy.v1.GatewayMode
 	(TaskOutcome)(0),        // 1: hopcopy.v1.TaskOutcome
@@ -2444,15 +2628,17 @@ var file_hopcopy_v1_control_proto_goTypes = []any{
 	(*ProbeTask)(nil),       // 20: hopcopy.v1.ProbeTask
 	(*TaskResult)(nil),      // 21: hopcopy.v1.TaskResult
 	(*Report)(nil),          // 22: hopcopy.v1.Report
-	(*LinkReport)(nil),      // 23: hopcopy.v1.LinkReport
-	nil,                     // 24: hopcopy.v1.Topology.StoreIdentitiesEntry
-	nil,                     // 25: hopcopy.v1.Report.StoreIdentitiesEntry
-	(*JobSpec)(nil),         // 26: hopcopy.v1.JobSpec
-	(*Route)(nil),           // 27: hopcopy.v1.Route
-	(*ObjectFailure)(nil),   // 28: hopcopy.v1.ObjectFailure
-	(*LinkProbe)(nil),       // 29: hopcopy.v1.LinkProbe
-	(*LinkMeasurement)(nil), // 30: hopcopy.v1.LinkMeasurement
-	(*emptypb.Empty)(nil),   // 31: google.protobuf.Empty
+	(*StoreSample)(nil),     // 23: hopcopy.v1.StoreSample
+	(*SampledObject)(nil),   // 24: hopcopy.v1.SampledObject
+	(*LinkReport)(nil),      // 25: hopcopy.v1.LinkReport
+	nil,                     // 26: hopcopy.v1.Topology.StoreIdentitiesEntry
+	nil,                     // 27: hopcopy.v1.Report.StoreIdentitiesEntry
+	(*JobSpec)(nil),         // 28: hopcopy.v1.JobSpec
+	(*Route)(nil),           // 29: hopcopy.v1.Route
+	(*ObjectFailure)(nil),   // 30: hopcopy.v1.ObjectFailure
+	(*LinkProbe)(nil),       // 31: hopcopy.v1.LinkProbe
+	(*LinkMeasurement)(nil), // 32: hopcopy.v1.LinkMeasurement
+	(*emptypb.Empty)(nil),   // 33: google.protobuf.Empty
 }
 var file_hopcopy_v1_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -2461,12 +2647,12 @@ var file_hopcopy_v1_control_proto_depIdxs = []int32{
 	6,  // 3: hopcopy.v1.Directive.assignment:type_name -> hopcopy.v1.Assignment
 	7,  // 4: hopcopy.v1.Directive.topology:type_name -> hopcopy.v1.Topology
 	10, // 5: hopcopy.v1.Directive.tasks:type_name -> hopcopy.v1.Task
-	26, // 6: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
+	28, // 6: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
 	3,  // 7: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
-	27, // 8: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
+	29, // 8: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
 	8,  // 9: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
 	9,  // 10: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
-	24, // 11: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
+	26, // 11: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
 	11, // 12: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
 	12, // 13: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
 	18, // 14: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
@@ -2475,32 +2661,35 @@ var file_hopcopy_v1_control_proto_depIdxs = []int32{
 	13, // 17: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
 	15, // 18: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
 	13, // 19: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	28, // 20: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
+	30, // 20: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
 	16, // 21: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
 	16, // 22: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
 	16, // 23: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
 	17, // 24: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
 	16, // 25: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
 	16, // 26: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	29, // 27: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	31, // 27: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
 	1,  // 28: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
 	16, // 29: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	28, // 30: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	30, // 31: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	30, // 30: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	32, // 31: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
 	5,  // 32: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	23, // 33: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	25, // 33: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
 	21, // 34: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
 	14, // 35: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	25, // 36: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	22, // 37: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	31, // 38: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 39: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	31, // 40: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	39, // [39:41] is the sub-list for method output_type
-	37, // [37:39] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	27, // 36: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	23, // 37: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	17, // 38: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	24, // 39: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	22, // 40: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	33, // 41: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 42: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	33, // 43: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	42, // [42:44] is the sub-list for method output_type
+	40, // [40:42] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_control_proto_init() }
@@ -2509,7 +2698,6 @@ func file_hopcopy_v1_control_proto_init() {
 		return
 	}
 	file_hopcopy_v1_job_proto_init()
-	file_hopcopy_v1_control_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hopcopy_v1_control_proto_msgTypes[8].OneofWrappers = []any{
 		(*Task_List)(nil),
 		(*Task_Segment)(nil),
@@ -2523,7 +2711,7 @@ func file_hopcopy_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_control_proto_rawDesc), len(file_hopcopy_v1_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

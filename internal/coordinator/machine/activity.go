@@ -58,7 +58,7 @@ func (j *job) sampleActivity(view *hopcopyv1.Job) {
 	for _, destination := range view.Destinations {
 		sample.RemainingBytes = max(sample.RemainingBytes, view.BytesTotal-destination.BytesDelivered)
 	}
-	if routes, _ := j.getFlows(); routes != nil {
+	if plan, _ := j.getFleetPlan(); plan != nil && j.forecast.plan == nil {
 		sample.PlannedGbps = view.Plan.ThroughputGbps
 		if last.GetPlannedGbps() > 0 {
 			// The deliveries of a lost source gateway are counted again when its segments are inspected.

@@ -179,6 +179,9 @@ func (g *fakeGateway) sendReport() {
 	var openBytes, queuedBytes int64
 	for _, task := range g.tasks {
 		openBytes += task.sentBytes
+		if salt := task.GetList().GetSurveySalt(); salt != 0 && g.s.reportsSamples {
+			report.Samples = g.getDataset().listSamples(salt)
+		}
 		if lease := task.GetSegment(); lease != nil {
 			queuedBytes = min(queuedBytes+g.getDataset().segments[lease.Index].countMissingBytes(), s.sourceQueueBytes)
 		}

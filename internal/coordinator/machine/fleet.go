@@ -39,11 +39,10 @@ func (j *job) computeTargets() map[string]int {
 	for _, region := range j.listEndpointRegions() {
 		targets[region] = 1
 	}
-	if j.record.Phase == phaseCopy {
-		for region, count := range j.record.Job.Plan.GetVms() {
-			if count > 0 {
-				targets[region] = int(count)
-			}
+	plan, _ := j.getFleetPlan()
+	for region, count := range plan.GetVms() {
+		if count > 0 {
+			targets[region] = int(count)
 		}
 	}
 	for _, region := range j.findMessageRelays(slices.Sorted(maps.Keys(targets))) {

@@ -95,9 +95,9 @@ func (g *gateway) computeObservedRate() spendRate {
 // computePlannedSpendRates returns the planned egress spend of one gateway in each region.
 func (j *job) computePlannedSpendRates() map[string]spendRate {
 	rates := map[string]spendRate{}
-	_, linkRates := j.getFlows()
+	plan, linkRates := j.getFleetPlan()
 	for _, rate := range linkRates {
-		vmCount := max(j.record.Job.Plan.Vms[rate.Link.Src], 1)
+		vmCount := max(plan.Vms[rate.Link.Src], 1)
 		rates[rate.Link.Src] += spendRate(units.Gbps(rate.Gbps).BytesPerSecond() * rate.Link.UsdPerGb / float64(vmCount))
 	}
 	return rates

@@ -51,6 +51,7 @@ type job struct {
 	mirror     mirrorState
 	prepayment prepaymentState
 	planning   planningState
+	forecast   forecastState
 	projection projectionState
 	links      linkState
 	topology   topologyState

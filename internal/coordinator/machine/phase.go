@@ -46,7 +46,7 @@ func (j *job) advancePhase() {
 	phase := j.record.Phase
 	switch phase {
 	case phaseList:
-		steps = []func(){j.checkLinks, j.resizeFleet, j.assignInitialTask}
+		steps = []func(){j.checkLinks, j.checkForecast, j.resizeFleet, j.assignInitialTask}
 	case phaseAdmit:
 		steps = []func(){j.requestPlan}
 	case phaseCopy:
@@ -71,6 +71,9 @@ func (j *job) setPhase(phase hopcopyv1.JobPhase) {
 	j.funds.starvedSince = time.Time{}
 	j.planning.request = nil
 	j.topology.isStale = true
+	if phase != phaseAdmit {
+		j.forecast = forecastState{}
+	}
 	switch phase {
 	case phaseList:
 		j.record.Job.State = stateListing

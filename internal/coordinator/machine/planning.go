@@ -102,18 +102,9 @@ func (j *job) requestPlan() {
 		extraReserve: j.computeCleanupMargin(),
 		inFlightCost: undelivered.remainingCost - j.funds.remainingCost, queuedCost: j.funds.queuedCost,
 		cause: cmp.Or(cause, planning.opportunity), isOptional: j.record.Phase == phaseCopy && cause == "",
-		request: quote.Request{
-			Profile: m.config.Profile, Spec: j.getSpec(),
-			Demands: undelivered.demands, CompressionRatio: undelivered.compressionRatio,
-			Spent: j.ledger.Settled(), Elapsed: j.computeElapsed(), IsAdmitted: j.record.IsAdmitted,
-			TotalPayload: units.Bytes(j.progress.Pass.Checkpoint.NeededBytes),
-			VMLimits:     j.computeVMLimits(), LiveVMs: j.countGateways((*gateway).isServing), LinkRates: j.listLinkRates(),
-			PacketOverhead: m.config.PacketOverhead, Lease: m.config.LeaseDuration,
-		},
+		request: j.buildQuoteRequest(undelivered.demands),
 	}
-	if j.hasCap() {
-		request.request.MaxCost = new(j.getCap())
-	}
+	request.request.CompressionRatio, request.request.TotalPayload = undelivered.compressionRatio, units.Bytes(j.progress.Pass.Checkpoint.NeededBytes)
 	if j.record.Phase == phaseCopy {
 		request.delayCost, request.optimisticLease = j.computeDelayCost(), cmp.Or(m.config.LeaseDuration, minFinalLeaseMargin)
 		request.extraReserve += scaleMoney(j.ledger.Settled(), replanReserveShare)
@@ -123,9 +114,29 @@ func (j *job) requestPlan() {
 	m.output.PlanRequests = append(m.output.PlanRequests, request)
 }
 
+func (j *job) buildQuoteRequest(demands []*hopcopyv1.Demand) quote.Request {
+	// The first plan must allow for the boot time of an early fleet that is still starting.
+	isLive := func(g *gateway) bool {
+		return g.record.Status == statusActive || g.isServing() && j.forecast.plan == nil
+	}
+	request := quote.Request{
+		Profile: j.m.config.Profile, Spec: j.getSpec(), Demands: demands,
+		Spent: j.ledger.Settled(), Elapsed: j.computeElapsed(), IsAdmitted: j.record.IsAdmitted,
+		VMLimits: j.computeVMLimits(), LiveVMs: j.countGateways(isLive), LinkRates: j.listLinkRates(),
+		PacketOverhead: j.m.config.PacketOverhead, Lease: j.m.config.LeaseDuration,
+	}
+	if j.hasCap() {
+		request.MaxCost = new(j.getCap())
+	}
+	return request
+}
+
 // HandlePlanResult adopts a plan, or refuses or pauses its job.
 func (m *Machine) HandlePlanResult(result PlanResult) {
 	j, exists := m.jobsByID[result.request.jobID]
+	if exists && j.forecast.request == result.request {
+		j.adoptForecast(result)
+	}
 	if !exists || j.planning.request != result.request {
 		return
 	}
@@ -166,6 +177,7 @@ func (j *job) admit(result PlanResult) {
 			g.stop() // It was started before the listing found the largest part size.
 		}
 	}
+	j.trimEarlyFleet()
 	record.IsAdmitted = true
 	j.setPhase(phaseCopy)
 }
@@ -235,12 +247,16 @@ func (j *job) buildPlanBasis(result PlanResult) *hopcopyv1.PlanBasis {
 	affordableBytes := float64(budget-result.cheapestCost) * inFlightSlackShare / max(basis.ByteCost, 1e-9)
 	requiredBytes := float64(computeWireRate(plan).BytesIn(minInFlightDuration + inFlightRoundTrips*j.m.computeLongestRoundTrip(plan)))
 	basis.MaxInFlightBytes = int64(min(max(affordableBytes, requiredBytes)/sourceCount, float64(units.TiB)))
-
-	for _, key := range slices.SortedFunc(maps.Keys(result.quote.LinkRates), profile.LinkKey.Compare) {
-		link := &hopcopyv1.Link{Src: key.Src, Dst: key.Dst, UsdPerGb: float64(j.m.config.Profile.CeilingPrice(key.Src, key.Dst))}
-		basis.LinkRates = append(basis.LinkRates, &hopcopyv1.LinkRate{Link: link, Gbps: float64(result.quote.LinkRates[key])})
-	}
+	basis.LinkRates = j.m.listPlannedLinkRates(result.quote)
 	return basis
+}
+
+func (m *Machine) listPlannedLinkRates(planned *quote.Quote) (rates []*hopcopyv1.LinkRate) {
+	for _, key := range slices.SortedFunc(maps.Keys(planned.LinkRates), profile.LinkKey.Compare) {
+		link := &hopcopyv1.Link{Src: key.Src, Dst: key.Dst, UsdPerGb: float64(m.config.Profile.CeilingPrice(key.Src, key.Dst))}
+		rates = append(rates, &hopcopyv1.LinkRate{Link: link, Gbps: float64(planned.LinkRates[key])})
+	}
+	return rates
 }
 
 func (j *job) handleRefusal(request *PlanRequest, refusal *quote.RefusalError) {

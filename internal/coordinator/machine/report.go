@@ -29,6 +29,9 @@ func (m *Machine) HandleReport(gatewayID string, streamID uint64, report *hopcop
 	}
 
 	g.applyStoreIdentities(report.StoreIdentities)
+	for _, sample := range report.Samples {
+		g.job.applySample(sample)
+	}
 	batches, results := report.ListBatches, report.Results
 	g.applyCounters(report)
 	for _, batch := range batches {
@@ -102,7 +105,7 @@ func (g *gateway) applyCounters(report *hopcopyv1.Report) {
 		links[index] = link
 	}
 	report.Links, report.Pid = links, max(report.Pid, previous.Pid)
-	report.Address, report.Results, report.ListBatches = "", nil, nil
+	report.Address, report.Results, report.ListBatches, report.Samples = "", nil, nil, nil
 	g.record.Counters, g.isDirty = report, true
 }
 

@@ -24,19 +24,22 @@ var seedCount = flag.Int("seeds", 100, "number of random fault schedules to simu
 const maxResumeCount = 2
 
 func TestRandomFaultSchedulesKeepThePromises(t *testing.T) {
-	for seed := range *seedCount {
-		t.Run(strconv.Itoa(seed), func(t *testing.T) {
-			t.Parallel()
-			runSchedule(t, uint64(seed))
-		})
-	}
+	runSchedules(t)
 }
 
 func TestRandomFaultSchedulesKeepThePromisesWithABilledWorkStore(t *testing.T) {
+	runSchedules(t, (*simulator).useBucketWorkStore)
+}
+
+func TestRandomFaultSchedulesKeepThePromisesWithAnEarlyFleet(t *testing.T) {
+	runSchedules(t, func(s *simulator) { s.reportsSamples = true })
+}
+
+func runSchedules(t *testing.T, options ...func(*simulator)) {
 	for seed := range *seedCount {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
-			runSchedule(t, uint64(seed), (*simulator).useBucketWorkStore)
+			runSchedule(t, uint64(seed), options...)
 		})
 	}
 }
@@ -58,10 +61,14 @@ func runSchedule(t *testing.T, seed uint64, options ...func(*simulator)) *simula
 		applyOption(s)
 	}
 	var ids []string
+	sizeFactor := 1
+	if s.reportsSamples {
+		sizeFactor = 20 // Only a large job rents its fleet early, and only a long listing exposes that fleet to faults.
+	}
 	for range 1 + s.random.IntN(2) {
-		size := units.Bytes(1+s.random.IntN(8)) * units.GB
+		size := units.Bytes(sizeFactor*(1+s.random.IntN(8))) * units.GB
 		data, spec := s.addDataset(size, 1+s.random.IntN(60), computeCap(size, 1+4*s.random.Float64()*s.random.Float64()))
-		data.segmentsPerStep = 0.5 + 10*s.random.Float64()
+		data.segmentsPerStep = (0.5 + 10*s.random.Float64()) / float64(sizeFactor)
 		data.objects[len(data.objects)-1].isUnreadable = s.random.IntN(10) == 0
 		if s.random.IntN(5) == 0 {
 			spec.MaxCostNanodollars, spec.MinGbps = nil, 1+5*s.random.Float64()

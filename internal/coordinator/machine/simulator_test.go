@@ -89,6 +89,7 @@ type simulator struct {
 	sourceQueueBytes int64
 	// packetOverhead is a fraction of billed bytes that the planner does not know of.
 	packetOverhead float64
+	reportsSamples bool
 
 	jobs          map[string]*hopcopyv1.Job
 	highestCaps   map[string]int64

@@ -33,6 +33,8 @@ type PlanRequest struct {
 	cause             string
 	// isOptional marks a plan that is adopted only if it is clearly better than the one in force.
 	isOptional bool
+	// maxDemand is set only for a forecast, and bounds the demands that the listing will find.
+	maxDemand *hopcopyv1.Demand
 }
 
 // PlanResult is the answer to a PlanRequest.
@@ -45,6 +47,9 @@ type PlanResult struct {
 
 // Solve computes the plan. It may take seconds, and may run concurrently with the machine.
 func (r *PlanRequest) Solve() PlanResult {
+	if r.maxDemand != nil {
+		return r.solveForecast()
+	}
 	result := r.solveWithLimits(r.request.VMLimits)
 	if result.err != nil && !maps.Equal(r.request.VMLimits, r.exclusiveVMLimits) {
 		result = r.solveWithLimits(r.exclusiveVMLimits)

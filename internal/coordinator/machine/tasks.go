@@ -47,7 +47,7 @@ func (j *job) buildInitialTask() *hopcopyv1.Task {
 	if j.isProbe() {
 		return j.buildProbeTask()
 	}
-	return &hopcopyv1.Task{Kind: &hopcopyv1.Task_List{List: &hopcopyv1.ListTask{Checkpoint: j.progress.Pass.Checkpoint}}}
+	return &hopcopyv1.Task{Kind: &hopcopyv1.Task_List{List: &hopcopyv1.ListTask{Checkpoint: j.progress.Pass.Checkpoint, SurveySalt: j.getSurveySalt()}}}
 }
 
 // assignSegmentTasks leases segments once the work store records the admission, which no rollback can then undo.

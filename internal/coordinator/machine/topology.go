@@ -41,14 +41,6 @@ type topologyState struct {
 	lastUpdate           time.Time
 }
 
-// getFlows returns the routes on which chunks may be in flight, and the planned rates of their links.
-func (j *job) getFlows() ([]*hopcopyv1.Route, []*hopcopyv1.LinkRate) {
-	if j.record.PlanBasis == nil || j.record.Phase != phaseCopy && j.record.Phase != phaseDrain && !j.isProbe() {
-		return nil, nil
-	}
-	return j.record.Job.Plan.Routes, j.record.PlanBasis.LinkRates
-}
-
 func (j *job) updateTopology() {
 	state := &j.topology
 	isRamping := j.m.now.Sub(state.lastUpdate) < joinInterval &&
@@ -107,8 +99,8 @@ func (j *job) indexLinks(paths []*hopcopyv1.RegionPath) {
 		j.topology.usedLinks[key], j.topology.usedLinks[reverseLink(key)] = true, true
 		j.topology.dialedLinks[key] = true
 	}
-	routes, linkRates := j.getFlows()
-	for _, route := range routes {
+	plan, linkRates := j.getFleetPlan()
+	for _, route := range plan.GetRoutes() {
 		for _, link := range route.Links {
 			markUsed(getLinkKey(link))
 		}
@@ -143,14 +135,14 @@ func (j *job) buildRegionTopology(region string, regions []string) *hopcopyv1.To
 		topology.StoreIdentities = j.record.StoreIdentities
 	}
 	// Nothing is written before admission, so an earlier report is still true.
-	if j.record.Phase == phaseList && !j.record.IsAdmitted {
-		topology.EmptyDestinationMask = new(uint32)
+	if j.isInFirstListing() {
+		topology.SurveySalt = j.getSurveySalt()
 		for _, g := range j.gateways {
-			*topology.EmptyDestinationMask |= g.record.Counters.EmptyDestinationMask
+			topology.EmptyDestinationMask |= g.record.Counters.EmptyDestinationMask
 		}
 	}
-	routes, _ := j.getFlows()
-	for _, route := range routes {
+	plan, _ := j.getFleetPlan()
+	for _, route := range plan.GetRoutes() {
 		lacksRelay := func(link *hopcopyv1.Link) bool { return !slices.Contains(regions, link.Dst) && !j.isEndpoint(link.Dst) }
 		if region == j.getSourceRegion() && !slices.ContainsFunc(route.Links, lacksRelay) {
 			topology.Routes = append(topology.Routes, route)
@@ -173,9 +165,10 @@ func (j *job) getMaxChunkBytes() int64 {
 
 func (j *job) buildOutgoingLink(key profile.LinkKey) *hopcopyv1.OutgoingLink {
 	network := j.m.config.Profile
+	plan, _ := j.getFleetPlan()
 	link, _ := j.m.lookupEitherDirection(key)
 	price := network.CeilingPrice(key.Src, key.Dst)
-	rate := j.topology.plannedRates[key] / units.Gbps(max(j.record.Job.Plan.GetVms()[key.Src], 1))
+	rate := j.topology.plannedRates[key] / units.Gbps(max(plan.GetVms()[key.Src], 1))
 	outgoing := &hopcopyv1.OutgoingLink{Region: key.Dst, UsdPerGb: float64(price), Gbps: float64(rate), RttMs: link.RTT.Seconds() * 1000}
 	outgoing.ConnectionCount, outgoing.DialsOnDemand = j.countMessageConnections(key), !j.topology.dialedLinks[key]
 	if outgoing.DialsOnDemand {
@@ -186,27 +179,27 @@ func (j *job) buildOutgoingLink(key profile.LinkKey) *hopcopyv1.OutgoingLink {
 		// Spare connections also cost CPU time, so they get only the slack that a slow host does not need.
 		slack := j.funds.slack - j.funds.vmRate.computeCost(tightSurplusDuration)
 		affordableCount := float64(slack) * connectionSlackShare / float64(len(j.gateways)) / float64(price.ComputeCost(connectionBytes)+1)
-		chunkCount := rate.BytesPerSecond() * j.record.Job.Plan.GetDurationSeconds() / float64(j.record.ChunkBytes)
+		chunkCount := rate.BytesPerSecond() * plan.GetDurationSeconds() / float64(j.record.ChunkBytes)
 		stripeWidth := math.Ceil(float64(j.record.ChunkBytes) / connectionRate.BytesPerSecond() / maxChunkSendTime.Seconds())
-		latencyCount := stripeWidth * float64(j.record.Job.Plan.GetVms()[key.Dst])
+		latencyCount := stripeWidth * float64(plan.GetVms()[key.Dst])
 		count := min(clamp(affordableCount, 1.25*requiredCount, max(2*requiredCount, latencyCount)), chunkCount)
 		outgoing.ConnectionCount = int32(clamp(math.Ceil(count), 1, maxConnectionCount))
 	}
 	if rate > 0 {
-		outgoing.ExpectedPeerCount = j.record.Job.Plan.GetVms()[key.Dst]
-		outgoing.InitialCreditBytes = j.computeInitialCredit(key.Dst, rate.BytesIn(link.RTT))
+		outgoing.ExpectedPeerCount = plan.GetVms()[key.Dst]
+		outgoing.InitialCreditBytes = j.computeInitialCredit(plan, key.Dst, rate.BytesIn(link.RTT))
 	}
 	return outgoing
 }
 
 // computeInitialCredit returns one peer's part of a sender's bandwidth-delay product to region, in whole chunks.
 // It is zero once a segment is done, because the receivers' pools may then be full.
-func (j *job) computeInitialCredit(region string, productBytes units.Bytes) uint32 {
+func (j *job) computeInitialCredit(plan *hopcopyv1.Plan, region string, productBytes units.Bytes) uint32 {
 	hasDelivered := func(totals *hopcopyv1.DestinationTotals) bool { return totals.DeliveredBytes > 0 }
 	if slices.ContainsFunc(j.progress.Pass.Destinations, hasDelivered) {
 		return 0
 	}
-	vms, senderCount := j.record.Job.Plan.GetVms(), int32(0)
+	vms, senderCount := plan.GetVms(), int32(0)
 	for key := range j.topology.plannedRates {
 		if key.Dst == region {
 			senderCount += vms[key.Src]

@@ -12,9 +12,10 @@ import (
 type sentState struct {
 	hasAddress bool
 	links      map[string]*hopcopyv1.LinkReport
-	// Results and batches are immutable, so they are identified by address.
+	// Results, batches and samples are immutable, so they are identified by address.
 	results map[*hopcopyv1.TaskResult]bool
 	batches map[*hopcopyv1.ListBatch]bool
+	samples map[*hopcopyv1.StoreSample]bool
 }
 
 // omitRepeats reduces a full report to what the stream has not carried, and records that as sent.
@@ -31,6 +32,7 @@ func (s *sentState) omitRepeats(report *hopcopyv1.Report) {
 	})
 	report.Results, s.results = selectUnsent(report.Results, s.results)
 	report.ListBatches, s.batches = selectUnsent(report.ListBatches, s.batches)
+	report.Samples, s.samples = selectUnsent(report.Samples, s.samples)
 }
 
 // selectUnsent returns the items that are not in sent, and the set of all items.

@@ -13,9 +13,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// RunListing runs a ListTask, and passes its batches to emit.
+// RunListing runs a ListTask, and passes its batches to emit and any sample of the source to emitSample.
 func (s *Source) RunListing(ctx context.Context, pass *hopcopyv1.Pass, task *hopcopyv1.ListTask,
-	emit func(*hopcopyv1.ListBatch) error,
+	emit func(*hopcopyv1.ListBatch) error, emitSample func(*hopcopyv1.StoreSample),
 ) (*hopcopyv1.TaskResult, error) {
 	stores, err := s.getStores()
 	if err != nil {
@@ -33,6 +33,9 @@ func (s *Source) RunListing(ctx context.Context, pass *hopcopyv1.Pass, task *hop
 	}
 	if err := config.ApplySelection(s.config.Assignment.GetSpec().GetSelection()); err != nil {
 		return nil, outcome.WithClass(outcome.Fatal, err)
+	}
+	if config.Salt = task.GetSurveySalt(); config.Salt != 0 {
+		config.EmitSample = emitSample
 	}
 	sampler := &byteSampler{drawUniform: rand.Float64}
 	// A sample of a resumed listing would not represent the keys before the checkpoint.

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,7 +21,7 @@ func (j *testJob) publishEmptyDestinations(mask uint32) {
 	j.updateState(func() {
 		for region, member := range j.live {
 			member.directive.Topology = j.buildTopology(region)
-			member.directive.Topology.EmptyDestinationMask = &mask
+			member.directive.Topology.EmptyDestinationMask = mask
 		}
 	})
 }
@@ -50,11 +49,18 @@ func TestDestinationWithAnObjectOrAReceiptIsNotEmpty(t *testing.T) {
 	require.NoError(t, err)
 	defer opened.Close()
 	target := destination.New(destination.Config{JobID: j.id, GetStore: func() (store.Store, error) { return opened, nil }})
-	require.Eventually(t, func() bool { return target.IsEmpty(t.Context()) }, time.Minute, time.Millisecond, "a missing root")
+	defer target.Close()
+	requireSurvey := func(salt uint64, expectedObjectCount int, expectsEmpty bool) {
+		sample, isEmpty := target.SurveyInventory(t.Context(), salt)
+		require.Equal(t, salt, sample.GetSalt())
+		require.Len(t, sample.GetObjects(), expectedObjectCount)
+		require.Equal(t, expectsEmpty, isEmpty)
+	}
+	requireSurvey(1, 0, true) // The root is missing.
 
 	j.writeSource("small", 10)
 	j.transferSegments(j.listSegments(), false)
-	require.False(t, target.IsEmpty(t.Context()))
+	requireSurvey(2, 1, false)
 	require.NoError(t, os.Remove(filepath.Join(directory, "small")))
-	require.False(t, target.IsEmpty(t.Context()), "the receipt remains")
+	requireSurvey(3, 0, false) // The receipt remains.
 }

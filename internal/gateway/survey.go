@@ -1,0 +1,35 @@
+package gateway
+
+import hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+
+// surveyDestinations reports a sample of each destination of this gateway, and which are empty, the first time that
+// a topology asks. The control streams are already open, so the leader and the source learn of them two handshakes
+// before the source's own call could return. It requires the mutex. See journal/ramp-and-tail.md.
+func (g *gateway) surveyDestinations() {
+	salt := g.topology.GetSurveySalt()
+	if salt == 0 {
+		g.samples = nil
+	}
+	if salt == 0 || g.hasSurveyed {
+		return
+	}
+	g.hasSurveyed = true
+	for index, target := range g.roles.destinations {
+		g.workers.Go(func() {
+			sample, isEmpty := target.SurveyInventory(g.ctx, salt)
+			if isEmpty {
+				g.emptyDestinationMask.Or(1 << index)
+			}
+			if sample != nil {
+				g.reportSample(sample)
+			}
+		})
+	}
+}
+
+func (g *gateway) reportSample(sample *hopcopyv1.StoreSample) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.samples = append(g.samples, sample)
+	g.session.RequestReport()
+}
