@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
@@ -58,16 +60,29 @@ func (c *client) PutPart(ctx context.Context, upload bucket.Upload, label bucket
 // ListParts returns the parts that S3 holds and that have a part record.
 func (c *client) ListParts(ctx context.Context, upload bucket.Upload) (parts []bucket.StagedPart, err error) {
 	labelByIdentity := map[string]bucket.PartLabel{}
-	err = bucket.StreamObjects(c, bucket.ListRequest{Prefix: upload.StagingPrefix})(ctx, func(record store.Object) error {
-		text, identity, _ := strings.Cut(strings.TrimPrefix(record.Key, upload.StagingPrefix), ".")
-		if label, isValid := bucket.ParsePartLabel(text); isValid {
-			labelByIdentity[identity] = label
-		}
-		return nil
+	var listing errgroup.Group
+	listing.Go(func() error {
+		return bucket.StreamObjects(c, bucket.ListRequest{Prefix: upload.StagingPrefix})(ctx, func(record store.Object) error {
+			text, identity, _ := strings.Cut(strings.TrimPrefix(record.Key, upload.StagingPrefix), ".")
+			if label, isValid := bucket.ParsePartLabel(text); isValid {
+				labelByIdentity[identity] = label
+			}
+			return nil
+		})
 	})
-	if err != nil {
+	heldParts, err := c.listHeldParts(ctx, upload)
+	if err := cmp.Or(listing.Wait(), err); err != nil {
 		return nil, err
 	}
+	for _, part := range heldParts {
+		if label, hasRecord := labelByIdentity[formatPartIdentity(aws.ToInt32(part.PartNumber), part.ETag)]; hasRecord {
+			parts = append(parts, bucket.StagedPart{PartLabel: label, ID: aws.ToString(part.ETag), Checksum: aws.ToString(part.ChecksumCRC32C)})
+		}
+	}
+	return parts, nil
+}
+
+func (c *client) listHeldParts(ctx context.Context, upload bucket.Upload) (parts []types.Part, err error) {
 	pages := s3.NewListPartsPaginator(c.api, &s3.ListPartsInput{Bucket: c.bucketName, Key: &upload.Name, UploadId: &upload.ID})
 	for pages.HasMorePages() {
 		output, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(upload.Name, nil), func(ctx context.Context) (*s3.ListPartsOutput, error) {
@@ -76,11 +91,7 @@ func (c *client) ListParts(ctx context.Context, upload bucket.Upload) (parts []b
 		if err != nil {
 			return nil, err
 		}
-		for _, part := range output.Parts {
-			if label, hasRecord := labelByIdentity[formatPartIdentity(aws.ToInt32(part.PartNumber), part.ETag)]; hasRecord {
-				parts = append(parts, bucket.StagedPart{PartLabel: label, ID: aws.ToString(part.ETag), Checksum: aws.ToString(part.ChecksumCRC32C)})
-			}
-		}
+		parts = append(parts, output.Parts...)
 	}
 	return parts, nil
 }
