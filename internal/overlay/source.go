@@ -12,6 +12,9 @@ import (
 const (
 	// maxLoadAheadCount bounds the chunks that are loading or waiting for a route.
 	maxLoadAheadCount = 32
+	// Concurrent loads finish together, so too many delay the first chunk. Their bytes start at initialLoadingBytes,
+	// and may grow by the bytes loaded so far.
+	initialLoadingBytes = 136 * units.MiB
 	// maxReloadCount bounds the resends among them, so a stalled resend does not stop new chunks.
 	maxReloadCount = 8
 )
@@ -27,6 +30,8 @@ type sourceState struct {
 	// loadAheadCount counts the deliveries that are loading or ready, and reloadCount the resends among them.
 	loadAheadCount int
 	reloadCount    int
+	// loadingBytes is the size of the running loads, and totalLoadedBytes that of all finished ones.
+	loadingBytes, totalLoadedBytes units.Bytes
 	// loadedBytes is the memory of chunks from Load until their first hops confirm receipt.
 	loadedBytes units.Bytes
 	// inFlightBytes sums the wire sizes of the open deliveries.
@@ -55,7 +60,7 @@ func (n *Node) advanceDeliveries() {
 	}
 	for len(s.admissionQueue) > 0 && s.loadAheadCount < maxLoadAheadCount && n.view.topology != nil {
 		d := s.admissionQueue[0]
-		if !hasRoom(s.loadedBytes, d.Size, n.config.BufferBytes) ||
+		if !hasRoom(s.loadedBytes, d.Size, n.config.BufferBytes) || !hasRoom(s.loadingBytes, d.Size, initialLoadingBytes+s.totalLoadedBytes) ||
 			!hasRoom(s.inFlightBytes, d.Size, units.Bytes(n.view.topology.GetMaxInFlightBytes())) {
 			return
 		}
@@ -80,6 +85,7 @@ func hasRoom(used, size, limit units.Bytes) bool {
 func (s *sourceState) requestLoad(d *delivery) {
 	s.loadAheadCount++
 	s.loadedBytes += d.Size
+	s.loadingBytes += d.Size
 	d.isLoading = true
 	d.loadRequests <- struct{}{}
 }
@@ -87,6 +93,8 @@ func (s *sourceState) requestLoad(d *delivery) {
 func (n *Node) finishLoad(d *delivery, loaded *buffer.Buffer) {
 	s, size := &n.source, units.Bytes(loaded.Len())
 	s.loadedBytes += size - d.Size
+	s.loadingBytes -= d.Size
+	s.totalLoadedBytes += d.Size
 	s.inFlightBytes += size - d.wireSize
 	d.isLoading, d.wireSize = false, size
 	d.payload = &payload{buffer: loaded, size: size, userCount: 1, releaseAccount: func() { s.loadedBytes -= size }}
@@ -165,6 +173,7 @@ func (n *Node) releaseLoad(d *delivery) {
 	switch {
 	case d.isLoading:
 		s.loadedBytes -= d.Size
+		s.loadingBytes -= d.Size
 	case d.payload != nil:
 		n.cache.removeUser(d.payload)
 	default:
