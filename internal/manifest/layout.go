@@ -18,6 +18,8 @@ const (
 type Layout struct {
 	// ChunkBytes is a power of two.
 	ChunkBytes units.Bytes
+	// MinPartBytes raises the size of a bucket's parts above MinBucketPartSize. It is a power of two, or zero.
+	MinPartBytes units.Bytes
 	// HasBucket means that at least one destination is a bucket.
 	HasBucket bool
 	// HasPartRecords means that at least one destination needs a second write for each part.
@@ -39,7 +41,7 @@ func (l Layout) PartSize(size units.Bytes) units.Bytes {
 	if !l.HasBucket {
 		return l.ChunkBytes
 	}
-	lowerBound := max(MinBucketPartSize, divideRoundingUp(size, maxBucketPartCount))
+	lowerBound := max(MinBucketPartSize, l.MinPartBytes, divideRoundingUp(size, maxBucketPartCount))
 	return 1 << bits.Len64(uint64(lowerBound-1))
 }
 

@@ -101,7 +101,8 @@ func (s *Segmenter) Flush() error {
 }
 
 func (s *Segmenter) computeTargetBytes() units.Bytes {
-	return min(max(s.neededBytes/growthDivisor, minSegmentChunks*s.layout.ChunkBytes), maxSegmentBytes)
+	minBytes := minSegmentChunks * s.layout.ChunkBytes * max(s.layout.MinPartBytes/MinBucketPartSize, 1)
+	return min(max(s.neededBytes/growthDivisor, minBytes), maxSegmentBytes)
 }
 
 func (s *Segmenter) countObject(entry *Entry) {

@@ -218,6 +218,7 @@ type PartLayout struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChunkBytes    int64                  `protobuf:"varint,1,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
 	HasBucket     bool                   `protobuf:"varint,2,opt,name=has_bucket,json=hasBucket,proto3" json:"has_bucket,omitempty"`
+	MinPartBytes  int64                  `protobuf:"varint,3,opt,name=min_part_bytes,json=minPartBytes,proto3" json:"min_part_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +265,13 @@ func (x *PartLayout) GetHasBucket() bool {
 		return x.HasBucket
 	}
 	return false
+}
+
+func (x *PartLayout) GetMinPartBytes() int64 {
+	if x != nil {
+		return x.MinPartBytes
+	}
+	return 0
 }
 
 type InspectObjectsResponse struct {
@@ -473,13 +481,14 @@ const file_hopcopy_v1_compare_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"a\n" +
 	"\x15InspectObjectsRequest\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12.\n" +
-	"\x06layout\x18\x02 \x01(\v2\x16.hopcopy.v1.PartLayoutR\x06layout\"L\n" +
+	"\x06layout\x18\x02 \x01(\v2\x16.hopcopy.v1.PartLayoutR\x06layout\"r\n" +
 	"\n" +
 	"PartLayout\x12\x1f\n" +
 	"\vchunk_bytes\x18\x01 \x01(\x03R\n" +
 	"chunkBytes\x12\x1d\n" +
 	"\n" +
-	"has_bucket\x18\x02 \x01(\bR\thasBucket\"O\n" +
+	"has_bucket\x18\x02 \x01(\bR\thasBucket\x12$\n" +
+	"\x0emin_part_bytes\x18\x03 \x01(\x03R\fminPartBytes\"O\n" +
 	"\x16InspectObjectsResponse\x125\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.hopcopy.v1.InspectedObjectR\aobjects\"\x80\x02\n" +
 	"\x0fInspectedObject\x12\x14\n" +

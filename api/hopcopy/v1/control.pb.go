@@ -489,6 +489,8 @@ type Assignment struct {
 	WorkStoreUrl string                 `protobuf:"bytes,3,opt,name=work_store_url,json=workStoreUrl,proto3" json:"work_store_url,omitempty"`
 	// A power of two, constant for the job.
 	ChunkBytes int64 `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
+	// The smallest part size in a bucket: a power of two, constant for the job. Zero means 8 MiB.
+	MinPartBytes int64 `protobuf:"varint,60,opt,name=min_part_bytes,json=minPartBytes,proto3" json:"min_part_bytes,omitempty"`
 	// The bound on chunk memory, retention included.
 	BufferBytes       int64 `protobuf:"varint,5,opt,name=buffer_bytes,json=bufferBytes,proto3" json:"buffer_bytes,omitempty"`
 	WriteRequestPrice int64 `protobuf:"varint,6,opt,name=write_request_price,json=writeRequestPrice,proto3" json:"write_request_price,omitempty"`
@@ -557,6 +559,13 @@ func (x *Assignment) GetWorkStoreUrl() string {
 func (x *Assignment) GetChunkBytes() int64 {
 	if x != nil {
 		return x.ChunkBytes
+	}
+	return 0
+}
+
+func (x *Assignment) GetMinPartBytes() int64 {
+	if x != nil {
+		return x.MinPartBytes
 	}
 	return 0
 }
@@ -2398,14 +2407,15 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x17committed_segment_count\x18\b \x01(\x04R\x15committedSegmentCount\"9\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\x9b\x03\n" +
+	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\xc1\x03\n" +
 	"\n" +
 	"Assignment\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12\x17\n" +
 	"\ajob_key\x18\x02 \x01(\fR\x06jobKey\x12$\n" +
 	"\x0ework_store_url\x18\x03 \x01(\tR\fworkStoreUrl\x12\x1f\n" +
 	"\vchunk_bytes\x18\x04 \x01(\x03R\n" +
-	"chunkBytes\x12!\n" +
+	"chunkBytes\x12$\n" +
+	"\x0emin_part_bytes\x18< \x01(\x03R\fminPartBytes\x12!\n" +
 	"\fbuffer_bytes\x18\x05 \x01(\x03R\vbufferBytes\x12.\n" +
 	"\x13write_request_price\x18\x06 \x01(\x03R\x11writeRequestPrice\x12,\n" +
 	"\x12read_request_price\x18\a \x01(\x03R\x10readRequestPrice\x12(\n" +

@@ -293,9 +293,11 @@ type JobRecord struct {
 	Job   *Job     `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	Phase JobPhase `protobuf:"varint,2,opt,name=phase,proto3,enum=hopcopy.v1.JobPhase" json:"phase,omitempty"`
 	// The state that the job enters after JOB_PHASE_RELEASE. An active state restarts the job.
-	Outcome         JobState `protobuf:"varint,3,opt,name=outcome,proto3,enum=hopcopy.v1.JobState" json:"outcome,omitempty"`
-	JobKey          []byte   `protobuf:"bytes,4,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
-	ChunkBytes      int64    `protobuf:"varint,5,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
+	Outcome    JobState `protobuf:"varint,3,opt,name=outcome,proto3,enum=hopcopy.v1.JobState" json:"outcome,omitempty"`
+	JobKey     []byte   `protobuf:"bytes,4,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
+	ChunkBytes int64    `protobuf:"varint,5,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
+	// As in Assignment.
+	MinPartBytes    int64    `protobuf:"varint,60,opt,name=min_part_bytes,json=minPartBytes,proto3" json:"min_part_bytes,omitempty"`
 	RequestIds      []string `protobuf:"bytes,6,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
 	Pass            *Pass    `protobuf:"bytes,7,opt,name=pass,proto3" json:"pass,omitempty"`
 	IsListingSealed bool     `protobuf:"varint,8,opt,name=is_listing_sealed,json=isListingSealed,proto3" json:"is_listing_sealed,omitempty"`
@@ -395,6 +397,13 @@ func (x *JobRecord) GetJobKey() []byte {
 func (x *JobRecord) GetChunkBytes() int64 {
 	if x != nil {
 		return x.ChunkBytes
+	}
+	return 0
+}
+
+func (x *JobRecord) GetMinPartBytes() int64 {
+	if x != nil {
+		return x.MinPartBytes
 	}
 	return 0
 }
@@ -1333,11 +1342,12 @@ type Mark struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The job commits no more than this until a mark with a higher sequence is durable.
-	Amount     int64    `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
-	Job        *Job     `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
-	ChunkBytes int64    `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
-	IsAdmitted bool     `protobuf:"varint,5,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
-	Outcome    JobState `protobuf:"varint,6,opt,name=outcome,proto3,enum=hopcopy.v1.JobState" json:"outcome,omitempty"`
+	Amount       int64    `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	Job          *Job     `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
+	ChunkBytes   int64    `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
+	MinPartBytes int64    `protobuf:"varint,60,opt,name=min_part_bytes,json=minPartBytes,proto3" json:"min_part_bytes,omitempty"`
+	IsAdmitted   bool     `protobuf:"varint,5,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
+	Outcome      JobState `protobuf:"varint,6,opt,name=outcome,proto3,enum=hopcopy.v1.JobState" json:"outcome,omitempty"`
 	// An upper bound on the cost of the cheapest completion after a new listing.
 	RemainingCost    int64 `protobuf:"varint,7,opt,name=remaining_cost,json=remainingCost,proto3" json:"remaining_cost,omitempty"`
 	FirstListingCost int64 `protobuf:"varint,8,opt,name=first_listing_cost,json=firstListingCost,proto3" json:"first_listing_cost,omitempty"`
@@ -1403,6 +1413,13 @@ func (x *Mark) GetChunkBytes() int64 {
 	return 0
 }
 
+func (x *Mark) GetMinPartBytes() int64 {
+	if x != nil {
+		return x.MinPartBytes
+	}
+	return 0
+}
+
 func (x *Mark) GetIsAdmitted() bool {
 	if x != nil {
 		return x.IsAdmitted
@@ -1444,14 +1461,15 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\agateway\x18\x04 \x01(\v2\x19.hopcopy.v1.GatewayRecordH\x00R\agateway\x125\n" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04markB\x06\n" +
-	"\x04kind\"\xd7\t\n" +
+	"\x04kind\"\xfd\t\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
 	"\aoutcome\x18\x03 \x01(\x0e2\x14.hopcopy.v1.JobStateR\aoutcome\x12\x17\n" +
 	"\ajob_key\x18\x04 \x01(\fR\x06jobKey\x12\x1f\n" +
 	"\vchunk_bytes\x18\x05 \x01(\x03R\n" +
-	"chunkBytes\x12\x1f\n" +
+	"chunkBytes\x12$\n" +
+	"\x0emin_part_bytes\x18< \x01(\x03R\fminPartBytes\x12\x1f\n" +
 	"\vrequest_ids\x18\x06 \x03(\tR\n" +
 	"requestIds\x12$\n" +
 	"\x04pass\x18\a \x01(\v2\x10.hopcopy.v1.PassR\x04pass\x12*\n" +
@@ -1552,13 +1570,14 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x13.hopcopy.v1.SegmentR\asegment\x12#\n" +
 	"\rinspect_first\x18\x02 \x01(\bR\finspectFirst\x12-\n" +
 	"\x12delivered_fraction\x18\x03 \x01(\x01R\x11deliveredFraction\x12#\n" +
-	"\rrange_failure\x18\x04 \x01(\tR\frangeFailure\"\xa4\x02\n" +
+	"\rrange_failure\x18\x04 \x01(\tR\frangeFailure\"\xca\x02\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
 	"\x03job\x18\x03 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12\x1f\n" +
 	"\vchunk_bytes\x18\x04 \x01(\x03R\n" +
-	"chunkBytes\x12\x1f\n" +
+	"chunkBytes\x12$\n" +
+	"\x0emin_part_bytes\x18< \x01(\x03R\fminPartBytes\x12\x1f\n" +
 	"\vis_admitted\x18\x05 \x01(\bR\n" +
 	"isAdmitted\x12.\n" +
 	"\aoutcome\x18\x06 \x01(\x0e2\x14.hopcopy.v1.JobStateR\aoutcome\x12%\n" +

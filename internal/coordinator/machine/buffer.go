@@ -24,6 +24,10 @@ const (
 )
 
 func (j *job) computeBufferBytes(regionName string) int64 {
+	return max(int64(j.computePreferredBufferBytes(regionName)), j.computeMinBufferBytes())
+}
+
+func (j *job) computePreferredBufferBytes(regionName string) units.Bytes {
 	region, source := j.m.getRegion(regionName), j.m.getRegion(j.getSourceRegion())
 	rate := region.VMEgress
 	if j.isDestination(regionName) {
@@ -35,7 +39,7 @@ func (j *job) computeBufferBytes(regionName string) int64 {
 		roundTripTime = max(roundTripTime, link.RTT)
 	}
 	automatic := max(rate.BytesIn(bufferDuration+bufferRoundTrips*roundTripTime), minBufferBytes)
-	return max(int64(cmp.Or(j.m.config.BufferBytes, automatic)), j.computeMinBufferBytes())
+	return cmp.Or(j.m.config.BufferBytes, automatic)
 }
 
 func (j *job) computeMinBufferBytes() int64 {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/profile"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -25,4 +26,25 @@ func TestDestinationBuffersCoverARoundTripAndACommit(t *testing.T) {
 		}
 	}
 	require.Positive(t, checkedCount)
+}
+
+func TestBucketPartsGrowWithTheBuffersAndTheCap(t *testing.T) {
+	for _, test := range []struct {
+		vmRate             units.Gbps
+		jobBytes, expected units.Bytes
+	}{{10, units.TB, 8 * units.MiB}, {40, units.TB, 16 * units.MiB}, {400, units.TB, 32 * units.MiB}, {400, 5 * units.GB, 8 * units.MiB}} {
+		s := newSimulator(t, 1, buildProfile(func(region *profile.Region) { region.VMEgress, region.VMIngress = test.vmRate, test.vmRate }))
+		_, spec := s.addDataset(test.jobBytes, 200, computeCap(test.jobBytes, 2))
+		spec.Destinations[0].Url = "s3://copy"
+		s.submitJob(spec)
+		s.runFor(time.Second)
+		checkedCount := 0
+		for _, g := range s.provider.running {
+			if g.assignment != nil {
+				assert.EqualValues(t, test.expected, g.assignment.MinPartBytes, test)
+				checkedCount++
+			}
+		}
+		require.Positive(t, checkedCount)
+	}
 }

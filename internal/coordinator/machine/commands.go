@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/selection"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -32,6 +33,10 @@ const (
 	chunkDuration     = 20 * time.Millisecond
 	// minChunksPerCap keeps the loss of a few chunks small against the cap.
 	minChunksPerCap = 1024
+	// Larger bucket parts need fewer requests, but each request holds its memory for longer. Parts therefore grow, up to
+	// maxMinPartBytes, only while every endpoint's buffer holds partsPerBuffer of them. See journal/bucket-stores.md.
+	maxMinPartBytes = 32 * units.MiB
+	partsPerBuffer  = 256
 )
 
 // SubmitJob starts a job for a valid spec, or attaches to or resumes the unfinished job with the same
@@ -108,7 +113,7 @@ func (m *Machine) createJob(spec *hopcopyv1.JobSpec) *job {
 			SubmitTime: timestamppb.New(m.now), Bill: &hopcopyv1.Bill{},
 		},
 	})
-	j.record.ChunkBytes = int64(j.chooseChunkBytes())
+	j.record.ChunkBytes, j.record.MinPartBytes = int64(j.chooseChunkBytes()), int64(j.chooseMinPartBytes())
 	m.addJob(j)
 	j.addEvent("submitted", "job submitted")
 	j.startPass()
@@ -118,11 +123,27 @@ func (m *Machine) createJob(spec *hopcopyv1.JobSpec) *job {
 }
 
 func (j *job) chooseChunkBytes() units.Bytes {
-	size := float64(j.m.getRegion(j.getSourceRegion()).VMEgress.BytesIn(chunkDuration))
+	return j.fitChunkBytes(j.m.getRegion(j.getSourceRegion()).VMEgress.BytesIn(chunkDuration), MinChunkBytes, maxChunkBytes)
+}
+
+func (j *job) chooseMinPartBytes() units.Bytes {
+	if !j.hasBucketDestination() {
+		return 0
+	}
+	size := maxMinPartBytes
+	for _, region := range j.listEndpointRegions() {
+		size = min(size, j.computePreferredBufferBytes(region)/partsPerBuffer)
+	}
+	return j.fitChunkBytes(size, manifest.MinBucketPartSize, maxMinPartBytes)
+}
+
+// fitChunkBytes limits preferred by the cap, and rounds it down to a power of two within the bounds.
+func (j *job) fitChunkBytes(preferred, lowerBound, upperBound units.Bytes) units.Bytes {
+	size := float64(preferred)
 	if price := j.m.config.Profile.HighestPrice(j.getSourceRegion()); price > 0 {
 		size = min(size, float64(j.getCap())/float64(price)/minChunksPerCap)
 	}
-	return 1 << (bits.Len64(uint64(clamp(size, float64(MinChunkBytes), float64(maxChunkBytes)))) - 1)
+	return 1 << (bits.Len64(uint64(clamp(size, float64(lowerBound), float64(upperBound)))) - 1)
 }
 
 // attach applies the constraints of a repeated submit, and resumes the job if it is paused.

@@ -137,6 +137,7 @@ func (g *gateway) buildAssignment() *hopcopyv1.Assignment {
 	j, region := g.job, g.job.m.getRegion(g.region)
 	assignment := &hopcopyv1.Assignment{
 		ChunkBytes:        j.record.ChunkBytes,
+		MinPartBytes:      j.record.MinPartBytes,
 		BufferBytes:       g.record.BufferBytes,
 		ReadRequestPrice:  int64(region.ComputeStoreCost(1, 0, 0)),
 		WriteRequestPrice: int64(region.ComputeStoreCost(0, 1, 0)),

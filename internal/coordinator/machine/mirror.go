@@ -118,7 +118,7 @@ func (j *job) updateMark() {
 	view.Events, view.Plan, view.AdmittedPlan, view.Bill = nil, nil, nil, nil
 	j.m.output.Marks = append(j.m.output.Marks, &hopcopyv1.Mark{
 		Sequence: j.progress.MarkSequence, Amount: int64(amount), Job: view, RemainingCost: int64(j.computeRelistedCost()),
-		ChunkBytes: j.record.ChunkBytes, IsAdmitted: j.record.IsAdmitted, Outcome: j.record.Outcome,
+		ChunkBytes: j.record.ChunkBytes, MinPartBytes: j.record.MinPartBytes, IsAdmitted: j.record.IsAdmitted, Outcome: j.record.Outcome,
 		FirstListingCost: j.record.FirstListingCost,
 	})
 }

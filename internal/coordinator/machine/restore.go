@@ -124,6 +124,7 @@ func (j *job) replaceCorruptMark(sequence uint64) *hopcopyv1.Mark {
 	return &hopcopyv1.Mark{
 		Sequence: sequence, Amount: max(j.record.Job.MaxCostNanodollars, j.progress.MarkAmount), Job: j.buildView(),
 		RemainingCost: int64(j.computeRelistedCost()), ChunkBytes: j.record.ChunkBytes, IsAdmitted: j.record.IsAdmitted, Outcome: j.record.Outcome,
+		MinPartBytes:     j.record.MinPartBytes,
 		FirstListingCost: j.record.FirstListingCost,
 	}
 }
@@ -145,7 +146,7 @@ func (j *job) rebuildFromMark(mark *hopcopyv1.Mark) {
 
 	record, view := j.record, proto.CloneOf(mark.Job)
 	view.Bill, view.Events, view.AdmittedPlan = record.Job.Bill, record.Job.Events, record.Job.AdmittedPlan
-	record.Job, record.ChunkBytes, record.IsAdmitted = view, mark.ChunkBytes, mark.IsAdmitted
+	record.Job, record.ChunkBytes, record.MinPartBytes, record.IsAdmitted = view, mark.ChunkBytes, mark.MinPartBytes, mark.IsAdmitted
 	record.Phase, record.Outcome, record.UnlistedCost = phaseIdle, view.State, mark.RemainingCost
 	record.FirstListingCost = mark.FirstListingCost
 	record.RequiredFunds = max(view.RequiredCostNanodollars-view.SpentNanodollars, 0)

@@ -88,6 +88,7 @@ func New(config Config) *Source {
 		readerCount = bucketReaderCount
 	}
 	layout := manifest.NewLayout(units.Bytes(config.Assignment.GetChunkBytes()), spec.GetDestinations())
+	layout.MinPartBytes = units.Bytes(config.Assignment.GetMinPartBytes())
 	s := &Source{
 		config:           config,
 		layout:           layout,
