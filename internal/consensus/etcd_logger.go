@@ -46,6 +46,10 @@ func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	if entry.Message == "failed to update storage version" && strings.HasSuffix(fmt.Sprint(encoder.Fields["error"]), "missing term information") {
 		level = slog.LevelDebug
 	}
+	// Attempting the promotion is the only way to learn whether a learner has caught up.
+	if entry.Message == "rejecting promote learner: learner is not ready" {
+		level = slog.LevelDebug
+	}
 	c.logger.Log(context.Background(), level, entry.Message, "etcd", encoder.Fields)
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -104,8 +105,12 @@ func (s membershipService) PromoteLearner(
 	if err != nil {
 		return nil, err
 	}
-	if _, err := replica.etcd.Server.PromoteMember(ctx, request.Msg.GetRaftId()); err != nil {
-		return nil, err
+	// A member asks until it has applied its own promotion. etcd would commit each repeated request as a failed
+	// configuration change, which every member logs whenever it replays the log.
+	if raftID := request.Msg.GetRaftId(); !slices.Contains(replica.listVoters(), raftID) {
+		if _, err := replica.etcd.Server.PromoteMember(ctx, raftID); err != nil {
+			return nil, err
+		}
 	}
 	return connect.NewResponse(&emptypb.Empty{}), nil
 }
