@@ -323,7 +323,7 @@ type JobRecord struct {
 	// Absent until the current pass has a plan.
 	PlanBasis     *PlanBasis      `protobuf:"bytes,18,opt,name=plan_basis,json=planBasis,proto3" json:"plan_basis,omitempty"`
 	LinkOverrides []*LinkOverride `protobuf:"bytes,19,rep,name=link_overrides,json=linkOverrides,proto3" json:"link_overrides,omitempty"`
-	// What a paused or refused job needs beyond its settled spend.
+	// What a paused job needs beyond its settled spend. While it drains, a correction to the estimate of that amount.
 	RequiredFunds int64 `protobuf:"varint,20,opt,name=required_funds,json=requiredFunds,proto3" json:"required_funds,omitempty"`
 	// Why the plan in force must be replaced. Empty if it is usable.
 	PlanInvalidation string           `protobuf:"bytes,21,opt,name=plan_invalidation,json=planInvalidation,proto3" json:"plan_invalidation,omitempty"`

@@ -133,7 +133,7 @@ func (j *job) pause(reason string) {
 		j.end(stateFailed, reason)
 		return
 	}
-	j.record.RequiredFunds = int64(j.computeRequiredFunds())
+	j.record.RequiredFunds = 0 // The caller may add to it. The remaining work is priced after the drain.
 	j.end(statePaused, reason)
 }
 
@@ -273,9 +273,8 @@ func (j *job) advanceRelease() {
 		return
 	}
 	record.Job.State, record.EndUnixNanos = record.Outcome, j.m.now.UnixNano()
-	if record.Outcome == statePaused && record.PlanBasis != nil {
-		// The drain may have interrupted a completion, or found state lost.
-		record.RequiredFunds = max(record.RequiredFunds, int64(j.computeRequiredFunds()))
+	if record.Outcome == statePaused {
+		record.RequiredFunds += int64(j.computeRequiredFunds())
 	}
 	if isTerminal(record.Outcome) {
 		j.discardSegments()

@@ -105,6 +105,9 @@ func (j *job) requestPlan() {
 		request: j.buildQuoteRequest(undelivered.demands),
 	}
 	request.request.CompressionRatio, request.request.TotalPayload = undelivered.compressionRatio, units.Bytes(j.progress.Pass.Checkpoint.NeededBytes)
+	if j.record.StateLoss != "" {
+		request.nextPassCost = j.estimateNextPassCost()
+	}
 	if j.record.Phase == phaseCopy {
 		request.delayCost, request.optimisticLease = j.computeDelayCost(), cmp.Or(m.config.LeaseDuration, minFinalLeaseMargin)
 		request.extraReserve += scaleMoney(j.ledger.Settled(), replanReserveShare)
@@ -285,11 +288,9 @@ func (j *job) handleRefusal(request *PlanRequest, refusal *quote.RefusalError) {
 		reason = request.cause + ", and " + reason
 	}
 	j.pause(reason)
-	if j.record.PlanBasis == nil && !isUnreachable {
-		j.record.RequiredFunds = 0 // The refusal's figure replaces one at direct prices.
+	if !isUnreachable {
+		j.record.RequiredFunds = int64(j.computeRefusalCorrection(refusal.MinCost - request.request.Spent - request.nextPassCost))
 	}
-	j.record.RequiredFunds = max(j.record.RequiredFunds,
-		j.record.UnlistedCost+int64(scaleMoney(refusal.MinCost-request.request.Spent, requiredFundsMargin)+j.computeMinimumFunds()+j.estimateRelistingCost()))
 }
 
 // canDeferPause reports whether the job keeps its plan although no new one was found.

@@ -7,7 +7,27 @@ import (
 
 // computeRequiredFunds returns an amount that finishes the job after all of its gateways have been released.
 func (j *job) computeRequiredFunds() units.Money {
-	funds := scaleMoney(j.computeMaxRemainingCost(), requiredFundsMargin) + j.computeMinimumFunds() + j.estimateRelistingCost()
+	return scaleMoney(j.computeMaxRemainingCost(), requiredFundsMargin) + j.computeMinimumFunds() + j.estimateRelistingCost() + j.computeRestartReserve()
+}
+
+// computeRefusalCorrection returns what must be added to computeRequiredFunds, given the quotedFunds that a refusal
+// asked for. The quote knows the present links and VM limits, and includes the restart reserve, which needs no margin.
+func (j *job) computeRefusalCorrection(quotedFunds units.Money) units.Money {
+	margin := scaleMoney(max(quotedFunds-j.computeRestartReserve(), 0), requiredFundsMargin-1)
+	correction := quotedFunds + margin + j.estimateNextPassCost() - j.computeRequiredFunds()
+	if j.record.PlanBasis == nil {
+		return correction // The quote replaces an estimate at direct prices.
+	}
+	return max(correction, 0)
+}
+
+// estimateNextPassCost returns the cost of another listing, and of the known work that only it can schedule.
+func (j *job) estimateNextPassCost() units.Money {
+	return j.estimateRelistingCost() + units.Money(j.record.UnlistedCost)
+}
+
+// computeRestartReserve returns what admission sets aside for one VM in each region of the job.
+func (j *job) computeRestartReserve() (funds units.Money) {
 	request := quote.Request{Profile: j.m.config.Profile, Lease: j.m.getBaseLeaseDuration()}
 	for _, region := range request.Profile.Regions {
 		if j.isEndpoint(region.Name) || j.record.Job.Plan.GetVms()[region.Name] > 0 {

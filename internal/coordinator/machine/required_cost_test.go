@@ -46,6 +46,26 @@ func TestRequiredCostCoversACompletionThatThePauseInterrupts(t *testing.T) {
 	s.requireRequiredCostToSuffice()
 }
 
+func TestRequiredCostOmitsWhatTheDrainDelivers(t *testing.T) {
+	const size = 10 * units.GB
+	s := newScenario(t, size, 1.02)
+	s.sourceQueueBytes = int64(2 * units.GB)
+	s.startJob(0)
+	s.runUntil(func() bool { return s.data.sentBytes > int64(size)/3 })
+	s.packetOverhead = 1
+	s.runUntil(func() bool { return s.provider.listRunning("source")[0].mode == hopcopyv1.GatewayMode_GATEWAY_MODE_DRAIN })
+	s.packetOverhead = 0
+	sentBytes := s.data.sentBytes
+	job := s.requireEnd(paused)
+	require.Contains(t, job.Reason, "the cheapest completion does not fit")
+	require.Greater(t, s.data.sentBytes-sentBytes, s.sourceQueueBytes/4, "bytes that the drain delivered")
+
+	restartCost := 4 * s.profile.Regions[0].VMPrice.ComputeCost(25*time.Second)
+	require.Less(t, units.Money(job.RequiredCostNanodollars-job.SpentNanodollars), computeCap(size-units.Bytes(s.data.sentBytes), 1.2)+restartCost)
+	require.NoError(t, s.machine.ResumeJob(s.id, &job.RequiredCostNanodollars))
+	s.requireEnd(done)
+}
+
 // requireRequiredCostToSuffice pauses the job, and resumes it under the cap that it states.
 func (s *scenario) requireRequiredCostToSuffice() {
 	s.deliverEvent(0, func(m *machine.Machine) { require.NoError(s.t, m.PauseJob(s.id)) })

@@ -18,8 +18,8 @@ const negligibleFloorGbps = 1e-12
 type PlanRequest struct {
 	jobID   string
 	request quote.Request
-	// The plan leaves delayCost, for VM time beyond its own, and extraReserve unspent if it can.
-	delayCost, extraReserve units.Money
+	// The plan leaves delayCost, for VM time beyond its own, nextPassCost and extraReserve unspent if it can.
+	delayCost, nextPassCost, extraReserve units.Money
 	// A job is paused only if it does not fit even with optimisticDemands at optimisticRatio, and leases of optimisticLease.
 	optimisticDemands []*hopcopyv1.Demand
 	optimisticRatio   float64
@@ -63,7 +63,7 @@ func (r *PlanRequest) solveWithLimits(vmLimits map[string]int) PlanResult {
 	expected.VMLimits = vmLimits
 	optimistic := expected
 	optimistic.Spent += r.queuedCost
-	expected.Spent += r.delayCost + r.extraReserve
+	expected.Spent += r.delayCost + r.nextPassCost + r.extraReserve
 	optimistic.Demands, optimistic.CompressionRatio, optimistic.Lease = r.optimisticDemands, r.optimisticRatio, r.optimisticLease
 
 	chosen, refusal := quote.Compute(expected)
