@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hopcopy/hopcopy/internal/broadcast"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 )
 
@@ -13,12 +14,11 @@ import (
 type statusTable struct {
 	mutex     sync.Mutex
 	snapshots map[string]machine.Snapshot
-	// changed is closed and replaced at each change.
-	changed chan struct{}
+	changed   broadcast.Signal
 }
 
 func newStatusTable() *statusTable {
-	return &statusTable{snapshots: map[string]machine.Snapshot{}, changed: make(chan struct{})}
+	return &statusTable{snapshots: map[string]machine.Snapshot{}}
 }
 
 func (t *statusTable) applyChanges(snapshots []machine.Snapshot, removedJobIDs []string) {
@@ -33,15 +33,14 @@ func (t *statusTable) applyChanges(snapshots []machine.Snapshot, removedJobIDs [
 	for _, id := range removedJobIDs {
 		delete(t.snapshots, id)
 	}
-	close(t.changed)
-	t.changed = make(chan struct{})
+	t.changed.NotifyAll()
 }
 
 // watchChanges returns a channel that is closed at the table's next change.
 func (t *statusTable) watchChanges() <-chan struct{} {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.changed
+	return t.changed.WatchChange()
 }
 
 // getSnapshot returns the zero value for an unknown job.

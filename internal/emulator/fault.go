@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/broadcast"
 )
 
 const (
@@ -29,9 +30,8 @@ type faultTable struct {
 
 	mutex sync.Mutex
 	// faults is ordered oldest first. The slice and its elements are replaced, never modified.
-	faults []*hopcopyv1.LinkFault
-	// changed is closed and replaced on every change.
-	changed chan struct{}
+	faults  []*hopcopyv1.LinkFault
+	changed broadcast.Signal
 }
 
 // linkCondition is the combined effect of the faults on one direction between two nodes.
@@ -47,7 +47,7 @@ type linkCondition struct {
 }
 
 func loadFaults(path string, logger *slog.Logger) (*faultTable, error) {
-	table := &faultTable{path: path, logger: logger, changed: make(chan struct{})}
+	table := &faultTable{path: path, logger: logger}
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return table, nil
@@ -157,7 +157,7 @@ func (t *faultTable) consumeCorruption(sender, receiver *node) bool {
 // The methods below require mutex.
 
 func (t *faultTable) computeCondition(sender, receiver *node) linkCondition {
-	healthy := linkCondition{senderFactor: 1, stale: t.changed}
+	healthy := linkCondition{senderFactor: 1, stale: t.changed.WatchChange()}
 	condition := healthy
 	for _, fault := range t.faults {
 		if !sender.matchesSelector(fault.Src) || !receiver.matchesSelector(fault.Dst) {
@@ -189,6 +189,5 @@ func (t *faultTable) saveFaults(faults []*hopcopyv1.LinkFault) error {
 
 func (t *faultTable) publishFaults(faults []*hopcopyv1.LinkFault) {
 	t.faults = faults
-	close(t.changed)
-	t.changed = make(chan struct{})
+	t.changed.NotifyAll()
 }

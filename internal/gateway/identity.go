@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/broadcast"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/storeid"
 )
@@ -16,19 +17,19 @@ import (
 type identityTable struct {
 	mutex            sync.Mutex
 	observed, pinned map[uint64]uint64
-	// changed is closed and replaced when pinned changes.
-	changed chan struct{}
+	// changed is notified when pinned changes.
+	changed broadcast.Signal
 }
 
 func newIdentityTable() *identityTable {
-	return &identityTable{observed: map[uint64]uint64{}, changed: make(chan struct{})}
+	return &identityTable{observed: map[uint64]uint64{}}
 }
 
 func (t *identityTable) setPinned(pinned map[uint64]uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	close(t.changed)
-	t.pinned, t.changed = pinned, make(chan struct{})
+	t.pinned = pinned
+	t.changed.NotifyAll()
 }
 
 // listUnconfirmed returns the observed identities that the leader has not pinned.
@@ -49,7 +50,7 @@ func (t *identityTable) compareIdentity(ctx context.Context, key, identity uint6
 		t.mutex.Lock()
 		t.observed[key] = identity
 		pinned, isPinned := t.pinned[key]
-		changed := t.changed
+		changed := t.changed.WatchChange()
 		t.mutex.Unlock()
 		if requestReport(); isPinned {
 			return pinned == identity, nil

@@ -77,7 +77,7 @@ func (n *Node) Call(ctx context.Context, destinationIndex int, affinity uint64, 
 	defer ticker.Stop()
 	for {
 		n.mutex.Lock()
-		viewChanged, err := n.viewChanged, n.advanceCall(c, time.Now())
+		viewChanged, err := n.viewChanged.WatchChange(), n.advanceCall(c, time.Now())
 		n.mutex.Unlock()
 		if err != nil {
 			return nil, err

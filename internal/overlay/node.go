@@ -11,6 +11,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/broadcast"
 	"github.com/hopcopy/hopcopy/internal/transport"
 )
 
@@ -33,8 +34,8 @@ type Node struct {
 	// across I/O or a caller's callback.
 	mutex sync.Mutex
 	view  *view
-	// viewChanged is closed and replaced by each Update.
-	viewChanged chan struct{}
+	// viewChanged is notified by each Update.
+	viewChanged broadcast.Signal
 	// departedPeers holds the gateways that have left the topology.
 	departedPeers     map[gatewayKey]bool
 	lastDepartureTime time.Time
@@ -67,7 +68,6 @@ func NewNode(config Config) (*Node, error) {
 		config:         config,
 		key:            computeGatewayKey(config.Credentials.Identity().Name),
 		view:           newView(nil),
-		viewChanged:    make(chan struct{}),
 		departedPeers:  map[gatewayKey]bool{},
 		returnRelays:   map[gatewayKey]*hopcopyv1.RegionPath{},
 		cache:          payloadCache{capacity: config.BufferBytes - poolBytes},
@@ -104,8 +104,7 @@ func (n *Node) Update(topology *hopcopyv1.Topology) {
 	previous := n.view
 	n.view = newView(topology)
 	clear(n.returnRelays)
-	close(n.viewChanged)
-	n.viewChanged = make(chan struct{})
+	n.viewChanged.NotifyAll()
 	for key := range n.view.peers {
 		delete(n.departedPeers, key)
 	}
@@ -216,7 +215,7 @@ func (n *Node) runHandler(handler Handler, destinationIndex int, data []byte) ([
 func (n *Node) waitForView(ctx context.Context, isReady func() bool) (*view, error) {
 	for {
 		n.mutex.Lock()
-		v, viewChanged, ready := n.view, n.viewChanged, isReady()
+		v, viewChanged, ready := n.view, n.viewChanged.WatchChange(), isReady()
 		n.mutex.Unlock()
 		if ready {
 			return v, nil

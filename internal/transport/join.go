@@ -82,7 +82,7 @@ func (n *Node) acceptJoin(ctx context.Context, stream *socket) (*connection, err
 func (n *Node) awaitControlConnection(ctx context.Context, token sessionToken) (*connection, error) {
 	for {
 		n.mutex.Lock()
-		control, added := n.controlsByToken[token], n.controlAdded
+		control, added := n.controlsByToken[token], n.controlAdded.WatchChange()
 		n.mutex.Unlock()
 		if control != nil {
 			return control, nil
@@ -97,8 +97,7 @@ func (n *Node) awaitControlConnection(ctx context.Context, token sessionToken) (
 func (n *Node) allowJoins(ctx context.Context, control *connection) {
 	token := control.exportToken()
 	n.controlsByToken[token] = control
-	close(n.controlAdded)
-	n.controlAdded = make(chan struct{})
+	n.controlAdded.NotifyAll()
 	context.AfterFunc(ctx, func() {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()

@@ -13,6 +13,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/hopcopy/hopcopy/internal/broadcast"
 	"github.com/hopcopy/hopcopy/internal/budget"
 	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/pki"
@@ -97,9 +98,9 @@ type Node struct {
 	maxChunkBytes  units.Bytes
 	sequence       uint64
 	isCPUSaturated bool
-	// controlsByToken holds the control connections of the inbound sessions. Each addition closes and replaces controlAdded.
+	// controlsByToken holds the control connections of the inbound sessions. Each addition notifies controlAdded.
 	controlsByToken map[sessionToken]*connection
-	controlAdded    chan struct{}
+	controlAdded    broadcast.Signal
 }
 
 // NewNode starts accepting connections on config.Listener.
@@ -115,7 +116,6 @@ func NewNode(config Config) *Node {
 		pool:   newCreditPool(config.BufferBytes, config.FullPoolWindows),
 
 		controlsByToken: map[sessionToken]*connection{},
-		controlAdded:    make(chan struct{}),
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(n.acceptConnections)

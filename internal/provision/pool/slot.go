@@ -9,6 +9,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/broadcast"
 	"github.com/hopcopy/hopcopy/internal/budget"
 )
 
@@ -19,9 +20,8 @@ type slot struct {
 	config  HostConfig
 	process sync.WaitGroup
 
-	mutex sync.Mutex
-	// changed is closed and replaced at each change.
-	changed   chan struct{}
+	mutex     sync.Mutex
+	changed   broadcast.Signal
 	isClosed  bool
 	gatewayID string
 	// The remaining fields are valid while isRunning is set.
@@ -31,21 +31,20 @@ type slot struct {
 	leaseTimer    *time.Timer
 }
 
-func newSlot(config HostConfig) *slot { return &slot{config: config, changed: make(chan struct{})} }
+func newSlot(config HostConfig) *slot { return &slot{config: config} }
 
 func (s *slot) applyChange(change func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	change()
-	close(s.changed)
-	s.changed = make(chan struct{})
+	s.changed.NotifyAll()
 }
 
 // watchState returns the state, and a channel that is closed at its next change.
 func (s *slot) watchState() (*hopcopyv1.HostState, <-chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return &hopcopyv1.HostState{GatewayId: s.gatewayID, Running: s.isRunning}, s.changed
+	return &hopcopyv1.HostState{GatewayId: s.gatewayID, Running: s.isRunning}, s.changed.WatchChange()
 }
 
 // startGateway returns an error only if it starts nothing.
