@@ -94,8 +94,8 @@ func encryptInPlace(aead cipher.AEAD, header, text []byte) {
 	aead.Seal(text[:0], zeroNonce[:], text[:len(text)-tagSize], header)
 }
 
-// decrypt appends the plaintext of the result of encryptInPlace to output.
-func decrypt(aead cipher.AEAD, output, header, text []byte) ([]byte, error) {
+// appendPlaintext appends the plaintext of the result of encryptInPlace to output.
+func appendPlaintext(aead cipher.AEAD, output, header, text []byte) ([]byte, error) {
 	plaintext, err := aead.Open(output, zeroNonce[:], text, header)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -35,7 +35,7 @@ func (k *Key) OpenReply(destinationIndex int, requestID ID, sealed []byte, reply
 	context := binding{purposeReply, destinationIndex, requestID}
 	if len(sealed) == tagSize {
 		proto.Reset(reply)
-		_, err := decrypt(k.deriveCipher(context, emptyReplyID), nil, nil, sealed)
+		_, err := appendPlaintext(k.deriveCipher(context, emptyReplyID), nil, nil, sealed)
 		return err
 	}
 	_, err := k.openMessage(context, sealed, reply)
@@ -58,7 +58,7 @@ func (k *Key) openMessage(context binding, sealed []byte, message proto.Message)
 		return ID{}, err
 	}
 	id := readID(sealed)
-	plaintext, err := decrypt(k.deriveCipher(context, id), nil, sealed[:prefixSize], sealed[prefixSize:])
+	plaintext, err := appendPlaintext(k.deriveCipher(context, id), nil, sealed[:prefixSize], sealed[prefixSize:])
 	if err != nil {
 		return ID{}, err
 	}

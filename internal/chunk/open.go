@@ -59,7 +59,7 @@ func (k *Key) OpenChunk(sealed []byte) (*Opened, error) {
 	leading := leadingBlocks{k.deriveCipher(binding{purpose: purposeChunk}, readID(sealed)), sealed[chunkHeaderSize:][:leadingSize]}
 	tail := sealed[chunkHeaderSize+leadingSize:]
 	opened := &Opened{ID: readID(sealed), memory: buffer.Get(len(tail) - tagSize)}
-	_, err = decrypt(leading.aead, opened.memory.Bytes()[:0], sealed[:chunkHeaderSize], tail)
+	_, err = appendPlaintext(leading.aead, opened.memory.Bytes()[:0], sealed[:chunkHeaderSize], tail)
 	if codec := Codec(sealed[codecOffset]); err == nil && codec != CodecNone && codec != codecBlocks {
 		compressed := opened.memory
 		opened.memory = buffer.Get(bodySize)

@@ -46,7 +46,7 @@ func followJob(command *cobra.Command, jobs *client.Client, job *hopcopyv1.Job) 
 		}
 		job = response.Msg
 		recentJobs = append(recentJobs[max(0, len(recentJobs)-int(rateWindow/statusPollInterval)):], job)
-		display.update(progressSample{earlier: recentJobs[0], job: job})
+		display.showSample(progressSample{earlier: recentJobs[0], job: job})
 	}
 	return job, nil
 }
@@ -78,7 +78,7 @@ func (s progressSample) describeDestination(index int) string {
 type progressDisplay interface {
 	// Write prints lines without disturbing the progress display.
 	io.Writer
-	update(progressSample)
+	showSample(progressSample)
 	close()
 }
 
@@ -89,7 +89,7 @@ type lineDisplay struct {
 	lastPrintTime time.Time
 }
 
-func (d *lineDisplay) update(sample progressSample) {
+func (d *lineDisplay) showSample(sample progressSample) {
 	job := sample.job
 	if job.GetState().IsActive() && (job.GetState() != d.lastJob.GetState() || time.Since(d.lastPrintTime) >= progressLineInterval) {
 		d.lastPrintTime = time.Now()
@@ -111,7 +111,7 @@ type barDisplay struct {
 	sample     atomic.Pointer[progressSample]
 }
 
-func (d *barDisplay) update(sample progressSample) {
+func (d *barDisplay) showSample(sample progressSample) {
 	d.sample.Store(&sample)
 	if d.totalsLine == nil {
 		describeJob := func(decor.Statistics) string { return d.sample.Load().describeJob() }

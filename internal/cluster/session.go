@@ -64,7 +64,7 @@ func (c Cluster) OpenSession(options Options, purpose Purpose) (*Session, error)
 	}
 	defer lock.Close()
 	session := &Session{cluster: c, startTime: time.Now()}
-	if err := session.start(options, purpose); err != nil {
+	if err := session.joinCluster(options, purpose); err != nil {
 		session.workLock.Close()
 		session.sessionLock.Close()
 		return nil, err
@@ -72,7 +72,7 @@ func (c Cluster) OpenSession(options Options, purpose Purpose) (*Session, error)
 	return session, nil
 }
 
-func (s *Session) start(options Options, purpose Purpose) (err error) {
+func (s *Session) joinCluster(options Options, purpose Purpose) (err error) {
 	c := s.cluster
 	if s.sessionLock, err = c.acquireLock(sessionLock, syscall.LOCK_SH); err != nil {
 		return err

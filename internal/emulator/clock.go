@@ -35,7 +35,7 @@ func (f *fleet) advanceClock(now time.Time, lag time.Duration) {
 		if running.ctx.Err() != nil {
 			continue
 		}
-		running.counters.add(counterLagNanos, int64(lag))
+		running.counters.increaseCounter(counterLagNanos, int64(lag))
 		running.billUntil(now)
 		if !now.Before(running.leaseDeadline) {
 			f.config.Logger.Info("lease expired", "gateway", running.id)
@@ -47,7 +47,7 @@ func (f *fleet) advanceClock(now time.Time, lag time.Duration) {
 // billUntil extends the billed lifetime to now, but not past the lease. It requires the fleet's mutex.
 func (v *vm) billUntil(now time.Time) {
 	if lifetime := min(now.Sub(v.startTime), v.leaseDeadline.Sub(v.startTime)); lifetime > v.billedLifetime {
-		v.counters.add(counterLifetimeNanos, int64(lifetime-v.billedLifetime))
+		v.counters.increaseCounter(counterLifetimeNanos, int64(lifetime-v.billedLifetime))
 		v.billedLifetime = lifetime
 	}
 }

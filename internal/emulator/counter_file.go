@@ -88,8 +88,8 @@ func openCounterFile(path string, minCount int) (*counterFile, []byte, error) {
 	return &counterFile{mapping: mapping, counters: counters}, description, nil
 }
 
-// add increases the counter at index. It returns false, and counts nothing, after close.
-func (f *counterFile) add(index int, delta int64) bool {
+// increaseCounter increases the counter at index. It returns false, and counts nothing, after close.
+func (f *counterFile) increaseCounter(index int, delta int64) bool {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
 	if f.counters == nil {

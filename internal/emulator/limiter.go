@@ -45,8 +45,8 @@ func newLimiter(rate units.Gbps) *limiter {
 	return &limiter{bytesPerSecond: rate.BytesPerSecond(), coalescing: computeCoalescingInterval(rate)}
 }
 
-// admit blocks until size bytes have passed the limit.
-func (l *limiter) admit(ctx context.Context, size float64) error {
+// admitBytes blocks until size bytes have passed the limit.
+func (l *limiter) admitBytes(ctx context.Context, size float64) error {
 	request := l.enqueueRequest(units.ConvertSeconds(size / l.bytesPerSecond))
 	if request == nil {
 		return nil

@@ -115,7 +115,7 @@ func (p *path) transmitBlock(ctx context.Context, block []byte) error {
 	// Stages are passed in sequence, like the queues of a real path. Reserving them all at once
 	// would leave a shared limit idle while the block waits for a slower one.
 	for _, s := range p.stages {
-		if err := s.limiter.admit(ctx, float64(len(block))/s.rateFactor); err != nil {
+		if err := s.limiter.admitBytes(ctx, float64(len(block))/s.rateFactor); err != nil {
 			return err
 		}
 	}
@@ -125,7 +125,7 @@ func (p *path) transmitBlock(ctx context.Context, block []byte) error {
 	if err := p.waitUntilConnected(ctx); err != nil {
 		return err
 	}
-	if !p.billedCounters.add(p.billedIndex, int64(len(block))) {
+	if !p.billedCounters.increaseCounter(p.billedIndex, int64(len(block))) {
 		return errTerminated
 	}
 	if p.condition.corruption != nil && p.faults.consumeCorruption(p.sender, p.receiver) {

@@ -64,7 +64,7 @@ func (c *payloadCache) updatePayload(p *payload) {
 	}
 }
 
-// admitPayload moves p from its producer's account to the cache, if eviction can make room.
+// admitPayload moves p from its producer's account to the cache, if eviction can free enough memory.
 func (c *payloadCache) admitPayload(p *payload) {
 	for c.usedBytes+p.size > c.capacity {
 		entry := c.evictionQueue.Back()

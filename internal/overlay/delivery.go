@@ -62,7 +62,7 @@ func (d *delivery) findPendingRoute() *route {
 	return nil
 }
 
-// StartDelivery blocks, in FIFO order, until there is room for the chunk in memory and in the
+// StartDelivery blocks, in FIFO order, until there is capacity for the chunk in memory and in the
 // in-flight limit. It then loads and delivers the chunk asynchronously. The context bounds only
 // the wait. If StartDelivery returns an error, no callback of request is called.
 func (n *Node) StartDelivery(ctx context.Context, request Delivery) error {

@@ -125,7 +125,7 @@ func (m *routeMap) getHeight() float64 {
 	return headingHeight + float64(rowCount)*rowPitch + imageMargin
 }
 
-func (m *routeMap) draw(image *canvas, width, top float64) {
+func (m *routeMap) drawMap(image *canvas, width, top float64) {
 	columnPitch := (width - 2*imageMargin - nodeWidth) / float64(max(1, len(m.columns)-1))
 	for columnIndex, column := range m.columns {
 		for row, node := range column {

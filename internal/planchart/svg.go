@@ -50,7 +50,7 @@ func DrawSVG(spec *hopcopyv1.JobSpec, frontier []*hopcopyv1.Plan, chosen *hopcop
 		drawCurve(&image, width, frontier, chosen)
 	}
 	image.addHeading(mapTop, "Routes at "+describePlan(chosen)+"; link rates in Gbps")
-	routes.draw(&image, width, mapTop)
+	routes.drawMap(&image, width, mapTop)
 	image.addElement(`</svg>`)
 	return image.Bytes()
 }

@@ -111,8 +111,8 @@ func (m *master) getValue(kind elementKind, index int) float64 {
 	return 0
 }
 
-// rebuild replaces the program with the relaxation of node. A finite maxCost constrains the spend row.
-func (m *master) rebuild(node *subproblem, start *warmStart, maxCost float64) {
+// rebuildProgram replaces the program with the relaxation of node. A finite maxCost constrains the spend row.
+func (m *master) rebuildProgram(node *subproblem, start *warmStart, maxCost float64) {
 	for _, e := range m.elements {
 		m.variables[e.kind][e.index] = absent
 	}

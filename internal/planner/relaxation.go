@@ -39,7 +39,7 @@ func (s *search) solveNodeRelaxation(node *subproblem, start *warmStart, bound f
 			regions = append(regions, region)
 		}
 	}
-	s.master.rebuild(node, start, s.goal.maxCost)
+	s.master.rebuildProgram(node, start, s.goal.maxCost)
 	isFresh, rebuildSize, rebuildObjective := false, len(s.master.trees)+rebuildInterval, math.Inf(1)
 	for {
 		objective, err := s.solveMaster()
@@ -49,7 +49,7 @@ func (s *search) solveNodeRelaxation(node *subproblem, start *warmStart, bound f
 				return nil, bound
 			}
 			isFresh = true
-			s.master.rebuild(node, &warmStart{rate: start.rate}, s.goal.maxCost)
+			s.master.rebuildProgram(node, &warmStart{rate: start.rate}, s.goal.maxCost)
 			continue
 		}
 		trees, reducedCost := s.master.priceTrees(s.steiner, regions)
@@ -68,7 +68,7 @@ func (s *search) solveNodeRelaxation(node *subproblem, start *warmStart, bound f
 		if len(s.master.trees) >= rebuildSize && objective < rebuildObjective-reducedCostTolerance {
 			compacted := s.master.saveWarmStart()
 			compacted.rate = start.rate
-			s.master.rebuild(node, compacted, s.goal.maxCost)
+			s.master.rebuildProgram(node, compacted, s.goal.maxCost)
 			rebuildSize, rebuildObjective = len(s.master.trees)+rebuildInterval, objective
 		}
 		for _, t := range trees {

@@ -98,7 +98,7 @@ func (c *control) readFrames(handleFrame func(frame) error) error {
 
 func (c *control) writeFrames() error {
 	var batch []byte
-	for waitFor(c.ctx, c.wakeWriter) == nil {
+	for waitForEvent(c.ctx, c.wakeWriter) == nil {
 		time.Sleep(flushDelay)
 		for batch = c.takeBatch(batch); len(batch) > 0; batch = c.takeBatch(batch) {
 			if err := c.connection.writeFrames(batch); err != nil {

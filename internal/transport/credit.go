@@ -172,7 +172,7 @@ func (p *creditPool) releaseChunk(key accountKey, size units.Bytes) {
 // rebalanceCredit resizes the windows, and recalls credit while accounts wait for a reservation.
 func (p *creditPool) rebalanceCredit(now time.Time) {
 	for _, a := range p.accounts {
-		a.drainRate.advance(now, a.heldBytes > a.grantedBytes)
+		a.drainRate.updateEstimate(now, a.heldBytes > a.grantedBytes)
 	}
 	p.sumDemand()
 	p.admitWaiting()

@@ -100,7 +100,7 @@ func TestPlannedRateBuildsNoBacklogOnThreeHops(t *testing.T) {
 func TestCrossingLanesDoNotDeadlock(t *testing.T) {
 	runSimulation(t, func(t *testing.T, job *testJob) {
 		const chunkCount = 20
-		// Lane 1 runs a, b, c, d and lane 2 runs a, c, b, d. Each relay has room for one chunk per lane.
+		// Lane 1 runs a, b, c, d and lane 2 runs a, c, b, d. Each relay has capacity for one chunk per lane.
 		twoChunks := withBufferBytes(2 * (testChunkBytes + buffer.ChunkFramingBytes))
 		source, destination := job.startGateway("a1"), job.startGateway("d1")
 		for id, nextRegions := range map[string]map[uint32]string{"b1": {1: "c", 2: "d"}, "c1": {1: "d", 2: "b"}} {

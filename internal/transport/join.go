@@ -87,7 +87,7 @@ func (n *Node) awaitControlConnection(ctx context.Context, token sessionToken) (
 		if control != nil {
 			return control, nil
 		}
-		if err := waitFor(ctx, added); err != nil {
+		if err := waitForEvent(ctx, added); err != nil {
 			return nil, fmt.Errorf("join of an unknown session: %w", err)
 		}
 	}

@@ -174,8 +174,8 @@ func (s signal) notify() {
 	}
 }
 
-// waitFor blocks until events yields a value or ctx ends.
-func waitFor[T any](ctx context.Context, events <-chan T) error {
+// waitForEvent blocks until events yields a value or ctx ends.
+func waitForEvent[T any](ctx context.Context, events <-chan T) error {
 	select {
 	case <-events:
 		return nil

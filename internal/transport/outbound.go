@@ -107,7 +107,7 @@ func (s *outboundSession) dialConnection(index uint8) (established *connection, 
 		})
 		return established, time.Since(connectTime), err
 	}
-	if err := waitFor(s.ctx, s.established); err != nil {
+	if err := waitForEvent(s.ctx, s.established); err != nil {
 		return nil, 0, err
 	}
 	established, err = s.connection.writeJoin(stream, index)
@@ -200,7 +200,7 @@ func (s *outboundSession) handleFrame(f frame) error {
 // handleTick returns an error if the session timed out.
 func (s *outboundSession) handleTick(t tick, hasPeerProgress bool) error {
 	s.expireInitialCredit()
-	s.deliveryRate.advance(t.now, s.isCongested(0))
+	s.deliveryRate.updateEstimate(t.now, s.isCongested(0))
 	for i, w := range s.writers {
 		if w.connection != nil && w.outstandingBytes == 0 {
 			continue

@@ -37,8 +37,8 @@ func (e *rateEstimator) applyPlan(plannedBytesPerSecond float64, transitTime tim
 
 func (e *rateEstimator) recordBytes(size units.Bytes) { e.sampleBytes += size }
 
-// advance updates the estimate. It is called at every tick.
-func (e *rateEstimator) advance(now time.Time, isBacklogged bool) {
+// updateEstimate updates the estimate. It is called at every tick.
+func (e *rateEstimator) updateEstimate(now time.Time, isBacklogged bool) {
 	if e.sampleStart.IsZero() {
 		e.sampleStart = now
 	}

@@ -49,7 +49,7 @@ func (r *fragmentReader) reportProgress(kind frameType) {
 
 func (r *fragmentReader) readFragments() error {
 	// The hello of the control connection may carry the credit for the first fragment.
-	if err := waitFor(r.session.ctx, r.session.established); err != nil {
+	if err := waitForEvent(r.session.ctx, r.session.established); err != nil {
 		return err
 	}
 	for {

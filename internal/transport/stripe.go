@@ -195,7 +195,7 @@ func (s *outboundSession) writeFragments(w *fragmentWriter) error {
 		switch {
 		case err != nil:
 		case next.transfer == nil:
-			err = waitFor(s.ctx, w.wake)
+			err = waitForEvent(s.ctx, w.wake)
 		default:
 			err = next.writeTo(w.connection)
 		}

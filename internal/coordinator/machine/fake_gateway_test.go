@@ -30,11 +30,11 @@ type fakeGateway struct {
 	isStraggling  bool
 	isUnstoppable bool
 
-	leader     *machine.Machine
-	streamID   uint64
-	directives []*hopcopyv1.Directive
-	lastReport time.Time
-	hasNews    bool
+	leader              *machine.Machine
+	streamID            uint64
+	directives          []*hopcopyv1.Directive
+	lastReport          time.Time
+	hasUnreportedChange bool
 
 	mode       hopcopyv1.GatewayMode
 	assignment *hopcopyv1.Assignment
@@ -90,7 +90,7 @@ func (g *fakeGateway) recordSpend(region string, amount units.Money) {
 	g.counters.Spent += int64(amount)
 	g.getLink(region).Spent += int64(amount)
 	if g.lowBalance > 0 && g.computeBalance() < g.lowBalance {
-		g.lowBalance, g.hasNews = 0, true
+		g.lowBalance, g.hasUnreportedChange = 0, true
 	}
 }
 
@@ -125,7 +125,7 @@ func (g *fakeGateway) step() {
 		g.probeLinks()
 		g.runTasks()
 	}
-	if isConnected && (g.hasNews || g.leader == nil || g.counters.Final || g.s.now.Sub(g.lastReport) >= reportInterval) {
+	if isConnected && (g.hasUnreportedChange || g.leader == nil || g.counters.Final || g.s.now.Sub(g.lastReport) >= reportInterval) {
 		g.sendReport()
 	}
 	if g.counters.Final {
@@ -142,7 +142,7 @@ func (g *fakeGateway) applyDirective(directive *hopcopyv1.Directive) {
 	if grant := directive.Grant; grant.GetSequence() > g.counters.Grant.Sequence {
 		isRecall := grant.Limit < g.counters.Grant.Limit
 		g.counters.Grant = &hopcopyv1.Grant{Sequence: grant.Sequence, Limit: max(grant.Limit, min(g.counters.Grant.Limit, g.counters.Spent))}
-		g.lowBalance, g.counters.Blocked, g.hasNews = g.computeBalance()/2, 0, g.hasNews || isRecall
+		g.lowBalance, g.counters.Blocked, g.hasUnreportedChange = g.computeBalance()/2, 0, g.hasUnreportedChange || isRecall
 	}
 	g.results = slices.DeleteFunc(g.results, func(result *hopcopyv1.TaskResult) bool {
 		return slices.Contains(directive.SettledTaskIds, result.TaskId)
@@ -188,7 +188,7 @@ func (g *fakeGateway) sendReport() {
 	}
 	report.PayloadBytes, report.WireBytes = report.PayloadBytes+queuedBytes, report.WireBytes+queuedBytes
 	report.OpenDeliveredBytes = []int64{openBytes, openBytes}
-	g.lastReport, g.hasNews = s.now, false
+	g.lastReport, g.hasUnreportedChange = s.now, false
 	s.deliverEvent(0, func(m *machine.Machine) {
 		if !m.HandleReport(g.launch.GatewayId, streamID, report) {
 			m.HandleStreamEnd(g.launch.GatewayId, streamID)

@@ -57,7 +57,7 @@ func (g *fakeGateway) runTasks() {
 	g.tasks = slices.DeleteFunc(g.tasks, func(task *fakeTask) bool {
 		result := g.advanceTask(task)
 		if result != nil {
-			result.TaskId, g.results, g.hasNews = task.Id, append(g.results, result), true
+			result.TaskId, g.results, g.hasUnreportedChange = task.Id, append(g.results, result), true
 			if task.GetSegment() != nil {
 				g.counters.SegmentCountLimit++
 			}
@@ -105,7 +105,7 @@ func (g *fakeGateway) advanceListing(task *fakeTask) *hopcopyv1.TaskResult {
 		}
 	}
 	if len(batch.Segments) > 0 {
-		task.checkpoint, g.batches, g.hasNews = checkpoint, append(g.batches, batch), true
+		task.checkpoint, g.batches, g.hasUnreportedChange = checkpoint, append(g.batches, batch), true
 	}
 	if int(task.listedCount) < len(data.segments) {
 		return nil
@@ -237,7 +237,7 @@ func (g *fakeGateway) sendOnRoute(route *hopcopyv1.Route, payloadBytes int64) in
 			}
 		}
 		if affordableBytes := int64(float64(sender.computeBalance()-int64(len(route.Links))) / byteCost); affordableBytes < payloadBytes {
-			sender.hasNews = sender.hasNews || sender.counters.Blocked == 0
+			sender.hasUnreportedChange = sender.hasUnreportedChange || sender.counters.Blocked == 0
 			sender.counters.Blocked = int64(float64(min(payloadBytes, fakeChunkBytes))*byteCost) + int64(2*len(route.Links))
 			payloadBytes = max(affordableBytes, 0) / fakeChunkBytes * fakeChunkBytes
 		}

@@ -45,7 +45,7 @@ type load struct {
 	entryIndexes []int
 }
 
-// startDelivery blocks until the overlay has room for the chunk.
+// startDelivery blocks until the overlay has capacity for the chunk.
 func (t *Transfer) startDelivery(dispatchCtx context.Context, d *delivery) error {
 	if err := dispatchCtx.Err(); err != nil {
 		return err
