@@ -8,6 +8,7 @@ import (
 
 // A Stream performs the I/O of a net.Conn, whose deadlines and Close apply to it.
 type Stream interface {
+	// Read may wait briefly for further bytes if the destination is large.
 	io.Reader
 	// WriteBuffers writes the concatenation of buffers, and may modify the elements of that slice.
 	WriteBuffers(buffers net.Buffers) (int, error)

@@ -48,6 +48,18 @@ func TestPartialWritesDeliverEveryBufferInOrder(t *testing.T) {
 	require.True(t, bytes.Equal(content, received))
 }
 
+func TestLargeReadReturnsWhatASlowSenderHasWritten(t *testing.T) {
+	sender, receiver := connectSockets(t)
+	require.NoError(t, receiver.SetReadDeadline(time.Now().Add(time.Minute)))
+	stream := NewStream(receiver)
+	for _, capacity := range []int{contentBytes, contentBytes, 1} {
+		time.AfterFunc(10*time.Millisecond, func() { _, _ = sender.Write([]byte{1}) })
+		size, err := stream.Read(make([]byte, capacity))
+		require.NoError(t, err)
+		require.Equal(t, 1, size)
+	}
+}
+
 func TestDeadlineResetAndCloseEndAnOperation(t *testing.T) {
 	sender, receiver := connectSockets(t)
 	stream := NewStream(sender)
