@@ -41,11 +41,11 @@ func (s *inboundSession) attachConnection(accepted *connection) error {
 		}
 		s.peer.node.allowJoins(s.ctx, accepted)
 		s.start(accepted, s.handleFrame, s.end)
-	case index > 0 && s.readers[index] == nil:
+	case index > 0 && index <= maxDataConnections && s.readers[index] == nil:
 		s.readers[index] = &fragmentReader{session: s, connection: accepted, index: index}
 		s.peer.node.startTask(s.readers[index].readFragments, s.end)
 	default:
-		return fmt.Errorf("%w: duplicate connection index %d", errProtocol, index)
+		return fmt.Errorf("%w: connection index %d is repeated or out of range", errProtocol, index)
 	}
 	return nil
 }

@@ -3,7 +3,7 @@ package transport
 // The wire protocol, version 4. Fixed-width integers are big-endian.
 //
 // A session carries chunks in one direction. The sender dials one control connection (index 0)
-// and up to 255 data connections. The control connection starts with a mutual TLS 1.3 handshake, after
+// and up to 192 data connections. The control connection starts with a mutual TLS 1.3 handshake, after
 // which the sender writes a hello. A data connection starts with a join (see join.go), or like the
 // control connection if it uses TLS records. An error on any connection ends the whole session.
 //
@@ -21,7 +21,7 @@ package transport
 // The last fragment takes the remainder of the body, up to 1.5 times that size.
 //
 // The control connection carries frames in both directions: a type byte, then the uvarint
-// fields listed with each frameType.
+// fields listed with each frameType. A frameFragment is one byte: fragmentFrameBase plus its field.
 
 import (
 	"bufio"
@@ -41,7 +41,8 @@ const (
 	MaxMessageBytes = 16 << 20
 
 	protocolVersion       = 4
-	maxDataConnections    = math.MaxUint8
+	fragmentFrameBase     = 63
+	maxDataConnections    = math.MaxUint8 - fragmentFrameBase
 	maxBodyBytes          = math.MaxInt32
 	maxInlineMessageBytes = 4 << 10
 	maxTransitTime        = 10 * time.Second
@@ -224,6 +225,9 @@ type frame struct {
 func (f frame) getLane() uint32 { return uint32(f.fields[0]) }
 
 func appendFrame(encoded []byte, kind frameType, fields ...uint64) []byte {
+	if kind == frameFragment {
+		return append(encoded, fragmentFrameBase+byte(fields[0]))
+	}
 	encoded = append(encoded, byte(kind))
 	for _, field := range fields {
 		encoded = binary.AppendUvarint(encoded, field)
@@ -235,6 +239,9 @@ func readFrame(reader *bufio.Reader) (frame, error) {
 	typeByte, err := reader.ReadByte()
 	if err != nil {
 		return frame{}, err
+	}
+	if typeByte >= fragmentFrameBase {
+		return frame{kind: frameFragment, fields: [maxFieldCount]uint64{uint64(typeByte - fragmentFrameBase)}}, nil
 	}
 	f := frame{kind: frameType(typeByte)}
 	if f.kind >= frameTypeCount {

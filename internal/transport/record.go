@@ -6,12 +6,13 @@ package transport
 //
 // By default, the connection uses the two AES-128 keys of its join:
 //
-//	fragment: header block (16) | content tag (12, unless all content is opaque) | content
+//	fragment: encrypted header (8) | header tag (4) | content tag (12, unless all content is opaque) | content
 //	content:  encrypted head | opaque bytes | encrypted tail
 //
-// The header block is one AES block: the header, and the fragment's 64-bit sequence number on this connection. A block
-// that is altered, replayed, reordered or follows a dropped one decrypts to another number. The head and the tail are
-// sealed with AES-GCM under the second key, with that number as the nonce.
+// The first key encrypts the header in counter mode. The header tag starts the encryption of one block: the header, and the
+// fragment's sequence number on this connection. No fragment can therefore be replayed, reordered or dropped. The second key
+// seals the head and the tail with AES-GCM, which authenticates the header again. A short header tag suffices, because one
+// wrong guess ends the session, and a right one only misplaces opaque bytes.
 //
 // The opaque bytes are payload that is already encrypted end to end. Their CRC-32C is in the chunk's encrypted trailer, so
 // each hop detects corruption. An alteration that preserves the CRC is detected by the destination, which opens the
@@ -21,6 +22,7 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -31,8 +33,9 @@ import (
 
 const (
 	// keyBytes covers the header key and the content key.
-	keyBytes = 32
-	tagBytes = 12
+	keyBytes       = 32
+	tagBytes       = 12
+	headerTagBytes = 4
 	// encryptedPrefixBytes is the part of a chunk's payload that every hop encrypts. It hides the payload's clear fields.
 	encryptedPrefixBytes = 64
 )
@@ -57,10 +60,12 @@ type opaqueRecords struct {
 	headerCipher  cipher.Block
 	contentCipher cipher.AEAD
 	// sequence is the number of the current fragment, and starts nonce.
-	sequence    uint64
-	nonce       [12]byte
-	headerBlock [aes.BlockSize]byte
-	tag         [tagBytes]byte
+	sequence     uint64
+	nonce        [12]byte
+	header       [fragmentHeaderBytes]byte
+	sealedHeader [fragmentHeaderBytes + headerTagBytes]byte
+	block        [aes.BlockSize]byte
+	tag          [tagBytes]byte
 }
 
 func newOpaqueRecords(key []byte, reader io.Reader, writer bufferWriter) (*opaqueRecords, error) {
@@ -81,6 +86,21 @@ func (r *opaqueRecords) advanceSequence() {
 	binary.BigEndian.PutUint64(r.nonce[:], r.sequence)
 }
 
+// applyKeystream encrypts or decrypts the current header. No header tag uses the complement of a sequence number.
+func (r *opaqueRecords) applyKeystream(output, input []byte) {
+	subtle.XORBytes(output, input[:fragmentHeaderBytes], r.encryptBlock([fragmentHeaderBytes]byte{}, ^r.sequence))
+}
+
+func (r *opaqueRecords) computeHeaderTag() []byte {
+	return r.encryptBlock(r.header, r.sequence)[:headerTagBytes]
+}
+
+// encryptBlock returns a result that is valid until the next call.
+func (r *opaqueRecords) encryptBlock(prefix [fragmentHeaderBytes]byte, counter uint64) []byte {
+	r.headerCipher.Encrypt(r.block[:], binary.BigEndian.AppendUint64(append(r.block[:0], prefix[:]...), counter))
+	return r.block[:]
+}
+
 // locateOpaqueBytes returns the part of the body's range from start to end that a hop does not encrypt.
 func (l layout) locateOpaqueBytes(start, end int) (opaqueStart, opaqueEnd int) {
 	opaqueStart, opaqueEnd = max(start, encryptedPrefixBytes), min(end, l.bodySize-maxSuffixBytes)
@@ -92,32 +112,33 @@ func (l layout) locateOpaqueBytes(start, end int) (opaqueStart, opaqueEnd int) {
 
 func (r *opaqueRecords) writeFragment(t *transfer, index int) error {
 	r.advanceSequence()
-	r.headerCipher.Encrypt(r.headerBlock[:], binary.BigEndian.AppendUint64(t.encodeFragmentHeader(index), r.sequence))
+	copy(r.header[:], t.encodeFragmentHeader(index))
+	r.applyKeystream(r.sealedHeader[:], r.header[:])
+	copy(r.sealedHeader[fragmentHeaderBytes:], r.computeHeaderTag())
 	start, end := t.locateFragment(index)
 	opaqueStart, opaqueEnd := t.locateOpaqueBytes(start, end)
 	opaque, _ := t.sliceBody(opaqueStart, opaqueEnd)
 	if len(opaque) == end-start {
-		return r.writer.WriteBuffers(net.Buffers{r.headerBlock[:], opaque})
+		return r.writer.WriteBuffers(net.Buffers{r.sealedHeader[:], opaque})
 	}
 	headSize := opaqueStart - start
 	storage := buffer.Get(headSize + end - opaqueEnd + tagBytes)
 	defer storage.Release()
 	encrypted := t.appendBody(t.appendBody(storage.Bytes()[:0], start, opaqueStart), opaqueEnd, end)
-	tag := r.contentCipher.Seal(encrypted[:0], r.nonce[:], encrypted, nil)[len(encrypted):]
-	return r.writer.WriteBuffers(net.Buffers{r.headerBlock[:], tag, encrypted[:headSize], opaque, encrypted[headSize:]})
+	tag := r.contentCipher.Seal(encrypted[:0], r.nonce[:], encrypted, r.header[:])[len(encrypted):]
+	return r.writer.WriteBuffers(net.Buffers{r.sealedHeader[:], tag, encrypted[:headSize], opaque, encrypted[headSize:]})
 }
 
 func (r *opaqueRecords) readHeader() (layout, int, error) {
-	block := r.headerBlock[:]
-	if _, err := io.ReadFull(r.reader, block); err != nil {
+	if _, err := io.ReadFull(r.reader, r.sealedHeader[:]); err != nil {
 		return layout{}, 0, err
 	}
 	r.advanceSequence()
-	r.headerCipher.Decrypt(block, block)
-	if binary.BigEndian.Uint64(block[fragmentHeaderBytes:]) != r.sequence {
+	r.applyKeystream(r.header[:], r.sealedHeader[:])
+	if subtle.ConstantTimeCompare(r.sealedHeader[fragmentHeaderBytes:], r.computeHeaderTag()) != 1 {
 		return layout{}, 0, fmt.Errorf("fragment header %d: authentication failed", r.sequence)
 	}
-	return readFragmentHeader(bytes.NewReader(block))
+	return readFragmentHeader(bytes.NewReader(r.header[:]))
 }
 
 func (r *opaqueRecords) readContent(l layout, index int, body []byte) error {
@@ -136,7 +157,7 @@ func (r *opaqueRecords) readContent(l layout, index int, body []byte) error {
 	storage := buffer.Get(len(head) + len(tail) + tagBytes)
 	defer storage.Release()
 	sealed := append(append(append(storage.Bytes()[:0], head...), tail...), r.tag[:]...)
-	decrypted, err := r.contentCipher.Open(sealed[:0], r.nonce[:], sealed, nil)
+	decrypted, err := r.contentCipher.Open(sealed[:0], r.nonce[:], sealed, r.header[:])
 	if err != nil {
 		return fmt.Errorf("fragment %d of transfer %d: %w", index, l.transferID, err)
 	}

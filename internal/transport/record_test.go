@@ -62,6 +62,7 @@ func TestOpaqueRecordsRoundTripAndHideAllButThePayload(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, body, opened)
 
+		require.False(t, bytes.Contains(wire, layout{isMessage: isMessage, bodySize: len(body)}.encodeFragmentHeader(0)))
 		secretOffsets := []int{0, min(payloadSize, encryptedPrefixBytes-sampleBytes), payloadSize, len(body) - sampleBytes}
 		if isMessage {
 			secretOffsets = append(secretOffsets, payloadSize/2)

@@ -15,7 +15,7 @@ const maxTransferCount = 1 << 14
 const batchDuration = 5 * time.Millisecond
 
 const (
-	// efficientFragmentBytes keeps the framing of fragments at 0.05%.
+	// efficientFragmentBytes keeps the framing of fragments under 0.05%.
 	efficientFragmentBytes = 32 << 10
 	// Fragments are smaller if the planned rate needs more than maxStripeDuration to send one on each connection,
 	// because every hop stores a chunk until its last fragment has arrived. See journal/ramp-and-tail.md.
