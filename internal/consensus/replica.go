@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"expvar"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -17,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -123,8 +125,14 @@ func (r *replica) close() {
 	r.etcd.Close()
 }
 
+// startElection does nothing while the log is being replayed. etcd compacts replayed entries before it tells Raft
+// that they are applied, and Raft panics if an election starts in between.
 func (r *replica) startElection(ctx context.Context) error {
 	id := uint64(r.etcd.Server.MemberID())
+	// etcd exposes Raft's own applied index only in this variable, which describes the latest replica of the process.
+	if status := expvar.Get("raft.status").(expvar.Func)().(raft.Status); status.ID != id || status.Applied < status.GetCommit() {
+		return nil
+	}
 	return r.etcd.Server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id})
 }
 
