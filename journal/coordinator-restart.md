@@ -65,6 +65,10 @@ answer again, and does not apply if the other voters are idle.
   overlaps another. The leader now serializes them.
 - Leadership was confirmed with an empty transaction, on the wrong guess that it is a linearizable read. etcd serves it
   locally. The fault harness saw a leader without a quorum answer for about 1.5 s.
+- A member that restarts the group starts its election at once instead of waiting for the timeout. etcd compacts the
+  replayed log just before it tells Raft that it is applied, and an election in that instant panicked. The independent
+  check hit it once; 64 goroutines that request elections hit it in 12 of 12 runs. The election now waits for Raft's own applied index.
+- `cluster up` took a killed coordinator that still held its lock as running, and two of three as enough. They waited for the third for good.
 
 ## etcd's peer traffic
 

@@ -42,12 +42,15 @@ type Session struct {
 	// Options is what the cluster runs with.
 	Options Options
 
-	cluster      Cluster
-	settings     settings
-	sessionLock  *os.File
-	workLock     *os.File
-	startTime    time.Time
-	restartCount int
+	cluster     Cluster
+	purpose     Purpose
+	settings    settings
+	sessionLock *os.File
+	workLock    *os.File
+	// startTime is when the session opened, or last restarted nodes.
+	startTime       time.Time
+	hasStartedNodes bool
+	restartCount    int
 }
 
 // OpenSession uses the running cluster, or starts it.
@@ -63,8 +66,8 @@ func (c Cluster) OpenSession(options Options, purpose Purpose) (*Session, error)
 		return nil, err
 	}
 	defer lock.Close()
-	session := &Session{cluster: c, startTime: time.Now()}
-	if err := session.joinCluster(options, purpose); err != nil {
+	session := &Session{cluster: c, purpose: purpose, startTime: time.Now()}
+	if err := session.joinCluster(options); err != nil {
 		session.workLock.Close()
 		session.sessionLock.Close()
 		return nil, err
@@ -72,8 +75,8 @@ func (c Cluster) OpenSession(options Options, purpose Purpose) (*Session, error)
 	return session, nil
 }
 
-func (s *Session) joinCluster(options Options, purpose Purpose) (err error) {
-	c := s.cluster
+func (s *Session) joinCluster(options Options) (err error) {
+	c, purpose := s.cluster, s.purpose
 	if s.sessionLock, err = c.acquireLock(sessionLock, syscall.LOCK_SH); err != nil {
 		return err
 	}
@@ -92,7 +95,7 @@ func (s *Session) joinCluster(options Options, purpose Purpose) (err error) {
 		}
 	}
 	if purpose == PurposeStayUp || !c.canServe(s.settings) {
-		if err := c.startMissingNodes(s.settings); err != nil {
+		if err := s.startMissingNodes(); err != nil {
 			return err
 		}
 	}
@@ -139,11 +142,27 @@ func (c Cluster) newClient(current settings, beforeAttempt func() error) (*clien
 	return client.New(addresses, credentials, beforeAttempt), nil
 }
 
-// restartNodes replaces the exited nodes of a temporary cluster. A persistent cluster is left to its operator,
-// except at the start of the session, when a node that had just been killed may still have held its lock.
+// needsRestart reports whether a temporary cluster has lost a node that it needs. A persistent cluster is left to its
+// operator. Just after a start, however, any node may be missing because it had been killed and still held its lock.
+func (s *Session) needsRestart() bool {
+	c, ids := s.cluster, s.settings.listNodeIDs()
+	isStarting := s.purpose == PurposeStayUp || time.Since(s.startTime) < terminationTimeout
+	if isStarting && s.hasStartedNodes {
+		// Coordinators that restart together wait for all of their group.
+		return len(c.findProcesses(ids)) < len(ids)
+	}
+	return (isStarting || !c.isPersistent()) && !c.canServe(s.settings)
+}
+
+// startMissingNodes requires startLock.
+func (s *Session) startMissingNodes() error {
+	s.startTime, s.hasStartedNodes = time.Now(), true
+	return s.cluster.startMissingNodes(s.settings)
+}
+
 func (s *Session) restartNodes() error {
 	c := s.cluster
-	if c.isPersistent() && time.Since(s.startTime) > terminationTimeout || c.isStopping() || c.canServe(s.settings) {
+	if c.isStopping() || !s.needsRestart() {
 		return nil
 	}
 	if s.restartCount++; s.restartCount > maxRestartCount {
@@ -154,7 +173,7 @@ func (s *Session) restartNodes() error {
 		return err
 	}
 	defer lock.Close()
-	return c.startMissingNodes(s.settings)
+	return s.startMissingNodes()
 }
 
 // Close ends the session, and stops a temporary cluster that no other command uses.

@@ -175,3 +175,14 @@ func (f *fixture) readInodes() (inodes []string) {
 	}
 	return inodes
 }
+
+// acquireLock holds a lock of the cluster, as another command or a node would.
+func (f *fixture) acquireLock(name string) *os.File {
+	directory := filepath.Join(f.cli.StateDirectory, "run")
+	require.NoError(f.t, os.MkdirAll(directory, 0o700))
+	lock, err := os.Create(filepath.Join(directory, name))
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { lock.Close() })
+	require.NoError(f.t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	return lock
+}

@@ -100,3 +100,17 @@ func TestClusterUpReplacesAnEmulatorThatWasJustKilled(t *testing.T) {
 		require.NoError(t, syscall.Kill(previousPID, syscall.SIGKILL))
 	}
 }
+
+func TestClusterUpReplacesACoordinatorThatIsStillExiting(t *testing.T) {
+	f := newFixture(t)
+	lock := f.acquireLock("coordinator-1")
+	process := f.cli.StartCommand(f.ctx, "cluster", "up", "--detach", "--coordinators", "3", "--json")
+	f.waitUntil("the other coordinators start", func() bool {
+		_, err := os.Stat(filepath.Join(f.cli.StateDirectory, "coordinator-3"))
+		return err == nil
+	})
+	require.NoError(t, lock.Close())
+	status, err := driver.DecodeResult[driver.Status](process.WaitForResult(), 0)
+	require.NoError(t, err)
+	require.Len(t, status.Nodes, 4)
+}

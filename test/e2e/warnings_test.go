@@ -2,10 +2,7 @@ package e2e
 
 import (
 	"bufio"
-	"os"
 	"os/exec"
-	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,12 +10,7 @@ import (
 
 func TestCommandReportsThatItWaitsForTheStartLock(t *testing.T) {
 	f := newFixture(t)
-	require.NoError(t, os.MkdirAll(filepath.Join(f.cli.StateDirectory, "run"), 0o700))
-	lock, err := os.Create(filepath.Join(f.cli.StateDirectory, "run/start"))
-	require.NoError(t, err)
-	defer lock.Close()
-	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
-
+	lock := f.acquireLock("start")
 	command := exec.CommandContext(f.ctx, f.cli.Binary, "job", "list", "--state-dir", f.cli.StateDirectory)
 	stderr, err := command.StderrPipe()
 	require.NoError(t, err)
