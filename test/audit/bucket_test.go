@@ -4,97 +4,114 @@ package audit
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hopcopy/hopcopy/test/bucketserver"
 )
 
-const maxConcurrentReads = 32
+const (
+	maxConcurrentReads   = 32
+	bucketRequestTimeout = time.Minute
+)
 
 var schemeByRegion = map[string]string{spareRegion: "s3", westRegion: "gs", eastRegion: "az"}
 
 func newBucketCluster(t *testing.T) *cluster {
 	c := newCluster(t, 2)
-	c.startBucketServers()
+	for region, scheme := range schemeByRegion {
+		c.startBucketServer(scheme, region)
+	}
 	return c
 }
 
-// startBucketServers makes buckets the destinations of later transfers. It must precede startNodes.
-func (c *cluster) startBucketServers() {
-	c.bucketServers = map[string]*bucketserver.Server{}
-	for region, scheme := range schemeByRegion {
-		_, name, _ := strings.Cut(region, ":")
-		c.bucketServers[region] = bucketserver.StartForTest(c.t, scheme, name)
-		c.cli.Environment = append(c.cli.Environment, c.bucketServers[region].ListEnvironment()...)
+// startBucketServer makes a bucket the region's store in later transfers. It must precede startNodes.
+func (c *cluster) startBucketServer(scheme, region string) {
+	_, name, _ := strings.Cut(region, ":")
+	c.bucketServers[region] = bucketserver.StartForTest(c.t, scheme, name, sessionWrapper...)
+	c.cli.Environment = append(c.cli.Environment, c.bucketServers[region].ListEnvironment()...)
+}
+
+// mirrorToBucket makes bucket the store that jobs read. rclone updates it after each edit.
+func (s *source) mirrorToBucket(ctx context.Context, server *bucketserver.Server, bucket store) {
+	s.store, s.commitWrites = bucket, func() error {
+		_, err := bucketserver.RunRclone(ctx, server.ListEnvironment(), "sync", "--checksum", "--fast-list", s.root, bucketserver.FormatRemote(bucket.location))
+		return err
 	}
 }
 
-// createBuckets returns a new bucket on each server, by region.
-func (c *cluster) createBuckets(name string) map[string]*destination {
-	destinations := map[string]*destination{}
-	for region, server := range c.bucketServers {
-		require.NoError(c.t, server.CreateBucket(c.ctx, name))
-		bucket, err := server.OpenBucket(c.ctx, name)
-		require.NoError(c.t, err)
-		destinations[region] = &destination{location: server.Scheme + "://" + name, storeScanner: &bucketScanner{c.t, c.ctx, bucket, map[string]object{}}}
-	}
-	return destinations
+func (c *cluster) createBucket(server *bucketserver.Server, name string) store {
+	require.NoError(c.t, server.CreateBucket(c.ctx, name))
+	bucket, err := server.OpenBucket(c.ctx, name)
+	require.NoError(c.t, err)
+	return store{server.Scheme + "://" + name, &bucketScanner{bucket: bucket}}
 }
 
-// bucketScanner reports the changes of a bucket. It reads an object again only if its version has changed.
+func isBucketURL(location string) bool { return strings.Contains(location, "://") }
+
+// bucketScanner reads an object again only if its version has changed.
 type bucketScanner struct {
-	t       *testing.T
-	ctx     context.Context
 	bucket  bucketserver.Bucket
 	objects map[string]object
 }
 
-func (s *bucketScanner) scanChanges() map[string]object {
-	versions, changes := s.listVersions(), map[string]object{}
-	for key := range s.objects {
-		if versions[key] == "" {
-			changes[key] = object{}
-			delete(s.objects, key)
-		}
+// newRequestContext does not end with the scenario, so that the record of a scenario that timed out is still valid.
+func newRequestContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), bucketRequestTimeout)
+}
+
+func (s *bucketScanner) scanObjects() (map[string]object, error) {
+	versions, err := s.listVersions()
+	if err != nil {
+		return nil, err
 	}
+	objects := map[string]object{}
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	for key, version := range versions {
-		if version != s.objects[key].WriteID && !strings.HasPrefix(key, ".hopcopy/") && !strings.HasSuffix(key, "/") {
+		if !strings.HasPrefix(key, ".hopcopy/") {
 			group.Go(func() error {
-				changed, err := s.hashObject(key)
+				current, err := s.hashObject(key, version)
 				mutex.Lock()
 				defer mutex.Unlock()
-				changes[key] = changed
+				objects[key] = current
 				return err
 			})
 		}
 	}
-	assert.NoError(s.t, group.Wait(), "reading a listed object")
-	maps.Copy(s.objects, changes)
-	return changes
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	s.objects = objects
+	return objects, nil
 }
 
-func (s *bucketScanner) listVersions() map[string]string {
-	versions, err := s.bucket.ListVersions(s.ctx)
-	assert.NoError(s.t, err)
-	return versions
+func (s *bucketScanner) listVersions() (map[string]string, error) {
+	ctx, cancel := newRequestContext()
+	defer cancel()
+	return s.bucket.ListVersions(ctx)
 }
 
-func (s *bucketScanner) hashObject(key string) (object, error) {
-	content, version, err := s.bucket.OpenObject(s.ctx, key)
+func (s *bucketScanner) hashObject(key, listedVersion string) (object, error) {
+	if previous := s.objects[key]; previous.WriteID == listedVersion {
+		return previous, nil
+	}
+	ctx, cancel := newRequestContext()
+	defer cancel()
+	content, version, err := s.bucket.OpenObject(ctx, key)
 	if err != nil {
-		return object{}, err
+		return object{}, fmt.Errorf("open listed object %q: %w", key, err)
 	}
 	defer content.Close()
 	digest, err := hashContent(content)
@@ -102,7 +119,12 @@ func (s *bucketScanner) hashObject(key string) (object, error) {
 }
 
 func (s *bucketScanner) readObject(key string) ([]byte, error) {
-	content, _, err := s.bucket.OpenObject(s.ctx, key)
+	ctx, cancel := newRequestContext()
+	defer cancel()
+	content, _, err := s.bucket.OpenObject(ctx, key)
+	if bucketserver.IsObjectAbsent(err) {
+		return nil, fs.ErrNotExist
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +132,7 @@ func (s *bucketScanner) readObject(key string) ([]byte, error) {
 	return io.ReadAll(content)
 }
 
-func (s *bucketScanner) listStagedKeys() []string {
-	return slices.DeleteFunc(slices.Collect(maps.Keys(s.listVersions())), func(key string) bool { return !strings.HasPrefix(key, stagingPrefix) })
+func (s *bucketScanner) listStagedKeys() ([]string, error) {
+	versions, err := s.listVersions()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(versions)), func(key string) bool { return !strings.HasPrefix(key, stagingPrefix) }), err
 }

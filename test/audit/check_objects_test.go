@@ -19,6 +19,9 @@ func (h *history) checkObjects(region string) map[objectVersion]int {
 	rewriteIndexes := map[objectVersion]int{}
 	var previous snapshot
 	for index, current := range h.snapshots[region] {
+		if len(current.Changes) == 0 && !current.IsInitial {
+			continue
+		}
 		for key, changed := range current.Changes {
 			if changed.Digest != "" && h.findVersion(current, key) == 0 {
 				h.reportViolation(promiseIntact, "%q in %s has digest %s at %v, which the source never had", key, region, changed.Digest, current.end)
@@ -90,11 +93,10 @@ func (h *history) checkReports(region string, job *jobHistory, rewriteIndexes ma
 
 // checkOutcome checks that a done job delivered every object, and a failed job every object that did not change.
 func (h *history) checkOutcome(region string, job *jobHistory) {
-	final, _ := job.findFinalReply()
-	state := final.document.State
-	for _, key := range h.listMissingKeys(h.snapshots[region][h.findNextSnapshot(region, final.end)], job) {
+	state := job.finalReply.document.State
+	for _, key := range h.listMissingKeys(h.snapshots[region][h.findNextSnapshot(region, job.finalReply.end)], job) {
 		if state == "done" || state == "failed" && key != sentinelKey && !h.isEditedDuring(job, key) {
-			h.reportViolation(promiseVerified, "%s is %s at %v, but %s lacks %q", job.id, state, final.end, region, key)
+			h.reportViolation(promiseVerified, "%s is %s at %v, but %s lacks %q", job.id, state, job.finalReply.end, region, key)
 		}
 	}
 	hasMarker := slices.ContainsFunc(h.snapshots[region], func(s snapshot) bool { return s.MarkerAfter == job.id })
@@ -113,9 +115,8 @@ func (h *history) checkMarkers(region string) {
 		if job == nil {
 			continue
 		}
-		final, hasEnded := job.findFinalReply()
 		for key := range s.Changes {
-			if version := h.findVersion(s, key); hasEnded && version > 0 && h.sourceWrites[version-1].Start.After(final.end) {
+			if version := h.findVersion(s, key); job.hasEnded && version > 0 && h.sourceWrites[version-1].Start.After(job.finalReply.end) {
 				h.reportViolation(promiseMarker, "%s keeps the marker of %s at %v after a later job wrote %q", region, job.id, s.end, key)
 			}
 		}
@@ -129,11 +130,10 @@ func (h *history) checkSentinel(region string, job *jobHistory) {
 		return
 	}
 	publication := h.snapshots[region][index]
-	final, hasEnded := job.findFinalReply()
-	if publication.end.Before(job.replies[0].start) || hasEnded && index > h.findNextSnapshot(region, final.end) {
+	if publication.end.Before(job.replies[0].start) || job.hasEnded && index > h.findNextSnapshot(region, job.finalReply.end) {
 		return // Another job published this version.
 	}
-	if final.document.State == "failed" {
+	if job.finalReply.document.State == "failed" {
 		h.reportViolation(promiseSentinel, "%s failed, but published its sentinel in %s", job.id, region)
 	}
 	for other, snapshots := range h.snapshots {

@@ -33,13 +33,13 @@ func (h *history) checkReplies(job *jobHistory) {
 				h.reportViolation(promiseLedger, "spend of %s fell from $%v to $%v at %v", job.id, earlier.document.SpentUSD, current.SpentUSD, reply.end)
 			}
 		}
-		if final, hasEnded := job.findFinalReply(); hasEnded && final.end.Before(reply.start) && final.document.State != current.State {
-			h.reportViolation(promiseContract, "%s went from %s to %s at %v", job.id, final.document.State, current.State, reply.end)
+		if job.hasEnded && job.finalReply.end.Before(reply.start) && job.finalReply.document.State != current.State {
+			h.reportViolation(promiseContract, "%s went from %s to %s at %v", job.id, job.finalReply.document.State, current.State, reply.end)
 		}
 	}
 }
 
-// checkInvoices compares the emulator's invoice with the cap, and with the spend of the stopped job.
+// checkInvoices compares the emulator's invoice with the cap, with later commitments, and with the spend of the stopped job.
 func (h *history) checkInvoices(job *jobHistory) {
 	for _, invoice := range job.invoices {
 		totalUSD := invoice.document.TotalUSD
@@ -48,6 +48,9 @@ func (h *history) checkInvoices(job *jobHistory) {
 		}
 		for _, reply := range job.replies {
 			state := reply.document.State
+			if invoice.end.Before(reply.start) && totalUSD > reply.document.CommittedUSD+roundingUSD {
+				h.reportViolation(promiseCommitted, "%s has committed $%v at %v, but was already billed $%v", job.id, reply.document.CommittedUSD, reply.end, totalUSD)
+			}
 			if !isActive(state) && (state != "paused" || invoice.end.Before(reply.start)) && totalUSD > reply.document.SpentUSD {
 				h.reportViolation(promiseLedger, "%s is %s at %v with $%v spent, but is billed $%v", job.id, state, reply.end, reply.document.SpentUSD, totalUSD)
 			}

@@ -18,8 +18,11 @@ const (
 	promiseMarker    = "the completion marker covers the data"
 	promiseSentinel  = "sentinel files are published last"
 	promiseLedger    = "spend is monotonic and covers the invoice"
+	promiseCommitted = "the committed amount covers the invoice"
 	promiseResidency = "a denied region is never used"
 	promiseContract  = "replies follow the command contract"
+	// conditionScanned is a condition for a valid record, not a promise of the product.
+	conditionScanned = "every scan succeeds"
 )
 
 // checkRecord fails the test for each promise that the record in directory violates.

@@ -115,4 +115,11 @@ func (c *client) pollJob(ctx context.Context) {
 	}
 }
 
+// runWithoutPolling suspends pollJob during run, because a poll would start a stopped cluster.
+func (c *client) runWithoutPolling(run func()) {
+	c.pollMutex.Lock()
+	defer c.pollMutex.Unlock()
+	run()
+}
+
 func isActive(state string) bool { return state == "listing" || state == "running" }

@@ -46,7 +46,9 @@ type cluster struct {
 	random *rand.Rand
 	// profileFlags select the scenario's profile in a command that plans or starts the cluster.
 	profileFlags []string
-	// bucketServers holds the server of each destination region, or nothing if the destinations are directories.
+	// startFlags are further flags of cluster up.
+	startFlags []string
+	// bucketServers holds the server of each region whose store is a bucket.
 	bucketServers map[string]*bucketserver.Server
 }
 
@@ -57,7 +59,7 @@ func newCluster(t *testing.T, maxVMs int) *cluster {
 	}
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), scenarioTimeout)
-	c := &cluster{t: t, ctx: ctx, root: t.TempDir(), random: newRandom(t.Name())}
+	c := &cluster{t: t, ctx: ctx, root: t.TempDir(), random: newRandom(t.Name()), bucketServers: map[string]*bucketserver.Server{}}
 	c.cli = driver.CLI{Binary: *binaryPath, StateDirectory: filepath.Join(c.root, "state")}
 	c.writeProfile(maxVMs)
 	t.Cleanup(func() {
@@ -117,7 +119,7 @@ func (c *cluster) runCommand(expectedExitCode int, arguments ...string) driver.R
 
 // startNodes starts the cluster, or restarts its exited processes.
 func (c *cluster) startNodes(coordinatorCount int) {
-	c.runCommand(0, append([]string{"cluster", "up", "--detach", "--coordinators", strconv.Itoa(coordinatorCount)}, c.profileFlags...)...)
+	c.runCommand(0, slices.Concat([]string{"cluster", "up", "--detach", "--coordinators", strconv.Itoa(coordinatorCount)}, c.profileFlags, c.startFlags)...)
 }
 
 func (c *cluster) setLink(arguments ...string) {

@@ -115,6 +115,15 @@ func TestCommandsFollowTheContract(t *testing.T) {
 	assert.Equal(t, id, c.queryDocument(0, jobFields, append(copyCommand, "--detach")...)["id"])
 	c.queryDocument(0, jobFields, "job", "pause", id)
 	assert.Equal(t, "paused", c.queryDocument(4, jobFields, "job", "wait", id)["state"])
+	paused := c.queryDocument(0, jobFields, "job", "status", id)
+	for _, arguments := range [][]string{
+		{"job", "resume", id, "--detach", "--max-cost", driver.FormatNumber(paused["committed_usd"].(float64) / 2)},
+		{"cp", sourceRegion + "=" + t.TempDir(), copyCommand[2], "--detach", "--max-cost", "1"},
+		append(copyCommand, "--detach", "--exclude", "*.log"),
+	} {
+		assert.Positive(t, c.cli.RunCommand(c.ctx, arguments...).ExitCode, "exit code of %q", arguments)
+		assert.Equal(t, paused["max_cost_usd"], c.queryDocument(4, jobFields, "job", "wait", id)["max_cost_usd"], "cap after %q", arguments)
+	}
 	c.queryDocument(0, "", "cluster", "link", "*", "*", "--heal")
 	c.queryDocument(0, jobFields, "job", "resume", id, "--max-cost", "0.05")
 	assert.Equal(t, "done", c.queryDocument(0, jobFields, "job", "status", id)["state"])
@@ -123,7 +132,7 @@ func TestCommandsFollowTheContract(t *testing.T) {
 	require.NoError(t, dataset.CompareTrees(sourcePath, copyPath))
 
 	// The next job repairs exactly the objects that verify names, under the cap that its floor implies.
-	keys := slices.Sorted(maps.Keys((&scanner{root: copyPath}).scanChanges()))
+	keys := slices.Sorted(maps.Keys((&directoryScanner{root: copyPath}).scanFiles(t)))
 	require.NoError(t, os.Remove(filepath.Join(copyPath, keys[0])))
 	require.NoError(t, os.WriteFile(filepath.Join(copyPath, keys[1]), []byte("altered"), 0o644))
 	assert.Len(t, c.queryDocument(1, "complete marker", "verify", westRegion+"="+copyPath)["problems"], 2)

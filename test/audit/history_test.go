@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -20,11 +21,15 @@ type history struct {
 	clockSkew time.Duration
 	// sourceWrites[i] created version i+1 of its keys. Version 0 is an absent or unknown object.
 	sourceWrites []event
+	// firstVersions holds the source version that first had each content. A directory's is the one that created it, empty or not.
+	firstVersions map[objectContent]int
 	// snapshots holds the scans of each destination region, in order.
 	snapshots  map[string][]snapshot
 	jobs       map[string]*jobHistory
 	violations map[string][]string
 }
+
+type objectContent struct{ key, digest string }
 
 type interval struct{ start, end time.Time }
 
@@ -48,6 +53,9 @@ type jobHistory struct {
 	replies          []sample[driver.Job]
 	invoices         []sample[driver.Invoice]
 	reports          []sample[[]reportRow]
+	// finalReply is the earliest received reply whose state is final, if hasEnded is true.
+	finalReply sample[driver.Job]
+	hasEnded   bool
 }
 
 type reportRow struct{ Key, Region, Status string }
@@ -57,18 +65,38 @@ func (r reportRow) isVerified() bool {
 }
 
 func buildHistory(events []event, clockSkew time.Duration) *history {
-	h := &history{clockSkew: clockSkew, snapshots: map[string][]snapshot{}, jobs: map[string]*jobHistory{}, violations: map[string][]string{}}
+	h := &history{
+		clockSkew: clockSkew, firstVersions: map[objectContent]int{}, snapshots: map[string][]snapshot{},
+		jobs: map[string]*jobHistory{}, violations: map[string][]string{},
+	}
 	for _, e := range events {
 		switch {
 		case e.Scan != nil:
 			h.addScan(interval{e.Start, e.End}, e.Scan)
 		case e.Command != nil:
 			h.addCommand(interval{e.Start, e.End}, e.Command)
+		case e.ScanError != "":
+			h.reportViolation(conditionScanned, "at %v in %s", e.End, e.ScanError)
 		default:
-			h.sourceWrites = append(h.sourceWrites, e)
+			h.addSourceWrites(e)
 		}
 	}
 	return h
+}
+
+func (h *history) addSourceWrites(e event) {
+	h.sourceWrites = append(h.sourceWrites, e)
+	addContent := func(content objectContent) {
+		h.firstVersions[content] = cmp.Or(h.firstVersions[content], len(h.sourceWrites))
+	}
+	for key, digest := range e.SourceWrites {
+		if digest != "" {
+			addContent(objectContent{key, digest})
+		}
+		for _, parent := range listParentKeys(key) {
+			addContent(objectContent{parent, directoryDigest})
+		}
+	}
 }
 
 func (h *history) addScan(period interval, s *scan) {
@@ -102,7 +130,7 @@ func (h *history) addCommand(period interval, c *command) {
 		if h.jobs[job.ID] == nil {
 			h.jobs[job.ID] = &jobHistory{id: job.ID, requiredVersions: h.listSourceVersions()}
 		}
-		h.jobs[job.ID].replies = append(h.jobs[job.ID].replies, sample[driver.Job]{period, c, job})
+		h.jobs[job.ID].addReply(sample[driver.Job]{period, c, job})
 	}
 }
 
@@ -120,9 +148,9 @@ func (h *history) reportViolation(promise, format string, arguments ...any) {
 // listSourceVersions returns the latest version of each key that the source has.
 func (h *history) listSourceVersions() map[string]int {
 	versions := map[string]int{}
-	for index, e := range h.sourceWrites {
+	for _, e := range h.sourceWrites {
 		for key, digest := range e.SourceWrites {
-			if versions[key] = index + 1; digest == "" {
+			if versions[key] = h.firstVersions[objectContent{key, digest}]; digest == "" {
 				delete(versions, key)
 			}
 		}
@@ -132,8 +160,7 @@ func (h *history) listSourceVersions() map[string]int {
 
 // findVersion returns the source version whose content the key has in a snapshot, or 0.
 func (h *history) findVersion(s snapshot, key string) int {
-	digest := s.objects[key].Digest
-	return 1 + slices.IndexFunc(h.sourceWrites, func(e event) bool { return digest != "" && e.SourceWrites[key] == digest })
+	return h.firstVersions[objectContent{key, s.objects[key].Digest}]
 }
 
 // isSuperseded reports whether the source had replaced a version by instant.
@@ -160,9 +187,8 @@ func (h *history) listMissingKeys(s snapshot, job *jobHistory) (keys []string) {
 
 // listEditsDuring returns the digests that the source key got between the job's first reply and its end.
 func (h *history) listEditsDuring(job *jobHistory, key string) (digests []string) {
-	final, hasEnded := job.findFinalReply()
 	for _, e := range h.sourceWrites {
-		if digest, isWritten := e.SourceWrites[key]; isWritten && e.End.After(job.replies[0].start) && (!hasEnded || e.Start.Before(final.end)) {
+		if digest, isWritten := e.SourceWrites[key]; isWritten && e.End.After(job.replies[0].start) && (!job.hasEnded || e.Start.Before(job.finalReply.end)) {
 			digests = append(digests, digest)
 		}
 	}
@@ -173,14 +199,20 @@ func (h *history) isEditedDuring(job *jobHistory, key string) bool {
 	return len(h.listEditsDuring(job, key)) > 0
 }
 
-// findFinalReply returns the earliest received reply whose state is final.
-func (j *jobHistory) findFinalReply() (final sample[driver.Job], exists bool) {
-	for _, reply := range j.replies {
-		if state := reply.document.State; !isActive(state) && state != "paused" && (!exists || reply.end.Before(final.end)) {
-			final, exists = reply, true
+func (h *history) countJobs(finalState string) (count int) {
+	for _, job := range h.jobs {
+		if job.finalReply.document.State == finalState {
+			count++
 		}
 	}
-	return final, exists
+	return count
+}
+
+func (j *jobHistory) addReply(reply sample[driver.Job]) {
+	j.replies = append(j.replies, reply)
+	if state := reply.document.State; !isActive(state) && state != "paused" && (!j.hasEnded || reply.end.Before(j.finalReply.end)) {
+		j.finalReply, j.hasEnded = reply, true
+	}
 }
 
 // findCap returns the highest cap that the client had sent for the job by instant.

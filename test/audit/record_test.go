@@ -23,7 +23,9 @@ type event struct {
 	// SourceWrites maps each written source key to its new digest, which is empty for a deletion.
 	SourceWrites map[string]string `json:",omitempty"`
 	Scan         *scan             `json:",omitempty"`
-	Command      *command          `json:",omitempty"`
+	// ScanError is the region and the error of a scan that failed.
+	ScanError string   `json:",omitempty"`
+	Command   *command `json:",omitempty"`
 }
 
 type command struct {
@@ -37,7 +39,7 @@ type scan struct {
 	// IsInitial marks the first scan of a process, whose Changes hold every object.
 	IsInitial bool `json:",omitempty"`
 	IsBucket  bool `json:",omitempty"`
-	// Changes has the zero value for an object that disappeared.
+	// Changes has the zero value for an object that disappeared. A directory's key ends in a slash.
 	Changes map[string]object `json:",omitempty"`
 	// MarkerBefore and MarkerAfter are the job IDs in the completion marker before and after the objects were read.
 	MarkerBefore, MarkerAfter string

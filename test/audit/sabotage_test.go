@@ -14,7 +14,7 @@ import (
 )
 
 func buildReply(commandLine, state string, spentUSD float64, verifiedCount int) *command {
-	stdout := fmt.Sprintf(`{"id":"job","state":%q,"spent_usd":%v,"destinations":[{"region":"west","objects_verified":%d}]}`, state, spentUSD, verifiedCount)
+	stdout := fmt.Sprintf(`{"id":"job","state":%q,"spent_usd":%v,"committed_usd":2.5,"destinations":[{"region":"west","objects_verified":%d}]}`, state, spentUSD, verifiedCount)
 	return &command{strings.Fields(commandLine), driver.Result{Stdout: stdout}}
 }
 
@@ -63,6 +63,9 @@ func TestChecksDetectEachViolation(t *testing.T) {
 		promiseMarker:    func(r *exampleRecord) { r.objectScan.MarkerBefore = "job" },
 		promiseResidency: func(r *exampleRecord) { r.invoice.Stdout = `{"links":[{"dst":"offshore"}]}` },
 		promiseContract:  func(r *exampleRecord) { r.wait.ExitCode = 1 },
+		promiseCommitted: func(r *exampleRecord) {
+			r.report = &command{r.invoice.Arguments, driver.Result{Stdout: `{"total_usd":2.6}`}}
+		},
 		promiseSentinel: func(r *exampleRecord) {
 			r.objectScan.Changes, r.finalScan.Changes = r.sentinelScan.Changes, r.objectScan.Changes
 		},

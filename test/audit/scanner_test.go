@@ -7,82 +7,57 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"io"
 	"io/fs"
-	"maps"
-	"os"
-	"path/filepath"
-	"slices"
-	"strconv"
-	"syscall"
+	"strings"
 	"time"
 )
 
 const (
 	scanInterval  = 100 * time.Millisecond
 	stagingPrefix = ".hopcopy/staging/"
+	markerKey     = ".hopcopy/complete.json"
 )
 
 // storeScanner reads a directory or a bucket.
 type storeScanner interface {
-	// scanChanges returns the objects that differ from the previous call's. It is not safe for concurrent use.
-	scanChanges() map[string]object
+	// scanObjects returns everything outside .hopcopy/ by key. It is not safe for concurrent use.
+	scanObjects() (map[string]object, error)
+	// readObject returns fs.ErrNotExist only if key is absent.
 	readObject(key string) ([]byte, error)
-	listStagedKeys() []string
+	listStagedKeys() ([]string, error)
 }
 
-// scanner reports the changes of a directory tree. It reads a file again only if its inode or ctime has changed.
-type scanner struct {
-	root  string
-	files map[string]scannedFile
+type completionMarker struct {
+	JobID          string `json:"job_id"`
+	Objects, Bytes int64
+	Partial        bool
 }
 
-type scannedFile struct {
-	object
-	changeTime syscall.Timespec
-}
+func isDirectoryKey(key string) bool { return strings.HasSuffix(key, "/") }
 
-func (s *scanner) scanChanges() map[string]object {
-	files, changes := map[string]scannedFile{}, map[string]object{}
-	// An unreadable object counts as absent, which the checks report if it must exist.
-	_ = fs.WalkDir(os.DirFS(s.root), ".", func(key string, entry fs.DirEntry, err error) error {
-		if key == ".hopcopy" {
-			return fs.SkipDir
+// listParentKeys returns the keys of the directories above key.
+func listParentKeys(key string) (parents []string) {
+	for index := range len(key) - 1 {
+		if key[index] == '/' {
+			parents = append(parents, key[:index+1])
 		}
-		if err == nil && !entry.IsDir() {
-			if file, err := s.readFile(key); err == nil {
-				files[key] = file
-			}
-		}
-		return nil
-	})
-	for _, keys := range []map[string]scannedFile{files, s.files} {
-		for key := range keys {
-			if files[key].object != s.files[key].object {
-				changes[key] = files[key].object
+	}
+	return parents
+}
+
+// findChanges returns the entries of current that differ from previous, and the zero value for each removed key.
+func findChanges[Value comparable](previous, current map[string]Value) map[string]Value {
+	changes := map[string]Value{}
+	for _, entries := range []map[string]Value{previous, current} {
+		for key := range entries {
+			if current[key] != previous[key] {
+				changes[key] = current[key]
 			}
 		}
 	}
-	s.files = files
 	return changes
-}
-
-func (s *scanner) readFile(key string) (scannedFile, error) {
-	file, err := os.Open(filepath.Join(s.root, key))
-	if err != nil {
-		return scannedFile{}, err
-	}
-	defer file.Close()
-	var stat syscall.Stat_t
-	if err := syscall.Fstat(int(file.Fd()), &stat); err != nil {
-		return scannedFile{}, err
-	}
-	inode := strconv.FormatUint(stat.Ino, 10)
-	if previous := s.files[key]; previous.WriteID == inode && previous.changeTime == stat.Ctim {
-		return previous, nil
-	}
-	digest, err := hashContent(file)
-	return scannedFile{object{Digest: digest, WriteID: inode}, stat.Ctim}, err
 }
 
 func hashContent(content io.Reader) (string, error) {
@@ -91,40 +66,48 @@ func hashContent(content io.Reader) (string, error) {
 	return hex.EncodeToString(hash.Sum(nil)), err
 }
 
-func (s *scanner) readObject(key string) ([]byte, error) {
-	return os.ReadFile(filepath.Join(s.root, key))
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
-func (s *scanner) listStagedKeys() []string {
-	return slices.Collect(maps.Keys((&scanner{root: filepath.Join(s.root, stagingPrefix)}).scanChanges()))
-}
-
-// readMarker returns the job ID of a destination's completion marker, or an empty string if there is none.
-func readMarker(s storeScanner) string {
-	content, err := s.readObject(".hopcopy/complete.json")
+// readMarkerJobID returns the job ID of a destination's completion marker, or an empty string if there is none.
+func readMarkerJobID(s storeScanner) (string, error) {
+	content, err := s.readObject(markerKey)
 	if err != nil {
-		return ""
+		return "", ignoreNotExist(err)
 	}
-	var marker struct {
-		JobID string `json:"job_id"`
-	}
+	var marker completionMarker
 	if json.Unmarshal(content, &marker) != nil {
-		return "malformed: " + string(content)
+		return "malformed: " + string(content), nil
 	}
-	return marker.JobID
+	return marker.JobID, nil
 }
 
 // recordScans scans a destination until ctx ends, and once more after that.
 func (r recorder) recordScans(ctx context.Context, region string, d *destination) {
-	_, isBucket := d.storeScanner.(*bucketScanner)
-	for isInitial, isLast := true, false; !isLast; isInitial = false {
+	for isLast := false; !isLast; time.Sleep(scanInterval) {
 		isLast = ctx.Err() != nil
-		start := time.Now()
-		result := scan{Region: region, IsInitial: isInitial, IsBucket: isBucket, MarkerBefore: readMarker(d)}
-		result.Changes = d.scanChanges()
-		result.MarkerAfter = readMarker(d)
-		r.appendEvent(event{Start: start, Scan: &result})
-		d.scanCount.Add(1)
-		time.Sleep(scanInterval)
+		r.recordScan(region, d)
 	}
+}
+
+// recordScan records the changes since the last successful scan, or the error that prevented this one.
+func (r recorder) recordScan(region string, d *destination) {
+	start := time.Now()
+	markerBefore, beforeErr := readMarkerJobID(d)
+	objects, scanErr := d.scanObjects()
+	markerAfter, afterErr := readMarkerJobID(d)
+	if err := errors.Join(beforeErr, scanErr, afterErr); err != nil {
+		r.appendEvent(event{Start: start, ScanError: region + ": " + err.Error()})
+		return
+	}
+	r.appendEvent(event{Start: start, Scan: &scan{
+		Region: region, IsInitial: d.scanCount.Load() == 0, IsBucket: isBucketURL(d.location),
+		Changes: findChanges(d.recordedObjects, objects), MarkerBefore: markerBefore, MarkerAfter: markerAfter,
+	}})
+	d.recordedObjects = objects
+	d.scanCount.Add(1)
 }

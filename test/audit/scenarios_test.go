@@ -3,7 +3,6 @@
 package audit
 
 import (
-	"maps"
 	"os"
 	"slices"
 	"syscall"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/test/bucketserver"
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
@@ -55,6 +55,16 @@ func TestIncrementalJobsOverwriteWhileNodesDie(t *testing.T) {
 
 func TestIncrementalJobsOverwriteBucketsWhileNodesDie(t *testing.T) {
 	runIncrementalJobs(newBucketCluster(t))
+}
+
+func TestIncrementalJobsReadABucketWhileNodesDie(t *testing.T) {
+	c := newCluster(t, 2)
+	if err := bucketserver.CheckRclone(); err != nil {
+		t.Skip(err)
+	}
+	c.startBucketServer(bucketserver.Schemes[*seed%uint64(len(bucketserver.Schemes))], sourceRegion)
+	c.startFlags = []string{"--work-store", c.createBucket(c.bucketServers[sourceRegion], "work").location}
+	runIncrementalJobs(c)
 }
 
 func runIncrementalJobs(c *cluster) {
@@ -103,9 +113,7 @@ func runCanceledOverwrite(c *cluster) {
 	x.verifyIncompleteCopies()
 
 	// No later job can write a receipt for a key that the source no longer has.
-	x.source.deleteFiles(slices.DeleteFunc(slices.Sorted(maps.Keys(x.source.files)), func(key string) bool {
-		return key == sentinelKey || c.random.IntN(2) == 0
-	}))
+	x.source.deleteFiles(slices.DeleteFunc(x.source.listEditableKeys(), func(string) bool { return c.random.IntN(2) == 0 }))
 	x.source.prepareNextWeek()
 	x.submitJob()
 	x.completeJob()
@@ -159,9 +167,10 @@ func TestSourceChangesDuringTheCopy(t *testing.T) {
 	assert.Equal(t, job.ID, x.submitJob().ID)
 	x.completeJob()
 	for _, region := range destinationRegions {
-		copies := (&scanner{root: x.getPath(region)}).scanChanges()
-		for key, file := range x.source.files {
-			assert.Equal(t, file.Digest, copies[key].Digest, "%q in %s", key, region)
+		copies, err := newDirectoryStore(x.getPath(region)).scanObjects()
+		require.NoError(t, err)
+		for key, digest := range x.source.digests {
+			assert.Equal(t, digest, copies[key].Digest, "%q in %s", key, region)
 		}
 	}
 }
@@ -191,7 +200,7 @@ func TestReplansKeepTheCapAndAvoidADeniedRegion(t *testing.T) {
 	x.submitJob()
 	refused := x.waitForJob()
 	require.Equal(t, "refused", refused.State)
-	assert.Empty(t, (&scanner{root: x.getPath(westRegion)}).scanChanges(), "objects of a refused job")
+	assert.Empty(t, (&directoryScanner{root: x.getPath(westRegion)}).scanFiles(t), "objects of a refused job")
 
 	x.maxCostUSD = refused.RequiredCostUSD
 	x.submitJob()
@@ -215,16 +224,16 @@ func TestReplansKeepTheCapAndAvoidADeniedRegion(t *testing.T) {
 func TestInterruptedCommandContinuesItsJob(t *testing.T) {
 	c := newCluster(t, 2)
 	x := c.newTransfer("interrupted", 80e6, c.profileFlags...)
-	destination := scanner{root: x.getPath(westRegion)}
+	destination := &directoryScanner{root: x.getPath(westRegion)}
 	for _, signal := range []os.Signal{syscall.SIGKILL, syscall.SIGINT, syscall.SIGHUP} {
+		fileCount := len(destination.scanFiles(t))
 		process := c.cli.StartCommand(c.ctx, x.buildCopyCommand()...)
-		x.waitUntil("a new object", func() bool { return len(destination.scanChanges()) > 0 })
+		x.waitUntil("a new object", func() bool { return len(destination.scanFiles(t)) > fileCount })
 		time.Sleep(time.Duration(c.random.IntN(1500)) * time.Millisecond)
 		c.logFault("cp: %v", signal)
 		require.NoError(t, process.Process.Signal(signal))
 		assert.NotZero(t, process.WaitForResult().ExitCode)
 		x.waitUntil("the end of the temporary cluster", func() bool { return len(c.cli.FindProcesses()) == 0 })
-		destination.scanChanges()
 	}
 	job := x.runJobCommand(x.buildCopyCommand()...)
 	x.latestJob.Store(&job)

@@ -40,7 +40,7 @@ func runUpgrade(c *cluster) {
 	x.waitForProgress(0.1 + 0.3*c.random.Float64())
 	require.Equal(c.t, "paused", x.runJobCommand("job", "pause", job.ID).State)
 
-	c.replaceBinary(x.client)
+	x.runWithoutPolling(c.replaceBinary)
 	x.submitJob()
 	x.waitForProgress(0.6)
 	c.signalNode(syscall.SIGKILL, matchRegions(destinationRegions...))
@@ -48,10 +48,7 @@ func runUpgrade(c *cluster) {
 }
 
 // replaceBinary restarts the cluster with the binary under test.
-func (c *cluster) replaceBinary(poller *client) {
-	// A poll of a stopped cluster would start a temporary one with the previous binary.
-	poller.pollMutex.Lock()
-	defer poller.pollMutex.Unlock()
+func (c *cluster) replaceBinary() {
 	c.runCommand(0, "cluster", "down")
 	currentPath, err := filepath.Abs(*binaryPath)
 	require.NoError(c.t, errors.Join(err, os.Remove(c.cli.Binary), os.Symlink(currentPath, c.cli.Binary)))

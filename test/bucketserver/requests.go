@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -61,6 +62,9 @@ func IsObjectAbsent(err error) bool {
 	return isAbsentFromS3 || isFromGCS && gcsErr.Code == http.StatusNotFound || bloberror.HasCode(err, bloberror.BlobNotFound)
 }
 
+// versitygwTemporaryKey matches the link that versitygw renames over an existing object, and lists until then.
+var versitygwTemporaryKey = regexp.MustCompile(`\.sgwtmp\.\d{19}$`)
+
 type s3Bucket struct {
 	api  *s3.Client
 	name string
@@ -80,7 +84,9 @@ func (b s3Bucket) ListVersions(ctx context.Context) (map[string]string, error) {
 			return nil, err
 		}
 		for _, object := range page.Contents {
-			versions[*object.Key] = fmt.Sprint(*object.ETag, object.LastModified.Unix())
+			if !versitygwTemporaryKey.MatchString(*object.Key) {
+				versions[*object.Key] = fmt.Sprint(*object.ETag, object.LastModified.Unix())
+			}
 		}
 	}
 	return versions, nil

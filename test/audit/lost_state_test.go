@@ -1,0 +1,93 @@
+//go:build linux
+
+package audit
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/dataset"
+	"github.com/hopcopy/hopcopy/test/driver"
+)
+
+func TestCopiesWithoutReceiptsAreAdoptedAndKept(t *testing.T) {
+	c := newCluster(t, 2)
+	c.startNodes(1)
+	x := c.newTransfer("adopted", 30e6)
+	// Another program's copy has no receipts, and other modes and times. The rename hides its partial files from the scans.
+	require.NoError(t, os.CopyFS(x.getPath("temporary"), os.DirFS(x.source.root)))
+	require.NoError(t, os.Rename(x.getPath("temporary"), x.getPath(westRegion)))
+	x.waitForScans()
+	west := &directoryScanner{root: x.getPath(westRegion)}
+	keptFiles := west.scanFiles(t)
+	x.source.prepareNextWeek()
+	maps.DeleteFunc(keptFiles, func(key string, o object) bool {
+		digest, isInSource := x.source.digests[key]
+		return isInSource && digest != o.Digest
+	})
+	x.submitJob()
+	x.waitForProgress(0.1 + 0.4*c.random.Float64())
+	c.signalNode(syscall.SIGKILL, matchRegions(westRegion))
+	c.signalNode(syscall.SIGKILL, matchRegions(sourceRegion))
+	x.completeJob()
+	require.NotEmpty(t, keptFiles)
+	assert.Subset(t, west.scanFiles(t), keptFiles)
+}
+
+func TestJobSurvivesLossOfAllCoordinatorState(t *testing.T) {
+	c := newCluster(t, 2)
+	c.startNodes(1)
+	x := c.newTransfer("orphaned", 60e6, "--compress", "off")
+	job := x.submitJob()
+	x.waitForProgress(0.1 + 0.3*c.random.Float64())
+	x.runWithoutPolling(func() {
+		c.signalNode(syscall.SIGKILL, isLeader)
+		x.waitUntil("the end of the gateways' leases", func() bool {
+			return !slices.ContainsFunc(slices.Collect(maps.Keys(c.cli.FindProcesses())), func(id string) bool { return strings.HasPrefix(id, "gw-") })
+		})
+		assert.Zero(t, x.runCommand("cluster", "invoice", "--job", job.ID, "--json").ExitCode)
+		require.NoError(t, os.Rename(filepath.Join(c.cli.StateDirectory, "coordinator-1"), filepath.Join(c.root, "lost")))
+		c.startNodes(1)
+	})
+	assert.Equal(t, job.ID, x.completeJob().ID)
+}
+
+// TestJobRepairsARemovedDestination has no record, whose checks would report the removal as a loss.
+func TestJobRepairsARemovedDestination(t *testing.T) {
+	c := newCluster(t, 1)
+	c.startNodes(1)
+	sourcePath := filepath.Join(c.root, "source")
+	require.NoError(t, dataset.Generate(sourcePath, dataset.Spec{Seed: *seed, TotalBytes: 12e6, ObjectCount: 200, Content: dataset.ContentBinary}))
+	for name, removedGlob := range map[string]string{"deleted": "deleted", "emptied": "emptied/[^.]*"} {
+		copyPath := filepath.Join(c.root, name)
+		job := driver.RequireDocument[driver.Job](c.ctx, t, c.cli, 0, "cp", sourceRegion+"="+sourcePath, westRegion+"="+copyPath,
+			"--max-cost", "0.1", "--strategy", "direct", "--detach")
+		driver.WaitUntil(c.ctx, t, pollInterval, "an object is verified", func() bool {
+			job = driver.RequireDocument[driver.Job](c.ctx, t, c.cli, 0, "job", "status", job.ID)
+			return job.Destinations[0].ObjectsVerified > 0
+		})
+		paths, err := filepath.Glob(filepath.Join(c.root, removedGlob))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		c.logFault("destination: %s", name)
+		removedRoot := t.TempDir()
+		for _, path := range paths {
+			require.NoError(t, os.Rename(path, filepath.Join(removedRoot, filepath.Base(path))))
+		}
+		if result := c.cli.RunCommand(c.ctx, "job", "wait", job.ID); name == "deleted" && result.ExitCode == exitCodeByState["paused"] {
+			assert.Contains(t, result.Stdout, "cannot open the root directory")
+			c.runCommand(0, "job", "resume", job.ID, "--detach")
+		}
+		c.runCommand(0, "job", "wait", job.ID)
+		require.NoError(t, dataset.CompareTrees(sourcePath, copyPath), name)
+		c.runCommand(0, "verify", copyPath)
+	}
+}
