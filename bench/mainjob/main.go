@@ -25,7 +25,8 @@ var (
 	duration        = flag.Duration("duration", 0, "replace -size by the size that the optimum copies in this time")
 	content         = flag.String("content", "binary", "binary (incompressible), text (FASTQ and VCF), mixed or synthetic (no disk space)")
 	sourceDirectory = flag.String("source", "", "copy this directory instead of a generated dataset")
-	isRerun         = flag.Bool("rerun", false, "copy one generated file first, so that the destinations are not empty")
+	isRerun         = flag.Bool("rerun", false, "copy the files of -rerun-include first, so that the destinations are not empty")
+	rerunGlob       = flag.String("rerun-include", "tile0000000.*", "the glob of the files that -rerun copies first")
 	capFactor       = flag.Float64("cap-factor", 1.25, "the cap, as a multiple of the cheapest plan's cost")
 	floor           = flag.Float64("floor", 0, "replace the cap by a floor of this fraction of the rate that the cap allows")
 )
@@ -62,7 +63,10 @@ func bindJob(run func(context.Context, *testbed.Testbed, testbed.Job) error) tes
 
 // buildJob returns a job whose first copy flag is its constraint, and whose source is not generated yet.
 func buildJob(ctx context.Context, bed *testbed.Testbed) (job testbed.Job, err error) {
-	job = testbed.Job{ProfileDirectory: *profileDirectory, Scale: *scale, IsRerun: *isRerun}
+	job = testbed.Job{ProfileDirectory: *profileDirectory, Scale: *scale}
+	if *isRerun {
+		job.EarlierCopyGlob = *rerunGlob
+	}
 	if job.Regions, err = selectRegions(bed.Seed); err != nil {
 		return job, err
 	}

@@ -21,8 +21,8 @@ type Job struct {
 	Scale            float64
 	// ClusterFlags are for "cluster up", and CopyFlags for "cp".
 	ClusterFlags, CopyFlags []string
-	// IsRerun copies one generated file first, so that the job must compare with destinations that are not empty.
-	IsRerun bool
+	// EarlierCopyGlob, if set, selects the files that another job copies first, so that the destinations are not empty.
+	EarlierCopyGlob string
 }
 
 // WithCopyFlags returns a copy of j with further flags for "cp".

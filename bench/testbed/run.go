@@ -78,8 +78,8 @@ func (r *Run) submitJob(ctx context.Context) (err error) {
 		arguments = append(arguments, r.Job.Regions[index+1]+"="+source.formatURL(directory))
 	}
 	arguments = append(arguments, r.Job.CopyFlags...)
-	if r.Job.IsRerun {
-		if _, err := driver.Query[driver.Job](ctx, r.CLI, append(arguments, "--include=tile0000000.*")...); err != nil {
+	if r.Job.EarlierCopyGlob != "" {
+		if _, err := driver.Query[driver.Job](ctx, r.CLI, append(arguments, "--include="+r.Job.EarlierCopyGlob)...); err != nil {
 			return err
 		}
 	}
@@ -124,9 +124,9 @@ func (r *Run) GetPlannedTime(fraction float64) time.Time {
 	return r.SubmitTime.Add(units.ConvertSeconds(fraction * r.Status.AdmittedPlan.DurationSeconds))
 }
 
-// ComputeThroughput returns the rate of source bytes from submit to done.
+// ComputeThroughput returns the rate, from submit to done, of the source bytes that the first destination lacked.
 func (r *Run) ComputeThroughput() units.Gbps {
-	return units.ComputeRate(units.Bytes(r.Status.BytesTotal), units.ConvertSeconds(r.Status.ElapsedSeconds))
+	return units.ComputeRate(units.Bytes(r.Status.Destinations[0].BytesNeeded), units.ConvertSeconds(r.Status.ElapsedSeconds))
 }
 
 func (r *Run) String() string {

@@ -4,16 +4,21 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime/debug"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/emulator"
 	"github.com/hopcopy/hopcopy/internal/pki"
 )
 
+// emulatorGCPercent is high because each collection scans four goroutine stacks per connection.
+const emulatorGCPercent = 300
+
 func (c Cluster) runEmulator(ctx context.Context, config emulator.Config) (err error) {
 	if config.Executable, err = os.Executable(); err != nil {
 		return err
 	}
+	debug.SetGCPercent(emulatorGCPercent)
 	config.Directory = c.Directory
 	return emulator.Run(ctx, config)
 }

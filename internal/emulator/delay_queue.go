@@ -1,13 +1,13 @@
 package emulator
 
 import (
-	"io"
 	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/buffer"
+	"github.com/hopcopy/hopcopy/internal/socketio"
 )
 
 // delayQueue holds the blocks of one direction for the one-way delay. It has one producer and one consumer.
@@ -57,7 +57,7 @@ func (q *delayQueue) pushBlock(content *buffer.Buffer) {
 }
 
 // deliverBlocks writes each block when it is due, and returns when the end of the stream is due.
-func (q *delayQueue) deliverBlocks(receiver io.Writer) {
+func (q *delayQueue) deliverBlocks(receiver socketio.Stream) {
 	var due []delayedBlock
 	var err error
 	for ended := false; !ended; {
@@ -71,7 +71,7 @@ func (q *delayQueue) deliverBlocks(receiver io.Writer) {
 			size += len(vector[index])
 		}
 		if err == nil {
-			_, err = vector.WriteTo(receiver)
+			_, err = receiver.WriteBuffers(vector)
 		}
 		for _, block := range due {
 			block.content.Release()

@@ -2,15 +2,13 @@ package emulator
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"sync"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/hopcopy/hopcopy/internal/buffer"
+	"github.com/hopcopy/hopcopy/internal/socketio"
 )
 
 // forwardStream copies one direction of a connection along p. It returns after it has passed on the end
@@ -18,7 +16,7 @@ import (
 func forwardStream(ctx context.Context, p *path, sender, receiver *net.TCPConn) {
 	queue := newDelayQueue(p.delay, p.coalescing)
 	var delivery sync.WaitGroup
-	delivery.Go(func() { queue.deliverBlocks(receiver) })
+	delivery.Go(func() { queue.deliverBlocks(socketio.NewStream(receiver)) })
 
 	// What a terminated VM has not transmitted is lost with it. What it has transmitted still arrives.
 	senderCtx, cancel := context.WithCancel(ctx)
@@ -62,21 +60,20 @@ func transmitStream(ctx context.Context, p *path, sender *net.TCPConn, queue *de
 func readBlock(socket syscall.RawConn, p *path) (*buffer.Buffer, error) {
 	var block *buffer.Buffer
 	var count int
-	var readErr error
+	var errno syscall.Errno
 	err := socket.Read(func(descriptor uintptr) bool {
 		p.refreshCondition()
 		block = buffer.Get(p.blockBytes)
-		for readErr = unix.EINTR; errors.Is(readErr, unix.EINTR); {
-			count, readErr = unix.Read(int(descriptor), block.Bytes())
-		}
-		if count <= 0 {
+		if count, errno = socketio.ReadDescriptor(descriptor, block.Bytes()); count <= 0 {
 			block.Release()
 		}
-		return !errors.Is(readErr, unix.EAGAIN)
+		return errno != syscall.EAGAIN
 	})
 	switch {
-	case err != nil || readErr != nil:
-		return nil, errors.Join(err, readErr)
+	case err != nil:
+		return nil, err
+	case errno != 0:
+		return nil, errno
 	case count == 0:
 		return nil, io.EOF
 	case count < p.blockBytes/4:

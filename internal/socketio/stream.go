@@ -4,6 +4,7 @@ package socketio
 import (
 	"io"
 	"net"
+	"syscall"
 )
 
 // A Stream performs the I/O of a net.Conn, whose deadlines and Close apply to it.
@@ -19,4 +20,12 @@ type portableStream struct{ net.Conn }
 func (s portableStream) WriteBuffers(buffers net.Buffers) (int, error) {
 	size, err := buffers.WriteTo(s.Conn)
 	return int(size), err
+}
+
+// ReadDescriptor reads from a non-blocking socket into destination, which must not be empty.
+func ReadDescriptor(descriptor uintptr, destination []byte) (size int, errno syscall.Errno) {
+	for errno = syscall.EINTR; errno == syscall.EINTR; {
+		size, errno = readOnce(descriptor, destination)
+	}
+	return size, errno
 }

@@ -44,13 +44,11 @@ func (s *rawStream) Read(destination []byte) (int, error) {
 	if len(destination) == 0 {
 		return 0, nil
 	}
-	var size uintptr
+	var size int
 	var errno syscall.Errno
 	var isBulk bool
 	err := s.socket.Read(func(descriptor uintptr) bool {
-		for errno = unix.EINTR; errno == unix.EINTR; {
-			size, _, errno = unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&destination[0])), uintptr(len(destination)))
-		}
+		size, errno = ReadDescriptor(descriptor, destination)
 		if errno == unix.EAGAIN && !isBulk && len(destination) >= minBulkBytes {
 			isBulk = true
 			s.deferWakeup(len(destination))
@@ -68,7 +66,12 @@ func (s *rawStream) Read(destination []byte) (int, error) {
 	case size == 0:
 		return 0, io.EOF
 	}
-	return int(size), nil
+	return size, nil
+}
+
+func readOnce(descriptor uintptr, destination []byte) (int, syscall.Errno) {
+	size, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&destination[0])), uintptr(len(destination)))
+	return int(size), errno
 }
 
 // deferWakeup keeps the socket unreadable until it holds size bytes. Consecutive reads share one timer,
