@@ -21,6 +21,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/provision/pool"
 	"github.com/hopcopy/hopcopy/internal/quote"
 	"github.com/hopcopy/hopcopy/internal/server"
+	"github.com/hopcopy/hopcopy/internal/transport"
 )
 
 const (
@@ -123,8 +124,6 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) error {
 			},
 		},
 		DataDirectory: config.DataDirectory, Bootstrap: config.Bootstrap, Listener: listener, Routes: routes,
-		DialPeer: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		},
+		DialPeer: transport.DialTCP,
 	})
 }

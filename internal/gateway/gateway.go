@@ -58,9 +58,7 @@ func (c *Config) applyDefaults() {
 		c.OpenStore = backend.Open
 	}
 	if c.Dial == nil {
-		c.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+		c.Dial = transport.DialTCP
 	}
 }
 

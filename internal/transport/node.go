@@ -34,6 +34,11 @@ var (
 // A DialFunc opens a stream to the node with ID nodeID, which listens at address.
 type DialFunc func(ctx context.Context, nodeID, address string) (net.Conn, error)
 
+// DialTCP is the DialFunc for a direct connection.
+func DialTCP(ctx context.Context, _, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
 // Config configures a Node.
 type Config struct {
 	Credentials *pki.Credentials

@@ -58,7 +58,7 @@ func (s checkedSource) List(ctx context.Context, startAfter string) iter.Seq2[st
 	return func(yield func(store.Object, error) bool) {
 		isAtStart := startAfter == ""
 		for object, err := range s.Store.List(ctx, startAfter) {
-			if _, isObjectError := errors.AsType[*store.ObjectError](err); err != nil && !isObjectError {
+			if err != nil && !store.IsObjectError(err) {
 				err = fmt.Errorf("%s: %w", s.url, err)
 				if errors.Is(err, store.ErrNotFound) || isAtStart && errors.Is(err, store.ErrUnavailable) {
 					err = outcome.WithClass(outcome.Fatal, err)
