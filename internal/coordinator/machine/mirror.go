@@ -116,11 +116,15 @@ func (j *job) updateMark() {
 
 	view := j.buildView()
 	view.Events, view.Plan, view.AdmittedPlan, view.Bill = nil, nil, nil, nil
-	j.m.output.Marks = append(j.m.output.Marks, &hopcopyv1.Mark{
-		Sequence: j.progress.MarkSequence, Amount: int64(amount), Job: view, RemainingCost: int64(j.computeRelistedCost()),
+	j.m.output.Marks = append(j.m.output.Marks, j.buildMark(j.progress.MarkSequence, amount, view))
+}
+
+func (j *job) buildMark(sequence uint64, amount units.Money, view *hopcopyv1.Job) *hopcopyv1.Mark {
+	return &hopcopyv1.Mark{
+		Sequence: sequence, Amount: int64(amount), Job: view, RemainingCost: int64(j.computeRelistedCost()),
 		ChunkBytes: j.record.ChunkBytes, MinPartBytes: j.record.MinPartBytes, IsAdmitted: j.record.IsAdmitted, Outcome: j.record.Outcome,
 		FirstListingCost: j.record.FirstListingCost,
-	})
+	}
 }
 
 // chooseMarkAmount returns the amount of the next mark, and whether the current one must be replaced.

@@ -121,12 +121,7 @@ func (j *job) replaceCorruptMark(sequence uint64) *hopcopyv1.Mark {
 	if sequence <= j.progress.MarkSequence {
 		return nil
 	}
-	return &hopcopyv1.Mark{
-		Sequence: sequence, Amount: max(j.record.Job.MaxCostNanodollars, j.progress.MarkAmount), Job: j.buildView(),
-		RemainingCost: int64(j.computeRelistedCost()), ChunkBytes: j.record.ChunkBytes, IsAdmitted: j.record.IsAdmitted, Outcome: j.record.Outcome,
-		MinPartBytes:     j.record.MinPartBytes,
-		FirstListingCost: j.record.FirstListingCost,
-	}
+	return j.buildMark(sequence, units.Money(max(j.record.Job.MaxCostNanodollars, j.progress.MarkAmount)), j.buildView())
 }
 
 // rebuildFromMark replaces records that are older than mark, or missing. The whole mark counts as spent,
