@@ -13,9 +13,6 @@ const (
 	// drainTimeout bounds the wait for tasks that report no progress during a drain.
 	drainTimeout         = 3 * time.Second
 	maxRepeatedPassCount = 5
-	// retentionPeriod is how long a finished job and its work files are kept.
-	retentionPeriod         = 30 * 24 * time.Hour
-	collectionRetryInterval = time.Hour
 )
 
 // reconcile makes every decision that the job's state calls for. Its cost is linear in the number of gateways.
@@ -286,21 +283,4 @@ func (j *job) advanceRelease() {
 	j.setPhase(phaseIdle)
 	name := record.Outcome.Name()
 	j.addEvent(name, "%s", strings.TrimSuffix(fmt.Sprintf("job %s after spending %v: %s", name, j.ledger.Settled(), record.Job.Reason), ": "))
-}
-
-func (j *job) collectIfExpired() {
-	isExpired := isTerminal(j.record.Job.State) && j.m.now.Sub(time.Unix(0, j.record.EndUnixNanos)) >= retentionPeriod
-	if isExpired && j.m.now.Sub(j.storage.lastCollection) >= collectionRetryInterval {
-		j.storage.lastCollection = j.m.now
-		j.m.output.ExpiredJobIDs = append(j.m.output.ExpiredJobIDs, j.id)
-	}
-}
-
-// HandleCollection forgets an expired job whose work files have been deleted.
-func (m *Machine) HandleCollection(jobID string) {
-	if j, exists := m.jobsByID[jobID]; exists {
-		m.removeJob(j)
-		m.deletePrefix(j.formatKey(""))
-		m.output.RemovedJobIDs = append(m.output.RemovedJobIDs, jobID)
-	}
 }
