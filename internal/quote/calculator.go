@@ -17,6 +17,8 @@ type calculator struct {
 	Request
 	problem *planner.Problem
 	solver  *planner.Solver
+	// forwardingTime is set for a job with a floor or a deadline.
+	forwardingTime time.Duration
 }
 
 func newCalculator(request Request) (*calculator, error) {
@@ -44,6 +46,7 @@ func (c *calculator) convertToThroughput(rate units.Gbps) units.Gbps {
 // choosePlan returns the cheapest plan above the job's floor, or else the fastest under its cap, or a *RefusalError.
 func (c *calculator) choosePlan() (*planner.Plan, error) {
 	if hasFloor(c.Spec) {
+		c.forwardingTime = c.estimateForwardingTime()
 		return c.chooseCheapestPlan()
 	}
 	plan, err := c.findFastestAffordable(c.computeUsefulRate())
@@ -97,7 +100,7 @@ func (c *calculator) restrictToCurrentVMs() (*calculator, error) {
 		problem.VMLimits[region.Name] = min(c.problem.GetVMLimit(region), c.countCurrentVMs(region.Name))
 	}
 	solver, err := planner.NewSolver(&problem)
-	return &calculator{Request: c.Request, problem: &problem, solver: solver}, err
+	return &calculator{Request: c.Request, problem: &problem, solver: solver, forwardingTime: c.forwardingTime}, err
 }
 
 // countCurrentVMs returns the VMs that run whatever the plan: the live ones, and one per endpoint for listing.

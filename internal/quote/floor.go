@@ -90,9 +90,9 @@ func (c *calculator) computeRequiredRate() units.Gbps {
 	return max(c.computeFloorRate(), c.computeDeadlineRate(untilDeadline))
 }
 
-// computeDeadlineRate returns the wire rate that finishes in seconds, after the boot of more VMs.
+// computeDeadlineRate returns the wire rate that finishes in seconds, with the boot of more VMs and the forwarding of parts.
 func (c *calculator) computeDeadlineRate(seconds float64) units.Gbps {
-	return c.computeRateForSeconds(seconds - c.getLongestBootTime().Seconds())
+	return c.computeRateForSeconds(seconds - (c.getLongestBootTime() + c.forwardingTime).Seconds())
 }
 
 func (c *calculator) getLongestBootTime() time.Duration {
@@ -124,7 +124,7 @@ func (c *calculator) missesFloor(plan *planner.Plan) bool {
 
 // computeMinDeadline returns a deadline, in whole seconds, under which a rerun accepts plan.
 func (c *calculator) computeMinDeadline(plan *planner.Plan) time.Duration {
-	fixedTime := 2*c.Elapsed + c.computeInitialBootTime() + c.getLongestBootTime()
+	fixedTime := 2*c.Elapsed + c.computeInitialBootTime() + c.getLongestBootTime() + c.forwardingTime
 	return units.ConvertSeconds(math.Ceil(fixedTime.Seconds() + plan.TransferTime.Seconds()))
 }
 

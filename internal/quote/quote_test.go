@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -164,6 +165,18 @@ func TestDeadlineIncludesBootTime(t *testing.T) {
 
 	request.Demands, request.Spec.DeadlineSeconds = []*hopcopyv1.Demand{newDemand(3, units.GB)}, 50
 	require.Equal(t, endpointPlan, requireQuote(t, request).Plan.GetVms())
+}
+
+func TestDeadlineIncludesTheForwardingOfParts(t *testing.T) {
+	request := newRequest(units.TB)
+	request.Spec.DeadlineSeconds = 105
+	requireQuote(t, request)
+	request.PartBytes = 4 * units.GiB
+	_, stated, _ := strings.Cut(requireRefusal(t, request).Reason, " or a deadline of ")
+	deadline, err := time.ParseDuration(strings.Fields(stated)[0])
+	require.NoError(t, err)
+	request.Spec.DeadlineSeconds = deadline.Seconds()
+	requireQuote(t, request)
 }
 
 func TestCompressionRaisesThroughputButNotRouteRates(t *testing.T) {

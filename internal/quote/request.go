@@ -41,6 +41,8 @@ type Request struct {
 	Demands []*hopcopyv1.Demand
 	// CompressionRatio bounds wire bytes per payload byte. Zero means 1.
 	CompressionRatio float64
+	// PartBytes is the largest bucket part, or zero if the job has only chunks, whose size follows the VM rate.
+	PartBytes units.Bytes
 
 	// MaxCost, if not nil, replaces the cap of Spec.
 	MaxCost *units.Money

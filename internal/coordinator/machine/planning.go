@@ -131,6 +131,9 @@ func (j *job) buildQuoteRequest(demands []*hopcopyv1.Demand) quote.Request {
 	if j.hasCap() {
 		request.MaxCost = new(j.getCap())
 	}
+	if size := j.getMaxChunkBytes(); size > j.record.ChunkBytes {
+		request.PartBytes = units.Bytes(size)
+	}
 	return request
 }
 
