@@ -15,8 +15,10 @@ const (
 	// The processor count covers the highest of the last sampleCount samples at targetUtilization.
 	sampleCount       = 10
 	targetUtilization = 0.4
-	// A process starts with startupFactor times its minimum, because its handshakes come all at once.
-	startupFactor = 4
+	// For its first startupSampleCount samples a process has startupFactor times its minimum, because its handshakes
+	// and the end of a listing come in bursts, after idle round trips.
+	startupFactor      = 4
+	startupSampleCount = 20
 )
 
 var coreCount = runtime.GOMAXPROCS(0)
@@ -40,12 +42,15 @@ func ReadCPUTime() time.Duration {
 func AdaptProcessorCount(ctx context.Context, minCount int) {
 	defer runtime.GOMAXPROCS(coreCount)
 	busyCores := make([]float64, sampleCount)
-	busyCores[sampleCount-1] = float64(startupFactor*minCount) * targetUtilization
-	for index := 0; ctx.Err() == nil; index = (index + 1) % sampleCount {
-		runtime.GOMAXPROCS(min(max(countRequiredProcessors(busyCores), minCount), coreCount))
+	for index := 0; ctx.Err() == nil; index++ {
+		count := max(countRequiredProcessors(busyCores), minCount)
+		if index < startupSampleCount {
+			count = max(count, startupFactor*minCount)
+		}
+		runtime.GOMAXPROCS(min(count, coreCount))
 		startTime, startCPUTime := time.Now(), ReadCPUTime()
 		time.Sleep(sampleInterval)
-		busyCores[index] = (ReadCPUTime() - startCPUTime).Seconds() / time.Since(startTime).Seconds()
+		busyCores[index%sampleCount] = (ReadCPUTime() - startCPUTime).Seconds() / time.Since(startTime).Seconds()
 	}
 }
 
