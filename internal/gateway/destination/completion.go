@@ -55,6 +55,8 @@ func (d *Destination) completeUploads(ctx context.Context, target store.Store, r
 
 // completeUpload sets the version and checksum of result. A checksum that is already set is the expected one.
 func (d *Destination) completeUpload(ctx context.Context, upload store.Upload, result *receipt.Receipt) error {
+	ctx, cancel := d.writers.pass.bindContext(ctx)
+	defer cancel()
 	expected := result.Checksum
 	err := d.writers.useWriter(ctx, func(writer store.Writer) (err error) {
 		result.DestinationVersion, result.Checksum, err = writer.CompleteUpload(ctx, upload)

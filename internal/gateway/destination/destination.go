@@ -81,6 +81,8 @@ func (d *Destination) HandleOrphanChunk(ctx context.Context, sealed []byte) ([]b
 }
 
 func (d *Destination) commitChunk(ctx context.Context, sealed []byte, isOrphan bool) ([]byte, error) {
+	ctx, cancel := d.writers.pass.bindContext(ctx)
+	defer cancel()
 	size, err := chunk.ReadOpenedSize(sealed)
 	if err != nil {
 		return nil, err

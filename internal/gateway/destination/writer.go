@@ -20,6 +20,7 @@ var errDryRun = outcome.WithClass(outcome.Fatal, errors.New("a dry run may not w
 type writerProvider struct {
 	config   Config
 	topology atomic.Pointer[hopcopyv1.Topology]
+	pass     passScope
 
 	mutex sync.Mutex
 	// current is nil before the first write, and after the writer reported store.ErrFenced.
@@ -32,6 +33,7 @@ type writerProvider struct {
 // UpdateTopology records the lost gateways, which are fenced before the next write. It does not block.
 func (d *Destination) UpdateTopology(topology *hopcopyv1.Topology) {
 	d.writers.topology.Store(topology)
+	d.writers.pass.setNumber(topology.GetPass())
 }
 
 // FenceLostGateways fences the lost gateways without waiting for the next write, unless this gateway has not written yet.

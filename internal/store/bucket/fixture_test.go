@@ -36,6 +36,7 @@ func TestServers(t *testing.T) {
 				storetest.RunSuite(t, storetest.Config{
 					OpenStore: func(t *testing.T) store.Store { return newFixture(t, server).store },
 					PartSize:  getMinPartSize(scheme), UnsupportedKeys: unsupportedKeys, HasUnorderedBatches: true,
+					IgnoresCompletionPrecondition: scheme == "gs",
 				})
 			})
 			for _, test := range serverTests {

@@ -110,19 +110,22 @@ func testKinds(t *testing.T, f *fixture) {
 
 func testPutUsage(t *testing.T, f *fixture) {
 	writer := storetest.OpenWriter(t, f.store, "gateway")
-	var objects []store.WholeObject
-	for index := range 50 {
-		objects = append(objects, storetest.GenerateObject(fmt.Sprint(index), 10))
+	generateObjects := func(size units.Bytes) (objects []store.WholeObject) {
+		for index := range 50 {
+			objects = append(objects, storetest.GenerateObject(fmt.Sprint(index), size))
+		}
+		return objects
 	}
 	f.takeUsage()
-	storetest.PutObjects(t, writer, objects...)
+	storetest.PutObjects(t, writer, generateObjects(10)...)
 	require.Equal(t, store.Usage{Writes: 50, Reads: 1}, f.takeUsage())
-	storetest.PutObjects(t, writer, objects[0])
+	storetest.PutObjects(t, writer, generateObjects(11)[0])
 	var freeDeletionCount int64
 	if f.scheme != "az" {
 		freeDeletionCount = 1
 	}
 	require.Equal(t, store.Usage{Writes: 3, Reads: 4 - freeDeletionCount}, f.takeUsage(), "the first replacement wastes a write")
+	objects := generateObjects(12)
 	storetest.PutObjects(t, writer, objects...)
 	expected := bucketusage.EstimatePutUsage(50, 1)
 	expected.Reads -= freeDeletionCount

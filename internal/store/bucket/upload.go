@@ -118,6 +118,15 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 		return "", checksum.Digest{}, err
 	}
 	var result store.PutResult
+	keepDuplicate := func(ctx context.Context, existing store.Object) {
+		if !w.mayBeDuplicate(existing, upload.Source) {
+			return
+		}
+		// Another completion either made a precondition fail, or has deleted the record. The caller inspects the object.
+		if _, err := w.store.readUpload(ctx, w.formatUploadDirectory(upload)); shared.Precondition != "" || errors.Is(err, store.ErrNotFound) {
+			result.Err = incompleteErr
+		}
+	}
 	complete := func(ctx context.Context, precondition store.Version) (store.Version, error) {
 		shared.Precondition = precondition
 		version, err := w.store.client.CompleteUpload(ctx, shared, parts)
@@ -131,7 +140,9 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 		digests[index] = part.Digest
 	}
 	digest := checksum.CombineParts(digests)
-	err = w.publishObjects(ctx, []*publication{{key: upload.Source.Key, result: &result, write: complete, guard: upload.Guard, digest: digest}}, true)
+	err = w.publishObjects(ctx, []*publication{{
+		key: upload.Source.Key, result: &result, write: complete, guard: upload.Guard, digest: digest, keepDuplicate: keepDuplicate,
+	}}, true)
 	if err = cmp.Or(err, result.Err); err != nil {
 		return "", checksum.Digest{}, err
 	}

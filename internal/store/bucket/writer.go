@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/sync/semaphore"
@@ -27,11 +28,14 @@ const (
 	statFirstCount = bucketusage.WritesPerWastedWrite * maxRequestCount
 	// maxConflictCount bounds the attempts on a key that other clients keep replacing.
 	maxConflictCount = 16
+	// clockTolerance covers the skew of a provider's clock and its rounding of modification times.
+	clockTolerance = 2 * time.Second
 )
 
 type writer struct {
 	store                       *Store
 	jobID, gatewayID, fenceName string
+	openTime                    time.Time
 	// fenceCheckUnixNanos is the start of a recent successful checkFence.
 	fenceCheckUnixNanos atomic.Int64
 	fenceChecks         singleflight.Group
@@ -47,7 +51,7 @@ type writer struct {
 
 func newWriter(s *Store, jobID, gatewayID string) *writer {
 	return &writer{
-		store: s, jobID: jobID, gatewayID: gatewayID, fenceName: joinName(writersDirectory, jobID, gatewayID),
+		store: s, jobID: jobID, gatewayID: gatewayID, fenceName: joinName(writersDirectory, jobID, gatewayID), openTime: time.Now(),
 		writeSlots: semaphore.NewWeighted(maxRequestCount), batches: map[string]*partBatch{},
 	}
 }
@@ -79,6 +83,8 @@ type publication struct {
 	write  func(ctx context.Context, precondition store.Version) (store.Version, error)
 	guard  store.PublishGuard
 	digest checksum.Digest
+	// keepDuplicate sets result if another gateway's write of the same content has created existing, which may have a receipt.
+	keepDuplicate func(ctx context.Context, existing store.Object)
 	// observed is the key's version in this round, or empty if it has not been read.
 	observed store.Version
 	result   *store.PutResult
@@ -108,8 +114,20 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 			return w.store.client.PutObject(ctx, Target{Name: w.store.prefix + key, Attributes: object.Attributes, Precondition: precondition}, object.Content)
 		}}
 		publications[index].guard, publications[index].digest = object.Guard, object.Checksum
+		publications[index].keepDuplicate = func(ctx context.Context, existing store.Object) {
+			if w.mayBeDuplicate(existing, object.Source) {
+				if digest, err := store.HashObject(ctx, w.store, existing); err == nil && digest == object.Checksum {
+					result.Version = existing.Version
+				}
+			}
+		}
 	}
 	return results, w.publishObjects(ctx, publications, false)
+}
+
+// mayBeDuplicate is false for the objects of earlier jobs, so that replacing them needs no further request.
+func (w *writer) mayBeDuplicate(existing, source store.Object) bool {
+	return existing.Size == source.Size && existing.ModTime.After(w.openTime.Add(-clockTolerance))
 }
 
 // publishObjects reads versions, then checks the fence, and then writes on the condition that the versions still hold.
@@ -161,7 +179,10 @@ func (w *writer) writeUnlessFenced(ctx context.Context, pending []*publication) 
 func (w *writer) observeVersion(ctx context.Context, p *publication) error {
 	object, err := w.store.client.StatObject(ctx, w.store.prefix+p.key)
 	if err == nil {
-		p.observed = object.Version
+		object.Key, p.observed = p.key, ""
+		if p.keepDuplicate(ctx, object); !p.isDone() {
+			p.observed = object.Version
+		}
 		w.statFirstRemaining.Store(statFirstCount)
 	} else {
 		p.observed = VersionAbsent

@@ -102,7 +102,7 @@ func (c *completion) commitUpload(ctx context.Context) error {
 	if err := c.upload.Guard.Wait(ctx, checksum.CombineParts(c.digests)); err != nil {
 		return err
 	}
-	return c.publishStaged(ctx, status)
+	return c.publishStaged(ctx, data, status)
 }
 
 // stageData creates stagedPath such that no PutPart can modify it while data is open.
@@ -199,7 +199,13 @@ func (c *completion) discardUpload() error {
 	return c.newIncompleteError(0)
 }
 
-func (c *completion) publishStaged(ctx context.Context, verified unix.Stat_t) error {
+// isRemoved reports whether the name of data no longer refers to it, as after another completion.
+func isRemoved(data *os.File) bool {
+	_, err := hasOnlyName(int(data.Fd()), data.Name())
+	return err != nil
+}
+
+func (c *completion) publishStaged(ctx context.Context, data *os.File, verified unix.Stat_t) error {
 	w, source := c.writer, c.upload.Source
 	staged, err := os.Open(c.stagedPath)
 	if err != nil {
@@ -212,7 +218,9 @@ func (c *completion) publishStaged(ctx context.Context, verified unix.Stat_t) er
 	if err != nil {
 		return err
 	}
-	if err := w.store.moveFile(c.stagedPath, parentFD, name); err != nil {
+	if err := w.store.moveFile(c.stagedPath, parentFD, name, func() bool { return isRemoved(data) }); errors.Is(err, errAlreadyPublished) {
+		return c.newIncompleteError(0)
+	} else if err != nil {
 		return wrapPathError("publish", w.store.resolvePath(source.Key), err)
 	}
 	if err := w.syncer.syncPaths(ctx, w.store.listAncestors(source.Key)...); err != nil {

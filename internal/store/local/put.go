@@ -185,20 +185,50 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 	if err != nil {
 		return err
 	}
-	if err := b.writer.store.moveFile(path, parentFD, name); err != nil {
+	err = b.writer.store.moveFile(path, parentFD, name, func() bool {
+		b.results[index].Version = b.writer.store.findEqualCopy(parentFD, name, object, &status)
+		return b.results[index].Version != ""
+	})
+	if errors.Is(err, errAlreadyPublished) {
+		return os.Remove(path)
+	} else if err != nil {
 		return err
 	}
 	b.results[index].Version = readPublishedVersion(parentFD, name, status)
 	return nil
 }
 
+// findEqualCopy returns the version of a durable published file that equals the staged one, or "".
+func (s *Store) findEqualCopy(parentFD int, name string, object *store.WholeObject, staged *unix.Stat_t) store.Version {
+	var status unix.Stat_t
+	// A second link may be the staging name of another writer, whose removal will change the version.
+	if unix.Fstatat(parentFD, name, &status, unix.AT_SYMLINK_NOFOLLOW) != nil || status.Nlink != 1 ||
+		status.Size != staged.Size || status.Mode != staged.Mode || status.Mtim != staged.Mtim {
+		return ""
+	}
+	path := s.resolvePath(object.Source.Key)
+	if isEqual, err := verifyStaged(path, object, &status); !isEqual || err != nil {
+		return ""
+	}
+	if object.Source.Kind != store.KindSymlink && syncPath(path) != nil {
+		return ""
+	}
+	return computeVersion(&status)
+}
+
+var errAlreadyPublished = errors.New("another write has published the object")
+
 // moveFile atomically gives a staged file its name. A new name is linked, because Linux serializes all renames
-// between directories of one file system. Only an existing name needs a rename.
-func (s *Store) moveFile(stagedPath string, parentFD int, name string) error {
+// between directories of one file system. Only an existing name needs a rename. If isPublished accepts the existing
+// file, which may have a receipt, moveFile keeps it and returns errAlreadyPublished.
+func (s *Store) moveFile(stagedPath string, parentFD int, name string, isPublished func() bool) error {
 	err := unix.Linkat(unix.AT_FDCWD, stagedPath, parentFD, name, 0)
 	if hasErrno(err, unix.EEXIST) {
 		if err := s.spelling.checkExisting(parentFD, name); err != nil {
 			return err
+		}
+		if isPublished() {
+			return errAlreadyPublished
 		}
 		return unix.Renameat(unix.AT_FDCWD, stagedPath, parentFD, name)
 	} else if err != nil {

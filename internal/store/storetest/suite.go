@@ -24,6 +24,8 @@ type Config struct {
 	UnsupportedKeys []string
 	// HasUnorderedBatches lets either of two conflicting keys in one batch be published. Otherwise the first must be.
 	HasUnorderedBatches bool
+	// IgnoresCompletionPrecondition is set for a test server that completes an upload unconditionally.
+	IgnoresCompletionPrecondition bool
 }
 
 func generateDataset(partSize units.Bytes) []store.WholeObject {
@@ -42,8 +44,8 @@ type fixture struct {
 	objects []store.WholeObject
 	large   Multipart
 
-	unsupportedKeys     []string
-	hasUnorderedBatches bool
+	unsupportedKeys                                    []string
+	hasUnorderedBatches, ignoresCompletionPrecondition bool
 }
 
 const firstGatewayID = "gateway-1"
@@ -61,6 +63,8 @@ func RunSuite(t *testing.T, config Config) {
 		{"CorruptObjectIsNotPublished", testCorruptObject, false},
 		{"FailedGuardPreventsPublication", testPublishGuard, false},
 		{"ConcurrentDuplicateWritesSucceed", testConcurrentDuplicates, false},
+		{"OvertakenWriteKeepsThePublishedVersion", testOvertakenWrite, true},
+		{"OvertakenCompletionKeepsThePublishedVersion", testOvertakenCompletion, true},
 		{"ReplacedObjectFailsPinnedRead", testReplacedObject, true},
 		{"UnusualKeysArePreserved", testUnusualKeys, true},
 		{"ListingIsInByteOrder", testByteOrder, true},
@@ -85,6 +89,7 @@ func RunSuite(t *testing.T, config Config) {
 
 func newFixture(t *testing.T, config Config) fixture {
 	f := fixture{store: config.OpenStore(t), unsupportedKeys: config.UnsupportedKeys, hasUnorderedBatches: config.HasUnorderedBatches}
+	f.ignoresCompletionPrecondition = config.IgnoresCompletionPrecondition
 	t.Cleanup(func() { require.NoError(t, f.store.Close()) })
 	f.writer = OpenWriter(t, f.store, firstGatewayID)
 	dataset := config.FixedDataset

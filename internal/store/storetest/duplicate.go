@@ -1,0 +1,59 @@
+package storetest
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// buildDelayingGuard returns a guard that runs overtake once before the publication.
+func buildDelayingGuard(overtake func()) store.PublishGuard {
+	overtake = sync.OnceFunc(overtake)
+	return func(context.Context, checksum.Digest) error {
+		overtake()
+		return nil
+	}
+}
+
+func testOvertakenWrite(t *testing.T, f fixture) {
+	other := OpenWriter(t, f.store, "gateway-2")
+	for _, hasPreviousVersion := range []bool{false, true} {
+		key := fmt.Sprint("key-", hasPreviousVersion)
+		previous, object := NewObject(key, []byte("old")), NewObject(key, []byte("new"))
+		previous.Source.ModTime, object.Source.ModTime = time.Unix(1e9, 0), time.Unix(1e9, 0)
+		if hasPreviousVersion {
+			PutObjects(t, other, previous)
+		}
+		var expected store.Version
+		delayed := object
+		delayed.Guard = buildDelayingGuard(func() { expected = PutObjects(t, other, object)[0].Version })
+		assert.Equal(t, expected, PutObjects(t, f.writer, delayed)[0].Version, key)
+		assert.Equal(t, expected, RequireObject(t, f.store, object).Version, key)
+	}
+}
+
+func testOvertakenCompletion(t *testing.T, f fixture) {
+	if f.ignoresCompletionPrecondition {
+		t.Skip("the server ignores the precondition of a completion")
+	}
+	other := OpenWriter(t, f.store, "gateway-2")
+	f.large.PutParts(t, f.writer, allParts...)
+	var expected store.Version
+	delayed := f.large
+	delayed.Upload.Guard = buildDelayingGuard(func() {
+		expected = f.large.CompleteUpload(t, other)
+		f.large.PutParts(t, other, allParts...) // Delayed parts start the upload again.
+	})
+	if version, _, err := f.writer.CompleteUpload(t.Context(), delayed.Upload); version != expected {
+		assert.ErrorIs(t, err, store.ErrIncomplete)
+	}
+	require.Equal(t, expected, RequireObject(t, f.store, f.large.Object).Version)
+}
