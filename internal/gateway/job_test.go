@@ -218,6 +218,7 @@ func (j *testJob) listSegments() []*hopcopyv1.Segment { return j.awaitSegments(j
 func (j *testJob) startSegment(segment *hopcopyv1.Segment, inspectFirst bool, dependencyFailure string) uint64 {
 	task := &hopcopyv1.SegmentTask{
 		Index: segment.GetIndex(), Digest: segment.GetDigest(), InspectFirst: inspectFirst, DependencyFailure: dependencyFailure,
+		DependencyCount: segment.GetDependencyCount(), LostRange: segment.GetLostRange(),
 	}
 	for _, demand := range segment.GetDemands() {
 		task.PayloadBytes += demand.GetPayload().GetBytes()

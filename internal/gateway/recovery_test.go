@@ -191,7 +191,13 @@ func TestDeletedStagingAreaIsSentAgainToThatDestination(t *testing.T) {
 		}
 		return nil
 	})
-	j.requireCompleteCopy(j.transferSegments(j.listSegments(), false))
+	segments := j.listSegments()
+	ranges, completion := segments[:3], segments[3]
+	j.transferSegments(ranges, false)
+	lostRanges := j.requireOutcome(outcomeStateLost, j.awaitResult("source", j.startSegment(completion, false, ""))).GetLostRanges()
+	require.Len(t, lostRanges, len(ranges))
+	require.EqualValues(t, 2*20*chunkBytes, j.writtenBytes.Load())
+	j.requireCompleteCopy(j.transferSegments(append(lostRanges, completion), true))
 	require.EqualValues(t, 3*20*chunkBytes, j.writtenBytes.Load())
 }
 

@@ -132,7 +132,7 @@ func (s *Segmenter) splitObject(entry Entry, publishLast bool) error {
 	for offset := units.Bytes(0); offset < entry.Size; rangeCount++ {
 		target := max(s.computeTargetBytes(), divideRoundingUp(entry.Size, maxRangeCount))
 		length := min(divideRoundingUp(target, partSize)*partSize, entry.Size-offset)
-		rangeEntry := Entry{Object: entry.Object, Role: RoleRange, Offset: offset, Length: length, NeedMask: entry.NeedMask}
+		rangeEntry := entry.BuildRange(offset, length, entry.NeedMask)
 		if err := s.emitSegment(Output{Segment: Segment{Entries: []Entry{rangeEntry}}}, false); err != nil {
 			return err
 		}

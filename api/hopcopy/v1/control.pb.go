@@ -1335,7 +1335,9 @@ type Segment struct {
 	// A completion segment is leased after this many immediately preceding segments are done.
 	DependencyCount uint32 `protobuf:"varint,8,opt,name=dependency_count,json=dependencyCount,proto3" json:"dependency_count,omitempty"`
 	// Leased only after all other segments are done and no object has failed.
-	PublishLast   bool `protobuf:"varint,9,opt,name=publish_last,json=publishLast,proto3" json:"publish_last,omitempty"`
+	PublishLast bool `protobuf:"varint,9,opt,name=publish_last,json=publishLast,proto3" json:"publish_last,omitempty"`
+	// Set for a range that has no file of its own. digest is then that of the completion segment.
+	LostRange     *LostRange `protobuf:"bytes,10,opt,name=lost_range,json=lostRange,proto3" json:"lost_range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1433,6 +1435,83 @@ func (x *Segment) GetPublishLast() bool {
 	return false
 }
 
+func (x *Segment) GetLostRange() *LostRange {
+	if x != nil {
+		return x.LostRange
+	}
+	return nil
+}
+
+// LostRange is a part-aligned range of a completion segment's object in which staged parts were lost.
+type LostRange struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	CompletionIndex uint64                 `protobuf:"varint,1,opt,name=completion_index,json=completionIndex,proto3" json:"completion_index,omitempty"`
+	Offset          int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length          int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	// The destinations that lack at least one of its parts.
+	DestinationMask uint32 `protobuf:"varint,4,opt,name=destination_mask,json=destinationMask,proto3" json:"destination_mask,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LostRange) Reset() {
+	*x = LostRange{}
+	mi := &file_hopcopy_v1_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRange) ProtoMessage() {}
+
+func (x *LostRange) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
+func (*LostRange) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LostRange) GetCompletionIndex() uint64 {
+	if x != nil {
+		return x.CompletionIndex
+	}
+	return 0
+}
+
+func (x *LostRange) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *LostRange) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *LostRange) GetDestinationMask() uint32 {
+	if x != nil {
+		return x.DestinationMask
+	}
+	return 0
+}
+
 type Volume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Objects       int64                  `protobuf:"varint,1,opt,name=objects,proto3" json:"objects,omitempty"`
@@ -1443,7 +1522,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[14]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1534,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[14]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1547,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Volume) GetObjects() int64 {
@@ -1502,7 +1581,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[15]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1593,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[15]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1606,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Demand) GetDestinationMask() uint32 {
@@ -1585,13 +1664,16 @@ type SegmentTask struct {
 	// One source gateway's share of the payload that was not leased yet. It is set near the end of a job
 	// that can afford to move its last chunks to the routes with the lowest latency.
 	FollowingBytes *int64 `protobuf:"varint,6,opt,name=following_bytes,json=followingBytes,proto3,oneof" json:"following_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Segment.
+	DependencyCount uint32     `protobuf:"varint,7,opt,name=dependency_count,json=dependencyCount,proto3" json:"dependency_count,omitempty"`
+	LostRange       *LostRange `protobuf:"bytes,8,opt,name=lost_range,json=lostRange,proto3" json:"lost_range,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SegmentTask) Reset() {
 	*x = SegmentTask{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[16]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1685,7 @@ func (x *SegmentTask) String() string {
 func (*SegmentTask) ProtoMessage() {}
 
 func (x *SegmentTask) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[16]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1698,7 @@ func (x *SegmentTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentTask.ProtoReflect.Descriptor instead.
 func (*SegmentTask) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SegmentTask) GetIndex() uint64 {
@@ -1661,6 +1743,20 @@ func (x *SegmentTask) GetFollowingBytes() int64 {
 	return 0
 }
 
+func (x *SegmentTask) GetDependencyCount() uint32 {
+	if x != nil {
+		return x.DependencyCount
+	}
+	return 0
+}
+
+func (x *SegmentTask) GetLostRange() *LostRange {
+	if x != nil {
+		return x.LostRange
+	}
+	return nil
+}
+
 // FinishTask makes a destination gateway fence all writers, remove staged data and release the owner record.
 type FinishTask struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1676,7 +1772,7 @@ type FinishTask struct {
 
 func (x *FinishTask) Reset() {
 	*x = FinishTask{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[17]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1784,7 @@ func (x *FinishTask) String() string {
 func (*FinishTask) ProtoMessage() {}
 
 func (x *FinishTask) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[17]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1797,7 @@ func (x *FinishTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishTask.ProtoReflect.Descriptor instead.
 func (*FinishTask) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinishTask) GetDestinationIndex() uint32 {
@@ -1742,7 +1838,7 @@ type ProbeTask struct {
 
 func (x *ProbeTask) Reset() {
 	*x = ProbeTask{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[18]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1850,7 @@ func (x *ProbeTask) String() string {
 func (*ProbeTask) ProtoMessage() {}
 
 func (x *ProbeTask) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[18]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1863,7 @@ func (x *ProbeTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeTask.ProtoReflect.Descriptor instead.
 func (*ProbeTask) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeTask) GetLimits() *LinkProbe {
@@ -1792,6 +1888,9 @@ type TaskResult struct {
 	RangeFailure string           `protobuf:"bytes,7,opt,name=range_failure,json=rangeFailure,proto3" json:"range_failure,omitempty"`
 	// For a ListTask: a conservative upper bound on wire bytes per payload byte, at most 1.
 	CompressionRatioBound float64 `protobuf:"fixed64,8,opt,name=compression_ratio_bound,json=compressionRatioBound,proto3" json:"compression_ratio_bound,omitempty"`
+	// For a completion segment that ends with STATE_LOST: what must be sent before it is leased again.
+	// They reuse the indexes of its finished ranges.
+	LostRanges []*Segment `protobuf:"bytes,9,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
 	// For a ProbeTask.
 	Measurement   *LinkMeasurement `protobuf:"bytes,15,opt,name=measurement,proto3" json:"measurement,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1800,7 +1899,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1911,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1924,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TaskResult) GetTaskId() uint64 {
@@ -1884,6 +1983,13 @@ func (x *TaskResult) GetCompressionRatioBound() float64 {
 	return 0
 }
 
+func (x *TaskResult) GetLostRanges() []*Segment {
+	if x != nil {
+		return x.LostRanges
+	}
+	return nil
+}
+
 func (x *TaskResult) GetMeasurement() *LinkMeasurement {
 	if x != nil {
 		return x.Measurement
@@ -1939,7 +2045,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2057,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2070,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Report) GetAddress() string {
@@ -2158,7 +2264,7 @@ type StoreSample struct {
 
 func (x *StoreSample) Reset() {
 	*x = StoreSample{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[21]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2276,7 @@ func (x *StoreSample) String() string {
 func (*StoreSample) ProtoMessage() {}
 
 func (x *StoreSample) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[21]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2289,7 @@ func (x *StoreSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSample.ProtoReflect.Descriptor instead.
 func (*StoreSample) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreSample) GetSalt() uint64 {
@@ -2233,7 +2339,7 @@ type SampledObject struct {
 
 func (x *SampledObject) Reset() {
 	*x = SampledObject{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[22]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2351,7 @@ func (x *SampledObject) String() string {
 func (*SampledObject) ProtoMessage() {}
 
 func (x *SampledObject) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[22]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2364,7 @@ func (x *SampledObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledObject.ProtoReflect.Descriptor instead.
 func (*SampledObject) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SampledObject) GetIdentity() uint32 {
@@ -2300,7 +2406,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_hopcopy_v1_control_proto_msgTypes[23]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2418,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_control_proto_msgTypes[23]
+	mi := &file_hopcopy_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2431,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_hopcopy_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LinkReport) GetRegion() string {
@@ -2486,7 +2592,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
 	"checkpoint\x125\n" +
-	"\bfailures\x18\x04 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\"\xd8\x02\n" +
+	"\bfailures\x18\x04 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\"\x8e\x03\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12*\n" +
@@ -2496,7 +2602,15 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\ademands\x18\x06 \x03(\v2\x12.hopcopy.v1.DemandR\ademands\x12\x19\n" +
 	"\bhas_work\x18\a \x01(\bR\ahasWork\x12)\n" +
 	"\x10dependency_count\x18\b \x01(\rR\x0fdependencyCount\x12!\n" +
-	"\fpublish_last\x18\t \x01(\bR\vpublishLast\"8\n" +
+	"\fpublish_last\x18\t \x01(\bR\vpublishLast\x124\n" +
+	"\n" +
+	"lost_range\x18\n" +
+	" \x01(\v2\x15.hopcopy.v1.LostRangeR\tlostRange\"\x91\x01\n" +
+	"\tLostRange\x12)\n" +
+	"\x10completion_index\x18\x01 \x01(\x04R\x0fcompletionIndex\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\x12)\n" +
+	"\x10destination_mask\x18\x04 \x01(\rR\x0fdestinationMask\"8\n" +
 	"\x06Volume\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\x03R\aobjects\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x90\x02\n" +
@@ -2506,14 +2620,17 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x0eoverhead_bytes\x18\x03 \x01(\x03R\roverheadBytes\x12#\n" +
 	"\rread_requests\x18\x04 \x01(\x03R\freadRequests\x12%\n" +
 	"\x0ewrite_requests\x18\x05 \x01(\x03R\rwriteRequests\x12:\n" +
-	"\x19destination_read_requests\x18\x06 \x01(\x03R\x17destinationReadRequests\"\xf6\x01\n" +
+	"\x19destination_read_requests\x18\x06 \x01(\x03R\x17destinationReadRequests\"\xd7\x02\n" +
 	"\vSegmentTask\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12#\n" +
 	"\rinspect_first\x18\x03 \x01(\bR\finspectFirst\x12#\n" +
 	"\rpayload_bytes\x18\x04 \x01(\x03R\fpayloadBytes\x12-\n" +
 	"\x12dependency_failure\x18\x05 \x01(\tR\x11dependencyFailure\x12,\n" +
-	"\x0ffollowing_bytes\x18\x06 \x01(\x03H\x00R\x0efollowingBytes\x88\x01\x01B\x12\n" +
+	"\x0ffollowing_bytes\x18\x06 \x01(\x03H\x00R\x0efollowingBytes\x88\x01\x01\x12)\n" +
+	"\x10dependency_count\x18\a \x01(\rR\x0fdependencyCount\x124\n" +
+	"\n" +
+	"lost_range\x18\b \x01(\v2\x15.hopcopy.v1.LostRangeR\tlostRangeB\x12\n" +
 	"\x10_following_bytes\"\xad\x01\n" +
 	"\n" +
 	"FinishTask\x12+\n" +
@@ -2522,7 +2639,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x12receipt_file_count\x18\x03 \x01(\x03R\x10receiptFileCount\x12(\n" +
 	"\x05total\x18\x04 \x01(\v2\x12.hopcopy.v1.VolumeR\x05total\":\n" +
 	"\tProbeTask\x12-\n" +
-	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\x98\x03\n" +
+	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xce\x03\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x121\n" +
@@ -2532,7 +2649,9 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x0efailed_objects\x18\x05 \x01(\x03R\rfailedObjects\x125\n" +
 	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\x12#\n" +
 	"\rrange_failure\x18\a \x01(\tR\frangeFailure\x126\n" +
-	"\x17compression_ratio_bound\x18\b \x01(\x01R\x15compressionRatioBound\x12=\n" +
+	"\x17compression_ratio_bound\x18\b \x01(\x01R\x15compressionRatioBound\x124\n" +
+	"\vlost_ranges\x18\t \x03(\v2\x13.hopcopy.v1.SegmentR\n" +
+	"lostRanges\x12=\n" +
 	"\vmeasurement\x18\x0f \x01(\v2\x1b.hopcopy.v1.LinkMeasurementR\vmeasurement\"\x98\b\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
@@ -2613,7 +2732,7 @@ func file_hopcopy_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_hopcopy_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_hopcopy_v1_control_proto_goTypes = []any{
 	(GatewayMode)(0),        // 0: hopcopy.v1.GatewayMode
 	(TaskOutcome)(0),        // 1: hopcopy.v1.TaskOutcome
@@ -2631,24 +2750,25 @@ var file_hopcopy_v1_control_proto_goTypes = []any{
 	(*ListCheckpoint)(nil),  // 13: hopcopy.v1.ListCheckpoint
 	(*ListBatch)(nil),       // 14: hopcopy.v1.ListBatch
 	(*Segment)(nil),         // 15: hopcopy.v1.Segment
-	(*Volume)(nil),          // 16: hopcopy.v1.Volume
-	(*Demand)(nil),          // 17: hopcopy.v1.Demand
-	(*SegmentTask)(nil),     // 18: hopcopy.v1.SegmentTask
-	(*FinishTask)(nil),      // 19: hopcopy.v1.FinishTask
-	(*ProbeTask)(nil),       // 20: hopcopy.v1.ProbeTask
-	(*TaskResult)(nil),      // 21: hopcopy.v1.TaskResult
-	(*Report)(nil),          // 22: hopcopy.v1.Report
-	(*StoreSample)(nil),     // 23: hopcopy.v1.StoreSample
-	(*SampledObject)(nil),   // 24: hopcopy.v1.SampledObject
-	(*LinkReport)(nil),      // 25: hopcopy.v1.LinkReport
-	nil,                     // 26: hopcopy.v1.Topology.StoreIdentitiesEntry
-	nil,                     // 27: hopcopy.v1.Report.StoreIdentitiesEntry
-	(*JobSpec)(nil),         // 28: hopcopy.v1.JobSpec
-	(*Route)(nil),           // 29: hopcopy.v1.Route
-	(*ObjectFailure)(nil),   // 30: hopcopy.v1.ObjectFailure
-	(*LinkProbe)(nil),       // 31: hopcopy.v1.LinkProbe
-	(*LinkMeasurement)(nil), // 32: hopcopy.v1.LinkMeasurement
-	(*emptypb.Empty)(nil),   // 33: google.protobuf.Empty
+	(*LostRange)(nil),       // 16: hopcopy.v1.LostRange
+	(*Volume)(nil),          // 17: hopcopy.v1.Volume
+	(*Demand)(nil),          // 18: hopcopy.v1.Demand
+	(*SegmentTask)(nil),     // 19: hopcopy.v1.SegmentTask
+	(*FinishTask)(nil),      // 20: hopcopy.v1.FinishTask
+	(*ProbeTask)(nil),       // 21: hopcopy.v1.ProbeTask
+	(*TaskResult)(nil),      // 22: hopcopy.v1.TaskResult
+	(*Report)(nil),          // 23: hopcopy.v1.Report
+	(*StoreSample)(nil),     // 24: hopcopy.v1.StoreSample
+	(*SampledObject)(nil),   // 25: hopcopy.v1.SampledObject
+	(*LinkReport)(nil),      // 26: hopcopy.v1.LinkReport
+	nil,                     // 27: hopcopy.v1.Topology.StoreIdentitiesEntry
+	nil,                     // 28: hopcopy.v1.Report.StoreIdentitiesEntry
+	(*JobSpec)(nil),         // 29: hopcopy.v1.JobSpec
+	(*Route)(nil),           // 30: hopcopy.v1.Route
+	(*ObjectFailure)(nil),   // 31: hopcopy.v1.ObjectFailure
+	(*LinkProbe)(nil),       // 32: hopcopy.v1.LinkProbe
+	(*LinkMeasurement)(nil), // 33: hopcopy.v1.LinkMeasurement
+	(*emptypb.Empty)(nil),   // 34: google.protobuf.Empty
 }
 var file_hopcopy_v1_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -2657,49 +2777,52 @@ var file_hopcopy_v1_control_proto_depIdxs = []int32{
 	6,  // 3: hopcopy.v1.Directive.assignment:type_name -> hopcopy.v1.Assignment
 	7,  // 4: hopcopy.v1.Directive.topology:type_name -> hopcopy.v1.Topology
 	10, // 5: hopcopy.v1.Directive.tasks:type_name -> hopcopy.v1.Task
-	28, // 6: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
+	29, // 6: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
 	3,  // 7: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
-	29, // 8: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
+	30, // 8: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
 	8,  // 9: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
 	9,  // 10: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
-	26, // 11: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
+	27, // 11: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
 	11, // 12: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
 	12, // 13: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
-	18, // 14: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
-	19, // 15: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
-	20, // 16: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
+	19, // 14: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
+	20, // 15: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
+	21, // 16: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
 	13, // 17: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
 	15, // 18: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
 	13, // 19: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	30, // 20: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
-	16, // 21: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
-	16, // 22: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
-	16, // 23: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
-	17, // 24: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
-	16, // 25: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
-	16, // 26: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	31, // 27: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
-	1,  // 28: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	16, // 29: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	30, // 30: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	32, // 31: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	5,  // 32: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	25, // 33: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	21, // 34: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	14, // 35: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	27, // 36: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	23, // 37: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	17, // 38: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	24, // 39: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	22, // 40: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	33, // 41: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 42: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	33, // 43: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	42, // [42:44] is the sub-list for method output_type
-	40, // [40:42] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	31, // 20: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
+	17, // 21: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
+	17, // 22: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
+	17, // 23: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
+	18, // 24: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
+	16, // 25: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
+	17, // 26: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
+	16, // 27: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
+	17, // 28: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	32, // 29: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 30: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	17, // 31: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	31, // 32: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	15, // 33: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	33, // 34: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	5,  // 35: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	26, // 36: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	22, // 37: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	14, // 38: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	28, // 39: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	24, // 40: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	18, // 41: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	25, // 42: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	23, // 43: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	34, // 44: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 45: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	34, // 46: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	45, // [45:47] is the sub-list for method output_type
+	43, // [43:45] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_control_proto_init() }
@@ -2714,14 +2837,14 @@ func file_hopcopy_v1_control_proto_init() {
 		(*Task_Finish)(nil),
 		(*Task_Probe)(nil),
 	}
-	file_hopcopy_v1_control_proto_msgTypes[16].OneofWrappers = []any{}
+	file_hopcopy_v1_control_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_control_proto_rawDesc), len(file_hopcopy_v1_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

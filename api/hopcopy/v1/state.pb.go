@@ -1274,7 +1274,9 @@ type SegmentRecord struct {
 	// An estimate of the payload that earlier leases delivered, for cost projections only.
 	DeliveredFraction float64 `protobuf:"fixed64,3,opt,name=delivered_fraction,json=deliveredFraction,proto3" json:"delivered_fraction,omitempty"`
 	// Set on a range segment that ended with a failure. The record stays until its completion segment is done.
-	RangeFailure  string `protobuf:"bytes,4,opt,name=range_failure,json=rangeFailure,proto3" json:"range_failure,omitempty"`
+	RangeFailure string `protobuf:"bytes,4,opt,name=range_failure,json=rangeFailure,proto3" json:"range_failure,omitempty"`
+	// How often this completion segment has found staged parts lost.
+	PartLossCount uint32 `protobuf:"varint,5,opt,name=part_loss_count,json=partLossCount,proto3" json:"part_loss_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1335,6 +1337,13 @@ func (x *SegmentRecord) GetRangeFailure() string {
 		return x.RangeFailure
 	}
 	return ""
+}
+
+func (x *SegmentRecord) GetPartLossCount() uint32 {
+	if x != nil {
+		return x.PartLossCount
+	}
+	return 0
 }
 
 // Mark is a job's high-water mark, mirrored to the work store. It suffices to rebuild the job.
@@ -1565,12 +1574,13 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"\x11closing_allowance\x18\x05 \x01(\x03R\x10closingAllowance\x12'\n" +
 	"\x05grant\x18\x06 \x01(\v2\x11.hopcopy.v1.GrantR\x05grant\x12\x1a\n" +
 	"\bexposure\x18\a \x01(\x03R\bexposure\x12%\n" +
-	"\x0ereported_spend\x18\b \x01(\x03R\rreportedSpend\"\xb7\x01\n" +
+	"\x0ereported_spend\x18\b \x01(\x03R\rreportedSpend\"\xdf\x01\n" +
 	"\rSegmentRecord\x12-\n" +
 	"\asegment\x18\x01 \x01(\v2\x13.hopcopy.v1.SegmentR\asegment\x12#\n" +
 	"\rinspect_first\x18\x02 \x01(\bR\finspectFirst\x12-\n" +
 	"\x12delivered_fraction\x18\x03 \x01(\x01R\x11deliveredFraction\x12#\n" +
-	"\rrange_failure\x18\x04 \x01(\tR\frangeFailure\"\xca\x02\n" +
+	"\rrange_failure\x18\x04 \x01(\tR\frangeFailure\x12&\n" +
+	"\x0fpart_loss_count\x18\x05 \x01(\rR\rpartLossCount\"\xca\x02\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +

@@ -14,15 +14,10 @@ type demandTotals map[uint32]*hopcopyv1.Demand
 // adjustDemands adds (sign 1) or subtracts (sign -1) the undelivered part of s.
 //
 // The upper bound credits nothing to an interrupted lease, whose progress is known only for its fastest destination.
-// A completion segment that was interrupted may have found staged parts lost, so it counts as its whole object.
 func (q *segmentQueue) adjustDemands(s *segment, sign int64) {
 	for _, listed := range s.record.Segment.Demands {
 		q.demands.addDemand(scaleDemand(listed, 1-s.record.DeliveredFraction), sign)
-		bound := scaleDemand(listed, 1)
-		if s.record.InspectFirst && bound.Payload.Objects > 0 {
-			bound.Payload.Bytes = max(bound.Payload.Bytes, s.record.Segment.Listed.GetBytes())
-		}
-		q.maxDemands.addDemand(bound, sign)
+		q.maxDemands.addDemand(scaleDemand(listed, 1), sign)
 	}
 }
 

@@ -24,8 +24,8 @@ type fakeObject struct {
 	isSentinel     bool
 	// lostRangePass is the last pass in which a range ended without reading the source.
 	lostRangePass uint32
-	// lostBytes is the size of the staged parts that the completion must send again.
-	lostBytes int64
+	// partLossCount is the number of further completions that find all staged parts lost.
+	partLossCount int
 }
 
 // fakeSegment is one range of an object, its completion (rangeIndex -1), or the whole of a one-range object.
@@ -83,18 +83,12 @@ func (s fakeSegment) isFinal() bool { return s.rangeIndex < 0 || len(s.object.de
 
 func (s fakeSegment) countMissingBytes() int64 {
 	if s.rangeIndex < 0 {
-		return s.object.lostBytes
+		return 0
 	}
 	return s.object.size/int64(len(s.object.deliveredBytes)) - s.object.deliveredBytes[s.rangeIndex]
 }
 
-func (s fakeSegment) deliverBytes(size int64) {
-	if s.rangeIndex < 0 {
-		s.object.lostBytes -= size
-	} else {
-		s.object.deliveredBytes[s.rangeIndex] += size
-	}
-}
+func (s fakeSegment) deliverBytes(size int64) { s.object.deliveredBytes[s.rangeIndex] += size }
 
 func (o *fakeObject) listVolumes() []*hopcopyv1.Volume {
 	return []*hopcopyv1.Volume{{Objects: 1, Bytes: o.size}, {Objects: 1, Bytes: o.size}}
@@ -111,9 +105,6 @@ func (d *dataset) describeSegment(index uint64) *hopcopyv1.Segment {
 	}
 	if s.rangeIndex < 0 {
 		listed.DependencyCount = rangesPerObject
-		if s.object.lostBytes > 0 {
-			listed.Demands = []*hopcopyv1.Demand{{DestinationMask: allDestinations, Payload: &hopcopyv1.Volume{Objects: 1}}}
-		}
 	} else if listed.HasWork {
 		payload := &hopcopyv1.Volume{Objects: listed.Listed.GetObjects(), Bytes: s.object.size / int64(len(s.object.deliveredBytes))}
 		listed.Demands = []*hopcopyv1.Demand{{DestinationMask: allDestinations, Payload: payload}}
@@ -134,10 +125,21 @@ func (s *simulator) completeSegment(data *dataset, pass uint32, task *hopcopyv1.
 	case !segment.isFinal():
 		return &hopcopyv1.TaskResult{}
 	}
-	for rangeIndex := range object.deliveredBytes {
-		if (fakeSegment{object, rangeIndex}).countMissingBytes() > 0 {
-			return &hopcopyv1.TaskResult{Outcome: hopcopyv1.TaskOutcome_TASK_OUTCOME_STATE_LOST, Cause: "parts are missing"}
+	if object.partLossCount > 0 && segment.rangeIndex < 0 {
+		object.partLossCount--
+		clear(object.deliveredBytes)
+	}
+	var lostRanges []*hopcopyv1.Segment
+	for index := task.Index - uint64(task.DependencyCount); index < task.Index; index++ {
+		if size := data.segments[index].countMissingBytes(); size > 0 {
+			lostRanges = append(lostRanges, &hopcopyv1.Segment{
+				Index: index, LostRange: &hopcopyv1.LostRange{CompletionIndex: task.Index},
+				Demands: []*hopcopyv1.Demand{{DestinationMask: allDestinations, Payload: &hopcopyv1.Volume{Bytes: size}}},
+			})
 		}
+	}
+	if len(lostRanges) > 0 {
+		return &hopcopyv1.TaskResult{Outcome: hopcopyv1.TaskOutcome_TASK_OUTCOME_STATE_LOST, Cause: "parts are missing", LostRanges: lostRanges}
 	}
 	object.isVerified = true
 	s.check(!object.isSentinel || data.isVerified(), "the sentinel is published before another object")

@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,13 +33,10 @@ func TestRequiredCostCoversWorkThatMustBeListedAgain(t *testing.T) {
 	}
 }
 
-func TestRequiredCostCoversACompletionThatThePauseInterrupts(t *testing.T) {
-	s := newScenario(t, 100*units.GB, 1.2)
-	s.data, s.spec = s.addDataset(100*units.GB, multiRangeInterval, computeCap(100*units.GB, 1.2))
-	object := s.data.objects[multiRangeInterval-1]
-	object.lostBytes = object.size / 2
+func TestRequiredCostCoversLostPartsThatThePauseInterrupts(t *testing.T) {
+	s, object := newLostPartsScenario(t, 1.2, 1)
 	s.startJob(0)
-	s.runUntil(func() bool { return object.lostBytes < object.size/2 })
+	s.runUntil(func() bool { return object.partLossCount == 0 && slices.Max(object.deliveredBytes) > 0 })
 	for _, other := range s.data.objects[:multiRangeInterval-1] {
 		other.deliveredBytes[0] = other.size
 	}
@@ -53,7 +51,9 @@ func TestRequiredCostOmitsWhatTheDrainDelivers(t *testing.T) {
 	s.startJob(0)
 	s.runUntil(func() bool { return s.data.sentBytes > int64(size)/3 })
 	s.packetOverhead = 1
-	s.runUntil(func() bool { return s.provider.listRunning("source")[0].mode == hopcopyv1.GatewayMode_GATEWAY_MODE_DRAIN })
+	s.runUntil(func() bool {
+		return s.provider.listRunning("source")[0].mode == hopcopyv1.GatewayMode_GATEWAY_MODE_DRAIN
+	})
 	s.packetOverhead = 0
 	sentBytes := s.data.sentBytes
 	job := s.requireEnd(paused)

@@ -99,7 +99,9 @@ func (g *gateway) applyResult(result *hopcopyv1.TaskResult) {
 		j.record.Job.Reason += "; staged data may remain under .hopcopy/: " + result.Cause
 		g.completeTask(task, result)
 	case result.Outcome == hopcopyv1.TaskOutcome_TASK_OUTCOME_STATE_LOST:
-		j.recordStateLoss(task, cmp.Or(result.Cause, "stored state is missing"))
+		if !j.requeueLostParts(task.GetSegment(), result) {
+			j.recordStateLoss(task, cmp.Or(result.Cause, "stored state is missing"))
+		}
 	default:
 		g.requeueTask(task)
 		g.handleTaskFailure(result)

@@ -45,12 +45,12 @@ func newSegmentQueue() *segmentQueue {
 func (q *segmentQueue) addSegment(listed *hopcopyv1.Segment) {
 	stored := &hopcopyv1.Segment{
 		Index: listed.Index, Digest: listed.Digest, Demands: listed.Demands,
-		DependencyCount: listed.DependencyCount, PublishLast: listed.PublishLast,
+		DependencyCount: listed.DependencyCount, PublishLast: listed.PublishLast, LostRange: listed.LostRange,
 	}
 	if listed.DependencyCount > 0 {
 		stored.Listed = listed.Listed
 	}
-	q.restoreSegment(&hopcopyv1.SegmentRecord{Segment: stored})
+	q.restoreSegment(&hopcopyv1.SegmentRecord{Segment: stored, InspectFirst: listed.LostRange != nil})
 	q.dirty[listed.Index] = struct{}{}
 }
 
@@ -67,9 +67,7 @@ func (q *segmentQueue) restoreSegment(record *hopcopyv1.SegmentRecord) {
 		case dependency.record.RangeFailure != "":
 			s.failedRanges = append(s.failedRanges, dependency)
 		default:
-			dependency.completion = s
-			s.pendingRangeCount++
-			q.stagedBytes -= units.Bytes(dependency.computePayloadBytes())
+			q.addDependency(s, dependency)
 		}
 	}
 	if record.Segment.DependencyCount > 0 {
@@ -81,6 +79,13 @@ func (q *segmentQueue) restoreSegment(record *hopcopyv1.SegmentRecord) {
 	}
 	q.adjustDemands(s, 1)
 	q.enqueueIfReady(s)
+}
+
+// addDependency makes completion wait for an unfinished range.
+func (q *segmentQueue) addDependency(completion, pendingRange *segment) {
+	pendingRange.completion = completion
+	completion.pendingRangeCount++
+	q.stagedBytes -= units.Bytes(pendingRange.computePayloadBytes())
 }
 
 func (q *segmentQueue) getReadySet(s *segment) *leaseOrder {

@@ -63,7 +63,8 @@ func (j *job) assignSegmentTasks() {
 		}
 		task := &hopcopyv1.SegmentTask{
 			Index: s.record.Segment.Index, Digest: s.record.Segment.Digest, PayloadBytes: s.computePayloadBytes(),
-			InspectFirst: s.record.InspectFirst || s.record.Segment.Index >= j.record.InspectFromIndex,
+			InspectFirst:    s.record.InspectFirst || s.record.Segment.Index >= j.record.InspectFromIndex,
+			DependencyCount: s.record.Segment.DependencyCount, LostRange: s.record.Segment.LostRange,
 		}
 		if len(s.failedRanges) > 0 {
 			task.DependencyFailure = s.failedRanges[0].record.RangeFailure

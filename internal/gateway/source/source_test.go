@@ -101,7 +101,11 @@ func (f *fixture) acceptEntries(index uint64, entries ...manifest.Entry) *Transf
 	segment := manifest.Segment{Entries: entries}
 	digest, err := manifest.WriteSegment(f.t.Context(), f.objects, "job", testPass.GetNumber(), index, 0, segment)
 	require.NoError(f.t, err)
-	return f.source.AcceptSegment(testPass, &hopcopyv1.SegmentTask{Index: index, Digest: digest})
+	task := &hopcopyv1.SegmentTask{Index: index, Digest: digest}
+	if len(entries) == 1 && entries[0].Role == manifest.RoleCompletion {
+		task.DependencyCount = uint32(index)
+	}
+	return f.source.AcceptSegment(testPass, task)
 }
 
 func (f *fixture) listVerifiedKeys(destinationIndex int) (keys []string) {
@@ -287,9 +291,7 @@ func TestCompletionDoesNotWaitForTheChunksOfEarlierTasks(t *testing.T) {
 	f.deliver = func(delivery overlay.Delivery) { delivery.OnAcknowledge(0, f.commitChunk(delivery, 0)) }
 	acceptEntry := func(index uint64, entry manifest.Entry) *Transfer {
 		entry.NeedMask = 1
-		digest, err := manifest.WriteSegment(t.Context(), f.objects, "job", testPass.GetNumber(), index, 0, manifest.Segment{Entries: []manifest.Entry{entry}})
-		require.NoError(t, err)
-		return f.source.AcceptSegment(testPass, &hopcopyv1.SegmentTask{Index: index, Digest: digest})
+		return f.acceptEntries(index, entry)
 	}
 	large, small := f.objects.PutObject("large", strings.Repeat("x", 2*testChunkBytes)), f.objects.PutObject("small", "x")
 	_, err := acceptEntry(0, manifest.Entry{Object: large, Role: manifest.RoleRange, Length: large.Size}).Run(t.Context(), t.Context())

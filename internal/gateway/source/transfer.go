@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -53,7 +54,7 @@ func (s *Source) AcceptSegment(pass *hopcopyv1.Pass, task *hopcopyv1.SegmentTask
 		deferredUploads:   make([][]*upload, len(s.destinations)),
 		hasReceipts:       make([]bool, len(s.destinations)),
 	}
-	if task.GetPayloadBytes() > 0 { // A completion must not wait for the chunks of earlier tasks.
+	if task.GetDependencyCount() == 0 { // A completion must not wait for the chunks of earlier tasks.
 		t.dispatchTicket = s.dispatchOrder.takeTicket()
 	}
 	t.backlogBytes.Store(task.GetPayloadBytes())
@@ -79,8 +80,6 @@ func (t *Transfer) AddDeliveredBytes(totals []int64) []int64 {
 // succeeds only if the chunks in flight finish the segment.
 func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *hopcopyv1.TaskResult, err error) {
 	defer t.endTurn()
-	dispatchCtx, t.stopDispatch = context.WithCancelCause(dispatchCtx)
-	defer t.stopDispatch(nil)
 	if t.stores, err = t.source.getStores(); err != nil {
 		return nil, err
 	}
@@ -89,6 +88,11 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *hopcopyv1.Task
 		return nil, err
 	}
 	defer t.source.entrySlots.Release(countEntrySlots(segment))
+	if t.task.GetDependencyCount() > 0 {
+		dispatchCtx = ctx // A completion starts no chunk, and a pausing job must learn of its lost parts.
+	}
+	dispatchCtx, t.stopDispatch = context.WithCancelCause(dispatchCtx)
+	defer t.stopDispatch(nil)
 	t.publishLast = segment.PublishLast
 	t.tracker = newTracker(segment.Entries, t.task.GetDependencyFailure(), t.stopDispatch)
 	for round := 0; t.tracker.hasPendingEntries(); round++ {
@@ -99,7 +103,16 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *hopcopyv1.Task
 			return nil, fmt.Errorf("segment %d failed %d times: %w", t.task.GetIndex(), round, t.tracker.retryCause)
 		}
 		clear(t.hasReceipts)
-		if err := t.startRound(ctx, dispatchCtx, round > 0); err != nil {
+		staged, err := t.inspectDestinations(dispatchCtx, round > 0)
+		if err != nil {
+			return nil, cmp.Or(context.Cause(dispatchCtx), err)
+		}
+		if round > 0 {
+			if result := t.reportLostParts(staged); result != nil {
+				return result, nil
+			}
+		}
+		if err := t.startRound(ctx, dispatchCtx, staged); err != nil {
 			t.stopDispatch(err)
 		}
 		t.endTurn()
@@ -123,7 +136,7 @@ func (t *Transfer) readSegment(ctx context.Context) (segment manifest.Segment, e
 		return segment, err
 	}
 	t.reservationTicket.release()
-	segment, err = manifest.ReadSegment(ctx, t.stores.work, t.source.config.JobID, t.pass.GetNumber(), t.task.GetIndex(), t.task.GetDigest())
+	segment, err = t.readTaskEntries(ctx)
 	// Most entries of a rerun need neither content nor a receipt. The clone lets their memory and slots be released.
 	segment.Entries = slices.Clone(slices.DeleteFunc(segment.Entries, func(entry manifest.Entry) bool { return entry.NeedMask|entry.AdoptMask == 0 }))
 	t.source.entrySlots.Release(maxSegmentEntryCount - countEntrySlots(segment))
@@ -134,19 +147,21 @@ func countEntrySlots(segment manifest.Segment) int64 {
 	return min(int64(len(segment.Entries)), maxSegmentEntryCount)
 }
 
-// startRound starts the deliveries and completions of all pending entries. No operation may be open.
-func (t *Transfer) startRound(ctx, dispatchCtx context.Context, isRetry bool) (err error) {
-	var staged listing.StagedParts
+// inspectDestinations adopts the objects that the destinations may already hold, and returns their staged parts.
+func (t *Transfer) inspectDestinations(ctx context.Context, isRetry bool) (staged listing.StagedParts, err error) {
 	startTime := time.Now()
 	// Staged parts outlive a pass, and a listing does not look for them.
 	if isRetry || t.task.GetInspectFirst() || t.pass.GetNumber() > 1 && slices.ContainsFunc(t.tracker.entries, t.needsParts) {
-		if staged, err = t.stores.reconciler.Reconcile(dispatchCtx, t.tracker.entries); err != nil {
-			return err
-		}
+		staged, err = t.stores.reconciler.Reconcile(ctx, t.tracker.entries)
 	}
 	if !isRetry {
 		t.source.backlog.setInspectLatency(time.Since(startTime))
 	}
+	return staged, err
+}
+
+// startRound starts the deliveries and completions of all pending entries. No operation may be open.
+func (t *Transfer) startRound(ctx, dispatchCtx context.Context, staged listing.StagedParts) (err error) {
 	if err := t.dispatchTicket.awaitTurn(dispatchCtx); err != nil {
 		return err
 	}
@@ -159,12 +174,12 @@ func (t *Transfer) startRound(ctx, dispatchCtx context.Context, isRetry bool) (e
 		switch mask := t.tracker.getPendingMask(index); {
 		case mask == 0:
 		case t.tracker.entries[index].Role == manifest.RoleCompletion:
-			err = t.startUpload(ctx, dispatchCtx, index, staged, isRetry)
+			err = t.startUpload(ctx, dispatchCtx, index, staged)
 		case t.source.layout.IsMultipart(object.Size):
 			uploads.Add(1)
 			t.source.streams.startRange(object.Key, func() {
 				defer uploads.Done()
-				if err := t.startUpload(ctx, dispatchCtx, index, staged, isRetry); err != nil {
+				if err := t.startUpload(ctx, dispatchCtx, index, staged); err != nil {
 					t.stopDispatch(err)
 				}
 			})

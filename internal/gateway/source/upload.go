@@ -30,12 +30,9 @@ type upload struct {
 }
 
 // startUpload starts the deliveries of the entry's parts that are not staged.
-func (t *Transfer) startUpload(ctx, dispatchCtx context.Context, entryIndex int, staged listing.StagedParts, isRetry bool) error {
+func (t *Transfer) startUpload(ctx, dispatchCtx context.Context, entryIndex int, staged listing.StagedParts) error {
 	entry := &t.tracker.entries[entryIndex]
 	start, length, partSize := entry.Offset, entry.Length, t.source.layout.PartSize(entry.Size)
-	if entry.Role == manifest.RoleCompletion && isRetry {
-		start, length = 0, entry.Size // Parts that the range segments staged were lost.
-	}
 	u := &upload{
 		Upload:   store.Upload{Source: entry.Object, PartSize: partSize},
 		transfer: t, entryIndex: entryIndex, role: entry.Role,

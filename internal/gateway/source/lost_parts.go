@@ -1,0 +1,45 @@
+package source
+
+// A completion does not send lost parts itself. It reports them, so that the coordinator can price them and
+// lease them to all source gateways. See journal/lost-parts.md.
+
+import (
+	"context"
+	"fmt"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/listing"
+	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
+)
+
+// reportLostParts returns nil unless the task is a completion for which a destination lacks parts.
+func (t *Transfer) reportLostParts(staged listing.StagedParts) *hopcopyv1.TaskResult {
+	entry := &t.tracker.entries[0]
+	if entry.Role != manifest.RoleCompletion {
+		return nil
+	}
+	ranges := manifest.SplitLostParts(t.source.layout, t.task, entry, func(offset units.Bytes) uint32 { return entry.NeedMask &^ staged.GetMask(0, offset) })
+	if len(ranges) == 0 {
+		return nil
+	}
+	result := outcome.BuildResult(fmt.Errorf("%q: %w", entry.Key, store.ErrIncomplete))
+	result.LostRanges = ranges
+	return result
+}
+
+// readTaskEntries returns the task's segment. That of a lost range is derived from its completion segment.
+func (t *Transfer) readTaskEntries(ctx context.Context) (manifest.Segment, error) {
+	index, lost := t.task.GetIndex(), t.task.GetLostRange()
+	if lost != nil {
+		index = lost.GetCompletionIndex()
+	}
+	segment, err := manifest.ReadSegment(ctx, t.stores.work, t.source.config.JobID, t.pass.GetNumber(), index, t.task.GetDigest())
+	if err != nil || lost == nil {
+		return segment, err
+	}
+	entry := segment.Entries[0].BuildRange(units.Bytes(lost.GetOffset()), units.Bytes(lost.GetLength()), lost.GetDestinationMask())
+	return manifest.Segment{Entries: []manifest.Entry{entry}}, nil
+}
