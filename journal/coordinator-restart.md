@@ -75,3 +75,10 @@ answer again, and does not apply if the other voters are idle.
 Link faults must apply between coordinators, but etcd has no dialer option, and peer URLs are shared by all members.
 An HTTP proxy variable would also redirect the storage SDKs. A peer URL that is a relative Unix socket path resolves to
 each process's own proxy, which forwards over the coordinator's authenticated port. etcd then needs no TCP port.
+
+## Repeated promotions
+
+A restarted coordinator logged up to 112 errors, "can only promote a learner member". A joining member asks every 100 ms until
+it has applied its own promotion, and etcd checks such a request only after committing it, so every replay logged them again.
+The leader now answers a voter's request without a proposal. Asking only once etcd reports the learner ready was not tried,
+because it could delay the promotion. Entries that an earlier release committed are still logged until the log is compacted.

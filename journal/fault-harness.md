@@ -104,11 +104,11 @@ The logs did not explain bug 15. Guesses were the 8 s callee timeout and an exha
 ## Weaknesses that break no promise
 
 - A job that had run out of money kept its VMs for 5-8 s without progress before it paused (seeds 60, 223 and 290 at `95bd4fd`).
-- One source gateway resends all lost parts of an object, while the plan may rent several. In the simulation, a 14 GB object that had lost every part at both destinations paused again at its required cost; with half of them lost, it finished.
+- One source gateway resends all lost parts of an object, while the plan may rent several. In the simulation, a 14 GB object that had lost every part at both destinations paused again at its required cost; with half of them lost, it finished. This is [fixed](lost-parts.md).
 - After the loss of all coordinator disks, admission counts staged parts as missing, so a job with a tight cap may pause although it would fit.
 
 ## Stalls after lost parts
 
 Seeds 9001 to 9300 passed on commit 49a754d, and 9301 to 9600 on 59a1a7d. Three of them (9156, 9412, 9532) showed no
 progress for 11 to 17 s, with every byte reported as delivered. Each had lost staged parts. The probable cause is that one
-gateway resends those parts, which the status does not count; this was not confirmed.
+gateway resends those parts, which the status does not count; this was not confirmed then. [lost-parts.md](lost-parts.md) confirms and fixes it.

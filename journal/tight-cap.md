@@ -50,6 +50,25 @@ A pausing job also waited 3 s for chunks that had no link or no money. It now wa
 job paused 12.2 s after its cut instead of 14.5 s. The 5 s for a link to heal are skipped once the job could not finish
 anyway: at scale 1 it paused 6.7 s after the cut.
 
+## A stated cap that was too high
+
+The audit's lowest-cap scenario with seed 8122 spent under 80% of the cap that the paused job had stated. The first guess
+was an interrupted completion, which counted as its whole object. A trace showed none. When the pause began, 1.7 MB
+remained; the drain delivered all but 32 bytes, and the job still asked for $0.00113 more.
+
+| Cause | Amount in that trace | Change |
+|---|---|---|
+| The figure from before the drain was added to the spend after it | $0.00017 | The work is priced after the drain; a refusal only adds a correction |
+| The opening cost of the VMs was added to a quote that includes it | $0.00013 | Counted once |
+| The 10% margin also applied to the refundable reserve | About $0.00006 | It applies to the rest |
+
+One run each: 79.6% before, and 85.6% with only these changes. The remainder is mostly the reserve that admission requires
+for four VMs, which is large for a 41 MB job. A resumed job's plan also leaves the cost of its next listing unspent, which
+it could previously spend on speed.
+
+That job need not have paused: $0.0003 was left for $0.00016 of work. A replan requires the retransmission hold of every VM
+even at the end of a job. This was left, because on a real network the meter does withhold that money.
+
 ## Not solved
 
 On one core, 19 gateways at scale 0.02 starve the emulator until its control connection fails. The job cuts its fleet to four
