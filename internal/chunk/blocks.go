@@ -116,14 +116,20 @@ func (c *partContent) ReadBlocks(consume func(block []byte) error) error {
 	return consume(c.tail)
 }
 
-func (c *partContent) ReadAll() ([]byte, error) {
-	if c.leading.countBlocks() > 0 {
-		whole := buffer.Get(int(c.GetLength()))
-		if err := c.ReadBlocks(copyBlocks(whole.Bytes())); err != nil {
-			whole.Release()
-			return nil, err
-		}
-		*c = partContent{tail: whole.Bytes(), whole: whole}
+func (c *partContent) ReadAll(visit func(block []byte)) ([]byte, error) {
+	if c.leading.countBlocks() == 0 {
+		return store.Bytes(c.tail).ReadAll(visit)
 	}
+	whole := buffer.Get(int(c.GetLength()))
+	copyBlock := copyBlocks(whole.Bytes())
+	err := c.ReadBlocks(func(block []byte) error {
+		visit(block)
+		return copyBlock(block)
+	})
+	if err != nil {
+		whole.Release()
+		return nil, err
+	}
+	*c = partContent{tail: whole.Bytes(), whole: whole}
 	return c.tail, nil
 }

@@ -66,7 +66,7 @@ func requirePart(t require.TestingT, expected, sealed []byte) {
 	defer opened.Release()
 	require.Equal(t, createPart(len(expected), nil), opened.Part)
 	require.EqualValues(t, len(expected), opened.GetPartContent().GetLength())
-	content, err := opened.GetPartContent().ReadAll()
+	content, err := opened.GetPartContent().ReadAll(func([]byte) {})
 	require.NoError(t, err)
 	require.Equal(t, expected, content)
 }

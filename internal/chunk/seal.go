@@ -25,6 +25,9 @@ const (
 // FramingSize bounds the bytes of a sealed chunk that are neither content nor records.
 const FramingSize units.Bytes = chunkHeaderSize + maxIndexFramingSize + tagSize
 
+// attributesAllowance keeps the usual attributes of a part from causing a copy of its frame.
+const attributesAllowance = 1 << 10
+
 func allocateFrame(bodySize int) *buffer.Buffer {
 	return buffer.Get(chunkHeaderSize + bodySize + tagSize)
 }
@@ -65,7 +68,7 @@ type Sealed struct {
 // NewBuilder allocates a chunk. recordsSize is the sum of EstimateRecordSize over its objects.
 // A nil compressor disables compression.
 func NewBuilder(key *Key, compressor *Compressor, contentSize, recordsSize units.Bytes) *Builder {
-	frame := allocateFrame(int(contentSize+ComputeBlockTagsSize(contentSize)+recordsSize) + maxIndexFramingSize)
+	frame := allocateFrame(int(contentSize+ComputeBlockTagsSize(contentSize)+recordsSize) + maxIndexFramingSize + attributesAllowance)
 	return &Builder{key: key, compressor: compressor, frame: frame, contentSize: contentSize}
 }
 

@@ -73,14 +73,15 @@ func (s faultyStore) ReadRange(ctx context.Context, object store.Object, offset 
 }
 
 // ReadBlocks is intercepted as the method "ReadRange", and afterwards as "ReadBlocks.reply".
-func (s faultyStore) ReadBlocks(ctx context.Context, object store.Object, offset, length units.Bytes, consume func(units.Bytes, []byte)) error {
+func (s faultyStore) ReadBlocks(ctx context.Context, object store.Object, offset, length units.Bytes, consume func(units.Bytes, []byte)) (store.Attributes, error) {
 	if err := s.injectFault(ctx, "ReadRange", object.Key, offset); err != nil {
-		return err
+		return nil, err
 	}
-	if err := s.Store.(store.BlockReader).ReadBlocks(ctx, object, offset, length, consume); err != nil {
-		return err
+	attributes, err := s.Store.(store.BlockReader).ReadBlocks(ctx, object, offset, length, consume)
+	if err != nil {
+		return nil, err
 	}
-	return s.injectFault(ctx, "ReadBlocks.reply", object.Key, offset)
+	return attributes, s.injectFault(ctx, "ReadBlocks.reply", object.Key, offset)
 }
 
 func (s faultyStore) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.Writer, error) {

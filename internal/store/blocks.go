@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -10,18 +11,18 @@ import (
 // CPU cache from one step to the next. See journal/large-objects.md.
 const BlockBytes = 256 * units.KiB
 
-// A BlockReader is a Store that can supply a range in blocks. Its objects have no Attributes.
+// A BlockReader is a Store that can supply a range in blocks.
 type BlockReader interface {
 	// ReadBlocks is ReadRange that passes length bytes to consume, in order, in blocks of BlockBytes of which
 	// the last may be shorter. A block is valid during the call only. A retry starts again at offset.
-	ReadBlocks(ctx context.Context, object Object, offset, length units.Bytes, consume func(offset units.Bytes, block []byte)) error
+	ReadBlocks(ctx context.Context, object Object, offset, length units.Bytes, consume func(offset units.Bytes, block []byte)) (Attributes, error)
 }
 
 // Content is the bytes of a part, which may be decoded on demand. It can be read repeatedly, but not concurrently.
 type Content interface {
 	GetLength() units.Bytes
-	// ReadAll returns the content in one slice.
-	ReadAll() ([]byte, error)
+	// ReadAll returns the content in one slice. It passes each block to visit while that block is in the CPU cache.
+	ReadAll(visit func(block []byte)) ([]byte, error)
 	// ReadBlocks passes the content to consume in order, until that returns an error. A block is valid during the call only.
 	ReadBlocks(consume func(block []byte) error) error
 }
@@ -33,7 +34,12 @@ type Bytes []byte
 func (b Bytes) GetLength() units.Bytes { return units.Bytes(len(b)) }
 
 // ReadAll implements Content.
-func (b Bytes) ReadAll() ([]byte, error) { return b, nil }
+func (b Bytes) ReadAll(visit func(block []byte)) ([]byte, error) {
+	for block := range slices.Chunk(b, int(BlockBytes)) {
+		visit(block)
+	}
+	return b, nil
+}
 
 // ReadBlocks implements Content.
 func (b Bytes) ReadBlocks(consume func(block []byte) error) error { return consume(b) }

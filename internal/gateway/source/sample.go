@@ -18,8 +18,7 @@ const (
 	minSampleCount = 16
 	maxSampleCount = 256
 	// sampleBytes is the smallest chunk size, so a chunk has at least a sample's context to compress with.
-	sampleBytes       = 64 * units.KiB
-	sampleConcurrency = 32
+	sampleBytes = 64 * units.KiB
 	// Sampling ends if none of the first samples is compressible. A bound below 1 needs about 12% of them to be,
 	// and the first round misses such a share less than once in 3,000 jobs.
 	firstRoundSampleCount = 64
@@ -84,7 +83,7 @@ func (s *byteSampler) computeRatioBound(ctx context.Context, source store.Store)
 // measureRatios fills ratios from the first samples.
 func measureRatios(ctx context.Context, source store.Store, samples []sample, ratios []float64) {
 	var group errgroup.Group
-	group.SetLimit(sampleConcurrency)
+	group.SetLimit(firstRoundSampleCount)
 	for i, drawn := range samples[:len(ratios)] {
 		group.Go(func() error {
 			ratios[i] = 1

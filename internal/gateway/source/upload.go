@@ -82,7 +82,7 @@ func (t *Transfer) readPart(ctx context.Context, builder *chunk.Builder, part *c
 	defer t.source.acquireReaderSlot()()
 	var hasher checksum.PartHasher
 	if reader, ok := t.stores.source.(store.BlockReader); ok {
-		err = reader.ReadBlocks(ctx, part.Upload.Source, part.Offset, part.Length, func(offset units.Bytes, block []byte) {
+		part.Upload.Attributes, err = reader.ReadBlocks(ctx, part.Upload.Source, part.Offset, part.Length, func(offset units.Bytes, block []byte) {
 			if offset == part.Offset {
 				hasher = checksum.PartHasher{}
 			}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/md5"
 	"errors"
+	"hash"
 	"net/http"
 	"strings"
 	"sync"
@@ -61,12 +62,6 @@ func encodeConditions(precondition store.Version) *blob.AccessConditions {
 	}}
 }
 
-// computeChecksum uses MD5, which the service also stores with a whole blob. Azurite refuses the faster CRC64.
-func computeChecksum(content []byte) blob.TransferValidationType {
-	digest := md5.Sum(content)
-	return blob.TransferValidationTypeMD5(digest[:])
-}
-
 func (c *client) StatObject(ctx context.Context, name string) (store.Object, error) {
 	response, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(name, 0), func(ctx context.Context) (blob.GetPropertiesResponse, error) {
 		return c.api.NewBlobClient(name).GetProperties(ctx, nil)
@@ -93,10 +88,13 @@ func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consu
 	})
 }
 
+// NewHash returns MD5, which the service also stores with a whole blob. Azurite refuses the faster CRC64.
+func (c *client) NewHash() hash.Hash { return md5.New() }
+
 func (c *client) PutObject(ctx context.Context, target bucket.Target, content []byte) (store.Version, error) {
 	options := &blockblob.UploadOptions{
 		Metadata: encodeMetadata(target.Attributes), HTTPHeaders: encodeHeaders(target),
-		AccessConditions: encodeConditions(target.Precondition), TransactionalValidation: computeChecksum(content),
+		AccessConditions: encodeConditions(target.Precondition), TransactionalValidation: blob.TransferValidationTypeMD5(bucket.HashContent(c, content).Checksum),
 	}
 	response, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(target.Name, content), func(ctx context.Context) (blockblob.UploadResponse, error) {
 		return c.api.NewBlockBlobClient(target.Name).Upload(ctx, streaming.NopCloser(bytes.NewReader(content)), options)

@@ -129,8 +129,13 @@ type retryingBlockReader struct {
 	reader store.BlockReader
 }
 
-func (s retryingBlockReader) ReadBlocks(ctx context.Context, object store.Object, offset, length units.Bytes, consume func(units.Bytes, []byte)) error {
-	return s.retryRead(ctx, object.Key, length, func() error { return s.reader.ReadBlocks(ctx, object, offset, length, consume) })
+func (s retryingBlockReader) ReadBlocks(ctx context.Context, object store.Object, offset, length units.Bytes, consume func(units.Bytes, []byte),
+) (attributes store.Attributes, err error) {
+	err = s.retryRead(ctx, object.Key, length, func() (err error) {
+		attributes, err = s.reader.ReadBlocks(ctx, object, offset, length, consume)
+		return err
+	})
+	return attributes, err
 }
 
 func (s *retryingStore) retryRead(ctx context.Context, key string, length units.Bytes, read func() error) error {

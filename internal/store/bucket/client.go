@@ -5,8 +5,8 @@ package bucket
 import (
 	"context"
 	"encoding/base64"
-	"encoding/binary"
 	"fmt"
+	"hash"
 	"hash/crc32"
 	"io"
 	"strings"
@@ -37,7 +37,9 @@ type Client interface {
 
 	// CreateUpload returns a new Upload.ID.
 	CreateUpload(ctx context.Context, target Target) (string, error)
-	PutPart(ctx context.Context, upload Upload, label PartLabel, content []byte) error
+	// NewHash returns the hash function of CheckedContent.Checksum.
+	NewHash() hash.Hash
+	PutPart(ctx context.Context, upload Upload, label PartLabel, content CheckedContent) error
 	// ListParts returns the staged parts in any order.
 	ListParts(ctx context.Context, upload Upload) ([]StagedPart, error)
 	CompleteUpload(ctx context.Context, upload Upload, parts []StagedPart) (store.Version, error)
@@ -129,11 +131,21 @@ type StagedPart struct {
 	ID, Checksum string
 }
 
-// ComputeCRC32C returns the checksum in the encoding of S3 and Cloud Storage.
-func ComputeCRC32C(content []byte) string {
-	sum := crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli))
-	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum))
+// CheckedContent is the body of a write, with the checksum that the provider verifies.
+type CheckedContent struct{ Bytes, Checksum []byte }
+
+// HashContent computes the checksum that the provider of client expects.
+func HashContent(client Client, content []byte) CheckedContent {
+	providerHash := client.NewHash()
+	providerHash.Write(content)
+	return CheckedContent{Bytes: content, Checksum: providerHash.Sum(nil)}
 }
+
+// FormatChecksum returns the checksum in the encoding of S3 and Cloud Storage.
+func (c CheckedContent) FormatChecksum() string { return base64.StdEncoding.EncodeToString(c.Checksum) }
+
+// NewCRC32C returns the hash function of S3 and Cloud Storage.
+func NewCRC32C() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }
 
 // OmitEmpty returns an optional SDK parameter, which is nil for an empty value.
 func OmitEmpty[T ~string](value T) *T {

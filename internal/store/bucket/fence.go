@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -106,10 +108,10 @@ func (s *Store) FinishJob(ctx context.Context, jobID string) error {
 	if err := s.deleteDirectory(ctx, joinName(writersDirectory, jobID)); err != nil {
 		return err
 	}
-	if err := s.revokeReplacements(ctx, joinName(replacementsDirectory, jobID)); err != nil {
-		return err
-	}
-	return s.discardAbandonedUploads(ctx)
+	var cleanup errgroup.Group
+	cleanup.Go(func() error { return s.revokeReplacements(ctx, joinName(replacementsDirectory, jobID)) })
+	cleanup.Go(func() error { return s.discardAbandonedUploads(ctx) })
+	return cleanup.Wait()
 }
 
 // discardAbandonedUploads covers all finished jobs, because a frozen gateway can stage a part after its job's cleanup.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 // A partBatch is the parts of one upload that overlap in time at one writer, and start within maxFenceCheckAge.
@@ -53,11 +54,21 @@ func (w *writer) leaveBatch(batch *partBatch, isStaged bool) (needsFenceCheck bo
 }
 
 func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, partContent store.Content) error {
-	content, err := partContent.ReadAll()
-	if err := cmp.Or(err, upload.ValidatePart(part, partContent.GetLength()), w.store.validateObject(upload.Source)); err != nil {
+	if err := cmp.Or(upload.ValidatePart(part, partContent.GetLength()), w.store.validateObject(upload.Source)); err != nil {
 		return err
 	}
-	if checksum.HashPart(content, part.Offset) != part.Digest {
+	var hasher checksum.PartHasher
+	offset, providerHash := part.Offset, w.store.client.NewHash()
+	whole, err := partContent.ReadAll(func(block []byte) {
+		hasher.AddBlock(offset, block)
+		providerHash.Write(block)
+		offset += units.Bytes(len(block))
+	})
+	if err != nil {
+		return err
+	}
+	content := CheckedContent{Bytes: whole, Checksum: providerHash.Sum(nil)}
+	if hasher.ComputeDigest() != part.Digest {
 		return fmt.Errorf("%q at offset %d: %w", upload.Source.Key, part.Offset, store.ErrCorrupt)
 	}
 	batch, label := w.enterBatch(w.formatUploadDirectory(upload)), PartLabel{Index: int(part.Offset / upload.PartSize), Digest: part.Digest}
@@ -90,7 +101,7 @@ func (w *writer) discardIfFinished(ctx context.Context, directory string, shared
 }
 
 // stagePart returns store.ErrNotFound, and deletes the record, if the provider has completed or expired the upload.
-func (w *writer) stagePart(ctx context.Context, batch *partBatch, upload store.Upload, label PartLabel, content []byte) (*Upload, error) {
+func (w *writer) stagePart(ctx context.Context, batch *partBatch, upload store.Upload, label PartLabel, content CheckedContent) (*Upload, error) {
 	shared, err := shareCall(ctx, &batch.joins, func() (*Upload, error) {
 		if shared := batch.shared.Load(); shared != nil {
 			return shared, nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -39,6 +40,7 @@ var serverTests = []struct {
 	{"RefusedRequestIsNotSent", testRefusedAdmission},
 	{"FailedRequestsAreRepeatedAndMetered", testTransientFailures},
 	{"ContentCorruptedInTransitIsSentAgain", testProviderChecksum},
+	{"TruncatedResponseRestartsItsBlocks", testTruncatedBlocks},
 	{"DeniedObjectFailsByName", testDeniedRead},
 	{"RejectedListingIsNotAnEmptyListing", testRejectedListing},
 	{"FrozenPutDoesNotReplaceNewerObject", testFrozenPut},
@@ -209,6 +211,29 @@ func testProviderChecksum(t *testing.T, f *fixture) {
 	})
 	storetest.PutObjects(t, writer, object)
 	storetest.RequireObject(t, f.store, object)
+}
+
+func testTruncatedBlocks(t *testing.T, f *fixture) {
+	const start, length = store.BlockBytes, 2*store.BlockBytes + 1
+	object := storetest.GenerateObject("key", start+length)
+	object.Attributes = store.Attributes{bucket.ContentType: "text/x-vcf"}
+	storetest.PutObjects(t, storetest.OpenWriter(t, f.store, "gateway"), object)
+	pinned := storetest.RequireObject(t, f.store, object)
+	f.interceptRequests(1, selectAll, func(response http.ResponseWriter, request *http.Request, forward http.HandlerFunc) {
+		recorder := httptest.NewRecorder()
+		forward(recorder, request)
+		maps.Copy(response.Header(), recorder.Header())
+		response.WriteHeader(recorder.Code)
+		_, _ = response.Write(recorder.Body.Bytes()[:length-2])
+	})
+	var offsets []units.Bytes
+	attributes, err := f.store.(store.BlockReader).ReadBlocks(t.Context(), pinned, start, length, func(offset units.Bytes, block []byte) {
+		offsets = append(offsets, offset)
+		assert.True(t, bytes.Equal(object.Content[offset:min(offset+store.BlockBytes, start+length)], block))
+	})
+	require.NoError(t, err)
+	require.Equal(t, []units.Bytes{start, start, 2 * start, 3 * start}, offsets)
+	require.Equal(t, object.Attributes, attributes)
 }
 
 func testDeniedRead(t *testing.T, f *fixture) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"regexp"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 // ErrWrongRegion means that a bucket is not in its declared region.
@@ -100,43 +98,6 @@ func (s *Store) findListedObject(ctx context.Context, key string) (store.Object,
 		}
 	}
 	return store.Object{}, fmt.Errorf("%q: %w", key, store.ErrNotFound)
-}
-
-// ReadRange implements store.Store.
-func (s *Store) ReadRange(ctx context.Context, object store.Object, offset units.Bytes, buffer []byte) (attributes store.Attributes, err error) {
-	if err := object.ValidateRange(offset, len(buffer)); err != nil {
-		return nil, err
-	}
-	if len(buffer) == 0 && object.Size > 0 {
-		offset, buffer = 0, make([]byte, 1) // HTTP has no empty range.
-	}
-	length := units.Bytes(len(buffer))
-	request := GetRequest{Name: s.prefix + object.Key, Version: object.Version, Offset: offset, Length: length, IsPartial: length < object.Size}
-	err = s.client.GetObject(ctx, request, func(download Download) error {
-		if download.Version != object.Version {
-			return fmt.Errorf("%q: %w", object.Key, store.ErrChanged)
-		}
-		attributes = download.Attributes
-		return readExactly(download.Body, buffer)
-	})
-	if errors.Is(err, errDenied) {
-		// Credentials that can still list are valid, so the cause is the object's own ACL or encryption key.
-		if _, listErr := s.client.ListPage(ctx, ListRequest{Prefix: request.Name}); listErr == nil {
-			err = &store.ObjectError{Key: object.Key, Err: errors.New("access to the object is denied")}
-		}
-	}
-	return attributes, err
-}
-
-// readExactly fails on a longer body, which means that the server ignored the range or decoded the content.
-func readExactly(body io.Reader, buffer []byte) error {
-	if _, err := io.ReadFull(body, buffer); err != nil {
-		return fmt.Errorf("read a response of %d bytes: %w", len(buffer), err)
-	}
-	if excessCount, _ := io.ReadFull(body, make([]byte, 1)); excessCount > 0 {
-		return fmt.Errorf("the response is longer than the requested %d bytes", len(buffer))
-	}
-	return nil
 }
 
 // Close implements store.Store.

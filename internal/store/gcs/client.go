@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash"
 	"net/http"
 	"net/url"
 	"os"
@@ -162,13 +163,19 @@ func convertTarget(target bucket.Target) *storage.Object {
 	}
 }
 
+func (c *client) NewHash() hash.Hash { return bucket.NewCRC32C() }
+
 func (c *client) PutObject(ctx context.Context, target bucket.Target, content []byte) (store.Version, error) {
+	return c.insertObject(ctx, target, bucket.HashContent(c, content))
+}
+
+func (c *client) insertObject(ctx context.Context, target bucket.Target, content bucket.CheckedContent) (store.Version, error) {
 	description := convertTarget(target)
-	description.Crc32c = bucket.ComputeCRC32C(content)
-	object, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(target.Name, content), func(ctx context.Context) (*storage.Object, error) {
+	description.Crc32c = content.FormatChecksum()
+	object, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(target.Name, content.Bytes), func(ctx context.Context) (*storage.Object, error) {
 		// A chunk size of 0 sends one request, without a copy of content.
 		call := c.api.Objects.Insert(c.bucketName, description).Fields(objectFields).
-			Media(bytes.NewReader(content), googleapi.ChunkSize(0), googleapi.ContentType(description.ContentType))
+			Media(bytes.NewReader(content.Bytes), googleapi.ChunkSize(0), googleapi.ContentType(description.ContentType))
 		if target.Precondition != "" {
 			call.IfGenerationMatch(parseGeneration(target.Precondition))
 		}

@@ -21,8 +21,8 @@ func (c *client) CreateUpload(context.Context, bucket.Target) (string, error) { 
 
 func (c *client) AbortUpload(context.Context, bucket.Upload) error { return nil }
 
-func (c *client) PutPart(ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content []byte) error {
-	_, err := c.PutObject(ctx, bucket.Target{Name: upload.StagingPrefix + label.String(), Precondition: bucket.VersionAbsent}, content)
+func (c *client) PutPart(ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content bucket.CheckedContent) error {
+	_, err := c.insertObject(ctx, bucket.Target{Name: upload.StagingPrefix + label.String(), Precondition: bucket.VersionAbsent}, content)
 	if errors.Is(err, store.ErrChanged) {
 		return nil // The name includes the digest, so the existing part has this content.
 	}

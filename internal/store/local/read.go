@@ -95,8 +95,8 @@ func (s *Store) ReadRange(_ context.Context, object store.Object, offset units.B
 }
 
 // ReadBlocks implements store.BlockReader.
-func (s *Store) ReadBlocks(_ context.Context, object store.Object, offset, length units.Bytes, consume func(units.Bytes, []byte)) error {
-	return useBlockRead(offset, length, consume, func(read rangeRead) error { return s.readObject(object, read) })
+func (s *Store) ReadBlocks(_ context.Context, object store.Object, offset, length units.Bytes, consume func(units.Bytes, []byte)) (store.Attributes, error) {
+	return nil, useBlockRead(offset, length, consume, func(read rangeRead) error { return s.readObject(object, read) })
 }
 
 // A rangeRead passes a range through block.

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash"
 	"net/url"
 	"strings"
 
@@ -160,11 +161,13 @@ func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consu
 	})
 }
 
+func (c *client) NewHash() hash.Hash { return bucket.NewCRC32C() }
+
 func (c *client) PutObject(ctx context.Context, target bucket.Target, content []byte) (store.Version, error) {
 	ifMatch, ifNoneMatch := bucket.FormatConditions(target.Precondition)
 	input := s3.PutObjectInput{
 		Bucket: c.bucketName, Key: &target.Name, IfMatch: bucket.OmitEmpty(ifMatch), IfNoneMatch: bucket.OmitEmpty(ifNoneMatch),
-		ChecksumCRC32C: new(bucket.ComputeCRC32C(content)), Metadata: bucket.ExtractUserMetadata(target.Attributes),
+		ChecksumCRC32C: new(bucket.HashContent(c, content).FormatChecksum()), Metadata: bucket.ExtractUserMetadata(target.Attributes),
 		ContentType: target.LookupAttribute(bucket.ContentType), ContentEncoding: target.LookupAttribute(bucket.ContentEncoding),
 		ContentLanguage: target.LookupAttribute(bucket.ContentLanguage), CacheControl: target.LookupAttribute(bucket.CacheControl),
 		ContentDisposition: target.LookupAttribute(bucket.ContentDisposition),

@@ -42,13 +42,13 @@ func formatPartIdentity(partNumber int32, etag *string) string {
 }
 
 // PutPart also writes a part record, an empty object named LABEL.IDENTITY, because an S3 part cannot carry a label.
-func (c *client) PutPart(ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content []byte) error {
+func (c *client) PutPart(ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content bucket.CheckedContent) error {
 	input := s3.UploadPartInput{
 		Bucket: c.bucketName, Key: &upload.Name, UploadId: &upload.ID, PartNumber: new(int32(label.Index + 1)),
-		ChecksumCRC32C: new(bucket.ComputeCRC32C(content)),
+		ChecksumCRC32C: new(content.FormatChecksum()),
 	}
-	output, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(upload.Name, content), func(ctx context.Context) (*s3.UploadPartOutput, error) {
-		input.Body = bytes.NewReader(content)
+	output, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(upload.Name, content.Bytes), func(ctx context.Context) (*s3.UploadPartOutput, error) {
+		input.Body = bytes.NewReader(content.Bytes)
 		return c.api.UploadPart(ctx, &input, skipPayloadHash)
 	})
 	if err == nil {

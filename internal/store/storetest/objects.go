@@ -74,7 +74,8 @@ func testReplacedObject(t *testing.T, f fixture) {
 	_, err := f.store.ReadRange(t.Context(), pinned, 0, make([]byte, 3))
 	require.ErrorIs(t, err, store.ErrChanged)
 	if reader, ok := f.store.(store.BlockReader); ok {
-		require.ErrorIs(t, reader.ReadBlocks(t.Context(), pinned, 0, 3, func(units.Bytes, []byte) {}), store.ErrChanged)
+		_, err = reader.ReadBlocks(t.Context(), pinned, 0, 3, func(units.Bytes, []byte) {})
+		require.ErrorIs(t, err, store.ErrChanged)
 	}
 }
 

@@ -71,7 +71,7 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 }
 
 func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, partContent store.Content) error {
-	content, err := partContent.ReadAll()
+	content, err := partContent.ReadAll(func([]byte) {})
 	if err := errors.Join(err, upload.ValidatePart(part, partContent.GetLength())); err != nil {
 		return err
 	}
