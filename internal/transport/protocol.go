@@ -99,10 +99,10 @@ type layout struct {
 	exponent   int
 }
 
-// selectExponent returns the largest fragment size up to maxSize, or else the smallest.
-func selectExponent(maxSize int) int {
+// selectExponent returns the largest fragment size that gives each connection a fragment of the body.
+func selectExponent(bodySize, connectionCount int) int {
 	exponent := 0
-	for exponent < maxFragmentExponent && minFragmentBytes<<(exponent+1) <= maxSize {
+	for exponent < maxFragmentExponent && minFragmentBytes<<(exponent+1) <= bodySize/connectionCount {
 		exponent++
 	}
 	return exponent

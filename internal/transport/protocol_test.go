@@ -14,7 +14,7 @@ import (
 func TestFragmentsCoverBodyExactly(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		bodySize := rapid.IntRange(1, maxBodyBytes).Draw(t, "bodySize")
-		exponent := selectExponent(bodySize / rapid.IntRange(1, maxDataConnections).Draw(t, "connectionCount"))
+		exponent := selectExponent(bodySize, rapid.IntRange(1, maxDataConnections).Draw(t, "connectionCount"))
 		l := layout{bodySize: bodySize, hasCRC: rapid.Bool().Draw(t, "hasCRC"), exponent: exponent}
 		l.transferID = rapid.Uint16Max(maxTransferCount-1).Draw(t, "transferID")
 		offset := 0

@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"fmt"
-	"math/bits"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/buffer"
@@ -131,10 +130,8 @@ func (s *outboundSession) startTransfer(t *transfer) {
 		s.lastTransferID = (s.lastTransferID + 1) % maxTransferCount
 	}
 	bodySize := len(t.payloadBytes()) + len(t.suffix)
-	// Four fragments arrive as soon as eight half as large do, unless there are eight connections.
-	fragmentCount := 1 << (bits.Len(uint(s.stripeWidth)) - 1)
-	exponent := selectExponent(max(bodySize/fragmentCount, max(s.computeBatchBytes(), s.computeMinStripeBytes())/s.stripeWidth))
-	t.layout = layout{t.payload == nil, bodySize, t.hasCRC, s.lastTransferID, exponent}
+	stripeBytes := max(bodySize, s.computeBatchBytes(), s.computeMinStripeBytes())
+	t.layout = layout{t.payload == nil, bodySize, t.hasCRC, s.lastTransferID, selectExponent(stripeBytes, s.stripeWidth)}
 	t.queuedCount = t.countFragments()
 	s.transfers[t.transferID] = t
 	for index := range t.queuedCount {
