@@ -132,3 +132,14 @@ func TestCreditPoolNeverExceedsCapacityOrLeaks(t *testing.T) {
 		require.Empty(t, m.pool.waiting)
 	})
 }
+
+func TestWindowQueuesFewChunksOnlyOnAShortPath(t *testing.T) {
+	const chunkBytes, bytesPerSecond = 4 * units.MiB, 1e9
+	grantWindow := func(wireTime time.Duration) units.Bytes {
+		pool, sink := newCreditPool(16*units.GiB, false), recordingSink{}
+		pool.openLane(accountKey{"a1", 1}, laneTerms{chunkBytes, bytesPerSecond, wireTime + transitSlack}, sink)
+		return sink[1]
+	}
+	require.Less(t, grantWindow(2*time.Millisecond), 20*chunkBytes)
+	require.Equal(t, 650*units.MB+2*chunkBytes, grantWindow(400*time.Millisecond))
+}

@@ -14,7 +14,7 @@ package transport
 // A data connection carries fragments from the sender. A transfer is one chunk or one large
 // message; its body is split into fragments, which may arrive on any data connection in any order.
 //
-//	fragment:   is message u1 | body size u31 | has CRC u1 | transfer ID u15 | size exponent u3 | index u13 | bytes
+//	fragment:   is message u1 | body size u31 | has CRC u1 | transfer ID u14 | size exponent u4 | index u13 | bytes
 //	chunk body: payload | header | lane u32 | header length u16 | payload CRC or zero u32
 //
 // A fragment has 8 KiB << exponent bytes, its header included. record.go describes its protection.
@@ -56,7 +56,7 @@ const (
 	maxSuffixBytes      = MaxHeaderBytes + chunkTrailerBytes
 	fragmentHeaderBytes = 8
 	minFragmentBytes    = 8 << 10
-	maxFragmentExponent = 6
+	maxFragmentExponent = 7
 	maxFragmentCount    = 1 << 13
 )
 
@@ -122,7 +122,7 @@ func (l layout) locateFragment(index int) (start, end int) {
 }
 
 func (l layout) encodeFragmentHeader(index int) []byte {
-	word := uint64(l.bodySize)<<32 | uint64(l.transferID)<<16 | uint64(l.exponent)<<13 | uint64(index)
+	word := uint64(l.bodySize)<<32 | uint64(l.transferID)<<17 | uint64(l.exponent)<<13 | uint64(index)
 	if l.isMessage {
 		word |= 1 << 63
 	}
@@ -137,7 +137,7 @@ func readFragmentHeader(reader io.Reader) (l layout, index int, err error) {
 	if err := binary.Read(reader, binary.BigEndian, &word); err != nil {
 		return layout{}, 0, err
 	}
-	l = layout{word>>63 == 1, int(word >> 32 & maxBodyBytes), word>>31&1 == 1, uint16(word >> 16 & math.MaxInt16), int(word >> 13 & 7)}
+	l = layout{word>>63 == 1, int(word >> 32 & maxBodyBytes), word>>31&1 == 1, uint16(word >> 17 % maxTransferCount), int(word >> 13 & 15)}
 	index = int(word % maxFragmentCount)
 	if l.exponent > maxFragmentExponent || l.countFragments() > maxFragmentCount || index >= l.countFragments() ||
 		l.isMessage && l.bodySize > MaxMessageBytes {

@@ -11,8 +11,8 @@ import (
 // maxTransferCount bounds the transfers in flight on a session, and keeps their IDs at two bytes in a frame.
 const maxTransferCount = 1 << 14
 
-// batchDuration is the latency that a fast connection accepts for larger writes. See journal/hop-encryption.md.
-const batchDuration = 5 * time.Millisecond
+// batchDuration is the latency that a fast connection accepts for larger writes. See journal/relay-cpu.md.
+const batchDuration = 10 * time.Millisecond
 
 const (
 	// efficientFragmentBytes keeps the framing of fragments under 0.05%.
