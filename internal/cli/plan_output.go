@@ -127,20 +127,12 @@ var quoteFields = []struct {
 }{
 	{"Throughput", func(q *quote.Quote) string { return units.Gbps(q.Plan.GetThroughputGbps()).String() }},
 	{"Time", func(q *quote.Quote) string { return formatSeconds(q.Plan.GetDurationSeconds()) }},
-	{"VMs", func(q *quote.Quote) string { return strconv.Itoa(countPlanVMs(q.Plan)) }},
+	{"VMs", func(q *quote.Quote) string { return strconv.Itoa(q.Plan.CountVMs()) }},
 	{"Egress", func(q *quote.Quote) string { return q.Cost.Egress.String() }},
 	{"VM time", func(q *quote.Quote) string { return q.Cost.VMs.String() }},
 	{"Store fees", func(q *quote.Quote) string { return q.Cost.Store.String() }},
 	{"Total cost", func(q *quote.Quote) string { return q.Cost.Total().String() }},
 	{"With reserve", func(q *quote.Quote) string { return (q.Cost.Total() + q.Reserve).String() }},
-}
-
-func countPlanVMs(plan *hopcopyv1.Plan) int {
-	total := 0
-	for _, count := range plan.GetVms() {
-		total += int(count)
-	}
-	return total
 }
 
 func (r *planReport) buildDocument() *quoteDocument {

@@ -45,7 +45,7 @@ func (c *calculator) convertToThroughput(rate units.Gbps) units.Gbps {
 
 // choosePlan returns the cheapest plan above the job's floor, or else the fastest under its cap, or a *RefusalError.
 func (c *calculator) choosePlan() (*planner.Plan, error) {
-	if hasFloor(c.Spec) {
+	if c.Spec.HasFloor() {
 		c.forwardingTime = c.estimateForwardingTime()
 		return c.chooseCheapestPlan()
 	}

@@ -18,7 +18,7 @@ func ExportModel(request Request) ([]byte, error) {
 	if plan, err := c.choosePlan(); err == nil {
 		rate = plan.Rate
 	}
-	if hasFloor(request.Spec) {
+	if request.Spec.HasFloor() {
 		return c.solver.ExportCheapest(rate), nil
 	}
 	return c.solver.ExportFastest(c.computePlanBudget(cheapest), rate), nil

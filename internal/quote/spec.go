@@ -24,7 +24,7 @@ func ValidateSpec(spec *hopcopyv1.JobSpec, network *profile.Profile) error {
 	if err := problem.Validate(); err != nil {
 		return err
 	}
-	if spec.MaxCostNanodollars == nil && !hasFloor(spec) {
+	if spec.MaxCostNanodollars == nil && !spec.HasFloor() {
 		return errors.New("the job needs a cost cap, a throughput floor or a deadline")
 	}
 	for _, field := range []struct {
@@ -60,10 +60,8 @@ func ValidateSpec(spec *hopcopyv1.JobSpec, network *profile.Profile) error {
 // IsRegionAllowed reports whether the job may run a gateway in the named region.
 // The source and destination regions need not match an allow glob.
 func IsRegionAllowed(spec *hopcopyv1.JobSpec, name string) bool {
-	isEndpoint := name == spec.GetSource().GetRegion() ||
-		slices.ContainsFunc(spec.GetDestinations(), func(location *hopcopyv1.Location) bool { return location.GetRegion() == name })
 	return !matchesAnyGlob(spec.GetDenyRegions(), name) &&
-		(isEndpoint || len(spec.GetAllowRegions()) == 0 || matchesAnyGlob(spec.GetAllowRegions(), name))
+		(spec.IsEndpointRegion(name) || len(spec.GetAllowRegions()) == 0 || matchesAnyGlob(spec.GetAllowRegions(), name))
 }
 
 func matchesAnyGlob(globs []string, name string) bool {
@@ -73,14 +71,9 @@ func matchesAnyGlob(globs []string, name string) bool {
 	})
 }
 
-func hasFloor(spec *hopcopyv1.JobSpec) bool {
-	return spec.GetMinGbps() != 0 || spec.GetDeadlineSeconds() != 0
-}
-
 func newProblem(spec *hopcopyv1.JobSpec, network *profile.Profile) *planner.Problem {
-	problem := &planner.Problem{Profile: network, Source: spec.GetSource().GetRegion(), Strategy: planner.Strategy(spec.GetStrategy())}
-	for _, destination := range spec.GetDestinations() {
-		problem.Destinations = append(problem.Destinations, destination.GetRegion())
+	return &planner.Problem{
+		Profile: network, Source: spec.GetSource().GetRegion(), Destinations: spec.ListDestinationRegions(),
+		Strategy: planner.Strategy(spec.GetStrategy()),
 	}
-	return problem
 }

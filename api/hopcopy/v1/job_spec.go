@@ -1,5 +1,7 @@
 package hopcopyv1
 
+import "slices"
+
 // ListLocations returns the source, and then the destinations.
 func (x *JobSpec) ListLocations() []*Location {
 	return append([]*Location{x.GetSource()}, x.GetDestinations()...)
@@ -15,3 +17,24 @@ func (x *JobSpec) SetRegions(source string, destinations ...string) {
 		x.Destinations = append(x.Destinations, &Location{Region: region})
 	}
 }
+
+// ListDestinationRegions returns one region for each destination.
+func (x *JobSpec) ListDestinationRegions() (regions []string) {
+	for _, destination := range x.GetDestinations() {
+		regions = append(regions, destination.GetRegion())
+	}
+	return regions
+}
+
+// IsDestinationRegion reports whether a destination is in region.
+func (x *JobSpec) IsDestinationRegion(region string) bool {
+	return slices.ContainsFunc(x.GetDestinations(), func(destination *Location) bool { return destination.GetRegion() == region })
+}
+
+// IsEndpointRegion reports whether the source or a destination is in region.
+func (x *JobSpec) IsEndpointRegion(region string) bool {
+	return region == x.GetSource().GetRegion() || x.IsDestinationRegion(region)
+}
+
+// HasFloor reports whether the job has a minimum throughput or a deadline.
+func (x *JobSpec) HasFloor() bool { return x.GetMinGbps() != 0 || x.GetDeadlineSeconds() != 0 }

@@ -30,7 +30,7 @@ func (j *job) computeBufferBytes(regionName string) int64 {
 func (j *job) computePreferredBufferBytes(regionName string) units.Bytes {
 	region, source := j.m.getRegion(regionName), j.m.getRegion(j.getSourceRegion())
 	rate := region.VMEgress
-	if j.isDestination(regionName) {
+	if j.getSpec().IsDestinationRegion(regionName) {
 		rate = max(rate, min(region.VMIngress, source.VMEgress*units.Gbps(source.MaxVMs)))
 	}
 	var roundTripTime time.Duration

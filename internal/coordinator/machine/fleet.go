@@ -29,7 +29,7 @@ type fleetState struct {
 func (j *job) computeTargets() map[string]int {
 	targets := map[string]int{}
 	if j.record.Phase == phaseFinish {
-		for index, region := range j.listDestinationRegions() {
+		for index, region := range j.getSpec().ListDestinationRegions() {
 			if j.record.FinishedMask&(1<<index) == 0 {
 				targets[region] = 1
 			}

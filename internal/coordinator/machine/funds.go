@@ -96,7 +96,7 @@ func (m *Machine) computeRentalCost(regions []string) units.Money {
 
 // computeCleanupCost returns what a cancel needs after the job has paused.
 func (j *job) computeCleanupCost() units.Money {
-	return j.m.computeRentalCost(j.listDestinationRegions())
+	return j.m.computeRentalCost(j.getSpec().ListDestinationRegions())
 }
 
 // computeCleanupMargin returns the part of the cleanup cost that the refund of the endpoints' leases does not cover.
@@ -110,7 +110,7 @@ func (j *job) computeCleanupMargin() units.Money {
 
 // computeMinimumFunds returns what the job needs to do anything at all.
 func (j *job) computeMinimumFunds() units.Money {
-	return j.m.computeRentalCost(append(j.listDestinationRegions(), j.getSourceRegion()))
+	return j.m.computeRentalCost(append(j.getSpec().ListDestinationRegions(), j.getSourceRegion()))
 }
 
 // computeDeposits returns what the present gateways tie up with leases of leaseDuration.

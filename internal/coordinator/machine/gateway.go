@@ -140,7 +140,7 @@ func (g *gateway) declareLost(cause string) {
 }
 
 func (g *gateway) fence() {
-	if j := g.job; j.isDestination(g.region) {
+	if j := g.job; j.getSpec().IsDestinationRegion(g.region) {
 		j.record.FencedGateways = keepLast(append(j.record.FencedGateways, &hopcopyv1.Peer{Id: g.id, Region: g.region}), maxFencedCount)
 		j.topology.isStale = true
 	}

@@ -109,29 +109,14 @@ func (j *job) getSpec() *hopcopyv1.JobSpec { return j.record.Job.Spec }
 
 func (j *job) getSourceRegion() string { return j.getSpec().Source.Region }
 
-// listDestinationRegions returns one region for each destination.
-func (j *job) listDestinationRegions() []string {
-	var regions []string
-	for _, destination := range j.getSpec().Destinations {
-		regions = append(regions, destination.Region)
-	}
-	return regions
-}
-
 // listEndpointRegions returns the distinct regions of the source and the destinations.
 func (j *job) listEndpointRegions() []string {
-	regions := append(j.listDestinationRegions(), j.getSourceRegion())
+	regions := append(j.getSpec().ListDestinationRegions(), j.getSourceRegion())
 	slices.Sort(regions)
 	return slices.Compact(regions)
 }
 
-func (j *job) isEndpoint(region string) bool {
-	return region == j.getSourceRegion() || j.isDestination(region)
-}
-
-func (j *job) isDestination(region string) bool {
-	return slices.ContainsFunc(j.getSpec().Destinations, func(destination *hopcopyv1.Location) bool { return destination.Region == region })
-}
+func (j *job) isEndpoint(region string) bool { return j.getSpec().IsEndpointRegion(region) }
 
 // hasCap is false for a job with only a floor, until admission sets its cap.
 func (j *job) hasCap() bool {

@@ -189,11 +189,7 @@ func (j *job) admit(result PlanResult) {
 }
 
 func describePlan(plan *hopcopyv1.Plan) string {
-	var vmCount int32
-	for _, count := range plan.Vms {
-		vmCount += count
-	}
-	return fmt.Sprintf("%v for %v (routes: %d, VMs: %d)", units.Gbps(plan.ThroughputGbps), units.Money(plan.CostNanodollars), len(plan.Routes), vmCount)
+	return fmt.Sprintf("%v for %v (routes: %d, VMs: %d)", units.Gbps(plan.ThroughputGbps), units.Money(plan.CostNanodollars), len(plan.Routes), plan.CountVMs())
 }
 
 func computeWireRate(plan *hopcopyv1.Plan) (rate units.Gbps) {
@@ -215,7 +211,7 @@ func (j *job) replacePlan(result PlanResult) {
 	}
 	basis := j.buildPlanBasis(result)
 	rateGain := float64(computeWireRate(result.quote.Plan) / computeWireRate(j.record.Job.Plan))
-	isCheaper := basis.ByteCost*minCostGain < j.record.PlanBasis.ByteCost && (j.hasFloor() || rateGain*minCostGain >= 1)
+	isCheaper := basis.ByteCost*minCostGain < j.record.PlanBasis.ByteCost && (j.getSpec().HasFloor() || rateGain*minCostGain >= 1)
 	if result.request.isOptional && rateGain < minRateGain && !isCheaper {
 		return
 	}

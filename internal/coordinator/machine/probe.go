@@ -10,7 +10,7 @@ func (j *job) isProbe() bool { return j.getSpec().Probe != nil }
 // adoptProbePlan gives a link probe its one route. The rate is the VM's limit, because the link's is unknown.
 func (j *job) adoptProbePlan() {
 	probe := j.getSpec().Probe
-	link := &hopcopyv1.Link{Src: j.getSourceRegion(), Dst: j.listDestinationRegions()[0]}
+	link := &hopcopyv1.Link{Src: j.getSourceRegion(), Dst: j.getSpec().ListDestinationRegions()[0]}
 	link.UsdPerGb = float64(j.m.config.Profile.CeilingPrice(link.Src, link.Dst))
 	rate := float64(j.m.getRegion(link.Src).VMEgress)
 	j.record.Job.Plan = &hopcopyv1.Plan{

@@ -148,8 +148,6 @@ func (j *job) estimateOptimisticRatio() float64 {
 
 func (j *job) computeElapsed() time.Duration { return j.m.now.Sub(j.record.Job.SubmitTime.AsTime()) }
 
-func (j *job) hasFloor() bool { return j.getSpec().MinGbps > 0 || j.getSpec().DeadlineSeconds > 0 }
-
 // computeSlowdown returns how many times slower than its plan the job runs.
 func (j *job) computeSlowdown() float64 {
 	if j.projection.hostRate == 0 {
@@ -205,7 +203,7 @@ func (j *job) checkProjection() {
 		j.planning.opportunity = "the job is behind its floor"
 	case j.hasMoreVMsAvailable():
 		j.planning.opportunity = "more VMs are available"
-	case budget-scaleMoney(j.computeUndelivered().remainingCost, minCostGain) > plannedSurplus && !j.hasFloor():
+	case budget-scaleMoney(j.computeUndelivered().remainingCost, minCostGain) > plannedSurplus && !j.getSpec().HasFloor():
 		if j.planning.vmsPerRegion > 1 {
 			j.planning.vmsPerRegion++
 		}

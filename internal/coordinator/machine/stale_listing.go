@@ -47,7 +47,7 @@ func (j *job) estimateRelistingCost() units.Money {
 	if cost == 0 {
 		cost = j.ledger.Settled()
 	}
-	for _, region := range j.listDestinationRegions() {
+	for _, region := range j.getSpec().ListDestinationRegions() {
 		cost += j.m.config.Profile.HighestPrice(region).ComputeCost(units.Bytes(j.getReportedPass().Listed.Objects * inventoryBytesPerObject))
 	}
 	// The first listing may have read only the source, and an interrupted one is finished before the next starts.

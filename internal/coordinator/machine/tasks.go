@@ -116,7 +116,7 @@ func (j *job) assignFinishTasks() {
 		}
 	}
 	pass := j.progress.Pass
-	for index, region := range j.listDestinationRegions() {
+	for index, region := range j.getSpec().ListDestinationRegions() {
 		if g := j.findActiveGateway(region); g != nil && assignedMask&(1<<index) == 0 {
 			g.addTask(&hopcopyv1.Task{Kind: &hopcopyv1.Task_Finish{Finish: &hopcopyv1.FinishTask{
 				DestinationIndex: uint32(index),

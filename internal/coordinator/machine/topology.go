@@ -126,7 +126,7 @@ func (j *job) buildRegionTopology(region string, regions []string) *hopcopyv1.To
 		Epoch:              j.progress.TopologyEpoch,
 		Pass:               j.record.Job.Pass,
 		SourceRegion:       j.getSourceRegion(),
-		DestinationRegions: j.listDestinationRegions(),
+		DestinationRegions: j.getSpec().ListDestinationRegions(),
 		MaxChunkBytes:      j.getMaxChunkBytes(),
 		MaxInFlightBytes:   max(j.record.PlanBasis.GetMaxInFlightBytes(), minInFlightChunks*j.getMaxChunkBytes()),
 		RequireCompression: j.record.PlanBasis.GetRequireCompression(),
