@@ -48,7 +48,7 @@ func (m *Meter) scheduleReconcile() {
 
 // needsReconcile reports whether the kernel's counters can change the charges or the hold. It requires the meter's mutex.
 func (c *Conn) needsReconcile() bool {
-	return c.overhead.hasNetworkSegments() || c.control != nil || c.writtenBytes > c.counters.acknowledgedBytes
+	return c.overhead.hasNetworkSegments() || c.control != nil || c.hasUnacknowledgedBytes()
 }
 
 // reconcileConnections reconciles the connections that match filter, and closes those that are overdrawn.

@@ -17,6 +17,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/listing"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/overlay"
+	"github.com/hopcopy/hopcopy/internal/recordfile"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -29,7 +30,7 @@ const (
 	// entryBytes approximates the memory of one entry of an open segment.
 	entryBytes = 512
 	// maxSegmentEntryCount is the reservation for a segment that has not been read yet.
-	maxSegmentEntryCount = 8192
+	maxSegmentEntryCount = recordfile.MaxRecords
 	minOpenEntryCount    = 4 * maxSegmentEntryCount
 	// maxOpenEntryCount keeps small objects, which are bound by the store and not by the link, from filling a
 	// destination's buffer with chunks that only wait there.
