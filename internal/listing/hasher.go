@@ -15,8 +15,8 @@ const (
 	// hashMemory bounds the read buffers of all hashes in progress on one store.
 	hashMemory = 64 * units.MiB
 	// store.HashObject holds between minHashBuffer and maxHashBuffer, depending on the object's size.
-	minHashBuffer = 2 * units.MiB
-	maxHashBuffer = 16 * units.MiB
+	minHashBuffer = store.HashRangeBytes
+	maxHashBuffer = store.HashRangeBytes * store.HashConcurrency
 	// objectConcurrency is the number of objects that one call works on at a time.
 	objectConcurrency = 16
 )

@@ -10,23 +10,24 @@ import (
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
+// HashObject reads ranges of HashRangeBytes, at most HashConcurrency at a time, each into its own buffer.
 const (
-	hashRangeBytes  = 2 * units.MiB
-	hashConcurrency = 8
+	HashRangeBytes  = 2 * units.MiB
+	HashConcurrency = 8
 )
 
-// HashObject returns the checksum of object.Version, reading ranges in parallel with at most 16 MiB of buffers.
+// HashObject returns the checksum of object.Version.
 // If any read fails, it returns that error and no checksum.
 func HashObject(ctx context.Context, source Store, object Object) (checksum.Digest, error) {
-	if object.Size <= hashRangeBytes {
+	if object.Size <= HashRangeBytes {
 		return hashRange(ctx, source, object, 0)
 	}
-	digests := make([]checksum.Digest, (object.Size+hashRangeBytes-1)/hashRangeBytes)
+	digests := make([]checksum.Digest, (object.Size+HashRangeBytes-1)/HashRangeBytes)
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(hashConcurrency)
+	group.SetLimit(HashConcurrency)
 	for index := 0; index < len(digests) && groupCtx.Err() == nil; index++ {
 		group.Go(func() (err error) {
-			digests[index], err = hashRange(groupCtx, source, object, units.Bytes(index)*hashRangeBytes)
+			digests[index], err = hashRange(groupCtx, source, object, units.Bytes(index)*HashRangeBytes)
 			return err
 		})
 	}
@@ -41,13 +42,13 @@ func HashObject(ctx context.Context, source Store, object Object) (checksum.Dige
 }
 
 func hashRange(ctx context.Context, source Store, object Object, offset units.Bytes) (checksum.Digest, error) {
-	pooled := buffer.Get(int(min(hashRangeBytes, object.Size-offset)))
+	pooled := buffer.Get(int(min(HashRangeBytes, object.Size-offset)))
 	defer pooled.Release()
 	content := pooled.Bytes()
 	if _, err := source.ReadRange(ctx, object, offset, content); err != nil {
 		return checksum.Digest{}, err
 	}
-	if object.Size <= hashRangeBytes {
+	if object.Size <= HashRangeBytes {
 		return checksum.HashObject(content), nil
 	}
 	return checksum.HashPart(content, offset), nil
