@@ -49,10 +49,11 @@ type scriptedGateway struct {
 	directiveChanged chan struct{}
 	exit             chan error
 
-	directive *hopcopyv1.Directive
-	report    *hopcopyv1.Report
-	results   map[uint64]*hopcopyv1.TaskResult
-	batches   []*hopcopyv1.ListBatch
+	directive   *hopcopyv1.Directive
+	report      *hopcopyv1.Report
+	results     map[uint64]*hopcopyv1.TaskResult
+	batches     []*hopcopyv1.ListBatch
+	sampleCount int
 }
 
 type scriptedCoordinator struct {
@@ -157,6 +158,7 @@ func (c scriptedCoordinator) recordReport(g *scriptedGateway, report *hopcopyv1.
 		return
 	}
 	g.report, g.batches = report, slices.Concat(g.batches, report.GetListBatches())
+	g.sampleCount += len(report.GetSamples())
 	for _, result := range report.GetResults() {
 		g.results[result.GetTaskId()] = result
 	}

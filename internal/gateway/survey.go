@@ -1,6 +1,10 @@
 package gateway
 
-import hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+import (
+	"google.golang.org/protobuf/proto"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
 
 // surveyDestinations reports a sample of each destination of this gateway, and which are empty, the first time that
 // a topology asks. The control streams are already open, so the leader and the source learn of them two handshakes
@@ -16,8 +20,9 @@ func (g *gateway) surveyDestinations() {
 	g.hasSurveyed = true
 	for index, target := range g.roles.destinations {
 		g.workers.Go(func() {
-			sample, isEmpty := target.SurveyInventory(g.ctx, salt)
-			if isEmpty {
+			page, sample := target.SurveyInventory(g.ctx, salt)
+			g.roles.node.PrepareReply(proto.Size(page))
+			if page != nil && len(page.Fingerprints) == 0 && !page.HasOrphanReceipts {
 				g.emptyDestinationMask.Or(1 << index)
 			}
 			if sample != nil {

@@ -8,20 +8,19 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hopcopy/hopcopy/internal/gateway/destination"
-	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/backend"
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 )
 
-func (j *testJob) publishEmptyDestinations(mask uint32) {
+func (j *testJob) editTopology(edit func(*hopcopyv1.Topology)) {
 	j.epoch++
 	j.updateState(func() {
 		for region, member := range j.live {
 			member.directive.Topology = j.buildTopology(region)
-			member.directive.Topology.EmptyDestinationMask = mask
+			edit(member.directive.Topology)
 		}
 	})
 }
@@ -38,29 +37,35 @@ func TestListingDoesNotWaitForTheInventoryOfEmptyDestinations(t *testing.T) {
 	j.startGateways()
 	j.writeSource("small", 10)
 	taskID := j.startListing()
-	j.publishEmptyDestinations(0b11)
+	j.editTopology(func(topology *hopcopyv1.Topology) { topology.EmptyDestinationMask = 0b11 })
 	require.EqualValues(t, 0b11, j.awaitSegments(taskID)[0].GetDemands()[0].GetDestinationMask())
 }
 
-func TestDestinationWithAnObjectOrAReceiptIsNotEmpty(t *testing.T) {
-	j := startJob(t)
-	directory := j.destinationDirectories[0]
-	opened, err := backend.Open(t.Context(), directory, store.Options{})
-	require.NoError(t, err)
-	defer opened.Close()
-	target := destination.New(destination.Config{JobID: j.id, GetStore: func() (store.Store, error) { return opened, nil }})
-	defer target.Close()
-	requireSurvey := func(salt uint64, expectedObjectCount int, expectsEmpty bool) {
-		sample, isEmpty := target.SurveyInventory(t.Context(), salt)
-		require.Equal(t, salt, sample.GetSalt())
-		require.Len(t, sample.GetObjects(), expectedObjectCount)
-		require.Equal(t, expectsEmpty, isEmpty)
+func TestSurveyReportsOnlyDestinationsWithoutObjectsOrReceiptsAsEmpty(t *testing.T) {
+	for name, expectedMask := range map[string]uint32{"missing roots": 0b11, "an object and a receipt": 0} {
+		t.Run(name, func(t *testing.T) {
+			j := startJob(t)
+			if expectedMask == 0 {
+				j.writeSource("small", 10)
+				j.transferSegments(j.listSegments(), false)
+				require.NoError(t, os.Remove(filepath.Join(j.destinationDirectories[0], "small")))
+			}
+			j.editTopology(func(topology *hopcopyv1.Topology) { topology.SurveySalt = 1 })
+			require.Equal(t, expectedMask, j.awaitEmptyDestinations())
+		})
 	}
-	requireSurvey(1, 0, true) // The root is missing.
+}
 
-	j.writeSource("small", 10)
-	j.transferSegments(j.listSegments(), false)
-	requireSurvey(2, 1, false)
-	require.NoError(t, os.Remove(filepath.Join(directory, "small")))
-	requireSurvey(3, 0, false) // The receipt remains.
+// awaitEmptyDestinations waits for a sample of each destination, and returns the reported mask.
+func (j *testJob) awaitEmptyDestinations() (mask uint32) {
+	require.Eventually(j.t, func() bool {
+		sampleCount := 0
+		j.updateState(func() {
+			for _, member := range j.live {
+				mask, sampleCount = mask|member.report.GetEmptyDestinationMask(), sampleCount+member.sampleCount
+			}
+		})
+		return sampleCount >= len(j.destinationDirectories)
+	}, time.Minute, 10*time.Millisecond)
+	return mask
 }

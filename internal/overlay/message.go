@@ -31,6 +31,17 @@ func checkMessageSize(name string, data []byte) error {
 	return nil
 }
 
+// PrepareReply dials the connections that a reply of size bytes to a source gateway will need, which saves it two round trips.
+func (n *Node) PrepareReply(size int) {
+	var v *view
+	n.withLock(func() { v = n.view })
+	sourceRegion := v.topology.GetSourceRegion()
+	path := slices.Concat(v.listMessageRelays(n.config.Region, sourceRegion), []string{sourceRegion})
+	for _, key := range v.peersByRegion[path[0]] {
+		n.transport.PrepareMessage(v.peers[key].GetId(), size)
+	}
+}
+
 // sendMessage sends message to target asynchronously, with no guarantee of delivery.
 func (n *Node) sendMessage(target gatewayKey, message *hopcopyv1.OverlayMessage) {
 	n.sendMessageVia(target, n.returnRelays[target], message)

@@ -64,6 +64,16 @@ func (n *Node) SendMessage(ctx context.Context, peerID string, message []byte) e
 	return nil
 }
 
+// PrepareMessage dials the connections that a later message of size bytes to peerID will need.
+func (n *Node) PrepareMessage(peerID string, size int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if p := n.peers[peerID]; p != nil && size > maxInlineMessageBytes && n.ctx.Err() == nil {
+		p.needsDataConnections = true
+		p.connect()
+	}
+}
+
 // flushMessages hands queued messages to the connections that can carry them, and dials those that are missing.
 func (p *peer) flushMessages() {
 	if len(p.inlineMessages) > 0 {

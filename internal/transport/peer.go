@@ -84,7 +84,11 @@ func (p *peer) connect() {
 		p.outbound = dialSession(p)
 	}
 	if p.outbound != nil && p.needsDataConnections {
-		p.outbound.resizeStripe(p.link.countConnectionsPerPeer())
+		width := p.link.countConnectionsPerPeer()
+		if p.link.plannedRate == 0 {
+			width = max(width, p.outbound.stripeWidth) // Unlike chunks, a message is not spread over new peers.
+		}
+		p.outbound.resizeStripe(width)
 	}
 }
 

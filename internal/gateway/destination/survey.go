@@ -7,20 +7,19 @@ import (
 	"github.com/hopcopy/hopcopy/internal/listing"
 )
 
-// SurveyInventory prepares the first inventory page of the listing that uses salt. It returns a sample if that page is
-// also the last, and whether the destination has no object, no receipt and no other job's owner record.
-// After an error it returns nil and false, and the source's inventory call reports the cause.
-func (d *Destination) SurveyInventory(ctx context.Context, salt uint64) (sample *hopcopyv1.StoreSample, isEmpty bool) {
+// SurveyInventory returns the first inventory page of the listing that uses salt, and a sample if that page is also the last.
+// After an error, such as another job's owner record, it returns neither, and the source's inventory call reports the cause.
+func (d *Destination) SurveyInventory(ctx context.Context, salt uint64) (_ *hopcopyv1.ListInventoryResponse, sample *hopcopyv1.StoreSample) {
 	target, err := d.config.GetStore()
 	if err != nil {
-		return nil, false
+		return nil, nil
 	}
 	page, err := d.listInventory(ctx, target, listing.BuildFirstRequest(salt, nil))
 	if err != nil {
-		return nil, false
+		return nil, nil
 	}
 	if sample = d.getResponder(target).GetSample(); sample != nil {
 		sample.DestinationIndex = uint32(d.config.Index)
 	}
-	return sample, len(page.Fingerprints) == 0 && !page.HasOrphanReceipts
+	return page, sample
 }
