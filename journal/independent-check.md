@@ -180,7 +180,7 @@ The second check's command, with `-previous-binary`. Both seeds ran at once on 6
 - **B, `TestIncrementalJobsOverwriteBucketsWhileNodesDie`.** It reached its 5-minute timeout: first 2 s after its last job was done, then during its third job. The scanner records a failed listing as an empty bucket, which gave 453 reports of lost objects each time. Both records pass `-role checker` up to the timeout. The third job took 84 s and more than 97 s, against 65-69 s with seeds 8111, 8112 and the first 8121. In the slower run it delivered 6 MB in the 38 s after every node was killed. The cause was not found. For comparison, only this scenario then ran once with seed 8122 on 49a754d and on 59a1a7d at the same time. They passed in 217 and 228 s, and their third jobs took 89 and 98 s, so this seed is slow without the change too.
 - **C, `TestLowestAcceptedCapHoldsUnderFaults`.** The job paused at $0.004100 of $0.004561, stated a cap of $0.005903, and was done at $0.004664. That is 79% of the cap, and the test requires more than 80% to count the cap as tested. Both caps held. The stated cap allowed 3.2 times the remaining cost; the docs promise only that it is sufficient.
 
-B and C remain open.
+B and C remained open until the fourth check.
 
 ### Separate machines
 
@@ -194,7 +194,7 @@ Ten VMs with 15 cores at MTU 1500, in the second check's layout, under ample cap
 
 Every rerun overwrote most objects. `hopcopy verify` passed at both destinations after 8212 and 8213. West had up to seven connections to one source gateway. The source machine never lost power.
 
-In 8213, the five reruns counted 1, 2, 3, 4 and 5 more verified objects than the scanners found. The client's deletions had emptied exactly that many source directories. An empty directory is an object, but the scanner skips directories. The first two jobs gave the same counts on one machine without faults, and `find` showed the empty directory. A separate script reproduced all 120 reports from the record, and none once it counted these directories. Every file had the expected digest at both destinations after every job. The scanner still has this gap.
+In 8213, the five reruns counted 1, 2, 3, 4 and 5 more verified objects than the scanners found. The client's deletions had emptied exactly that many source directories. An empty directory is an object, but the scanner skips directories. The first two jobs gave the same counts on one machine without faults, and `find` showed the empty directory. A separate script reproduced all 120 reports from the record, and none once it counted these directories. Every file had the expected digest at both destinations after every job. The fourth check closed this gap.
 
 After a restart, each coordinator logged up to 112 etcd errors, "can only promote a learner member", although the cluster served again.
 
@@ -208,3 +208,94 @@ Reviewed by reading.
 | 440fae4 | The recovery benchmark's job is 0.5 s longer per kill, and an observation after the planned end is an error | The window, the threshold and the number of kills are unchanged, and the error is a new check. The job is 5-7% larger, which may enlarge grants and so slightly favour `leader-death`. |
 | 1f75953 | Adds a crash within a relayed object | Stricter: it restores the size, crash point and tolerance of the test that cdd954d replaced. The direct test keeps its tolerance of one part. |
 | 1f75953 | The simulation's exemption after a lost range lasts one pass | Stricter. Passes start at 1, so the zero value exempts nothing. |
+
+## Fourth check, of 4a15167 and ffda4fb
+
+This is a model-run check by a checker that neither read nor wrote product code. It changed the audit, and nobody else has reviewed those changes. The timeout, the faults and the generated files of each seed are unchanged; each source has two or three more tiny objects.
+
+### Corrections of the audit
+
+| Defect | Correction | Why it is as strict |
+|---|---|---|
+| The scanner skipped directories | A destination's scan has every directory, and the source's has the empty ones | Only an empty source directory counts as verified. A missing, unknown or removed directory is now a violation. |
+| A failed bucket listing was an empty bucket | The record has the error, and the next scan is compared with the last successful one | The error still fails the audit. So do a failed read of the marker or owner record, which counted as absent. |
+| versitygw lists its own `.NAME.sgwtmp.TIME` link during an overwrite. The more frequent scans saw it in two scenarios. | The S3 listing omits that suffix | The name comes from `linkatOTmpfile` in the server's source |
+
+Two tests run the scanners against damaged copies and a failing bucket. They fail if the scanner again skips directories, ignores a listing error, or takes a failed read for an absent object.
+
+### Why the bucket overwrites reached their timeout
+
+The first guess was that the scans starved the servers. It was wrong, and there were two other causes.
+
+**The product accounts for the 228 s of the scenario alone.** The longest scan in that record took 0.24 s. Its first job has no fault, and took 53.2 s against a quote of 16.3 s. Delivery moved in steps of 8 MiB, and the destination at one hop had everything 24 s before the job's end. At the audit's rates, a part takes 5-9 s per hop, and each fault repeats that latency. This has not changed.
+
+**The scheduler accounts for much of the rest.** Linux's autogroup shares the CPU equally between sessions. Each detached coordinator and emulator had its own, and the audit, its commands and nine bucket servers had one of 39. The three S3 servers had run for 2.8 s and their threads had waited for 238 s. Up to 58 s passed in the checks between two jobs.
+
+Each row is one run of the whole audit with seed 8122 and `-test.parallel 16`. The corrected audit has four more scenarios.
+
+| Audit | Cores | That scenario | Events | Longest scan: directory; bucket |
+|---|---|---|---|---|
+| Previous | 6, on an idle VM | Timeout | 13,473 | 21.5; 34.7 s |
+| A session for each server and command | 5, shared with other tests and a build | Timeout, as did nine others | Not counted | At least 17.9; 15.2 s |
+| A session for each server and test; the checks after a job run concurrently | 6, on an idle VM | Timeout | 51,245 | 5.7; 4.9 s |
+| The same, with cheaper directory scans, on ffda4fb | 8, on an idle VM | 246 s | 40,054 | 1.7; 2.2 s |
+
+The second option left all scanners with one share, and was dropped. The sessions make the record three to four times as dense, but those scans cost CPU time, so six cores are still too few for this seed. The last row changes the cores and the commit too, and does not show what the cheaper scans gain for the scenario. By themselves, they take 2.8 ms for 550 files instead of 7.3 ms, mainly because `Readdir` replaces one `lstat` of a full path per file. Skipping scans with inotify was rejected without a trial, because it misses writes through a staged hard link.
+
+### New checks
+
+| Promise | Check |
+|---|---|
+| The four promises with a bucket as the source and work store | The incremental scenario; the seed selects the provider |
+| Links, empty directories, modes and times are preserved, also if only a mode changes | After every done job between directories |
+| The marker's totals; the source's objects are never changed | After every done job |
+| Nothing is deleted, and the right content without a receipt is not sent | Another program's copy keeps its inodes while gateways die |
+| `committed_usd` covers the invoice | Every reply against every earlier invoice |
+| Gateways exit without a coordinator, and a job survives the loss of its state | The only coordinator is killed and its disk removed |
+| A deleted or emptied destination is repaired | Both, during a job |
+| A paused job rejects a cap below its commitment, another source and another selection | The contract test |
+
+The audit does not check deadlines, or that a directory has its mode before its first object is written.
+
+### Findings
+
+| Commit | Finding | Outcome |
+|---|---|---|
+| 4a15167 | Seed 9102: after every node was killed, a restarted coordinator panicked in Raft with "requested index is unavailable due to compaction" | Fixed by an author before ffda4fb |
+| 4a15167 | Seed 9103: after every node was killed, `cluster up` restarted two of three coordinators and found no leader | The same |
+| 4a15167 | A job whose destination root is deleted usually pauses after 30 s, and repairs it when resumed. The docs promised a repair without a pause. | Docs corrected; the test accepts both |
+| ffda4fb | 60 MB through one relay at 15 Mbit/s with `--deadline 30s` took 40.0, 41.1 and 47.6 s to S3, and 22.3-22.4 s to a directory | 1f6eaf4 counts a part's latency at admission. On 58e14b1, a deadline of 41 s took 39.1, 40.6 and 47.5 s on shared cores. A documented limit. |
+| Both, and 58e14b1 | On separate machines, eight of eight jobs after the last fault paused near their end under the cap that their refusal stated. A healthy cluster did the same. Headers added 5.3% to a link's bytes, and ACKs 3.4% in the reverse direction, whose price was 3.3 times as high. The quote reserves 12%. | The cap held, and the next stated cap sufficed. A documented limit. |
+
+### One machine
+
+`audit.test -test.v -test.parallel 16 -seed SEED -binary PATH -previous-binary PATH -record DIRECTORY`, each on its own 8-core AMD EPYC VM. Even seeds upgraded from 783e7e4, and odd ones from 85e5831. No record violated a promise.
+
+| Commit | Seed | Jobs | Faults | Events | Longest scenario | Result |
+|---|---|---|---|---|---|---|
+| 4a15167 | 9101 | 37 | 51 | 47,420 | 281 s | Pass |
+| 4a15167 | 9102 | 35 | 46 | 40,917 | 233 s | The Raft panic |
+| 4a15167 | 9103 | 35 | 45 | 40,306 | 211 s | The missing coordinator. The new test also required a pause after a deleted root, but the job repaired it without one. |
+| ffda4fb | 9111 | 37 | 50 | 49,184 | 269 s | Pass |
+| ffda4fb | 9112 | 37 | 52 | 39,871 | 240 s | Pass |
+| ffda4fb | 9113 | 37 | 51 | 45,238 | 263 s | Pass |
+| ffda4fb | 8122 | 37 | 52 | 40,054 | 246 s | Pass, including the lowest accepted cap |
+
+### Separate machines
+
+Eleven VMs with 22 cores at MTU 1500: the second check's layout, and one for an S3 server. Two clusters shared them, so each fault hit both. One had 8,000 files, ample caps and a directory work store on the source's disk. The other had the lowest accepted caps and the S3 work store. The client now syncs its edits, and continues from its record after a power loss.
+
+The faults came within 300 s: power loss at the source, at west and at all relays; at the source while it was partitioned; east paused; power loss at the source and all coordinators; a one-way cut from the source to the relays; power loss at the source and east; the coordinators partitioned from each other; 5% packet loss at the relays; a relay and a coordinator destroyed; power loss at the source.
+
+| Commit | Seed, size, cap | Done jobs | Source power losses that hit a listing or running job | Events | Violations |
+|---|---|---|---|---|---|
+| 4a15167 | 9104, 600 MB, ample | 14 | 4 of 5 | 6,631 | 0 |
+| 4a15167 | 9105, 600 MB, lowest | 14 | 4 of 5 | 11,089 | 0 |
+| ffda4fb | 9114, 1.5 GB, ample | 10 | 3 of 5 | 7,051 | 0 |
+| ffda4fb | 9115, 800 MB, lowest | 9 | 3 of 5 | 10,590 | 0 |
+
+`hopcopy verify` passed at both destinations after each run. A pool has no invoice, so these runs compare the cap only with the ledger. The S3 server never lost power, and the processes ran without systemd.
+
+### Installation and examples
+
+On both commits, the second check's installation trials and its 49 examples passed as `nobody`. On 4a15167, 30 `go run` and `go test` commands from the docs also passed, with reduced sizes and seed counts. `scripts/test`, `useradd`, `systemctl`, the cloud CLI scripts and the 1 TB object were not run.
