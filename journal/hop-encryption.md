@@ -50,3 +50,5 @@ gave 1.18, 1.08, 1.16 and 1.11 CPU-s/GB before, and 1.08, 1.05, 1.03 and 0.96 af
 of a copy that was corrupted in a relay's memory fail at the next hop, so a failed send discards it. The source first
 computed it while dispatching, which a route does for one chunk at a time: 22.4 and 29.1 Gbps on 32 cores, against 29.2
 and 35.1 when the parallel loads compute it.
+
+Later work is in [CPU time of a relay](relay-cpu.md) and [Billed bytes over payload](billed-overhead.md).
