@@ -31,9 +31,14 @@ func TestDestinationBuffersCoverARoundTripAndACommit(t *testing.T) {
 func TestBucketPartsGrowWithTheBuffersAndTheCap(t *testing.T) {
 	for _, test := range []struct {
 		vmRate             units.Gbps
+		scale              float64
 		jobBytes, expected units.Bytes
-	}{{10, units.TB, 8 * units.MiB}, {40, units.TB, 16 * units.MiB}, {400, units.TB, 32 * units.MiB}, {400, 5 * units.GB, 8 * units.MiB}} {
-		s := newSimulator(t, 1, buildProfile(func(region *profile.Region) { region.VMEgress, region.VMIngress = test.vmRate, test.vmRate }))
+	}{
+		{10, 1, units.TB, 8 * units.MiB}, {10, 4, units.TB, 16 * units.MiB}, {10, 40, units.TB, 32 * units.MiB},
+		{400, 1, units.TB, 8 * units.MiB}, {10, 40, 5 * units.GB, 8 * units.MiB},
+	} {
+		network := buildProfile(func(region *profile.Region) { region.VMEgress, region.VMIngress = test.vmRate, test.vmRate })
+		s := newSimulator(t, 1, network.Scale(test.scale))
 		_, spec := s.addDataset(test.jobBytes, 200, computeCap(test.jobBytes, 2))
 		spec.Destinations[0].Url = "s3://copy"
 		s.submitJob(spec)

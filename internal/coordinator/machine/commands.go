@@ -34,7 +34,8 @@ const (
 	// minChunksPerCap keeps the loss of a few chunks small against the cap.
 	minChunksPerCap = 1024
 	// Larger bucket parts need fewer requests, but each request holds its memory for longer. Parts therefore grow, up to
-	// maxMinPartBytes, only while every endpoint's buffer holds partsPerBuffer of them. See journal/bucket-stores.md.
+	// maxMinPartBytes, only while every endpoint's buffer holds partsPerBuffer of them, and the source's fastest link
+	// sends one in chunkDuration. See journal/bucket-stores.md.
 	maxMinPartBytes = 32 * units.MiB
 	partsPerBuffer  = 256
 )
@@ -130,7 +131,12 @@ func (j *job) chooseMinPartBytes() units.Bytes {
 	if !j.hasBucketDestination() {
 		return 0
 	}
-	size := maxMinPartBytes
+	var linkRate units.Gbps
+	for _, region := range j.m.config.Profile.Regions {
+		link, _ := j.m.config.Profile.LookupLink(j.getSourceRegion(), region.Name)
+		linkRate = max(linkRate, link.RatePerVM)
+	}
+	size := min(linkRate, j.m.getRegion(j.getSourceRegion()).VMEgress).BytesIn(chunkDuration)
 	for _, region := range j.listEndpointRegions() {
 		size = min(size, j.computePreferredBufferBytes(region)/partsPerBuffer)
 	}
