@@ -169,6 +169,7 @@ func (j *testJob) setMode(g *scriptedGateway, mode hopcopyv1.GatewayMode) {
 func (j *testJob) stopGateway(region string) {
 	j.setMode(j.live[region], hopcopyv1.GatewayMode_GATEWAY_MODE_STOP)
 	require.NoError(j.t, <-j.live[region].exit)
+	j.waitUntil(func() bool { return j.live[region].report.GetFinal() })
 }
 
 func (j *testJob) startTask(region string, task *hopcopyv1.Task) uint64 {
