@@ -28,7 +28,7 @@ earlier run had 5 cores and a higher load, and the later binary had other change
 | 9412 | 11.3 s | 1.2 s | $0.00873 | $0.00859 |
 | 9532 | 17.0 s | 0.6 s | $0.01138 | $0.01083 |
 
-Seeds 9412 and 9532 now paused once, when the loss was found, and finished under their stated caps. Those caps were 2.1 to
+Seeds 9412 and 9532 also paused in the earlier run. They now paused once, when the loss was found, and finished under their stated caps. Those caps were 2.1 to
 2.3 times the remaining spend, probably because the estimate prices bytes that one destination lacks like bytes that both
 lack. An average price would be tighter, but too low whenever the drain delivers the cheap bytes, so it was not used.
 

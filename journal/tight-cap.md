@@ -69,6 +69,14 @@ it could previously spend on speed.
 That job need not have paused: $0.0003 was left for $0.00016 of work. A replan requires the retransmission hold of every VM
 even at the end of a job. This was left, because on a real network the meter does withhold that money.
 
+## A stated cap that was too low
+
+In the audit on separate machines at MTU 1500, eight of eight jobs on one route paused at about 99% under their stated caps.
+For 168.4 MB delivered, the last hop was billed 177.4 MB at $0.06/GB, and its ACKs 5.8 MB at the reverse price of $0.20/GB.
+That is 17% of overhead, where the quote reserved 12%. The quote now prices 3.5% of each link's bytes at the reverse link, if
+that costs more. A local cluster's quotes are unchanged. A paused job's own estimate had no packet overhead at all, which
+was found by reading, and now includes it.
+
 ## Not solved
 
 On one core, 19 gateways at scale 0.02 starve the emulator until its control connection fails. The job cuts its fleet to four

@@ -126,13 +126,15 @@ func newModel(problem *Problem, getPrice func(profile.LinkKey) units.USDPerGB) (
 		m.destinations = append(m.destinations, indexes[name])
 	}
 	m.links = make([]modelLink, len(m.regions)*len(m.regions))
-	billedGigabytes := problem.WireSize().Gigabytes() * (1 + problem.Reserve.EgressFraction)
+	wireGigabytes := problem.WireSize().Gigabytes()
+	billedGigabytes := wireGigabytes * (1 + problem.Reserve.EgressFraction)
 	for _, link := range problem.Profile.Links {
 		src, hasSrc := indexes[link.Src]
 		dst, hasDst := indexes[link.Dst]
 		if rate := problem.getLinkRate(link); hasSrc && hasDst && rate > 0 && dst != m.source && (problem.Strategy != Direct || src == m.source) {
+			ackCost := float64(problem.Reserve.ComputeAckSurcharge(problem.Profile, link.LinkKey)) * wireGigabytes
 			m.links[m.getLinkIndex(src, dst)] = modelLink{
-				ratePerVM: float64(rate), capacity: cmp.Or(float64(link.Capacity), math.Inf(1)), cost: float64(getPrice(link.LinkKey)) * billedGigabytes,
+				ratePerVM: float64(rate), capacity: cmp.Or(float64(link.Capacity), math.Inf(1)), cost: float64(getPrice(link.LinkKey))*billedGigabytes + ackCost,
 			}
 		}
 	}

@@ -87,7 +87,7 @@ func (p *Problem) ComputeCost(plan *Plan) Cost {
 	volumes := p.computeLinkVolumes(plan.Routes)
 	for key, amount := range p.Profile.ComputeEgressCosts(volumes) {
 		addCost(&cost.Egress, 1, amount)
-		price := p.Profile.CeilingPrice(key.Src, key.Dst) * units.USDPerGB(1+p.Reserve.EgressFraction)
+		price := p.Profile.CeilingPrice(key.Src, key.Dst)*units.USDPerGB(1+p.Reserve.EgressFraction) + p.Reserve.ComputeAckSurcharge(p.Profile, key)
 		addCost(&cost.Ceiling, 1, price.ComputeCost(volumes[key]))
 	}
 	extendTransfer := func(extra time.Duration) time.Duration {

@@ -57,6 +57,8 @@ type Demand struct {
 type Reserve struct {
 	// EgressFraction is added to every link's price.
 	EgressFraction float64
+	// AckFraction is the part of a link's bytes that returns as ACKs. EgressFraction covers it at the link's own price.
+	AckFraction float64
 	// Every VM reserves Lease of extra rental, Allowance, and ControlPrice for as long as it transfers.
 	Lease        time.Duration
 	Allowance    units.Money
@@ -64,6 +66,14 @@ type Reserve struct {
 	// A VM that is not live yet also reserves StartupTime of rental and StartupCost.
 	StartupTime time.Duration
 	StartupCost units.Money
+}
+
+// ComputeAckSurcharge returns what a link's ACKs cost beyond EgressFraction, if the reverse link is more expensive.
+func (r Reserve) ComputeAckSurcharge(network *profile.Profile, key profile.LinkKey) units.USDPerGB {
+	if r.AckFraction == 0 {
+		return 0
+	}
+	return max(network.CeilingPrice(key.Dst, key.Src)-network.CeilingPrice(key.Src, key.Dst), 0) * units.USDPerGB(r.AckFraction)
 }
 
 // Problem is a transfer to plan. Destinations may share a region with each other or with the source.

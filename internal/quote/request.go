@@ -23,6 +23,8 @@ const (
 	// LoopbackPacketOverhead is the Request.PacketOverhead of a local cluster.
 	LoopbackPacketOverhead = 0.003
 
+	// ackShare of a network's packet overhead is TCP ACKs: 3.5% of the bytes at the default for MTU 1500.
+	ackShare = 0.3
 	// retransmissionHold is what a gateway's meter holds back for unacknowledged bytes while it sends the last chunks.
 	retransmissionHold = 256 * units.KiB
 	// startupTime passes between the boot of a VM and its first chunk, and startupTraffic pays for its handshakes.
@@ -154,12 +156,18 @@ func (r *Request) buildReserve() planner.Reserve {
 	controlPrice := r.Profile.HighestPrice(profile.ControlRegion)
 	return planner.Reserve{
 		EgressFraction: r.PacketOverhead,
+		AckFraction:    ackShare * max(r.PacketOverhead-LoopbackPacketOverhead, 0),
 		Lease:          cmp.Or(r.Lease, DefaultLease),
 		Allowance:      controlPrice.ComputeCost(ControlAllowance + retransmissionHold),
 		ControlPrice:   units.USDPerHour(controlPrice.ComputeCost(controlTrafficPerSecond * 3600).USD()),
 		StartupTime:    startupTime,
 		StartupCost:    controlPrice.ComputeCost(startupTraffic),
 	}
+}
+
+// ComputeOverheadPrice returns what the automatic reserve adds to the price of a link.
+func (r *Request) ComputeOverheadPrice(key profile.LinkKey) units.USDPerGB {
+	return r.Profile.CeilingPrice(key.Src, key.Dst)*units.USDPerGB(r.PacketOverhead) + r.buildReserve().ComputeAckSurcharge(r.Profile, key)
 }
 
 // ComputeVMReserve returns what the automatic reserve sets aside for starting one VM in region.

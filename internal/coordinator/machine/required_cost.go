@@ -48,10 +48,17 @@ func (j *job) computeRelistedCost() units.Money {
 	return j.computeMaxRemainingCost() + j.computeMaxTransferCost(j.segments.stagedBytes)
 }
 
-// computeMaxTransferCost prices wireBytes by the cheapest plan, or without one as a direct transfer to each destination.
+// computeMaxTransferCost prices wireBytes by the cheapest plan and the packet overhead of the plan in force,
+// or without a plan as a direct transfer to each destination.
 func (j *job) computeMaxTransferCost(wireBytes units.Bytes) units.Money {
 	if basis := j.record.PlanBasis; basis != nil {
-		return roundUpMoney(float64(wireBytes) * basis.CheapestByteCost)
+		request, byteCost := quote.Request{Profile: j.m.config.Profile, PacketOverhead: j.m.config.PacketOverhead}, basis.CheapestByteCost
+		if wireRate := float64(computeWireRate(j.record.Job.Plan)); wireRate > 0 {
+			for _, rate := range basis.LinkRates {
+				byteCost += float64(request.ComputeOverheadPrice(getLinkKey(rate.Link))) * rate.Gbps / wireRate
+			}
+		}
+		return roundUpMoney(float64(wireBytes) * byteCost)
 	}
 	price := j.m.config.Profile.HighestPrice(j.getSourceRegion()) * units.USDPerGB(len(j.getSpec().Destinations))
 	return price.ComputeCost(wireBytes)
