@@ -35,14 +35,25 @@ On S3 a version changes with the part count. The first attempt returned a one-pa
 the frozen write still succeeded on versitygw. Such an object is now split in two, or below 10 MiB downloaded and uploaded.
 A replacement gateway also used to fence only before its first write, which follows its listing; it now fences before both.
 
+### A write to an absent key
+
+A request in flight can still create a key after a cancel. No option was built:
+
+| Option | Why not |
+|---|---|
+| A placeholder at each key at risk | It is an object that is neither complete nor a previous version, and must stay for as long as a gateway may be frozen |
+| One-part multipart uploads, or staging and a copy | Two or three writes for every small object |
+| Signatures that expire in seconds, and a cancel that waits for them | Bearer tokens cannot do that, and nothing bounds the time from a request's headers to the end of its body |
+
 ## Shared uploads
 
 Completion needs each part's BLAKE3 chaining value without reading the part. It fits in an Azure block ID and in the name
 of a Cloud Storage part. An S3 part carries nothing, so it gets an empty record object: $0.0006 per GB at 8 MiB and list prices.
 
 Gateways find an upload through a record that is created conditionally. A cache of records was designed and dropped:
-after a completion or abort elsewhere, a gateway would stage parts that no record refers to. One read per part costs 8% of its write,
-and concurrent parts share a read that starts after all of them have arrived.
+after a completion or abort elsewhere, a gateway would stage parts that no record refers to. Sharing only reads that start after all
+their callers saved little: 125 parts still made 174 reads. Parts that overlap at one gateway now keep the record for at most 2 s, and the
+first and last of them check the fence. A part that joins an upload aborted within that time is missing at the completion, and is sent again.
 
 Azure has no abort. Committing an empty block list and deleting the result would show an empty object. The obvious deletion with
 `If-None-Match: *` would lose data: Azurite's source ignores that condition, and a report in OpenDAL says that the service does too.
@@ -103,7 +114,7 @@ content. `cloud.google.com/go/storage` was not measured; it would add its gRPC a
 
 ## Large objects beside rclone
 
-The target is rclone's rate. **It is missed.** On a busy machine, hopcopy had 0.78 of it to versitygw and 0.85 to Azurite.
+The target is rclone's rate. The first two attempts missed it. On a busy machine, hopcopy had 0.78 of it to versitygw and 0.85 to Azurite.
 To find the time, a temporary line in `SendRequest` logged the start and end of each request. The runs below are from
 `bench/buckets -datasets large -runs 1` on otherwise idle 32-core AMD EPYC VMs, with a new dataset for each pair.
 
@@ -175,4 +186,62 @@ coordinator, and the exit of the gateways. Between those, both tools wait for th
 fake-gcs-server copies each composed byte again under one lock.
 
 Before the change to composition, three 1 GB datasets had 0.71, 0.73 and 2.65 of rclone's rate to fake-gcs-server on an idle VM.
-Two of 2 GB had 0.86 and 0.74 to versitygw. The final figures are in [Performance](../docs/performance.md#buckets-beside-rclone).
+Two of 2 GB had 0.86 and 0.74 to versitygw.
+
+### Third attempt
+
+`bench/buckets -v` prints the server's CPU use over time, and a temporary log gave each request's start and end. All runs are on 32-core
+AMD EPYC VMs. In each table cell, one position is one dataset, and the first is the VM's first copy.
+
+| Server | Idle | Work |
+|---|---|---|
+| Azurite | 0.5 s before the first part and 0.3 s after the last; 0.2 s in all with rclone | One thread. Staging 1 GB from 16 connections took 3.9 s in blocks of 8 MiB and 6.2 s in blocks of 1 MiB, so a request costs over 2 ms. A job made 477 |
+| versitygw | 0.5 s before the first part; all but one core while it concatenates the largest object, at about 0.8 s per GB | 10-11 cores at 2.3 GB/s, and 17-18 with rclone |
+| fake-gcs-server | 0.6 s before the first small object; 0.35 s with rclone | It hashes every write and composition under one lock. For each 16 MiB from rclone it hashes the whole object again, outside that lock |
+
+hopcopy's rate to versitygw stayed at 2.3 GB/s in every variant, so a serial stage was suspected: the emulator, or the supply of leases.
+The emulator alone forwarded 3.8 GB/s on 7 cores. Each gateway used 7 cores, so with the server and the emulator the machine was nearly full.
+
+| Build, s | 4 GB to versitygw | 1 GB to Azurite |
+|---|---|---|
+| rclone | 3.20, 3.83, 3.38 | 4.61, 4.35, 4.21 |
+| Overlapping parts share their reads (not timed alone) | 4.33, 4.08, 3.74 | 5.15, 5.13, 5.24 |
+| Also 10 chunks loaded ahead instead of 32 | 3.40, 4.15, 3.56 | 5.36, 4.89, 6.07 |
+| Also 20 chunks at the destination instead of 64 | 3.24, 4.20, 3.48 | 4.74, 4.66, 5.45 |
+| Also parts of 32 MiB | 3.89, 4.53, 3.56 | 4.41, 4.60, 4.31 |
+
+The smaller queues were not kept: a real bucket needs the concurrency. On a second VM:
+
+| Build, s | 4 GB to versitygw | 1 GB to Azurite |
+|---|---|---|
+| rclone | 3.61, 4.21 | 4.13, 4.54 |
+| Parts of 32 MiB in segments of at least four, and 136 MiB loading at first | 6.34, 4.03 | 4.05, 4.26 |
+| The same with parts of 8 MiB | 3.90, 4.71 | 4.75, 4.89 |
+| The same with 32 parts loading at once | 3.60, 4.99 | 4.29, 4.22 |
+
+- Larger parts cut a job's requests from 2,220 to 693 on S3, and from 506 to 245 on Azure. The wait between the largest object's last
+  part and its completion fell from 0.32 to 0.06 s.
+- A real bucket serves one connection far more slowly than these servers, so a larger part holds its memory for longer. Parts therefore grow only where the buffers
+  hold 256 of them. **A job on 10 Gbps VMs keeps 8 MiB, and would still trail rclone on Azurite.** rclone was not run with larger parts.
+- The first rule ignored link rates. With 100 Gbps VMs on a 0.6 Gbps link, a pause then sent all 830 MB that were loaded.
+- The bound on the first loads started the first Azure block at 0.52 instead of 0.71 s. The totals do not show it.
+- Hashing, sealing and checksumming parts in 256 KiB blocks took 3.40, 3.73, 6.55 and 4.28 s to versitygw, against 3.50, 4.97, 5.86 and 4.01 s
+  without, and 3.40, 4.78, 6.33 and 4.66 s for rclone. That VM's host was busy, so no gain is shown. Before it, cache misses in BLAKE3 and CRC32C
+  were at most 7% and 12% of the two gateways' profiles.
+- fake-gcs-server took 10-13 s per GB from hopcopy and 18-58 s from rclone, whose time grows with the square of the largest object. A dataset
+  without a large object would still favour rclone. Resumable uploads would avoid composition, but tie an object to one gateway.
+
+The final figures are in [Performance](../docs/performance.md#buckets-beside-rclone).
+
+## Deadlines on slow links
+
+A chunk's size follows the VM rate, but a part is at least 8 MiB and every hop stores it whole. At 11 Mbit/s per VM that is 6 s per hop.
+60 MB through one relay, planned at 21 s and accepted with a deadline of 30 s, took 40-48 s.
+
+| Allowance | Shortest accepted deadline, s | Deadline: time taken, s |
+|---|---|---|
+| One part's time per hop, and one more | 35 | 35: 47.0, 36: 34.2, 40: 47.9, 45: 46.0, 50: 40.2, 60: 52.7 |
+| Two per hop, with connection counts sized for a part | 41 | 41: 43.3, 42: 39.4, 43: 42.0, 45: 42.0, 47: 45.7, 50: 44.3, 55: 49.5, 60: 46.0 |
+| Two per hop (chosen) | 41 | 41: 38.1, 42: 36.2, 43: 37.9, 45: 42.4, 47: 46.1, 50: 50.05, 55: 51.9, 60: 52.4 |
+
+Three later runs at 41 s took 39.1, 40.6 and 47.5 s, so the allowance is an estimate and not a bound. The quoted duration omits it.
