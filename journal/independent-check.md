@@ -265,7 +265,7 @@ The audit does not check deadlines, or that a directory has its mode before its 
 | 4a15167 | Seed 9103: after every node was killed, `cluster up` restarted two of three coordinators and found no leader | The same |
 | 4a15167 | A job whose destination root is deleted usually pauses after 30 s, and repairs it when resumed. The docs promised a repair without a pause. | Docs corrected; the test accepts both |
 | ffda4fb | 60 MB through one relay at 15 Mbit/s with `--deadline 30s` took 40.0, 41.1 and 47.6 s to S3, and 22.3-22.4 s to a directory | 1f6eaf4 counts a part's latency at admission. On 58e14b1, a deadline of 41 s took 39.1, 40.6 and 47.5 s on shared cores. A documented limit. |
-| Both, and 58e14b1 | On separate machines, eight of eight jobs after the last fault paused near their end under the cap that their refusal stated. A healthy cluster did the same. Headers added 5.3% to a link's bytes, and ACKs 3.4% in the reverse direction, whose price was 3.3 times as high. The quote reserves 12%. | The cap held, and the next stated cap sufficed. A documented limit. |
+| Both, and 58e14b1 | On separate machines, eight of eight jobs after the last fault paused near their end under the cap that their refusal stated. A healthy cluster did the same. Headers added 5.3% to a link's bytes, and ACKs 3.4% in the reverse direction, whose price was 3.3 times as high. The quote reserves 12%. | The cap held, and the next stated cap sufficed. 98cb3b0 prices ACKs at the reverse link; this check did not run it. |
 
 ### One machine
 
