@@ -85,6 +85,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { network.serveProxy(ctx, proxyListener, config.Logger); return nil })
 	group.Go(func() error { fleet.runClock(ctx); return nil })
 	if slices.ContainsFunc(config.Profile.Regions, isLowRate) {
+		cpuload.UseBatchScheduling()
 		go cpuload.AdaptProcessorCount(ctx, minEmulatorProcessorCount)
 	}
 	return group.Wait()
