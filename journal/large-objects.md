@@ -65,4 +65,49 @@ shared processor cores are the likely causes; no hardware counter was available.
 | Writing through a mapping; `fallocate` first | 1.69 and 0.90 CPU-s/GB against 0.81 for `pwrite`, on tmpfs |
 | Queues a quarter as deep; also 1 MiB chunks | 0.90-1.13 and 0.80-1.00 times the rate |
 
-Not tried: decryption in place.
+## Blocks that stay in the cache
+
+Each step passed over a whole 4 MiB part before the next began. On 32 Zen 3 cores the two CRC passes then cost 0.37
+CPU-s/GB, the source's `pread` 0.62, and merely loading the part for the hash 0.21.
+
+A part is now read, hashed and sealed in blocks of 256 KiB, each with its own GCM tag. The destination opens one block and
+writes it, so it needs no second buffer. Two parts of a file run at once, so that one decrypts while the other writes.
+If a block is compressible, the earlier ones are decrypted again and the whole part is compressed. Reading the part again
+would be a second billed request, and compressing each block alone would lower the ratio; neither was built.
+
+| 16 GB on tmpfs, 32 Zen 3 cores, busy host, two rounds | Gbps | CPU-s/GB |
+|---|---|---|
+| Before | 8.2*, 25.4 | 8.9*, 5.9 |
+| Blocks | 31.1, 31.9 | 4.7, 4.8 |
+| Blocks and 32 I/O slots instead of 16 | 31.4, 34.8 | 5.1, 5.2 |
+| That, with each part read back through its own mapping | 20.0, 20.2 | 4.4, 4.6 |
+| That, with each source part mapped | 18.9, 21.9 | 4.7, 4.6 |
+| That, with unauthenticated AES-256-CTR for the blocks | 31.2, 36.5 | 5.0, 4.9 |
+| rclone | 29.1, 32.5 | 5.9, 5.9 |
+
+The source's `pread` fell to 0.17. On 8 Zen 5 cores, blocks gained nothing (3.9 against 3.8), probably because a part
+already stayed in the L3 cache. Each `munmap` interrupts the process's other threads, which may explain the mapped rows.
+
+## What is left
+
+With the [cheaper transport](relay-cpu.md), on another busy 32-core host:
+
+| Variant | Gbps | CPU-s/GB |
+|---|---|---|
+| As built | 33.0, 28.4 | 4.9, 5.2 |
+| 64 I/O slots | 27.9, 26.4 | 5.6, 5.7 |
+| Also three times the commit window | 29.4, 26.8 | 5.6, 5.9 |
+| Also four times the jitter window | 22.8, 28.0 | 6.1, 5.9 |
+| 64 slots, and one mapping per file for the read-back | 24.2, 28.7 | 5.5, 5.3 |
+| No read-back or hash at the destination, as a bound | 30.9, 31.3 | 4.5, 4.7 |
+| That, with the slots and both windows | 31.4, 34.4 | 4.6, 4.6 |
+
+A profile of 5.3 there has 1.0 for AES-GCM, 0.8 for BLAKE3, 1.1 for sockets and 1.45 for files. Half of rclone's time was 3.3,
+so even removing both the cipher and the hash would not reach it. Verification stays: it costs about a tenth.
+
+Go's AES-256-GCM runs at 2.2-2.6 GB/s on a shared Zen 5 core, AES-128-GCM at 2.7 and AES-256-CTR at 4.5-4.9. It does not use
+VAES. The two AEGIS modules for Go could not be downloaded, and writing a cipher in assembly was rejected as a risk to users.
+
+Two guesses were wrong. The kernel's page-list lock seemed to limit tmpfs to about 35 Gbps, but a plain local copy runs at
+135-195 Gbps. And a warm-up copy did not prevent every slow first run: one took 26.9 s after it, while the benchmark's untimed
+steps were also about four times slower. The variants above were throwaway patches, and are not in the history.
