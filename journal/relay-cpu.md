@@ -27,6 +27,10 @@ In the second profile the kernel's two copies are 0.42, and wake-ups and timers 
 | Fragments of up to 1 MiB, and 10 instead of 5 ms of unsent bytes in a socket | Idle: 0.80, 0.68, 0.71 against 1.03, 0.76, 0.78 |
 | No CRC on a hop from the source to a leaf | Shared: 0.05-0.08 less in the profile of each end of a direct copy |
 
+All changes together gave 0.80, 0.68 and 0.71 against 0.96, 1.03 and 0.86. On another VM, whose host became contended after
+the first pair, they gave 0.69, 1.15 and 1.00 against 0.80, 1.49 and 2.16. With one VM per region at scale 0.15, long shaped
+links deliver 97.4% and 96.5% of the plan on the shared machine (seeds 1 and 3; earlier 97.4% and 97.0% on another).
+
 The first guess was page faults and a working set beyond the caches. That holds behind a slow destination. When the relay
 is the bottleneck, its time follows the number of fragments and the CRC instruction instead.
 
@@ -35,6 +39,7 @@ is the bottleneck, its time follows the number of fragments and the CRC instruct
 | Option | Result |
 |---|---|
 | Sending by reference with `vmsplice` and `splice` (commit "socketio: try sending payload by reference") | Idle: 0.75, 0.79 against 0.76, 0.81. Shared: 0.98 and 1.18 against 0.94 and 1.05. Pinning pages and 4 KiB socket fragments cost what the copy did. A retransmission could also read a buffer that holds later plaintext |
+| Fragments of 2 MiB and 20 ms; of 4 MiB and 40 ms | On a contended host: 1.02, 0.89, 0.77 and 0.98, 0.91, 0.88, against 1.58, 0.86, 0.81 |
 | A reader yields after each fragment, so that chunks complete in order | Idle: 0.80, 0.81 against 0.85, 0.75 |
 | That, with a window of about 6 chunks, to keep them in the L3 cache | Idle: 0.83, 0.81 against 0.76, 0.81. Forwarding single fragments was therefore not built |
 | A destination holds 16 instead of 64 chunks | Shared: RSS 0.32 instead of 0.52 GB, at 0.99 against 0.94. It would shorten the batches of a durable commit |
