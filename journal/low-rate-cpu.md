@@ -63,3 +63,38 @@ to 8 ms. Timer slack was dropped because it also delays the handover of a proces
 On two cores the demo only went from 52.3 s to 46.2 s. Handshakes, heartbeats and socket polling grow with the number of
 connections and not with the bytes. The demo now uses two VMs per region at four times the scale, and takes 19.1 s and
 29 CPU-seconds. That avoids the cost and does not remove it.
+
+## Large fleets on eight cores
+
+The main job's seed 35 (59 gateways) keeps about seven cores busy, and misses its plan whenever the VM is slow. A 10 s job with 49 gateways
+made 185,000 socket writes in the emulator, of which 74,000 had under 200 bytes. Among the small messages were 12,600 heartbeats and
+12,300 release queries and notices. Those were left alone, because they set fault detection and retention times.
+
+Each cell is the seconds above a 25 s plan, then the machine's CPU-seconds. The variants alternated twice on each 8-core VM.
+
+| Variant | Seed 35 | Seed 35, another VM | Seed 3 |
+|---|---|---|---|
+| None | 5.0, 4.0; 180, 165 | 3.9, 4.2; 175, 189 | 2.9, 2.9; 158, 158 |
+| 256 instead of 128 KiB chunks | 5.4, 5.2; 142, 151 | 5.2, 5.3; 152, 165 | 3.3, 3.3; 146, 140 |
+| `SCHED_BATCH` | 3.5, 3.6; 142, 141 | 3.4, 3.4; 149, 150 | 3.0, 2.8; 154, 149 |
+| That, with a timer slack of 0.5 ms | 3.5, 3.5; 123, 129 | 3.2, 3.9; 142, 140 | 2.9, 2.9; 143, 136 |
+
+On a third VM, seed 35 lost 15 to 21 s with every variant. The trials ran all processes as batch threads. The emulator now sets that
+policy for itself and its gateways. Timer slack was dropped again, because it gained no time. Raw socket calls and a higher `GOGC` in
+the emulator were kept for what its profile showed, but their gain was within the noise: 6 of 8 pairs of runs used less CPU time, by 2 to 8%.
+
+## A real tree on a disk
+
+The guess was that the emulator's memory-mapped invoice stalls behind the destinations' syncs. It was wrong. In 1,503 samples of
+the emulator's threads, 8 found one blocked in a page fault, during a job that lagged by 7 s. The cause is CPU time:
+
+| The Go installation and a 2 GiB file, 42 gateways | First VM: % of plan; lag, s; CPU-s | Second VM |
+|---|---|---|
+| Everything on the disk, two runs | 85.9, 86.8; 6.0, 6.9; 196, 210 | 95.3, 95.0; 1.3, 1.7; 172, 164 |
+| The invoice and the other cluster state on tmpfs | 89.1; 5.3; 197 | 96.2; 2.4; 171 |
+| The copies on tmpfs too | 94.7; under 0.5; 150 | 97.5; under 0.5; 112 |
+| The same, as the VM's first job | 85.0; 1.7; 193 | 93.7; 0.8; 159 |
+
+With 16 gateways, the disk cost 0.2 s of 22.4 s and the emulator did not lag. 256 KiB chunks took this job from 94.1 and 87.4% to 97.3 and
+90.8%, but they lengthen the tail of the main job, as above. Over nine alternating pairs on three VMs, the release had a median of 86.6% and the
+new code 91.1%, so the job still misses 95% on eight cores.

@@ -108,6 +108,46 @@ Before that last change, old and new code alternated three times for 60 s, in pe
 
 One further run of seed 35 is missing from docs/performance.md: another benchmark filled its file system.
 
+## Reruns
+
+In a trace of seed 3 with `-rerun`, the inventory arrived at 1.10 s, the plan existed at 1.19 s, the fleet was active at about 1.55 s,
+and the sources reached their rate at about 2.2 s. Renting on every rerun would make an unchanged one pay for 30 VMs, and renting for
+the source's size would make a refusal expensive. The leader needs evidence of what differs, before any inventory.
+
+Total sizes cannot tell an equal destination from a disjoint one, and a uniform sample of keys says little about bytes. Each store
+therefore reports 512 objects by coordinated priority sampling (package `forecast`). A copy of the same size without a current
+receipt may be equal, so it counts only in the upper bound that must fit the cap. The destination's sample comes from its first
+inventory page, which it now prepares before the call arrives. That also replaced its separate check for emptiness.
+Stores of more than one page have no sample, and their jobs rent their VMs after the listing as before.
+
+| Change | Job | Before, s | After, s |
+|---|---|---|---|
+| Early fleet, with the shorter process start below (8-core VMs, alternating) | Seed 3, 25.14 s | 28.79, 29.11 | 28.09, 28.13 |
+| | Seed 34, 25.14 s | 28.67, 28.81 | 27.96, 28.14 |
+| Start-up processors for 2 s instead of 1 s: first chunk | Seed 3 | 1.20, 1.23, 1.24 | 1.16, 1.20, 1.20 |
+| The destination dials for a large page in advance: inventory received (one run each, 3.5 and 2.9 GB) | Seed 3, half held | 2.01 | 1.26 |
+
+The last row was found only because `-rerun-include` was added. A one-file inventory fits a control message, but any page above 4 KiB
+needs a session in the reverse direction, which was dialed when the reply was ready. Real reruns took five round trips, not three.
+With 30% held, all changes together took seed 4 from 93.7 and 94.0% to 95.7 and 96.0%, and seed 31 from 92.6 and 93.1% to 95.2 and 95.1%.
+The bill of `bench/weekly` after 1% edits was 1.38% of the first.
+
+Seed 1's one run of 92.7% did not recur in four runs, and remains unexplained.
+
+## Fixed cost of a cp
+
+One file within one region, with a new cluster on tmpfs, took 366 ms. Seven emulated control round trips are 140 ms of that, and three
+successive process starts about 100 ms. The control round trip is a part of the model, so it was left alone.
+
+| `hopcopy version`, means of 20 to 30 runs | CPU, ms | Elapsed, ms |
+|---|---|---|
+| Before | 50 | 34 |
+| etcd's metrics are not registered | 27 to 35 | 22 to 26 |
+| And `GOGC=400`, which emulated gateways now start with | 19 | 20 |
+
+Each registration starts a goroutine and waits for it, while the main goroutine is locked to its thread. With shorter polling
+intervals too, the `cp` went from 366 to 311 ms (medians of seven alternating runs).
+
 ## Billed bytes
 
 At scale 0.01 a chunk has 128 KiB, so 0.2% is 262 B. The invoice showed about 490 B: 329 forward, 138 in reverse and 24 of control traffic.
@@ -119,4 +159,6 @@ took the total from 0.374% to 0.349%. Only larger chunks and fragments reach 0.2
 
 - The aim of losing under 2 s at 300 ms was missed by up to 0.8 s. About 1 s passes before the first hop is full, the last chunk
   needs 1.1 s, its receipts a round trip, and the VMs 0.25 s to stop.
-- Renting the fleet during the listing would save a rerun up to 1 s. It would spend money before the job is admitted.
+- Forwarding a small inventory through the leader would save an estimated 0.5 s more. But a directive is prepaid for only 16 KiB,
+  or about 1,000 objects, so it would help little beyond the benchmark's one-file destinations.
+- The emulator could confirm a stop before the process has exited, about 0.1 s sooner. That would change only the measurement.
