@@ -81,7 +81,7 @@ Each cell is the seconds above a 25 s plan, then the machine's CPU-seconds. The 
 
 On a third VM, seed 35 lost 15 to 21 s with every variant. The trials ran all processes as batch threads. The emulator now sets that
 policy for itself and its gateways. Timer slack was dropped again, because it gained no time. Raw socket calls and a higher `GOGC` in
-the emulator were kept for what its profile showed, but their gain was within the noise: 6 of 8 pairs of runs used less CPU time, by 2 to 8%.
+the emulator were kept for what its profile showed, but their gain was within the noise: 6 of 8 pairs of runs used less CPU time, by 3 to 8%.
 
 ## A real tree on a disk
 
