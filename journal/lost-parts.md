@@ -34,3 +34,9 @@ lack. An average price would be tighter, but too low whenever the drain delivers
 
 The simulated 14 GB object that loses every part now finishes under its first stated cap. Its test replaces the one in
 which a completion resent half of the parts.
+
+## One loss that was found in two steps
+
+Seed 10195, one of 300 new schedules, paused at its stated cap with no fault in between. It had deleted a data file and one
+of two part logs. The next completion stopped at the missing records, and reported 3.7 MB. Only the one after that hashed the
+file, and found that records for another 5.7 MB described holes. A completion that lacks parts now hashes the others too.

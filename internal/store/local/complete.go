@@ -76,8 +76,12 @@ func (c *completion) commitUpload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkCoverage(records); err != nil {
-		return err
+	if c.checkCoverage(records) != nil {
+		// The caller must learn of all lost parts at once, to price them. No lock is taken, because PutPart would skip its writes.
+		if _, err := c.hashFile(ctx, data.Name()); err != nil {
+			return err
+		}
+		return c.discardCorruptParts(records, true)
 	}
 	defer os.Remove(c.stagedPath)
 	isWritable, err := c.stageData(ctx, data)
@@ -92,7 +96,7 @@ func (c *completion) commitUpload(ctx context.Context) error {
 	if err := c.writer.syncer.syncPaths(ctx, c.stagedPath); err != nil {
 		return err
 	}
-	status, err := c.hashStaged(ctx)
+	status, err := c.hashFile(ctx, c.stagedPath)
 	if err != nil {
 		return err
 	}
@@ -133,9 +137,9 @@ func (c *completion) stageData(ctx context.Context, data *os.File) (isWritable b
 	return false, errors.Join(err, staged.Close())
 }
 
-// hashStaged computes the digest of every part in parallel. A part that the file does not cover keeps a zero digest.
-func (c *completion) hashStaged(ctx context.Context) (status unix.Stat_t, err error) {
-	fd, err := unix.Open(c.stagedPath, unix.O_RDONLY|fileFlags, 0)
+// hashFile computes the digest of every part in parallel. A part that the file does not cover keeps a zero digest.
+func (c *completion) hashFile(ctx context.Context, path string) (status unix.Stat_t, err error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|fileFlags, 0)
 	if err != nil {
 		return status, err
 	}

@@ -150,6 +150,19 @@ func TestTruncatedUploadKeepsIntactParts(t *testing.T) {
 	multipart.CompleteUpload(t, writer)
 }
 
+func TestOneCompletionFindsBothMissingAndCorruptParts(t *testing.T) {
+	writer, multipart := storetest.OpenWriter(t, openTestStore(t), "gateway"), generateMultipart("key")
+	multipart.PutParts(t, writer, 0, 1)
+	directory, err := writer.(*Writer).locateUpload(multipart.Upload)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(directory+dataSuffix))
+	multipart.PutParts(t, writer, 2)
+	multipart.RequireCompletionError(t, writer, store.ErrIncomplete)
+	require.Equal(t, []int{2}, multipart.ListPartIndexes(t, writer))
+	multipart.PutParts(t, writer, 0, 1, 3)
+	multipart.CompleteUpload(t, writer)
+}
+
 func TestWriterFencedInsideCallPublishesNothing(t *testing.T) {
 	s, multipart := openTestStore(t), generateMultipart("directory/key")
 	first, second := storetest.OpenWriter(t, s, "first"), storetest.OpenWriter(t, s, "second")
