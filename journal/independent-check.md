@@ -299,3 +299,80 @@ The faults came within 300 s: power loss at the source, at west and at all relay
 ### Installation and examples
 
 On both commits, the second check's installation trials and its 49 examples passed as `nobody`. On 4a15167, 30 `go run` and `go test` commands from the docs also passed, with reduced sizes and seed counts. `scripts/test`, `useradd`, `systemctl`, the cloud CLI scripts and the 1 TB object were not run.
+
+## Fifth check, of de332e6
+
+This is a model-run check by a checker that wrote neither the product nor the audit. It read product code for the early-fleet trials and for the diagnosis. **It did not pass**, and no failure was rerun.
+
+### Findings
+
+| Finding | Evidence |
+|---|---|
+| A verified object was written again | Seed 9123, `TestIncrementalJobsOverwriteWhileNodesDie`; see below |
+| A job that is paused during its first listing states a cap that is then refused | In 2 of 2 trials, `required_cost_usd` was about $0.0008 without `required_cost_is_partial`, and the same `cp` then needed $0.0599. 85e5831 also states such a cap ($0.0003). |
+| The early fleet's 0.5% does not bound what it forfeits | See [Early fleet](#early-fleet). A regression against 85e5831. |
+
+The rewritten object had 444,499 bytes, so seven parts. A source gateway was killed at 41.71 s and declared lost at 42.21 s. The object appeared at west between 42.04 and 42.26 s, a report named it as copied at 43.74 s, and it had a new inode with the same content at 45.40 s. East kept its copy.
+
+Two defects reproduce on a directory store. That they caused this rewrite is inferred from the times, because the gateways logged nothing then.
+
+1. An inspection that runs during a completion can report neither parts nor a checksum, so the successor sends every part. That happened during 5 of 100 completions with eight concurrent inspectors, and during none of 100 with one. The likely window is in `removeUpload`: its rename hides the parts, its unlink changes the ctime, and the inspection ignores the failed hash.
+2. A second whole upload replaces an equal published object. Only whole-object writes compare the content first.
+
+A wrong guess was that the inspection reads the key before the parts. It reads the parts first.
+
+### One machine
+
+`audit.test -test.v -test.parallel 16 -seed SEED -binary PATH -previous-binary PATH -record DIRECTORY`, each on its own 8-core VM.
+
+| Seed | Jobs | Faults | Events | Longest scenario | Result |
+|---|---|---|---|---|---|
+| 9121 | 37 | 51 | 35,426 | 227 s | Pass |
+| 9122 | 37 | 49 | 46,054 | 264 s | Pass |
+| 9123 | 37 | 50 | 42,593 | 205 s | One rewritten object; the other 22 tests pass |
+
+### Separate machines
+
+The fourth check's layout and faults, with `audit.test -test.run Separate -role ROLE`. `hopcopy verify` passed at both destinations.
+
+| Seed, size, cap | Done jobs | Source power losses that hit a listing or running job | Events | Violations |
+|---|---|---|---|---|
+| 9124, 1.5 GB, ample | 10 | 3 of 5 | 7,516 | 0 |
+| 9125, 800 MB, lowest | 9 | 5 of 5 | 10,974 | 0 |
+
+The three jobs that were submitted after the last fault spent 94-95% of their stated caps, and none paused. The only pause came during the one-way cut.
+
+### Early fleet
+
+There were 26 reruns with the built binary, each on a new local cluster with three coordinators, four regions of three VMs and 250 ms round trips. The destinations held 4,000 of 4,520 files. After `cp --detach`, a script waited until a listing job had more than three gateways, and then injected the fault. Most trials prolonged the listing with `cluster link --rate-factor`. Percentages are of the $0.0636 that the plan costs under a cap of $0.20.
+
+Every invoice was within `spent_usd` and the cap, and no gateway process was left. In 24 trials the final copies passed `diff -r`; the other two ended at the refusal after a pause.
+
+| Trial | Result |
+|---|---|
+| No fault | Invoice 99.9% |
+| Dry run, unchanged rerun, half the needed cap, lowest accepted cap | No early VM. At 1.015 times the lowest cap there were six. |
+| A long listing | The early VMs were gone after 10.8 s, at a total invoice of 0.47% |
+| Refused for its deadline after a listing of over 20 s | Invoice 0.64%, which includes the three listing VMs |
+| Pause or cancel | Invoice 0.03-0.12% |
+| Leader killed | Done; spend 100.4% |
+| Nine early VMs killed | Done; invoice 100.1%, spend 107.1% |
+| Every process killed | Done; invoice 100.0-100.1%, spend 112.5-114.8%. 85e5831 spent 101.1%. |
+| Every process killed about 2 s in, at 1.015, 1.04 and 1.1 times the lowest cap | Refused, done and refused; the last had spent 10.6% on an invoice of 0.15%. 85e5831 finished all three. |
+
+The audit has no scenario that aims a fault at this window, none for a pause during the first listing, and none with bucket parts above 8 MiB.
+
+### Changed tests
+
+These were read, not tested by mutation.
+
+| Change | Assessment |
+|---|---|
+| The audit and its servers (ffda4fb, 66a1ddd) | Stricter: a failed scan fails the audit, directories and links are compared, and an absent owner record must be a not-found error. The only new exemption is versitygw's temporary key. |
+| `TestRequiredCostCoversLostPartsThatThePauseInterrupts` (02bda8e) | As strict: the same cap and assertions, with all parts lost instead of half |
+| `TestDeletedStagingAreaIsSentAgainToThatDestination` (02bda8e) | As strict: the same exact byte count, and two more assertions. The test now leases the lost ranges itself; `lost_parts_test.go` covers the coordinator's part. |
+| `NewObjectNeedsOneRequest` (c7fbec4) | The same exact counts, but narrower: every replacement now changes the size, so it no longer counts the requests of a replacement of equal size |
+
+### Installation and examples
+
+Both installation trials and the 49 examples passed as `nobody`. The 28 `go run` and `go test` commands of the docs passed with reduced sizes. The fourth check's omissions apply.
