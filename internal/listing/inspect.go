@@ -1,11 +1,14 @@
 package listing
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -116,7 +119,7 @@ func (r *Responder) resolveChecksum(ctx context.Context, inspected *inspection, 
 		// While a range is open, the published object is an older version. Each range would hash all of it again.
 		return nil
 	default:
-		if digest, err = r.hasher.hashObject(ctx, inspected.published); err != nil {
+		if digest, err = r.hashPublished(ctx, inspected); err != nil {
 			return err
 		}
 	}
@@ -127,6 +130,23 @@ func (r *Responder) resolveChecksum(ctx context.Context, inspected *inspection, 
 	inspected.result.HasOtherModeOrTime = !inspected.published.HasModeAndTimeOf(inspected.entry.Object) || needsDirectoryUpdate
 	inspected.result.Checksum, inspected.result.Version = digest[:], []byte(inspected.published.Version)
 	return nil
+}
+
+// hashPublished updates inspected.published to the version that it hashes. An object that is visible may still
+// change its version, as its writer removes its staging names. Reporting it as absent would copy it again.
+func (r *Responder) hashPublished(ctx context.Context, inspected *inspection) (checksum.Digest, error) {
+	const maxAttemptCount = 6
+	for attemptCount := 1; ; attemptCount++ {
+		digest, err := r.hasher.hashObject(ctx, inspected.published)
+		if !errors.Is(err, store.ErrChanged) || attemptCount == maxAttemptCount {
+			return digest, err
+		}
+		current, statErr := r.destination.Stat(ctx, inspected.entry.Key)
+		if statErr != nil || current.Size != inspected.published.Size || current.Kind != inspected.published.Kind {
+			return digest, cmp.Or(statErr, err)
+		}
+		inspected.published = current
+	}
 }
 
 // getTable returns the cached receipt table. A stale table is safe: a missing receipt only causes a hash in place.

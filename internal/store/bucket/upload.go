@@ -117,7 +117,13 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 	if err != nil {
 		return "", checksum.Digest{}, err
 	}
+	digests := make([]checksum.Digest, len(parts))
+	for index, part := range parts {
+		digests[index] = part.Digest
+	}
+	digest := checksum.CombineParts(digests)
 	var result store.PutResult
+	removeUpload := w.store.deleteDirectory
 	keepDuplicate := func(ctx context.Context, existing store.Object) {
 		if !w.mayBeDuplicate(existing, upload.Source) {
 			return
@@ -125,6 +131,8 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 		// Another completion either made a precondition fail, or has deleted the record. The caller inspects the object.
 		if _, err := w.store.readUpload(ctx, w.formatUploadDirectory(upload)); shared.Precondition != "" || errors.Is(err, store.ErrNotFound) {
 			result.Err = incompleteErr
+		} else if w.hasChecksum(ctx, existing, digest) {
+			result.Version, removeUpload = existing.Version, w.store.discardUpload
 		}
 	}
 	complete := func(ctx context.Context, precondition store.Version) (store.Version, error) {
@@ -135,18 +143,13 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 		}
 		return version, err
 	}
-	digests := make([]checksum.Digest, len(parts))
-	for index, part := range parts {
-		digests[index] = part.Digest
-	}
-	digest := checksum.CombineParts(digests)
 	err = w.publishObjects(ctx, []*publication{{
 		key: upload.Source.Key, result: &result, write: complete, guard: upload.Guard, digest: digest, keepDuplicate: keepDuplicate,
 	}}, true)
 	if err = cmp.Or(err, result.Err); err != nil {
 		return "", checksum.Digest{}, err
 	}
-	return result.Version, digest, w.store.deleteDirectory(ctx, w.formatUploadDirectory(upload))
+	return result.Version, digest, removeUpload(ctx, w.formatUploadDirectory(upload))
 }
 
 func (w *writer) AbortUpload(ctx context.Context, upload store.Upload) error {

@@ -115,14 +115,17 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 		}}
 		publications[index].guard, publications[index].digest = object.Guard, object.Checksum
 		publications[index].keepDuplicate = func(ctx context.Context, existing store.Object) {
-			if w.mayBeDuplicate(existing, object.Source) {
-				if digest, err := store.HashObject(ctx, w.store, existing); err == nil && digest == object.Checksum {
-					result.Version = existing.Version
-				}
+			if w.mayBeDuplicate(existing, object.Source) && w.hasChecksum(ctx, existing, object.Checksum) {
+				result.Version = existing.Version
 			}
 		}
 	}
 	return results, w.publishObjects(ctx, publications, false)
+}
+
+func (w *writer) hasChecksum(ctx context.Context, existing store.Object, expected checksum.Digest) bool {
+	digest, err := store.HashObject(ctx, w.store, existing)
+	return err == nil && digest == expected
 }
 
 // mayBeDuplicate is false for the objects of earlier jobs, so that replacing them needs no further request.

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -209,6 +210,19 @@ func isRemoved(data *os.File) bool {
 	return err != nil
 }
 
+// findEqualCopy returns the version of an equal file that an earlier upload has published, or "".
+func (c *completion) findEqualCopy(ctx context.Context, staged unix.Stat_t) store.Version {
+	const ownerWrite = 0o200
+	if selectMode(c.upload.Source)&ownerWrite == 0 {
+		staged.Mode &^= ownerWrite
+	}
+	return c.writer.store.findEqualCopy(c.upload.Source, &staged, func(path string, status *unix.Stat_t) (_ bool, err error) {
+		published := *c
+		*status, err = published.hashFile(ctx, path)
+		return slices.Equal(published.digests, c.digests), err
+	})
+}
+
 func (c *completion) publishStaged(ctx context.Context, data *os.File, verified unix.Stat_t) error {
 	w, source := c.writer, c.upload.Source
 	staged, err := os.Open(c.stagedPath)
@@ -222,9 +236,16 @@ func (c *completion) publishStaged(ctx context.Context, data *os.File, verified 
 	if err != nil {
 		return err
 	}
-	if err := w.store.moveFile(c.stagedPath, parentFD, name, func() bool { return isRemoved(data) }); errors.Is(err, errAlreadyPublished) {
-		return c.newIncompleteError(0)
-	} else if err != nil {
+	var keptVersion store.Version
+	err = w.store.moveFile(c.stagedPath, parentFD, name, func() bool {
+		keptVersion = c.findEqualCopy(ctx, verified)
+		return keptVersion != "" || isRemoved(data) || ctx.Err() != nil
+	})
+	switch {
+	case keptVersion != "":
+	case errors.Is(err, errAlreadyPublished):
+		return cmp.Or(ctx.Err(), c.newIncompleteError(0))
+	case err != nil:
 		return wrapPathError("publish", w.store.resolvePath(source.Key), err)
 	}
 	if err := w.syncer.syncPaths(ctx, w.store.listAncestors(source.Key)...); err != nil {
@@ -240,6 +261,6 @@ func (c *completion) publishStaged(ctx context.Context, data *os.File, verified 
 			return err
 		}
 	}
-	c.version = readPublishedVersion(parentFD, name, verified)
+	c.version = cmp.Or(keptVersion, readPublishedVersion(parentFD, name, verified))
 	return nil
 }

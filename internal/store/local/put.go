@@ -186,7 +186,9 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 		return err
 	}
 	err = b.writer.store.moveFile(path, parentFD, name, func() bool {
-		b.results[index].Version = b.writer.store.findEqualCopy(parentFD, name, object, &status)
+		b.results[index].Version = b.writer.store.findEqualCopy(object.Source, &status, func(path string, status *unix.Stat_t) (bool, error) {
+			return verifyStaged(path, object, status)
+		})
 		return b.results[index].Version != ""
 	})
 	if errors.Is(err, errAlreadyPublished) {
@@ -199,18 +201,19 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 }
 
 // findEqualCopy returns the version of a durable published file that equals the staged one, or "".
-func (s *Store) findEqualCopy(parentFD int, name string, object *store.WholeObject, staged *unix.Stat_t) store.Version {
+// compareContent also stores the status of the file that it has read.
+func (s *Store) findEqualCopy(source store.Object, staged *unix.Stat_t, compareContent func(string, *unix.Stat_t) (bool, error)) store.Version {
 	var status unix.Stat_t
+	path := s.resolvePath(source.Key)
 	// A second link may be the staging name of another writer, whose removal will change the version.
-	if unix.Fstatat(parentFD, name, &status, unix.AT_SYMLINK_NOFOLLOW) != nil || status.Nlink != 1 ||
-		status.Size != staged.Size || status.Mode != staged.Mode || status.Mtim != staged.Mtim {
+	if unix.Lstat(path, &status) != nil || status.Nlink != 1 ||
+		status.Size != staged.Size || status.Mode != staged.Mode || status.Mtim != staged.Mtim && !source.ModTime.IsZero() {
 		return ""
 	}
-	path := s.resolvePath(object.Source.Key)
-	if isEqual, err := verifyStaged(path, object, &status); !isEqual || err != nil {
+	if isEqual, err := compareContent(path, &status); !isEqual || err != nil {
 		return ""
 	}
-	if object.Source.Kind != store.KindSymlink && syncPath(path) != nil {
+	if source.Kind != store.KindSymlink && syncPath(path) != nil {
 		return ""
 	}
 	return computeVersion(&status)

@@ -57,3 +57,21 @@ func testOvertakenCompletion(t *testing.T, f fixture) {
 	}
 	require.Equal(t, expected, RequireObject(t, f.store, f.large.Object).Version)
 }
+
+func testRepeatedUpload(t *testing.T, f fixture) {
+	f.large.Upload.Source.ModTime = time.Unix(1e9, 0)
+	f.large.PutParts(t, f.writer, allParts...)
+	expected := f.large.CompleteUpload(t, f.writer)
+	f.large.PutParts(t, f.writer, allParts...)
+	require.Equal(t, expected, f.large.CompleteUpload(t, f.writer))
+	published, err := f.store.Stat(t.Context(), f.large.Upload.Source.Key)
+	require.NoError(t, err)
+	require.Equal(t, expected, published.Version)
+	require.Empty(t, f.large.ListPartIndexes(t, f.writer))
+
+	edited := f.large
+	edited.Object = NewObject(published.Key, corruptContent(f.large.Object.Content))
+	edited.Upload.Source.Version = "edited"
+	edited.PutParts(t, f.writer, allParts...)
+	require.NotEqual(t, expected, edited.CompleteUpload(t, f.writer))
+}

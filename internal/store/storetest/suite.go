@@ -65,6 +65,7 @@ func RunSuite(t *testing.T, config Config) {
 		{"ConcurrentDuplicateWritesSucceed", testConcurrentDuplicates, false},
 		{"OvertakenWriteKeepsThePublishedVersion", testOvertakenWrite, true},
 		{"OvertakenCompletionKeepsThePublishedVersion", testOvertakenCompletion, true},
+		{"RepeatedUploadKeepsThePublishedVersion", testRepeatedUpload, true},
 		{"ReplacedObjectFailsPinnedRead", testReplacedObject, true},
 		{"UnusualKeysArePreserved", testUnusualKeys, true},
 		{"ListingIsInByteOrder", testByteOrder, true},
