@@ -107,3 +107,15 @@ func TestJobSurvivesFaultsOfItsEarlyFleet(t *testing.T) {
 		})
 	}
 }
+
+func TestLossOfTheEarlyFleetForfeitsAtMostOnePercent(t *testing.T) {
+	const size = 100 * units.GB // The job is short, so ordinary grants would be a large share of its cost.
+	s := newSampledScenario(t, 1.2, 20*time.Second)
+	s.data, s.spec = s.addDataset(size, multiRangeInterval, computeCap(size, 1.2))
+	s.data.segmentsPerStep = 0.001
+	s.profile = buildProfile(func(region *profile.Region) { region.VMPrice /= 100 })
+	s.electLeader()
+	s.startJob(2 * time.Second)
+	require.Greater(t, len(s.provider.running), endpointCount)
+	assert.Less(t, units.Money(s.jobs[s.id].CommittedNanodollars), computeCap(size, 0.01))
+}

@@ -103,6 +103,15 @@ func (j *job) computePlannedSpendRates() map[string]spendRate {
 	return rates
 }
 
+// computeWindowSlack returns the amount of which windows may put a share at risk. Forfeits count as spend,
+// so those of an early fleet must fit its limit.
+func (j *job) computeWindowSlack() units.Money {
+	if j.forecast.plan != nil && !j.record.IsAdmitted {
+		return clamp(j.forecast.spendLimit-j.ledger.Settled(), 0, j.funds.slack)
+	}
+	return j.funds.slack
+}
+
 // computeWindow returns the window of a gateway that spends at rate, which is share of the job's rate.
 func (g *gateway) computeWindow(rate spendRate, share float64) units.Money {
 	j, funds := g.job, &g.job.funds
@@ -118,8 +127,8 @@ func (g *gateway) computeWindow(rate spendRate, share float64) units.Money {
 		smallest += j.m.getRegion(g.region).ComputeStoreCost(0, minWindowRequestCount, 0)
 	}
 	return max(
-		min(preferred, scaleMoney(funds.slack, windowSlackShare*share)),
-		min(smallest, scaleMoney(funds.slack, windowSlackShare/float64(2*len(j.gateways)))),
+		min(preferred, scaleMoney(j.computeWindowSlack(), windowSlackShare*share)),
+		min(smallest, scaleMoney(j.computeWindowSlack(), windowSlackShare/float64(2*len(j.gateways)))),
 		g.computeObservedRate().computeCost(topUpLatency),
 		j.m.computeAllowances().Control,
 	)
@@ -128,7 +137,7 @@ func (g *gateway) computeWindow(rate spendRate, share float64) units.Money {
 // widenWindow adapts window to bursts and commit latencies that have blocked the gateway.
 func (g *gateway) widenWindow(window units.Money) units.Money {
 	factor := min(1+wideningPerStall*g.stalls.ComputeTotal(g.job.m.now), maxWidening)
-	return clamp(scaleMoney(g.job.funds.slack, widenedSlackShare), window, scaleMoney(window, factor))
+	return clamp(scaleMoney(g.job.computeWindowSlack(), widenedSlackShare), window, scaleMoney(window, factor))
 }
 
 // maintainWindow recalls a grant, or raises it by at most the gateway's shortfall plus maxTopUp.
