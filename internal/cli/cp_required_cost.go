@@ -24,7 +24,8 @@ const listingMargin = 0.1
 // completeRequiredCost replaces the partial required cost of a job that could not afford its listing with an upper
 // bound. That is possible only for a directory on this machine, which costs nothing to list.
 func (o *globalOptions) completeRequiredCost(command *cobra.Command, job *hopcopyv1.Job) error {
-	if _, isDirectory := storeurl.GetDirectory(job.GetSpec().GetSource().GetUrl()); !isDirectory || !job.GetIsRequiredCostPartial() || o.isRemote() {
+	_, isDirectory := storeurl.GetDirectory(job.GetSpec().GetSource().GetUrl())
+	if !isDirectory || job.GetState() != hopcopyv1.JobState_JOB_STATE_REFUSED || !job.GetIsRequiredCostPartial() || o.isRemote() {
 		return nil
 	}
 	fmt.Fprintln(command.ErrOrStderr(), "The cap does not cover the listing. Measuring the source locally to state a sufficient cap.")

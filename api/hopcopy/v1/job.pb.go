@@ -689,7 +689,7 @@ type Job struct {
 	CommittedNanodollars int64 `protobuf:"varint,7,opt,name=committed_nanodollars,json=committedNanodollars,proto3" json:"committed_nanodollars,omitempty"`
 	// For a paused or refused job, a cap that would be accepted.
 	RequiredCostNanodollars int64 `protobuf:"varint,8,opt,name=required_cost_nanodollars,json=requiredCostNanodollars,proto3" json:"required_cost_nanodollars,omitempty"`
-	// The cap did not cover the listing, so the required cost omits the objects that were not listed.
+	// The job stopped during its first listing, so the required cost omits the objects that were not listed.
 	IsRequiredCostPartial bool `protobuf:"varint,50,opt,name=is_required_cost_partial,json=isRequiredCostPartial,proto3" json:"is_required_cost_partial,omitempty"`
 	// For a refused job, the highest floor that would be accepted.
 	MaxThroughputGbps float64                `protobuf:"fixed64,9,opt,name=max_throughput_gbps,json=maxThroughputGbps,proto3" json:"max_throughput_gbps,omitempty"`

@@ -102,7 +102,7 @@ func (j *job) activate() {
 	j.resetObservations()
 	record := j.record
 	record.Outcome, record.Job.Reason, record.RequiredFunds = stateUnspecified, "", 0
-	record.Job.RequiredCostNanodollars, record.Job.MaxThroughputGbps = 0, 0
+	record.Job.RequiredCostNanodollars, record.Job.IsRequiredCostPartial, record.Job.MaxThroughputGbps = 0, false, 0
 	record.RepeatedPassCount = 0
 	j.renewExclusions()
 	if record.IsListingSealed {

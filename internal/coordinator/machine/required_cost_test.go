@@ -73,3 +73,15 @@ func (s *scenario) requireRequiredCostToSuffice() {
 	require.NoError(s.t, s.machine.ResumeJob(s.id, &requiredCost))
 	s.requireEnd(done)
 }
+
+func TestRequiredCostIsPartialOnlyUntilTheSourceIsListed(t *testing.T) {
+	s := newSampledScenario(t, 1.2, 20*time.Second)
+	s.startJob(2 * time.Second)
+	require.NoError(t, s.machine.PauseJob(s.id))
+	require.True(t, s.requireEnd(paused).IsRequiredCostPartial)
+	require.NoError(t, s.machine.ResumeJob(s.id, nil))
+	s.runUntil(func() bool { return s.data.sentBytes > 0 })
+	require.False(t, s.jobs[s.id].IsRequiredCostPartial)
+	require.NoError(t, s.machine.PauseJob(s.id))
+	require.False(t, s.requireEnd(paused).IsRequiredCostPartial)
+}

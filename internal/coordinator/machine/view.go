@@ -24,6 +24,7 @@ func (j *job) buildView() *hopcopyv1.Job {
 	view.Destinations = j.listDestinationProgress()
 	if view.State == statePaused {
 		view.RequiredCostNanodollars = view.SpentNanodollars + j.record.RequiredFunds
+		view.IsRequiredCostPartial = !j.record.IsAdmitted && !j.record.IsListingSealed
 	}
 
 	end := j.m.now
