@@ -376,3 +376,77 @@ These were read, not tested by mutation.
 ### Installation and examples
 
 Both installation trials and the 49 examples passed as `nobody`. The 28 `go run` and `go test` commands of the docs passed with reduced sizes. The fourth check's omissions apply.
+
+## Sixth check, of e50b09a
+
+This is a model-run check by a checker that wrote neither the product nor the audit. It read the last three fixes, and the code behind the finding below. No promise was violated, and no failure was rerun. One defect that costs time and VM money remains.
+
+### Finding: a slow link loses its connections
+
+The first trial with 32 MiB parts used `cluster link aws:source aws:west --rate-factor 0.004` to leave time for the kills. It almost stopped after the first one. The first guess, that the kill or the part size caused this, was wrong.
+
+Each row is one run with two regions, and two source VMs that could each still send 50 MB/s. The rates come from the invoice, in three consecutive 10 s intervals after 12% was delivered.
+
+| Binary | `--scale` | `--rate-factor` | Parts, MiB | Source gateway killed | MB/s |
+|---|---|---|---|---|---|
+| e50b09a | 1 | 0.004 | 32 | Yes | 2.8, 3.0, 3.0 |
+| e50b09a | 1 | 0.004 | 32 | No | 8.1, 3.0, 3.0 |
+| 85e5831 | 1 | 0.004 | 8 | Yes | 2.9, 3.0, 3.0 |
+| e50b09a | 0.04 | 0.1 | 8 | No | 18.4, 4.1, 3.0 |
+| 85e5831 | 0.04 | 0.1 | 8 | No | 17.4, 3.6, 3.0 |
+
+After `link_slow`, `buildOutgoingLink` divides the observed rate by the profile's connection rate, although each connection has slowed down too. Fewer connections deliver less, which can cause the next `link_slow`. The final 3 MB/s equals one connection per VM. This cause is inferred from the code and the rates; no fix was tried. The defect is listed in the limits of `docs/guarantees.md`.
+
+### One machine
+
+`audit.test -test.v -test.parallel 16 -seed SEED -binary PATH -previous-binary PATH -record DIRECTORY`, each on its own 8-core VM.
+
+| Seed | Jobs | Faults | Events | Longest scenario | Result |
+|---|---|---|---|---|---|
+| 9131 | 37 | 49 | 39,835 | 239 s | 23 tests pass |
+| 9132 | 37 | 52 | 36,762 | 216 s | 23 tests pass |
+| 9133 | 37 | 50 | 34,966 | 211 s | 23 tests pass |
+
+### Separate machines
+
+The fourth check's layout and faults, with `audit.test -test.run Separate -role ROLE`. `hopcopy verify` passed at both destinations.
+
+| Seed, size, cap | Done jobs | Source power losses that hit a running job | Events | Violations |
+|---|---|---|---|---|
+| 9134, 1.5 GB, ample | 10 | 4 of 5 | 7,473 | 0 |
+| 9135, 800 MB, lowest | 9 | 4 of 5 | 11,233 | 0 |
+
+The four jobs that were submitted at their stated caps after the last fault spent 95% of them, and none paused. The only pause came at the end of the one-way cut, and named the cut link.
+
+### The fifth check's failures
+
+These ran on ten shared cores. The early-fleet and pause trials are the fifth check's, with the same script. In all ten, the invoice was within `spent_usd` and the cap, no gateway was left, and the copies passed `diff -r` and `verify`.
+
+| Trial | de332e6 | e50b09a |
+|---|---|---|
+| `audit.test -test.run '^TestIncrementalJobsOverwriteWhileNodesDie$' -seed 9123` | One rewritten object | Pass, in one run with 1,157 events |
+| Early fleet, no fault | Invoice 99.9% | Invoice 100.1%, spend 100.4% |
+| Nine early VMs killed | Spend 107.1% | Spend 101.1% |
+| Every process killed, twice | Spend 112.5-114.8% | Spend 102.1% |
+| The same at 1.015, 1.04 and 1.1 times the lowest cap | Refused, done, refused | All done |
+| Pause during the first listing | No `required_cost_is_partial` | It is true in 3 of 3 trials, and the same `cp` finishes under its original cap |
+
+The rewrite was a race, and a seed does not repeat its timing. One pass is therefore weak evidence; the fix rests on its regression tests.
+
+### Bucket parts of 32 MiB
+
+`hopcopy cp aws:source=DIRECTORY aws:west=s3://data/copy --max-cost 20` copied 40 random files, 3.2 GB in all, to a versioned versitygw bucket on loopback. The cluster had three coordinators, and two regions of two 100 Gbps VMs. The sizes ranged from 0 to 1.1 GB and included 32 MiB, one byte less and one byte more. The server's part files had 33,554,432 bytes.
+
+Each trial killed a source gateway at 12% delivered, a destination gateway at 38%, and every hopcopy process at 65%, each time with 12-77 parts staged. The same `cp` then continued the job under its ID.
+
+| Trial | Result | Resent | Invoice | `spent_usd` |
+|---|---|---|---|---|
+| `--rate-factor 0.004`, raised to 0.1 after the slowdown above | Done | 161 MB | $0.380 | $0.476 |
+| Full rate | Done | 988 MB | $0.116 | $0.351 |
+| Full rate | Done | 604 MB | $0.131 | $0.353 |
+
+In each, all 40 objects equalled their sources by `curl | cmp`, each had exactly one version, no multipart upload stayed open, `verify` passed, and `spent_usd` never decreased. Only the last trial listed the bucket for staged keys, and found none. The plan cost $0.065: at these rates, a large part of so small a job is in flight at each kill. Overwrites, relays, Cloud Storage and Azure were not tried with such parts, and the audit still has no scenario for them.
+
+### Installation and examples
+
+Both installation trials and the 49 examples passed as `nobody`. The 29 `go run` and `go test` commands of the docs passed with reduced sizes. The fourth check's omissions apply, and this check did not run the README's two commands on two cores.
