@@ -112,3 +112,9 @@ The logs did not explain bug 15. Guesses were the 8 s callee timeout and an exha
 Seeds 9001 to 9300 passed on commit 49a754d, and 9301 to 9600 on 59a1a7d. Three of them (9156, 9412, 9532) showed no
 progress for 11 to 17 s, with every byte reported as delivered. Each had lost staged parts. The probable cause is that one
 gateway resends those parts, which the status does not count; this was not confirmed then. [lost-parts.md](lost-parts.md) confirms and fixes it.
+
+## A freeze that had not begun
+
+Seed 11158 reported that a leader without a quorum answered. That request started 1.4 ms after the period began, and the
+next one, 87 ms later, blocked until the followers continued. `kill` returns before a process stops, so a follower had probably
+still confirmed the leader. The period now begins when every thread has stopped, as it already did for killed followers.

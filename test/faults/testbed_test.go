@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -140,6 +141,20 @@ func (b *testbed) killNodes(ids ...string) {
 		waitUntil(context.Background(), func() bool {
 			threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 			return len(threads) <= 1 && !b.cli.SignalProcess(pid, 0)
+		})
+	}
+}
+
+// freezeNodes returns once all threads of the nodes have stopped. They keep running until one of them handles the signal.
+func (b *testbed) freezeNodes(ids ...string) {
+	for _, pid := range b.signalNodes(syscall.SIGSTOP, ids...) {
+		waitUntil(context.Background(), func() bool {
+			paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
+			// The signal is repeated in case an overlapping fault has continued the node.
+			return !b.cli.SignalProcess(pid, syscall.SIGSTOP) || !slices.ContainsFunc(paths, func(path string) bool {
+				status, err := os.ReadFile(path)
+				return err == nil && !bytes.Contains(status, []byte("State:\tT"))
+			})
 		})
 	}
 }
