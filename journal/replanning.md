@@ -39,3 +39,9 @@ Detecting a cut under a tight cap took up to 10 s instead of the expected 5.5 s.
 
 Three VMs cost $0.0013 per second, so the margin of a 2 GB job pays for about 14 s in all, prepaid leases included. Runs
 that took up to 9.2 s finished. Two runs that stalled, each the first on a new VM, paused under the cap. [tight-cap.md](tight-cap.md) continues this.
+
+## Connections on a slow link
+
+The connection count was the planned rate over the profile's rate per connection. After a replan for a slow link, that
+left few connections although each was as slow as the link: 3 MB/s arrived on links of 2 x 50 MB/s. The count now assumes that
+a connection has slowed like its link. A link whose connections are still fast then has as many as before it slowed.

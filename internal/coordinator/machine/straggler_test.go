@@ -49,3 +49,21 @@ func TestResumedJobUsesAHealedLinkUnderTheSameCap(t *testing.T) {
 	require.NoError(t, s.machine.ResumeJob(s.id, nil))
 	s.requireEnd(done)
 }
+
+func TestSlowLinksKeepTheirConnections(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 10)
+	s.startJob(5 * time.Second)
+	countConnections := func() (count int32) {
+		for _, link := range s.provider.listRunning("source")[0].topology.Links {
+			count = max(count, link.ConnectionCount)
+		}
+		return count
+	}
+	initialCount := countConnections()
+	for _, region := range s.profile.Regions {
+		s.linkFactors[profile.LinkKey{Src: "source", Dst: region.Name}] = 0.02
+	}
+	s.runFor(60 * time.Second)
+	require.Positive(t, s.countEvents("link_slow"))
+	assert.GreaterOrEqual(t, countConnections(), initialCount)
+}

@@ -176,6 +176,9 @@ func (j *job) buildOutgoingLink(key profile.LinkKey) *hopcopyv1.OutgoingLink {
 	}
 	if connectionRate := network.ConnectionRate(key.Src, key.Dst); connectionRate > 0 && rate > 0 {
 		requiredCount := float64(rate / connectionRate)
+		if observedRate := j.getLinkRate(key); observedRate > 0 && observedRate < link.RatePerVM {
+			requiredCount *= float64(link.RatePerVM / observedRate) // What slows a link also slows each of its connections.
+		}
 		// Spare connections also cost CPU time, so they get only the slack that a slow host does not need.
 		slack := j.funds.slack - j.funds.vmRate.computeCost(tightSurplusDuration)
 		affordableCount := float64(slack) * connectionSlackShare / float64(len(j.gateways)) / float64(price.ComputeCost(connectionBytes)+1)
