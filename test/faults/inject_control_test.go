@@ -125,7 +125,7 @@ func (f *activeFault) loseQuorum() {
 		f.startNodes()
 	case 1:
 		f.markStart("SIGSTOP %v", followerIDs)
-		f.freezeNodes(followerIDs...)
+		f.suspendNodes(followerIDs...)
 		f.observeMinority()
 		f.signalNodes(syscall.SIGCONT, followerIDs...)
 	default:

@@ -145,8 +145,8 @@ func (b *testbed) killNodes(ids ...string) {
 	}
 }
 
-// freezeNodes returns once all threads of the nodes have stopped. They keep running until one of them handles the signal.
-func (b *testbed) freezeNodes(ids ...string) {
+// suspendNodes returns once all threads of the nodes have stopped. They keep running until one of them handles the signal.
+func (b *testbed) suspendNodes(ids ...string) {
 	for _, pid := range b.signalNodes(syscall.SIGSTOP, ids...) {
 		waitUntil(context.Background(), func() bool {
 			paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
