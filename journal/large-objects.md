@@ -88,6 +88,10 @@ would be a second billed request, and compressing each block alone would lower t
 The source's `pread` fell to 0.17. On 8 Zen 5 cores, blocks gained nothing (3.9 against 3.8), probably because a part
 already stayed in the L3 cache. Each `munmap` interrupts the process's other threads, which may explain the mapped rows.
 
+Blocks have a cost when one file dominates. With log-normal sizes on a busy host, the new code had 1.02, 0.80 and 0.75 of the
+old rate, at 0.70 to 0.83 of its CPU time. The file's lock now changes hands for every block instead of every part, which is
+the likely cause. More than two parts per file, or several blocks per write, have not been tried.
+
 ## What is left
 
 With the [cheaper transport](relay-cpu.md), on another busy 32-core host:

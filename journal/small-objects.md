@@ -99,8 +99,7 @@ One change was removed at a time, in random order, on the VM with the busy host.
 
 No difference in time exceeds the noise of that machine. Only `openat2` saved CPU time in every run.
 
-## An unresolved comparison
+## The order of the tools matters
 
-Commit `b5c6e5e` had 0.88, 0.89 and 0.93 of the rate of `85e5831`, at 1.15 to 1.26 times its CPU time, in three rounds of 130,000 objects.
-It ran first in each round. In that position, the older code had earlier given 37,000-44,000 objects/s, like the new code's 41,000-45,000.
-So the order may explain the difference, but the reverse order has not been run.
+Commit `b5c6e5e` had 0.88, 0.89 and 0.93 of the rate of `85e5831` when it ran first in each round of 130,000 objects.
+When it ran second, with no other tool in the round, it had 1.16, 0.95 and 0.97. A loss of a few percent is not excluded.
