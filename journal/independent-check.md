@@ -450,3 +450,52 @@ In each, all 40 objects equalled their sources by `curl | cmp`, each had exactly
 ### Installation and examples
 
 Both installation trials and the 49 examples passed as `nobody`. The 29 `go run` and `go test` commands of the docs passed with reduced sizes. The fourth check's omissions apply, and this check did not run the README's two commands on two cores.
+
+## Seventh check, of b5c6e5e
+
+This is a model-run check by a checker that wrote neither the product nor the tests. It built 9bed1c0, which has the same product code. Both records of the separate machines failed their check as recorded, because one VM's clock lagged. No other violation was found.
+
+### Audit
+
+The commands, layout and faults are the sixth check's: `audit.test -test.v -test.parallel 16 -seed SEED -binary PATH -previous-binary PATH -record DIRECTORY` on 8-core VMs, and `audit.test -test.run Separate -role ROLE`.
+
+| Seed | Layout | Jobs | Events | Result |
+|---|---|---|---|---|
+| 9141 | One machine, 50 faults | 37 | 33,453 | 23 tests pass; the longest took 241 s of its 300 s |
+| 9142 | One machine, 50 faults | 37 | 39,817 | 23 tests pass; 284 s |
+| 9143 | One machine, 51 faults | 37 | 43,323 | 23 tests pass; 272 s |
+| 9144 | Separate machines, ample caps | 10 done | 8,169 | 18 violations as recorded, 0 with the clock corrected |
+| 9145 | Separate machines, lowest caps | 9 done | 12,502 | 39 violations as recorded, 0 with the clock corrected |
+
+`hopcopy verify` passed at both destinations. The four jobs that were submitted at their stated caps after the last fault spent 95% of them, and none paused. The only pause named a link of the one-way cut. Both installation trials, the 49 examples and the 29 `go` commands passed, with the sixth check's sizes and omissions.
+
+### Failure: clock skew between the scanners
+
+All 57 violations were of "sentinel files are published last". In those that the checker printed, east had a sentinel while west lacked an object. The checker compares the wall clocks of the two scanners. Three observations show that east's clock lagged:
+
+- East was paused at 487.4-487.5 s and resumed at 495.4-495.5 s on the fault injector's clock. Its scans show a gap from 486.88 s to 494.91 s. With rounding, that bounds the lag to 0.44-0.67 s, and does not depend on hopcopy.
+- One command started all scanners, and east's first scans are dated 0.40 s before west's.
+- In 18 of 19 jobs, east's completion marker is dated 0.42-0.73 s before west's. The other job ended during the first scan of east's restarted scanner.
+
+No job was rerun. The unchanged checker read the same records with 0, 0.44, 0.55 and 0.67 s added to east's timestamps. It found the same number of violations at 0 s, and none at the other offsets. The offset was not measured on the VM, and the correction could hide a misordering of about 0.2 s. The audit should measure the scanners' clock offsets; it still does not.
+
+### Slow links
+
+The sixth check's trials, one run each on eight shared cores. The two source VMs can send 100 MB/s together.
+
+| `--scale` | `--rate-factor` | Source gateway killed | e50b09a, MB/s | b5c6e5e, MB/s |
+|---|---|---|---|---|
+| 0.04 | 0.1 | No | 18.4, 4.1, 3.0 | 99.5, 97.7, 70.0 (the job ended in the last interval) |
+| 1 | 0.004 | Yes | 2.8, 3.0, 3.0 | 98.5, 99.5, 71.7 (likewise) |
+| 1 | 0.004 | No | 8.1, 3.0, 3.0 | 96.1, 64.7, 49.6 |
+
+The collapse is fixed, but the last row shows a smaller defect. A repetition that read the socket counters found that one source gateway sent about 2.8 of the 3.2 GB, and the other was idle for the last 44 s of 57 s. All 40 objects equalled their sources. The cause is inferred from the code: `backlog.computeLimit` requests at least 0.15 s of the planned rate, which is 1.9 GB at 100 Gbps, and a segment lease is never revoked. It costs time and VM money, and is not fixed.
+
+### Review of the test change for seed 11158
+
+The test was wrong, and its replacement (158c27f, 9bed1c0) is as strict.
+
+- The record has one reply in the minority period, from 1.4 ms to 22.5 ms after its start. The next request blocked until the followers continued. Each reply requires a linearizable read.
+- The old test assumed that a process has stopped when `kill` returns. On two loaded cores, a Go echo process answered 7 of 300 requests that were sent at least 1.4 ms after `SIGSTOP`, and 0 of 300 once all its threads were in state T. The record has no thread states, so this cause is probable, not proven.
+- The checker, the seeds and the period's duration are unchanged, and there is no grace period.
+- With `faults.test -test.run '^TestSchedulesKeepThePromises$' -seeds 11158,11158,11158,11158,11158 -binary PATH`, a mutant that caches its leadership confirmation for 250 ms failed 5 of 5 schedules under that rule. The product passed 5 of 5.
