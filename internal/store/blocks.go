@@ -18,6 +18,20 @@ type BlockReader interface {
 	ReadBlocks(ctx context.Context, object Object, offset, length units.Bytes, consume func(offset units.Bytes, block []byte)) (Attributes, error)
 }
 
+// FillBlocks passes a range through block. It calls readAt and then consume, which may be nil, for each block in order.
+func FillBlocks(offset, length units.Bytes, block []byte, readAt func(block []byte, offset units.Bytes) error, consume func(units.Bytes, []byte)) error {
+	for end := offset + length; offset < end; offset += units.Bytes(len(block)) {
+		filled := block[:min(units.Bytes(len(block)), end-offset)]
+		if err := readAt(filled, offset); err != nil {
+			return err
+		}
+		if consume != nil {
+			consume(offset, filled)
+		}
+	}
+	return nil
+}
+
 // Content is the bytes of a part, which may be decoded on demand. It can be read repeatedly, but not concurrently.
 type Content interface {
 	GetLength() units.Bytes

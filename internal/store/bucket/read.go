@@ -19,7 +19,7 @@ func (s *Store) ReadRange(ctx context.Context, object store.Object, offset units
 	if len(content) == 0 && object.Size > 0 {
 		offset, content = 0, make([]byte, 1) // HTTP has no empty range.
 	}
-	return s.readThroughBlock(ctx, object, offset, units.Bytes(len(content)), content, func(units.Bytes, []byte) {})
+	return s.readThroughBlock(ctx, object, offset, units.Bytes(len(content)), content, nil)
 }
 
 // ReadBlocks implements store.BlockReader.
@@ -44,12 +44,12 @@ func (s *Store) readThroughBlock(ctx context.Context, object store.Object, offse
 			return fmt.Errorf("%q: %w", object.Key, store.ErrChanged)
 		}
 		attributes = download.Attributes
-		for position := units.Bytes(0); position < length; position += units.Bytes(len(block)) {
-			filled := block[:min(units.Bytes(len(block)), length-position)]
-			if _, err := io.ReadFull(download.Body, filled); err != nil {
-				return fmt.Errorf("read a response of %d bytes: %w", int64(length), err)
-			}
-			consume(offset+position, filled)
+		readBody := func(block []byte, _ units.Bytes) error {
+			_, err := io.ReadFull(download.Body, block)
+			return err
+		}
+		if err := store.FillBlocks(offset, length, block, readBody, consume); err != nil {
+			return fmt.Errorf("read a response of %d bytes: %w", int64(length), err)
 		}
 		// A longer body means that the server ignored the range or decoded the content.
 		if excessCount, _ := io.ReadFull(download.Body, make([]byte, 1)); excessCount > 0 {

@@ -115,16 +115,7 @@ func useBlockRead(offset, length units.Bytes, consume func(units.Bytes, []byte),
 }
 
 func (r rangeRead) fillBlocks(readAt func(block []byte, offset units.Bytes) error) error {
-	for offset, end := r.offset, r.offset+r.length; offset < end; offset += units.Bytes(len(r.block)) {
-		block := r.block[:min(units.Bytes(len(r.block)), end-offset)]
-		if err := readAt(block, offset); err != nil {
-			return err
-		}
-		if r.consume != nil {
-			r.consume(offset, block)
-		}
-	}
-	return nil
+	return store.FillBlocks(r.offset, r.length, r.block, readAt, r.consume)
 }
 
 func (r rangeRead) readFile(fd int) error {
