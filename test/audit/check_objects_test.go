@@ -130,7 +130,7 @@ func (h *history) checkSentinel(region string, job *jobHistory) {
 		return
 	}
 	publication := h.snapshots[region][index]
-	if publication.end.Before(job.replies[0].start) || job.hasEnded && index > h.findNextSnapshot(region, job.finalReply.end) {
+	if h.isCertainlyBefore(publication.end, job.replies[0].start) || job.hasEnded && index > h.findNextSnapshot(region, job.finalReply.end) {
 		return // Another job published this version.
 	}
 	if job.finalReply.document.State == "failed" {

@@ -39,6 +39,20 @@ func (h *history) checkReplies(job *jobHistory) {
 	}
 }
 
+// checkStatedCap checks that a job is neither refused nor paused once it has a stated cap and the faults have ended.
+func (h *history) checkStatedCap(job *jobHistory) {
+	first := job.statedCapReply
+	if first == nil {
+		return
+	}
+	for _, reply := range job.replies {
+		if state := reply.document.State; (state == "paused" || state == "refused") && (reply.command == first.command || first.end.Before(reply.start)) {
+			h.reportViolation(promiseStatedCap, "%s is %s at %v under the stated cap of $%v: %s", job.id, state, reply.end, first.parseCap(), reply.document.Reason)
+			return
+		}
+	}
+}
+
 // checkInvoices compares the emulator's invoice with the cap, with later commitments, and with the spend of the stopped job.
 func (h *history) checkInvoices(job *jobHistory) {
 	for _, invoice := range job.invoices {

@@ -20,14 +20,15 @@ const (
 	promiseLedger    = "spend is monotonic and covers the invoice"
 	promiseCommitted = "the committed amount covers the invoice"
 	promiseResidency = "a denied region is never used"
+	promiseStatedCap = "without a further fault, a stated cap is sufficient"
 	promiseContract  = "replies follow the command contract"
 	// conditionScanned is a condition for a valid record, not a promise of the product.
 	conditionScanned = "every scan succeeds"
 )
 
-// checkRecord fails the test for each promise that the record in directory violates.
-func checkRecord(t *testing.T, directory string, clockSkew time.Duration) {
-	events := readRecord(t, directory)
+// checkRecord fails the test for each promise that the record in directory violates. The clocks of its files agree within clockSkew.
+func checkRecord(t *testing.T, directory string, files []recordFile, clockSkew time.Duration) *history {
+	events := mergeEvents(files)
 	h := buildHistory(events, clockSkew)
 	require.NotEmpty(t, h.jobs, "the record in %s has no job", directory)
 	require.NotEmpty(t, h.snapshots, "the record in %s has no scan", directory)
@@ -35,6 +36,7 @@ func checkRecord(t *testing.T, directory string, clockSkew time.Duration) {
 		t.Errorf("%d violations of %q in %s, first: %s", len(evidence), promise, directory, evidence[0])
 	}
 	t.Logf("checked %d events of %d jobs at %d destinations", len(events), len(h.jobs), len(h.snapshots))
+	return h
 }
 
 func (h *history) findViolations() map[string][]string {
@@ -52,6 +54,7 @@ func (h *history) findViolations() map[string][]string {
 		h.checkReplies(job)
 		h.checkInvoices(job)
 		h.checkResidency(job)
+		h.checkStatedCap(job)
 	}
 	return h.violations
 }

@@ -17,7 +17,7 @@ import (
 
 // history is a record in the form that the checks need.
 type history struct {
-	// clockSkew bounds the difference between the clocks of the recording machines.
+	// clockSkew bounds the error of a comparison between a scanner's time and the client's or another scanner's.
 	clockSkew time.Duration
 	// sourceWrites[i] created version i+1 of its keys. Version 0 is an absent or unknown object.
 	sourceWrites []event
@@ -27,6 +27,9 @@ type history struct {
 	snapshots  map[string][]snapshot
 	jobs       map[string]*jobHistory
 	violations map[string][]string
+	// statedCapUSD is the complete required_cost_usd in the latest reply to job wait, or 0.
+	statedCapUSD    float64
+	haveFaultsEnded bool
 }
 
 type objectContent struct{ key, digest string }
@@ -56,6 +59,8 @@ type jobHistory struct {
 	// finalReply is the earliest received reply whose state is final, if hasEnded is true.
 	finalReply sample[driver.Job]
 	hasEnded   bool
+	// statedCapReply answers the first command that gave the job at least a stated cap after the last fault, if there is one.
+	statedCapReply *sample[driver.Job]
 }
 
 type reportRow struct{ Key, Region, Status string }
@@ -77,7 +82,9 @@ func buildHistory(events []event, clockSkew time.Duration) *history {
 			h.addCommand(interval{e.Start, e.End}, e.Command)
 		case e.ScanError != "":
 			h.reportViolation(conditionScanned, "at %v in %s", e.End, e.ScanError)
-		default:
+		case e.IsEndOfFaults:
+			h.haveFaultsEnded = true
+		case e.ReferenceTime.IsZero():
 			h.addSourceWrites(e)
 		}
 	}
@@ -130,7 +137,21 @@ func (h *history) addCommand(period interval, c *command) {
 		if h.jobs[job.ID] == nil {
 			h.jobs[job.ID] = &jobHistory{id: job.ID, requiredVersions: h.listSourceVersions()}
 		}
-		h.jobs[job.ID].addReply(sample[driver.Job]{period, c, job})
+		reply := sample[driver.Job]{period, c, job}
+		h.jobs[job.ID].addReply(reply)
+		h.trackStatedCap(h.jobs[job.ID], reply)
+	}
+}
+
+func (h *history) trackStatedCap(job *jobHistory, reply sample[driver.Job]) {
+	if h.haveFaultsEnded && job.statedCapReply == nil && h.statedCapUSD > 0 && reply.parseCap() >= h.statedCapUSD {
+		job.statedCapReply = &reply
+	}
+	if reply.Arguments[1] == "wait" {
+		h.statedCapUSD = reply.document.RequiredCostUSD
+		if reply.document.IsCostPartial {
+			h.statedCapUSD = 0
+		}
 	}
 }
 
@@ -163,9 +184,14 @@ func (h *history) findVersion(s snapshot, key string) int {
 	return h.firstVersions[objectContent{key, s.objects[key].Digest}]
 }
 
-// isSuperseded reports whether the source had replaced a version by instant.
+// isCertainlyBefore orders two instants that different machines may have recorded.
+func (h *history) isCertainlyBefore(earlier, later time.Time) bool {
+	return earlier.Add(h.clockSkew).Before(later)
+}
+
+// isSuperseded reports whether the source had certainly replaced a version by instant.
 func (h *history) isSuperseded(v objectVersion, instant time.Time) bool {
-	return slices.ContainsFunc(h.sourceWrites[v.version:], func(e event) bool { return e.SourceWrites[v.key] != "" && e.End.Before(instant) })
+	return slices.ContainsFunc(h.sourceWrites[v.version:], func(e event) bool { return e.SourceWrites[v.key] != "" && h.isCertainlyBefore(e.End, instant) })
 }
 
 // findNextSnapshot returns the index of the region's first scan that certainly began after instant, or that of its last scan.
@@ -218,10 +244,16 @@ func (j *jobHistory) addReply(reply sample[driver.Job]) {
 // findCap returns the highest cap that the client had sent for the job by instant.
 func (j *jobHistory) findCap(instant time.Time) (maxCostUSD float64) {
 	for _, reply := range j.replies {
-		if value, err := strconv.ParseFloat(reply.getFlag("--max-cost"), 64); err == nil && reply.start.Before(instant) {
-			maxCostUSD = max(maxCostUSD, value)
+		if reply.start.Before(instant) {
+			maxCostUSD = max(maxCostUSD, reply.parseCap())
 		}
 	}
+	return maxCostUSD
+}
+
+// parseCap returns the command's --max-cost, or 0 if it has none.
+func (c *command) parseCap() float64 {
+	maxCostUSD, _ := strconv.ParseFloat(c.getFlag("--max-cost"), 64)
 	return maxCostUSD
 }
 

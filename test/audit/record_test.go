@@ -5,6 +5,7 @@ package audit
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +20,7 @@ import (
 
 // event is one line of a record. Exactly one of the fields after End is set.
 type event struct {
+	// Start and End are readings of the recorder's monotonic clock.
 	Start, End time.Time
 	// SourceWrites maps each written source key to its new digest, which is empty for a deletion.
 	SourceWrites map[string]string `json:",omitempty"`
@@ -26,6 +28,10 @@ type event struct {
 	// ScanError is the region and the error of a scan that failed.
 	ScanError string   `json:",omitempty"`
 	Command   *command `json:",omitempty"`
+	// ReferenceTime is a reading of the reference clock between Start and End.
+	ReferenceTime time.Time `json:",omitzero"`
+	// IsEndOfFaults is the operator's statement that no further fault follows.
+	IsEndOfFaults bool `json:",omitempty"`
 }
 
 type command struct {
@@ -59,7 +65,8 @@ type recorder struct {
 
 func newRecorder(t *testing.T, directory string) recorder {
 	require.NoError(t, os.MkdirAll(directory, 0o755))
-	file, err := os.CreateTemp(directory, "*.jsonl")
+	// The prefix orders the files of one machine without a clock.
+	file, err := os.CreateTemp(directory, fmt.Sprintf("%04d-*.jsonl", len(listRecordPaths(t, directory))))
 	require.NoError(t, err)
 	t.Cleanup(func() { file.Close() })
 	return recorder{t: t, file: file}
@@ -67,24 +74,56 @@ func newRecorder(t *testing.T, directory string) recorder {
 
 // appendEvent sets the event's end to the current time and writes it unbuffered, because the process may be killed.
 func (r recorder) appendEvent(e event) {
-	e.End = time.Now()
+	e.Start, e.End = convertToMonotonic(e.Start), convertToMonotonic(time.Now())
 	assert.NoError(r.t, json.NewEncoder(r.file).Encode(e))
 }
 
-// readRecord merges the files of a record directory in order of start time.
-func readRecord(t *testing.T, directory string) (events []event) {
+// recordFile holds the events of one recorder in order of start time.
+type recordFile struct {
+	name   string
+	events []event
+}
+
+func listRecordPaths(t *testing.T, directory string) []string {
 	paths, err := filepath.Glob(filepath.Join(directory, "*.jsonl"))
 	require.NoError(t, err)
-	for _, path := range paths {
+	return paths
+}
+
+// readRecord returns the files of a record directory that have events, in order of name.
+func readRecord(t *testing.T, directory string) (files []recordFile) {
+	for _, path := range listRecordPaths(t, directory) {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
+		var events []event
 		// A killed recorder can leave an unterminated last line.
 		for line := range bytes.Lines(content[:bytes.LastIndexByte(content, '\n')+1]) {
 			var e event
 			require.NoError(t, json.Unmarshal(line, &e), path)
 			events = append(events, e)
 		}
+		if len(events) > 0 {
+			sortEvents(events)
+			files = append(files, recordFile{filepath.Base(path), events})
+		}
 	}
-	slices.SortStableFunc(events, func(a, b event) int { return a.Start.Compare(b.Start) })
+	return files
+}
+
+func concatenateEvents(files []recordFile) (events []event) {
+	for _, f := range files {
+		events = append(events, f.events...)
+	}
 	return events
+}
+
+// mergeEvents returns all events in order of start time. The times of files must be those of one clock.
+func mergeEvents(files []recordFile) []event {
+	events := concatenateEvents(files)
+	sortEvents(events)
+	return events
+}
+
+func sortEvents(events []event) {
+	slices.SortStableFunc(events, func(a, b event) int { return a.Start.Compare(b.Start) })
 }

@@ -3,9 +3,11 @@
 package audit
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -21,16 +23,16 @@ import (
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
-// remoteClockSkew is the largest clock difference that a record from separate machines may have.
-const remoteClockSkew = 200 * time.Millisecond
+const remoteRoles = "clock, scanner, client, end-of-faults or checker"
 
 var (
-	remoteRole        = flag.String("role", "", "part in a check on separate machines: client, scanner or checker")
-	remoteLocations   = flag.String("locations", "", "comma-separated REGION=PATH: the source and destinations of a client, or the destination of a scanner")
-	remoteBytes       = flag.Int64("bytes", 500e6, "size of the source that a client generates")
-	remoteObjectCount = flag.Int("objects", 0, "number of files that a client generates; 0 selects 300 to 800")
-	remoteJobCount    = flag.Int("jobs", 3, "number of jobs that a client runs; it edits the source between them")
-	remoteCapPerGB    = flag.Float64("cap-per-gb", 1, "initial cap of each job in USD per GB of -bytes; after a refusal or pause, the client uses the cap that the job states")
+	remoteRole         = flag.String("role", "", "part in a check on separate machines: "+remoteRoles)
+	remoteClockAddress = flag.String("clock", "", "HOST:PORT of the reference clock, on which -role clock listens")
+	remoteLocations    = flag.String("locations", "", "comma-separated REGION=PATH: the source and destinations of a client, or the destination of a scanner")
+	remoteBytes        = flag.Int64("bytes", 500e6, "size of the source that a client generates")
+	remoteObjectCount  = flag.Int("objects", 0, "number of files that a client generates; 0 selects 300 to 800")
+	remoteJobCount     = flag.Int("jobs", 3, "number of jobs that a client runs; it edits the source between them")
+	remoteCapPerGB     = flag.Float64("cap-per-gb", 1, "initial cap of each job in USD per GB of -bytes; after a refusal or pause, the client uses the cap that the job states")
 )
 
 // TestSeparateMachines runs one role of a check on a deployed cluster, whose operator injects the faults.
@@ -38,28 +40,64 @@ func TestSeparateMachines(t *testing.T) {
 	if *remoteRole == "" {
 		t.Skip("the check on separate machines needs -role")
 	}
-	require.NotEmpty(t, *recordDirectory, "-role needs -record")
 	locations := strings.Split(*remoteLocations, ",")
 	region, path, _ := strings.Cut(locations[0], "=")
 	switch *remoteRole {
 	case "client":
 		runRemoteClient(t, path, locations)
+	case "clock":
+		require.NotEmpty(t, *remoteClockAddress, "-role clock needs -clock")
+		listener, err := net.Listen("tcp", *remoteClockAddress)
+		require.NoError(t, err)
+		require.NoError(t, serveClock(newSignalContext(t), listener))
+	case "end-of-faults":
+		r := newRemoteRecorder(t)
+		require.NoError(t, r.recordClockSample(*remoteClockAddress))
+		r.appendEvent(event{Start: time.Now(), IsEndOfFaults: true})
 	case "scanner":
-		ctx, cancel := signal.NotifyContext(t.Context(), syscall.SIGINT, syscall.SIGTERM)
-		defer cancel()
-		newRecorder(t, *recordDirectory).recordScans(ctx, region, &destination{store: newDirectoryStore(path)})
+		newRemoteRecorder(t).recordScans(newSignalContext(t), region, &destination{store: newDirectoryStore(path)})
 	case "checker":
-		checkRecord(t, *recordDirectory, remoteClockSkew)
+		checkRemoteRecord(t)
 	default:
-		t.Fatalf("-role is %q, expected client, scanner or checker", *remoteRole)
+		t.Fatalf("-role is %q, expected %s", *remoteRole, remoteRoles)
 	}
+}
+
+func newSignalContext(t *testing.T) context.Context {
+	ctx, cancel := signal.NotifyContext(t.Context(), syscall.SIGINT, syscall.SIGTERM)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// newRemoteRecorder returns a recorder that samples the reference clock until the test ends.
+func newRemoteRecorder(t *testing.T) recorder {
+	require.True(t, *recordDirectory != "" && *remoteClockAddress != "", "-role %s needs -record and -clock", *remoteRole)
+	r := newRecorder(t, *recordDirectory)
+	runUntilCleanup(t, func(ctx context.Context) { r.recordClockSamples(ctx, *remoteClockAddress) })
+	return r
+}
+
+func checkRemoteRecord(t *testing.T) {
+	require.NotEmpty(t, *recordDirectory, "-role checker needs -record")
+	files := readRecord(t, *recordDirectory)
+	clockSkew, err := alignClocks(files, t.Logf)
+	require.NoError(t, err, "the record in %s is unusable", *recordDirectory)
+	h := checkRecord(t, *recordDirectory, files, clockSkew)
+	require.True(t, h.haveFaultsEnded, "the record in %s is unusable without the file of -role end-of-faults", *recordDirectory)
+	statedCapCount := 0
+	for _, job := range h.jobs {
+		if job.statedCapReply != nil {
+			statedCapCount++
+		}
+	}
+	t.Logf("the clock uncertainty is %v; %d jobs got a stated cap after the last fault", clockSkew, statedCapCount)
 }
 
 // runRemoteClient continues from its record if it was killed, for example by a power loss at the source.
 func runRemoteClient(t *testing.T, sourcePath string, locations []string) {
 	require.NotZero(t, *seed, "-role client needs -seed")
 	require.True(t, filepath.IsAbs(sourcePath), "the source in -locations is %q, expected an absolute path", sourcePath)
-	h, r := buildHistory(readRecord(t, *recordDirectory), 0), newRecorder(t, *recordDirectory)
+	h, r := buildHistory(concatenateEvents(readRecord(t, *recordDirectory)), 0), newRemoteRecorder(t)
 	s := newSource(r, sourcePath, newRandom(fmt.Sprint(t.Name(), len(h.sourceWrites))))
 	s.objectCount, s.commitWrites = *remoteObjectCount, func() error { return syncFileSystem(sourcePath) }
 	c := client{recorder: r, ctx: t.Context(), cli: driver.CLI{Binary: *binaryPath}, copyArguments: locations}
@@ -94,7 +132,9 @@ func runRemoteClient(t *testing.T, sourcePath string, locations []string) {
 func (c *client) restoreLatestJob(h *history) {
 	for _, job := range h.jobs {
 		if job.finalReply.document.State != "done" && job.finalReply.document.State != "refused" {
-			c.maxCostUSD = job.findCap(time.Now())
+			for _, reply := range job.replies {
+				c.maxCostUSD = max(c.maxCostUSD, reply.parseCap())
+			}
 			c.latestJob.Store(&job.replies[0].document)
 		}
 	}

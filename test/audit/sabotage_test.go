@@ -14,7 +14,8 @@ import (
 )
 
 func buildReply(commandLine, state string, spentUSD float64, verifiedCount int) *command {
-	stdout := fmt.Sprintf(`{"id":"job","state":%q,"spent_usd":%v,"committed_usd":2.5,"destinations":[{"region":"west","objects_verified":%d}]}`, state, spentUSD, verifiedCount)
+	stdout := fmt.Sprintf(`{"id":"job","state":%q,"spent_usd":%v,"committed_usd":2.5,"destinations":[{"region":"west","objects_verified":%d},{"region":"east","objects_verified":%[3]d}]}`,
+		state, spentUSD, verifiedCount)
 	return &command{strings.Fields(commandLine), driver.Result{Stdout: stdout}}
 }
 
@@ -41,10 +42,14 @@ func newExampleRecord() *exampleRecord {
 }
 
 func (r *exampleRecord) findViolations() map[string][]string {
-	events := []event{
+	return findSequenceViolations([]event{
 		{SourceWrites: map[string]string{"a": "digest-a", sentinelKey: "digest-s"}}, {Command: r.submit}, {Command: r.status}, {Command: r.report},
 		{Scan: r.objectScan}, {Scan: r.sentinelScan}, {Command: r.wait}, {Command: r.invoice}, {Scan: r.finalScan},
-	}
+	})
+}
+
+// findSequenceViolations checks events that happened one after the other.
+func findSequenceViolations(events []event) map[string][]string {
 	for index := range events {
 		events[index].Start, events[index].End = time.Unix(int64(index), 0), time.Unix(int64(index), 1)
 	}
@@ -73,5 +78,35 @@ func TestChecksDetectEachViolation(t *testing.T) {
 		record := newExampleRecord()
 		corruptRecord(record)
 		require.Contains(t, record.findViolations(), promise)
+	}
+}
+
+func TestStatedCapIsCheckedAfterTheLastFault(t *testing.T) {
+	buildEvent := func(commandLine, stdout string) event {
+		return event{Command: &command{strings.Fields(commandLine), driver.Result{Stdout: stdout}}}
+	}
+	var (
+		endOfFaults  = event{IsEndOfFaults: true}
+		refusal      = buildEvent("job wait first", `{"id":"first","state":"refused","required_cost_usd":3}`)
+		pause        = buildEvent("job wait job", `{"id":"job","state":"paused","required_cost_usd":3}`)
+		partialPause = buildEvent("job wait job", `{"id":"job","state":"paused","required_cost_usd":3,"required_cost_is_partial":true}`)
+		statedCap    = buildEvent("cp --detach --max-cost 3", `{"id":"job","state":"running"}`)
+		lowerCap     = buildEvent("cp --detach --max-cost 2", `{"id":"job","state":"running"}`)
+		refusedCap   = buildEvent("cp --max-cost 3", `{"id":"job","state":"refused"}`)
+		completion   = buildEvent("job wait job", `{"id":"job","state":"done"}`)
+	)
+	for name, test := range map[string]struct {
+		events        []event
+		expectedCount int
+	}{
+		"done":                  {[]event{endOfFaults, lowerCap, pause, statedCap, completion}, 0},
+		"pause after a refusal": {[]event{refusal, endOfFaults, statedCap, pause}, 1},
+		"pause after a pause":   {[]event{lowerCap, pause, endOfFaults, statedCap, pause}, 1},
+		"second refusal":        {[]event{endOfFaults, refusal, refusedCap}, 1},
+		"further fault":         {[]event{refusal, statedCap, endOfFaults, pause}, 0},
+		"lower cap":             {[]event{endOfFaults, refusal, lowerCap, pause}, 0},
+		"partial cost":          {[]event{endOfFaults, lowerCap, partialPause, statedCap, pause}, 0},
+	} {
+		require.Len(t, findSequenceViolations(test.events)[promiseStatedCap], test.expectedCount, name)
 	}
 }

@@ -22,7 +22,7 @@ import (
 )
 
 func listViolatedPromises(t *testing.T, recordPath string) []string {
-	return slices.Collect(maps.Keys(buildHistory(readRecord(t, recordPath), 0).findViolations()))
+	return slices.Collect(maps.Keys(buildHistory(mergeEvents(readRecord(t, recordPath)), 0).findViolations()))
 }
 
 func TestDirectoryScansReportOnlyRealViolations(t *testing.T) {

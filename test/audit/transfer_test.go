@@ -65,7 +65,7 @@ func (c *cluster) newTransfer(name string, size units.Bytes, flags ...string) *t
 	x.source.generateFiles(size)
 	x.copyArguments = append(x.copyArguments, sourceRegion+"="+x.source.location)
 	// Cleanups run in reverse order: polling stops first, so that a scan follows every reply.
-	c.t.Cleanup(func() { checkRecord(c.t, c.getRecordPath(name), 0) })
+	c.t.Cleanup(func() { checkRecord(c.t, c.getRecordPath(name), readRecord(c.t, c.getRecordPath(name)), 0) })
 	for _, region := range slices.Sorted(maps.Keys(x.destinations)) {
 		d := x.destinations[region]
 		x.copyArguments = append(x.copyArguments, region+"="+d.location)

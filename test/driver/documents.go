@@ -31,6 +31,7 @@ type Job struct {
 	SpentUSD        float64       `json:"spent_usd"`
 	CommittedUSD    float64       `json:"committed_usd"`
 	RequiredCostUSD float64       `json:"required_cost_usd"`
+	IsCostPartial   bool          `json:"required_cost_is_partial"`
 	ElapsedSeconds  float64       `json:"elapsed_seconds"`
 	ObjectsTotal    int64         `json:"objects_total"`
 	ObjectsFailed   int64         `json:"objects_failed"`
