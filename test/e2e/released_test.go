@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,10 +36,12 @@ type releasedFixture struct {
 	commit, root string
 }
 
-// checkEachRelease runs check in one subtest per fixture.
-func checkEachRelease(t *testing.T, check func(t *testing.T, f releasedFixture)) {
+var releasedCommits = []string{"783e7e4", "85e5831", "9761f6a"}
+
+// checkReleasesSince runs check in one subtest for the fixture of firstCommit, and one for each later fixture.
+func checkReleasesSince(t *testing.T, firstCommit string, check func(t *testing.T, f releasedFixture)) {
 	t.Parallel()
-	for _, commit := range []string{"783e7e4", "85e5831"} {
+	for _, commit := range releasedCommits[slices.Index(releasedCommits, firstCommit):] {
 		t.Run(commit, func(t *testing.T) { check(t, extractReleasedFixture(t, commit)) })
 	}
 }
@@ -148,19 +151,19 @@ func (f releasedFixture) requireResumable(paused driver.Job) {
 func (f releasedFixture) truncateLargeFiles() { f.writeSourceKeys("large", "z-large") }
 
 func TestReleasedDestinationVerifiesAndNeedsOnlyChanges(t *testing.T) {
-	checkEachRelease(t, func(t *testing.T, f releasedFixture) {
+	checkReleasesSince(t, "783e7e4", func(t *testing.T, f releasedFixture) {
 		f.destinations, f.cli.Flags = []string{filepath.Join(f.root, "complete")}, []string{"--profile", "testdata/relay"}
 		f.cli.StateDirectory += "-new"
 		f.requireReleasedOutput("verify", "verify", f.destinations[0])
 		f.truncateLargeFiles()
-		expected := map[string]struct{ neededCount, totalCount int }{"783e7e4": {4, 8}, "85e5831": {5, 9}}[f.commit]
+		expected := map[string]struct{ neededCount, totalCount int }{"783e7e4": {4, 8}, "85e5831": {5, 9}, "9761f6a": {5, 9}}[f.commit]
 		require.EqualValues(t, expected.neededCount, f.runCopy(0, "--max-cost", "1").Destinations[0].ObjectsNeeded)
 		require.EqualValues(t, expected.totalCount, query[verification](f.fixture, 0, "verify", f.destinations[0]).ObjectsVerified)
 	})
 }
 
 func TestReleasedPausedJobOpensAndResumes(t *testing.T) {
-	checkEachRelease(t, func(t *testing.T, f releasedFixture) {
+	checkReleasesSince(t, "783e7e4", func(t *testing.T, f releasedFixture) {
 		f.restoreCluster()
 		paused := readReleasedOutput[driver.Job](f, "status")
 		f.requireReleasedOutput("status", "job", "status", paused.ID)
@@ -177,7 +180,7 @@ func TestReleasedPausedJobOpensAndResumes(t *testing.T) {
 }
 
 func TestReleasedSpendMarkRestoresAJobWithoutRecords(t *testing.T) {
-	checkEachRelease(t, func(t *testing.T, f releasedFixture) {
+	checkReleasesSince(t, "783e7e4", func(t *testing.T, f releasedFixture) {
 		require.NoError(t, os.RemoveAll(filepath.Join(f.root, "records/jobs")))
 		f.restoreCluster()
 		f.truncateLargeFiles()
@@ -186,7 +189,7 @@ func TestReleasedSpendMarkRestoresAJobWithoutRecords(t *testing.T) {
 }
 
 func TestReleasedSegmentsNeedIntentsAndFindTheirStagedParts(t *testing.T) {
-	checkEachRelease(t, func(t *testing.T, f releasedFixture) {
+	checkReleasesSince(t, "783e7e4", func(t *testing.T, f releasedFixture) {
 		openStore := func(path string) store.Store {
 			opened, err := backend.Open(f.ctx, filepath.Join(f.root, path), store.Options{})
 			require.NoError(t, err)
@@ -210,37 +213,76 @@ func TestReleasedSegmentsNeedIntentsAndFindTheirStagedParts(t *testing.T) {
 				}
 			}
 		}
-		expected := map[string]map[string]int{"783e7e4": {"large": 10, "z-large": 384}, "85e5831": {"large": 91, "z-large": 384}}
-		require.Equal(t, expected[f.commit], partCounts)
+		expected := map[string]int{"783e7e4": 10, "85e5831": 91, "9761f6a": 86}[f.commit]
+		require.Equal(t, map[string]int{"large": expected, "z-large": 384}, partCounts)
 	})
 }
 
 func TestReleasedIntentCoversAReplacedObjectWithoutAReceipt(t *testing.T) {
-	f := extractReleasedFixture(t, "85e5831")
-	metadataDirectory := filepath.Join(f.destinations[0], ".hopcopy")
-	runs, err := filepath.Glob(filepath.Join(metadataDirectory, "receipts", "*"+readReleasedOutput[driver.Job](f, "status").ID+".1"))
-	require.NoError(t, err)
-	require.NoError(t, os.RemoveAll(runs[0]))
-	require.Empty(t, query[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+	checkReleasesSince(t, "85e5831", func(t *testing.T, f releasedFixture) {
+		metadataDirectory := filepath.Join(f.destinations[0], ".hopcopy")
+		runs, err := filepath.Glob(filepath.Join(metadataDirectory, "receipts", "*"+readReleasedOutput[driver.Job](f, "status").ID+".1"))
+		require.NoError(t, err)
+		require.NoError(t, os.RemoveAll(runs[0]))
+		require.Empty(t, query[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
 
-	require.NoError(t, os.RemoveAll(filepath.Join(metadataDirectory, "unconfirmed")))
-	require.Equal(t, []objectStatus{{Key: "n-replaced", Status: "altered"}}, query[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+		require.NoError(t, os.RemoveAll(filepath.Join(metadataDirectory, "unconfirmed")))
+		require.Equal(t, []objectStatus{{Key: "n-replaced", Status: "altered"}}, query[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+	})
+}
+
+func TestReleasedJobResendsOnlyItsLostRanges(t *testing.T) {
+	checkReleasesSince(t, "9761f6a", func(t *testing.T, f releasedFixture) {
+		var lostRangeCount, partLossCount uint32
+		f.visitRecords("records", func(_ string, record *hopcopyv1.Record) {
+			partLossCount += record.GetSegment().GetPartLossCount()
+			if record.GetSegment().GetSegment().GetLostRange() != nil {
+				lostRangeCount++
+			}
+		})
+		require.Positive(t, lostRangeCount)
+		require.EqualValues(t, 1, partLossCount)
+
+		f.restoreCluster()
+		paused := readReleasedOutput[driver.Job](f, "lost-parts-status")
+		f.requireReleasedOutput("lost-parts-status", "job", "status", paused.ID)
+		f.requireStagedBytesKept(paused, "lost-source", paused.Destinations[0].BytesDelivered, "lost-parts")
+	})
 }
 
 func TestReleasedBucketJobResumesFromItsStagedParts(t *testing.T) {
-	f := extractReleasedFixture(t, "85e5831")
-	f.cli.Environment = bucketserver.StartInDirectory(t, "s3", "source", filepath.Join(f.root, "s3")).ListEnvironment()
-	f.restoreCluster()
-	paused := readReleasedOutput[driver.Job](f, "bucket-status")
-	f.requireReleasedOutput("bucket-status", "job", "status", paused.ID)
+	checkReleasesSince(t, "85e5831", func(_ *testing.T, f releasedFixture) {
+		f.restoreCluster()
+		paused := readReleasedOutput[driver.Job](f, "bucket-status")
+		f.requireReleasedOutput("bucket-status", "job", "status", paused.ID)
+		f.requireStagedBytesKept(paused, "source", paused.BytesTotal, "s3/data/copy", "from-bucket")
+	})
+}
 
+func TestReleasedSpendMarkRestoresThePartSize(t *testing.T) {
+	checkReleasesSince(t, "9761f6a", func(t *testing.T, f releasedFixture) {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.root, "records/jobs")))
+		f.restoreCluster()
+		paused := readReleasedOutput[driver.Job](f, "bucket-status")
+		f.requireStagedBytesKept(paused, "source", paused.BytesTotal, "s3/data/copy", "from-bucket")
+	})
+}
+
+// requireStagedBytesKept resumes a job that copies the S3 object "multipart" below sourcePrefix, and requires that
+// exactly stagedBytes of the copy in each of destinationDirectories are not sent again.
+func (f releasedFixture) requireStagedBytesKept(paused driver.Job, sourcePrefix string, stagedBytes int64, destinationDirectories ...string) {
+	f.cli.Environment = bucketserver.StartInDirectory(f.t, "s3", "source", filepath.Join(f.root, "s3")).ListEnvironment()
 	// The server keeps the ETag, so only a part that is sent again gets this content. The staged parts hold zeros.
-	require.NoError(t, os.WriteFile(filepath.Join(f.root, "s3/data/source/multipart"), bytes.Repeat([]byte{1}, int(paused.BytesTotal)), 0))
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.root, "s3/data", sourcePrefix, "multipart"), bytes.Repeat([]byte{1}, int(paused.BytesTotal)), 0))
 	f.requireWithinCap(query[driver.Job](f.fixture, 0, "job", "resume", paused.ID))
-	for location, directory := range map[string]string{"s3://data/copy": "s3/data/copy", filepath.Join(f.root, "from-bucket"): "from-bucket"} {
-		require.EqualValues(t, 1, query[verification](f.fixture, 0, "verify", location).ObjectsVerified)
+	for _, directory := range destinationDirectories {
+		location := filepath.Join(f.root, directory)
+		if bucketPath, isBucket := strings.CutPrefix(directory, "s3/"); isBucket {
+			location = "s3://" + bucketPath
+		}
+		require.EqualValues(f.t, 1, query[verification](f.fixture, 0, "verify", location).ObjectsVerified)
 		content, err := os.ReadFile(filepath.Join(f.root, directory, "multipart"))
-		require.NoError(t, err)
-		require.EqualValues(t, paused.BytesTotal, bytes.Count(content, []byte{0}), location)
+		require.NoError(f.t, err)
+		require.EqualValues(f.t, stagedBytes, bytes.Count(content, []byte{0}), location)
 	}
 }
