@@ -48,14 +48,23 @@ func (l *leadingBlocks) appendBlock(block []byte) {
 	l.sealed = l.aead.Seal(l.sealed, computeBlockNonce(l.countBlocks()), block, nil)
 }
 
+// openBlock decrypts one block into the start of output.
+func (l leadingBlocks) openBlock(output []byte, blockIndex int) ([]byte, error) {
+	block, err := l.aead.Open(output[:0], computeBlockNonce(blockIndex), l.sealed[blockIndex*sealedBlockSize:][:sealedBlockSize], nil)
+	if err != nil {
+		return nil, fmt.Errorf("%w: block %d: %w", ErrInvalid, blockIndex, store.ErrCorrupt)
+	}
+	return block, nil
+}
+
 // openBlocks passes only authenticated blocks to consume, which may overwrite the ciphertext up to their end.
 func (l leadingBlocks) openBlocks(consume func(block []byte) error) error {
 	memory := buffer.Get(min(blockSize, len(l.sealed)))
 	defer memory.Release()
 	for blockIndex := range l.countBlocks() {
-		block, err := l.aead.Open(memory.Bytes()[:0], computeBlockNonce(blockIndex), l.sealed[blockIndex*sealedBlockSize:][:sealedBlockSize], nil)
+		block, err := l.openBlock(memory.Bytes(), blockIndex)
 		if err != nil {
-			return fmt.Errorf("%w: block %d: %w", ErrInvalid, blockIndex, store.ErrCorrupt)
+			return err
 		}
 		if err := consume(block); err != nil {
 			return err
@@ -101,8 +110,6 @@ func (b *Builder) AddBlock(position units.Bytes, block []byte) {
 type partContent struct {
 	leading leadingBlocks
 	tail    []byte
-	// whole holds the result of ReadAll.
-	whole *buffer.Buffer
 }
 
 func (c *partContent) GetLength() units.Bytes {
@@ -116,20 +123,31 @@ func (c *partContent) ReadBlocks(consume func(block []byte) error) error {
 	return consume(c.tail)
 }
 
-func (c *partContent) ReadAll(visit func(block []byte)) ([]byte, error) {
-	if c.leading.countBlocks() == 0 {
-		return store.Bytes(c.tail).ReadAll(visit)
+func (c *partContent) ReadAt(output []byte, offset int64) (size int, err error) {
+	tailOffset := c.leading.countBlocks() * blockSize
+	for err == nil && size < len(output) {
+		var count int
+		if position := int(offset) + size; position < tailOffset {
+			count, err = c.leading.readWithinBlock(output[size:], position)
+		} else {
+			count, err = store.Bytes(c.tail).ReadAt(output[size:], int64(position-tailOffset))
+		}
+		size += count
 	}
-	whole := buffer.Get(int(c.GetLength()))
-	copyBlock := copyBlocks(whole.Bytes())
-	err := c.ReadBlocks(func(block []byte) error {
-		visit(block)
-		return copyBlock(block)
-	})
+	return size, err
+}
+
+// readWithinBlock fills output from position, but not beyond the end of that block.
+func (l leadingBlocks) readWithinBlock(output []byte, position int) (int, error) {
+	if position%blockSize == 0 && len(output) >= blockSize {
+		block, err := l.openBlock(output, position/blockSize)
+		return len(block), err
+	}
+	memory := buffer.Get(blockSize)
+	defer memory.Release()
+	block, err := l.openBlock(memory.Bytes(), position/blockSize)
 	if err != nil {
-		whole.Release()
-		return nil, err
+		return 0, err
 	}
-	*c = partContent{tail: whole.Bytes(), whole: whole}
-	return c.tail, nil
+	return copy(output, block[position%blockSize:]), nil
 }

@@ -1,10 +1,13 @@
 package chunk
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -66,7 +69,7 @@ func requirePart(t require.TestingT, expected, sealed []byte) {
 	defer opened.Release()
 	require.Equal(t, createPart(len(expected), nil), opened.Part)
 	require.EqualValues(t, len(expected), opened.GetPartContent().GetLength())
-	content, err := opened.GetPartContent().ReadAll(func([]byte) {})
+	content, err := io.ReadAll(bufio.NewReaderSize(io.NewSectionReader(opened.GetPartContent(), 0, math.MaxInt64), 3*blockSize/2))
 	require.NoError(t, err)
 	require.Equal(t, expected, content)
 }

@@ -21,12 +21,7 @@ type Opened struct {
 func (o *Opened) GetPartContent() store.Content { return &o.partContent }
 
 // Release returns the chunk's memory to the pool.
-func (o *Opened) Release() {
-	o.memory.Release()
-	if whole := o.partContent.whole; whole != nil {
-		whole.Release()
-	}
-}
+func (o *Opened) Release() { o.memory.Release() }
 
 // decodeHeader returns the size of the uncompressed body, and that of the sealed leading blocks.
 func decodeHeader(sealed []byte) (bodySize, leadingSize int, err error) {

@@ -1,8 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"context"
-	"slices"
+	"io"
 
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -32,11 +33,11 @@ func FillBlocks(offset, length units.Bytes, block []byte, readAt func(block []by
 	return nil
 }
 
-// Content is the bytes of a part, which may be decoded on demand. It can be read repeatedly, but not concurrently.
+// Content is the bytes of a part, which may be decoded on demand. It can be read repeatedly.
 type Content interface {
 	GetLength() units.Bytes
-	// ReadAll returns the content in one slice. It passes each block to visit while that block is in the CPU cache.
-	ReadAll(visit func(block []byte)) ([]byte, error)
+	// ReadAt is cheapest for whole blocks of BlockBytes.
+	io.ReaderAt
 	// ReadBlocks passes the content to consume in order, until that returns an error. A block is valid during the call only.
 	ReadBlocks(consume func(block []byte) error) error
 }
@@ -47,12 +48,9 @@ type Bytes []byte
 // GetLength implements Content.
 func (b Bytes) GetLength() units.Bytes { return units.Bytes(len(b)) }
 
-// ReadAll implements Content.
-func (b Bytes) ReadAll(visit func(block []byte)) ([]byte, error) {
-	for block := range slices.Chunk(b, int(BlockBytes)) {
-		visit(block)
-	}
-	return b, nil
+// ReadAt implements Content.
+func (b Bytes) ReadAt(output []byte, offset int64) (int, error) {
+	return bytes.NewReader(b).ReadAt(output, offset)
 }
 
 // ReadBlocks implements Content.

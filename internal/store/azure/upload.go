@@ -47,8 +47,8 @@ func (c *client) AbortUpload(ctx context.Context, upload bucket.Upload) error {
 func (c *client) PutPart(ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content bucket.CheckedContent) error {
 	blockID := base64.StdEncoding.EncodeToString(append([]byte(upload.ID), label.Encode()...))
 	options := &blockblob.StageBlockOptions{TransactionalValidation: blob.TransferValidationTypeMD5(content.Checksum)}
-	return c.requester.RunRequest(ctx, bucket.DescribeWrite(upload.Name, content.Bytes), func(ctx context.Context) error {
-		_, err := c.api.NewBlockBlobClient(upload.Name).StageBlock(ctx, blockID, streaming.NopCloser(bytes.NewReader(content.Bytes)), options)
+	return c.requester.RunRequest(ctx, content.DescribeWrite(upload.Name), func(ctx context.Context) error {
+		_, err := c.api.NewBlockBlobClient(upload.Name).StageBlock(ctx, blockID, streaming.NopCloser(content.NewReader()), options)
 		return err
 	})
 }

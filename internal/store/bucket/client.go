@@ -4,10 +4,8 @@ package bucket
 
 import (
 	"context"
-	"encoding/base64"
 	"fmt"
 	"hash"
-	"hash/crc32"
 	"io"
 	"strings"
 
@@ -130,22 +128,6 @@ type StagedPart struct {
 	// ID and Checksum are what the provider needs to complete the upload.
 	ID, Checksum string
 }
-
-// CheckedContent is the body of a write, with the checksum that the provider verifies.
-type CheckedContent struct{ Bytes, Checksum []byte }
-
-// HashContent computes the checksum that the provider of client expects.
-func HashContent(client Client, content []byte) CheckedContent {
-	providerHash := client.NewHash()
-	providerHash.Write(content)
-	return CheckedContent{Bytes: content, Checksum: providerHash.Sum(nil)}
-}
-
-// FormatChecksum returns the checksum in the encoding of S3 and Cloud Storage.
-func (c CheckedContent) FormatChecksum() string { return base64.StdEncoding.EncodeToString(c.Checksum) }
-
-// NewCRC32C returns the hash function of S3 and Cloud Storage.
-func NewCRC32C() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }
 
 // OmitEmpty returns an optional SDK parameter, which is nil for an empty value.
 func OmitEmpty[T ~string](value T) *T {

@@ -7,9 +7,8 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/buffer"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
-
-const copyBlockBytes = 256 << 10
 
 func dialWithStallTimeout(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, address)
@@ -34,7 +33,7 @@ func (c deadlineConn) Write(buffer []byte) (int, error) {
 
 // ReadFrom sends a request body in larger writes than the 32 KiB of io.Copy.
 func (c deadlineConn) ReadFrom(body io.Reader) (int64, error) {
-	block := buffer.Get(copyBlockBytes)
+	block := buffer.Get(int(store.BlockBytes))
 	defer block.Release()
 	return io.CopyBuffer(struct{ io.Writer }{c}, body, block.Bytes())
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -59,18 +60,22 @@ func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Pa
 	}
 	var hasher checksum.PartHasher
 	offset, providerHash := part.Offset, w.store.client.NewHash()
-	whole, err := partContent.ReadAll(func(block []byte) {
+	err := partContent.ReadBlocks(func(block []byte) error {
 		hasher.AddBlock(offset, block)
 		providerHash.Write(block)
 		offset += units.Bytes(len(block))
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	content := CheckedContent{Bytes: whole, Checksum: providerHash.Sum(nil)}
 	if hasher.ComputeDigest() != part.Digest {
 		return fmt.Errorf("%q at offset %d: %w", upload.Source.Key, part.Offset, store.ErrCorrupt)
 	}
+	// The checksum precedes the body, so the content is decoded again as it is sent. A copy would double its memory.
+	body := &revocableContent{content: partContent}
+	defer body.revokeAccess()
+	content := CheckedContent{Length: part.Length, Checksum: providerHash.Sum(nil), NewReader: func() io.ReadSeeker { return newBlockReader(body, part.Length) }}
 	batch, label := w.enterBatch(w.formatUploadDirectory(upload)), PartLabel{Index: int(part.Offset / upload.PartSize), Digest: part.Digest}
 	shared, err := w.stagePart(ctx, batch, upload, label, content)
 	if errors.Is(err, store.ErrNotFound) {

@@ -2,7 +2,6 @@
 package gcs
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -172,10 +171,10 @@ func (c *client) PutObject(ctx context.Context, target bucket.Target, content []
 func (c *client) insertObject(ctx context.Context, target bucket.Target, content bucket.CheckedContent) (store.Version, error) {
 	description := convertTarget(target)
 	description.Crc32c = content.FormatChecksum()
-	object, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(target.Name, content.Bytes), func(ctx context.Context) (*storage.Object, error) {
+	object, err := bucket.SendRequest(ctx, c.requester, content.DescribeWrite(target.Name), func(ctx context.Context) (*storage.Object, error) {
 		// A chunk size of 0 sends one request, without a copy of content.
 		call := c.api.Objects.Insert(c.bucketName, description).Fields(objectFields).
-			Media(bytes.NewReader(content.Bytes), googleapi.ChunkSize(0), googleapi.ContentType(description.ContentType))
+			Media(content.NewReader(), googleapi.ChunkSize(0), googleapi.ContentType(description.ContentType))
 		if target.Precondition != "" {
 			call.IfGenerationMatch(parseGeneration(target.Precondition))
 		}

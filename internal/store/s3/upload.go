@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -47,8 +46,8 @@ func (c *client) PutPart(ctx context.Context, upload bucket.Upload, label bucket
 		Bucket: c.bucketName, Key: &upload.Name, UploadId: &upload.ID, PartNumber: new(int32(label.Index + 1)),
 		ChecksumCRC32C: new(content.FormatChecksum()),
 	}
-	output, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(upload.Name, content.Bytes), func(ctx context.Context) (*s3.UploadPartOutput, error) {
-		input.Body = bytes.NewReader(content.Bytes)
+	output, err := bucket.SendRequest(ctx, c.requester, content.DescribeWrite(upload.Name), func(ctx context.Context) (*s3.UploadPartOutput, error) {
+		input.Body = content.NewReader()
 		return c.api.UploadPart(ctx, &input, skipPayloadHash)
 	})
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/local"
@@ -71,7 +72,10 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 }
 
 func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, partContent store.Content) error {
-	content, err := partContent.ReadAll(func([]byte) {})
+	memory := buffer.Get(int(partContent.GetLength()))
+	defer memory.Release()
+	content := memory.Bytes()
+	_, err := partContent.ReadAt(content, 0)
 	if err := errors.Join(err, upload.ValidatePart(part, partContent.GetLength())); err != nil {
 		return err
 	}
