@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,11 +22,12 @@ import (
 
 var (
 	schemeList         = flag.String("to", "s3,gs,az", "destination schemes; the source is s3")
-	datasetList        = flag.String("datasets", "small,large", "datasets to copy")
+	datasetList        = flag.String("datasets", "small,large,even", "datasets to copy; large has log-normal sizes, and even has equal ones")
+	otherBinaryList    = flag.String("other-binaries", "", "further builds of hopcopy to time alternately, comma-separated")
 	runCount           = flag.Int("runs", 3, "timed runs of each tool, each with a new dataset, after one untimed run")
 	usesRunningCluster = flag.Bool("running-cluster", false, "start hopcopy's cluster before the timed command, which still starts the gateways")
 	smallCount         = flag.Int("small-objects", 20_000, "number of 4 KiB objects")
-	largeGB            = flag.Int("large-gb", 4, "total size of the 16 large objects, whose sizes are log-normal")
+	largeGB            = flag.Int("large-gb", 4, "total size of the 16 objects of large and even")
 )
 
 const region = "local"
@@ -45,7 +47,26 @@ var unlimitedProfile = driver.Profile{
 // rcloneFlags gives rclone more concurrency than its defaults, and no request beyond one read and one write per object.
 var rcloneFlags = []string{
 	"--transfers=64", "--checkers=64", "--fast-list", "--no-check-dest", "--use-server-modtime", "--s3-no-head",
-	"--multi-thread-streams=16", "--multi-thread-cutoff=32M", "--s3-chunk-size=8M", "--azureblob-chunk-size=8M",
+	"--multi-thread-streams=16", "--multi-thread-cutoff=32M",
+}
+
+// A tool is a build of hopcopy, or rclone if binary is empty.
+type tool struct {
+	name, binary string
+	// partSize is in rclone's notation.
+	partSize string
+}
+
+// listTools gives rclone the smallest and the largest of hopcopy's usual part sizes, where it has that setting.
+func (b benchmark) listTools(datasetName, scheme string) []tool {
+	tools := []tool{{name: "hopcopy", binary: b.Binary}}
+	for binary := range strings.FieldsFuncSeq(*otherBinaryList, func(r rune) bool { return r == ',' }) {
+		tools = append(tools, tool{name: filepath.Base(binary), binary: binary})
+	}
+	if datasetName == "small" || scheme == "gs" {
+		return append(tools, tool{name: "rclone", partSize: "8M"})
+	}
+	return append(tools, tool{name: "rclone-8M", partSize: "8M"}, tool{name: "rclone-32M", partSize: "32M"})
 }
 
 func main() {
@@ -71,11 +92,12 @@ func runBenchmark(ctx context.Context, bed *testbed.Testbed) error {
 	specs := map[string]dataset.Spec{
 		"small": {TotalBytes: units.Bytes(*smallCount) * 4 * units.KiB, ObjectCount: *smallCount, Uniform: true},
 		"large": {TotalBytes: units.Bytes(*largeGB) * units.GB, ObjectCount: 16},
+		"even":  {TotalBytes: units.Bytes(*largeGB) * units.GB, ObjectCount: 16, Uniform: true},
 	}
 	for name := range strings.SplitSeq(*datasetList, ",") {
 		spec, isKnown := specs[name]
 		if !isKnown {
-			return fmt.Errorf("dataset is %q, expected small or large", name)
+			return fmt.Errorf("dataset is %q, expected small, large or even", name)
 		}
 		if err := b.compareTools(ctx, name, spec); err != nil {
 			return err
@@ -95,40 +117,58 @@ func (b benchmark) uploadDataset(ctx context.Context, name string, spec dataset.
 }
 
 func (b benchmark) compareTools(ctx context.Context, name string, spec dataset.Spec) error {
-	type series struct{ scheme, tool string }
-	seconds, schemes, tools := map[series][]float64{}, strings.Split(*schemeList, ","), []string{"hopcopy", "rclone"}
+	schemes := strings.Split(*schemeList, ",")
+	secondsByScheme := map[string]map[tool][]float64{}
 	for runIndex := range *runCount + 1 {
 		spec.Seed, spec.Content = b.Seed+uint64(runIndex), dataset.ContentBinary
 		if err := b.uploadDataset(ctx, name, spec); err != nil {
 			return err
 		}
 		for _, scheme := range schemes {
+			tools := b.listTools(name, scheme)
+			if runIndex%2 == 1 {
+				slices.Reverse(tools)
+			}
+			if runIndex <= 1 { // Run 0 is not reported.
+				secondsByScheme[scheme] = map[tool][]float64{}
+			}
 			for _, tool := range tools {
 				duration, err := b.timeCopy(ctx, tool, "s3://"+name, scheme)
 				if err != nil {
 					return err
 				}
-				if runIndex > 0 {
-					seconds[series{scheme, tool}] = append(seconds[series{scheme, tool}], duration.Seconds())
-				}
+				secondsByScheme[scheme][tool] = append(secondsByScheme[scheme][tool], duration.Seconds())
 			}
 		}
-		slices.Reverse(tools)
 	}
 	for _, scheme := range schemes {
-		hopcopySeconds, rcloneSeconds := seconds[series{scheme, "hopcopy"}], seconds[series{scheme, "rclone"}]
-		ratios := make([]float64, *runCount)
-		for index := range ratios {
-			ratios[index] = rcloneSeconds[index] / hopcopySeconds[index]
-		}
-		fmt.Printf("%s to %s: hopcopy %.2f s, rclone %.2f s, rate ratio %.2f\n", name, scheme, hopcopySeconds, rcloneSeconds, ratios)
+		fmt.Printf("%s to %s:\n", name, scheme)
+		printResults(b.listTools(name, scheme), secondsByScheme[scheme])
 	}
 	return nil
 }
 
+// printResults compares each run of hopcopy with rclone's fastest copy of the same dataset.
+func printResults(tools []tool, seconds map[tool][]float64) {
+	rcloneTools := slices.DeleteFunc(slices.Clone(tools), func(t tool) bool { return t.binary != "" })
+	for _, timed := range tools {
+		fmt.Printf("  %s %.2f s", timed.name, seconds[timed])
+		if timed.binary != "" {
+			ratios := slices.Repeat([]float64{math.Inf(1)}, *runCount)
+			for index := range ratios {
+				for _, rclone := range rcloneTools {
+					ratios[index] = min(ratios[index], seconds[rclone][index]/seconds[timed][index])
+				}
+			}
+			fmt.Printf(", rate ratio %.2f", ratios)
+		}
+		fmt.Println()
+	}
+}
+
 // timeCopy returns the wall time of one command that copies to a new server, and checks every byte.
 // With -v it prints the CPU use of the destination's server.
-func (b benchmark) timeCopy(ctx context.Context, tool, source, scheme string) (_ time.Duration, err error) {
+func (b benchmark) timeCopy(ctx context.Context, tool tool, source, scheme string) (_ time.Duration, err error) {
 	directory, destination := filepath.Join(b.Directory, "run"), scheme+"://copy"
 	defer os.RemoveAll(directory)
 	if err := os.MkdirAll(filepath.Join(directory, "server"), 0o700); err != nil {
@@ -147,22 +187,23 @@ func (b benchmark) timeCopy(ctx context.Context, tool, source, scheme string) (_
 	if err := server.CreateBucket(ctx, "copy"); err != nil {
 		return 0, err
 	}
-	cli := driver.CLI{Binary: b.Binary, StateDirectory: filepath.Join(directory, "state"), Environment: environment}
-	if tool == "hopcopy" && *usesRunningCluster {
+	cli := driver.CLI{Binary: tool.binary, StateDirectory: filepath.Join(directory, "state"), Environment: environment}
+	if tool.binary != "" && *usesRunningCluster {
 		if err := cli.StartCluster(ctx, "--profile", b.Directory); err != nil {
 			return 0, err
 		}
 		defer func() { err = errors.Join(err, cli.StopCluster()) }()
 	}
 	stopTimeline, startTime := startCPUTimeline(ctx, server.PID), time.Now()
-	if tool == "rclone" {
-		_, err = bucketserver.RunRclone(ctx, environment, append(rcloneFlags, "copy", "--disable=Copy", bucketserver.FormatRemote(source), bucketserver.FormatRemote(destination))...)
+	if tool.binary == "" {
+		_, err = bucketserver.RunRclone(ctx, environment, append(rcloneFlags, "--s3-chunk-size="+tool.partSize, "--azureblob-chunk-size="+tool.partSize,
+			"copy", "--disable=Copy", bucketserver.FormatRemote(source), bucketserver.FormatRemote(destination))...)
 	} else {
 		_, err = driver.Query[driver.Job](ctx, cli, "cp", "a:"+region+"="+source, "b:"+region+"="+destination, "--max-cost", "100", "--profile", b.Directory)
 	}
 	duration := time.Since(startTime)
 	if coreCounts := stopTimeline(); b.IsVerbose {
-		fmt.Printf("%s to %s, %.2f s; busy server cores per %s: %.1f\n", tool, scheme, duration.Seconds(), sampleInterval, coreCounts)
+		fmt.Printf("%s to %s, %.2f s; busy server cores per %s: %.1f\n", tool.name, scheme, duration.Seconds(), sampleInterval, coreCounts)
 	}
 	if err != nil {
 		return 0, err
