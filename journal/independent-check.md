@@ -477,7 +477,7 @@ All 57 violations were of "sentinel files are published last". In those that the
 - One command started all scanners, and east's first scans are dated 0.40 s before west's.
 - In 18 of 19 jobs, east's completion marker is dated 0.42-0.73 s before west's. The other job ended during the first scan of east's restarted scanner.
 
-No job was rerun. The unchanged checker read the same records with 0, 0.44, 0.55 and 0.67 s added to east's timestamps. It found the same number of violations at 0 s, and none at the other offsets. The offset was not measured on the VM, and the correction could hide a misordering of about 0.2 s. The audit should measure the scanners' clock offsets; it still does not.
+No job was rerun. The unchanged checker read the same records with 0, 0.44, 0.55 and 0.67 s added to east's timestamps. It found the same number of violations at 0 s, and none at the other offsets. The offset was not measured on the VM, and the correction could hide a misordering of about 0.2 s. The audit has measured the offsets since the eighth check.
 
 ### Slow links
 
@@ -499,3 +499,77 @@ The test was wrong, and its replacement (158c27f, 9bed1c0) is as strict.
 - The old test assumed that a process has stopped when `kill` returns. On two loaded cores, a Go echo process answered 7 of 300 requests that were sent at least 1.4 ms after `SIGSTOP`, and 0 of 300 once all its threads were in state T. The record has no thread states, so this cause is probable, not proven.
 - The checker, the seeds and the period's duration are unchanged, and there is no grace period.
 - With `faults.test -test.run '^TestSchedulesKeepThePromises$' -seeds 11158,11158,11158,11158,11158 -binary PATH`, a mutant that caches its leadership confirmation for 250 ms failed 5 of 5 schedules under that rule. The product passed 5 of 5.
+
+## Eighth check, of cf92c27
+
+This is a model-run check by a checker that wrote no product code. It wrote the change to the audit below, which had no independent review. The audit passed, and no run was repeated. A trial outside the audit violated the sentinel promise.
+
+### Clock offsets
+
+The seventh check's records could not distinguish clock skew from a misordering.
+
+| Option (only the last was built) | Assessment |
+|---|---|
+| Allow more skew | Hides longer misorderings |
+| Measure one offset at the start | Misses drift and steps |
+| Take every timestamp from a reference clock | Needs no drift bound, but an event in a 12 s partition is uncertain by 12 s |
+| Record monotonic times, and sample a reference clock every 0.5 s | Each sample bounds the offset by its round trip, and by 0.1% of the distance to the sample. The conversion preserves each recorder's order. Samples that contradict each other add to the error bound. |
+
+The checker allows twice the largest error bound, and fails the record as unusable if that exceeds 100 ms or a recorder has no sample. It used to allow 200 ms without a measurement. A jump of a monotonic clock that no two samples enclose, such as one after a recorder's last sample, is still not detected.
+
+| Comparison between processes | Now |
+|---|---|
+| The first scan after a reply, a report, a job's end or another destination's sentinel | Allows the measured uncertainty instead of 200 ms |
+| Exemptions for an earlier job's sentinel, and for a superseded bucket version | Ignored skew; now apply only if the order is certain |
+| Order of a client's or scanner's files across restarts | Assumed that the clock never steps back; the gap must now exceed the uncertainty |
+| A restarted client reads its record and its last cap | Uses file indexes and no clock |
+
+Two mutations of the records below test the checker. The counts are violations in 9154 and in 9155.
+
+| Mutation | Sentinel | Done means verified |
+|---|---|---|
+| None | 0, 0 | 0, 0 |
+| Offsets ignored | 292, 87 | 0, 0 |
+| West's scans delayed by 0.1 s, but not its samples | 0, 1 | 0, 2 |
+| By 0.2 s | 1, 5 | 14, 41 |
+| By 0.55 s | 265, 80 | 517, 315 |
+
+Ignoring a known lag at east thus gives the seventh check's symptom: only sentinel reports. That supports its diagnosis, but its records have no samples and remain unusable.
+
+### Stated caps
+
+The docs call a stated cap sufficient, and earlier checks read the client's log for that. The checker now reports a job that is paused or refused under a stated cap that it got after `-role end-of-faults`. The job's own events were rejected as the criterion: the checker would trust the product, and a coordinator partition or packet loss need not cause an event. The one-machine scenarios record no end of faults.
+
+### Audit
+
+The commands, layout and faults are the seventh check's, with `-clock` and the two new roles. East's clock was set back by 0.55 s before the start. The event counts of 9154 and 9155 include clock samples.
+
+| Seed | Layout | Jobs | Events | Result |
+|---|---|---|---|---|
+| 9151 | One machine, 49 faults | 37 | 42,369 | 27 tests pass; the longest took 261 s of its 300 s |
+| 9152 | One machine, 50 faults | 37 | 36,802 | 27 tests pass; 243 s |
+| 9153 | One machine, 50 faults | 37 | 39,350 | 27 tests pass; 242 s |
+| 9154 | Separate machines, ample caps | 10 done | 10,314 | No violation; uncertainty 16.2 ms |
+| 9155 | Separate machines, lowest caps | 9 done | 14,047 | No violation; uncertainty 16.8 ms |
+
+| Machine | Reference minus local time, over nine minutes | Largest error bound |
+|---|---|---|
+| Source | -68.8 to -59.5 ms | 8.4 ms for the client that started in a partition, otherwise 3.6 ms |
+| West | -10.6 to -5.6 ms | 3.4 ms |
+| East | 566.7 to 582.5 ms | 3.5 ms |
+
+The highest drift was about 30 ppm. `hopcopy verify` passed at both destinations. Three jobs got a stated cap after the last fault, and spent 95% of it. The only pause named a link of the one-way cut. The installation trials, the examples and the README's commands on two cores were not run.
+
+### Finding: a sentinel is published in a deleted destination
+
+By reading, node faults alone cannot misorder a sentinel. Its segment is leased only after the listing is sealed and every other segment has its receipts at every destination, and not after a failed object or a known state loss.
+
+But a deleted destination is detected only after a receipt write (`checkOldestObjects`) and in the finish task. If it needs no further ordinary object, both follow the sentinel's publication. In the trials, west needed one of 1,000 files and the sentinel, and east needed all. West was changed once east had verified 100 files. Each row is one run.
+
+| West | Files in west once the sentinel was visible in both destinations | End |
+|---|---|---|
+| Intact | 1,000 | Done |
+| Replaced by an empty directory | 0 | Listed again; done and equal 16 s later |
+| Emptied except for `.hopcopy/` | 0 | The same |
+
+With a single destination that needed every file, both deletions were detected and repaired before the sentinel.
