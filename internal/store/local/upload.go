@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
@@ -80,16 +79,8 @@ func (w *Writer) logPart(ctx context.Context, directory string, part store.Part)
 	return w.ioSlots.runWithSlot(ctx, func() error { return appendPartRecord(directory+w.logSuffix, part) })
 }
 
-// An uploadLock limits the writers of one data file. The kernel serializes buffered writes to a file, and a thread
-// that waits there spins, and holds an I/O slot that another upload could use.
-type uploadLock struct {
-	// partSlots admits a second part, which decrypts a block while the first one writes.
-	partSlots  semaphore
-	writeMutex sync.Mutex
-}
-
 func (w *Writer) stageContent(ctx context.Context, directory string, part store.Part, content store.Content) error {
-	lock := &w.uploadLocks[xxhash.Sum64String(directory)%uploadLockCount]
+	partSlots := w.partSlots[xxhash.Sum64String(directory)%uploadShardCount]
 	writeContent := func() error {
 		if err := w.CheckFence(); err != nil {
 			return err
@@ -97,13 +88,13 @@ func (w *Writer) stageContent(ctx context.Context, directory string, part store.
 		if err := ignoreExisting(os.Mkdir(directory, directoryMode)); err != nil {
 			return err
 		}
-		return wrapPathError("write part to", directory, lock.writePart(directory+dataSuffix, part, content))
+		return wrapPathError("write part to", directory, writePart(directory+dataSuffix, part, content))
 	}
-	return lock.partSlots.runWithSlot(ctx, func() error { return w.ioSlots.runWithSlot(ctx, writeContent) })
+	return partSlots.runWithSlot(ctx, func() error { return w.ioSlots.runWithSlot(ctx, writeContent) })
 }
 
 // writePart skips the write if a completion has locked or linked the file, which it does only when it has all parts.
-func (l *uploadLock) writePart(dataPath string, part store.Part, content store.Content) (err error) {
+func writePart(dataPath string, part store.Part, content store.Content) (err error) {
 	fd, err := unix.Open(dataPath, unix.O_RDWR|unix.O_CREAT|fileFlags, stagingMode)
 	if err != nil {
 		return err
@@ -118,8 +109,6 @@ func (l *uploadLock) writePart(dataPath string, part store.Part, content store.C
 	defer startWriteback(fd, part)
 	offset := part.Offset
 	return content.ReadBlocks(func(block []byte) error {
-		l.writeMutex.Lock()
-		defer l.writeMutex.Unlock()
 		err := writeFull(fd, block, offset)
 		offset += units.Bytes(len(block))
 		return err
