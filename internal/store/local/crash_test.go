@@ -153,6 +153,20 @@ func TestPowerLossNeverRequiresAnAcknowledgedPartAgain(t *testing.T) {
 	})
 }
 
+func TestPowerLossKeepsThePartsOfARestartedUpload(t *testing.T) {
+	s, multipart := openTestStore(t), generateMultipart("a/key")
+	checkCrashPoints(t, s, []func(){func() {
+		writer := storetest.OpenWriter(t, s, "crashed")
+		multipart.PutParts(t, writer, 0)
+		require.NoError(t, writer.AbortUpload(t.Context(), multipart.Upload))
+		multipart.PutParts(t, writer, 1, 2)
+	}}, func(t *testing.T, recovered *Store, returnedCount int) {
+		if returnedCount == 1 {
+			require.Equal(t, []int{1, 2}, multipart.ListPartIndexes(t, storetest.OpenWriter(t, recovered, "successor")))
+		}
+	})
+}
+
 // resumeUpload publishes multipart and requires that its first acknowledgedCount parts need not be sent.
 func resumeUpload(t *testing.T, writer store.Writer, multipart storetest.Multipart, acknowledgedCount int) {
 	_, _, err := writer.CompleteUpload(t.Context(), multipart.Upload)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -55,14 +56,15 @@ func decodePartRecord(record [partRecordBytes]byte) (store.Part, bool) {
 	return part, encodePartRecord(part) == record
 }
 
-func appendPartRecord(logPath string, part store.Part) error {
+func appendPartRecord(logPath string, part store.Part) (isFirstRecord bool, err error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND|fileFlags, stagingMode)
 	if err != nil {
-		return err
+		return false, err
 	}
 	record := encodePartRecord(part)
+	logSize, seekErr := log.Seek(0, io.SeekEnd)
 	_, err = log.Write(record[:])
-	return errors.Join(err, log.Close())
+	return logSize == 0, errors.Join(seekErr, err, log.Close())
 }
 
 // erasePartRecord overwrites a record with zeros. It needs no sync: a record that survives fails verification again.

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/checksum"
@@ -51,15 +50,27 @@ func (w *Writer) PutPart(ctx context.Context, upload store.Upload, part store.Pa
 	}
 	err = w.stageContent(ctx, directory, part, content)
 	if err == nil {
-		err = w.syncer.syncPaths(ctx, directory+dataSuffix, directory, w.jobDirectory)
-	}
-	if err == nil {
-		err = w.logPart(ctx, directory, part)
-	}
-	if err == nil {
-		err = w.syncer.syncPaths(ctx, directory+w.logSuffix, directory)
+		err = w.commitPart(ctx, directory, part)
 	}
 	return w.classifyUploadError(upload, err, nil)
+}
+
+func (w *Writer) commitPart(ctx context.Context, directory string, part store.Part) error {
+	if err := w.syncer.syncPaths(ctx, directory+dataSuffix); err != nil {
+		return err
+	}
+	log, err := w.logPart(ctx, directory, part)
+	if err != nil {
+		return err
+	}
+	if log.areNamesDurable.Load() {
+		return w.syncer.syncPaths(ctx, log.path)
+	}
+	if err := w.syncer.syncPaths(ctx, log.path, directory, w.jobDirectory); err != nil {
+		return err
+	}
+	log.areNamesDurable.Store(true)
+	return nil
 }
 
 // RecordPart adds part to the result of ListParts without content and without a sync.
@@ -70,17 +81,20 @@ func (w *Writer) RecordPart(ctx context.Context, upload store.Upload, part store
 		return err
 	}
 	if err = w.stageContent(ctx, directory, part, store.Bytes(nil)); err == nil {
-		err = w.logPart(ctx, directory, part)
+		_, err = w.logPart(ctx, directory, part)
 	}
 	return w.classifyUploadError(upload, err, nil)
 }
 
-func (w *Writer) logPart(ctx context.Context, directory string, part store.Part) error {
-	return w.ioSlots.runWithSlot(ctx, func() error { return appendPartRecord(directory+w.logSuffix, part) })
+func (w *Writer) logPart(ctx context.Context, directory string, part store.Part) (log *logState, err error) {
+	err = w.ioSlots.runWithSlot(ctx, func() error {
+		log, err = w.selectShard(directory).appendRecord(directory+w.logSuffix, part)
+		return err
+	})
+	return log, err
 }
 
 func (w *Writer) stageContent(ctx context.Context, directory string, part store.Part, content store.Content) error {
-	partSlots := w.partSlots[xxhash.Sum64String(directory)%uploadShardCount]
 	writeContent := func() error {
 		if err := w.CheckFence(); err != nil {
 			return err
@@ -90,7 +104,7 @@ func (w *Writer) stageContent(ctx context.Context, directory string, part store.
 		}
 		return wrapPathError("write part to", directory, writePart(directory+dataSuffix, part, content))
 	}
-	return partSlots.runWithSlot(ctx, func() error { return w.ioSlots.runWithSlot(ctx, writeContent) })
+	return w.selectShard(directory).partSlots.runWithSlot(ctx, func() error { return w.ioSlots.runWithSlot(ctx, writeContent) })
 }
 
 // writePart skips the write if a completion has locked or linked the file, which it does only when it has all parts.

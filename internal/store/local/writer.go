@@ -18,11 +18,6 @@ import (
 const (
 	// ioConcurrency bounds the threads and descriptors that a writer uses to write, verify and rename.
 	ioConcurrency = 16
-	// partConcurrency lets one part of an upload decrypt a block while another writes. The kernel serializes
-	// buffered writes to a file, so further threads would spin there and hold I/O slots.
-	partConcurrency = 2
-	// uploadShardCount is the number of semaphores to which uploads are hashed.
-	uploadShardCount = 256
 	// maxIdleDirectories bounds the empty staging directories that a writer keeps for reuse. FinishJob removes them one by one.
 	maxIdleDirectories               = ioConcurrency
 	defaultFileMode      fs.FileMode = 0o644
@@ -39,7 +34,7 @@ type Writer struct {
 	logSuffix       string
 	ioSlots         semaphore
 	completionSlots semaphore
-	partSlots       [uploadShardCount]semaphore
+	uploadShards    [uploadShardCount]uploadShard
 	idleDirectories chan string
 }
 
@@ -54,8 +49,8 @@ func newWriter(s *Store, directory *os.File, jobID, gatewayID string) *Writer {
 		completionSlots: make(semaphore, completionConcurrency),
 		idleDirectories: make(chan string, maxIdleDirectories),
 	}
-	for index := range w.partSlots {
-		w.partSlots[index] = make(semaphore, partConcurrency)
+	for index := range w.uploadShards {
+		w.uploadShards[index].partSlots = make(semaphore, partConcurrency)
 	}
 	return w
 }
