@@ -47,7 +47,8 @@ func runRelay(ctx context.Context, bed *testbed.Testbed) error {
 
 func listCopyTools() []tool {
 	cluster := clusterSpec{regions: []string{sourceRegion, destinationRegion}, vmCount: *vmCount, vmGbps: *vmGbps}
-	return append(listHopcopyTools(cluster), tool{"rclone", copyWithRclone}, tool{"rsync", copyWithRsync})
+	return append(listHopcopyTools(cluster), tool{"rclone", rcloneServerFlags{}.copyTree},
+		tool{"rclone --ignore-checksum", rcloneServerFlags{"--ignore-checksum"}.copyTree}, tool{"rsync", copyWithRsync})
 }
 
 func listHopcopyTools(cluster clusterSpec) []tool {

@@ -26,11 +26,15 @@ func runClients(clients ...*exec.Cmd) ([]*exec.Cmd, error) {
 	return clients, group.Wait()
 }
 
-// copyWithRclone copies to rclone's WebDAV server, without encryption, atomic publication or fsync.
-func copyWithRclone(ctx context.Context, t *trial) (measurement, error) {
+// rcloneServerFlags are further flags of rclone's WebDAV server. By default, it checks each file that it writes with MD5.
+type rcloneServerFlags []string
+
+// copyTree copies to the server without encryption, atomic publication or fsync.
+func (flags rcloneServerFlags) copyTree(ctx context.Context, t *trial) (measurement, error) {
 	address, err := chooseAddress()
 	if err == nil {
-		err = t.startListeningServer(address, "rclone", "serve", "webdav", "--config=", "--addr", address.String(), t.destination)
+		arguments := []string{"rclone", "serve", "webdav", "--config=", "--addr", address.String(), t.destination}
+		err = t.startListeningServer(address, append(arguments, flags...)...)
 	}
 	if err != nil {
 		return measurement{}, err

@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -27,6 +28,8 @@ const (
 	// maxDeletedObjectCount is the largest copy that is deleted before the next trial. For a minute or more, ext4
 	// without a journal steps over each deleted inode whenever it allocates one, which slows the next tool.
 	maxDeletedObjectCount = 1000
+	// processMemoryBytes exceeds the memory of any tool's processes.
+	processMemoryBytes = 2 * units.GB
 )
 
 type tool struct {
@@ -81,12 +84,6 @@ func compareTools(ctx context.Context, bed *testbed.Testbed, spec dataset.Spec, 
 		t := &trial{binary: bed.Binary, source: source, directory: directory, destination: filepath.Join(directory, "copy"), spec: spec}
 		return t.runTool(ctx, tool)
 	}
-	// A VM's first use of its memory takes faults in the host, which would also slow only the first tool.
-	if spec.ObjectCount <= maxDeletedObjectCount {
-		if _, err := runTrial("warm-up", tool{measure: copyLocally}); err != nil {
-			return err
-		}
-	}
 	results := make([][]measurement, len(tools))
 	for round := range *runCount {
 		for index, tool := range tools {
@@ -130,7 +127,7 @@ func (t *trial) joinPath(name string) string { return filepath.Join(t.directory,
 
 // timeCopy times copyTree on a synced file system, checks the copy and stops the servers. copyTree returns its clients.
 func (t *trial) timeCopy(copyTree func() ([]*exec.Cmd, error)) (result measurement, err error) {
-	if err := disk.SyncFileSystem(t.directory); err != nil {
+	if err := errors.Join(disk.SyncFileSystem(t.directory), prefaultMemory(t.spec.TotalBytes+processMemoryBytes)); err != nil {
 		return result, err
 	}
 	startTime := time.Now()
