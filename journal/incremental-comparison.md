@@ -88,3 +88,11 @@ The destination never learns the source's keys, so `verify` kept reporting an ob
 A later change gave connections only to the directions that gateways dial in advance. An inventory travels the other way,
 so unchanged reruns took 12.4 to 12.6 s again, and no test noticed. The reverse direction now has a count too, and is
 dialed on demand. With 300,000 files an unchanged rerun fell from 5.0 to 2.2 s (one run each).
+
+## Objects that were edited in place
+
+A segment that is leased again, and every range of a later pass, first asks the destinations what they hold. A
+destination with a valid receipt for an older version of the same size replied with that receipt's checksum, and the
+source hashed the whole object to compare it: once for each range, and once for the completion. Reading the code found
+this; in the regression test a 100 kB object was read 14 times. The listing has already made that comparison, so during
+a transfer a destination now omits a copy whose receipt names another source version.

@@ -44,7 +44,7 @@ func (r *Responder) InspectObjects(ctx context.Context, request *hopcopyv1.Inspe
 		r.discardTable() // The job has written receipts since the table was opened.
 	}
 	published := slices.DeleteFunc(inspections, func(i inspection) bool { return i.published.Key == "" })
-	if err := r.resolveChecksums(ctx, published); err != nil {
+	if err := r.resolveChecksums(ctx, published, request.Layout != nil); err != nil {
 		return nil, err
 	}
 	return &hopcopyv1.InspectObjectsResponse{Objects: slices.DeleteFunc(results, func(o *hopcopyv1.InspectedObject) bool {
@@ -89,7 +89,7 @@ func mergeParts(parts []store.Part, entry *manifest.Entry) []*hopcopyv1.StagedEx
 	return extents
 }
 
-func (r *Responder) resolveChecksums(ctx context.Context, inspections []inspection) error {
+func (r *Responder) resolveChecksums(ctx context.Context, inspections []inspection, isTransfer bool) error {
 	if len(inspections) == 0 {
 		return nil
 	}
@@ -106,15 +106,18 @@ func (r *Responder) resolveChecksums(ctx context.Context, inspections []inspecti
 		return err
 	}
 	return runConcurrently(ctx, len(inspections), func(ctx context.Context, i int) error {
-		return ignoreObjectFailure(r.resolveChecksum(ctx, &inspections[i], &receipts[i]))
+		return ignoreObjectFailure(r.resolveChecksum(ctx, &inspections[i], &receipts[i], isTransfer))
 	})
 }
 
-func (r *Responder) resolveChecksum(ctx context.Context, inspected *inspection, stored *receipt.Receipt) (err error) {
+func (r *Responder) resolveChecksum(ctx context.Context, inspected *inspection, stored *receipt.Receipt, isTransfer bool) (err error) {
 	digest := stored.Checksum
 	switch {
 	case stored.MatchesObject(inspected.published):
 		inspected.result.HasSourceVersion = stored.SourceVersion == inspected.entry.Version
+		if isTransfer && !inspected.result.HasSourceVersion {
+			return nil // The listing has compared this copy. Its checksum would make the source hash the whole object again.
+		}
 	case inspected.entry.Role == manifest.RoleRange:
 		// While a range is open, the published object is an older version. Each range would hash all of it again.
 		return nil

@@ -3,6 +3,7 @@ package listing
 import (
 	"io/fs"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -80,6 +81,24 @@ func TestReconcileReadsNoContentOfVerifiedObjects(t *testing.T) {
 		require.Zero(t, entry.NeedMask)
 		require.Equal(t, entry.Role == manifest.RoleRange, entry.AdoptMask == 0)
 	}
+}
+
+func TestReconcileDoesNotHashAnObjectThatWasEditedInPlace(t *testing.T) {
+	f := newFixture(t)
+	f.source.PutObject("large", strings.Repeat("o", 100_000))
+	f.runJob()
+	f.source.PutObject("large", strings.Repeat("n", 100_000))
+	f.listJob()
+	var readCount atomic.Int64
+	f.source.Intercept = func(string, string) error {
+		readCount.Add(1)
+		return nil
+	}
+	for _, segment := range f.readSegments() {
+		f.reconcileEntries(segment.Entries)
+		require.EqualValues(t, 0b11, segment.Entries[0].NeedMask)
+	}
+	require.Zero(t, readCount.Load())
 }
 
 func TestReadErrorDuringHashingNeverAdoptsAnObject(t *testing.T) {
