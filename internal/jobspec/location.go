@@ -49,7 +49,7 @@ func resolveLocation(region, url string) (*hopcopyv1.Location, error) {
 	if err != nil {
 		return nil, fmt.Errorf("invalid path %q: %w", path, err)
 	}
-	return &hopcopyv1.Location{Region: region, Url: strings.Replace(url, path, resolved, 1)}, nil
+	return &hopcopyv1.Location{Region: region, Url: storeurl.ReplaceDirectory(url, resolved)}, nil
 }
 
 // ResolvePath returns an absolute path without symbolic links. The last components need not exist.

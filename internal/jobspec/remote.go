@@ -30,5 +30,5 @@ func CleanRemoteURL(url string) (string, error) {
 	if !filepath.IsAbs(path) {
 		return "", fmt.Errorf("path %q is relative, expected its absolute path on the gateways' machines", path)
 	}
-	return strings.Replace(url, path, filepath.Clean(path), 1), nil
+	return storeurl.ReplaceDirectory(url, filepath.Clean(path)), nil
 }

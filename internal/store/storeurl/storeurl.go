@@ -44,6 +44,22 @@ func GetDirectory(location string) (path string, isDirectory bool) {
 	return location, scheme == ""
 }
 
+// ReplaceDirectory returns a directory location with its path replaced. It leaves a URL without a path unchanged.
+// It percent-encodes path only if necessary, because the spelling of a location identifies an unfinished job.
+func ReplaceDirectory(location, path string) string {
+	oldPath, _ := GetDirectory(location)
+	if oldPath == "" {
+		return location
+	}
+	literal := strings.Replace(location, oldPath, path, 1)
+	if literalPath, _ := GetDirectory(literal); literalPath == path {
+		return literal
+	}
+	parsed, _ := url.Parse(location) // GetDirectory has parsed it.
+	parsed.Path, parsed.RawPath = path, ""
+	return parsed.String()
+}
+
 // ContainsLocation reports whether inner is outer or lies below it.
 func ContainsLocation(outer, inner string) bool {
 	outer, _ = GetDirectory(outer)
