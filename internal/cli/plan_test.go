@@ -65,6 +65,7 @@ func TestPlanRejectsInvalidInput(t *testing.T) {
 	for arguments, cause := range map[string]string{
 		"--max-cost -1":                      "not negative",
 		"--max-cost 1 --size lots":           "invalid size",
+		"--max-cost 1 --size 1,5TB":          "decimal point",
 		"--max-cost 1 --size 9EB":            "--size is",
 		"--max-cost 1 --objects -1":          "--objects is -1",
 		"--max-cost 1 --scale 0":             "--scale is 0",

@@ -26,7 +26,9 @@ var (
 	commaGroupedPattern    = regexp.MustCompile(`^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$`)
 	pointGroupedPattern    = regexp.MustCompile(`^[1-9]\d{0,2}(\.\d{3})+,\d+$`)
 	decimalCommaPattern    = regexp.MustCompile(`\d,\d`)
-	groupingSpaceRemover   = strings.NewReplacer("\u00a0", "", "\u202f", "")
+	// decimalPointPattern matches a semicolon-separated cell whose point cannot separate thousands.
+	decimalPointPattern  = regexp.MustCompile(`(?m)(^|;)[ "$]*(0\.\d+|\d+\.(\d\d?|\d{4,}))[ "$]*(;|$)`)
+	groupingSpaceRemover = strings.NewReplacer("\u00a0", "", "\u202f", "")
 )
 
 func bindText(field *string) cell {
@@ -111,6 +113,19 @@ func (u *volumeUnit) bindColumn() column {
 	}}
 }
 
+const unknownDecimalMark rune = 0
+
+// detectDecimalMark returns the decimal mark of a table. Locales with a decimal comma use the delimiter ';'.
+func detectDecimalMark(content []byte, delimiter rune) rune {
+	switch {
+	case delimiter == ';' && decimalCommaPattern.Match(content):
+		return ','
+	case delimiter == ';' && !decimalPointPattern.Match(content):
+		return unknownDecimalMark
+	}
+	return '.'
+}
+
 // parseNumber reads a number as a spreadsheet formats it. decimalMark is the one that the file uses.
 func parseNumber(text string, decimalMark rune, minimum, maximum float64) (float64, error) {
 	text = strings.TrimSpace(groupingSpaceRemover.Replace(strings.Trim(text, "$")))
@@ -119,6 +134,8 @@ func parseNumber(text string, decimalMark rune, minimum, maximum float64) (float
 		text = strings.ReplaceAll(text, ".", "")
 	case decimalMark == ',' && strings.Contains(text, "."):
 		return 0, errors.New("the point is ambiguous in a file with decimal commas; use one decimal mark and no thousands separator")
+	case decimalMark == unknownDecimalMark && ambiguousNumberPattern.MatchString(strings.Replace(text, ".", ",", 1)):
+		return 0, fmt.Errorf("the point is ambiguous; write %s0 or %s", text, strings.Replace(text, ".", "", 1))
 	case ambiguousNumberPattern.MatchString(text):
 		if decimalMark != ',' {
 			return 0, fmt.Errorf("the comma is ambiguous; write %s or %s", strings.Replace(text, ",", ".", 1), strings.Replace(text, ",", "", 1))

@@ -44,12 +44,13 @@ func TestLoadReadsSpreadsheetFormats(t *testing.T) {
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(sampleRegions, ",", "\t"))
 	require.NoError(t, err)
 	for name, content := range map[string]string{
-		"BOM and CRLF":         "\ufeff" + strings.ReplaceAll(sampleRegions, "\n", "\r\n"),
-		"CR":                   strings.ReplaceAll(sampleRegions, "\n", "\r"),
-		"UTF-16 with tabs":     utf16,
-		"decimal commas":       "sep=;\n" + strings.NewReplacer(",", ";", ".", ",").Replace(sampleRegions),
-		"title and empty rows": "Our regions,,,\n\n" + sampleRegions + ",,,,,\n",
-		"padding and currency": strings.NewReplacer(",", " , ", "1.5", "$1.5", "max_vms", "Max VMs").Replace(sampleRegions),
+		"BOM and CRLF":          "\ufeff" + strings.ReplaceAll(sampleRegions, "\n", "\r\n"),
+		"CR":                    strings.ReplaceAll(sampleRegions, "\n", "\r"),
+		"UTF-16 with tabs":      utf16,
+		"decimal commas":        "sep=;\n" + strings.NewReplacer(",", ";", ".", ",").Replace(sampleRegions),
+		"semicolons and points": strings.ReplaceAll(sampleRegions, ",", ";"),
+		"title and empty rows":  "Our regions,,,\n\n" + sampleRegions + ",,,,,\n",
+		"padding and currency":  strings.NewReplacer(",", " , ", "1.5", "$1.5", "max_vms", "Max VMs").Replace(sampleRegions),
 	} {
 		actual, err := loadSample(t, map[string]string{regionsFile: content})
 		require.NoError(t, err, name)
@@ -77,6 +78,7 @@ func TestLoadErrorNamesFileLineAndCause(t *testing.T) {
 		{linksFile, linksHeader + "a,b,1,1,,bulk\n", `:2: tier_schedule "bulk" is not defined`},
 		{linksFile, linksHeader + "a,\"b,1,1\n", ":2: extraneous or missing"},
 		{tiersFile, "tier_schedule;from_gb;usd_per_gb\ninternet;0;0,1\ninternet;10.000;0,08\n", `:3: from_gb is "10.000": the point is ambiguous`},
+		{usageFile, "region;tier_schedule;month_to_date_gb\na;internet;20.000\n", `:2: month_to_date_gb is "20.000": the point is ambiguous`},
 		{tiersFile, tiersHeader + "internet,5,1\n", ":2: the first tier"},
 		{tiersFile, tiersHeader + "internet,0,1\ninternet,0,1\n", ":3: from_gb must increase"},
 	} {

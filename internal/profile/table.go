@@ -63,10 +63,10 @@ func parseTable[Row any](content []byte, bindColumns func(*Row) []column, accept
 	columns := bindColumns(&row)
 	content = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)))
 	reader, header, line, err := findHeader(content, columns)
-	decimalMark := '.'
-	if err == nil && reader.Comma == ';' && decimalCommaPattern.Match(content) {
-		decimalMark = ','
+	if err != nil {
+		return line, err
 	}
+	decimalMark := detectDecimalMark(content, reader.Comma)
 	for err == nil {
 		var record []string
 		if record, err = reader.Read(); err != nil {

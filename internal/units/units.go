@@ -4,6 +4,7 @@ package units
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -24,8 +25,14 @@ const (
 	TiB Bytes = 1 << 40
 )
 
+// decimalCommaPattern matches a comma that cannot separate thousands. humanize.ParseBytes would drop it.
+var decimalCommaPattern = regexp.MustCompile(`^0*,|,(\d{0,2}(\D|$)|\d{4})`)
+
 // ParseBytes parses a size with an optional unit, such as "100TB" or "4GiB".
 func ParseBytes(text string) (Bytes, error) {
+	if decimalCommaPattern.MatchString(text) {
+		return 0, fmt.Errorf("invalid size %q: expected a decimal point instead of a comma", text)
+	}
 	size, err := humanize.ParseBytes(text)
 	if err != nil || size > math.MaxInt64 {
 		return 0, fmt.Errorf("invalid size %q: expected a non-negative number with a unit, such as 100TB or 4GiB", text)
