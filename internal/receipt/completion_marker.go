@@ -32,3 +32,8 @@ func WriteMarker(ctx context.Context, destination store.Metadata, marker Marker)
 func ReadMarker(ctx context.Context, destination store.Metadata) (*Marker, error) {
 	return readDocument[Marker](ctx, destination, markerName)
 }
+
+// DeleteMarker deletes the completion marker, if there is one.
+func DeleteMarker(ctx context.Context, destination store.Metadata) error {
+	return destination.DeleteMetadata(ctx, markerName)
+}

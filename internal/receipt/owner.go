@@ -39,7 +39,7 @@ func ClaimOwner(ctx context.Context, destination store.Metadata, jobID string, f
 	}
 	marker, err := ReadMarker(ctx, destination)
 	if isUndecodable(err) || marker != nil && marker.JobID != jobID {
-		return destination.DeleteMetadata(ctx, markerName)
+		return DeleteMarker(ctx, destination)
 	}
 	return err
 }

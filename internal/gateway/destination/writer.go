@@ -139,7 +139,8 @@ func (p *writerProvider) openWriter(ctx context.Context, target store.Store) (er
 		return err
 	}
 	var writer store.Writer
-	for _, stagingID := range listStagingIDs(jobID, p.topology.Load().GetPass()) {
+	var stagingID string
+	for _, stagingID = range listStagingIDs(jobID, p.topology.Load().GetPass()) {
 		if writer, err = target.OpenWriter(ctx, stagingID, p.config.GatewayID); !errors.Is(err, store.ErrFenced) {
 			break
 		}
@@ -147,7 +148,10 @@ func (p *writerProvider) openWriter(ctx context.Context, target store.Store) (er
 	if err != nil {
 		return err
 	}
-	if err := receipt.ClaimOwner(ctx, target, jobID, finishedJobIDs); err != nil {
+	if err = receipt.ClaimOwner(ctx, target, jobID, finishedJobIDs); err == nil && stagingID != jobID {
+		err = receipt.DeleteMarker(ctx, target) // An earlier pass of this job has finished the destination.
+	}
+	if err != nil {
 		return errors.Join(err, writer.Close())
 	}
 	p.current, p.opened = writer, append(p.opened, writer)

@@ -27,3 +27,17 @@ func TestLostGatewayIsFencedBeforeAListing(t *testing.T) {
 	_, err = lostWriter.PutObjects(t.Context(), []store.WholeObject{storetest.GenerateObject("key", 1)})
 	require.ErrorIs(t, err, store.ErrFenced)
 }
+
+func TestLaterPassDeletesTheCompletionMarkerBeforeItWrites(t *testing.T) {
+	d, target, sealObjects := createDestination(t)
+	require.NoError(t, d.FinishJob(t.Context(), &hopcopyv1.Pass{Number: 1}, &hopcopyv1.FinishTask{Complete: true}))
+
+	d.UpdateTopology(&hopcopyv1.Topology{Pass: 2})
+	added := storetest.NewObject("added", nil)
+	_, err := d.HandleChunk(t.Context(), sealObjects(added))
+	require.NoError(t, err)
+	storetest.RequireObject(t, target, added)
+	marker, err := receipt.ReadMarker(t.Context(), target)
+	require.NoError(t, err)
+	require.Nil(t, marker)
+}
