@@ -60,7 +60,8 @@ func measureFullDemand(ctx context.Context, spec *hopcopyv1.JobSpec) (*hopcopyv1
 		return nil, err
 	}
 	defer source.Close()
-	counter := manifest.NewDemandCounter(manifest.NewLayout(machine.MinChunkBytes, spec.GetDestinations()), len(spec.GetDestinations()))
+	layout := manifest.NewLayout(&hopcopyv1.Assignment{Spec: spec, ChunkBytes: int64(machine.MinChunkBytes)})
+	counter := manifest.NewDemandCounter(layout, len(spec.GetDestinations()))
 	for object, err := range source.List(ctx, "") {
 		if err == nil && matcher.IsIncluded(object.Key, false) {
 			counter.AddObject(object)

@@ -55,9 +55,7 @@ func (r *Responder) InspectObjects(ctx context.Context, request *hopcopyv1.Inspe
 // locateContent lists parts before it stats the key, so an upload that completes in between is seen at least once.
 func (r *Responder) locateContent(ctx context.Context, inspected *inspection, partLayout *hopcopyv1.PartLayout) error {
 	source := inspected.entry.Object
-	layout := manifest.Layout{
-		ChunkBytes: units.Bytes(partLayout.GetChunkBytes()), MinPartBytes: units.Bytes(partLayout.GetMinPartBytes()), HasBucket: partLayout.GetHasBucket(),
-	}
+	layout := manifest.DecodeLayout(partLayout)
 	if partLayout != nil && layout.IsMultipart(source.Size) {
 		parts, err := r.listParts(ctx, store.Upload{Source: source, PartSize: layout.PartSize(source.Size)})
 		if err != nil {

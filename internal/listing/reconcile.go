@@ -42,8 +42,7 @@ func NewReconciler(source store.Store, destinations []Destination, layout manife
 // An entry whose source object turns out to be changed or unreadable gets a Failure.
 // The entries are those of one segment, or a subsequence of them.
 func (r *Reconciler) Reconcile(ctx context.Context, entries []manifest.Entry) (StagedParts, error) {
-	layout := &hopcopyv1.PartLayout{ChunkBytes: int64(r.layout.ChunkBytes), MinPartBytes: int64(r.layout.MinPartBytes), HasBucket: r.layout.HasBucket}
-	return r.reconcileMasks(ctx, entries, func(entryIndex int) uint32 { return entries[entryIndex].NeedMask }, layout)
+	return r.reconcileMasks(ctx, entries, func(entryIndex int) uint32 { return entries[entryIndex].NeedMask }, manifest.EncodeLayout(r.layout))
 }
 
 // GetMask returns the destinations that have staged the part at partOffset of the entry at entryIndex.

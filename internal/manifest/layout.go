@@ -26,14 +26,24 @@ type Layout struct {
 	HasPartRecords bool
 }
 
-// NewLayout returns the layout of a job with the given chunk size and destinations.
-func NewLayout(chunkBytes units.Bytes, destinations []*hopcopyv1.Location) Layout {
-	layout := Layout{ChunkBytes: chunkBytes}
-	for _, destination := range destinations {
+// NewLayout returns the layout for the sizes and the destinations of assignment.
+func NewLayout(assignment *hopcopyv1.Assignment) Layout {
+	layout := Layout{ChunkBytes: units.Bytes(assignment.GetChunkBytes()), MinPartBytes: units.Bytes(assignment.GetMinPartBytes())}
+	for _, destination := range assignment.GetSpec().GetDestinations() {
 		layout.HasBucket = layout.HasBucket || storeurl.IsBucket(destination.GetUrl())
 		layout.HasPartRecords = layout.HasPartRecords || storeurl.HasPartRecords(destination.GetUrl())
 	}
 	return layout
+}
+
+// EncodeLayout returns the fields of layout that determine part sizes.
+func EncodeLayout(layout Layout) *hopcopyv1.PartLayout {
+	return &hopcopyv1.PartLayout{ChunkBytes: int64(layout.ChunkBytes), MinPartBytes: int64(layout.MinPartBytes), HasBucket: layout.HasBucket}
+}
+
+// DecodeLayout is the inverse of EncodeLayout.
+func DecodeLayout(encoded *hopcopyv1.PartLayout) Layout {
+	return Layout{ChunkBytes: units.Bytes(encoded.GetChunkBytes()), MinPartBytes: units.Bytes(encoded.GetMinPartBytes()), HasBucket: encoded.GetHasBucket()}
 }
 
 // PartSize returns the part size, a power of two, of an object of the given size.

@@ -88,8 +88,7 @@ func New(config Config) *Source {
 	if storeurl.IsBucket(spec.GetSource().GetUrl()) {
 		readerCount = bucketReaderCount
 	}
-	layout := manifest.NewLayout(units.Bytes(config.Assignment.GetChunkBytes()), spec.GetDestinations())
-	layout.MinPartBytes = units.Bytes(config.Assignment.GetMinPartBytes())
+	layout := manifest.NewLayout(config.Assignment)
 	s := &Source{
 		config:           config,
 		layout:           layout,
