@@ -2,22 +2,18 @@
 package disk
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/hopcopy/hopcopy/internal/pipeline"
 )
 
 const workerCount = 32
 
-// RunInParallel calls work for each index below count, on workerCount goroutines.
+// RunInParallel calls work for each index below count, on workerCount goroutines, until a call fails.
 func RunInParallel(count int, work func(index int) error) error {
-	var group errgroup.Group
-	group.SetLimit(workerCount)
-	for index := range count {
-		group.Go(func() error { return work(index) })
-	}
-	return group.Wait()
+	return pipeline.VisitIndexes(context.Background(), count, workerCount, func(_ context.Context, index int) error { return work(index) })
 }
 
 // RemoveTree is os.RemoveAll, in parallel over the directories three levels below root.

@@ -17,7 +17,7 @@ import (
 // so such an object is neither sent nor counted as unchanged. Later reads are pinned to the version that it checked.
 func (h *hasher) checkBatches(batches pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry] {
 	return pipeline.Map(batches, listWindow, func(ctx context.Context, entries []manifest.Entry) ([]manifest.Entry, error) {
-		return entries, runConcurrently(ctx, len(entries), func(ctx context.Context, i int) error {
+		return entries, pipeline.VisitIndexes(ctx, len(entries), objectConcurrency, func(ctx context.Context, i int) error {
 			if err := h.checkListedDigests(ctx, &entries[i]); isObjectFailure(err) {
 				entries[i].SetFailure(describeFailure(err))
 			} else if err != nil {

@@ -3,7 +3,6 @@ package listing
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/hopcopy/hopcopy/internal/checksum"
@@ -38,17 +37,4 @@ func (h *hasher) hashObject(ctx context.Context, object store.Object) (checksum.
 	}
 	defer h.memory.Release(weight)
 	return store.HashObject(ctx, h.objects, object)
-}
-
-// runConcurrently calls process for each index below count, and returns the first error.
-func runConcurrently(ctx context.Context, count int, process func(ctx context.Context, index int) error) error {
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(objectConcurrency)
-	for index := 0; index < count && groupCtx.Err() == nil; index++ {
-		group.Go(func() error { return process(groupCtx, index) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
 }

@@ -10,6 +10,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/pipeline"
 	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -32,7 +33,7 @@ func (r *Responder) InspectObjects(ctx context.Context, request *hopcopyv1.Inspe
 	}
 	results := make([]*hopcopyv1.InspectedObject, len(segment.Entries))
 	inspections := make([]inspection, len(segment.Entries))
-	err = runConcurrently(ctx, len(inspections), func(ctx context.Context, i int) error {
+	err = pipeline.VisitIndexes(ctx, len(inspections), objectConcurrency, func(ctx context.Context, i int) error {
 		results[i] = &hopcopyv1.InspectedObject{Index: uint32(i)}
 		inspections[i] = inspection{entry: &segment.Entries[i], result: results[i]}
 		return ignoreObjectFailure(r.locateContent(ctx, &inspections[i], request.Layout))
@@ -103,7 +104,7 @@ func (r *Responder) resolveChecksums(ctx context.Context, inspections []inspecti
 	if err != nil {
 		return err
 	}
-	return runConcurrently(ctx, len(inspections), func(ctx context.Context, i int) error {
+	return pipeline.VisitIndexes(ctx, len(inspections), objectConcurrency, func(ctx context.Context, i int) error {
 		return ignoreObjectFailure(r.resolveChecksum(ctx, &inspections[i], &receipts[i], isTransfer))
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -12,7 +13,7 @@ import (
 // If the content differs, the update keeps the adopted version, and the store rejects it.
 func (r *Responder) PrepareUpdates(ctx context.Context, entries []manifest.Entry, destinationIndex int) ([]store.ModeTimeUpdate, error) {
 	updates := make([]store.ModeTimeUpdate, len(entries))
-	return updates, runConcurrently(ctx, len(entries), func(ctx context.Context, i int) error {
+	return updates, pipeline.VisitIndexes(ctx, len(entries), objectConcurrency, func(ctx context.Context, i int) error {
 		entry := &entries[i]
 		updates[i] = store.ModeTimeUpdate{Source: entry.Object, Version: entry.AdoptedVersions[destinationIndex]}
 		current, err := r.destination.Stat(ctx, entry.Key)

@@ -9,6 +9,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/manifest"
+	"github.com/hopcopy/hopcopy/internal/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -64,7 +65,7 @@ func (r *Reconciler) reconcileMasks(ctx context.Context, entries []manifest.Entr
 	layout *hopcopyv1.PartLayout,
 ) (StagedParts, error) {
 	replies := make([]map[int]*hopcopyv1.InspectedObject, len(r.destinations))
-	err := runConcurrently(ctx, len(r.destinations), func(ctx context.Context, destinationIndex int) (err error) {
+	err := pipeline.VisitIndexes(ctx, len(r.destinations), objectConcurrency, func(ctx context.Context, destinationIndex int) (err error) {
 		var entryIndexes []int
 		for i := range entries {
 			if getMask(i)&(1<<destinationIndex) != 0 {
@@ -92,7 +93,7 @@ func (r *Reconciler) reconcileMasks(ctx context.Context, entries []manifest.Entr
 		}
 	}
 	slices.Sort(heldIndexes)
-	return StagedParts{holdings}, runConcurrently(ctx, len(heldIndexes), func(ctx context.Context, i int) error {
+	return StagedParts{holdings}, pipeline.VisitIndexes(ctx, len(heldIndexes), objectConcurrency, func(ctx context.Context, i int) error {
 		return r.adoptEqualCopies(ctx, &entries[heldIndexes[i]], holdings[heldIndexes[i]], layout == nil)
 	})
 }

@@ -6,8 +6,7 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/hopcopy/hopcopy/internal/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -52,19 +51,16 @@ func (r *rechecker) recheckBatch(ctx context.Context, batch []verification) erro
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(verifyWindow)
-	for i, mismatch := range mismatches {
+	return pipeline.VisitIndexes(ctx, len(mismatches), verifyWindow, func(ctx context.Context, i int) error {
 		candidates := intents[i]
 		if inForce[i].Receipt != nil {
 			candidates = slices.DeleteFunc(candidates, func(intent locatedReceipt) bool { return !isIntentPending(intent, inForce[i]) })
-			if *inForce[i].Receipt != mismatch.Receipt {
+			if *inForce[i].Receipt != mismatches[i].Receipt {
 				candidates = append(candidates, inForce[i])
 			}
 		}
-		group.Go(func() error { return r.recheckObject(ctx, mismatch, candidates) })
-	}
-	return group.Wait()
+		return r.recheckObject(ctx, mismatches[i], candidates)
+	})
 }
 
 func (r *rechecker) recheckObject(ctx context.Context, mismatch *verification, candidates []locatedReceipt) error {

@@ -3,10 +3,9 @@ package store
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/checksum"
+	"github.com/hopcopy/hopcopy/internal/pipeline"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
@@ -23,19 +22,11 @@ func HashObject(ctx context.Context, source Store, object Object) (checksum.Dige
 		return hashRange(ctx, source, object, 0)
 	}
 	digests := make([]checksum.Digest, (object.Size+HashRangeBytes-1)/HashRangeBytes)
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(HashConcurrency)
-	for index := 0; index < len(digests) && groupCtx.Err() == nil; index++ {
-		group.Go(func() (err error) {
-			digests[index], err = hashRange(groupCtx, source, object, units.Bytes(index)*HashRangeBytes)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return checksum.Digest{}, err
-	}
-	// Cancellation can end the loop early without failing any read.
-	if err := ctx.Err(); err != nil {
+	err := pipeline.VisitIndexes(ctx, len(digests), HashConcurrency, func(ctx context.Context, index int) (err error) {
+		digests[index], err = hashRange(ctx, source, object, units.Bytes(index)*HashRangeBytes)
+		return err
+	})
+	if err != nil {
 		return checksum.Digest{}, err
 	}
 	return checksum.CombineParts(digests), nil

@@ -10,13 +10,13 @@ import (
 	"log/slog"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/chunk"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/listing"
+	"github.com/hopcopy/hopcopy/internal/pipeline"
 	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -130,16 +130,11 @@ func (d *Destination) selectAbsentObjects(ctx context.Context, objects []store.W
 	if err != nil {
 		return nil, err
 	}
-	var group errgroup.Group
-	group.SetLimit(statConcurrency)
 	statErrors := make([]error, len(objects))
-	for index, object := range objects {
-		group.Go(func() error {
-			_, statErrors[index] = target.Stat(ctx, object.Source.Key)
-			return ctx.Err()
-		})
-	}
-	err = group.Wait()
+	err = pipeline.VisitIndexes(ctx, len(objects), statConcurrency, func(ctx context.Context, index int) error {
+		_, statErrors[index] = target.Stat(ctx, objects[index].Source.Key)
+		return ctx.Err()
+	})
 	for index, object := range objects {
 		if errors.Is(statErrors[index], store.ErrNotFound) {
 			absent = append(absent, object)

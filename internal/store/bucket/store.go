@@ -9,8 +9,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/hopcopy/hopcopy/internal/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -111,23 +110,7 @@ const callConcurrency = 64
 
 // VisitConcurrently calls visit for each item, and returns the first error.
 func VisitConcurrently[T any](ctx context.Context, items []T, visit func(context.Context, T) error) error {
-	group, groupCtx := errgroup.WithContext(ctx)
-	queue := make(chan T, len(items))
-	for _, item := range items {
-		queue <- item
-	}
-	close(queue)
-	for range min(len(items), callConcurrency) {
-		group.Go(func() error {
-			for item := range queue {
-				if err := visit(groupCtx, item); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
+	return pipeline.VisitIndexes(ctx, len(items), callConcurrency, func(ctx context.Context, index int) error { return visit(ctx, items[index]) })
 }
 
 func ignoreNotFound(err error) error {
