@@ -65,7 +65,7 @@ func newClusterUpCommand(options *globalOptions) *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	command.Flags().IntVar(&options.clusterOptions.CoordinatorCount, "coordinators", 0, "`count` of coordinators, 1 or 3 (default 1)")
-	command.Flags().Func("gateway-buffer", "`size` of each gateway's chunk memory (default: one second of its egress, at least 64MiB)",
+	command.Flags().Func("gateway-buffer", "`size` of each gateway's chunk memory (default: its traffic of one second and three round trips, at least 64MiB)",
 		func(text string) (err error) {
 			options.clusterOptions.GatewayBufferBytes, err = units.ParseBytes(text)
 			return err

@@ -58,7 +58,7 @@ func newDemoCommand(options *globalOptions) *cobra.Command {
 
 // limitProfile saves the selected profile to directory with at most demoVMsPerRegion, and selects that copy.
 func (o *globalOptions) limitProfile(directory string) error {
-	selected, _, err := cluster.Cluster{Directory: o.stateDirectory}.LoadProfile(cluster.Options{ProfileDirectory: o.profileDirectory})
+	selected, err := profile.LoadOrBuiltin(o.profileDirectory)
 	if err != nil {
 		return err
 	}
