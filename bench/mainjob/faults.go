@@ -76,7 +76,7 @@ func runSlowdown(ctx context.Context, bed *testbed.Testbed, job testbed.Job, isW
 		if isWholeRegion {
 			selector = targetNode.Region
 		}
-		if err := run.ChangeLink(ctx, selector, "*", fmt.Sprint("--rate-factor=", slowRateFactor)); err != nil {
+		if err := run.CLI.ChangeLink(ctx, selector, "*", fmt.Sprint("--rate-factor=", slowRateFactor)); err != nil {
 			return err
 		}
 		faultTime = time.Now()

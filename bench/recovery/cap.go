@@ -57,7 +57,7 @@ func runWithCutLink(ctx context.Context, bed *testbed.Testbed) error {
 				return err
 			}
 		}
-		if err := run.ChangeLink(ctx, cutLinkRegions[1], cutLinkRegions[2], "--cut"); err != nil {
+		if err := run.CLI.ChangeLink(ctx, cutLinkRegions[1], cutLinkRegions[2], "--cut"); err != nil {
 			return err
 		}
 		fmt.Printf("cut %s -> %s after %.1f s\n", cutLinkRegions[1], cutLinkRegions[2], time.Since(run.SubmitTime).Seconds())

@@ -113,7 +113,7 @@ func measureResendsOfFullRelay(ctx context.Context, bed *testbed.Testbed) error 
 			}
 			relays, err := run.CLI.FindNodes(ctx, func(node driver.Node) bool { return node.Region == branchRelays })
 			if err == nil && !isStalled {
-				err = run.ChangeLink(ctx, relays[0].ID, lastRelays, "--rate-factor=0.001")
+				err = run.CLI.ChangeLink(ctx, relays[0].ID, lastRelays, "--rate-factor=0.001")
 			}
 			if err != nil || relays[0].BufferedBytes >= int64(heldSize) {
 				return err

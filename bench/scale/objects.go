@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/hopcopy/hopcopy/bench/testbed"
@@ -119,20 +118,6 @@ func (b *benchmark) checkFailureReport(job driver.Job) error {
 	return nil
 }
 
-// killCluster kills every process and waits until all have exited.
-func (b *benchmark) killCluster() error {
-	for {
-		pids := b.cli.FindProcesses()
-		for _, pid := range pids {
-			b.cli.SignalProcess(pid, syscall.SIGKILL)
-		}
-		time.Sleep(pollInterval)
-		if status, err := driver.Query[driver.Status](b.ctx, b.cli, "cluster", "status"); err != nil || len(status.Nodes)+len(pids) == 0 {
-			return err
-		}
-	}
-}
-
 // runRestart kills every process when half of the objects are verified, and starts the cluster again.
 func runRestart(b *benchmark) error {
 	spec, err := b.buildSyntheticSpec(getDefaultGroup(), formatDefaultParameters())
@@ -143,7 +128,7 @@ func runRestart(b *benchmark) error {
 	if err != nil {
 		return err
 	}
-	if err := b.killCluster(); err != nil {
+	if err := b.cli.KillCluster(b.ctx); err != nil {
 		return err
 	}
 	writtenAtKill, err := synthetic.ReadWrittenBytes(spec.destinations[0])

@@ -3,7 +3,6 @@ package testbed
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"syscall"
 	"time"
@@ -46,12 +45,4 @@ func (r *Run) MeasurePeakRSS(ctx context.Context, deadline time.Time) (peak unit
 		err = errors.Join(err, ctxtime.Sleep(ctx, time.Second))
 	}
 	return peak, err
-}
-
-// ChangeLink runs "cluster link" with one flag.
-func (r *Run) ChangeLink(ctx context.Context, src, dst, flag string) error {
-	if result := r.CLI.RunCommand(ctx, "cluster", "link", src, dst, flag); result.ExitCode != 0 {
-		return fmt.Errorf("cluster link %s %s %s: %s", src, dst, flag, result.Stderr)
-	}
-	return nil
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/hopcopy/hopcopy/bench/testbed"
 	"github.com/hopcopy/hopcopy/internal/dataset"
 	"github.com/hopcopy/hopcopy/internal/units"
+	"github.com/hopcopy/hopcopy/test/driver"
 )
 
 const (
@@ -176,11 +177,7 @@ func sumCPUTime(commands ...*exec.Cmd) (total time.Duration) {
 }
 
 func chooseAddress() (*net.TCPAddr, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, err
-	}
-	return listener.Addr().(*net.TCPAddr), listener.Close()
+	return net.ResolveTCPAddr("tcp", driver.ChooseAddresses(1)[0])
 }
 
 // retryUntilTimeout returns nil at the first success of attempt, or its last error after startTimeout.

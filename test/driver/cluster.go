@@ -21,6 +21,12 @@ func (c CLI) StopCluster() error {
 	return nil
 }
 
+// ChangeLink runs "cluster link" with flags.
+func (c CLI) ChangeLink(ctx context.Context, src, dst string, flags ...string) error {
+	_, err := Query[struct{}](ctx, c, append([]string{"cluster", "link", src, dst}, flags...)...)
+	return err
+}
+
 // FindNodes returns the running nodes that match, the one that buffers the most first. It fails if there is none.
 func (c CLI) FindNodes(ctx context.Context, isMatch func(Node) bool) ([]Node, error) {
 	status, err := Query[Status](ctx, c, "cluster", "status")

@@ -1,12 +1,14 @@
 package driver
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // FindProcesses returns the PID of each running node by its ID. It recognizes a node by its standard output,
@@ -30,6 +32,23 @@ func (c CLI) FindProcesses() map[string]int {
 // SignalProcess sends signal to pid if it is still a node of this cluster, and reports whether it did.
 func (c CLI) SignalProcess(pid int, signal syscall.Signal) bool {
 	return c.identifyProcess(pid) != "" && syscall.Kill(pid, signal) == nil
+}
+
+// KillCluster sends SIGKILL to every node, and waits until the cluster reports none.
+func (c CLI) KillCluster(ctx context.Context) error {
+	const pollInterval = 100 * time.Millisecond
+	for ; ; time.Sleep(pollInterval) {
+		pids := c.FindProcesses()
+		for _, pid := range pids {
+			c.SignalProcess(pid, syscall.SIGKILL)
+		}
+		if len(pids) > 0 && ctx.Err() == nil {
+			continue
+		}
+		if status, err := Query[Status](ctx, c, "cluster", "status"); err != nil || len(status.Nodes) == 0 {
+			return err
+		}
+	}
 }
 
 // identifyProcess returns the ID of the node that runs as pid, or an empty string.

@@ -25,7 +25,7 @@ func TestBucketCopyFitsItsStatedMinimumCapAndIsIncremental(t *testing.T) {
 	f.generateSource(units.MB, 600)
 	f.writeSourceFile("large", generateBytes(9e6))
 	f.uploadSource()
-	query[driver.Status](f, 0, "cluster", "up", "--detach", "--work-store", "s3://data/work")
+	f.startCluster("--work-store", "s3://data/work")
 	defer f.cli.RunCommand(f.ctx, "cluster", "down")
 	refused := f.runCopy(3, "--max-cost", "0.003")
 	f.requireBucketsDone(f.runCopy(0, "--max-cost", driver.FormatNumber(refused.RequiredCostUSD)))
@@ -132,7 +132,7 @@ func TestEachKindOfBucketServesAsWorkStore(t *testing.T) {
 	f.generateSource(100*units.KB, 20)
 	for scheme, region := range map[string]string{"s3": sourceRegion, "gs": "gcp:west", "az": "azure:east"} {
 		f.cli.StateDirectory = t.TempDir()
-		query[driver.Status](f, 0, "cluster", "up", "--detach", "--work-store", scheme+"://data/work")
+		f.startCluster("--work-store", scheme+"://data/work")
 		destination := t.TempDir()
 		job := query[driver.Job](f, 0, "cp", region+"="+f.source, relayRegion+"="+destination, "--max-cost", "1")
 		require.NoError(t, dataset.CompareTrees(f.source, destination))

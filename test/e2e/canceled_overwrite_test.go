@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/test/bucketserver"
 	"github.com/hopcopy/hopcopy/test/driver"
 )
 
@@ -39,7 +40,7 @@ func TestVerifyAfterACanceledOverwriteInADirectory(t *testing.T) {
 
 func TestVerifyAfterACanceledOverwriteInABucket(t *testing.T) {
 	f := newBucketFixture(t)
-	remote := strings.Replace(f.destinations[0], "://", ":", 1)
+	remote := bucketserver.FormatRemote(f.destinations[0])
 	checkCanceledOverwrite(f, 160_000, destinationAccess{
 		listNonEmptyKeys: func() []string { return strings.Fields(f.runRclone("lsf", "--min-size", "1B", remote)) },
 		replaceObject:    func(path, key string) { f.runRclone("copyto", "--ignore-times", path, remote+"/"+key) },

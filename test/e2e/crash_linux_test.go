@@ -34,13 +34,7 @@ func (f *fixture) setRegionColumn(column string, value float64) {
 func (f *fixture) crashCluster(command *driver.Process) {
 	require.NoError(f.t, command.Process.Kill())
 	command.WaitForResult()
-	f.waitUntil("all nodes have exited", func() bool {
-		pids := f.cli.FindProcesses()
-		for _, pid := range pids {
-			f.cli.SignalProcess(pid, syscall.SIGKILL)
-		}
-		return len(pids) == 0 && len(f.listNodes()) == 0
-	})
+	require.NoError(f.t, f.cli.KillCluster(f.ctx))
 }
 
 func TestListingOutlastsFiveLeases(t *testing.T) {
@@ -99,7 +93,7 @@ func TestCrashAfter95Of100PartsSendsOnlyTheRest(t *testing.T) {
 	checkCrashWithinAnObject(t, "direct", 100, func(f *fixture, waitForDurableParts func(int64)) {
 		waitForDurableParts(75)
 		// At two parts per second, the crash precedes the last part.
-		require.Zero(t, f.cli.RunCommand(f.ctx, "cluster", "link", sourceRegion, destinationRegions[0], "--rate-factor", "0.2").ExitCode)
+		require.NoError(t, f.cli.ChangeLink(f.ctx, sourceRegion, destinationRegions[0], "--rate-factor", "0.2"))
 		waitForDurableParts(95)
 	})
 }
@@ -141,7 +135,7 @@ func TestVMsOfAKilledCoordinatorExpireAndWerePrepaid(t *testing.T) {
 	f.generateSource(units.MB, 10)
 	// The VMs are still booting when the coordinator dies, so it never hears from them.
 	f.setRegionColumn("vm_boot_seconds", 3)
-	query[driver.Status](f, 0, "cluster", "up", "--detach")
+	f.startCluster()
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
 	f.waitUntil("a VM is billed", func() bool { return f.getInvoice(job).VMUSD > 0 })
 	require.True(t, f.cli.SignalProcess(f.cli.FindProcesses()["coordinator-1"], syscall.SIGKILL))
@@ -150,7 +144,7 @@ func TestVMsOfAKilledCoordinatorExpireAndWerePrepaid(t *testing.T) {
 	// Without its disk, the coordinator has no record of the VMs.
 	require.NoError(t, os.RemoveAll(filepath.Join(f.cli.StateDirectory, "coordinator-1")))
 	billed := f.getInvoice(job).TotalUSD
-	query[driver.Status](f, 0, "cluster", "up", "--detach")
+	f.startCluster()
 	require.GreaterOrEqual(t, query[driver.Job](f, 0, "job", "status", job.ID).SpentUSD, billed)
 	f.requireDone(query[driver.Job](f, 0, "job", "wait", job.ID))
 }

@@ -109,7 +109,7 @@ func TestEveryPortRejectsPeersWithoutTheClustersCredentials(t *testing.T) {
 	otherAuthority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	f.generateSource(20*units.MB, 10)
-	query[driver.Status](f, 0, "cluster", "up", "--detach", "--coordinators", "3")
+	f.startCluster("--coordinators", "3")
 	process, job := f.startCopy("--max-cost", "1", "--strategy", "direct")
 
 	nodes, portCounts := f.listNodes(), map[string]int{}

@@ -78,6 +78,11 @@ func query[Document any](f *fixture, expectedExitCode int, arguments ...string) 
 	return driver.RequireDocument[Document](f.ctx, f.t, f.cli, expectedExitCode, arguments...)
 }
 
+func (f *fixture) startCluster(flags ...string) driver.Status {
+	f.t.Helper()
+	return query[driver.Status](f, 0, append([]string{"cluster", "up", "--detach"}, flags...)...)
+}
+
 func (f *fixture) generateSource(size units.Bytes, objectCount int) {
 	spec := dataset.Spec{Seed: 7, TotalBytes: size, ObjectCount: objectCount, Content: dataset.ContentBinary}
 	require.NoError(f.t, dataset.Generate(f.source, spec))

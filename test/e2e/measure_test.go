@@ -12,8 +12,8 @@ import (
 
 func TestMeasuredProfileShowsASlowedLinkWithinTheCap(t *testing.T) {
 	f := newFixture(t)
-	query[driver.Status](f, 0, "cluster", "up", "--detach")
-	require.Zero(t, f.cli.RunCommand(f.ctx, "cluster", "link", sourceRegion, relayRegion, "--rate-factor", "0.2").ExitCode)
+	f.startCluster()
+	require.NoError(t, f.cli.ChangeLink(f.ctx, sourceRegion, relayRegion, "--rate-factor", "0.2"))
 	output := filepath.Join(t.TempDir(), "measured")
 	arguments := []string{"profile", "measure", "--allow-region", "aws:*", "--output", output, "--max-cost"}
 

@@ -84,7 +84,7 @@ func (c httpCaller) waitForReadiness(expectedStatusCode int) {
 
 func TestEachRouteRequiresItsCredentials(t *testing.T) {
 	f := newFixture(t)
-	address := query[driver.Status](f, 0, "cluster", "up", "--detach").Nodes[0].Address
+	address := f.startCluster().Nodes[0].Address
 	token := query[pageDocument](f, 0, "cluster", "page").Token
 	authority, err := pki.ParseAuthority(f.readStateFile("authority.pem"))
 	require.NoError(t, err)
@@ -128,7 +128,7 @@ func TestEachRouteRequiresItsCredentials(t *testing.T) {
 func TestJobSubmittedTwiceOverHTTPAppearsOnceInMetricsAndLogs(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceFile("object", []byte("content"))
-	address := query[driver.Status](f, 0, "cluster", "up", "--detach").Nodes[0].Address
+	address := f.startCluster().Nodes[0].Address
 	caller := httpCaller{f: f, address: address, credentialsPEM: f.readStateFile("client.pem")}
 	submitJob := func() string {
 		request := fmt.Sprintf(`{"requestId": "week-1", "spec": {"source": {"region": %q, "url": %q},
@@ -164,7 +164,7 @@ func TestJobSubmittedTwiceOverHTTPAppearsOnceInMetricsAndLogs(t *testing.T) {
 
 func TestCoordinatorWithoutMajorityIsLiveButNotReady(t *testing.T) {
 	f := newFixture(t)
-	coordinators := query[driver.Status](f, 0, "cluster", "up", "--detach", "--coordinators", "3").Nodes[:3]
+	coordinators := f.startCluster("--coordinators", "3").Nodes[:3]
 	caller := httpCaller{f: f, token: query[pageDocument](f, 0, "cluster", "page").Token}
 	leaderCount := 0
 	for _, node := range coordinators {

@@ -74,7 +74,7 @@ func TestPageOnFollowerShowsRunningJobWithKilledRelay(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()
 	consoleMessages := chromedp.Console(b.ctx)
-	nodes := query[driver.Status](f, 0, "cluster", "up", "--detach", "--coordinators", "3").Nodes
+	nodes := f.startCluster("--coordinators", "3").Nodes
 	leader := nodes[slices.IndexFunc(nodes, func(node driver.Node) bool { return node.Leader })]
 	followerIndex := slices.IndexFunc(nodes, func(node driver.Node) bool { return !node.Leader })
 	b.openURL(query[pageDocument](f, 0, "cluster", "page").URLs[followerIndex])
@@ -143,7 +143,7 @@ func TestPageShowsKeysAndPathsAsText(t *testing.T) {
 		require.NoError(t, syscall.Mkfifo(filepath.Join(f.source, key), 0o644))
 		expectedKeys = append(expectedKeys, expected)
 	}
-	query[driver.Status](f, 0, "cluster", "up", "--detach")
+	f.startCluster()
 	job := f.runCopy(1, "--max-cost", "1")
 	require.NotContains(t, f.cli.RunCommand(f.ctx, "job", "status", job.ID).Stdout, "\x1b")
 

@@ -67,7 +67,7 @@ func TestInterruptLeavesNoProcessAndKeepsProgress(t *testing.T) {
 
 func TestPausedJobReleasesGatewaysAndResumes(t *testing.T) {
 	f, process, job := startLongCopy(t)
-	query[driver.Status](f, 0, "cluster", "up", "--detach")
+	f.startCluster()
 	paused := query[driver.Job](f, 0, "job", "pause", job.ID)
 	require.Equal(t, "paused", f.waitForJob(process, 4).State)
 	require.Len(t, f.listNodes(), 2, "only the coordinator and the emulator remain")
@@ -93,7 +93,7 @@ func TestClusterUpReplacesAnEmulatorThatWasJustKilled(t *testing.T) {
 	f := newFixture(t)
 	previousPID := 0
 	for range 5 {
-		nodes := query[driver.Status](f, 0, "cluster", "up", "--detach").Nodes
+		nodes := f.startCluster().Nodes
 		require.Len(t, nodes, 2)
 		require.NotContains(t, []int{0, previousPID}, nodes[1].PID)
 		previousPID = nodes[1].PID

@@ -19,7 +19,7 @@ import (
 func (f *fixture) startFastCluster() {
 	f.cli.Flags = append(f.cli.Flags, "--scale", "10")
 	monitor := f.cli.StartMonitor(f.ctx)
-	query[driver.Status](f, 0, "cluster", "up", "--detach")
+	f.startCluster()
 	f.t.Cleanup(func() {
 		for _, prefix := range []string{driver.CoordinatorPrefix, driver.GatewayPrefix} {
 			peakRSSBytes := monitor.GetUsage(prefix).PeakRSSBytes
@@ -72,7 +72,7 @@ func TestEveryDeniedObjectIsReportedInBoundedMemory(t *testing.T) {
 func TestConcurrentJobsShareTheVMLimits(t *testing.T) {
 	f := newFixture(t)
 	f.generateSource(60*units.MB, 100)
-	query[driver.Status](f, 0, "cluster", "up", "--detach")
+	f.startCluster()
 	firstProcess, _ := f.startCopy("--max-cost", "1")
 
 	other := *f

@@ -106,8 +106,8 @@ func TestSentinelIsPublishedLastAndAnotherSelectionDoesNotAttach(t *testing.T) {
 	f := newFixture(t)
 	f.generateSource(8*units.MB, 100)
 	f.writeSourceKeys("z/CopyComplete.txt")
-	query[driver.Status](f, 0, "cluster", "up", "--detach")
-	require.Zero(t, f.cli.RunCommand(f.ctx, "cluster", "link", sourceRegion, "*", "--rate-factor", "0.01").ExitCode)
+	f.startCluster()
+	require.NoError(t, f.cli.ChangeLink(f.ctx, sourceRegion, "*", "--rate-factor", "0.01"))
 	flags := []string{"--max-cost", "1", "--publish-last", "CopyComplete.txt"}
 	first := f.runCopy(0, append(flags, "--detach")...)
 
@@ -116,7 +116,7 @@ func TestSentinelIsPublishedLastAndAnotherSelectionDoesNotAttach(t *testing.T) {
 	require.Contains(t, conflict.Stderr, first.ID+" has the same locations but a different --files-from")
 	require.Equal(t, first.ID, f.runCopy(0, append(flags, "--detach")...).ID)
 
-	require.Zero(t, f.cli.RunCommand(f.ctx, "cluster", "link", "*", "*", "--heal").ExitCode)
+	require.NoError(t, f.cli.ChangeLink(f.ctx, "*", "*", "--heal"))
 	f.requireDone(query[driver.Job](f, 0, "job", "wait", first.ID))
 	getChangeTime := func(path string) int64 {
 		var status unix.Stat_t

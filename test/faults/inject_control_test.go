@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/hopcopy/hopcopy/test/driver"
 )
 
 const (
@@ -171,10 +173,9 @@ func (f *activeFault) pauseJob() {
 
 // resumeUnderSameCap accepts an immediate pause only if the job then requires more than its cap.
 func (f *activeFault) resumeUnderSameCap(jobID string) {
-	const exitPaused = 4
 	if result := f.cli.RunCommand(f.ctx, "job", "resume", jobID, "--detach"); result.ExitCode != 0 {
 		job := f.waitForReply().Job
-		assert.True(f.t, result.ExitCode == exitPaused && job.State == statePaused && job.Required > job.Cap,
+		assert.True(f.t, result.ExitCode == driver.ExitPaused && job.State == statePaused && job.Required > job.Cap,
 			"the job is %+v after the resume command returned %+v", job, result)
 	}
 }

@@ -4,7 +4,6 @@ package faults
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"math"
 	"path/filepath"
@@ -122,14 +121,9 @@ func formatCap(limit nanodollars) string { return driver.FormatNumber(limit.conv
 
 func (b *testbed) chooseCap() nanodollars {
 	s := b.schedule
-	arguments := []string{
-		"plan", "--json", "--from", sourceRegion, "--strategy", s.Strategy, "--max-cost", formatCap(1),
-		"--size", fmt.Sprintf("%dB", int64(s.Dataset.TotalBytes)), "--objects", fmt.Sprint(s.Dataset.ObjectCount),
-	}
-	for _, region := range s.DestinationRegions {
-		arguments = append(arguments, "--to", region)
-	}
-	refusal, err := driver.DecodeResult[driver.Plan](b.cli.RunCommand(b.ctx, arguments...), 3)
+	arguments := driver.FormatPlanArguments(append([]string{sourceRegion}, s.DestinationRegions...), int64(s.Dataset.TotalBytes), int64(s.Dataset.ObjectCount))
+	arguments = append(arguments, "--strategy", s.Strategy, "--max-cost", formatCap(1))
+	refusal, err := driver.DecodeResult[driver.Plan](b.cli.RunCommand(b.ctx, arguments...), driver.ExitRefused)
 	require.NoError(b.t, err)
 	return nanodollars(math.Ceil(refusal.MinCostUSD * s.CapFactor * 1e9))
 }
