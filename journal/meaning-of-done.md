@@ -32,3 +32,18 @@ reported the new pass number with them, and 2 of 60 fault schedules then saw a c
 
 One existing test used a pause to change source files, and expected them to fail by name. They are now copied, so that
 test changes them while the job runs.
+
+## A destination that has nothing left to receive
+
+The checks above run only when a receipt file is written. An independent trial emptied one destination after its last
+receipt, while the other still copied. Both sentinels then appeared, in 2 of 2 trials, while the first held 0 of 1,000
+objects. Without a sentinel, such a job ended as `done`; the documentation had listed that as a limit.
+
+| Option | Outcome |
+|---|---|
+| Require that the destination lists any object | Not built: `rm -r DESTINATION/*` leaves dot files |
+| Let the source gateway ask all destinations before each sentinel segment | Not built: a broad glob has thousands of segments, and each would read all receipts |
+| The listing names one sample key per destination, an unchanged one if there is any | Chosen: it survives the loss of gateways, and costs one request |
+
+The final check now stats that key. The coordinator runs the same check once at every destination before it leases a
+sentinel segment, which adds one round trip and one read of the receipts to jobs that have sentinels.

@@ -49,8 +49,11 @@ func (o Output) Summarize(layout Layout, destinationCount int) *hopcopyv1.Segmen
 		Index: o.Index, DependencyCount: o.DependencyCount, PublishLast: o.PublishLast,
 		Listed: &hopcopyv1.Volume{}, Failed: &hopcopyv1.Volume{},
 	}
-	for range destinationCount {
+	for destinationIndex := range destinationCount {
 		summary.Unchanged = append(summary.Unchanged, &hopcopyv1.Volume{})
+		if !o.PublishLast && len(o.Entries) > 0 {
+			summary.SampleKeys = append(summary.SampleKeys, []byte(o.selectSampleKey(destinationIndex)))
+		}
 	}
 	var demands demandSet
 	for i := range o.Entries {
@@ -78,14 +81,26 @@ func (o Output) Summarize(layout Layout, destinationCount int) *hopcopyv1.Segmen
 	return summary
 }
 
+func (o Output) selectSampleKey(destinationIndex int) string {
+	for i := len(o.Entries) - 1; i >= 0; i-- {
+		if o.Entries[i].isUnchanged(destinationIndex) {
+			return o.Entries[i].Key
+		}
+	}
+	return o.Entries[len(o.Entries)-1].Key
+}
+
+func (e *Entry) isUnchanged(destinationIndex int) bool {
+	return e.Failure == "" && (e.NeedMask|e.AdoptMask)&(1<<destinationIndex) == 0
+}
+
 func countListed(summary *hopcopyv1.Segment, entry *Entry) {
 	addObject(summary.Listed, entry.Size)
 	if entry.Failure != "" {
 		addObject(summary.Failed, entry.Size)
-		return
 	}
 	for destinationIndex, unchanged := range summary.Unchanged {
-		if (entry.NeedMask|entry.AdoptMask)&(1<<destinationIndex) == 0 {
+		if entry.isUnchanged(destinationIndex) {
 			addObject(unchanged, entry.Size)
 		}
 	}

@@ -102,6 +102,33 @@ func TestChecksumListFailsMismatchesWithoutPublishingThem(t *testing.T) {
 	require.Equal(t, 1, f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--format", "b3sum").ExitCode)
 }
 
+func TestDestinationEmptiedAfterItsLastReceiptIsRepaired(t *testing.T) {
+	for name, flags := range map[string][]string{"before done": nil, "before the sentinel": {"--publish-last", "sentinel"}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.generateSource(8*units.MB, 20)
+			f.writeSourceKeys("sentinel")
+			query[driver.Status](f, 0, "cluster", "up", "--detach")
+			f.runCopy(0, "--max-cost", "1")
+			require.NoError(t, os.RemoveAll(f.destinations[1]))
+			require.Zero(t, f.cli.RunCommand(f.ctx, "cluster", "link", sourceRegion, "*", "--rate-factor", "0.01").ExitCode)
+			id := f.runCopy(0, append(flags, "--max-cost", "1", "--detach")...).ID
+			f.waitUntil("the listing ends", func() bool { return query[driver.Job](f, 0, "job", "status", id).State == "running" })
+
+			lanes, err := filepath.Glob(filepath.Join(f.destinations[0], "lane*"))
+			require.NoError(t, err)
+			for _, path := range append(lanes, filepath.Join(f.destinations[0], "sentinel")) {
+				require.NoError(t, os.RemoveAll(path))
+			}
+			require.Zero(t, f.cli.RunCommand(f.ctx, "cluster", "link", "*", "*", "--heal").ExitCode)
+			f.requireDone(query[driver.Job](f, 0, "job", "wait", id))
+			if flags != nil {
+				requirePublishedLast(t, filepath.Join(f.destinations[1], "sentinel"), f.destinations[0], 20)
+			}
+		})
+	}
+}
+
 func TestSentinelIsPublishedLastAndAnotherSelectionDoesNotAttach(t *testing.T) {
 	f := newFixture(t)
 	f.generateSource(8*units.MB, 100)
@@ -118,15 +145,20 @@ func TestSentinelIsPublishedLastAndAnotherSelectionDoesNotAttach(t *testing.T) {
 
 	require.NoError(t, f.cli.ChangeLink(f.ctx, "*", "*", "--heal"))
 	f.requireDone(query[driver.Job](f, 0, "job", "wait", first.ID))
+	requirePublishedLast(t, filepath.Join(f.destinations[0], "z/CopyComplete.txt"), f.destinations[1], 100)
+}
+
+// requirePublishedLast requires that destination has objectCount generated objects, none newer than the sentinel.
+func requirePublishedLast(t *testing.T, sentinelPath, destination string, objectCount int) {
 	getChangeTime := func(path string) int64 {
 		var status unix.Stat_t
 		require.NoError(t, unix.Stat(path, &status))
 		return status.Ctim.Nano()
 	}
-	others, err := filepath.Glob(filepath.Join(f.destinations[1], "lane*/*/*"))
+	others, err := filepath.Glob(filepath.Join(destination, "lane*/*/*"))
 	require.NoError(t, err)
-	require.Len(t, others, 100)
+	require.Len(t, others, objectCount)
 	for _, path := range others {
-		require.LessOrEqual(t, getChangeTime(path), getChangeTime(filepath.Join(f.destinations[0], "z/CopyComplete.txt")))
+		require.LessOrEqual(t, getChangeTime(path), getChangeTime(sentinelPath))
 	}
 }

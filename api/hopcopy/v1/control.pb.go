@@ -1337,7 +1337,9 @@ type Segment struct {
 	// Leased only after all other segments are done and no object has failed.
 	PublishLast bool `protobuf:"varint,9,opt,name=publish_last,json=publishLast,proto3" json:"publish_last,omitempty"`
 	// Set for a range that has no file of its own. digest is then that of the completion segment.
-	LostRange     *LostRange `protobuf:"bytes,10,opt,name=lost_range,json=lostRange,proto3" json:"lost_range,omitempty"`
+	LostRange *LostRange `protobuf:"bytes,10,opt,name=lost_range,json=lostRange,proto3" json:"lost_range,omitempty"`
+	// Per destination: the last key that is unchanged there, or else the last key. Empty if publish_last is set.
+	SampleKeys    [][]byte `protobuf:"bytes,11,rep,name=sample_keys,json=sampleKeys,proto3" json:"sample_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1438,6 +1440,13 @@ func (x *Segment) GetPublishLast() bool {
 func (x *Segment) GetLostRange() *LostRange {
 	if x != nil {
 		return x.LostRange
+	}
+	return nil
+}
+
+func (x *Segment) GetSampleKeys() [][]byte {
+	if x != nil {
+		return x.SampleKeys
 	}
 	return nil
 }
@@ -1761,13 +1770,18 @@ func (x *SegmentTask) GetLostRange() *LostRange {
 type FinishTask struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	DestinationIndex uint32                 `protobuf:"varint,1,opt,name=destination_index,json=destinationIndex,proto3" json:"destination_index,omitempty"`
-	// First check the pass's receipts, and write the completion marker last.
+	// First check sample_key and the pass's receipts, and write the completion marker last.
 	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The number of receipt files that the pass wrote to this destination.
-	ReceiptFileCount int64   `protobuf:"varint,3,opt,name=receipt_file_count,json=receiptFileCount,proto3" json:"receipt_file_count,omitempty"`
-	Total            *Volume `protobuf:"bytes,4,opt,name=total,proto3" json:"total,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	ReceiptFileCount int64 `protobuf:"varint,3,opt,name=receipt_file_count,json=receiptFileCount,proto3" json:"receipt_file_count,omitempty"`
+	// What the destination holds with a receipt.
+	Total *Volume `protobuf:"bytes,4,opt,name=total,proto3" json:"total,omitempty"`
+	// As in DestinationTotals.
+	SampleKey []byte `protobuf:"bytes,5,opt,name=sample_key,json=sampleKey,proto3" json:"sample_key,omitempty"`
+	// Run only the checks of `complete`. They precede the segments with publish_last.
+	CheckOnly     bool `protobuf:"varint,6,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishTask) Reset() {
@@ -1826,6 +1840,20 @@ func (x *FinishTask) GetTotal() *Volume {
 		return x.Total
 	}
 	return nil
+}
+
+func (x *FinishTask) GetSampleKey() []byte {
+	if x != nil {
+		return x.SampleKey
+	}
+	return nil
+}
+
+func (x *FinishTask) GetCheckOnly() bool {
+	if x != nil {
+		return x.CheckOnly
+	}
+	return false
 }
 
 // ProbeTask makes the source gateway of a link probe measure the link to the destination's region.
@@ -2592,7 +2620,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
 	"checkpoint\x125\n" +
-	"\bfailures\x18\x04 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\"\x8e\x03\n" +
+	"\bfailures\x18\x04 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\"\xaf\x03\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12*\n" +
@@ -2605,7 +2633,9 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\fpublish_last\x18\t \x01(\bR\vpublishLast\x124\n" +
 	"\n" +
 	"lost_range\x18\n" +
-	" \x01(\v2\x15.hopcopy.v1.LostRangeR\tlostRange\"\x91\x01\n" +
+	" \x01(\v2\x15.hopcopy.v1.LostRangeR\tlostRange\x12\x1f\n" +
+	"\vsample_keys\x18\v \x03(\fR\n" +
+	"sampleKeys\"\x91\x01\n" +
 	"\tLostRange\x12)\n" +
 	"\x10completion_index\x18\x01 \x01(\x04R\x0fcompletionIndex\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -2631,13 +2661,17 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x10dependency_count\x18\a \x01(\rR\x0fdependencyCount\x124\n" +
 	"\n" +
 	"lost_range\x18\b \x01(\v2\x15.hopcopy.v1.LostRangeR\tlostRangeB\x12\n" +
-	"\x10_following_bytes\"\xad\x01\n" +
+	"\x10_following_bytes\"\xeb\x01\n" +
 	"\n" +
 	"FinishTask\x12+\n" +
 	"\x11destination_index\x18\x01 \x01(\rR\x10destinationIndex\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12,\n" +
 	"\x12receipt_file_count\x18\x03 \x01(\x03R\x10receiptFileCount\x12(\n" +
-	"\x05total\x18\x04 \x01(\v2\x12.hopcopy.v1.VolumeR\x05total\":\n" +
+	"\x05total\x18\x04 \x01(\v2\x12.hopcopy.v1.VolumeR\x05total\x12\x1d\n" +
+	"\n" +
+	"sample_key\x18\x05 \x01(\fR\tsampleKey\x12\x1d\n" +
+	"\n" +
+	"check_only\x18\x06 \x01(\bR\tcheckOnly\":\n" +
 	"\tProbeTask\x12-\n" +
 	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xce\x03\n" +
 	"\n" +

@@ -971,8 +971,10 @@ type DestinationTotals struct {
 	ReceiptFileCount int64   `protobuf:"varint,4,opt,name=receipt_file_count,json=receiptFileCount,proto3" json:"receipt_file_count,omitempty"`
 	// Payload bytes of finished segments, ranges of incomplete objects included.
 	DeliveredBytes int64 `protobuf:"varint,5,opt,name=delivered_bytes,json=deliveredBytes,proto3" json:"delivered_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A listed key, unchanged if any is, whose absence after the copy shows that the destination was emptied. It may be empty.
+	SampleKey     []byte `protobuf:"bytes,6,opt,name=sample_key,json=sampleKey,proto3" json:"sample_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DestinationTotals) Reset() {
@@ -1038,6 +1040,13 @@ func (x *DestinationTotals) GetDeliveredBytes() int64 {
 		return x.DeliveredBytes
 	}
 	return 0
+}
+
+func (x *DestinationTotals) GetSampleKey() []byte {
+	if x != nil {
+		return x.SampleKey
+	}
+	return nil
 }
 
 type GatewayRecord struct {
@@ -1547,13 +1556,15 @@ const file_hopcopy_v1_state_proto_rawDesc = "" +
 	"checkpoint\x12*\n" +
 	"\x06listed\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\x06listed\x12%\n" +
 	"\x0efailed_objects\x18\x03 \x01(\x03R\rfailedObjects\x12A\n" +
-	"\fdestinations\x18\x04 \x03(\v2\x1d.hopcopy.v1.DestinationTotalsR\fdestinations\"\xf8\x01\n" +
+	"\fdestinations\x18\x04 \x03(\v2\x1d.hopcopy.v1.DestinationTotalsR\fdestinations\"\x97\x02\n" +
 	"\x11DestinationTotals\x12*\n" +
 	"\x06needed\x18\x01 \x01(\v2\x12.hopcopy.v1.VolumeR\x06needed\x120\n" +
 	"\tunchanged\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12.\n" +
 	"\bverified\x18\x03 \x01(\v2\x12.hopcopy.v1.VolumeR\bverified\x12,\n" +
 	"\x12receipt_file_count\x18\x04 \x01(\x03R\x10receiptFileCount\x12'\n" +
-	"\x0fdelivered_bytes\x18\x05 \x01(\x03R\x0edeliveredBytes\"\xcd\x03\n" +
+	"\x0fdelivered_bytes\x18\x05 \x01(\x03R\x0edeliveredBytes\x12\x1d\n" +
+	"\n" +
+	"sample_key\x18\x06 \x01(\fR\tsampleKey\"\xcd\x03\n" +
 	"\rGatewayRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.hopcopy.v1.PeerR\x04peer\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.hopcopy.v1.GatewayStatusR\x06status\x12-\n" +

@@ -147,6 +147,9 @@ func (s *simulator) completeSegment(data *dataset, pass uint32, task *hopcopyv1.
 }
 
 func (d *dataset) finishDestination(task *hopcopyv1.FinishTask) *hopcopyv1.TaskResult {
+	if task.CheckOnly && !slices.ContainsFunc(d.objects, func(o *fakeObject) bool { return !o.isVerified && !o.isSentinel }) {
+		return &hopcopyv1.TaskResult{}
+	}
 	if task.Complete && !d.isVerified() {
 		return &hopcopyv1.TaskResult{Outcome: hopcopyv1.TaskOutcome_TASK_OUTCOME_STATE_LOST, Cause: "a receipt file is missing"}
 	}

@@ -64,6 +64,8 @@ type job struct {
 	lastProgress time.Time
 	// interruptionCount counts tasks that healthy gateways returned unfinished since lastProgress.
 	interruptionCount int
+	// checkedMask holds the destinations that have passed a check_only task in this phase.
+	checkedMask uint32
 
 	restoredTopologyEpoch uint64
 	// hasVerifiedGateway is set once a gateway's report has agreed with the restored records.

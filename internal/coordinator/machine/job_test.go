@@ -228,6 +228,15 @@ func TestSentinelIsPublishedLast(t *testing.T) {
 	s.runJob(done)
 }
 
+func TestSentinelWaitsForTheRepairOfALostObject(t *testing.T) {
+	s := newScenario(t, 20*units.GB, 2)
+	s.data.objects[100].isSentinel = true
+	s.startJob(0)
+	s.runUntil(func() bool { return s.data.objects[199].isVerified })
+	s.data.objects[199].isVerified = false
+	assert.EqualValues(t, 2, s.requireEnd(done).Pass)
+}
+
 func TestLostReceiptStartsAnotherPass(t *testing.T) {
 	s := newScenario(t, 20*units.GB, 2)
 	s.startJob(0)

@@ -47,7 +47,7 @@ func (j *job) advancePhase() {
 	case phaseAdmit:
 		steps = []func(){j.requestPlan}
 	case phaseCopy:
-		steps = []func(){j.checkCompletion, j.checkLinks, j.checkProjection, j.requestPlan, j.resizeFleet, j.assignSegmentTasks}
+		steps = []func(){j.checkCompletion, j.checkLinks, j.checkProjection, j.requestPlan, j.resizeFleet, j.assignCheckTasks, j.assignSegmentTasks}
 	case phaseDrain:
 		steps = []func(){j.advanceDrain}
 	case phaseFinish:
@@ -63,7 +63,7 @@ func (j *job) advancePhase() {
 }
 
 func (j *job) setPhase(phase hopcopyv1.JobPhase) {
-	j.record.Phase, j.phaseStart = phase, j.m.now
+	j.record.Phase, j.phaseStart, j.checkedMask = phase, j.m.now, 0
 	j.fleet.targets, j.fleet.waitReason = nil, ""
 	j.funds.starvedSince = time.Time{}
 	j.planning.request = nil
@@ -137,7 +137,7 @@ func (j *job) pause(reason string) {
 // checkCompletion ends the copy phase once no segment is left to lease or to wait for.
 func (j *job) checkCompletion() {
 	failedCount := j.progress.Pass.FailedObjects
-	if !j.segments.isFinished(j.canPublishLast()) {
+	if !j.segments.isFinished(j.canPublishLast()) || j.hasTasks() {
 		return
 	}
 	switch {

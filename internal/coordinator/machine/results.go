@@ -65,7 +65,11 @@ func (g *gateway) applyListBatch(batch *hopcopyv1.ListBatch) error {
 		addVolume(pass.Listed, listed.Listed)
 		pass.FailedObjects += listed.Failed.GetObjects()
 		for index, totals := range pass.Destinations {
-			addVolume(totals.Unchanged, getElement(listed.Unchanged, index))
+			unchanged := getElement(listed.Unchanged, index)
+			if key := getElement(listed.SampleKeys, index); len(key) > 0 && (len(totals.SampleKey) == 0 || unchanged.GetObjects() > 0) {
+				totals.SampleKey = key
+			}
+			addVolume(totals.Unchanged, unchanged)
 			addVolume(totals.Needed, sumDemands(listed, index))
 		}
 		if listed.HasWork {
@@ -121,6 +125,10 @@ func (g *gateway) completeTask(task *hopcopyv1.Task, result *hopcopyv1.TaskResul
 		g.deductOpenPayload(s)
 		j.completeSegment(s, result)
 	case *hopcopyv1.Task_Finish:
+		if kind.Finish.CheckOnly {
+			j.checkedMask |= 1 << kind.Finish.DestinationIndex
+			return
+		}
 		j.record.FinishedMask |= 1 << kind.Finish.DestinationIndex
 		j.fleet.targets = nil
 		j.markRecordChanged()

@@ -35,6 +35,10 @@ func TestRandomFaultSchedulesKeepThePromisesWithAnEarlyFleet(t *testing.T) {
 	runSchedules(t, func(s *simulator) { s.reportsSamples = true })
 }
 
+func TestRandomFaultSchedulesKeepThePromisesWithSentinels(t *testing.T) {
+	runSchedules(t, func(s *simulator) { s.hasSentinels = true })
+}
+
 func runSchedules(t *testing.T, options ...func(*simulator)) {
 	for seed := range *seedCount {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
@@ -70,6 +74,7 @@ func runSchedule(t *testing.T, seed uint64, options ...func(*simulator)) *simula
 		data, spec := s.addDataset(size, 1+s.random.IntN(60), computeCap(size, 1+4*s.random.Float64()*s.random.Float64()))
 		data.segmentsPerStep = (0.5 + 10*s.random.Float64()) / float64(sizeFactor)
 		data.objects[len(data.objects)-1].isUnreadable = s.random.IntN(10) == 0
+		data.objects[0].isSentinel = s.hasSentinels
 		if s.random.IntN(5) == 0 {
 			spec.MaxCostNanodollars, spec.MinGbps = nil, 1+5*s.random.Float64()
 		}
@@ -110,7 +115,7 @@ func (s *simulator) driveToEnd(id string) {
 		s.check(data.sentBytes == 0 || data.finishedMask == allDestinations || strings.Contains(job.Reason, "staged data may remain"), "job %s left staged data", id)
 	case failed:
 		for index, object := range data.objects {
-			s.check(object.isVerified != object.isUnreadable, "job %s failed before copying object %d: %+v", id, index, object)
+			s.check(object.isVerified != (object.isUnreadable || object.isSentinel), "job %s failed before copying object %d: %+v", id, index, object)
 		}
 		s.check(!data.isVerified(), "job %s failed without a failed object: %s", id, job.Reason)
 	}

@@ -110,7 +110,8 @@ func (q *segmentQueue) getCurrentOrder(canPublishLast bool) *leaseOrder {
 
 // findNextSegment returns the segment to lease next, or nil.
 func (j *job) findNextSegment() *segment {
-	return j.segments.getCurrentOrder(j.canPublishLast()).findNext(j.segments.byIndex, j.computeMinDominantBytes())
+	isChecked := j.checkedMask == j.getSpec().ComputeFullMask()
+	return j.segments.getCurrentOrder(j.canPublishLast() && isChecked).findNext(j.segments.byIndex, j.computeMinDominantBytes())
 }
 
 // listHeads returns the indexes from which leasing proceeds downwards.

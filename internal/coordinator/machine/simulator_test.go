@@ -90,6 +90,8 @@ type simulator struct {
 	// packetOverhead is a fraction of billed bytes that the planner does not know of.
 	packetOverhead float64
 	reportsSamples bool
+	// hasSentinels makes one object of each random dataset wait for all others.
+	hasSentinels bool
 
 	jobs          map[string]*hopcopyv1.Job
 	highestCaps   map[string]int64

@@ -104,25 +104,38 @@ func (j *job) chooseSourceGateway() *gateway {
 	return best
 }
 
+// assignCheckTasks makes every destination confirm its copy before any segment with publish_last is leased.
+func (j *job) assignCheckTasks() {
+	if j.segments.ordinaryCount == 0 && j.canPublishLast() {
+		j.assignDestinationTasks(j.checkedMask, true)
+	}
+}
+
 // assignFinishTasks waits until the work store records the outcome, so that no rollback continues a fenced pass.
 func (j *job) assignFinishTasks() {
-	if j.needsAnotherPass() || j.mirror.durableSummary.outcome != j.record.Outcome {
-		return
+	if !j.needsAnotherPass() && j.mirror.durableSummary.outcome == j.record.Outcome {
+		j.assignDestinationTasks(j.record.FinishedMask, false)
 	}
-	assignedMask := j.record.FinishedMask
+}
+
+// assignDestinationTasks gives one FinishTask to each destination that is not in doneMask.
+func (j *job) assignDestinationTasks(doneMask uint32, checkOnly bool) {
+	assignedMask := doneMask
 	for _, g := range j.gateways {
 		for _, task := range g.record.Tasks {
-			assignedMask |= 1 << task.GetFinish().GetDestinationIndex()
+			if finish := task.GetFinish(); finish != nil {
+				assignedMask |= 1 << finish.DestinationIndex
+			}
 		}
 	}
-	pass := j.progress.Pass
 	for index, region := range j.getSpec().ListDestinationRegions() {
 		if g := j.findActiveGateway(region); g != nil && assignedMask&(1<<index) == 0 {
+			totals, total := j.progress.Pass.Destinations[index], &hopcopyv1.Volume{}
+			addVolume(total, totals.Unchanged)
+			addVolume(total, totals.Verified)
 			g.addTask(&hopcopyv1.Task{Kind: &hopcopyv1.Task_Finish{Finish: &hopcopyv1.FinishTask{
-				DestinationIndex: uint32(index),
-				Complete:         j.record.Outcome == stateDone,
-				ReceiptFileCount: pass.Destinations[index].ReceiptFileCount,
-				Total:            &hopcopyv1.Volume{Objects: pass.Listed.Objects, Bytes: pass.Listed.Bytes},
+				DestinationIndex: uint32(index), Complete: checkOnly || j.record.Outcome == stateDone, CheckOnly: checkOnly,
+				ReceiptFileCount: totals.ReceiptFileCount, Total: total, SampleKey: totals.SampleKey,
 			}}})
 		}
 	}

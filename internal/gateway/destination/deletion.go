@@ -7,6 +7,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -18,6 +19,24 @@ func (d *Destination) checkOldestObjects(ctx context.Context, target store.Store
 	if firstKey, isKnown := d.firstKeys.LoadOrStore(request.GetPass().GetNumber(), keys[0]); isKnown {
 		keys = append(keys, firstKey.(string))
 	}
+	return requireObjects(ctx, target, keys...)
+}
+
+// checkCopy detects a destination that has lost receipts, or was emptied when no receipt file was left to write.
+func (d *Destination) checkCopy(ctx context.Context, target store.Store, pass *hopcopyv1.Pass, task *hopcopyv1.FinishTask) error {
+	objectCount := task.GetTotal().GetObjects()
+	if objectCount == 0 {
+		return nil
+	}
+	if key := string(task.GetSampleKey()); key != "" {
+		if err := requireObjects(ctx, target, key); err != nil {
+			return err
+		}
+	}
+	return receipt.CheckPass(ctx, target, d.config.JobID, pass, task.GetReceiptFileCount(), objectCount)
+}
+
+func requireObjects(ctx context.Context, target store.Store, keys ...string) error {
 	for _, key := range keys {
 		if _, err := target.Stat(ctx, key); errors.Is(err, store.ErrNotFound) {
 			return outcome.WithClass(outcome.StateLost, fmt.Errorf("%q was deleted after it was verified", key))

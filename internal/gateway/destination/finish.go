@@ -18,9 +18,13 @@ func (d *Destination) FinishJob(ctx context.Context, pass *hopcopyv1.Pass, task 
 		return nil
 	}
 	target, err := d.config.GetStore()
-	if err == nil && task.GetComplete() {
+	switch {
+	case err != nil:
+	case task.GetCheckOnly():
+		err = d.checkCopy(ctx, target, pass, task)
+	case task.GetComplete():
 		err = d.completeJob(ctx, target, pass, task)
-	} else if err == nil {
+	default:
 		err = d.abandonJob(ctx, target, pass)
 	}
 	if err != nil {
@@ -35,7 +39,7 @@ func (d *Destination) completeJob(ctx context.Context, target store.Store, pass 
 	if err := receipt.ClaimOwner(ctx, target, jobID, d.config.Assignment.GetFinishedJobIds()); err != nil {
 		return err
 	}
-	if err := receipt.CheckPass(ctx, target, jobID, pass, task.GetReceiptFileCount(), total.GetObjects()); err != nil {
+	if err := d.checkCopy(ctx, target, pass, task); err != nil {
 		return err
 	}
 	if err := d.finishStaging(ctx, target, pass); err != nil {
