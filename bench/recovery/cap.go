@@ -44,7 +44,7 @@ func runWithTightCap(ctx context.Context, bed *testbed.Testbed) error {
 	return err
 }
 
-// runWithCutLink cuts the job's cheapest link for good. The job must pause under its cap, keep its spend over
+// runWithCutLink permanently cuts the job's cheapest link. The job must pause under its cap, keep its spend over
 // full restarts, and finish on the cap that it asks for without rewriting a published object.
 func runWithCutLink(ctx context.Context, bed *testbed.Testbed) error {
 	job, err := buildTightJob(ctx, bed, cutLinkRegions)

@@ -74,7 +74,7 @@ type Delivery struct {
 	OnAcknowledge func(destinationIndex int, reply []byte)
 	// OnDone is called exactly once, after the last Load and OnAcknowledge have returned. Its
 	// argument is nil if every destination in Mask acknowledged; otherwise it is the error of
-	// Load, ErrClosed, or an error that wraps ErrUndeliverable.
+	// Load, ErrClosed, or an error that wraps ErrUndeliverable or ErrRejected.
 	OnDone func(err error)
 }
 

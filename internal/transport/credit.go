@@ -207,7 +207,7 @@ func (p *creditPool) admitWaiting() {
 		increase := max(a.chunkBytes-a.chargedBytes, 0)
 		freeBytes := p.capacity - p.chargedBytes - increase
 		// Further senders of one lane leave half the headroom, or a stalled lane could fill the pool.
-		if increase > 0 && (freeBytes < 0 || freeBytes < p.computeHeadroom(a)/2 && p.hasOtherSender(a) || !p.leavesRoomForLowerRanks(a, increase)) {
+		if increase > 0 && (freeBytes < 0 || freeBytes < p.computeHeadroom(a)/2 && p.hasOtherSender(a) || !p.leavesCapacityForLowerRanks(a, increase)) {
 			return false
 		}
 		a.reservedBytes = a.chunkBytes
@@ -217,10 +217,10 @@ func (p *creditPool) admitWaiting() {
 	})
 }
 
-// leavesRoomForLowerRanks keeps the accounts of rank r and above out of r chunks of the pool, for every r.
+// leavesCapacityForLowerRanks keeps the accounts of rank r and above out of r chunks of the pool, for every r.
 // The lanes that a held chunk waits for can then be admitted even if the pool has fewer chunks than accounts.
 // A pool that is too small for that still admits one account at a time.
-func (p *creditPool) leavesRoomForLowerRanks(a *account, increase units.Bytes) bool {
+func (p *creditPool) leavesCapacityForLowerRanks(a *account, increase units.Bytes) bool {
 	for rank := a.getRank(); rank > 0; rank-- {
 		var occupiedBytes units.Bytes
 		for _, other := range p.accounts {
