@@ -16,7 +16,10 @@ const (
 	blockDuration           = 20 * time.Millisecond
 	connectionBlockDuration = 200 * time.Millisecond
 	minBlockBytes           = 1 << 10
-	maxBlockBytes           = 256 << 10
+	maxBlockBytes           = 1 << 20
+	// A block exceeds largeBlockBytes only if it lasts at most largeBlockDuration at each shared limit.
+	largeBlockBytes    = 256 << 10
+	largeBlockDuration = 100 * time.Microsecond
 	// minSocketBufferBytes is one loopback segment. The kernel doubles it.
 	minSocketBufferBytes = 64 << 10
 	// maxConnectionRate applies where the profile has no limit.
@@ -70,7 +73,7 @@ func (p *path) applyCondition(condition linkCondition) {
 	for _, s := range p.stages {
 		stageBytesPerSecond := s.limiter.bytesPerSecond * s.rateFactor
 		bytesPerSecond = min(bytesPerSecond, stageBytesPerSecond)
-		blockBytes = min(blockBytes, stageBytesPerSecond*blockDuration.Seconds())
+		blockBytes = min(blockBytes, stageBytesPerSecond*blockDuration.Seconds(), max(largeBlockBytes, stageBytesPerSecond*largeBlockDuration.Seconds()))
 	}
 	p.blockBytes = max(int(blockBytes), minBlockBytes)
 	p.windowBytes = int(bytesPerSecond*p.delay.Seconds()) + 4*p.blockBytes
