@@ -109,6 +109,15 @@ func (s *outboundSession) computeMinStripeBytes() int {
 	return size
 }
 
+// computeMaxStripeBytes divides a body that takes longer than maxStripeDuration into several fragments per connection.
+// With one or two each, some connections would be idle for half of its transfer.
+func (s *outboundSession) computeMaxStripeBytes() int {
+	if rate := s.peer.link.computeRatePerPeer(); rate > 0 {
+		return max(2*s.stripeWidth*efficientFragmentBytes, int(rate*maxStripeDuration.Seconds()))
+	}
+	return maxBodyBytes
+}
+
 // canStartTransfer requires half of the stripe, or the first connection would get a whole window.
 func (s *outboundSession) canStartTransfer() bool {
 	establishedCount := 0
@@ -130,7 +139,7 @@ func (s *outboundSession) startTransfer(t *transfer) {
 		s.lastTransferID = (s.lastTransferID + 1) % maxTransferCount
 	}
 	bodySize := len(t.payloadBytes()) + len(t.suffix)
-	stripeBytes := max(bodySize, s.computeBatchBytes(), s.computeMinStripeBytes())
+	stripeBytes := max(min(bodySize, s.computeMaxStripeBytes()), s.computeBatchBytes(), s.computeMinStripeBytes())
 	t.layout = layout{t.payload == nil, bodySize, t.hasCRC, s.lastTransferID, selectExponent(stripeBytes, s.stripeWidth)}
 	t.queuedCount = t.countFragments()
 	s.transfers[t.transferID] = t
