@@ -26,6 +26,7 @@ type delivery struct {
 	// admitted is closed when the delivery leaves the admission queue.
 	admitted         chan struct{}
 	loadRequests     chan struct{}
+	loadStartTime    time.Time
 	acknowledgements chan *hopcopyv1.ChunkResult
 	failure          chan error
 

@@ -121,6 +121,7 @@ func (n *Node) Update(topology *hopcopyv1.Topology) {
 		n.restartInquiries(now)
 	}
 	n.scheduler.setRoutes(n.view, now)
+	n.source.loadWindow.applyPlan(n.view.topology, n.view.countSources())
 	n.hasRelayedRoute.Store(slices.ContainsFunc(n.scheduler.routes, func(r *route) bool { return r.tree.computeHeight() > 1 }))
 	n.advanceDeliveries()
 }

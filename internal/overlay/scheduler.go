@@ -70,7 +70,7 @@ func (s *scheduler) setRoutes(v *view, now time.Time) {
 	for _, r := range s.routes {
 		previous[string(appendTree(nil, r.tree))] = r
 	}
-	sourceCount := max(len(v.activePeersByRegion[v.topology.GetSourceRegion()]), 1)
+	sourceCount := v.countSources()
 	s.maxChunkBytes = max(s.maxChunkBytes, float64(v.topology.GetMaxChunkBytes()))
 	s.routes = nil
 	hasNewRoute := false

@@ -12,9 +12,6 @@ import (
 const (
 	// maxLoadAheadCount bounds the chunks that are loading or waiting for a route.
 	maxLoadAheadCount = 32
-	// Concurrent loads finish together, so too many delay the first chunk. Their bytes start at initialLoadingBytes,
-	// and may grow by the bytes loaded so far.
-	initialLoadingBytes = 136 * units.MiB
 	// maxReloadCount bounds the resends among them, so a stalled resend does not stop new chunks.
 	maxReloadCount = 8
 )
@@ -30,8 +27,9 @@ type sourceState struct {
 	// loadAheadCount counts the deliveries that are loading or ready, and reloadCount the resends among them.
 	loadAheadCount int
 	reloadCount    int
-	// loadingBytes is the size of the running loads, and totalLoadedBytes that of all finished ones.
-	loadingBytes, totalLoadedBytes units.Bytes
+	// loadingBytes is the size of the running loads.
+	loadingBytes units.Bytes
+	loadWindow   loadWindow
 	// loadedBytes is the memory of chunks from Load until their first hops confirm receipt.
 	loadedBytes units.Bytes
 	// inFlightBytes sums the wire sizes of the open deliveries.
@@ -60,7 +58,7 @@ func (n *Node) advanceDeliveries() {
 	}
 	for len(s.admissionQueue) > 0 && s.loadAheadCount < maxLoadAheadCount && n.view.topology != nil {
 		d := s.admissionQueue[0]
-		if !hasRoom(s.loadedBytes, d.Size, n.config.BufferBytes) || !hasRoom(s.loadingBytes, d.Size, initialLoadingBytes+s.totalLoadedBytes) ||
+		if !hasRoom(s.loadedBytes, d.Size, n.config.BufferBytes) || !s.loadWindow.admitsLoad(d.Size, s.loadingBytes, s.sumReadyBytes()) ||
 			!hasRoom(s.inFlightBytes, d.Size, units.Bytes(n.view.topology.GetMaxInFlightBytes())) {
 			return
 		}
@@ -82,11 +80,18 @@ func hasRoom(used, size, limit units.Bytes) bool {
 	return limit == 0 || used == 0 || used+size <= limit
 }
 
+func (s *sourceState) sumReadyBytes() (total units.Bytes) {
+	for _, d := range s.readyQueue {
+		total += d.wireSize
+	}
+	return total
+}
+
 func (s *sourceState) requestLoad(d *delivery) {
 	s.loadAheadCount++
 	s.loadedBytes += d.Size
 	s.loadingBytes += d.Size
-	d.isLoading = true
+	d.isLoading, d.loadStartTime = true, time.Now()
 	d.loadRequests <- struct{}{}
 }
 
@@ -94,7 +99,7 @@ func (n *Node) finishLoad(d *delivery, loaded *buffer.Buffer) {
 	s, size := &n.source, units.Bytes(loaded.Len())
 	s.loadedBytes += size - d.Size
 	s.loadingBytes -= d.Size
-	s.totalLoadedBytes += d.Size
+	s.loadWindow.recordLoad(d.Size, time.Since(d.loadStartTime), s.loadingBytes, s.loadedBytes-s.loadingBytes-size)
 	s.inFlightBytes += size - d.wireSize
 	d.isLoading, d.wireSize = false, size
 	d.payload = &payload{buffer: loaded, size: size, userCount: 1, releaseAccount: func() { s.loadedBytes -= size }}

@@ -118,3 +118,8 @@ func (v *view) hasNewPaths(previous *view) bool {
 		return !wasUsable && v.hasActivePeers(link.GetDst())
 	})
 }
+
+// countSources returns the number of gateways that share each route's rate.
+func (v *view) countSources() int {
+	return max(len(v.activePeersByRegion[v.topology.GetSourceRegion()]), 1)
+}
