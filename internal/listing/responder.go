@@ -124,13 +124,21 @@ func (r *Responder) restartScan(request *hopcopyv1.ListInventoryRequest) {
 // scanPages joins the destination's objects with their receipts, and sends the requested page and all later ones.
 func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInventoryRequest, scan *inventoryScan) error {
 	startAfter, limit := string(request.StartAfter), request.Limit
-	nextReceipt, stop := iter.Pull2(receipt.Iterate(ctx, r.destination, startAfter))
+	table, err := receipt.OpenTable(ctx, r.destination)
+	if err != nil {
+		return err
+	}
+	newestRunStart, err := table.GetNewestStart()
+	if err != nil {
+		return err
+	}
+	nextReceipt, stop := iter.Pull2(table.Iterate(ctx, startAfter))
 	defer stop()
 	receipts := receiptCursor{next: nextReceipt, orphanKeys: scan.orphanKeys}
 
-	page, previousKey := &hopcopyv1.ListInventoryResponse{}, ""
+	page, previousKey := &hopcopyv1.ListInventoryResponse{NewestRunStart: newestRunStart}, ""
 	batches := pipeline.Batch(r.listObjects(startAfter), batchEntryCount, batchTextBytes, func(o store.Object) int { return len(o.Key) })
-	err := pipeline.Prefetch(batches, listWindow)(ctx, func(objects []store.Object) error {
+	err = pipeline.Prefetch(batches, listWindow)(ctx, func(objects []store.Object) error {
 		for i := range objects {
 			sourceVersion, err := receipts.findSourceVersion(objects[i])
 			if err != nil {
@@ -150,7 +158,7 @@ func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInvent
 			if err := sendPage(ctx, scan.pages, pageResult{page: page}); err != nil {
 				return err
 			}
-			page, previousKey, limit = &hopcopyv1.ListInventoryResponse{}, "", growPageLimit(limit)
+			page, previousKey, limit = &hopcopyv1.ListInventoryResponse{NewestRunStart: newestRunStart}, "", growPageLimit(limit)
 		}
 		return nil
 	})

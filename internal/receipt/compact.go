@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
-	"strconv"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/pipeline"
@@ -36,10 +35,11 @@ func Compact(ctx context.Context, destination store.Metadata, pass *hopcopyv1.Pa
 		return nil
 	}
 	table.handleLoss = func(_ string, cause error) error { return cause }
-	outputDirectory, err := formatMergedDirectory(table.runs[len(table.runs)-1])
+	startUnixNanos, generation, err := table.runs[len(table.runs)-1].parseName()
 	if err != nil {
 		return err
 	}
+	outputDirectory := formatRunDirectory(startUnixNanos, generation+1, "merged."+rand.Text())
 	err = pipeline.RunEach(ctx, groupIntoFiles(table.mergeRuns(""), outputDirectory), compactWriteWindow, func(ctx context.Context, file fileContent) error {
 		return writeReceipts(ctx, destination, file.name, file.receipts)
 	})
@@ -52,17 +52,6 @@ func Compact(ctx context.Context, destination store.Metadata, pass *hopcopyv1.Pa
 		}
 	}
 	return nil
-}
-
-// formatMergedDirectory returns a unique run name with the start time of newest and the next generation.
-func formatMergedDirectory(newest run) (string, error) {
-	fields := fileNamePattern.FindStringSubmatch(newest.files[0].name)
-	startUnixNanos, err := strconv.ParseInt(fields[1], 10, 64)
-	if err != nil {
-		return "", fmt.Errorf("parse the start time of run %s: %w", newest.directory, err)
-	}
-	generation, _ := strconv.Atoi(fields[2]) // The pattern admits six digits only.
-	return formatRunDirectory(startUnixNanos, generation+1, "merged."+rand.Text()), nil
 }
 
 func groupIntoFiles(receipts pipeline.Stream[locatedReceipt], runDirectory string) pipeline.Stream[fileContent] {

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/pipeline"
-	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // prefetchFileCount is the number of files that all runs of a merge together read ahead.
@@ -15,13 +14,9 @@ const prefetchFileCount = 8
 
 // Iterate yields, in key order, the newest receipt of each key that follows startAfter.
 // It treats a corrupt file as absent. Its memory holds a few files per run.
-func Iterate(ctx context.Context, destination store.Metadata, startAfter string) iter.Seq2[Receipt, error] {
+func (t *Table) Iterate(ctx context.Context, startAfter string) iter.Seq2[Receipt, error] {
 	return pipeline.Stream[Receipt](func(ctx context.Context, emit func(Receipt) error) error {
-		table, err := OpenTable(ctx, destination)
-		if err != nil {
-			return err
-		}
-		return table.mergeRuns(startAfter)(ctx, func(located locatedReceipt) error { return emit(*located.Receipt) })
+		return t.mergeRuns(startAfter)(ctx, func(located locatedReceipt) error { return emit(*located.Receipt) })
 	}).Iterate(ctx)
 }
 

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"sort"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -55,6 +56,24 @@ func OpenTable(ctx context.Context, destination store.Metadata) (*Table, error) 
 		return nil, err
 	}
 	return table, nil
+}
+
+// GetNewestStart returns the start time of the newest run in Unix nanoseconds, or zero if there is none.
+func (t *Table) GetNewestStart() (int64, error) {
+	if len(t.runs) == 0 {
+		return 0, nil
+	}
+	startUnixNanos, _, err := t.runs[len(t.runs)-1].parseName()
+	return startUnixNanos, err
+}
+
+func (r run) parseName() (startUnixNanos int64, generation int, err error) {
+	fields := fileNamePattern.FindStringSubmatch(r.files[0].name)
+	if startUnixNanos, err = strconv.ParseInt(fields[1], 10, 64); err != nil {
+		return 0, 0, fmt.Errorf("parse the start time of run %s: %w", r.directory, err)
+	}
+	generation, _ = strconv.Atoi(fields[2]) // The pattern admits six digits only.
+	return startUnixNanos, generation, nil
 }
 
 // LookupKeys returns the newest receipt of each of keys, which ascend, or a zero Receipt if there is none.

@@ -40,7 +40,9 @@ func writeKeys(t require.TestingT, destination store.Metadata, id FileID, keys .
 // readJobIDs returns the job of each receipt after startAfter, by key, and checks the key order.
 func readJobIDs(t require.TestingT, destination store.Metadata, startAfter string) map[string]string {
 	jobIDs, lastKey := map[string]string{}, startAfter
-	for receipt, err := range Iterate(context.Background(), destination, startAfter) {
+	table, err := OpenTable(context.Background(), destination)
+	require.NoError(t, err)
+	for receipt, err := range table.Iterate(context.Background(), startAfter) {
 		require.NoError(t, err)
 		require.Greater(t, receipt.Key, lastKey)
 		jobIDs[receipt.Key], lastKey = receipt.JobID, receipt.Key
@@ -105,9 +107,11 @@ func TestReadErrorIsNotTreatedAsAbsence(t *testing.T) {
 	destination := fakestore.New()
 	id := newFileID(1, 0)
 	writeKeys(t, destination, id, "a")
+	table, err := OpenTable(t.Context(), destination)
+	require.NoError(t, err)
 	destination.Intercept = func(string, string) error { return store.ErrUnavailable }
 	var iterateErr error
-	for _, err := range Iterate(t.Context(), destination, "") {
+	for _, err := range table.Iterate(t.Context(), "") {
 		iterateErr = err
 	}
 	require.ErrorIs(t, iterateErr, store.ErrUnavailable)

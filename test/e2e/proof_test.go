@@ -181,3 +181,17 @@ func TestCopyForgetsOnlyObjectsDeletedFromBothSides(t *testing.T) {
 	require.EqualValues(t, 2, result.ObjectsVerified)
 	require.EqualValues(t, 5, query[verification](f, 0, "verify", f.destinations[1]).ObjectsVerified)
 }
+
+func TestNewReceiptsSupersedeThoseOfAClockThatWasAhead(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("a")
+	f.runCopy(0, "--max-cost", "1")
+	runs, err := filepath.Glob(filepath.Join(f.destinations[1], ".hopcopy/receipts/*"))
+	require.NoError(t, err)
+	require.Len(t, runs, 1)
+	require.NoError(t, os.Rename(runs[0], filepath.Join(filepath.Dir(runs[0]), "8"+filepath.Base(runs[0])[1:])))
+
+	f.writeSourceFile("a", []byte("edited"))
+	f.requireDone(f.runCopy(0, "--max-cost", "1"))
+	require.True(t, query[verification](f, 0, "verify", f.destinations[1]).Complete)
+}

@@ -162,3 +162,15 @@ func requirePublishedLast(t *testing.T, sentinelPath, destination string, object
 		require.LessOrEqual(t, getChangeTime(path), getChangeTime(sentinelPath))
 	}
 }
+
+func TestWorkStoreInsideTheSourceMustBeExcluded(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("a")
+	query[driver.Status](f, 0, "cluster", "up", "--detach", "--work-store", filepath.Join(f.source, "work"))
+	rejected := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	require.Equal(t, 1, rejected.ExitCode)
+	require.Contains(t, rejected.Stderr, "is inside the source")
+
+	f.runCopy(0, "--max-cost", "1", "--exclude", "work/")
+	f.requirePublishedFiles("a")
+}

@@ -1177,8 +1177,10 @@ type ListCheckpoint struct {
 	NeededObjects int64 `protobuf:"varint,3,opt,name=needed_objects,json=neededObjects,proto3" json:"needed_objects,omitempty"`
 	NeededBytes   int64 `protobuf:"varint,4,opt,name=needed_bytes,json=neededBytes,proto3" json:"needed_bytes,omitempty"`
 	MaxChunkBytes int64 `protobuf:"varint,5,opt,name=max_chunk_bytes,json=maxChunkBytes,proto3" json:"max_chunk_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The largest ListInventoryResponse.newest_run_start of all destinations.
+	NewestRunStart int64 `protobuf:"varint,6,opt,name=newest_run_start,json=newestRunStart,proto3" json:"newest_run_start,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListCheckpoint) Reset() {
@@ -1242,6 +1244,13 @@ func (x *ListCheckpoint) GetNeededBytes() int64 {
 func (x *ListCheckpoint) GetMaxChunkBytes() int64 {
 	if x != nil {
 		return x.MaxChunkBytes
+	}
+	return 0
+}
+
+func (x *ListCheckpoint) GetNewestRunStart() int64 {
+	if x != nil {
+		return x.NewestRunStart
 	}
 	return 0
 }
@@ -2607,13 +2616,14 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"checkpoint\x12\x1f\n" +
 	"\vsurvey_salt\x18\n" +
 	" \x01(\x06R\n" +
-	"surveySalt\"\xc2\x01\n" +
+	"surveySalt\"\xec\x01\n" +
 	"\x0eListCheckpoint\x12\x19\n" +
 	"\blast_key\x18\x01 \x01(\fR\alastKey\x12#\n" +
 	"\rsegment_count\x18\x02 \x01(\x04R\fsegmentCount\x12%\n" +
 	"\x0eneeded_objects\x18\x03 \x01(\x03R\rneededObjects\x12!\n" +
 	"\fneeded_bytes\x18\x04 \x01(\x03R\vneededBytes\x12&\n" +
-	"\x0fmax_chunk_bytes\x18\x05 \x01(\x03R\rmaxChunkBytes\"\xc8\x01\n" +
+	"\x0fmax_chunk_bytes\x18\x05 \x01(\x03R\rmaxChunkBytes\x12(\n" +
+	"\x10newest_run_start\x18\x06 \x01(\x03R\x0enewestRunStart\"\xc8\x01\n" +
 	"\tListBatch\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12/\n" +
 	"\bsegments\x18\x02 \x03(\v2\x13.hopcopy.v1.SegmentR\bsegments\x12:\n" +

@@ -10,6 +10,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/selection"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -36,6 +37,9 @@ func (m *Machine) SubmitJob(spec *hopcopyv1.JobSpec, requestID string) (string, 
 	if err != nil {
 		return "", err
 	}
+	if j == nil && m.selectsWorkStore(spec) {
+		return "", fmt.Errorf("%w: the work store %q is inside the source; exclude it with --exclude", ErrConflict, m.config.WorkStoreURL)
+	}
 	if j == nil {
 		j = m.createJob(spec)
 	} else if err := j.attach(spec); err != nil {
@@ -47,6 +51,16 @@ func (m *Machine) SubmitJob(spec *hopcopyv1.JobSpec, requestID string) (string, 
 	}
 	j.markRecordChanged()
 	return j.id, nil
+}
+
+// selectsWorkStore reports whether the job would copy the work files, which hold the keys of other jobs' objects.
+func (m *Machine) selectsWorkStore(spec *hopcopyv1.JobSpec) bool {
+	prefix, isInside := storeurl.CutLocation(spec.Source.GetUrl(), m.config.WorkStoreURL)
+	if !isInside || prefix == "" || spec.Source.GetUrl() == "" || spec.Selection.GetFileList() != nil {
+		return false
+	}
+	matcher, err := selection.Compile(spec.Selection)
+	return err == nil && matcher.IsIncluded(prefix+store.MetadataDirectory+"/jobs", false)
 }
 
 // findUnfinishedJob returns the unfinished job with spec's locations, or nil.

@@ -141,6 +141,9 @@ func (j *job) sealListing(compressionRatioBound float64) {
 	if compressionRatioBound > 0 && compressionRatioBound < 1 {
 		record.CompressionRatioBound = compressionRatioBound
 	}
+	// The receipts of this pass must supersede all others, even those of a job whose clock was ahead.
+	start := max(record.Pass.StartUnixNanos, j.progress.Pass.Checkpoint.NewestRunStart+1)
+	record.Pass = &hopcopyv1.Pass{Number: record.Pass.Number, StartUnixNanos: start}
 	if !record.IsAdmitted {
 		record.InspectFromIndex, record.FirstListingCost = j.progress.Pass.Checkpoint.SegmentCount, int64(j.ledger.Settled())
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"sync/atomic"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -30,6 +31,8 @@ type destinationClient struct {
 	key       *chunk.Key
 	network   Network
 	emptiness emptinessHint
+	// newestRunStart is the last value that an inventory page has reported.
+	newestRunStart atomic.Int64
 }
 
 func (c *destinationClient) InspectObjects(ctx context.Context, request *hopcopyv1.InspectObjectsRequest,

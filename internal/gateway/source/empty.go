@@ -45,5 +45,8 @@ func (c *destinationClient) ListInventory(ctx context.Context, request *hopcopyv
 	if c.emptiness.registerCall(nil) && errors.Is(err, context.Canceled) {
 		return &hopcopyv1.ListInventoryResponse{}, nil
 	}
+	if err == nil {
+		c.newestRunStart.Store(reply.GetInventory().GetNewestRunStart())
+	}
 	return reply.GetInventory(), err
 }

@@ -29,7 +29,12 @@ func (s *Source) RunListing(ctx context.Context, pass *hopcopyv1.Pass, task *hop
 		Pass:         pass.GetNumber(),
 		Layout:       s.layout,
 		Checkpoint:   task.GetCheckpoint(),
-		Emit:         emit,
+		Emit: func(batch *hopcopyv1.ListBatch) error {
+			for _, destination := range s.destinations {
+				batch.Checkpoint.NewestRunStart = max(batch.Checkpoint.NewestRunStart, destination.newestRunStart.Load())
+			}
+			return emit(batch)
+		},
 	}
 	if err := config.ApplySelection(s.config.Assignment.GetSpec().GetSelection()); err != nil {
 		return nil, outcome.WithClass(outcome.Fatal, err)

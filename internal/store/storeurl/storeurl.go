@@ -62,7 +62,13 @@ func ReplaceDirectory(location, path string) string {
 
 // ContainsLocation reports whether inner is outer or lies below it.
 func ContainsLocation(outer, inner string) bool {
+	_, isInside := CutLocation(outer, inner)
+	return isInside
+}
+
+// CutLocation is ContainsLocation that also returns the prefix of inner's keys in outer.
+func CutLocation(outer, inner string) (prefix string, isInside bool) {
 	outer, _ = GetDirectory(outer)
 	inner, _ = GetDirectory(inner)
-	return strings.HasPrefix(inner+"/", strings.TrimSuffix(outer, "/")+"/")
+	return strings.CutPrefix(inner+"/", strings.TrimSuffix(outer, "/")+"/")
 }
