@@ -97,6 +97,7 @@ func TestChecksumListFailsMismatchesWithoutPublishingThem(t *testing.T) {
 		"good": "copied", "large-good": "copied", "unlisted": "copied", "CopyComplete.txt": "pending",
 		"bad": "failed", "large-bad": "failed", "unchanged": "failed", "missing": "failed",
 	}, f.getStatuses(job, 1))
+	require.Equal(t, job.Destinations[0].BytesVerified, job.Destinations[0].BytesDelivered)
 	f.requirePublishedFiles("good", "large-good", "unlisted", "unchanged")
 	require.False(t, query[verification](f, 1, "verify", f.destinations[0]).Complete)
 	require.Equal(t, 1, f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--format", "b3sum").ExitCode)

@@ -929,7 +929,7 @@ type DestinationProgress struct {
 	// Objects with a durable receipt, including those that needed no copy.
 	ObjectsVerified int64 `protobuf:"varint,2,opt,name=objects_verified,json=objectsVerified,proto3" json:"objects_verified,omitempty"`
 	BytesVerified   int64 `protobuf:"varint,3,opt,name=bytes_verified,json=bytesVerified,proto3" json:"bytes_verified,omitempty"`
-	// bytes_verified plus durable bytes that have no receipt yet.
+	// bytes_verified plus durable bytes that have no receipt yet. Until the job ends, failed objects count too.
 	BytesDelivered int64 `protobuf:"varint,4,opt,name=bytes_delivered,json=bytesDelivered,proto3" json:"bytes_delivered,omitempty"`
 	// What the destination lacked when the source was listed.
 	ObjectsNeeded int64 `protobuf:"varint,5,opt,name=objects_needed,json=objectsNeeded,proto3" json:"objects_needed,omitempty"`

@@ -61,6 +61,9 @@ func (j *job) listDestinationProgress() []*hopcopyv1.DestinationProgress {
 		for _, g := range j.gateways {
 			deliveredBytes += getElement(g.record.Counters.OpenDeliveredBytes, index)
 		}
+		if j.record.Job.State == stateFailed {
+			deliveredBytes = verifiedBytes // Finished segments include their failed objects.
+		}
 		destinations = append(destinations, &hopcopyv1.DestinationProgress{
 			Region:          j.getSpec().Destinations[index].Region,
 			ObjectsVerified: totals.Unchanged.Objects + totals.Verified.Objects,
