@@ -89,8 +89,8 @@ The source's `pread` fell to 0.17. On 8 Zen 5 cores, blocks gained nothing (3.9 
 already stayed in the L3 cache. Each `munmap` interrupts the process's other threads, which may explain the mapped rows.
 
 Blocks have a cost when one file dominates. With log-normal sizes on a busy host, the new code had 1.02, 0.80 and 0.75 of the
-old rate, at 0.70 to 0.83 of its CPU time. The file's lock now changes hands for every block instead of every part, which is
-the likely cause. More than two parts per file, or several blocks per write, have not been tried.
+old rate, at 0.70 to 0.83 of its CPU time. The file's lock now changes hands for every block instead of every part, which
+[proved to be the cause](#one-file-fewer-syncs-and-a-bias-in-the-benchmark).
 
 ## What is left
 
@@ -115,3 +115,32 @@ VAES. The two AEGIS modules for Go could not be downloaded, and writing a cipher
 Two guesses were wrong. The kernel's page-list lock seemed to limit tmpfs to about 35 Gbps, but a plain local copy runs at
 135-195 Gbps. And a warm-up copy did not prevent every slow first run: one took 26.9 s after it, while the benchmark's untimed
 steps were also about four times slower. The variants above were throwaway patches, and are not in the history.
+
+## One file, fewer syncs, and a bias in the benchmark
+
+These trials ran on 8 shared Zen 5 cores, alternately with the code before each change.
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| No mutex around a block's write. The second thread spins on the inode lock instead of sleeping | One 4 GB file on tmpfs: 10.3 and 9.8 Gbps against 6.7 and 7.1. With 32 files, the spinning is 0.13 CPU-s/GB on tmpfs and 0.04 on ext4 | Yes |
+| An upload's directories are synced once, so a part needs two `fsync` calls instead of five | ext4: 1.15, 1.03 and 1.11 times the rate, at 0.92 to 0.96 of the CPU time | Yes |
+| No sync of a part at all, as a bound | 1.26, 0.99 and 1.13 | No |
+| Three times the commit window | 1.09, 0.95 and 1.06 | No |
+| `POSIX_FADV_NOREUSE` for the read-back | tmpfs still activates every page | No |
+| `O_DIRECT`, measured with eight `dd` | 1.5 GB/s written and 1.7 read, so a direct write and read-back would halve the rate | No |
+| Go 1.27 | Its AES-GCM has no VAES code either; not measured | No |
+
+On 32 idle Zen 3 cores, the first two together raised one file from 8.1-8.5 to 10.7-11.1 Gbps, and 64 files from 35.4-37.2 to
+38.1-41.0. On ext4 the gain was within the spread: 19.9-21.0 before and 20.4-22.0 after.
+
+The development VM reports free pages to its host after 2 s, and their next use took up to 0.4 CPU-s/GB. hopcopy's untimed
+set-up lasts 2 s, and the peers' does not. Every tool now starts directly after the benchmark has allocated and freed that
+memory. The effect still appeared in one later profile. The slow runs on ext4 (9 to 10 Gbps) did not recur in six runs, but
+this was not shown to be their cause.
+
+A profile of rclone showed that 3.2 of its 5.7 CPU-s/GB are MD5 in its server, which checks what it writes. With
+`--ignore-checksum` it verifies nothing, and is faster than hopcopy. The benchmark now runs both.
+
+On Zen 5, hopcopy's best profile totals 3.1 CPU-s/GB: 0.62 for AES-GCM, 0.34 for BLAKE3, 0.48 for sockets and 1.12 for
+tmpfs. Half of rclone's time is 2.6 to 2.9 there. Only the cipher could shrink by that much, and only with assembly of
+our own. That stays rejected: a 10 Gbps gateway needs about two cores as it is, so no job would finish sooner.
