@@ -118,6 +118,11 @@ func (s *outboundSession) computeMaxStripeBytes() int {
 	return maxBodyBytes
 }
 
+func (s *outboundSession) selectFragmentExponent(bodySize int) int {
+	stripeBytes := max(min(bodySize, s.computeMaxStripeBytes()), s.computeBatchBytes(), s.computeMinStripeBytes())
+	return selectExponent(stripeBytes, s.stripeWidth)
+}
+
 // canStartTransfer requires half of the stripe, or the first connection would get a whole window.
 func (s *outboundSession) canStartTransfer() bool {
 	establishedCount := 0
@@ -139,8 +144,7 @@ func (s *outboundSession) startTransfer(t *transfer) {
 		s.lastTransferID = (s.lastTransferID + 1) % maxTransferCount
 	}
 	bodySize := len(t.payloadBytes()) + len(t.suffix)
-	stripeBytes := max(min(bodySize, s.computeMaxStripeBytes()), s.computeBatchBytes(), s.computeMinStripeBytes())
-	t.layout = layout{t.payload == nil, bodySize, t.hasCRC, s.lastTransferID, selectExponent(stripeBytes, s.stripeWidth)}
+	t.layout = layout{t.payload == nil, bodySize, t.hasCRC, s.lastTransferID, s.selectFragmentExponent(bodySize)}
 	t.queuedCount = t.countFragments()
 	s.transfers[t.transferID] = t
 	for index := range t.queuedCount {
