@@ -1,6 +1,6 @@
 package transport
 
-// The wire protocol, version 4. Fixed-width integers are big-endian.
+// The wire protocol, version 5. Fixed-width integers are big-endian.
 //
 // A session carries chunks in one direction. The sender dials one control connection (index 0)
 // and up to 192 data connections. The control connection starts with a mutual TLS 1.3 handshake, after
@@ -40,7 +40,7 @@ const (
 	// MaxMessageBytes is the largest message.
 	MaxMessageBytes = 16 << 20
 
-	protocolVersion       = 4
+	protocolVersion       = 5
 	fragmentFrameBase     = 63
 	maxDataConnections    = math.MaxUint8 - fragmentFrameBase
 	maxBodyBytes          = math.MaxInt32

@@ -4,15 +4,15 @@ package transport
 //
 // With TLS records, each fragment is its header followed by its bytes.
 //
-// By default, the connection uses the two AES-128 keys of its join:
+// By default, the connection uses the three keys of its join:
 //
 //	fragment: encrypted header (8) | header tag (4) | content tag (12, unless all content is opaque) | content
 //	content:  encrypted head | opaque bytes | encrypted tail
 //
-// The first key encrypts the header in counter mode. The header tag starts the encryption of one block: the header, and the
-// fragment's sequence number on this connection. No fragment can therefore be replayed, reordered or dropped. The second key
-// seals the head and the tail with AES-GCM, which authenticates the header again. A short header tag suffices, because one
-// wrong guess ends the session, and a right one only misplaces opaque bytes.
+// Headers use encrypt-then-MAC: one AES-128-CTR stream encrypts them, and the tag is a truncated HMAC-SHA-256 of the
+// fragment's sequence number on this connection and its encrypted header. No fragment can therefore be replayed, reordered or
+// dropped. AES-128-GCM seals the head and the tail, and authenticates the header again. A short header tag suffices, because
+// one wrong guess ends the session, and a right one only misplaces opaque bytes.
 //
 // The opaque bytes are payload that is already encrypted end to end. Their CRC-32C is in the chunk's encrypted trailer, so
 // each hop detects corruption. An alteration that preserves the CRC is detected by the destination, which opens the
@@ -22,9 +22,11 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/subtle"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"hash"
 	"io"
 	"net"
 
@@ -32,8 +34,9 @@ import (
 )
 
 const (
-	// keyBytes covers the header key and the content key.
-	keyBytes       = 32
+	aesKeyBytes = 16
+	// keyBytes covers the header key, the content key and the HMAC key.
+	keyBytes       = 2*aesKeyBytes + sha256.Size
 	tagBytes       = 12
 	headerTagBytes = 4
 	// encryptedPrefixBytes is the part of a chunk's payload that every hop encrypts. It hides the payload's clear fields.
@@ -57,28 +60,34 @@ type bufferWriter interface {
 type opaqueRecords struct {
 	reader        io.Reader
 	writer        bufferWriter
-	headerCipher  cipher.Block
+	headerCipher  cipher.Stream
+	headerMAC     hash.Hash
 	contentCipher cipher.AEAD
 	// sequence is the number of the current fragment, and starts nonce.
 	sequence     uint64
 	nonce        [12]byte
 	header       [fragmentHeaderBytes]byte
 	sealedHeader [fragmentHeaderBytes + headerTagBytes]byte
-	block        [aes.BlockSize]byte
+	headerSum    [sha256.Size]byte
 	tag          [tagBytes]byte
 }
 
+// newOpaqueRecords requires a key of keyBytes that no other connection uses.
 func newOpaqueRecords(key []byte, reader io.Reader, writer bufferWriter) (*opaqueRecords, error) {
-	headerCipher, err := aes.NewCipher(key[:keyBytes/2])
+	headerBlock, err := aes.NewCipher(key[:aesKeyBytes])
 	if err != nil {
 		return nil, err
 	}
-	block, err := aes.NewCipher(key[keyBytes/2:])
+	contentBlock, err := aes.NewCipher(key[aesKeyBytes : 2*aesKeyBytes])
 	if err != nil {
 		return nil, err
 	}
-	contentCipher, err := cipher.NewGCMWithTagSize(block, tagBytes)
-	return &opaqueRecords{reader: reader, writer: writer, headerCipher: headerCipher, contentCipher: contentCipher}, err
+	contentCipher, err := cipher.NewGCMWithTagSize(contentBlock, tagBytes)
+	return &opaqueRecords{
+		reader: reader, writer: writer, contentCipher: contentCipher,
+		headerCipher: cipher.NewCTR(headerBlock, make([]byte, aes.BlockSize)),
+		headerMAC:    hmac.New(sha256.New, key[2*aesKeyBytes:]),
+	}, err
 }
 
 func (r *opaqueRecords) advanceSequence() {
@@ -86,19 +95,12 @@ func (r *opaqueRecords) advanceSequence() {
 	binary.BigEndian.PutUint64(r.nonce[:], r.sequence)
 }
 
-// applyKeystream encrypts or decrypts the current header. No header tag uses the complement of a sequence number.
-func (r *opaqueRecords) applyKeystream(output, input []byte) {
-	subtle.XORBytes(output, input[:fragmentHeaderBytes], r.encryptBlock([fragmentHeaderBytes]byte{}, ^r.sequence))
-}
-
+// computeHeaderTag returns a result that is valid until the next call.
 func (r *opaqueRecords) computeHeaderTag() []byte {
-	return r.encryptBlock(r.header, r.sequence)[:headerTagBytes]
-}
-
-// encryptBlock returns a result that is valid until the next call.
-func (r *opaqueRecords) encryptBlock(prefix [fragmentHeaderBytes]byte, counter uint64) []byte {
-	r.headerCipher.Encrypt(r.block[:], binary.BigEndian.AppendUint64(append(r.block[:0], prefix[:]...), counter))
-	return r.block[:]
+	r.headerMAC.Reset()
+	r.headerMAC.Write(r.nonce[:])
+	r.headerMAC.Write(r.sealedHeader[:fragmentHeaderBytes])
+	return r.headerMAC.Sum(r.headerSum[:0])[:headerTagBytes]
 }
 
 // locateOpaqueBytes returns the part of the body's range from start to end that a hop does not encrypt.
@@ -113,7 +115,7 @@ func (l layout) locateOpaqueBytes(start, end int) (opaqueStart, opaqueEnd int) {
 func (r *opaqueRecords) writeFragment(t *transfer, index int) error {
 	r.advanceSequence()
 	copy(r.header[:], t.encodeFragmentHeader(index))
-	r.applyKeystream(r.sealedHeader[:], r.header[:])
+	r.headerCipher.XORKeyStream(r.sealedHeader[:], r.header[:])
 	copy(r.sealedHeader[fragmentHeaderBytes:], r.computeHeaderTag())
 	start, end := t.locateFragment(index)
 	opaqueStart, opaqueEnd := t.locateOpaqueBytes(start, end)
@@ -134,10 +136,10 @@ func (r *opaqueRecords) readHeader() (layout, int, error) {
 		return layout{}, 0, err
 	}
 	r.advanceSequence()
-	r.applyKeystream(r.header[:], r.sealedHeader[:])
-	if subtle.ConstantTimeCompare(r.sealedHeader[fragmentHeaderBytes:], r.computeHeaderTag()) != 1 {
+	if !hmac.Equal(r.sealedHeader[fragmentHeaderBytes:], r.computeHeaderTag()) {
 		return layout{}, 0, fmt.Errorf("fragment header %d: authentication failed", r.sequence)
 	}
+	r.headerCipher.XORKeyStream(r.header[:], r.sealedHeader[:fragmentHeaderBytes])
 	return readFragmentHeader(bytes.NewReader(r.header[:]))
 }
 
