@@ -8,7 +8,7 @@ package chunk
 // Integers are varints, and a string is a length followed by bytes.
 //
 //	index:  0 | object count | record...        packed objects, whose contents are concatenated
-//	        1 | part size | offset | record     one part
+//	        1 | part size | offset | record | extra part count | digest (32)...     consecutive parts
 //	        2 | intent pass start | object count | record...
 //	record: length of the prefix shared with the previous key | key suffix | size | version | kind | mode |
 //	        parent modes, encoded like the key | mtime seconds | mtime nanoseconds |
@@ -30,18 +30,21 @@ import (
 // MaxObjectCount is the largest number of objects in a chunk.
 const MaxObjectCount = 1024
 
+// MaxExtraPartCount is the largest length of Part.Extra.
+const MaxExtraPartCount = 3
+
 const (
 	indexKindObjects = 0
 	indexKindPart    = 1
 	indexKindIntents = 2
 	indexLengthSize  = 4
 	// maxIndexFramingSize bounds the bytes of an index, and of its length, that are outside records.
-	maxIndexFramingSize = 1 + 2*binary.MaxVarintLen64 + indexLengthSize
+	maxIndexFramingSize = 2 + 2*binary.MaxVarintLen64 + indexLengthSize
 	// recordFieldsSize covers the integers and the digest of a record.
 	recordFieldsSize = 32 + len(checksum.Digest{})
 )
 
-// Body is the decoded content of a chunk: packed objects, or one part if Part is not nil.
+// Body is the decoded content of a chunk: packed objects, or parts if Part is not nil.
 type Body struct {
 	Objects []store.WholeObject
 	Part    *Part
@@ -53,7 +56,9 @@ type Body struct {
 type Part struct {
 	store.Part
 	Upload store.Upload
-	// Content is set for sealing only. See Opened.GetPartContent.
+	// Extra holds the parts that directly follow this one, in the object and in Content. It is empty if the chunk is sealed in blocks.
+	Extra []store.Part
+	// Content is set for sealing only. See Opened.VisitParts.
 	Content []byte
 }
 
@@ -71,6 +76,10 @@ func appendIndex(output []byte, body Body) []byte {
 		output = binary.AppendUvarint(output, uint64(part.Offset))
 		record := store.WholeObject{Source: part.Upload.Source, Attributes: part.Upload.Attributes, Checksum: part.Digest}
 		output = appendRecord(output, &record, &store.Object{})
+		output = binary.AppendUvarint(output, uint64(len(part.Extra)))
+		for _, extra := range part.Extra {
+			output = append(output, extra.Digest[:]...)
+		}
 	} else {
 		if body.IntentPassStart == 0 {
 			output = append(output, indexKindObjects)
@@ -148,11 +157,20 @@ func decodePart(index, content *varfield.Decoder, omittedSize units.Bytes) *Part
 		index.RejectInput()
 		return nil
 	}
-	return &Part{
-		Part:    store.Part{Offset: offset, Length: length, Digest: record.Checksum},
-		Upload:  store.Upload{Source: record.Source, Attributes: record.Attributes, PartSize: partSize},
-		Content: content.ReadBytes(uint64(length - omittedSize)),
+	part := &Part{
+		Part:   store.Part{Offset: offset, Length: length, Digest: record.Checksum},
+		Upload: store.Upload{Source: record.Source, Attributes: record.Attributes, PartSize: partSize},
 	}
+	for range index.ReadInteger(MaxExtraPartCount) {
+		extra := store.Part{Offset: offset + length, Length: min(partSize, record.Source.Size-offset-length)}
+		if extra.Length == 0 || omittedSize > 0 {
+			index.RejectInput()
+		}
+		copy(extra.Digest[:], index.ReadBytes(uint64(len(extra.Digest))))
+		part.Extra, length = append(part.Extra, extra), length+extra.Length
+	}
+	part.Content = content.ReadBytes(uint64(length - omittedSize))
+	return part
 }
 
 func decodeRecord(index *varfield.Decoder, previous *store.Object) store.WholeObject {

@@ -23,7 +23,7 @@ import (
 const KeySize = 32
 
 const (
-	formatVersion = 3
+	formatVersion = 4
 	idSize        = 16
 	prefixSize    = 1 + idSize
 	tagSize       = 16

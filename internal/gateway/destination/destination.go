@@ -105,8 +105,10 @@ func (d *Destination) commitChunk(ctx context.Context, sealed []byte, isOrphan b
 	}
 	reply := &hopcopyv1.DestinationReply{}
 	err = d.writers.useWriter(ctx, func(writer store.Writer) error {
-		if part := opened.Part; part != nil {
-			return writer.PutPart(ctx, part.Upload, part.Part, opened.GetPartContent())
+		if opened.Part != nil {
+			return opened.VisitParts(func(part store.Part, content store.Content) error {
+				return writer.PutPart(ctx, opened.Part.Upload, part, content)
+			})
 		}
 		if len(objects) == 0 {
 			return nil
