@@ -2,8 +2,10 @@ package machine
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/chunk"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -23,9 +25,8 @@ const (
 	maxMinPartBytes = 32 * units.MiB
 	partsPerBuffer  = 256
 	// Small parts share the framing and the acknowledgement of a chunk of up to maxGroupBytes, if a buffer holds groupsPerBuffer
-	// such chunks. Every hop stores a whole chunk, so each extra part needs a further margin from the start and from the end of the
-	// job, and in the in-flight limit: groupMarginDuration at the planned rate, and at least groupMarginChunks.
-	// See journal/billed-overhead.md.
+	// such chunks. Each extra part needs a further margin from the start and from the end of the job, and in the in-flight limit:
+	// groupMarginDuration at the planned rate, and at least groupMarginChunks. See journal/billed-overhead.md.
 	maxGroupBytes       = 512 * units.KiB
 	groupsPerBuffer     = 128
 	groupMarginDuration = 2 * time.Second
@@ -55,6 +56,12 @@ func (j *job) chooseMinPartBytes() units.Bytes {
 // chooseExtraPartCount returns SegmentTask.extra_part_count for segment s, which is being leased to g.
 func (j *job) chooseExtraPartCount(s *segment, g *gateway) uint32 {
 	chunkBytes, plan, order := units.Bytes(j.getMaxChunkBytes()), j.record.Job.Plan, j.segments.getReadySet(s)
+	for _, route := range plan.GetRoutes() {
+		// A gateway stores a whole chunk before it forwards it, so larger chunks would lengthen the job.
+		if slices.ContainsFunc(route.Links, func(link *hopcopyv1.Link) bool { return link.Src != g.region }) {
+			return 0
+		}
+	}
 	sourceCount := max(plan.GetVms()[g.region], 1)
 	rate := computeWireRate(plan) / units.Gbps(sourceCount)
 	marginBytes := min(
