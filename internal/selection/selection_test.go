@@ -34,6 +34,11 @@ func TestFirstMatchingRuleSelectsAKey(t *testing.T) {
 		{`+\*(1)+$`, "*(1)+$", "a(1)+$"},
 		{"-tmp", "tmpx a/xtmp/b", "tmp tmp/ a/tmp/b/c"},
 		{"-.git/", ".git git/a", ".git/ a/.git/b"},
+		{"-{tmp/,logs/,*.bak}", "tmp a/logs", "tmp/ tmp/a a/logs/b a.bak a.bak/b"},
+		{"-{/a,./b,c}", "x/a x/b/y ab", "a a/x b/x x/c/y"},
+		{"-x/{a,{b/,c}}", "x/b a", "x/a x/b/y x/c/y"},
+		{"+{**/a,b}.{c,d} +x/{**,y}/z", "a.c x/a.d b.c x/z x/w/z", "xa.c a.e"},
+		{"-**/", "a", "a/ a/b"},
 		{"+keep.tmp -*.tmp", "keep.tmp a", "b.tmp"},
 		{"-tmp/ +*.bam", "a.bam", "tmp/a.bam b"},
 		{"+*/ +*.bam -*", "a/b.bam empty/", "a/c c"},
@@ -52,13 +57,14 @@ func TestUnreadableDirectoryMattersOnlyIfItCouldHoldASelectedKey(t *testing.T) {
 	for rules, expected := range map[string]bool{
 		"": true, "-*.tmp": true, "+*.bam": true, "+*.bam -*": true, "+/a/secret/x -secret": true, "+/a/**": true,
 		"-secret": false, "-secret/**": false, "-/a/": false, "+/b/**": false, "-secret/ +*.bam": false,
+		"+{/b,/a}/**": true, "+{/b,/c}/**": false,
 	} {
 		assert.Equal(t, expected, compileRules(t, rules).IsIncluded("a/secret/", true), rules)
 	}
 }
 
 func TestInvalidGlobIsRejectedByName(t *testing.T) {
-	for _, pattern := range []string{"", "/", "[a", "{a,b", `a\`, "[z-a]", "[!]", "\xff"} {
+	for _, pattern := range []string{"", "/", "[a", "{a,b", `a\`, "[z-a]", "[!]", "\xff", strings.Repeat("{a/,b}", 40)} {
 		assert.ErrorContains(t, Validate(&hopcopyv1.Selection{PublishLast: []string{pattern}}), "invalid glob", "%q", pattern)
 	}
 }
