@@ -28,6 +28,10 @@ func splitLocation(text string) (region, url string, err error) {
 	if region == "" || url == "" || !utf8.ValidString(text) {
 		return "", "", fmt.Errorf("invalid location %q: expected REGION=PATH or REGION=URL, such as aws:us-east-1=/data/run42", text)
 	}
+	if scheme, rest, hasColon := strings.Cut(url, ":"); hasColon && !strings.HasPrefix(rest, "//") &&
+		(scheme == storeurl.SchemeFile || storeurl.IsBucket(scheme+"://")) {
+		return "", "", fmt.Errorf("invalid URL %q: expected %s://; for a directory of that name, write %q", url, scheme, "./"+url)
+	}
 	return region, url, nil
 }
 
@@ -54,6 +58,10 @@ func resolveLocation(region, url string) (*hopcopyv1.Location, error) {
 
 // ResolvePath returns an absolute path without symbolic links. The last components need not exist.
 func ResolvePath(path string) (string, error) {
+	path, err := expandHomeDirectory(path)
+	if err != nil {
+		return "", err
+	}
 	// The path is not cleaned first, because ".." after a symbolic link refers to the parent of the link's target.
 	if !filepath.IsAbs(path) {
 		workingDirectory, err := os.Getwd()
@@ -66,7 +74,21 @@ func ResolvePath(path string) (string, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		parent, name := filepath.Split(strings.TrimRight(path, "/"))
 		resolved, err = ResolvePath(parent)
-		return filepath.Join(resolved, name), err
+		resolved = filepath.Join(resolved, name)
+		// A ".." after a missing component leads back to names that exist.
+		if target, targetErr := filepath.EvalSymlinks(resolved); targetErr == nil {
+			resolved = target
+		}
 	}
 	return resolved, err
+}
+
+// expandHomeDirectory replaces a first component "~", which a shell does not expand after REGION= or --flag=.
+// A path that exists as written is unchanged.
+func expandHomeDirectory(path string) (string, error) {
+	if _, err := os.Lstat(path); err == nil || !strings.HasPrefix(path+"/", "~/") {
+		return path, nil
+	}
+	home, err := os.UserHomeDir()
+	return home + path[1:], err
 }

@@ -46,3 +46,35 @@ func TestRemoteFileURLKeepsItsEncoding(t *testing.T) {
 		require.Equal(t, expected, cleaned)
 	}
 }
+
+func TestSymbolicLinkAfterAMissingComponentIsResolved(t *testing.T) {
+	root, err := ResolvePath(t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, os.Mkdir(root+"/source", 0o755))
+	require.NoError(t, os.Symlink("source", root+"/link"))
+	resolved, err := ResolvePath(root + "/missing/../link/copy")
+	require.NoError(t, err)
+	require.Equal(t, root+"/source/copy", resolved)
+}
+
+func TestTildeIsTheHomeDirectoryUnlessThePathExists(t *testing.T) {
+	root, err := ResolvePath(t.TempDir())
+	require.NoError(t, err)
+	t.Chdir(root)
+	t.Setenv("HOME", root+"/home")
+	require.NoError(t, os.MkdirAll("~/existing", 0o755))
+	for path, expected := range map[string]string{"~/copy": "/home/copy", "~/existing": "/~/existing", "./~/copy": "/~/copy", "~copy": "/~copy"} {
+		location, err := ParseLocation("aws:a=" + path)
+		require.NoError(t, err)
+		require.Equal(t, root+expected, location.GetUrl())
+	}
+}
+
+func TestURLWithoutBothSlashesIsNotARelativePath(t *testing.T) {
+	for _, url := range []string{"s3:/bucket/run", "gs:bucket", "az:", "file:/data"} {
+		_, err := ParseLocation("aws:a=" + url)
+		require.ErrorContains(t, err, "invalid URL")
+		_, err = ParseLocation("aws:a=./" + url)
+		require.NoError(t, err)
+	}
+}
