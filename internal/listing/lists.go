@@ -11,6 +11,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/keylist"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/pipeline"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 var errFileListEnded = errors.New("the file list has no more keys")
@@ -128,6 +129,10 @@ func (j *listJoin) skipListedKey(ctx context.Context, nextKey string) error {
 	missing.Key = j.cursor.Key
 	if err := j.cursor.AdvanceKey(ctx); err != nil {
 		return err
+	}
+	// If the source is itself a copy, find also names hopcopy's files, which are never data.
+	if strings.HasPrefix(missing.Key+"/", store.MetadataDirectory+"/") {
+		return nil
 	}
 	// The output of find names directories too. They select nothing below them, and are not missing.
 	if j.isFileList && strings.HasPrefix(nextKey, missing.Key) {

@@ -24,8 +24,11 @@ func TestFileListSelectsTheSameKeysFromEveryCheckpoint(t *testing.T) {
 	}))
 	source := openDirectory(t, root)
 	// expectedKeys maps a line to the key that it adds to the manifest.
-	expectedKeys := map[string]string{"a": "a/", "a.b": "a.b/", "b": "", "b/": "", "b/c": "b/c/"}
-	lines := []string{"a", "a.b", "b", "b/", "b/c", "a/", "a-b", "a0", "b/c.d", "b/e", "z", "0-gone", "a-gone", "b/gone", "zz-gone"}
+	expectedKeys := map[string]string{"a": "a/", "a.b": "a.b/", "b": "", "b/": "", "b/c": "b/c/", ".hopcopy": "", ".hopcopy/tmp": ""}
+	lines := []string{
+		"a", "a.b", "b", "b/", "b/c", "a/", "a-b", "a0", "b/c.d", "b/e", "z", "0-gone", "a-gone", "b/gone", "zz-gone",
+		".hopcopy", ".hopcopy/tmp", ".hopcopy-gone",
+	}
 	rapid.Check(t, func(t *rapid.T) {
 		f, listed := newFixture(t), rapid.SliceOf(rapid.SampledFrom(lines)).Draw(t, "lines")
 		list, err := keylist.ParseFileList(t.Context(), strings.NewReader(strings.Join(listed, "\n")))
@@ -52,4 +55,18 @@ func TestFileListSelectsTheSameKeysFromEveryCheckpoint(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestMarkerOfANestedCopyIsPublishedLast(t *testing.T) {
+	f := newFixture(t)
+	for _, key := range []string{"run/.hopcopy/complete.json", "run/complete.json", "run/reads.bam"} {
+		f.source.PutObject(key, "x")
+	}
+	require.NoError(t, f.config.ApplySelection(nil))
+	f.listJob()
+	keysByPublishLast := map[bool][]string{}
+	for _, segment := range f.readSegments() {
+		keysByPublishLast[segment.PublishLast] = getKeys(segment.Entries)
+	}
+	require.Equal(t, map[bool][]string{true: {"run/.hopcopy/complete.json"}, false: {"run/complete.json", "run/reads.bam"}}, keysByPublishLast)
 }

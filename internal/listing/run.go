@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/pipeline"
+	"github.com/hopcopy/hopcopy/internal/receipt"
 	"github.com/hopcopy/hopcopy/internal/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -61,7 +63,11 @@ func (c *Config) ApplySelection(selected *hopcopyv1.Selection) error {
 		return err
 	}
 	c.FileList, c.ChecksumList = selected.GetFileList(), selected.GetChecksumList()
-	c.Include, c.PublishLast = matcher.IsIncluded, matcher.IsPublishedLast
+	c.Include = matcher.IsIncluded
+	// A subdirectory of the source may be another job's destination, whose marker must not precede its objects.
+	c.PublishLast = func(key string) bool {
+		return strings.HasSuffix(key, "/"+receipt.MarkerPath) || matcher.IsPublishedLast(key)
+	}
 	return nil
 }
 

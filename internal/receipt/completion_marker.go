@@ -8,7 +8,11 @@ import (
 	"github.com/hopcopy/hopcopy/internal/units"
 )
 
-const markerName = "complete.json"
+const (
+	markerName = "complete.json"
+	// MarkerPath is the completion marker, relative to the root.
+	MarkerPath = store.MetadataDirectory + "/" + markerName
+)
 
 // Marker states that a job verified every object of its source at this destination.
 type Marker struct {
