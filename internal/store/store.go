@@ -41,6 +41,8 @@ type Object struct {
 	Size    units.Bytes
 	Version Version
 	Kind    Kind
+	// HasHardLinks means that other names share the file's mode and time. It is not stored in a manifest.
+	HasHardLinks bool
 	// Mode holds permission bits. It is zero in a store that has none.
 	Mode    fs.FileMode
 	ModTime time.Time

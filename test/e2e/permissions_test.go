@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -86,6 +87,46 @@ func TestRerunRestrictsOnlyARootWhoseModeHopcopySet(t *testing.T) {
 		require.NotContains(t, result.Stderr, `west" exists`)
 		require.Contains(t, result.Stderr, `east" exists and keeps its mode 0775`)
 	}
+}
+
+func TestRootOfAJobThatPublishedNothingIsRestrictedByTheNext(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, os.Chmod(f.source, 0o700))
+	f.runCopy(0, "--max-cost", "1")
+	f.writeSourceKeys("object")
+	f.runCopy(0, "--max-cost", "1")
+	requireMode(t, 0o700, f.destinations[0])
+}
+
+func TestHardLinkedCopiesGetTheirOwnModes(t *testing.T) {
+	f := newFixture(t)
+	modes := map[string]fs.FileMode{"private": 0o600, "public": 0o644}
+	for key, mode := range modes {
+		require.NoError(t, os.Chmod(f.writeSourceFile(key, []byte("content")), mode))
+	}
+	private := filepath.Join(f.destinations[0], "private")
+	require.NoError(t, os.Mkdir(f.destinations[0], 0o755))
+	require.NoError(t, os.WriteFile(private, []byte("content"), 0o600))
+	require.NoError(t, os.Link(private, filepath.Join(f.destinations[0], "public")))
+	f.runCopy(0, "--max-cost", "1")
+	for key, mode := range modes {
+		requireMode(t, mode, filepath.Join(f.destinations[0], key))
+	}
+}
+
+func TestHardLinkedCopiesWithAnotherTimeAreAdopted(t *testing.T) {
+	f := newFixture(t)
+	f.destinations = f.destinations[:1]
+	require.NoError(t, os.Mkdir(f.destinations[0], 0o755))
+	for index, root := range []string{f.source, f.destinations[0]} {
+		first := filepath.Join(root, "first")
+		require.NoError(t, os.WriteFile(first, []byte("content"), 0o600))
+		require.NoError(t, os.Chtimes(first, time.Time{}, time.Unix(int64(1+index), 0)))
+		require.NoError(t, os.Link(first, filepath.Join(root, "second")))
+	}
+	job := f.runCopy(0, "--max-cost", "1")
+	f.requireDone(job)
+	require.Zero(t, job.Destinations[0].BytesNeeded)
 }
 
 func TestStateDirectoryInsideDestinationIsRejected(t *testing.T) {

@@ -27,13 +27,26 @@ func (d *Destination) setModeAndTime(ctx context.Context, target store.Store, en
 		if !isSupported {
 			return outcome.WithClass(outcome.Fatal, errors.New("the store reports file modes but cannot set them"))
 		}
-		updates, err := d.getResponder(target).PrepareUpdates(ctx, segment.Entries, d.config.Index)
+		applyUpdates := func(entries []manifest.Entry) ([]store.PutResult, error) {
+			updates, err := d.getResponder(target).PrepareUpdates(ctx, entries, d.config.Index)
+			if err != nil {
+				return nil, err
+			}
+			return updater.SetModeAndTime(ctx, updates)
+		}
+		results, err := applyUpdates(segment.Entries)
 		if err != nil {
 			return err
 		}
-		results, err := updater.SetModeAndTime(ctx, updates)
-		if err != nil {
-			return err
+		// The update or replacement of one hard link changes the version of the others.
+		for i := range results {
+			if errors.Is(results[i].Err, store.ErrChanged) {
+				retried, err := applyUpdates(segment.Entries[i : i+1])
+				if err != nil {
+					return err
+				}
+				results[i] = retried[0]
+			}
 		}
 		return encodeResults(results, reply)
 	})

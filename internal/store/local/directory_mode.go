@@ -49,6 +49,16 @@ func (s *Store) markNewRoot() error {
 	return os.WriteFile(s.resolvePath(newRootMarker), nil, metadataMode)
 }
 
+// recordNewRootMode lets later jobs restrict a root whose first job ended without publishing an object.
+func (s *Store) recordNewRootMode() error {
+	info, err := os.Stat(s.root)
+	if err == nil {
+		marker := store.FormatRootMarker(byte(info.Mode() & groupAndOtherBits))
+		err = os.Rename(s.resolvePath(newRootMarker), s.resolvePath(metadataPrefix+marker))
+	}
+	return ignoreMissing(err)
+}
+
 // setRootMode gives a new root the bits of mode. Later it only removes bits, because the root may also hold the objects
 // of another source, and only while the root has the mode that hopcopy gave it.
 func setRootMode(rootFD int, mode byte) error {

@@ -78,8 +78,7 @@ func (s *Store) FinishJob(_ context.Context, jobID string) error {
 	if err := s.fenceDirectory(locateJob(jobID), locateJobTombstone(jobID)); err != nil {
 		return classifyError(err)
 	}
-	markerErr := ignoreMissing(os.Remove(s.resolvePath(newRootMarker)))
-	return classifyError(errors.Join(markerErr, s.removeStaleTemporaryFiles(), s.syncAdoptedObjects()))
+	return classifyError(errors.Join(s.recordNewRootMode(), s.removeStaleTemporaryFiles(), s.syncAdoptedObjects()))
 }
 
 // syncAdoptedObjects syncs the objects that a job found and did not write, such as those that a writer published just

@@ -62,6 +62,7 @@ func statKey(parents *parentCache, key string) (store.Object, error) {
 		fallthrough
 	case fileType == unix.S_IFREG:
 		object.Size, object.Version = units.Bytes(status.Size), computeVersion(&status)
+		object.HasHardLinks = status.Nlink > 1
 	default:
 		return object, &store.ObjectError{Key: key, Err: errSpecialFile}
 	}
