@@ -31,6 +31,9 @@ func (r *Responder) InspectObjects(ctx context.Context, request *hopcopyv1.Inspe
 	if err != nil {
 		return nil, fmt.Errorf("decode the objects to inspect: %w", err)
 	}
+	if request.GetCheckOnly() {
+		return r.checkObjects(ctx, segment.Entries)
+	}
 	results := make([]*hopcopyv1.InspectedObject, len(segment.Entries))
 	inspections := make([]inspection, len(segment.Entries))
 	err = pipeline.VisitIndexes(ctx, len(inspections), objectConcurrency, func(ctx context.Context, i int) error {

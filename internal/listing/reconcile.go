@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 
+	"google.golang.org/protobuf/proto"
+
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/manifest"
@@ -64,20 +66,7 @@ func (s StagedParts) GetMask(entryIndex int, partOffset units.Bytes) uint32 {
 func (r *Reconciler) reconcileMasks(ctx context.Context, entries []manifest.Entry, getMask func(entryIndex int) uint32,
 	layout *hopcopyv1.PartLayout,
 ) (StagedParts, error) {
-	replies := make([]map[int]*hopcopyv1.InspectedObject, len(r.destinations))
-	err := pipeline.VisitIndexes(ctx, len(r.destinations), objectConcurrency, func(ctx context.Context, destinationIndex int) (err error) {
-		var entryIndexes []int
-		for i := range entries {
-			if getMask(i)&(1<<destinationIndex) != 0 {
-				entryIndexes = append(entryIndexes, i)
-			}
-		}
-		replies[destinationIndex], err = inspectEntries(ctx, r.destinations[destinationIndex], entries, entryIndexes, layout)
-		if err != nil {
-			return fmt.Errorf("inspect objects at destination %d: %w", destinationIndex, err)
-		}
-		return nil
-	})
+	replies, err := r.inspectDestinations(ctx, entries, getMask, &hopcopyv1.InspectObjectsRequest{Layout: layout})
 	if err != nil {
 		return StagedParts{}, err
 	}
@@ -98,9 +87,31 @@ func (r *Reconciler) reconcileMasks(ctx context.Context, entries []manifest.Entr
 	})
 }
 
+// inspectDestinations sends each destination a copy of request with the entries that getMask selects for it.
+// The result is indexed by destination, and then by entry.
+func (r *Reconciler) inspectDestinations(ctx context.Context, entries []manifest.Entry, getMask func(entryIndex int) uint32,
+	request *hopcopyv1.InspectObjectsRequest,
+) ([]map[int]*hopcopyv1.InspectedObject, error) {
+	replies := make([]map[int]*hopcopyv1.InspectedObject, len(r.destinations))
+	err := pipeline.VisitIndexes(ctx, len(r.destinations), objectConcurrency, func(ctx context.Context, destinationIndex int) (err error) {
+		var entryIndexes []int
+		for i := range entries {
+			if getMask(i)&(1<<destinationIndex) != 0 {
+				entryIndexes = append(entryIndexes, i)
+			}
+		}
+		replies[destinationIndex], err = inspectEntries(ctx, r.destinations[destinationIndex], entries, entryIndexes, proto.CloneOf(request))
+		if err != nil {
+			return fmt.Errorf("inspect objects at destination %d: %w", destinationIndex, err)
+		}
+		return nil
+	})
+	return replies, err
+}
+
 // inspectEntries returns what a destination holds of the entries at entryIndexes, by entry index.
 func inspectEntries(ctx context.Context, destination Destination, entries []manifest.Entry, entryIndexes []int,
-	layout *hopcopyv1.PartLayout,
+	request *hopcopyv1.InspectObjectsRequest,
 ) (map[int]*hopcopyv1.InspectedObject, error) {
 	if len(entryIndexes) == 0 {
 		return nil, nil
@@ -109,9 +120,8 @@ func inspectEntries(ctx context.Context, destination Destination, entries []mani
 	for i, entryIndex := range entryIndexes {
 		selected[i] = entries[entryIndex]
 	}
-	response, err := destination.InspectObjects(ctx, &hopcopyv1.InspectObjectsRequest{
-		Segment: manifest.EncodeSegment(manifest.Segment{Entries: selected}), Layout: layout,
-	})
+	request.Segment = manifest.EncodeSegment(manifest.Segment{Entries: selected})
+	response, err := destination.InspectObjects(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	PublishLast func(key string) bool
 	// ObserveNeeded, if set, is called in key order for each object that at least one destination lacks.
 	ObserveNeeded func(store.Object)
+	// IsDryRun makes the listing fail the keys that a destination could not publish.
+	IsDryRun bool
 	// Salt seeds the fingerprints. Zero selects a random one. A destination may answer from its previous scan with the same salt.
 	Salt uint64
 	// EmitSample, if set, receives a sample of a small source once that is listed, without waiting for any destination.
@@ -99,6 +101,9 @@ func Run(ctx context.Context, config Config) error {
 		_, err := reconciler.reconcileMasks(ctx, batch.entries, func(i int) uint32 { return batch.undecidedMasks[i] }, nil)
 		return batch.entries, err
 	})
+	if config.IsDryRun {
+		reconciled = reconciler.failRejectedKeys(reconciled)
+	}
 	return config.emitBatches(ctx, config.writeSegments(config.buildSegments(reconciled)))
 }
 

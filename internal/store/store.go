@@ -67,6 +67,9 @@ type Store interface {
 	Stat(ctx context.Context, key string) (Object, error)
 	// ReadRange fills buffer from offset. It returns ErrChanged unless all bytes are of object.Version.
 	ReadRange(ctx context.Context, object Object, offset units.Bytes, buffer []byte) (Attributes, error)
+	// CheckObject returns an *ObjectError if a Writer would reject source for its key or kind, and otherwise nil.
+	// It writes nothing and makes no billable request.
+	CheckObject(source Object) error
 	// OpenWriter creates the root if needed and returns the writer of one gateway incarnation.
 	// It returns ErrFenced after FenceWriter for that gateway or FinishJob for that job.
 	OpenWriter(ctx context.Context, jobID, gatewayID string) (Writer, error)

@@ -175,3 +175,19 @@ func TestWorkStoreInsideTheSourceMustBeExcluded(t *testing.T) {
 	f.runCopy(0, "--max-cost", "1", "--exclude", "work/")
 	f.requirePublishedFiles("a")
 }
+
+func TestDryRunNamesTheKeysThatConflictWithADestination(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("directory/a", "empty", "file", "unchanged")
+	f.runCopy(0, "--max-cost", "1")
+	for _, key := range []string{"directory", "empty", "file"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.source, key)))
+	}
+	f.writeSourceKeys("directory", "file/a/b", "new/a")
+	require.NoError(t, os.Mkdir(filepath.Join(f.source, "empty"), 0o755))
+
+	expected := map[string]string{"directory": "failed", "empty/": "failed", "file/a/b": "failed", "new/a": "pending", "unchanged": "unchanged"}
+	require.Equal(t, expected, f.getStatuses(f.runCopy(1, "--max-cost", "1", "--dry-run"), 0))
+	expected["new/a"] = "copied"
+	require.Equal(t, expected, f.getStatuses(f.runCopy(1, "--max-cost", "1"), 0))
+}

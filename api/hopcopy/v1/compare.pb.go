@@ -174,7 +174,9 @@ type InspectObjectsRequest struct {
 	// The source objects in key order, in the format of a manifest segment.
 	Segment []byte `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	// If set, the transfer may have started, and the response includes the staged parts of this layout.
-	Layout        *PartLayout `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	Layout *PartLayout `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	// If set, the response holds only the entries that the destination could not publish, each with its failure.
+	CheckOnly     bool `protobuf:"varint,3,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *InspectObjectsRequest) GetLayout() *PartLayout {
 		return x.Layout
 	}
 	return nil
+}
+
+func (x *InspectObjectsRequest) GetCheckOnly() bool {
+	if x != nil {
+		return x.CheckOnly
+	}
+	return false
 }
 
 type PartLayout struct {
@@ -341,8 +350,10 @@ type InspectedObject struct {
 	StagedExtents []*StagedExtent `protobuf:"bytes,5,rep,name=staged_extents,json=stagedExtents,proto3" json:"staged_extents,omitempty"`
 	// The permission bits or modification time of the published object, or the modes of its directories, differ from the source's.
 	HasOtherModeOrTime bool `protobuf:"varint,6,opt,name=has_other_mode_or_time,json=hasOtherModeOrTime,proto3" json:"has_other_mode_or_time,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set only for a check_only request.
+	Failure       string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectedObject) Reset() {
@@ -417,6 +428,13 @@ func (x *InspectedObject) GetHasOtherModeOrTime() bool {
 	return false
 }
 
+func (x *InspectedObject) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 type StagedExtent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -488,10 +506,12 @@ const file_hopcopy_v1_compare_proto_rawDesc = "" +
 	"\x10newest_run_start\x18\x05 \x01(\x03R\x0enewestRunStart\x1aA\n" +
 	"\x13DirectoryModesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x80\x01\n" +
 	"\x15InspectObjectsRequest\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12.\n" +
-	"\x06layout\x18\x02 \x01(\v2\x16.hopcopy.v1.PartLayoutR\x06layout\"r\n" +
+	"\x06layout\x18\x02 \x01(\v2\x16.hopcopy.v1.PartLayoutR\x06layout\x12\x1d\n" +
+	"\n" +
+	"check_only\x18\x03 \x01(\bR\tcheckOnly\"r\n" +
 	"\n" +
 	"PartLayout\x12\x1f\n" +
 	"\vchunk_bytes\x18\x01 \x01(\x03R\n" +
@@ -500,14 +520,15 @@ const file_hopcopy_v1_compare_proto_rawDesc = "" +
 	"has_bucket\x18\x02 \x01(\bR\thasBucket\x12$\n" +
 	"\x0emin_part_bytes\x18\x03 \x01(\x03R\fminPartBytes\"O\n" +
 	"\x16InspectObjectsResponse\x125\n" +
-	"\aobjects\x18\x01 \x03(\v2\x1b.hopcopy.v1.InspectedObjectR\aobjects\"\x80\x02\n" +
+	"\aobjects\x18\x01 \x03(\v2\x1b.hopcopy.v1.InspectedObjectR\aobjects\"\x9a\x02\n" +
 	"\x0fInspectedObject\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\fR\aversion\x12,\n" +
 	"\x12has_source_version\x18\x04 \x01(\bR\x10hasSourceVersion\x12?\n" +
 	"\x0estaged_extents\x18\x05 \x03(\v2\x18.hopcopy.v1.StagedExtentR\rstagedExtents\x122\n" +
-	"\x16has_other_mode_or_time\x18\x06 \x01(\bR\x12hasOtherModeOrTime\">\n" +
+	"\x16has_other_mode_or_time\x18\x06 \x01(\bR\x12hasOtherModeOrTime\x12\x18\n" +
+	"\afailure\x18\a \x01(\tR\afailure\">\n" +
 	"\fStagedExtent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06lengthB5Z3github.com/hopcopy/hopcopy/api/hopcopy/v1;hopcopyv1b\x06proto3"

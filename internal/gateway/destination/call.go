@@ -70,7 +70,13 @@ func (d *Destination) listInventory(ctx context.Context, target store.Store, req
 func (d *Destination) inspectObjects(ctx context.Context, target store.Store, request *hopcopyv1.InspectObjectsRequest,
 ) (response *hopcopyv1.InspectObjectsResponse, err error) {
 	if request.GetLayout() == nil {
-		return d.getResponder(target).InspectObjects(ctx, request)
+		response, err = d.getResponder(target).InspectObjects(ctx, request)
+		for _, object := range response.GetObjects() {
+			if object.Failure != "" {
+				object.Failure = d.annotateError(errors.New(object.Failure)).Error()
+			}
+		}
+		return response, err
 	}
 	// The transfer has started, so the answer stays valid only if lost gateways are fenced first.
 	err = d.writers.useWriter(ctx, func(store.Writer) (err error) {

@@ -29,6 +29,7 @@ func (s *Source) RunListing(ctx context.Context, pass *hopcopyv1.Pass, task *hop
 		Pass:         pass.GetNumber(),
 		Layout:       s.layout,
 		Checkpoint:   task.GetCheckpoint(),
+		IsDryRun:     s.config.Assignment.GetSpec().GetDryRun(),
 		Emit: func(batch *hopcopyv1.ListBatch) error {
 			for _, destination := range s.destinations {
 				batch.Checkpoint.NewestRunStart = max(batch.Checkpoint.NewestRunStart, destination.newestRunStart.Load())

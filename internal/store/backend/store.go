@@ -116,6 +116,8 @@ func (s *retryingStore) Stat(ctx context.Context, key string) (object store.Obje
 	return object, err
 }
 
+func (s *retryingStore) CheckObject(source store.Object) error { return s.inner.CheckObject(source) }
+
 func (s *retryingStore) ReadRange(ctx context.Context, object store.Object, offset units.Bytes, buffer []byte) (attributes store.Attributes, err error) {
 	err = s.retryRead(ctx, object.Key, units.Bytes(len(buffer)), func() (err error) {
 		attributes, err = s.inner.ReadRange(ctx, object, offset, buffer)

@@ -55,7 +55,7 @@ func (w *writer) leaveBatch(batch *partBatch, isStaged bool) (needsFenceCheck bo
 }
 
 func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, partContent store.Content) error {
-	if err := cmp.Or(upload.ValidatePart(part, partContent.GetLength()), w.store.validateObject(upload.Source)); err != nil {
+	if err := cmp.Or(upload.ValidatePart(part, partContent.GetLength()), w.store.CheckObject(upload.Source)); err != nil {
 		return err
 	}
 	var hasher checksum.PartHasher

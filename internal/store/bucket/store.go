@@ -79,7 +79,7 @@ func (s *Store) Stat(ctx context.Context, key string) (store.Object, error) {
 	if !isDataKey(key) || !utf8.ValidString(key) {
 		return store.Object{}, fmt.Errorf("%q: %w", key, store.ErrNotFound)
 	}
-	if s.validateObject(store.Object{Key: key}) != nil {
+	if s.CheckObject(store.Object{Key: key}) != nil {
 		return s.findListedObject(ctx, key)
 	}
 	object, err := s.client.StatObject(ctx, s.prefix+key)

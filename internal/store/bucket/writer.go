@@ -56,8 +56,8 @@ func newWriter(s *Store, jobID, gatewayID string) *writer {
 	}
 }
 
-// validateObject returns a *store.ObjectError if the bucket cannot hold source under its key.
-func (s *Store) validateObject(source store.Object) error {
+// CheckObject returns a *store.ObjectError if the bucket cannot hold source under its key.
+func (s *Store) CheckObject(source store.Object) error {
 	name := s.prefix + source.Key
 	cause := s.client.ValidateName(name)
 	switch enclosed := "/" + name + "/"; {
@@ -106,7 +106,7 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 	publications := make([]*publication, len(objects))
 	for index, object := range objects {
 		key, result := object.Source.Key, &results[index]
-		result.Err = w.store.validateObject(object.Source)
+		result.Err = w.store.CheckObject(object.Source)
 		if result.Err == nil && (units.Bytes(len(object.Content)) != object.Source.Size || checksum.HashObject(object.Content) != object.Checksum) {
 			result.Err = fmt.Errorf("%q: %w", key, store.ErrCorrupt)
 		}

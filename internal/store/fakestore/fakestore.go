@@ -88,6 +88,9 @@ func (s *Store) Stat(_ context.Context, key string) (store.Object, error) {
 	return stored.Object, err
 }
 
+// CheckObject implements store.Store.
+func (s *Store) CheckObject(store.Object) error { return nil }
+
 // ReadRange implements store.Store.
 func (s *Store) ReadRange(_ context.Context, object store.Object, offset units.Bytes, buffer []byte) (store.Attributes, error) {
 	if err := s.callIntercept("ReadRange", object.Key); err != nil {

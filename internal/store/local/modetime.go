@@ -64,7 +64,7 @@ func convertUpdateError(key string, err error) error {
 // applyUpdate changes the file through a hard link in the writer's directory, so a fence defeats each system call.
 func (w *Writer) applyUpdate(parents *parentCache, update store.ModeTimeUpdate) (store.Version, error) {
 	source := update.Source
-	if err := w.validateObject(source); err != nil {
+	if err := w.store.validateObject(source); err != nil {
 		return "", err
 	}
 	if source.Kind == store.KindDirectory {

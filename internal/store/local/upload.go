@@ -25,7 +25,7 @@ const dataSuffix = "/data"
 func (w *Writer) locateUpload(upload store.Upload) (string, error) {
 	source := upload.Source
 	digest := checksum.HashObject(fmt.Appendf(nil, "%q %q %d %d", source.Key, source.Version, source.Size, upload.PartSize))
-	return fmt.Sprintf("%s/upload-%x", w.jobDirectory, digest[:16]), errors.Join(upload.Validate(), w.validateObject(source))
+	return fmt.Sprintf("%s/upload-%x", w.jobDirectory, digest[:16]), errors.Join(upload.Validate(), w.store.validateObject(source))
 }
 
 // classifyUploadError returns ifRemoved if err is caused by an upload that was completed, aborted or never started.

@@ -95,15 +95,34 @@ func (w *Writer) classifyError(err error) error {
 }
 
 // validateObject returns a *store.ObjectError if the directory cannot represent the object.
-func (w *Writer) validateObject(object store.Object) error {
+func (s *Store) validateObject(object store.Object) error {
 	isDirectoryKey := strings.HasSuffix(object.Key, "/")
 	if isDirectoryKey && object.Size > 0 || !isDirectoryKey && object.Kind == store.KindDirectory {
 		return &store.ObjectError{Key: object.Key, Err: errors.New(`a key must end in "/" if and only if it is a directory of size 0`)}
 	}
-	if err := w.store.spelling.checkPreserved(object.Key); err != nil {
+	if err := s.spelling.checkPreserved(object.Key); err != nil {
 		return &store.ObjectError{Key: object.Key, Err: err}
 	}
-	return w.store.validateKey(object.Key)
+	return s.validateKey(object.Key)
+}
+
+// CheckObject implements store.Store.
+func (s *Store) CheckObject(source store.Object) error {
+	if err := s.validateObject(source); err != nil {
+		return err
+	}
+	parents := parentCache{store: s}
+	defer parents.close()
+	_, _, err := parents.openParent(source.Key)
+	if err == nil {
+		_, err = statKey(&parents, source.Key)
+	}
+	if errors.Is(err, store.ErrChanged) {
+		if err = unix.EISDIR; strings.HasSuffix(source.Key, "/") {
+			err = unix.ENOTDIR
+		}
+	}
+	return convertKeyError(source.Key, err)
 }
 
 // selectMode returns the permission bits to publish. The owner can always read a file and modify a directory.

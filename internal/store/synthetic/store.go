@@ -145,6 +145,9 @@ func (s *Store) Stat(_ context.Context, key string) (store.Object, error) {
 	return s.dataset.describeObject(index), nil
 }
 
+// CheckObject implements store.Store.
+func (s *Store) CheckObject(store.Object) error { return nil }
+
 // ReadRange implements store.Store.
 func (s *Store) ReadRange(_ context.Context, object store.Object, offset units.Bytes, content []byte) (store.Attributes, error) {
 	index, err := s.findIndex(object.Key)
