@@ -35,6 +35,31 @@ profile. As a real process, a relay needs 0.64 of the CPU time of TLS ([figures]
 the cap, before the destination rejects it and the source sends it again. An observer of two hops can match their
 chunks by ciphertext.
 
+## Review of the header tag
+
+A fragment header's 32-bit tag was the start of AES(header, sequence number), under the key that also gave the header's
+keystream. A model that had not written it reviewed it by reading, and found no flaw:
+
+| Property | Reason |
+|---|---|
+| Peer authentication | Keys and a 128-bit join proof are exported from the mutual TLS handshake, for one connection index. A session accepts an index once, and an ended session accepts none |
+| No reused nonce | An index is dialed once per session, only the dialer writes, and the sequence number has 64 bits |
+| Replay, reordering and omission | The tag covers the implicit sequence number |
+| Forgery | A guess succeeds with probability 2^-32, cannot be tested offline, and ends the session if wrong |
+| Effect of a forgery | Messages, routes and trailers have a 96-bit GCM tag that covers the header again. Fragments of a transfer must agree on the layout, and credit bounds allocation. What remains is to misplace opaque bytes, which an attacker on the path can alter anyway, and which the destination rejects |
+| Secrecy | Opaque bytes are end-to-end ciphertext, and everything else in a fragment is encrypted |
+
+It was replaced all the same, because its safety rested on a custom separation of one key's two uses (the complement of the
+sequence number), and on a header of exactly half a block.
+
+| Construction | Bytes per fragment | Outcome |
+|---|---|---|
+| One AES block | 12 | Custom |
+| AES-GCM with the standard library's shortest tag | 20 | Adds 0.024% at 32 KiB fragments, most of the margin of the [overhead target](billed-overhead.md) |
+| **AES-CTR, then HMAC-SHA-256 truncated to 32 bits, with separate keys** | 12 | Encrypt-then-MAC from `crypto/cipher` and `crypto/hmac`; the tag is checked before decryption |
+
+The HMAC hashes two blocks per fragment. Its CPU time was not measured.
+
 ## The rest of a relay's time
 
 The process needed 0.95-0.98 CPU-s/GB, which missed the target. In a profile of 6 GB on the shared machine, a third was
