@@ -25,7 +25,9 @@ func forwardStream(ctx context.Context, p *path, sender, receiver *net.TCPConn) 
 		cancel()
 		sender.Close()
 	})()
-	transmitStream(senderCtx, p, sender, queue)
+	if spliceStream(senderCtx, p, sender, receiver) == nil {
+		transmitStream(senderCtx, p, sender, queue)
+	}
 
 	// A cut hides the end of the stream only from a receiver that is still running.
 	receiverCtx, cancelReceiver := context.WithCancel(ctx)

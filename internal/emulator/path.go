@@ -109,16 +109,26 @@ func (p *path) waitUntilConnected(ctx context.Context) error {
 
 // transmitBlock returns nil once block has passed every limit and is billed. A fault may modify block.
 func (p *path) transmitBlock(ctx context.Context, block []byte) error {
+	if err := p.transmitBytes(ctx, len(block)); err != nil {
+		return err
+	}
+	if p.condition.corruption != nil && p.faults.consumeCorruption(p.sender, p.receiver) {
+		block[len(block)/2] ^= 1
+	}
+	return nil
+}
+
+func (p *path) transmitBytes(ctx context.Context, size int) error {
 	if err := p.waitUntilConnected(ctx); err != nil {
 		return err
 	}
 	// The connection's own limit delays no other connection, so it runs concurrently with the shared ones.
-	duration := units.ConvertSeconds(float64(len(block)) / p.computeConnectionBytesPerSecond())
+	duration := units.ConvertSeconds(float64(size) / p.computeConnectionBytesPerSecond())
 	p.busyUntil = computeFinish(p.busyUntil, time.Now(), duration)
 	// Stages are passed in sequence, like the queues of a real path. Reserving them all at once
 	// would leave a shared limit idle while the block waits for a slower one.
 	for _, s := range p.stages {
-		if err := s.limiter.admitBytes(ctx, float64(len(block))/s.rateFactor); err != nil {
+		if err := s.limiter.admitBytes(ctx, float64(size)/s.rateFactor); err != nil {
 			return err
 		}
 	}
@@ -128,11 +138,8 @@ func (p *path) transmitBlock(ctx context.Context, block []byte) error {
 	if err := p.waitUntilConnected(ctx); err != nil {
 		return err
 	}
-	if !p.billedCounters.increaseCounter(p.billedIndex, int64(len(block))) {
+	if !p.billedCounters.increaseCounter(p.billedIndex, int64(size)) {
 		return errTerminated
-	}
-	if p.condition.corruption != nil && p.faults.consumeCorruption(p.sender, p.receiver) {
-		block[len(block)/2] ^= 1
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/profile"
 )
 
 // startConnectedPair returns a cloud with a connection from gateway a1 to gateway b1.
@@ -86,6 +87,30 @@ func TestCorruptionChangesOnlyTheNextWrites(t *testing.T) {
 	for _, expected := range []byte{1, 1, 0} {
 		require.Equal(t, []byte{expected}, transferBytes(t, dialed, accepted, []byte{0}))
 	}
+}
+
+func TestFastLinkWithoutDelayIsBilledAndObeysFaults(t *testing.T) {
+	t.Parallel()
+	cloud := startTestCloud(t, buildTestProfile(func(_ []profile.Region, links []profile.Link) { links[0].RTT = 0 }).Scale(100))
+	cloud.attachGateway("b1")
+	dialed, accepted := cloud.connectNodes(cloud.attachGateway("a1").Dial, "b1")
+	content := make([]byte, 5_000_001)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(content)
+	require.True(t, bytes.Equal(content, transferBytes(t, dialed, accepted, content)))
+	require.EqualValues(t, len(content), cloud.readInvoice("").Links[0].Bytes)
+
+	cloud.setFault("b", "a", `"corrupt_count": 1`)
+	require.Equal(t, []byte{1}, transferBytes(t, accepted, dialed, []byte{0}))
+
+	cloud.setFault("a", "b", `"cut": true`)
+	_, err := dialed.Write([]byte("held"))
+	require.NoError(t, err)
+	require.NoError(t, dialed.Close())
+	requireSilence(t, accepted)
+	cloud.setFault("*", "*", `"heal": true`)
+	content, err = io.ReadAll(accepted)
+	require.NoError(t, err)
+	require.Equal(t, "held", string(content))
 }
 
 func TestFaultsAndCoordinatorAccessSurviveARestart(t *testing.T) {
