@@ -110,7 +110,10 @@ func (b *Builder) AddBlock(position units.Bytes, block []byte) {
 type partContent struct {
 	leading leadingBlocks
 	tail    []byte
+	crc32c  []byte
 }
+
+func (c *partContent) GetCRC32C() []byte { return c.crc32c }
 
 func (c *partContent) GetLength() units.Bytes {
 	return units.Bytes(c.leading.countBlocks()*blockSize + len(c.tail))

@@ -10,6 +10,7 @@ package chunk
 //	index:  0 | object count | record...        packed objects, whose contents are concatenated
 //	        1 | part size | offset | record | extra part count | digest (32)...     consecutive parts
 //	        2 | intent pass start | object count | record...
+//	        3 | the fields of kind 1 | CRC32C of the first part (4)
 //	record: length of the prefix shared with the previous key | key suffix | size | version | kind | mode |
 //	        parent modes, encoded like the key | mtime seconds | mtime nanoseconds |
 //	        attribute count | (name | value)... | digest (32)
@@ -17,6 +18,7 @@ package chunk
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"math"
 	"time"
@@ -34,12 +36,13 @@ const MaxObjectCount = 1024
 const MaxExtraPartCount = 3
 
 const (
-	indexKindObjects = 0
-	indexKindPart    = 1
-	indexKindIntents = 2
-	indexLengthSize  = 4
+	indexKindObjects     = 0
+	indexKindPart        = 1
+	indexKindIntents     = 2
+	indexKindPartWithCRC = 3
+	indexLengthSize      = 4
 	// maxIndexFramingSize bounds the bytes of an index, and of its length, that are outside records.
-	maxIndexFramingSize = 2 + 2*binary.MaxVarintLen64 + indexLengthSize
+	maxIndexFramingSize = 2 + 2*binary.MaxVarintLen64 + crc32.Size + indexLengthSize
 	// recordFieldsSize covers the integers and the digest of a record.
 	recordFieldsSize = 32 + len(checksum.Digest{})
 )
@@ -60,6 +63,8 @@ type Part struct {
 	Extra []store.Part
 	// Content is set for sealing only. See Opened.VisitParts.
 	Content []byte
+	// CRC32C is nil, or the big-endian checksum with which a bucket can be sent the part while it is being decrypted.
+	CRC32C []byte
 }
 
 // EstimateRecordSize returns the bytes that object adds to a chunk, apart from its content and attributes.
@@ -79,6 +84,10 @@ func appendIndex(output []byte, body Body) []byte {
 		output = binary.AppendUvarint(output, uint64(len(part.Extra)))
 		for _, extra := range part.Extra {
 			output = append(output, extra.Digest[:]...)
+		}
+		if part.CRC32C != nil {
+			output[start] = indexKindPartWithCRC
+			output = append(output, part.CRC32C...)
 		}
 	} else {
 		if body.IntentPassStart == 0 {
@@ -122,9 +131,13 @@ func decodeBody(encoded []byte, omittedSize units.Bytes) (Body, error) {
 	indexStart := indexEnd - int(binary.BigEndian.Uint32(encoded[indexEnd:]))
 	content, index := varfield.NewDecoder(encoded[:indexStart]), varfield.NewDecoder(encoded[indexStart:indexEnd])
 	var body Body
-	switch index.ReadInteger(indexKindIntents) {
+	switch index.ReadInteger(indexKindPartWithCRC) {
 	case indexKindPart:
 		body.Part = decodePart(index, content, omittedSize)
+	case indexKindPartWithCRC:
+		if body.Part = decodePart(index, content, omittedSize); body.Part != nil {
+			body.Part.CRC32C = index.ReadBytes(crc32.Size)
+		}
 	case indexKindIntents:
 		body.IntentPassStart = int64(index.ReadInteger(math.MaxInt64))
 		fallthrough

@@ -54,6 +54,7 @@ func createPart(size int, content []byte) *Part {
 		Part:    store.Part{Offset: partSize, Length: length, Digest: checksum.Digest{7}},
 		Upload:  store.Upload{Source: object, PartSize: partSize},
 		Content: content,
+		CRC32C:  [][]byte{nil, {1, 2, 3, 4}}[size%2],
 	}
 }
 

@@ -85,7 +85,7 @@ func (k *Key) OpenChunk(sealed []byte) (*Opened, error) {
 		return nil, err
 	}
 	if part := opened.Part; part != nil {
-		opened.partContent, part.Content = partContent{leading: leading, tail: part.Content}, nil
+		opened.partContent, part.Content = partContent{leading: leading, tail: part.Content, crc32c: part.CRC32C}, nil
 	}
 	return opened, nil
 }

@@ -36,6 +36,8 @@ func FillBlocks(offset, length units.Bytes, block []byte, readAt func(block []by
 // Content is the bytes of a part, which may be decoded on demand. It can be read repeatedly.
 type Content interface {
 	GetLength() units.Bytes
+	// GetCRC32C returns the big-endian checksum that the source gateway computed, or nil.
+	GetCRC32C() []byte
 	// ReadAt is cheapest for whole blocks of BlockBytes.
 	io.ReaderAt
 	// ReadBlocks passes the content to consume in order, until that returns an error. A block is valid during the call only.
@@ -47,6 +49,9 @@ type Bytes []byte
 
 // GetLength implements Content.
 func (b Bytes) GetLength() units.Bytes { return units.Bytes(len(b)) }
+
+// GetCRC32C implements Content.
+func (Bytes) GetCRC32C() []byte { return nil }
 
 // ReadAt implements Content.
 func (b Bytes) ReadAt(output []byte, offset int64) (int, error) {

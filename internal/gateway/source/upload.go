@@ -2,7 +2,9 @@ package source
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"sync/atomic"
 
@@ -112,23 +114,33 @@ func (t *Transfer) readParts(ctx context.Context, builder *chunk.Builder, part *
 	return nil
 }
 
-// readPart sets the content, attributes and digest of part.
+// readPart sets the content, attributes and checksums of part.
 func (t *Transfer) readPart(ctx context.Context, builder *chunk.Builder, part *chunk.Part, pinned *checksum.Digest) (err error) {
 	defer t.source.acquireReaderSlot()()
 	var hasher checksum.PartHasher
+	var crc uint32
+	hashBlock := func(offset units.Bytes, block []byte) {
+		if offset == part.Offset {
+			hasher, crc = checksum.PartHasher{}, 0
+		}
+		hasher.AddBlock(offset, block)
+		if t.source.layout.HasBucket {
+			crc = crc32.Update(crc, crc32.MakeTable(crc32.Castagnoli), block)
+		}
+	}
 	if reader, ok := t.stores.source.(store.BlockReader); ok {
 		part.Upload.Attributes, err = reader.ReadBlocks(ctx, part.Upload.Source, part.Offset, part.Length, func(offset units.Bytes, block []byte) {
-			if offset == part.Offset {
-				hasher = checksum.PartHasher{}
-			}
-			hasher.AddBlock(offset, block)
+			hashBlock(offset, block)
 			builder.AddBlock(offset-part.Offset, block)
 		})
 	} else if part.Upload.Attributes, err = t.stores.source.ReadRange(ctx, part.Upload.Source, part.Offset, builder.Content()); err == nil {
-		hasher.AddBlock(part.Offset, builder.Content())
+		hashBlock(part.Offset, builder.Content())
 	}
 	if err != nil {
 		return err
+	}
+	if t.source.layout.HasBucket {
+		part.CRC32C = binary.BigEndian.AppendUint32(nil, crc)
 	}
 	part.Content, part.Digest = builder.Content(), hasher.ComputeDigest()
 	return t.tracker.pinDigest(pinned, part.Digest)

@@ -35,7 +35,7 @@ type Client interface {
 
 	// CreateUpload returns a new Upload.ID.
 	CreateUpload(ctx context.Context, target Target) (string, error)
-	// NewHash returns the hash function of CheckedContent.Checksum.
+	// NewHash returns the hash function of CheckedContent.Checksum. A hash.Hash32 must be CRC32C.
 	NewHash() hash.Hash
 	PutPart(ctx context.Context, upload Upload, label PartLabel, content CheckedContent) error
 	// ListParts returns the staged parts in any order.

@@ -1,14 +1,11 @@
 package bucket
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/base64"
 	"hash"
 	"hash/crc32"
 	"io"
-	"io/fs"
-	"sync"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -41,46 +38,3 @@ func (c CheckedContent) FormatChecksum() string { return base64.StdEncoding.Enco
 
 // NewCRC32C returns the hash function of S3 and Cloud Storage.
 func NewCRC32C() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }
-
-// revocableContent guards pooled memory, because an HTTP transport may read a body after its request has returned.
-type revocableContent struct {
-	mutex sync.Mutex
-	// content is nil after revokeAccess.
-	content store.Content
-}
-
-func (c *revocableContent) ReadAt(output []byte, offset int64) (int, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.content == nil {
-		return 0, fs.ErrClosed
-	}
-	return c.content.ReadAt(output, offset)
-}
-
-func (c *revocableContent) revokeAccess() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.content = nil
-}
-
-// A blockReader reads its source in whole blocks, whatever the size of its caller's reads.
-type blockReader struct {
-	section *io.SectionReader
-	blocks  *bufio.Reader
-}
-
-func newBlockReader(source io.ReaderAt, length units.Bytes) io.ReadSeeker {
-	section := io.NewSectionReader(source, 0, int64(length))
-	return blockReader{section, bufio.NewReaderSize(section, int(store.BlockBytes))}
-}
-
-func (r blockReader) Read(output []byte) (int, error) { return r.blocks.Read(output) }
-
-func (r blockReader) Seek(offset int64, whence int) (int64, error) {
-	if whence == io.SeekCurrent {
-		offset -= int64(r.blocks.Buffered())
-	}
-	r.blocks.Reset(r.section)
-	return r.section.Seek(offset, whence)
-}

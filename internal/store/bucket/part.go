@@ -5,15 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/hopcopy/hopcopy/internal/checksum"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/units"
 )
 
 // A partBatch is the parts of one upload that overlap in time at one writer, and start within maxFenceCheckAge.
@@ -58,28 +55,20 @@ func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Pa
 	if err := cmp.Or(upload.ValidatePart(part, partContent.GetLength()), w.store.CheckObject(upload.Source)); err != nil {
 		return err
 	}
-	var hasher checksum.PartHasher
-	offset, providerHash := part.Offset, w.store.client.NewHash()
-	err := partContent.ReadBlocks(func(block []byte) error {
-		hasher.AddBlock(offset, block)
-		providerHash.Write(block)
-		offset += units.Bytes(len(block))
-		return nil
-	})
+	requestCtx, cancelRequest := context.WithCancel(ctx)
+	defer cancelRequest()
+	body := &partBody{content: partContent, part: part, cancelRequest: cancelRequest}
+	content, err := body.addChecksum(w.store.client.NewHash())
 	if err != nil {
 		return err
 	}
-	if hasher.ComputeDigest() != part.Digest {
-		return fmt.Errorf("%q at offset %d: %w", upload.Source.Key, part.Offset, store.ErrCorrupt)
-	}
-	// The checksum precedes the body, so the content is decoded again as it is sent. A copy would double its memory.
-	body := &revocableContent{content: partContent}
-	defer body.revokeAccess()
-	content := CheckedContent{Length: part.Length, Checksum: providerHash.Sum(nil), NewReader: func() io.ReadSeeker { return newBlockReader(body, part.Length) }}
 	batch, label := w.enterBatch(w.formatUploadDirectory(upload)), PartLabel{Index: int(part.Offset / upload.PartSize), Digest: part.Digest}
-	shared, err := w.stagePart(ctx, batch, upload, label, content)
+	shared, err := w.stagePart(requestCtx, batch, upload, label, content)
 	if errors.Is(err, store.ErrNotFound) {
-		shared, err = w.stagePart(ctx, batch, upload, label, content)
+		shared, err = w.stagePart(requestCtx, batch, upload, label, content)
+	}
+	if bodyErr := body.Close(); bodyErr != nil {
+		err = fmt.Errorf("%q: %w", upload.Source.Key, bodyErr)
 	}
 	if !w.leaveBatch(batch, err == nil) {
 		return err
