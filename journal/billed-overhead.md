@@ -3,8 +3,7 @@
 ## Problem
 
 The target is 0.2% at a mean object size of 1.1 MB. It was met only from scale 0.03. A chunk holds at most 20 ms of a
-VM's egress, so it has 128 KiB at scales 0.008 and 0.01, and 0.2% is 262 B. **Direct plans now meet the target
-there, with [several parts per chunk](#several-parts-per-chunk). Plans that forward still miss it.**
+VM's egress, so it has 128 KiB at scales 0.008 and 0.01, and 0.2% is 262 B. **The target is still missed there.**
 
 Runs are `bench/mainjob -scenario overhead -content synthetic`, one each.
 
@@ -52,7 +51,7 @@ Shorter fields cannot reach the target. On paper, from the table of causes, a 64
 integers (31 B), shorter fragment headers and one tag less (24), a shorter seal (13), batched acknowledgements (38) and an
 implied lane (4) leave 266 of the 376 B. A dictionary of keys needs state in each destination or session. Neither was built.
 
-Instead, up to four consecutive parts share a chunk of at most 512 KiB, with one record, seal and acknowledgement. A further
+In commits 071df95 and d383b1b, up to four consecutive parts share a chunk of at most 512 KiB, with one record, seal and acknowledgement. A further
 part adds only its digest and fragments. The part size and the stored formats are unchanged. The leader sets the count for each
 lease: one more part for every 2 s of distance from the start, from the end and from the in-flight limit.
 
@@ -64,7 +63,7 @@ shared AMD EPYC VM, in seconds from submit to done:
 |---|---|---|
 | One | 62.06* | 60.86, 60.82*, 60.78, 60.87* |
 | Several in every plan | 63.17* | 61.83 |
-| **Several in direct plans only** | Not run | 60.79*, 60.49, 60.64 |
+| Several in direct plans only | Not run | 60.79*, 60.49, 60.64 |
 
 The emulator lagged in the runs marked *. With seed 3, 0.85 s was lost between seconds 6 and 12, while the chunks grew, and
 later arrivals were about 0.7% lower. The likely cause is that a saturated link after a relay idles when the relay starts to
@@ -82,3 +81,7 @@ Direct plans, `-scenario overhead -scale 0.008`, one run of each version:
 
 The fault schedules' jobs are short and mostly use relays, so seeds 1 to 112 were run against a build that always sets two to four
 parts per chunk. All passed.
+
+**It was reverted.** Restricted to direct plans, it improved the overhead benchmark, which forces direct routes, and not the
+main job, which forwards. It saved about 0.12% of the bytes of VMs below 0.2 Gbps, for a second path through the source and
+the destination that the default fault schedules probably never reach. A 10 Gbps VM has 4 MiB chunks and 0.03% without it.

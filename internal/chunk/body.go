@@ -8,9 +8,9 @@ package chunk
 // Integers are varints, and a string is a length followed by bytes.
 //
 //	index:  0 | object count | record...        packed objects, whose contents are concatenated
-//	        1 | part size | offset | record | extra part count | digest (32)...     consecutive parts
+//	        1 | part size | offset | record     one part
 //	        2 | intent pass start | object count | record...
-//	        3 | the fields of kind 1 | CRC32C of the first part (4)
+//	        3 | the fields of kind 1 | CRC32C (4)
 //	record: length of the prefix shared with the previous key | key suffix | size | version | kind | mode |
 //	        parent modes, encoded like the key | mtime seconds | mtime nanoseconds |
 //	        attribute count | (name | value)... | digest (32)
@@ -32,9 +32,6 @@ import (
 // MaxObjectCount is the largest number of objects in a chunk.
 const MaxObjectCount = 1024
 
-// MaxExtraPartCount is the largest length of Part.Extra.
-const MaxExtraPartCount = 3
-
 const (
 	indexKindObjects     = 0
 	indexKindPart        = 1
@@ -42,12 +39,12 @@ const (
 	indexKindPartWithCRC = 3
 	indexLengthSize      = 4
 	// maxIndexFramingSize bounds the bytes of an index, and of its length, that are outside records.
-	maxIndexFramingSize = 2 + 2*binary.MaxVarintLen64 + crc32.Size + indexLengthSize
+	maxIndexFramingSize = 1 + 2*binary.MaxVarintLen64 + crc32.Size + indexLengthSize
 	// recordFieldsSize covers the integers and the digest of a record.
 	recordFieldsSize = 32 + len(checksum.Digest{})
 )
 
-// Body is the decoded content of a chunk: packed objects, or parts if Part is not nil.
+// Body is the decoded content of a chunk: packed objects, or one part if Part is not nil.
 type Body struct {
 	Objects []store.WholeObject
 	Part    *Part
@@ -59,9 +56,7 @@ type Body struct {
 type Part struct {
 	store.Part
 	Upload store.Upload
-	// Extra holds the parts that directly follow this one, in the object and in Content. It is empty if the chunk is sealed in blocks.
-	Extra []store.Part
-	// Content is set for sealing only. See Opened.VisitParts.
+	// Content is set for sealing only. See Opened.GetPartContent.
 	Content []byte
 	// CRC32C is nil, or the big-endian checksum with which a bucket can be sent the part while it is being decrypted.
 	CRC32C []byte
@@ -81,10 +76,6 @@ func appendIndex(output []byte, body Body) []byte {
 		output = binary.AppendUvarint(output, uint64(part.Offset))
 		record := store.WholeObject{Source: part.Upload.Source, Attributes: part.Upload.Attributes, Checksum: part.Digest}
 		output = appendRecord(output, &record, &store.Object{})
-		output = binary.AppendUvarint(output, uint64(len(part.Extra)))
-		for _, extra := range part.Extra {
-			output = append(output, extra.Digest[:]...)
-		}
 		if part.CRC32C != nil {
 			output[start] = indexKindPartWithCRC
 			output = append(output, part.CRC32C...)
@@ -170,20 +161,11 @@ func decodePart(index, content *varfield.Decoder, omittedSize units.Bytes) *Part
 		index.RejectInput()
 		return nil
 	}
-	part := &Part{
-		Part:   store.Part{Offset: offset, Length: length, Digest: record.Checksum},
-		Upload: store.Upload{Source: record.Source, Attributes: record.Attributes, PartSize: partSize},
+	return &Part{
+		Part:    store.Part{Offset: offset, Length: length, Digest: record.Checksum},
+		Upload:  store.Upload{Source: record.Source, Attributes: record.Attributes, PartSize: partSize},
+		Content: content.ReadBytes(uint64(length - omittedSize)),
 	}
-	for range index.ReadInteger(MaxExtraPartCount) {
-		extra := store.Part{Offset: offset + length, Length: min(partSize, record.Source.Size-offset-length)}
-		if extra.Length == 0 || omittedSize > 0 {
-			index.RejectInput()
-		}
-		copy(extra.Digest[:], index.ReadBytes(uint64(len(extra.Digest))))
-		part.Extra, length = append(part.Extra, extra), length+extra.Length
-	}
-	part.Content = content.ReadBytes(uint64(length - omittedSize))
-	return part
 }
 
 func decodeRecord(index *varfield.Decoder, previous *store.Object) store.WholeObject {

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/hopcopy/hopcopy/internal/buffer"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/units"
@@ -21,20 +19,6 @@ type Opened struct {
 
 // GetPartContent returns the content of Part. It reads the sealed chunk, and fails with ErrInvalid at an altered block.
 func (o *Opened) GetPartContent() store.Content { return &o.partContent }
-
-// VisitParts calls visit for Part and its extra parts. The calls are concurrent, so that they can share a commit.
-func (o *Opened) VisitParts(visit func(store.Part, store.Content) error) error {
-	if len(o.Part.Extra) == 0 {
-		return visit(o.Part.Part, o.GetPartContent())
-	}
-	var group errgroup.Group
-	for _, part := range append([]store.Part{o.Part.Part}, o.Part.Extra...) {
-		group.Go(func() error {
-			return visit(part, store.Bytes(o.partContent.tail[part.Offset-o.Part.Offset:][:part.Length]))
-		})
-	}
-	return group.Wait()
-}
 
 // Release returns the chunk's memory to the pool.
 func (o *Opened) Release() { o.memory.Release() }

@@ -49,7 +49,6 @@ type testJob struct {
 	leaseDuration          time.Duration
 	controlAllowance       units.Money
 	maxInFlightBytes       int64
-	extraPartCount         uint32
 	pass                   *hopcopyv1.Pass
 	// dial is nil for plain TCP.
 	dial transport.DialFunc
@@ -220,7 +219,7 @@ func (j *testJob) listSegments() []*hopcopyv1.Segment { return j.awaitSegments(j
 func (j *testJob) startSegment(segment *hopcopyv1.Segment, inspectFirst bool, dependencyFailure string) uint64 {
 	task := &hopcopyv1.SegmentTask{
 		Index: segment.GetIndex(), Digest: segment.GetDigest(), InspectFirst: inspectFirst, DependencyFailure: dependencyFailure,
-		DependencyCount: segment.GetDependencyCount(), LostRange: segment.GetLostRange(), ExtraPartCount: j.extraPartCount,
+		DependencyCount: segment.GetDependencyCount(), LostRange: segment.GetLostRange(),
 	}
 	for _, demand := range segment.GetDemands() {
 		task.PayloadBytes += demand.GetPayload().GetBytes()

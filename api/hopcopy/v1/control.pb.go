@@ -1685,10 +1685,8 @@ type SegmentTask struct {
 	// As in Segment.
 	DependencyCount uint32     `protobuf:"varint,7,opt,name=dependency_count,json=dependencyCount,proto3" json:"dependency_count,omitempty"`
 	LostRange       *LostRange `protobuf:"bytes,8,opt,name=lost_range,json=lostRange,proto3" json:"lost_range,omitempty"`
-	// How many consecutive parts of an object may follow the first one in a chunk.
-	ExtraPartCount uint32 `protobuf:"varint,9,opt,name=extra_part_count,json=extraPartCount,proto3" json:"extra_part_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SegmentTask) Reset() {
@@ -1775,13 +1773,6 @@ func (x *SegmentTask) GetLostRange() *LostRange {
 		return x.LostRange
 	}
 	return nil
-}
-
-func (x *SegmentTask) GetExtraPartCount() uint32 {
-	if x != nil {
-		return x.ExtraPartCount
-	}
-	return 0
 }
 
 // FinishTask makes a destination gateway fence all writers, remove staged data and release the owner record.
@@ -2669,7 +2660,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x0eoverhead_bytes\x18\x03 \x01(\x03R\roverheadBytes\x12#\n" +
 	"\rread_requests\x18\x04 \x01(\x03R\freadRequests\x12%\n" +
 	"\x0ewrite_requests\x18\x05 \x01(\x03R\rwriteRequests\x12:\n" +
-	"\x19destination_read_requests\x18\x06 \x01(\x03R\x17destinationReadRequests\"\x81\x03\n" +
+	"\x19destination_read_requests\x18\x06 \x01(\x03R\x17destinationReadRequests\"\xd7\x02\n" +
 	"\vSegmentTask\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12#\n" +
@@ -2679,8 +2670,7 @@ const file_hopcopy_v1_control_proto_rawDesc = "" +
 	"\x0ffollowing_bytes\x18\x06 \x01(\x03H\x00R\x0efollowingBytes\x88\x01\x01\x12)\n" +
 	"\x10dependency_count\x18\a \x01(\rR\x0fdependencyCount\x124\n" +
 	"\n" +
-	"lost_range\x18\b \x01(\v2\x15.hopcopy.v1.LostRangeR\tlostRange\x12(\n" +
-	"\x10extra_part_count\x18\t \x01(\rR\x0eextraPartCountB\x12\n" +
+	"lost_range\x18\b \x01(\v2\x15.hopcopy.v1.LostRangeR\tlostRangeB\x12\n" +
 	"\x10_following_bytes\"\xeb\x01\n" +
 	"\n" +
 	"FinishTask\x12+\n" +

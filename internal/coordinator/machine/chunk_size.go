@@ -2,11 +2,8 @@ package machine
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
-	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/chunk"
 	"github.com/hopcopy/hopcopy/internal/manifest"
 	"github.com/hopcopy/hopcopy/internal/units"
 )
@@ -24,13 +21,6 @@ const (
 	// sends one in chunkDuration. See journal/bucket-stores.md.
 	maxMinPartBytes = 32 * units.MiB
 	partsPerBuffer  = 256
-	// Small parts share the framing and the acknowledgement of a chunk of up to maxGroupBytes, if a buffer holds groupsPerBuffer
-	// such chunks. Each extra part needs a further margin from the start and from the end of the job, and in the in-flight limit:
-	// groupMarginDuration at the planned rate, and at least groupMarginChunks. See journal/billed-overhead.md.
-	maxGroupBytes       = 512 * units.KiB
-	groupsPerBuffer     = 128
-	groupMarginDuration = 2 * time.Second
-	groupMarginChunks   = 32
 )
 
 func (j *job) chooseChunkBytes() units.Bytes {
@@ -51,27 +41,6 @@ func (j *job) chooseMinPartBytes() units.Bytes {
 		size = min(size, j.computePreferredBufferBytes(region)/partsPerBuffer)
 	}
 	return j.fitChunkBytes(size, manifest.MinBucketPartSize, maxMinPartBytes)
-}
-
-// chooseExtraPartCount returns SegmentTask.extra_part_count for segment s, which is being leased to g.
-func (j *job) chooseExtraPartCount(s *segment, g *gateway) uint32 {
-	chunkBytes, plan, order := units.Bytes(j.getMaxChunkBytes()), j.record.Job.Plan, j.segments.getReadySet(s)
-	for _, route := range plan.GetRoutes() {
-		// A gateway stores a whole chunk before it forwards it, so larger chunks would lengthen the job.
-		if slices.ContainsFunc(route.Links, func(link *hopcopyv1.Link) bool { return link.Src != g.region }) {
-			return 0
-		}
-	}
-	sourceCount := max(plan.GetVms()[g.region], 1)
-	rate := computeWireRate(plan) / units.Gbps(sourceCount)
-	marginBytes := min(
-		units.Bytes(g.record.LeasedSegmentBytes),
-		units.Bytes(order.denseBytes+order.sparseBytes)/units.Bytes(sourceCount),
-		units.Bytes(j.record.PlanBasis.GetMaxInFlightBytes())-rate.BytesIn(minInFlightDuration),
-	)
-	marginCount := marginBytes / max(rate.BytesIn(groupMarginDuration), groupMarginChunks*chunkBytes)
-	groupBytes := j.fitChunkBytes(j.computePreferredBufferBytes(g.region)/groupsPerBuffer, MinChunkBytes, maxGroupBytes)
-	return uint32(max(min(marginCount, groupBytes/chunkBytes-1, chunk.MaxExtraPartCount), 0))
 }
 
 // fitChunkBytes limits preferred by the cap, and rounds it down to a power of two within the bounds.

@@ -70,7 +70,7 @@ func (j *job) assignSegmentTasks() {
 			task.DependencyFailure = s.failedRanges[0].record.RangeFailure
 		}
 		j.segments.leaseSegment(s)
-		task.FollowingBytes, task.ExtraPartCount = j.computeFollowingBytes(s), j.chooseExtraPartCount(s, g)
+		task.FollowingBytes = j.computeFollowingBytes(s)
 		g.record.LeasedSegmentBytes += task.PayloadBytes
 		g.record.LeasedSegmentCount++
 		g.addTask(&hopcopyv1.Task{Kind: &hopcopyv1.Task_Segment{Segment: task}})

@@ -105,10 +105,8 @@ func (d *Destination) commitChunk(ctx context.Context, sealed []byte, isOrphan b
 	}
 	reply := &hopcopyv1.DestinationReply{}
 	err = d.writers.useWriter(ctx, func(writer store.Writer) error {
-		if opened.Part != nil {
-			return opened.VisitParts(func(part store.Part, content store.Content) error {
-				return writer.PutPart(ctx, opened.Part.Upload, part, content)
-			})
+		if part := opened.Part; part != nil {
+			return writer.PutPart(ctx, part.Upload, part.Part, opened.GetPartContent())
 		}
 		if len(objects) == 0 {
 			return nil

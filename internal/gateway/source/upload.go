@@ -42,15 +42,14 @@ func (t *Transfer) startUpload(ctx, dispatchCtx context.Context, entryIndex int,
 		digests:    make([]checksum.Digest, (length+partSize-1)/partSize),
 	}
 	u.addOpenCounts(ctx, t.tracker.getPendingMask(entryIndex), 1)
-	for partIndex, partCount := 0, 0; partIndex < len(u.digests); partIndex += partCount {
+	for partIndex := range u.digests {
 		offset := start + units.Bytes(partIndex)*partSize
-		partCount = u.countChunkParts(staged, offset, len(u.digests)-partIndex)
 		mask := t.tracker.getPendingMask(entryIndex) &^ staged.GetMask(entryIndex, offset)
 		if mask == 0 {
 			continue
 		}
 		u.addOpenCounts(ctx, mask, 1)
-		if err := t.startDelivery(dispatchCtx, u.planParts(ctx, offset, mask, u.digests[partIndex:][:partCount])); err != nil {
+		if err := t.startDelivery(dispatchCtx, u.planPart(ctx, offset, mask, &u.digests[partIndex])); err != nil {
 			return err
 		}
 	}
@@ -58,26 +57,15 @@ func (t *Transfer) startUpload(ctx, dispatchCtx context.Context, entryIndex int,
 	return nil
 }
 
-// countChunkParts returns how many of the remainingCount parts from offset share a chunk. The same destinations lack all of them.
-func (u *upload) countChunkParts(staged listing.StagedParts, offset units.Bytes, remainingCount int) int {
-	count, maxCount := 1, min(remainingCount, 1+int(u.transfer.task.GetExtraPartCount()))
-	for count < maxCount && staged.GetMask(u.entryIndex, offset+units.Bytes(count)*u.PartSize) == staged.GetMask(u.entryIndex, offset) {
-		count++
-	}
-	return count
-}
-
-// planParts returns the delivery of the parts from offset, one for each element of pinned.
-func (u *upload) planParts(ctx context.Context, offset units.Bytes, mask uint32, pinned []checksum.Digest) *delivery {
+func (u *upload) planPart(ctx context.Context, offset units.Bytes, mask uint32, pinned *checksum.Digest) *delivery {
 	t := u.transfer
 	plan := chunkPlan{
 		mask: mask, entryIndexes: []int{u.entryIndex},
-		contentSize: min(units.Bytes(len(pinned))*u.PartSize, u.Source.Size-offset),
-		recordsSize: chunk.EstimateRecordSize(u.Source) + units.Bytes((len(pinned)-1)*len(checksum.Digest{})),
+		contentSize: min(u.PartSize, u.Source.Size-offset), recordsSize: chunk.EstimateRecordSize(u.Source),
 	}
 	readPart := func(ctx context.Context, builder *chunk.Builder) (chunk.Body, []int) {
 		part := &chunk.Part{Part: store.Part{Offset: offset, Length: plan.contentSize}, Upload: u.Upload}
-		if err := t.readParts(ctx, builder, part, pinned); err != nil {
+		if err := t.readPart(ctx, builder, part, pinned); err != nil {
 			t.tracker.recordError(u.entryIndex, mask, err)
 			return chunk.Body{}, nil
 		}
@@ -89,29 +77,6 @@ func (u *upload) planParts(ctx context.Context, offset units.Bytes, mask uint32,
 		return nil
 	}
 	return &delivery{chunkPlan: plan, readBody: readPart, applyReply: applyReply}
-}
-
-// readParts reads the range of part, and divides it into one part for each element of pinned.
-func (t *Transfer) readParts(ctx context.Context, builder *chunk.Builder, part *chunk.Part, pinned []checksum.Digest) (err error) {
-	if len(pinned) == 1 {
-		return t.readPart(ctx, builder, part, &pinned[0])
-	}
-	defer t.source.acquireReaderSlot()()
-	part.Content = builder.Content()
-	if part.Upload.Attributes, err = t.stores.source.ReadRange(ctx, part.Upload.Source, part.Offset, part.Content); err != nil {
-		return err
-	}
-	parts := make([]store.Part, 0, len(pinned))
-	for content := range slices.Chunk(part.Content, int(part.Upload.PartSize)) {
-		offset := part.Offset + units.Bytes(len(parts))*part.Upload.PartSize
-		digest := checksum.HashPart(content, offset)
-		if err := t.tracker.pinDigest(&pinned[len(parts)], digest); err != nil {
-			return err
-		}
-		parts = append(parts, store.Part{Offset: offset, Length: units.Bytes(len(content)), Digest: digest})
-	}
-	part.Part, part.Extra = parts[0], parts[1:]
-	return nil
 }
 
 // readPart sets the content, attributes and checksums of part.
