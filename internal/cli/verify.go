@@ -109,7 +109,7 @@ func printVerificationText(ctx context.Context, output io.Writer, target store.S
 func convertSummaryToError(summary receipt.Summary) error {
 	var errs []error
 	if summary.Marker == nil {
-		errs = append(errs, errors.New("no completion marker: the last job has not completed, or this is not the root of a copy"))
+		errs = append(errs, errors.New("no completion marker: the last job has not completed, a job wrote meanwhile, or this is not the root of a copy"))
 	}
 	if summary.ObjectsMissing+summary.ObjectsAltered+summary.ObjectsUnreadable > 0 {
 		errs = append(errs, fmt.Errorf("%d objects are missing, %d altered and %d unreadable; the next cp repairs those that the source still has",

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"github.com/hopcopy/hopcopy/internal/pipeline"
@@ -41,7 +42,7 @@ type Result struct {
 
 // Summary totals the results of Verify.
 type Summary struct {
-	// Marker is nil if the last job that wrote to the destination has not completed.
+	// Marker is nil if the last job that wrote to the destination has not completed, or if a job wrote during Verify.
 	Marker            *Marker     `json:"marker"`
 	ObjectsVerified   int64       `json:"objects_verified"`
 	BytesVerified     units.Bytes `json:"bytes_verified"`
@@ -129,6 +130,9 @@ func Verify(ctx context.Context, destination store.Store, report func(Result) er
 	if invalidator.flushPending(ctx); invalidator.err != nil {
 		summary.InvalidationFailure = invalidator.err.Error()
 	}
+	if err == nil && summary.Marker != nil {
+		summary.Marker, err = confirmMarker(ctx, destination, summary.Marker)
+	}
 	if err != nil {
 		return summary, err
 	}
@@ -137,6 +141,16 @@ func Verify(ctx context.Context, destination store.Store, report func(Result) er
 	}
 	err = pipeline.StreamSlice(corruptFiles)(ctx, recordResult)
 	return summary, err
+}
+
+// confirmMarker returns marker if the destination still has it, and otherwise nil. A job that has started since it was
+// read may have replaced only some objects, and its intents make them count as verified.
+func confirmMarker(ctx context.Context, destination store.Metadata, marker *Marker) (*Marker, error) {
+	current, err := ReadMarker(ctx, destination)
+	if current == nil || current.JobID != marker.JobID || !current.CompletionTime.Equal(marker.CompletionTime) {
+		return nil, err
+	}
+	return marker, nil
 }
 
 // verifyObjects streams the outcome for each receipt of table, in key order.
@@ -165,7 +179,7 @@ func verifyObject(ctx context.Context, destination store.Store, located locatedR
 	switch {
 	case errors.Is(err, store.ErrNotFound):
 		verified.Status = StatusMissing
-	case store.IsObjectError(err) || errors.Is(err, store.ErrChanged):
+	case store.IsObjectError(err) || errors.Is(err, store.ErrChanged) || errors.Is(err, fs.ErrPermission):
 		verified.Status, verified.Cause = StatusUnreadable, err.Error()
 	case err != nil:
 		return verified, fmt.Errorf("verify %q: %w", located.Key, err)

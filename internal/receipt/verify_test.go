@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"errors"
 	"io/fs"
 	"testing"
 
@@ -87,4 +88,30 @@ func TestVerifyWorksOnAReadOnlyDestination(t *testing.T) {
 	summary, outcomes := runVerify(t, destination)
 	require.Equal(t, []string{"a altered"}, outcomes)
 	require.Contains(t, summary.InvalidationFailure, store.ErrUnavailable.Error())
+}
+
+func TestVerifyIsIncompleteIfAJobStartsMeanwhile(t *testing.T) {
+	for _, completes := range []bool{false, true} {
+		destination := newCompleteCopy(t, "a")
+		summary, err := Verify(t.Context(), destination, func(Result) error {
+			if completes {
+				return WriteMarker(t.Context(), destination, Marker{JobID: "job-2", Objects: 1})
+			}
+			return ClaimOwner(t.Context(), destination, "job-2", nil)
+		})
+		require.NoError(t, err)
+		require.False(t, summary.IsComplete())
+	}
+}
+
+func TestVerifyContinuesAfterAnUnreadableDirectory(t *testing.T) {
+	destination := newCompleteCopy(t, "private/a", "public/a")
+	destination.Intercept = func(_, key string) error {
+		if key == "private/a" {
+			return errors.Join(store.ErrUnavailable, fs.ErrPermission)
+		}
+		return nil
+	}
+	_, outcomes := runVerify(t, destination)
+	require.Equal(t, []string{"private/a unreadable", "public/a verified"}, outcomes)
 }
