@@ -79,6 +79,14 @@ func (r *inventoryReader) fetchPages(ctx context.Context, destination Destinatio
 	}
 }
 
+// drainPages continues the destination's scan after the source's last key, while it may find receipts to prune.
+func (r *inventoryReader) drainPages(ctx context.Context, canIncludeAfter func(key string) bool) (err error) {
+	for err == nil && (r.page == nil || r.page.MayHaveLaterReceipts && canIncludeAfter(string(r.page.LastKey))) {
+		r.page, err = receivePage(ctx, r.pages)
+	}
+	return err
+}
+
 // matchObject looks up a source object. The keys of successive calls ascend.
 func (r *inventoryReader) matchObject(ctx context.Context, object *store.Object, source fingerprint) (match, error) {
 	previousKey := r.previousKey

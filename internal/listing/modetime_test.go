@@ -41,3 +41,23 @@ func TestPruningKeepsTheReceiptsOfObjectsDeletedDuringTheJob(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, receipt.Summary{ObjectsVerified: 598, BytesVerified: 598, ObjectsMissing: 2}, summary)
 }
+
+func TestPruningReachesReceiptsFarBeyondTheLastSourceKey(t *testing.T) {
+	const objectCount = firstPageLimit*(1+pageGrowthFactor) + 2
+	f := newFixture(t)
+	require.NoError(t, f.config.ApplySelection(nil))
+	destination, deletedKey := f.destinations[0], formatKey(objectCount)
+	f.addObjects(1)
+	f.source.PutObject(deletedKey, "x")
+	f.runJob()
+	f.source.DeleteObject(deletedKey)
+	destination.DeleteObject(deletedKey)
+	for index := 1; index < objectCount; index++ {
+		destination.PutObject(formatKey(index), "x")
+	}
+	f.runJob()
+	require.NoError(t, destination.responder.PruneReceipts(t.Context(), f.config.JobID, func(string) bool { return true }))
+	summary, err := receipt.Verify(t.Context(), destination.Store, func(receipt.Result) error { return nil })
+	require.NoError(t, err)
+	require.Equal(t, receipt.Summary{ObjectsVerified: 1, BytesVerified: 1}, summary)
+}

@@ -61,7 +61,7 @@ func (r *Responder) PruneReceipts(ctx context.Context, jobID string, isSelected 
 		return nil
 	}
 	defer r.stopScan()
-	// The source stops asking at its last key, and the scan then ends with the page that it has already started.
+	// Once the source stops asking, the scan ends with the page that it has already started.
 	if r.scan.nextRequest != nil {
 		if _, err := receivePage(ctx, r.scan.pages); err != nil {
 			return err

@@ -153,7 +153,7 @@ func (r *Responder) scanPages(ctx context.Context, request *hopcopyv1.ListInvent
 			if len(page.Fingerprints) < int(limit)*fingerprintSize {
 				continue
 			}
-			page.LastKey = []byte(objects[i].Key)
+			page.LastKey, page.MayHaveLaterReceipts = []byte(objects[i].Key), !receipts.isExhausted
 			page.HasOrphanReceipts, receipts.hasPassedOrphan = receipts.hasPassedOrphan, false
 			if err := sendPage(ctx, scan.pages, pageResult{page: page}); err != nil {
 				return err

@@ -46,6 +46,8 @@ type Config struct {
 	// Include, if set, selects the keys of the job. For a directory that cannot be listed, isSubtree is true,
 	// and Include reports whether it could select any key below that directory.
 	Include func(key string, isSubtree bool) bool
+	// CanIncludeAfter reports whether Include could select a key that follows key. It is nil if the job prunes no receipts.
+	CanIncludeAfter func(key string) bool
 	// PublishLast, if set, selects the keys that are held back until all others are verified.
 	PublishLast func(key string) bool
 	// ObserveNeeded, if set, is called in key order for each object that at least one destination lacks.
@@ -66,6 +68,9 @@ func (c *Config) ApplySelection(selected *hopcopyv1.Selection) error {
 	}
 	c.FileList, c.ChecksumList = selected.GetFileList(), selected.GetChecksumList()
 	c.Include = matcher.IsIncluded
+	if c.FileList == nil {
+		c.CanIncludeAfter = matcher.CanIncludeAfter
+	}
 	// A subdirectory of the source may be another job's destination, whose marker must not precede its objects.
 	c.PublishLast = func(key string) bool {
 		return strings.HasSuffix(key, "/"+receipt.MarkerPath) || matcher.IsPublishedLast(key)
@@ -144,13 +149,19 @@ func (c *Config) matchInventories(batches pipeline.Stream[[]manifest.Entry]) pip
 			inventories[i] = newInventoryReader(c.Salt)
 			fetchers.Go(func() { inventories[i].fetchPages(ctx, destination, c.Checkpoint.GetLastKey()) })
 		}
-		return batches(ctx, func(entries []manifest.Entry) error {
+		err := batches(ctx, func(entries []manifest.Entry) error {
 			batch := matchedBatch{entries, map[int]uint32{}}
 			if err := batch.matchEntries(ctx, inventories, c.Salt); err != nil {
 				return err
 			}
 			return emit(batch)
 		})
+		for i := 0; i < len(inventories) && err == nil && c.CanIncludeAfter != nil; i++ {
+			if err := inventories[i].drainPages(ctx, c.CanIncludeAfter); err != nil {
+				return fmt.Errorf("read the inventory of destination %d after the source's last key: %w", i, err)
+			}
+		}
+		return err
 	}
 }
 

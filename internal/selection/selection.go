@@ -5,6 +5,7 @@ package selection
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -54,6 +55,13 @@ func (m *Matcher) IsIncluded(key string, isSubtree bool) bool {
 		isIncluded = rule.excludes
 	}
 	return isIncluded
+}
+
+// CanIncludeAfter returns false only if no key that follows key in byte order is included.
+func (m *Matcher) CanIncludeAfter(key string) bool {
+	canFollow := func(prefix string) bool { return prefix > key || strings.HasPrefix(key, prefix) }
+	return len(m.rules) == 0 || m.rules[len(m.rules)-1].excludes ||
+		slices.ContainsFunc(m.rules, func(r rule) bool { return !r.excludes && slices.ContainsFunc(r.requiredPrefixes, canFollow) })
 }
 
 // IsPublishedLast reports whether key is held back until all other keys are verified.

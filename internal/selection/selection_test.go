@@ -63,6 +63,12 @@ func TestUnreadableDirectoryMattersOnlyIfItCouldHoldASelectedKey(t *testing.T) {
 	}
 }
 
+func TestOnlyAnchoredIncludesBoundTheSelectedKeys(t *testing.T) {
+	for rules, expected := range map[string]bool{"": true, "-/z": true, "+*.bam": true, "+/m/**": true, "+{/a,/z}/**": true, "-x +/a/**": false} {
+		assert.Equal(t, expected, compileRules(t, rules).CanIncludeAfter("m/a"), rules)
+	}
+}
+
 func TestInvalidGlobIsRejectedByName(t *testing.T) {
 	for _, pattern := range []string{"", "/", "[a", "{a,b", `a\`, "[z-a]", "[!]", "\xff", strings.Repeat("{a/,b}", 40)} {
 		assert.ErrorContains(t, Validate(&hopcopyv1.Selection{PublishLast: []string{pattern}}), "invalid glob", "%q", pattern)

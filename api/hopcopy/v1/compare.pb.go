@@ -100,8 +100,10 @@ type ListInventoryResponse struct {
 	DirectoryModes map[uint64]uint32 `protobuf:"bytes,4,rep,name=directory_modes,json=directoryModes,proto3" json:"directory_modes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The start time of the newest run of receipts, in Unix nanoseconds.
 	NewestRunStart int64 `protobuf:"varint,5,opt,name=newest_run_start,json=newestRunStart,proto3" json:"newest_run_start,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A key after last_key may have a receipt.
+	MayHaveLaterReceipts bool `protobuf:"varint,6,opt,name=may_have_later_receipts,json=mayHaveLaterReceipts,proto3" json:"may_have_later_receipts,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ListInventoryResponse) Reset() {
@@ -167,6 +169,13 @@ func (x *ListInventoryResponse) GetNewestRunStart() int64 {
 		return x.NewestRunStart
 	}
 	return 0
+}
+
+func (x *ListInventoryResponse) GetMayHaveLaterReceipts() bool {
+	if x != nil {
+		return x.MayHaveLaterReceipts
+	}
+	return false
 }
 
 type InspectObjectsRequest struct {
@@ -497,13 +506,14 @@ const file_hopcopy_v1_compare_proto_rawDesc = "" +
 	"\vstart_after\x18\x01 \x01(\fR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04salt\x18\x03 \x01(\x06R\x04salt\"\xd3\x02\n" +
+	"\x04salt\x18\x03 \x01(\x06R\x04salt\"\x8a\x03\n" +
 	"\x15ListInventoryResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x01(\fR\ffingerprints\x12\x19\n" +
 	"\blast_key\x18\x02 \x01(\fR\alastKey\x12.\n" +
 	"\x13has_orphan_receipts\x18\x03 \x01(\bR\x11hasOrphanReceipts\x12^\n" +
 	"\x0fdirectory_modes\x18\x04 \x03(\v25.hopcopy.v1.ListInventoryResponse.DirectoryModesEntryR\x0edirectoryModes\x12(\n" +
-	"\x10newest_run_start\x18\x05 \x01(\x03R\x0enewestRunStart\x1aA\n" +
+	"\x10newest_run_start\x18\x05 \x01(\x03R\x0enewestRunStart\x125\n" +
+	"\x17may_have_later_receipts\x18\x06 \x01(\bR\x14mayHaveLaterReceipts\x1aA\n" +
 	"\x13DirectoryModesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x80\x01\n" +
