@@ -55,20 +55,52 @@ func measureFullDemand(ctx context.Context, spec *hopcopyv1.JobSpec) (*hopcopyv1
 	if err != nil {
 		return nil, err
 	}
-	source, err := backend.Open(ctx, spec.GetSource().GetUrl(), store.Options{})
+	layout := manifest.NewLayout(&hopcopyv1.Assignment{Spec: spec, ChunkBytes: int64(machine.MinChunkBytes)})
+	counter := manifest.NewDemandCounter(layout, len(spec.GetDestinations()))
+	addedCount := 0
+	addObject := func(object store.Object) {
+		counter.AddObject(object)
+		addedCount++
+	}
+	err = visitObjects(ctx, spec.GetSource().GetUrl(), func(object store.Object) {
+		if matcher.IsIncluded(object.Key, false) {
+			addObject(object)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer source.Close()
-	layout := manifest.NewLayout(&hopcopyv1.Assignment{Spec: spec, ChunkBytes: int64(machine.MinChunkBytes)})
-	counter := manifest.NewDemandCounter(layout, len(spec.GetDestinations()))
-	for object, err := range source.List(ctx, "") {
-		if err == nil && matcher.IsIncluded(object.Key, false) {
-			counter.AddObject(object)
+	// listingMargin covers an inventory no larger than the source. Each further object counts as the transfer of its key.
+	for _, destination := range spec.GetDestinations() {
+		if _, isDirectory := storeurl.GetDirectory(destination.GetUrl()); !isDirectory {
+			continue
 		}
-		if err != nil && !store.IsObjectError(err) {
+		objectCount := 0
+		err := visitObjects(ctx, destination.GetUrl(), func(object store.Object) {
+			if objectCount++; objectCount > addedCount {
+				addObject(store.Object{Key: object.Key})
+			}
+		})
+		if err != nil && !errors.Is(err, store.ErrNotFound) {
 			return nil, err
 		}
 	}
 	return counter.ComputeTotal(), nil
+}
+
+// visitObjects calls visit for each object that can be listed at url.
+func visitObjects(ctx context.Context, url string, visit func(store.Object)) error {
+	opened, err := backend.Open(ctx, url, store.Options{})
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	for object, err := range opened.List(ctx, "") {
+		if err == nil {
+			visit(object)
+		} else if !store.IsObjectError(err) {
+			return err
+		}
+	}
+	return nil
 }
