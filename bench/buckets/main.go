@@ -199,7 +199,7 @@ func (b benchmark) timeCopy(ctx context.Context, tool tool, source, scheme strin
 		_, err = bucketserver.RunRclone(ctx, environment, append(rcloneFlags, "--s3-chunk-size="+tool.partSize, "--azureblob-chunk-size="+tool.partSize,
 			"copy", "--disable=Copy", bucketserver.FormatRemote(source), bucketserver.FormatRemote(destination))...)
 	} else {
-		_, err = driver.Query[driver.Job](ctx, cli, "cp", "a:"+region+"="+source, "b:"+region+"="+destination, "--max-cost", "100", "--profile", b.Directory)
+		_, err = driver.FetchDocument[driver.Job](ctx, cli, "cp", "a:"+region+"="+source, "b:"+region+"="+destination, "--max-cost", "100", "--profile", b.Directory)
 	}
 	duration := time.Since(startTime)
 	if coreCounts := stopTimeline(); b.IsVerbose {

@@ -84,7 +84,7 @@ func checkSpendOverRestarts(ctx context.Context, run *testbed.Run, paused driver
 		if err := errors.Join(err, testbed.KillNodes(nodes...), run.StartCluster(ctx), run.RefreshStatus(ctx)); err != nil {
 			return err
 		}
-		invoice, err := driver.Query[driver.Invoice](ctx, run.CLI, "cluster", "invoice")
+		invoice, err := driver.FetchDocument[driver.Invoice](ctx, run.CLI, "cluster", "invoice")
 		if err != nil {
 			return err
 		}
@@ -102,10 +102,10 @@ func resumeWithoutRewrites(ctx context.Context, run *testbed.Run, paused driver.
 	if err != nil || len(published) == 0 {
 		return errors.Join(err, errors.New("no published file was found at the pause; use -content binary"))
 	}
-	if _, err := driver.Query[driver.Job](ctx, run.CLI, "job", "resume", paused.ID, testbed.FormatCapFlag(paused.RequiredCostUSD)); err != nil {
+	if _, err := driver.FetchDocument[driver.Job](ctx, run.CLI, "job", "resume", paused.ID, testbed.FormatCapFlag(paused.RequiredCostUSD)); err != nil {
 		return err
 	}
-	if _, err := driver.Query[driver.Job](ctx, run.CLI, "job", "wait", paused.ID); err != nil {
+	if _, err := driver.FetchDocument[driver.Job](ctx, run.CLI, "job", "wait", paused.ID); err != nil {
 		return err
 	}
 	for path, before := range published {

@@ -68,12 +68,12 @@ func (b *benchmark) submitJob(spec jobSpec) (driver.Job, error) {
 		return driver.Job{}, err
 	}
 	maxCostUSD := cmp.Or(spec.capFactor, defaultCapFactor) * refusal.MinCostUSD
-	return driver.Query[driver.Job](b.ctx, b.cli, append(copyArguments, testbed.FormatCapFlag(maxCostUSD))...)
+	return driver.FetchDocument[driver.Job](b.ctx, b.cli, append(copyArguments, testbed.FormatCapFlag(maxCostUSD))...)
 }
 
 func (b *benchmark) getStatus(jobID string) (driver.Job, error) {
 	startTime := time.Now()
-	job, err := driver.Query[driver.Job](b.ctx, b.cli, "job", "status", jobID)
+	job, err := driver.FetchDocument[driver.Job](b.ctx, b.cli, "job", "status", jobID)
 	b.statusLatencies = append(b.statusLatencies, time.Since(startTime))
 	if b.IsVerbose && time.Since(b.lastProgress) >= progressInterval {
 		b.lastProgress = time.Now()
@@ -109,7 +109,7 @@ func (b *benchmark) finishJob(jobID, expectedState string) (job driver.Job, invo
 	if job.State != expectedState {
 		return job, invoice, fmt.Errorf("job %s is %s, expected %s: %s", jobID, job.State, expectedState, job.Reason)
 	}
-	invoice, err = driver.Query[driver.Invoice](b.ctx, b.cli, "cluster", "invoice", "--job", jobID)
+	invoice, err = driver.FetchDocument[driver.Invoice](b.ctx, b.cli, "cluster", "invoice", "--job", jobID)
 	return job, invoice, errors.Join(err, job.CheckBill(invoice.TotalUSD))
 }
 

@@ -79,11 +79,11 @@ func (r *Run) submitJob(ctx context.Context) (err error) {
 	}
 	arguments = append(arguments, r.Job.CopyFlags...)
 	if r.Job.EarlierCopyGlob != "" {
-		if _, err := driver.Query[driver.Job](ctx, r.CLI, append(arguments, "--include="+r.Job.EarlierCopyGlob)...); err != nil {
+		if _, err := driver.FetchDocument[driver.Job](ctx, r.CLI, append(arguments, "--include="+r.Job.EarlierCopyGlob)...); err != nil {
 			return err
 		}
 	}
-	if r.Status, err = driver.Query[driver.Job](ctx, r.CLI, append(arguments, "--detach")...); err != nil {
+	if r.Status, err = driver.FetchDocument[driver.Job](ctx, r.CLI, append(arguments, "--detach")...); err != nil {
 		return err
 	}
 	r.SubmitTime, err = time.Parse(time.RFC3339Nano, r.Status.Events[0].Time)
@@ -92,7 +92,7 @@ func (r *Run) submitJob(ctx context.Context) (err error) {
 
 // RefreshStatus updates r.Status.
 func (r *Run) RefreshStatus(ctx context.Context) (err error) {
-	r.Status, err = driver.Query[driver.Job](ctx, r.CLI, "job", "status", r.Status.ID)
+	r.Status, err = driver.FetchDocument[driver.Job](ctx, r.CLI, "job", "status", r.Status.ID)
 	return err
 }
 
@@ -107,7 +107,7 @@ func (r *Run) waitUntilDone(ctx context.Context, injectFaults func(*Run) error) 
 			return err
 		}
 	}
-	r.Status, err = driver.Query[driver.Job](ctx, r.CLI, "job", "wait", r.Status.ID)
+	r.Status, err = driver.FetchDocument[driver.Job](ctx, r.CLI, "job", "wait", r.Status.ID)
 	return err
 }
 

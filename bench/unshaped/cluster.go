@@ -58,7 +58,7 @@ func (c clusterSpec) startCluster(ctx context.Context, t *trial) (cli driver.CLI
 	}
 	profileFlag, serverFlag := "--profile="+t.directory, "--server="+address.String()
 	formatCredentialsFlag := func(name string) string { return "--credentials=" + t.joinPath("keys/"+name+".pem") }
-	if _, err := driver.Query[any](ctx, cli, "cluster", "credentials", t.joinPath("keys"), profileFlag, "--region", strings.Join(c.regions, ",")); err != nil {
+	if _, err := driver.FetchDocument[any](ctx, cli, "cluster", "credentials", t.joinPath("keys"), profileFlag, "--region", strings.Join(c.regions, ",")); err != nil {
 		return cli, nil, err
 	}
 	err = t.startListeningServer(address, t.binary, "coordinator", "--bootstrap", serverFlag, profileFlag, formatCredentialsFlag("authority"),
@@ -88,7 +88,7 @@ func (c clusterSpec) startCluster(ctx context.Context, t *trial) (cli driver.CLI
 	time.Sleep(pool.DiscoveryDuration)
 	cli.Flags = []string{serverFlag, formatCredentialsFlag("client")}
 	return cli, relays, retryUntilTimeout(func() error {
-		status, err := driver.Query[driver.Status](ctx, cli, "cluster", "status")
+		status, err := driver.FetchDocument[driver.Status](ctx, cli, "cluster", "status")
 		if err == nil && len(status.Hosts) != len(hostRegions) {
 			return fmt.Errorf("%d hosts have joined, expected %d", len(status.Hosts), len(hostRegions))
 		}

@@ -94,14 +94,14 @@ func (b *benchmark) runCopy(ctx context.Context, label string, expectedSentCount
 		arguments = append(arguments, region+"="+b.directories[index])
 	}
 	startTime := time.Now()
-	job, err := driver.Query[driver.Job](ctx, b.cli, arguments...)
+	job, err := driver.FetchDocument[driver.Job](ctx, b.cli, arguments...)
 	if elapsed = time.Since(startTime); err != nil {
 		return 0, 0, err
 	}
 	if slices.ContainsFunc(job.Destinations, func(d driver.Destination) bool { return d.ObjectsNeeded != int64(expectedSentCount) }) {
 		return 0, 0, fmt.Errorf("%s: destinations are %+v, expected each to need %d objects", label, job.Destinations, expectedSentCount)
 	}
-	invoice, err := driver.Query[driver.Invoice](ctx, b.cli, "cluster", "invoice", "--job", job.ID)
+	invoice, err := driver.FetchDocument[driver.Invoice](ctx, b.cli, "cluster", "invoice", "--job", job.ID)
 	fmt.Printf("hopcopy, %s: %.2f s (job %.2f s); invoice $%.4f, of which egress $%.4f for %v and VMs $%.4f\n",
 		label, elapsed.Seconds(), job.ElapsedSeconds, invoice.TotalUSD, invoice.EgressUSD, units.Bytes(invoice.SumBytes()), invoice.VMUSD)
 	return invoice.TotalUSD, elapsed, err

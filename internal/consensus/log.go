@@ -27,8 +27,8 @@ type logPosition struct {
 	term, index uint64
 }
 
-// compare orders logs as a Raft election does.
-func (p logPosition) compare(other logPosition) int {
+// compareRecency orders logs as a Raft election does.
+func (p logPosition) compareRecency(other logPosition) int {
 	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index))
 }
 
@@ -50,7 +50,7 @@ func findLatestLog(root string, logger *slog.Logger) (storedLog, error) {
 			logger.Warn("ignoring unreadable log", "directory", directory, "error", err)
 			continue
 		}
-		if log.isOwnerVoter() && log.getPosition().compare(latest.position) > 0 {
+		if log.isOwnerVoter() && log.getPosition().compareRecency(latest.position) > 0 {
 			latest = storedLog{directory: directory, position: log.getPosition(), pairID: formatPairID(log.listVoters(log.state.GetCommit()))}
 		}
 		log.file.Close()

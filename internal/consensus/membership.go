@@ -80,7 +80,7 @@ func (m *Member) shouldRestartGroup(candidates memberStatuses) bool {
 	}
 	own := getPosition(m.config.ID)
 	for id := range candidates {
-		if order := own.compare(getPosition(id)); order < 0 || order == 0 && id < m.config.ID {
+		if order := own.compareRecency(getPosition(id)); order < 0 || order == 0 && id < m.config.ID {
 			return false
 		}
 	}

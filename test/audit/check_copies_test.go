@@ -94,7 +94,7 @@ func (x *transfer) verifyIncompleteCopies() {
 
 // checkBill checks that the items of the job's bill add up to its spend.
 func (x *transfer) checkBill(job driver.Job) {
-	report, err := driver.Query[struct {
+	report, err := driver.FetchDocument[struct {
 		Bill struct {
 			Links, VMs   []struct{ USD float64 }
 			RequestsUSD  float64 `json:"requests_usd"`

@@ -129,7 +129,7 @@ func (c *cluster) setLink(arguments ...string) {
 
 // signalNode sends signal to a random matching node. It returns the node's PID, or 0 if none matches.
 func (c *cluster) signalNode(signal syscall.Signal, isMatch func(driver.Node) bool) int {
-	status, err := driver.Query[driver.Status](c.ctx, c.cli, "cluster", "status")
+	status, err := driver.FetchDocument[driver.Status](c.ctx, c.cli, "cluster", "status")
 	require.NoError(c.t, err)
 	nodes := slices.DeleteFunc(status.Nodes, func(node driver.Node) bool { return !isMatch(node) })
 	if len(nodes) == 0 {

@@ -238,7 +238,7 @@ func TestInterruptedCommandContinuesItsJob(t *testing.T) {
 	job := x.runJobCommand(x.buildCopyCommand()...)
 	x.latestJob.Store(&job)
 	x.completeJob()
-	list, err := driver.Query[driver.JobList](c.ctx, c.cli, "job", "list")
+	list, err := driver.FetchDocument[driver.JobList](c.ctx, c.cli, "job", "list")
 	require.NoError(t, err)
 	assert.Len(t, list.Jobs, 1)
 }

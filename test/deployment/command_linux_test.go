@@ -92,8 +92,8 @@ func TestOneHungStopOfFiveIsReportedAndFourVMsAreReleased(t *testing.T) {
 	job := f.runCopy(0, "--max-cost", "1", "--deny-region", "vacant", "--detach")
 	f.waitForDelivery(job, 0.2)
 	require.Len(t, listVMs(), 5)
-	query[driver.Job](f, 0, "job", "pause", job.ID)
-	job = query[driver.Job](f, 4, "job", "wait", job.ID)
+	fetchDocument[driver.Job](f, 0, "job", "pause", job.ID)
+	job = fetchDocument[driver.Job](f, 4, "job", "wait", job.ID)
 
 	remainingVMs := listVMs()
 	require.Len(t, remainingVMs, 1)

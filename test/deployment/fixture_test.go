@@ -48,7 +48,7 @@ type fixture struct {
 func newFixture(t *testing.T, gbpsPerVM float64, addresses ...string) *fixture {
 	f := &fixture{t: t, ctx: driver.NewTestContext(t), root: t.TempDir(), addresses: addresses, cli: driver.CLI{Binary: binaryPath}}
 	require.NoError(t, buildProfile(gbpsPerVM).WriteFiles(f.joinPath("profile")))
-	query[any](f, 0, "cluster", "credentials", f.joinPath("keys"), "--profile", f.joinPath("profile"), "--region", strings.Join(regions, ","))
+	fetchDocument[any](f, 0, "cluster", "credentials", f.joinPath("keys"), "--profile", f.joinPath("profile"), "--region", strings.Join(regions, ","))
 	f.cli.Flags = []string{"--config", f.writeFile("client.env",
 		fmt.Sprintf("HOPCOPY_SERVER=%s\nHOPCOPY_CREDENTIALS=%s\n", strings.Join(addresses, ","), f.joinPath("keys/client.pem")))}
 	return f
@@ -131,7 +131,7 @@ func (f *fixture) startHosts(regions ...string) (hosts []machine) {
 	return hosts
 }
 
-func query[Document any](f *fixture, expectedExitCode int, arguments ...string) Document {
+func fetchDocument[Document any](f *fixture, expectedExitCode int, arguments ...string) Document {
 	f.t.Helper()
 	return driver.RequireDocument[Document](f.ctx, f.t, f.cli, expectedExitCode, arguments...)
 }
@@ -141,7 +141,7 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 	driver.WaitUntil(f.ctx, f.t, pollInterval, description, condition)
 }
 
-func (f *fixture) getStatus() driver.Status { return query[driver.Status](f, 0, "cluster", "status") }
+func (f *fixture) getStatus() driver.Status { return fetchDocument[driver.Status](f, 0, "cluster", "status") }
 
 func areIdle(hosts []driver.Host) bool {
 	return !slices.ContainsFunc(hosts, func(host driver.Host) bool { return host.GatewayID != "" })
@@ -162,13 +162,13 @@ func (f *fixture) generateSource(size units.Bytes) {
 func (f *fixture) runCopy(expectedExitCode int, flags ...string) driver.Job {
 	f.t.Helper()
 	arguments := []string{"cp", "source=" + f.joinPath("source"), "west=" + f.joinPath("west"), "east=" + f.joinPath("east")}
-	return query[driver.Job](f, expectedExitCode, append(arguments, flags...)...)
+	return fetchDocument[driver.Job](f, expectedExitCode, append(arguments, flags...)...)
 }
 
 // waitForDelivery returns when the running job has delivered more than fraction of its bytes.
 func (f *fixture) waitForDelivery(job driver.Job, fraction float64) {
 	f.waitUntil("the job delivers data", func() bool {
-		job = query[driver.Job](f, 0, "job", "status", job.ID)
+		job = fetchDocument[driver.Job](f, 0, "job", "status", job.ID)
 		require.Contains(f.t, []string{"listing", "running"}, job.State, job.Reason)
 		return job.State == "running" && float64(job.Destinations[0].BytesDelivered) > fraction*float64(job.BytesTotal)
 	})
@@ -177,7 +177,7 @@ func (f *fixture) waitForDelivery(job driver.Job, fraction float64) {
 // requireDone waits for the job, and checks its spend and every byte of both copies.
 func (f *fixture) requireDone(job driver.Job) driver.Job {
 	f.t.Helper()
-	job = query[driver.Job](f, 0, "job", "wait", job.ID)
+	job = fetchDocument[driver.Job](f, 0, "job", "wait", job.ID)
 	require.LessOrEqual(f.t, job.SpentUSD, job.MaxCostUSD)
 	for _, destination := range job.Destinations {
 		require.NoError(f.t, dataset.CompareTrees(f.joinPath("source"), f.joinPath(destination.Region)))

@@ -108,7 +108,7 @@ func TestKernelCountersStayBelowLedgerUnderPacketLoss(t *testing.T) {
 				f.startMachine(slices.Concat(host.buildWrapper(), f.buildHostArguments(region), []string{"--listen", address + ":7401"})...)
 			}
 			f.waitForIdleHosts(len(network.machines) - 1)
-			minCost := query[driver.Plan](f, 3, "plan", "--from=source", "--to=west", "--to=east", "--max-cost=0",
+			minCost := fetchDocument[driver.Plan](f, 3, "plan", "--from=source", "--to=west", "--to=east", "--max-cost=0",
 				fmt.Sprint("--size=", *packetLossMegabytes, "MB")).MinCostUSD
 
 			baseline := network.readSentBytes()
@@ -116,14 +116,14 @@ func TestKernelCountersStayBelowLedgerUnderPacketLoss(t *testing.T) {
 			// Until the ledger pays for a gateway, none may run. The pool's heartbeats meanwhile count in all later samples.
 			f.waitUntil("the ledger pays for a gateway", func() bool {
 				hosts := f.getStatus().Hosts
-				isPaid := query[driver.Job](f, 0, "job", "status", job.ID).CommittedUSD > 0
+				isPaid := fetchDocument[driver.Job](f, 0, "job", "status", job.ID).CommittedUSD > 0
 				require.True(t, isPaid || areIdle(hosts))
 				return isPaid
 			})
 			sampleCount, highestRatio := 0, 0.0
 			f.waitUntil("the job ends", func() bool {
 				sentBytes := network.readSentBytes() - baseline
-				job = query[driver.Job](f, 0, "job", "status", job.ID)
+				job = fetchDocument[driver.Job](f, 0, "job", "status", job.ID)
 				require.LessOrEqual(t, sentBytes, convertToBytes(job.CommittedUSD))
 				require.LessOrEqual(t, job.CommittedUSD, job.MaxCostUSD)
 				sampleCount, highestRatio = sampleCount+1, max(highestRatio, sentBytes/convertToBytes(job.CommittedUSD))

@@ -19,21 +19,21 @@ func TestPlansUseOnlyHostsThatExist(t *testing.T) {
 	f.startHosts("source", "source", "relay", "west")
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
 	f.waitUntil("the job waits for a host", func() bool {
-		return query[driver.Job](f, 0, "job", "status", job.ID).Reason == "waiting for a VM in east: the provider has none"
+		return fetchDocument[driver.Job](f, 0, "job", "status", job.ID).Reason == "waiting for a VM in east: the provider has none"
 	})
 	f.startHosts("east")
 
 	expectedVMs := map[string]int{"source": 2, "relay": 1, "west": 1, "east": 1}
 	require.Equal(t, expectedVMs, f.requireDone(job).AdmittedPlan.VMs)
 	f.waitForIdleHosts(5)
-	plan := query[driver.Plan](f, 0, "plan", "--from=source", "--to=west", "--to=east", "--size=1GB", "--max-cost=10")
+	plan := fetchDocument[driver.Plan](f, 0, "plan", "--from=source", "--to=west", "--to=east", "--size=1GB", "--max-cost=10")
 	require.Equal(t, expectedVMs, plan.VMs)
 
 	f.writeFile("source/added", "content")
 	repeated := f.requireDone(f.runCopy(0, "--max-cost", "1"))
 	require.EqualValues(t, 1, repeated.Destinations[0].ObjectsNeeded)
-	require.Equal(t, repeated.ID, query[driver.Job](f, 0, "job", "report", repeated.ID).ID)
-	require.Contains(t, query[struct{ URLs []string }](f, 0, "cluster", "page").URLs[0], "https://"+f.addresses[0])
+	require.Equal(t, repeated.ID, fetchDocument[driver.Job](f, 0, "job", "report", repeated.ID).ID)
+	require.Contains(t, fetchDocument[struct{ URLs []string }](f, 0, "cluster", "page").URLs[0], "https://"+f.addresses[0])
 }
 
 func TestJobSurvivesLossOfLeaderAndHosts(t *testing.T) {
@@ -70,8 +70,8 @@ func TestInvalidSettingsAreRejectedWithTheirCause(t *testing.T) {
 	f := newFixture(t, 1, driver.ChooseAddresses(1)...)
 	f.startCoordinator(0, "--bootstrap")
 	f.getStatus()
-	query[any](f, 0, "cluster", "credentials", f.joinPath("keys"), "--region=aws:us-east-1")
-	query[any](f, 0, "cluster", "credentials", f.joinPath("other"), "--region=aws:us-east-1")
+	fetchDocument[any](f, 0, "cluster", "credentials", f.joinPath("keys"), "--region=aws:us-east-1")
+	fetchDocument[any](f, 0, "cluster", "credentials", f.joinPath("other"), "--region=aws:us-east-1")
 	selectCredentials := func(name string) string { return "--credentials=" + f.joinPath(name) }
 	coordinator := []string{"coordinator", "--state-dir", f.joinPath("unused"), "--work-store", f.joinPath("work"), selectCredentials("keys/authority.pem")}
 	for expected, arguments := range map[string][]string{

@@ -9,7 +9,7 @@ import (
 
 // StartCluster starts the processes of the local cluster that are not running, and leaves them in the background.
 func (c CLI) StartCluster(ctx context.Context, flags ...string) error {
-	_, err := Query[Status](ctx, c, append([]string{"cluster", "up", "--detach"}, flags...)...)
+	_, err := FetchDocument[Status](ctx, c, append([]string{"cluster", "up", "--detach"}, flags...)...)
 	return err
 }
 
@@ -23,13 +23,13 @@ func (c CLI) StopCluster() error {
 
 // ChangeLink runs "cluster link" with flags.
 func (c CLI) ChangeLink(ctx context.Context, src, dst string, flags ...string) error {
-	_, err := Query[struct{}](ctx, c, append([]string{"cluster", "link", src, dst}, flags...)...)
+	_, err := FetchDocument[struct{}](ctx, c, append([]string{"cluster", "link", src, dst}, flags...)...)
 	return err
 }
 
 // FindNodes returns the running nodes that match, the one that buffers the most first. It fails if there is none.
 func (c CLI) FindNodes(ctx context.Context, isMatch func(Node) bool) ([]Node, error) {
-	status, err := Query[Status](ctx, c, "cluster", "status")
+	status, err := FetchDocument[Status](ctx, c, "cluster", "status")
 	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node Node) bool { return node.PID <= 0 || !isMatch(node) })
 	if err == nil && len(nodes) == 0 {
 		err = fmt.Errorf("none of the cluster's %d nodes matches", len(status.Nodes))

@@ -83,8 +83,8 @@ func DecodeResult[Document any](result Result, expectedExitCode int) (Document, 
 	return document, err
 }
 
-// Query runs a command with --json, expects exit code 0 and decodes the output.
-func Query[Document any](ctx context.Context, cli CLI, arguments ...string) (Document, error) {
+// FetchDocument runs a command with --json, expects exit code 0 and decodes the output.
+func FetchDocument[Document any](ctx context.Context, cli CLI, arguments ...string) (Document, error) {
 	return DecodeResult[Document](cli.RunCommand(ctx, append(slices.Clone(arguments), "--json")...), 0)
 }
 

@@ -45,7 +45,7 @@ func (c CLI) KillCluster(ctx context.Context) error {
 		if len(pids) > 0 && ctx.Err() == nil {
 			continue
 		}
-		if status, err := Query[Status](ctx, c, "cluster", "status"); err != nil || len(status.Nodes) == 0 {
+		if status, err := FetchDocument[Status](ctx, c, "cluster", "status"); err != nil || len(status.Nodes) == 0 {
 			return err
 		}
 	}

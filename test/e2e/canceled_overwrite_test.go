@@ -67,14 +67,14 @@ func checkCanceledOverwrite(f *fixture, objectSize int, destination destinationA
 		previousCount := len(destination.listNonEmptyKeys())
 		process := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--max-cost", "1", "--scale", "0.05")...)
 		f.waitUntil("the job has replaced objects", func() bool { return len(destination.listNonEmptyKeys()) >= previousCount+2 })
-		job := slices.DeleteFunc(query[driver.JobList](f, 0, "job", "list").Jobs, driver.Job.HasStopped)[0]
+		job := slices.DeleteFunc(fetchDocument[driver.JobList](f, 0, "job", "list").Jobs, driver.Job.HasStopped)[0]
 		// A live source gateway would write the receipts of most chunks in flight before it stops.
 		for _, node := range f.listNodes() {
 			if node.Region == sourceRegion && node.Role == "gateway" && node.PID > 0 {
 				require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
 			}
 		}
-		query[driver.Job](f, 0, "job", "cancel", job.ID)
+		fetchDocument[driver.Job](f, 0, "job", "cancel", job.ID)
 		require.NotZero(t, process.WaitForResult().ExitCode)
 		statuses := f.getStatuses(job, 0)
 		unconfirmedKeys = slices.DeleteFunc(destination.listNonEmptyKeys(), func(key string) bool { return statuses[key] != "pending" })
@@ -98,13 +98,13 @@ func checkCanceledOverwrite(f *fixture, objectSize int, destination destinationA
 		require.NoError(t, os.WriteFile(path, make([]byte, objectSize), 0o644))
 		destination.replaceObject(path, key)
 		expected = append(expected, objectStatus{Key: key, Status: "altered"})
-		require.ElementsMatch(t, expected, query[verification](f, 1, "verify", f.destinations[0]).Problems)
+		require.ElementsMatch(t, expected, fetchDocument[verification](f, 1, "verify", f.destinations[0]).Problems)
 	}
 	alterObject(unconfirmedKeys[0])
 	require.NoError(t, os.RemoveAll(f.source))
 	f.writeSourceFile("added", nil)
 	f.runCopy(0, "--max-cost", "1")
-	require.Equal(t, expected, query[verification](f, 1, "verify", f.destinations[0]).Problems)
-	require.EqualValues(t, objectCount+1, query[verification](f, 0, "verify", f.destinations[1]).ObjectsVerified)
+	require.Equal(t, expected, fetchDocument[verification](f, 1, "verify", f.destinations[0]).Problems)
+	require.EqualValues(t, objectCount+1, fetchDocument[verification](f, 0, "verify", f.destinations[1]).ObjectsVerified)
 	alterObject(unconfirmedKeys[1])
 }

@@ -64,7 +64,7 @@ func TestListingResumesAfterACrash(t *testing.T) {
 	var jobs []driver.Job
 	f.waitUntil("a part of the listing is committed", func() bool {
 		if len(f.listNodes()) > 0 {
-			jobs = query[driver.JobList](f, 0, "job", "list").Jobs
+			jobs = fetchDocument[driver.JobList](f, 0, "job", "list").Jobs
 		}
 		return len(jobs) == 1 && jobs[0].ObjectsTotal > 0
 	})
@@ -111,7 +111,7 @@ func checkCrashWithinAnObject(t *testing.T, strategy string, partCount int64, wa
 	process, job := f.startCopy("--max-cost", "1", "--strategy", strategy)
 	waitForCrashPoint(f, func(durableCount int64) {
 		f.waitUntil(fmt.Sprint(durableCount, " parts are durable"), func() bool {
-			job = query[driver.Job](f, 0, "job", "status", job.ID)
+			job = fetchDocument[driver.Job](f, 0, "job", "status", job.ID)
 			return job.Destinations[0].BytesDelivered >= durableCount*partSize
 		})
 	})
@@ -126,7 +126,7 @@ func checkCrashWithinAnObject(t *testing.T, strategy string, partCount int64, wa
 		return total
 	}
 	receivedBytes, missingBytes := sumReceivedBytes(), partCount*partSize-job.Destinations[0].BytesDelivered
-	f.requireDone(query[driver.Job](f, 0, "job", "wait", job.ID))
+	f.requireDone(fetchDocument[driver.Job](f, 0, "job", "wait", job.ID))
 	require.Less(t, sumReceivedBytes()-receivedBytes, missingBytes+partCount*partSize/100, "no durable part is sent again")
 }
 
@@ -145,8 +145,8 @@ func TestVMsOfAKilledCoordinatorExpireAndWerePrepaid(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(f.cli.StateDirectory, "coordinator-1")))
 	billed := f.getInvoice(job).TotalUSD
 	f.startCluster()
-	require.GreaterOrEqual(t, query[driver.Job](f, 0, "job", "status", job.ID).SpentUSD, billed)
-	f.requireDone(query[driver.Job](f, 0, "job", "wait", job.ID))
+	require.GreaterOrEqual(t, fetchDocument[driver.Job](f, 0, "job", "status", job.ID).SpentUSD, billed)
+	f.requireDone(fetchDocument[driver.Job](f, 0, "job", "wait", job.ID))
 }
 
 // A killed gateway keeps its descriptors until its sync returns, and an inherited lock would delay the emulator's restart.

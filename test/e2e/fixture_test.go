@@ -73,14 +73,14 @@ func printLogsOnFailure(t *testing.T, stateDirectory string) {
 	})
 }
 
-func query[Document any](f *fixture, expectedExitCode int, arguments ...string) Document {
+func fetchDocument[Document any](f *fixture, expectedExitCode int, arguments ...string) Document {
 	f.t.Helper()
 	return driver.RequireDocument[Document](f.ctx, f.t, f.cli, expectedExitCode, arguments...)
 }
 
 func (f *fixture) startCluster(flags ...string) driver.Status {
 	f.t.Helper()
-	return query[driver.Status](f, 0, append([]string{"cluster", "up", "--detach"}, flags...)...)
+	return fetchDocument[driver.Status](f, 0, append([]string{"cluster", "up", "--detach"}, flags...)...)
 }
 
 func (f *fixture) generateSource(size units.Bytes, objectCount int) {
@@ -105,7 +105,7 @@ func (f *fixture) buildCopyArguments(flags ...string) []string {
 
 func (f *fixture) runCopy(expectedExitCode int, flags ...string) driver.Job {
 	f.t.Helper()
-	return query[driver.Job](f, expectedExitCode, f.buildCopyArguments(flags...)...)
+	return fetchDocument[driver.Job](f, expectedExitCode, f.buildCopyArguments(flags...)...)
 }
 
 // startCopy returns once a fifth of the bytes have been delivered to the first destination.
@@ -116,7 +116,7 @@ func (f *fixture) startCopy(flags ...string) (*driver.Process, driver.Job) {
 		if len(f.listNodes()) == 0 {
 			return false
 		}
-		jobs = query[driver.JobList](f, 0, "job", "list").Jobs
+		jobs = fetchDocument[driver.JobList](f, 0, "job", "list").Jobs
 		return len(jobs) == 1 && jobs[0].State != "listing" && (jobs[0].State != "running" || jobs[0].Destinations[0].BytesDelivered > jobs[0].BytesTotal/5)
 	})
 	require.Equal(f.t, "running", jobs[0].State, jobs[0].Reason)
@@ -136,7 +136,7 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 }
 
 func (f *fixture) listNodes() []driver.Node {
-	return query[driver.Status](f, 0, "cluster", "status").Nodes
+	return fetchDocument[driver.Status](f, 0, "cluster", "status").Nodes
 }
 
 func (f *fixture) findGateway(region string) driver.Node {
@@ -147,7 +147,7 @@ func (f *fixture) findGateway(region string) driver.Node {
 }
 
 func (f *fixture) getInvoice(job driver.Job) driver.Invoice {
-	return query[driver.Invoice](f, 0, "cluster", "invoice", "--job", job.ID)
+	return fetchDocument[driver.Invoice](f, 0, "cluster", "invoice", "--job", job.ID)
 }
 
 func (f *fixture) requireWithinCap(job driver.Job) {

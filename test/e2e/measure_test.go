@@ -17,9 +17,9 @@ func TestMeasuredProfileShowsASlowedLinkWithinTheCap(t *testing.T) {
 	output := filepath.Join(t.TempDir(), "measured")
 	arguments := []string{"profile", "measure", "--allow-region", "aws:*", "--output", output, "--max-cost"}
 
-	maxCost := query[driver.Plan](f, 3, append(arguments, "0.000001")...).MinCostUSD
-	spent := query[driver.Job](f, 0, append(arguments, driver.FormatNumber(maxCost))...).SpentUSD
-	require.LessOrEqual(t, query[driver.Invoice](f, 0, "cluster", "invoice").TotalUSD, spent)
+	maxCost := fetchDocument[driver.Plan](f, 3, append(arguments, "0.000001")...).MinCostUSD
+	spent := fetchDocument[driver.Job](f, 0, append(arguments, driver.FormatNumber(maxCost))...).SpentUSD
+	require.LessOrEqual(t, fetchDocument[driver.Invoice](f, 0, "cluster", "invoice").TotalUSD, spent)
 	require.LessOrEqual(t, spent, maxCost)
 
 	measured, err := profile.Load(output)

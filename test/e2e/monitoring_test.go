@@ -85,7 +85,7 @@ func (c httpCaller) waitForReadiness(expectedStatusCode int) {
 func TestEachRouteRequiresItsCredentials(t *testing.T) {
 	f := newFixture(t)
 	address := f.startCluster().Nodes[0].Address
-	token := query[pageDocument](f, 0, "cluster", "page").Token
+	token := fetchDocument[pageDocument](f, 0, "cluster", "page").Token
 	authority, err := pki.ParseAuthority(f.readStateFile("authority.pem"))
 	require.NoError(t, err)
 	gateway, err := authority.IssueCredentials(pki.Identity{Role: pki.RoleGateway, Name: "gw-1"})
@@ -138,7 +138,7 @@ func TestJobSubmittedTwiceOverHTTPAppearsOnceInMetricsAndLogs(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(caller.requireStatus(http.StatusOK, jobServicePath+"SubmitJob", request)), &job))
 		return job.ID
 	}
-	job := query[driver.Job](f, 0, "job", "wait", submitJob())
+	job := fetchDocument[driver.Job](f, 0, "job", "wait", submitJob())
 	f.requireDone(job)
 	require.Equal(t, job.ID, submitJob())
 
@@ -165,7 +165,7 @@ func TestJobSubmittedTwiceOverHTTPAppearsOnceInMetricsAndLogs(t *testing.T) {
 func TestCoordinatorWithoutMajorityIsLiveButNotReady(t *testing.T) {
 	f := newFixture(t)
 	coordinators := f.startCluster("--coordinators", "3").Nodes[:3]
-	caller := httpCaller{f: f, token: query[pageDocument](f, 0, "cluster", "page").Token}
+	caller := httpCaller{f: f, token: fetchDocument[pageDocument](f, 0, "cluster", "page").Token}
 	leaderCount := 0
 	for _, node := range coordinators {
 		caller.address = node.Address

@@ -77,7 +77,7 @@ func TestPageOnFollowerShowsRunningJobWithKilledRelay(t *testing.T) {
 	nodes := f.startCluster("--coordinators", "3").Nodes
 	leader := nodes[slices.IndexFunc(nodes, func(node driver.Node) bool { return node.Leader })]
 	followerIndex := slices.IndexFunc(nodes, func(node driver.Node) bool { return !node.Leader })
-	b.openURL(query[pageDocument](f, 0, "cluster", "page").URLs[followerIndex])
+	b.openURL(fetchDocument[pageDocument](f, 0, "cluster", "page").URLs[followerIndex])
 	b.waitForText("#placeholder", "No jobs yet")
 
 	f.generateSource(120*units.MB, 400)

@@ -45,7 +45,7 @@ type jobReport struct {
 // getStatuses returns the status of each of the job's objects at one destination, by key.
 func (f *fixture) getStatuses(job driver.Job, destinationIndex int) map[string]string {
 	statuses := map[string]string{}
-	for _, object := range query[jobReport](f, 0, "job", "report", job.ID, "--destination", destinationRegions[destinationIndex]).Objects {
+	for _, object := range fetchDocument[jobReport](f, 0, "job", "report", job.ID, "--destination", destinationRegions[destinationIndex]).Objects {
 		statuses[object.Key] = object.Status
 	}
 	return statuses
@@ -57,7 +57,7 @@ func TestNextCopyRepairsExactlyWhatVerifyFound(t *testing.T) {
 	f.writeSourceKeys("intact", "lane/missing")
 	f.writeSourceFile("flipped", content)
 	first := f.runCopy(0, "--max-cost", "1")
-	require.EqualValues(t, 3, query[verification](f, 0, "verify", destinationRegions[1]+"="+f.destinations[1]).ObjectsVerified)
+	require.EqualValues(t, 3, fetchDocument[verification](f, 0, "verify", destinationRegions[1]+"="+f.destinations[1]).ObjectsVerified)
 
 	flippedPath := filepath.Join(f.destinations[1], "flipped")
 	info, err := os.Stat(flippedPath)
@@ -67,15 +67,15 @@ func TestNextCopyRepairsExactlyWhatVerifyFound(t *testing.T) {
 	require.NoError(t, os.Chtimes(flippedPath, info.ModTime(), info.ModTime()))
 	require.NoError(t, os.Remove(filepath.Join(f.destinations[1], "lane/missing")))
 	require.Equal(t, []objectStatus{{Key: "flipped", Status: "altered"}, {Key: "lane/missing", Status: "missing"}},
-		query[verification](f, 1, "verify", f.destinations[1]).Problems)
+		fetchDocument[verification](f, 1, "verify", f.destinations[1]).Problems)
 
 	repair := f.runCopy(0, "--max-cost", "1")
 	f.requireDone(repair)
 	require.Zero(t, repair.Destinations[0].ObjectsNeeded)
 	require.Equal(t, map[string]string{"flipped": "copied", "intact": "unchanged", "lane/missing": "copied"}, f.getStatuses(repair, 1))
 	require.Equal(t, map[string]string{"flipped": "copied", "intact": "copied", "lane/missing": "copied"}, f.getStatuses(first, 1))
-	require.True(t, query[verification](f, 0, "verify", f.destinations[1]).Complete)
-	require.False(t, query[verification](f, 1, "verify", f.source).Complete)
+	require.True(t, fetchDocument[verification](f, 0, "verify", f.destinations[1]).Complete)
+	require.False(t, fetchDocument[verification](f, 1, "verify", f.source).Complete)
 }
 
 func TestReportFormatsKeepEveryKey(t *testing.T) {
@@ -111,7 +111,7 @@ func TestReportFormatsKeepEveryKey(t *testing.T) {
 	require.ElementsMatch(t, keys, rowKeys)
 	require.Regexp(t, `(?s)gcp:west +14 +0.*Link aws:source -> .*VMs in aws:source.*Retries`, readReport("text"))
 
-	bill := query[jobReport](f, 0, "job", "report", job.ID, "--format", "bill").Bill
+	bill := fetchDocument[jobReport](f, 0, "job", "report", job.ID, "--format", "bill").Bill
 	totalUSD := bill.RequestsUSD + bill.ForfeitedUSD
 	for _, charge := range append(bill.Links, bill.VMs...) {
 		totalUSD += charge.USD
@@ -176,10 +176,10 @@ func TestCopyForgetsOnlyObjectsDeletedFromBothSides(t *testing.T) {
 		}
 	}
 	f.runCopy(0, "--max-cost", "1", "--exclude", "unselected")
-	result := query[verification](f, 1, "verify", f.destinations[0])
+	result := fetchDocument[verification](f, 1, "verify", f.destinations[0])
 	require.Equal(t, []objectStatus{{Key: "unselected", Status: "missing"}}, result.Problems)
 	require.EqualValues(t, 2, result.ObjectsVerified)
-	require.EqualValues(t, 5, query[verification](f, 0, "verify", f.destinations[1]).ObjectsVerified)
+	require.EqualValues(t, 5, fetchDocument[verification](f, 0, "verify", f.destinations[1]).ObjectsVerified)
 }
 
 func TestNewReceiptsSupersedeThoseOfAClockThatWasAhead(t *testing.T) {
@@ -193,5 +193,5 @@ func TestNewReceiptsSupersedeThoseOfAClockThatWasAhead(t *testing.T) {
 
 	f.writeSourceFile("a", []byte("edited"))
 	f.requireDone(f.runCopy(0, "--max-cost", "1"))
-	require.True(t, query[verification](f, 0, "verify", f.destinations[1]).Complete)
+	require.True(t, fetchDocument[verification](f, 0, "verify", f.destinations[1]).Complete)
 }

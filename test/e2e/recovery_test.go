@@ -62,24 +62,24 @@ func TestInterruptLeavesNoProcessAndKeepsProgress(t *testing.T) {
 	for _, node := range nodes {
 		f.waitUntil(node.ID+" has been reaped", func() bool { return node.PID == 0 || syscall.Kill(node.PID, 0) != nil })
 	}
-	f.requireDone(query[driver.Job](f, 0, "job", "wait", before.ID))
+	f.requireDone(fetchDocument[driver.Job](f, 0, "job", "wait", before.ID))
 }
 
 func TestPausedJobReleasesGatewaysAndResumes(t *testing.T) {
 	f, process, job := startLongCopy(t)
 	f.startCluster()
-	paused := query[driver.Job](f, 0, "job", "pause", job.ID)
+	paused := fetchDocument[driver.Job](f, 0, "job", "pause", job.ID)
 	require.Equal(t, "paused", f.waitForJob(process, 4).State)
 	require.Len(t, f.listNodes(), 2, "only the coordinator and the emulator remain")
 	f.requireWithinCap(paused)
-	f.requireDone(query[driver.Job](f, 0, "job", "resume", job.ID))
+	f.requireDone(fetchDocument[driver.Job](f, 0, "job", "resume", job.ID))
 }
 
 func TestCancelRemovesStagedParts(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceFile("large", generateBytes(80e6))
 	process, job := f.startCopy("--max-cost", "1")
-	require.Equal(t, "canceled", query[driver.Job](f, 0, "job", "cancel", job.ID).State)
+	require.Equal(t, "canceled", fetchDocument[driver.Job](f, 0, "job", "cancel", job.ID).State)
 	f.requireWithinCap(f.waitForJob(process, 1))
 	for _, destination := range f.destinations {
 		require.NoError(t, filepath.Walk(destination, func(path string, info fs.FileInfo, err error) error {

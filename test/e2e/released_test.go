@@ -118,7 +118,7 @@ func readReleasedOutput[Document any](f releasedFixture, name string) Document {
 // requireReleasedOutput requires that a command prints every value that the released binary printed. It may add fields.
 func (f releasedFixture) requireReleasedOutput(name string, arguments ...string) {
 	actual := map[string]any{}
-	visitLeaves(name, query[any](f.fixture, 0, arguments...), func(path string, value any) { actual[path] = value })
+	visitLeaves(name, fetchDocument[any](f.fixture, 0, arguments...), func(path string, value any) { actual[path] = value })
 	visitLeaves(name, readReleasedOutput[any](f, name), func(path string, expected any) { require.Equal(f.t, expected, actual[path], path) })
 }
 
@@ -138,10 +138,10 @@ func visitLeaves(path string, value any, visit func(path string, value any)) {
 }
 
 func (f releasedFixture) requireResumable(paused driver.Job) {
-	job := query[driver.Job](f.fixture, 0, "job", "resume", paused.ID)
+	job := fetchDocument[driver.Job](f.fixture, 0, "job", "resume", paused.ID)
 	require.Greater(f.t, job.SpentUSD, paused.SpentUSD)
 	for _, destination := range f.destinations {
-		query[verification](f.fixture, 0, "verify", destination)
+		fetchDocument[verification](f.fixture, 0, "verify", destination)
 		require.NoError(f.t, os.Remove(filepath.Join(destination, "m-failed"))) // The source no longer has it.
 	}
 	f.requireDone(job)
@@ -158,7 +158,7 @@ func TestReleasedDestinationVerifiesAndNeedsOnlyChanges(t *testing.T) {
 		f.truncateLargeFiles()
 		expected := map[string]struct{ neededCount, totalCount int }{"783e7e4": {4, 8}, "85e5831": {5, 9}, "9761f6a": {5, 9}}[f.commit]
 		require.EqualValues(t, expected.neededCount, f.runCopy(0, "--max-cost", "1").Destinations[0].ObjectsNeeded)
-		require.EqualValues(t, expected.totalCount, query[verification](f.fixture, 0, "verify", f.destinations[0]).ObjectsVerified)
+		require.EqualValues(t, expected.totalCount, fetchDocument[verification](f.fixture, 0, "verify", f.destinations[0]).ObjectsVerified)
 	})
 }
 
@@ -224,10 +224,10 @@ func TestReleasedIntentCoversAReplacedObjectWithoutAReceipt(t *testing.T) {
 		runs, err := filepath.Glob(filepath.Join(metadataDirectory, "receipts", "*"+readReleasedOutput[driver.Job](f, "status").ID+".1"))
 		require.NoError(t, err)
 		require.NoError(t, os.RemoveAll(runs[0]))
-		require.Empty(t, query[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+		require.Empty(t, fetchDocument[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
 
 		require.NoError(t, os.RemoveAll(filepath.Join(metadataDirectory, "unconfirmed")))
-		require.Equal(t, []objectStatus{{Key: "n-replaced", Status: "altered"}}, query[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+		require.Equal(t, []objectStatus{{Key: "n-replaced", Status: "altered"}}, fetchDocument[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
 	})
 }
 
@@ -274,13 +274,13 @@ func (f releasedFixture) requireStagedBytesKept(paused driver.Job, sourcePrefix 
 	f.cli.Environment = bucketserver.StartInDirectory(f.t, "s3", "source", filepath.Join(f.root, "s3")).ListEnvironment()
 	// The server keeps the ETag, so only a part that is sent again gets this content. The staged parts hold zeros.
 	require.NoError(f.t, os.WriteFile(filepath.Join(f.root, "s3/data", sourcePrefix, "multipart"), bytes.Repeat([]byte{1}, int(paused.BytesTotal)), 0))
-	f.requireWithinCap(query[driver.Job](f.fixture, 0, "job", "resume", paused.ID))
+	f.requireWithinCap(fetchDocument[driver.Job](f.fixture, 0, "job", "resume", paused.ID))
 	for _, directory := range destinationDirectories {
 		location := filepath.Join(f.root, directory)
 		if bucketPath, isBucket := strings.CutPrefix(directory, "s3/"); isBucket {
 			location = "s3://" + bucketPath
 		}
-		require.EqualValues(f.t, 1, query[verification](f.fixture, 0, "verify", location).ObjectsVerified)
+		require.EqualValues(f.t, 1, fetchDocument[verification](f.fixture, 0, "verify", location).ObjectsVerified)
 		content, err := os.ReadFile(filepath.Join(f.root, directory, "multipart"))
 		require.NoError(f.t, err)
 		require.EqualValues(f.t, stagedBytes, bytes.Count(content, []byte{0}), location)

@@ -58,7 +58,7 @@ func TestEveryDeniedObjectIsReportedInBoundedMemory(t *testing.T) {
 	f.startFastCluster()
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
 	f.waitUntil("the job ends", func() bool {
-		job = query[driver.Job](f, 0, "job", "status", job.ID)
+		job = fetchDocument[driver.Job](f, 0, "job", "status", job.ID)
 		return job.HasStopped()
 	})
 	require.Equal(t, "failed", job.State, job.Reason)
@@ -86,7 +86,7 @@ func TestConcurrentJobsShareTheVMLimits(t *testing.T) {
 		for region, limit := range vmLimits {
 			require.LessOrEqual(t, len(slices.DeleteFunc(slices.Clone(nodes), func(node driver.Node) bool { return node.Region != region })), limit, region)
 		}
-		second = query[driver.Job](f, 0, "job", "status", second.ID)
+		second = fetchDocument[driver.Job](f, 0, "job", "status", second.ID)
 		hasWaited = hasWaited || strings.Contains(second.Reason, "waiting for a VM") && strings.Contains(second.Reason, "other jobs use all")
 		return second.HasStopped()
 	})
@@ -94,5 +94,5 @@ func TestConcurrentJobsShareTheVMLimits(t *testing.T) {
 	other.requireDone(second)
 	first := f.waitForJob(firstProcess, 0)
 	f.requireDone(first)
-	require.InDelta(t, query[driver.Invoice](f, 0, "cluster", "invoice").TotalUSD, f.getInvoice(first).TotalUSD+f.getInvoice(second).TotalUSD, 1e-7)
+	require.InDelta(t, fetchDocument[driver.Invoice](f, 0, "cluster", "invoice").TotalUSD, f.getInvoice(first).TotalUSD+f.getInvoice(second).TotalUSD, 1e-7)
 }

@@ -73,9 +73,9 @@ func TestFullDestinationPausesWithTheCauseAndResumes(t *testing.T) {
 		remount := f.mountDestination(8 * units.MB)
 		job := f.runCopy(4, "--max-cost", "1")
 		f.requirePauseCause(job, syscall.ENOSPC)
-		f.requirePauseCause(query[driver.Job](f, 4, "job", "resume", job.ID), syscall.ENOSPC)
+		f.requirePauseCause(fetchDocument[driver.Job](f, 4, "job", "resume", job.ID), syscall.ENOSPC)
 		remount(0, 100*units.MB)
-		f.requireDone(query[driver.Job](f, 0, "job", "resume", job.ID))
+		f.requireDone(fetchDocument[driver.Job](f, 0, "job", "resume", job.ID))
 	})
 }
 
@@ -88,7 +88,7 @@ func TestReadOnlyDestinationPausesWithTheCauseAndResumes(t *testing.T) {
 		remount(syscall.MS_RDONLY, capacity)
 		f.requirePauseCause(f.waitForJob(process, 4), syscall.EROFS)
 		remount(0, capacity)
-		f.requireDone(query[driver.Job](f, 0, "job", "resume", job.ID))
+		f.requireDone(fetchDocument[driver.Job](f, 0, "job", "resume", job.ID))
 	})
 }
 

@@ -141,7 +141,7 @@ func (o *observer) sampleInvoice(ctx context.Context) {
 	if sample.JobID == "" {
 		return
 	}
-	invoice, err := driver.Query[driver.Invoice](ctx, o.cli, "cluster", "invoice", "--job", sample.JobID)
+	invoice, err := driver.FetchDocument[driver.Invoice](ctx, o.cli, "cluster", "invoice", "--job", sample.JobID)
 	if err == nil {
 		sample.End, sample.Total = o.getTime(), nanodollars(math.Round(invoice.TotalUSD*1e9))
 		o.updateRecord(func(r *record) { r.Invoices = append(r.Invoices, sample) })

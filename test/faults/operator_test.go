@@ -133,7 +133,7 @@ func (b *testbed) runCopy(flags ...string) (driver.Job, error) {
 	for index, region := range b.schedule.DestinationRegions {
 		arguments = append(arguments, region+"="+b.scanners[index].root)
 	}
-	return driver.Query[driver.Job](b.ctx, b.cli, append(arguments, flags...)...)
+	return driver.FetchDocument[driver.Job](b.ctx, b.cli, append(arguments, flags...)...)
 }
 
 func (b *testbed) submitJob(limit nanodollars) {

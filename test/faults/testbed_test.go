@@ -112,7 +112,7 @@ func (b *testbed) changeLink(src, dst string, change ...string) {
 
 // listNodes returns the nodes that the cluster reports. It includes gateways only while there is a leader.
 func (b *testbed) listNodes() []driver.Node {
-	status, _ := driver.Query[driver.Status](b.ctx, b.cli, "cluster", "status")
+	status, _ := driver.FetchDocument[driver.Status](b.ctx, b.cli, "cluster", "status")
 	return status.Nodes
 }
 

@@ -93,7 +93,7 @@ func queueRequest(requests chan<- struct{}) {
 func (s *Session) Run(ctx context.Context) {
 	defer func() {
 		for _, coordinator := range s.clients {
-			coordinator.disconnect()
+			coordinator.closeStream()
 		}
 	}()
 	for delay := hedgeDelay; ; delay = 0 {
@@ -153,7 +153,7 @@ func (s *Session) attachToLeader(ctx, attemptCtx context.Context, coordinator *c
 			return nil, err
 		}
 	}
-	return coordinator.attach(ctx, attemptCtx, s.config.BuildReport)
+	return coordinator.attachStream(ctx, attemptCtx, s.config.BuildReport)
 }
 
 // serveStream exchanges messages until the stream ends. It returns nil if the leader ended it after a final report.

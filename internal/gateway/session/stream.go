@@ -46,7 +46,7 @@ func newClient(config Config, peer *hopcopyv1.Peer) *client {
 	}}
 }
 
-func (c *client) disconnect() {
+func (c *client) closeStream() {
 	if c.connection != nil {
 		go c.connection.Close() // Close blocks while its TLS alert cannot be written.
 		c.connection = nil
@@ -78,7 +78,7 @@ func (c *client) awaitLeadership(ctx context.Context) error {
 	defer cancel()
 	_, err = service.AwaitLeadership(callCtx, connect.NewRequest(&emptypb.Empty{}))
 	if err != nil && !connect.IsWireError(err) {
-		c.disconnect()
+		c.closeStream()
 	}
 	return err
 }
@@ -94,20 +94,20 @@ type stream struct {
 	sent           sentState
 }
 
-// attach opens a stream that lives until ctx ends, and waits for its first directive until attemptCtx ends.
-func (c *client) attach(ctx, attemptCtx context.Context, buildReport func() *hopcopyv1.Report) (*stream, error) {
+// attachStream opens a stream that lives until ctx ends, and waits for its first directive until attemptCtx ends.
+func (c *client) attachStream(ctx, attemptCtx context.Context, buildReport func() *hopcopyv1.Report) (*stream, error) {
 	s := &stream{client: c}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.watchdog = time.AfterFunc(directiveTimeout, func() { s.cancel(errDirectiveTimeout) })
 	defer context.AfterFunc(attemptCtx, func() { s.cancel(nil) })()
-	if err := s.open(buildReport); err != nil {
+	if err := s.exchangeFirstReport(buildReport); err != nil {
 		s.close(err)
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *stream) open(buildReport func() *hopcopyv1.Report) (err error) {
+func (s *stream) exchangeFirstReport(buildReport func() *hopcopyv1.Report) (err error) {
 	service, err := s.client.connectService(s.ctx)
 	if err != nil {
 		return err
@@ -145,6 +145,6 @@ func (s *stream) close(cause error) {
 	if connect.IsWireError(cause) {
 		_ = s.rpc.CloseResponse()
 	} else {
-		s.client.disconnect()
+		s.client.closeStream()
 	}
 }

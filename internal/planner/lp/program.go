@@ -146,7 +146,7 @@ func (p *Program) LoadBasis(statuses []BasisStatus) {
 			}
 		}
 		if bestRow >= 0 {
-			p.pivot(bestRow, column)
+			p.pivotTableau(bestRow, column)
 		}
 	}
 	for _, index := range p.nonbasic {

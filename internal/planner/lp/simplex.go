@@ -168,7 +168,7 @@ func (p *Program) moveColumn(column int, useBland bool) error {
 	if leavingRow < 0 {
 		return nil
 	}
-	p.pivot(leavingRow, column)
+	p.pivotTableau(leavingRow, column)
 	cost, weight := p.reducedCosts[column], 1+p.devexWeights[column]
 	p.reducedCosts[column], p.devexWeights[column] = 0, 0
 	for index, coefficient := range p.tableau[leavingRow] {
@@ -180,8 +180,8 @@ func (p *Program) moveColumn(column int, useBland bool) error {
 	return nil
 }
 
-// pivot exchanges the basic variable of a tableau row with the nonbasic variable of a tableau column.
-func (p *Program) pivot(row, column int) {
+// pivotTableau exchanges the basic variable of a tableau row with the nonbasic variable of a tableau column.
+func (p *Program) pivotTableau(row, column int) {
 	pivotRow := p.tableau[row]
 	inverse := 1 / pivotRow[column]
 	for index := range pivotRow {
