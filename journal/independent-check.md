@@ -573,3 +573,14 @@ But a deleted destination is detected only after a receipt write (`checkOldestOb
 | Emptied except for `.hopcopy/` | 0 | The same |
 
 With a single destination that needed every file, both deletions were detected and repaired before the sentinel.
+
+## Sequences of jobs on directories
+
+A throwaway script changed a source and two destinations at random, and ran jobs with selections, pauses, cancels and killed gateways from two clusters. It compared the trees, `verify` and the report after each. It found the first and the last of these defects, and reading the code found the others.
+
+| Defect | Chosen | Rejected, untried |
+|---|---|---|
+| A dry run exited with 0 although a file had become a directory | The dry run sends each destination the keys and kinds that it needs | The same check in every job: it delays admission, and a manifest cannot fail a key at one destination only |
+| Two hard-linked copies alternated between 0600 and 0644 in successive jobs | Send the file again if its mode differs | Also if its time differs: on a file system with coarser times, every `cp -al` snapshot would cause a full copy |
+| With 100,000 archived keys after the source's last one, a deleted key kept its receipt for ever | The listing reads inventory pages while receipts remain. That job's spend rose from $0.000034 to $0.000150 at `--scale 0.01`. | Scan when the job completes: no quote covers that cost, so a stated cap could pause the job |
+| A job prunes nothing if the gateway that listed the destination dies | Left to the next job | The same scan, for the same reason |
