@@ -141,7 +141,9 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 	driver.WaitUntil(f.ctx, f.t, pollInterval, description, condition)
 }
 
-func (f *fixture) getStatus() driver.Status { return fetchDocument[driver.Status](f, 0, "cluster", "status") }
+func (f *fixture) getStatus() driver.Status {
+	return fetchDocument[driver.Status](f, 0, "cluster", "status")
+}
 
 func areIdle(hosts []driver.Host) bool {
 	return !slices.ContainsFunc(hosts, func(host driver.Host) bool { return host.GatewayID != "" })

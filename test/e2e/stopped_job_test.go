@@ -12,7 +12,9 @@ import (
 
 func TestChangesWhileAJobIsStoppedAreCopied(t *testing.T) {
 	for name, stopJob := range map[string]func(*fixture, *driver.Process, driver.Job){
-		"pause": func(f *fixture, _ *driver.Process, job driver.Job) { fetchDocument[driver.Job](f, 0, "job", "pause", job.ID) },
+		"pause": func(f *fixture, _ *driver.Process, job driver.Job) {
+			fetchDocument[driver.Job](f, 0, "job", "pause", job.ID)
+		},
 		"interrupt": func(f *fixture, process *driver.Process, _ driver.Job) {
 			require.NoError(f.t, process.Process.Signal(os.Interrupt))
 		},

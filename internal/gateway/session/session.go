@@ -93,7 +93,7 @@ func queueRequest(requests chan<- struct{}) {
 func (s *Session) Run(ctx context.Context) {
 	defer func() {
 		for _, coordinator := range s.clients {
-			coordinator.closeStream()
+			coordinator.closeConnection()
 		}
 	}()
 	for delay := hedgeDelay; ; delay = 0 {

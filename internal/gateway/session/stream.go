@@ -46,7 +46,7 @@ func newClient(config Config, peer *hopcopyv1.Peer) *client {
 	}}
 }
 
-func (c *client) closeStream() {
+func (c *client) closeConnection() {
 	if c.connection != nil {
 		go c.connection.Close() // Close blocks while its TLS alert cannot be written.
 		c.connection = nil
@@ -78,7 +78,7 @@ func (c *client) awaitLeadership(ctx context.Context) error {
 	defer cancel()
 	_, err = service.AwaitLeadership(callCtx, connect.NewRequest(&emptypb.Empty{}))
 	if err != nil && !connect.IsWireError(err) {
-		c.closeStream()
+		c.closeConnection()
 	}
 	return err
 }
@@ -145,6 +145,6 @@ func (s *stream) close(cause error) {
 	if connect.IsWireError(cause) {
 		_ = s.rpc.CloseResponse()
 	} else {
-		s.client.closeStream()
+		s.client.closeConnection()
 	}
 }
