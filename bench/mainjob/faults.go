@@ -31,7 +31,7 @@ func compareRelayKills(ctx context.Context, bed *testbed.Testbed, job testbed.Jo
 	}
 	fmt.Println("no fault:", healthy)
 	faulty, err := bed.RunJob(ctx, job, func(run *testbed.Run) error {
-		relays, err := findRelaysAtPeak(ctx, run)
+		relays, err := findNodesAtPeak(ctx, run, run.IsRelay)
 		if len(relays) < killedRelayCount {
 			return errors.Join(err, fmt.Errorf("the plan has %d relays, expected at least %d", len(relays), killedRelayCount))
 		}
@@ -45,33 +45,38 @@ func compareRelayKills(ctx context.Context, bed *testbed.Testbed, job testbed.Jo
 	return nil
 }
 
-func findRelaysAtPeak(ctx context.Context, run *testbed.Run) ([]driver.Node, error) {
+func findNodesAtPeak(ctx context.Context, run *testbed.Run, isSelected func(driver.Node) bool) ([]driver.Node, error) {
 	if err := testbed.SleepUntil(ctx, run.GetPlannedTime(faultFraction)); err != nil {
 		return nil, err
 	}
-	return run.CLI.FindNodes(ctx, run.IsRelay)
+	return run.CLI.FindNodes(ctx, isSelected)
 }
 
 // runSlowRelay slows all that one gateway sends. The optimum is unchanged, because the VM can be replaced.
 func runSlowRelay(ctx context.Context, bed *testbed.Testbed, job testbed.Job) error {
-	return runSlowdown(ctx, bed, job, false)
+	return runSlowdown(ctx, bed, job, (*testbed.Run).IsRelay, false)
+}
+
+// runSlowSource is runSlowRelay for a gateway of the source region.
+func runSlowSource(ctx context.Context, bed *testbed.Testbed, job testbed.Job) error {
+	return runSlowdown(ctx, bed, job, func(_ *testbed.Run, node driver.Node) bool { return node.Region == job.Regions[0] }, false)
 }
 
 // runSlowRegion slows all that one relay region sends, which calls for other routes.
 func runSlowRegion(ctx context.Context, bed *testbed.Testbed, job testbed.Job) error {
-	return runSlowdown(ctx, bed, job, true)
+	return runSlowdown(ctx, bed, job, (*testbed.Run).IsRelay, true)
 }
 
-func runSlowdown(ctx context.Context, bed *testbed.Testbed, job testbed.Job, isWholeRegion bool) error {
+func runSlowdown(ctx context.Context, bed *testbed.Testbed, job testbed.Job, isTarget func(*testbed.Run, driver.Node) bool, isWholeRegion bool) error {
 	var targetNode driver.Node
 	var faultTime time.Time
 	var peakRSS units.Bytes
 	run, err := bed.RunJob(ctx, job, func(run *testbed.Run) error {
-		relays, err := findRelaysAtPeak(ctx, run)
+		nodes, err := findNodesAtPeak(ctx, run, func(node driver.Node) bool { return isTarget(run, node) })
 		if err != nil {
 			return err
 		}
-		targetNode = relays[0]
+		targetNode = nodes[0]
 		selector := targetNode.ID
 		if isWholeRegion {
 			selector = targetNode.Region

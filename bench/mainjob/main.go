@@ -36,6 +36,7 @@ func main() {
 		"single":      bindJob(runSingleJob),
 		"relay-kills": bindJob(compareRelayKills),
 		"slow-relay":  bindJob(runSlowRelay),
+		"slow-source": bindJob(runSlowSource),
 		"slow-region": bindJob(runSlowRegion),
 		"strategies":  bindJob(compareStrategies),
 		"compression": bindJob(compareCompression),

@@ -135,6 +135,8 @@ func (g *gateway) startTask(task *hopcopyv1.Task) {
 		if err != nil {
 			result = outcome.BuildResult(err)
 			g.config.Logger.Info("task not finished", "task", task.GetId(), "outcome", result.GetOutcome(), "error", err)
+		} else if result.GetOutcome() == hopcopyv1.TaskOutcome_TASK_OUTCOME_RETURNED {
+			g.config.Logger.Info("unstarted segment returned", "task", task.GetId())
 		}
 		g.tasks.recordResult(task.GetId(), result)
 	})

@@ -2,6 +2,7 @@ package machine_test
 
 import (
 	"slices"
+	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/profile"
@@ -11,6 +12,7 @@ import (
 const (
 	maxOpenSegmentCount = 8
 	fakeChunkBytes      = 1 << 20
+	fakeQueueTimeout    = time.Second
 	fakeProbedGbps      = 1.5
 )
 
@@ -21,6 +23,7 @@ type fakeTask struct {
 	checkpoint  *hopcopyv1.ListCheckpoint
 	sentBytes   int64
 	isStarted   bool
+	startTime   time.Time
 }
 
 func (g *fakeGateway) getDataset() *dataset { return g.s.datasets[g.assignment.Spec.Source.Url] }
@@ -32,7 +35,7 @@ func (g *fakeGateway) acceptTask(task *hopcopyv1.Task) {
 
 // startTask is not called for a task that a stop has followed in the same step, as after a freeze.
 func (g *fakeGateway) startTask(task *fakeTask) {
-	task.isStarted = true
+	task.isStarted, task.startTime = true, g.s.now
 	if lease := task.GetSegment(); lease != nil && !lease.InspectFirst {
 		segment := g.getDataset().segments[lease.Index]
 		g.s.check(segment.rangeIndex < 0 || segment.object.deliveredBytes[segment.rangeIndex] == 0, "segment %d would be sent again", lease.Index)
@@ -74,6 +77,9 @@ func (g *fakeGateway) advanceTask(task *fakeTask) *hopcopyv1.TaskResult {
 		return data.finishDestination(task.GetFinish())
 	case g.mode == hopcopyv1.GatewayMode_GATEWAY_MODE_DRAIN && g.counters.PayloadBytes >= g.drainEndBytes:
 		return &hopcopyv1.TaskResult{Outcome: hopcopyv1.TaskOutcome_TASK_OUTCOME_INTERRUPTED}
+	case task.GetSegment().GetPayloadBytes() > 0 && task.sentBytes == 0 && g.s.now.Sub(task.startTime) >= fakeQueueTimeout:
+		g.s.returnedSegmentCount++
+		return &hopcopyv1.TaskResult{Outcome: hopcopyv1.TaskOutcome_TASK_OUTCOME_RETURNED}
 	case !g.canCallDestinations():
 		return nil
 	case task.GetList() != nil:

@@ -99,6 +99,8 @@ func (g *gateway) applyResult(result *hopcopyv1.TaskResult) {
 	switch {
 	case result.Outcome == hopcopyv1.TaskOutcome_TASK_OUTCOME_DONE:
 		g.completeTask(task, result)
+	case result.Outcome == hopcopyv1.TaskOutcome_TASK_OUTCOME_RETURNED && task.GetSegment() != nil:
+		j.segments.releaseSegment(j.segments.byIndex[task.GetSegment().Index])
 	case finish != nil && !finish.Complete && result.Outcome != hopcopyv1.TaskOutcome_TASK_OUTCOME_INTERRUPTED:
 		j.record.Job.Reason += "; staged data may remain under .hopcopy/: " + result.Cause
 		g.completeTask(task, result)

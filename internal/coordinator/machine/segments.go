@@ -135,6 +135,11 @@ func (q *segmentQueue) requeueSegment(s *segment, deliveredBytes int64) {
 	s.record.InspectFirst = true
 	q.adjustDemands(s, 1)
 	q.dirty[s.record.Segment.Index] = struct{}{}
+	q.releaseSegment(s)
+}
+
+// releaseSegment ends the lease of s, and leaves its record unchanged.
+func (q *segmentQueue) releaseSegment(s *segment) {
 	q.leasedCount--
 	q.enqueueIfReady(s)
 }

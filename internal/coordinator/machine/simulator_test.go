@@ -61,6 +61,8 @@ type timer struct {
 // simulator runs a machine against a fake provider, gateways and stores in virtual time,
 // and checks the product's promises after every step.
 type simulator struct {
+	returnedSegmentCount int
+
 	t       testing.TB
 	random  *rand.Rand
 	now     time.Time

@@ -67,3 +67,18 @@ func TestSlowLinksKeepTheirConnections(t *testing.T) {
 	require.Positive(t, s.countEvents("link_slow"))
 	assert.GreaterOrEqual(t, countConnections(), initialCount)
 }
+
+func TestReturnedSegmentsAreLeasedAgainWithoutInspection(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 10)
+	s.startJob(5 * time.Second)
+	s.hostRate, s.returnedSegmentCount = 0.01, 0
+	s.runFor(5 * time.Second)
+	require.Positive(t, s.returnedSegmentCount)
+	for _, source := range s.provider.listRunning("source") {
+		for _, task := range source.tasks {
+			assert.False(t, task.GetSegment().GetInspectFirst())
+		}
+	}
+	s.hostRate = 0
+	s.requireEnd(done)
+}

@@ -16,6 +16,8 @@ const (
 	// rateTimeConstant is that of the moving average of the dispatch rate.
 	rateTimeConstant       = time.Second
 	minBacklogSegmentCount = 8
+	// queueTimeout is how long a segment waits for its dispatch turn before it may be returned to the leader.
+	queueTimeout = time.Second
 )
 
 // A workload is an amount of segment tasks.
@@ -33,18 +35,21 @@ func (w workload) reachesLimit(limit workload) bool {
 }
 
 // A backlog decides how many segments to request. Too few leave the links idle. Too many make this gateway
-// finish after the others, because a lease is never revoked. It therefore follows the measured dispatch rate.
+// finish after the others. It therefore follows the measured dispatch rate, and returns segments when that
+// rate falls. See journal/segment-return.md.
 type backlog struct {
 	chunkBytes    units.Bytes
 	requestReport func()
 
 	mutex sync.Mutex
-	// accepted, dispatched and publishedLimit are cumulative. Work that needs no chunk counts as dispatched.
+	// accepted, dispatched and publishedLimit are cumulative. Work that is returned or needs no chunk counts as dispatched.
 	accepted, dispatched, publishedLimit workload
 	plannedRate                          units.Gbps
 	inspectLatency                       time.Duration
 	// recentBytes and recentSegments measure the dispatch rate.
 	recentBytes, recentSegments decay.Sum
+	// isBelowPlan is set from the return of a segment until the measured rate reaches half of plannedRate.
+	isBelowPlan bool
 }
 
 func newBacklog(chunkBytes units.Bytes, requestReport func()) *backlog {
@@ -70,7 +75,21 @@ func (b *backlog) recordDispatched(work workload) {
 		now := time.Now()
 		b.recentBytes.AddSample(now, float64(work.bytes))
 		b.recentSegments.AddSample(now, float64(work.segmentCount))
+		b.isBelowPlan = b.isBelowPlan && b.recentBytes.ComputePerSecond(now) < b.plannedRate.BytesPerSecond()/2
 	})
+}
+
+// removeExcessSegment removes an unstarted segment of payloadBytes, if the others exceed the limit by
+// queueTimeout at the measured rate. The removal therefore causes no request for another segment.
+func (b *backlog) removeExcessSegment(payloadBytes units.Bytes) (isRemoved bool) {
+	b.updateState(func() {
+		seconds := (backlogDuration + b.inspectLatency + queueTimeout).Seconds()
+		retainedBytes := max(units.Bytes(b.recentBytes.ComputePerSecond(time.Now())*seconds), b.chunkBytes)
+		if isRemoved = b.accepted.bytes-b.dispatched.bytes-payloadBytes >= retainedBytes; isRemoved {
+			b.dispatched, b.isBelowPlan = b.dispatched.addWorkload(workload{payloadBytes, 1}), true
+		}
+	})
+	return isRemoved
 }
 
 // publishLimit returns the cumulative workload to request in a report.
@@ -94,8 +113,11 @@ func (b *backlog) updateState(change func()) {
 
 func (b *backlog) computeLimit() workload {
 	now, seconds := time.Now(), (backlogDuration + b.inspectLatency).Seconds()
-	// The plan stands in for the measured rate at the start. A CPU- or disk-bound gateway may never reach it.
-	bytesPerSecond := max(b.recentBytes.ComputePerSecond(now), b.plannedRate.BytesPerSecond()/2)
+	bytesPerSecond := b.recentBytes.ComputePerSecond(now)
+	if !b.isBelowPlan {
+		// The plan stands in for the measured rate at the start. A CPU- or disk-bound gateway may never reach it.
+		bytesPerSecond = max(bytesPerSecond, b.plannedRate.BytesPerSecond()/2)
+	}
 	return b.dispatched.addWorkload(workload{
 		bytes:        max(units.Bytes(bytesPerSecond*seconds), b.chunkBytes),
 		segmentCount: max(int64(b.recentSegments.ComputePerSecond(now)*seconds), minBacklogSegmentCount),

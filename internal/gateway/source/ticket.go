@@ -36,3 +36,14 @@ func (t ticket) awaitTurn(ctx context.Context) error {
 	}
 	return context.Cause(ctx)
 }
+
+// abandonTurn releases the ticket as soon as the previous one is released, so later tickets keep their order.
+// It does not block, and makes release a no-op.
+func (t *ticket) abandonTurn() {
+	abandoned := *t
+	t.release = func() {}
+	go func() {
+		_ = abandoned.awaitTurn(context.Background()) // The context never ends.
+		abandoned.release()
+	}()
+}

@@ -29,6 +29,8 @@ type Transfer struct {
 	backlogBytes atomic.Int64
 	// endTurn removes the task from the backlog and lets the next one dispatch. It is idempotent.
 	endTurn func()
+	// isReturned is set once the backlog has removed the task as excess.
+	isReturned bool
 	// deliveredBytes is indexed by destination.
 	deliveredBytes []atomic.Int64
 
@@ -62,7 +64,9 @@ func (s *Source) AcceptSegment(pass *hopcopyv1.Pass, task *hopcopyv1.SegmentTask
 	t.endTurn = sync.OnceFunc(func() {
 		t.reservationTicket.release()
 		t.dispatchTicket.release()
-		s.backlog.recordDispatched(workload{units.Bytes(max(t.backlogBytes.Swap(0), 0)), 1})
+		if !t.isReturned {
+			s.backlog.recordDispatched(workload{units.Bytes(max(t.backlogBytes.Swap(0), 0)), 1})
+		}
 	})
 	return t
 }
@@ -111,6 +115,8 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *hopcopyv1.Task
 			if result := t.reportLostParts(staged); result != nil {
 				return result, nil
 			}
+		} else if t.awaitTurnOrReturn(dispatchCtx) {
+			return &hopcopyv1.TaskResult{Outcome: hopcopyv1.TaskOutcome_TASK_OUTCOME_RETURNED}, nil
 		}
 		if err := t.startRound(ctx, dispatchCtx, staged); err != nil {
 			t.stopDispatch(err)
@@ -158,6 +164,22 @@ func (t *Transfer) inspectDestinations(ctx context.Context, isRetry bool) (stage
 		t.source.backlog.setInspectLatency(time.Since(startTime))
 	}
 	return staged, err
+}
+
+// awaitTurnOrReturn blocks until the transfer may start its first chunk, ctx ends, or the backlog removes
+// the segment as excess. It reports whether the segment must be returned to the leader.
+func (t *Transfer) awaitTurnOrReturn(ctx context.Context) bool {
+	for !t.isReturned {
+		waitCtx, cancelWait := context.WithTimeout(ctx, queueTimeout)
+		err := t.dispatchTicket.awaitTurn(waitCtx)
+		cancelWait()
+		if err == nil || ctx.Err() != nil {
+			return false
+		}
+		t.isReturned = t.source.backlog.removeExcessSegment(units.Bytes(t.task.GetPayloadBytes()))
+	}
+	t.dispatchTicket.abandonTurn()
+	return true
 }
 
 // startRound starts the deliveries and completions of all pending entries. No operation may be open.

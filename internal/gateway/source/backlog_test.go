@@ -1,0 +1,34 @@
+package source
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+func TestStalledSourceReturnsOnlyExcessSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := &Source{backlog: newBacklog(testChunkBytes, func() {})}
+		source.backlog.setPlannedRate(1)
+		acceptSegment := func() *Transfer {
+			return source.AcceptSegment(testPass, &hopcopyv1.SegmentTask{PayloadBytes: testChunkBytes})
+		}
+		requestsSegment := func() bool { return !source.backlog.accepted.reachesLimit(source.backlog.publishLimit()) }
+		stalled := acceptSegment()
+		require.False(t, stalled.awaitTurnOrReturn(t.Context()))
+		require.True(t, requestsSegment())
+		for range 2 { // The second segment must not inherit the turn of the first.
+			queued := acceptSegment()
+			require.True(t, queued.awaitTurnOrReturn(t.Context()))
+			queued.endTurn()
+			require.False(t, requestsSegment())
+		}
+		stalled.endTurn()
+		require.True(t, requestsSegment())
+		require.Equal(t, source.backlog.accepted, source.backlog.dispatched)
+		require.False(t, acceptSegment().awaitTurnOrReturn(t.Context()))
+	})
+}
