@@ -231,6 +231,49 @@ The smaller queues were not kept: a real bucket needs the concurrency. On a seco
 - fake-gcs-server took 10-13 s per GB from hopcopy and 18-58 s from rclone, whose time grows with the square of the largest object. A dataset
   without a large object would still favour rclone. Resumable uploads would avoid composition, but tie an object to one gateway.
 
+### Fourth attempt
+
+The comparison was not fair: rclone had smaller parts, and uneven sizes hid the cost of composition. It now gets the better of 8 and 32 MiB in each run,
+and there is a dataset of equal sizes. That alone turned the lead on Azurite into a miss.
+
+A copy of 1 MB takes 0.40 s, against rclone's 0.07 s: 0.09 s until the job is submitted, 0.10 s until the gateways have their tasks, 0.06 s until the first write,
+and 0.13 s after the last receipt. Much of it is round trips of the emulator's 20 ms to the coordinator. Shortening those would only have
+changed the model, and the rest is many steps of a few milliseconds, so this time is unchanged.
+
+`perf` put 25% of hopcopy's CPU time in page faults, 12% in the emulator, and 18% in AES and BLAKE3. A source loaded up to 32 parts ahead, which is 1 GB,
+and a destination held each part twice. Each row below adds to the previous one, and one position is one dataset of 4 GB, copied to versitygw on a 32-core VM.
+Its host was busy during the equal sizes.
+
+| Build, s | Uneven | Equal | Kept |
+|---|---|---|---|
+| rclone | 4.17, 4.11, 3.99 | 2.39, 3.14, 2.71 | |
+| Before | 7.20, 5.14, 3.57 | 3.31, 2.57, 2.55 | |
+| The destination decrypts a part again as it sends it, instead of copying it | 5.67, 3.81, 3.42 | 2.41, 2.76, 2.40 | For Azure, whose MD5 precedes the body |
+| 8 parts loaded ahead | 3.82, 3.76, 3.44 | 3.21, 2.54, 3.01 | As the base of an adaptive window |
+| 16 parts at the destination instead of 64 | 3.80, 3.67, 3.63 | 2.82, 2.58, 2.81 | No |
+| Emulator blocks of 1 MiB | 3.77, 3.71, 3.57 | 2.70, 2.24, 2.66 | On fast links |
+| Parts of 16 MiB | 3.88, 3.66, 3.62 | 2.99, 2.97, 3.03 | No |
+
+In the three runs above 5 s, the transfer was about as fast as in the others, and the server's concatenation was slow. The likely cause is that it had to use memory that the VM had never touched.
+
+A real bucket needs more than 8 concurrent reads, so the window grows while few loaded chunks wait. That rule alone was wrong: on a saturated CPU nothing waits either, and
+hopcopy's system time was 13-16 s against 9-12 s with fixed limits (12 busy cores). The window now also stops growing when a load is
+less than half as fast as the fastest one, which gave 10-13 s against 9-11 s.
+
+| Later change, each alone; 4 GB on 12 busy cores | Before | After |
+|---|---|---|
+| The emulator splices fast links that have no delay: wall time, s | 4.57, 3.84, 4.01 | 3.90, 3.80, 3.75 |
+| The source computes the CRC32C, and the destination decrypts, verifies and sends in one pass: user time, s | 7.9, 7.5, 8.5 | 6.6, 6.7, 7.0 |
+
+The second change showed no clear gain in wall time there. A corrupt part now costs a request, which is cut off before its last block.
+
+Two misses remain, and no change was built for them:
+
+- On Azurite, 16 uploads make about 200 requests beside their 32 blocks. rclone took 4.04 and 4.05 s at 4 transfers against 4.42 and 4.36 s at 64,
+  so less concurrency might gain 8%, but a real account needs it.
+- On fake-gcs-server, only an upload without composition can match rclone. A resumable upload needs its parts in order from one gateway.
+  Sending objects of a few parts whole would have helped this dataset and no larger one.
+
 The final figures are in [Performance](../docs/performance.md#buckets-beside-rclone).
 
 ## Deadlines on slow links
@@ -245,3 +288,21 @@ A chunk's size follows the VM rate, but a part is at least 8 MiB and every hop s
 | Two per hop (chosen) | 41 | 41: 38.1, 42: 36.2, 43: 37.9, 45: 42.4, 47: 46.1, 50: 50.05, 55: 51.9, 60: 52.4 |
 
 Three later runs at 41 s took 39.1, 40.6 and 47.5 s, so the allowance is an estimate and not a bound. The quoted duration omits it.
+
+### Where the time went
+
+A log of each part's start and end on each hop showed three causes. The job has 8 parts, two source gateways and three relays.
+
+| Cause | Change |
+|---|---|
+| A part had 8 fragments on 6 connections, so a hop took 9 s instead of 6 | A slow part gets several fragments per connection |
+| The listing gateway loaded, and so leased, up to 7 parts before the other had joined | It loads ahead 4 s of its planned rate, and 16 MiB while it has no routes |
+| Both source gateways choose the same relay, because each sees only its own load. In the slowest run, one relay got 7 parts | None |
+
+| Build | Runs over the deadline of 41 s | Range, s | Median, s |
+|---|---|---|---|
+| Before | 6 of 12 | 38.9-47.8 | 40.9 |
+| Smaller fragments, with a load-ahead bound that did not apply until the routes arrived, which is after the first leases | 3 of 22 | 33.3-43.7 | 38.9 |
+| Also 16 MiB until then | 4 of 56 | 28.6-46.3 | 34.4 |
+
+The audit's scenario that overwrites buckets took 138 and 165 s, against 148 and 181 s before with the same two seeds.
