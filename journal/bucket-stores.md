@@ -303,6 +303,6 @@ A log of each part's start and end on each hop showed three causes. The job has 
 |---|---|---|---|
 | Before | 6 of 12 | 38.9-47.8 | 40.9 |
 | Smaller fragments, with a load-ahead bound that did not apply until the routes arrived, which is after the first leases | 3 of 22 | 33.3-43.7 | 38.9 |
-| Also 16 MiB until then | 4 of 56 | 28.6-46.3 | 34.4 |
+| Also 16 MiB until then | 4 of 56 | 28.6-46.3 | 34.5 |
 
 The audit's scenario that overwrites buckets took 138 and 165 s, against 148 and 181 s before with the same two seeds.
