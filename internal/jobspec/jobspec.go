@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/profile"
@@ -43,6 +44,18 @@ func Validate(spec *hopcopyv1.JobSpec, network *profile.Profile) error {
 			if innerIndex != outerIndex && storeurl.ContainsLocation(outer.GetUrl(), inner.GetUrl()) {
 				return fmt.Errorf("%s is inside %s", describeLocation(innerIndex), describeLocation(outerIndex))
 			}
+		}
+	}
+	return rejectAbsoluteGlobs(spec)
+}
+
+// rejectAbsoluteGlobs catches a rule that names files by their full path, which would match none of them.
+// A source such as /data is exempt, because it may well have a subdirectory of the same name.
+func rejectAbsoluteGlobs(spec *hopcopyv1.JobSpec) error {
+	source, _ := storeurl.GetDirectory(spec.GetSource().GetUrl())
+	for _, rule := range spec.GetSelection().GetRules() {
+		if relative, isAbsolute := strings.CutPrefix(rule.GetGlob(), source+"/"); isAbsolute && filepath.Dir(source) != "/" {
+			return fmt.Errorf("glob %q starts with the source's path, but globs are relative to the source; write %q", rule.GetGlob(), "/"+relative)
 		}
 	}
 	return nil

@@ -136,6 +136,7 @@ func TestBadInputIsRejectedBeforeAnyProcessStarts(t *testing.T) {
 	for expectedMessage, arguments := range map[string][]string{
 		"gcp:west":                  {source, "gcp:wset=" + f.destinations[0], "--max-cost", "1"},
 		"/missing":                  {source + "/missing", destination, "--max-cost", "1"},
+		"relative to the source":    {source, destination, "--max-cost", "1", "--exclude", f.source + "/private"},
 		"not a directory":           {sourceRegion + "=" + f.writeSourceFile("file", nil), destination, "--max-cost", "1"},
 		`/copy" is inside source`:   {source, "gcp:west=" + f.source + "/copy", "--max-cost", "1"},
 		`/linked" is inside source`: {source, "gcp:west=" + alias + "/linked", "--max-cost", "1"},

@@ -152,6 +152,19 @@ func TestDryRunQuotesWithoutCopying(t *testing.T) {
 	assert.Zero(t, s.data.finishedMask)
 }
 
+func TestAttachKeepsRegionRestrictionsUnlessItStatesOthers(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 2)
+	s.spec.DenyRegions = []string{"relay*"}
+	id := s.submitJob(s.spec)
+	s.spec.DenyRegions = nil
+	require.Equal(t, id, s.submitJob(s.spec))
+	assert.Equal(t, []string{"relay*"}, s.jobs[id].Spec.DenyRegions)
+
+	s.spec.AllowRegions = []string{"*"}
+	require.Equal(t, id, s.submitJob(s.spec))
+	assert.Empty(t, s.jobs[id].Spec.DenyRegions)
+}
+
 func TestSubmitIsIdempotentAndExclusive(t *testing.T) {
 	s := newScenario(t, 10*units.GB, 2)
 	var err error
