@@ -162,3 +162,48 @@ took the total from 0.374% to 0.349%. Only larger chunks and fragments reach 0.2
 - Forwarding a small inventory through the leader would save an estimated 0.5 s more. But a directive is prepaid for only 16 KiB,
   or about 1,000 objects, so it would help little beyond the benchmark's one-file destinations.
 - The emulator could confirm a stop before the process has exited, about 0.1 s sooner. That would change only the measurement.
+
+## Earlier shaped runs
+
+These runs of `bench/mainjob -profile PROFILE -regions random -scale 0.008 -duration 60s` precede those of seeds 51 to 55 in docs/performance.md.
+
+One source is copied to two other providers on a local cluster, under a cap 25% above the cheapest plan. Objects are log-normal with a 1.1 MB mean, and every byte and bill is checked. `PROFILE` was a measured 40-region profile that is not in this repository. A run needs 15 GB in `TMPDIR`. The table gives each run's rate from submit to done, in percent of the plan, on shared 8-core AMD EPYC VMs of varying speed. Each VM's memory was written once beforehand. Seeds 41 to 45 were not used in development. In runs marked *, the emulator lagged by more than 2%.
+
+| Seed | Source; destinations | Cap | Floor | Cap, `-rerun` | Cap, 30% held |
+|---|---|---|---|---|---|
+| 41 | gcp:asia-east1; aws:ap-northeast-1, azure:australiaeast | 97.3, 97.2, 97.3 | 99.1 | 97.3, 97.2, 97.2 | 96.6 |
+| 42 | azure:brazilsouth; gcp:southamerica-west1, aws:us-east-1 | 96.9, 97.0, 97.0 | 98.2 | 96.9, 97.0, 96.9 | 97.0 |
+| 43 | azure:westus; gcp:us-east4, aws:us-east-1 | 98.5, 98.3, 98.3 | 98.9 | 98.5, 98.2, 98.3 | 98.5 |
+| 44 | aws:ap-northeast-1; gcp:asia-south1, azure:koreacentral | 97.6, 97.7, 97.7 | 98.7 | 97.2, 97.5, 97.4 | 97.4 |
+| 45 | gcp:southamerica-east1; azure:uksouth, aws:eu-north-1 | 97.5, 97.5, 97.4 | 98.6 | 97.3, 97.4, 97.2 | 97.5 |
+| 1 | azure:uksouth; aws:eu-north-1, gcp:southamerica-west1 | 97.0, 97.0 | | 96.7, 96.9 | |
+| 3 | aws:sa-east-1; azure:australiaeast, gcp:europe-north1 | 96.0, 96.3, 96.0 | 96.9 | 95.8, 95.9, 95.9 | 96.1 |
+| 4 | aws:ap-south-1; azure:brazilsouth, gcp:asia-east1 | 96.4, 96.3, 96.5 | 97.3 | 96.1, 95.9, 95.9 | 95.8, 95.7, 96.0 |
+| 31 | aws:me-south-1; azure:southafricanorth, gcp:asia-northeast2 | 96.4, 96.2, 95.9 | 97.7 | 96.0, 96.0, 96.0 | 94.1*, 95.2, 95.1 |
+| 34 | aws:ap-south-1; azure:westeurope, gcp:southamerica-east1 | 96.3, 96.3, 96.2 | 97.6 | 95.7, 95.8, 95.5 | 95.4 |
+| 35 | gcp:asia-southeast1; azure:uksouth, aws:ap-southeast-2 | 94.5*, 94.9*, 94.99* | 97.2 | 94.96*, 94.6*, 95.1, 93.5*, 95.1 | 94.7 |
+| | The same on two other VMs | 95.9, 96.2; 95.7, 94.0* | | 95.7, 95.1; 95.2, 86.9* | |
+
+Under a cap, seed 35 runs 60 gateways, which nearly saturate 8 cores.
+
+The floor runs use `-scale 0.01 -floor 0.4 -duration 76s -content synthetic`. They took 66 to 129 s, and reached 0.347 to 0.458 Gbps against a floor of 0.32. With `-rerun`, the destinations already hold one file. In the last column they hold 30% of the files: `-scale 0.0055 -duration 90s -rerun -rerun-include 'tile*[012].*'`, with plans of 50 to 74 s.
+
+The usual loss is 0.9 to 3.1 s of ramp and tail, and grows with round-trip times. A rerun waits at least three round trips for its inventories. Its VMs start meanwhile only if the job qualifies for an [early fleet](../docs/budget.md#early-fleet). With one VM per region at `-scale 0.15 -content synthetic`, where chunks and buffers are proportional to the rate, 60 s jobs reached 97.4% (seed 1) and 97.0% (seed 3).
+
+Many small files on a disk do worse on 8 cores, because syncs and file creation add to the CPU time of 42 gateways. The Go installation and a 2 GiB file (`-source DIRECTORY -scale 0.01`), with the source and both copies on one disk, reached 92.5-95.1%, 89.1-91.1% and 74.4-92.3% of a 24 s plan on three VMs. The emulator lagged in all nine runs. With three VMs per region, scale 0.015 and a 1 GiB file, the job took 22.6 s on a disk and 22.4 s on tmpfs (one run each, 6 cores).
+
+The other scenarios ran three times each with `-duration 60s` on the default regions, unless stated.
+
+| Flags | Result |
+|---|---|
+| `-scenario relay-kills -scale 0.003`: three relays killed | 96.3-97.1% of plan; invoice 0.02-0.09% above the fault-free run |
+| `-scenario slow-relay -scale 0.003`: one relay at 10% | 97.0-97.3% of the optimum from fault to done; other routes keep 100% or more |
+| `-scenario slow-region -scale 0.003`: its whole region | 94.7-95.1% of the new optimum; other routes keep 105% or more |
+| `-scenario strategies -scale 0.002 -cap-factor 3 -duration 90s`, seeds 1 to 5 once each | 1.94-1.98 times unicast (median 1.95); 2.33-4.61 times direct (median 2.72) |
+| The same, seeds 11 to 14 | 1.93-1.97 times unicast; 3.29-6.37 times direct |
+| `-scenario compression -scale 0.002 -content text -duration 90s`: generated FASTQ and VCF | 3.6-3.8 times `--compress off`, at 0.25 times its egress bill |
+| `-scenario compression -scale 0.002`: incompressible | 0.999-1.003 times `--compress off` |
+
+`-scenario small-file` copies one small file in 1.12 s, cluster start included (median of 11 runs, worst 1.13 s).
+
+During the slowdowns no gateway's resident memory exceeded 117 MiB, with 64 MiB buffers. The emulator lagged by more than 2% in the three compressed runs of text.
