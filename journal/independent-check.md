@@ -584,3 +584,86 @@ A throwaway script changed a source and two destinations at random, and ran jobs
 | Two hard-linked copies alternated between 0600 and 0644 in successive jobs | Send the file again if its mode differs | Also if its time differs: on a file system with coarser times, every `cp -al` snapshot would cause a full copy |
 | With 100,000 archived keys after the source's last one, a deleted key kept its receipt for ever | The listing reads inventory pages while receipts remain. That job's spend rose from $0.000034 to $0.000150 at `--scale 0.01`. | Scan when the job completes: no quote covers that cost, so a stated cap could pause the job |
 | A job prunes nothing if the gateway that listed the destination dies | Left to the next job | The same scan, for the same reason |
+
+## Ninth check, of 6d53298
+
+This is a model-run check by a checker that wrote neither the product nor the tests. The audit found no violation, and none of its runs was repeated. Trials outside it had two findings, which are now listed as limits. Neither concerns the four promises.
+
+### Audit
+
+The layout and faults are the eighth check's, including the 0.55 s by which east's clock was set back.
+
+```sh
+# On each of three 8-core VMs
+audit.test -test.v -test.parallel 16 -seed SEED -binary PATH -previous-binary PATH -record DIRECTORY
+# The clients of two clusters on the same 11 VMs; the other roles are as in docs/guarantees.md
+audit.test -test.run Separate -role client -seed 9164 -objects 8000 -bytes 1500000000 -jobs 10 ...
+audit.test -test.run Separate -role client -seed 9165 -cap-per-gb 0.01 -bytes 800000000 -jobs 9 ...
+```
+
+| Seed | Layout | Jobs | Events | Result |
+|---|---|---|---|---|
+| 9161 | One machine, 52 faults, upgrade from 9761f6a | 37 | 35,531 | 27 tests pass; the longest took 217 s of its 300 s |
+| 9162 | One machine, 50 faults, upgrade from 783e7e4 | 37 | 36,164 | 27 tests pass; 244 s |
+| 9163 | One machine, 52 faults, upgrade from 85e5831 | 37 | 36,772 | 27 tests pass; 165 s |
+| 9164 | Separate machines, ample caps | 10 done | 12,226 | No violation; uncertainty 20.1 ms |
+| 9165 | Separate machines, lowest caps | 9 done | 16,279 | No violation; uncertainty 20.3 ms |
+
+In each cluster, four of the source's five power losses hit a running job. `hopcopy verify` passed at both destinations. Four jobs got a stated cap after the last fault, and spent 95% of it. The only pause named a link of the one-way cut.
+
+The eighth check's sentinel trial now found 1,000 of 1,000 files in west when it was intact, deleted and emptied.
+
+### Installation and examples
+
+Both installation trials and the 49 examples passed as `nobody`. The docs' 27 `go` commands passed with reduced sizes. `go run ./cmd/hopcopy demo && scripts/test` passed in a fresh clone on two cores in 13 min 21 s, with the local bucket servers on `PATH`. Not run: `useradd`, `systemctl`, the cloud CLI scripts, the 1 TB object, the benchmarks at full size, and the macOS and arm64 binaries.
+
+### New statements since 9761f6a
+
+These behaved as documented with the binary:
+
+| Area | Trials |
+|---|---|
+| Region restrictions | An attach without flags billed nothing in the denied region after a pause, after the loss of the coordinator's state, and after an upgrade from 9761f6a. With `--allow-region '*'` the job used that region. A first trial of this, with a tenth of the data left, did not use it. |
+| Globs | `{tmp/,/private}`, `**/`, `**` in braces, the source's path and its form with brackets. A paused job of 9761f6a with such a path continues with `job resume`, but its `cp` now exits with 2. |
+| Locations | `~/copy`, `s3:/bucket`, `gs:bucket`, `missing/../link`, a percent-encoded link, a work store inside the source |
+| Directories | Hard links, the root's mode after an empty job, a nested completion marker, lists that name `.hopcopy/` |
+| Receipts | Runs with a future start; pruning and the stated cap beside 100,000 other files |
+| `--dry-run`, `verify` | Files against directories; a symbolic link to S3; an unreadable directory; a job during `verify` |
+| Numbers | `1,5TB`; `20.000` in a semicolon-separated file |
+| Returned segments | With the source's links at 5% for 20 s, two gateways logged a return, and both copies were equal to the source |
+
+Two entries of the changelog were not tried: the deletion of a marker when a job lists again after completing one destination, and the repeated reads of an edited large object. No speed claim was measured.
+
+### Finding: some globs with a full path are accepted
+
+The changelog says that an `--include` or `--exclude` that starts with the source's path is rejected. The check compares only the start of a rule, and only with the resolved path. Each of these exited with 0:
+
+| Arguments | Result |
+|---|---|
+| `REGION=/x/alias --exclude /x/alias/private`, where `alias` is a symbolic link | `private/` was copied |
+| `REGION=/x/src --exclude '{/x/src/private,/x/src/tmp}'` | Both were copied |
+| `REGION=/x/src --publish-last /x/src/A` | 20 of 100 objects were published after `A`; none with `/A` |
+
+The first count for `/A` was 1, because the trial's `find` also matched `.hopcopy/fences`.
+
+### Finding: the rate stays low after slow links recover
+
+A job of 1.5 GB was planned at 0.96 Gbps and 12.5 s. After 3 s, `cluster link aws:source '*' --rate-factor 0.05` slowed it for 20 s. The job tried two of the four slow links again, planned 0.19 Gbps, and did not replan in its last 33 s. It took 75 s and 64 s in two runs, which ended at 0.26 and 0.20 Gbps. 9761f6a took 66 s in one run, so this is not a regression. All copies were correct and within the cap.
+
+### Review of changed tests
+
+Every change to an existing test since 9761f6a was read. No test was deleted or skipped, and no seed or limit was relaxed. Most changes are renames or added cases.
+
+| Change | Assessment |
+|---|---|
+| cf92c27 measures clock offsets | Stricter. The offset bounds are correct for the assumed drift. The allowance fell from 200 ms to the measured 20 ms, at most 100 ms, and two exemptions now need a certain order. One machine still allows no skew. The checker passes if no job got a stated cap, and only logs that count. |
+| The simulator's gateways return a segment that they have not started after 1 s | This changes the workload of every schedule, but no check. With the return disabled, the package's other tests also pass. |
+| A failed simulated job may lack its sentinel | Applies only to the new schedules with sentinels, where it requires the absence |
+| `TestReadErrorIsNotTreatedAsAbsence` opens the table before it injects the error | As strict. A mutation that ignores the listing error in `OpenTable` passes the old test too, and all of today's tests in `receipt` and `listing`, which do not cover that branch. |
+
+Mutations of this check's records confirm that the checker detects a misordering. The counts are violations in 9164 and in 9165.
+
+| Mutation | Sentinel | Done means verified |
+|---|---|---|
+| Offsets ignored | 860, 68 | 0, 0 |
+| West's scans delayed by 0.2 s | 1, 3 | 6, 20 |
