@@ -49,6 +49,9 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 			}
 		}
 		spec.Source, spec.Destinations = locations[0], locations[1:]
+		if err := jobspec.ValidateGlobs(spec.Selection, arguments[0]); err != nil {
+			return wrapExitCode(exitUsage, err)
+		}
 		if err := options.validateLocalJob(command, spec, *detach); err != nil {
 			return wrapExitCode(exitUsage, err)
 		}

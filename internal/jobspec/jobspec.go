@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/profile"
@@ -46,19 +45,7 @@ func Validate(spec *hopcopyv1.JobSpec, network *profile.Profile) error {
 			}
 		}
 	}
-	return rejectAbsoluteGlobs(spec)
-}
-
-// rejectAbsoluteGlobs catches a rule that names files by their full path, which would match none of them.
-// A source such as /data is exempt, because it may well have a subdirectory of the same name.
-func rejectAbsoluteGlobs(spec *hopcopyv1.JobSpec) error {
-	source, _ := storeurl.GetDirectory(spec.GetSource().GetUrl())
-	for _, rule := range spec.GetSelection().GetRules() {
-		if relative, isAbsolute := strings.CutPrefix(rule.GetGlob(), source+"/"); isAbsolute && filepath.Dir(source) != "/" {
-			return fmt.Errorf("glob %q starts with the source's path, but globs are relative to the source; write %q", rule.GetGlob(), "/"+relative)
-		}
-	}
-	return nil
+	return rejectAbsoluteGlobs(spec.GetSelection(), spec.GetSource().GetUrl())
 }
 
 func validateProbe(spec *hopcopyv1.JobSpec) error {

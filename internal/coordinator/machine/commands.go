@@ -129,9 +129,12 @@ func (j *job) attach(spec *hopcopyv1.JobSpec) error {
 		return nil
 	}
 	spec.Destinations = j.getSpec().Destinations // Destination masks depend on the order.
-	if len(spec.AllowRegions)+len(spec.DenyRegions) == 0 {
-		// An omitted flag must not route the rest of the data through a region that was forbidden.
-		spec.AllowRegions, spec.DenyRegions = j.getSpec().AllowRegions, j.getSpec().DenyRegions
+	// An omitted flag must not route the rest of the data through a region that was forbidden.
+	if len(spec.DenyRegions) == 0 && !slices.Contains(spec.AllowRegions, "*") {
+		spec.DenyRegions = j.getSpec().DenyRegions
+	}
+	if len(spec.AllowRegions) == 0 {
+		spec.AllowRegions = j.getSpec().AllowRegions
 	}
 	return j.resume(spec)
 }

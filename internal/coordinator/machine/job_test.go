@@ -160,7 +160,15 @@ func TestAttachKeepsRegionRestrictionsUnlessItStatesOthers(t *testing.T) {
 	require.Equal(t, id, s.submitJob(s.spec))
 	assert.Equal(t, []string{"relay*"}, s.jobs[id].Spec.DenyRegions)
 
-	s.spec.AllowRegions = []string{"*"}
+	s.spec.AllowRegions = []string{"?*"}
+	require.Equal(t, id, s.submitJob(s.spec))
+	assert.Equal(t, []string{"relay*"}, s.jobs[id].Spec.DenyRegions)
+
+	s.spec.AllowRegions, s.spec.DenyRegions = nil, []string{"other"}
+	require.Equal(t, id, s.submitJob(s.spec))
+	assert.Equal(t, []string{"?*"}, s.jobs[id].Spec.AllowRegions)
+
+	s.spec.AllowRegions, s.spec.DenyRegions = []string{"*"}, nil
 	require.Equal(t, id, s.submitJob(s.spec))
 	assert.Empty(t, s.jobs[id].Spec.DenyRegions)
 }
