@@ -667,3 +667,64 @@ Mutations of this check's records confirm that the checker detects a misordering
 |---|---|---|
 | Offsets ignored | 860, 68 | 0, 0 |
 | West's scans delayed by 0.2 s | 1, 3 | 6, 20 |
+
+## Tenth check, of 2b35bd7
+
+This is a model-run check by a checker that wrote neither the product nor the tests. The audit found no violation, and no run was repeated. Trials outside it had one finding, which does not concern the four promises. No speed claim was measured.
+
+### Audit
+
+The layout, faults and clock offset are the ninth check's.
+
+```sh
+# On each of three 8-core VMs
+audit.test -test.v -test.parallel 16 -seed SEED -binary PATH -previous-binary PATH -record DIRECTORY
+# The clients of two clusters on the same 11 VMs; the other roles are as in docs/guarantees.md
+audit.test -test.run Separate -role client -seed 9174 -objects 8000 -bytes 1500000000 -jobs 10 ...
+audit.test -test.run Separate -role client -seed 9175 -cap-per-gb 0.01 -bytes 800000000 -jobs 9 ...
+```
+
+| Seed | Layout | Jobs | Events | Result |
+|---|---|---|---|---|
+| 9171 | One machine, 51 faults, upgrade from 783e7e4 | 37 | 41,593 | 27 tests pass; the longest took 220 s of its 300 s |
+| 9172 | One machine, 47 faults, upgrade from 85e5831 | 37 | 48,079 | 27 tests pass; 290 s |
+| 9173 | One machine, 50 faults, upgrade from 9761f6a | 37 | 39,111 | 27 tests pass; 216 s |
+| 9174 | Separate machines, ample caps | 10 done | 11,235 | No violation; uncertainty 16.1 ms |
+| 9175 | Separate machines, lowest caps | 9 done | 15,721 | No violation; uncertainty 17.2 ms |
+
+All five power losses of the source hit a running job in 9174; in 9175, two did, and one hit a listing. `hopcopy verify` passed at both destinations. Four jobs got a stated cap after the last fault, and spent 95% of it. The only pause came at the end of the one-way partition, and named a link between its sides.
+
+The sentinel trial found 1,000 of 1,000 files in west when it was intact, deleted and emptied.
+
+### Installation and examples
+
+Both installation trials, the 49 examples and the docs' 27 `go` commands, with reduced sizes, passed. `go run ./cmd/hopcopy demo && scripts/test` passed in a fresh clone on two cores in 12 min 53 s, with the local bucket servers on `PATH`. Not run: `useradd`, `systemctl`, the cloud CLI scripts, the 1 TB object, the benchmarks at full size, and the macOS and arm64 binaries.
+
+### Region lists when a `cp` attaches
+
+Each job copied 300 MB to two destinations, with the relay regions `aws:ra` and `aws:rb`, and was paused after 2 s. All nine trials behaved as documented, and all copies were equal to the source.
+
+| First `cp` | Second `cp` | Invoice |
+|---|---|---|
+| `--deny-region aws:ra` | `--allow-region 'aws:*'` | Nothing in `ra`; also without the pause, after the loss of the coordinator's state, and after an upgrade from 9761f6a |
+| `--allow-region aws:rb` | No region flag, or `--deny-region aws:rb` | Nothing in `ra` |
+| `--allow-region '*' --deny-region aws:ra` | No region flag | Nothing in `ra` |
+| `--allow-region aws:ra` | `--allow-region '*' --deny-region aws:rb` | Nothing in `rb` |
+| `--allow-region aws:rb --deny-region aws:ra` | `--allow-region '*'` | Both regions |
+
+The one existing test that 2b35bd7 changes only gains assertions.
+
+### Finding: globs are compared only with the normalized absolute path
+
+The ninth check's three commands now exit with 2 and suggest the relative glob. So do nested braces, a `file://` source and a symbolic link in a parent directory.
+
+The limits in 2b35bd7 say that a glob that starts with the source's path "as written" is rejected. The check first makes that path absolute and normalizes it, and it does not expand braces. Each of these exited with 0 and copied `private/`:
+
+| Source | `--exclude` |
+|---|---|
+| `src`, `./src` | `src/private`, `./src/private` |
+| `~/data` | `'~/data/private'`, quoted |
+| `/x//src`, `/x/home/../src` | `/x//src/private`, `/x/home/../src/private` |
+| `src` in `/x` | `'/x/{src/private,src/tmp}'`, `'{/x/src,/other}/private'` |
+
+`/x/src//private` is rejected, but the error suggests `//private`, which is accepted and matches nothing.
