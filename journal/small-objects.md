@@ -103,3 +103,8 @@ No difference in time exceeds the noise of that machine. Only `openat2` saved CP
 
 Commit `b5c6e5e` had 0.88, 0.89 and 0.93 of the rate of `85e5831` when it ran first in each round of 130,000 objects.
 When it ran second, with no other tool in the round, it had 1.16, 0.95 and 0.97. A loss of a few percent is not excluded.
+
+## A suspected regression
+
+On a contended 32-core host, 6d53298 ran at 0.96, 0.91 and 0.79 of the rate of 9761f6a, always directly before it. On an idle VM, in the
+order old, new, new, old, six runs each took 2.90-3.31 s against 2.93-3.39 s for the old code. No regression was confirmed.
