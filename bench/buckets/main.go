@@ -23,7 +23,7 @@ import (
 var (
 	schemeList         = flag.String("to", "s3,gs,az", "destination schemes; the source is s3")
 	datasetList        = flag.String("datasets", "small,large,even", "datasets to copy; large has log-normal sizes, and even has equal ones")
-	otherBinaryList    = flag.String("other-binaries", "", "further builds of hopcopy to time alternately, comma-separated")
+	otherBinaryList    = flag.String("other-binaries", "", "further builds of hopcopy to time alternately, space-separated")
 	runCount           = flag.Int("runs", 3, "timed runs of each tool, each with a new dataset, after one untimed run")
 	usesRunningCluster = flag.Bool("running-cluster", false, "start hopcopy's cluster before the timed command, which still starts the gateways")
 	smallCount         = flag.Int("small-objects", 20_000, "number of 4 KiB objects")
@@ -60,7 +60,7 @@ type tool struct {
 // listTools gives rclone the smallest and the largest of hopcopy's usual part sizes, where it has that setting.
 func (b benchmark) listTools(datasetName, scheme string) []tool {
 	tools := []tool{{name: "hopcopy", binary: b.Binary}}
-	for binary := range strings.FieldsFuncSeq(*otherBinaryList, func(r rune) bool { return r == ',' }) {
+	for binary := range strings.FieldsSeq(*otherBinaryList) {
 		tools = append(tools, tool{name: filepath.Base(binary), binary: binary})
 	}
 	if datasetName == "small" || scheme == "gs" {

@@ -17,6 +17,9 @@ import (
 )
 
 func measureDurableWrites(_ context.Context, t *trial) (measurement, error) {
+	if err := t.prepareMachine(); err != nil {
+		return measurement{}, err
+	}
 	filesPerSecond, err := disk.MeasureDurableWrites(t.destination, t.spec.ObjectCount, smallObjectSize)
 	return measurement{elapsed: units.ConvertSeconds(float64(t.spec.ObjectCount) / filesPerSecond)}, err
 }

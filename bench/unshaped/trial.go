@@ -126,9 +126,14 @@ func (t *trial) runTool(ctx context.Context, tool tool) (measurement, error) {
 
 func (t *trial) joinPath(name string) string { return filepath.Join(t.directory, name) }
 
+// prepareMachine gives every measurement a synced file system and prefaulted memory.
+func (t *trial) prepareMachine() error {
+	return errors.Join(disk.SyncFileSystem(t.directory), prefaultMemory(t.spec.TotalBytes+processMemoryBytes))
+}
+
 // timeCopy times copyTree on a synced file system, checks the copy and stops the servers. copyTree returns its clients.
 func (t *trial) timeCopy(copyTree func() ([]*exec.Cmd, error)) (result measurement, err error) {
-	if err := errors.Join(disk.SyncFileSystem(t.directory), prefaultMemory(t.spec.TotalBytes+processMemoryBytes)); err != nil {
+	if err := t.prepareMachine(); err != nil {
 		return result, err
 	}
 	startTime := time.Now()
