@@ -35,3 +35,21 @@ Two rules, compiled to regular expressions, took 6.2 µs per key on the loaded m
 ## Reading lists
 
 Trailing spaces and lone carriage returns are valid in a key, so they are not removed. A list that has them by mistake fails those keys by name. A `#` does not start a comment in a file list, although it does in rsync and rclone: a skipped key would be a silent omission, while a comment fails visibly.
+
+## Globs with a full path
+
+`--exclude /mnt/run/private` with the source `/mnt/run` matched nothing, and the directory was copied.
+
+| Option | Outcome |
+|---|---|
+| Fail if a glob matches no key | Not built: a weekly `--exclude tmp/` may correctly match nothing |
+| Reject a rule that starts with the resolved source path | Missed three independent trials: a symbolic link, braces and `--publish-last` |
+| Also compare the unresolved path, brace alternatives and sentinels | Chosen. Relative spellings, such as `src/private`, are still accepted |
+
+## Region lists of a repeated `cp`
+
+| Option | Outcome |
+|---|---|
+| The new command replaces both lists | An omitted `--deny-region` lifted the restriction |
+| Keep both only if both are omitted | `--allow-region` alone still dropped the denied regions |
+| Keep each omitted list, unless `--allow-region '*'` is given | Chosen; 9 of 9 independent trials behaved as documented |

@@ -108,3 +108,6 @@ When it ran second, with no other tool in the round, it had 1.16, 0.95 and 0.97.
 
 On a contended 32-core host, 6d53298 ran at 0.96, 0.91 and 0.79 of the rate of 9761f6a, always directly before it. On an idle VM, in the
 order old, new, new, old, six runs each took 2.90-3.31 s against 2.93-3.39 s for the old code. No regression was confirmed.
+
+Those runs reached 0.89 to 1.03 of the roofline, but the benchmark then prefaulted memory for every tool except the roofline. With
+that corrected, the ratios were 1.00, 0.80 and 0.82. Both were slower than before, possibly because many files had just been deleted.
