@@ -60,7 +60,8 @@ func TestHostOfAnotherWireVersionIsRejected(t *testing.T) {
 	coordinator, client := connectHost(t)
 	err := sendFirstState(client.Join(t.Context()), 1)
 	require.True(t, isRejection(err))
-	require.ErrorContains(t, err, "the host has wire version 5, but the coordinator has version 6")
+	require.ErrorContains(t, err,
+		fmt.Sprint("the host has wire version 5, but the coordinator has version ", wire.Version))
 	require.Empty(t, coordinator.ListHosts())
 }
 
