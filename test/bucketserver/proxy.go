@@ -27,6 +27,7 @@ type Proxy struct {
 	sasToken  string
 	transport http.Transport
 	handler   atomic.Pointer[func(*Exchange)]
+	gcsRules  cloudStorageRules
 }
 
 // Exchange is one request. A handler calls ForwardRequest, or sets Status itself.
@@ -76,6 +77,9 @@ func (p *Proxy) serveRequest(response http.ResponseWriter, request *http.Request
 
 // ForwardRequest sets the response to that of the server.
 func (e *Exchange) ForwardRequest() {
+	if e.proxy.Scheme == "gs" && e.proxy.gcsRules.rejectRequest(e) {
+		return
+	}
 	request := e.Request.Clone(e.Request.Context())
 	request.URL.Scheme = "http"
 	request.URL.Host = e.proxy.upstream.Address
@@ -95,6 +99,7 @@ func (e *Exchange) ForwardRequest() {
 	}
 	e.Status = response.StatusCode
 	e.Header = response.Header
+	e.proxy.gcsRules.reviseResponse(e)
 }
 
 func (p *Proxy) sendSigned(request *http.Request) (*http.Response, error) {

@@ -54,8 +54,8 @@ type Client interface {
 type ImplicitUploader interface {
 	// GetImplicitUploadID returns the result of every CreateUpload.
 	GetImplicitUploadID() string
-	// GetDeletionPrice returns the most that the bucket bills for keeping a deleted part.
-	GetDeletionPrice() units.USDPerGB
+	// GetDeletionPrice returns the most that the bucket bills for a deleted part of class.
+	GetDeletionPrice(class store.StorageClass) units.USDPerGB
 }
 
 // ListRequest selects one page of names in byte order.

@@ -162,7 +162,12 @@ func TestFinishAbortsOnlyItsOwnUploadWithALostRecord(t *testing.T) {
 }
 
 func TestAlteredPartIsSentAgain(t *testing.T) {
-	b := openProxiedBucket(t, "gs", store.Options{})
+	for name, settings := range map[string]store.Settings{"DefaultKey": {}, "ManagedKey": {EncryptionKey: "key"}} {
+		t.Run(name, func(t *testing.T) { testAlteredPart(t, openProxiedBucket(t, "gs", store.Options{Settings: settings})) })
+	}
+}
+
+func testAlteredPart(t *testing.T, b proxiedBucket) {
 	writer := storetest.OpenWriter(t, b.store, "gateway")
 	large := storetest.SplitObject(storetest.GenerateObject("key", 2*units.KiB), units.KiB)
 	alterPart := func() {

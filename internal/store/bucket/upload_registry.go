@@ -7,7 +7,6 @@ import (
 	"errors"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
-	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -102,17 +101,17 @@ func (u *uploadRegistry) discardUpload(ctx context.Context, directory string) er
 	if ignoreNotFound(err) != nil {
 		return err
 	}
-	if uploader, isImplicit := u.root.client.(ImplicitUploader); isImplicit && uploader.GetDeletionPrice() > 0 {
-		return u.deleteBilledParts(ctx, directory, uploader.GetDeletionPrice())
+	if uploader, isImplicit := u.root.client.(ImplicitUploader); isImplicit {
+		return u.deleteBilledParts(ctx, directory, uploader)
 	}
 	return u.metadata.deleteDirectory(ctx, directory)
 }
 
-// deleteBilledParts pays price for each object of directory before it deletes it.
-func (u *uploadRegistry) deleteBilledParts(ctx context.Context, directory string, price units.USDPerGB) error {
+// deleteBilledParts pays the deletion price of each object of directory before it deletes it.
+func (u *uploadRegistry) deleteBilledParts(ctx context.Context, directory string, uploader ImplicitUploader) error {
 	parts := u.root.streamObjects(ListRequest{Prefix: u.root.getMetadataPrefix() + directory + "/"})
 	return pipeline.RunEach(ctx, parts, callConcurrency, func(ctx context.Context, part store.Object) error {
-		usage := store.Usage{RetrievalFee: price.ComputeCost(part.Size)}
+		usage := store.Usage{RetrievalFee: uploader.GetDeletionPrice(part.Class).ComputeCost(part.Size)}
 		if err := u.root.requester.admit.AdmitUsage(ctx, usage); err != nil {
 			return err
 		}

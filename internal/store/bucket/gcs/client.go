@@ -38,11 +38,16 @@ type client struct {
 	softDeleteRetention time.Duration
 }
 
+// isChecksumRejection uses the message, which alone distinguishes corrupt content from other invalid requests.
+func isChecksumRejection(err error) bool {
+	apiErr, hasResponse := errors.AsType[*googleapi.Error](err)
+	return hasResponse && apiErr.Code == http.StatusBadRequest &&
+		strings.Contains(strings.ToUpper(apiErr.Message), "CRC32C")
+}
+
 func classifyError(err error) error {
 	apiErr, hasResponse := errors.AsType[*googleapi.Error](err)
-	// Only its message distinguishes content that was corrupted in transit from other invalid requests.
-	if !hasResponse || apiErr.Code == http.StatusBadRequest &&
-		strings.Contains(strings.ToUpper(apiErr.Message), "CRC32C") {
+	if !hasResponse || isChecksumRejection(err) {
 		return nil
 	}
 	for _, item := range apiErr.Errors {

@@ -1,6 +1,8 @@
 package gcs
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -22,6 +24,8 @@ const (
 	composeConcurrency    = 64
 )
 
+var errCompositeMismatch = fmt.Errorf("%w: their composition has another CRC32C", store.ErrIncomplete)
+
 // CompleteUpload composes a tree. Each step pins the generations of its sources and states the CRC32C of its result.
 func (c *client) CompleteUpload(ctx context.Context, upload bucket.Upload, parts []bucket.StagedPart,
 ) (_ store.Version, err error) {
@@ -39,7 +43,7 @@ func (c *client) CompleteUpload(ctx context.Context, upload bucket.Upload, parts
 			r := mergeRuns(groups[index])
 			r.ID = upload.StagingPrefix +
 				fmt.Sprintf(runNameFormat+".%x", labelsHash, r.first, r.count, bucket.DecodeChecksum(r.Checksum))
-			r.Version, err = c.composeObject(ctx, bucket.Target{Name: r.ID}, groups[index])
+			r.Version, err = c.composeObject(ctx, bucket.Target{Name: r.ID, IsData: upload.IsData}, groups[index])
 			composed[index] = r
 			return err
 		})
@@ -128,7 +132,9 @@ func (c *client) composeObject(ctx context.Context, target bucket.Target, source
 		if mismatch := response.ValidateChecksum(); err == nil && len(response.Checksum) > 0 && mismatch != nil {
 			// The same sources would give the same content again.
 			wrongVersion = store.Version(response.Tag)
-			err = fmt.Errorf("%w: %w", store.ErrIncomplete, mismatch)
+			err = fmt.Errorf("%w: %w", errCompositeMismatch, mismatch)
+		} else if isChecksumRejection(err) {
+			err = fmt.Errorf("%w: %w", errCompositeMismatch, err)
 		}
 		return response, err
 	}
@@ -136,5 +142,20 @@ func (c *client) composeObject(ctx context.Context, target bucket.Target, source
 	if wrongVersion != "" {
 		err = errors.Join(err, c.DeleteObject(ctx, target.Name, wrongVersion))
 	}
+	if errors.Is(err, errCompositeMismatch) {
+		err = cmp.Or(bucket.VisitConcurrently(ctx, sources, c.deleteIfAltered), err)
+	}
 	return version, err
+}
+
+// deleteIfAltered deletes a staged object whose CRC32C differs from source.Checksum.
+func (c *client) deleteIfAltered(ctx context.Context, source run) error {
+	object, crc, err := c.statWithCRC(ctx, source.ID)
+	if err == nil && !bytes.Equal(crc, bucket.DecodeChecksum(source.Checksum)) {
+		err = c.DeleteObject(ctx, source.ID, object.Version)
+	}
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged) {
+		return nil
+	}
+	return err
 }

@@ -7,11 +7,15 @@ package gcs
 //	run-HASH-FIRST-COUNT.CRC  COUNT consecutive parts, composed
 //	labels-HASH               the labels and sizes of all parts, written before the first run
 //
-// CRC is the expected CRC32C, so a listing reveals an object that has other content.
+// CRC is the expected CRC32C, so a listing reveals an object that has other content. Under a customer-managed key a
+// listing has no checksums, and the composition reveals it. Parts and runs have the storage class of their result,
+// because a composition cannot change the class.
 
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,12 +40,18 @@ const (
 	hoursPerMonth          = 730
 )
 
+// earlyDeletionPrices holds the price of each class's minimum storage duration in the most expensive single region.
+var earlyDeletionPrices = map[store.StorageClass]units.USDPerGB{
+	store.ClassInfrequent: 0.02, store.ClassColdline: 0.021, store.ClassOnlineArchive: 0.036,
+}
+
 // GetImplicitUploadID implements bucket.ImplicitUploader.
 func (c *client) GetImplicitUploadID() string { return uploadID }
 
 // GetDeletionPrice implements bucket.ImplicitUploader.
-func (c *client) GetDeletionPrice() units.USDPerGB {
-	return maxMonthlyStoragePrice * units.USDPerGB(c.softDeleteRetention.Hours()/hoursPerMonth)
+func (c *client) GetDeletionPrice(class store.StorageClass) units.USDPerGB {
+	return earlyDeletionPrices[class] +
+		maxMonthlyStoragePrice*units.USDPerGB(c.softDeleteRetention.Hours()/hoursPerMonth)
 }
 
 func (c *client) CreateUpload(context.Context, bucket.Target) (string, error) { return uploadID, nil }
@@ -52,9 +62,10 @@ func (c *client) PutPart(
 	ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content bucket.CheckedContent,
 ) error {
 	name := fmt.Sprintf("%s%s.%x", upload.StagingPrefix, label, content.Checksum)
-	_, err := c.insertObject(ctx, bucket.Target{Name: name, Precondition: bucket.VersionAbsent}, content)
+	target := bucket.Target{Name: name, IsData: upload.IsData, Precondition: bucket.VersionAbsent}
+	_, err := c.insertObject(ctx, target, content)
 	if errors.Is(err, store.ErrChanged) {
-		return nil // ListParts checks the content of the existing part against its name.
+		return nil // ListParts or the composition checks the content of the existing part against its name.
 	}
 	return err
 }
@@ -72,6 +83,9 @@ func (c *client) ListParts(ctx context.Context, upload bucket.Upload) (parts []b
 	var altered []bucket.StagedPart
 	err = c.visitObjects(ctx, upload.StagingPrefix, func(object *storage.Object) {
 		name, expectedCRC, _ := strings.Cut(strings.TrimPrefix(object.Name, upload.StagingPrefix), ".")
+		if sum, err := hex.DecodeString(expectedCRC); err == nil && object.Crc32c == "" {
+			object.Crc32c = base64.StdEncoding.EncodeToString(sum)
+		}
 		isIntact := expectedCRC == fmt.Sprintf("%x", bucket.DecodeChecksum(object.Crc32c))
 		staged := run{StagedPart: describeStaged(object)}
 		var isPart bool
