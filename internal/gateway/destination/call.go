@@ -70,7 +70,7 @@ func (d *Destination) listInventory(ctx context.Context, target store.Store, req
 ) (*wire.ListInventoryResponse, error) {
 	// Each listing has its own salt.
 	if last := d.listingSalt.Load(); last == nil || *last != request.GetSalt() {
-		if err := d.writers.prepareListing(ctx, target); err != nil {
+		if err := d.prepareListing(ctx, target); err != nil {
 			return nil, err
 		}
 		d.listingSalt.Store(new(request.GetSalt()))

@@ -116,7 +116,7 @@ func (f *finisher) checkCompletedCopy(ctx context.Context, marker *receipt.Marke
 
 // claimDestination claims a destination that was empty and got no write, or whose owner record was deleted.
 func (f *finisher) claimDestination(ctx context.Context) error {
-	err := f.writers.claimDestination(ctx, false)
+	_, err := f.writers.claimDestination(ctx, false)
 	if err == nil {
 		f.owner, err = f.writers.readOwner(ctx, f.target, false)
 	}
@@ -167,6 +167,9 @@ func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
 		if err := recordUnfinishedDelivery(ctx, f.target, f.owner); err != nil {
 			f.config.Logger.Warn("the delivery record is left to a later job", "error", f.annotateError(err))
 		}
+	}
+	if err == nil && f.deletesObjects() {
+		err = f.target.DeleteMetadata(ctx, deletionsDirectory)
 	}
 	if err == nil {
 		err = receipt.DeleteOwner(ctx, f.target)

@@ -40,7 +40,7 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 	if segment.IsWithdrawal {
 		id.Run = receipt.FormatSentinelRun(segment.Depth, true)
 	}
-	return d.writers.useWriter(ctx, func(writer store.Writer) error {
+	return d.useDeletionWriter(ctx, target, pass, id.SegmentIndex, func(writer store.Writer) error {
 		r := retirer{&d.policy, 1 << d.config.Index, store.FenceMetadata(target, writer), writer}
 		if err := r.recordDeletions(ctx, id, segment.Entries, receipts); err != nil {
 			return err

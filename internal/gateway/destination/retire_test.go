@@ -18,6 +18,13 @@ import (
 
 var errLostReply = errors.New("the reply to the deletion was lost")
 
+type interruptedStore struct{ store.Store }
+
+func (s interruptedStore) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.Writer, error) {
+	writer, err := s.Store.OpenWriter(ctx, jobID, gatewayID)
+	return interruptedDeleter{writer}, err
+}
+
 type interruptedDeleter struct{ store.Writer }
 
 func (w interruptedDeleter) DeleteObject(ctx context.Context, deletion store.Deletion) error {
@@ -50,14 +57,11 @@ func TestInterruptedDeletionDistinguishesConsumedObjects(t *testing.T) {
 	}
 	request := &wire.RetireReceiptsRequest{Segment: manifest.EncodeSegment(segment)}
 
-	writer := g.writers.current.Writer
-	g.writers.current.Writer = interruptedDeleter{writer}
-	require.ErrorIs(t, g.retireReceipts(ctx, g.target, pass, request), errLostReply)
+	require.ErrorIs(t, g.retireReceipts(ctx, interruptedStore{g.target}, pass, request), errLostReply)
 	require.NoFileExists(t, filepath.Join(root, "deleted"))
 	require.Equal(t, receipt.StateConsumed, readReceipts()[0].State)
 	require.Equal(t, receipt.StateForgotten, g.policy.SelectMissingState(&readReceipts()[1]), "in a later pass")
 
-	g.writers.current.Writer = writer
 	for range 2 {
 		require.NoError(t, g.retireReceipts(ctx, g.target, pass, request))
 		require.Equal(t, receipt.StateConsumed, readReceipts()[0].State)

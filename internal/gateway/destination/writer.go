@@ -61,6 +61,10 @@ func (d *Destination) FenceLostGateways(ctx context.Context) error {
 
 // useWriter calls write, which is idempotent, with this gateway's writer.
 func (p *writerProvider) useWriter(ctx context.Context, write func(store.Writer) error) error {
+	return p.useScopedWriter(ctx, func(writer *scopedWriter) error { return write(writer.Writer) })
+}
+
+func (p *writerProvider) useScopedWriter(ctx context.Context, write func(*scopedWriter) error) error {
 	err := p.attemptWrite(ctx, write)
 	if errors.Is(err, store.ErrFenced) {
 		// A writer whose staging area was deleted also reports ErrFenced. Only a real fence fails the new writer too.
@@ -69,10 +73,10 @@ func (p *writerProvider) useWriter(ctx context.Context, write func(store.Writer)
 	return err
 }
 
-func (p *writerProvider) attemptWrite(ctx context.Context, write func(store.Writer) error) error {
+func (p *writerProvider) attemptWrite(ctx context.Context, write func(*scopedWriter) error) error {
 	writer, err := p.prepareWrite(ctx)
 	if err == nil {
-		err = write(writer.Writer)
+		err = write(writer)
 	}
 	if errors.Is(err, store.ErrFenced) {
 		p.mutex.Lock()
@@ -116,27 +120,29 @@ func (p *writerProvider) prepareWriter(ctx context.Context, isListing bool) erro
 }
 
 // claimDestination claims the destination unless its owner record already names the job.
-func (p *writerProvider) claimDestination(ctx context.Context, isListing bool) error {
+func (p *writerProvider) claimDestination(ctx context.Context, isListing bool) (*scopedWriter, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.current = nil
-	return p.prepareWriter(ctx, isListing)
+	err := p.prepareWriter(ctx, isListing)
+	return p.current, err
 }
 
 // prepareListing keeps other jobs and lost gateways from replacing an object that the listing accepts as current.
+// It returns the writer of the claim, or nil if it makes none.
 // A listing accepts nothing in an empty destination, whose claim waits for the first write, so that a refused job
 // does not create it.
-func (p *writerProvider) prepareListing(ctx context.Context, target store.Store) error {
+func (p *writerProvider) prepareListing(ctx context.Context, target store.Store) (*scopedWriter, error) {
 	owner, err := p.readOwner(ctx, target, true)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if p.config.Assignment.GetSpec().GetDryRun() {
-		return p.checkNesting(ctx, target, false)
+		return nil, p.checkNesting(ctx, target, false)
 	}
 	isCeded := len(p.config.Assignment.GetEnclosingJobs()) > 0
 	if owner == nil && !isCeded && isEmpty(target.List(ctx, "")) && isEmpty(receipt.ListFiles(target).Iterate(ctx)) {
-		return nil
+		return nil, nil
 	}
 	return p.claimDestination(ctx, true)
 }

@@ -78,7 +78,7 @@ func TestConcurrentClaimsOfOneSubtreeHaveAtMostOneWinner(t *testing.T) {
 		results := make([]error, len(paths))
 		for i, path := range paths {
 			g := startGateway(t, filepath.Join(root, path), fmt.Sprint("cluster", i, "-1"), "gateway")
-			claims.Go(func() { results[i] = g.writers.claimDestination(t.Context(), false) })
+			claims.Go(func() { _, results[i] = g.writers.claimDestination(t.Context(), false) })
 		}
 		claims.Wait()
 		others := slices.DeleteFunc(results, func(err error) bool { return errors.Is(err, receipt.ErrOwned) })
