@@ -10,11 +10,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/provision/providers"
 	"github.com/hopcopy/hopcopy/test/fakecloud"
 	"github.com/hopcopy/hopcopy/test/harness"
 )
@@ -59,9 +57,6 @@ func crashAtStep(t *testing.T, fatalPattern string) (f *fixture, steps []string,
 		caller := "coordinator"
 		if strings.HasPrefix(request.RemoteAddr, f.cloud.Address+":") {
 			caller = "cp"
-		}
-		if action := request.FormValue("Action"); action != "" {
-			assert.Contains(t, providers.DescribeLeastGrant("aws"), ":"+action+`"`)
 		}
 		switch {
 		case caller == "cp" && hasCopyExited.Load():

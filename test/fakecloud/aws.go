@@ -12,7 +12,7 @@ import (
 type awsAPI struct{ *Cloud }
 
 func (a awsAPI) listRoutes() map[string]handler {
-	return map[string]handler{
+	routes := map[string]handler{
 		"POST /aws/EC2/":                         a.serveEC2,
 		"POST /aws/IAM/":                         a.serveIAM,
 		"POST /aws/SCHEDULER/schedules/{name}":   a.createSchedule,
@@ -21,6 +21,10 @@ func (a awsAPI) listRoutes() map[string]handler {
 			return http.StatusOK, object{"Quota": object{"Value": a.getQuota(getSignedRegion(r))}}
 		},
 	}
+	for pattern, serve := range routes {
+		routes[pattern] = a.authorizeRequests(serve)
+	}
+	return routes
 }
 
 // deleteResource deletes the resource that is named like the request's path.
@@ -145,12 +149,15 @@ func (a awsAPI) runInstance(r request) (int, any) {
 
 // serveIAM keeps a role's policy as the value of the resource that is named like its ARN.
 func (a awsAPI) serveIAM(r request) (int, any) {
-	arn := "arn:aws:iam::1:role/" + r.FormValue("RoleName")
+	arn := formatRoleARN(r)
 	switch action := r.FormValue("Action"); {
 	case action == "CreateRole" && a.hasResource(arn):
 		return http.StatusConflict, "<Error><Code>EntityAlreadyExists</Code></Error>"
 	case action != "CreateRole" && !a.hasResource(arn):
 		return http.StatusNotFound, "<Error><Code>NoSuchEntity</Code></Error>"
+	case action == "CreateRole":
+		a.resources[arn] = ""
+		a.roleBoundaries[arn] = r.FormValue("PermissionsBoundary")
 	case action == "GetRole":
 		return http.StatusOK, "<GetRoleResult><Role><Arn>" + arn + "</Arn></Role></GetRoleResult>"
 	case action == "DeleteRole" && a.resources[arn] != "":

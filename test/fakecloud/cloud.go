@@ -75,6 +75,8 @@ type Cloud struct {
 	resources map[string]string
 	// operations holds the results of asynchronous requests by their paths.
 	operations map[string]object
+	// roleBoundaries holds the permissions boundary of each AWS role by its ARN.
+	roleBoundaries map[string]string
 }
 
 var (
@@ -90,7 +92,7 @@ func Start(t *testing.T, config Config) *Cloud {
 	}
 	c := &Cloud{
 		config: config, t: t, index: cloudCount.Add(1), directory: t.TempDir(),
-		resources: map[string]string{}, operations: map[string]object{},
+		resources: map[string]string{}, operations: map[string]object{}, roleBoundaries: map[string]string{},
 	}
 	c.Address = fmt.Sprintf("10.%d.0.1", c.index)
 	require.NoError(t, runScript("ip link add cloud%d address 02:00:00:00:00:01 type bridge; "+

@@ -11,14 +11,18 @@ func FormatLeastPolicy() string {
 	allow := func(resource string, actions ...string) cloud.Object {
 		return cloud.Object{"Effect": "Allow", "Action": actions, "Resource": resource}
 	}
+	const roles = "arn:aws:iam::*:role/hopcopy-*"
+	// Without the condition, the holder could create a role with any permission, and assume it.
+	writeRoles := allow(roles, "iam:CreateRole", "iam:PutRolePolicy")
+	writeRoles["Condition"] = cloud.Object{"StringEquals": cloud.Object{"iam:PermissionsBoundary": roleBoundaryARN}}
 	policy, _ := json.MarshalIndent(cloud.Object{"Version": "2012-10-17", "Statement": []cloud.Object{
 		allow("*", "ec2:DescribeRegions", "ec2:DescribeSubnets", "ec2:DescribeInstances", "ec2:DescribeSecurityGroups",
 			"ec2:RunInstances", "ec2:TerminateInstances", "ec2:CreateTags", "ec2:CreateSecurityGroup",
 			"ec2:AuthorizeSecurityGroupIngress", "ec2:DeleteSecurityGroup", "servicequotas:GetServiceQuota"),
 		allow("arn:aws:ssm:*:*:parameter/aws/service/canonical/*", "ssm:GetParameters"),
 		allow("arn:aws:scheduler:*:*:schedule/default/hopcopy-*", "scheduler:CreateSchedule", "scheduler:DeleteSchedule"),
-		allow("arn:aws:iam::*:role/hopcopy-*",
-			"iam:CreateRole", "iam:GetRole", "iam:PutRolePolicy", "iam:PassRole", "iam:DeleteRolePolicy", "iam:DeleteRole"),
+		writeRoles,
+		allow(roles, "iam:TagRole", "iam:GetRole", "iam:PassRole", "iam:DeleteRolePolicy", "iam:DeleteRole"),
 		allow("arn:aws:s3:::hopcopy-cluster-*", "s3:*"),
 	}}, "", "  ") // Strings always encode.
 	return string(policy)

@@ -13,6 +13,9 @@ import (
 
 const (
 	rolePolicyName = "terminate-instances"
+	// roleBoundaryARN is a policy of AWS that allows only describing, rebooting, stopping and terminating instances,
+	// and describing alarms.
+	roleBoundaryARN = "arn:aws:iam::aws:policy/CloudWatchActionsEC2Access"
 	// rolePropagationTimeout is how long the scheduler may be unable to assume a new role.
 	rolePropagationTimeout = time.Minute
 )
@@ -31,7 +34,7 @@ func (d *driver) createRole(ctx context.Context) (arn string, err error) {
 	trust := cloud.Object{"Action": "sts:AssumeRole", "Principal": cloud.Object{"Service": "scheduler.amazonaws.com"}}
 	err = d.callIAM(ctx, "CreateRole", parameters{
 		"AssumeRolePolicyDocument": formatPolicy(trust), "Tags.member.1.Key": cloud.ClusterTag,
-		"Tags.member.1.Value": d.clusterID,
+		"Tags.member.1.Value": d.clusterID, "PermissionsBoundary": roleBoundaryARN,
 	}, nil)
 	if cloud.IgnoreStatus(err, http.StatusConflict) != nil {
 		return "", err
