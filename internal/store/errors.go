@@ -10,6 +10,8 @@ import (
 var (
 	// ErrNotFound means that the object, metadata file or root does not exist.
 	ErrNotFound = errors.New("not found")
+	// ErrLookupFailed is the cause of a listing's *ObjectError for a name such as a dangling link. Its type is unknown.
+	ErrLookupFailed = errors.New("the parent directory lists the name, but its lookup finds nothing")
 	// ErrExists means that a conditional create found an existing file or object.
 	ErrExists = errors.New("already exists")
 	// ErrChanged means that the object no longer has the listed version. The object fails.

@@ -49,7 +49,7 @@ func (c *Config) applyDestinationRules(batches pipeline.Stream[[]manifest.Entry]
 		verdicts := make([]selection.Verdict, 0, len(entries)*len(c.filters))
 		for i := range entries {
 			for _, filter := range c.filters {
-				verdict := filter.counter.ClassifyKey(entries[i].Key, isFailedDirectory(&entries[i]), false)
+				verdict := classifyEntry(filter.counter, &entries[i], false)
 				if !verdict.IsIncluded {
 					entries[i].OmitMask |= 1 << filter.destinationIndex
 				}

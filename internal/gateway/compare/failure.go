@@ -2,6 +2,7 @@ package compare
 
 import (
 	"errors"
+	"io/fs"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -17,6 +18,11 @@ func describeFailure(err error) string {
 // isObjectFailure reports whether err is permanent and concerns only the requested object.
 func isObjectFailure(err error) bool {
 	return store.IsObjectError(err) || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged)
+}
+
+// isLookupFailure reports whether the error of a listed key leaves its kind unknown.
+func isLookupFailure(err error) bool {
+	return errors.Is(err, store.ErrLookupFailed) || errors.Is(err, fs.ErrPermission) || errors.Is(err, store.ErrChanged)
 }
 
 // ignoreObjectFailure treats a destination object that is missing, changing or unreadable as absent.

@@ -20,8 +20,9 @@ var errFileListEnded = errors.New("the file list has no more keys")
 // of an entry's size, which shortens the one stage that lists the source. See journal/listing-cpu.md.
 type listedObject struct {
 	store.Object
-	failure string
-	digests []keylist.Digest
+	failure        string
+	hasUnknownKind bool
+	digests        []keylist.Digest
 }
 
 func (o listedObject) countTextBytes() int {
@@ -40,6 +41,7 @@ func buildEntries(objects []listedObject, buffers bufferPool[listedObject]) []ma
 		entries[i].Object = objects[i].Object
 		if objects[i].failure != "" {
 			entries[i].SetFailure(objects[i].failure)
+			entries[i].HasUnknownKind = objects[i].hasUnknownKind
 		}
 		entries[i].ListedDigests = objects[i].digests
 	}
@@ -84,8 +86,7 @@ func (c *Config) applyGlobs(batches pipeline.Stream[[]listedObject], buffers buf
 		entries := buildEntries(batch, buffers)
 		verdicts := make([]selection.Verdict, len(entries))
 		for i := range entries {
-			entry := &entries[i]
-			verdicts[i] = c.MatchCounter.ClassifyKey(entry.Key, isFailedDirectory(entry), len(entry.ListedDigests) > 0)
+			verdicts[i] = classifyEntry(c.MatchCounter, &entries[i], len(entries[i].ListedDigests) > 0)
 		}
 		return classifiedBatch{entries, verdicts}, nil
 	})
@@ -103,8 +104,17 @@ func (c *Config) applyGlobs(batches pipeline.Stream[[]listedObject], buffers buf
 	}
 }
 
-func isFailedDirectory(entry *manifest.Entry) bool {
-	return entry.Failure != "" && strings.HasSuffix(entry.Key, "/")
+// classifyEntry includes a failed entry that may be a directory if the rules may include a key below it.
+// Those keys would otherwise count as removed.
+func classifyEntry(counter *selection.MatchCounter, entry *manifest.Entry, isChecked bool) selection.Verdict {
+	isFailedDirectory := entry.Failure != "" && strings.HasSuffix(entry.Key, "/")
+	verdict := counter.ClassifyKey(entry.Key, isFailedDirectory, isChecked)
+	if entry.HasUnknownKind && !isFailedDirectory && !verdict.IsIncluded {
+		if subtreeVerdict := counter.ClassifyKey(entry.Key+"/", true, isChecked); subtreeVerdict.IsIncluded {
+			return subtreeVerdict
+		}
+	}
+	return verdict
 }
 
 // listJoin is a merge join of the source's entries with a sorted list. It adds a failed entry for each listed key

@@ -136,7 +136,8 @@ func Run(ctx context.Context, config Config) error {
 	if config.selection.GetExisting() == hopcopyv1.ExistingPolicy_EXISTING_POLICY_REPLACE {
 		reconciler.originals = NewOriginalFinder(config.spec, config.Source, config.GetAncestorStore, config.Destinations)
 	}
-	ranges := pipeline.Map(config.matchInventories(batches), maxPendingRangeCount, reconciler.reconcileRange)
+	matched := config.refuseLinksIntoDestinations(config.matchInventories(batches))
+	ranges := pipeline.Map(matched, maxPendingRangeCount, reconciler.reconcileRange)
 	reconciled := config.addAbsentKeys(ranges)
 	if config.IsDryRun {
 		reconciled = reconciler.failRejectedKeys(reconciled, config.ReadChecker)

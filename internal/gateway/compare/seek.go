@@ -44,10 +44,15 @@ func findPredecessor(key string) string {
 }
 
 // findSeekKey returns the key after which a listing at key continues toward candidate. It enters no directory,
-// because the listing must report one that it cannot read.
+// because the listing must report one that it cannot read. It also precedes the directory's name without the "/",
+// which is the key of a link whose lookup fails.
 func findSeekKey(key, candidate string) string {
 	for end, character := range []byte(candidate) {
-		if character == '/' && !strings.HasPrefix(key, candidate[:end+1]) {
+		switch {
+		case character != '/' || strings.HasPrefix(key, candidate[:end+1]):
+		case key < candidate[:end]:
+			return findPredecessor(candidate[:end])
+		default:
 			return findPredecessor(candidate[:end+1])
 		}
 	}
@@ -84,6 +89,7 @@ func (l *sourceLister) listUntilGap(ctx context.Context, lastKey string, emit fu
 		case isObjectError:
 			listed.Key = objectErr.Key
 			listed.failure = describeFailure(err)
+			listed.hasUnknownKind = isLookupFailure(err)
 		case err != nil:
 			return "", fmt.Errorf("list the source: %w", err)
 		case object.Key <= lastKey:

@@ -92,6 +92,15 @@ func TestSeekDoesNotSkipAnUnreadableAncestor(t *testing.T) {
 	require.Equal(t, []string{"weeks/"}, getKeys(f.listJob()))
 }
 
+func TestSeekDoesNotSkipADanglingLinkToAnAncestor(t *testing.T) {
+	f := newFixture(t)
+	f.addObjects(10 * seekCheckInterval)
+	f.source.PutObject("weeks", "")
+	f.source.Intercept = failOperation("List", "weeks", &store.ObjectError{Key: "weeks", Err: store.ErrLookupFailed})
+	f.applyRules(&hopcopyv1.FilterRule{Glob: "/weeks/53/"})
+	require.Equal(t, []string{"weeks"}, getKeys(f.listJob()))
+}
+
 func TestSeekDoesNotSkipTheOwnerOfAnAncestor(t *testing.T) {
 	f := newFixture(t)
 	destination := f.destinations[0]

@@ -62,6 +62,8 @@ type Entry struct {
 	VerifiedVersions []store.Version
 	// Failure is the reason why the object cannot be copied. A failed entry has no NeedMask or VerifiedMask.
 	Failure string
+	// HasUnknownKind means that the lookup of a failed key has failed, so it may be a directory. It is not stored.
+	HasUnknownKind bool
 	// OmitMask holds the destinations that do not get the object. DeferMask holds those of them that a later job will
 	// serve.
 	OmitMask, DeferMask uint32

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-var errLookupFailed = errors.New("the parent directory lists the name, but its lookup finds nothing")
+var errLookupFailed = store.ErrLookupFailed
 
 // A deletionChecker decides whether a listed name whose lookup failed was deleted. A network or FUSE file system can
 // return ENOENT for a file that exists, so only a second listing of the parent directory proves a deletion.
