@@ -35,7 +35,7 @@ func openProxiedBucket(t *testing.T, scheme string, options store.Options) proxi
 	var err error
 	b.direct, err = server.OpenBucket(t.Context(), "data")
 	require.NoError(t, err)
-	b.store, err = backend.Open(t.Context(), scheme+"://data/copy", options)
+	b.store, err = backend.Open(t.Context(), server.Scheme+"://data/copy", options)
 	require.NoError(t, err)
 	t.Cleanup(func() { b.store.Close() })
 	return b

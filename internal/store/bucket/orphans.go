@@ -2,82 +2,60 @@ package bucket
 
 import (
 	"context"
+	"fmt"
 	"path"
-	"time"
+
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
 )
 
 // UploadLister is implemented by a Client whose uploads are billed until somebody aborts them.
+// Each of its parts has a record below the StagingPrefix, whose name ends in Upload.FormatRecordSuffix.
 type UploadLister interface {
-	// ListUploads returns the incomplete uploads, of any program, whose names start with prefix.
-	ListUploads(ctx context.Context, prefix string) ([]ListedUpload, error)
+	// ListUploads returns the name and ID of the incomplete uploads, of any program, whose names start with prefix.
+	ListUploads(ctx context.Context, prefix string) ([]Upload, error)
 }
 
-// ListedUpload is an upload without its attributes and StagingPrefix.
-type ListedUpload struct {
-	Upload
-	StartTime time.Time
+// FormatRecordSuffix returns the file extension that ties a part record to u.ID.
+func (u Upload) FormatRecordSuffix() string {
+	digest := checksum.HashObject([]byte(u.ID))
+	return fmt.Sprintf(".%x", digest[:12])
 }
 
-// abortOrphanedUploads aborts the uploads of a finished job whose records were lost.
-// It does nothing without the permission to list uploads.
+// abortOrphanedUploads aborts the uploads that the part records of a finished job name, so that an upload whose own
+// record was lost is not billed. Any other upload may be another program's. It does nothing without the permission to
+// list uploads.
 func (u *uploadRegistry) abortOrphanedUploads(ctx context.Context, jobID string) error {
 	lister, hasUploads := u.root.client.(UploadLister)
 	if !hasUploads {
 		return nil
 	}
-	uploads, err := lister.ListUploads(ctx, u.root.prefix)
-	if IsRefusal(err) {
-		return nil
-	} else if len(uploads) == 0 {
-		return err
-	}
+	suffixes := map[string]bool{}
 	isRecorded := map[string]bool{}
-	directories := map[string]bool{}
-	err = u.metadata.streamMetadataNames(stagingDirectory)(ctx, func(name string) error {
-		if path.Dir(path.Dir(name)) == joinName(stagingDirectory, jobID) {
-			directories[path.Dir(name)] = true
-		}
+	err := u.metadata.streamMetadataNames(joinName(stagingDirectory, jobID))(ctx, func(name string) error {
 		if path.Base(name) != recordName {
+			suffixes[path.Ext(name)] = true
 			return nil
 		}
 		recorded, err := u.readUpload(ctx, path.Dir(name))
 		isRecorded[recorded.ID] = true
 		return ignoreNotFound(err)
 	})
-	if err != nil {
+	if err != nil || len(suffixes) == 0 {
 		return err
 	}
-	return VisitConcurrently(ctx, uploads, func(ctx context.Context, upload ListedUpload) error {
-		if isRecorded[upload.ID] {
+	uploads, err := lister.ListUploads(ctx, u.root.prefix)
+	if IsRefusal(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return VisitConcurrently(ctx, uploads, func(ctx context.Context, upload Upload) error {
+		if isRecorded[upload.ID] || !suffixes[upload.FormatRecordSuffix()] {
 			return nil
 		}
-		isOrphaned, err := u.isOrphaned(ctx, upload, directories)
-		if isOrphaned {
-			err = u.root.client.AbortUpload(ctx, upload.Upload)
+		if err := u.root.client.AbortUpload(ctx, upload); !IsRefusal(err) {
+			return ignoreNotFound(err)
 		}
-		if IsRefusal(err) {
-			return nil // The upload belongs to another user.
-		}
-		return ignoreNotFound(err)
+		return nil // Earlier credentials of the job may own the upload.
 	})
-}
-
-// isOrphaned spares the uploads of other programs and of jobs in subdirectories. An upload without a record is an
-// orphan if a later one has published its key, or if one of the job's staging directories describes its parts.
-func (u *uploadRegistry) isOrphaned(
-	ctx context.Context, upload ListedUpload, directories map[string]bool,
-) (bool, error) {
-	published, err := u.root.client.StatObject(ctx, upload.Name)
-	if err == nil && published.ModTime.After(upload.StartTime) {
-		return true, nil
-	} else if ignoreNotFound(err) != nil {
-		return false, err
-	}
-	for directory := range directories {
-		upload.StagingPrefix = u.root.getMetadataPrefix() + directory + "/"
-		if parts, err := u.root.client.ListParts(ctx, upload.Upload); err != nil || len(parts) > 0 {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // ListUploads implements bucket.UploadLister.
-func (c *client) ListUploads(ctx context.Context, prefix string) (uploads []bucket.ListedUpload, err error) {
+func (c *client) ListUploads(ctx context.Context, prefix string) (uploads []bucket.Upload, err error) {
 	input := &s3.ListMultipartUploadsInput{Bucket: c.bucketName}
 	if c.isAmazon {
 		input.Prefix = &prefix // MinIO takes a prefix for a whole key.
@@ -28,7 +28,7 @@ func (c *client) ListUploads(ctx context.Context, prefix string) (uploads []buck
 		for _, listed := range output.Uploads {
 			upload := bucket.Upload{Target: bucket.Target{Name: aws.ToString(listed.Key)}, ID: aws.ToString(listed.UploadId)}
 			if strings.HasPrefix(upload.Name, prefix) {
-				uploads = append(uploads, bucket.ListedUpload{Upload: upload, StartTime: aws.ToTime(listed.Initiated)})
+				uploads = append(uploads, upload)
 			}
 		}
 	}

@@ -46,7 +46,8 @@ func formatPartIdentity(partNumber int32, etag *string) string {
 	return fmt.Sprintf("%d-%x", partNumber, bucket.ParseETag(etag))
 }
 
-// PutPart also writes a part record, an empty object named LABEL.IDENTITY, because an S3 part cannot carry a label.
+// PutPart also writes a part record, an empty object named LABEL.IDENTITY.UPLOAD, because an S3 part cannot carry a
+// label.
 func (c *client) PutPart(
 	ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content bucket.CheckedContent,
 ) error {
@@ -65,7 +66,8 @@ func (c *client) PutPart(
 	etag, err := c.requester.SendWrite(ctx, content.DescribeWrite(upload.Name), "", put)
 	if err == nil {
 		identity := formatPartIdentity(*input.PartNumber, new(string(etag)))
-		_, err = c.PutObject(ctx, bucket.Target{Name: upload.StagingPrefix + label.String() + "." + identity}, nil)
+		name := upload.StagingPrefix + label.String() + "." + identity + upload.FormatRecordSuffix()
+		_, err = c.PutObject(ctx, bucket.Target{Name: name}, nil)
 	}
 	return err
 }
@@ -78,6 +80,7 @@ func (c *client) ListParts(ctx context.Context, upload bucket.Upload) (parts []b
 		return bucket.StreamObjects(c, bucket.ListRequest{Prefix: upload.StagingPrefix})(ctx,
 			func(record store.Object) error {
 				text, identity, _ := strings.Cut(strings.TrimPrefix(record.Key, upload.StagingPrefix), ".")
+				identity, _, _ = strings.Cut(identity, ".")
 				if label, isValid := bucket.ParsePartLabel(text); isValid {
 					labelByIdentity[identity] = label
 				}
