@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
@@ -78,6 +79,9 @@ func (c StorageClass) ComputeRetrievalFee(readCount int64, size units.Bytes) uni
 	price := retrievalPrices[c]
 	return price.perGB.ComputeCost(size) + units.Money(readCount)*price.perRead
 }
+
+// ErrDamaged is the cause of an *ObjectError for an object whose every read contradicts the provider's checksum.
+var ErrDamaged = errors.New("the stored content does not match the provider's checksum")
 
 // ProviderChecker is implemented by a Store whose provider computes checksums.
 type ProviderChecker interface {

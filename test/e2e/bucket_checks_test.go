@@ -104,14 +104,15 @@ func TestEditOfTheSameSizeIsCopiedWithoutAUsableETag(t *testing.T) {
 				e.Body = etagPattern.ReplaceAll(e.Body, []byte("<ETag>"+etag+"</ETag>"))
 			})
 			for _, content := range []string{"first", "other"} {
-				source.putObjects(map[string][]byte{"key": []byte(content)})
+				// The second object shows that the ETags are no MD5s.
+				source.putObjects(map[string][]byte{"key": []byte(content), "second": []byte(content)})
 				f.waitForNextSecond()
 				job := fetchDocument[map[string]any](f, 0,
 					"cp", "--json", "--max-cost", "1", source.formatLocation("run"), "gcp:west="+f.destinations[0])
 				copied, err := os.ReadFile(filepath.Join(f.destinations[0], "key"))
 				require.NoError(t, err)
 				require.Equal(t, content, string(copied))
-				assert.EqualValues(t, 1, job["objects_without_provider_checksum"])
+				assert.EqualValues(t, 2, job["objects_without_provider_checksum"])
 			}
 		})
 	}

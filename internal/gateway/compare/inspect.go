@@ -12,6 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -147,7 +148,7 @@ func (r *InventoryServer) resolveChecksum(
 		// While a range is open, the published object is an older version. Each range would hash all of it again.
 		return nil
 	default:
-		if digest, err = r.hashPublished(ctx, inspected); store.IsObjectError(err) {
+		if digest, err = r.hashPublished(ctx, inspected); errors.Is(err, bucket.ErrArchived) {
 			return r.recognizeCopy(ctx, inspected)
 		} else if err != nil {
 			return err
@@ -169,7 +170,7 @@ func (r *InventoryServer) resolveChecksum(
 	return nil
 }
 
-// recognizeCopy describes an object whose content cannot be read.
+// recognizeCopy describes an archived object.
 func (r *InventoryServer) recognizeCopy(ctx context.Context, inspected *inspection) (err error) {
 	if recognizer, canArchive := r.destination.(store.CopyRecognizer); canArchive {
 		inspected.result.Version = []byte(inspected.published.Version)

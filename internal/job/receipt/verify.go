@@ -173,6 +173,9 @@ func describeDifference(
 		return fmt.Sprintf("size is %d bytes, expected %d", object.Size, expected.Size), nil
 	}
 	digest, err := hasher.HashObject(ctx, object)
+	if errors.Is(err, store.ErrDamaged) {
+		return store.ErrDamaged.Error(), nil
+	}
 	if err != nil || digest == expected.Checksum {
 		return "", err
 	}

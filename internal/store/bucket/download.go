@@ -8,13 +8,12 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // agreeingReadCount is the number of equal reads from which a mismatch lies in the stored object, not in transit.
 const agreeingReadCount = 5
-
-var errStoredMismatch = errors.New("the stored content does not match the provider's checksum")
 
 // Download is the response to a GetRequest.
 type Download struct {
@@ -48,6 +47,14 @@ type downloadCheck struct {
 	// wrongValue is the checksum or version of the last wrongCount responses.
 	wrongValue []byte
 	wrongCount int
+}
+
+// newDownloadCheck returns the check of a range of object.Version, which the bucket holds under name.
+func newDownloadCheck(name string, object store.Object, offset, length units.Bytes) downloadCheck {
+	return downloadCheck{request: GetRequest{
+		Name: name, Version: object.Version, ObjectSize: object.Size, Class: object.Class,
+		Offset: offset, Length: length, IsPartial: length < object.Size,
+	}}
 }
 
 // readBody passes the body to consume, which reads all of it, and fails unless the response matches the request.
@@ -96,15 +103,11 @@ func (c *downloadCheck) compareChecksum(actual []byte, expected ProviderChecksum
 	if c.isChecked {
 		return nil
 	}
-	switch {
-	case !c.recordMismatch(actual):
+	if !c.recordMismatch(actual) {
 		return rejectResponse("the body has checksum %x, expected %x", actual, expected.Sum)
-	case expected.IsPresumed:
-		return nil
-	default:
-		cause := fmt.Errorf("%w: %x, expected %x", errStoredMismatch, actual, expected.Sum)
-		return &store.ObjectError{Key: c.request.Name, Err: cause}
 	}
+	cause := fmt.Errorf("%w: %x, expected %x", store.ErrDamaged, actual, expected.Sum)
+	return &store.ObjectError{Key: c.request.Name, Err: cause}
 }
 
 func (r GetRequest) validateHeaders(download Download) error {

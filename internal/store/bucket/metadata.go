@@ -34,11 +34,14 @@ func (m *metadataFiles) ReadMetadata(ctx context.Context, name string) (content 
 		return nil, err
 	}
 	content, err = m.root.requester.ReadFile(ctx, m.root.client, name)
+	if errors.Is(err, store.ErrDamaged) {
+		return content, nil // The caller's decoder handles damage.
+	}
 	return content, m.ignoreArchived(err)
 }
 
 // ReadFile reads one of hopcopy's own files, and meters its bytes as soon as the response reveals their number.
-// It leaves damage in the stored file to the caller's decoder.
+// With store.ErrDamaged it also returns the content.
 func (r *Requester) ReadFile(ctx context.Context, client Client, name string) (content []byte, err error) {
 	admitBytes := func(count int64) error {
 		if err := r.admit.AdmitUsage(ctx, store.Usage{BytesRead: units.Bytes(count)}); err != nil {
@@ -57,9 +60,6 @@ func (r *Requester) ReadFile(ctx context.Context, client Client, name string) (c
 			return cmp.Or(admitBytes(max(0, int64(len(content))-declaredLength)), err)
 		})
 	})
-	if errors.Is(err, errStoredMismatch) {
-		return content, nil
-	}
 	return content, err
 }
 

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"strings"
-	"sync/atomic"
 
 	"github.com/hopcopy/hopcopy/internal/base/buffer"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
@@ -15,16 +13,12 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// maxOpaqueTagCount is the number of objects after which a server's ETags are no longer presumed to be MD5s.
-const maxOpaqueTagCount = 16
-
 var errObjectDenied = errors.New("access to the object is denied")
 
 // An objectReader downloads data objects, and checks them against the provider's checksums.
 type objectReader struct {
 	root *root
-	// opaqueTagCount counts the objects whose presumed checksum was none. It is negative once one has matched.
-	opaqueTagCount atomic.Int64
+	tags tagClassifier
 }
 
 // ReadRange implements store.Store.
@@ -72,13 +66,10 @@ func (r *objectReader) readThroughBlock(
 	if err := object.ValidateRange(offset, int(length)); err != nil {
 		return nil, false, err
 	}
-	check := downloadCheck{request: GetRequest{
-		Name: r.root.prefix + object.Key, Version: object.Version, ObjectSize: object.Size, Class: object.Class,
-		Offset: offset, Length: length, IsPartial: length < object.Size,
-	}}
+	check := newDownloadCheck(r.root.prefix+object.Key, object, offset, length)
 	err = r.root.client.GetObject(ctx, check.request, func(download Download) error {
 		attributes = download.Attributes
-		if download.Checksum.IsPresumed && r.opaqueTagCount.Load() >= maxOpaqueTagCount {
+		if download.Checksum.IsPresumed && r.tags.skipsComparison() {
 			download.Checksum = ProviderChecksum{}
 		}
 		return check.readBody(download, func(body io.Reader) error {
@@ -95,10 +86,9 @@ func (r *objectReader) readThroughBlock(
 		_, isChecked, err = r.readThroughBlock(ctx, object, offset, length, block, consume)
 		return store.Attributes{}, isChecked, err
 	}
-	if check.isChecked && check.isPresumed {
-		r.opaqueTagCount.Store(math.MinInt64)
-	} else if err == nil && check.wrongCount == agreeingReadCount {
-		r.opaqueTagCount.Add(1)
+	r.tags.recordMatch(&check)
+	if check.isPresumed && errors.Is(err, store.ErrDamaged) {
+		err = r.tags.excuseMismatch(ctx, r.root, check.request.Name, err)
 	}
 	return attributes, check.isChecked, r.attributeDenial(ctx, object.Key, err)
 }

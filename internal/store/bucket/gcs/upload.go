@@ -147,7 +147,7 @@ func (c *client) expandRuns(
 		labels, isRead := labelsByName[name]
 		if !isRead {
 			content, err := c.requester.ReadFile(ctx, c, name)
-			if err != nil && !errors.Is(err, store.ErrNotFound) {
+			if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrDamaged) {
 				return nil, err
 			}
 			if !slices.Equal(hashLabels(content), r.labelsHash) || json.Unmarshal(content, &labels) != nil {

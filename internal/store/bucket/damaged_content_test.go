@@ -1,0 +1,44 @@
+package bucket_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/storetest"
+	"github.com/hopcopy/hopcopy/test/bucketserver"
+)
+
+func TestMD5MismatchFailsUnlessOtherObjectsShowOpaqueETags(t *testing.T) {
+	for name, test := range map[string]struct {
+		objectCount   int
+		hasOpaqueTags bool
+	}{"MD5ETags": {3, false}, "OnlyObject": {1, false}, "OpaqueETags": {3, true}} {
+		t.Run(name, func(t *testing.T) {
+			b := openProxiedBucket(t, "s3", store.Options{})
+			for index := range test.objectCount {
+				require.NoError(t, b.direct.PutObject(t.Context(), fmt.Sprint("copy/", index), []byte("ACGT"), nil))
+			}
+			b.SetHandler(func(e *bucketserver.Exchange) {
+				e.Request.Header.Del("X-Amz-Checksum-Mode")
+				e.ForwardRequest()
+				// The client cannot tell content that contradicts every ETag from ETags that are no MD5s.
+				if e.IsDownload() && (test.hasOpaqueTags || strings.HasSuffix(e.Request.URL.Path, "/0")) {
+					e.Body[0] ^= 1
+				}
+			})
+			first := storetest.CollectItems(t, b.store.List(t.Context(), ""))[0]
+			_, isChecked, err := b.store.(store.ProviderChecker).ReadObject(t.Context(), first, make([]byte, first.Size))
+			require.False(t, isChecked)
+			if test.hasOpaqueTags {
+				require.NoError(t, err)
+			} else {
+				require.True(t, store.IsObjectError(err), "err=%v", err)
+				require.ErrorIs(t, err, store.ErrDamaged)
+			}
+		})
+	}
+}
