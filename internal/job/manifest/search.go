@@ -10,7 +10,7 @@ import (
 )
 
 // FindKeyBelow returns a key of a pass that starts with prefix, or "" if there is none.
-// It reads a logarithmic number of segments.
+// It reads a logarithmic number of segments, and those below prefix that hold only keys without work.
 func FindKeyBelow(ctx context.Context, work store.Metadata, jobID string, pass uint32, prefix string) (string, error) {
 	files, err := listSegmentFiles(ctx, work, FormatPassDirectory(jobID, pass))
 	// listFrom ends at the first error, which it stores in err.
@@ -27,14 +27,14 @@ func FindKeyBelow(ctx context.Context, work store.Metadata, jobID string, pass u
 	}
 	start := sort.Search(len(files), func(index int) bool {
 		for segment := range listFrom(index) {
-			if !segment.PublishLast {
-				return segment.Entries[len(segment.Entries)-1].Key >= prefix
+			if lastKey, isOrdered := getOrderedLastKey(segment); isOrdered {
+				return lastKey >= prefix
 			}
 		}
 		return true
 	})
-	// The sentinels below prefix precede the second ordinary segment from start.
-	ordinaryCount := 0
+	// The sentinels and reused objects below prefix precede the second ordinary segment that ends beyond prefix.
+	beyondCount := 0
 	for segment := range listFrom(start) {
 		for i := range segment.Entries {
 			if entry := &segment.Entries[i]; strings.HasPrefix(entry.Key, prefix) &&
@@ -42,12 +42,18 @@ func FindKeyBelow(ctx context.Context, work store.Metadata, jobID string, pass u
 				return entry.Key, nil
 			}
 		}
-		if !segment.PublishLast {
-			ordinaryCount++
+		if lastKey, isOrdered := getOrderedLastKey(segment); isOrdered && !strings.HasPrefix(lastKey, prefix) {
+			beyondCount++
 		}
-		if ordinaryCount == 2 {
+		if beyondCount == 2 {
 			break
 		}
 	}
 	return "", err
+}
+
+// getOrderedLastKey returns the last key of an ordinary segment. The keys of any other segment interleave with those
+// of the segments before it.
+func getOrderedLastKey(segment Segment) (lastKey string, isOrdered bool) {
+	return segment.Entries[len(segment.Entries)-1].Key, segment.Stage == Stage{}
 }

@@ -73,6 +73,9 @@ type Segmenter struct {
 	sentinels sentinelTracker
 	private   privateMasks
 
+	// endsWithAbsence means that the last entry has RoleAbsent, so the next one may have the same key.
+	endsWithAbsence bool
+
 	lastKey       string
 	segmentCount  uint64
 	neededObjects int64
@@ -110,7 +113,16 @@ func (s *Segmenter) RestoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
 }
 
 // AddEntry adds the next key in order. The segmenter sets Offset and Length, and the Role of an object that it splits.
+// An entry with RoleAbsent may precede the object of the same key. No checkpoint separates the two, because a listing
+// resumes after the checkpoint's key.
 func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
+	isResumable := entry.Key != s.lastKey
+	if s.endsWithAbsence && s.hasFullSegment() {
+		if err := s.emitOpenSegments(isResumable); err != nil {
+			return err
+		}
+	}
+	s.endsWithAbsence = entry.Role == RoleAbsent
 	isSentinel = isSentinel && (entry.Role != RoleAbsent || entry.DeletesCopies)
 	s.sentinels.leaveDirectories(CountSharedDirectories(s.lastKey, entry.Key) + 1)
 	isSplit := !isSentinel && s.spansSegments(&entry)
@@ -119,7 +131,7 @@ func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
 	}
 	isHashedAlone := entry.GetHashMask() != 0 && entry.Size > s.computeTargetBytes()
 	if isSplit || isHashedAlone || entry.ReuseMask != 0 && !s.reused.acceptsReuse(&entry) {
-		if err := s.emitOpenSegments(); err != nil {
+		if err := s.emitOpenSegments(isResumable); err != nil {
 			return err
 		}
 	}
@@ -132,7 +144,7 @@ func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
 	}
 	switch {
 	case isSplit:
-		return s.emitSegments([]Output{{Segment: Segment{Entries: []Entry{buildCompletion(entry)}}}})
+		return s.emitSegments([]Output{{Segment: Segment{Entries: []Entry{buildCompletion(entry)}}}}, true)
 	case isSentinel:
 		s.sentinels.open = append(s.sentinels.open, entry)
 	case entry.ReuseMask != 0:
@@ -142,10 +154,14 @@ func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
 	default:
 		s.appendEntry(&s.regular, &entry)
 	}
-	if s.isFull(&s.regular) || s.isFull(&s.reused) || slices.ContainsFunc(s.staged, s.isFull) {
-		return s.emitOpenSegments()
+	if !s.endsWithAbsence && s.hasFullSegment() {
+		return s.emitOpenSegments(true)
 	}
 	return nil
+}
+
+func (s *Segmenter) hasFullSegment() bool {
+	return s.isFull(&s.regular) || s.isFull(&s.reused) || slices.ContainsFunc(s.staged, s.isFull)
 }
 
 func (s *Segmenter) spansSegments(entry *Entry) bool {
@@ -225,12 +241,17 @@ func (s *Segmenter) isFull(open *openSegment) bool {
 
 // Flush ends the listing, and emits the remaining segments.
 func (s *Segmenter) Flush() error {
+	if s.hasFullSegment() {
+		if err := s.emitOpenSegments(true); err != nil {
+			return err
+		}
+	}
 	s.sentinels.leaveDirectories(0)
-	return s.emitOpenSegments()
+	return s.emitOpenSegments(true)
 }
 
 // emitOpenSegments emits a sentinel after all that is below its directory.
-func (s *Segmenter) emitOpenSegments() error {
+func (s *Segmenter) emitOpenSegments(isResumable bool) error {
 	var outputs []Output
 	if entryCount := len(s.regular.Entries); entryCount > 0 {
 		s.regular.isUnrelatedToReuse = !s.regular.hasLargeEntry
@@ -247,11 +268,12 @@ func (s *Segmenter) emitOpenSegments() error {
 		outputs = append(outputs, open.Output)
 	}
 	s.staged = nil
-	return s.emitSegments(outputs)
+	return s.emitSegments(outputs, isResumable)
 }
 
-// emitSegments emits the ranges of each completion segment before it. The last segment has a checkpoint.
-func (s *Segmenter) emitSegments(outputs []Output) (err error) {
+// emitSegments emits the ranges of each completion segment before it. With isResumable, the last segment has a
+// checkpoint.
+func (s *Segmenter) emitSegments(outputs []Output, isResumable bool) (err error) {
 	completionCount := 0
 	for _, output := range outputs {
 		if output.hasRole(RoleCompletion) {
@@ -264,7 +286,7 @@ func (s *Segmenter) emitSegments(outputs []Output) (err error) {
 				return err
 			}
 		}
-		if err := s.emitSegment(output, index == len(outputs)-1); err != nil {
+		if err := s.emitSegment(output, isResumable && index == len(outputs)-1); err != nil {
 			return err
 		}
 	}
