@@ -11,6 +11,14 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
+const (
+	// maxPageExtraBytes ends a page by the size of what it holds beyond its fingerprints, which the key limit bounds.
+	// Their sum stays below the limit of a reply.
+	maxPageExtraBytes = 8 << 20
+	// directoryModeBytes bounds the encoding of one element of DirectoryModes.
+	directoryModeBytes = 16
+)
+
 // A pageBuilder joins a destination's objects with its receipts, and sends the pages of its inventory.
 type pageBuilder struct {
 	*InventoryServer
@@ -26,6 +34,8 @@ type pageBuilder struct {
 	keyCount    uint32
 	previousKey string
 	missing     []manifest.Entry
+	// missingBytes is the text in missing, and listBytes the size of the page's MissingObjects and CededPrefixes.
+	missingBytes, listBytes int
 }
 
 func (b *pageBuilder) advanceReceipt() (err error) {
@@ -93,6 +103,7 @@ func (b *pageBuilder) checkNestedOwner(ctx context.Context, object *store.Object
 		return err
 	}
 	b.page.CededPrefixes = append(b.page.CededPrefixes, []byte(strings.TrimSuffix(object.Key, receipt.OwnerPath)))
+	b.listBytes += len(object.Key)
 	return b.policy.CheckNestedOwner(owner, object.Key)
 }
 
@@ -129,6 +140,7 @@ func (b *pageBuilder) addOrphan(orphan *receipt.Receipt) bool {
 		return isDelivered
 	}
 	b.missing = append(b.missing, manifest.Entry{Object: store.Object{Key: strings.Clone(orphan.Key)}})
+	b.missingBytes += len(orphan.Key)
 	if len(b.missing) == maxAbsentCount {
 		b.flushMissing()
 	}
@@ -144,16 +156,24 @@ func (b *pageBuilder) addFingerprint(object *store.Object, sourceVersion store.V
 
 func (b *pageBuilder) flushMissing() {
 	if len(b.missing) > 0 {
-		b.page.MissingObjects = append(b.page.MissingObjects, manifest.EncodeSegment(manifest.Segment{Entries: b.missing}))
+		encoded := manifest.EncodeSegment(manifest.Segment{Entries: b.missing})
+		b.page.MissingObjects = append(b.page.MissingObjects, encoded)
+		b.listBytes += len(encoded)
 		b.missing = b.missing[:0]
+		b.missingBytes = 0
 	}
+}
+
+func (b *pageBuilder) isPageFull() bool {
+	return b.keyCount >= b.request.Limit ||
+		b.missingBytes+b.listBytes+directoryModeBytes*len(b.page.DirectoryModes) >= maxPageExtraBytes
 }
 
 // finishPageIfDue ends the page at key if it is full, or has entered a skipped range, beyond which the source may seek.
 func (b *pageBuilder) finishPageIfDue(ctx context.Context, key string) error {
 	b.skipped = b.skipped.SkipBefore(key)
 	hasEnteredRange := b.skipped.ContainsKey(key) && b.skipped[0].First > string(b.request.StartAfter)
-	if b.keyCount < b.request.Limit && !hasEnteredRange {
+	if !b.isPageFull() && !hasEnteredRange {
 		return nil
 	}
 	b.page.LastKey = []byte(key)
@@ -172,6 +192,7 @@ func (b *pageBuilder) finishPage(ctx context.Context) error {
 		}
 	}
 	b.keyCount = 0
+	b.listBytes = 0
 	b.previousKey = ""
 	return sendPage(ctx, b.scan.pages, pageResult{page: page})
 }
