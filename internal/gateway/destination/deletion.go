@@ -21,8 +21,8 @@ func (d *Destination) checkOldestObjects(ctx context.Context, target store.Store
 	return d.requireObjects(ctx, target, keys...)
 }
 
-// checkCopy detects a destination that has lost receipts, was emptied when no receipt file was left to write,
-// or was changed by another job.
+// checkCopy detects a destination that has lost receipts, was changed by another job, or was emptied at any time
+// after the pass wrote its first receipt file.
 func (f *finisher) checkCopy(ctx context.Context) error {
 	objectCount := f.task.GetTotal().GetObjects()
 	if objectCount == 0 {
@@ -35,7 +35,8 @@ func (f *finisher) checkCopy(ctx context.Context) error {
 	}
 	return receipt.CheckPass(ctx, f.target, receipt.PassTotals{
 		JobID: f.config.JobID, Pass: f.pass, FileCount: f.task.GetReceiptFileCount(), ObjectCount: objectCount,
-		WasUnowned: f.owner.FollowsComparison && f.owner.Pass == f.pass.GetNumber(),
+		WasUnowned:    f.owner.FollowsComparison && f.owner.Pass == f.pass.GetNumber(),
+		RequireObject: func(ctx context.Context, key string) error { return f.requireObjects(ctx, f.target, key) },
 	})
 }
 

@@ -28,14 +28,18 @@ const (
 // uploadRequestCount is the number of requests that create an upload, list its parts and complete it.
 const uploadRequestCount = 3
 
-// deletionCheckCount is the number of objects that a destination stats after it writes a receipt file.
-const deletionCheckCount = 2
+// deletionCheckCount is the number of objects that a destination stats for a receipt file: two after it writes the
+// file, and one at the end of the pass.
+const deletionCheckCount = 3
 
 // deletionReadCount covers the version check, the fence check and the request that delete an object.
 const deletionReadCount = 3
 
 // retirementUsage is a destination's requests to look up the receipts of one segment, and to write their new states.
 var retirementUsage = store.Usage{Writes: 2, Reads: 16}
+
+// deletionFenceUsage is a destination's requests to record, open and fence the writer of a segment that deletes.
+var deletionFenceUsage = store.Usage{Writes: 7, Reads: 6}
 
 // maskDemand accumulates the demand of one set of destinations.
 type maskDemand struct {
@@ -44,8 +48,8 @@ type maskDemand struct {
 	packedBytes units.Bytes
 	packedCount int64
 	// replacingCount is the number of packed objects that need an intent.
-	replacingCount              int64
-	hasReceipts, hasRetirements bool
+	replacingCount                            int64
+	hasReceipts, hasRetirements, hasDeletions bool
 }
 
 // demandSet holds one demand per mask, in order of first use.
@@ -293,6 +297,7 @@ func (d *maskDemand) addRetirement(entry *Entry, isWithdrawal bool) {
 		d.DestinationReadRequests += deletionReadCount
 	}
 	d.hasRetirements = true
+	d.hasDeletions = d.hasDeletions || isWithdrawal || entry.DeletesCopies
 }
 
 // addFraming adds the costs that entries share: packed chunks, their intent files and the receipt file.
@@ -310,6 +315,9 @@ func (d *maskDemand) addFraming(layout Layout) {
 	if d.hasRetirements {
 		d.OverheadBytes += CallFramingBytes
 		d.addDestinationUsage(retirementUsage)
+	}
+	if d.hasDeletions {
+		d.addDestinationUsage(deletionFenceUsage)
 	}
 	if d.hasReceipts {
 		d.OverheadBytes += CallFramingBytes

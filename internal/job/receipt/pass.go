@@ -126,10 +126,33 @@ type PassTotals struct {
 	// WasUnowned means that the pass compared the destination before the job owned it.
 	// Any run of another job may then be newer than the comparison.
 	WasUnowned bool
+	// RequireObject, if set, is called concurrently with one key of each file that the pass has written.
+	// Its error ends the check.
+	RequireObject func(ctx context.Context, key string) error
+}
+
+// isOfPass reports whether r holds deliveries of the pass.
+func (p PassTotals) isOfPass(r *run) bool {
+	return !r.isRetirement() && strings.HasPrefix(r.directory+".", formatPassDirectory(p.JobID, p.Pass)+".")
+}
+
+// checkFile returns the receipt count of an intact file of r, or ErrLost.
+func (p PassTotals) checkFile(ctx context.Context, destination store.Metadata, r *run, name string) (int, error) {
+	if p.RequireObject == nil || !p.isOfPass(r) {
+		return readFile(ctx, destination, name, fileFormat.Check)
+	}
+	receipts, err := readFile(ctx, destination, name, Decode)
+	receiptCount := len(receipts)
+	if receiptCount == 0 {
+		return 0, err
+	}
+	// A program that takes the files away may leave the directories.
+	index := slices.IndexFunc(receipts, func(r Receipt) bool { return r.Kind != store.KindDirectory })
+	return receiptCount, p.RequireObject(ctx, strings.Clone(receipts[max(index, 0)].Key))
 }
 
 // CheckPass returns ErrLost unless the pass has FileCount intact files, and all runs together have at least
-// ObjectCount receipts, since unchanged objects rely on earlier runs. It verifies file checksums without decoding.
+// ObjectCount receipts, since unchanged objects rely on earlier runs. It decodes only the files of the pass.
 // It deletes corrupt files: comparison treats them as absent, so a pass replaces their receipts.
 // Beyond what that count needs, it reads only the runs whose receipts the job may have replaced.
 func CheckPass(ctx context.Context, destination store.Metadata, expected PassTotals) error {
@@ -150,14 +173,14 @@ func CheckPass(ctx context.Context, destination store.Metadata, expected PassTot
 			return
 		}
 		receiptCount += int64(count)
-		if strings.HasPrefix(r.directory+".", passDirectory+".") {
+		if expected.isOfPass(r) {
 			intactCount++
 		}
 	}
 	affected, others := table.splitAffectedRuns(expected.JobID)
-	err = checkRuns(ctx, destination, affected, countFile)
+	err = expected.checkRuns(ctx, destination, affected, countFile)
 	for ; err == nil && receiptCount < expected.ObjectCount && len(others) > 0; others = others[:len(others)-1] {
-		err = checkRuns(ctx, destination, others[len(others)-1:], countFile)
+		err = expected.checkRuns(ctx, destination, others[len(others)-1:], countFile)
 	}
 	switch {
 	case err != nil:
@@ -185,7 +208,9 @@ func (t *Table) splitAffectedRuns(jobID string) (affected, others []run) {
 }
 
 // checkRuns calls countFile, in order, with the receipt count of each intact file of runs. It deletes the others.
-func checkRuns(ctx context.Context, destination store.Metadata, runs []run, countFile func(*run, int)) error {
+func (p PassTotals) checkRuns(
+	ctx context.Context, destination store.Metadata, runs []run, countFile func(*run, int),
+) error {
 	type checkedFile struct {
 		run          *run
 		name         string
@@ -202,7 +227,7 @@ func checkRuns(ctx context.Context, destination store.Metadata, runs []run, coun
 		return nil
 	}
 	check := func(ctx context.Context, file checkedFile) (_ *checkedFile, err error) {
-		file.receiptCount, err = readFile(ctx, destination, file.name, fileFormat.Check)
+		file.receiptCount, err = p.checkFile(ctx, destination, file.run, file.name)
 		if errors.Is(err, ErrLost) {
 			return nil, destination.DeleteMetadata(ctx, file.name)
 		}
