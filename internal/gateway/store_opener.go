@@ -97,7 +97,8 @@ func (o *storeOpener) checkSeparateServers(destination, other *hopcopyv1.Locatio
 	if o.assignment.GetSpec().GetDryRun() {
 		return nil // The check writes a file.
 	}
-	alias, err := o.config.OpenStore(o.ctx, destination.GetUrl(), o.buildStoreOptions(other))
+	aliasURL := storeurl.ReplaceAuthority(destination.GetUrl(), other.GetUrl())
+	alias, err := o.config.OpenStore(o.ctx, aliasURL, o.buildStoreOptions(other))
 	if err != nil {
 		return err
 	}

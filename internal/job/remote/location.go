@@ -81,7 +81,7 @@ func (f File) ResolveLocation(ctx context.Context, location *hopcopyv1.Location)
 	}
 	remotes, err := f.ListRemotes()
 	remotes = slices.DeleteFunc(remotes, func(r Remote) bool {
-		return r.URL == "" || !storeurl.ContainsLocation(r.URL, location.Url)
+		return r.URL == "" || !storeurl.ContainsSpelling(r.URL, location.Url)
 	})
 	if len(remotes) == 0 {
 		return err

@@ -104,8 +104,13 @@ func (c *accessChecker) CheckWriteAccess(ctx context.Context, deletesObjects boo
 	}
 	written, statErr := c.root.client.StatObject(ctx, target.Name)
 	_, readErr := c.metadata.ReadMetadata(ctx, name)
-	err := cmp.Or(c.permissions.describeDenial(OperationRead, cmp.Or(readErr, statErr)), c.checkUploadAccess(ctx, target),
-		c.permissions.describeDenial(OperationDeleteMetadata, c.metadata.deleteFile(context.WithoutCancel(ctx), name)))
+	err := cmp.Or(c.permissions.describeDenial(OperationRead, cmp.Or(readErr, statErr)), c.checkUploadAccess(ctx, target))
+	deletionErr := c.metadata.deleteFile(context.WithoutCancel(ctx), name)
+	if store.IsObjectError(deletionErr) {
+		return store.RequestFees{}, fmt.Errorf("a job must replace and delete its files below %s/, "+
+			"which an immutability policy or a legal hold prevents: %w", store.MetadataDirectory, deletionErr)
+	}
+	err = cmp.Or(err, c.permissions.describeDenial(OperationDeleteMetadata, deletionErr))
 	if deletesObjects {
 		err = cmp.Or(
 			err,

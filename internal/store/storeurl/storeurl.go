@@ -73,7 +73,7 @@ func ReplaceDirectory(location, path string) string {
 	return parsed.String()
 }
 
-// ContainsLocation reports whether inner is outer or lies below it.
+// ContainsLocation reports whether inner is outer or lies below it. An Azure URL without an account may be in any.
 func ContainsLocation(outer, inner string) bool {
 	_, isInside := CutLocation(outer, inner)
 	return isInside
@@ -84,6 +84,37 @@ func IsSameLocation(a, b string) bool { return ContainsLocation(a, b) && Contain
 
 // CutLocation is ContainsLocation that also returns the prefix of inner's keys in outer.
 func CutLocation(outer, inner string) (prefix string, isInside bool) {
+	outerContainer, outerAccount, _ := strings.Cut(getAuthority(outer), "@")
+	innerContainer, innerAccount, _ := strings.Cut(getAuthority(inner), "@")
+	lacksAccount := outerAccount == "" || innerAccount == ""
+	if ParseScheme(outer) == SchemeAzure && outerContainer == innerContainer && lacksAccount {
+		inner = ReplaceAuthority(inner, outer)
+	}
+	return cutText(outer, inner)
+}
+
+// ContainsSpelling is ContainsLocation that also requires both or neither of the URLs to name an Azure account.
+func ContainsSpelling(outer, inner string) bool {
+	_, isInside := cutText(outer, inner)
+	return isInside
+}
+
+// getAuthority returns the bucket, or the container with any account, of a URL. It is empty for a directory path.
+func getAuthority(location string) string {
+	path, isURL := strings.CutPrefix(location, ParseScheme(location)+"://")
+	if !isURL {
+		return ""
+	}
+	authority, _, _ := strings.Cut(path, "/")
+	return authority
+}
+
+// ReplaceAuthority returns the URL location with the bucket, or the container and account, of the URL other.
+func ReplaceAuthority(location, other string) string {
+	return strings.Replace(location, "://"+getAuthority(location), "://"+getAuthority(other), 1)
+}
+
+func cutText(outer, inner string) (prefix string, isInside bool) {
 	outer, _ = GetDirectory(outer)
 	inner, _ = GetDirectory(inner)
 	return strings.CutPrefix(inner+"/", strings.TrimSuffix(outer, "/")+"/")
