@@ -3,11 +3,13 @@ package coordinator
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -33,7 +35,18 @@ type delegationKey struct {
 }
 
 // A delegationTable holds the credentials of clients. They are never written to a disk.
-type delegationTable struct{ credentials sync.Map }
+type delegationTable struct {
+	credentials sync.Map
+	// issuers holds a *locationIssuer for each delegationKey.
+	issuers sync.Map
+}
+
+// A locationIssuer gives all gateways of a location one token until that is due, so a denial does not look like a
+// renewal.
+type locationIssuer struct {
+	location *hopcopyv1.Location
+	issue    store.CredentialLoader
+}
 
 func (t *delegationTable) findCredential(key delegationKey) (store.Credential, bool) {
 	value, isFound := t.credentials.Load(key)
@@ -45,10 +58,11 @@ func (t *delegationTable) findCredential(key delegationKey) (store.Credential, b
 func (t *delegationTable) dropEndedJobs(ctx context.Context, status *statusTable) {
 	for ctx.Err() == nil {
 		changed := status.watchChanges()
-		for key := range t.credentials.Range {
-			state := status.getSnapshot(key.(delegationKey).jobID).Job.GetState()
-			if !state.IsUnfinished() {
-				t.credentials.Delete(key)
+		for _, table := range []*sync.Map{&t.credentials, &t.issuers} {
+			for key := range table.Range {
+				if !status.getSnapshot(key.(delegationKey).jobID).Job.GetState().IsUnfinished() {
+					table.Delete(key)
+				}
 			}
 		}
 		select {
@@ -89,7 +103,7 @@ func (c *Coordinator) FetchCredential(ctx context.Context, request *connect.Requ
 	key := delegationKey{identity.JobID, request.Msg.GetLocationIndex()}
 	var location *hopcopyv1.Location
 	err = l.commitCommand(ctx, func() error {
-		location = l.machine.FindServedLocation(identity.Name, int(key.locationIndex))
+		location = proto.CloneOf(l.machine.FindServedLocation(identity.Name, int(key.locationIndex)))
 		return nil
 	})
 	if err != nil {
@@ -100,17 +114,35 @@ func (c *Coordinator) FetchCredential(ctx context.Context, request *connect.Requ
 		return nil, connect.NewError(connect.CodePermissionDenied,
 			fmt.Errorf("gateway %s gets no credential for location %d", identity.Name, key.locationIndex))
 	}
-	load := func(ctx context.Context) (store.Credential, error) { return c.loadCredential(ctx, key, location) }
-	issued, err := provider.NewIssuer(load, remote.ExtractOptions(location).Binding)(ctx)
-	if err != nil {
+	issued, err := c.getIssuer(key, location, provider)(ctx)
+	if errors.Is(err, store.ErrOutage) {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	} else if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	encoded, err := json.Marshal(issued)
 	return connect.NewResponse(&wire.StoreCredential{Encoded: encoded}), err
 }
 
+// getIssuer replaces the issuer of key if a resumed job has changed its location.
+func (c *Coordinator) getIssuer(key delegationKey, location *hopcopyv1.Location, provider bucket.Provider,
+) store.CredentialLoader {
+	loadOwn := c.config.Remotes.NewLoader(location)
+	load := func(ctx context.Context) (store.Credential, error) {
+		return c.loadCredential(ctx, key, location, loadOwn)
+	}
+	created := &locationIssuer{location, provider.NewIssuer(load, remote.ExtractOptions(location).Binding)}
+	stored, _ := c.delegations.issuers.LoadOrStore(key, created)
+	if issuer := stored.(*locationIssuer); proto.Equal(issuer.location, location) {
+		return issuer.issue
+	}
+	c.delegations.issuers.Store(key, created)
+	return created.issue
+}
+
 // loadCredential prefers a client's credential to the coordinator's own.
-func (c *Coordinator) loadCredential(ctx context.Context, key delegationKey, location *hopcopyv1.Location,
+func (c *Coordinator) loadCredential(
+	ctx context.Context, key delegationKey, location *hopcopyv1.Location, loadOwn store.CredentialLoader,
 ) (credential store.Credential, err error) {
 	hasDelegation := func() (isFound bool) {
 		credential, isFound = c.delegations.findCredential(key)
@@ -119,7 +151,7 @@ func (c *Coordinator) loadCredential(ctx context.Context, key delegationKey, loc
 	if hasDelegation() {
 		return credential, nil
 	}
-	if credential, err = c.config.Remotes.NewLoader(location)(ctx); err == nil {
+	if credential, err = loadOwn(ctx); err == nil {
 		err = bucket.CheckBinding(credential, remote.ExtractOptions(location).Binding)
 	}
 	ctx, cancel := context.WithTimeout(ctx, delegationTimeout)

@@ -9,7 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/retry"
 )
 
 const (
@@ -18,10 +21,28 @@ const (
 	// minLoadInterval keeps a run of denied requests from loading the credential for each.
 	minLoadInterval   = 250 * time.Millisecond
 	credentialTimeout = 45 * time.Second
+	// tokenRetryTimeout ends the retries of a token service that fails temporarily.
+	tokenRetryTimeout = 10 * time.Second
+	// rotationTimeout is how long a request with a revoked credential waits for the next. A client sends it within 2 s.
+	rotationTimeout = 5 * time.Second
 )
 
 // ErrExpired means that the server no longer accepts a credential that was valid.
 var ErrExpired = fmt.Errorf("%w: the credentials have expired", store.ErrUnavailable)
+
+// ErrRevoked is the ErrDenied of a credential that the server does not recognize, whatever its permissions.
+var ErrRevoked = fmt.Errorf("%w", ErrDenied)
+
+// ErrTokenOutage marks the error of a ConvertFunc whose token service is unreachable, overloaded or failing.
+var ErrTokenOutage = errors.New("the token service has failed")
+
+// MarkTokenOutage adds ErrTokenOutage to err if the HTTP status is transient. Status 0 stands for no response.
+func MarkTokenOutage(status int, err error) error {
+	if class := ClassifyStatus(status); err == nil || class != nil && !errors.Is(class, ErrThrottled) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrTokenOutage, err)
+}
 
 // A ConvertFunc returns the next form of a store.Credential.
 type ConvertFunc func(context.Context, store.Credential) (store.Credential, error)
@@ -45,9 +66,15 @@ func (convert ConvertFunc) cacheResult() ConvertFunc {
 		if input == lastInput && time.Now().Before(renewalTime) {
 			return lastOutput, nil
 		}
-		ctx, cancel := context.WithTimeout(ctx, credentialTimeout)
-		defer cancel()
-		output, err := convert(ctx, input)
+		var output store.Credential
+		err := retry.RunAttempts(ctx, tokenRetryTimeout, func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, credentialTimeout)
+			defer cancel()
+			if output, err = convert(ctx, input); err != nil && !errors.Is(err, ErrTokenOutage) {
+				return backoff.Permanent(err)
+			}
+			return err
+		})
 		if err != nil {
 			return output, fmt.Errorf("%w: load the credentials for %s: %w",
 				store.ErrUnavailable, input.Endpoint, sanitizedError{err})
@@ -165,15 +192,37 @@ func GetCredential(ctx context.Context) *store.Credential {
 	return ctx.Value(attemptKey{}).(*attempt).credential
 }
 
+// A denialHistory limits how often the denials of one request are taken for a change of credentials.
+type denialHistory struct {
+	// isRepeated is set after one repetition with a successor, because each load may issue a new token.
+	isRepeated     bool
+	revocationTime time.Time
+}
+
+// isWithinRotation reports whether the first ErrRevoked of the request is more recent than rotationTimeout.
+func (h *denialHistory) isWithinRotation() bool {
+	h.revocationTime = cmp.Or(h.revocationTime, time.Now())
+	return time.Since(h.revocationTime) < rotationTimeout
+}
+
 // reviseDenial makes err transient if another credential has replaced the one used, or may be about to.
 // A HEAD response has no error code, so any rejection may stand for an expired token.
-func (r *Requester) reviseDenial(ctx context.Context, used *store.Credential, err error) error {
+func (r *Requester) reviseDenial(ctx context.Context, used *store.Credential, history *denialHistory, err error,
+) error {
 	isExpired := errors.Is(err, ErrExpired)
 	if r.credentials.load == nil || !isExpired && !errors.Is(err, ErrDenied) && !store.IsObjectError(err) {
 		return err
 	}
 	cause, hasResponse := errors.AsType[sanitizedError](err)
-	if hasResponse && (r.credentials.isReplaced(ctx, used) || isExpired && r.hasSucceeded.Load()) {
+	if !hasResponse {
+		return err
+	}
+	isReplaced := r.credentials.isReplaced(ctx, used)
+	if r.hasSucceeded.Load() && (isExpired || errors.Is(err, ErrRevoked) && history.isWithinRotation()) {
+		return cause
+	}
+	if isReplaced && !history.isRepeated {
+		history.isRepeated = true
 		return cause
 	}
 	return err

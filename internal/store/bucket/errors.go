@@ -27,7 +27,9 @@ func ClassifyStatus(status int) error {
 		return store.ErrNotFound
 	case status == http.StatusPreconditionFailed, status == http.StatusRequestedRangeNotSatisfiable:
 		return store.ErrChanged
-	case status == http.StatusUnauthorized, status == http.StatusForbidden:
+	case status == http.StatusUnauthorized:
+		return ErrRevoked
+	case status == http.StatusForbidden:
 		return ErrDenied
 	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable:
 		return ErrThrottled

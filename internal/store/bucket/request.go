@@ -114,8 +114,9 @@ func SendRequest[T any](ctx context.Context, r *Requester, request Request, send
 // RunRequest runs send, which makes one SDK call with the given context, until it succeeds or fails permanently.
 func (r *Requester) RunRequest(ctx context.Context, request Request, send func(context.Context) error) error {
 	var previousErr error
+	var denials denialHistory
 	return retry.RunAttempts(ctx, outageTimeout, func() error {
-		admissionErr, err := r.runAttempt(ctx, request, send)
+		admissionErr, err := r.runAttempt(ctx, request, &denials, send)
 		if admissionErr != nil && previousErr != nil {
 			return backoff.Permanent(fmt.Errorf("%w after: %w", admissionErr, previousErr))
 		} else if admissionErr != nil {
@@ -126,7 +127,8 @@ func (r *Requester) RunRequest(ctx context.Context, request Request, send func(c
 	})
 }
 
-func (r *Requester) runAttempt(ctx context.Context, request Request, send func(context.Context) error,
+func (r *Requester) runAttempt(
+	ctx context.Context, request Request, denials *denialHistory, send func(context.Context) error,
 ) (admissionErr, err error) {
 	var credential *store.Credential
 	if r.credentials.load != nil {
@@ -156,7 +158,7 @@ func (r *Requester) runAttempt(ctx context.Context, request Request, send func(c
 	}
 	release(errors.Is(err, ErrThrottled))
 	current.admissionErr = cmp.Or(current.admissionErr, r.settleKeyFee(ctx, current))
-	if err = r.reviseDenial(ctx, credential, err); err == nil {
+	if err = r.reviseDenial(ctx, credential, denials, err); err == nil {
 		r.hasSucceeded.Store(true)
 	}
 	switch {

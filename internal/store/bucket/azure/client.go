@@ -56,6 +56,8 @@ func classifyError(err error) error {
 		return store.ErrIncomplete
 	case bloberror.BlobArchived, bloberror.BlobBeingRehydrated:
 		return bucket.ErrArchived
+	case bloberror.AuthenticationFailed:
+		return bucket.ErrRevoked
 	case bloberror.LeaseIDMissing:
 		return bucket.ErrRejected
 	case bloberror.ContainerNotFound, bloberror.ContainerBeingDeleted, bloberror.ContainerDisabled:

@@ -115,7 +115,13 @@ func issueCredential(ctx context.Context, credential store.Credential) (store.Cr
 	if err != nil {
 		return credential, err
 	}
-	return fetchToken(ctx, credential, principal)
+	credential, err = fetchToken(ctx, credential, principal)
+	// Without a response, the default chain may lack a login, but a client secret has only met a network error.
+	if failure, isFailure := errors.AsType[*azidentity.AuthenticationFailedError](err); isFailure &&
+		failure.RawResponse == nil {
+		err = bucket.MarkTokenOutage(0, err)
+	}
+	return credential, err
 }
 
 func fetchToken(
@@ -125,6 +131,10 @@ func fetchToken(
 	credential = bucket.RemoveSecrets(credential)
 	credential.AccessToken = token.Token
 	credential.Expiry = token.ExpiresOn
+	if failure, isFailure := errors.AsType[*azidentity.AuthenticationFailedError](err); isFailure &&
+		failure.RawResponse != nil && failure.RawResponse.StatusCode >= http.StatusBadRequest {
+		err = bucket.MarkTokenOutage(failure.RawResponse.StatusCode, err)
+	}
 	return credential, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 
@@ -99,7 +100,19 @@ func fetchToken(credential store.Credential, tokens oauth2.TokenSource) (store.C
 	credential = bucket.RemoveSecrets(credential)
 	credential.AccessToken = bucket.Dereference(token).AccessToken
 	credential.Expiry = bucket.Dereference(token).Expiry
-	return credential, err
+	return credential, markTokenOutage(err)
+}
+
+func markTokenOutage(err error) error {
+	if refusal, hasResponse := errors.AsType[*oauth2.RetrieveError](err); hasResponse {
+		return bucket.MarkTokenOutage(refusal.Response.StatusCode, err)
+	}
+	// The SDK keeps only the text of a service account's network error.
+	if _, isUnsent := errors.AsType[*url.Error](err); isUnsent ||
+		err != nil && strings.Contains(err.Error(), "cannot fetch token") {
+		return bucket.MarkTokenOutage(0, err)
+	}
+	return err
 }
 
 // authorizingTransport adds the request's token, and the project that a requester-pays bucket bills.

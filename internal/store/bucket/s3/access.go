@@ -61,10 +61,11 @@ func setHeaders(headers map[string]string) func(*s3.Options) {
 func encodeTags(tags url.Values) string { return strings.ReplaceAll(tags.Encode(), "+", "%20") }
 
 // repeatRejectedHead calls head again if it is rejected. Its response has no error code, so an expired token looks like
-// an invalid name. A listing in between has a code, and so waits for the renewal.
+// an invalid name, and a revoked key like a missing permission. A listing in between has a code, and so waits for the
+// renewal.
 func (c *client) repeatRejectedHead(ctx context.Context, name string, head func() error) error {
 	err := head()
-	if !store.IsObjectError(err) {
+	if !store.IsObjectError(err) && !errors.Is(err, bucket.ErrDenied) {
 		return err
 	}
 	if _, listErr := c.ListFirstChildren(ctx, name); listErr != nil {

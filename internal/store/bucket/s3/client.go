@@ -57,6 +57,8 @@ func classifyError(err error) error {
 			return bucket.ErrArchived
 		case "ExpiredToken", "TokenRefreshRequired":
 			return bucket.ErrExpired
+		case "InvalidAccessKeyId", "SignatureDoesNotMatch":
+			return bucket.ErrRevoked
 		case "NoSuchBucket", "InvalidToken", "AuthorizationHeaderMalformed",
 			"QuotaExceeded", "XMinioAdminBucketQuotaExceeded":
 			return store.ErrUnavailable
@@ -156,9 +158,9 @@ func convertClass(listed types.Object) store.StorageClass {
 func (c *client) StatObject(ctx context.Context, name string) (object store.Object, err error) {
 	err = c.repeatRejectedHead(ctx, name, func() error {
 		object, err = c.describeObject(ctx, name)
-		return err
+		return c.resolveDenial(ctx, name, err)
 	})
-	return object, c.resolveDenial(ctx, name, err)
+	return object, err
 }
 
 func (c *client) describeObject(ctx context.Context, name string) (store.Object, error) {

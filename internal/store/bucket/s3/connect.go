@@ -3,7 +3,9 @@ package s3
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials/stscreds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/sts"
+	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -86,6 +89,24 @@ func exportCredential(ctx context.Context, credential store.Credential) (store.C
 	return retrieveKeys(ctx, credential, settings.Credentials)
 }
 
+// markTokenOutage recognizes the transient errors of STS. An unreachable metadata service only means that the machine
+// has no credentials.
+func markTokenOutage(err error) error {
+	for cause := err; cause != nil; cause = errors.Unwrap(cause) {
+		operation, isOperation := cause.(*smithy.OperationError) //nolint:errorlint // Operations are nested.
+		if !isOperation || operation.ServiceID != sts.ServiceID {
+			continue
+		}
+		if errors.Is(classifyError(operation), bucket.ErrThrottled) {
+			return bucket.MarkTokenOutage(http.StatusTooManyRequests, err)
+		}
+		if responseErr, wasSent := errors.AsType[*smithyhttp.ResponseError](operation); wasSent {
+			return bucket.MarkTokenOutage(responseErr.HTTPStatusCode(), err)
+		}
+	}
+	return err
+}
+
 func retrieveKeys(ctx context.Context, credential store.Credential, provider aws.CredentialsProvider,
 ) (store.Credential, error) {
 	keys, err := provider.Retrieve(ctx)
@@ -95,7 +116,7 @@ func retrieveKeys(ctx context.Context, credential store.Credential, provider aws
 	if keys.CanExpire {
 		credential.Expiry = keys.Expires
 	}
-	return credential, err
+	return credential, markTokenOutage(err)
 }
 
 // issueCredential assumes the role, if there is one. A compatible server is its own token service.
@@ -104,7 +125,7 @@ func issueCredential(ctx context.Context, credential store.Credential) (store.Cr
 		return credential, nil
 	}
 	options := sts.Options{
-		Region: cmp.Or(credential.Region, defaultRegion),
+		Region: cmp.Or(credential.Region, defaultRegion), Retryer: aws.NopRetryer{},
 		Credentials: credentials.NewStaticCredentialsProvider(
 			credential.AccessKeyID, credential.SecretAccessKey, credential.SessionToken),
 	}
