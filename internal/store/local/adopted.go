@@ -38,7 +38,7 @@ func (w *Writer) SyncObjects(ctx context.Context, keys []string) error {
 	}
 	// A repeated sync would succeed without writing. The job pauses instead, and its next listing hashes the disk's bytes.
 	for _, path := range filePaths {
-		if fd, err := unix.Open(path, unix.O_RDONLY|fileFlags, 0); err == nil {
+		if fd, err := w.store.openDescriptor(path, unix.O_RDONLY, 0); err == nil {
 			dropCachedPages(fd, 0, 0)
 			unix.Close(fd)
 		}

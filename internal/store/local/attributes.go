@@ -3,7 +3,6 @@ package local
 import (
 	"fmt"
 	"io/fs"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,23 +25,28 @@ func isAttributeDenied(err error) bool {
 func (s *Store) probeAttributes(probePath string) (attributeSetter, error) {
 	const probeMode = 0o740
 	probeTime := time.Unix(1e9, 0)
-	if err := os.WriteFile(probePath, nil, stagingMode); err != nil {
+	probe, err := s.confinePath(probePath)
+	if err != nil {
 		return attributeSetter{}, err
 	}
-	defer os.Remove(probePath)
-	setter := attributeSetter{
-		isModeDenied: isAttributeDenied(os.Chmod(probePath, probeMode)),
-		isTimeDenied: isAttributeDenied(os.Chtimes(probePath, probeTime, probeTime)),
+	defer probe.close()
+	if err := probe.writeFile(nil, stagingMode); err != nil {
+		return attributeSetter{}, wrapPathError("write", probePath, err)
 	}
-	info, err := os.Stat(probePath)
-	if err != nil {
+	defer s.discardPath(probePath)
+	setter := attributeSetter{
+		isModeDenied: isAttributeDenied(attributeSetter{}.setPathMode(probe, probeMode)),
+		isTimeDenied: isAttributeDenied(attributeSetter{}.setModTime(probe, store.Object{ModTime: probeTime})),
+	}
+	var status unix.Stat_t
+	if err := probe.readStatus(&status); err != nil {
 		return setter, err
 	}
-	if info.Mode() != probeMode {
+	if status.Mode&0o7777 != probeMode {
 		s.ignoresModes.Store(true)
 		s.Warn(fmt.Sprintf("%q does not store permission bits: the copies have the file system's own", s.root))
 	}
-	if !info.ModTime().Equal(probeTime) {
+	if !time.Unix(status.Mtim.Unix()).Equal(probeTime) {
 		s.Warn(fmt.Sprintf("%q does not store modification times: the copies have their write time", s.root))
 	}
 	return setter, nil
@@ -55,15 +59,34 @@ func (a attributeSetter) setMode(fd int, mode fs.FileMode) error {
 	return unix.Fchmod(fd, uint32(mode))
 }
 
-func (a attributeSetter) setPathMode(path string, mode fs.FileMode) error {
-	if a.isModeDenied {
-		return nil
+// setPathMode opens path, because chmod would follow a symbolic link.
+func (a attributeSetter) setPathMode(path confinedPath, mode fs.FileMode) error {
+	fd, err := path.openDescriptor(unix.O_RDONLY, 0)
+	if err != nil {
+		return err
 	}
-	return os.Chmod(path, mode)
+	defer unix.Close(fd)
+	return a.setMode(fd, mode)
 }
 
-// setModTime sets the modification time of name, relative to directoryFD, without following a symbolic link.
-func (a attributeSetter) setModTime(directoryFD int, name string, source store.Object) error {
+func (w *Writer) setPathMode(path string, mode fs.FileMode) error {
+	return w.store.usePath(
+		"set the mode of",
+		path,
+		func(p confinedPath) error { return w.attributes.setPathMode(p, mode) },
+	)
+}
+
+func (w *Writer) setModTime(path string, source store.Object) error {
+	return w.store.usePath(
+		"set the time of",
+		path,
+		func(p confinedPath) error { return w.attributes.setModTime(p, source) },
+	)
+}
+
+// setModTime sets the modification time of path without following a symbolic link.
+func (a attributeSetter) setModTime(path confinedPath, source store.Object) error {
 	if a.isTimeDenied || source.ModTime.IsZero() {
 		return nil
 	}
@@ -71,5 +94,5 @@ func (a attributeSetter) setModTime(directoryFD int, name string, source store.O
 	if err != nil {
 		return err
 	}
-	return unix.UtimesNanoAt(directoryFD, name, []unix.Timespec{modTime, modTime}, unix.AT_SYMLINK_NOFOLLOW)
+	return unix.UtimesNanoAt(path.parentFD, path.name, []unix.Timespec{modTime, modTime}, unix.AT_SYMLINK_NOFOLLOW)
 }

@@ -63,12 +63,12 @@ func (c *completion) commitUpload(ctx context.Context) error {
 	if err := c.writer.CheckFence(); err != nil {
 		return err
 	}
-	data, err := os.OpenFile(c.directory+dataSuffix, os.O_RDWR|fileFlags, 0)
+	data, err := c.writer.store.openFile(c.directory+dataSuffix, unix.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	defer data.Close()
-	records, err := readPartRecords(c.directory, c.upload)
+	records, err := c.writer.store.readPartRecords(c.directory, c.upload)
 	if err != nil {
 		return err
 	}
@@ -79,16 +79,16 @@ func (c *completion) commitUpload(ctx context.Context) error {
 		}
 		return c.discardCorruptParts(records)
 	}
-	defer os.Remove(c.stagedPath)
+	defer c.writer.store.discardPath(c.stagedPath)
 	if err := c.stageData(ctx, data); err != nil {
 		return err
 	}
 	// The owner keeps write permission until the upload is removed, so that a retry can open the data file.
 	source := c.upload.Source
-	if err := c.writer.attributes.setPathMode(c.stagedPath, selectMode(source)|stagingMode); err != nil {
+	if err := c.writer.setPathMode(c.stagedPath, selectMode(source)|stagingMode); err != nil {
 		return err
 	}
-	if err := c.writer.attributes.setModTime(unix.AT_FDCWD, c.stagedPath, source); err != nil {
+	if err := c.writer.setModTime(c.stagedPath, source); err != nil {
 		return err
 	}
 	if err := c.writer.syncer.syncPaths(ctx, c.stagedPath); err != nil {
@@ -109,24 +109,24 @@ func (c *completion) commitUpload(ctx context.Context) error {
 
 // stageData creates stagedPath such that no PutPart can modify it while data is open.
 func (c *completion) stageData(ctx context.Context, data *os.File) error {
-	isLocked, _, err := waitForLock(ctx, data, unix.LOCK_EX, c.upload.Source.Size)
+	isLocked, _, err := c.writer.store.waitForLock(ctx, data, unix.LOCK_EX, c.upload.Source.Size)
 	if err != nil {
 		return err
 	}
 	if !isLocked {
-		return copyFile(c.stagedPath, data)
+		return c.writer.store.copyFile(c.stagedPath, data)
 	}
-	if err := os.Link(data.Name(), c.stagedPath); err != nil {
+	if err := c.writer.store.linkPath(data.Name(), c.stagedPath); err != nil {
 		return err
 	}
 	// The link is by name, so it must be checked against the locked file.
-	_, err = hasOnlyName(int(data.Fd()), c.stagedPath)
+	_, err = c.writer.store.hasOnlyName(int(data.Fd()), c.stagedPath)
 	return err
 }
 
 // hashFile computes the digest of every part in parallel. A part that the file does not cover keeps a zero digest.
 func (c *completion) hashFile(ctx context.Context, path string) (status unix.Stat_t, err error) {
-	fd, err := unix.Open(path, unix.O_RDONLY|fileFlags, 0)
+	fd, err := c.writer.store.openDescriptor(path, unix.O_RDONLY, 0)
 	if err != nil {
 		return status, err
 	}
@@ -172,7 +172,7 @@ func (c *completion) discardCorruptParts(records []partRecord) error {
 		if !isCorrupt(record) {
 			continue
 		}
-		if err := erasePartRecord(record); err != nil {
+		if err := c.writer.store.erasePartRecord(record); err != nil {
 			return err
 		}
 	}
@@ -188,21 +188,21 @@ func (c *completion) discardUpload() error {
 }
 
 // isRemoved reports whether the name of data no longer refers to it, as after another completion.
-func isRemoved(data *os.File) bool {
-	_, err := hasOnlyName(int(data.Fd()), data.Name())
+func (t *directoryTree) isRemoved(data *os.File) bool {
+	_, err := t.hasOnlyName(int(data.Fd()), data.Name())
 	return err != nil
 }
 
 // findEqualCopy returns the version of an equal file that an earlier upload has published, or "".
-func (c *completion) findEqualCopy(ctx context.Context, staged unix.Stat_t) store.Version {
+func (c *completion) findEqualCopy(ctx context.Context, path confinedPath, staged unix.Stat_t) store.Version {
 	const ownerWrite = 0o200
 	if selectMode(c.upload.Source)&ownerWrite == 0 {
 		staged.Mode &^= ownerWrite
 	}
-	return c.writer.store.findEqualCopy(c.upload.Source, &staged,
-		func(path string, status *unix.Stat_t) (_ bool, err error) {
+	return c.writer.store.findEqualCopy(path, c.upload.Source, &staged,
+		func(status *unix.Stat_t) (_ bool, err error) {
 			published := *c
-			*status, err = published.hashFile(ctx, path)
+			*status, err = published.hashFile(ctx, c.writer.store.resolvePath(c.upload.Source.Key))
 			return slices.Equal(published.digests, c.digests), err
 		})
 }
@@ -210,10 +210,16 @@ func (c *completion) findEqualCopy(ctx context.Context, staged unix.Stat_t) stor
 func (c *completion) publishStaged(ctx context.Context, data *os.File, verified unix.Stat_t) error {
 	w := c.writer
 	source := c.upload.Source
-	staged, err := os.Open(c.stagedPath)
+	stagedPath, err := w.store.confinePath(c.stagedPath)
 	if err != nil {
 		return err
 	}
+	defer stagedPath.close()
+	stagedFD, err := stagedPath.openDescriptor(unix.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	staged := os.NewFile(uintptr(stagedFD), c.stagedPath)
 	defer staged.Close()
 	parents := parentCache{store: w.store}
 	defer parents.close()
@@ -222,9 +228,10 @@ func (c *completion) publishStaged(ctx context.Context, data *os.File, verified 
 		return err
 	}
 	var keptVersion store.Version
-	err = w.store.moveFile(c.stagedPath, parentFD, name, c.upload.KeepsExisting, func() bool {
-		keptVersion = c.findEqualCopy(ctx, verified)
-		return keptVersion != "" || isRemoved(data) || ctx.Err() != nil
+	published := confinedPath{parentFD, name}
+	err = w.store.moveFile(stagedPath, published, c.upload.KeepsExisting, func() bool {
+		keptVersion = c.findEqualCopy(ctx, published, verified)
+		return keptVersion != "" || w.store.isRemoved(data) || ctx.Err() != nil
 	})
 	switch {
 	case keptVersion != "":
@@ -238,11 +245,11 @@ func (c *completion) publishStaged(ctx context.Context, data *os.File, verified 
 	}
 	// A rename keeps its source if an interrupted completion had already published the same inode.
 	// Each unlink changes the ctime, so the version is read last.
-	if err := errors.Join(ignoreMissing(os.Remove(c.stagedPath)), ignoreMissing(w.removeUpload(c.directory))); err != nil {
+	if err := errors.Join(ignoreMissing(stagedPath.removeFile()), ignoreMissing(w.removeUpload(c.directory))); err != nil {
 		return err
 	}
 	if mode := selectMode(source); mode&stagingMode != stagingMode {
-		if err := errors.Join(w.attributes.setMode(int(staged.Fd()), mode), staged.Sync()); err != nil {
+		if err := errors.Join(w.attributes.setMode(stagedFD, mode), staged.Sync()); err != nil {
 			return err
 		}
 	}

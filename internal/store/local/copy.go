@@ -9,8 +9,8 @@ import (
 )
 
 // copyFile creates a file at path with the content of source. It skips holes, such as the missing parts of an upload.
-func copyFile(path string, source *os.File) (err error) {
-	target, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, stagingMode)
+func (t *directoryTree) copyFile(path string, source *os.File) (err error) {
+	target, err := t.openFile(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, stagingMode)
 	if err != nil {
 		return err
 	}

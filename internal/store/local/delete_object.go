@@ -1,9 +1,10 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"io/fs"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -12,21 +13,75 @@ import (
 )
 
 // DeleteObject implements store.Writer.
-func (w *Writer) DeleteObject(ctx context.Context, deletion store.Deletion) error {
-	object, err := w.store.Stat(ctx, deletion.Key)
-	switch {
-	case errors.Is(err, store.ErrNotFound):
-	case err != nil:
+func (w *Writer) DeleteObject(_ context.Context, deletion store.Deletion) error {
+	if err := w.store.validateKey(deletion.Key); err != nil {
 		return err
-	case object.Version != deletion.Version || object.Kind == store.KindDirectory:
-		return fmt.Errorf("%q: %w", deletion.Key, store.ErrChanged)
-	default:
-		if err := w.classifyRemovalError(w.removePath(deletion.Key)); err != nil {
-			return err
-		}
+	}
+	if err := w.classifyRemovalError(w.removeVersion(deletion)); err != nil {
+		return wrapPathError("delete", deletion.Key, err)
 	}
 	w.store.removeEmptyParents(deletion.Key, deletion.KeptDepth)
 	return nil
+}
+
+// removeVersion returns fs.ErrNotExist if the key is absent.
+func (w *Writer) removeVersion(deletion store.Deletion) error {
+	parents := parentCache{store: w.store}
+	defer parents.close()
+	object, err := statKey(&parents, deletion.Key)
+	switch {
+	case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrChanged):
+		return fs.ErrNotExist
+	case err != nil:
+		return err
+	case object.Kind == store.KindDirectory:
+		return store.ErrChanged
+	}
+	prefix, name := splitKey(deletion.Key)
+	published := confinedPath{parents.fd, name}
+	var compared unix.Stat_t
+	if err := published.readStatus(&compared); err != nil {
+		return err
+	}
+	if w.store.computeVersion(deletion.Key, &compared) != deletion.Version {
+		return store.ErrChanged
+	}
+	err = w.store.usePath("move to", w.generateStagingPath(), func(staged confinedPath) error {
+		return removeComparedFile(published, staged, func(moved *unix.Stat_t) bool {
+			moved.Ctim = compared.Ctim // The rename has changed it.
+			return w.store.computeVersion(deletion.Key, moved) == deletion.Version
+		})
+	})
+	return cmp.Or(w.store.syncPath(w.store.resolvePath(prefix)), err)
+}
+
+// removeComparedFile moves published to staged, which is in a writer's directory, and removes it there. No rename is
+// conditional, so it puts back a file that isCompared rejects, and returns store.ErrChanged.
+func removeComparedFile(published, staged confinedPath, isCompared func(*unix.Stat_t) bool) error {
+	// A directory cannot be renamed onto a file, so one that has taken the name never moves.
+	if err := staged.writeFile(nil, stagingMode); err != nil {
+		return err
+	}
+	if err := published.renameTo(staged); err != nil {
+		_ = staged.removeFile() // FinishJob removes what remains.
+		if hasErrno(err, unix.ENOTDIR) {
+			return fs.ErrNotExist
+		}
+		return err
+	}
+	var moved unix.Stat_t
+	statErr := staged.readStatus(&moved)
+	if statErr == nil && isCompared(&moved) {
+		return staged.removeFile()
+	}
+	// A link does not replace a still newer file, but a file of another owner may admit only a rename.
+	err := staged.linkTo(published)
+	if ignoreExisting(err) == nil {
+		err = staged.removeFile()
+	} else {
+		err = staged.renameTo(published)
+	}
+	return cmp.Or(err, statErr, store.ErrChanged)
 }
 
 // removeEmptyParents removes the directories of key beyond keptDepth, up to the first that is not empty.

@@ -45,7 +45,7 @@ func (t *directoryTree) markNewRoot() error {
 	if err := t.createDirectory(temporaryPrefix); err != nil {
 		return err
 	}
-	return os.WriteFile(t.resolvePath(newRootMarker), nil, metadataMode)
+	return t.writeFile(t.resolvePath(newRootMarker), nil, metadataMode)
 }
 
 // recordNewRootMode lets later jobs restrict a root whose first job ended without publishing an object.
@@ -53,7 +53,7 @@ func (s *Store) recordNewRootMode() error {
 	info, err := os.Stat(s.root)
 	if err == nil {
 		marker := store.FormatRootMarker(byte(info.Mode() & groupAndOtherBits))
-		err = os.Rename(s.resolvePath(newRootMarker), s.resolvePath(metadataPrefix+marker))
+		err = s.renamePath(s.resolvePath(newRootMarker), s.resolvePath(metadataPrefix+marker))
 	}
 	return ignoreMissing(err)
 }
@@ -62,9 +62,7 @@ func (s *Store) recordNewRootMode() error {
 // of another source. A root whose mode the user has set loses only the bits that would expose the source.
 func (s *Store) setRootMode(rootFD int, sourceMode byte) error {
 	mode := sourceMode
-	hasFile := func(path string) bool {
-		return unix.Fstatat(rootFD, path, &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW) == nil
-	}
+	hasFile := func(path string) bool { return s.readStatus(s.resolvePath(path), &unix.Stat_t{}) == nil }
 	oldMarker := newRootMarker
 	if !hasFile(oldMarker) {
 		var status unix.Stat_t
@@ -84,7 +82,9 @@ func (s *Store) setRootMode(rootFD int, sourceMode byte) error {
 	if err := setDirectoryMode(rootFD, mode); err != nil {
 		return err
 	}
-	return ignoreMissing(unix.Renameat(rootFD, oldMarker, rootFD, metadataPrefix+store.FormatRootMarker(mode)))
+	return ignoreMissing(
+		s.renamePath(s.resolvePath(oldMarker), s.resolvePath(metadataPrefix+store.FormatRootMarker(mode))),
+	)
 }
 
 // restrictRoot fails if the root, which has status, must lose bits but is shared like /tmp or has another owner.

@@ -1,13 +1,14 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/url"
-	"os"
 	"path"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -41,9 +42,10 @@ func (s *Store) OpenWriter(_ context.Context, jobID, gatewayID string) (store.Wr
 	if err := s.fencer.enforceTombstones(jobID, gatewayID); err != nil {
 		return nil, classifyError(err)
 	}
-	handle, err := os.Open(s.resolvePath(directory))
+	handle, err := s.openFile(s.resolvePath(directory), directoryFlags, 0)
 	if err != nil {
-		return nil, classifyError(err)
+		// A concurrent fence has removed the directory.
+		return nil, classifyError(cmp.Or(s.fencer.enforceTombstones(jobID, gatewayID), err))
 	}
 	w := newWriter(s, handle, jobID, gatewayID)
 	if err := w.prepareStaging(jobID); err != nil {
@@ -57,13 +59,13 @@ func (w *Writer) prepareStaging(jobID string) (err error) {
 		return err
 	}
 	// A staged file has its final mode, but is not below the directories that restrict access to it.
-	if err := w.attributes.setPathMode(w.jobDirectory, 0o700); err != nil {
+	if err := w.setPathMode(w.jobDirectory, 0o700); err != nil {
 		return err
 	}
 	if err := w.store.ancestorSyncer.syncAncestors(locateJob(jobID)); err != nil {
 		return err
 	}
-	return w.store.nameCollisions.probeFileSystem(w.generateStagingPath())
+	return w.store.usePath("probe", w.generateStagingPath(), w.store.nameCollisions.probeFileSystem)
 }
 
 // FenceWriter implements store.Store.
@@ -102,7 +104,7 @@ func (f *fencer) enforceTombstones(jobID, gatewayID string) error {
 
 // enforceTombstone removes directory and returns store.ErrFenced if tombstone exists.
 func (f *fencer) enforceTombstone(directory, tombstone string) error {
-	if _, err := os.Lstat(f.tree.resolvePath(tombstone)); err != nil {
+	if err := f.tree.readStatus(f.tree.resolvePath(tombstone), &unix.Stat_t{}); err != nil {
 		return ignoreMissing(err)
 	}
 	if err := f.revokeDirectory(directory); err != nil {
@@ -126,7 +128,7 @@ func (f *fencer) createTombstone(tombstone string) error {
 	if err := f.tree.createDirectory(path.Dir(tombstone)); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(f.tree.resolvePath(tombstone), os.O_CREATE|os.O_WRONLY|fileFlags, metadataMode)
+	file, err := f.tree.openFile(f.tree.resolvePath(tombstone), unix.O_CREAT|unix.O_WRONLY, metadataMode)
 	if err != nil {
 		return err
 	}
@@ -137,17 +139,14 @@ func (f *fencer) createTombstone(tombstone string) error {
 // not race with a running writer. The removal defeats a system call that had already resolved the directory.
 func (f *fencer) revokeDirectory(directory string) error {
 	parent, name := path.Split(directory)
-	if err := f.tree.checkDirectory(parent); err != nil {
-		return ignoreMissing(err)
-	}
 	revokedPath := f.tree.resolvePath(parent + "revoked-" + name)
-	if err := os.RemoveAll(revokedPath); err != nil {
+	if err := f.tree.removeTree(revokedPath); err != nil {
 		return err
 	}
-	if err := os.Rename(f.tree.resolvePath(directory), revokedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := ignoreMissing(f.tree.renamePath(f.tree.resolvePath(directory), revokedPath)); err != nil {
 		return err
 	}
-	if err := os.RemoveAll(revokedPath); err != nil {
+	if err := f.tree.removeTree(revokedPath); err != nil {
 		return err
 	}
 	return ignoreMissing(f.tree.syncPath(f.tree.resolvePath(parent)))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
@@ -21,7 +20,7 @@ func (w *Writer) replaceByCopy(ctx context.Context, parentFD int, update store.M
 		return "", errors.Join(store.ErrChanged, err)
 	}
 	stagedPath := w.generateStagingPath()
-	defer os.Remove(stagedPath)
+	defer w.store.discardPath(stagedPath)
 	if published.Kind == store.KindSymlink {
 		err = w.copySymlink(ctx, stagedPath, published, source)
 	} else {
@@ -29,14 +28,16 @@ func (w *Writer) replaceByCopy(ctx context.Context, parentFD int, update store.M
 		err = w.copyPublishedFile(ctx, stagedPath, published, source)
 	}
 	var status unix.Stat_t
-	if err := cmp.Or(err, unix.Lstat(stagedPath, &status)); err != nil {
+	if err := cmp.Or(err, w.store.readStatus(stagedPath, &status)); err != nil {
 		return "", err
 	}
 	if current, err := w.store.Stat(ctx, source.Key); err != nil || current.Version != update.Version {
 		return "", errors.Join(store.ErrChanged, err)
 	}
 	_, name := splitKey(source.Key)
-	if err := unix.Renameat(unix.AT_FDCWD, stagedPath, parentFD, name); err != nil {
+	err = w.store.usePath("rename", stagedPath,
+		func(staged confinedPath) error { return staged.renameTo(confinedPath{parentFD, name}) })
+	if err != nil {
 		return "", err
 	}
 	return w.store.readPublishedVersion(parentFD, source.Key, status), nil
@@ -47,15 +48,17 @@ func (w *Writer) copySymlink(ctx context.Context, stagedPath string, published, 
 	if _, err := w.store.ReadRange(ctx, published, 0, target); err != nil {
 		return err
 	}
-	if err := unix.Symlink(string(target), stagedPath); err != nil {
+	err := w.store.usePath("create link", stagedPath,
+		func(staged confinedPath) error { return unix.Symlinkat(string(target), staged.parentFD, staged.name) })
+	if err != nil {
 		return err
 	}
-	return errors.Join(w.attributes.setModTime(unix.AT_FDCWD, stagedPath, source), w.syncer.syncPaths(ctx, w.directory))
+	return errors.Join(w.setModTime(stagedPath, source), w.syncer.syncPaths(ctx, w.directory))
 }
 
 // copyPublishedFile stages the content of published with the mode and time of source, syncs it, and reads it back.
 func (w *Writer) copyPublishedFile(ctx context.Context, stagedPath string, published, source store.Object) error {
-	fd, err := unix.Open(stagedPath, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL|fileFlags, stagingMode)
+	fd, err := w.store.openDescriptor(stagedPath, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL, stagingMode)
 	if err != nil {
 		return err
 	}
@@ -69,7 +72,7 @@ func (w *Writer) copyPublishedFile(ctx context.Context, stagedPath string, publi
 	if err := cmp.Or(err, writeErr, w.attributes.setMode(fd, selectMode(source))); err != nil {
 		return err
 	}
-	if err := w.attributes.setModTime(unix.AT_FDCWD, stagedPath, source); err != nil {
+	if err := w.setModTime(stagedPath, source); err != nil {
 		return err
 	}
 	if err := w.syncer.syncPaths(ctx, stagedPath); err != nil {

@@ -5,10 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"iter"
-	"os"
 	"path"
 	"strings"
 	"sync/atomic"
@@ -60,27 +58,21 @@ func (m *metadataFiles) ReadMetadata(_ context.Context, name string) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	var file *os.File
-	if err = m.tree.checkDirectory(path.Dir(relativePath)); err == nil {
-		file, err = os.OpenFile(m.tree.resolvePath(relativePath), os.O_RDONLY|fileFlags, 0)
-	}
+	content, err := m.tree.readFile(m.tree.resolvePath(relativePath))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("metadata file %q: %w", name, store.ErrNotFound)
-	} else if err != nil {
-		return nil, classifyError(err)
 	}
-	defer file.Close()
-	return io.ReadAll(file)
+	return content, classifyError(err)
 }
 
 // WriteMetadata implements store.Metadata.
 func (m *metadataFiles) WriteMetadata(_ context.Context, name string, content []byte) error {
-	return classifyError(m.commitMetadata(name, content, os.Rename))
+	return classifyError(m.commitMetadata(name, content, m.tree.renamePath))
 }
 
 // CreateMetadata implements store.Metadata.
 func (m *metadataFiles) CreateMetadata(_ context.Context, name string, content []byte) error {
-	err := m.commitMetadata(name, content, os.Link)
+	err := m.commitMetadata(name, content, m.tree.linkPath)
 	if hasErrno(err, unix.EEXIST) {
 		return fmt.Errorf("metadata file %q: %w", name, store.ErrExists)
 	}
@@ -101,8 +93,8 @@ func (m *metadataFiles) commitMetadata(name string, content []byte, publish func
 		return err
 	}
 	temporaryPath := m.tree.resolvePath(temporaryPrefix + rand.Text())
-	defer os.Remove(temporaryPath)
-	if err := os.WriteFile(temporaryPath, content, metadataMode); err != nil {
+	defer m.tree.discardPath(temporaryPath)
+	if err := m.tree.writeFile(temporaryPath, content, metadataMode); err != nil {
 		return err
 	}
 	if err := m.tree.syncPath(temporaryPath); err != nil {
@@ -152,10 +144,7 @@ func (m *metadataFiles) DeleteMetadata(_ context.Context, name string) error {
 		return err
 	}
 	parent := path.Dir(relativePath)
-	if err := m.tree.checkDirectory(parent); err != nil {
-		return classifyError(ignoreMissing(err))
-	}
-	if err := os.RemoveAll(m.tree.resolvePath(relativePath)); err != nil {
+	if err := m.tree.removeTree(m.tree.resolvePath(relativePath)); err != nil {
 		return classifyError(err)
 	}
 	return classifyError(ignoreMissing(m.tree.syncPath(m.tree.resolvePath(parent))))
@@ -163,14 +152,13 @@ func (m *metadataFiles) DeleteMetadata(_ context.Context, name string) error {
 
 // removeStaleTemporaryFiles removes the files of interrupted metadata writes.
 func (m *metadataFiles) removeStaleTemporaryFiles() error {
-	if err := m.tree.checkDirectory(temporaryPrefix); err != nil {
-		return ignoreMissing(err)
-	}
-	entries, err := os.ReadDir(m.tree.resolvePath(temporaryPrefix))
-	for _, entry := range entries {
-		if info, infoErr := entry.Info(); infoErr == nil && time.Since(info.ModTime()) > maxTemporaryFileAge {
-			err = errors.Join(err, os.RemoveAll(m.tree.resolvePath(temporaryPrefix+entry.Name())))
+	removeIfStale := func(file confinedPath) error {
+		var status unix.Stat_t
+		if file.readStatus(&status) == nil && time.Since(time.Unix(status.Mtim.Unix())) > maxTemporaryFileAge {
+			return file.removeTree()
 		}
+		return nil
 	}
-	return err
+	return ignoreMissing(m.tree.usePath("clean", m.tree.resolvePath(temporaryPrefix),
+		func(directory confinedPath) error { return directory.visitChildren(removeIfStale) }))
 }

@@ -91,11 +91,15 @@ func (w *Writer) applyUpdate(ctx context.Context, parents *parentCache, update s
 	if status.Nlink > 1 {
 		return w.replaceByCopy(ctx, parentFD, update)
 	}
-	linkPath := w.generateStagingPath()
-	if err := unix.Linkat(parentFD, name, unix.AT_FDCWD, linkPath, 0); err != nil {
+	linkPath, err := w.store.confinePath(w.generateStagingPath())
+	if err != nil {
 		return "", err
 	}
-	if err := cmp.Or(w.updateLinkedFile(linkPath, source, &status), unix.Unlink(linkPath)); err != nil {
+	defer linkPath.close()
+	if err := (confinedPath{parentFD, name}).linkTo(linkPath); err != nil {
+		return "", err
+	}
+	if err := cmp.Or(w.updateLinkedFile(linkPath, source, &status), linkPath.removeFile()); err != nil {
 		return "", err
 	}
 	return w.store.readPublishedVersion(parentFD, source.Key, status), nil
@@ -103,9 +107,9 @@ func (w *Writer) applyUpdate(ctx context.Context, parents *parentCache, update s
 
 // updateLinkedFile requires that the file at linkPath has status, apart from the ctime that linking has changed.
 // It replaces status with the result.
-func (w *Writer) updateLinkedFile(linkPath string, source store.Object, status *unix.Stat_t) error {
+func (w *Writer) updateLinkedFile(linkPath confinedPath, source store.Object, status *unix.Stat_t) error {
 	expected := *status
-	if err := unix.Lstat(linkPath, status); err != nil {
+	if err := linkPath.readStatus(status); err != nil {
 		return err
 	}
 	expected.Ctim = status.Ctim
@@ -117,5 +121,5 @@ func (w *Writer) updateLinkedFile(linkPath string, source store.Object, status *
 			return err
 		}
 	}
-	return cmp.Or(w.attributes.setModTime(unix.AT_FDCWD, linkPath, source), unix.Lstat(linkPath, status))
+	return cmp.Or(w.attributes.setModTime(linkPath, source), linkPath.readStatus(status))
 }

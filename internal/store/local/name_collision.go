@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -55,24 +56,30 @@ func newNameCollisionChecker() *nameCollisionChecker {
 	}
 }
 
-// probeFileSystem detects folding with a temporary directory at probePath.
-func (c *nameCollisionChecker) probeFileSystem(probePath string) error {
-	if err := ignoreExisting(os.Mkdir(probePath, directoryMode)); err != nil {
+// probeFileSystem detects folding with a temporary directory at probe.
+func (c *nameCollisionChecker) probeFileSystem(probe confinedPath) error {
+	if err := ignoreExisting(unix.Mkdirat(probe.parentFD, probe.name, directoryMode)); err != nil {
 		return err
 	}
-	defer os.RemoveAll(probePath)
-	if err := os.WriteFile(probePath+"/"+probeName, nil, stagingMode); err != nil {
+	defer func() { _ = probe.removeTree() }() // FinishJob removes what remains.
+	fd, err := probe.openDescriptor(directoryFlags, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	if err := (confinedPath{fd, probeName}).writeFile(nil, stagingMode); err != nil {
 		return err
 	}
 	for _, name := range []string{lowerCaseProbeName, decomposedProbeName} {
-		if _, err := os.Lstat(probePath + "/" + name); err == nil {
+		if err := (confinedPath{fd, name}).readStatus(&unix.Stat_t{}); err == nil {
 			c.foldsNames.Store(true)
 		} else if !isMissing(err) {
 			return err
 		}
 	}
-	entries, err := os.ReadDir(probePath)
-	if len(entries) > 0 && entries[0].Name() == decomposedProbeName {
+	var names []string
+	err = scanDirectory(fd, func(name string) { names = append(names, name) })
+	if slices.Contains(names, decomposedProbeName) {
 		c.decomposesNames.Store(true)
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
@@ -16,7 +17,7 @@ import (
 func probeWithAlias(t *testing.T, s *Store, alias string) {
 	probePath := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(probePath, alias), nil, 0o600))
-	require.NoError(t, s.nameCollisions.probeFileSystem(probePath))
+	require.NoError(t, s.nameCollisions.probeFileSystem(confinedPath{unix.AT_FDCWD, probePath}))
 }
 
 // modelFolding gives the names in aliases the behaviour of other spellings on a folding file system:

@@ -64,7 +64,7 @@ func (w *Writer) RecordPart(ctx context.Context, upload store.Upload, part store
 		if err != nil {
 			return err
 		}
-		_, err = w.selectShard(directory).appendRecord(directory+w.logSuffix, part)
+		_, err = w.selectShard(directory).appendRecord(w.store, directory+w.logSuffix, part)
 		return errors.Join(err, unix.Close(fd))
 	})
 	return w.classifyUploadError(upload, err, nil)
@@ -75,11 +75,10 @@ func (w *Writer) openData(directory string) (int, error) {
 	if err := w.CheckFence(); err != nil {
 		return -1, err
 	}
-	if err := ignoreExisting(os.Mkdir(directory, directoryMode)); err != nil {
+	if err := ignoreExisting(w.store.makeDirectory(directory)); err != nil {
 		return -1, err
 	}
-	fd, err := unix.Open(directory+dataSuffix, unix.O_RDWR|unix.O_CREAT|fileFlags, stagingMode)
-	return fd, wrapPathError("open", directory+dataSuffix, err)
+	return w.store.openDescriptor(directory+dataSuffix, unix.O_RDWR|unix.O_CREAT, stagingMode)
 }
 
 func (p *partWrite) commitPart(ctx context.Context) error {
@@ -92,7 +91,7 @@ func (p *partWrite) commitPart(ctx context.Context) error {
 		}
 		isRecorded := false
 		err = runWithSlot(ctx, p.writer.selectShard(p.directory).detachSlot, func() error {
-			records, err := readPartRecords(p.directory, p.upload)
+			records, err := p.writer.store.readPartRecords(p.directory, p.upload)
 			isRecorded = slices.ContainsFunc(records, func(record partRecord) bool { return record.Part == p.part })
 			if err != nil || isRecorded {
 				return err
@@ -137,7 +136,7 @@ func (p *partWrite) writeContent(fd int) (err error) {
 		return cmp.Or(err, errDataInUse)
 	}
 	defer func() { err = errors.Join(err, unix.Flock(fd, unix.LOCK_UN)) }()
-	if isOnlyName, err := hasOnlyName(fd, p.directory+dataSuffix); !isOnlyName {
+	if isOnlyName, err := p.writer.store.hasOnlyName(fd, p.directory+dataSuffix); !isOnlyName {
 		return cmp.Or(ignoreReplaced(err), errDataInUse)
 	}
 	defer startWriteback(fd, p.part)
@@ -151,29 +150,29 @@ func (p *partWrite) writeContent(fd int) (err error) {
 
 // detachData replaces the data file by a private copy, unless it has become writable or has been replaced.
 func (p *partWrite) detachData(ctx context.Context) error {
-	data, err := os.OpenFile(p.directory+dataSuffix, os.O_RDWR|fileFlags, 0)
+	data, err := p.writer.store.openFile(p.directory+dataSuffix, unix.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	defer data.Close()
 	// Parts may be writing to a file with only one name, and would starve an exclusive lock.
 	lockType := unix.LOCK_EX
-	if isOnlyName, _ := hasOnlyName(int(data.Fd()), data.Name()); isOnlyName {
+	if isOnlyName, _ := p.writer.store.hasOnlyName(int(data.Fd()), data.Name()); isOnlyName {
 		lockType = unix.LOCK_SH
 	}
-	isLocked, isOnlyName, err := waitForLock(ctx, data, lockType, p.upload.Source.Size)
+	isLocked, isOnlyName, err := p.writer.store.waitForLock(ctx, data, lockType, p.upload.Source.Size)
 	if err != nil || isLocked && isOnlyName {
 		return ignoreReplaced(err)
 	}
 	copyPath := p.writer.generateStagingPath()
-	defer os.Remove(copyPath)
-	if err := copyFile(copyPath, data); err != nil {
+	defer p.writer.store.discardPath(copyPath)
+	if err := p.writer.store.copyFile(copyPath, data); err != nil {
 		return err
 	}
 	if err := p.writer.syncer.syncPaths(ctx, copyPath); err != nil {
 		return err
 	}
-	if err := os.Rename(copyPath, data.Name()); err != nil {
+	if err := p.writer.store.renamePath(copyPath, data.Name()); err != nil {
 		return err
 	}
 	return p.writer.syncer.syncPaths(ctx, p.directory)
@@ -183,7 +182,7 @@ func (p *partWrite) commitRecord(ctx context.Context) error {
 	w := p.writer
 	var log *logState
 	err := runWithSlot(ctx, w.ioSlots, func() (err error) {
-		log, err = w.selectShard(p.directory).appendRecord(p.directory+w.logSuffix, p.part)
+		log, err = w.selectShard(p.directory).appendRecord(w.store, p.directory+w.logSuffix, p.part)
 		return err
 	})
 	if err != nil {
@@ -200,13 +199,13 @@ func (p *partWrite) commitRecord(ctx context.Context) error {
 }
 
 // waitForLock tries to lock data for about as long as a copy of size bytes would take.
-func waitForLock(ctx context.Context, data *os.File, lockType int, size units.Bytes,
+func (t *directoryTree) waitForLock(ctx context.Context, data *os.File, lockType int, size units.Bytes,
 ) (isLocked, isOnlyName bool, err error) {
 	fd := int(data.Fd())
 	deadline := time.Now().Add(minLockTimeout + units.ConvertSeconds(float64(size)/assumedCopyRate.BytesPerSecond()))
 	for ; ; time.Sleep(lockRetryInterval) {
 		isLocked, lockErr := tryLock(fd, lockType)
-		isOnlyName, nameErr := hasOnlyName(fd, data.Name())
+		isOnlyName, nameErr := t.hasOnlyName(fd, data.Name())
 		if err := errors.Join(lockErr, nameErr, ctx.Err()); err != nil || isLocked || time.Now().After(deadline) {
 			return isLocked, isOnlyName, err
 		}

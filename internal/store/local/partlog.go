@@ -6,9 +6,10 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
-	"os"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -56,8 +57,8 @@ func decodePartRecord(record [partRecordBytes]byte) (store.Part, bool) {
 	return part, encodePartRecord(part) == record
 }
 
-func appendPartRecord(logPath string, part store.Part) (isFirstRecord bool, err error) {
-	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND|fileFlags, stagingMode)
+func (t *directoryTree) appendPartRecord(logPath string, part store.Part) (isFirstRecord bool, err error) {
+	log, err := t.openFile(logPath, unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND, stagingMode)
 	if err != nil {
 		return false, err
 	}
@@ -68,8 +69,8 @@ func appendPartRecord(logPath string, part store.Part) (isFirstRecord bool, err 
 }
 
 // erasePartRecord overwrites a record with zeros. It needs no sync: a record that survives fails verification again.
-func erasePartRecord(record partRecord) error {
-	log, err := os.OpenFile(record.logPath, os.O_WRONLY|fileFlags, 0)
+func (t *directoryTree) erasePartRecord(record partRecord) error {
+	log, err := t.openFile(record.logPath, unix.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
@@ -78,18 +79,23 @@ func erasePartRecord(record partRecord) error {
 }
 
 // readPartRecords returns the valid records of all writers in offset order, including duplicates.
-func readPartRecords(directory string, upload store.Upload) ([]partRecord, error) {
-	entries, err := os.ReadDir(directory)
+func (t *directoryTree) readPartRecords(directory string, upload store.Upload) ([]partRecord, error) {
+	var logNames []string
+	err := t.usePath("read", directory, func(p confinedPath) error {
+		return p.visitChildren(func(child confinedPath) error {
+			if strings.HasPrefix(child.name, logNamePrefix) {
+				logNames = append(logNames, child.name)
+			}
+			return nil
+		})
+	})
 	if err != nil {
 		return nil, err
 	}
 	var records []partRecord
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), logNamePrefix) {
-			continue
-		}
-		logPath := directory + "/" + entry.Name()
-		log, err := os.ReadFile(logPath)
+	for _, name := range slices.Sorted(slices.Values(logNames)) {
+		logPath := directory + "/" + name
+		log, err := t.readFile(logPath)
 		if err != nil {
 			return nil, err
 		}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 
@@ -36,18 +35,18 @@ func (w *Writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 	case batch.directory = <-w.idleDirectories:
 	default:
 		batch.directory = w.generateStagingPath()
-		if err := os.Mkdir(batch.directory, directoryMode); err != nil {
+		if err := w.store.makeDirectory(batch.directory); err != nil {
 			return nil, w.classifyError(err)
 		}
 	}
 	if err := batch.commitObjects(ctx); err != nil {
-		_ = os.RemoveAll(batch.directory) // FinishJob removes what remains.
+		w.store.discardPath(batch.directory)
 		return nil, w.classifyError(err)
 	}
 	select {
 	case w.idleDirectories <- batch.directory:
 	default:
-		os.Remove(batch.directory)
+		w.store.discardPath(batch.directory)
 	}
 	return batch.results, nil
 }
@@ -134,7 +133,7 @@ func (b *objectBatch) processPending(ctx context.Context, step func(parents *par
 			} else {
 				return wrapPathError("write", b.writer.store.resolvePath(key), err)
 			}
-			os.Remove(b.locateStaged(index))
+			b.writer.store.discardPath(b.locateStaged(index))
 		}
 		return nil
 	})
@@ -142,29 +141,35 @@ func (b *objectBatch) processPending(ctx context.Context, step func(parents *par
 
 func (b *objectBatch) locateStaged(index int) string { return b.directory + "/" + strconv.Itoa(index) }
 
-func (b *objectBatch) stageObject(_ *parentCache, index int) (err error) {
+func (b *objectBatch) stageObject(_ *parentCache, index int) error {
 	object := &b.objects[index]
-	path := b.locateStaged(index)
 	switch {
 	case len(object.Content) != int(object.Source.Size) || checksum.HashObject(object.Content) != object.Checksum:
 		return store.ErrCorrupt
 	case strings.HasSuffix(object.Source.Key, "/"):
 		return nil
+	}
+	path, err := b.writer.store.confinePath(b.locateStaged(index))
+	if err != nil {
+		return err
+	}
+	defer path.close()
+	switch {
 	case object.Source.Kind != store.KindSymlink:
 		err = b.createFile(path, object)
 	case len(object.Content) == 0:
 		return unix.EINVAL // symlink would report ENOENT for an empty target.
 	default:
-		err = unix.Symlink(string(object.Content), path)
+		err = unix.Symlinkat(string(object.Content), path.parentFD, path.name)
 	}
 	if err != nil {
 		return err
 	}
-	return b.writer.attributes.setModTime(unix.AT_FDCWD, path, object.Source)
+	return b.writer.attributes.setModTime(path, object.Source)
 }
 
-func (b *objectBatch) createFile(path string, object *store.WholeObject) error {
-	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|fileFlags, stagingMode)
+func (b *objectBatch) createFile(path confinedPath, object *store.WholeObject) error {
+	fd, err := path.openDescriptor(unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, stagingMode)
 	if err != nil {
 		return err
 	}
@@ -174,7 +179,6 @@ func (b *objectBatch) createFile(path string, object *store.WholeObject) error {
 
 func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 	object := &b.objects[index]
-	path := b.locateStaged(index)
 	if strings.HasSuffix(object.Source.Key, "/") {
 		err := b.writer.publishDirectory(object.Source)
 		if err == nil {
@@ -182,25 +186,29 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 		}
 		return err
 	}
+	path, err := b.writer.store.confinePath(b.locateStaged(index))
+	if err != nil {
+		return err
+	}
+	defer path.close()
 	var status unix.Stat_t
 	if isIntact, err := verifyStaged(path, object, &status); err != nil {
 		return err
 	} else if !isIntact {
-		return os.Remove(path) // The object stays pending, so the next attempt writes it again.
+		return path.removeFile() // The object stays pending, so the next attempt writes it again.
 	}
 	parentFD, name, err := parents.createParent(object.Source)
 	if err != nil {
 		return err
 	}
-	err = b.writer.store.moveFile(path, parentFD, name, object.KeepsExisting, func() bool {
-		b.results[index].Version = b.writer.store.findEqualCopy(object.Source, &status,
-			func(path string, status *unix.Stat_t) (bool, error) {
-				return verifyStaged(path, object, status)
-			})
+	published := confinedPath{parentFD, name}
+	err = b.writer.store.moveFile(path, published, object.KeepsExisting, func() bool {
+		b.results[index].Version = b.writer.store.findEqualCopy(published, object.Source, &status,
+			func(status *unix.Stat_t) (bool, error) { return verifyStaged(published, object, status) })
 		return b.results[index].Version != ""
 	})
 	if errors.Is(err, errAlreadyPublished) {
-		return os.Remove(path)
+		return path.removeFile()
 	} else if err != nil {
 		return err
 	}
@@ -208,22 +216,21 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 	return nil
 }
 
-// findEqualCopy returns the version of a durable published file that equals the staged one, or "".
+// findEqualCopy returns the version of published if it is durable and equals the staged file, and otherwise "".
 // compareContent also stores the status of the file that it has read.
 func (s *Store) findEqualCopy(
-	source store.Object, staged *unix.Stat_t, compareContent func(string, *unix.Stat_t) (bool, error),
+	published confinedPath, source store.Object, staged *unix.Stat_t, compareContent func(*unix.Stat_t) (bool, error),
 ) store.Version {
 	var status unix.Stat_t
-	path := s.resolvePath(source.Key)
 	// A second link may be the staging name of another writer, whose removal will change the version.
-	if unix.Lstat(path, &status) != nil || status.Nlink != 1 ||
+	if published.readStatus(&status) != nil || status.Nlink != 1 ||
 		status.Size != staged.Size || status.Mode != staged.Mode || status.Mtim != staged.Mtim && !source.ModTime.IsZero() {
 		return ""
 	}
-	if isEqual, err := compareContent(path, &status); !isEqual || err != nil {
+	if isEqual, err := compareContent(&status); !isEqual || err != nil {
 		return ""
 	}
-	if source.Kind != store.KindSymlink && syncPath(path) != nil {
+	if source.Kind != store.KindSymlink && s.syncConfinedPath(s.resolvePath(source.Key)) != nil {
 		return ""
 	}
 	return s.computeVersion(source.Key, &status)
@@ -235,36 +242,34 @@ var errAlreadyPublished = errors.New("another write has published the object")
 // between directories of one file system. Only an existing name needs a rename. If isPublished accepts the existing
 // file, which may have a receipt, moveFile keeps it and returns errAlreadyPublished. With keepsExisting, it never
 // renames.
-func (t *directoryTree) moveFile(
-	stagedPath string, parentFD int, name string, keepsExisting bool, isPublished func() bool,
-) error {
-	err := unix.Linkat(unix.AT_FDCWD, stagedPath, parentFD, name, 0)
+func (t *directoryTree) moveFile(staged, published confinedPath, keepsExisting bool, isPublished func() bool) error {
+	err := staged.linkTo(published)
 	if hasErrno(err, unix.EEXIST) {
-		if err := t.nameCollisions.checkExisting(parentFD, name); err != nil {
+		if err := t.nameCollisions.checkExisting(published.parentFD, published.name); err != nil {
 			return err
 		}
 		if isPublished() {
 			return errAlreadyPublished
 		}
 		if !keepsExisting {
-			return unix.Renameat(unix.AT_FDCWD, stagedPath, parentFD, name)
+			return staged.renameTo(published)
 		}
-		err = checkLinked(stagedPath, parentFD, name)
+		err = checkLinked(staged, published)
 	}
 	if err != nil {
 		return err
 	}
-	return unix.Unlink(stagedPath)
+	return staged.removeFile()
 }
 
-// checkLinked returns nil if name is already a link to the staged file, as after an interrupted completion or a
+// checkLinked returns nil if path is already a link to the staged file, as after an interrupted completion or a
 // retransmitted NFS request. It returns EISDIR for a directory and store.ErrExists for any other file.
-func checkLinked(stagedPath string, parentFD int, name string) error {
+func checkLinked(stagedPath, path confinedPath) error {
 	var staged, existing unix.Stat_t
-	if err := unix.Lstat(stagedPath, &staged); err != nil {
+	if err := stagedPath.readStatus(&staged); err != nil {
 		return err
 	}
-	switch err := unix.Fstatat(parentFD, name, &existing, unix.AT_SYMLINK_NOFOLLOW); {
+	switch err := path.readStatus(&existing); {
 	case err != nil:
 		return cmp.Or(ignoreMissing(err), store.ErrExists)
 	case existing.Dev == staged.Dev && existing.Ino == staged.Ino:
@@ -277,14 +282,15 @@ func checkLinked(stagedPath string, parentFD int, name string) error {
 
 // verifyStaged reads a staged file back, compares it with the content whose checksum stageObject verified,
 // and stores its status.
-func verifyStaged(path string, object *store.WholeObject, status *unix.Stat_t) (isIntact bool, err error) {
+func verifyStaged(path confinedPath, object *store.WholeObject, status *unix.Stat_t) (isIntact bool, err error) {
 	if object.Source.Kind == store.KindSymlink {
-		target, err := os.Readlink(path)
-		return target == string(object.Content), errors.Join(err, unix.Lstat(path, status))
+		target := make([]byte, len(object.Content)+1)
+		length, err := unix.Readlinkat(path.parentFD, path.name, target)
+		return err == nil && bytes.Equal(target[:length], object.Content), errors.Join(err, path.readStatus(status))
 	}
-	fd, err := unix.Open(path, unix.O_RDONLY|noAccessTimeFlag|fileFlags, 0)
+	fd, err := path.openDescriptor(unix.O_RDONLY|noAccessTimeFlag, 0)
 	if errors.Is(err, unix.EPERM) { // A mount that maps users, such as NFS, gave the file another owner.
-		fd, err = unix.Open(path, unix.O_RDONLY|fileFlags, 0)
+		fd, err = path.openDescriptor(unix.O_RDONLY, 0)
 	}
 	if err != nil {
 		return false, err
@@ -309,5 +315,8 @@ func (w *Writer) publishDirectory(source store.Object) error {
 		return err
 	}
 	defer unix.Close(fd)
-	return errors.Join(w.attributes.setMode(fd, selectMode(source)), w.attributes.setModTime(fd, ".", source))
+	return errors.Join(
+		w.attributes.setMode(fd, selectMode(source)),
+		w.attributes.setModTime(confinedPath{fd, "."}, source),
+	)
 }

@@ -57,10 +57,11 @@ func Open(root string, syncMode SyncMode) (*Store, error) {
 		Warn: func(string) {},
 		directoryTree: directoryTree{
 			root: absoluteRoot, nameCollisions: newNameCollisionChecker(), runLimitBytes: extsort.DefaultRunBytes,
-			syncMode: syncMode, syncPath: syncPath, syncFileSystem: syncFileSystem,
+			syncMode: syncMode, syncFileSystem: syncFileSystem,
 		},
 	}
 	tree := &s.directoryTree
+	tree.syncPath = tree.syncConfinedPath
 	s.ancestorSyncer = newSyncer(tree, nil)
 	s.versionReader = versionReader{tree: tree}
 	s.metadataFiles = metadataFiles{tree: tree, syncer: s.ancestorSyncer}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/base/groupcommit"
 )
@@ -182,15 +181,6 @@ func (s *syncer) recordSyncDuration(duration time.Duration) {
 		s.isSuspended.Store(true)
 		time.AfterFunc(suspensionFactor*duration, func() { s.isSuspended.Store(false) })
 	}
-}
-
-func syncPath(path string) error {
-	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return file.Sync()
 }
 
 // syncAncestors makes the name of relativePath durable, without syncfs.

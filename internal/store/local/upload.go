@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -60,9 +59,9 @@ func tryLock(fd, lockType int) (isLocked bool, err error) {
 }
 
 // hasOnlyName reports whether path is the only link to the open file. It returns errReplaced if path is not one.
-func hasOnlyName(fd int, path string) (bool, error) {
+func (t *directoryTree) hasOnlyName(fd int, path string) (bool, error) {
 	var opened, named unix.Stat_t
-	if err := errors.Join(unix.Fstat(fd, &opened), unix.Lstat(path, &named)); err != nil {
+	if err := errors.Join(unix.Fstat(fd, &opened), t.readStatus(path, &named)); err != nil {
 		return false, err
 	}
 	if opened.Ino != named.Ino {
@@ -82,8 +81,8 @@ func (w *Writer) ListParts(ctx context.Context, upload store.Upload) ([]store.Pa
 	}
 	var records []partRecord
 	err = runWithSlot(ctx, w.ioSlots, func() (err error) {
-		if _, err = os.Lstat(directory + dataSuffix); err == nil {
-			records, err = readPartRecords(directory, upload)
+		if err = w.store.readStatus(directory+dataSuffix, &unix.Stat_t{}); err == nil {
+			records, err = w.store.readPartRecords(directory, upload)
 		}
 		return err
 	})
@@ -93,12 +92,12 @@ func (w *Writer) ListParts(ctx context.Context, upload store.Upload) ([]store.Pa
 // removePublishedUpload finishes a completion that was interrupted after its publication. The remaining link
 // must be removed before a receipt records the object's version, because its removal changes the ctime.
 func (w *Writer) removePublishedUpload(ctx context.Context, directory, key string) error {
-	data, err := os.OpenFile(directory+dataSuffix, os.O_RDWR|fileFlags, 0)
+	data, err := w.store.openFile(directory+dataSuffix, unix.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	defer data.Close()
-	if _, err := hasOnlyName(int(data.Fd()), w.store.resolvePath(key)); err != nil {
+	if _, err := w.store.hasOnlyName(int(data.Fd()), w.store.resolvePath(key)); err != nil {
 		return nil //nolint:nilerr // The key is not a link to the data file.
 	}
 	// A running completion holds the lock, and removes the upload itself.
@@ -125,11 +124,11 @@ func (w *Writer) AbortUpload(ctx context.Context, upload store.Upload) error {
 // removeUpload first moves the upload into the writer's directory, which is atomic and fails if the writer is fenced.
 func (w *Writer) removeUpload(directory string) error {
 	removedPath := w.generateStagingPath()
-	if err := os.Rename(directory, removedPath); err != nil {
+	if err := w.store.renamePath(directory, removedPath); err != nil {
 		return err
 	}
 	// A system call of a duplicate PutPart can still add a file, and FinishJob removes it.
-	if err := os.RemoveAll(removedPath); !hasErrno(err, unix.ENOTEMPTY) {
+	if err := w.store.removeTree(removedPath); !hasErrno(err, unix.ENOTEMPTY) {
 		return err
 	}
 	return nil

@@ -38,10 +38,10 @@ func (w *Writer) selectShard(directory string) *uploadShard {
 	return &w.uploadShards[xxhash.Sum64String(directory)%uploadShardCount]
 }
 
-func (s *uploadShard) appendRecord(logPath string, part store.Part) (*logState, error) {
+func (s *uploadShard) appendRecord(target *Store, logPath string, part store.Part) (*logState, error) {
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
-	isFirstRecord, err := appendPartRecord(logPath, part)
+	isFirstRecord, err := target.appendPartRecord(logPath, part)
 	if isFirstRecord || s.lastLog == nil || s.lastLog.path != logPath {
 		s.lastLog = &logState{path: logPath}
 	}

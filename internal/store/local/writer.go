@@ -26,8 +26,8 @@ const (
 	defaultDirectoryMode fs.FileMode = 0o755
 )
 
-// Writer implements store.Writer. It accesses its directory only by absolute path, never by descriptor,
-// so each system call passes through the name that a fence removes.
+// Writer implements store.Writer. It resolves the path of its directory again for each file,
+// so each passes through the name that a fence removes.
 type Writer struct {
 	store           *Store
 	syncer          *syncer
@@ -77,7 +77,7 @@ func (w *Writer) generateStagingPath() string { return w.directory + "/" + rand.
 
 // CheckFence returns store.ErrFenced if the root exists and the writer's directory does not.
 func (w *Writer) CheckFence() error {
-	if _, err := os.Lstat(w.directory); !errors.Is(err, fs.ErrNotExist) {
+	if err := w.store.readStatus(w.directory, &unix.Stat_t{}); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := w.store.checkDirectory(""); err != nil {
@@ -87,8 +87,9 @@ func (w *Writer) CheckFence() error {
 }
 
 // classifyError attributes a missing path to the fence if the writer is fenced.
+// NFS reports ESTALE for the descriptor of a directory that another client has removed.
 func (w *Writer) classifyError(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || hasErrno(err, unix.ESTALE) {
 		if fenceErr := w.CheckFence(); fenceErr != nil {
 			err = fenceErr
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
 )
 
 // These methods rename a file into or out of the writer's directory, so removing that directory fences them.
@@ -13,10 +12,10 @@ import (
 func (w *Writer) WriteMetadata(_ context.Context, name string, content []byte) error {
 	stagingPath := w.generateStagingPath()
 	return w.classifyError(w.store.commitMetadata(name, content, func(temporaryPath, finalPath string) error {
-		if err := os.Rename(temporaryPath, stagingPath); err != nil {
+		if err := w.store.renamePath(temporaryPath, stagingPath); err != nil {
 			return err
 		}
-		return os.Rename(stagingPath, finalPath)
+		return w.store.renamePath(stagingPath, finalPath)
 	}))
 }
 
@@ -39,19 +38,16 @@ func (w *Writer) classifyRemovalError(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = w.CheckFence()
 	}
-	return classifyError(err)
+	return w.classifyError(err)
 }
 
 func (w *Writer) removePath(relativePath string) error {
 	parent, _ := splitKey(relativePath)
-	if err := w.store.checkDirectory(parent); err != nil {
-		return err
-	}
 	stagingPath := w.generateStagingPath()
-	if err := os.Rename(w.store.resolvePath(relativePath), stagingPath); err != nil {
+	if err := w.store.renamePath(w.store.resolvePath(relativePath), stagingPath); err != nil {
 		return err
 	}
-	if err := os.RemoveAll(stagingPath); err != nil {
+	if err := w.store.removeTree(stagingPath); err != nil {
 		return err
 	}
 	return w.store.syncPath(w.store.resolvePath(parent))

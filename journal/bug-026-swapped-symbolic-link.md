@@ -1,0 +1,10 @@
+# Bug 26: a swapped symbolic link led a deletion out of the destination
+
+- **Found by** a model testing the product.
+- **Symptom.** A partner replaced `.hopcopy/tmp` with a link while a job emptied it. The job deleted another partner's copy.
+- **Cause.** The directory store checked a directory once and then used absolute paths. So did staging, parts, fences, metadata, `--delete` and withdrawals.
+- **Fix.** Every call that opens, changes or removes something below the root gets a descriptor of the parent, which is opened without following links, and one name
+  that it does not follow (`store/local/confined_path.go`). The path is resolved again for each file, so renaming a writer's directory still fences it.
+- **Rejected.** `os.Root`: it follows a link that stays inside the root, so `tmp` could still lead to verified objects.
+- **Cost.** Four more system calls for each path on Linux, and two for each component elsewhere. In turn, a staged file's path is resolved less often.
+- **Tests.** `TestOpenWriterFollowsNoLinkThatReplacesADirectory`, `TestMetadataWriteFollowsNoLinkThatAppearsDuringIt`, `TestCleanupFollowsNoLinkThatAppearsDuringIt`.
