@@ -55,7 +55,7 @@ func (p *Provider) ApplyStartResult(g *Gateway, err error, hasReportedVMs bool) 
 	case err == nil:
 		p.confirmStart(g)
 	case g.Record.IsStartConfirmed:
-	case errors.Is(err, provision.ErrNoCapacity) && g.IsBooting():
+	case errors.Is(err, provision.ErrNoCapacity):
 		g.Account.Cancel()
 		p.fleet.RemoveGateway(g)
 		_, isExplained := errors.AsType[*provision.RefusalError](err)
