@@ -3,9 +3,40 @@ package machine
 import (
 	"slices"
 	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
+
+// ChooseAbandonedState returns the state of a job that was active when its rented coordinator ended.
+func ChooseAbandonedState(spec *hopcopyv1.JobSpec) hopcopyv1.JobState {
+	if spec.GetDryRun() {
+		return stateFailed
+	}
+	return statePaused
+}
+
+// stopAbandonedJob returns the mark to restore j from. If an earlier rented coordinator left j active, that is a newer
+// mark in which it has stopped, as clients have reported since. Only a cancel or a failure still removes staged data.
+func stopAbandonedJob(j *job, mark *wire.Mark) *wire.Mark {
+	rental := j.cluster.config.Rental.Coordinator
+	sequence := max(mark.GetSequence(), j.checkpoint.Sequence) // Sequences follow the clock.
+	isOfEarlierRental := rental.Name != "" && time.Unix(0, int64(sequence)).Before(rental.StartTime)
+	if !isOfEarlierRental || !mark.GetJob().GetState().IsActive() ||
+		mark.Outcome == stateCanceled || mark.Outcome == stateFailed {
+		return mark
+	}
+	mark = proto.CloneOf(mark)
+	mark.Sequence = sequence + 1
+	mark.Job.State = ChooseAbandonedState(mark.Job.Spec)
+	mark.Job.Reason = "the coordinator was lost"
+	mark.Outcome = mark.Job.State
+	mark.StopCause = causeOther
+	return mark
+}
 
 // applyCoordinatorRental charges a rented coordinator to its first job, and pauses every job before its VM ends.
 func applyCoordinatorRental(j *job) {

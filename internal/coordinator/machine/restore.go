@@ -70,7 +70,7 @@ func (m *Machine) FinishRestore(marks []*wire.Mark) {
 	for _, j := range m.cluster.jobs {
 		j.rollback.SetRestoredEpoch(j.progress.TopologyEpoch)
 		j.storage.AddChanges(storage.Status)
-		compareWithMark(j, marksByJobID[j.id])
+		compareWithMark(j, stopAbandonedJob(j, marksByJobID[j.id]))
 		if !j.isIdle() && !j.fleet.Contains(hasLease) {
 			j.pass.MarkStale()
 		}

@@ -31,6 +31,8 @@ type CoordinatorRental struct {
 	// Name stands for the region in the job's bill.
 	Name string
 	Cost units.Money
+	// StartTime precedes every spend mark that this coordinator issues.
+	StartTime time.Time
 	// PauseTime leaves the jobs enough time to release their gateways.
 	PauseTime time.Time
 	// ComputeNextCost returns what the coordinator of a rerun adds to a cap.
