@@ -38,35 +38,44 @@ func testEachDriver(
 	t *testing.T, buildConfig func(region string) fakecloud.Config, test func(*testing.T, driverFixture),
 ) {
 	for _, name := range []string{sourceRegion, gcpRegion, azureRegion, akamaiRegion} {
-		provider, region := cloud.SplitRegion(name)
-		t.Run(provider, func(t *testing.T) {
-			config := buildConfig(name)
-			config.Regions = regions
-			f := driverFixture{cloud: fakecloud.Start(t, config), request: cloud.Request{
-				Name: "gw-1", Region: region, InstanceType: instanceTypes[provider], NetworkClass: networkClasses[provider],
-				BootScript: listeningScript, TerminationTime: time.Now().Add(time.Hour),
-			}}
-			for _, variable := range f.cloud.WriteHome(t.TempDir()) {
-				key, value, _ := strings.Cut(variable, "=")
-				t.Setenv(key, value)
-			}
-			// The SDK has already resolved the paths of its files.
-			t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.ExpandEnv("$HOME/.aws/credentials"))
-			t.Setenv("AWS_CONFIG_FILE", os.DevNull)
-			var err error
-			f.Driver, err = providers.Connect(t.Context(), provider, "cluster-1")
-			require.NoError(t, err)
-			for range 2 {
-				require.NoError(t, f.PrepareRegion(t.Context(), region))
-			}
-			test(t, f)
-			require.NoError(t, cloud.DeleteCluster(t.Context(), map[string]cloud.Driver{provider: f.Driver}, io.Discard))
-			require.Empty(t, f.cloud.ListResources())
-			for _, vm := range f.cloud.ListVMs() {
-				require.True(t, vm.IsDeleted)
-			}
-		})
+		testDriver(t, name, buildConfig(name), test)
 	}
+}
+
+// testDriver runs test with the prepared region regionName of a new cloud.
+func testDriver(t *testing.T, regionName string, config fakecloud.Config, test func(*testing.T, driverFixture)) {
+	provider, region := cloud.SplitRegion(regionName)
+	t.Run(provider, func(t *testing.T) {
+		config.Regions = regions
+		f := driverFixture{cloud: fakecloud.Start(t, config), request: cloud.Request{
+			Name: "gw-1", Region: region, InstanceType: instanceTypes[provider], NetworkClass: networkClasses[provider],
+			BootScript: listeningScript, TerminationTime: time.Now().Add(time.Hour),
+		}}
+		for _, variable := range f.cloud.WriteHome(t.TempDir()) {
+			key, value, _ := strings.Cut(variable, "=")
+			t.Setenv(key, value)
+		}
+		// The SDK has already resolved the paths of its files.
+		t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.ExpandEnv("$HOME/.aws/credentials"))
+		t.Setenv("AWS_CONFIG_FILE", os.DevNull)
+		var err error
+		f.Driver, err = providers.Connect(t.Context(), provider, "cluster-1")
+		require.NoError(t, err)
+		for range 2 {
+			require.NoError(t, f.PrepareRegion(t.Context(), region))
+		}
+		test(t, f)
+		require.NoError(t, cloud.DeleteCluster(t.Context(), map[string]cloud.Driver{provider: f.Driver}, io.Discard))
+		require.Empty(t, f.cloud.ListResources())
+		for _, vm := range f.cloud.ListVMs() {
+			require.True(t, vm.IsDeleted)
+		}
+	})
+}
+
+func isPortOpen(vm cloud.VM, port string) bool {
+	conn, err := net.DialTimeout("tcp", net.JoinHostPort(vm.Address, port), pollInterval)
+	return err == nil && conn.Close() == nil
 }
 
 func requireRefusal(t *testing.T, expected provision.RefusalKind, err error) {
@@ -101,12 +110,8 @@ func TestDriverRentsVMsUpToTheQuota(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, vms, 2)
 
-		isOpen := func(port string) bool {
-			conn, err := net.DialTimeout("tcp", net.JoinHostPort(vm.Address, port), pollInterval)
-			return err == nil && conn.Close() == nil
-		}
-		harness.WaitUntil(ctx, t, pollInterval, "the gateway port is open", func() bool { return isOpen("7401") })
-		require.False(t, isOpen("22"))
+		harness.WaitUntil(ctx, t, pollInterval, "the gateway port is open", func() bool { return isPortOpen(vm, "7401") })
+		require.False(t, isPortOpen(vm, "22"))
 		for range 2 {
 			require.NoError(t, f.DeleteVM(ctx, vm.Region, vm.Name))
 		}

@@ -1,6 +1,7 @@
 package fakecloud
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -71,7 +72,18 @@ func (a akamaiAPI) createLinode(r request) (int, any) {
 		Region: "akamai:" + getText(r.body, "region"), InstanceType: getText(r.body, "type"),
 		BootScript: decodeBase64(getText(r.body, "metadata.user_data")),
 	}
-	if getText(r.body, "firewall_id") == "1" {
+	generation := cmp.Or(getText(r.body, "interface_generation"), a.config.LinodeGeneration, "linode")
+	firewallField := "firewall_id"
+	switch {
+	case generation != cmp.Or(a.config.LinodeGeneration, generation):
+		return buildLinodeError(http.StatusBadRequest, "the account does not allow this interface_generation")
+	case generation == "legacy_config":
+	case getField(r.body, "interfaces.public") == nil:
+		return buildLinodeError(http.StatusBadRequest, "a booted Linode needs an interface")
+	default:
+		firewallField = "interfaces.firewall_id"
+	}
+	if getText(r.body, firewallField) == "1" {
 		vm.firewall = linodeFirewallPrefix + tag
 	}
 	if a.createVM(vm) != nil {

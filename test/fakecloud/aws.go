@@ -7,9 +7,16 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/hopcopy/hopcopy/test/bucketserver"
 )
 
 type awsAPI struct{ *Cloud }
+
+type awsRole struct {
+	permissionsBoundary string
+	tagKeys             map[string]bool
+}
 
 func (a awsAPI) listRoutes() map[string]handler {
 	routes := map[string]handler{
@@ -24,7 +31,17 @@ func (a awsAPI) listRoutes() map[string]handler {
 	for pattern, serve := range routes {
 		routes[pattern] = a.authorizeRequests(serve)
 	}
+	routes["POST /aws/STS"] = assumeRole
 	return routes
+}
+
+// assumeRole returns the account's key, with the requested expiry.
+func assumeRole(r request) (int, any) {
+	duration, _ := time.ParseDuration(r.FormValue("DurationSeconds") + "s")
+	return http.StatusOK, fmt.Sprintf("<AssumeRoleResult><Credentials><AccessKeyId>%s</AccessKeyId>"+
+		"<SecretAccessKey>%s</SecretAccessKey><SessionToken></SessionToken><Expiration>%s</Expiration>"+
+		"</Credentials></AssumeRoleResult>",
+		awsKeyID, bucketserver.SecretKey, time.Now().Add(duration).UTC().Format(time.RFC3339))
 }
 
 // deleteResource deletes the resource that is named like the request's path.
@@ -157,9 +174,16 @@ func (a awsAPI) serveIAM(r request) (int, any) {
 		return http.StatusNotFound, "<Error><Code>NoSuchEntity</Code></Error>"
 	case action == "CreateRole":
 		a.resources[arn] = ""
-		a.roleBoundaries[arn] = r.FormValue("PermissionsBoundary")
+		a.roles[arn] = awsRole{r.FormValue("PermissionsBoundary"), map[string]bool{r.FormValue("Tags.member.1.Key"): true}}
+	case action == "TagRole":
+		a.roles[arn].tagKeys[r.FormValue("Tags.member.1.Key")] = true
 	case action == "GetRole":
-		return http.StatusOK, "<GetRoleResult><Role><Arn>" + arn + "</Arn></Role></GetRoleResult>"
+		var tags strings.Builder
+		for key := range a.roles[arn].tagKeys {
+			fmt.Fprintf(&tags, "<member><Key>%s</Key></member>", key)
+		}
+		return http.StatusOK, fmt.Sprintf("<GetRoleResult><Role><Arn>%s</Arn><Tags>%s</Tags></Role></GetRoleResult>",
+			arn, &tags)
 	case action == "DeleteRole" && a.resources[arn] != "":
 		return http.StatusConflict, "<Error><Code>DeleteConflict</Code></Error>"
 	case action == "DeleteRole":

@@ -60,7 +60,7 @@ func listRequiredActions(r request) map[string]string {
 // authorizeRequests rejects the requests that IsAllowedOnAWS does not allow.
 func (a awsAPI) authorizeRequests(serve handler) handler {
 	return func(r request) (int, any) {
-		boundary := cmp.Or(r.FormValue("PermissionsBoundary"), a.roleBoundaries[formatRoleARN(r)])
+		boundary := cmp.Or(r.FormValue("PermissionsBoundary"), a.roles[formatRoleARN(r)].permissionsBoundary)
 		for action, resource := range listRequiredActions(r) {
 			if !IsAllowedOnAWS(action, resource, boundary) {
 				return http.StatusForbidden, "<Error><Code>AccessDenied</Code><Message>" + action + "</Message></Error>"

@@ -14,6 +14,8 @@ const (
 	groupPattern     = subscriptionPath + "/resourceGroups/{group}"
 	machinesPath     = "/providers/Microsoft.Compute/virtualMachines"
 	addressesPath    = "/providers/Microsoft.Network/publicIPAddresses/"
+
+	deploymentPollInterval = 50 * time.Millisecond
 )
 
 type azureAPI struct{ *Cloud }
@@ -29,7 +31,8 @@ func (a azureAPI) listRoutes() map[string]handler {
 
 		groupPattern:                            a.serveGroup,
 		"PUT " + deploymentPattern:              a.deployTemplate,
-		"GET " + deploymentPattern:              a.getOperation,
+		"GET " + deploymentPattern:              a.getDeployment,
+		"POST " + deploymentPattern + "/cancel": a.cancelDeployment,
 		"GET " + groupPattern + machinesPath:    a.listMachines,
 		groupPattern + machinesPath + "/{name}": a.serveMachine,
 		groupPattern + addressesPath + "{name}": a.serveMachine,
@@ -74,6 +77,15 @@ func (a azureAPI) deployTemplate(r request) (int, any) {
 	if !a.hasResource(getGroupID(r)) {
 		return buildAzureError(http.StatusNotFound, "ResourceGroupNotFound")
 	}
+	if a.config.IsDeploymentHeld != nil && strings.HasPrefix(r.PathValue("name"), "gw-") && a.config.IsDeploymentHeld() {
+		a.setDeploymentState(r.URL.Path, "Running")
+		a.scheduleAction(time.Now().Add(deploymentPollInterval), func() {
+			if a.isDeploymentRunning(r.URL.Path) {
+				a.deployTemplate(r)
+			}
+		})
+		return http.StatusCreated, object{}
+	}
 	resources, _ := getField(r.body, "properties.template.resources").([]any)
 	propertiesByID := object{}
 	for _, resource := range resources {
@@ -82,8 +94,32 @@ func (a azureAPI) deployTemplate(r request) (int, any) {
 			return http.StatusBadRequest, object{"error": object{"code": "InvalidTemplateDeployment", "details": details}}
 		}
 	}
-	a.operations[r.URL.Path] = object{"properties": object{"provisioningState": "Succeeded"}}
+	a.setDeploymentState(r.URL.Path, "Succeeded")
 	return http.StatusCreated, object{}
+}
+
+func (a azureAPI) setDeploymentState(id, state string) {
+	a.operations[id] = object{"properties": object{"provisioningState": state}}
+}
+
+func (a azureAPI) isDeploymentRunning(id string) bool {
+	return getText(a.operations[id], "properties.provisioningState") == "Running"
+}
+
+func (a azureAPI) getDeployment(r request) (int, any) {
+	if a.operations[r.URL.Path] == nil {
+		return buildAzureError(http.StatusNotFound, "DeploymentNotFound")
+	}
+	return a.getOperation(r)
+}
+
+func (a azureAPI) cancelDeployment(r request) (int, any) {
+	id := path.Dir(r.URL.Path)
+	if !a.isDeploymentRunning(id) {
+		return buildAzureError(http.StatusConflict, "DeploymentCannotBeCancelled")
+	}
+	a.setDeploymentState(id, "Canceled")
+	return http.StatusNoContent, nil
 }
 
 // deployResource stores the ports of a security group also as the value of each subnet that uses it.

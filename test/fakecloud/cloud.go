@@ -47,6 +47,11 @@ type Config struct {
 	Regions []string
 	// VCPUQuotas replaces the default of 256. ForeignVCPUs are used by the account's other VMs.
 	VCPUQuotas, ForeignVCPUs map[string]int
+	// LinodeGeneration, if set, is the only generation of interfaces that the Akamai account allows.
+	// The default generation is "linode", as in a new account.
+	LinodeGeneration string
+	// IsDeploymentHeld, if set, keeps an Azure VM's deployment running before its first resource while it returns true.
+	IsDeploymentHeld func() bool
 	// EditVM, if set, may change a new VM before it boots.
 	EditVM func(*VM)
 	// InterceptRequest, if set, precedes each API request. A status other than zero is returned instead of the result.
@@ -75,8 +80,8 @@ type Cloud struct {
 	resources map[string]string
 	// operations holds the results of asynchronous requests by their paths.
 	operations map[string]object
-	// roleBoundaries holds the permissions boundary of each AWS role by its ARN.
-	roleBoundaries map[string]string
+	// roles holds the AWS roles by their ARNs.
+	roles map[string]awsRole
 }
 
 var (
@@ -92,7 +97,7 @@ func Start(t *testing.T, config Config) *Cloud {
 	}
 	c := &Cloud{
 		config: config, t: t, index: cloudCount.Add(1), directory: t.TempDir(),
-		resources: map[string]string{}, operations: map[string]object{}, roleBoundaries: map[string]string{},
+		resources: map[string]string{}, operations: map[string]object{}, roles: map[string]awsRole{},
 	}
 	c.Address = fmt.Sprintf("10.%d.0.1", c.index)
 	require.NoError(t, runScript("ip link add cloud%d address 02:00:00:00:00:01 type bridge; "+

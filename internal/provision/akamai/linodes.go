@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 )
 
@@ -20,7 +23,7 @@ const (
 func (d *driver) DeletesHaltedVMs() bool { return false }
 
 // ReadVCPUQuota returns zero for a region that cannot pass user data. The API does not state the account's limit.
-func (d *driver) ReadVCPUQuota(ctx context.Context, region, _ string) (int, error) {
+func (d *driver) ReadVCPUQuota(ctx context.Context, region, _ string, _ ...cloud.Reservation) (int, error) {
 	var described struct{ Capabilities []string }
 	err := d.callAPI(ctx, http.MethodGet, "/regions/"+region, nil, &described)
 	if !slices.Contains(described.Capabilities, "Metadata") {
@@ -54,16 +57,39 @@ func (d *driver) resolveFirewall(ctx context.Context) (int, error) {
 	return created.ID, err
 }
 
+// createLinode tries both generations of interfaces, because the account may allow only one, and the token's scopes
+// do not cover that setting.
+func (d *driver) createLinode(
+	ctx context.Context, request cloud.Request, firewallID int,
+) (created resource, err error) {
+	for _, input := range []cloud.Object{
+		{"interface_generation": "legacy_config", "firewall_id": firewallID},
+		{
+			"interface_generation": "linode",
+			"interfaces":           []cloud.Object{{"public": cloud.Object{}, "firewall_id": firewallID}},
+		},
+	} {
+		maps.Copy(input, cloud.Object{
+			"label": request.Name, "region": request.Region, "type": request.InstanceType, "image": "linode/ubuntu24.04",
+			"tags":      []string{d.formatTag()},
+			"root_pass": rand.Text() + "-" + strings.ToLower(rand.Text()), // It is required, and discarded.
+			"metadata":  cloud.Object{"user_data": base64.StdEncoding.EncodeToString([]byte(request.BootScript))},
+		})
+		attemptErr := d.callAPI(ctx, http.MethodPost, linodeCollection, input, &created)
+		refusal, isRefusal := errors.AsType[*provision.RefusalError](cloud.ConvertRefusal(attemptErr))
+		if !isRefusal || refusal.Kind != provision.RefusalRequest || !cloud.HasStatus(attemptErr, http.StatusBadRequest) {
+			return created, attemptErr
+		}
+		err = errors.Join(err, attemptErr)
+	}
+	return created, err
+}
+
 func (d *driver) CreateVM(ctx context.Context, request cloud.Request) (cloud.VM, error) {
 	firewallID, err := d.resolveFirewall(ctx)
 	var created resource
 	if err == nil {
-		err = d.callAPI(ctx, http.MethodPost, linodeCollection, cloud.Object{
-			"label": request.Name, "region": request.Region, "type": request.InstanceType, "image": "linode/ubuntu24.04",
-			"tags": []string{d.formatTag()}, "firewall_id": firewallID,
-			"root_pass": rand.Text() + "-" + strings.ToLower(rand.Text()), // It is required, and discarded.
-			"metadata":  cloud.Object{"user_data": base64.StdEncoding.EncodeToString([]byte(request.BootScript))},
-		}, &created)
+		created, err = d.createLinode(ctx, request, firewallID)
 	}
 	if err != nil {
 		return cloud.VM{}, cloud.ConvertRefusal(err)
@@ -74,7 +100,7 @@ func (d *driver) CreateVM(ctx context.Context, request cloud.Request) (cloud.VM,
 	return cloud.VM{Name: created.Label, Region: created.Region, Address: created.IPv4[0], InstanceType: created.Type}, nil
 }
 
-func (d *driver) ListVMs(ctx context.Context) (vms []cloud.VM, _ error) {
+func (d *driver) ListVMs(ctx context.Context, _ ...string) (vms []cloud.VM, _ error) {
 	linodes, err := d.listResources(ctx, linodeCollection)
 	for _, listed := range linodes {
 		vms = append(vms, cloud.VM{Name: listed.Label, Region: listed.Region})

@@ -17,13 +17,18 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials/stscreds"
 
 	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 )
 
-// globalRegion signs IAM requests.
-const globalRegion = "us-east-1"
+const (
+	// globalRegion signs IAM requests.
+	globalRegion = "us-east-1"
+	// defaultSessionDuration is the longest that every role allows. The SDK's default is 15 minutes.
+	defaultSessionDuration = time.Hour
+)
 
 // A service's endpoint is replaced by the variable AWS_ENDPOINT_URL_variableSuffix, as in the SDKs.
 type service struct{ name, variableSuffix, queryVersion string }
@@ -53,7 +58,10 @@ type driver struct {
 
 // NewDriver uses the SDK's default configuration.
 func NewDriver(ctx context.Context, clusterID string) (cloud.Driver, error) {
-	loaded, err := config.LoadDefaultConfig(ctx)
+	loaded, err := config.LoadDefaultConfig(ctx, config.WithAssumeRoleCredentialOptions(
+		func(options *stscreds.AssumeRoleOptions) {
+			options.Duration = cmp.Or(options.Duration, defaultSessionDuration)
+		}))
 	if err == nil {
 		_, err = loaded.Credentials.Retrieve(ctx)
 	}

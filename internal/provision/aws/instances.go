@@ -51,9 +51,9 @@ func (d *driver) listInstances(ctx context.Context, region string, filters ...st
 	return response.Instances, err
 }
 
-func (d *driver) ListVMs(ctx context.Context) (vms []cloud.VM, err error) {
+func (d *driver) ListVMs(ctx context.Context, regions ...string) (vms []cloud.VM, err error) {
 	var mutex sync.Mutex
-	err = d.visitRegions(ctx, func(region string) error {
+	err = d.visitRegions(ctx, regions, func(ctx context.Context, region string) error {
 		instances, err := d.listInstances(ctx, region)
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -30,33 +30,7 @@ type regionNetwork struct {
 	securityGroupID, roleARN string
 }
 
-func (d *driver) listEnabledRegions(ctx context.Context) ([]string, error) {
-	var response struct {
-		Names []string `xml:"regionInfo>item>regionName"`
-	}
-	err := d.callQuery(ctx, ec2Service, d.config.Region, "DescribeRegions", nil, &response)
-	return response.Names, err
-}
-
-// visitRegions calls visit for all enabled regions at once. It skips those that an organization's policy denies.
-func (d *driver) visitRegions(ctx context.Context, visit func(region string) error) error {
-	regions, err := d.listEnabledRegions(ctx)
-	if err != nil {
-		return err
-	}
-	var visitors errgroup.Group
-	for _, region := range regions {
-		visitors.Go(func() error {
-			if region == d.config.Region {
-				return visit(region)
-			}
-			return ignoreCode(visit(region), "UnauthorizedOperation")
-		})
-	}
-	return visitors.Wait()
-}
-
-func (d *driver) ReadVCPUQuota(ctx context.Context, region, _ string) (int, error) {
+func (d *driver) ReadVCPUQuota(ctx context.Context, region, _ string, reserved ...cloud.Reservation) (int, error) {
 	if regions, err := d.listEnabledRegions(ctx); !slices.Contains(regions, region) {
 		return 0, err
 	}
@@ -71,7 +45,7 @@ func (d *driver) ReadVCPUQuota(ctx context.Context, region, _ string) (int, erro
 	}
 	var response struct{ Quota struct{ Value float64 } }
 	err = json.Unmarshal(content, &response)
-	return int(response.Quota.Value), err
+	return cloud.SubtractReservations(int(response.Quota.Value), reserved, func(string) bool { return true }), err
 }
 
 func (d *driver) PrepareRegion(ctx context.Context, region string) (err error) {
@@ -79,10 +53,13 @@ func (d *driver) PrepareRegion(ctx context.Context, region string) (err error) {
 	if network.subnets, err = d.listSubnets(ctx, region); err != nil {
 		return err
 	}
-	if network.securityGroupID, err = d.createSecurityGroup(ctx, region, network.subnets[0].VPCID); err != nil {
+	if network.roleARN, err = d.prepareScheduler(ctx, region); err != nil {
 		return err
 	}
-	if network.roleARN, err = d.prepareScheduler(ctx, region); err != nil {
+	if err := d.recordRegionUse(ctx, region); err != nil {
+		return err
+	}
+	if network.securityGroupID, err = d.createSecurityGroup(ctx, region, network.subnets[0].VPCID); err != nil {
 		return err
 	}
 	d.networks.Store(region, network)
@@ -167,8 +144,8 @@ func (d *driver) createSecurityGroup(ctx context.Context, region, vpcID string) 
 func (d *driver) DeleteResources(ctx context.Context) error {
 	isInUse := func(err error) bool { return cloud.HasCode(err, "DependencyViolation") }
 	var deletions errgroup.Group
-	listErr := d.visitRegions(ctx, func(region string) error {
-		groupIDs, err := d.listSecurityGroups(ctx, region)
+	listErr := d.visitRegions(ctx, nil, func(listCtx context.Context, region string) error {
+		groupIDs, err := d.listSecurityGroups(listCtx, region)
 		for _, groupID := range groupIDs {
 			deletions.Go(func() error {
 				return cloud.RetryWhile(ctx, isInUse, func() error {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/provision"
@@ -14,6 +15,8 @@ import (
 )
 
 const (
+	deploymentType = "Microsoft.Resources/deployments"
+
 	resourcesVersion = "2021-04-01"
 	computeVersion   = "2024-07-01"
 	networkVersion   = "2024-05-01"
@@ -74,12 +77,19 @@ func (d *driver) buildResource(resourceType, version, region, name string, prope
 	}
 }
 
+type deploymentResource struct {
+	Properties struct {
+		ProvisioningState string
+		Error             errorDetail
+	}
+}
+
 // deployResources creates resources, each after the one before it, and waits for the result.
 func (d *driver) deployResources(ctx context.Context, name string, resources ...cloud.Object) error {
 	for index, previous := range resources[:len(resources)-1] {
 		resources[index+1]["dependsOn"] = []string{d.formatID(previous["type"].(string), previous["name"].(string))}
 	}
-	id := d.formatID("Microsoft.Resources/deployments", name)
+	id := d.formatID(deploymentType, name)
 	input := cloud.Object{"properties": cloud.Object{"mode": "Incremental", "template": cloud.Object{
 		"$schema":        "https://schema.management.azure.com/schemas/2019-04-01/deploymentTemplate.json#",
 		"contentVersion": "1.0.0.0", "resources": resources,
@@ -90,12 +100,7 @@ func (d *driver) deployResources(ctx context.Context, name string, resources ...
 		return err
 	}
 	return cloud.PollUntil(ctx, func() (bool, error) {
-		var deployment struct {
-			Properties struct {
-				ProvisioningState string
-				Error             errorDetail
-			}
-		}
+		var deployment deploymentResource
 		if err := d.callResource(ctx, http.MethodGet, id, resourcesVersion, nil, &deployment); err != nil {
 			return false, cloud.DescribeUnknownResult(err)
 		}
@@ -107,6 +112,23 @@ func (d *driver) deployResources(ctx context.Context, name string, resources ...
 		apiErr := &cloud.APIError{Status: http.StatusInternalServerError, Message: "the deployment has state " + state}
 		deployment.Properties.Error.fillError(apiErr)
 		return false, apiErr
+	})
+}
+
+// cancelDeployment returns once the named deployment, if there is one, creates no further resource.
+func (d *driver) cancelDeployment(ctx context.Context, name string) error {
+	id := d.formatID(deploymentType, name)
+	return cloud.PollUntil(ctx, func() (bool, error) {
+		var deployment deploymentResource
+		if err := d.callResource(ctx, http.MethodGet, id, resourcesVersion, nil, &deployment); err != nil {
+			return true, cloud.IgnoreStatus(err, http.StatusNotFound)
+		}
+		if slices.Contains([]string{"Succeeded", "Failed", "Canceled"}, deployment.Properties.ProvisioningState) {
+			return true, nil
+		}
+		// The deployment may have ended meanwhile.
+		err := d.callResource(ctx, http.MethodPost, id+"/cancel", resourcesVersion, nil, nil)
+		return false, cloud.IgnoreStatus(err, http.StatusConflict)
 	})
 }
 

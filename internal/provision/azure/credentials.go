@@ -22,7 +22,10 @@ const (
 	subscriptionVariable = "AZURE_SUBSCRIPTION_ID"
 	// tokenVariable holds an access token that was exported from a machine with the Azure CLI.
 	tokenVariable = "HOPCOPY_AZURE_MANAGEMENT_TOKEN"
-	tokenTimeout  = 30 * time.Second
+	// tokenSubscriptionVariable accompanies tokenVariable. With subscriptionVariable, a store would look up its region
+	// through the default credential chain, which has no credential on such a machine.
+	tokenSubscriptionVariable = "HOPCOPY_AZURE_SUBSCRIPTION_ID"
+	tokenTimeout              = 30 * time.Second
 )
 
 type driver struct {
@@ -47,8 +50,8 @@ func (s tokenSource) Token() (*oauth2.Token, error) {
 // NewDriver uses the SDK's default credential chain, and AZURE_SUBSCRIPTION_ID or else the only subscription.
 func NewDriver(ctx context.Context, clusterID string) (cloud.Driver, error) {
 	d := &driver{
-		endpoint: cmp.Or(os.Getenv(endpointVariable), defaultEndpoint), subscriptionID: os.Getenv(subscriptionVariable),
-		clusterID: clusterID,
+		endpoint: cmp.Or(os.Getenv(endpointVariable), defaultEndpoint), clusterID: clusterID,
+		subscriptionID: cmp.Or(os.Getenv(tokenSubscriptionVariable), os.Getenv(subscriptionVariable)),
 	}
 	if token := os.Getenv(tokenVariable); token != "" {
 		d.tokens = oauth2.StaticTokenSource(&oauth2.Token{AccessToken: token})
@@ -79,7 +82,7 @@ func NewDriver(ctx context.Context, clusterID string) (cloud.Driver, error) {
 
 // ExportCredentials returns a service principal's secret, or else an access token, which lasts about an hour.
 func (d *driver) ExportCredentials(context.Context) (cloud.Credentials, error) {
-	variables := map[string]string{endpointVariable: d.endpoint, subscriptionVariable: d.subscriptionID}
+	variables := map[string]string{endpointVariable: d.endpoint}
 	for _, suffix := range []string{"CONNECTION_STRING", "ACCOUNT", "KEY", "SAS_TOKEN", "REGION"} {
 		variables["AZURE_STORAGE_"+suffix] = os.Getenv("AZURE_STORAGE_" + suffix)
 	}
@@ -87,6 +90,7 @@ func (d *driver) ExportCredentials(context.Context) (cloud.Credentials, error) {
 		for _, name := range []string{"AZURE_TENANT_ID", "AZURE_CLIENT_ID", "AZURE_CLIENT_SECRET", "AZURE_AUTHORITY_HOST"} {
 			variables[name] = os.Getenv(name)
 		}
+		variables[subscriptionVariable] = d.subscriptionID
 		return cloud.Credentials{Variables: variables}, nil
 	}
 	token, err := d.tokens.Token()
@@ -94,5 +98,6 @@ func (d *driver) ExportCredentials(context.Context) (cloud.Credentials, error) {
 		return cloud.Credentials{}, err
 	}
 	variables[tokenVariable] = token.AccessToken
+	variables[tokenSubscriptionVariable] = d.subscriptionID
 	return cloud.Credentials{Variables: variables, Expiry: token.Expiry}, nil
 }

@@ -27,7 +27,9 @@ var sizePattern = regexp.MustCompile(`^Standard_([A-Z]+)\d+([a-z]*)_(v\d+)$`)
 // DeletesHaltedVMs is false: a halted VM is billed until it is deallocated.
 func (d *driver) DeletesHaltedVMs() bool { return false }
 
-func (d *driver) ReadVCPUQuota(ctx context.Context, region, instanceType string) (int, error) {
+func (d *driver) ReadVCPUQuota(
+	ctx context.Context, region, instanceType string, reserved ...cloud.Reservation,
+) (int, error) {
 	var usages struct {
 		Value []struct {
 			Name  struct{ Value string }
@@ -39,11 +41,14 @@ func (d *driver) ReadVCPUQuota(ctx context.Context, region, instanceType string)
 	if cloud.HasCode(err, "NoRegisteredProviderFound") {
 		return 0, nil
 	}
-	family := sizePattern.ReplaceAllString(instanceType, "standard${1}${2}${3}Family")
 	quota := cloud.UnknownQuota
 	for _, usage := range usages.Value {
-		if usage.Name.Value == "cores" || strings.EqualFold(usage.Name.Value, family) {
-			quota = min(quota, usage.Limit)
+		isCounted := func(size string) bool {
+			family := sizePattern.ReplaceAllString(size, "standard${1}${2}${3}Family")
+			return usage.Name.Value == "cores" || strings.EqualFold(usage.Name.Value, family)
+		}
+		if isCounted(instanceType) {
+			quota = min(quota, cloud.SubtractReservations(usage.Limit, reserved, isCounted))
 		}
 	}
 	return quota, err
@@ -115,7 +120,7 @@ func (d *driver) CreateVM(ctx context.Context, request cloud.Request) (cloud.VM,
 	return vm, err
 }
 
-func (d *driver) ListVMs(ctx context.Context) (vms []cloud.VM, _ error) {
+func (d *driver) ListVMs(ctx context.Context, _ ...string) (vms []cloud.VM, _ error) {
 	for url := d.endpoint + d.formatGroupID() + "/providers/" + machineType + "?api-version=" +
 		computeVersion; url != ""; {
 		var page struct {
@@ -135,6 +140,10 @@ func (d *driver) ListVMs(ctx context.Context) (vms []cloud.VM, _ error) {
 }
 
 func (d *driver) DeleteVM(ctx context.Context, _, name string) error {
+	return errors.Join(d.cancelDeployment(ctx, name), d.deleteMachine(ctx, name))
+}
+
+func (d *driver) deleteMachine(ctx context.Context, name string) error {
 	if err := d.deleteResource(ctx, d.formatID(machineType, name), computeVersion, "&forceDeletion=true"); err != nil {
 		return err
 	}

@@ -38,16 +38,44 @@ type VM struct {
 	Address, InstanceType, NetworkClass string
 }
 
+// Reservation is a VM that uses part of a region's quota.
+type Reservation struct {
+	InstanceType string
+	VCPUCount    int
+}
+
+// SubtractReservations returns quota less the vCPUs of the reservations whose instance type satisfies isCounted.
+func SubtractReservations(quota int, reserved []Reservation, isCounted func(instanceType string) bool) int {
+	for _, reservation := range reserved {
+		if isCounted(reservation.InstanceType) {
+			quota -= reservation.VCPUCount
+		}
+	}
+	return max(quota, 0)
+}
+
+// RegionError is a failure in some regions, which has not affected the provider's other regions.
+type RegionError struct {
+	Regions []string
+	Cause   error
+}
+
+func (e *RegionError) Error() string { return e.Cause.Error() }
+
+func (e *RegionError) Unwrap() error { return e.Cause }
+
 // Driver manages the VMs of one cluster at one provider. Its methods are idempotent and safe for concurrent use.
 type Driver interface {
 	// ReadVCPUQuota returns the vCPUs that the account may have of instanceType. It is zero in a disabled region.
-	ReadVCPUQuota(ctx context.Context, region, instanceType string) (int, error)
+	// Each of reserved is subtracted from the quotas that it counts toward.
+	ReadVCPUQuota(ctx context.Context, region, instanceType string, reserved ...Reservation) (int, error)
 	// PrepareRegion creates the free resources that CreateVM needs in region.
 	PrepareRegion(ctx context.Context, region string) error
 	// CreateVM returns once the VM has an address. After an error other than a *provision.RefusalError, it may exist.
 	CreateVM(ctx context.Context, request Request) (VM, error)
-	// ListVMs includes halted VMs.
-	ListVMs(ctx context.Context) ([]VM, error)
+	// ListVMs includes halted VMs. If regions are given, it may omit the others. With a *RegionError,
+	// it returns the VMs of the remaining regions.
+	ListVMs(ctx context.Context, regions ...string) ([]VM, error)
 	// DeleteVM returns nil once the VM is no longer billed. Its disk and its address are deleted with it.
 	DeleteVM(ctx context.Context, region, name string) error
 	// DeleteResources deletes what PrepareRegion has created in any region. The VMs must have been deleted.

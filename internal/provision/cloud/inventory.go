@@ -2,8 +2,10 @@ package cloud
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +21,7 @@ const (
 )
 
 // An inventory is what this process knows of one provider's gateway VMs and quotas.
-// While the provider cannot be listed, it keeps the last listing, so that the other providers stay in use.
+// While the provider or one of its regions cannot be listed, it keeps the last listing, so that the others stay in use.
 type inventory struct {
 	driver  Driver
 	regions []profile.Region
@@ -27,9 +29,9 @@ type inventory struct {
 
 	mutex sync.Mutex
 	vms   map[string]vmRecord
-	// vmCounts is empty until a listing has succeeded.
-	vmCounts  map[string]int
-	quotaTime time.Time
+	// vmCounts has no entry for a region until its listing has succeeded. quotaTimes has the same keys.
+	vmCounts   map[string]int
+	quotaTimes map[string]time.Time
 }
 
 type vmRecord struct {
@@ -64,19 +66,25 @@ func (i *inventory) setState(gatewayID, region string, state vmState) {
 // refreshListing lists the provider's VMs, and reads its quotas if they are old.
 func (i *inventory) refreshListing(ctx context.Context) error {
 	vms, err := i.driver.ListVMs(ctx)
-	if err != nil {
+	var failedRegions []string
+	if regionErr, isPartial := errors.AsType[*RegionError](err); isPartial {
+		i.logger.Warn("listing VMs failed", "regions", regionErr.Regions, "error", err)
+		failedRegions = regionErr.Regions
+	} else if err != nil {
 		return err
 	}
-	if quotaTime := i.applyListing(vms); time.Since(quotaTime) > quotaInterval {
-		i.refreshQuotas(ctx)
-	}
+	i.applyListing(vms, failedRegions)
+	i.refreshQuotas(ctx, failedRegions)
 	return nil
 }
 
-func (i *inventory) applyListing(vms []VM) (quotaTime time.Time) {
+func (i *inventory) applyListing(vms []VM, failedRegions []string) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for gatewayID, record := range i.vms {
+		if slices.Contains(failedRegions, record.region) {
+			continue
+		}
 		if age := time.Since(record.updateTime); age > recordRetention {
 			delete(i.vms, gatewayID)
 		} else if record.state == vmListed || age > visibilityTimeout {
@@ -89,15 +97,23 @@ func (i *inventory) applyListing(vms []VM) (quotaTime time.Time) {
 			i.vms[vm.Name] = vmRecord{region: vm.Region, state: vmListed, updateTime: time.Now()}
 		}
 	}
-	return i.quotaTime
+}
+
+func (i *inventory) isQuotaDue(region string) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return time.Since(i.quotaTimes[region]) > quotaInterval
 }
 
 // refreshQuotas keeps the profile's limit for a region whose quota cannot be read.
-func (i *inventory) refreshQuotas(ctx context.Context) {
+func (i *inventory) refreshQuotas(ctx context.Context, skippedRegions []string) {
 	var readers sync.WaitGroup
 	for _, region := range i.regions {
+		_, name := SplitRegion(region.Name)
+		if slices.Contains(skippedRegions, name) || !i.isQuotaDue(region.Name) {
+			continue
+		}
 		readers.Go(func() {
-			_, name := SplitRegion(region.Name)
 			count := region.MaxVMs
 			if vcpuCount, err := i.driver.ReadVCPUQuota(ctx, name, region.InstanceType); err != nil {
 				i.logger.Warn("reading the quota failed", "region", region.Name, "error", err)
@@ -107,7 +123,7 @@ func (i *inventory) refreshQuotas(ctx context.Context) {
 			i.mutex.Lock()
 			defer i.mutex.Unlock()
 			i.vmCounts[region.Name] = count
-			i.quotaTime = time.Now()
+			i.quotaTimes[region.Name] = time.Now()
 		})
 	}
 	readers.Wait()

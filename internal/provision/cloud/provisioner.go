@@ -69,7 +69,7 @@ func New(config Config) *Provisioner {
 	for provider, driver := range config.Drivers {
 		p.inventories[provider] = &inventory{
 			driver: driver, logger: config.Logger.With("provider", provider),
-			vms: map[string]vmRecord{}, vmCounts: map[string]int{},
+			vms: map[string]vmRecord{}, vmCounts: map[string]int{}, quotaTimes: map[string]time.Time{},
 		}
 	}
 	for _, region := range config.Profile.Regions {

@@ -42,21 +42,32 @@ type instance struct {
 // DeletesHaltedVMs is false. A stop also clears the termination time, which would leave the disk behind.
 func (d *driver) DeletesHaltedVMs() bool { return false }
 
-func (d *driver) ReadVCPUQuota(ctx context.Context, region, instanceType string) (int, error) {
+func (d *driver) ReadVCPUQuota(
+	ctx context.Context, region, instanceType string, reserved ...cloud.Reservation,
+) (int, error) {
 	var resource regionResource
 	if err := d.getResource(ctx, "/regions/"+region, &resource); err != nil {
 		return 0, cloud.IgnoreStatus(err, http.StatusNotFound)
 	}
+	metric, limit := resource.findQuota(instanceType)
+	return cloud.SubtractReservations(limit, reserved, func(otherType string) bool {
+		otherMetric, _ := resource.findQuota(otherType)
+		return metric != "" && otherMetric == metric
+	}), nil
+}
+
+// findQuota returns the quota that instanceType counts toward. metric is empty if the region states none.
+func (r regionResource) findQuota(instanceType string) (metric string, limit int) {
 	family, _, _ := strings.Cut(instanceType, "-")
 	// A family with a quota of its own does not count toward CPUS.
 	for _, metric := range []string{strings.ToUpper(family) + "_CPUS", "CPUS"} {
-		for _, quota := range resource.Quotas {
+		for _, quota := range r.Quotas {
 			if quota.Metric == metric && quota.Limit >= 0 {
-				return int(min(quota.Limit, cloud.UnknownQuota)), nil
+				return metric, int(min(quota.Limit, cloud.UnknownQuota))
 			}
 		}
 	}
-	return cloud.UnknownQuota, nil
+	return "", cloud.UnknownQuota
 }
 
 func (d *driver) listZones(ctx context.Context, region string) (zones []string, err error) {
@@ -127,7 +138,7 @@ func (d *driver) CreateVM(ctx context.Context, request cloud.Request) (cloud.VM,
 	return vm, nil
 }
 
-func (d *driver) ListVMs(ctx context.Context) (vms []cloud.VM, _ error) {
+func (d *driver) ListVMs(ctx context.Context, _ ...string) (vms []cloud.VM, _ error) {
 	query := url.Values{"filter": {fmt.Sprintf("labels.%s = %q", cloud.ClusterTag, d.clusterID)}}
 	query.Set("returnPartialSuccess", "true") // One unreachable zone must not hide the others.
 	for {

@@ -3,6 +3,7 @@ package providers
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/hopcopy/hopcopy/internal/provision/akamai"
@@ -31,15 +32,17 @@ func Connect(ctx context.Context, name, clusterID string) (cloud.Driver, error) 
 	return driver, nil
 }
 
-// ConnectAll returns the driver of each named provider.
+// ConnectAll returns the driver of each named provider. With an error, it returns those that have connected.
 func ConnectAll(ctx context.Context, names []string, clusterID string) (_ map[string]cloud.Driver, err error) {
 	drivers := map[string]cloud.Driver{}
 	for _, name := range names {
-		if drivers[name], err = Connect(ctx, name, clusterID); err != nil {
-			return nil, err
+		driver, connectErr := Connect(ctx, name, clusterID)
+		if connectErr == nil {
+			drivers[name] = driver
 		}
+		err = errors.Join(err, connectErr)
 	}
-	return drivers, nil
+	return drivers, err
 }
 
 // DescribeLeastGrant returns what to ask the administrator of an account for, to rent VMs in it.
