@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -23,7 +24,7 @@ func newCleanupCommand(options *globalOptions) *cobra.Command {
 	}
 	flags := command.Flags()
 	isForced := flags.Bool("force", false,
-		"also while a job is running, which then counts all that it has prepaid as spent")
+		"also while a job is or may be running, which then counts all that it has prepaid as spent")
 	deletesBucket := flags.Bool("work-bucket", false,
 		"also delete the work buckets and the job history, if no job is unfinished")
 	providerNames := flags.StringSlice("provisioner", nil, "the `providers` of a cluster whose coordinators you run")
@@ -61,8 +62,6 @@ func (o *remoteOptions) cleanDeployedCluster(command *cobra.Command, providerNam
 		return wrapExitCode(exitUsage, fmt.Errorf("--credentials: %w", err))
 	}
 	drivers, err := providers.ConnectAll(command.Context(), providerNames, authority.DeriveClusterID())
-	if err != nil {
-		return wrapExitCode(exitUsage, err)
-	}
-	return cloud.DeleteCluster(command.Context(), drivers, command.ErrOrStderr())
+	deleteErr := cloud.DeleteCluster(command.Context(), drivers, command.ErrOrStderr())
+	return errors.Join(wrapExitCode(exitUsage, err), deleteErr)
 }

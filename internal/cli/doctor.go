@@ -41,6 +41,8 @@ type doctor struct {
 	*globalOptions
 	diagnoses    []diagnosis
 	failureCount int
+	// sourceRegion is that of the first argument, or empty.
+	sourceRegion string
 }
 
 func newDoctorCommand(options *globalOptions) *cobra.Command {
@@ -178,6 +180,7 @@ func (d *doctor) checkLocations(ctx context.Context, arguments []string) (region
 		d.addDiagnosis(result, err)
 		regions = append(regions, location.Region)
 	}
+	d.sourceRegion = spec.GetSource().GetRegion()
 	return regions
 }
 
@@ -209,23 +212,23 @@ func (d *doctor) checkRentedCluster(ctx context.Context, regionNames []string) {
 	for _, provider := range cluster.Providers {
 		d.addAccountDiagnosis(provider, "can list VMs", cluster.ProbeProvider(ctx, provider))
 	}
+	sourceRegions := []string{d.sourceRegion}
 	for _, workStore := range cluster.WorkStores {
-		regionNames = append(regionNames, strings.Split(workStore, "=")[0])
+		sourceRegions = append(sourceRegions, strings.Split(workStore, "=")[0])
 	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(regionNames))) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(append(regionNames, sourceRegions...)))) {
+		// With arguments, only their source has a coordinator.
+		isSource := name == d.sourceRegion || d.sourceRegion == "" && slices.Contains(sourceRegions, name)
 		if name == "" {
 			continue
 		}
 		region, err := network.LookupRegion(name)
 		vmCount := 0
 		if err == nil {
-			vmCount, err = cluster.ReadVMQuota(ctx, region)
+			vmCount, err = cluster.ReadVMQuota(ctx, region, isSource)
 		}
 		detail := fmt.Sprintf("%d of the %d %s VMs that a plan may use",
 			min(vmCount, region.MaxVMs), region.MaxVMs, region.InstanceType)
-		if err == nil && vmCount == 0 {
-			err = fmt.Errorf("the quota allows %s; enable the region, or ask for %v vCPUs each", detail, region.VMCores)
-		}
 		d.addDiagnosis(diagnosis{Subject: "quota in " + name, Detail: detail}, err)
 	}
 }

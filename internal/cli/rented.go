@@ -93,7 +93,8 @@ func (o *globalOptions) runWithRentedCluster(command *cobra.Command, isOwnJob fu
 			return err
 		}
 	}
-	if err = o.rented.RunWithConnection(command.Context(), order, run); errors.Is(err, rentedcluster.ErrCapTooLow) {
+	err = o.rented.RunWithConnection(command.Context(), order, run)
+	if errors.Is(err, rentedcluster.ErrCapTooLow) || errors.Is(err, rentedcluster.ErrNoQuota) {
 		return wrapExitCode(exitCode, err)
 	}
 	return err

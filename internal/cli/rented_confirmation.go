@@ -22,7 +22,7 @@ const maxSampledObjects = 100_000
 
 var errNotConfirmed = errors.New("not confirmed; nothing was rented")
 
-// confirmRental asks before cp rents a coordinator, if its input is a terminal.
+// confirmRental asks before cp rents any VM, if its input is a terminal.
 // unfinished is the job that it resumes, or nil.
 func (o *globalOptions) confirmRental(command *cobra.Command, unfinished *hopcopyv1.Job, request quote.Request) error {
 	input, _ := command.InOrStdin().(io.Writer)

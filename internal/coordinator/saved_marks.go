@@ -20,6 +20,17 @@ func ReadMarks(ctx context.Context, workStoreURL string) ([]*wire.Mark, error) {
 	return work.readMarks(ctx, func(string, uint64) *wire.Mark { return nil })
 }
 
+// CheckWorkStoreOwner fails if a cluster other than clusterID has claimed the work store.
+func CheckWorkStoreOwner(ctx context.Context, workStoreURL, clusterID string) error {
+	work, err := openWorkStore(ctx, workStoreURL)
+	if err != nil {
+		return err
+	}
+	defer work.Close()
+	_, err = (&workStoreClaim{work: work, clusterID: clusterID}).listSequences(ctx)
+	return err
+}
+
 // WriteFinalMark supersedes the marks of job, which has ended. No coordinator may be using the work store.
 func WriteFinalMark(ctx context.Context, workStoreURL string, job *hopcopyv1.Job) error {
 	work, err := openWorkStore(ctx, workStoreURL)

@@ -4,37 +4,72 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path"
 	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
+	"github.com/hopcopy/hopcopy/internal/provision/providers"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // DeleteResources deletes the cluster's VMs, disks, addresses and network resources.
-// Unless isForced, it refuses while a job is active, because that job would forfeit all that it has prepaid.
+// Unless isForced, it refuses while a job may be active, because that job would forfeit all that it has prepaid.
+// A provider that fails does not prevent the deletions at the others.
 func (c *Cluster) DeleteResources(ctx context.Context, isForced bool) error {
 	record, unlock, err := c.lockRecord(ctx)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	if status, err := c.sendHeartbeat(ctx, record.Address, statusPath); err == nil && status.HasActiveJob && !isForced {
-		return errors.New("a job is running; pause or cancel it first, or use --force")
+	if !isForced {
+		if status, _, err := c.findCoordinator(ctx, record, statusPath, responseTimeout); err != nil {
+			return fmt.Errorf("a job may be running, so cleanup needs --force: %w", err)
+		} else if status != nil && status.HasActiveJob {
+			return errors.New("a job is running; pause or cancel it first, or use --force")
+		}
 	}
-	drivers, err := c.connectProviders(ctx)
+	drivers, connectErr := c.connectProviders(ctx)
+	// A VM whose creation is pending is not listed yet, so the coordinator is deleted by name.
+	if provider, _ := cloud.SplitRegion(record.Region); drivers[provider] != nil && record.Name != "" {
+		fmt.Fprintf(c.Log, "Deleting VM %q in %s.\n", record.Name, record.Region)
+		err = c.deleteCoordinator(ctx, record, drivers[provider])
+	} else if record.Name != "" {
+		err = fmt.Errorf("VM %s may still run in %s, but %s is not among the usable providers",
+			record.Name, record.Region, provider)
+	}
+	return errors.Join(connectErr, err, cloud.DeleteCluster(ctx, drivers, c.Log))
+}
+
+// releaseProviders deletes the cluster's resources at the named providers, which no later command will visit.
+func (c *Cluster) releaseProviders(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	record, unlock, err := c.lockRecord(ctx)
 	if err != nil {
 		return err
 	}
-	if err := cloud.DeleteCluster(ctx, drivers, c.Log); err != nil {
-		return err
+	defer unlock()
+	if _, err := os.Stat(record.path); errors.Is(err, fs.ErrNotExist) {
+		return nil // Nothing was ever rented.
 	}
-	return record.endRental(c.readPaidName(ctx, record.Region))
+	if status, _, err := c.findCoordinator(ctx, record, statusPath, responseTimeout); err != nil {
+		return err
+	} else if status != nil {
+		return errors.New("a running coordinator may rent VMs there; wait for its jobs or pause them first")
+	}
+	drivers, err := providers.ConnectAll(ctx, names, c.authority.DeriveClusterID())
+	return errors.Join(err, cloud.DeleteCluster(ctx, drivers, c.Log))
 }
 
 // DeleteWorkBuckets deletes hopcopy's files in the buckets that it has created, and then each bucket if it is empty.
 func (c *Cluster) DeleteWorkBuckets(ctx context.Context) error {
+	if err := c.checkSoleConfiguration(); err != nil {
+		return fmt.Errorf("the work buckets are kept, because %w", err)
+	}
 	jobs, err := c.ReadSavedJobs(ctx)
 	if err != nil {
 		return err
@@ -82,10 +117,7 @@ func deleteAllMetadata(ctx context.Context, work store.Metadata) (err error) {
 // deleteGateways deletes the gateways that a deleted coordinator has left. On Akamai, nothing else ends their billing.
 func (c *Cluster) deleteGateways(ctx context.Context) {
 	drivers, err := c.connectProviders(ctx)
-	if err == nil {
-		err = cloud.DeleteVMs(ctx, drivers, cloud.IsGateway, c.Log)
-	}
-	c.warnOfRemainingVMs(err)
+	c.warnOfRemainingVMs(errors.Join(err, cloud.DeleteVMs(ctx, drivers, cloud.IsGateway, c.Log)))
 }
 
 func (c *Cluster) warnOfRemainingVMs(err error) {

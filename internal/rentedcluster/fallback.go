@@ -16,15 +16,75 @@ import (
 const (
 	// silenceTimeout is how long a call waits before it asks the provider whether the coordinator still exists.
 	silenceTimeout = 5 * time.Second
-	// maxSilentCallCount gives a machine that has woken about a minute to reconnect.
+	// maxSilentCallCount gives a machine that has woken at least a minute to reconnect.
 	maxSilentCallCount = 12
 )
 
 // A fallbackJobService reads a job from the work store once its coordinator is gone, so that a command reports the
-// outcome of a job that has ended while this machine was asleep.
+// outcome of a job that has ended while this machine was asleep. It also adds the jobs of the other work stores.
 type fallbackJobService struct {
 	hopcopyv1connect.JobServiceClient
 	cluster *Cluster
+	// region is the coordinator's.
+	region string
+}
+
+func (s fallbackJobService) ListJobs(ctx context.Context, request *connect.Request[hopcopyv1.ListJobsRequest],
+) (*connect.Response[hopcopyv1.ListJobsResponse], error) {
+	response, err := s.JobServiceClient.ListJobs(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	jobs, err := s.cluster.readOtherJobs(ctx, s.region)
+	if err != nil {
+		return nil, err
+	}
+	jobs = append(jobs, response.Msg.GetJobs()...)
+	jobs.sortBySubmitTime()
+	response.Msg.Jobs = jobs
+	return response, nil
+}
+
+// retryOnSavedJobs returns response and err, unless the coordinator does not have the job.
+// It then returns the result of call on the jobs of the other work stores.
+func (s fallbackJobService) retryOnSavedJobs(
+	ctx context.Context, response jobResponse, err error, call func(savedJobService) (jobResponse, error),
+) (jobResponse, error) {
+	if connect.CodeOf(err) != connect.CodeNotFound {
+		return response, err
+	}
+	jobs, err := s.cluster.readOtherJobs(ctx, s.region)
+	if err != nil {
+		return nil, err
+	}
+	return call(savedJobService{jobs: jobs, coordinatorRegion: s.region})
+}
+
+func (s fallbackJobService) PauseJob(
+	ctx context.Context, request *connect.Request[hopcopyv1.JobReference],
+) (jobResponse, error) {
+	response, err := s.JobServiceClient.PauseJob(ctx, request)
+	return s.retryOnSavedJobs(ctx, response, err, func(saved savedJobService) (jobResponse, error) {
+		return saved.PauseJob(ctx, request)
+	})
+}
+
+func (s fallbackJobService) ResumeJob(
+	ctx context.Context, request *connect.Request[hopcopyv1.ResumeJobRequest],
+) (jobResponse, error) {
+	response, err := s.JobServiceClient.ResumeJob(ctx, request)
+	return s.retryOnSavedJobs(ctx, response, err, func(saved savedJobService) (jobResponse, error) {
+		return saved.ResumeJob(ctx, request)
+	})
+}
+
+func (s fallbackJobService) CancelJob(
+	ctx context.Context, request *connect.Request[hopcopyv1.JobReference],
+) (jobResponse, error) {
+	response, err := s.JobServiceClient.CancelJob(ctx, request)
+	return s.retryOnSavedJobs(ctx, response, err, func(saved savedJobService) (jobResponse, error) {
+		return saved.CancelJob(ctx, request)
+	})
 }
 
 func (s fallbackJobService) GetJob(
@@ -37,7 +97,9 @@ func (s fallbackJobService) GetJob(
 		isSilent := err != nil && (callCtx.Err() != nil || connect.CodeOf(err) == connect.CodeDeadlineExceeded)
 		cancel()
 		if !isSilent || ctx.Err() != nil {
-			return response, err
+			return s.retryOnSavedJobs(ctx, response, err, func(saved savedJobService) (jobResponse, error) {
+				return saved.GetJob(ctx, request)
+			})
 		}
 		record, savedJobs, lookupErr := s.cluster.ensureCoordinator(ctx, Order{})
 		if record == nil && lookupErr == nil {

@@ -49,12 +49,12 @@ type handoff struct {
 	Name, Address string
 	// ClientID is the first client that is attached.
 	ClientID string
-	// Deadline is the VM's termination time, or the earlier expiry of Credentials.
-	Deadline     time.Time
-	PrepaidCost  units.Money
-	AuthorityPEM []byte
-	ProfileFiles map[string][]byte
-	Credentials  []cloud.Credentials
+	// Deadline is the VM's TerminationTime, or the earlier expiry of Credentials.
+	Deadline, TerminationTime time.Time
+	PrepaidCost               units.Money
+	AuthorityPEM              []byte
+	ProfileFiles              map[string][]byte
+	Credentials               []cloud.Credentials
 }
 
 func formatBootScript(binary *cloud.Binary, joinToken string, certificatePEM []byte, powersOff bool) (string, error) {

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/config"
 	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 	"github.com/hopcopy/hopcopy/internal/provision/providers"
 )
 
@@ -26,7 +28,10 @@ func Initialize(
 		return nil, err
 	}
 	c, err := loadSettings(configPath, log)
-	if err != nil && !errors.Is(err, ErrNotInitialized) {
+	if errors.Is(err, ErrNotInitialized) {
+		err = c.checkSoleConfiguration()
+	}
+	if err != nil {
 		return nil, err
 	}
 	if _, err := pki.CreateFiles(c.directory); err != nil {
@@ -36,6 +41,9 @@ func Initialize(
 		return nil, err
 	}
 	if err := c.detectProviders(ctx, requested.Providers); err != nil {
+		return nil, err
+	}
+	if err := c.recreateWorkBuckets(ctx); err != nil {
 		return nil, err
 	}
 	work.Region = cmp.Or(work.Region, c.chooseRegion(ctx))
@@ -51,19 +59,14 @@ func Initialize(
 
 // detectProviders requires each of requested or, if there is none, adds the usable providers to the stored ones.
 func (c *Cluster) detectProviders(ctx context.Context, requested []string) error {
-	candidates := providers.Names
 	if len(requested) > 0 {
-		candidates = requested
-		c.Providers = nil
+		return c.replaceProviders(ctx, requested)
 	}
-	for _, name := range candidates {
-		switch err := c.ProbeProvider(ctx, name); {
-		case err != nil && len(requested) > 0:
-			return err
-		case err != nil:
+	for _, name := range providers.Names {
+		if err := c.ProbeProvider(ctx, name); err != nil {
 			cause, _, _ := strings.Cut(err.Error(), "\n")
 			fmt.Fprintf(c.Log, "%s is not usable: %q\n", name, cause)
-		case !slices.Contains(c.Providers, name):
+		} else if !slices.Contains(c.Providers, name) {
 			c.Providers = append(c.Providers, name)
 		}
 	}
@@ -74,6 +77,26 @@ func (c *Cluster) detectProviders(ctx context.Context, requested []string) error
 	return nil
 }
 
+// replaceProviders requires each of requested, and that nothing of the cluster remains at the other stored providers.
+func (c *Cluster) replaceProviders(ctx context.Context, requested []string) error {
+	var usable []string
+	for _, name := range requested {
+		if err := c.ProbeProvider(ctx, name); err != nil {
+			return err
+		} else if !slices.Contains(usable, name) {
+			usable = append(usable, name)
+		}
+	}
+	isKept := func(name string) bool { return slices.Contains(usable, name) }
+	dropped := slices.DeleteFunc(slices.Clone(c.Providers), isKept)
+	if err := c.releaseProviders(ctx, dropped); err != nil {
+		return fmt.Errorf("cannot drop %v, where VMs of the cluster may remain (to abandon them, edit providers in %s): %w",
+			dropped, c.configPath, err)
+	}
+	c.Providers = usable
+	return nil
+}
+
 // ProbeProvider returns nil if this machine's credentials can list the VMs at the named provider.
 func (c *Cluster) ProbeProvider(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, detectionTimeout)
@@ -81,6 +104,10 @@ func (c *Cluster) ProbeProvider(ctx context.Context, name string) error {
 	driver, err := providers.Connect(ctx, name, c.authority.DeriveClusterID())
 	if err == nil {
 		_, err = driver.ListVMs(ctx)
+	}
+	if _, isPartial := errors.AsType[*cloud.RegionError](err); isPartial && !cloud.HasStatus(err, http.StatusForbidden) {
+		fmt.Fprintf(c.Log, "Warning: a region of %s is unavailable: %q\n", name, err)
+		return nil
 	}
 	return err
 }

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	recordVersion = 1
+	recordVersion     = 1
+	maxEndedNameCount = 16
 	// coordinatorPrice is above the list price of each of coordinatorTypes, with its disk, its address and its requests
 	// to the providers. setupCost covers the client's sample of the source, and saving and restoring the state.
 	coordinatorPrice units.USDPerHour = 0.18
@@ -44,6 +45,10 @@ type rentalRecord struct {
 	MonthlyBudget units.Money `json:"monthly_budget_nanodollars,omitempty"`
 	// UnpaidCost is that of earlier coordinators for which no job has paid.
 	UnpaidCost units.Money `json:"unpaid_nanodollars"`
+	// IsAdopted means that another machine has rented the coordinator, and accounts for its cost.
+	IsAdopted bool `json:"is_adopted,omitempty"`
+	// EndedNames are the last coordinators that this machine has deleted. A provider may still list or create them.
+	EndedNames []string `json:"ended_names,omitempty"`
 
 	path string
 }
@@ -78,11 +83,16 @@ func (r *rentalRecord) saveFile() error {
 
 // endRental records that the coordinator's VM is gone. A job that has paid for paidName has paid UnpaidCost too.
 func (r *rentalRecord) endRental(paidName string) error {
-	if r.Name != "" && r.Name == paidName {
+	switch {
+	case r.Name == "" || r.IsAdopted:
+	case r.Name == paidName:
 		r.UnpaidCost = 0
-	} else if r.Name != "" {
+	default:
 		r.UnpaidCost += computeRentalCost(min(time.Since(r.StartTime), r.TerminationTime.Sub(r.StartTime)))
 	}
-	*r = rentalRecord{Version: recordVersion, UnpaidCost: r.UnpaidCost, path: r.path}
+	if r.Name != "" {
+		r.EndedNames = append(r.EndedNames[max(len(r.EndedNames)+1-maxEndedNameCount, 0):], r.Name)
+	}
+	*r = rentalRecord{Version: recordVersion, UnpaidCost: r.UnpaidCost, EndedNames: r.EndedNames, path: r.path}
 	return r.saveFile()
 }

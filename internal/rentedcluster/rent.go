@@ -39,8 +39,23 @@ type Order struct {
 	MaxCost *units.Money
 	// Profile is not scaled.
 	Profile *profile.Profile
-	// Confirm is called before anything is rented, with the job that is continued or nil. Its error cancels the rental.
+	// Confirm is called before anything is rented, with the job that is continued or nil. Its error ends the command.
 	Confirm func(unfinished *hopcopyv1.Job, request quote.Request) error
+}
+
+// findUnfinishedJob returns the element of jobs that the command continues, or nil.
+func (o Order) findUnfinishedJob(jobs SavedJobs) *hopcopyv1.Job {
+	for _, job := range jobs {
+		if IsUnfinished(job) && o.IsOwnJob(job) {
+			return job
+		}
+	}
+	return nil
+}
+
+// resolveMaxCost returns the cap that the job has after the command, or units.MaxMoney if it is not known yet.
+func (o Order) resolveMaxCost(unfinished *hopcopyv1.Job) units.Money {
+	return *cmp.Or(o.MaxCost, new(cmp.Or(units.Money(unfinished.GetMaxCostNanodollars()), units.MaxMoney)))
 }
 
 // Action is what a command does to its job.
@@ -56,6 +71,8 @@ const (
 
 // ErrCapTooLow means that a job's cap, or the monthly budget, does not cover its first VMs.
 var ErrCapTooLow = errors.New("does not cover the first VMs")
+
+var errCreationUnknown = errors.New("the provider may still create the VM; the next hopcopy command deletes it")
 
 func (s *Settings) chooseLifetime(unspentCap units.Money) time.Duration {
 	affordableHours := unspentCap.USD() * coordinatorShare / float64(coordinatorPrice)
@@ -81,7 +98,18 @@ func (s *Settings) ApplyToQuote(request *quote.Request) {
 	})
 }
 
-// rentCoordinator replaces the coordinator of record, which does not answer, or rents the first.
+// buildQuoteRequest returns the argument of order.Confirm. unfinished is an element of jobs, or nil.
+func (c *Cluster) buildQuoteRequest(order Order, jobs SavedJobs, unfinished *hopcopyv1.Job) quote.Request {
+	request := quote.Request{Spec: cmp.Or(order.Spec, unfinished.GetSpec()), Profile: order.Profile}
+	c.ApplyToQuote(&request)
+	if maxCost := order.resolveMaxCost(unfinished); maxCost < units.MaxMoney {
+		spent := units.Money(unfinished.GetSpentNanodollars())
+		request.MaxCost = new(min(maxCost, spent+jobs.computeUnspentBudget(c.Supervision.MonthlyBudget)))
+	}
+	return request
+}
+
+// rentCoordinator rents a coordinator for a cluster that has none.
 // unfinished is the element of jobs that order continues, or nil.
 func (c *Cluster) rentCoordinator(
 	ctx context.Context, record *rentalRecord, order Order, jobs SavedJobs, unfinished *hopcopyv1.Job,
@@ -90,17 +118,17 @@ func (c *Cluster) rentCoordinator(
 	if err != nil {
 		return err
 	}
-	if err := c.deleteCoordinator(ctx, record, drivers); err != nil {
-		return err
-	}
-	maxCost := *cmp.Or(order.MaxCost, new(cmp.Or(units.Money(unfinished.GetMaxCostNanodollars()), units.MaxMoney)))
+	maxCost := order.resolveMaxCost(unfinished)
 	spent := units.Money(unfinished.GetSpentNanodollars())
 	unspentBudget := jobs.computeUnspentBudget(c.Supervision.MonthlyBudget)
-	lifetime := c.chooseLifetime(min(maxCost-spent, unspentBudget))
+	lifetime, err := c.limitLifetime(ctx, c.chooseLifetime(min(maxCost-spent, unspentBudget)), drivers)
+	if err != nil {
+		return err
+	}
 	spec := cmp.Or(order.Spec, unfinished.GetSpec())
 	region := spec.GetSource().GetRegion()
 	content := handoff{
-		Settings: c.Settings, Name: "coordinator-" + strings.ToLower(rand.Text()[:12]), AuthorityPEM: c.authority.PEM(),
+		Settings: c.Settings, Name: coordinatorPrefix + strings.ToLower(rand.Text()[:12]), AuthorityPEM: c.authority.PEM(),
 		PrepaidCost: record.UnpaidCost + computeRentalCost(lifetime), ClientID: c.clientID,
 		Supervision: c.Supervision, ExternalSpend: jobs.sumMonthlySpend(region), WorkStore: WorkStore{Region: region},
 	}
@@ -125,13 +153,14 @@ func (c *Cluster) rentCoordinator(
 	if content.ProfileFiles, err = order.Profile.FormatFiles(); err != nil {
 		return err
 	}
-	request := quote.Request{Spec: spec, Profile: order.Profile}
-	c.ApplyToQuote(&request)
+	if order.Action != ActionCancel {
+		if err := c.checkEndpointQuotas(ctx, order.Profile, spec); err != nil {
+			return err
+		}
+	}
+	request := c.buildQuoteRequest(order, jobs, unfinished)
 	request.Spent = content.PrepaidCost
 	request.BootCost = terms.Allowances.VM.BootCost
-	if maxCost < units.MaxMoney {
-		request.MaxCost = new(min(maxCost, spent+unspentBudget))
-	}
 	if err := order.Confirm(unfinished, request); err != nil {
 		return err
 	}
@@ -141,12 +170,23 @@ func (c *Cluster) rentCoordinator(
 	fmt.Fprintf(c.Log, "Renting a coordinator in %s for up to %v (%v of the cap).\n",
 		content.WorkStore.Region, lifetime.Round(time.Minute), content.PrepaidCost)
 	if err = c.startCoordinator(ctx, record, drivers, binary, content, lifetime); err != nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cloud.DefaultShutdownTime)
-		defer cancel()
-		return errors.Join(fmt.Errorf("start a coordinator in %s: %w", content.WorkStore.Region, err),
-			c.deleteCoordinator(ctx, record, drivers))
+		return c.abortRental(ctx, record, drivers, region, err)
 	}
 	return nil
+}
+
+// abortRental deletes a coordinator whose start in regionName has failed with cause.
+func (c *Cluster) abortRental(
+	ctx context.Context, record *rentalRecord, drivers map[string]cloud.Driver, regionName string, cause error,
+) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cloud.DefaultShutdownTime)
+	defer cancel()
+	provider, region := cloud.SplitRegion(regionName)
+	cause = fmt.Errorf("start a coordinator in %s: %w", regionName, cause)
+	if errors.Is(cause, errCreationUnknown) { // The record keeps the name, so the rental's cost keeps accruing.
+		return errors.Join(cause, drivers[provider].DeleteVM(ctx, region, record.Name))
+	}
+	return errors.Join(cause, c.deleteCoordinator(ctx, record, drivers[provider]))
 }
 
 func (c *Cluster) startCoordinator(ctx context.Context, record *rentalRecord, drivers map[string]cloud.Driver,
@@ -154,16 +194,24 @@ func (c *Cluster) startCoordinator(ctx context.Context, record *rentalRecord, dr
 ) error {
 	provider, region := cloud.SplitRegion(content.WorkStore.Region)
 	driver := drivers[provider]
-	startCtx, cancel := context.WithTimeout(ctx, cloud.StartTimeout)
+	prepareCtx, cancel := context.WithTimeout(ctx, cloud.StartTimeout)
 	defer cancel()
-	if err := driver.PrepareRegion(startCtx, region); err != nil {
+	if err := driver.PrepareRegion(prepareCtx, region); err != nil {
 		return err
 	}
 	record.StartTime = time.Now()
 	record.TerminationTime = record.StartTime.Add(lifetime)
+	content.TerminationTime = record.TerminationTime
 	content.Deadline = record.TerminationTime
-	if err := c.addCredentials(ctx, &content, drivers); err != nil {
+	credentials, err := exportCredentials(ctx, drivers)
+	if err != nil {
 		return err
+	}
+	for _, exported := range credentials {
+		content.Credentials = append(content.Credentials, exported)
+		if !exported.Expiry.IsZero() && exported.Expiry.Before(content.Deadline) {
+			content.Deadline = exported.Expiry
+		}
 	}
 	joinToken := rand.Text()
 	script, err := formatBootScript(binary, joinToken, c.authority.CertificatePEM(), driver.DeletesHaltedVMs())
@@ -176,7 +224,7 @@ func (c *Cluster) startCoordinator(ctx context.Context, record *rentalRecord, dr
 	if err := record.saveFile(); err != nil {
 		return err
 	}
-	vm, err := cloud.RentVM(startCtx, driver, cloud.Request{
+	vm, err := c.rentVM(ctx, driver, cloud.Request{
 		Name: record.Name, Region: region, InstanceType: coordinatorTypes[provider], BootScript: script,
 		TerminationTime: record.TerminationTime,
 	})
@@ -184,6 +232,9 @@ func (c *Cluster) startCoordinator(ctx context.Context, record *rentalRecord, dr
 		record.Name = ""
 	}
 	if err != nil {
+		return err
+	}
+	if err := c.checkSoleCoordinator(ctx, record, drivers); err != nil {
 		return err
 	}
 	content.Address = net.JoinHostPort(vm.Address, fmt.Sprint(cloud.CoordinatorPort))
@@ -197,34 +248,50 @@ func (c *Cluster) startCoordinator(ctx context.Context, record *rentalRecord, dr
 	return record.saveFile()
 }
 
-// addCredentials moves the deadline of content to the first expiry.
-func (c *Cluster) addCredentials(ctx context.Context, content *handoff, drivers map[string]cloud.Driver) error {
+// rentVM waits for the provider's answer even if ctx ends, because a deletion must not overtake the creation.
+func (c *Cluster) rentVM(ctx context.Context, driver cloud.Driver, request cloud.Request) (cloud.VM, error) {
+	defer context.AfterFunc(ctx, func() {
+		fmt.Fprintf(c.Log, "Interrupted; waiting for the creation of VM %s, to delete it.\n", request.Name)
+	})()
+	startCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cloud.StartTimeout)
+	defer cancel()
+	vm, err := cloud.RentVM(startCtx, driver, request)
+	if err != nil && !errors.Is(err, provision.ErrNoCapacity) {
+		return vm, errors.Join(err, errCreationUnknown)
+	}
+	return vm, cmp.Or(err, ctx.Err())
+}
+
+// exportCredentials returns the credentials of drivers by provider.
+func exportCredentials(ctx context.Context, drivers map[string]cloud.Driver) (map[string]cloud.Credentials, error) {
+	credentials := map[string]cloud.Credentials{}
 	for provider, driver := range drivers {
 		exported, err := driver.ExportCredentials(ctx)
 		if err != nil {
-			return fmt.Errorf("credentials for %s: %w", provider, err)
+			return nil, fmt.Errorf("credentials for %s: %w", provider, err)
 		}
-		if !exported.Expiry.IsZero() && exported.Expiry.Before(content.Deadline) {
-			content.Deadline = exported.Expiry
-			fmt.Fprintf(c.Log,
-				"Warning: the credentials for %s expire in %v; the job pauses before that, until cp runs again.\n",
-				provider, time.Until(exported.Expiry).Round(time.Minute))
-		}
-		content.Credentials = append(content.Credentials, exported)
+		credentials[provider] = exported
 	}
-	return nil
+	return credentials, nil
 }
 
-// deleteCoordinator deletes the VM of record, if it names one, and ends its rental.
-func (c *Cluster) deleteCoordinator(ctx context.Context, record *rentalRecord, drivers map[string]cloud.Driver) error {
-	if provider, region := cloud.SplitRegion(record.Region); record.Name != "" {
-		if drivers[provider] == nil {
-			return fmt.Errorf("VM %s may still run in %s, but %s is not among the providers",
-				record.Name, record.Region, provider)
-		}
-		if err := drivers[provider].DeleteVM(ctx, region, record.Name); err != nil {
-			return err
+// limitLifetime shortens lifetime to the first expiry of the credentials, so that no job pays for unusable time.
+func (c *Cluster) limitLifetime(
+	ctx context.Context, lifetime time.Duration, drivers map[string]cloud.Driver,
+) (time.Duration, error) {
+	credentials, err := exportCredentials(ctx, drivers)
+	limit := lifetime
+	for provider, exported := range credentials {
+		switch remaining := time.Until(exported.Expiry); {
+		case exported.Expiry.IsZero() || remaining >= lifetime:
+		case remaining <= 0:
+			return 0, fmt.Errorf("the credentials for %s expired at %s", provider, exported.Expiry.Format(time.RFC3339))
+		default:
+			limit = min(limit, remaining)
+			fmt.Fprintf(c.Log,
+				"Warning: the credentials for %s expire in %v; the job pauses before that, until cp runs again.\n",
+				provider, remaining.Round(time.Minute))
 		}
 	}
-	return record.endRental(c.readPaidName(ctx, record.Region))
+	return limit, err
 }

@@ -13,6 +13,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
 	"github.com/hopcopy/hopcopy/internal/coordinator"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 )
 
 // SavedJobs are the jobs in the work store, in submit order.
@@ -25,21 +26,37 @@ func IsUnfinished(job *hopcopyv1.Job) bool {
 
 // ReadSavedJobs returns the jobs as they are without a coordinator. A job that lost its coordinator is paused,
 // and has spent all that its spend mark allows.
-func (c *Cluster) ReadSavedJobs(ctx context.Context) (jobs SavedJobs, _ error) {
+func (c *Cluster) ReadSavedJobs(ctx context.Context) (SavedJobs, error) {
+	return c.readOtherJobs(ctx, "")
+}
+
+// readOtherJobs is ReadSavedJobs without the work store of excludedRegion.
+func (c *Cluster) readOtherJobs(ctx context.Context, excludedRegion string) (jobs SavedJobs, _ error) {
 	for _, work := range c.listWorkStores() {
-		stored, err := readJobs(ctx, work.URL)
+		if work.Region == excludedRegion {
+			continue
+		}
+		stored, err := c.readJobs(ctx, work.URL)
 		if err != nil {
-			return nil, fmt.Errorf("read the work store %s: %w", work.URL, err)
+			return nil, fmt.Errorf("read the work store %s ('hopcopy init' recreates a deleted work bucket): %w",
+				work.URL, err)
 		}
 		jobs = append(jobs, stored...)
 	}
-	slices.SortFunc(jobs, func(a, b *hopcopyv1.Job) int {
-		return a.GetSubmitTime().AsTime().Compare(b.GetSubmitTime().AsTime())
-	})
+	jobs.sortBySubmitTime()
 	return jobs, nil
 }
 
-func readJobs(ctx context.Context, url string) (jobs SavedJobs, _ error) {
+func (jobs SavedJobs) sortBySubmitTime() {
+	slices.SortStableFunc(jobs, func(a, b *hopcopyv1.Job) int {
+		return a.GetSubmitTime().AsTime().Compare(b.GetSubmitTime().AsTime())
+	})
+}
+
+func (c *Cluster) readJobs(ctx context.Context, url string) (jobs SavedJobs, _ error) {
+	if err := coordinator.CheckWorkStoreOwner(ctx, url, c.authority.DeriveClusterID()); err != nil {
+		return nil, err
+	}
 	marks, markErr := coordinator.ReadMarks(ctx, url)
 	encoded, err := readWorkFile(ctx, url, jobsName)
 	if err := cmp.Or(markErr, err); err != nil {
@@ -61,10 +78,15 @@ func readJobs(ctx context.Context, url string) (jobs SavedJobs, _ error) {
 	return jobs, nil
 }
 
+const lostReason = "the coordinator was lost, and VMs may remain"
+
+// isLost reports whether the spend mark of job, which ReadSavedJobs has returned, says that it is active.
+func isLost(job *hopcopyv1.Job) bool { return job.GetReason() == lostReason }
+
 // pauseLostJob assigns the forfeited part of markAmount to the present month, as the next coordinator will.
 func pauseLostJob(job *hopcopyv1.Job, markAmount int64) {
-	job.State = hopcopyv1.JobState_JOB_STATE_PAUSED
-	job.Reason = "the coordinator was lost, and VMs may remain"
+	job.State = machine.ChooseAbandonedState(job.GetSpec())
+	job.Reason = lostReason
 	job.NextStep = "Run the same cp, or 'hopcopy cleanup'."
 	if job.MonthlySpentNanodollars == nil {
 		job.MonthlySpentNanodollars = map[string]int64{}
@@ -75,7 +97,6 @@ func pauseLostJob(job *hopcopyv1.Job, markAmount int64) {
 
 // cancelSavedJob cancels a job that cannot pay for a coordinator, for the given cause. No coordinator may exist.
 func (c *Cluster) cancelSavedJob(ctx context.Context, job *hopcopyv1.Job, cause error) error {
-	c.deleteGateways(ctx)
 	job.State = hopcopyv1.JobState_JOB_STATE_CANCELED
 	job.Reason = "canceled on request; staged data may remain under .hopcopy/: " + cause.Error()
 	job.NextStep = "The same cp copies the remaining objects."
@@ -88,6 +109,8 @@ func (c *Cluster) cancelSavedJob(ctx context.Context, job *hopcopyv1.Job, cause 
 type savedJobService struct {
 	hopcopyv1connect.UnimplementedJobServiceHandler
 	jobs SavedJobs
+	// coordinatorRegion is that of a running coordinator, which has none of jobs, or empty.
+	coordinatorRegion string
 }
 
 type jobResponse = *connect.Response[hopcopyv1.Job]
@@ -116,13 +139,17 @@ func (s savedJobService) PauseJob(
 	return s.findJob(request.Msg.GetId())
 }
 
-// rejectChange answers a call about a job that has ended. A coordinator is rented for any other.
+// rejectChange answers a call about a job that has ended, or for which no coordinator can be rented now.
 func (s savedJobService) rejectChange(id string) (jobResponse, error) {
 	response, err := s.findJob(id)
-	if err == nil {
-		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("job %s is %s", id, response.Msg.GetState().Name()))
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	err = fmt.Errorf("job %s is %s", id, response.Msg.GetState().Name())
+	if IsUnfinished(response.Msg) {
+		err = describeRegionConflict(s.coordinatorRegion, response.Msg.GetSpec().GetSource().GetRegion())
+	}
+	return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 }
 
 func (s savedJobService) ResumeJob(

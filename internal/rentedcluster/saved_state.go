@@ -26,6 +26,8 @@ const (
 	jobsName = "rented-v1/jobs"
 	// paidName holds the name of the last coordinator for which a job has paid.
 	paidName = "rented-v1/paid"
+	// livenessName is a livenessRecord.
+	livenessName = "rented-v1/liveness"
 )
 
 var errNoCoordinator = errors.New("no coordinator is running")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/client"
+	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 	"github.com/hopcopy/hopcopy/internal/coordinator/server"
 	"github.com/hopcopy/hopcopy/internal/coordinator/server/deployment"
@@ -37,16 +38,23 @@ func Serve(ctx context.Context, pendingJoin string, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if err := runCoordinator(ctx, content, authority, drivers, logger); err != nil {
+	provider, region := cloud.SplitRegion(content.WorkStore.Region)
+	drivers[provider] = reservingDriver{drivers[provider], content.WorkStore.Region}
+	if err := coordinator.CheckWorkStoreOwner(ctx, content.WorkStore.URL, authority.DeriveClusterID()); err != nil {
+		return errors.Join(err, drivers[provider].DeleteVM(context.WithoutCancel(ctx), region, content.Name))
+	}
+	liveness := startLivenessWriter(ctx, content, logger)
+	if err := runCoordinator(ctx, content, authority, drivers, liveness, logger); err != nil {
 		logger.Error("the coordinator failed", "error", err)
 	}
+	liveness.reportStopping()
 	ctx = context.WithoutCancel(ctx)
 	gatewayCtx, cancel := context.WithTimeout(ctx, maxPauseLead/4)
 	defer cancel()
 	if err := cloud.DeleteVMs(gatewayCtx, drivers, cloud.IsGateway, os.Stderr); err != nil {
 		logger.Error("deleting the gateways failed", "error", err)
 	}
-	provider, region := cloud.SplitRegion(content.WorkStore.Region)
+	liveness.stopWrites()
 	return drivers[provider].DeleteVM(ctx, region, content.Name)
 }
 
@@ -66,7 +74,7 @@ func installCredentials(credentials []cloud.Credentials) (err error) {
 }
 
 func runCoordinator(ctx context.Context, content handoff, authority *pki.Authority, drivers map[string]cloud.Driver,
-	logger *slog.Logger,
+	liveness *livenessWriter, logger *slog.Logger,
 ) error {
 	network, profileErr := profile.ParseFiles(content.ProfileFiles)
 	binary, binaryErr := cloud.LoadBinary("")
@@ -90,7 +98,7 @@ func runCoordinator(ctx context.Context, content handoff, authority *pki.Authori
 		Profile: network.KeepNetworkClasses(deployment.CloudNetworkClasses), Scale: 1, Lease: content.Settings.Lease,
 		Rental: funding.Rental{Coordinator: funding.CoordinatorRental{
 			Name: content.Name, Cost: content.PrepaidCost, PauseTime: content.Deadline.Add(-pauseLead),
-			ComputeNextCost: content.Settings.computeNextCost, ExternalSpend: content.ExternalSpend,
+			ComputeNextCost: content.Settings.computeNextCost, ExternalSpend: content.ExternalSpend, StartTime: time.Now(),
 		}},
 		Supervision: content.Supervision,
 		Routes:      []server.Route{{Path: statusPath, Handler: owner, Role: pki.RoleClient}},
@@ -105,11 +113,18 @@ func runCoordinator(ctx context.Context, content handoff, authority *pki.Authori
 		result <- err
 	}()
 	jobs := owner.waitUntilIdle(runCtx, content.Deadline.Add(-pauseLead/2))
+	liveness.reportStopping()
 	stop()
 	if err := <-result; err != nil && !errors.Is(err, context.Canceled) {
 		return err
 	}
 	saveCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
 	defer cancel()
+	if !owner.hasLed() {
+		return errors.New("no term has led, so the saved state is kept")
+	}
+	if err := coordinator.CheckWorkStoreOwner(saveCtx, content.WorkStore.URL, authority.DeriveClusterID()); err != nil {
+		return err
+	}
 	return saveState(saveCtx, content, directory, jobs)
 }

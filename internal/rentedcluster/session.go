@@ -9,20 +9,18 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/client"
 	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/plan/quote"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
-	"github.com/hopcopy/hopcopy/internal/provision/providers"
 	"github.com/hopcopy/hopcopy/internal/wire/wireconnect"
 )
 
-const (
-	heartbeatInterval = 10 * time.Second
-	// responseTimeout is how long a coordinator's VM may fail to answer before it is replaced.
-	responseTimeout = 20 * time.Second
-)
+const heartbeatInterval = 10 * time.Second
 
 // sendHeartbeat calls one of the paths of a supervisor.
 func (c *Cluster) sendHeartbeat(ctx context.Context, address, path string) (status supervisorStatus, _ error) {
@@ -53,40 +51,6 @@ func (c *Cluster) waitForCoordinator(ctx context.Context, address string) error 
 	})
 }
 
-// findCoordinator reports whether the coordinator of record serves clients. It waits for one that is stopping,
-// for at most timeout after its last answer.
-func (c *Cluster) findCoordinator(
-	ctx context.Context, record *rentalRecord, timeout time.Duration,
-) (isServing bool, _ error) {
-	if record.Address == "" {
-		return false, nil
-	}
-	provider, _ := cloud.SplitRegion(record.Region)
-	connectProvider := concurrent.CacheSuccess(func() (cloud.Driver, error) {
-		return providers.Connect(ctx, provider, c.authority.DeriveClusterID())
-	})
-	lastAnswer := time.Now()
-	err := cloud.PollUntil(ctx, func() (bool, error) {
-		if status, err := c.sendHeartbeat(ctx, record.Address, attachPath); err == nil {
-			lastAnswer = time.Now()
-			isServing = !status.IsStopping
-			return isServing, nil
-		}
-		driver, err := connectProvider()
-		if err != nil {
-			return false, err
-		}
-		vms, err := driver.ListVMs(ctx)
-		isListed := slices.ContainsFunc(vms, func(vm cloud.VM) bool { return vm.Name == record.Name })
-		if err == nil && (!isListed || time.Now().After(record.TerminationTime)) {
-			defer c.deleteGateways(ctx)
-			return true, c.deleteCoordinator(ctx, record, map[string]cloud.Driver{provider: driver})
-		}
-		return time.Since(lastAnswer) >= timeout, err
-	})
-	return isServing, err
-}
-
 // Connection is a command's access to the cluster.
 type Connection struct {
 	*client.Client
@@ -97,7 +61,13 @@ type Connection struct {
 
 // RunWithConnection calls run with a connection to the coordinator, which it rents if order needs one.
 func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(Connection) error) error {
-	record, savedJobs, err := c.ensureCoordinator(ctx, order)
+	isConfirmed := false
+	rentalOrder := order
+	rentalOrder.Confirm = func(unfinished *hopcopyv1.Job, request quote.Request) error {
+		isConfirmed = true
+		return order.Confirm(unfinished, request)
+	}
+	record, savedJobs, err := c.ensureCoordinator(ctx, rentalOrder)
 	if err != nil {
 		return err
 	} else if record == nil {
@@ -107,8 +77,7 @@ func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(C
 		}})
 	}
 	if region := order.Spec.GetSource().GetRegion(); region != "" && region != record.Region {
-		return fmt.Errorf("the coordinator runs jobs from %s; wait for them or pause them before a job from %s",
-			record.Region, region)
+		return describeRegionConflict(record.Region, region)
 	}
 	if order.Action == ActionSubmit || order.Action == ActionResume {
 		if err := record.checkBudget(c.Supervision.MonthlyBudget); err != nil {
@@ -117,19 +86,73 @@ func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(C
 	}
 	remote := client.New([]string{record.Address}, c.credentials, nil)
 	defer remote.Close()
-	remote.JobServiceClient = fallbackJobService{JobServiceClient: remote.JobServiceClient, cluster: c}
+	remote.JobServiceClient = fallbackJobService{
+		JobServiceClient: remote.JobServiceClient, cluster: c, region: record.Region,
+	}
 	heartbeatCtx, stopHeartbeats := context.WithCancel(ctx)
 	go func(address string) {
 		for concurrent.Sleep(heartbeatCtx, heartbeatInterval) == nil {
 			_, _ = c.sendHeartbeat(heartbeatCtx, address, attachPath) // The calls of run fail too.
 		}
 	}(record.Address)
-	err = run(Connection{Client: remote, Address: record.Address, CACertificatePEM: c.authority.CertificatePEM()})
+	if order.Action == ActionSubmit && !isConfirmed {
+		err = c.confirmSubmission(ctx, remote, order)
+	}
+	if err == nil {
+		err = run(Connection{Client: remote, Address: record.Address, CACertificatePEM: c.authority.CertificatePEM()})
+	}
 	stopHeartbeats()
 	if releaseErr := c.releaseCoordinator(ctx); ctx.Err() == nil {
 		c.warnOfRemainingVMs(releaseErr)
 	}
 	return err
+}
+
+func describeRegionConflict(coordinatorRegion, jobRegion string) error {
+	return fmt.Errorf("the coordinator runs jobs from %s; wait for them or pause them before a job from %s",
+		coordinatorRegion, jobRegion)
+}
+
+// confirmSubmission precedes a submit to a coordinator that was already running.
+// It does not call order.Confirm for a command that only follows its active job, without a higher cap.
+func (c *Cluster) confirmSubmission(ctx context.Context, remote *client.Client, order Order) error {
+	response, err := remote.ListJobs(ctx, connect.NewRequest(&hopcopyv1.ListJobsRequest{}))
+	if err != nil {
+		return err
+	}
+	jobs := SavedJobs(response.Msg.GetJobs())
+	unfinished := order.findUnfinishedJob(jobs)
+	if unfinished.GetState().IsActive() &&
+		(order.MaxCost == nil || int64(*order.MaxCost) <= unfinished.GetMaxCostNanodollars()) {
+		return nil
+	}
+	if err := c.checkEndpointQuotas(ctx, order.Profile, order.Spec); err != nil {
+		return err
+	}
+	request := c.buildQuoteRequest(order, jobs, unfinished)
+	request.Spent = 0 // An earlier job has paid for the coordinator.
+	return order.Confirm(unfinished, request)
+}
+
+// findCoordinatorOrJobs reports whether record names a coordinator that serves clients. If not, no coordinator runs
+// a job, and it returns the saved jobs.
+func (c *Cluster) findCoordinatorOrJobs(
+	ctx context.Context, record *rentalRecord, action Action,
+) (isServing bool, _ SavedJobs, _ error) {
+	if record.Name == "" && action == ActionRead {
+		if jobs, err := c.ReadSavedJobs(ctx); err != nil || !slices.ContainsFunc(jobs, isLost) {
+			return false, jobs, err
+		}
+	}
+	status, hasDeletedGateways, err := c.findCoordinator(ctx, record, attachPath, responseTimeout)
+	if status != nil || err != nil {
+		return status != nil, nil, err
+	}
+	jobs, err := c.ReadSavedJobs(ctx)
+	if !hasDeletedGateways && slices.ContainsFunc(jobs, isLost) {
+		c.deleteGateways(ctx) // An earlier attempt may have failed, or another machine has rented the coordinator.
+	}
+	return false, jobs, err
 }
 
 // ensureCoordinator returns the record of a coordinator that serves clients or, if order needs none, the saved jobs.
@@ -139,19 +162,15 @@ func (c *Cluster) ensureCoordinator(ctx context.Context, order Order) (*rentalRe
 		return nil, nil, err
 	}
 	defer unlock()
-	if isServing, err := c.findCoordinator(ctx, record, responseTimeout); isServing || err != nil {
-		return record, nil, err
+	isServing, savedJobs, err := c.findCoordinatorOrJobs(ctx, record, order.Action)
+	if isServing {
+		return record, nil, nil
 	}
-	savedJobs, err := c.ReadSavedJobs(ctx)
 	if err != nil || order.Action == ActionRead {
 		return nil, savedJobs, err
 	}
-	var unfinished *hopcopyv1.Job
-	if index := slices.IndexFunc(savedJobs, func(job *hopcopyv1.Job) bool {
-		return IsUnfinished(job) && order.IsOwnJob(job)
-	}); index >= 0 {
-		unfinished = savedJobs[index]
-	} else if order.Action != ActionSubmit {
+	unfinished := order.findUnfinishedJob(savedJobs)
+	if unfinished == nil && order.Action != ActionSubmit {
 		return nil, savedJobs, nil
 	}
 	err = c.rentCoordinator(ctx, record, order, savedJobs, unfinished)
@@ -176,9 +195,7 @@ func (c *Cluster) releaseCoordinator(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprintln(c.Log, "Deleting the coordinator.")
-	if _, err = c.findCoordinator(ctx, record, cloud.DefaultShutdownTime); err == nil && record.Name != "" {
-		err = fmt.Errorf("VM %s in %s has not deleted itself", record.Name, record.Region)
-	}
+	_, _, err = c.findCoordinator(ctx, record, statusPath, cloud.DefaultShutdownTime)
 	if status.HasPendingNotification {
 		if jobs, _ := c.ReadSavedJobs(ctx); slices.ContainsFunc(jobs, (*hopcopyv1.Job).HasPendingNotification) {
 			fmt.Fprintln(c.Log, "Warning: the webhook has not accepted all events; the next coordinator retries them.")

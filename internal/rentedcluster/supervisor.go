@@ -50,6 +50,7 @@ type supervisor struct {
 	heartbeats        map[string]time.Time
 	status            supervisorStatus
 	lastJobs          []*hopcopyv1.Job
+	hasListedJobs     bool
 	isPaymentRecorded bool
 }
 
@@ -74,6 +75,7 @@ func (s *supervisor) updateStatus(ctx context.Context) supervisorStatus {
 		s.logger.Warn("listing jobs failed", "error", err)
 	} else {
 		s.lastJobs = response.Msg.GetJobs()
+		s.hasListedJobs = true
 	}
 	s.status.HasPendingNotification = s.hasWebhook &&
 		slices.ContainsFunc(s.lastJobs, (*hopcopyv1.Job).HasPendingNotification)
@@ -88,6 +90,13 @@ func (s *supervisor) updateStatus(ctx context.Context) supervisorStatus {
 	maps.DeleteFunc(s.heartbeats, func(_ string, last time.Time) bool { return time.Since(last) > clientTimeout })
 	s.status.IsStopping = s.status.IsStopping || !s.status.HasActiveJob && len(s.heartbeats) == 0
 	return s.status
+}
+
+// hasLed reports whether a term of the coordinator has claimed the work store and loaded its jobs.
+func (s *supervisor) hasLed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasListedJobs
 }
 
 // waitUntilIdle returns the jobs once the coordinator should stop, at the latest at deadline.

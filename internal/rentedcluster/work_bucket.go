@@ -10,6 +10,7 @@ import (
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 
 	"github.com/hopcopy/hopcopy/internal/base/config"
+	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 	"github.com/hopcopy/hopcopy/internal/provision/providers"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -76,6 +77,23 @@ func (c *Cluster) describeOwnBucket(ctx context.Context, regionName string) (own
 	return ownBucket{creator, region, name, backend.FindScheme(provider) + "://" + name}, err
 }
 
+// recreateWorkBuckets creates each recorded bucket of hopcopy's own that cannot be read.
+func (c *Cluster) recreateWorkBuckets(ctx context.Context) error {
+	for _, work := range c.listWorkStores() {
+		bucket, err := c.describeOwnBucket(ctx, work.Region)
+		if err != nil || work.URL != bucket.url || bucket.BucketCreator == nil ||
+			coordinator.CheckWorkStoreOwner(ctx, work.URL, c.authority.DeriveClusterID()) == nil {
+			continue
+		}
+		fmt.Fprintf(c.Log, "Creating the work bucket %s again. If it was deleted, its jobs and their spend are lost.\n",
+			work.URL)
+		if err := bucket.CreateBucket(ctx, bucket.region, bucket.name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // prepareWorkStore returns the URL of the work store of work.Region.
 // If there is none, it records work.URL or a new bucket.
 func (c *Cluster) prepareWorkStore(ctx context.Context, work WorkStore) (string, error) {
@@ -104,5 +122,9 @@ func (c *Cluster) prepareWorkStore(ctx context.Context, work WorkStore) (string,
 	if err != nil {
 		return "", err
 	}
-	return work.URL, cmp.Or(opened.Close(), c.saveWorkStores())
+	err = cmp.Or(opened.Close(), coordinator.CheckWorkStoreOwner(ctx, work.URL, c.authority.DeriveClusterID()))
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", work.URL, err)
+	}
+	return work.URL, c.saveWorkStores()
 }

@@ -126,16 +126,18 @@ func TestBadJobsRentNothing(t *testing.T) {
 	require.Empty(t, f.cloud.ListVMs())
 }
 
+// runOnTerminal runs a command whose input is a terminal with the line answer.
+func (f *fixture) runOnTerminal(answer string, arguments ...string) harness.Result {
+	terminal := f.cli
+	terminal.Wrapper = []string{"sh", "-c", `echo "$0" | script --quiet --return --command "$*" /dev/null`, answer}
+	return terminal.RunCommand(f.ctx, arguments...)
+}
+
 func TestCopyOnATerminalShowsTheQuoteAndAsks(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")
 	fetchDocument[any](f, 0, "init")
-	answerPrompt := func(answer string) harness.Result {
-		terminal := f.cli
-		terminal.Wrapper = []string{"sh", "-c", `echo "$0" | script --quiet --return --command "$*" /dev/null`, answer}
-		return terminal.RunCommand(f.ctx, f.buildCopyArguments()...)
-	}
-	declined := answerPrompt("")
+	declined := f.runOnTerminal("", f.buildCopyArguments()...)
 	require.Contains(t, declined.Stdout, "Quote for all 60 objects")
 	require.Regexp(t, `Coordinator +\$0\.225`, declined.Stdout)
 	require.Contains(t, declined.Stdout, "spend up to $20")
@@ -143,7 +145,7 @@ func TestCopyOnATerminalShowsTheQuoteAndAsks(t *testing.T) {
 	require.Empty(t, f.cloud.ListVMs())
 	require.Empty(t, f.cloud.ListResources())
 
-	accepted := answerPrompt("y")
+	accepted := f.runOnTerminal("y", f.buildCopyArguments()...)
 	require.Zero(t, accepted.ExitCode, accepted.Stdout)
 	f.requireDone(fetchDocument[harness.JobList](f, 0, "job", "list").Jobs[0])
 	require.Regexp(t, `Quote +.* for \$0\.[3-9]`, accepted.Stdout, "the coordinator and two billed VM minutes cost $0.30")

@@ -1,0 +1,224 @@
+package rentedcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/provision/cloud"
+	"github.com/hopcopy/hopcopy/internal/provision/providers"
+)
+
+const (
+	coordinatorPrefix = "coordinator-"
+	// responseTimeout is how long a coordinator may neither answer nor write to the work store before it is deleted.
+	responseTimeout = 20 * time.Second
+)
+
+var errUnreachable = errors.New("it is unreachable from this machine, and its jobs may be running")
+
+// A coordinatorFinder establishes whether the cluster has a coordinator. The caller holds the lock of record.
+type coordinatorFinder struct {
+	*Cluster
+	record *rentalRecord
+	// path is that of the heartbeats. Only attachPath keeps an idle coordinator.
+	path string
+	// timeout is that of a silenceMonitor.
+	timeout time.Duration
+	drivers map[string]cloud.Driver
+	// hasEndedRental is set once a coordinator was found to be gone, or was deleted.
+	hasEndedRental bool
+}
+
+// findCoordinator returns the status of the coordinator that serves clients, which record then names, or nil if none
+// exists. It fails if neither is established. It waits for a coordinator that is stopping, deletes one that has been
+// hung for timeout, and deletes the gateways of one that is gone.
+func (c *Cluster) findCoordinator(
+	ctx context.Context, record *rentalRecord, path string, timeout time.Duration,
+) (status *supervisorStatus, hasDeletedGateways bool, err error) {
+	f := &coordinatorFinder{Cluster: c, record: record, path: path, timeout: timeout, drivers: map[string]cloud.Driver{}}
+	for {
+		if record.Name != "" {
+			if status, err = f.resolveRental(ctx); status != nil || err != nil {
+				return status, false, err
+			}
+		}
+		if err := f.adoptCoordinator(ctx); err != nil {
+			return nil, false, err
+		}
+		if record.Name == "" {
+			break
+		}
+	}
+	if f.hasEndedRental {
+		c.deleteGateways(ctx)
+	}
+	return nil, f.hasEndedRental, nil
+}
+
+// connectProvider returns the driver of the provider of region.
+func (f *coordinatorFinder) connectProvider(ctx context.Context, region string) (cloud.Driver, error) {
+	provider, _ := cloud.SplitRegion(region)
+	if f.drivers[provider] == nil {
+		driver, err := providers.Connect(ctx, provider, f.authority.DeriveClusterID())
+		if err != nil {
+			return nil, err
+		}
+		f.drivers[provider] = driver
+	}
+	return f.drivers[provider], nil
+}
+
+// listCoordinators returns the names of the coordinator VMs in regionName.
+func (f *coordinatorFinder) listCoordinators(ctx context.Context, regionName string) (names []string, _ error) {
+	driver, err := f.connectProvider(ctx, regionName)
+	if err != nil {
+		return nil, err
+	}
+	_, region := cloud.SplitRegion(regionName)
+	vms, err := driver.ListVMs(ctx, region)
+	if err != nil {
+		return nil, fmt.Errorf("list the coordinators in %s: %w", regionName, err)
+	}
+	for _, vm := range vms {
+		if vm.Region == region && strings.HasPrefix(vm.Name, coordinatorPrefix) {
+			names = append(names, vm.Name)
+		}
+	}
+	return names, nil
+}
+
+// resolveRental returns the status of the coordinator of the record or, after it has ended that rental, nil.
+func (f *coordinatorFinder) resolveRental(ctx context.Context) (serving *supervisorStatus, _ error) {
+	record := f.record
+	monitor := silenceMonitor{name: record.Name, timeout: f.timeout}
+	err := cloud.PollUntil(ctx, func() (bool, error) {
+		requestTime := time.Now()
+		requestCtx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+		defer cancel()
+		status, requestErr := f.sendHeartbeat(requestCtx, record.Address, f.path)
+		if requestErr == nil {
+			monitor.firstReadTime = time.Time{}
+			if !status.IsStopping {
+				serving = &status
+			}
+			return serving != nil, nil
+		}
+		isDead, err := f.checkSilentCoordinator(ctx, &monitor, requestTime)
+		if errors.Is(err, errUnreachable) {
+			err = fmt.Errorf("%w; allow connections to %s, or stop it with 'hopcopy cleanup --force': %w",
+				err, record.Address, requestErr)
+		}
+		return isDead, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("VM %s in %s does not answer: %w", record.Name, record.Region, err)
+	}
+	if serving != nil {
+		return serving, nil
+	}
+	driver, err := f.connectProvider(ctx, record.Region)
+	if err != nil {
+		return nil, err
+	}
+	f.hasEndedRental = true
+	return nil, f.deleteCoordinator(ctx, record, driver)
+}
+
+// checkSilentCoordinator reports whether the coordinator of the record is gone, has never started, or is hung.
+func (f *coordinatorFinder) checkSilentCoordinator(
+	ctx context.Context, monitor *silenceMonitor, requestTime time.Time,
+) (isDead bool, _ error) {
+	record := f.record
+	names, err := f.listCoordinators(ctx, record.Region)
+	if err != nil || !slices.Contains(names, record.Name) || time.Now().After(record.TerminationTime) {
+		return err == nil, err
+	}
+	switch liveness, err := f.readLiveness(ctx, record.Region); {
+	case err != nil:
+		return false, err
+	case record.Address != "":
+		return monitor.observeLiveness(liveness, requestTime, time.Now())
+	case liveness.Name == record.Name: // The command that rented it died after the handoff.
+		record.Address = liveness.Address
+		return false, record.saveFile()
+	default:
+		return true, nil
+	}
+}
+
+// findOtherCoordinator returns a listed coordinator that the record does not name, or an empty name.
+// It deletes again each one whose rental has ended, because a provider may create a VM after its deletion.
+func (f *coordinatorFinder) findOtherCoordinator(ctx context.Context) (name, region string, _ error) {
+	for _, work := range f.listWorkStores() {
+		provider, vmRegion := cloud.SplitRegion(work.Region)
+		if !slices.Contains(f.Providers, provider) {
+			continue
+		}
+		names, err := f.listCoordinators(ctx, work.Region)
+		if err != nil {
+			return "", "", err
+		}
+		for _, listed := range names {
+			if slices.Contains(f.record.EndedNames, listed) {
+				err = errors.Join(err, f.drivers[provider].DeleteVM(ctx, vmRegion, listed))
+			} else if listed != f.record.Name {
+				name, region = listed, work.Region
+			}
+		}
+		if err != nil {
+			return "", "", err
+		}
+	}
+	return name, region, nil
+}
+
+// adoptCoordinator makes the record, which names no coordinator, name the one that another machine has rented.
+func (f *coordinatorFinder) adoptCoordinator(ctx context.Context) error {
+	name, region, err := f.findOtherCoordinator(ctx)
+	if name == "" {
+		return err
+	}
+	liveness, err := f.readLiveness(ctx, region)
+	if err != nil {
+		return err
+	}
+	if liveness.Name != name {
+		return describeOtherCoordinator(name, region)
+	}
+	record := f.record
+	record.Name, record.Region, record.Address = name, region, liveness.Address
+	record.TerminationTime = liveness.TerminationTime
+	record.MonthlyBudget = liveness.MonthlyBudget
+	record.IsAdopted = true
+	return record.saveFile()
+}
+
+func describeOtherCoordinator(name, region string) error {
+	return fmt.Errorf("VM %s in %s is a coordinator that another machine may be starting; run the same command again "+
+		"later, or delete it with 'hopcopy cleanup --force'", name, region)
+}
+
+// checkSoleCoordinator fails if another machine has rented a coordinator at the same time as that of record.
+func (c *Cluster) checkSoleCoordinator(
+	ctx context.Context, record *rentalRecord, drivers map[string]cloud.Driver,
+) error {
+	name, region, err := (&coordinatorFinder{Cluster: c, record: record, drivers: drivers}).findOtherCoordinator(ctx)
+	if name != "" {
+		return describeOtherCoordinator(name, region)
+	}
+	return err
+}
+
+// deleteCoordinator deletes the VM of record, if it names one, and ends its rental.
+func (c *Cluster) deleteCoordinator(ctx context.Context, record *rentalRecord, driver cloud.Driver) error {
+	if _, region := cloud.SplitRegion(record.Region); record.Name != "" {
+		if err := driver.DeleteVM(ctx, region, record.Name); err != nil {
+			return err
+		}
+	}
+	return record.endRental(c.readPaidName(ctx, record.Region))
+}

@@ -1,0 +1,67 @@
+package cloud
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/test/fakecloud"
+	"github.com/hopcopy/hopcopy/test/harness"
+)
+
+func TestWorkStoreOfAnotherClusterIsRefusedBeforeAnyWrite(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")
+	const workStoreURL = "s3://bucket/work"
+	f.runInit("", "--work-store", workStoreURL)
+	second := f.buildSecondCLI()
+	initArguments := []string{"init", "--profile", f.joinPath("profile"), "--work-store", workStoreURL}
+	harness.RequireDocument[any](f.ctx, t, second, 0, initArguments...) // No cluster has claimed it yet.
+	f.requireDone(fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...))
+	files := f.runRclone("lsl", "s3:bucket/work")
+
+	requireRefused := func(arguments ...string) {
+		result := second.RunCommand(f.ctx, arguments...)
+		require.NotZero(t, result.ExitCode)
+		require.Contains(t, result.Stderr, "belongs to another cluster")
+	}
+	requireRefused("cp", "s3://bucket/run42", "gs://bucket/other", "--max-cost", "20")
+	require.NoError(t, os.RemoveAll(f.joinPath("second")))
+	requireRefused(initArguments...)
+	require.Equal(t, 1, f.countCoordinators())
+	require.ElementsMatch(t, strings.Split(files, "\n"), strings.Split(f.runRclone("lsl", "s3:bucket/work"), "\n"))
+}
+
+func TestSecondConfigurationFileCannotDeleteTheWorkBucketOfTheFirst(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fakecloud.Config{}, units.MB)
+	f.runInit("")
+	buckets := f.runRclone("lsf", "s3:")
+	trialPath := f.joinPath(".config/hopcopy/trial.conf")
+	require.NoError(t, os.WriteFile(trialPath, nil, 0o600))
+	require.Contains(t, f.cli.RunCommand(f.ctx, "init", "--config", trialPath).Stderr, "share the cluster")
+
+	content, err := os.ReadFile(f.joinPath(".config/hopcopy/hopcopy.conf"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(trialPath, content, 0o600))
+	require.Contains(t, f.cli.RunCommand(f.ctx, "cleanup", "--work-bucket", "--config", trialPath).Stderr,
+		"share the cluster")
+	require.Equal(t, buckets, f.runRclone("lsf", "s3:"))
+
+	require.NoError(t, os.Rename(trialPath, f.joinPath(".config/hopcopy/hopcopy.conf.bak")))
+	fetchDocument[any](f, 0, "cleanup", "--work-bucket")
+	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
+}
+
+func TestInitRecreatesADeletedWorkBucket(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fakecloud.Config{}, units.MB)
+	_, bucketName, _ := strings.Cut(f.runInit("").WorkStores[0], "=s3://")
+	f.runRclone("purge", "s3:"+bucketName)
+	require.Contains(t, f.cli.RunCommand(f.ctx, "job", "list").Stderr, "hopcopy init")
+	fetchDocument[any](f, 0, "init")
+	require.Empty(t, fetchDocument[harness.JobList](f, 0, "job", "list").Jobs)
+}

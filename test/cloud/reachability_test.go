@@ -1,0 +1,124 @@
+package cloud
+
+import (
+	"fmt"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/test/fakecloud"
+	"github.com/hopcopy/hopcopy/test/harness"
+)
+
+// newThrottledFixture returns an initialized fixture whose source takes three minutes to read, until removeThrottle.
+func newThrottledFixture(t *testing.T) (_ *fixture, removeThrottle func()) {
+	readLimiter := rate.NewLimiter(rate.Every(3*time.Second), 1)
+	observeRequest := func(request *http.Request) {
+		key, isObject := strings.CutPrefix(request.URL.Path, "/bucket/run42/")
+		if isObject && request.Method == http.MethodGet && !strings.HasPrefix(key, ".hopcopy") {
+			for !readLimiter.Allow() && request.Context().Err() == nil {
+				time.Sleep(pollInterval)
+			}
+		}
+	}
+	f := newFixture(t, fakecloud.Config{ObserveStoreRequest: observeRequest}, 3*units.MB, "gs")
+	f.runInit("")
+	return f, func() { readLimiter.SetLimit(rate.Inf) }
+}
+
+// startJob returns once a detached job has a gateway at each end.
+func (f *fixture) startJob() harness.Job {
+	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach", "--compress", "off")...)
+	f.waitUntil("the job is running", func() bool { return f.getJob(job.ID).State == "running" })
+	return job
+}
+
+func (f *fixture) getJob(id string) harness.Job {
+	return fetchDocument[harness.Job](f, 0, "job", "status", id)
+}
+
+// blockCoordinatorPort rejects the connections of this machine, but not those of the VMs.
+func (f *fixture) blockCoordinatorPort() (unblock func()) {
+	address := f.findVM(sourceRegion, "coordinator-").Address
+	table := "table ip firewall_" + strings.ReplaceAll(address, ".", "_")
+	require.NoError(f.t, exec.Command("nft", fmt.Sprintf("%s { chain output { type filter hook output priority 0; "+
+		"ip daddr %s tcp dport 7400 reject with tcp reset; }; }", table, address)).Run())
+	return func() { require.NoError(f.t, exec.Command("nft", "delete "+table).Run()) }
+}
+
+func (f *fixture) countCoordinators() int {
+	return len(slices.DeleteFunc(f.cloud.ListVMs(), func(vm fakecloud.VM) bool {
+		return !strings.HasPrefix(vm.Name, "coordinator-")
+	}))
+}
+
+// buildSecondCLI returns a CLI with the same credentials, and the configuration directory "second" of f.home.
+func (f *fixture) buildSecondCLI() harness.CLI {
+	second := f.cli
+	second.Environment = append(slices.Clone(f.cli.Environment), "XDG_CONFIG_HOME="+f.joinPath("second"))
+	return second
+}
+
+func TestUnreachableCoordinatorIsNeitherReportedAsLostNorDeleted(t *testing.T) {
+	t.Parallel()
+	f, removeThrottle := newThrottledFixture(t)
+	job := f.startJob()
+	unblock := f.blockCoordinatorPort()
+	for _, arguments := range [][]string{{"job", "pause", job.ID}, {"cleanup"}, f.buildCopyArguments()} {
+		result := f.cli.RunCommand(f.ctx, arguments...)
+		require.Equal(t, 1, result.ExitCode, "%v: %s", arguments, result.Stdout)
+		require.Contains(t, result.Stderr, "unreachable from this machine")
+	}
+	unblock()
+	removeThrottle()
+	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
+	require.Equal(t, 1, f.countCoordinators())
+}
+
+func TestCopiedConfigurationUsesTheRunningCoordinator(t *testing.T) {
+	t.Parallel()
+	f, removeThrottle := newThrottledFixture(t)
+	require.NoError(t, exec.Command("cp", "-aT", f.joinPath(".config"), f.joinPath("second")).Run())
+	job := f.startJob()
+	f.cli = f.buildSecondCLI()
+	require.Equal(t, "running", f.getJob(job.ID).State)
+	require.Equal(t, job.ID, f.startJob().ID)
+	removeThrottle()
+	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
+	require.Equal(t, 1, f.countCoordinators())
+}
+
+func TestHungCoordinatorIsDeletedWithItsGatewaysEvenIfNoOtherIsRented(t *testing.T) {
+	t.Parallel()
+	f, _ := newThrottledFixture(t)
+	f.startJob()
+	f.cloud.HangVM(f.findVM(sourceRegion, "coordinator-").Name)
+	fetchDocument[any](f, harness.ExitPaused, f.buildCopyArguments("--max-cost", "0.5")...)
+	require.Empty(t, f.listExistingVMs())
+}
+
+func TestLostJobStaysPausedUntilItsOwnCopy(t *testing.T) {
+	t.Parallel()
+	f, removeThrottle := newThrottledFixture(t)
+	job := f.startJob()
+	fetchDocument[any](f, 0, "cleanup", "--force")
+	removeThrottle()
+	lost := f.getJob(job.ID)
+	require.Equal(t, "paused", lost.State)
+
+	fetchDocument[any](f, 0, "cp", "s3://bucket/run42", "gs://bucket/other", "--max-cost", "20")
+	later := f.getJob(job.ID)
+	require.Equal(t, "paused", later.State)
+	require.InDelta(t, lost.SpentUSD, later.SpentUSD, 0.001)
+
+	resumed := fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
+	require.Equal(t, job.ID, resumed.ID)
+	f.requireDone(resumed)
+}
