@@ -15,6 +15,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"github.com/joho/godotenv"
@@ -25,10 +26,14 @@ const (
 	// PathVariable names the file if no flag does.
 	PathVariable = "HOPCOPY_CONFIG"
 	maxFileBytes = 1 << 20
+	dollarMask   = "\x00"
 )
 
 var (
 	sectionPattern = regexp.MustCompile(`(?m)^[ \t]*\[`)
+	settingPattern = regexp.MustCompile(`(?im)^[ \t]*(?:export[ \t]+)?(HOPCOPY_\w+)[ \t]*=`)
+	// dollarMasker keeps godotenv from expanding "$", which it cannot be told to leave alone.
+	dollarMasker = strings.NewReplacer(`\$`, dollarMask, "$", dollarMask)
 	// A secret may contain "#" or ";", or end in a backslash.
 	iniOptions = ini.LoadOptions{IgnoreInlineComment: true, IgnoreContinuation: true, KeyValueDelimiters: "="}
 )
@@ -83,11 +88,17 @@ func parseFile(path string, content []byte) (*File, error) {
 	if match := sectionPattern.FindIndex(content); match != nil {
 		end = match[0]
 	}
-	settings, settingsErr := godotenv.UnmarshalBytes(content[:end])
+	settings, settingsErr := godotenv.Unmarshal(dollarMasker.Replace(string(content[:end])))
 	sections, sectionsErr := ini.LoadSources(iniOptions, content[end:])
 	if settingsErr != nil || sectionsErr != nil {
 		// The parsers' errors quote the file, which may hold secrets.
 		return nil, fmt.Errorf("%s is not a file of NAME=value lines and [SECTION] headers", path)
+	}
+	if match := settingPattern.FindSubmatch(content[end:]); match != nil {
+		return nil, fmt.Errorf("%s: %s is inside a section; move it above the first [SECTION] header", path, match[1])
+	}
+	for name, value := range settings {
+		settings[name] = strings.ReplaceAll(value, dollarMask, "$")
 	}
 	return &File{Path: path, Settings: settings, preamble: content[:end:end], sections: sections}, nil
 }

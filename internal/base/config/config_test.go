@@ -40,3 +40,25 @@ func FuzzParseErrorDoesNotQuoteTheFile(f *testing.F) {
 		}
 	})
 }
+
+func TestDollarSignInASettingIsText(t *testing.T) {
+	for line, expected := range map[string]string{
+		`$2500`: "$2500", `"$20.50"`: "$20.50", `'$5'`: "$5", `\$5`: "$5", `https://h/${A}$B # note`: "https://h/${A}$B",
+	} {
+		file, err := parseFile("path", []byte("HOPCOPY_VALUE="+line))
+		require.NoError(t, err)
+		require.Equal(t, expected, file.Settings["HOPCOPY_VALUE"], line)
+	}
+	path := filepath.Join(t.TempDir(), "hopcopy.conf")
+	require.NoError(t, SetValues(path, "", map[string]string{"HOPCOPY_VALUE": `a\$B$C`}))
+	file, err := Load(path)
+	require.NoError(t, err)
+	require.Equal(t, `a\$B$C`, file.Settings["HOPCOPY_VALUE"])
+}
+
+func TestSettingAfterASectionIsRejectedByName(t *testing.T) {
+	for _, prefix := range []string{"", "export "} {
+		_, err := parseFile("path", []byte(sample+prefix+"HOPCOPY_MONTHLY_BUDGET=1\n"))
+		require.ErrorContains(t, err, "HOPCOPY_MONTHLY_BUDGET is inside a section")
+	}
+}
