@@ -25,10 +25,11 @@ import (
 )
 
 const (
-	settingsVersion  = 1
-	emulatorID       = "emulator"
-	pricesFileName   = "prices.csv"
-	scenarioFileName = "scenario.json"
+	minSettingsVersion = 1
+	settingsVersion    = 2
+	emulatorID         = "emulator"
+	pricesFileName     = "prices.csv"
+	scenarioFileName   = "scenario.json"
 )
 
 // ErrInvalidOptions marks an error that the user corrects by changing a flag.
@@ -152,8 +153,9 @@ func (c Cluster) readSettings() (settings, error) {
 	if err = cmp.Or(err, json.Unmarshal(encoded, &stored)); err != nil {
 		return stored, fmt.Errorf("read %s: %w", path, err)
 	}
-	if stored.Version != settingsVersion {
-		return stored, fmt.Errorf("%s has format version %d, expected %d", path, stored.Version, settingsVersion)
+	if stored.Version < minSettingsVersion || stored.Version > settingsVersion {
+		return stored, fmt.Errorf("%s has format version %d, expected %d to %d",
+			path, stored.Version, minSettingsVersion, settingsVersion)
 	}
 	return stored, nil
 }
