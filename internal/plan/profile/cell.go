@@ -15,8 +15,9 @@ import (
 
 // cell converts one field of a row from and to text.
 type cell struct {
-	parse  func(text string, decimalMark rune) error
-	format func() string
+	parse     func(text string, decimalMark rune) error
+	format    func() string
+	isNumeric bool
 }
 
 var (
@@ -84,6 +85,7 @@ func bindMonth(field *string) cell {
 
 func bindNumber[Number ~float64](field *Number, minimum, maximum float64) cell {
 	return cell{
+		isNumeric: true,
 		parse: func(text string, decimalMark rune) error {
 			value, err := parseNumber(text, decimalMark, minimum, maximum)
 			*field = Number(value)
@@ -101,6 +103,7 @@ func bindNumber[Number ~float64](field *Number, minimum, maximum float64) cell {
 // bindQuantity stores the cell's value times unit. With a unit of 1 the value must be an integer.
 func bindQuantity[Integer ~int | ~int64](field *Integer, unit Integer, maximum float64) cell {
 	return cell{
+		isNumeric: true,
 		parse: func(text string, decimalMark rune) error {
 			value, err := parseNumber(text, decimalMark, 0, maximum)
 			if unit == 1 && value != math.Trunc(value) {

@@ -78,6 +78,8 @@ func TestLoadErrorNamesFileLineAndCause(t *testing.T) {
 			`:1: unknown column "usd_per_1000_write"; rename it to usd_per_1000_writes`,
 		},
 		{regionsFile, "VM boot secs," + regionsHeader, `:1: unknown column "vm_boot_secs"; rename it to vm_boot_seconds`},
+		{regionsFile, "PUT price," + regionsHeader + "0.005,a,aws,1,1,1,1\n", `:2: unknown column "put_price" holds a number`},
+		{linksFile, linksHeader + "a,b,1,0,035\n", `:2: "0,035" is ambiguous`},
 		{regionsFile, "provider_max_vms," + regionsHeader + "4,a,aws,1,1,1,1\n,b,aws,1,1,1,1\n", ":3: provider_max_vms is 0"},
 		{usageFile, "region,tier_schedule,month_to_date_gb,month\na,internet,1,January\n", `:2: month is "January"`},
 		{linksFile, strings.Repeat(",", 1<<20), ":1: a row exceeds the limit"},

@@ -21,7 +21,7 @@ type priceRow struct {
 func (r *priceRow) bindColumns() []column {
 	return []column{
 		{"src", required, bindText(&r.src)},
-		{"dst", optional, bindText(&r.dst)},
+		{"dst", widening, bindText(&r.dst)},
 		{"usd_per_gb", required, bindNumber(&r.price, 0, maxPrice)},
 		r.unit.bindColumn(),
 	}

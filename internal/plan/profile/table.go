@@ -57,6 +57,8 @@ type presence int
 const (
 	optional presence = iota
 	required
+	// widening is optional, but its absence applies each row to more than the user may have meant.
+	widening
 )
 
 // column binds a CSV column to a field of the row being read or written.
@@ -113,7 +115,11 @@ func parseTable[Row any](
 			continue
 		}
 		row = *new(Row)
-		if err = parseRecord(record, header, columns, decimalMark); err == nil {
+		err = parseRecord(record, header, columns, decimalMark)
+		if err == nil && reader.Comma == ',' {
+			err = checkSplitNumbers(record, header, columns)
+		}
+		if err = cmp.Or(err, checkIgnoredNumbers(record, header, columns)); err == nil {
 			err = acceptRow(row)
 		}
 	}
@@ -152,6 +158,7 @@ func findHeader(content []byte, columns []column) (reader rowReader, header []st
 			if len(missing) == 0 {
 				return reader, header, line, cmp.Or(
 					checkDuplicateColumns(header, columns), checkMisspelledColumns(header, columns),
+					checkWideningColumns(header, columns),
 				)
 			}
 			if len(missing) < len(fewestMissing) {
