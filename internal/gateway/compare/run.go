@@ -112,10 +112,7 @@ func (c *Config) ApplySelection(spec *hopcopyv1.JobSpec) error {
 		return err
 	}
 	if c.Checkpoint.GetSegmentCount() > 0 {
-		counts := c.Checkpoint.GetSelectionCounts()
-		for _, counter := range c.listCounters() {
-			counts = counter.RestoreCounts(counts)
-		}
+		selection.RestoreCounts(c.listCounters(), c.Checkpoint.GetSelectionCounts())
 	}
 	return nil
 }

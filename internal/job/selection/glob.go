@@ -27,6 +27,8 @@ type glob struct {
 	// flag is the pattern as the user's command line has it.
 	flag         string
 	alternatives []alternative
+	// countsCharacters is set for a pattern with "?" or a class, which match one code point.
+	countsCharacters bool
 	// compileSubtrees returns the union of the alternatives that satisfy isGeneralSubtree, and
 	// compileFloatingSubtrees that of those without an anchor.
 	compileSubtrees, compileFloatingSubtrees func() *regexp.Regexp
@@ -48,7 +50,7 @@ type alternative struct {
 // If alwaysCoversSubtree is set, so does any other.
 func compileGlob(pattern, flag string, alwaysCoversSubtree bool) (glob, error) {
 	alternatives, err := parseAlternatives(pattern, alwaysCoversSubtree)
-	compiled := glob{flag: flag, alternatives: alternatives}
+	compiled := glob{flag: flag, alternatives: alternatives, countsCharacters: strings.ContainsAny(pattern, "?[")}
 	if err == nil {
 		compiled.Regexp, err = regexp.Compile(joinExpressions(alternatives))
 	}
@@ -65,6 +67,11 @@ func compileGlob(pattern, flag string, alwaysCoversSubtree bool) (glob, error) {
 	compiled.compileSubtrees = prepareSubtrees(true)
 	compiled.compileFloatingSubtrees = prepareSubtrees(false)
 	return compiled, nil
+}
+
+// matchesKey reports whether g matches key or, if that makes a difference, its composed encoding.
+func (g glob) matchesKey(key string) bool {
+	return g.MatchString(key) || g.countsCharacters && !norm.NFC.IsNormalString(key) && g.MatchString(norm.NFC.String(key))
 }
 
 // expandBraces appends a pattern for each alternative of the braces that contain "/" or "**", whose meaning depends on
@@ -178,7 +185,7 @@ func translateGlob(tokens []string) (string, error) {
 		case strings.HasPrefix(token, "[!") || strings.HasPrefix(token, "[^"):
 			// The separator is written as a range, so that it cannot form one with a leading "-".
 			class := norm.NFC.String(token)
-			expression.WriteString(`[^/-/` + strings.Replace(class[2:3], "]", `\]`, 1) + class[3:])
+			expression.WriteString(`(?-i:[^/-/` + strings.Replace(class[2:3], "]", `\]`, 1) + class[3:] + `)`)
 		case token[0] == '[':
 			expression.WriteString(translateClass(token))
 		case token == "{":

@@ -11,7 +11,7 @@ import (
 )
 
 // The first counters of a MatchCounter. One follows for each rule, each publish-last glob and each prefixed glob, and
-// then those of each directoryInclude.
+// then those of each directoryInclude and one for each caseVariant.
 const (
 	selectedCounter = iota
 	checkedCounter
@@ -24,6 +24,7 @@ type MatchCounter struct {
 	matcher           *Matcher
 	prefixedGlobs     []prefixedGlob
 	directoryIncludes []*directoryInclude
+	caseVariants      []*caseVariant
 	// isPartial means that the keys before the checkpoint were not counted.
 	isPartial bool
 
@@ -57,12 +58,15 @@ func NewMatchCounter(selection *hopcopyv1.Selection, matcher *Matcher, sourceURL
 		if include := newDirectoryInclude(rule, index); include != nil {
 			t.directoryIncludes = append(t.directoryIncludes, include)
 		}
+		if rule.excludes {
+			t.caseVariants = append(t.caseVariants, newCaseVariant(rule, index))
+		}
 		t.prefixedGlobs = append(t.prefixedGlobs, rule.findPrefixedGlobs(sourcePaths, rule.excludes)...)
 	}
 	for _, compiled := range matcher.publishLast {
 		t.prefixedGlobs = append(t.prefixedGlobs, compiled.findPrefixedGlobs(sourcePaths, false)...)
 	}
-	t.counts = make([]int64, t.getFirstDirectoryCounter(len(t.directoryIncludes)))
+	t.counts = make([]int64, t.getCaseCounter(len(t.caseVariants)))
 	return t
 }
 
@@ -78,11 +82,23 @@ func (t *MatchCounter) getFirstDirectoryCounter(includeIndex int) int {
 	return t.getFirstPrefixedCounter() + len(t.prefixedGlobs) + includeIndex*directoryIncludeCounterCount
 }
 
-// RestoreCounts continues from a result of CountThrough at the start of counts, and returns the remainder of counts.
-func (t *MatchCounter) RestoreCounts(counts []int64) (remainder []int64) {
-	restoredCount := copy(t.counts, counts)
-	t.isPartial = restoredCount < len(t.counts)
-	return counts[restoredCount:]
+func (t *MatchCounter) getCaseCounter(variantIndex int) int {
+	return t.getFirstDirectoryCounter(len(t.directoryIncludes)) + variantIndex
+}
+
+// RestoreCounts continues counters from their concatenated results of CountThrough. It discards counts of another
+// length, which are those of other rules or of another release.
+func RestoreCounts(counters []*MatchCounter, counts []int64) {
+	expectedLength := 0
+	for _, counter := range counters {
+		expectedLength += len(counter.counts)
+	}
+	isPartial := len(counts) != expectedLength
+	for _, counter := range counters {
+		if counter.isPartial = isPartial; !isPartial {
+			counts = counts[copy(counter.counts, counts):]
+		}
+	}
 }
 
 // ClassifyKey is Matcher.IsIncluded that also finds the counters of key.
@@ -101,6 +117,11 @@ func (t *MatchCounter) ClassifyKey(key string, isSubtree, isChecked bool) Verdic
 	for index, include := range t.directoryIncludes {
 		if counter := include.findCounter(key, ruleIndex, isIncluded); counter >= 0 {
 			indexes = append(indexes, t.getFirstDirectoryCounter(index)+counter)
+		}
+	}
+	for index, variant := range t.caseVariants {
+		if variant.isFirstVariant(key, ruleIndex, isIncluded) {
+			indexes = append(indexes, t.getCaseCounter(index))
 		}
 	}
 	if isIncluded {
@@ -173,7 +194,8 @@ func (t *MatchCounter) sumCounts() []int64 {
 	return counts
 }
 
-// checkGlobs rejects a glob that repeats the source's path and matched nothing, or that lacks a trailing "/".
+// checkGlobs rejects a glob that matched nothing because it repeats the source's path or has another letter case,
+// or that lacks a trailing "/".
 func (t *MatchCounter) checkGlobs(counts []int64) error {
 	if index := slices.Index(counts[t.getFirstPrefixedCounter():t.getFirstDirectoryCounter(0)], 0); index >= 0 {
 		return t.prefixedGlobs[index].mismatchErr
@@ -182,6 +204,11 @@ func (t *MatchCounter) checkGlobs(counts []int64) error {
 		err := checkDirectoryInclude(t.matcher.rules[include.ruleIndex], counts[t.getFirstDirectoryCounter(index):])
 		if err != nil {
 			return err
+		}
+	}
+	for index, variant := range t.caseVariants {
+		if counts[t.getCaseCounter(index)] > 0 && counts[firstRuleCounter+variant.ruleIndex] == 0 {
+			return variant.buildError()
 		}
 	}
 	return nil

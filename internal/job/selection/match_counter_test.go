@@ -1,6 +1,7 @@
 package selection
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,7 +46,7 @@ func TestResumedMatchCounterCountsEachKeyOnce(t *testing.T) {
 		interrupted := NewMatchCounter(nil, matcher, "/run")
 		resumed := NewMatchCounter(nil, matcher, "/run")
 		addKeys(interrupted, keys...)
-		resumed.RestoreCounts(interrupted.CountThrough(keys[checkpointIndex]))
+		RestoreCounts([]*MatchCounter{resumed}, interrupted.CountThrough(keys[checkpointIndex]))
 		addKeys(resumed, keys[checkpointIndex+1:]...)
 		report, err := resumed.BuildReport()
 		require.NoError(t, err)
@@ -70,6 +71,36 @@ func TestIncludeThatMatchesOnlyDirectoriesIsRejected(t *testing.T) {
 			} else {
 				require.NoError(t, err, rules)
 			}
+		}
+	}
+}
+
+func TestExcludeThatMissesOnlyByCaseIsRejected(t *testing.T) {
+	keys := []string{"a.BAM", "b.bam", "private/patients.csv", "run/Étude/x", "z.vcf"}
+	for rules, expectedSpelling := range map[string]string{
+		"-Private/":              "private/",
+		"-/PRIVATE":              "private/",
+		"-étude/ +*":             "Étude/",
+		"-*.VCF":                 "z.vcf",
+		"-*.bam":                 "",
+		"-secret/":               "",
+		"-Private/ -private/":    "",
+		"-[P]rivate/":            "",
+		"-Private/ +*.vcf":       "",
+		"+private/ -Private/ +*": "",
+	} {
+		matcher := compileRules(t, rules)
+		counter := NewMatchCounter(nil, matcher, "/data")
+		addKeys(counter, keys...)
+		resumed := NewMatchCounter(nil, matcher, "/data")
+		RestoreCounts([]*MatchCounter{resumed}, counter.CountThrough("z.vcf"))
+		_, err := counter.BuildReport()
+		_, resumedErr := resumed.CheckDestinationRules()
+		if expectedSpelling == "" {
+			require.NoError(t, errors.Join(err, resumedErr), rules)
+		} else {
+			require.ErrorContains(t, err, `"`+expectedSpelling+`"`, rules)
+			require.ErrorContains(t, resumedErr, "letter case", rules)
 		}
 	}
 }

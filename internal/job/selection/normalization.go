@@ -59,5 +59,5 @@ func translateClass(class string) string {
 			branches = append(branches, regexp.QuoteMeta(decomposed))
 		}
 	}
-	return `(?:` + strings.Join(branches, `|`) + `)`
+	return `(?-i:` + strings.Join(branches, `|`) + `)`
 }

@@ -54,7 +54,7 @@ func (m *Matcher) IsIncluded(key string, isSubtree bool) bool {
 func (m *Matcher) applyRules(key string, isSubtree bool) (ruleIndex int, isIncluded bool) {
 	isIncluded = true
 	for index, rule := range m.rules {
-		if rule.MatchString(key) || isSubtree && !rule.excludes && rule.canMatchBelow(key) {
+		if rule.matchesKey(key) || isSubtree && !rule.excludes && rule.canMatchBelow(key) {
 			return index, !rule.excludes
 		}
 		isIncluded = rule.excludes
@@ -66,7 +66,7 @@ func (m *Matcher) applyRules(key string, isSubtree bool) (ruleIndex int, isInclu
 func (m *Matcher) IsPublishedLast(key string) bool { return m.findPublishLast(key) >= 0 }
 
 func (m *Matcher) findPublishLast(key string) int {
-	return slices.IndexFunc(m.publishLast, func(g glob) bool { return g.MatchString(key) })
+	return slices.IndexFunc(m.publishLast, func(g glob) bool { return g.matchesKey(key) })
 }
 
 // Validate checks the globs, the order of the rules and the list references of selection, which may be nil.

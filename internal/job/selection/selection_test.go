@@ -42,6 +42,8 @@ func TestFirstMatchingRuleSelectsAKey(t *testing.T) {
 		{"+/Müller/Zoë", "Müller/Zoë Mu\u0308ller/Zoe\u0308 Müller/Zoe\u0308", "Muller/Zoë Müller/Zoe"},
 		{"+Mu\u0308ller +[a\u0308ö]x", "Müller Mu\u0308ller äx a\u0308x o\u0308x", "Muller ax"},
 		{`+M\üller`, "Müller", "Mu\u0308ller"},
+		{"-r?sultats/ -[à-ÿ]x -[!e]y", "rsultats/a ex ey", "résultats/a re\u0301sultats/a e\u0301x e\u0301y"},
+		{"+?.bam", "\u1112\u1161\u11ab.bam e\u0301.bam", "e\u0301e.bam"},
 		{"-**/", "a", "a/ a/b"},
 		{"+keep.tmp -*.tmp", "keep.tmp a", "b.tmp"},
 		{"-tmp/ +*.bam", "a.bam", "tmp/a.bam b"},
