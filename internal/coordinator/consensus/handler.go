@@ -53,9 +53,9 @@ func (s membershipService) GetMemberStatus(
 			return connect.NewResponse(status), nil
 		}
 	}
-	status := &wire.MemberStatus{}
+	status := &wire.MemberStatus{HasReplica: s.member.replica.Load() != nil}
 	if replica, err := s.getLeaderReplica(); err == nil {
-		status = &wire.MemberStatus{Leader: true, RaftTerm: replica.etcd.Server.Term()}
+		status = &wire.MemberStatus{Leader: true, HasReplica: true, RaftTerm: replica.etcd.Server.Term()}
 	}
 	return connect.NewResponse(status), nil
 }
@@ -86,6 +86,10 @@ func (s membershipService) DissolvePair(
 func (s membershipService) AddLearner(
 	ctx context.Context, request *connect.Request[wire.AddLearnerRequest],
 ) (*connect.Response[wire.AddLearnerResponse], error) {
+	id := request.Msg.GetCoordinatorId()
+	if err := s.member.config.Peers.confirmJoin(ctx, id); err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
 	s.member.reconfiguration.Lock()
 	defer s.member.reconfiguration.Unlock()
 	replica, err := s.getLeaderReplica()
@@ -93,7 +97,6 @@ func (s membershipService) AddLearner(
 		return nil, err
 	}
 	server := replica.etcd.Server
-	id := request.Msg.GetCoordinatorId()
 	if err := replica.removeMember(ctx, id); err != nil {
 		return nil, err
 	}

@@ -159,6 +159,22 @@ func (l *writeAheadLog) listVoters(lastRemovalIndex uint64) []uint64 {
 	return voterIDs
 }
 
+// hasGroupLog reports whether root holds a log other than soleDirectory, or whether other members have joined that one.
+func hasGroupLog(root, soleDirectory string) bool {
+	directories, _ := listLogDirectories(root)
+	return slices.ContainsFunc(directories, func(directory string) bool {
+		if directory != soleDirectory {
+			return true
+		}
+		log, err := openLog(directory)
+		if err != nil {
+			return false // etcd creates the log or reports the error.
+		}
+		defer log.file.Close()
+		return len(log.listVoters(log.state.GetCommit())) > 1
+	})
+}
+
 // HasState reports whether a member's directory holds a log. It does not interfere with a running member.
 func HasState(root string) bool {
 	directories, _ := listLogDirectories(root)

@@ -19,11 +19,13 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus"
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/wire"
 	"github.com/hopcopy/hopcopy/internal/wire/wireconnect"
 )
 
@@ -367,4 +369,63 @@ func TestLeadershipMovesToTheOnlyMemberThatCanServe(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(group.getDirectory(index), faultFile), nil, 0o600))
 	}
 	group.incrementOnLeader(healthy)
+}
+
+func TestMemberOfAGroupDoesNotStartAlone(t *testing.T) {
+	group := startGroup(t, 3, childConfig{Bootstrap: true})
+	leader, _, _ := group.waitForLeaderAndFollowers()
+	group.killMembers(0, 1, 2)
+	for _, bootstraps := range []bool{false, true} {
+		alone := consensus.NewMember(consensus.Config{
+			ID: fmt.Sprint("member-", leader), Directory: group.getDirectory(leader), Bootstrap: bootstraps,
+			Logger: slog.New(slog.DiscardHandler),
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		err := alone.Run(ctx, func(context.Context, replicated.Term) error { cancel(); return nil })
+		cancel()
+		require.ErrorContains(t, err, "a group of several coordinators")
+	}
+	group.startMembers(0, 1, 2)
+	group.incrementOnLeader(0, 1, 2)
+}
+
+func TestJoinWithTheIDOfARunningMemberIsRejected(t *testing.T) {
+	group := startGroup(t, 3, childConfig{Bootstrap: true})
+	leader, running, lost := group.waitForLeaderAndFollowers()
+	group.killMembers(lost)
+	client := wireconnect.NewMembershipServiceClient(
+		&http.Client{Transport: &http.Transport{TLSClientConfig: group.tlsConfig}, Timeout: 10 * time.Second},
+		"https://"+group.config.Addresses[leader]+consensus.HandlerPath)
+	_, err := client.AddLearner(t.Context(),
+		connect.NewRequest(&wire.AddLearnerRequest{CoordinatorId: fmt.Sprint("member-", running)}))
+	require.Error(t, err)
+	group.incrementOnLeader(leader, running)
+}
+
+func TestGroupStartsFromABackupWhoseDatabaseIsAheadOfItsLog(t *testing.T) {
+	for _, indexes := range [][]int{{0}, {0, 1, 2}} {
+		t.Run(fmt.Sprint(len(indexes), " members"), func(t *testing.T) {
+			group := startGroup(t, len(indexes), childConfig{Bootstrap: true})
+			if group.incrementOnLeader(indexes...); len(indexes) > 1 {
+				group.waitForLeaderAndFollowers()
+			}
+			logs, err := filepath.Glob(filepath.Join(group.root, "*", "log-*", "member", "wal"))
+			require.NoError(t, err)
+			for _, log := range logs {
+				require.NoError(t, os.CopyFS(log+".backup", os.DirFS(log)))
+			}
+			// etcd writes its database once a second.
+			for range 30 {
+				group.incrementOnLeader(indexes...)
+				time.Sleep(100 * time.Millisecond)
+			}
+			group.killMembers(indexes...)
+			for _, log := range logs {
+				require.NoError(t, errors.Join(os.RemoveAll(log), os.Rename(log+".backup", log)))
+			}
+			group.lastCount = 0
+			group.startMembers(indexes...)
+			group.incrementOnLeader(indexes...)
+		})
+	}
 }

@@ -15,6 +15,9 @@ const leaderlessTimeoutCount = 5
 
 // acquireReplica waits until it is safe to start a replica, and starts it.
 func (m *Member) acquireReplica(ctx context.Context) (*replica, error) {
+	if err := m.renameInconsistentLogs(); err != nil {
+		return nil, err
+	}
 	if len(m.config.Peers) == 0 {
 		return m.startSoleReplica(ctx)
 	}
@@ -85,7 +88,7 @@ func (m *Member) shouldRestartGroup(candidates memberStatuses) bool {
 			return false
 		}
 	}
-	return candidates[m.config.ID] != nil && (own != logPosition{} || m.config.Bootstrap)
+	return candidates[m.config.ID] != nil && (own != logPosition{} || m.mayBootstrap())
 }
 
 // maintainMembership has a learner promoted, and returns when the replica must be replaced.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net"
@@ -107,6 +108,23 @@ func (p Peers) queryStatuses(ctx context.Context, pairID string) memberStatuses 
 	}
 	calls.Wait()
 	return statuses
+}
+
+// confirmJoin returns nil if the member at the configured address of id has no replica, so that its Raft identity is
+// dead. Another process that claims id would otherwise remove a live voter.
+func (p Peers) confirmJoin(ctx context.Context, id string) error {
+	peer, isPeer := p[id]
+	if !isPeer {
+		return fmt.Errorf("%s is not a peer of the leader", id)
+	}
+	response, err := p.newClient(id).GetMemberStatus(ctx, connect.NewRequest(&emptypb.Empty{}))
+	if err != nil {
+		return fmt.Errorf("the leader cannot reach %s at %s: %w", id, peer.Address, err)
+	}
+	if response.Msg.GetHasReplica() {
+		return fmt.Errorf("%s is already running at %s; check this coordinator's --id", id, peer.Address)
+	}
+	return nil
 }
 
 // requestPromotion reports whether there was a leader to ask.

@@ -43,7 +43,10 @@ type replica struct {
 // startSoleReplica starts a group of one, which has no other disk to compare its own with.
 func (m *Member) startSoleReplica(ctx context.Context) (*replica, error) {
 	config := m.buildEtcdConfig(filepath.Join(m.config.Directory, logDirectoryPrefix+"sole"), m.config.ID)
-	if !m.config.Bootstrap && !HasState(m.config.Directory) {
+	if hasGroupLog(m.config.Directory, config.Dir) {
+		return nil, errors.New("the directory holds the state of a group of several coordinators; list them all in --server")
+	}
+	if !m.mayBootstrap() && !HasState(m.config.Directory) {
 		return nil, errors.New("the directory holds no state, and bootstrapping was not requested")
 	}
 	started, err := startReplica(config, soleElectionTimeout)
