@@ -3,6 +3,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
 	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/wire"
 	"github.com/hopcopy/hopcopy/internal/wire/wireconnect"
 )
 
@@ -24,6 +26,9 @@ const (
 	minRetryDelay = time.Millisecond / 2
 	maxRetryDelay = 15 * time.Millisecond
 )
+
+var errOtherRelease = errors.New("the cluster runs another release, which could ignore options of this job; " +
+	"install the same release on both, or restart a local cluster with 'hopcopy cluster down'")
 
 // Client is a job API client that retries on the other coordinators. Every call of the API is idempotent.
 type Client struct {
@@ -64,7 +69,31 @@ func (c *Client) GetLeaderAddress() string {
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.URL.Host = c.GetLeaderAddress()
+	if path := request.URL.Path; path == hopcopyv1connect.JobServiceSubmitJobProcedure ||
+		path == hopcopyv1connect.JobServiceResumeJobProcedure {
+		if err := c.checkRelease(request.Context(), request.URL.Host); err != nil {
+			return nil, errors.Join(err, request.Body.Close())
+		}
+	}
 	return c.transport.RoundTrip(request)
+}
+
+// checkRelease returns errOtherRelease unless the coordinator at address has this wire version. The other calls skip it,
+// so that the jobs of an older cluster can be inspected and stopped before its upgrade.
+func (c *Client) checkRelease(ctx context.Context, address string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if wire.CheckVersionHeader(response.Header, "coordinator", "client") != nil {
+		return errOtherRelease
+	}
+	return nil
 }
 
 // Close releases the client's connections.
@@ -82,6 +111,8 @@ func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFu
 			}
 			response, err := next(ctx, request)
 			switch {
+			case errors.Is(err, errOtherRelease):
+				return nil, connect.NewError(connect.CodeInvalidArgument, errOtherRelease)
 			case pki.IsForeignCluster(err) && !c.hasAnswered.Load():
 				return nil, fmt.Errorf("the credentials are not of the cluster at %s: %w", c.GetLeaderAddress(), err)
 			case err == nil || ctx.Err() != nil || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable:

@@ -13,6 +13,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 type overviewResponse = connect.Response[hopcopyv1.Overview]
@@ -74,4 +75,8 @@ func (m monitor) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 	}
 }
 
-func serveLiveness(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusOK) }
+// serveLiveness also states the wire version, which a client checks before it starts a job.
+func serveLiveness(writer http.ResponseWriter, _ *http.Request) {
+	wire.SetVersionHeader(writer.Header())
+	writer.WriteHeader(http.StatusOK)
+}
