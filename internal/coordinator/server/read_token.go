@@ -2,7 +2,8 @@ package server
 
 import (
 	"context"
-	"crypto/rand"
+	"errors"
+	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -12,22 +13,39 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// tokenSaltKey is absent from the replicated state until the first rotation.
+// tokenSaltKey is absent from the replicated state and the work store until the first rotation.
 const tokenSaltKey = "read-token-salt"
 
 // tokenService implements the handler of TokenService.
 type tokenService struct {
 	authority *pki.Authority
 	member    *consensus.Member
+	saved     *savedSalt
+}
+
+func (s tokenService) readNewestSalt(ctx context.Context) (tokenSalt, error) {
+	value, err := s.member.ReadLocalValue(ctx, tokenSaltKey)
+	if err != nil {
+		return "", err
+	}
+	saved, err := s.saved.readSalt(ctx)
+	if err != nil {
+		// The caller may be anonymous, so the store's error, which names its location, is left out.
+		return "", errors.New("this coordinator cannot check for a rotated read token, because the work store is unreadable")
+	}
+	if saved.parseSequence() > tokenSalt(value).parseSequence() {
+		return saved, nil
+	}
+	return tokenSalt(value), nil
 }
 
 // deriveToken needs no leader. It fails until this coordinator has caught up.
 func (s tokenService) deriveToken(ctx context.Context) (string, error) {
-	salt, err := s.member.ReadLocalValue(ctx, tokenSaltKey)
+	salt, err := s.readNewestSalt(ctx)
 	if err != nil {
 		return "", err
 	}
-	return s.authority.DeriveReadToken(salt)
+	return s.authority.DeriveReadToken([]byte(salt))
 }
 
 func (s tokenService) GetReadToken(
@@ -43,8 +61,23 @@ func (s tokenService) GetReadToken(
 func (s tokenService) RotateReadToken(
 	ctx context.Context, _ *connect.Request[wire.RotateReadTokenRequest],
 ) (*connect.Response[wire.ReadToken], error) {
-	if err := s.member.CommitWrites(ctx, replicated.Write{Key: tokenSaltKey, Value: []byte(rand.Text())}); err != nil {
+	if err := s.rotateSalt(ctx); err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	return s.GetReadToken(ctx, nil)
+}
+
+func (s tokenService) rotateSalt(ctx context.Context) error {
+	if err := s.member.ConfirmLeadership(ctx); err != nil {
+		return err
+	}
+	salt, err := s.readNewestSalt(ctx)
+	if err != nil {
+		return err
+	}
+	salt = salt.generateSuccessor()
+	if err := s.saved.writeSalt(ctx, salt); err != nil {
+		return fmt.Errorf("save the rotation in the work store: %w", err)
+	}
+	return s.member.CommitWrites(ctx, replicated.Write{Key: tokenSaltKey, Value: []byte(salt)})
 }

@@ -45,6 +45,10 @@ var operator = caller{role: pki.RoleClient}
 func startServer(t *testing.T) *testServer {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
+	return startServerWithEmptyState(t, authority, t.TempDir())
+}
+
+func startServerWithEmptyState(t *testing.T, authority *pki.Authority, workStoreURL string) *testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &testServer{t: t, address: listener.Addr().String(), authority: authority}
@@ -55,7 +59,7 @@ func startServer(t *testing.T) *testServer {
 		Coordinator: coordinator.Config{
 			ID: "sole", Coordinators: []*wire.Peer{{Id: "sole", Address: s.address}}, Authority: authority,
 			Provisioner: pool.New(profile.Builtin(), logger), Logger: logger,
-			Machine: machine.Config{Profile: profile.Builtin(), WorkStoreURL: t.TempDir()},
+			Machine: machine.Config{Profile: profile.Builtin(), WorkStoreURL: workStoreURL},
 		},
 		DataDirectory: t.TempDir(), Bootstrap: true, Listener: listener,
 		Routes: []Route{{Path: "/for-hosts", Handler: http.NotFoundHandler(), Role: pki.RoleHost}},
@@ -136,6 +140,21 @@ func TestRotationInvalidatesTheReadToken(t *testing.T) {
 	_, content := s.sendRequest(operator, servicePrefix+"TokenService/RotateReadToken", "application/json", "{}")
 	rotated := &wire.ReadToken{}
 	require.NoError(t, protojson.Unmarshal([]byte(content), rotated))
+	require.False(t, s.isAdmitted(caller{token: s.token}, "GET /metrics"))
+	require.True(t, s.isAdmitted(caller{token: rotated.Token}, "GET /metrics"))
+}
+
+func TestRotationSurvivesALossOfState(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	workStoreURL := t.TempDir()
+	rotated := &wire.ReadToken{}
+	t.Run("before the loss", func(t *testing.T) {
+		s := startServerWithEmptyState(t, authority, workStoreURL)
+		_, content := s.sendRequest(operator, servicePrefix+"TokenService/RotateReadToken", "application/json", "{}")
+		require.NoError(t, protojson.Unmarshal([]byte(content), rotated))
+	})
+	s := startServerWithEmptyState(t, authority, workStoreURL)
 	require.False(t, s.isAdmitted(caller{token: s.token}, "GET /metrics"))
 	require.True(t, s.isAdmitted(caller{token: rotated.Token}, "GET /metrics"))
 }

@@ -64,7 +64,10 @@ func Run(ctx context.Context, config Config) error {
 		Health:          service,
 		Logger:          config.Coordinator.Logger,
 	})
-	tokens := tokenService{authority: config.Coordinator.Authority, member: member}
+	tokens := tokenService{
+		authority: config.Coordinator.Authority, member: member,
+		saved: &savedSalt{workStoreURL: config.Coordinator.Machine.WorkStoreURL},
+	}
 	// Browsers, scrapers and health checks have no certificate.
 	tlsConfig := credentials.ServerConfig(pki.HasRole(pki.RoleClient, pki.RoleGateway, pki.RoleHost, pki.RoleCoordinator,
 		roleAnonymous))

@@ -1,0 +1,62 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
+)
+
+// A tokenSalt is "SEQUENCE.RANDOM". It is empty before the first rotation, and has no sequence if release 36b45491
+// chose it.
+type tokenSalt string
+
+func (s tokenSalt) parseSequence() int64 {
+	text, _, _ := strings.Cut(string(s), ".")
+	sequence, _ := strconv.ParseInt(text, 10, 64)
+	return sequence
+}
+
+func (s tokenSalt) generateSuccessor() tokenSalt {
+	return tokenSalt(fmt.Sprint(max(s.parseSequence()+1, time.Now().UnixNano()), ".", rand.Text()))
+}
+
+// savedSalt is the work store's copy of the salt, which outlasts a loss or a rollback of the replicated state.
+type savedSalt struct {
+	workStoreURL string
+	// cached needs no refresh, because the replicated state has each rotation since this process started.
+	cached atomic.Pointer[tokenSalt]
+}
+
+func (s *savedSalt) readSalt(ctx context.Context) (tokenSalt, error) {
+	if salt := s.cached.Load(); salt != nil {
+		return *salt, nil
+	}
+	work, err := backend.Open(ctx, s.workStoreURL, store.Options{})
+	if err != nil {
+		return "", err
+	}
+	defer work.Close()
+	content, err := work.ReadMetadata(ctx, tokenSaltKey)
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return "", err
+	}
+	s.cached.Store(new(tokenSalt(content)))
+	return tokenSalt(content), nil
+}
+
+func (s *savedSalt) writeSalt(ctx context.Context, salt tokenSalt) error {
+	work, err := backend.Open(ctx, s.workStoreURL, store.Options{})
+	if err != nil {
+		return err
+	}
+	defer work.Close()
+	return work.WriteMetadata(ctx, tokenSaltKey, []byte(salt))
+}
