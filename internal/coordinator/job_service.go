@@ -24,6 +24,11 @@ const maxSubmitBytes = 16 << 10
 // resubmitInterval bounds one wait for a job that is ending, because that job may instead start another pass.
 const resubmitInterval = time.Second
 
+// commandMarkTimeout bounds the wait for the spend mark that records a command.
+const commandMarkTimeout = 10 * time.Second
+
+var errMarkPending = errors.New("the spend mark is still being written")
+
 type jobResponse = connect.Response[hopcopyv1.Job]
 
 // SubmitJob starts a job, or attaches to or resumes the unfinished job with the same locations.
@@ -100,7 +105,8 @@ func (c *Coordinator) RecordRequiredCost(
 	})
 }
 
-// runCommand commits a command and replies with the status of the job whose ID it returns.
+// runCommand commits a command, waits until the work store records it, and replies with the status of the job whose ID
+// it returns.
 func (c *Coordinator) runCommand(
 	ctx context.Context, command func(*machine.Commands) (string, error),
 ) (*jobResponse, error) {
@@ -124,7 +130,27 @@ func (c *Coordinator) runCommand(
 	case err != nil:
 		return nil, err
 	}
+	if err := l.waitForCommandMark(ctx, jobID, commandMarkTimeout); err != nil {
+		return nil, err
+	}
 	return c.GetJob(ctx, connect.NewRequest(&hopcopyv1.GetJobRequest{Id: jobID}))
+}
+
+// waitForCommandMark fails unless a durable spend mark records the job's committed commands within timeout.
+func (l *leader) waitForCommandMark(ctx context.Context, jobID string, timeout time.Duration) error {
+	count := l.status.getSnapshot(jobID).Commands.Count
+	var commands machine.CommandStatus
+	err := l.waitForStatus(ctx, timeout, func(hasTimedOut bool) bool {
+		commands = l.status.getSnapshot(jobID).Commands
+		return hasTimedOut || commands.MarkedCount >= count
+	})
+	if err != nil || commands.MarkedCount >= count {
+		return err
+	}
+	return connect.NewError(connect.CodeAborted, fmt.Errorf(
+		"the command is applied to job %s, but a loss of coordinator state would undo it, "+
+			"because the work store has not recorded it within %v: %w; repeat the command",
+		jobID, timeout, cmp.Or(commands.MarkFailure, errMarkPending)))
 }
 
 // GetJob returns a job's committed status, after waiting up to wait_seconds for the job to become inactive.

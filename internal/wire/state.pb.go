@@ -418,8 +418,10 @@ type JobRecord struct {
 	CompletedMask uint32 `protobuf:"varint,121,opt,name=completed_mask,json=completedMask,proto3" json:"completed_mask,omitempty"`
 	// No pass omits a destination until the job is resumed.
 	ListsAllDestinations bool `protobuf:"varint,122,opt,name=lists_all_destinations,json=listsAllDestinations,proto3" json:"lists_all_destinations,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The commands that have changed the job since its creation. Each is acknowledged once a durable mark counts it.
+	CommandCount  uint64 `protobuf:"varint,150,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -688,6 +690,13 @@ func (x *JobRecord) GetListsAllDestinations() bool {
 		return x.ListsAllDestinations
 	}
 	return false
+}
+
+func (x *JobRecord) GetCommandCount() uint64 {
+	if x != nil {
+		return x.CommandCount
+	}
+	return 0
 }
 
 // The destinations that the others do not wait for. No destination is in both of the first two masks.
@@ -1789,8 +1798,12 @@ type Mark struct {
 	// An upper bound on the cost of the cheapest completion after a new listing.
 	RemainingCost    int64 `protobuf:"varint,7,opt,name=remaining_cost,json=remainingCost,proto3" json:"remaining_cost,omitempty"`
 	FirstListingCost int64 `protobuf:"varint,8,opt,name=first_listing_cost,json=firstListingCost,proto3" json:"first_listing_cost,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in JobRecord.
+	CommandCount      uint64            `protobuf:"varint,10,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
+	RequestIds        []string          `protobuf:"bytes,11,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
+	RequestSpecHashes map[string]uint64 `protobuf:"bytes,12,rep,name=request_spec_hashes,json=requestSpecHashes,proto3" json:"request_spec_hashes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
@@ -1900,6 +1913,27 @@ func (x *Mark) GetFirstListingCost() int64 {
 	return 0
 }
 
+func (x *Mark) GetCommandCount() uint64 {
+	if x != nil {
+		return x.CommandCount
+	}
+	return 0
+}
+
+func (x *Mark) GetRequestIds() []string {
+	if x != nil {
+		return x.RequestIds
+	}
+	return nil
+}
+
+func (x *Mark) GetRequestSpecHashes() map[string]uint64 {
+	if x != nil {
+		return x.RequestSpecHashes
+	}
+	return nil
+}
+
 var File_wire_state_proto protoreflect.FileDescriptor
 
 const file_wire_state_proto_rawDesc = "" +
@@ -1914,7 +1948,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04mark\x125\n" +
 	"\acontrol\x18\a \x01(\v2\x19.hopcopy.v1.ControlRecordH\x00R\acontrolB\x06\n" +
-	"\x04kind\"\xcb\r\n" +
+	"\x04kind\"\xf1\r\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -1957,7 +1991,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"separation\x124\n" +
 	"\x15pending_notifications\x18\x82\x01 \x03(\fR\x14pendingNotifications\x12%\n" +
 	"\x0ecompleted_mask\x18y \x01(\rR\rcompletedMask\x124\n" +
-	"\x16lists_all_destinations\x18z \x01(\bR\x14listsAllDestinations\x1aD\n" +
+	"\x16lists_all_destinations\x18z \x01(\bR\x14listsAllDestinations\x12$\n" +
+	"\rcommand_count\x18\x96\x01 \x01(\x04R\fcommandCount\x1aD\n" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aB\n" +
@@ -2080,7 +2115,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fpart_loss_count\x18\x05 \x01(\rR\rpartLossCount\x12&\n" +
 	"\x0fmay_send_reused\x18Z \x01(\bR\rmaySendReused\x12\x1b\n" +
 	"\tdone_mask\x18x \x01(\rR\bdoneMask\x12%\n" +
-	"\x0efailed_objects\x18y \x01(\x03R\rfailedObjects\"\xb2\x03\n" +
+	"\x0efailed_objects\x18y \x01(\x03R\rfailedObjects\"\x97\x05\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
@@ -2095,7 +2130,15 @@ const file_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"stop_cause\x18\t \x01(\x0e2\x15.hopcopy.v1.StopCauseR\tstopCause\x12%\n" +
 	"\x0eremaining_cost\x18\a \x01(\x03R\rremainingCost\x12,\n" +
-	"\x12first_listing_cost\x18\b \x01(\x03R\x10firstListingCost*\x9d\x01\n" +
+	"\x12first_listing_cost\x18\b \x01(\x03R\x10firstListingCost\x12#\n" +
+	"\rcommand_count\x18\n" +
+	" \x01(\x04R\fcommandCount\x12\x1f\n" +
+	"\vrequest_ids\x18\v \x03(\tR\n" +
+	"requestIds\x12W\n" +
+	"\x13request_spec_hashes\x18\f \x03(\v2'.hopcopy.v1.Mark.RequestSpecHashesEntryR\x11requestSpecHashes\x1aD\n" +
+	"\x16RequestSpecHashesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\x9d\x01\n" +
 	"\bJobPhase\x12\x12\n" +
 	"\x0eJOB_PHASE_IDLE\x10\x00\x12\x12\n" +
 	"\x0eJOB_PHASE_LIST\x10\x01\x12\x13\n" +
@@ -2130,7 +2173,7 @@ func file_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_wire_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(StopCause)(0),            // 1: hopcopy.v1.StopCause
@@ -2155,19 +2198,20 @@ var file_wire_state_proto_goTypes = []any{
 	nil,                       // 20: hopcopy.v1.TierUsage.PoolBytesEntry
 	nil,                       // 21: hopcopy.v1.TierUsage.LinkDiscountsEntry
 	nil,                       // 22: hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	(*v1.Job)(nil),            // 23: hopcopy.v1.Job
-	(v1.JobState)(0),          // 24: hopcopy.v1.JobState
-	(*Pass)(nil),              // 25: hopcopy.v1.Pass
-	(*Peer)(nil),              // 26: hopcopy.v1.Peer
-	(*v1.HistorySample)(nil),  // 27: hopcopy.v1.HistorySample
-	(*v1.Link)(nil),           // 28: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 29: hopcopy.v1.ListCheckpoint
-	(*Volume)(nil),            // 30: hopcopy.v1.Volume
-	(*v1.Omissions)(nil),      // 31: hopcopy.v1.Omissions
-	(*Task)(nil),              // 32: hopcopy.v1.Task
-	(*Report)(nil),            // 33: hopcopy.v1.Report
-	(*Grant)(nil),             // 34: hopcopy.v1.Grant
-	(*Segment)(nil),           // 35: hopcopy.v1.Segment
+	nil,                       // 23: hopcopy.v1.Mark.RequestSpecHashesEntry
+	(*v1.Job)(nil),            // 24: hopcopy.v1.Job
+	(v1.JobState)(0),          // 25: hopcopy.v1.JobState
+	(*Pass)(nil),              // 26: hopcopy.v1.Pass
+	(*Peer)(nil),              // 27: hopcopy.v1.Peer
+	(*v1.HistorySample)(nil),  // 28: hopcopy.v1.HistorySample
+	(*v1.Link)(nil),           // 29: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 30: hopcopy.v1.ListCheckpoint
+	(*Volume)(nil),            // 31: hopcopy.v1.Volume
+	(*v1.Omissions)(nil),      // 32: hopcopy.v1.Omissions
+	(*Task)(nil),              // 33: hopcopy.v1.Task
+	(*Report)(nil),            // 34: hopcopy.v1.Report
+	(*Grant)(nil),             // 35: hopcopy.v1.Grant
+	(*Segment)(nil),           // 36: hopcopy.v1.Segment
 }
 var file_wire_state_proto_depIdxs = []int32{
 	4,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
@@ -2176,50 +2220,51 @@ var file_wire_state_proto_depIdxs = []int32{
 	15, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
 	16, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
 	6,  // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
-	23, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	24, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
 	0,  // 7: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	24, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	25, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 9: hopcopy.v1.JobRecord.stop_cause:type_name -> hopcopy.v1.StopCause
 	17, // 10: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	25, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	26, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	26, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	27, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
 	18, // 13: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	27, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	28, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
 	5,  // 15: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
 	8,  // 16: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
 	19, // 17: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
 	7,  // 18: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
-	28, // 19: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	28, // 20: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
+	29, // 19: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	29, // 20: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
 	11, // 21: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
 	10, // 22: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
 	11, // 23: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
 	20, // 24: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
 	21, // 25: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
 	22, // 26: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	29, // 27: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	30, // 28: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	30, // 27: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	31, // 28: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
 	12, // 29: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	30, // 30: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	30, // 31: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	30, // 32: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	31, // 33: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	30, // 34: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	26, // 35: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	31, // 30: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	31, // 31: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	31, // 32: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	32, // 33: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	31, // 34: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	27, // 35: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
 	2,  // 36: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
 	14, // 37: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	32, // 38: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	33, // 39: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	34, // 40: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	35, // 41: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	23, // 42: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	24, // 43: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	33, // 38: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	34, // 39: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	35, // 40: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	36, // 41: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	24, // 42: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	25, // 43: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 44: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	23, // 45: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }
@@ -2242,7 +2287,7 @@ func file_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_state_proto_rawDesc), len(file_wire_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

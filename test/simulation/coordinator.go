@@ -27,6 +27,8 @@ type Coordinator struct {
 	Jobs       map[string]*hopcopyv1.Job
 	Activities map[string]*hopcopyv1.JobActivity
 	Events     []machine.Event
+	// Commands says which commands of each job the API would have acknowledged.
+	Commands map[string]machine.CommandStatus
 
 	MarkCount, PlanCount, WriteCount int64
 	// CommitFailureRate is the probability that a commit fails, having taken effect or not.
@@ -52,6 +54,7 @@ func newCoordinator(s *Simulator, config machine.Config) *Coordinator {
 		Marks:         map[string]*wire.Mark{},
 		Jobs:          map[string]*hopcopyv1.Job{},
 		Activities:    map[string]*hopcopyv1.JobActivity{},
+		Commands:      map[string]machine.CommandStatus{},
 		s:             s,
 		lastTick:      s.Now,
 		highestCaps:   map[string]int64{},
@@ -162,6 +165,7 @@ func (c *Coordinator) Flush() {
 		}
 		c.isProvisional[snapshot.Job.Id] = snapshot.IsProvisional
 		c.Activities[snapshot.Job.Id] = snapshot.Activity
+		c.Commands[snapshot.Job.Id] = snapshot.Commands
 	}
 	for _, commitment := range output.Commitments {
 		maxCost := units.Money(c.Jobs[commitment.JobID].GetMaxCostNanodollars())

@@ -29,6 +29,7 @@ var (
 const jobKeySize = 32
 
 // Commands is the part of a Machine that serves API clients.
+// The caller acknowledges a command only once the job's Snapshot.Commands shows that a mark records it.
 type Commands struct{ cluster *cluster }
 
 // SubmitJob starts a job for a valid spec, or attaches to or resumes the unfinished job with the same
@@ -37,6 +38,7 @@ func (c *Commands) SubmitJob(spec *hopcopyv1.JobSpec, requestID string) (string,
 	request := newSubmission(requestID, spec)
 	for _, j := range c.cluster.jobs {
 		if isRepeat, err := request.isRecordedIn(j.record); isRepeat {
+			j.retryUnmarkedCommand()
 			return j.id, err
 		}
 	}
@@ -166,14 +168,44 @@ func (j *job) resume(spec *hopcopyv1.JobSpec) error {
 	case j.record.Outcome == statePaused:
 		j.record.Outcome = stateRunning
 	}
-	j.markRecordChanged()
+	j.recordCommand()
 	return nil
+}
+
+// recordCommand delays the replies to the job's commands until a durable mark records its present state.
+func (j *job) recordCommand() {
+	j.record.CommandCount++
+	j.markRecordChanged()
+}
+
+func (j *job) hasUnmarkedCommand() bool {
+	return j.record.CommandCount > j.checkpoint.Durable.CommandCount
+}
+
+// retryUnmarkedCommand makes a repeated command restart the backoff of its mark.
+func (j *job) retryUnmarkedCommand() {
+	if j.hasUnmarkedCommand() {
+		j.recordCommand()
+	}
+}
+
+// rejectFinalOutcome fails if no command can change how the job ends. A job that has yet to write its completion
+// markers may still pause or list again.
+func (j *job) rejectFinalOutcome() error {
+	outcome := j.record.Outcome
+	if !outcome.IsTerminal() || outcome == stateDone && j.record.Phase != phaseRelease {
+		return nil
+	}
+	return fmt.Errorf("%w: job %s is already ending as %s", ErrConflict, j.id, outcome.Name())
 }
 
 // ResumeJob continues a paused job. A non-nil maxCost replaces the cap, of an active job too.
 func (c *Commands) ResumeJob(id string, maxCost *int64) error {
 	j, err := c.cluster.lookupUnfinishedJob(id)
 	if err != nil {
+		return err
+	}
+	if err := j.rejectFinalOutcome(); err != nil && j.record.Outcome != stateDone {
 		return err
 	}
 	spec := proto.CloneOf(j.getSpec())
@@ -183,23 +215,36 @@ func (c *Commands) ResumeJob(id string, maxCost *int64) error {
 	return j.resume(spec)
 }
 
-// PauseJob drains a job and releases its gateways. A job that is already ending is not affected.
+// PauseJob drains a job and releases its gateways.
 func (c *Commands) PauseJob(id string) error {
 	j, err := c.cluster.lookupUnfinishedJob(id)
-	if err == nil && (j.isWorking() || j.record.Outcome.IsActive()) {
+	if err != nil {
+		return err
+	}
+	if err := j.rejectFinalOutcome(); err != nil {
+		return err
+	}
+	if j.record.Outcome != statePaused {
 		recordRequest(j, "pause")
 		j.pause(causeRequest, "paused on request")
+	} else if j.checkpoint.IsDurable() && j.checkpoint.Durable.Outcome == statePaused {
+		return nil
 	}
-	return err
+	j.recordCommand()
+	return nil
 }
 
 // CancelJob ends a job and removes its staged data. Published objects remain.
 func (c *Commands) CancelJob(id string) error {
 	if j, exists := c.cluster.jobsByID[id]; exists && j.record.Outcome == stateCanceled {
+		j.retryUnmarkedCommand()
 		return nil
 	}
 	j, err := c.cluster.lookupUnfinishedJob(id)
-	if err != nil || j.record.Outcome.IsTerminal() {
+	if err != nil {
+		return err
+	}
+	if err := j.rejectFinalOutcome(); err != nil {
 		return err
 	}
 	if j.isIdle() {
@@ -210,6 +255,7 @@ func (c *Commands) CancelJob(id string) error {
 	recordRequest(j, "cancel")
 	j.end(stateCanceled, causeRequest, "canceled on request")
 	j.checkpoint.RequireMark()
+	j.recordCommand()
 	return nil
 }
 

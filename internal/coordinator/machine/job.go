@@ -109,6 +109,11 @@ func (j *job) isWorking() bool {
 // needsGateways reports whether the job's phase cannot end without gateways.
 func (j *job) needsGateways() bool { return j.isWorking() || j.record.Phase == phaseFinish }
 
+// isCleaningUp reports whether the job has only its staged data left to remove.
+func (j *job) isCleaningUp() bool {
+	return j.record.Outcome == stateCanceled || j.record.Outcome == stateFailed
+}
+
 func (j *job) isInFirstListing() bool { return j.record.Phase == phaseList && !j.record.IsAdmitted }
 
 func (j *job) getSpec() *hopcopyv1.JobSpec { return j.record.Job.Spec }

@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"slices"
+
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
@@ -9,16 +11,25 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-func summarizeForMark(view *hopcopyv1.Job, outcome hopcopyv1.JobState, isAdmitted bool) funding.Summary {
+// markedState is implemented by wire.JobRecord and wire.Mark.
+type markedState interface {
+	GetJob() *hopcopyv1.Job
+	GetOutcome() hopcopyv1.JobState
+	GetIsAdmitted() bool
+	GetCommandCount() uint64
+}
+
+func summarizeForMark(state markedState) funding.Summary {
+	view := state.GetJob()
 	return funding.Summary{
-		State: view.State, Outcome: outcome, Pass: view.Pass, MaxCost: units.Money(view.MaxCostNanodollars),
-		IsAdmitted: isAdmitted,
+		State: view.State, Outcome: state.GetOutcome(), Pass: view.Pass, MaxCost: units.Money(view.MaxCostNanodollars),
+		IsAdmitted: state.GetIsAdmitted(), CommandCount: state.GetCommandCount(),
 	}
 }
 
 // emitMark adds the job's next spend mark to the output, if one is due.
 func emitMark(j *job) {
-	summary := summarizeForMark(j.record.Job, j.record.Outcome, j.record.IsAdmitted)
+	summary := summarizeForMark(j.record)
 	summary.LaunchCount = j.launchCount
 	if !j.checkpoint.Update(j.budget, summary) {
 		return
@@ -46,6 +57,9 @@ func buildMark(j *job, sequence uint64, amount units.Money, view *hopcopyv1.Job)
 		Outcome:            record.Outcome,
 		FirstListingCost:   record.FirstListingCost,
 		StopCause:          status.ResolveStopCause(view, record.StopCause),
+		CommandCount:       record.CommandCount,
+		RequestIds:         slices.Clone(record.RequestIds),
+		RequestSpecHashes:  record.RequestSpecHashes, // The record's map is replaced, never edited.
 	}
 }
 
@@ -53,8 +67,9 @@ func buildMark(j *job, sequence uint64, amount units.Money, view *hopcopyv1.Job)
 func (m *Machine) HandleMarkResult(mark *wire.Mark, err error) {
 	if j, exists := m.cluster.jobsByID[mark.Job.Id]; exists {
 		markedCap := j.checkpoint.Durable.MaxCost
+		hadUnmarkedCommand := j.hasUnmarkedCommand()
 		j.checkpoint.ApplyResult(mark.Sequence, err)
-		if j.checkpoint.Durable.MaxCost != markedCap {
+		if j.checkpoint.Durable.MaxCost != markedCap || hadUnmarkedCommand {
 			j.storage.AddChanges(storage.Status)
 		}
 		j.needsReconcile = true

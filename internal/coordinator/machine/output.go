@@ -65,6 +65,15 @@ type Snapshot struct {
 	// IsProvisional is set after a leader change, until the job's gateways have confirmed that no commit was lost.
 	// Job may then show less spend than clients have already seen.
 	IsProvisional bool
+	Commands      CommandStatus
+}
+
+// CommandStatus says which of a job's commands would survive a loss of the replicated state.
+type CommandStatus struct {
+	// Count is the number of commands that have changed the job. A durable mark records the first MarkedCount.
+	Count, MarkedCount uint64
+	// MarkFailure is why the last mark could not be written, or nil.
+	MarkFailure error
 }
 
 // Event is a job event for the log.

@@ -170,7 +170,7 @@ func (j *job) end(outcome hopcopyv1.JobState, cause wire.StopCause, reason strin
 // pause ends the job's activity until it is resumed. A job that was only cleaning up ends without the cleanup.
 func (j *job) pause(cause wire.StopCause, reason string) {
 	switch {
-	case j.record.Outcome == stateCanceled || j.record.Outcome == stateFailed:
+	case j.isCleaningUp():
 		j.record.Job.Reason += sanitizeText(stagedDataWarning + reason)
 		j.setPhase(phaseRelease)
 	case j.getSpec().DryRun:

@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -23,7 +25,7 @@ func compareWithMark(j *job, mark *wire.Mark) {
 	bound := j.checkpoint.Amount
 	if mark != nil {
 		bound = min(bound, units.Money(mark.Amount))
-		j.checkpoint.RestoreMark(mark.Sequence, bound, summarizeForMark(mark.Job, mark.Outcome, mark.IsAdmitted))
+		j.checkpoint.RestoreMark(mark.Sequence, bound, summarizeForMark(mark))
 	}
 	j.ledger.WithholdUpTo(bound)
 }
@@ -63,6 +65,11 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	record.MinPartBytes = mark.MinPartBytes
 	record.HasSourceRevisions = mark.HasSourceRevisions
 	record.IsAdmitted = mark.IsAdmitted
+	record.CommandCount = mark.CommandCount
+	if len(mark.RequestIds) > 0 { // The marks of earlier releases have none.
+		record.RequestIds = slices.Clone(mark.RequestIds)
+		record.RequestSpecHashes = mark.RequestSpecHashes
+	}
 	record.Phase = phaseIdle
 	record.Outcome = view.State
 	stopCause := storage.MigrateStopCause(mark.StopCause, view.Reason)
@@ -82,12 +89,13 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	record.JobKey = j.cluster.ids.generateBytes(jobKeySize)
 	view.Pass += passes.MaxRepeatCount // Passes may have started after the mark.
 	j.startPass()
-	if view.State.IsActive() {
+	wasActive := view.State.IsActive()
+	if wasActive {
 		j.activate()
 	} else {
 		record.RequiredBudget = max(record.RequiredBudget, int64(computeRequiredBudget(j, 0)))
 	}
-	if mark.Outcome == stateCanceled || mark.Outcome == stateFailed {
+	if mark.Outcome == stateCanceled || mark.Outcome == stateFailed || mark.Outcome == statePaused && wasActive {
 		j.end(mark.Outcome, stopCause, mark.Job.Reason)
 	}
 }

@@ -23,7 +23,9 @@ func (o taskOwner) CompleteTask(task *wire.Task, result *wire.TaskResult) {
 		o.sealListing(result)
 	case *wire.Task_Probe:
 		o.record.Job.Measurement = result.Measurement
-		o.end(stateDone, causeNone, "")
+		if o.isWorking() {
+			o.end(stateDone, causeNone, "")
+		}
 	case *wire.Task_Finish:
 		o.finisher.ApplyFinishedTask(kind.Finish)
 		if kind.Finish.CheckOnly {
@@ -84,7 +86,7 @@ func (o taskOwner) IsolateFailure(result *wire.TaskResult) bool {
 func (o taskOwner) FailTask(result *wire.TaskResult) {
 	switch {
 	case !o.needsGateways():
-	case result.Outcome == wire.TaskOutcome_TASK_OUTCOME_FATAL:
+	case result.Outcome == wire.TaskOutcome_TASK_OUTCOME_FATAL && !o.isCleaningUp():
 		o.end(stateFailed, causeOther, result.Cause)
 	default:
 		o.pause(causeOther, result.Cause)

@@ -24,7 +24,10 @@ func buildSnapshot(j *job, isProvisional bool) Snapshot {
 		addDiagnosis(j, view, measured)
 	}
 	nodes := status.ListNodes(j.id, j.fleet.Gateways())
-	return Snapshot{Job: view, Nodes: nodes, Activity: measured, IsProvisional: isProvisional}
+	commands := CommandStatus{
+		Count: j.record.CommandCount, MarkedCount: j.checkpoint.Durable.CommandCount, MarkFailure: j.checkpoint.Failure,
+	}
+	return Snapshot{Job: view, Nodes: nodes, Activity: measured, IsProvisional: isProvisional, Commands: commands}
 }
 
 // buildView returns a new message with the job's status.

@@ -23,6 +23,8 @@ const (
 	// minStepCostRatio is the least step, as a multiple of the price of a mark.
 	minStepCostRatio  = 2000
 	markRetryInterval = time.Second
+	// A retry that backs off waits for the age of its command divided by markBackoffDivisor.
+	markBackoffDivisor = 2
 	// markBatchCount marks are prepaid at once, and as many stay prepaid, so that a job can end at its cap.
 	markBatchCount = 8
 )
@@ -36,6 +38,7 @@ type Summary struct {
 	Pass           uint32
 	MaxCost        units.Money
 	IsAdmitted     bool
+	CommandCount   uint64
 	// LaunchCount counts the gateways that this term has opened accounts for.
 	LaunchCount int
 	// requestCount counts this term's calls of RequireMark.
@@ -74,6 +77,8 @@ type Checkpoint struct {
 	state                    markState
 	requestCount             int
 	requestTime, lastFailure time.Time
+	// commandTime is when the first mark with issued.CommandCount was issued.
+	commandTime time.Time
 
 	markCharge RequestCharge
 	billCharge func(RequestCharge)
@@ -168,12 +173,12 @@ func (c *Checkpoint) prepayRequests(isSpending bool) {
 }
 
 // payForMark reports false if the job may not write another mark.
-func (c *Checkpoint) payForMark(isIdle bool) bool {
+func (c *Checkpoint) payForMark(mayPayForRetry bool) bool {
 	switch {
 	case c.markCharge.Cost == 0:
 	case c.prepaidMarkCount > 0:
 		c.prepaidMarkCount--
-	case isIdle && c.Failure != nil: // A stopped job does not pay for retries.
+	case c.Failure != nil && !mayPayForRetry:
 		return false
 	case c.ledger.Committed()+c.unpaid.Cost+c.markCharge.Cost > c.cap:
 		return false
@@ -189,14 +194,18 @@ func (c *Checkpoint) Update(b *Budget, summary Summary) bool {
 	c.prepayRequests((b.Stage == Preparing || b.Stage == Copying) && len(b.fleet.Gateways()) > 0)
 	amount, isDue := c.chooseAmount(b, summary.State)
 	isLowering := isDue && amount < c.Amount
-	if !isLowering && (c.state == markWriting || c.clock.Since(c.lastFailure) < markRetryInterval) {
+	if !isLowering && (c.state == markWriting || c.clock.Since(c.lastFailure) < c.computeRetryInterval(b, summary)) {
 		return false
 	}
 	summary.requestCount = c.requestCount
 	if !isDue && c.state == markDurable && c.issued == summary {
 		return false
 	}
-	if !c.payForMark(b.Stage == Idle) {
+	// A stopped job pays for retries only to record a command.
+	if !c.payForMark(b.Stage != Idle || summary.CommandCount > c.Durable.CommandCount) {
+		// A restart withholds up to c.Amount, which must not exceed a cap that was lowered.
+		c.Amount = min(c.Amount, max(c.cap, c.ledger.Committed()))
+		c.limit = min(c.limit, c.Amount)
 		if c.ledger.Unverified() == 0 {
 			c.Durable.requestCount = c.requestCount // The status must not wait for this mark.
 			c.recordFailure(ErrMarkUnaffordable)
@@ -207,9 +216,21 @@ func (c *Checkpoint) Update(b *Budget, summary Summary) bool {
 	// Sequences follow the clock, so that they also order the histories that a rollback leaves.
 	c.Sequence = max(c.Sequence+1, uint64(c.clock.Now().UnixNano()))
 	c.limit = min(c.limit, c.Amount)
+	if summary.CommandCount != c.issued.CommandCount {
+		c.commandTime = c.clock.Now()
+	}
 	c.issued = summary
 	c.state = markWriting
 	return true
+}
+
+// computeRetryInterval returns the delay after a failed mark. A stopped job backs off if its marks are billed.
+func (c *Checkpoint) computeRetryInterval(b *Budget, summary Summary) time.Duration {
+	isRetryOfCommand := summary.CommandCount > c.Durable.CommandCount && summary.CommandCount == c.issued.CommandCount
+	if b.Stage == Idle && c.markCharge.Cost > 0 && isRetryOfCommand {
+		return max(markRetryInterval, c.lastFailure.Sub(c.commandTime)/markBackoffDivisor)
+	}
+	return markRetryInterval
 }
 
 // chooseAmount returns the amount of the next mark, and whether the current one must be replaced.
@@ -236,7 +257,7 @@ func (c *Checkpoint) chooseAmount(b *Budget, state hopcopyv1.JobState) (amount u
 	}
 	step = max(step, minStepCostRatio*c.markCharge.Cost,
 		observedRate.ComputeCost(stepSpendDuration)+b.VMRate.ComputeCost(stepVMDuration))
-	return min(max(required+step, c.Amount), c.cap), min(required+step/2, c.cap) > c.Amount
+	return min(max(required+step, c.Amount), c.cap), min(required+step/2, c.cap) > c.Amount || c.Amount > c.cap
 }
 
 // ApplyResult applies the result of writing the mark with the given sequence.

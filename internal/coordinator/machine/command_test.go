@@ -1,0 +1,159 @@
+package machine_test
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+var stopCommands = map[hopcopyv1.JobState]func(*machine.Commands, string) error{
+	canceled: (*machine.Commands).CancelJob,
+	paused:   (*machine.Commands).PauseJob,
+}
+
+func (s *scenario) waitForPhase(phase wire.JobPhase) {
+	s.RunUntil(func() bool {
+		record, err := storage.DecodeRecord(s.Records[storage.FormatJobKey(s.id)])
+		require.NoError(s.t, err)
+		return record.GetJob().GetPhase() == phase
+	})
+}
+
+// waitForAcknowledgement runs until the API would reply to the job's last command.
+func (s *scenario) waitForAcknowledgement() {
+	s.Flush()
+	s.RunUntil(func() bool { return s.Commands[s.id].MarkedCount == s.Commands[s.id].Count })
+}
+
+func TestStopCommandHoldsWhileTheCompletionMarkersAreWritten(t *testing.T) {
+	for expected, runCommand := range stopCommands {
+		t.Run(expected.Name(), func(t *testing.T) {
+			s := newScenario(t, 10*units.GB, 2)
+			s.startJob(0)
+			s.waitForPhase(wire.JobPhase_JOB_PHASE_FINISH)
+			require.NoError(t, runCommand(s.Machine.Commands, s.id))
+			s.requireEnd(expected)
+			if expected == paused {
+				require.NoError(t, s.Machine.ResumeJob(s.id, nil))
+				require.Equal(t, s.requireEnd(done).BytesTotal, s.data.SentBytes)
+			}
+		})
+	}
+}
+
+func TestCommandFailsOnceTheOutcomeIsFinal(t *testing.T) {
+	for _, outcome := range []hopcopyv1.JobState{done, failed, refused, canceled} {
+		t.Run(outcome.Name(), func(t *testing.T) {
+			s := newScenario(t, 10*units.GB, 2)
+			s.data.Objects[0].IsUnreadable = outcome == failed
+			if outcome == refused {
+				*s.spec.MaxCostNanodollars /= 4
+			}
+			s.startJob(0)
+			if outcome == canceled {
+				s.RunFor(time.Second)
+				require.NoError(t, s.Machine.CancelJob(s.id))
+			}
+			s.waitForPhase(wire.JobPhase_JOB_PHASE_RELEASE)
+			require.ErrorIs(t, s.Machine.PauseJob(s.id), machine.ErrConflict)
+			if outcome != canceled {
+				require.ErrorIs(t, s.Machine.CancelJob(s.id), machine.ErrConflict)
+			}
+			if outcome != done {
+				require.ErrorIs(t, s.Machine.ResumeJob(s.id, new(int64(units.Dollar*100))), machine.ErrConflict)
+			}
+			s.requireEnd(outcome)
+		})
+	}
+}
+
+func TestAcknowledgedStopSurvivesAStateLossDuringTheDrain(t *testing.T) {
+	for expected, runCommand := range stopCommands {
+		t.Run(expected.Name(), func(t *testing.T) {
+			s := newScenario(t, 100*units.GB, 2)
+			s.startJob(3 * time.Second)
+			s.PartitionedUntil = s.Now.Add(time.Second)
+			require.NoError(t, runCommand(s.Machine.Commands, s.id))
+			s.waitForAcknowledgement()
+			require.Equal(t, running, s.Marks[s.id].Job.State)
+			s.RestoreBackup(map[string][]byte{})
+			s.requireEnd(expected)
+		})
+	}
+}
+
+func TestAcknowledgedSubmitSurvivesAStateLoss(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 4)
+	s.startJob(3 * time.Second)
+	s.spec.DenyRegions = []string{"spare"}
+	_, err := s.Machine.SubmitJob(s.spec, "request-1")
+	require.NoError(t, err)
+	s.waitForAcknowledgement()
+	s.RestoreBackup(map[string][]byte{})
+	require.Equal(t, s.spec.DenyRegions, s.requireEnd(done).Spec.DenyRegions)
+	id, err := s.Machine.SubmitJob(s.spec, "request-1")
+	require.NoError(t, err)
+	require.Equal(t, s.id, id)
+}
+
+func TestLoweredCapHoldsAfterACrashDuringAnOutageOfTheWorkStore(t *testing.T) {
+	for name, isBilled := range map[string]bool{"directory": false, "bucket": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, 100*units.GB, 4)
+			if isBilled {
+				s.useBucketWorkStore()
+			}
+			s.startJob(3 * time.Second)
+			s.IsWorkStoreReadOnly = true
+			s.KillLeader(0) // The next leader has no prepaid marks.
+			s.RunUntil(func() bool { return s.Machine != nil })
+			s.RunFor(200 * time.Millisecond)
+			loweredCap := s.Jobs[s.id].CommittedNanodollars
+			for s.Machine.ResumeJob(s.id, &loweredCap) != nil {
+				loweredCap += markPrice
+			}
+			require.Greater(t, s.Marks[s.id].Amount, loweredCap)
+			s.Flush()
+			require.Less(t, s.Commands[s.id].MarkedCount, s.Commands[s.id].Count)
+			s.KillAllProcesses(time.Second)
+			s.IsWorkStoreReadOnly = false
+			require.LessOrEqual(t, s.requireEnd(paused).CommittedNanodollars, loweredCap)
+		})
+	}
+}
+
+func TestAcknowledgedCapSurvivesARollback(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 4)
+	s.startJob(3 * time.Second)
+	backup := maps.Clone(s.Records)
+	loweredCap := int64(computeCap(100*units.GB, 0.9))
+	require.NoError(t, s.Machine.ResumeJob(s.id, &loweredCap))
+	s.waitForAcknowledgement()
+	s.RestoreBackup(backup)
+	require.Equal(t, loweredCap, s.requireEnd(paused).MaxCostNanodollars)
+}
+
+func TestCancelIsMarkedAfterAnOutageOfABilledWorkStore(t *testing.T) {
+	s := newBucketScenario(t, computeCap(10*units.GB, 2))
+	s.startJob(time.Second)
+	s.IsWorkStoreReadOnly = true
+	require.NoError(t, s.Machine.CancelJob(s.id))
+	s.requireEnd(canceled)
+	markCount := s.MarkCount
+	s.RunFor(10 * time.Minute)
+	require.Less(t, s.MarkCount-markCount, int64(30), "the retries are paid for, so they back off")
+	require.Less(t, s.Commands[s.id].MarkedCount, s.Commands[s.id].Count)
+
+	s.IsWorkStoreReadOnly = false
+	s.waitForAcknowledgement()
+	s.RestoreBackup(map[string][]byte{})
+	require.GreaterOrEqual(t, s.requireEnd(canceled).Bill.ForfeitedNanodollars, s.MarkCount*markPrice)
+}

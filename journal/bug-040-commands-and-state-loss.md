@@ -1,0 +1,14 @@
+# A loss of coordinator state undid acknowledged commands
+
+- **Found by** a model testing the product.
+- **Symptom.** After the coordinators lost their disks, a canceled or paused job ran again, and a repeated request ID started a second job.
+- **Cause.** A cancel waited at most 5 s for its spend mark and then succeeded anyway. Other commands did not wait. A stopped job never retried a billed mark.
+  Recovery ignored a pause that was still draining. Marks had no request IDs, and a changed spec caused no mark.
+- **Fix.** The record and the mark count the job's commands. The API replies once a durable mark has that count, and otherwise fails with `aborted` after 10 s.
+  The command is applied either way, so a cancel still releases the VMs. Its mark is retried, with a backoff if it is billed. Marks hold the request IDs, and recovery reapplies a pause.
+- **Considered.** Pausing every rebuilt job: an unattended job must continue. The counter of `RequireMark`: it restarts with each term, so a retry on a new leader would not wait.
+  `unavailable` as the error: clients would retry it for 45 s and then blame the leader.
+- **Cost.** One mark for each command, and commands fail while the work store is not writable or the cap cannot pay for a mark. Added fields, which older builds ignore.
+  The submit that creates a job does not wait, because nothing is spent before its first mark.
+- **Tests.** `TestCancelFailsUntilTheWorkStoreRecordsIt`, `TestAcknowledgedStopSurvivesAStateLossDuringTheDrain`, `TestAcknowledgedSubmitSurvivesAStateLoss`,
+  `TestCancelIsMarkedAfterAnOutageOfABilledWorkStore`.
