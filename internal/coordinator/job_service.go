@@ -27,6 +27,9 @@ const resubmitInterval = time.Second
 // commandMarkTimeout bounds the wait for the spend mark that records a command.
 const commandMarkTimeout = 10 * time.Second
 
+// jobEndTimeout bounds the wait for a job to end before a command that came too late fails.
+const jobEndTimeout = 30 * time.Second
+
 var errMarkPending = errors.New("the spend mark is still being written")
 
 type jobResponse = connect.Response[hopcopyv1.Job]
@@ -122,6 +125,12 @@ func (c *Coordinator) runCommand(
 		jobID, err = command(l.machine.Commands)
 		return err
 	})
+	if errors.Is(err, machine.ErrOutcomeFinal) {
+		// The call fails either way. After the wait, the client's next read shows the outcome.
+		_ = l.waitForStatus(ctx, jobEndTimeout, func(hasTimedOut bool) bool {
+			return hasTimedOut || !l.status.getSnapshot(jobID).Job.GetState().IsActive()
+		})
+	}
 	switch {
 	case errors.Is(err, machine.ErrNotFound):
 		return nil, connect.NewError(connect.CodeNotFound, err)

@@ -22,6 +22,8 @@ var (
 	ErrNotFound = errors.New("no such job")
 	// ErrConflict means that the state of a job does not allow the command.
 	ErrConflict = errors.New("conflict")
+	// ErrOutcomeFinal is the ErrConflict of a job that is still active, but whose outcome no command can change.
+	ErrOutcomeFinal = fmt.Errorf("%w: the outcome is already final", ErrConflict)
 	// ErrJobEnding means that a submit must be repeated once the job with the same locations has ended.
 	ErrJobEnding = errors.New("the job with the same locations is ending")
 )
@@ -196,7 +198,7 @@ func (j *job) rejectFinalOutcome() error {
 	if !outcome.IsTerminal() || outcome == stateDone && j.record.Phase != phaseRelease {
 		return nil
 	}
-	return fmt.Errorf("%w: job %s is already ending as %s", ErrConflict, j.id, outcome.Name())
+	return fmt.Errorf("%w: job %s ends as %s", ErrOutcomeFinal, j.id, outcome.Name())
 }
 
 // ResumeJob continues a paused job. A non-nil maxCost replaces the cap, of an active job too.
