@@ -14,7 +14,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/separation"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/topology"
 	"github.com/hopcopy/hopcopy/internal/plan/forecast"
-	"github.com/hopcopy/hopcopy/internal/plan/quote"
 	"github.com/hopcopy/hopcopy/internal/plan/solver"
 )
 
@@ -263,13 +262,17 @@ func (c *controller) chooseTargets() map[string]int {
 	} else if plan := c.forecast.Plan(); plan != nil {
 		maps.Copy(targets, plan.Message.CountVMsByRegion())
 	}
+	// The plan in force may be older than a restriction. The job waits for an endpoint, and then pauses.
+	maps.DeleteFunc(targets, func(region string, _ int) bool {
+		return !spec.IsEndpointRegion(region) && !isRegionAllowed(j, region)
+	})
 	c.separation.RaiseTargets(
 		targets,
 		j.budget.RemainingTime,
 		func(region string) int { return countAvailableVMs(j, region) },
 	)
 	canRelay := func(region string) bool {
-		return spec.Strategy != string(solver.Direct) && quote.CanUseRegion(spec, j.terms.GetRegion(region)) &&
+		return spec.Strategy != string(solver.Direct) && isRegionAllowed(j, region) &&
 			j.fleet.Regions.LimitVMs(region, countAvailableVMs(j, region)) > 0
 	}
 	for _, region := range c.describeNetwork().FindMessageRelays(slices.Sorted(maps.Keys(targets)), canRelay) {

@@ -1,0 +1,69 @@
+package machine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/plan/quote"
+)
+
+// requireNoGatewayIn checks that the region's gateways stop at once, and that none starts until the job is inactive.
+func (s *scenario) requireNoGatewayIn(region string) {
+	s.RunFor(time.Second)
+	s.RunUntil(func() bool {
+		require.Empty(s.t, s.Provider.ListRunning(region))
+		return !s.Jobs[s.id].State.IsActive()
+	})
+}
+
+func (s *scenario) restartWithDeniedRegion(region string) {
+	var err error
+	s.Profile, err = quote.RestrictRegions(s.Profile, nil, []string{region})
+	require.NoError(s.t, err)
+	s.ElectLeader()
+}
+
+func TestJobLeavesAForbiddenRelayAlthoughItHasNoOtherRoute(t *testing.T) {
+	for name, restrict := range map[string]func(*scenario){
+		"deny":        func(s *scenario) { s.spec.DenyRegions = []string{"cheap", "fast", "spare"} },
+		"allow":       func(s *scenario) { s.spec.AllowRegions = []string{"source"} },
+		"direct":      func(s *scenario) { s.spec.Strategy = "direct" },
+		"coordinator": func(s *scenario) { s.restartWithDeniedRegion("cheap") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, mainJobBytes, 10)
+			s.spec.AllowRegions = []string{"cheap"}
+			for _, region := range []string{"east", "west"} {
+				s.Network.LinkFactors[profile.LinkKey{Src: "source", Dst: region}] = 0
+			}
+			s.startJob(20 * time.Second)
+			require.NotEmpty(t, s.Provider.ListRunning("cheap"))
+			require.Equal(t, running, s.Jobs[s.id].State)
+			restrict(s)
+			s.submitJob(s.spec)
+			s.requireNoGatewayIn("cheap")
+			s.requireEnd(paused)
+		})
+	}
+}
+
+func TestJobContinuesWithoutADeniedRelay(t *testing.T) {
+	s := newCloudScenario(t, looseCap, nil)
+	s.startSteadyJob()
+	require.NotEmpty(t, s.Provider.ListRunning("fast"))
+	s.spec.DenyRegions = []string{"fast"}
+	s.submitJob(s.spec)
+	s.requireNoGatewayIn("fast")
+	s.requireEnd(done)
+}
+
+func TestJobPausesWhenTheCoordinatorDeniesAnEndpoint(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 2)
+	s.startJob(5 * time.Second)
+	s.restartWithDeniedRegion("east")
+	s.requireNoGatewayIn("east")
+	require.Contains(t, s.requireEnd(paused).Reason, "no longer allows VMs in region east")
+}
