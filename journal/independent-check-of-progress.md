@@ -259,7 +259,9 @@ The last power loss of the second run came after its last job.
 The full-size floor target, 48 of 50 runs for at most 1.005 times the ideal's cost, held only on seeds 12001-12050, which still give 49.
 New seeds give 41, so that set was a favorable sample, and the target is missed.
 
-## Open: a reported spend that decreases
+## A reported spend that decreases
+
+[Fixed later](bug-041-spend-decreases.md) with an option that is not listed here.
 
 `go test ./internal/coordinator/machine -run 'PromisesWithSlowBoots$' -first-seed 9600229 -seeds 1` fails, also on ac41661.
 The records are rolled back by 0.4 s of spend, and then all processes die. The status waits 5 s for the gateways to confirm the records,

@@ -1001,13 +1001,15 @@ type ProgressRecord struct {
 	LastTaskId      uint64        `protobuf:"varint,5,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
 	Pass            *PassProgress `protobuf:"bytes,6,opt,name=pass,proto3" json:"pass,omitempty"`
 	// Sums of the Report counters of all gateways.
-	PayloadBytes    int64      `protobuf:"varint,7,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
-	WireBytes       int64      `protobuf:"varint,8,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
-	TranscodedBytes int64      `protobuf:"varint,90,opt,name=transcoded_bytes,json=transcodedBytes,proto3" json:"transcoded_bytes,omitempty"`
-	ResentBytes     int64      `protobuf:"varint,9,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
-	ResentCost      int64      `protobuf:"varint,10,opt,name=resent_cost,json=resentCost,proto3" json:"resent_cost,omitempty"`
-	MarkAmount      int64      `protobuf:"varint,11,opt,name=mark_amount,json=markAmount,proto3" json:"mark_amount,omitempty"`
-	TierUsage       *TierUsage `protobuf:"bytes,60,opt,name=tier_usage,json=tierUsage,proto3" json:"tier_usage,omitempty"`
+	PayloadBytes    int64 `protobuf:"varint,7,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	WireBytes       int64 `protobuf:"varint,8,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
+	TranscodedBytes int64 `protobuf:"varint,90,opt,name=transcoded_bytes,json=transcodedBytes,proto3" json:"transcoded_bytes,omitempty"`
+	ResentBytes     int64 `protobuf:"varint,9,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
+	ResentCost      int64 `protobuf:"varint,10,opt,name=resent_cost,json=resentCost,proto3" json:"resent_cost,omitempty"`
+	MarkAmount      int64 `protobuf:"varint,11,opt,name=mark_amount,json=markAmount,proto3" json:"mark_amount,omitempty"`
+	// The most that lost records can have reported as spent, if the gateways did not confirm the restored ones in time.
+	SpendFloor int64      `protobuf:"varint,12,opt,name=spend_floor,json=spendFloor,proto3" json:"spend_floor,omitempty"`
+	TierUsage  *TierUsage `protobuf:"bytes,60,opt,name=tier_usage,json=tierUsage,proto3" json:"tier_usage,omitempty"`
 	// What clients see while a job that was stopped lists again.
 	PreviousPass  *PassProgress `protobuf:"bytes,50,opt,name=previous_pass,json=previousPass,proto3" json:"previous_pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1124,6 +1126,13 @@ func (x *ProgressRecord) GetResentCost() int64 {
 func (x *ProgressRecord) GetMarkAmount() int64 {
 	if x != nil {
 		return x.MarkAmount
+	}
+	return 0
+}
+
+func (x *ProgressRecord) GetSpendFloor() int64 {
+	if x != nil {
+		return x.SpendFloor
 	}
 	return 0
 }
@@ -1549,7 +1558,9 @@ type Account struct {
 	// The VM may be billed for this long after its lease.
 	ShutdownNanos int64 `protobuf:"varint,121,opt,name=shutdown_nanos,json=shutdownNanos,proto3" json:"shutdown_nanos,omitempty"`
 	// The cost of the VM's download of the binary, which is settled with its first VM time.
-	BootCost      int64 `protobuf:"varint,122,opt,name=boot_cost,json=bootCost,proto3" json:"boot_cost,omitempty"`
+	BootCost int64 `protobuf:"varint,122,opt,name=boot_cost,json=bootCost,proto3" json:"boot_cost,omitempty"`
+	// The profile's terms when the account was opened. A record of an earlier release gets those of the present profile.
+	VmBilling     *VMBilling `protobuf:"bytes,123,opt,name=vm_billing,json=vmBilling,proto3" json:"vm_billing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,6 +1686,74 @@ func (x *Account) GetBootCost() int64 {
 	return 0
 }
 
+func (x *Account) GetVmBilling() *VMBilling {
+	if x != nil {
+		return x.VmBilling
+	}
+	return nil
+}
+
+// VMBilling prices a VM's lifetime.
+type VMBilling struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	UsdPerHour     float64                `protobuf:"fixed64,1,opt,name=usd_per_hour,json=usdPerHour,proto3" json:"usd_per_hour,omitempty"`
+	MinimumNanos   int64                  `protobuf:"varint,2,opt,name=minimum_nanos,json=minimumNanos,proto3" json:"minimum_nanos,omitempty"`
+	IncrementNanos int64                  `protobuf:"varint,3,opt,name=increment_nanos,json=incrementNanos,proto3" json:"increment_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *VMBilling) Reset() {
+	*x = VMBilling{}
+	mi := &file_wire_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VMBilling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VMBilling) ProtoMessage() {}
+
+func (x *VMBilling) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VMBilling.ProtoReflect.Descriptor instead.
+func (*VMBilling) Descriptor() ([]byte, []int) {
+	return file_wire_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *VMBilling) GetUsdPerHour() float64 {
+	if x != nil {
+		return x.UsdPerHour
+	}
+	return 0
+}
+
+func (x *VMBilling) GetMinimumNanos() int64 {
+	if x != nil {
+		return x.MinimumNanos
+	}
+	return 0
+}
+
+func (x *VMBilling) GetIncrementNanos() int64 {
+	if x != nil {
+		return x.IncrementNanos
+	}
+	return 0
+}
+
 // SegmentRecord is a segment that is not done yet.
 type SegmentRecord struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1698,7 +1777,7 @@ type SegmentRecord struct {
 
 func (x *SegmentRecord) Reset() {
 	*x = SegmentRecord{}
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1789,7 @@ func (x *SegmentRecord) String() string {
 func (*SegmentRecord) ProtoMessage() {}
 
 func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1802,7 @@ func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
 func (*SegmentRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SegmentRecord) GetSegment() *Segment {
@@ -1808,7 +1887,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1899,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1912,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mark) GetSequence() uint64 {
@@ -2025,7 +2104,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x04gbps\x18\x02 \x01(\x01R\x04gbps\"T\n" +
 	"\fLinkEstimate\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopcopy.v1.LinkR\x04link\x12\x1e\n" +
-	"\vgbps_per_vm\x18\x02 \x01(\x01R\tgbpsPerVm\"\xc3\x04\n" +
+	"\vgbps_per_vm\x18\x02 \x01(\x01R\tgbpsPerVm\"\xe4\x04\n" +
 	"\x0eProgressRecord\x12!\n" +
 	"\fclosed_spend\x18\x01 \x01(\x03R\vclosedSpend\x12)\n" +
 	"\x10unverified_spend\x18\x02 \x01(\x03R\x0funverifiedSpend\x12#\n" +
@@ -2043,7 +2122,9 @@ const file_wire_state_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"resentCost\x12\x1f\n" +
 	"\vmark_amount\x18\v \x01(\x03R\n" +
-	"markAmount\x124\n" +
+	"markAmount\x12\x1f\n" +
+	"\vspend_floor\x18\f \x01(\x03R\n" +
+	"spendFloor\x124\n" +
 	"\n" +
 	"tier_usage\x18< \x01(\v2\x15.hopcopy.v1.TierUsageR\ttierUsage\x12=\n" +
 	"\rprevious_pass\x182 \x01(\v2\x18.hopcopy.v1.PassProgressR\fpreviousPass\"\xf0\x03\n" +
@@ -2092,7 +2173,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x16assigned_segment_count\x18\b \x01(\x03R\x14assignedSegmentCount\x12!\n" +
 	"\fbuffer_bytes\x18\t \x01(\x03R\vbufferBytes\x12'\n" +
 	"\x0funmetered_bytes\x18\n" +
-	" \x01(\x03R\x0eunmeteredBytes\"\xa9\x04\n" +
+	" \x01(\x03R\x0eunmeteredBytes\"\xdf\x04\n" +
 	"\aAccount\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x129\n" +
 	"\x19lease_deadline_unix_nanos\x18\x02 \x01(\x03R\x16leaseDeadlineUnixNanos\x12,\n" +
@@ -2106,7 +2187,14 @@ const file_wire_state_proto_rawDesc = "" +
 	"\rinstance_type\x18n \x01(\tR\finstanceType\x12$\n" +
 	"\x0eis_lease_final\x18x \x01(\bR\fisLeaseFinal\x12%\n" +
 	"\x0eshutdown_nanos\x18y \x01(\x03R\rshutdownNanos\x12\x1b\n" +
-	"\tboot_cost\x18z \x01(\x03R\bbootCost\"\xcb\x02\n" +
+	"\tboot_cost\x18z \x01(\x03R\bbootCost\x124\n" +
+	"\n" +
+	"vm_billing\x18{ \x01(\v2\x15.hopcopy.v1.VMBillingR\tvmBilling\"{\n" +
+	"\tVMBilling\x12 \n" +
+	"\fusd_per_hour\x18\x01 \x01(\x01R\n" +
+	"usdPerHour\x12#\n" +
+	"\rminimum_nanos\x18\x02 \x01(\x03R\fminimumNanos\x12'\n" +
+	"\x0fincrement_nanos\x18\x03 \x01(\x03R\x0eincrementNanos\"\xcb\x02\n" +
 	"\rSegmentRecord\x12-\n" +
 	"\asegment\x18\x01 \x01(\v2\x13.hopcopy.v1.SegmentR\asegment\x12#\n" +
 	"\rinspect_first\x18\x02 \x01(\bR\finspectFirst\x12-\n" +
@@ -2173,7 +2261,7 @@ func file_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_wire_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(StopCause)(0),            // 1: hopcopy.v1.StopCause
@@ -2190,81 +2278,83 @@ var file_wire_state_proto_goTypes = []any{
 	(*DestinationTotals)(nil), // 12: hopcopy.v1.DestinationTotals
 	(*GatewayRecord)(nil),     // 13: hopcopy.v1.GatewayRecord
 	(*Account)(nil),           // 14: hopcopy.v1.Account
-	(*SegmentRecord)(nil),     // 15: hopcopy.v1.SegmentRecord
-	(*Mark)(nil),              // 16: hopcopy.v1.Mark
-	nil,                       // 17: hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	nil,                       // 18: hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	nil,                       // 19: hopcopy.v1.ControlRecord.TargetVmsEntry
-	nil,                       // 20: hopcopy.v1.TierUsage.PoolBytesEntry
-	nil,                       // 21: hopcopy.v1.TierUsage.LinkDiscountsEntry
-	nil,                       // 22: hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	nil,                       // 23: hopcopy.v1.Mark.RequestSpecHashesEntry
-	(*v1.Job)(nil),            // 24: hopcopy.v1.Job
-	(v1.JobState)(0),          // 25: hopcopy.v1.JobState
-	(*Pass)(nil),              // 26: hopcopy.v1.Pass
-	(*Peer)(nil),              // 27: hopcopy.v1.Peer
-	(*v1.HistorySample)(nil),  // 28: hopcopy.v1.HistorySample
-	(*v1.Link)(nil),           // 29: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 30: hopcopy.v1.ListCheckpoint
-	(*Volume)(nil),            // 31: hopcopy.v1.Volume
-	(*v1.Omissions)(nil),      // 32: hopcopy.v1.Omissions
-	(*Task)(nil),              // 33: hopcopy.v1.Task
-	(*Report)(nil),            // 34: hopcopy.v1.Report
-	(*Grant)(nil),             // 35: hopcopy.v1.Grant
-	(*Segment)(nil),           // 36: hopcopy.v1.Segment
+	(*VMBilling)(nil),         // 15: hopcopy.v1.VMBilling
+	(*SegmentRecord)(nil),     // 16: hopcopy.v1.SegmentRecord
+	(*Mark)(nil),              // 17: hopcopy.v1.Mark
+	nil,                       // 18: hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	nil,                       // 19: hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	nil,                       // 20: hopcopy.v1.ControlRecord.TargetVmsEntry
+	nil,                       // 21: hopcopy.v1.TierUsage.PoolBytesEntry
+	nil,                       // 22: hopcopy.v1.TierUsage.LinkDiscountsEntry
+	nil,                       // 23: hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	nil,                       // 24: hopcopy.v1.Mark.RequestSpecHashesEntry
+	(*v1.Job)(nil),            // 25: hopcopy.v1.Job
+	(v1.JobState)(0),          // 26: hopcopy.v1.JobState
+	(*Pass)(nil),              // 27: hopcopy.v1.Pass
+	(*Peer)(nil),              // 28: hopcopy.v1.Peer
+	(*v1.HistorySample)(nil),  // 29: hopcopy.v1.HistorySample
+	(*v1.Link)(nil),           // 30: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 31: hopcopy.v1.ListCheckpoint
+	(*Volume)(nil),            // 32: hopcopy.v1.Volume
+	(*v1.Omissions)(nil),      // 33: hopcopy.v1.Omissions
+	(*Task)(nil),              // 34: hopcopy.v1.Task
+	(*Report)(nil),            // 35: hopcopy.v1.Report
+	(*Grant)(nil),             // 36: hopcopy.v1.Grant
+	(*Segment)(nil),           // 37: hopcopy.v1.Segment
 }
 var file_wire_state_proto_depIdxs = []int32{
 	4,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
 	9,  // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
 	13, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
-	15, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
-	16, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
+	16, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
+	17, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
 	6,  // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
-	24, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	25, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
 	0,  // 7: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	25, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	26, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 9: hopcopy.v1.JobRecord.stop_cause:type_name -> hopcopy.v1.StopCause
-	17, // 10: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	26, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	27, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
-	18, // 13: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	28, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	18, // 10: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	27, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	28, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	19, // 13: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	29, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
 	5,  // 15: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
 	8,  // 16: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
-	19, // 17: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
+	20, // 17: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
 	7,  // 18: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
-	29, // 19: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	29, // 20: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
+	30, // 19: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	30, // 20: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
 	11, // 21: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
 	10, // 22: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
 	11, // 23: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
-	20, // 24: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
-	21, // 25: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
-	22, // 26: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	30, // 27: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	31, // 28: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	21, // 24: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
+	22, // 25: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
+	23, // 26: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	31, // 27: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	32, // 28: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
 	12, // 29: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	31, // 30: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	31, // 31: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	31, // 32: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	32, // 33: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	31, // 34: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	27, // 35: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	32, // 30: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	32, // 31: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	32, // 32: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	33, // 33: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	32, // 34: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	28, // 35: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
 	2,  // 36: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
 	14, // 37: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	33, // 38: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	34, // 39: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	35, // 40: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	36, // 41: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	24, // 42: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	25, // 43: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 44: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	23, // 45: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	34, // 38: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	35, // 39: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	36, // 40: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	15, // 41: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	37, // 42: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	25, // 43: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	26, // 44: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 45: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
+	24, // 46: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }
@@ -2287,7 +2377,7 @@ func file_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_state_proto_rawDesc), len(file_wire_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -100,6 +100,7 @@ func (c *controller) observeGateways() {
 		return
 	}
 	c.lastWindow = j.cluster.clock.Now()
+	replaceUnderpricedGateways(j)
 	overlay := j.publisher.Overlay()
 	observation := &estimator.Observation{
 		Now: c.lastWindow, Timers: j.timers, DialedLinks: overlay.DialedLinks, ChunkBytes: newSizer(j).MaxChunkBytes,

@@ -43,5 +43,6 @@ func projectRemainingTime(j *job) time.Duration {
 // projectCost exceeds the cap only if the job is expected to pause, because otherwise it moves to cheaper routes.
 func projectCost(j *job) units.Money {
 	settled := j.ledger.Settled()
-	return min(settled+j.budget.PlannedCost, max(settled+j.budget.CheapestCost, j.budget.Cap))
+	projected := min(settled+j.budget.PlannedCost, max(settled+j.budget.CheapestCost, j.budget.Cap))
+	return max(projected, j.ledger.ComputeReportedSpend())
 }

@@ -56,6 +56,18 @@ func startGateway(j *job, region string, account *ledger.Account) {
 	j.storage.AddChanges(storage.Status)
 }
 
+// replaceUnderpricedGateways drains each gateway whose account has a lower VM price than the present profile.
+func replaceUnderpricedGateways(j *job) {
+	for _, g := range j.fleet.Gateways() {
+		region := j.terms.GetRegion(g.Region)
+		isUnderpriced := g.Record.Account.InstanceType == region.InstanceType && g.Account.VMPrice() < region.VMPrice
+		if isUnderpriced && g.IsActive() && !g.IsUnverified() {
+			j.AddEvent("price_changed", "replacing gateway %s in %s, whose VM price has risen", g.ID, g.Region)
+			g.Drain()
+		}
+	}
+}
+
 // emitGatewayMessages adds the job's provider calls and directives to the output.
 func emitGatewayMessages(j *job) {
 	output := &j.cluster.output

@@ -37,6 +37,7 @@ func (j *job) reconcile() {
 	if isReleased := j.rollback.ResolveUnverifiedSpend(); isReleased {
 		j.storage.AddChanges(storage.Status)
 	}
+	j.rollback.BoundUnverifiedSpend(j.cluster.clock, j.timers.Replacement)
 	for j.budget = assessBudget(j); !j.isIdle(); j.budget = assessBudget(j) {
 		phase := j.record.Phase
 		applyCoordinatorRental(j)

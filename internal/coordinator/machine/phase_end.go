@@ -109,6 +109,7 @@ func (j *job) advanceRelease() {
 		j.controller.isFleetMinimal = isFleetMinimal
 		return
 	}
+	j.ledger.ForfeitFloor()
 	record.Job.State = record.Outcome
 	record.EndUnixNanos = j.cluster.clock.Now().UnixNano()
 	if record.Outcome == statePaused {

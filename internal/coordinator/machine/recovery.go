@@ -50,6 +50,7 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	j.ledger.ReleaseUnverified() // It stems from an older mark, which may have been higher.
 	j.ledger.WithholdUpTo(units.Money(mark.Amount))
 	j.ledger.ForfeitUnverified()
+	j.ledger.ForfeitFloor()
 	discardSegments(j)
 	j.checkpoint.Sequence = mark.Sequence
 	j.checkpoint.Amount = units.Money(mark.Amount)

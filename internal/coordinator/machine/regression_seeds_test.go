@@ -22,6 +22,11 @@ func TestJobResumesWhenOnlyAnUnlistedDestinationRemains(t *testing.T) {
 	runSeparationSchedule(t, 7001009)
 }
 
+func TestSpendDoesNotDecreaseAfterARollbackDuringSlowBoots(t *testing.T) {
+	t.Parallel()
+	runSchedule(t, 9600229, (*simulator).useSlowBoots)
+}
+
 func TestSourceThatWakesAfterTheMarkersIsNoLongerAPeer(t *testing.T) {
 	t.Parallel()
 	runSchedule(t, 9200113, (*simulator).useBucketWorkStore)

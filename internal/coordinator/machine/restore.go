@@ -37,7 +37,8 @@ func (m *Machine) restoreRecord(j *job, record *wire.Record) error {
 		restoreControlRecord(j, record.GetControl())
 	case record.GetProgress() != nil:
 		proto.Merge(j.progress, record.GetProgress())
-		j.ledger.RestoreTotals(units.Money(j.progress.ClosedSpend), units.Money(j.progress.UnverifiedSpend))
+		j.ledger.RestoreTotals(units.Money(j.progress.ClosedSpend), units.Money(j.progress.UnverifiedSpend),
+			units.Money(j.progress.SpendFloor))
 		j.checkpoint.Sequence = j.progress.MarkSequence
 		j.checkpoint.Amount = units.Money(j.progress.MarkAmount)
 	case record.GetSegment().GetSegment() != nil:

@@ -17,7 +17,7 @@ func discardSegments(j *job) {
 // emitWrites writes all of the job's changes or none, so that the stored records are always consistent.
 func emitWrites(j *job) {
 	output := &j.cluster.output
-	isProvisional := j.rollback.IsProvisional(j.cluster.clock, j.timers.Replacement)
+	isProvisional := j.rollback.IsProvisional(j.timers.Replacement)
 	interval := storage.ComputeCounterInterval(j.timers.Remaining, len(j.cluster.gatewaysByID))
 	if !j.storage.StartCommit(j.cluster.clock.Now(), interval, isProvisional, j.fleet) {
 		return
@@ -38,6 +38,7 @@ func emitWrites(j *job) {
 	}
 	j.progress.ClosedSpend = int64(j.ledger.Closed())
 	j.progress.UnverifiedSpend = int64(j.ledger.Unverified())
+	j.progress.SpendFloor = int64(j.ledger.Floor())
 	j.progress.MarkSequence = j.checkpoint.Sequence
 	j.progress.MarkAmount = int64(j.checkpoint.Amount)
 	output.putRecord(storage.FormatProgressKey(j.id), &wire.Record{Kind: &wire.Record_Progress{Progress: j.progress}})

@@ -42,7 +42,7 @@ func buildView(j *job) *hopcopyv1.Job {
 		WorkStoreURL:        j.cluster.config.WorkStoreURL,
 		ActivityEnd:         status.GetActivityEnd(j.record, j.cluster.clock.Now()),
 		CountDeliveredBytes: j.dispatcher.CountDeliveredBytes,
-		Settled:             j.ledger.Settled(),
+		Settled:             j.ledger.ComputeReportedSpend(),
 		Committed:           j.ledger.Committed(),
 		Tiers:               openTiers(j),
 		Rental:              j.cluster.config.Rental,

@@ -124,7 +124,7 @@ func (b *Budget) estimateTotalCost() units.Money { return b.ledger.Settled() + b
 
 // computeSpendable returns what the cap leaves for grants and new gateways.
 func (b *Budget) computeSpendable() units.Money {
-	return max(b.Cap-b.ledger.Committed()-b.reserve, 0)
+	return max(b.Cap-b.ledger.SumCommitments()-b.reserve, 0)
 }
 
 // computeRefundableCost returns what the present gateways tie up with leases of leaseDuration.

@@ -180,7 +180,7 @@ func (c *Checkpoint) payForMark(mayPayForRetry bool) bool {
 		c.prepaidMarkCount--
 	case c.Failure != nil && !mayPayForRetry:
 		return false
-	case c.ledger.Committed()+c.unpaid.Cost+c.markCharge.Cost > c.cap:
+	case c.ledger.SumCommitments()+c.unpaid.Cost+c.markCharge.Cost > c.cap:
 		return false
 	default:
 		c.AddCharge(c.markCharge)

@@ -58,7 +58,7 @@ func RenewLeases(b *Budget, now time.Time) {
 			continue
 		}
 		switch cost := g.Account.ComputeExtensionCost(deadline); {
-		case cost > b.Cap-b.ledger.Committed():
+		case cost > b.Cap-b.ledger.SumCommitments():
 			b.isLeaseEnding = b.isLeaseEnding || remaining < fleet.MinDrainDuration
 			b.IsStarved = b.IsStarved || remaining < min(duration, quote.DefaultLease)*3/4
 		case b.requestCommitment(cost):

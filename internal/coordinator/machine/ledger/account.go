@@ -86,6 +86,9 @@ func (a *Account) ComputeRefundableCost() units.Money {
 		units.Money(a.record.ControlAllowance+a.record.ClosingAllowance)
 }
 
+// ComputeUnsettledCost returns the part of the account's commitment that is not settled.
+func (a *Account) ComputeUnsettledCost() units.Money { return a.committed - a.settled }
+
 // ComputeExtensionCost returns the amount that ExtendLease commits.
 func (a *Account) ComputeExtensionCost(deadline time.Time) units.Money {
 	return max(a.computePrepaidCost(deadline)-a.computePrepaidCost(a.LeaseDeadline()), 0)

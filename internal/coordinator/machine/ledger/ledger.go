@@ -15,9 +15,11 @@ import (
 
 // Ledger holds the totals of a job's open and closed accounts.
 type Ledger struct {
-	limit         units.Money
-	closed        units.Money
-	unverified    units.Money
+	limit      units.Money
+	closed     units.Money
+	unverified units.Money
+	// floor is a lower bound on the reported spend. It withholds nothing.
+	floor         units.Money
 	openSettled   units.Money
 	openCommitted units.Money
 }
@@ -45,9 +47,10 @@ func New(closed, unverified units.Money) *Ledger {
 }
 
 // RestoreTotals sets the stored totals of a new ledger.
-func (l *Ledger) RestoreTotals(closed, unverified units.Money) {
+func (l *Ledger) RestoreTotals(closed, unverified, floor units.Money) {
 	l.closed = closed
 	l.unverified = unverified
+	l.floor = floor
 }
 
 // Sum returns the allowances for control traffic.
@@ -59,11 +62,29 @@ func (l *Ledger) SetLimit(limit units.Money) { l.limit = limit }
 // Settled returns the spend so far. It never decreases.
 func (l *Ledger) Settled() units.Money { return l.closed + l.openSettled }
 
-// Committed returns the most that the job can be billed without a further commitment.
-func (l *Ledger) Committed() units.Money { return l.closed + l.unverified + l.openCommitted }
+// ComputeReportedSpend returns the spend that clients see: Settled, but at least the floor.
+func (l *Ledger) ComputeReportedSpend() units.Money { return max(l.Settled(), l.floor) }
+
+// SumCommitments returns the most that the job can be billed without a further commitment.
+func (l *Ledger) SumCommitments() units.Money { return l.closed + l.unverified + l.openCommitted }
+
+// Committed returns SumCommitments, but at least the reported spend. The cap and the spend mark must cover it.
+func (l *Ledger) Committed() units.Money { return max(l.SumCommitments(), l.floor) }
 
 // Uncommitted returns the amount that can still be committed.
-func (l *Ledger) Uncommitted() units.Money { return max(l.limit-l.Committed(), 0) }
+func (l *Ledger) Uncommitted() units.Money { return max(l.limit-l.SumCommitments(), 0) }
+
+// Floor returns the lower bound on the reported spend.
+func (l *Ledger) Floor() units.Money { return l.floor }
+
+// RaiseFloor makes the reported spend at least amount, which must not exceed Committed.
+func (l *Ledger) RaiseFloor(amount units.Money) { l.floor = max(l.floor, amount) }
+
+// ForfeitFloor counts the part of the floor that the spend has not reached as spent. No account may be open.
+func (l *Ledger) ForfeitFloor() {
+	l.closed = max(l.closed, l.floor)
+	l.floor = 0
+}
 
 // Closed returns the settled spend outside open accounts.
 func (l *Ledger) Closed() units.Money { return l.closed }
@@ -81,7 +102,7 @@ func (l *Ledger) Charge(amount units.Money) bool {
 }
 
 // WithholdUpTo raises the committed amount to mark, because lost records may have committed that much.
-func (l *Ledger) WithholdUpTo(mark units.Money) { l.unverified += max(mark-l.Committed(), 0) }
+func (l *Ledger) WithholdUpTo(mark units.Money) { l.unverified += max(mark-l.SumCommitments(), 0) }
 
 // ReleaseUnverified frees the withheld amount, once no record is known to be lost.
 func (l *Ledger) ReleaseUnverified() { l.unverified = 0 }
@@ -118,8 +139,18 @@ func (l *Ledger) OpenAccount(
 	}), true
 }
 
-// RestoreAccount adds a stored account. The account updates record in place.
+// RestoreAccount adds a stored account, whose VM keeps the billing terms that record has.
+// The account updates record in place.
 func (l *Ledger) RestoreAccount(region profile.Region, record *wire.Account) *Account {
+	if record.VmBilling == nil {
+		record.VmBilling = &wire.VMBilling{
+			UsdPerHour: float64(region.VMPrice), MinimumNanos: int64(region.VMMinimumBilling),
+			IncrementNanos: int64(region.VMBillingIncrement),
+		}
+	}
+	region.VMPrice = units.USDPerHour(record.VmBilling.UsdPerHour)
+	region.VMMinimumBilling = time.Duration(record.VmBilling.MinimumNanos)
+	region.VMBillingIncrement = time.Duration(record.VmBilling.IncrementNanos)
 	account := &Account{ledger: l, region: region, record: record}
 	account.updateTotals()
 	return account

@@ -24,6 +24,8 @@ type Detector struct {
 	topologyEpoch uint64
 	// hasVerifiedGateway is set once a gateway's report has agreed with them.
 	hasVerifiedGateway bool
+	// isSpendBounded is set once the reported spend covers all that lost records can have reported.
+	isSpendBounded bool
 }
 
 // NewDetector returns a detector that has verified no gateway.
@@ -79,8 +81,29 @@ func (d *Detector) ForfeitUnverifiedSpend() {
 	d.inspectUnrecordedWork()
 }
 
-// IsProvisional reports whether a rollback could still lower the spend or undo a cancel. timeout bounds each wait.
-func (d *Detector) IsProvisional(clock *policy.Clock, timeout time.Duration) bool {
-	return d.checkpoint.IsMarkAwaited(timeout) ||
-		d.fleet.Contains((*fleet.Gateway).IsUnverified) && !clock.HasElapsed(time.Time{}, timeout)
+// BoundUnverifiedSpend ends the wait for the gateways' first reports after timeout. The reported spend then includes
+// all that the silent ones may have spent. That money stays available, because they may be booting.
+func (d *Detector) BoundUnverifiedSpend(clock *policy.Clock, timeout time.Duration) {
+	if !d.isAwaitingGateways() || !clock.HasElapsed(time.Time{}, timeout) {
+		return
+	}
+	bound := d.ledger.SumCommitments()
+	for _, g := range d.fleet.Gateways() {
+		if !g.IsUnverified() {
+			bound -= g.Account.ComputeUnsettledCost()
+		}
+	}
+	d.ledger.RaiseFloor(bound)
+	d.checkpoint.RequireMark() // Another rollback must not remove the floor.
+	d.isSpendBounded = true
+}
+
+func (d *Detector) isAwaitingGateways() bool {
+	return !d.isSpendBounded && d.fleet.Contains((*fleet.Gateway).IsUnverified)
+}
+
+// IsProvisional reports whether a rollback could still lower the spend or undo a cancel.
+// timeout bounds the wait for a mark.
+func (d *Detector) IsProvisional(timeout time.Duration) bool {
+	return d.checkpoint.IsMarkAwaited(timeout) || d.isAwaitingGateways()
 }

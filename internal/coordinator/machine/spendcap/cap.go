@@ -92,7 +92,7 @@ func (c *Cap) AttributeSpend() (isNewMonth bool) {
 		view.MonthlySpentNanodollars = map[string]int64{}
 	}
 	_, exists := view.MonthlySpentNanodollars[month]
-	view.MonthlySpentNanodollars[month] = int64(c.ledger.Settled() - c.sumSpendOutside(month))
+	view.MonthlySpentNanodollars[month] = int64(c.ledger.ComputeReportedSpend() - c.sumSpendOutside(month))
 	return !exists
 }
 

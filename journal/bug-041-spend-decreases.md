@@ -1,0 +1,13 @@
+# The reported spend fell after a rollback
+
+- **Found by** a random fault schedule (seed 9600229), and on real processes by a model testing the product.
+- **Symptom.** After a restore from a 0.4 s old copy with all gateways dead, `spent_usd` was 4-8% lower than before, and below the invoice.
+- **Cause.** The status waited 5 s for the gateways to confirm the restored records, and then showed those records although nothing had confirmed them.
+- **Fix.** At that timeout the ledger takes a floor: the most that lost records can have reported. Clients see the higher of the floor and the settled spend.
+  The floor withholds nothing, and is forfeited only if the job stops below it. A new mark records it.
+- **Considered.** Waiting for the gateways blocks the status for minutes. Forfeiting at the timeout makes each failover during a boot cost money.
+- **Cost.** After a failover with a booting or silent gateway, the reported spend runs ahead by that gateway's commitments and one step of the mark.
+- **Open, by reading.** A forfeit or a floor is reported after 5 s without its mark if the work store is not writable. If the state is then rolled back too, and the VM was never
+  stopped and confirms the old records, the spend falls. Nothing durable holds that amount, so the alternatives are a blocked status or a stopped job below its invoice.
+  A floor after every outage of over 5 s would close it, but would overstate each job that pauses after a restart by its whole leases.
+- **Tests.** `TestSpendDoesNotDecreaseWhileNoGatewayConfirmsARollback`, `TestSpendDoesNotDecreaseAfterARollbackDuringSlowBoots`, `TestLeaderChangeDuringABootCostsNothingOnceTheJobHasRun`.
