@@ -197,7 +197,7 @@ func (c *controller) runLoop() {
 		c.requestPlan()
 		c.updateGoal()
 	}
-	orders := limitToProviderQuotas(j.cluster, c.scaler.Reconcile(c.goal))
+	orders := limitToProviderQuotas(j, c.scaler.Reconcile(c.goal))
 	switch {
 	case j.cluster.provider.failure == nil:
 		j.outages.SetVMReason(orders.WaitReason)
@@ -233,6 +233,9 @@ func (c *controller) updateGoal() {
 		IsCopying:        j.record.Phase == phaseCopy,
 		CountAvailable:   func(region string) int { return countAvailableVMs(j, region) },
 		DescribeShortage: j.cluster.provider.describeShortage,
+		IsAccountFull: func(region string) bool {
+			return newProviderQuotas(j.cluster, nil).FindShortage([]string{region}) != ""
+		},
 	}
 	c.spendRates = nil
 	if plan := c.getPlan(); plan != nil {
@@ -246,17 +249,11 @@ func (c *controller) updateGoal() {
 // chooseTargets returns the number of gateways that the job's phase and plan need in each region.
 func (c *controller) chooseTargets() map[string]int {
 	j := c.job
-	spec := j.getSpec()
-	targets := map[string]int{}
 	if j.record.Phase == phaseFinish {
-		for index, region := range spec.ListDestinationRegions() {
-			if j.record.FinishedMask&(1<<index) == 0 {
-				targets[region] = 1
-			}
-		}
-		return targets
+		return chooseFinishTargets(j)
 	}
-	targets[spec.Source.Region] = 1
+	spec := j.getSpec()
+	targets := map[string]int{spec.Source.Region: 1}
 	if j.record.Phase == phaseCopy {
 		maps.Copy(targets, c.planner.Target().VMs)
 		c.retainSurplusVMs(targets)
@@ -278,6 +275,26 @@ func (c *controller) chooseTargets() map[string]int {
 	}
 	for _, region := range c.describeNetwork().FindMessageRelays(slices.Sorted(maps.Keys(targets)), canRelay) {
 		targets[region] = max(targets[region], 1)
+	}
+	return targets
+}
+
+// chooseFinishTargets returns one gateway for each region with an unfinished destination.
+// A cleanup, which ends at a timeout, first serves the regions that have a VM.
+func chooseFinishTargets(j *job) map[string]int {
+	targets := map[string]int{}
+	availableTargets := map[string]int{}
+	for index, region := range j.getSpec().ListDestinationRegions() {
+		if j.record.FinishedMask&(1<<index) != 0 {
+			continue
+		}
+		targets[region] = 1
+		if j.fleet.CountRented(region)+countAvailableVMs(j, region) > 0 {
+			availableTargets[region] = 1
+		}
+	}
+	if j.isCleaningUp() && len(availableTargets) > 0 {
+		return availableTargets
 	}
 	return targets
 }

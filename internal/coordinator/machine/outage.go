@@ -1,10 +1,12 @@
 package machine
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outage"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/sharing"
 )
 
 // checkOutage reports what the job waits for, and pauses it if its monitor decides so.
@@ -32,7 +34,7 @@ func observeOutage(j *job) *outage.Observation {
 		IsQueued:          isQueued(j),
 		PlannedDuration:   units.ConvertSeconds(j.record.Job.AdmittedPlan.GetDurationSeconds()),
 		RetryForSeconds:   j.getSpec().RetryForSeconds,
-		IsCanceled:        j.record.Outcome == stateCanceled,
+		IsCleaningUp:      j.isCleaningUp(),
 	}
 	if target := c.planner.Target(); target != nil && j.record.Phase == phaseCopy {
 		o.PlanWait = outage.Reason{Text: target.WaitCause, IsCapTooLow: target.IsCapTooLow}
@@ -43,9 +45,21 @@ func observeOutage(j *job) *outage.Observation {
 	return o
 }
 
-// isQueued reports whether the job waits, at no cost, for other jobs to release their VMs or for hosts to join.
+// isQueued reports whether the job waits, at no cost, only for other jobs to release their VMs. A job that could not
+// get its VMs even alone is not queued, and neither is one that only cleans up, so their timeouts apply.
 func isQueued(j *job) bool {
-	lacksVMs := func(region string) bool { return countAvailableVMs(j, region) == 0 }
-	return len(j.fleet.Gateways()) == 0 && j.cluster.provider.failure == nil &&
-		slices.ContainsFunc(j.getSpec().ListLocationRegions(), lacksVMs)
+	provider := j.cluster.provider
+	if len(j.fleet.Gateways()) > 0 || provider.failure != nil || j.isCleaningUp() {
+		return false
+	}
+	regions := slices.DeleteFunc(slices.Sorted(maps.Keys(j.controller.goal.Targets)), func(region string) bool {
+		return !j.getSpec().IsEndpointRegion(region)
+	})
+	hasNoVMs := func(region string) bool { return provider.getVMLimit(region) == 0 }
+	unusedQuotas := sharing.NewProviderQuotas(j.cluster.config.Profile, slices.Values([]string{}))
+	if slices.ContainsFunc(regions, hasNoVMs) || unusedQuotas.FindShortage(regions) != "" {
+		return false
+	}
+	isFull := func(region string) bool { return countAvailableVMs(j, region) == 0 }
+	return slices.ContainsFunc(regions, isFull) || newProviderQuotas(j.cluster, nil).FindShortage(regions) != ""
 }

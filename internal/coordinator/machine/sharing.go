@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"slices"
+
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/sharing"
 )
@@ -71,12 +73,23 @@ func computeProviderVMLimits(j *job) map[string]int {
 	return newProviderQuotas(j.cluster, j).ComputeVMLimits(j.getSpec().ListEndpointRegions())
 }
 
-// limitToProviderQuotas returns orders without the VMs that would exceed an account-wide quota.
-func limitToProviderQuotas(c *cluster, orders fleet.Orders) fleet.Orders {
-	if len(orders.First)+len(orders.Further) > 0 {
-		quotas := newProviderQuotas(c, nil)
-		orders.First = quotas.ReserveVMs(orders.First)
-		orders.Further = quotas.ReserveVMs(orders.Further)
+// limitToProviderQuotas returns orders without the VMs that would exceed an account-wide quota. The first VMs of the
+// endpoints are rented together or not at all, so that waiting jobs cannot deadlock.
+func limitToProviderQuotas(j *job, orders fleet.Orders) fleet.Orders {
+	if len(orders.First)+len(orders.Further) == 0 {
+		return orders
 	}
+	quotas := newProviderQuotas(j.cluster, nil)
+	isRelay := func(region string) bool { return !j.getSpec().IsEndpointRegion(region) }
+	endpoints := slices.DeleteFunc(slices.Clone(orders.First), isRelay)
+	if region := quotas.FindShortage(endpoints); region != "" {
+		j.controller.scaler.ReleaseClaims()
+		return fleet.Orders{WaitReason: fleet.DescribeWait(region, quotas.DescribeLimit(region))}
+	}
+	quotas.ReserveVMs(endpoints)
+	orders.First = slices.DeleteFunc(orders.First, func(region string) bool {
+		return isRelay(region) && len(quotas.ReserveVMs([]string{region})) == 0
+	})
+	orders.Further = quotas.ReserveVMs(orders.Further)
 	return orders
 }

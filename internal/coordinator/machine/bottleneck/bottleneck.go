@@ -45,7 +45,7 @@ type Observation struct {
 	// IsRamping is set for RampDuration after a change of Target's VMs.
 	IsRamping   bool
 	IsSuspended bool
-	// WaitReason is empty unless the job waits. IsQueued means that it waits for other jobs' VMs or for hosts.
+	// WaitReason is empty unless the job waits. IsQueued means that it waits for other jobs' VMs.
 	WaitReason string
 	IsQueued   bool
 	// ThrottledStoreMask holds the destinations that get only a share of the data because their store is slow.

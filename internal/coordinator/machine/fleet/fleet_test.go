@@ -44,7 +44,10 @@ func newFixture(quota int) *fixture {
 	f.Fleet = New(network, policy.NewClock(time.Unix(1e9, 0)),
 		new(policy.DeriveTimers(policy.TimeScales{Boot: bootTime})), f)
 	f.scaler = NewScaler(f.Fleet)
-	f.goal = Goal{Targets: map[string]int{region: 2}, CountAvailable: func(string) int { return quota }, IsCopying: true}
+	f.goal = Goal{
+		Targets: map[string]int{region: 2}, CountAvailable: func(string) int { return quota }, IsCopying: true,
+		IsAccountFull: func(string) bool { return false },
+	}
 	f.runFor(time.Second)
 	f.runFor(time.Second, f.Gateways()...)
 	return f

@@ -28,6 +28,8 @@ type Goal struct {
 	CountAvailable func(region string) int
 	// DescribeShortage says why a region has none.
 	DescribeShortage func(region string) string
+	// IsAccountFull reports whether the account-wide quota of a region's provider has no free VM.
+	IsAccountFull func(region string) bool
 	// IsCopying is set if gateways may hold chunks, and must be drained before they stop.
 	IsCopying bool
 	// AffordableResendBytes is what a gateway may hold and still be stopped when its drain is slow.
@@ -173,7 +175,8 @@ func (s *Scaler) releaseUnusable(goal Goal, serving map[string]int) {
 		case g.state == Overdue || g.state == Suspected && !g.IsServing():
 			target := goal.Targets[g.Region]
 			isReplaced := f.CountByRegion((*Gateway).IsActive)[g.Region] >= target
-			needsQuota := serving[g.Region] < target && f.CountRented(g.Region) >= goal.CountAvailable(g.Region)
+			needsQuota := serving[g.Region] < target &&
+				(f.CountRented(g.Region) >= goal.CountAvailable(g.Region) || goal.IsAccountFull(g.Region))
 			if isReplaced || needsQuota && (g.state == Overdue || g.isSilentFor(f.timers.QuotaRelease)) {
 				g.DeclareLost(describeSilence(g))
 			}

@@ -29,13 +29,14 @@ type Observation struct {
 	PlanWait                      Reason
 	Cuts                          []profile.LinkKey
 	AreLinksStalled               bool
-	// IsQueued is set while the job waits, at no cost, for other jobs to release their VMs or for hosts to join.
+	// IsQueued is set while the job waits, at no cost, for other jobs to release their VMs.
 	IsQueued bool
 
 	PlannedDuration time.Duration
 	// RetryForSeconds is nil unless the job has --retry-for.
 	RetryForSeconds *float64
-	IsCanceled      bool
+	// IsCleaningUp is set for a canceled or failed job.
+	IsCleaningUp bool
 }
 
 // Reason says why a job waits or pauses. The zero value means that it does not.
@@ -128,14 +129,14 @@ func (m *Monitor) checkTimeout(o *Observation) Reason {
 }
 
 // computeRetryTimeout returns how long the job waits without progress before it pauses.
-// A canceled job has only its cleanup to lose, which the next job repeats.
+// A canceled or failed job has only its cleanup to lose, which the next job repeats.
 func (m *Monitor) computeRetryTimeout(o *Observation) time.Duration {
 	timeout := o.Timers.ComputeDefaultRetryTime(o.PlannedDuration)
 	if o.RetryForSeconds != nil {
 		timeout = units.ConvertSeconds(*o.RetryForSeconds)
 	}
 	switch {
-	case !o.IsCanceled:
+	case !o.IsCleaningUp:
 		return timeout
 	case m.vmReason != "":
 		return min(timeout, o.Timers.Persistence)

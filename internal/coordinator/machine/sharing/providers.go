@@ -1,6 +1,7 @@
 package sharing
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 
@@ -54,6 +55,25 @@ func (q ProviderQuotas) ComputeVMLimits(endpointRegions []string) map[string]int
 		limits[provider] = max(freeCount, endpointCounts[provider])
 	}
 	return limits
+}
+
+// FindShortage returns the first of regions for which the quotas have no VM if each gets one, or "".
+func (q ProviderQuotas) FindShortage(regions []string) string {
+	neededCounts := map[string]int{}
+	for _, name := range regions {
+		provider := q.getRegion(name).Provider
+		neededCounts[provider]++
+		if freeCount, hasQuota := q.freeCounts[provider]; hasQuota && neededCounts[provider] > freeCount {
+			return name
+		}
+	}
+	return ""
+}
+
+// DescribeLimit names the quota of the provider of the named region.
+func (q ProviderQuotas) DescribeLimit(name string) string {
+	region := q.getRegion(name)
+	return fmt.Sprintf("the account at %s is at its limit of %d VMs", region.Provider, region.ProviderMaxVMs)
 }
 
 // ReserveVMs takes one VM for each of regions, and deletes those for which the quota has none.

@@ -1,0 +1,91 @@
+package machine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
+)
+
+var hostsWithoutEast = map[string]int{"source": 1, "west": 1}
+
+// newQuotaScenario has one provider, whose account may run accountLimit VMs.
+func newQuotaScenario(t *testing.T, regionLimit, accountLimit int) *scenario {
+	t.Parallel()
+	s := &scenario{simulator: newSimulator(t, 1, buildProfile(func(region *profile.Region) {
+		region.MaxVMs = regionLimit
+		region.Provider = "cloud"
+		region.ProviderMaxVMs = accountLimit
+	}))}
+	s.data, s.spec = s.addDataset(mainJobBytes, 200, computeCap(mainJobBytes, 10))
+	return s
+}
+
+func TestJobWithoutAHostAtAnEndpointPauses(t *testing.T) {
+	s := newScenario(t, units.GB, 10)
+	s.spec.RetryForSeconds = new(10.0)
+	s.Machine.HandleCapacity(hostsWithoutEast)
+	s.startJob(15 * time.Second)
+	require.Equal(t, paused, s.Jobs[s.id].State)
+	require.Contains(t, s.Jobs[s.id].Reason, "waiting for a VM in east: the provider has none")
+}
+
+func TestCancelWithoutAHostEndsAndCleansTheOtherDestination(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 2)
+	s.startJob(5 * time.Second)
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	s.requireEnd(paused)
+	s.Machine.HandleCapacity(hostsWithoutEast)
+	require.NoError(t, s.Machine.CancelJob(s.id))
+	s.RunFor(15 * time.Second)
+	require.Equal(t, canceled, s.Jobs[s.id].State)
+	require.Contains(t, s.Jobs[s.id].Reason, "staged data may remain")
+	require.EqualValues(t, 0b10, s.data.FinishedMask)
+}
+
+func TestCancelDoesNotWaitForAnotherJob(t *testing.T) {
+	s := newQuotaScenario(t, 1, 0)
+	s.startJob(5 * time.Second)
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	s.requireEnd(paused)
+	otherID := s.submitOtherJob(mainJobBytes, func(*hopcopyv1.JobSpec) {})
+	s.RunFor(5 * time.Second)
+	require.NoError(t, s.Machine.CancelJob(s.id))
+	require.Contains(t, s.requireEnd(canceled).Reason, "staged data may remain")
+	require.Equal(t, running, s.Jobs[otherID].State)
+}
+
+func TestJobsTakeTheAccountQuotaInTurn(t *testing.T) {
+	s := newQuotaScenario(t, 4, 5)
+	s.spec.Strategy = "direct"
+	s.data.SegmentsPerStep = 0.5
+	s.startJob(time.Second)
+	require.Len(t, s.Provider.Running, 3)
+	otherID := s.submitOtherJob(units.GB, func(spec *hopcopyv1.JobSpec) { spec.RetryForSeconds = new(10.0) })
+	s.RunFor(90 * time.Second)
+	other := s.Jobs[otherID]
+	require.True(t, other.State.IsActive(), "a queued job has no timeout")
+	require.Contains(t, other.Reason, "the account at cloud is at its limit of 5 VMs")
+	require.Zero(t, s.Provider.ComputeBill(otherID), "the two free VMs would be idle")
+	s.requireEnd(done)
+	require.Equal(t, done, s.WaitForJob(otherID).State)
+}
+
+func TestJobPausesIfTheAccountQuotaIsBelowItsEndpoints(t *testing.T) {
+	s := newQuotaScenario(t, 4, 2)
+	require.Contains(t, s.runJob(paused).Reason, "the account at cloud is at its limit of 2 VMs")
+	require.Empty(t, s.Provider.UsedIDs)
+}
+
+func TestSilentGatewayIsReplacedAtTheAccountQuota(t *testing.T) {
+	s := newQuotaScenario(t, 4, 3)
+	s.startJob(5 * time.Second)
+	s.Provider.ListRunning("east")[0].PartitionedUntil = s.Now.Add(time.Hour)
+	s.RunFor(7 * time.Second)
+	require.Equal(t, 1, s.CountEvents("gateway_lost"))
+	s.requireEnd(done)
+}
