@@ -182,7 +182,7 @@ func (g *gateway) prepareTask(task *wire.Task) (func() (*wire.TaskResult, error)
 		return func() (*wire.TaskResult, error) {
 			spec := assigned.assignment.GetSpec()
 			location := spec.GetDestinations()[task.GetFinish().GetDestinationIndex()]
-			if !task.GetFinish().GetComplete() && g.checker.wasNeverOpened(spec, location) {
+			if !task.GetFinish().GetComplete() && g.checker.wasNeverOpened(assigned.assignment, location) {
 				return &wire.TaskResult{}, nil
 			}
 			return &wire.TaskResult{}, finisher.FinishJob(g.ctx, task.GetPass(), task.GetFinish())

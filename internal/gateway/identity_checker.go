@@ -9,7 +9,9 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
+	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -85,6 +87,36 @@ func (c *identityChecker) checkSeparation(assignment *wire.Assignment, location 
 	return nil
 }
 
+// checkMounts fails the job if location overlaps another of its directories on this machine. It writes nothing.
+func checkMounts(assignment *wire.Assignment, location *hopcopyv1.Location) error {
+	locations := assignment.GetSpec().ListLocations()
+	path, isDirectory := resolveContentPath(location)
+	if !isDirectory || !slices.Contains(locations, location) {
+		return nil
+	}
+	for _, other := range locations {
+		if other == location || assignment.GetCheckStoreIdentity() && other.GetRegion() != location.GetRegion() {
+			continue
+		}
+		otherPath, isDirectory := resolveContentPath(other)
+		if isDirectory && (identity.ContainsPath(path, otherPath) || identity.ContainsPath(otherPath, path)) {
+			return outcome.WithClass(outcome.Fatal, fmt.Errorf(
+				"%q overlaps %q through another mount or a symbolic link", location.GetUrl(), other.GetUrl()))
+		}
+	}
+	return nil
+}
+
+func resolveContentPath(location *hopcopyv1.Location) (path string, isDirectory bool) {
+	if path, isDirectory = storeurl.GetDirectory(jobspec.GetContentURL(location)); !isDirectory {
+		return "", false
+	}
+	if resolved, err := jobspec.ResolvePath(path); err == nil { // The store reports a path that does not resolve.
+		path = resolved
+	}
+	return path, true
+}
+
 func computeFingerprintKey(spec *hopcopyv1.JobSpec) uint64 {
 	return identity.ComputeKey(spec.GetSource().GetRegion(), identity.SourceFingerprintURL)
 }
@@ -119,8 +151,13 @@ func (c *identityChecker) checkOutsideSource(spec *hopcopyv1.JobSpec, destinatio
 	return err
 }
 
-// wasNeverOpened reports whether checkOutsideSource has kept all gateways from destination, so it needs no cleanup.
-func (c *identityChecker) wasNeverOpened(spec *hopcopyv1.JobSpec, destination *hopcopyv1.Location) bool {
+// wasNeverOpened reports whether checkMounts or checkOutsideSource has kept all gateways from destination, so it needs
+// no cleanup.
+func (c *identityChecker) wasNeverOpened(assignment *wire.Assignment, destination *hopcopyv1.Location) bool {
+	if checkMounts(assignment, destination) != nil {
+		return true
+	}
+	spec := assignment.GetSpec()
 	if !identity.MayBeInsideSource(spec, destination) {
 		return false
 	}

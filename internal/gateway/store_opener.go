@@ -83,6 +83,9 @@ func (o *storeOpener) registerStore(opened store.Store) {
 }
 
 func (o *storeOpener) checkStore(location *hopcopyv1.Location, opened store.Store) error {
+	if err := checkMounts(o.assignment, location); err != nil {
+		return err
+	}
 	spec := o.assignment.GetSpec()
 	for _, other := range identity.ListPossibleAliases(spec, location) {
 		if err := o.checkSeparateServers(location, other, opened); err != nil {

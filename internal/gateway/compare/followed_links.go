@@ -15,16 +15,21 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
-// refuseLinksIntoDestinations fails a listing that reaches one of its own destinations through a followed link, because
-// the job could replace or delete that source object. A destination is recognized by its owner record, under any mount
-// path. It has written that record before it returns the inventory of a range.
+// refuseLinksIntoDestinations fails a listing that reaches one of its own destinations through a followed link or
+// another mount, because the job could replace or delete that source object. A destination is recognized by its owner
+// record. It has written that record before it returns the inventory of a range.
 func (c *Config) refuseLinksIntoDestinations(ranges pipeline.Stream[*keyRange]) pipeline.Stream[*keyRange] {
 	root, isDirectory := storeurl.GetDirectory(c.spec.GetSource().GetUrl())
-	if !isDirectory || !c.selection.GetCopyLinks() {
+	if !isDirectory {
 		return ranges
 	}
 	return pipeline.Map(ranges, prefetchedBatchCount, func(ctx context.Context, matched *keyRange) (*keyRange, error) {
-		checker := linkChecker{root: root, jobID: c.JobID, visited: map[string]bool{}}
+		checker := linkChecker{
+			root:         root,
+			jobID:        c.JobID,
+			followsLinks: c.selection.GetCopyLinks(),
+			visited:      map[string]bool{},
+		}
 		for i := range matched.entries {
 			if err := checker.checkKey(ctx, matched.entries[i].Key); err != nil {
 				return nil, err
@@ -36,28 +41,42 @@ func (c *Config) refuseLinksIntoDestinations(ranges pipeline.Stream[*keyRange]) 
 
 // A linkChecker looks for the owner record of jobID above the resolved paths of keys below root.
 type linkChecker struct {
-	root, jobID string
+	root, jobID  string
+	followsLinks bool
 	// lastParent is the unresolved directory of the last key that is not a link itself.
 	lastParent string
 	// visited holds the resolved paths that have no such record.
 	visited map[string]bool
 }
 
-// checkKey ignores a key that cannot be resolved. Its listing or transfer fails it by name.
-func (c *linkChecker) checkKey(ctx context.Context, key string) error {
-	unresolved := filepath.Join(c.root, key)
-	if info, err := os.Lstat(unresolved); err == nil && info.Mode()&fs.ModeSymlink == 0 {
-		if unresolved = filepath.Join(c.root, path.Dir(key)); unresolved == c.lastParent {
-			return nil
+// resolveKey returns the path to check for key, or "" if that is checked or cannot be resolved. The listing or the
+// transfer fails the latter by name.
+func (c *linkChecker) resolveKey(key string) string {
+	unresolved := key
+	if !c.followsLinks || c.isOrdinaryFile(key) {
+		if unresolved = path.Dir(key); unresolved == c.lastParent {
+			return ""
 		}
 		c.lastParent = unresolved
 	}
-	resolved, err := filepath.EvalSymlinks(unresolved)
-	for ; err == nil && !c.visited[resolved]; resolved = filepath.Dir(resolved) {
+	resolved := filepath.Join(c.root, unresolved)
+	if c.followsLinks {
+		resolved, _ = filepath.EvalSymlinks(resolved)
+	}
+	return resolved
+}
+
+func (c *linkChecker) isOrdinaryFile(key string) bool {
+	info, err := os.Lstat(filepath.Join(c.root, key))
+	return err == nil && info.Mode()&fs.ModeSymlink == 0
+}
+
+func (c *linkChecker) checkKey(ctx context.Context, key string) error {
+	for resolved := c.resolveKey(key); resolved != "" && !c.visited[resolved]; resolved = filepath.Dir(resolved) {
 		c.visited[resolved] = true
 		if c.isOwnDestination(ctx, resolved) {
-			return outcome.WithClass(outcome.Fatal, fmt.Errorf("source key %q is reached through a symbolic link into "+
-				"%q, which is a destination of this job; remove or exclude the link", key, resolved))
+			return outcome.WithClass(outcome.Fatal, fmt.Errorf("source key %q is reached through a mount or a symbolic "+
+				"link into %q, which is a destination of this job; exclude it, or choose another destination", key, resolved))
 		}
 	}
 	return ctx.Err()

@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+func TestLocationsThatOverlapThroughABindMountFailTheJob(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceKeys("run/lane/x", "run/lane/lane/x", "other/y")
+		volume := f.source
+		mirror := t.TempDir()
+		f.startCluster()
+		for _, layout := range []struct{ mounted, source, destination string }{
+			{volume, volume + "/run/lane", mirror + "/run"},
+			{volume, volume + "/run", mirror + "/run"},
+			{volume, volume + "/run", mirror + "/run/new/copy"},
+			{volume + "/run/lane", volume + "/run", mirror},
+			{volume + "/run/lane", mirror, volume + "/run"},
+		} {
+			require.NoError(t, syscall.Mount(layout.mounted, mirror, "", syscall.MS_BIND, ""))
+			f.source = layout.source
+			f.destinations = []string{layout.destination}
+			require.Contains(t, f.runCopy(1, "--max-cost", "1").Reason, "another mount", layout)
+			require.NoError(t, syscall.Unmount(mirror, syscall.MNT_DETACH))
+			for _, name := range []string{"run/x", "run/new", "run/" + store.MetadataDirectory} {
+				_, err := os.Lstat(filepath.Join(volume, name))
+				require.ErrorIs(t, err, os.ErrNotExist, layout)
+			}
+		}
+
+		require.NoError(t, syscall.Mount(volume, mirror, "", syscall.MS_BIND, ""))
+		f.source = volume + "/run"
+		f.destinations = []string{volume + "/copy", mirror + "/copy/inner"}
+		require.Contains(t, f.runCopy(1, "--max-cost", "1").Reason, "another mount")
+		f.destinations = []string{mirror + "/run-copy"}
+		f.requireDone(f.runCopy(0, "--max-cost", "1"))
+		require.NoError(t, syscall.Unmount(mirror, syscall.MNT_DETACH))
+	})
+}
+
+func TestSourceThatAShareAlsoServesAsTheDestinationIsNotChanged(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceFile("lane/x", []byte("outer"))
+		f.writeSourceFile("lane/lane/x", []byte("inner"))
+		share := f.source
+		f.mountShare(share, &faultyShare{})
+		f.startCluster()
+		for source, destination := range map[string]string{"-backing/lane": "", "-backing": "/lane"} {
+			f.source = share + source
+			f.destinations = []string{share + destination}
+			require.Contains(t, f.runCopy(1, "--max-cost", "1").Reason, "which is a destination of this job")
+			content, err := os.ReadFile(share + "-backing/lane/x")
+			require.NoError(t, err)
+			require.Equal(t, "outer", string(content))
+			require.NoFileExists(t, share+"-backing/x")
+		}
+	})
+}
