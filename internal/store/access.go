@@ -17,6 +17,7 @@ const (
 // MetadataRestricter is implemented by a Store whose metadata has permission bits.
 type MetadataRestricter interface {
 	// RestrictMetadata removes deniedBits from top-level metadata directories, also if this Store creates them later.
+	// It also removes all bits of each class of users to which the first of directories already grants none.
 	RestrictMetadata(ctx context.Context, directories []string, deniedBits fs.FileMode) error
 }
 

@@ -60,6 +60,8 @@ type Destination struct {
 	listingSalt atomic.Pointer[uint64]
 	// deniedReceiptBits holds the permission bits that this gateway has removed from the receipts.
 	deniedReceiptBits atomic.Uint32
+	// hasRestrictedReceipts means that this gateway has applied the restriction of earlier jobs.
+	hasRestrictedReceipts atomic.Bool
 
 	inventoryServerMutex sync.Mutex
 	inventoryServer      *compare.InventoryServer

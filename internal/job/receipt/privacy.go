@@ -8,6 +8,7 @@ import (
 )
 
 // RestrictAccess removes deniedBits from the metadata directories whose files hold keys and checksums.
+// They all stay as private as the receipts, from which the others are derived.
 func RestrictAccess(ctx context.Context, destination store.Store, deniedBits fs.FileMode) error {
 	restricter, hasModes := destination.(store.MetadataRestricter)
 	if !hasModes {

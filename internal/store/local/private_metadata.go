@@ -5,6 +5,8 @@ import (
 	"io/fs"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // A metadataRestriction removes permission bits from top-level metadata directories.
@@ -19,6 +21,17 @@ func (m *metadataFiles) RestrictMetadata(_ context.Context, directories []string
 	restriction := &metadataRestriction{[]string{temporaryPrefix}, byte(deniedBits & groupAndOtherBits)}
 	for _, directory := range directories {
 		restriction.prefixes = append(restriction.prefixes, metadataPrefix+directory+"/")
+	}
+	var first unix.Stat_t
+	if m.tree.readStatus(m.tree.resolvePath(metadataPrefix+directories[0]), &first) == nil {
+		for _, classBits := range []byte{byte(store.GroupBits), byte(store.OtherBits)} {
+			if byte(first.Mode)&classBits == 0 {
+				restriction.deniedBits |= classBits
+			}
+		}
+	}
+	if restriction.deniedBits == 0 {
+		return nil
 	}
 	m.restriction.Store(restriction)
 	return classifyError(m.applyRestriction())
