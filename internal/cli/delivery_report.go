@@ -28,7 +28,7 @@ func (r *jobReport) printDelivery(jobID, destination, format string, lookupErr e
 	}
 	r.objects = report.StreamDelivery(target, location, delivery)
 	if r.addsProviderChecksums {
-		r.objects = report.AddProviderChecksums(r.objects, map[string]store.Store{location.GetUrl(): target})
+		r.objects = report.AddProviderChecksums(r.objects, []store.Store{target})
 	}
 	err = r.printObjects(format, delivery, func(output *bufio.Writer) error {
 		fmt.Fprintln(output, describeDelivery(delivery))

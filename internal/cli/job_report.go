@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/cli/render"
 	"github.com/hopcopy/hopcopy/internal/cli/report"
 	"github.com/hopcopy/hopcopy/internal/client"
+	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 	"github.com/hopcopy/hopcopy/internal/localcloud"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -96,7 +97,7 @@ func (r *jobReport) printReport(jobID, destination, format string) error {
 	}
 	r.objects = report.StreamResults(r.job, indexes, r.getRemotes())
 	if r.addsProviderChecksums {
-		storesByURL := map[string]store.Store{}
+		var stores []store.Store
 		for _, index := range indexes {
 			location := r.job.GetSpec().GetDestinations()[index]
 			target, err := r.getRemotes().OpenStore(r.command.Context(), location, "")
@@ -104,9 +105,9 @@ func (r *jobReport) printReport(jobID, destination, format string) error {
 				return err
 			}
 			defer target.Close()
-			storesByURL[location.GetUrl()] = target
+			stores = append(stores, target)
 		}
-		r.objects = report.AddProviderChecksums(r.objects, storesByURL)
+		r.objects = report.AddProviderChecksums(r.objects, stores)
 	}
 	if len(indexes) < len(r.job.GetSpec().GetDestinations()) {
 		r.objects = report.HideOtherCauses(r.objects, r.job, indexes)
@@ -128,19 +129,48 @@ func (r *jobReport) fetchJob(id string) error {
 
 // selectDestinations returns the indexes of the destinations that selector names, or of all if it is empty.
 func (r *jobReport) selectDestinations(selector string) (indexes []int, err error) {
-	selected, _ := r.resolveLocation(r.command.Context(), selector) // A selector that is not a location is a region.
+	destinations := r.job.GetSpec().GetDestinations()
 	var names []string
-	for index, location := range r.job.GetSpec().GetDestinations() {
-		if selector == "" || selector == location.GetRegion() || selected.GetUrl() == location.GetUrl() {
+	for index, location := range destinations {
+		if selector == "" || selector == location.GetRegion() {
 			indexes = append(indexes, index)
 		}
 		names = append(names, render.FormatLocation(location))
 	}
-	if len(indexes) == 0 {
-		return nil, fmt.Errorf("--destination is %q, expected the region or location of one of %s",
-			selector, strings.Join(names, ", "))
+	if len(indexes) > 0 {
+		return indexes, nil
+	}
+	if indexes = r.matchLocation(selector); len(indexes) != 1 {
+		return nil, fmt.Errorf("--destination is %q and matches %d destinations, expected a region, or exactly one of %s",
+			selector, len(indexes), strings.Join(names, ", "))
 	}
 	return indexes, nil
+}
+
+// matchLocation returns the indexes of the destinations that selector may name. Several servers may have one URL.
+func (r *jobReport) matchLocation(selector string) (indexes []int) {
+	selected, err := jobspec.ParseStoreLocation(selector)
+	if err != nil {
+		return nil
+	}
+	region := selected.GetRegion()
+	// Without its service, a location still matches by its URL.
+	_ = jobspec.BindLocation(r.command.Context(), selected, r.getRemotes(), false)
+	var serviceIndexes []int
+	for index, location := range r.job.GetSpec().GetDestinations() {
+		if location.GetUrl() != selected.GetUrl() || region != "" && region != location.GetRegion() {
+			continue
+		}
+		indexes = append(indexes, index)
+		if location.GetEndpoint() == selected.GetEndpoint() && location.GetAccount() == selected.GetAccount() ||
+			selected.GetRemote() != "" && location.GetRemote() == selected.GetRemote() {
+			serviceIndexes = append(serviceIndexes, index)
+		}
+	}
+	if selected.GetRemote() != "" || len(serviceIndexes) > 0 {
+		return serviceIndexes
+	}
+	return indexes
 }
 
 func (r *jobReport) printFormat(format string) error {
@@ -205,13 +235,13 @@ func (r *jobReport) printChecksumList(output io.Writer) error {
 }
 
 func (r *jobReport) printSummary(output *bufio.Writer) error {
-	// counts is keyed by destination URL.
-	counts := map[string]map[report.Status]int64{}
+	// counts is keyed by ReportedIndex.
+	counts := map[int]map[report.Status]int64{}
 	err := report.VisitResults(r.command.Context(), r.objects, func(result report.Result) (err error) {
-		if counts[result.Destination] == nil {
-			counts[result.Destination] = map[report.Status]int64{}
+		if counts[result.ReportedIndex] == nil {
+			counts[result.ReportedIndex] = map[report.Status]int64{}
 		}
-		counts[result.Destination][result.Status]++
+		counts[result.ReportedIndex][result.Status]++
 		if result.Cause != "" {
 			_, err = fmt.Fprintf(output, "%s at %s: %q: %s\n",
 				result.Status, result.Region, result.Text, report.EscapeText(result.Cause))
@@ -229,8 +259,8 @@ func (r *jobReport) printSummary(output *bufio.Writer) error {
 		for _, status := range report.Statuses {
 			fmt.Fprint(output, "\t", strings.ToUpper(string(status)))
 		}
-		for _, location := range r.job.GetSpec().GetDestinations() {
-			if byStatus := counts[location.GetUrl()]; byStatus != nil {
+		for index, location := range r.job.GetSpec().GetDestinations() {
+			if byStatus := counts[index]; byStatus != nil {
 				fmt.Fprint(output, "\n", location.GetRegion())
 				for _, status := range report.Statuses {
 					fmt.Fprint(output, "\t", byStatus[status])

@@ -13,14 +13,12 @@ import (
 
 const checksumRequestConcurrency = 128
 
-// AddProviderChecksums makes one request for each proven copy in a bucket of storesByURL.
+// AddProviderChecksums makes one request for each proven copy in a bucket of stores, which ReportedIndex indexes.
 // A copy that has been replaced or deleted since gets no checksum.
-func AddProviderChecksums(
-	objects pipeline.Stream[[]Result], storesByURL map[string]store.Store,
-) pipeline.Stream[[]Result] {
+func AddProviderChecksums(objects pipeline.Stream[[]Result], stores []store.Store) pipeline.Stream[[]Result] {
 	addChecksums := func(ctx context.Context, results []Result) ([]Result, error) {
 		for index, result := range results {
-			provider, isBucket := storesByURL[result.Destination].(store.ProviderChecker)
+			provider, isBucket := stores[result.ReportedIndex].(store.ProviderChecker)
 			if !isBucket || result.version == "" {
 				continue
 			}

@@ -70,21 +70,24 @@ type Result struct {
 	Time string `json:"time,omitempty"`
 	// ProviderChecksum is set by AddProviderChecksums, for the copy's version.
 	ProviderChecksum string `json:"provider_checksum,omitempty"`
-	version          store.Version
+	// ReportedIndex is the index of the destination among the reported ones.
+	ReportedIndex int `json:"-"`
+	version       store.Version
 }
 
 var kindNames = [...]string{store.KindFile: "file", store.KindSymlink: "symlink", store.KindDirectory: "directory"}
 
 // destination is one reported destination of job.
 type destination struct {
-	job   *hopcopyv1.Job
-	index int
-	// own holds the receipts that the job wrote, and history those of all jobs.
-	own, history *receipt.Table
+	job                  *hopcopyv1.Job
+	index, reportedIndex int
+	// own holds the receipts that the job wrote, history those of all jobs, and current the newest ones.
+	own, history, current *receipt.Table
 }
 
 // StreamResults streams, for each object of job, its results at the destinations with the given indexes.
-// Keys ascend, except for those that are reused or published last. It opens the work store and those destinations.
+// Keys ascend, except for those that are reused, published last or deleted.
+// It opens the work store and those destinations.
 func StreamResults(job *hopcopyv1.Job, destinationIndexes []int, remotes remote.File) pipeline.Stream[[]Result] {
 	return func(ctx context.Context, emit func([]Result) error) error {
 		work, err := backend.Open(ctx, job.GetWorkStoreUrl(), store.Options{})
@@ -93,7 +96,7 @@ func StreamResults(job *hopcopyv1.Job, destinationIndexes []int, remotes remote.
 		}
 		defer work.Close()
 		var destinations []destination
-		for _, index := range destinationIndexes {
+		for reportedIndex, index := range destinationIndexes {
 			location := job.GetSpec().GetDestinations()[index]
 			url := location.GetUrl()
 			target, err := remotes.OpenStore(ctx, location, "")
@@ -103,12 +106,19 @@ func StreamResults(job *hopcopyv1.Job, destinationIndexes []int, remotes remote.
 			defer target.Close()
 			own, ownErr := receipt.OpenJobReceipts(ctx, target, job.GetId())
 			history, historyErr := receipt.OpenHistory(ctx, target)
-			if err := cmp.Or(ownErr, historyErr); err != nil {
+			current, currentErr := receipt.OpenTable(ctx, target)
+			if err := cmp.Or(ownErr, historyErr, currentErr); err != nil {
 				return fmt.Errorf("destination %s: %w", url, err)
 			}
-			destinations = append(destinations, destination{job, index, own, history})
+			destinations = append(destinations, destination{job, index, reportedIndex, own, history, current})
 		}
-		return joinReceipts(ctx, job, work, destinations, emit)
+		err = joinReceipts(ctx, job, work, destinations, emit)
+		for _, target := range destinations {
+			if err == nil && target.reportsDeletionsLast() {
+				err = target.emitDeletions(ctx, emit)
+			}
+		}
+		return err
 	}
 }
 
@@ -156,20 +166,69 @@ func (d destination) appendResults(ctx context.Context, entries []manifest.Entry
 	for i := range entries {
 		keys[i] = entries[i].Key
 	}
-	receipts, err := d.own.LookupMatches(ctx, keys, func(i int, stored *receipt.Receipt) bool {
-		return entries[i].Role == manifest.RoleAbsent ||
-			stored.SourceVersion == entries[i].Version && !stored.State.IsTombstone()
-	})
-	if err == nil {
-		err = d.addEarlierReceipts(ctx, entries, receipts)
+	receipts, err := d.own.LookupKeys(ctx, keys)
+	if err != nil {
+		return err
 	}
+	for i, stored := range receipts {
+		if entries[i].Role != manifest.RoleAbsent &&
+			(stored.SourceVersion != entries[i].Version || stored.State.IsTombstone()) {
+			receipts[i] = receipt.Receipt{}
+		}
+	}
+	err = cmp.Or(d.applyInvalidations(ctx, receipts), d.addEarlierReceipts(ctx, entries, receipts))
 	for i := range receipts {
+		if receipts[i].State == receipt.StateDeleted && d.reportsDeletionsLast() {
+			continue
+		}
 		wasDeliveredEarlier := entries[i].MissingMask&(1<<d.index) != 0 && receipts[i].JobID == d.job.GetId()
 		if status := d.getPlannedStatus(&entries[i]); status != "" || wasDeliveredEarlier {
-			objects[i] = append(objects[i], d.buildResult(&entries[i], status, &receipts[i]))
+			result := d.buildResult(&entries[i], status, &receipts[i])
+			result.ReportedIndex = d.reportedIndex
+			objects[i] = append(objects[i], result)
 		}
 	}
 	return err
+}
+
+// applyInvalidations clears the version of each of the job's receipts whose copy verify has since found altered.
+// The delivery record still has that version.
+func (d destination) applyInvalidations(ctx context.Context, receipts []receipt.Receipt) error {
+	var delivered []*receipt.Receipt
+	var keys []string
+	for i := range receipts {
+		if stored := &receipts[i]; stored.Key != "" && stored.State == receipt.StateDelivered {
+			delivered = append(delivered, stored)
+			keys = append(keys, stored.Key)
+		}
+	}
+	newest, err := d.current.LookupKeys(ctx, keys)
+	for i := range newest {
+		if newest[i].JobID == delivered[i].JobID && newest[i].DestinationVersion == "" && !newest[i].State.IsTombstone() {
+			delivered[i].DestinationVersion = ""
+		}
+	}
+	return err
+}
+
+// reportsDeletionsLast reports whether the manifest may lack deleted keys, as it does those of earlier passes.
+func (d destination) reportsDeletionsLast() bool {
+	return d.job.GetPass() > 1 && d.job.GetSpec().GetSelection().GetDeleteRemoved()
+}
+
+func (d destination) emitDeletions(ctx context.Context, emit func([]Result) error) error {
+	location := d.job.GetSpec().GetDestinations()[d.index]
+	for stored, err := range d.own.Iterate(ctx, "", "") {
+		if err == nil && stored.State == receipt.StateDeleted {
+			result := describeReceipt(d.job.GetId(), location, &stored, StatusRemovedAtSource)
+			result.ReportedIndex = d.reportedIndex
+			err = emit([]Result{result})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addEarlierReceipts fills the empty receipts of the objects that earlier jobs delivered.
@@ -187,13 +246,25 @@ func (d destination) addEarlierReceipts(
 	}
 	earlier, err := d.history.LookupMatches(ctx, keys, func(i int, stored *receipt.Receipt) bool {
 		entry := &entries[indexes[i]]
-		return !stored.State.IsTombstone() &&
-			(entry.Role == manifest.RoleAbsent || stored.SourceVersion == entry.Version)
+		if entry.Role == manifest.RoleAbsent {
+			return d.isRemovedCopy(stored)
+		}
+		return !stored.State.IsTombstone() && stored.SourceVersion == entry.Version
 	})
 	for i := range earlier {
 		receipts[indexes[i]] = earlier[i]
 	}
 	return err
+}
+
+// isRemovedCopy reports whether stored may describe a copy that the job found removed, and not a later job's delivery.
+func (d destination) isRemovedCopy(stored *receipt.Receipt) bool {
+	return !stored.State.IsTombstone() && stored.UnixSeconds <= d.job.GetSubmitTime().GetSeconds() &&
+		(stored.State == receipt.StateRemovedAtSource || !d.hasWrittenAllReceipts())
+}
+
+func (d destination) hasWrittenAllReceipts() bool {
+	return d.job.GetState() == hopcopyv1.JobState_JOB_STATE_DONE && !d.job.GetSpec().GetDryRun()
 }
 
 // getPlannedStatus returns "" if the entry does not concern this destination.
@@ -224,13 +295,12 @@ func (d destination) buildResult(entry *manifest.Entry, planned Status, stored *
 		Key: NewKey(entry.Key), Kind: kindNames[entry.Kind], Size: entry.Size,
 		Region: location.GetRegion(), Destination: location.GetUrl(), Status: planned,
 	}
-	isFinal := d.job.GetState() == hopcopyv1.JobState_JOB_STATE_DONE && !d.job.GetSpec().GetDryRun()
 	switch {
 	case planned == StatusDeferred || planned == StatusRemovedAtSource:
 	case planned != StatusUnchanged && entry.Failure != "":
 		result.Status = StatusFailed
 		result.Cause = entry.Failure
-	case planned != StatusUnchanged && !isFinal:
+	case planned != StatusUnchanged && !d.hasWrittenAllReceipts():
 		result.Status = StatusPending
 	default:
 		result.Status = StatusUnproven

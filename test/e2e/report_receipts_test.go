@@ -1,0 +1,127 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/test/harness"
+)
+
+func TestReportTellsApartTwoServersWithOneBucketName(t *testing.T) {
+	f := newFixture(t)
+	first, _ := f.startBucketServer("s3", "west")
+	second, _ := f.startBucketServer("s3", "west")
+	f.writeRemotes(first.FormatRemoteSection("first", "region = gcp:west"),
+		second.FormatRemoteSection("second", "region = gcp:west"))
+	f.writeSourceKeys("private/patient", "shared/reads")
+	job := f.copyLocations(0, sourceRegion+"="+f.source, "first:data/run", "second:data/run",
+		"--destination-filter", "2="+f.writeList("- private/\n"))
+
+	for selector, expectedCount := range map[string]int{"first:data/run": 2, "second:data/run": 1} {
+		report := fetchDocument[jobReport](f, 0, "job", "report", job.ID, "--destination", selector)
+		require.Len(t, report.Objects, expectedCount, selector)
+	}
+	ambiguous := f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--destination", "s3://data/run")
+	require.Equal(t, 2, ambiguous.ExitCode)
+	require.Contains(t, ambiguous.Stderr, "matches 2 destinations")
+	require.Regexp(t, `gcp:west +2 .*\ngcp:west +1 `, f.readOutput(0, "job", "report", job.ID))
+}
+
+// pauseOnceAndResume pauses a slow job once condition holds, and runs the same cp again after edit.
+func (f *fixture) pauseOnceAndResume(
+	condition func() bool,
+	edit func(),
+	expectedExitCode int,
+	flags ...string,
+) harness.Job {
+	f.startCluster()
+	job := f.runCopy(0, append(flags, "--detach", "--strategy", "direct")...)
+	f.waitUntil("the job reaches the point of its pause", condition)
+	fetchDocument[harness.Job](f, 0, "job", "pause", job.ID)
+	fetchDocument[harness.Job](f, 4, "job", "wait", job.ID)
+	edit()
+	return f.runCopy(expectedExitCode, flags...)
+}
+
+func (f *fixture) isPublished(key string) bool {
+	_, err := os.Lstat(filepath.Join(f.destinations[0], key))
+	return err == nil
+}
+
+func TestReportHasTheDeletionsOfEveryPass(t *testing.T) {
+	f := newFixture(t)
+	f.destinations = f.destinations[:1]
+	f.writeSourceKeys("early", "kept", "late")
+	f.runCopy(0, "--max-cost", "1")
+	require.NoError(t, os.Remove(filepath.Join(f.source, "early")))
+	f.generateSource(30*units.MB, 100)
+
+	job := f.pauseOnceAndResume(func() bool { return !f.isPublished("early") },
+		func() { require.NoError(t, os.Remove(filepath.Join(f.source, "late"))) }, 0, "--max-cost", "1", "--delete")
+	var deletedKeys []string
+	for _, object := range fetchDocument[jobReport](f, 0, "job", "report", job.ID).Objects {
+		if object.Status == "deleted" {
+			deletedKeys = append(deletedKeys, object.Key)
+		}
+	}
+	require.Equal(t, []string{"early", "late"}, deletedKeys)
+}
+
+func TestReportDoesNotProveASentinelThatTheJobWithdrew(t *testing.T) {
+	f := newFixture(t)
+	f.destinations = f.destinations[:1]
+	f.writeSourceKeys("z/DONE")
+	f.writeSourceFile("z/reads", make([]byte, 8*units.MB))
+	f.generateSource(30*units.MB, 100)
+
+	job := f.pauseOnceAndResume(func() bool { return f.isPublished("z/DONE") }, func() {
+		f.writeSourceKeys("z/new")
+		require.NoError(t, syscall.Mkfifo(filepath.Join(f.source, "z/pipe"), 0o644))
+	}, 1, "--max-cost", "1", "--publish-last", "DONE")
+	require.False(t, f.isPublished("z/DONE"))
+	require.Equal(t, "pending", f.getStatuses(job, 0)["z/DONE"])
+}
+
+func TestReportOfAFinishedJobIgnoresLaterDeliveries(t *testing.T) {
+	f := newFixture(t)
+	f.destinations = f.destinations[:1]
+	f.writeSourceKeys("calls", "reads")
+	f.runCopy(0, "--max-cost", "1")
+	require.NoError(t, os.Remove(filepath.Join(f.source, "calls")))
+	f.runCopy(0, "--max-cost", "1")
+	job := f.runCopy(0, "--max-cost", "1")
+	expected := f.readOutput(0, "job", "report", job.ID, "--format", "csv")
+
+	f.writeSourceFile("calls", []byte("second analysis"))
+	f.runCopy(0, "--max-cost", "1")
+	require.Equal(t, expected, f.readOutput(0, "job", "report", job.ID, "--format", "csv"))
+}
+
+func TestReportDoesNotProveACopyThatVerifyInvalidated(t *testing.T) {
+	f := newFixture(t)
+	f.destinations = f.destinations[:1]
+	f.writeSourceKeys("altered", "intact")
+	job := f.runCopy(0, "--max-cost", "1")
+
+	// A test cannot corrupt a file without changing its version, so this writes what verify would.
+	destination, err := backend.Open(f.ctx, f.destinations[0], store.Options{})
+	require.NoError(t, err)
+	defer destination.Close()
+	require.NoError(t, receipt.ListFiles(destination)(f.ctx, func(name string) error {
+		content, err := destination.ReadMetadata(f.ctx, name)
+		require.NoError(t, err)
+		receipts, err := receipt.Decode(content)
+		require.NoError(t, err)
+		receipts[0].DestinationVersion = ""
+		return destination.WriteMetadata(f.ctx, name, receipt.Encode(receipts))
+	}))
+	require.Equal(t, map[string]string{"altered": "unproven", "intact": "copied"}, f.getStatuses(job, 0))
+}
