@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/hopcopy/hopcopy/internal/base/config"
 	"github.com/hopcopy/hopcopy/internal/coordinator/server/deployment"
 	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 	"github.com/hopcopy/hopcopy/internal/pki"
@@ -113,6 +115,9 @@ func (o *coordinatorOptions) completeConfig(command *cobra.Command) (err error) 
 	config.Addresses = o.serverAddresses
 	config.Scale = o.scale
 	config.Logger = newLogger(command)
+	if err := o.makePathsAbsolute(); err != nil {
+		return err
+	}
 	config.Remotes = o.getRemotes()
 	if len(config.Addresses) == 1 {
 		config.Number = cmp.Or(config.Number, 1)
@@ -151,6 +156,22 @@ func (o *coordinatorOptions) completeConfig(command *cobra.Command) (err error) 
 		return o.configureClouds(command.Context())
 	}
 	config.Provisioner, err = o.buildProvisioner()
+	return err
+}
+
+// makePathsAbsolute covers the files that are opened after a member of a group has changed its working directory.
+func (o *coordinatorOptions) makePathsAbsolute() (err error) {
+	if o.configPath = cmp.Or(o.configPath, os.Getenv(config.PathVariable)); o.configPath != "" {
+		o.configPath, err = filepath.Abs(o.configPath)
+	}
+	executables := &o.executables
+	for _, path := range []*string{
+		&executables.StartExecutable, &executables.ListExecutable, &executables.StopExecutable, &executables.ExtendExecutable,
+	} {
+		if err == nil && strings.ContainsRune(*path, filepath.Separator) {
+			*path, err = filepath.Abs(*path)
+		}
+	}
 	return err
 }
 
