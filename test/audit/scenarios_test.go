@@ -4,6 +4,7 @@ package audit
 
 import (
 	"os"
+	"os/signal"
 	"slices"
 	"syscall"
 	"testing"
@@ -243,6 +244,10 @@ func TestInterruptedCommandContinuesItsJob(t *testing.T) {
 	c := newCluster(t, 2)
 	x := c.newTransfer("interrupted", 80e6, c.profileFlags...)
 	destination := &directoryScanner{root: x.getPath(westRegion)}
+	// A command inherits an ignored SIGHUP, as under nohup, but not a handled one.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
 	for _, signal := range []os.Signal{syscall.SIGKILL, syscall.SIGINT, syscall.SIGHUP} {
 		fileCount := len(destination.scanFiles(t))
 		process := c.cli.StartCommand(c.ctx, x.buildCopyCommand()...)
