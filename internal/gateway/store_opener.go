@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/remote"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -120,6 +121,12 @@ func (o *storeOpener) buildStoreOptions(location *hopcopyv1.Location) store.Opti
 	options.Region = o.config.Launch.GetRegion()
 	options.IsSource = location == spec.GetSource() && o.assignment.GetHasSourceRevisions()
 	options.FollowsLinks = location == spec.GetSource() && spec.GetSelection().GetCopyLinks()
+	options.DeletesObjects = spec.GetSelection().GetDeleteRemoved()
+	if patterns := spec.GetSelection().GetPublishLast(); len(patterns) > 0 {
+		if matcher, err := selection.Compile(&hopcopyv1.Selection{PublishLast: patterns}); err == nil {
+			options.IsSentinel = matcher.IsPublishedLast // The listing reports an invalid pattern.
+		}
+	}
 	options.Admit = func(ctx context.Context, usage store.Usage) error { return o.admitStoreUsage(ctx, usage) }
 	if location.GetRemote() != "" || o.session.SharesCredentials() {
 		index := slices.Index(append(spec.ListLocations(), location), location) // The work store is last.

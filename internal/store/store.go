@@ -207,6 +207,10 @@ type Options struct {
 	FollowsLinks bool
 	// IsSource makes the Version of a bucket's object change with its attributes and its modification time too.
 	IsSource bool
+	// IsSentinel, if set, selects the keys that the job may delete and then publish again in one pass.
+	IsSentinel func(key string) bool
+	// DeletesObjects means that the job may delete any key, which a later pass may publish again.
+	DeletesObjects bool
 	// Admit may be nil.
 	Admit AdmitFunc
 	// PayForListing, if set, receives the estimated size of each page that a bucket has listed. It may block.

@@ -1,22 +1,26 @@
 package e2e
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/test/bucketserver"
 	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestSentinelThatCannotBeWithdrawnPausesTheJobBeforeAnyPayload(t *testing.T) {
 	f := newFixture(t)
-	server, bucket := f.startBucketServer(bucketserver.MinIO, "relay")
-	policy := backend.DescribeLeastGrant("s3://data/copy", store.Settings{}, true)
-	section, _ := f.formatRestrictedRemote(server, "partner", policy)
-	f.writeRemotes(section)
+	_, bucket := f.startBucketServer("s3", "relay")
+	bucket.SetHandler(func(e *bucketserver.Exchange) {
+		if e.Request.Method == http.MethodDelete && e.Request.URL.Path == "/data/copy/sentinel" {
+			e.Status = http.StatusForbidden
+		} else {
+			e.ForwardRequest()
+		}
+	})
+	f.writeRemotes(bucket.FormatRemoteSection("partner"))
 	arguments := []string{sourceRegion + "=" + f.source, "partner:data/copy", "--publish-last", "sentinel"}
 	f.writeSourceKeys("first", "sentinel")
 	f.copyLocations(0, arguments...)

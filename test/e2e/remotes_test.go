@@ -118,6 +118,7 @@ func TestInsufficientGrantIsRefusedWithTheMissingPermission(t *testing.T) {
 	}
 	withholdPermission("none", "s3://data/copy", true)
 	f.requireCopyError("may not delete objects", source, "partner:data/copy", "--delete")
+	f.requireCopyError("may not delete objects", source, "partner:data/copy", "--publish-last", "key")
 	withholdPermission("s3:GetObject", "s3://data/run", false)
 	f.requireCopyError("needs s3:GetObject", "partner:data/run", "gcp:west="+f.destinations[0])
 	versions, err := bucket.direct.ListVersions(f.ctx)

@@ -83,7 +83,7 @@ func (o Output) Summarize(layout Layout, destinationCount int) *wire.Segment {
 			countOmissions(summary, entry)
 		}
 		if entry.RetireMask != 0 {
-			demands.getDemand(entry.RetireMask).addRetirement(entry, o.IsWithdrawal)
+			demands.getDemand(entry.RetireMask).addRetirement(layout, entry, o.IsWithdrawal)
 		}
 		summary.DeletesObjects = summary.DeletesObjects || entry.DeletesCopies && !o.IsWithdrawal
 		if mask := entry.GetSendMask(); mask != 0 {
@@ -291,10 +291,15 @@ func (d *maskDemand) addModeTimeUpdate(entry *Entry) {
 	d.WriteRequests++
 }
 
-func (d *maskDemand) addRetirement(entry *Entry, isWithdrawal bool) {
+func (d *maskDemand) addRetirement(layout Layout, entry *Entry, isWithdrawal bool) {
 	d.OverheadBytes += int64(len(entry.Key) + ObjectHeaderBytes)
 	if isWithdrawal || entry.DeletesCopies || entry.MissingMask != 0 {
 		d.DestinationReadRequests += deletionReadCount
+	}
+	if layout.HasPartRecords && isWithdrawal {
+		d.WriteRequests += 2 // S3 needs a record of the deletion, and a listing of those before the next publication.
+	} else if layout.HasPartRecords && entry.DeletesCopies {
+		d.WriteRequests++
 	}
 	d.hasRetirements = true
 	d.hasDeletions = d.hasDeletions || isWithdrawal || entry.DeletesCopies

@@ -108,7 +108,7 @@ func checkAccess(ctx context.Context, spec *hopcopyv1.JobSpec, location *hopcopy
 	case spec.GetDryRun():
 		return target.CheckReadAccess(ctx, func(key string) bool { return key == receipt.MarkerPath })
 	default:
-		return target.CheckWriteAccess(ctx, selected.GetDeleteRemoved())
+		return target.CheckWriteAccess(ctx, selected.GetDeleteRemoved() || len(selected.GetPublishLast()) > 0)
 	}
 }
 

@@ -105,6 +105,7 @@ func (c *accessChecker) CheckWriteAccess(ctx context.Context, deletesObjects boo
 	written, statErr := c.root.client.StatObject(ctx, target.Name)
 	_, readErr := c.metadata.ReadMetadata(ctx, name)
 	err := cmp.Or(c.permissions.describeDenial(OperationRead, cmp.Or(readErr, statErr)), c.checkUploadAccess(ctx, target))
+	conditionErr := c.checkConditions(ctx, target, deletesObjects)
 	deletionErr := c.metadata.deleteFile(context.WithoutCancel(ctx), name)
 	if store.IsObjectError(deletionErr) {
 		return store.RequestFees{}, fmt.Errorf("a job must replace and delete its files below %s/, "+
@@ -117,7 +118,30 @@ func (c *accessChecker) CheckWriteAccess(ctx context.Context, deletesObjects boo
 			c.permissions.describeDenial(OperationDelete, c.root.client.DeleteObject(ctx, c.root.prefix+rand.Text(), "")),
 		)
 	}
+	if conditionErr != nil && (err == nil || errors.Is(err, ErrInconclusive)) {
+		err = conditionErr
+	}
 	return c.addKeyFee(written.Class.GetRequestFees()), err
+}
+
+// checkConditions refuses an S3-compatible server that applies a request to the existing target although its
+// precondition is false, because such a request could destroy another program's edit.
+func (c *accessChecker) checkConditions(ctx context.Context, target Target, deletesObjects bool) error {
+	if !c.root.isCompatible {
+		return nil
+	}
+	const otherVersion store.Version = "00000000000000000000000000000000"
+	for header, precondition := range map[string]store.Version{"If-None-Match": VersionAbsent, "If-Match": otherVersion} {
+		target.Precondition = precondition
+		if _, err := c.root.client.PutObject(ctx, target, nil); err == nil {
+			return fmt.Errorf("the server ignores %s on PUT, so a job could overwrite a concurrent edit", header)
+		}
+	}
+	if deletesObjects && c.root.client.DeleteObject(ctx, target.Name, otherVersion) == nil {
+		return errors.New("the server ignores If-Match on DELETE, so --delete and --publish-last could remove " +
+			"a concurrent edit; omit them, or use a server that applies the header")
+	}
+	return nil
 }
 
 // checkUploadAccess covers the providers whose uploads have permissions of their own.

@@ -62,6 +62,8 @@ type Conventions struct {
 	HasNumericModTime bool
 	// HasHeaderMetadata means that attributes are sent as signed HTTP headers, which must be ASCII.
 	HasHeaderMetadata bool
+	// HasContentTags means that equal content, in an equal number of parts, gets an equal ETag.
+	HasContentTags bool
 	// HasBareMarkers means that an empty object whose name does not end in "/" may stand for a directory.
 	HasBareMarkers bool
 }

@@ -125,8 +125,11 @@ func FormatConditions(precondition store.Version) (ifMatch, ifNoneMatch string) 
 	}
 }
 
-// ParseETag removes the quotes that providers put around an ETag in some responses only.
-func ParseETag[T ~string](etag *T) string { return strings.Trim(string(Dereference(etag)), `"`) }
+// ParseETag removes the quotes that providers put around an ETag in some responses only, and the mark of a weak
+// ETag that a proxy may add.
+func ParseETag[T ~string](etag *T) string {
+	return strings.Trim(strings.TrimPrefix(string(Dereference(etag)), `W/"`), `"`)
+}
 
 // Upload is a multipart upload that all gateways of a job share.
 type Upload struct {

@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"sync"
@@ -60,7 +61,7 @@ func (p *orderProbe) chooseStart(ctx context.Context, request ListRequest) (stri
 func (p *orderProbe) probeStems(ctx context.Context, request ListRequest, isStem func(end int) bool) ([]string, error) {
 	var stems []string
 	for end := len(request.Prefix) + 1; end <= len(request.StartAfter) && !p.isOrdered.Load(); end++ {
-		if isStem(end) {
+		if isStem(end) && fs.ValidPath(request.StartAfter[:end]) { // No other name is a directory, and MinIO rejects it.
 			stems = append(stems, request.StartAfter[:end])
 		}
 	}

@@ -60,7 +60,7 @@ type attemptKey struct{}
 
 type writeGuardKey struct{}
 
-// withWriteGuard makes each write request under the result call guard after all waiting, just before it is sent.
+// withWriteGuard makes each write or object deletion under the result call guard after all waiting, just before it is sent.
 func withWriteGuard(ctx context.Context, guard func(context.Context) error) context.Context {
 	return context.WithValue(ctx, writeGuardKey{}, guard)
 }
@@ -87,7 +87,8 @@ func newRequester(options store.Options) *Requester {
 func (r *Requester) admitRequest(request *http.Request, current *attempt) error {
 	current.admissionErr = r.admit.AdmitUsage(request.Context(), r.addFees(current))
 	guard, isGuarded := request.Context().Value(writeGuardKey{}).(func(context.Context) error)
-	if current.admissionErr == nil && isGuarded && current.request.Usage.Writes > 0 {
+	isDeletion := request.Method == http.MethodDelete && request.Context().Value(deletionKey{}) != nil
+	if current.admissionErr == nil && isGuarded && (current.request.Usage.Writes > 0 || isDeletion) {
 		current.admissionErr = guard(current.ctx)
 	}
 	return current.admissionErr
@@ -155,6 +156,9 @@ func (r *Requester) runAttempt(
 		err = fmt.Errorf("%q: %w for %v", request.Name, errStalled, current.watchdog.timeout)
 	} else if err != nil {
 		err = convertError(request.Name, r.ClassifyError(err), err)
+	}
+	if isUnanswered, isDeletion := ctx.Value(deletionKey{}).(*atomic.Bool); isDeletion && retry.IsTransient(err) {
+		isUnanswered.Store(true)
 	}
 	release(errors.Is(err, ErrThrottled))
 	current.admissionErr = cmp.Or(current.admissionErr, r.settleKeyFee(ctx, current))

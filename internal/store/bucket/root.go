@@ -20,6 +20,8 @@ type root struct {
 	// prefix is empty or ends in "/".
 	prefix      string
 	conventions Conventions
+	// isCompatible marks an S3-compatible server other than Amazon's.
+	isCompatible bool
 	// maxFenceCheckAge is how long a writer relies on one read of its fence.
 	maxFenceCheckAge time.Duration
 	// warn may be nil.

@@ -31,8 +31,9 @@ type Store struct {
 	*metadataFiles
 	*writerRegistry
 	*accessChecker
-	root   *root
-	region string
+	deletions *deletionRegistry
+	root      *root
+	region    string
 }
 
 func newStore(r *root, permissions permissionNames) *Store {
@@ -78,9 +79,13 @@ func Open(ctx context.Context, path string, provider Provider, options store.Opt
 		conventions: provider.Conventions, sortedLister: sortedLister{client: client},
 	}
 	if children, isSupported := client.(ChildLister); isSupported && initial.Endpoint != provider.DefaultEndpoint {
+		r.isCompatible = true
 		r.orderProbe = &orderProbe{Client: client, children: children}
 	}
 	s := newStore(r, provider.Permissions)
+	s.deletions = &deletionRegistry{
+		root: r, metadata: s.metadataFiles, isSentinel: options.IsSentinel, deletesObjects: options.DeletesObjects,
+	}
 	s.region, err = client.LocateBucket(ctx)
 	if errors.Is(err, ErrUnknownRegion) && (options.Region == "" || options.LoadCredential != nil) {
 		err = nil
@@ -108,13 +113,16 @@ func (s *Store) CheckObject(source store.Object) error { return s.root.CheckObje
 // OpenWriter implements store.Store.
 func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.Writer, error) {
 	fence, err := s.admitWriter(ctx, jobID, gatewayID)
+	if err == nil {
+		err = s.deletions.refreshRecords(ctx, time.Now())
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &writer{
 		root: s.root, reader: s.objectReader, metadata: s.metadataFiles, uploads: s.uploads, writers: s.writerRegistry,
 		permissions: s.permissions, fence: fence, jobID: jobID, gatewayID: gatewayID, openTime: time.Now(),
-		writeSlots: semaphore.NewWeighted(maxRequestCount), batches: map[string]*partBatch{},
+		writeSlots: semaphore.NewWeighted(maxRequestCount), batches: map[string]*partBatch{}, deletions: s.deletions,
 	}, nil
 }
 

@@ -86,6 +86,9 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 		}
 	}
 	complete := func(ctx context.Context, precondition store.Version) (store.Version, error) {
+		if err := w.deletions.checkForm(upload.Source.Key, len(parts)); err != nil {
+			return "", err
+		}
 		shared.Precondition = precondition
 		version, err := w.root.client.CompleteUpload(ctx, shared, parts)
 		if errors.Is(err, store.ErrNotFound) {

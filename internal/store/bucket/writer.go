@@ -3,6 +3,7 @@ package bucket
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -35,6 +36,7 @@ type writer struct {
 	metadata    *metadataFiles
 	uploads     *uploadRegistry
 	writers     *writerRegistry
+	deletions   *deletionRegistry
 	permissions permissionNames
 	fence       *writerFence
 
@@ -63,7 +65,19 @@ type publication struct {
 	keepDuplicate func(ctx context.Context, existing store.Object)
 	// observed is the key's version in this round, or empty if it has not been read.
 	observed store.Version
-	result   *store.PutResult
+	// failedVersions holds the precondition of each write that has failed it.
+	failedVersions []store.Version
+	result         *store.PutResult
+}
+
+// describeConflicts returns the cause of a key whose conditional writes have all failed.
+func (p *publication) describeConflicts() error {
+	// The first write may only assume that the key is absent.
+	if versions := slices.Compact(p.failedVersions[min(1, len(p.failedVersions)):]); len(versions) == 1 {
+		return errors.New("the server fails each conditional write although the key keeps its version; " +
+			"it must accept If-None-Match: * and a quoted ETag in If-Match")
+	}
+	return fmt.Errorf("%d conditional writes failed because the destination object changed", maxConflictCount)
 }
 
 func (p *publication) isDone() bool { return p.result.Version != "" || p.result.Err != nil }
@@ -90,9 +104,7 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 		}
 		publications[index] = &publication{key: key, result: result,
 			write: func(ctx context.Context, precondition store.Version) (store.Version, error) {
-				target := w.root.buildTarget(key, w.root.convertAttributes(object.Source, object.Attributes))
-				target.Precondition = precondition
-				return w.root.client.PutObject(ctx, target, object.Content)
+				return w.writeObject(ctx, object, precondition)
 			}}
 		publications[index].guard = object.Guard
 		publications[index].digest = object.Checksum
@@ -104,6 +116,26 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 		}
 	}
 	return results, w.publishObjects(ctx, publications, false)
+}
+
+// writeObject uses an upload of one part if a plain write would get the ETag of an unanswered deletion.
+func (w *writer) writeObject(ctx context.Context, object store.WholeObject, precondition store.Version,
+) (store.Version, error) {
+	key := object.Source.Key
+	if w.deletions.checkForm(key, 0) == nil {
+		target := w.root.buildTarget(key, w.root.convertAttributes(object.Source, object.Attributes))
+		target.Precondition = precondition
+		return w.root.client.PutObject(ctx, target, object.Content)
+	}
+	if err := w.deletions.checkForm(key, 1); err != nil {
+		return "", err
+	}
+	directory := joinName(stagingDirectory, w.jobID, rand.Text())
+	version, err := w.uploadSinglePart(ctx, directory, object, precondition)
+	if errors.Is(err, store.ErrNotFound) {
+		err = store.ErrChanged // The reply to the completion was lost, so the key is read again.
+	}
+	return version, err
 }
 
 // isEqualCopy does not compare Cache-Control, which Cloud Storage does not report.
@@ -153,15 +185,19 @@ func (w *writer) publishObjects(ctx context.Context, pending []*publication, sta
 		statFirst = true
 	}
 	for _, p := range slices.DeleteFunc(pending, (*publication).isDone) {
-		p.result.Err = &store.ObjectError{
-			Key: p.key, Err: fmt.Errorf("%d conditional writes failed because the destination object changed", maxConflictCount),
-		}
+		p.result.Err = &store.ObjectError{Key: p.key, Err: p.describeConflicts()}
 	}
 	return nil
 }
 
 // writeUnlessFenced keeps its replacement record after a failed write, which may still take effect.
 func (w *writer) writeUnlessFenced(ctx context.Context, pending []*publication) error {
+	startTime := time.Now()
+	for _, p := range pending {
+		if err := w.deletions.refreshForKey(ctx, p.key, startTime); err != nil {
+			return err
+		}
+	}
 	replacementName, err := w.recordReplacements(ctx, pending)
 	if err != nil {
 		return err
@@ -211,6 +247,7 @@ func (w *writer) writeConditionally(ctx context.Context, p *publication) error {
 	version, err := p.write(ctx, precondition)
 	if errors.Is(err, store.ErrChanged) || errors.Is(err, store.ErrNotFound) && precondition != VersionAbsent {
 		w.statFirstRemaining.Store(statFirstCount)
+		p.failedVersions = append(p.failedVersions, precondition)
 		return nil
 	}
 	// The credentials still work, so the cause is the object's own hold, retention or ACL.

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -46,19 +47,35 @@ func locateMetadataUpload(jobID, gatewayID string) string {
 // WriteRevocableMetadata implements store.MetadataWriter. No fence can falsify the precondition that a name is absent,
 // so the content is staged as an upload of one part, which a fence discards.
 func (w *writer) WriteRevocableMetadata(ctx context.Context, name string, content []byte) error {
-	directory := locateMetadataUpload(w.jobID, w.gatewayID)
 	file := store.Object{Key: joinName(store.MetadataDirectory, name), Size: units.Bytes(len(content))}
-	upload, err := w.uploads.joinUpload(ctx, directory, store.Upload{Source: file})
-	if err != nil {
-		return err
+	_, err := w.uploadSinglePart(ctx, locateMetadataUpload(w.jobID, w.gatewayID),
+		store.WholeObject{Source: file, Content: content}, "")
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrIncomplete) {
+		// A completion whose reply was lost has consumed the part.
+		if stored, readErr := w.metadata.ReadMetadata(ctx, name); readErr == nil && bytes.Equal(stored, content) {
+			return w.fence.checkOpen(ctx)
+		}
 	}
-	if err := w.publishSinglePart(ctx, upload, content); err != nil {
-		return errors.Join(err, w.uploads.discardUpload(ctx, directory))
-	}
-	return w.metadata.deleteDirectory(ctx, directory)
+	return err
 }
 
-func (w *writer) publishSinglePart(ctx context.Context, upload Upload, content []byte) error {
+// uploadSinglePart publishes object through the upload in directory, and then removes that.
+func (w *writer) uploadSinglePart(
+	ctx context.Context, directory string, object store.WholeObject, precondition store.Version,
+) (store.Version, error) {
+	upload, err := w.uploads.joinUpload(ctx, directory, store.Upload{Source: object.Source, Attributes: object.Attributes})
+	if err != nil {
+		return "", err
+	}
+	upload.Precondition = precondition
+	version, err := w.publishSinglePart(ctx, upload, object.Content)
+	if err != nil {
+		return "", errors.Join(err, w.uploads.discardUpload(ctx, directory))
+	}
+	return version, w.metadata.deleteDirectory(ctx, directory)
+}
+
+func (w *writer) publishSinglePart(ctx context.Context, upload Upload, content []byte) (store.Version, error) {
 	client := w.root.client
 	label := PartLabel{Digest: checksum.HashObject(content)}
 	var parts []StagedPart
@@ -67,14 +84,13 @@ func (w *writer) publishSinglePart(ctx context.Context, upload Upload, content [
 		parts, err = client.ListParts(ctx, upload)
 	}
 	if err = cmp.Or(w.fence.checkOpen(ctx), err); err != nil {
-		return err
+		return "", err
 	}
 	parts = slices.DeleteFunc(parts, func(part StagedPart) bool { return part.Digest != label.Digest })
 	if len(parts) != 1 {
-		return fmt.Errorf("%w: %q has %d staged parts, expected 1", store.ErrUnavailable, upload.Name, len(parts))
+		return "", fmt.Errorf("%w: %q has %d staged parts, expected 1", store.ErrUnavailable, upload.Name, len(parts))
 	}
-	_, err = client.CompleteUpload(ctx, upload, parts)
-	return err
+	return client.CompleteUpload(ctx, upload, parts)
 }
 
 // DeleteMetadata implements store.MetadataWriter.
@@ -111,11 +127,20 @@ func (w *writer) DeleteObject(ctx context.Context, deletion store.Deletion) erro
 	if object.Version != deletion.Version {
 		return fmt.Errorf("%q: %w", deletion.Key, store.ErrChanged)
 	}
-	if err := w.fence.checkOpen(ctx); err != nil {
-		return err
-	}
-	if err = w.deleteVersion(ctx, object); errors.Is(err, ErrDenied) {
+	err = w.deletions.runDeletion(ctx, deletion.Key, object.Version, func(ctx context.Context) error {
+		if err := w.fence.checkOpen(ctx); err != nil {
+			return err
+		}
+		return w.deleteVersion(withWriteGuard(ctx, w.fence.refreshCheck), object)
+	})
+	switch {
+	case errors.Is(err, ErrDenied):
 		return w.permissions.describeDenial(OperationDelete, err)
+	case errors.Is(err, store.ErrChanged):
+		// After a lost reply, the repeated request fails its condition because the key is absent.
+		if _, statErr := w.root.client.StatObject(ctx, object.Key); statErr != nil {
+			return ignoreNotFound(statErr)
+		}
 	}
 	return err
 }

@@ -107,3 +107,11 @@ func trimInvalidUTF8(name string) string {
 	}
 	return name
 }
+
+// trimToPlainName returns the longest prefix of name that every server accepts as the start of a listing.
+func trimToPlainName(name string) string {
+	for !utf8.ValidString(name) || !isPlainName(name) {
+		name = name[:len(name)-1]
+	}
+	return name
+}

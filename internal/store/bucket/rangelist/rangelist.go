@@ -93,7 +93,7 @@ func StreamObjects(config Config) pipeline.Stream[store.Object] {
 	return func(ctx context.Context, emit func(store.Object) error) error {
 		l := &lister{Config: config, alphabets: alphabets{}, codec: newPageCodec()}
 		l.results = make(chan pageResult, config.Concurrency)
-		l.ranges = []*keyRange{l.openRange(trimInvalidUTF8(config.StartAfter), config.Prefix+endOfNames)}
+		l.ranges = []*keyRange{l.openRange(trimToPlainName(config.StartAfter), config.Prefix+endOfNames)}
 		lastName := config.StartAfter
 		return pipeline.Map(l.streamPages, restoreConcurrency, l.codec.restorePage)(ctx, func(objects []store.Object) error {
 			for i := range objects {

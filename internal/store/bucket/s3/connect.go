@@ -36,7 +36,7 @@ var Provider = bucket.Provider{
 	TypicalRegion:      "us-east-1",
 	DescribeLeastGrant: describeLeastGrant,
 	DefaultEndpoint:    amazonEndpoint,
-	Conventions:        bucket.Conventions{HasNumericModTime: true, HasHeaderMetadata: true},
+	Conventions:        bucket.Conventions{HasNumericModTime: true, HasHeaderMetadata: true, HasContentTags: true},
 	Classes: map[string]store.StorageClass{
 		"STANDARD": store.ClassStandard, "INTELLIGENT_TIERING": store.ClassStandard,
 		"REDUCED_REDUNDANCY": store.ClassStandard, "STANDARD_IA": store.ClassInfrequent,

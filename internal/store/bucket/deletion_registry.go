@@ -1,0 +1,125 @@
+package bucket
+
+// An S3 ETag depends only on the content and its number of parts. A DELETE that is still in flight would therefore
+// remove an equal object that is published after it. So a deletion is recorded until each of its requests has been
+// answered, and a key with a record is published in another number of parts. See journal/bug-003-delayed-deletion.md.
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+const (
+	// unansweredDirectory holds an empty file KEY_HASH-PART_COUNT.ID for each deletion. A plain write has 0 parts.
+	unansweredDirectory = "unanswered-deletions"
+	// deletionLifetime covers the 15 minutes for which S3 accepts a signed request, and a deletion's retries.
+	deletionLifetime = 20 * time.Minute
+)
+
+// deletionKey holds, in the context of an object's deletion, the flag that an attempt without a final reply sets.
+type deletionKey struct{}
+
+// A deletionRegistry keeps the records of the deletions that may still take effect.
+type deletionRegistry struct {
+	root     *root
+	metadata *metadataFiles
+	// isSentinel and deletesObjects are those of store.Options.
+	isSentinel     func(key string) bool
+	deletesObjects bool
+
+	mutex sync.Mutex
+	// expiryByForm is the result of the listing that started at listingTime.
+	expiryByForm map[string]time.Time
+	listingTime  time.Time
+}
+
+func formatForm(key string, partCount int) string {
+	digest := checksum.HashObject([]byte(key))
+	return fmt.Sprintf("%x-%d", digest[:16], partCount)
+}
+
+// runDeletion calls send, which deletes version of key.
+func (d *deletionRegistry) runDeletion(
+	ctx context.Context, key string, version store.Version, send func(context.Context) error,
+) error {
+	var isUnanswered atomic.Bool
+	sendCtx := context.WithValue(ctx, deletionKey{}, &isUnanswered)
+	if !d.root.conventions.HasContentTags {
+		return send(sendCtx)
+	}
+	var partCount int
+	_, suffix, _ := strings.Cut(ExtractTag(version), "-")
+	_, _ = fmt.Sscan(suffix, &partCount) // The ETag of a plain write has no suffix.
+	name := joinName(unansweredDirectory, formatForm(key, partCount)+"."+rand.Text())
+	if err := d.metadata.WriteMetadata(ctx, name, nil); err != nil {
+		return err
+	}
+	err := send(sendCtx)
+	if !isUnanswered.Load() {
+		_ = d.metadata.deleteFile(ctx, name) // A record that stays only expires later.
+	}
+	return err
+}
+
+// refreshForKey reads the records that a publication of key must know. A sentinel is published right after its
+// withdrawal. Any other deleted key returns in a later listing pass or a later job.
+func (d *deletionRegistry) refreshForKey(ctx context.Context, key string, publicationTime time.Time) error {
+	switch {
+	case d.isSentinel != nil && d.isSentinel(key):
+		return d.refreshRecords(ctx, publicationTime)
+	case d.deletesObjects:
+		return d.refreshRecords(ctx, publicationTime.Add(-d.root.maxFenceCheckAge))
+	}
+	return nil
+}
+
+// refreshRecords lists the records, unless a listing has started after minTime. It deletes the expired ones.
+func (d *deletionRegistry) refreshRecords(ctx context.Context, minTime time.Time) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.root.conventions.HasContentTags || d.listingTime.After(minTime) {
+		return nil
+	}
+	startTime := time.Now()
+	expiryByForm := map[string]time.Time{}
+	var expiredNames []string
+	records := d.root.streamObjects(ListRequest{Prefix: d.root.getMetadataPrefix() + unansweredDirectory + "/"})
+	err := records(ctx, func(record store.Object) error {
+		form, _, _ := strings.Cut(path.Base(record.Key), ".")
+		if expiry := record.ModTime.Add(deletionLifetime); expiry.Before(startTime) {
+			expiredNames = append(expiredNames, strings.TrimPrefix(record.Key, d.root.getMetadataPrefix()))
+		} else if expiry.After(expiryByForm[form]) {
+			expiryByForm[form] = expiry
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	d.expiryByForm, d.listingTime = expiryByForm, startTime
+	return pipeline.RunEach(ctx, pipeline.StreamSlice(expiredNames), callConcurrency, d.metadata.deleteFile)
+}
+
+// checkForm returns store.ErrOutage while a deletion may remove key if that is published in partCount parts.
+func (d *deletionRegistry) checkForm(key string, partCount int) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.expiryByForm) == 0 {
+		return nil
+	}
+	if expiry := d.expiryByForm[formatForm(key, partCount)]; time.Now().Before(expiry) {
+		return fmt.Errorf("%w: a deletion of %q got no reply, and could remove its new copy until %s",
+			store.ErrOutage, key, expiry.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
