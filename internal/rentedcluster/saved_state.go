@@ -21,13 +21,13 @@ import (
 // The files of the work store that outlive a coordinator. The spend marks protect against an outdated one.
 const (
 	// stateName is an archive of the coordinator's data directory.
-	stateName = "rented-v1/state.zip"
+	stateName = store.SavedStatePrefix + "state.zip"
 	// jobsName is a ListJobsResponse.
-	jobsName = "rented-v1/jobs"
+	jobsName = store.SavedStatePrefix + "jobs"
 	// paidName holds the name of the last coordinator for which a job has paid.
-	paidName = "rented-v1/paid"
+	paidName = store.SavedStatePrefix + "paid"
 	// livenessName is a livenessRecord.
-	livenessName = "rented-v1/liveness"
+	livenessName = store.SavedStatePrefix + "liveness"
 )
 
 var errNoCoordinator = errors.New("no coordinator is running")

@@ -30,10 +30,11 @@ func (m *metadataFiles) resolveMetadata(name string) (string, error) {
 
 // ReadMetadata implements store.Metadata.
 func (m *metadataFiles) ReadMetadata(ctx context.Context, name string) (content []byte, err error) {
-	if name, err = m.resolveMetadata(name); err != nil {
+	resolved, err := m.resolveMetadata(name)
+	if err != nil {
 		return nil, err
 	}
-	content, err = m.root.requester.ReadFile(ctx, m.root.client, name)
+	content, err = m.root.requester.ReadFile(ctx, m.root.client, resolved, store.GetMetadataLimit(name))
 	if errors.Is(err, store.ErrDamaged) {
 		return content, nil // The caller's decoder handles damage.
 	}
@@ -41,8 +42,17 @@ func (m *metadataFiles) ReadMetadata(ctx context.Context, name string) (content 
 }
 
 // ReadFile reads one of hopcopy's own files, and meters its bytes as soon as the response reveals their number.
-// With store.ErrDamaged it also returns the content.
-func (r *Requester) ReadFile(ctx context.Context, client Client, name string) (content []byte, err error) {
+// With store.ErrDamaged it also returns the content, or none for a file of more than maxBytes.
+func (r *Requester) ReadFile(
+	ctx context.Context, client Client, name string, maxBytes units.Bytes,
+) (content []byte, err error) {
+	checkSize := func(size int64) error {
+		if units.Bytes(size) <= maxBytes {
+			return nil
+		}
+		content = nil
+		return &store.ObjectError{Key: name, Err: fmt.Errorf("%w: it has more than %v", store.ErrDamaged, maxBytes)}
+	}
 	admitBytes := func(count int64) error {
 		if err := r.admit.AdmitUsage(ctx, store.Usage{BytesRead: units.Bytes(count)}); err != nil {
 			return backoff.Permanent(err)
@@ -52,12 +62,15 @@ func (r *Requester) ReadFile(ctx context.Context, client Client, name string) (c
 	check := downloadCheck{request: GetRequest{Name: name}}
 	err = client.GetObject(ctx, check.request, func(download Download) error {
 		declaredLength := max(0, download.Length)
+		if err := checkSize(declaredLength); err != nil {
+			return err
+		}
 		if err := admitBytes(declaredLength); err != nil {
 			return err
 		}
 		return check.readBody(download, func(body io.Reader) (err error) {
-			content, err = io.ReadAll(body)
-			return cmp.Or(admitBytes(max(0, int64(len(content))-declaredLength)), err)
+			content, err = io.ReadAll(io.LimitReader(body, int64(maxBytes)+1))
+			return cmp.Or(admitBytes(max(0, int64(len(content))-declaredLength)), err, checkSize(int64(len(content))))
 		})
 	})
 	return content, err

@@ -5,6 +5,7 @@ package local
 // link, and one name, which it does not follow either. The methods in this file take absolute paths below the root.
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -12,6 +13,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
 )
 
 // maxRemovalAttempts bounds how often a directory is emptied while system calls that had resolved it add files.
@@ -153,13 +156,20 @@ func (t *directoryTree) makeDirectory(path string) error {
 		func(p confinedPath) error { return unix.Mkdirat(p.parentFD, p.name, directoryMode) })
 }
 
-func (t *directoryTree) readFile(path string) ([]byte, error) {
+// readFile returns no content for a file of more than maxBytes.
+func (t *directoryTree) readFile(path string, maxBytes units.Bytes) ([]byte, error) {
 	file, err := t.openFile(path, unix.O_RDONLY, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(file)
+	info, err := file.Stat()
+	if err != nil || units.Bytes(info.Size()) > maxBytes {
+		return nil, err
+	}
+	content := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
+	_, err = content.ReadFrom(io.LimitReader(file, int64(maxBytes)))
+	return content.Bytes(), err
 }
 
 func (t *directoryTree) writeFile(path string, content []byte, mode uint32) error {

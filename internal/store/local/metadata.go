@@ -58,7 +58,7 @@ func (m *metadataFiles) ReadMetadata(_ context.Context, name string) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	content, err := m.tree.readFile(m.tree.resolvePath(relativePath))
+	content, err := m.tree.readFile(m.tree.resolvePath(relativePath), store.GetMetadataLimit(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("metadata file %q: %w", name, store.ErrNotFound)
 	}

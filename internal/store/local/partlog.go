@@ -95,7 +95,7 @@ func (t *directoryTree) readPartRecords(directory string, upload store.Upload) (
 	var records []partRecord
 	for _, name := range slices.Sorted(slices.Values(logNames)) {
 		logPath := directory + "/" + name
-		log, err := t.readFile(logPath)
+		log, err := t.readFile(logPath, store.MaxMetadataBytes)
 		if err != nil {
 			return nil, err
 		}

@@ -146,7 +146,7 @@ func (c *client) expandRuns(
 		name := formatLabelsName(upload, r.labelsHash)
 		labels, isRead := labelsByName[name]
 		if !isRead {
-			content, err := c.requester.ReadFile(ctx, c, name)
+			content, err := c.requester.ReadFile(ctx, c, name, store.MaxMetadataBytes)
 			if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrDamaged) {
 				return nil, err
 			}

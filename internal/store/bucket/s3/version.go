@@ -42,7 +42,7 @@ func (c *client) ChangeVersion(ctx context.Context, object store.Object) error {
 
 // rewriteObject downloads and uploads the object, because a CopyObject onto itself may keep the ETag.
 func (c *client) rewriteObject(ctx context.Context, object store.Object, properties func(*s3.Options)) error {
-	content, err := c.requester.ReadFile(ctx, c, object.Key)
+	content, err := c.requester.ReadFile(ctx, c, object.Key, 2*minPartSize)
 	if err != nil {
 		return err
 	}
