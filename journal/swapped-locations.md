@@ -57,3 +57,5 @@ directory and of an S3 prefix, one swapped job replaced a newer original, and a 
 
 A restore to an empty directory has the same inputs as the first job of a chain, so no rule can separate them. The same holds
 for an origin in which c4617ce has left receipts. Both remain limits.
+
+Those limits were later closed by failing closed; see [bug-018-unrecognized-origin.md](bug-018-unrecognized-origin.md).

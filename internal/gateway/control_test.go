@@ -89,9 +89,9 @@ func TestStoreRequestsWaitForAGrant(t *testing.T) {
 	j.updateState(func() { g.directive.Grant = &wire.Grant{Sequence: 3, Limit: 1e9} })
 	j.requireCompleteCopy(j.transferSegments(j.awaitSegments(taskID), false))
 	j.stopGateway("source")
-	// The listings of the objects and of the receipts, and one segment file, are writes.
+	// The listings of the objects, of the source's metadata and of its nested roots, and one segment file, are writes.
 	// The segment file and the object are read.
-	require.Equal(t, 3*j.assignment.GetWriteRequestPrice()+2*j.assignment.GetReadRequestPrice(),
+	require.Equal(t, 4*j.assignment.GetWriteRequestPrice()+2*j.assignment.GetReadRequestPrice(),
 		g.report.GetRequestSpent())
 	require.Greater(t, g.report.GetSpent(), g.report.GetRequestSpent())
 }

@@ -340,7 +340,7 @@ type InspectObjectsRequest struct {
 	Layout *PartLayout `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
 	// If set, the response holds only the entries that the destination could not publish, each with its failure.
 	CheckOnly bool `protobuf:"varint,3,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
-	// If set, the response holds each entry's history, and the version of an object whose key has no delivery.
+	// If set, the response holds each entry's history, and the version of an object that this source has not delivered.
 	HistoryOnly   bool `protobuf:"varint,4,opt,name=history_only,json=historyOnly,proto3" json:"history_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -682,14 +682,22 @@ func (x *InspectedObject) GetIsOwnCopy() bool {
 // What a destination's receipt of a key says about its object.
 type KeyHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The receipt is not of a job that copied back. No other field is set.
+	// The receipt is of an ordinary delivery. With is_from_source, no other field is set.
 	IsDelivered bool `protobuf:"varint,1,opt,name=is_delivered,json=isDelivered,proto3" json:"is_delivered,omitempty"`
 	// A job from this source copied the key back.
 	IsCopiedBack bool `protobuf:"varint,2,opt,name=is_copied_back,json=isCopiedBack,proto3" json:"is_copied_back,omitempty"`
 	// The receipt describes the current version of the object.
 	MatchesReceipt bool `protobuf:"varint,3,opt,name=matches_receipt,json=matchesReceipt,proto3" json:"matches_receipt,omitempty"`
 	// The modification time of the object is after that of the entry.
-	IsNewer       bool `protobuf:"varint,4,opt,name=is_newer,json=isNewer,proto3" json:"is_newer,omitempty"`
+	IsNewer bool `protobuf:"varint,4,opt,name=is_newer,json=isNewer,proto3" json:"is_newer,omitempty"`
+	// The receipt is of a job from this source.
+	IsFromSource bool `protobuf:"varint,5,opt,name=is_from_source,json=isFromSource,proto3" json:"is_from_source,omitempty"`
+	// The object has the content that a job from this source, or of release c4617ce, has written.
+	IsUneditedWrite bool `protobuf:"varint,6,opt,name=is_unedited_write,json=isUneditedWrite,proto3" json:"is_unedited_write,omitempty"`
+	// The entry, or one of its directories below the root, has a permission bit that the object's lacks.
+	LacksPermissions bool `protobuf:"varint,7,opt,name=lacks_permissions,json=lacksPermissions,proto3" json:"lacks_permissions,omitempty"`
+	// The receipt's source version.
+	SourceVersion []byte `protobuf:"bytes,8,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +760,97 @@ func (x *KeyHistory) GetIsNewer() bool {
 	return false
 }
 
+func (x *KeyHistory) GetIsFromSource() bool {
+	if x != nil {
+		return x.IsFromSource
+	}
+	return false
+}
+
+func (x *KeyHistory) GetIsUneditedWrite() bool {
+	if x != nil {
+		return x.IsUneditedWrite
+	}
+	return false
+}
+
+func (x *KeyHistory) GetLacksPermissions() bool {
+	if x != nil {
+		return x.LacksPermissions
+	}
+	return false
+}
+
+func (x *KeyHistory) GetSourceVersion() []byte {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return nil
+}
+
+// An OriginalGuard accompanies the publication of a key that a destination may hold the original of.
+type OriginalGuard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The destinations whose receipt gets receipt.FlagCopiedBack, or else receipt.FlagFromCopy.
+	CopiedBackMask uint32 `protobuf:"varint,1,opt,name=copied_back_mask,json=copiedBackMask,proto3" json:"copied_back_mask,omitempty"`
+	FromCopyMask   uint32 `protobuf:"varint,2,opt,name=from_copy_mask,json=fromCopyMask,proto3" json:"from_copy_mask,omitempty"`
+	// By destination index, the version that may be replaced. At the others of those destinations, the key must be absent.
+	ReplacedVersions map[uint32][]byte `protobuf:"bytes,3,rep,name=replaced_versions,json=replacedVersions,proto3" json:"replaced_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *OriginalGuard) Reset() {
+	*x = OriginalGuard{}
+	mi := &file_wire_compare_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OriginalGuard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OriginalGuard) ProtoMessage() {}
+
+func (x *OriginalGuard) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_compare_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OriginalGuard.ProtoReflect.Descriptor instead.
+func (*OriginalGuard) Descriptor() ([]byte, []int) {
+	return file_wire_compare_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *OriginalGuard) GetCopiedBackMask() uint32 {
+	if x != nil {
+		return x.CopiedBackMask
+	}
+	return 0
+}
+
+func (x *OriginalGuard) GetFromCopyMask() uint32 {
+	if x != nil {
+		return x.FromCopyMask
+	}
+	return 0
+}
+
+func (x *OriginalGuard) GetReplacedVersions() map[uint32][]byte {
+	if x != nil {
+		return x.ReplacedVersions
+	}
+	return nil
+}
+
 type StagedExtent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -762,7 +861,7 @@ type StagedExtent struct {
 
 func (x *StagedExtent) Reset() {
 	*x = StagedExtent{}
-	mi := &file_wire_compare_proto_msgTypes[9]
+	mi := &file_wire_compare_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +873,7 @@ func (x *StagedExtent) String() string {
 func (*StagedExtent) ProtoMessage() {}
 
 func (x *StagedExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_compare_proto_msgTypes[9]
+	mi := &file_wire_compare_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +886,7 @@ func (x *StagedExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedExtent.ProtoReflect.Descriptor instead.
 func (*StagedExtent) Descriptor() ([]byte, []int) {
-	return file_wire_compare_proto_rawDescGZIP(), []int{9}
+	return file_wire_compare_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StagedExtent) GetOffset() int64 {
@@ -870,13 +969,24 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x06exists\x18\x1e \x01(\bR\x06exists\x12(\n" +
 	"\x10is_archived_copy\x18\x1f \x01(\bR\x0eisArchivedCopy\x120\n" +
 	"\ahistory\x18  \x01(\v2\x16.hopcopy.v1.KeyHistoryR\ahistory\x12\x1e\n" +
-	"\vis_own_copy\x18! \x01(\bR\tisOwnCopy\"\x99\x01\n" +
+	"\vis_own_copy\x18! \x01(\bR\tisOwnCopy\"\xbf\x02\n" +
 	"\n" +
 	"KeyHistory\x12!\n" +
 	"\fis_delivered\x18\x01 \x01(\bR\visDelivered\x12$\n" +
 	"\x0eis_copied_back\x18\x02 \x01(\bR\fisCopiedBack\x12'\n" +
 	"\x0fmatches_receipt\x18\x03 \x01(\bR\x0ematchesReceipt\x12\x19\n" +
-	"\bis_newer\x18\x04 \x01(\bR\aisNewer\">\n" +
+	"\bis_newer\x18\x04 \x01(\bR\aisNewer\x12$\n" +
+	"\x0eis_from_source\x18\x05 \x01(\bR\fisFromSource\x12*\n" +
+	"\x11is_unedited_write\x18\x06 \x01(\bR\x0fisUneditedWrite\x12+\n" +
+	"\x11lacks_permissions\x18\a \x01(\bR\x10lacksPermissions\x12%\n" +
+	"\x0esource_version\x18\b \x01(\fR\rsourceVersion\"\x82\x02\n" +
+	"\rOriginalGuard\x12(\n" +
+	"\x10copied_back_mask\x18\x01 \x01(\rR\x0ecopiedBackMask\x12$\n" +
+	"\x0efrom_copy_mask\x18\x02 \x01(\rR\ffromCopyMask\x12\\\n" +
+	"\x11replaced_versions\x18\x03 \x03(\v2/.hopcopy.v1.OriginalGuard.ReplacedVersionsEntryR\x10replacedVersions\x1aC\n" +
+	"\x15ReplacedVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\">\n" +
 	"\fStagedExtent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06lengthB*Z(github.com/hopcopy/hopcopy/internal/wireb\x06proto3"
@@ -893,7 +1003,7 @@ func file_wire_compare_proto_rawDescGZIP() []byte {
 	return file_wire_compare_proto_rawDescData
 }
 
-var file_wire_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_wire_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_wire_compare_proto_goTypes = []any{
 	(*ListInventoryRequest)(nil),   // 0: hopcopy.v1.ListInventoryRequest
 	(*ListInventoryResponse)(nil),  // 1: hopcopy.v1.ListInventoryResponse
@@ -904,20 +1014,23 @@ var file_wire_compare_proto_goTypes = []any{
 	(*InspectObjectsResponse)(nil), // 6: hopcopy.v1.InspectObjectsResponse
 	(*InspectedObject)(nil),        // 7: hopcopy.v1.InspectedObject
 	(*KeyHistory)(nil),             // 8: hopcopy.v1.KeyHistory
-	(*StagedExtent)(nil),           // 9: hopcopy.v1.StagedExtent
-	nil,                            // 10: hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
+	(*OriginalGuard)(nil),          // 9: hopcopy.v1.OriginalGuard
+	(*StagedExtent)(nil),           // 10: hopcopy.v1.StagedExtent
+	nil,                            // 11: hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
+	nil,                            // 12: hopcopy.v1.OriginalGuard.ReplacedVersionsEntry
 }
 var file_wire_compare_proto_depIdxs = []int32{
-	10, // 0: hopcopy.v1.ListInventoryResponse.directory_modes:type_name -> hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
+	11, // 0: hopcopy.v1.ListInventoryResponse.directory_modes:type_name -> hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
 	5,  // 1: hopcopy.v1.InspectObjectsRequest.layout:type_name -> hopcopy.v1.PartLayout
 	7,  // 2: hopcopy.v1.InspectObjectsResponse.objects:type_name -> hopcopy.v1.InspectedObject
-	9,  // 3: hopcopy.v1.InspectedObject.staged_extents:type_name -> hopcopy.v1.StagedExtent
+	10, // 3: hopcopy.v1.InspectedObject.staged_extents:type_name -> hopcopy.v1.StagedExtent
 	8,  // 4: hopcopy.v1.InspectedObject.history:type_name -> hopcopy.v1.KeyHistory
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	12, // 5: hopcopy.v1.OriginalGuard.replaced_versions:type_name -> hopcopy.v1.OriginalGuard.ReplacedVersionsEntry
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_wire_compare_proto_init() }
@@ -932,7 +1045,7 @@ func file_wire_compare_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_compare_proto_rawDesc), len(file_wire_compare_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

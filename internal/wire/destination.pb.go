@@ -470,7 +470,8 @@ type UploadReference struct {
 	// The group and other permission bits of each directory from the root to the key's parent.
 	ParentModes []byte `protobuf:"bytes,8,opt,name=parent_modes,json=parentModes,proto3" json:"parent_modes,omitempty"`
 	// If set, an upload whose parts combine to another checksum is discarded instead of published.
-	Checksum      []byte `protobuf:"bytes,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum      []byte         `protobuf:"bytes,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	OriginalGuard *OriginalGuard `protobuf:"bytes,16,opt,name=original_guard,json=originalGuard,proto3" json:"original_guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +565,13 @@ func (x *UploadReference) GetParentModes() []byte {
 func (x *UploadReference) GetChecksum() []byte {
 	if x != nil {
 		return x.Checksum
+	}
+	return nil
+}
+
+func (x *UploadReference) GetOriginalGuard() *OriginalGuard {
+	if x != nil {
+		return x.OriginalGuard
 	}
 	return nil
 }
@@ -860,7 +868,7 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\auploads\x18\x01 \x03(\v2\x1b.hopcopy.v1.UploadReferenceR\auploads\x12\x1f\n" +
 	"\vmay_replace\x18\x02 \x01(\bR\n" +
 	"mayReplace\x12<\n" +
-	"\breceipts\x18\x03 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestR\breceipts\"\x87\x02\n" +
+	"\breceipts\x18\x03 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestR\breceipts\"\xc9\x02\n" +
 	"\x0fUploadReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x18\n" +
@@ -871,7 +879,8 @@ const file_wire_destination_proto_rawDesc = "" +
 	"mtimeNanos\x12\x1b\n" +
 	"\tpart_size\x18\a \x01(\x03R\bpartSize\x12!\n" +
 	"\fparent_modes\x18\b \x01(\fR\vparentModes\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\fR\bchecksum\"\xcb\x01\n" +
+	"\bchecksum\x18\x0f \x01(\fR\bchecksum\x12@\n" +
+	"\x0eoriginal_guard\x18\x10 \x01(\v2\x19.hopcopy.v1.OriginalGuardR\roriginalGuard\"\xcb\x01\n" +
 	"\x14WriteReceiptsRequest\x12#\n" +
 	"\rsegment_index\x18\x02 \x01(\x04R\fsegmentIndex\x12\x1d\n" +
 	"\n" +
@@ -945,10 +954,11 @@ var file_wire_destination_proto_goTypes = []any{
 	(*MatchSampleRequest)(nil),     // 13: hopcopy.v1.MatchSampleRequest
 	(*CopyObjectRequest)(nil),      // 14: hopcopy.v1.CopyObjectRequest
 	(*FencingToken)(nil),           // 15: hopcopy.v1.FencingToken
-	(*ListInventoryResponse)(nil),  // 16: hopcopy.v1.ListInventoryResponse
-	(*InspectObjectsResponse)(nil), // 17: hopcopy.v1.InspectObjectsResponse
-	(*ListRemovedResponse)(nil),    // 18: hopcopy.v1.ListRemovedResponse
-	(*VerifiedObject)(nil),         // 19: hopcopy.v1.VerifiedObject
+	(*OriginalGuard)(nil),          // 16: hopcopy.v1.OriginalGuard
+	(*ListInventoryResponse)(nil),  // 17: hopcopy.v1.ListInventoryResponse
+	(*InspectObjectsResponse)(nil), // 18: hopcopy.v1.InspectObjectsResponse
+	(*ListRemovedResponse)(nil),    // 19: hopcopy.v1.ListRemovedResponse
+	(*VerifiedObject)(nil),         // 20: hopcopy.v1.VerifiedObject
 }
 var file_wire_destination_proto_depIdxs = []int32{
 	9,  // 0: hopcopy.v1.DestinationRequest.list_inventory:type_name -> hopcopy.v1.ListInventoryRequest
@@ -964,19 +974,20 @@ var file_wire_destination_proto_depIdxs = []int32{
 	15, // 10: hopcopy.v1.DestinationRequest.token:type_name -> hopcopy.v1.FencingToken
 	4,  // 11: hopcopy.v1.CompleteUploadsRequest.uploads:type_name -> hopcopy.v1.UploadReference
 	5,  // 12: hopcopy.v1.CompleteUploadsRequest.receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
-	7,  // 13: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
-	8,  // 14: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
-	16, // 15: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
-	17, // 16: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
-	18, // 17: hopcopy.v1.DestinationReply.removed:type_name -> hopcopy.v1.ListRemovedResponse
-	19, // 18: hopcopy.v1.DestinationReply.matching_objects:type_name -> hopcopy.v1.VerifiedObject
-	0,  // 19: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
-	7,  // 20: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 13: hopcopy.v1.UploadReference.original_guard:type_name -> hopcopy.v1.OriginalGuard
+	7,  // 14: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
+	8,  // 15: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
+	17, // 16: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
+	18, // 17: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
+	19, // 18: hopcopy.v1.DestinationReply.removed:type_name -> hopcopy.v1.ListRemovedResponse
+	20, // 19: hopcopy.v1.DestinationReply.matching_objects:type_name -> hopcopy.v1.VerifiedObject
+	0,  // 20: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
+	7,  // 21: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_wire_destination_proto_init() }

@@ -156,7 +156,7 @@ func TestSwappedJobsKeepTheOriginalsOfACopyThatNamesNoOrigin(t *testing.T) {
 	requireContent(t, "newer", f.destinations[0], "run/second")
 }
 
-func TestCopyOfACopyIsRepairedAndDeleted(t *testing.T) {
+func TestCopyOfACopyIsRepairedAndDeletedOnlyWithRevert(t *testing.T) {
 	for name, namesOrigin := range map[string]bool{"with origin": true, "without origin": false} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -168,7 +168,11 @@ func TestCopyOfACopyIsRepairedAndDeleted(t *testing.T) {
 			f.copyLocations(0, copied, third)
 			require.NoError(t, os.WriteFile(filepath.Join(f.destinations[1], "run/first"), []byte("damaged"), 0))
 			require.NoError(t, os.Remove(filepath.Join(f.destinations[0], "run/third")))
-			f.copyLocations(0, copied, third, "--delete")
+			refused := f.copyLocations(1, copied, third, "--delete")
+			require.Regexp(t, `^1 of 2 objects failed.*--existing revert`, refused.Reason)
+			requireContent(t, "damaged", f.destinations[1], "run/first")
+			require.FileExists(t, filepath.Join(f.destinations[1], "run/third"))
+			f.copyLocations(0, copied, third, "--delete", "--existing", "revert")
 			requireContent(t, "old", f.destinations[1], "run/first")
 			require.NoFileExists(t, filepath.Join(f.destinations[1], "run/third"))
 		})

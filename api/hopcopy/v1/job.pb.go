@@ -28,12 +28,12 @@ const (
 type ExistingPolicy int32
 
 const (
-	// The key fails by name only if the source's object is an unmodified copy of an earlier version of it.
+	// The key fails by name only if the source is a copy, and the destination's object may be an edited original.
 	ExistingPolicy_EXISTING_POLICY_REPLACE ExistingPolicy = 0
 	ExistingPolicy_EXISTING_POLICY_SKIP    ExistingPolicy = 1
 	// The key fails by name.
 	ExistingPolicy_EXISTING_POLICY_FAIL ExistingPolicy = 2
-	// Replace without that exception.
+	// Replace without that exception. With delete_removed, a job from a copy also deletes, except in its known origin.
 	ExistingPolicy_EXISTING_POLICY_REVERT ExistingPolicy = 3
 )
 

@@ -56,6 +56,8 @@ type Body struct {
 	Token   *wire.FencingToken
 	// MayReplace means that any of Objects may replace a key that has a receipt.
 	MayReplace bool
+	// OriginalGuards is nil, or indexed like Objects.
+	OriginalGuards []*wire.OriginalGuard
 }
 
 // Part is one part of an upload.
@@ -99,6 +101,10 @@ func appendIndex(output []byte, body Body) []byte {
 		for i := range body.Objects {
 			output = appendRecord(output, &body.Objects[i], previous)
 			previous = &body.Objects[i].Source
+		}
+		for _, guard := range body.OriginalGuards {
+			encoded, _ := proto.Marshal(guard) // It has no string field, which could be invalid.
+			output = varfield.AppendString(output, string(encoded))
 		}
 	}
 	return binary.BigEndian.AppendUint32(output, uint32(len(output)-start))
@@ -145,6 +151,7 @@ func decodeBody(encoded []byte, omittedSize units.Bytes) (Body, error) {
 		fallthrough
 	default:
 		body.Objects = decodeObjects(index, content)
+		body.OriginalGuards = decodeOriginalGuards(index, len(body.Objects))
 	}
 	if !index.IsConsumed() || !content.IsConsumed() {
 		return Body{}, fmt.Errorf("%w: the index does not describe %d bytes of content", ErrInvalid, indexStart)
@@ -162,6 +169,21 @@ func decodeToken(index *varfield.Decoder) *wire.FencingToken {
 		index.RejectInput()
 	}
 	return token
+}
+
+// decodeOriginalGuards reads the optional end of an index.
+func decodeOriginalGuards(index *varfield.Decoder, objectCount int) []*wire.OriginalGuard {
+	if index.IsConsumed() {
+		return nil
+	}
+	guards := make([]*wire.OriginalGuard, objectCount)
+	for i := range guards {
+		guards[i] = &wire.OriginalGuard{}
+		if proto.Unmarshal([]byte(index.ReadString()), guards[i]) != nil {
+			index.RejectInput()
+		}
+	}
+	return guards
 }
 
 func decodeObjects(index, content *varfield.Decoder) []store.WholeObject {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -16,99 +18,181 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
-// A copyRoot is the source, or a directory above it, whose receipts may show it to be a copy of one destination.
+// copyEvidence is what the metadata of a copyRoot says about a source key that has no receipt in it.
+type copyEvidence int
+
+const (
+	// evidenceNone means that jobs have only copied back to the root, so it holds originals.
+	evidenceNone copyEvidence = iota
+	// evidenceWeak means that a job has written to the root, but has recorded no delivery to the source.
+	evidenceWeak
+	// evidenceStrong means that the source has deliveries, or that the root's receipts are lost or unreadable.
+	evidenceStrong
+)
+
+// A copyRoot is the source, or a directory above it, that has been the destination of a job.
 type copyRoot struct {
+	// table is nil if the root has no readable receipts.
 	table *receipt.Table
 	// prefix precedes the source's keys in the receipts.
-	prefix           string
-	destinationIndex int
-	// originIDs identify the directory that has the destination at prefix: in its region and, for a command that swaps
-	// only the paths, in the source's.
-	originIDs []receipt.SourceID
-	// isCopy means that a sample of the receipts has copies from the destination, and none that were copied back from it.
-	isCopy bool
+	prefix   string
+	evidence copyEvidence
+	// sources is a sample of the receipts.
+	sources map[receipt.SourceID]receipt.SourceSample
 }
 
-// getRoots returns the roots that have receipts. Only the first successful call reads them.
-func (f *OriginalFinder) getRoots(ctx context.Context) ([]copyRoot, error) {
+// isDeliveryOnly reports whether a sample has deliveries from its source, and nothing that was copied back from it.
+func isDeliveryOnly(sample receipt.SourceSample) bool {
+	return sample.HasDeliveries && sample.Flags&receipt.FlagCopiedBack == 0
+}
+
+// isCopyOf reports whether the sample shows the root to be a copy of one of originIDs.
+func (r *copyRoot) isCopyOf(originIDs []receipt.SourceID) bool {
+	return slices.ContainsFunc(originIDs, func(id receipt.SourceID) bool { return isDeliveryOnly(r.sources[id]) })
+}
+
+// getRoots returns the roots at and above the source. Only the first successful call reads them.
+func (f *OriginalFinder) getRoots(ctx context.Context) ([]*copyRoot, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.hasRoots {
 		return f.roots, nil
 	}
-	var roots []copyRoot
+	var roots []*copyRoot
 	sourceURL := f.spec.GetSource().GetUrl()
 	for _, url := range append(storeurl.ListAncestors(sourceURL), sourceURL) {
-		opened, err := f.openRoots(ctx, url)
-		if err := ignoreUnreadableReceipts(err); err != nil {
+		root, err := f.openRoot(ctx, url)
+		if err := selectTransientError(err); err != nil {
 			return nil, err
 		}
-		roots = append(roots, opened...)
+		if root != nil {
+			roots = append(roots, root)
+		}
 	}
 	f.roots = roots
 	f.hasRoots = true
 	return roots, nil
 }
 
-// openRoots returns the directory at url once for each destination that may be its origin.
-func (f *OriginalFinder) openRoots(ctx context.Context, url string) ([]copyRoot, error) {
-	prefix, _ := storeurl.CutLocation(url, f.spec.GetSource().GetUrl())
-	roots := listCandidateRoots(f.spec, prefix)
-	if len(roots) == 0 {
+// openRoot returns nil if the directory at url shows no sign of a job. It may return a root together with an error.
+func (f *OriginalFinder) openRoot(ctx context.Context, url string) (_ *copyRoot, err error) {
+	sourceURL := f.spec.GetSource().GetUrl()
+	directory := f.source
+	if url != sourceURL {
+		if _, isDirectory := storeurl.GetDirectory(url); isDirectory && !hasMetadataDirectory(url) {
+			return nil, nil
+		}
+		if directory, err = f.getAncestorStore(url); err != nil {
+			return nil, err
+		}
+	}
+	prefix, _ := storeurl.CutLocation(url, sourceURL)
+	hasFiles, err := hasMetadataFiles(ctx, directory)
+	if err == nil && !hasFiles {
 		return nil, nil
 	}
-	table, err := f.openTable(ctx, url)
-	if err != nil {
-		return nil, err
-	}
-	sources, err := table.SampleSources(ctx)
-	if err != nil || len(table.CountFiles()) == 0 {
-		return nil, err
-	}
-	for i := range roots {
-		roots[i].table = table
-		roots[i].isCopy = slices.ContainsFunc(roots[i].originIDs, func(id receipt.SourceID) bool {
-			flags, isSource := sources[id]
-			return isSource && flags&receipt.FlagCopiedBack == 0
-		})
-	}
-	return roots, nil
-}
-
-// listCandidateRoots returns a root without receipts for each destination whose path ends with prefix.
-func listCandidateRoots(spec *hopcopyv1.JobSpec, prefix string) (roots []copyRoot) {
-	for index, destination := range spec.GetDestinations() {
-		path, _ := storeurl.GetDirectory(destination.GetUrl())
-		originURL, hasSuffix := strings.CutSuffix(path+"/", "/"+prefix)
-		if !hasSuffix {
-			continue
+	root := &copyRoot{prefix: prefix}
+	if err == nil {
+		if err = root.readMetadata(ctx, directory, f.sourceID); err == nil {
+			return root, nil
 		}
-		root := copyRoot{prefix: prefix, destinationIndex: index}
-		origin := proto.CloneOf(destination)
-		origin.Url = originURL
-		for _, region := range []string{destination.GetRegion(), spec.GetSource().GetRegion()} {
-			origin.Region = region
-			root.originIDs = append(root.originIDs, receipt.ComputeSourceID(origin))
-		}
-		roots = append(roots, root)
 	}
-	return roots
+	// Credentials that are restricted to the source's prefix deny every listing above it, which shows nothing.
+	if marker, _ := receipt.ReadMarker(ctx, directory); hasFiles || marker != nil || hasMetadataDirectory(url) {
+		return &copyRoot{prefix: prefix, evidence: evidenceStrong}, err
+	}
+	return nil, err
 }
 
-// openTable opens the receipts of the source, or of its ancestor at url.
-func (f *OriginalFinder) openTable(ctx context.Context, url string) (*receipt.Table, error) {
-	if url == f.spec.GetSource().GetUrl() {
-		return receipt.OpenTable(ctx, f.source)
+func hasMetadataFiles(ctx context.Context, directory store.Metadata) (bool, error) {
+	for _, err := range directory.ListMetadata(ctx, "") {
+		return err == nil, err
 	}
-	ancestor, err := f.getAncestorStore(url)
+	return false, nil
+}
+
+func hasMetadataDirectory(url string) bool {
+	path, isDirectory := storeurl.GetDirectory(url)
+	if !isDirectory {
+		return false
+	}
+	info, err := os.Stat(filepath.Join(path, store.MetadataDirectory))
+	return err == nil && info.IsDir()
+}
+
+// readMetadata sets the table, the sample and the evidence. It ignores the receipts that name ownID, the job's source:
+// those were restored together with its objects.
+func (r *copyRoot) readMetadata(ctx context.Context, directory store.Metadata, ownID receipt.SourceID) error {
+	table, err := receipt.OpenTable(ctx, directory)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return receipt.OpenTable(ctx, ancestor)
+	if r.sources, err = table.SampleSources(ctx); err != nil {
+		return err
+	}
+	if len(table.CountFiles()) > 0 {
+		r.table = table
+	}
+	if len(r.sources) == 0 {
+		r.evidence, err = findEvidenceWithoutReceipts(ctx, directory)
+		return err
+	}
+	delete(r.sources, ownID)
+	for _, sample := range r.sources {
+		if isDeliveryOnly(sample) {
+			r.evidence = evidenceStrong
+		} else if sample.Flags&receipt.FlagFromCopy != 0 {
+			r.evidence = max(r.evidence, evidenceWeak)
+		}
+	}
+	if r.evidence != evidenceStrong || r.prefix == "" {
+		return nil
+	}
+	for stored, err := range table.Iterate(ctx, r.prefix, "") {
+		if err != nil || strings.HasPrefix(stored.Key, r.prefix) {
+			return err
+		}
+		break
+	}
+	r.evidence = evidenceWeak
+	return nil
 }
 
-// ignoreUnreadableReceipts keeps only transient errors, because the reader of a copy may lack access to its receipts.
-func ignoreUnreadableReceipts(err error) error {
+func findEvidenceWithoutReceipts(ctx context.Context, directory store.Metadata) (copyEvidence, error) {
+	marker, err := receipt.ReadMarker(ctx, directory)
+	if err != nil || marker != nil && marker.Objects > 0 {
+		return evidenceStrong, err
+	}
+	owner, err := receipt.ReadOwner(ctx, directory)
+	if err != nil || owner != nil {
+		return evidenceWeak, err
+	}
+	unfinished, err := receipt.ListUnfinished(ctx, directory)
+	if len(unfinished) > 0 {
+		return evidenceWeak, err
+	}
+	return evidenceNone, err
+}
+
+// listOriginIDs identifies the directory that has destination at prefix: in its region and, for a command that swaps
+// only the paths, in the source's.
+func listOriginIDs(source, destination *hopcopyv1.Location, prefix string) (ids []receipt.SourceID) {
+	path, _ := storeurl.GetDirectory(destination.GetUrl())
+	originURL, hasSuffix := strings.CutSuffix(path+"/", "/"+prefix)
+	if !hasSuffix {
+		return nil
+	}
+	origin := proto.CloneOf(destination)
+	origin.Url = originURL
+	for _, region := range []string{destination.GetRegion(), source.GetRegion()} {
+		origin.Region = region
+		ids = append(ids, receipt.ComputeSourceID(origin))
+	}
+	return ids
+}
+
+// selectTransientError returns nil for a permanent error, because the reader of a copy may lack access to its receipts.
+func selectTransientError(err error) error {
 	if err != nil && (errors.Is(err, store.ErrOutage) || outcome.ClassifyError(err) == outcome.Interrupted) {
 		return fmt.Errorf("read the receipts in the source: %w", err)
 	}

@@ -5,10 +5,11 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// inspectHistories answers a request with HistoryOnly. It reads no content, and no object whose key has a delivery.
+// inspectHistories answers a request with HistoryOnly. It reads no object that this source has delivered.
 func (r *InventoryServer) inspectHistories(
 	ctx context.Context, entries []manifest.Entry,
 ) (*wire.InspectObjectsResponse, error) {
@@ -26,21 +27,52 @@ func (r *InventoryServer) inspectHistories(
 	}
 	results := make([]*wire.InspectedObject, len(entries))
 	err = r.hasher.visitObjects(ctx, len(entries), func(ctx context.Context, i int) error {
-		stored := &receipts[i]
-		history := &wire.KeyHistory{IsDelivered: stored.Key != "" && stored.Flags&receipt.FlagCopiedBack == 0}
-		results[i] = &wire.InspectedObject{Index: uint32(i), History: history}
-		if history.IsDelivered {
-			return nil
-		}
-		history.IsCopiedBack = stored.Key != "" && stored.SourceID == r.policy.SourceID
-		object, err := r.destination.Stat(ctx, keys[i])
-		if err != nil {
-			return ignoreObjectFailure(err)
-		}
-		results[i].Version = []byte(object.Version)
-		history.MatchesReceipt = stored.MatchesObject(object)
-		history.IsNewer = object.ModTime.After(entries[i].ModTime)
-		return nil
+		results[i] = &wire.InspectedObject{Index: uint32(i)}
+		return ignoreObjectFailure(r.inspectHistory(ctx, &entries[i], &receipts[i], results[i]))
 	})
 	return &wire.InspectObjectsResponse{Objects: results}, err
+}
+
+func (r *InventoryServer) inspectHistory(
+	ctx context.Context, entry *manifest.Entry, stored *receipt.Receipt, result *wire.InspectedObject,
+) error {
+	history := &wire.KeyHistory{
+		IsDelivered:  stored.IsOrdinaryDelivery(),
+		IsFromSource: stored.Key != "" && stored.SourceID == r.policy.SourceID,
+	}
+	result.History = history
+	if history.IsDelivered && history.IsFromSource {
+		return nil
+	}
+	if history.IsDelivered {
+		history.SourceVersion = []byte(stored.SourceVersion)
+	}
+	history.IsCopiedBack = history.IsFromSource && stored.Flags&receipt.FlagCopiedBack != 0
+	object, err := r.destination.Stat(ctx, entry.Key)
+	if err != nil {
+		return err
+	}
+	result.Version = []byte(object.Version)
+	history.MatchesReceipt = stored.MatchesObject(object)
+	history.IsNewer = object.ModTime.After(entry.ModTime)
+	history.LacksPermissions = lacksPermissions(object, entry.Object)
+	isOwnWrite := stored.Key != "" && stored.IsWrittenByJob() && (history.IsFromSource || stored.SourceID == "")
+	history.IsUneditedWrite = isOwnWrite && history.MatchesReceipt
+	// A fence or a new hard link changes only the version.
+	mayBeReplaced := entry.NeedMask != 0 || entry.Role == manifest.RoleAbsent
+	if isOwnWrite && !history.MatchesReceipt && mayBeReplaced && object.Size == stored.Size && object.Kind == stored.Kind {
+		digest, err := r.hasher.hashObject(ctx, object)
+		history.IsUneditedWrite = err == nil && digest == stored.Checksum
+		return err
+	}
+	return nil
+}
+
+func lacksPermissions(published, source store.Object) bool {
+	for depth := 1; depth < min(len(published.ParentModes), len(source.ParentModes)); depth++ {
+		if source.ParentModes[depth]&^published.ParentModes[depth] != 0 {
+			return true
+		}
+	}
+	return source.Mode&^published.Mode != 0
 }

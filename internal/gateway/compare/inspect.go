@@ -165,6 +165,9 @@ func (r *InventoryServer) resolveChecksum(
 			return err
 		}
 	}
+	if r.policy.KeepsExisting && !inspected.result.IsOwnCopy {
+		inspected.result.HasOtherModeOrTime = false // Another program's object keeps its mode and time too.
+	}
 	inspected.result.Checksum = digest[:]
 	inspected.result.Version = []byte(inspected.published.Version)
 	return nil

@@ -198,7 +198,7 @@ func (r *Reconciler) reconcileRange(ctx context.Context, matched *keyRange) (*ke
 		if _, err := r.reconcileMasks(ctx, matched.entries, getMask, nil); err != nil || r.originals == nil {
 			return err
 		}
-		return r.originals.protectOriginals(ctx, matched.entries)
+		return r.originals.protectOriginals(ctx, r.nestedRoots, matched.entries)
 	})
 	err := calls.Wait()
 	for i := range matched.entries {

@@ -9,15 +9,36 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// A lineage is what the receipts of a copyRoot and of its destination say about one entry.
+// A lineage is what the receipts of a copyRoot and of one destination say about one entry.
 type lineage struct {
-	entry      *manifest.Entry
-	entryIndex int
+	entry                        *manifest.Entry
+	entryIndex, destinationIndex int
 	// sourceReceipt is zero if the root has none. namesDestination means that it describes a copy from the destination.
 	sourceReceipt    receipt.Receipt
 	namesDestination bool
 	// held is nil unless the destination was asked for the key's history.
 	held *wire.InspectedObject
+	// flag is the element of receipt.OriginalFlags that the destination's receipt gets.
+	flag receipt.Flags
+}
+
+// selectFlag returns zero for an ordinary delivery. isOrigin means that the root is a copy of the destination, and
+// isUnattributedOrigin that an unattributed entry of the same call is.
+func (l *lineage) selectFlag(evidence copyEvidence, isOrigin, isUnattributedOrigin bool) receipt.Flags {
+	switch {
+	case l.namesDestination:
+		return receipt.FlagCopiedBack
+	case l.isDeliveredFromSource():
+		return 0
+	case isOrigin, isUnattributedOrigin && l.isUnattributed() && l.isUndelivered():
+		return receipt.FlagCopiedBack
+	case l.sourceReceipt.Flags&receipt.FlagCopiedBack != 0:
+		return 0
+	case l.sourceReceipt.Key != "", evidence == evidenceStrong,
+		evidence == evidenceWeak && l.isUndelivered() && len(l.held.GetVersion()) > 0:
+		return receipt.FlagFromCopy
+	}
+	return 0
 }
 
 // isUnattributed reports whether the entry is a copy whose receipt, of format version 1, names no origin.
@@ -25,8 +46,17 @@ func (l *lineage) isUnattributed() bool {
 	return l.sourceReceipt.Key != "" && l.sourceReceipt.SourceID == ""
 }
 
-// isUndelivered reports whether the destination has no receipt of the key, other than one that was copied back.
+// isUndelivered reports whether the destination has no receipt of an ordinary delivery of the key.
 func (l *lineage) isUndelivered() bool { return !l.held.GetHistory().GetIsDelivered() }
+
+// isDeliveredFromSource reports whether the destination has an ordinary delivery from this source. That may be under
+// another source ID, if it was made from the very version that a job in the other direction has since found here.
+func (l *lineage) isDeliveredFromSource() bool {
+	history := l.held.GetHistory()
+	wasFoundInPlace := l.sourceReceipt.Flags&receipt.FlagFromCopy != 0 && !l.sourceReceipt.IsWrittenByJob()
+	return history.GetIsDelivered() && (history.GetIsFromSource() ||
+		wasFoundInPlace && isSameVersion(store.Version(history.GetSourceVersion()), l.sourceReceipt.DestinationVersion))
+}
 
 // hasCopiedVersion reports whether the destination has the version that the entry was copied from.
 func (l *lineage) hasCopiedVersion() bool {
@@ -37,28 +67,36 @@ func (l *lineage) hasCopiedVersion() bool {
 // The version alone does not, because on S3 a later copy has the same one.
 func (l *lineage) provesOrigin() bool {
 	history := l.held.GetHistory()
-	return history.GetIsCopiedBack() || l.hasCopiedVersion() && !history.GetIsNewer()
+	return l.isUnattributed() && l.isUndelivered() &&
+		(history.GetIsCopiedBack() || l.hasCopiedVersion() && !history.GetIsNewer())
 }
 
-// hasSharedVersion reports whether the destination has the version that a job in either direction found or left there.
-func (l *lineage) hasSharedVersion() bool {
-	history := l.held.GetHistory()
-	return l.hasCopiedVersion() || history.GetIsCopiedBack() && history.GetMatchesReceipt()
-}
-
-// isUneditedCopy reports whether the entry may be from the destination, and has the version of its receipt or was found
-// corrupt. Its content then differs from the destination's only if it is older or corrupt.
+// isUneditedCopy reports whether the entry has the version of its receipt, or was found corrupt.
 func (l *lineage) isUneditedCopy() bool {
 	recorded := l.sourceReceipt.DestinationVersion
-	return (l.namesDestination || l.isUnattributed()) && (recorded == "" || isSameVersion(l.entry.Version, recorded))
+	return l.sourceReceipt.Key != "" && (recorded == "" || isSameVersion(l.entry.Version, recorded))
 }
 
-func (l *lineage) describeConflict(destinationIndex int) string {
+// isReplaceableByVersion reports whether the versions show that only the entry has changed since the last job in either
+// direction. An unedited copy differs from its own original only if it is older or corrupt. It may be newer than what
+// an earlier job from this source has written.
+func (l *lineage) isReplaceableByVersion() bool {
+	history := l.held.GetHistory()
+	isUneditedWrite := history.GetIsUneditedWrite() && !l.namesDestination
+	if l.isUneditedCopy() {
+		return isUneditedWrite && !l.isUnattributed() && l.sourceReceipt.DestinationVersion != ""
+	}
+	return isUneditedWrite || l.hasCopiedVersion() || history.GetIsFromSource() && history.GetMatchesReceipt()
+}
+
+func (l *lineage) describeConflict() string {
 	cause := "this is an older copy or a conflicting edit of the original at destination %d"
 	if l.isUnattributed() {
 		cause = "this copy does not name its origin, and may be an older copy of the object at destination %d"
+	} else if l.flag == receipt.FlagFromCopy {
+		cause = "the source is a copy, and this may be an older copy of the object at destination %d"
 	}
-	return fmt.Sprintf(cause+"; swap the source and the destination, or use --existing revert", destinationIndex+1)
+	return fmt.Sprintf(cause+"; swap the source and the destination, or use --existing revert", l.destinationIndex+1)
 }
 
 // isSameVersion compares the versions of one object as a source and as a destination, where it lacks the revision.

@@ -1,8 +1,8 @@
 package compare
 
-// A job copies a key back if the destination holds its original. It then replaces the original only with an edit of its
-// current content, and flags the receipt, so that the original does not count as a copy.
-// See journal/swapped-locations.md.
+// If the source of a job is a copy, each destination object counts as an original unless its receipt shows an ordinary
+// delivery from that source. The job replaces an original only if it is unedited, and flags its receipt, so that it
+// never counts as a delivery. See journal/bug-018-unrecognized-origin.md.
 
 import (
 	"context"
@@ -12,162 +12,291 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// An OriginalFinder finds the source objects whose original is at a destination. It is safe for concurrent use.
+// An OriginalFinder finds the source objects whose original may be at a destination. It is safe for concurrent use.
 type OriginalFinder struct {
 	spec             *hopcopyv1.JobSpec
+	sourceID         receipt.SourceID
 	source           store.Store
 	getAncestorStore func(url string) (store.Store, error)
 	destinations     []Destination
 
 	mutex    sync.Mutex
 	hasRoots bool
-	roots    []copyRoot
+	roots    []*copyRoot
 }
 
 // NewOriginalFinder reads nothing. getAncestorStore returns a directory above source, and its owner closes that.
 func NewOriginalFinder(spec *hopcopyv1.JobSpec, source store.Store,
 	getAncestorStore func(url string) (store.Store, error), destinations []Destination,
 ) *OriginalFinder {
-	return &OriginalFinder{spec: spec, source: source, getAncestorStore: getAncestorStore, destinations: destinations}
-}
-
-// FindOriginalMasks returns, by entry index, the destinations whose receipt needs receipt.FlagCopiedBack.
-func (f *OriginalFinder) FindOriginalMasks(ctx context.Context, entries []manifest.Entry) ([]uint32, error) {
-	masks := make([]uint32, len(entries))
-	err := f.visitRoots(ctx, entries, getReceiptMask, func(root *copyRoot, lineages []lineage) (err error) {
-		if !root.isCopy {
-			lineages, err = f.selectOriginals(ctx, root, entries, lineages)
-		}
-		for i := range lineages {
-			masks[lineages[i].entryIndex] |= 1 << root.destinationIndex
-		}
-		return err
-	})
-	return masks, err
-}
-
-// getReceiptMask returns the destinations that may get a receipt of entry from its segment.
-func getReceiptMask(entry *manifest.Entry) uint32 {
-	if entry.Role == manifest.RoleRange {
-		return 0
+	return &OriginalFinder{
+		spec: spec, sourceID: receipt.ComputeSourceID(spec.GetSource()), source: source,
+		getAncestorStore: getAncestorStore, destinations: destinations,
 	}
-	return entry.NeedMask | entry.VerifiedMask | entry.CompareMask
 }
 
-// selectOriginals keeps the lineages whose receipts name the destination. If one unattributed entry is from there, it
-// also keeps the others that no job has delivered.
-func (f *OriginalFinder) selectOriginals(
-	ctx context.Context, root *copyRoot, entries []manifest.Entry, lineages []lineage,
-) ([]lineage, error) {
-	err := f.loadLineages(ctx, root, entries, lineages, func(l *lineage) bool {
-		return l.isUnattributed() && (l.entry.MayReplace || l.entry.NeedMask&(1<<root.destinationIndex) == 0)
+// Originals tells the task of a segment how to treat the originals of its entries. Its maps are keyed by entry index,
+// and omit the ordinary deliveries.
+type Originals struct {
+	// Guards accompany the publication of the entries.
+	Guards map[int]*wire.OriginalGuard
+	// KeptMasks holds the destinations whose object gets no mode or time update, and is not withdrawn.
+	KeptMasks map[int]uint32
+}
+
+// GetOriginalFlags returns the receipt.OriginalFlags that guard, which may be nil, gives a destination's receipt.
+func GetOriginalFlags(guard *wire.OriginalGuard, destinationIndex int) receipt.Flags {
+	switch {
+	case guard.GetCopiedBackMask()&(1<<destinationIndex) != 0:
+		return receipt.FlagCopiedBack
+	case guard.GetFromCopyMask()&(1<<destinationIndex) != 0:
+		return receipt.FlagFromCopy
+	}
+	return 0
+}
+
+// FindOriginals compares the segment with the present state of the destinations, which may be newer than the listing.
+func (f *OriginalFinder) FindOriginals(ctx context.Context, nested *NestedRoots, segment manifest.Segment,
+) (Originals, error) {
+	lineages, err := f.listLineages(ctx, nested, segment.Entries, func(entry *manifest.Entry) uint32 {
+		switch {
+		case entry.Role == manifest.RoleRange:
+			return 0
+		case segment.IsWithdrawal && !entry.DeletesCopies:
+			return entry.RetireMask
+		}
+		return entry.NeedMask | entry.VerifiedMask | entry.CompareMask
 	})
-	isOrigin := slices.ContainsFunc(lineages, func(l lineage) bool { return l.provesOrigin() })
-	return slices.DeleteFunc(lineages, func(l lineage) bool {
-		isOriginal := l.namesDestination || isOrigin && l.isUnattributed() && l.isUndelivered()
-		return !isOriginal
-	}), err
+	if err != nil {
+		return Originals{}, err
+	}
+	found := Originals{Guards: map[int]*wire.OriginalGuard{}, KeptMasks: map[int]uint32{}}
+	existing := f.spec.GetSelection().GetExisting()
+	for i := range lineages {
+		found.addLineage(&lineages[i], existing == hopcopyv1.ExistingPolicy_EXISTING_POLICY_REVERT)
+	}
+	if existing != hopcopyv1.ExistingPolicy_EXISTING_POLICY_REPLACE {
+		return found, nil
+	}
+	replacements := slices.DeleteFunc(lineages, func(l lineage) bool {
+		return l.entry.NeedMask&(1<<l.destinationIndex) == 0 || len(l.held.GetVersion()) == 0
+	})
+	conflicts, err := f.selectConflicts(ctx, replacements)
+	for _, l := range replacements {
+		found.Guards[l.entryIndex].ReplacedVersions[uint32(l.destinationIndex)] = l.held.GetVersion()
+	}
+	for _, l := range conflicts {
+		delete(found.Guards[l.entryIndex].ReplacedVersions, uint32(l.destinationIndex))
+	}
+	return found, err
 }
 
-// protectOriginals fails each entry that may replace an original, unless it is an edit of that original's content.
-func (f *OriginalFinder) protectOriginals(ctx context.Context, entries []manifest.Entry) error {
+func (o Originals) addLineage(l *lineage, isRevert bool) {
+	mask := uint32(1) << l.destinationIndex
+	guard := o.Guards[l.entryIndex]
+	if guard == nil {
+		guard = &wire.OriginalGuard{ReplacedVersions: map[uint32][]byte{}}
+		o.Guards[l.entryIndex] = guard
+	}
+	isCopiedBack := l.flag == receipt.FlagCopiedBack
+	if isCopiedBack {
+		guard.CopiedBackMask |= mask
+	} else {
+		guard.FromCopyMask |= mask
+	}
+	history := l.held.GetHistory()
+	var mayChange bool
+	if l.entry.Role == manifest.RoleAbsent {
+		mayChange = !isCopiedBack && (isRevert || history.GetIsUneditedWrite() || len(l.held.GetVersion()) == 0)
+	} else {
+		mayChange = isRevert || !isCopiedBack && history.GetIsUneditedWrite() && !history.GetLacksPermissions()
+	}
+	if !mayChange {
+		o.KeptMasks[l.entryIndex] |= mask
+	}
+}
+
+// protectOriginals fails each entry that would replace an edited original.
+func (f *OriginalFinder) protectOriginals(ctx context.Context, nested *NestedRoots, entries []manifest.Entry) error {
 	getMask := func(entry *manifest.Entry) uint32 { return entry.ExistingMask & entry.NeedMask }
-	return f.visitRoots(ctx, entries, getMask, func(root *copyRoot, lineages []lineage) error {
-		mayCopyBack := func(l *lineage) bool { return l.namesDestination || l.isUnattributed() || root.isCopy }
-		if err := f.loadLineages(ctx, root, entries, lineages, mayCopyBack); err != nil {
-			return err
-		}
-		var changed []lineage
-		for _, l := range lineages {
-			switch mayBeOriginal := l.namesDestination || mayCopyBack(&l) && l.isUndelivered(); {
-			case !mayBeOriginal:
-			case l.isUneditedCopy():
-				l.entry.SetFailure(l.describeConflict(root.destinationIndex))
-			case !l.hasSharedVersion():
-				changed = append(changed, l)
-			}
-		}
-		return f.failConflicts(ctx, root.destinationIndex, changed)
-	})
+	lineages, err := f.listLineages(ctx, nested, entries, getMask)
+	if err != nil {
+		return err
+	}
+	conflicts, err := f.selectConflicts(ctx, lineages)
+	for _, l := range conflicts {
+		l.entry.SetFailure(l.describeConflict())
+	}
+	return err
 }
 
-// failConflicts fails each entry unless its original still has the copied content, as after a chmod.
-func (f *OriginalFinder) failConflicts(ctx context.Context, destinationIndex int, lineages []lineage) error {
-	copied := make([]manifest.Entry, len(lineages))
+// selectConflicts returns the lineages whose original must not be replaced.
+func (f *OriginalFinder) selectConflicts(ctx context.Context, lineages []lineage) (conflicts []lineage, _ error) {
+	// undecided is indexed by destination.
+	undecided := make([][]lineage, len(f.destinations))
+	for _, l := range lineages {
+		switch {
+		case l.isReplaceableByVersion():
+		case l.sourceReceipt.Key == "" || l.isUneditedCopy():
+			conflicts = append(conflicts, l)
+		default:
+			undecided[l.destinationIndex] = append(undecided[l.destinationIndex], l)
+		}
+	}
+	for destinationIndex := range undecided {
+		edited, err := f.selectEdited(ctx, destinationIndex, undecided[destinationIndex])
+		if err != nil {
+			return nil, err
+		}
+		conflicts = append(conflicts, edited...)
+	}
+	return conflicts, nil
+}
+
+// selectEdited drops each lineage whose original still has the copied content, as after a chmod.
+func (f *OriginalFinder) selectEdited(ctx context.Context, destinationIndex int, lineages []lineage,
+) (edited []lineage, _ error) {
+	slices.SortStableFunc(lineages, func(a, b lineage) int { return a.entryIndex - b.entryIndex })
+	var copied []manifest.Entry
 	var indexes []int
 	for i, l := range lineages {
-		if l.sourceReceipt.Key != "" {
-			copied[i].Object = store.Object{Key: l.entry.Key, Size: l.sourceReceipt.Size, Kind: l.sourceReceipt.Kind}
+		if i == 0 || l.entryIndex != lineages[i-1].entryIndex { // Several roots may have a receipt of one entry.
 			indexes = append(indexes, i)
 		}
+		object := store.Object{Key: l.entry.Key, Size: l.sourceReceipt.Size, Kind: l.sourceReceipt.Kind}
+		copied = append(copied, manifest.Entry{Object: object})
 	}
 	hashed, err := inspectEntries(ctx, f.destinations[destinationIndex], copied, indexes, &wire.InspectObjectsRequest{})
 	if err != nil {
-		return fmt.Errorf("hash the originals at destination %d: %w", destinationIndex, err)
+		return nil, fmt.Errorf("hash the originals at destination %d: %w", destinationIndex, err)
 	}
+	var original *wire.InspectedObject
 	for i, l := range lineages {
-		if !slices.Equal(hashed[i].GetChecksum(), l.sourceReceipt.Checksum[:]) {
-			l.entry.SetFailure(l.describeConflict(destinationIndex))
+		if i == 0 || l.entryIndex != lineages[i-1].entryIndex {
+			original = hashed[i]
+		}
+		if !slices.Equal(original.GetChecksum(), l.sourceReceipt.Checksum[:]) {
+			edited = append(edited, l)
 		}
 	}
-	return nil
+	return edited, nil
 }
 
-// visitRoots calls visit for each root, with an empty lineage of each entry for which getMask has its destination.
-func (f *OriginalFinder) visitRoots(ctx context.Context, entries []manifest.Entry,
-	getMask func(*manifest.Entry) uint32, visit func(*copyRoot, []lineage) error,
-) error {
-	if !slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return getMask(&entry) != 0 }) {
-		return nil
+// listLineages returns the lineages with a flag: at most one for each root, entry and destination that getMask selects.
+func (f *OriginalFinder) listLineages(ctx context.Context, nested *NestedRoots, entries []manifest.Entry,
+	getMask func(*manifest.Entry) uint32,
+) (lineages []lineage, _ error) {
+	var entryIndexes []int
+	for i := range entries {
+		if getMask(&entries[i]) != 0 {
+			entryIndexes = append(entryIndexes, i)
+		}
+	}
+	if len(entryIndexes) == 0 {
+		return nil, nil
 	}
 	roots, err := f.getRoots(ctx)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	nestedIndexes, err := nested.selectCovered(ctx, entries, entryIndexes)
+	if err != nil {
+		return nil, err
+	}
+	query := lineageQuery{f, entries, getMask}
+	// The receipts of a nested root are not read.
+	if lineages, err = query.traceRoot(ctx, &copyRoot{evidence: evidenceStrong}, nestedIndexes); err != nil {
+		return nil, err
 	}
 	for _, root := range roots {
-		var lineages []lineage
-		for i := range entries {
-			if getMask(&entries[i])&(1<<root.destinationIndex) != 0 {
-				lineages = append(lineages, lineage{entry: &entries[i], entryIndex: i})
-			}
+		traced, err := query.traceRoot(ctx, root, entryIndexes)
+		if err != nil {
+			return nil, err
 		}
-		if err := visit(&root, lineages); err != nil {
-			return err
-		}
+		lineages = append(lineages, traced...)
 	}
-	return nil
+	return lineages, nil
 }
 
-// loadLineages reads the root's receipts into lineages, and then the histories of those that needsHistory selects.
-func (f *OriginalFinder) loadLineages(ctx context.Context, root *copyRoot, entries []manifest.Entry,
-	lineages []lineage, needsHistory func(*lineage) bool,
-) error {
-	keys := make([]string, len(lineages))
-	for i := range lineages {
-		keys[i] = root.prefix + lineages[i].entry.Key
+// A lineageQuery holds the arguments of listLineages.
+type lineageQuery struct {
+	*OriginalFinder
+	entries []manifest.Entry
+	getMask func(*manifest.Entry) uint32
+}
+
+func (q lineageQuery) traceRoot(ctx context.Context, root *copyRoot, entryIndexes []int) (flagged []lineage, _ error) {
+	receipts, evidence, err := q.lookupReceipts(ctx, root, entryIndexes)
+	if err != nil {
+		return nil, err
 	}
-	receipts, err := root.table.LookupKeys(ctx, keys)
-	if err := ignoreUnreadableReceipts(err); err != nil {
-		return err
-	}
-	for i := range receipts {
-		lineages[i].sourceReceipt = receipts[i]
-		lineages[i].namesDestination = slices.ContainsFunc(root.originIDs, receipts[i].IsCopyFrom)
-	}
-	var entryIndexes []int
-	for i := range lineages {
-		if needsHistory(&lineages[i]) {
-			entryIndexes = append(entryIndexes, lineages[i].entryIndex)
+	for destinationIndex, destination := range q.spec.GetDestinations() {
+		originIDs := listOriginIDs(q.spec.GetSource(), destination, root.prefix)
+		isOrigin := root.isCopyOf(originIDs)
+		var lineages []lineage
+		for i, entryIndex := range entryIndexes {
+			l := lineage{
+				entry: &q.entries[entryIndex], entryIndex: entryIndex, destinationIndex: destinationIndex,
+				sourceReceipt:    receipts[i],
+				namesDestination: receipts[i].IsOrdinaryDelivery() && slices.Contains(originIDs, receipts[i].SourceID),
+			}
+			mayBeCopy := l.selectFlag(evidence, isOrigin, false) != 0 || evidence == evidenceWeak && receipts[i].Key == ""
+			if mayBeCopy && q.getMask(l.entry)&(1<<destinationIndex) != 0 {
+				lineages = append(lineages, l)
+			}
+		}
+		if err := q.loadHistories(ctx, destinationIndex, lineages); err != nil {
+			return nil, err
+		}
+		isUnattributedOrigin := slices.ContainsFunc(lineages, func(l lineage) bool { return l.provesOrigin() })
+		for _, l := range lineages {
+			if l.flag = l.selectFlag(evidence, isOrigin, isUnattributedOrigin); l.flag != 0 {
+				flagged = append(flagged, l)
+			}
 		}
 	}
-	held, err := inspectEntries(ctx, f.destinations[root.destinationIndex], entries, entryIndexes,
+	return flagged, nil
+}
+
+// lookupReceipts returns the root's receipt of each entry at entryIndexes, and the evidence for those without one.
+func (q lineageQuery) lookupReceipts(ctx context.Context, root *copyRoot, entryIndexes []int,
+) ([]receipt.Receipt, copyEvidence, error) {
+	if root.table == nil {
+		return make([]receipt.Receipt, len(entryIndexes)), root.evidence, nil
+	}
+	keys := make([]string, len(entryIndexes))
+	for i, entryIndex := range entryIndexes {
+		keys[i] = root.prefix + q.entries[entryIndex].Key
+	}
+	receipts, err := root.table.LookupKeys(ctx, keys)
+	if err != nil {
+		return make([]receipt.Receipt, len(keys)), evidenceStrong, selectTransientError(err)
+	}
+	for i := range receipts {
+		if receipts[i].SourceID == q.sourceID {
+			receipts[i] = receipt.Receipt{}
+		}
+	}
+	return receipts, root.evidence, nil
+}
+
+// loadHistories asks the destination about each key of which the listing has found an object or a receipt.
+func (q lineageQuery) loadHistories(ctx context.Context, destinationIndex int, lineages []lineage) error {
+	var entryIndexes []int
+	for _, l := range lineages {
+		if l.entry.MayReplace || l.entry.NeedMask&(1<<destinationIndex) == 0 {
+			entryIndexes = append(entryIndexes, l.entryIndex)
+		}
+	}
+	held, err := inspectEntries(ctx, q.destinations[destinationIndex], q.entries, entryIndexes,
 		&wire.InspectObjectsRequest{HistoryOnly: true})
 	if err != nil {
-		return fmt.Errorf("read the history of keys at destination %d: %w", root.destinationIndex, err)
+		return fmt.Errorf("read the history of keys at destination %d: %w", destinationIndex, err)
 	}
 	for i := range lineages {
 		lineages[i].held = held[lineages[i].entryIndex]

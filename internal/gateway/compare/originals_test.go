@@ -39,9 +39,16 @@ func (f *fixture) newOriginalFinder() *OriginalFinder {
 	return NewOriginalFinder(swappedSpec, f.source, getAncestorStore, f.config.Destinations)
 }
 
+func (f *fixture) newNestedRoots() *NestedRoots { return NewNestedRoots(f.config.Work, "job", 1) }
+
 func (f *fixture) findOriginalMasks(entries ...manifest.Entry) []uint32 {
-	masks, err := f.newOriginalFinder().FindOriginalMasks(f.t.Context(), entries)
+	segment := manifest.Segment{Entries: entries}
+	found, err := f.newOriginalFinder().FindOriginals(f.t.Context(), f.newNestedRoots(), segment)
 	require.NoError(f.t, err)
+	masks := make([]uint32, len(entries))
+	for i := range entries {
+		masks[i] = found.Guards[i].GetCopiedBackMask()
+	}
 	return masks
 }
 
@@ -106,7 +113,7 @@ func TestCorruptCopyDoesNotReplaceItsOriginal(t *testing.T) {
 			f.writeReceiptFile(f.source, 0, stored)
 			entry.ExistingMask = 1
 			entries := []manifest.Entry{entry}
-			require.NoError(t, f.newOriginalFinder().protectOriginals(t.Context(), entries))
+			require.NoError(t, f.newOriginalFinder().protectOriginals(t.Context(), f.newNestedRoots(), entries))
 			require.Contains(t, entries[0].Failure, "--existing revert")
 		})
 	}

@@ -16,6 +16,8 @@ type Policy struct {
 	DeliversOnce, DeletesRemoved bool
 	// KeepsExisting makes every publication conditional on the absence of its key.
 	KeepsExisting bool
+	// Reverts means that the job treats an object with receipt.FlagFromCopy as an ordinary delivery.
+	Reverts bool
 	// IsSelected applies the globs. It is nil with a file list, because the job then does not show what its source
 	// lacks.
 	IsSelected func(key string) bool
@@ -37,6 +39,7 @@ func NewPolicy(spec *hopcopyv1.JobSpec, destinationIndex int) (Policy, error) {
 		SourceID:     receipt.ComputeSourceID(spec.GetSource()),
 		DeliversOnce: selected.GetDeliverOnce(), DeletesRemoved: selected.GetDeleteRemoved(),
 		KeepsExisting: selected.GetExisting().KeepsExisting(),
+		Reverts:       selected.GetExisting() == hopcopyv1.ExistingPolicy_EXISTING_POLICY_REVERT,
 	}
 	jobMatcher, jobErr := selection.Compile(selected)
 	ownMatcher, ownErr := selection.CompileDestination(spec.GetDestinations()[destinationIndex])
@@ -65,6 +68,11 @@ func mayBeConsumed(stored *receipt.Receipt) bool {
 // IsDeliveredOnce reports whether this job, or the one that wrote stored, lets the recipient take the object.
 func (p *Policy) IsDeliveredOnce(stored *receipt.Receipt) bool {
 	return p.DeliversOnce || stored.Flags&receipt.FlagDeliverOnce != 0
+}
+
+// MayBeOriginal reports whether the job must not delete the object of stored, or withdraw it once it is edited.
+func (p *Policy) MayBeOriginal(stored *receipt.Receipt) bool {
+	return stored.Flags&receipt.FlagCopiedBack != 0 || stored.Flags&receipt.FlagFromCopy != 0 && !p.Reverts
 }
 
 // listSkippedRanges returns the key ranges in which the job has no receipt to retire, and no copy to delete.

@@ -23,9 +23,10 @@ type Reconciler struct {
 	hasher       *hasher
 	destinations []Destination
 	layout       manifest.Layout
-	// selection is set for a listing, and originals for one that must not replace changed originals.
-	selection *hopcopyv1.Selection
-	originals *OriginalFinder
+	// selection is set for a listing, and the other two for one that must not replace changed originals.
+	selection   *hopcopyv1.Selection
+	originals   *OriginalFinder
+	nestedRoots *NestedRoots
 }
 
 // holding is what one destination holds of one entry.

@@ -51,7 +51,7 @@ func (r *InventoryServer) ListRemoved(
 			continue
 		}
 		entry := manifest.Absence{}.BuildEntry(strings.Clone(stored.Key))
-		isDeleted := r.policy.DeletesRemoved && stored.IsWrittenByJob()
+		isDeleted := r.policy.DeletesRemoved && stored.IsWrittenByJob() && !r.policy.MayBeOriginal(&stored)
 		if isOwn && (isDeleted || !r.policy.DeletesRemoved) {
 			entry.RemovedMask = 1
 		}

@@ -81,6 +81,8 @@ type Config struct {
 	selection *hopcopyv1.Selection
 	spec      *hopcopyv1.JobSpec
 	filters   []destinationFilter
+	// nestedRoots is set by Run.
+	nestedRoots *NestedRoots
 }
 
 // ApplySelection sets the lists, MatchCounter and PublishLast from a job's selection. It requires Checkpoint.
@@ -123,6 +125,7 @@ func Run(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	config.Salt = cmp.Or(config.Salt, rand.Uint64())
+	config.nestedRoots = NewNestedRoots(config.Work, config.JobID, config.Pass)
 	batches := config.reportOutsideLinks(config.applyDestinationRules(config.selectEntries()))
 	// With a checksum list, the listing may last until the source has been read.
 	if config.EmitSample != nil && config.Checkpoint.GetSegmentCount() == 0 && config.ChecksumList == nil {
@@ -132,6 +135,10 @@ func Run(ctx context.Context, config Config) error {
 	reconciler.selection = config.selection
 	if config.selection.GetExisting() == hopcopyv1.ExistingPolicy_EXISTING_POLICY_REPLACE {
 		reconciler.originals = NewOriginalFinder(config.spec, config.Source, config.GetAncestorStore, config.Destinations)
+		reconciler.nestedRoots = config.nestedRoots
+	}
+	if err := config.reportKeptOriginals(ctx, reconciler.originals); err != nil {
+		return err
 	}
 	matched := config.refuseLinksIntoDestinations(config.matchInventories(batches))
 	ranges := pipeline.Map(matched, maxPendingRangeCount, reconciler.reconcileRange)

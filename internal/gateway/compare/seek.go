@@ -97,9 +97,7 @@ func (l *sourceLister) listUntilGap(ctx context.Context, lastKey string, emit fu
 		default:
 			lastKey = object.Key
 		}
-		if isTransientKey(listed.Key) {
-			l.reportUnfinishedCopy(listed.Key)
-		} else if err := emit(listed); err != nil {
+		if err := l.emitObject(ctx, listed, emit); err != nil {
 			return "", err
 		}
 		keyCount++
@@ -111,6 +109,17 @@ func (l *sourceLister) listUntilGap(ctx context.Context, lastKey string, emit fu
 		}
 	}
 	return "", ctx.Err()
+}
+
+func (l *sourceLister) emitObject(ctx context.Context, listed listedObject, emit func(listedObject) error) error {
+	if err := l.nestedRoots.addKey(ctx, listed.Key); err != nil {
+		return err
+	}
+	if isTransientKey(listed.Key) {
+		l.reportUnfinishedCopy(listed.Key)
+		return nil
+	}
+	return emit(listed)
 }
 
 func (l *sourceLister) findGapEnd(key string) (seekKey string, isGap bool) {

@@ -43,9 +43,14 @@ func (d *Destination) completeUploads(ctx context.Context, target store.Store, p
 		upload := chunk.DecodeUpload(reference)
 		upload.KeepsExisting = d.policy.KeepsExisting
 		if request.GetMayReplace() {
-			upload.Guard = d.buildUploadGuard(upload.Source, pass.GetStartUnixNanos())
+			upload.Guard = d.buildUploadGuard(upload.Source, reference.GetOriginalGuard(), pass.GetStartUnixNanos())
 		}
-		group.Go(func() { errs[i] = d.completeUpload(ctx, upload, reference.GetChecksum(), results[i]) })
+		group.Go(func() {
+			published := publication{&upload.Source, &upload.KeepsExisting, &upload.Guard}
+			if errs[i] = d.protectOriginal(ctx, reference.GetOriginalGuard(), published); errs[i] == nil {
+				errs[i] = d.completeUpload(ctx, upload, reference.GetChecksum(), results[i])
+			}
+		})
 	}
 	group.Wait()
 	reply.ObjectErrors = map[uint32]*wire.DestinationError{}

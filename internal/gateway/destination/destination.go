@@ -156,7 +156,10 @@ func (d *Destination) HandleChunk(ctx context.Context, sealed []byte) ([]byte, e
 					opened.Objects[i].KeepsExisting = d.policy.KeepsExisting
 				}
 				if opened.MayReplace {
-					d.guardObjects(opened.Objects, opened.Token.GetPass().GetStartUnixNanos())
+					d.guardObjects(opened.Objects, opened.OriginalGuards, opened.Token.GetPass().GetStartUnixNanos())
+				}
+				if err := d.protectChunkOriginals(ctx, opened.Objects, opened.OriginalGuards); err != nil {
+					return err
 				}
 				return putObjects(ctx, writer, opened.Objects, reply)
 			})

@@ -179,7 +179,7 @@ func (r retirer) confirmMissing(ctx context.Context, key string) (bool, error) {
 }
 
 // retireSentinel makes stored a tombstone, and returns the version to delete, or "" for none.
-// It clears stored instead if the sentinel is another program's, and the job keeps existing objects.
+// It clears stored instead if the sentinel is an edited original, or another program's that the job keeps.
 func (r retirer) retireSentinel(ctx context.Context, entry *manifest.Entry, stored *receipt.Receipt,
 ) (store.Version, error) {
 	isRepublished := entry.RepublishedMask&r.destinationMask != 0
@@ -189,7 +189,7 @@ func (r retirer) retireSentinel(ctx context.Context, entry *manifest.Entry, stor
 	// Without a receipt in force, the listing has compared a republished sentinel with its source.
 	isCompared := isRepublished && (stored.Key == "" || stored.State.IsTombstone())
 	object, err := r.target.Stat(ctx, entry.Key)
-	if err == nil && r.policy.KeepsExisting && !isCompared {
+	if err == nil && (r.policy.KeepsExisting && !isCompared || r.policy.MayBeOriginal(stored)) {
 		var isOwn bool
 		if isOwn, err = r.hasRecordedContent(ctx, object, stored); err == nil && !isOwn {
 			*stored = receipt.Receipt{}

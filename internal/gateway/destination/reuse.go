@@ -32,6 +32,11 @@ func (d *Destination) copyObject(ctx context.Context, target store.Store, pass *
 		return outcome.WithClass(outcome.Fatal, err)
 	}
 	return d.writers.useWriter(ctx, func(writer store.Writer) error {
+		request := request
+		published := publication{&request.Source, &request.KeepsExisting, &request.Guard}
+		if err := d.protectOriginal(ctx, encoded.GetOriginalGuard(), published); err != nil {
+			return err
+		}
 		version, err := d.copier.CopyObject(ctx, target, writer, request)
 		switch {
 		case err == nil:
@@ -65,7 +70,7 @@ func (d *Destination) decodeCopyRequest(pass *wire.Pass, encoded *wire.CopyObjec
 		request.Attributes[string(pair[0])] = string(pair[1])
 	}
 	if entry.MayReplace {
-		request.Guard = d.buildUploadGuard(entry.Object, pass.GetStartUnixNanos())
+		request.Guard = d.buildUploadGuard(entry.Object, encoded.GetOriginalGuard(), pass.GetStartUnixNanos())
 	}
 	return request, nil
 }

@@ -55,6 +55,7 @@ func (u *upload) encodeReference() *wire.UploadReference {
 	}
 	reference := chunk.EncodeUpload(published)
 	tracker := u.sender.tracker
+	reference.OriginalGuard = tracker.originals.Guards[u.entryIndex]
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	if pinned := tracker.entries[u.entryIndex].Checksum; pinned != (checksum.Digest{}) {

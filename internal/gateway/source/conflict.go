@@ -1,6 +1,7 @@
 package source
 
-// With --existing skip or fail, a destination publishes only under an absent key. See journal/existing-objects.md.
+// With --existing skip or fail, and in place of an edited original, a destination publishes only under an absent key.
+// See journal/existing-objects.md.
 
 import (
 	"cmp"
@@ -25,8 +26,12 @@ func (t *Transfer) resolveConflicts(ctx context.Context) error {
 	if err := t.stores.reconciler.AdoptCopies(ctx, tracker.entries, tracker.getConflictMask); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	renewedMasks, err := t.renewReplacedVersions(ctx)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
 	for entryIndex := range tracker.conflictMasks {
-		for index := range bitmask.IterateIndexes(tracker.getConflictMask(entryIndex)) {
+		for index := range bitmask.IterateIndexes(tracker.getConflictMask(entryIndex) &^ renewedMasks[entryIndex]) {
 			tracker.recordError(entryIndex, 1<<index, t.source.destinations[index].annotateError(errOtherContent))
 		}
 	}

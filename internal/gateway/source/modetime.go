@@ -21,7 +21,7 @@ func updateAdoptedCopies(
 	entryIndexes := make([][]int, len(requests))
 	for entryIndex := range t.entries {
 		entry := &t.entries[entryIndex]
-		for index := range bitmask.IterateIndexes(entry.ModeTimeMask) {
+		for index := range bitmask.IterateIndexes(entry.ModeTimeMask &^ t.originals.KeptMasks[entryIndex]) {
 			adopted := manifest.Entry{Object: entry.Object}
 			adopted.MarkVerified(index, entry.VerifiedVersions[index], entry.Checksum)
 			requests[index].Entries = append(requests[index].Entries, adopted)

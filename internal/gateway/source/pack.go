@@ -118,8 +118,9 @@ func (s *chunkSender) readPack(ctx context.Context, plan chunkPlan, content []by
 		entryIndexes = append(entryIndexes, entryIndex)
 	}
 	return chunk.Body{
-		Objects:    objects[:len(entryIndexes)],
-		MayReplace: slices.ContainsFunc(entryIndexes, s.tracker.mayReplace),
+		Objects:        objects[:len(entryIndexes)],
+		MayReplace:     slices.ContainsFunc(entryIndexes, s.tracker.mayReplace),
+		OriginalGuards: s.tracker.listOriginalGuards(entryIndexes),
 	}, entryIndexes
 }
 

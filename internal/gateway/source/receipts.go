@@ -3,6 +3,7 @@ package source
 import (
 	"cmp"
 
+	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -14,17 +15,13 @@ type receiptBuilder struct {
 	segmentIndex uint64
 	tracker      *tracker
 	run          receipt.RunSuffix
-	// originalMasks holds, by entry index, the destinations that the object was copied from.
-	originalMasks []uint32
 	// listedVerifiedMasks holds, by entry index, the destinations at which the listing found a copy to adopt.
 	listedVerifiedMasks []uint32
 }
 
 // newReceiptBuilder must be called before any entry of segment is published.
-func newReceiptBuilder(
-	config *Config, segmentIndex uint64, segment manifest.Segment, t *tracker, originalMasks []uint32,
-) *receiptBuilder {
-	b := &receiptBuilder{config: config, segmentIndex: segmentIndex, tracker: t, originalMasks: originalMasks}
+func newReceiptBuilder(config *Config, segmentIndex uint64, segment manifest.Segment, t *tracker) *receiptBuilder {
+	b := &receiptBuilder{config: config, segmentIndex: segmentIndex, tracker: t}
 	if segment.PublishLast {
 		b.run = receipt.FormatSentinelRun(segment.Depth, false)
 	} else if segment.IsReuse {
@@ -57,7 +54,8 @@ func (b *receiptBuilder) listReceipts(destinationIndex int) []receipt.Receipt {
 			continue
 		}
 		adoptedMask := b.listedVerifiedMasks[i]
-		if b.config.Assignment.GetSpec().GetSelection().GetExisting().KeepsExisting() {
+		originalFlags := compare.GetOriginalFlags(b.tracker.originals.Guards[i], destinationIndex)
+		if originalFlags != 0 || b.config.Assignment.GetSpec().GetSelection().GetExisting().KeepsExisting() {
 			// Another program may have written an equal object after the listing. Other jobs would have replaced it.
 			adoptedMask |= entry.VerifiedMask &^ entry.OwnCopyMask
 		}
@@ -69,9 +67,7 @@ func (b *receiptBuilder) listReceipts(destinationIndex int) []receipt.Receipt {
 		} else if entry.ReuseMask&(1<<destinationIndex) != 0 {
 			r.Flags = receipt.FlagReused
 		}
-		if b.originalMasks[i]&(1<<destinationIndex) != 0 {
-			r.Flags |= receipt.FlagCopiedBack
-		}
+		r.Flags |= originalFlags
 		receipts = append(receipts, r)
 	}
 	return receipts

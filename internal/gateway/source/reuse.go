@@ -48,11 +48,13 @@ func (c *destinationClient) MatchSample(ctx context.Context, request *wire.Match
 
 // copyObject returns the version of the published object, or "" if its origin lacks the content.
 func (c *destinationClient) copyObject(ctx context.Context, entry *manifest.Entry, attributes store.Attributes,
+	original *wire.OriginalGuard,
 ) (store.Version, error) {
 	reduced := manifest.Entry{Object: entry.Object, NeedMask: 1 << c.index, MayReplace: entry.MayReplace}
 	reduced.Reuse(c.index, entry.Origins[c.index], entry.Checksum)
 	request := &wire.CopyObjectRequest{
-		Segment: manifest.EncodeSegment(manifest.Segment{Entries: []manifest.Entry{reduced}}),
+		Segment:       manifest.EncodeSegment(manifest.Segment{Entries: []manifest.Entry{reduced}}),
+		OriginalGuard: original,
 	}
 	for name, value := range attributes {
 		request.Attributes = append(request.Attributes, []byte(name), []byte(value))
@@ -119,7 +121,7 @@ func (c segmentCopier) copyEntry(ctx context.Context, entryIndex int) error {
 		if mask&(1<<index) == 0 {
 			return nil
 		}
-		version, err := destinations[index].copyObject(ctx, entry, attributes)
+		version, err := destinations[index].copyObject(ctx, entry, attributes, c.tracker.originals.Guards[entryIndex])
 		if version != "" {
 			c.tracker.recordPublished(entryIndex, index, version)
 		}

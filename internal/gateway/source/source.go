@@ -80,6 +80,7 @@ type Source struct {
 	transcodedBytes         atomic.Int64
 	loadingBytes            atomic.Int64
 	topologyEpoch           atomic.Uint64
+	nestedRoots             nestedRootCache
 }
 
 type stores struct {

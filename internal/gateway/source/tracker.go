@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -22,6 +23,8 @@ type tracker struct {
 	abortTransfer func(error)
 	// demandMasks holds, by entry index, the destinations for which the plan counts the entry.
 	demandMasks []uint32
+	// originals changes only while no operation is open.
+	originals compare.Originals
 
 	mutex   sync.Mutex
 	entries []manifest.Entry

@@ -77,14 +77,19 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResul
 	}
 	dispatchCtx, t.stopDispatch = context.WithCancelCause(dispatchCtx)
 	defer t.stopDispatch(nil)
-	originalMasks, err := t.stores.originals.FindOriginalMasks(dispatchCtx, segment.Entries)
+	originals, err := t.findOriginals(dispatchCtx, segment)
 	if err != nil {
 		return nil, err
+	}
+	if segment.IsWithdrawal {
+		for entryIndex, keptMask := range originals.KeptMasks {
+			segment.Entries[entryIndex].RetireMask &^= keptMask
+		}
 	}
 	if err := retireReceipts(dispatchCtx, t.source.destinations, t.task.GetIndex(), segment); err != nil {
 		return nil, err
 	}
-	t.initializeParts(segment, originalMasks, ctx.Done())
+	t.initializeParts(segment, originals, ctx.Done())
 	if result, err := t.sendAndHashEntries(ctx, dispatchCtx); result != nil || err != nil {
 		return result, err
 	}
@@ -95,11 +100,12 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResul
 }
 
 // initializeParts creates the parts that depend on the task's segment. aborted ends the open deliveries.
-func (t *Transfer) initializeParts(segment manifest.Segment, originalMasks []uint32, aborted <-chan struct{}) {
+func (t *Transfer) initializeParts(segment manifest.Segment, originals compare.Originals, aborted <-chan struct{}) {
 	s := t.source
 	t.tracker = newTracker(segment.Entries, t.task.GetDependencyFailure(), t.stopDispatch)
+	t.tracker.originals = originals
 	t.hashing = newInPlaceHashing(segment.Entries)
-	t.receipts = newReceiptBuilder(&s.config, t.task.GetIndex(), segment, t.tracker, originalMasks)
+	t.receipts = newReceiptBuilder(&s.config, t.task.GetIndex(), segment, t.tracker)
 	t.completer = newCompleter(s.destinations, t.tracker, t.receipts,
 		units.Bytes(t.task.GetPayloadBytes()) <= maxDeferringChunkCount*s.layout.ChunkBytes)
 	t.sender = &chunkSender{

@@ -70,7 +70,12 @@ const (
 	FlagDeleting
 	// FlagOwnCopy means that an adopted object was written by a job from the same source.
 	FlagOwnCopy
+	// FlagFromCopy means that the job's source is itself a copy, so the object may be an original.
+	FlagFromCopy
 )
+
+// OriginalFlags marks an object that counts as an original.
+const OriginalFlags = FlagCopiedBack | FlagFromCopy
 
 // SourceID identifies the location of a source. It is empty in a receipt of format version 1.
 type SourceID string
@@ -119,6 +124,9 @@ func SetJobFields(receipts []Receipt, jobID string, spec *hopcopyv1.JobSpec) {
 func (r *Receipt) IsCopyFrom(sourceID SourceID) bool {
 	return r.SourceID == sourceID && r.Flags&FlagCopiedBack == 0
 }
+
+// IsOrdinaryDelivery reports whether the receipt describes an object that is known to be no original.
+func (r *Receipt) IsOrdinaryDelivery() bool { return r.Key != "" && r.Flags&OriginalFlags == 0 }
 
 // IsWrittenByJob reports whether a job from the receipt's source is known to have written the object.
 func (r *Receipt) IsWrittenByJob() bool { return r.Flags&FlagAdopted == 0 || r.Flags&FlagOwnCopy != 0 }

@@ -158,7 +158,7 @@ func (s *Store) ListMetadata(_ context.Context, directory string) iter.Seq2[stri
 // GetMetadataNames returns the sorted names of the metadata files below directory.
 func (s *Store) GetMetadataNames(directory string) []string {
 	return slices.DeleteFunc(sortKeys(s, s.metadata), func(name string) bool {
-		return !strings.HasPrefix(name, directory+"/")
+		return directory != "" && !strings.HasPrefix(name, directory+"/")
 	})
 }
 

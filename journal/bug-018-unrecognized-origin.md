@@ -1,0 +1,18 @@
+# Swapped arguments destroyed originals whenever the origin was not recognized
+
+- **Found by:** A model testing the product.
+- **Symptom:** With a renamed origin, another region or endpoint, a real bucket on a local cluster, the parent of the copies,
+  unreadable receipts or a restored copy of c4617ce, a swapped job replaced edits, deleted restored files and was `done`.
+- **Cause:** An original was protected only if a readable receipt named the destination. Every miss and every read error meant
+  "replace".
+- **Fix:** The burden of proof is reversed. If the source is a copy, only a receipt of an ordinary delivery from it permits a free
+  replacement. Other receipts get `FlagFromCopy`, also in intents. The listing records the copies below the source in the work
+  store. Recognition remains, but only to tell `FlagCopiedBack`, which keeps the origin an ordinary source, from the new flag.
+- **Rejected:** One flag for both cases: the end of a chain would look like an origin, and a job from it would overwrite the
+  middle. Probing each directory for `.hopcopy`: one request per directory in a bucket. More spellings of the origin: each leaves
+  another miss.
+- **Cost:** A chain, or a source that also receives deliveries, needs `--existing revert` to repair or delete. Its tasks ask for
+  the history of each existing key. Each source gateway lists the work store once per pass, and the metadata of each ancestor in a
+  bucket. The limits are in docs/selection.md.
+- **Test:** `test/e2e/originals_test.go`. `TestCopyOfACopyIsRepairedAndDeletedOnlyWithRevert` now expects a refusal before its
+  repair, because a restore has the same inputs.
