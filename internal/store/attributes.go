@@ -13,6 +13,10 @@ const (
 	// ModTimeAttribute is the user metadata "mtime", in which rclone and s3fs keep a file's modification time.
 	ModTimeAttribute       = "-mtime"
 	gsutilModTimeAttribute = "-goog-reserved-file-mtime"
+	// DispositionAttribute is Content-Disposition.
+	DispositionAttribute = "d"
+	// CacheControlAttribute is Cache-Control.
+	CacheControlAttribute = "c"
 )
 
 // ParseModTime reads decimal seconds or RFC 3339, whichever convention the object's writer had.
@@ -35,9 +39,22 @@ func (a Attributes) RestoreModTime(object *Object) {
 	}
 }
 
-// EncodeHeaderValue applies RFC 2047, as S3 does, to a value that is not printable ASCII.
-func EncodeHeaderValue(value string) string {
-	return mime.QEncoding.Encode("UTF-8", strings.Trim(value, " \t"))
+// CacheControlOmitter is implemented by a Store that may not report the Cache-Control of its objects.
+type CacheControlOmitter interface{ OmitsCacheControl() bool }
+
+// EncodeHeaderValue returns a value that is not printable ASCII in the form of RFC 2047, as S3 does. The file name of a
+// Content-Disposition gets that of RFC 6266 instead.
+func EncodeHeaderValue(attribute, value string) string {
+	value = strings.Trim(value, " \t")
+	encoded := mime.QEncoding.Encode("UTF-8", value)
+	if encoded == value || attribute != DispositionAttribute {
+		return encoded
+	}
+	dispositionType, parameters, err := mime.ParseMediaType(value)
+	if err != nil {
+		return encoded
+	}
+	return cmp.Or(mime.FormatMediaType(dispositionType, parameters), encoded)
 }
 
 // ComputeHash returns zero for a file. It ignores the content types that providers give to an object without one,
@@ -54,7 +71,7 @@ func (a Attributes) ComputeHash() uint64 {
 	for name, value := range a {
 		isDefault := value == "application/octet-stream" || value == "binary/octet-stream"
 		if !isDefault && (name != ModTimeAttribute || !hasModTime) {
-			sum += xxhash.Sum64String(name + "\x00" + EncodeHeaderValue(value))
+			sum += xxhash.Sum64String(name + "\x00" + EncodeHeaderValue(name, value))
 		}
 	}
 	return sum | 1

@@ -100,7 +100,7 @@ func (o *objectCopy) findPublished(ctx context.Context) (store.Version, error) {
 	if err != nil {
 		return "", err
 	}
-	attributes, err := o.target.ReadRange(ctx, published, 0, make([]byte, 1))
+	attributes, err := o.target.ReadRange(ctx, published, 0, nil)
 	if err != nil || attributes != nil && o.Source.Mode == 0 && attributes.ComputeHash() != o.Attributes.ComputeHash()|1 {
 		return "", err
 	}

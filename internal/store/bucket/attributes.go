@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -17,8 +19,8 @@ const (
 	ContentType        = "t"
 	ContentEncoding    = "e"
 	ContentLanguage    = "l"
-	ContentDisposition = "d"
-	CacheControl       = "c"
+	ContentDisposition = store.DispositionAttribute
+	CacheControl       = store.CacheControlAttribute
 	userMetadataPrefix = "-"
 )
 
@@ -97,8 +99,10 @@ func (r *root) convertAttributes(source store.Object, attributes store.Attribute
 	}
 	totalBytes := 0
 	for name, value := range converted {
-		if r.conventions.HasHeaderMetadata {
-			converted[name] = store.EncodeHeaderValue(value)
+		// Amazon S3 fails the signature of a header outside ASCII, which a compatible server stores as it is.
+		isStorable := r.isCompatible && name == ContentDisposition && httpguts.ValidHeaderFieldValue(value)
+		if r.conventions.HasHeaderMetadata && !isStorable {
+			converted[name] = store.EncodeHeaderValue(name, value)
 		}
 		totalBytes += len(name) + len(converted[name])
 	}

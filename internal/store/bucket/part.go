@@ -65,10 +65,13 @@ func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Pa
 	}
 	batch := w.enterBatch(w.formatUploadDirectory(upload))
 	label := PartLabel{Index: int(part.Offset / upload.PartSize), Digest: part.Digest}
-	shared, err := w.stagePart(requestCtx, batch, upload, label, content)
-	if errors.Is(err, store.ErrNotFound) {
-		shared, err = w.stagePart(requestCtx, batch, upload, label, content)
-	}
+	var shared *Upload
+	err = w.runKeyRequest(ctx, upload.Source.Key, func() (err error) {
+		if shared, err = w.stagePart(requestCtx, batch, upload, label, content); errors.Is(err, store.ErrNotFound) {
+			shared, err = w.stagePart(requestCtx, batch, upload, label, content)
+		}
+		return err
+	})
 	if bodyErr := body.Close(); bodyErr != nil {
 		err = fmt.Errorf("%q: %w", upload.Source.Key, bodyErr)
 	}

@@ -17,17 +17,46 @@ var errObjectDenied = errors.New("access to the object is denied")
 
 // An objectReader downloads data objects, and checks them against the provider's checksums.
 type objectReader struct {
-	root *root
-	tags tagClassifier
+	root   *root
+	tags   tagClassifier
+	faults keyFaultDetector
 }
 
 // ReadRange implements store.Store.
 func (r *objectReader) ReadRange(ctx context.Context, object store.Object, offset units.Bytes, content []byte,
 ) (store.Attributes, error) {
-	if len(content) == 0 && object.Size > 0 && object.ValidateRange(offset, 0) == nil {
-		return r.ReadRange(ctx, object, 0, make([]byte, 1)) // HTTP has no empty range.
+	if len(content) == 0 && object.ValidateRange(offset, 0) == nil {
+		return r.readAttributes(ctx, object)
 	}
 	attributes, _, err := r.readThroughBlock(ctx, object, offset, units.Bytes(len(content)), content, nil)
+	return attributes, err
+}
+
+// CacheControlReader is implemented by a Client whose downloads do not show an object's Cache-Control.
+type CacheControlReader interface {
+	// ReadCacheControl returns the stored value of object.Version, or "".
+	ReadCacheControl(ctx context.Context, object store.Object) (string, error)
+}
+
+// OmitsCacheControl implements store.CacheControlOmitter.
+func (r *objectReader) OmitsCacheControl() bool {
+	_, needsRequest := r.root.client.(CacheControlReader)
+	return needsRequest && r.root.requester.IsSource()
+}
+
+// readAttributes returns those of a source as a download has them, and those of a copy in full.
+func (r *objectReader) readAttributes(ctx context.Context, object store.Object) (store.Attributes, error) {
+	length := min(object.Size, 1) // HTTP has no empty range.
+	attributes, _, err := r.readThroughBlock(ctx, object, 0, length, make([]byte, length), nil)
+	reader, needsRequest := r.root.client.(CacheControlReader)
+	if err != nil || !needsRequest || r.OmitsCacheControl() {
+		return attributes, err
+	}
+	object.Key = r.root.prefix + object.Key
+	value, err := reader.ReadCacheControl(ctx, object)
+	if value != "" {
+		attributes[CacheControl] = value
+	}
 	return attributes, err
 }
 
@@ -67,7 +96,7 @@ func (r *objectReader) readThroughBlock(
 		return nil, false, err
 	}
 	check := newDownloadCheck(r.root.prefix+object.Key, object, offset, length)
-	err = r.root.client.GetObject(ctx, check.request, func(download Download) error {
+	readDownload := func(download Download) error {
 		attributes = download.Attributes
 		if download.Checksum.IsPresumed && r.tags.skipsComparison() {
 			download.Checksum = ProviderChecksum{}
@@ -78,7 +107,9 @@ func (r *objectReader) readThroughBlock(
 				return err
 			}, consume)
 		})
-	})
+	}
+	send := func() error { return r.root.client.GetObject(ctx, check.request, readDownload) }
+	err = r.faults.runRequest(object.Key, send, func() error { return r.probeReads(ctx, object.Key) })
 	bareKey, isDirectory := strings.CutSuffix(object.Key, "/")
 	if isDirectory && r.root.conventions.HasBareMarkers &&
 		(errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged)) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
@@ -48,6 +49,7 @@ type Requester struct {
 	admit                     store.AdmitFunc
 	payForListing             func(context.Context, units.Bytes) error
 	throttle                  *throttle
+	retryTimeout              time.Duration
 	readHealth, writeHealth   health
 	validator                 validator
 	credentials               credentialCache
@@ -72,12 +74,15 @@ type attempt struct {
 	request                   Request
 	credential                *store.Credential
 	hasUsedKey, hasPaidKeyFee bool
-	admissionErr              error
-	watchdog                  watchdog
+	// status is that of the response, or zero without one.
+	status       int
+	admissionErr error
+	watchdog     watchdog
 }
 
 func newRequester(options store.Options) *Requester {
 	r := &Requester{admit: options.Admit, throttle: newThrottle(), settings: options.Settings, fees: options.Fees}
+	r.retryTimeout = outageTimeout
 	r.isKeyBilled.Store(options.Fees.Key > 0)
 	r.validator.isSource = options.IsSource
 	r.HTTPClient = newHTTPClient(r.admitRequest)
@@ -116,7 +121,7 @@ func SendRequest[T any](ctx context.Context, r *Requester, request Request, send
 func (r *Requester) RunRequest(ctx context.Context, request Request, send func(context.Context) error) error {
 	var previousErr error
 	var denials denialHistory
-	return retry.RunAttempts(ctx, outageTimeout, func() error {
+	return retry.RunAttempts(ctx, r.retryTimeout, func() error {
 		admissionErr, err := r.runAttempt(ctx, request, &denials, send)
 		if admissionErr != nil && previousErr != nil {
 			return backoff.Permanent(fmt.Errorf("%w after: %w", admissionErr, previousErr))
@@ -155,7 +160,11 @@ func (r *Requester) runAttempt(
 		health.recordStall(current.watchdog.timeout)
 		err = fmt.Errorf("%q: %w for %v", request.Name, errStalled, current.watchdog.timeout)
 	} else if err != nil {
-		err = convertError(request.Name, r.ClassifyError(err), err)
+		class := r.ClassifyError(err)
+		if class == nil && current.status == http.StatusInternalServerError {
+			class = errInternal
+		}
+		err = convertError(request.Name, class, err)
 	}
 	if isUnanswered, isDeletion := ctx.Value(deletionKey{}).(*atomic.Bool); isDeletion && retry.IsTransient(err) {
 		isUnanswered.Store(true)

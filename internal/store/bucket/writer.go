@@ -39,6 +39,7 @@ type writer struct {
 	deletions   *deletionRegistry
 	permissions permissionNames
 	fence       *writerFence
+	faults      keyFaultDetector
 
 	jobID, gatewayID string
 	openTime         time.Time
@@ -138,7 +139,6 @@ func (w *writer) writeObject(ctx context.Context, object store.WholeObject, prec
 	return version, err
 }
 
-// isEqualCopy does not compare Cache-Control, which Cloud Storage does not report.
 func (w *writer) isEqualCopy(
 	ctx context.Context, existing store.Object, digest checksum.Digest, expected store.Attributes,
 ) bool {
@@ -150,8 +150,6 @@ func (w *writer) isEqualCopy(
 		return true
 	}
 	actual, err := w.reader.ReadRange(ctx, existing, 0, nil)
-	delete(expected, CacheControl)
-	delete(actual, CacheControl)
 	return err == nil && actual.ComputeHash() == expected.ComputeHash()
 }
 
@@ -244,7 +242,11 @@ func (w *writer) writeConditionally(ctx context.Context, p *publication) error {
 		return nil
 	}
 	precondition := cmp.Or(p.observed, VersionAbsent)
-	version, err := p.write(ctx, precondition)
+	var version store.Version
+	err := w.runKeyRequest(ctx, p.key, func() (err error) {
+		version, err = p.write(ctx, precondition)
+		return err
+	})
 	if errors.Is(err, store.ErrChanged) || errors.Is(err, store.ErrNotFound) && precondition != VersionAbsent {
 		w.statFirstRemaining.Store(statFirstCount)
 		p.failedVersions = append(p.failedVersions, precondition)

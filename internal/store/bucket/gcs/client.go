@@ -168,6 +168,16 @@ func (c *client) ReadCRC(ctx context.Context, object store.Object) (checksum.CRC
 	return checksum.CRC32C.DecodeSum(crc), nil
 }
 
+// ReadCacheControl implements bucket.CacheControlReader.
+func (c *client) ReadCacheControl(ctx context.Context, object store.Object) (string, error) {
+	call := c.api.Objects.Get(c.bucketName, object.Key).Fields("cacheControl")
+	described, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(object.Key, 0),
+		func(ctx context.Context) (*storage.Object, error) {
+			return call.IfGenerationMatch(parseGeneration(object.Version)).Context(ctx).Do()
+		})
+	return bucket.Dereference(described).CacheControl, err
+}
+
 // GetObject uses the XML API, because a download through the JSON API needs a second request for the user metadata.
 func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consume func(bucket.Download) error) error {
 	// Without Accept-Encoding, the server decompresses an object that is stored with Content-Encoding: gzip.

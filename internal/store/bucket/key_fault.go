@@ -1,0 +1,77 @@
+package bucket
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// maxKeyFaultCount is the number of keys that may fail without a success in between. More are an outage.
+const maxKeyFaultCount = 16
+
+// errInternal marks a response with status 500.
+var errInternal = errors.New("internal server error")
+
+// A keyFaultDetector tells a key that always gets status 500 from an outage of one kind of request.
+type keyFaultDetector struct{ faultCount atomic.Int64 }
+
+// runRequest calls send, which has its own retries. If those end with status 500 twice, and probe succeeds after each
+// time, the result is a *store.ObjectError of key. The second round covers an outage that has ended before the probe.
+func (d *keyFaultDetector) runRequest(key string, send, probe func() error) error {
+	for roundCount := 1; ; roundCount++ {
+		err := send()
+		if err == nil && d.faultCount.Load() != 0 {
+			d.faultCount.Store(0)
+		}
+		if !errors.Is(err, store.ErrOutage) || !errors.Is(err, errInternal) || probe() != nil {
+			return err
+		}
+		if roundCount < 2 {
+			continue
+		}
+		if d.faultCount.Add(1) > maxKeyFaultCount {
+			return err
+		}
+		response, _ := errors.AsType[sanitizedError](err)
+		return &store.ObjectError{Key: key, Err: fmt.Errorf("the server fails each request for this key only: %w", response)}
+	}
+}
+
+// probeReads reads one byte of a data object other than key.
+func (r *objectReader) probeReads(ctx context.Context, key string) error {
+	page, err := r.root.client.ListPage(ctx, ListRequest{Prefix: r.root.prefix})
+	if err != nil {
+		return err
+	}
+	objects := slices.DeleteFunc(page.Objects, func(object store.Object) bool {
+		return object.Key == r.root.prefix+key || object.Size == 0 || object.Class == store.ClassOffline
+	})
+	if len(objects) == 0 {
+		return store.ErrNotFound
+	}
+	// The choice is random, so that a second faulty object does not always fail the probe.
+	object := objects[mathrand.IntN(len(objects))]
+	check := newDownloadCheck(object.Key, object, 0, 1)
+	return r.root.client.GetObject(ctx, check.request, func(Download) error { return nil })
+}
+
+// runKeyRequest is keyFaultDetector.runRequest for a write of key.
+func (w *writer) runKeyRequest(ctx context.Context, key string, send func() error) error {
+	return w.faults.runRequest(key, send, func() error { return w.probeWrites(ctx) })
+}
+
+// probeWrites writes and deletes a file with the settings of a data object.
+func (w *writer) probeWrites(ctx context.Context) error {
+	name := joinName(stagingDirectory, w.jobID, rand.Text(), "probe")
+	target := Target{Name: w.root.getMetadataPrefix() + name, IsData: true}
+	if _, err := w.root.client.PutObject(ctx, target, []byte{0}); err != nil {
+		return err
+	}
+	return w.metadata.deleteFile(ctx, name)
+}
