@@ -102,8 +102,11 @@ type ListInventoryResponse struct {
 	NewestRunStart int64 `protobuf:"varint,5,opt,name=newest_run_start,json=newestRunStart,proto3" json:"newest_run_start,omitempty"`
 	// A lower bound on the keys after last_key whose receipts a job may retire. It is empty if there are none.
 	NextReceiptKey []byte `protobuf:"bytes,6,opt,name=next_receipt_key,json=nextReceiptKey,proto3" json:"next_receipt_key,omitempty"`
+	// Bit i%8 of byte i/8 means that the job cannot update the modes of fingerprint i: the recipient has taken that object,
+	// or it is another program's. Trailing zero bytes are omitted.
+	ImmutableBitmap []byte `protobuf:"bytes,7,opt,name=immutable_bitmap,json=immutableBitmap,proto3" json:"immutable_bitmap,omitempty"`
 	// The keys in the page's range that have a receipt but no object, if the job may retire that receipt.
-	// Each element has the format of a manifest segment.
+	// Each element has the format of a manifest segment, with the source versions of the receipts.
 	MissingObjects [][]byte `protobuf:"bytes,20,rep,name=missing_objects,json=missingObjects,proto3" json:"missing_objects,omitempty"`
 	// The subdirectories that other jobs of the cluster own, as key prefixes.
 	CededPrefixes [][]byte `protobuf:"bytes,21,rep,name=ceded_prefixes,json=cededPrefixes,proto3" json:"ceded_prefixes,omitempty"`
@@ -183,6 +186,13 @@ func (x *ListInventoryResponse) GetNextReceiptKey() []byte {
 	return nil
 }
 
+func (x *ListInventoryResponse) GetImmutableBitmap() []byte {
+	if x != nil {
+		return x.ImmutableBitmap
+	}
+	return nil
+}
+
 func (x *ListInventoryResponse) GetMissingObjects() [][]byte {
 	if x != nil {
 		return x.MissingObjects
@@ -207,7 +217,7 @@ type ListRemovedRequest struct {
 	Salt    uint64 `protobuf:"fixed64,3,opt,name=salt,proto3" json:"salt,omitempty"`
 	// The hashes of the source's keys in the range. Keys that the inventory lacks may be omitted.
 	KeyHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
-	// Also return the objects whose receipts name no source.
+	// Also return the objects whose receipts name no source, and the source version of each receipt.
 	IncludesUnattributed bool `protobuf:"varint,5,opt,name=includes_unattributed,json=includesUnattributed,proto3" json:"includes_unattributed,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -913,14 +923,15 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\vstart_after\x18\x01 \x01(\fR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04salt\x18\x03 \x01(\x06R\x04salt\"\xcd\x03\n" +
+	"\x04salt\x18\x03 \x01(\x06R\x04salt\"\xf8\x03\n" +
 	"\x15ListInventoryResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x01(\fR\ffingerprints\x12\x19\n" +
 	"\blast_key\x18\x02 \x01(\fR\alastKey\x12.\n" +
 	"\x13has_orphan_receipts\x18\x03 \x01(\bR\x11hasOrphanReceipts\x12^\n" +
 	"\x0fdirectory_modes\x18\x04 \x03(\v25.hopcopy.v1.ListInventoryResponse.DirectoryModesEntryR\x0edirectoryModes\x12(\n" +
 	"\x10newest_run_start\x18\x05 \x01(\x03R\x0enewestRunStart\x12(\n" +
-	"\x10next_receipt_key\x18\x06 \x01(\fR\x0enextReceiptKey\x12'\n" +
+	"\x10next_receipt_key\x18\x06 \x01(\fR\x0enextReceiptKey\x12)\n" +
+	"\x10immutable_bitmap\x18\a \x01(\fR\x0fimmutableBitmap\x12'\n" +
 	"\x0fmissing_objects\x18\x14 \x03(\fR\x0emissingObjects\x12%\n" +
 	"\x0eceded_prefixes\x18\x15 \x03(\fR\rcededPrefixes\x1aA\n" +
 	"\x13DirectoryModesEntry\x12\x10\n" +

@@ -179,6 +179,23 @@ func visitLeaves(path string, value any, visit func(path string, value any)) {
 func (f releasedFixture) requireResumable(paused harness.Job) {
 	job := fetchDocument[harness.Job](f.fixture, 0, "job", "resume", paused.ID)
 	require.Greater(f.t, job.SpentUSD, paused.SpentUSD)
+	f.requireCompleteCopies(job)
+}
+
+// requireResumableWithLostEdit is requireResumable for a job that remembers the edit of m-failed, which left the source
+// before it was copied. The next job sends only the sentinel, which that failure has withheld.
+func (f releasedFixture) requireResumableWithLostEdit(paused harness.Job) {
+	job := fetchDocument[harness.Job](f.fixture, 1, "job", "resume", paused.ID)
+	require.Regexp(f.t, `^1 of 9 objects failed.*"m-failed".*disappeared`, job.Reason)
+	require.Greater(f.t, job.SpentUSD, paused.SpentUSD)
+	job = f.runCopy(0, "--max-cost", "1")
+	for _, destination := range job.Destinations {
+		require.EqualValues(f.t, 1, destination.ObjectsNeeded)
+	}
+	f.requireCompleteCopies(job)
+}
+
+func (f releasedFixture) requireCompleteCopies(job harness.Job) {
 	for _, destination := range f.destinations {
 		fetchDocument[verification](f.fixture, 0, "verify", destination)
 		require.NoError(f.t, os.Remove(filepath.Join(destination, "m-failed"))) // The source no longer has it.
@@ -220,7 +237,7 @@ func TestReleasedPausedJobOpensAndResumes(t *testing.T) {
 	f.requireReleasedOutput("invoice", "cluster", "invoice", "--job", paused.ID)
 
 	f.truncateLargeFiles()
-	f.requireResumable(paused)
+	f.requireResumableWithLostEdit(paused)
 }
 
 func TestReleasedSpendMarkRestoresAJobWithoutRecords(t *testing.T) {

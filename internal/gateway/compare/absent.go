@@ -2,10 +2,8 @@ package compare
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"slices"
-	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -43,38 +41,6 @@ func (c *Config) addAbsentKeys(ranges pipeline.Stream[*keyRange]) pipeline.Strea
 		m.failedPrefixes = manifest.ReadFailedPrefixes(c.Checkpoint)
 		return ranges(ctx, func(matched *keyRange) error { return m.mergeRange(ctx, matched) })
 	}
-}
-
-// listPreviouslyNeeded streams the objects after the checkpoint that the previous pass had to copy, except sentinels.
-func (c *Config) listPreviouslyNeeded(ctx context.Context, emit func(manifest.Entry) error) error {
-	if c.Pass <= 1 {
-		return nil
-	}
-	startAfter := string(c.Checkpoint.GetLastKey())
-	// The keys of a segment of reused entries interleave with those of the segment before it.
-	var needed []manifest.Entry
-	flush := func() error {
-		slices.SortFunc(needed, func(a, b manifest.Entry) int { return strings.Compare(a.Key, b.Key) })
-		err := pipeline.StreamSlice(needed)(ctx, emit)
-		needed = nil
-		return err
-	}
-	var isAfterReuse bool
-	err := manifest.StreamPass(c.Work, c.JobID, c.Pass-1)(ctx, func(segment manifest.Segment) (err error) {
-		if !segment.IsReuse || isAfterReuse {
-			err = flush()
-		}
-		isAfterReuse = segment.IsReuse
-		needed = append(needed, slices.DeleteFunc(segment.Entries, func(entry manifest.Entry) bool {
-			return segment.PublishLast || entry.Key <= startAfter || entry.Role == manifest.RoleRange ||
-				entry.Kind == store.KindDirectory || entry.NeedMask == 0 && entry.Failure != vanishedFailure
-		})...)
-		return err
-	})
-	if err != nil && !errors.Is(err, manifest.ErrSegmentLost) {
-		return err
-	}
-	return flush()
 }
 
 func (m *absentMerger) advanceNeeded() (err error) {
@@ -147,9 +113,12 @@ func (m *absentMerger) mergeThrough(
 
 func (m *absentMerger) mergeKey(matched *keyRange, key string, next *manifest.Entry) error {
 	var absence manifest.Absence
+	// receiptMask holds the destinations with a receipt of the source version that the previous pass had to copy.
 	var receiptMask uint32
 	for i := range matched.surpluses {
-		receiptMask |= matched.surpluses[i].takeKey(key, &absence)
+		if isSameVersion(m.needed.Version, matched.surpluses[i].takeKey(key, &absence)) {
+			receiptMask |= matched.surpluses[i].mask
+		}
 	}
 	// A listed key is absent for a destination whose own rules exclude it.
 	if excludedMask := absence.MissingMask & next.OmitMask &^ next.DeferMask; key == next.Key && excludedMask != 0 {
@@ -170,7 +139,7 @@ func (m *absentMerger) mergeKey(matched *keyRange, key string, next *manifest.En
 }
 
 func (m *absentMerger) appendAbsent(key, nextKey string, absence manifest.Absence, receiptMask uint32) {
-	// A key with a receipt counts as removed at the source, unless its transfer failed and the whole source is gone.
+	// A key that was copied counts as removed at the source, unless its transfer failed and the whole source is gone.
 	needed := &m.needed
 	lacksReceipt := needed.Failure == vanishedFailure || needed.NeedMask&^receiptMask != 0
 	if key == needed.Key && (lacksReceipt || needed.Failure != "" && m.previousKey == "" && nextKey == "") {

@@ -153,10 +153,7 @@ func (f *fixture) readEntries() (entries []manifest.Entry) {
 func (f *fixture) runJob() (sentKeys [2][]string) {
 	f.listJob()
 	for segmentIndex, segment := range f.readSegments() {
-		id := receipt.FileID{
-			JobID: f.config.JobID, Pass: &wire.Pass{Number: 1, StartUnixNanos: f.jobCount},
-			SegmentIndex: uint64(segmentIndex),
-		}
+		id := f.buildFileID(segmentIndex)
 		if segment.PublishLast {
 			id.Run = receipt.FormatSentinelRun(segment.Depth, false)
 		}
@@ -165,6 +162,12 @@ func (f *fixture) runJob() (sentKeys [2][]string) {
 		}
 	}
 	return sentKeys
+}
+
+func (f *fixture) buildFileID(segmentIndex int) receipt.FileID {
+	return receipt.FileID{
+		JobID: f.config.JobID, Pass: &wire.Pass{Number: 1, StartUnixNanos: f.jobCount}, SegmentIndex: uint64(segmentIndex),
+	}
 }
 
 func (f *fixture) copySegment(id receipt.FileID, segment manifest.Segment, destinationIndex int) (sentKeys []string) {

@@ -57,7 +57,9 @@ type inventoryReader struct {
 	salt uint64
 	// previousKey is the key of the last call of matchObject.
 	previousKey string
-	fetcher     *pageFetcher
+	// lastUpdatableKey is the last unchanged object whose update would set the modes of its directories.
+	lastUpdatableKey string
+	fetcher          *pageFetcher
 	// pageStart precedes the keys of page. The job has no use for those between it and the previous page.
 	pageStart string
 	page      *wire.ListInventoryResponse
@@ -103,16 +105,16 @@ func (r *inventoryReader) finishRange(lastKey string) bool {
 }
 
 // takeMissing returns the page's missing objects up to lastKey, or all if that is "".
-func (r *inventoryReader) takeMissing(lastKey string) (keys []string, err error) {
+func (r *inventoryReader) takeMissing(lastKey string) (taken []manifest.Entry, err error) {
 	for {
 		for ; len(r.missing) > 0; r.missing = r.missing[1:] {
 			if lastKey != "" && r.missing[0].Key > lastKey {
-				return keys, nil
+				return taken, nil
 			}
-			keys = append(keys, r.missing[0].Key)
+			taken = append(taken, r.missing[0])
 		}
 		if r.nextMissingIndex >= len(r.page.MissingObjects) {
-			return keys, nil
+			return taken, nil
 		}
 		segment, err := manifest.DecodeSegment(r.page.MissingObjects[r.nextMissingIndex])
 		if err != nil {
@@ -124,8 +126,8 @@ func (r *inventoryReader) takeMissing(lastKey string) (keys []string, err error)
 }
 
 // matchObject looks up a source object that the page covers. The keys of successive calls ascend.
-func (r *inventoryReader) matchObject(object *store.Object, source fingerprint) (match, error) {
-	previousKey := r.previousKey
+// isTooRecent means that the job would defer any work on the object.
+func (r *inventoryReader) matchObject(object *store.Object, source fingerprint, isTooRecent bool) (match, error) {
 	r.previousKey = object.Key
 	for _, prefix := range r.page.CededPrefixes {
 		if strings.HasPrefix(object.Key, string(prefix)) {
@@ -151,11 +153,18 @@ func (r *inventoryReader) matchObject(object *store.Object, source fingerprint) 
 		return matchUnrecorded, nil
 	}
 	// A directory's version covers neither its mode nor its time, which only an inspection compares.
-	if stored.provenance != 0 && stored == source && object.Kind != store.KindDirectory &&
-		!hasOtherDirectoryMode(r.page, r.salt, object, previousKey) {
+	if stored.provenance == 0 || stored != source || object.Kind == store.KindDirectory {
+		return matchIdentity, nil
+	}
+	if isTooRecent || isImmutable(r.page, r.offset/fingerprintSize-1) {
 		return matchProvenance, nil
 	}
-	return matchIdentity, nil
+	previousKey := r.lastUpdatableKey
+	r.lastUpdatableKey = object.Key
+	if hasOtherDirectoryMode(r.page, r.salt, object, previousKey) {
+		return matchIdentity, nil
+	}
+	return matchProvenance, nil
 }
 
 // seekIdentity moves offset to a fingerprint with the given identity, unless the next one has the same key hash.

@@ -134,12 +134,13 @@ func (m *rangeMatcher) matchEntries(matched *keyRange) error {
 			continue
 		}
 		source := computeFingerprint(m.Salt, &entry.Object, entry.Version)
+		isTooRecent := !m.DeferAfter.IsZero() && entry.ModTime.After(m.DeferAfter)
 		var masks [matchProvenance + 1]uint32
 		for destinationIndex, inventory := range m.inventories {
 			if entry.OmitMask&(1<<destinationIndex) != 0 {
 				continue
 			}
-			result, err := inventory.matchObject(&entry.Object, source)
+			result, err := inventory.matchObject(&entry.Object, source, isTooRecent)
 			if err != nil {
 				return err
 			}
@@ -148,7 +149,7 @@ func (m *rangeMatcher) matchEntries(matched *keyRange) error {
 		newMasks[entryIndex] = masks[matchNone]
 		entry.NeedMask = masks[matchNone] | masks[matchKey] | masks[matchIdentity] | masks[matchUnrecorded]
 		entry.MayReplace = entry.NeedMask != masks[matchNone]
-		if !m.DeferAfter.IsZero() && entry.ModTime.After(m.DeferAfter) {
+		if isTooRecent {
 			entry.DeferDelivery(entry.NeedMask)
 		}
 		m.scheduleHashing(entry, entry.NeedMask&masks[matchUnrecorded])
@@ -165,7 +166,7 @@ func (m *rangeMatcher) findSurpluses(matched *keyRange, newMasks []uint32) (err 
 	}
 	for index, inventory := range m.inventories {
 		found := surplus{destination: m.Destinations[index], mask: 1 << index}
-		if found.missingKeys, err = inventory.takeMissing(matched.lastKey); err != nil {
+		if found.missing, err = inventory.takeMissing(matched.lastKey); err != nil {
 			return err
 		}
 		if inventory.finishRange(matched.lastKey) {

@@ -56,6 +56,9 @@ func (b *pageBuilder) addObject(ctx context.Context, object *store.Object) error
 	var sourceVersion store.Version
 	if b.current.MatchesObject(*object) {
 		sourceVersion = getCurrentSourceVersion(&b.current)
+		if b.policy.KeepsExisting && (!b.current.IsCopyFrom(b.policy.SourceID) || !b.current.IsWrittenByJob()) {
+			markNextImmutable(b.page)
+		}
 	}
 	if b.current.Key == object.Key {
 		if err := b.advanceReceipt(); err != nil {
@@ -132,6 +135,7 @@ func (b *pageBuilder) addOrphans(ctx context.Context, next *store.Object) error 
 func (b *pageBuilder) addOrphan(orphan *receipt.Receipt) bool {
 	isDelivered := b.policy.countsWithoutObject(orphan)
 	if isDelivered {
+		markNextImmutable(b.page)
 		b.addFingerprint(new(describeCopy(orphan)), getCurrentSourceVersion(orphan))
 	} else {
 		b.page.HasOrphanReceipts = true
@@ -139,8 +143,11 @@ func (b *pageBuilder) addOrphan(orphan *receipt.Receipt) bool {
 	if b.policy.SelectMissingState(orphan) == orphan.State {
 		return isDelivered
 	}
-	b.missing = append(b.missing, manifest.Entry{Object: store.Object{Key: strings.Clone(orphan.Key)}})
-	b.missingBytes += len(orphan.Key)
+	missing := store.Object{
+		Key: strings.Clone(orphan.Key), Version: store.Version(strings.Clone(string(orphan.SourceVersion))),
+	}
+	b.missing = append(b.missing, manifest.Entry{Object: missing})
+	b.missingBytes += len(missing.Key) + len(missing.Version)
 	if len(b.missing) == maxAbsentCount {
 		b.flushMissing()
 	}

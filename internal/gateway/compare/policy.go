@@ -90,8 +90,10 @@ func (p *Policy) coversObject(stored *receipt.Receipt) bool {
 // SelectMissingState returns the next state of a receipt whose key neither the destination nor the listing has.
 func (p *Policy) SelectMissingState(stored *receipt.Receipt) receipt.State {
 	mayBeOwn := stored.SourceID == "" || stored.SourceID == p.SourceID
+	// Only a job from the receipt's own source can tell that this source lacks the key.
+	isGoneFromOtherSource := stored.State == receipt.StateRemovedAtSource && stored.Flags&receipt.FlagDeliverOnce == 0
 	switch {
-	case p.IsSelected == nil || !mayBeOwn && stored.Flags&receipt.FlagDeliverOnce != 0:
+	case p.IsSelected == nil || !mayBeOwn && !isGoneFromOtherSource:
 		return stored.State
 	case p.IsSelected(stored.Key) && p.IsDeliveredOnce(stored) && mayBeConsumed(stored):
 		return receipt.StateConsumed

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -51,6 +52,9 @@ func (r *InventoryServer) ListRemoved(
 			continue
 		}
 		entry := manifest.Absence{}.BuildEntry(strings.Clone(stored.Key))
+		if request.GetIncludesUnattributed() {
+			entry.Version = store.Version(strings.Clone(string(stored.SourceVersion)))
+		}
 		isDeleted := r.policy.DeletesRemoved && stored.IsWrittenByJob() && !r.policy.MayBeOriginal(&stored)
 		if isOwn && (isDeleted || !r.policy.DeletesRemoved) {
 			entry.RemovedMask = 1
@@ -76,8 +80,8 @@ func (r *InventoryServer) ListRemoved(
 type surplus struct {
 	destination Destination
 	mask        uint32
-	missingKeys []string
-	removed     []manifest.Entry
+	// The Version of an element of missing or removed is the source version of its receipt.
+	missing, removed []manifest.Entry
 	// segments holds the encoded keys that follow removed, and request, unless it is nil, asks for the keys after those.
 	segments [][]byte
 	request  *wire.ListRemovedRequest
@@ -112,8 +116,8 @@ func (s *surplus) fetchRemoved(ctx context.Context) error {
 
 func (s *surplus) peekKey(ctx context.Context) (key string, err error) {
 	err = s.fetchRemoved(ctx)
-	if len(s.missingKeys) > 0 {
-		key = s.missingKeys[0]
+	if len(s.missing) > 0 {
+		key = s.missing[0].Key
 	}
 	if len(s.removed) > 0 {
 		key = selectLowerKey(key, s.removed[0].Key)
@@ -121,20 +125,21 @@ func (s *surplus) peekKey(ctx context.Context) (key string, err error) {
 	return key, err
 }
 
-// takeKey advances past key, and records what the destination has of it. It returns mask if that is a receipt.
-func (s *surplus) takeKey(key string, absence *manifest.Absence) (receiptMask uint32) {
-	if len(s.missingKeys) > 0 && s.missingKeys[0] == key {
+// takeKey advances past key, and records what the destination has of it. It returns the source version of its receipt.
+func (s *surplus) takeKey(key string, absence *manifest.Absence) (sourceVersion store.Version) {
+	if len(s.missing) > 0 && s.missing[0].Key == key {
 		absence.MissingMask |= s.mask
 		absence.RetireMask |= s.mask
-		s.missingKeys = s.missingKeys[1:]
+		sourceVersion = s.missing[0].Version
+		s.missing = s.missing[1:]
 	}
 	if len(s.removed) > 0 && s.removed[0].Key == key {
 		absence.RemovedMask |= s.mask * s.removed[0].RemovedMask &^ absence.MissingMask
 		absence.RetireMask |= s.mask * s.removed[0].RetireMask
+		sourceVersion = s.removed[0].Version
 		s.removed = s.removed[1:]
-		return s.mask
 	}
-	return absence.MissingMask & s.mask
+	return sourceVersion
 }
 
 // selectLowerKey treats "" as the highest key.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
@@ -18,7 +19,7 @@ const verifyConcurrency = 2048
 type verification struct {
 	Result
 	fileName string
-	// isSilent means that the content is altered although the version is not, which comparison cannot detect.
+	// isSilent means that the content is altered or lost although the version is not, which comparison cannot detect.
 	isSilent bool
 	// foundVersion is that of an altered object.
 	foundVersion store.Version
@@ -38,7 +39,8 @@ type verifier struct {
 // reads.
 // It needs neither a cluster nor the source.
 // It calls report for each object in key order, and for each corrupt metadata file; an error from report ends it.
-// It invalidates the receipt of an object whose content changed under the same version, so the next job sends it.
+// It invalidates the receipt of an object whose content changed or became unreadable under the same version, so the
+// next job sends it.
 func Verify(
 	ctx context.Context, destination store.Store, scope Scope, readerCount int, report func(Result) error,
 ) (Summary, error) {
@@ -139,6 +141,7 @@ func (v verifier) verifyObject(ctx context.Context, located locatedReceipt) (ver
 	case store.IsObjectError(err) || errors.Is(err, store.ErrChanged) || errors.Is(err, fs.ErrPermission):
 		verified.Status = StatusUnreadable
 		verified.Cause = err.Error()
+		verified.isSilent = located.MatchesObject(object) && isMediumFailure(err)
 	case err != nil:
 		return verified, fmt.Errorf("verify %q: %w", located.Key, err)
 	case verified.Cause != "":
@@ -149,6 +152,12 @@ func (v verifier) verifyObject(ctx context.Context, located locatedReceipt) (ver
 		verified.Status = StatusRemovedAtSource
 	}
 	return verified, nil
+}
+
+// isMediumFailure reports whether the file system has failed a read that it permits, as at a bad block.
+func isMediumFailure(err error) bool {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError && !errors.Is(err, fs.ErrPermission)
 }
 
 func (v verifier) classifyAbsence(stored *Receipt) Status {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -76,6 +77,25 @@ func TestVerifyClassifiesEachObject(t *testing.T) {
 			"truncated altered",
 		}, outcomes)
 	}
+}
+
+func TestVerifyInvalidatesTheReceiptOfABadBlockButNotOfADenial(t *testing.T) {
+	causes := map[string]error{"bad block": syscall.EIO, "denied": syscall.EACCES}
+	destination := newCompleteCopy(t, "bad block", "denied")
+	destination.Intercept = func(method, key string) error {
+		if method == "ReadRange" {
+			return &store.ObjectError{Key: key, Err: causes[key]}
+		}
+		return nil
+	}
+	_, outcomes := runVerify(t, destination)
+	require.Equal(t, []string{"bad block unreadable", "denied unreadable"}, outcomes)
+	table, err := OpenTable(t.Context(), destination)
+	require.NoError(t, err)
+	receipts, err := table.LookupKeys(t.Context(), []string{"bad block", "denied"})
+	require.NoError(t, err)
+	require.Empty(t, receipts[0].DestinationVersion)
+	require.NotEmpty(t, receipts[1].DestinationVersion)
 }
 
 func TestVerifyRequiresTheMarkerAndAllReceipts(t *testing.T) {

@@ -1,0 +1,140 @@
+package compare
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/hopcopy/hopcopy/internal/base/extsort"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/base/varfield"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// listPreviouslyNeeded streams, in key order, the objects after the checkpoint that the previous pass had to copy.
+func (c *Config) listPreviouslyNeeded(ctx context.Context, emit func(manifest.Entry) error) error {
+	if c.Pass <= 1 {
+		return nil
+	}
+	if len(c.selection.GetPublishLast()) == 0 {
+		return c.listNeededObjects(ctx, emit)
+	}
+	nextSentinel, stop := iter.Pull2(pipeline.Stream[manifest.Entry](c.listNeededSentinels).Iterate(ctx))
+	defer stop()
+	sentinel, err, _ := nextSentinel()
+	// emitSentinels emits those that precede key, or all if that is "".
+	emitSentinels := func(key string) error {
+		for err == nil && sentinel.Key != "" && (key == "" || sentinel.Key < key) {
+			if err = emit(sentinel); err == nil {
+				sentinel, err, _ = nextSentinel()
+			}
+		}
+		return err
+	}
+	if err := c.listNeededObjects(ctx, func(entry manifest.Entry) error {
+		if err := emitSentinels(entry.Key); err != nil {
+			return err
+		}
+		return emit(entry)
+	}); err != nil {
+		return err
+	}
+	return emitSentinels("")
+}
+
+// visitPreviousPass calls visit with each segment, reduced to its needed objects. A lost segment ends the pass.
+func (c *Config) visitPreviousPass(ctx context.Context, visit func(manifest.Segment) error) error {
+	startAfter := string(c.Checkpoint.GetLastKey())
+	err := manifest.StreamPass(c.Work, c.JobID, c.Pass-1)(ctx, func(segment manifest.Segment) error {
+		segment.Entries = slices.DeleteFunc(segment.Entries, func(entry manifest.Entry) bool {
+			return entry.Key <= startAfter || entry.Role == manifest.RoleRange || entry.Kind == store.KindDirectory ||
+				entry.NeedMask == 0 && entry.Failure != vanishedFailure
+		})
+		return visit(segment)
+	})
+	if errors.Is(err, manifest.ErrSegmentLost) {
+		return nil
+	}
+	return err
+}
+
+// listNeededObjects omits the sentinels.
+func (c *Config) listNeededObjects(ctx context.Context, emit func(manifest.Entry) error) error {
+	// The keys of a segment of reused entries interleave with those of the segment before it.
+	var needed []manifest.Entry
+	flush := func() error {
+		slices.SortFunc(needed, func(a, b manifest.Entry) int { return strings.Compare(a.Key, b.Key) })
+		err := pipeline.StreamSlice(needed)(ctx, emit)
+		needed = nil
+		return err
+	}
+	var isAfterReuse bool
+	err := c.visitPreviousPass(ctx, func(segment manifest.Segment) (err error) {
+		if !segment.IsReuse || isAfterReuse {
+			err = flush()
+		}
+		isAfterReuse = segment.IsReuse
+		if !segment.PublishLast {
+			needed = append(needed, segment.Entries...)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+// listNeededSentinels sorts the sentinels, because the manifest has each one after all keys of its directory.
+func (c *Config) listNeededSentinels(ctx context.Context, emit func(manifest.Entry) error) error {
+	sorter := extsort.New(extsort.DefaultRunBytes)
+	defer sorter.Close()
+	err := c.visitPreviousPass(ctx, func(segment manifest.Segment) (err error) {
+		for i := 0; segment.PublishLast && i < len(segment.Entries) && err == nil; i++ {
+			err = sorter.AddValue(encodeSortable(&segment.Entries[i]))
+		}
+		return err
+	})
+	if err == nil {
+		err = sorter.FinishInput()
+	}
+	if err != nil {
+		return fmt.Errorf("sort the sentinels of pass %d: %w", c.Pass-1, err)
+	}
+	return sorter.VisitValues(func(value string) error { return emit(decodeSortable(value)) })
+}
+
+// keyTerminator sorts before every byte of a key, in which escapedNUL replaces a NUL.
+const (
+	keyTerminator = "\x00\x00"
+	escapedNUL    = "\x00\x01"
+)
+
+// encodeSortable returns the fields of a needed entry that an absentMerger uses, in a form that sorts by key.
+func encodeSortable(entry *manifest.Entry) string {
+	encoded := []byte(strings.ReplaceAll(entry.Key, "\x00", escapedNUL) + keyTerminator)
+	encoded = varfield.AppendString(varfield.AppendString(encoded, string(entry.Version)), entry.Failure)
+	for _, value := range []uint64{uint64(entry.Size), uint64(entry.NeedMask), uint64(entry.OmitMask)} {
+		encoded = binary.AppendUvarint(encoded, value)
+	}
+	return string(encoded)
+}
+
+func decodeSortable(value string) (entry manifest.Entry) {
+	key, fields, _ := strings.Cut(value, keyTerminator)
+	decoder := varfield.NewDecoder([]byte(fields))
+	entry.Key = strings.ReplaceAll(key, escapedNUL, "\x00")
+	entry.Version = store.Version(decoder.ReadString())
+	entry.Failure = decoder.ReadString()
+	entry.Size = units.Bytes(decoder.ReadInteger(math.MaxInt64))
+	entry.NeedMask = uint32(decoder.ReadInteger(math.MaxUint32))
+	entry.OmitMask = uint32(decoder.ReadInteger(math.MaxUint32))
+	return entry
+}
