@@ -172,3 +172,10 @@ func TestUnknownRequestFieldsAreRejectedByName(t *testing.T) {
 		require.Contains(t, content, "unknown field "+test.expectedName)
 	}
 }
+
+func TestUnknownEnumValueIsRejectedByName(t *testing.T) {
+	statusCode, content := startServer(t).sendRequest(operator, servicePrefix+"JobService/SubmitJob",
+		"application/json", `{"spec": {"selection": {"existing": 9}}}`)
+	require.Equal(t, http.StatusBadRequest, statusCode)
+	require.Contains(t, content, "unknown value 9 of hopcopy.v1.Selection.existing")
+}
