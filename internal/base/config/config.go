@@ -30,8 +30,9 @@ const (
 )
 
 var (
-	sectionPattern = regexp.MustCompile(`(?m)^[ \t]*\[`)
-	settingPattern = regexp.MustCompile(`(?im)^[ \t]*(?:export[ \t]+)?(HOPCOPY_\w+)[ \t]*=`)
+	sectionPattern       = regexp.MustCompile(`(?m)^[ \t]*\[`)
+	settingPattern       = regexp.MustCompile(`(?im)^[ \t]*(?:export[ \t]+)?(HOPCOPY_\w+)[ \t]*=`)
+	inlineCommentPattern = regexp.MustCompile(`\s[#;]`)
 	// dollarMasker keeps godotenv from expanding "$", which it cannot be told to leave alone.
 	dollarMasker = strings.NewReplacer(`\$`, dollarMask, "$", dollarMask)
 	// A secret may contain "#" or ";", or end in a backslash.
@@ -97,10 +98,41 @@ func parseFile(path string, content []byte) (*File, error) {
 	if match := settingPattern.FindSubmatch(content[end:]); match != nil {
 		return nil, fmt.Errorf("%s: %s is inside a section; move it above the first [SECTION] header", path, match[1])
 	}
+	if err := checkSections(content[end:]); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	for name, value := range settings {
 		settings[name] = strings.ReplaceAll(value, dollarMask, "$")
 	}
 	return &File{Path: path, Settings: settings, preamble: content[:end:end], sections: sections}, nil
+}
+
+// checkSections rejects what the INI parser would merge, drop or take for a part of a value.
+func checkSections(content []byte) error {
+	options := iniOptions
+	options.AllowNonUniqueSections = true
+	options.AllowShadows = true
+	unmerged, err := ini.LoadSources(options, content)
+	if err != nil {
+		return errors.New("a section repeats a key")
+	}
+	names := map[string]bool{}
+	for _, section := range unmerged.Sections()[1:] {
+		if names[section.Name()] || section.Name() == ini.DefaultSection {
+			return fmt.Errorf("the section name %.64q is repeated or reserved; rename it", section.Name())
+		}
+		names[section.Name()] = true
+		for _, key := range section.Keys() {
+			if len(key.ValueWithShadows()) > 1 {
+				return fmt.Errorf("[%.64s] has several values of %.24q", section.Name(), key.Name())
+			}
+			if inlineCommentPattern.MatchString(key.Value()) {
+				return fmt.Errorf("[%.64s] has a comment after the value of %.24q; move it to its own line",
+					section.Name(), key.Name())
+			}
+		}
+	}
+	return nil
 }
 
 // ListSections returns the names of the sections in file order.

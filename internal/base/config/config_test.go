@@ -62,3 +62,15 @@ func TestSettingAfterASectionIsRejectedByName(t *testing.T) {
 		require.ErrorContains(t, err, "HOPCOPY_MONTHLY_BUDGET is inside a section")
 	}
 }
+
+func TestAmbiguousSectionIsRejectedByName(t *testing.T) {
+	for content, expectedError := range map[string]string{
+		"[boston]\nurl = a\n[seoul]\n[boston]\nurl = b\n": `"boston" is repeated`,
+		"[DEFAULT]\nregion = a\n[boston]\n":               `"DEFAULT" is repeated or reserved`,
+		"[boston]\nurl = a\nurl = b\n":                    `[boston] has several values of "url"`,
+		"[boston]\nurl = s3://data/run  # Boston\n":       `[boston] has a comment after the value of "url"`,
+	} {
+		_, err := parseFile("path", []byte(content))
+		require.ErrorContains(t, err, expectedError)
+	}
+}
