@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -124,4 +125,19 @@ func TestReportDoesNotProveACopyThatVerifyInvalidated(t *testing.T) {
 		return destination.WriteMetadata(f.ctx, name, receipt.Encode(receipts))
 	}))
 	require.Equal(t, map[string]string{"altered": "unproven", "intact": "copied"}, f.getStatuses(job, 0))
+}
+
+func TestReportOpensTheWorkStoreWithItsRemote(t *testing.T) {
+	f := newFixture(t)
+	f.destinations = f.destinations[:1]
+	f.writeSourceKeys("reads")
+	b := f.startProxiedBucket("s3")
+	f.writeRemotes(b.FormatRemoteSection("lab", "url = s3://data"))
+	f.startCluster("--work-store", "s3://data/work")
+	f.copyLocations(0, sourceRegion+"="+f.source, destinationRegions[0]+"="+f.destinations[0])
+	job := fetchDocument[harness.JobList](f, 0, "job", "list").Jobs[0]
+
+	client := *f
+	client.cli.Environment = append(slices.Clone(f.cli.Environment), "AWS_ENDPOINT_URL=http://127.0.0.1:1", "AWS_ENDPOINT_URL_S3=")
+	require.Equal(t, map[string]string{"reads": "copied"}, client.getStatuses(job, 0))
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/remote"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/backend"
 )
 
 // lookupConcurrency is the number of segments whose receipts are looked up concurrently.
@@ -90,7 +89,11 @@ type destination struct {
 // It opens the work store and those destinations.
 func StreamResults(job *hopcopyv1.Job, destinationIndexes []int, remotes remote.File) pipeline.Stream[[]Result] {
 	return func(ctx context.Context, emit func([]Result) error) error {
-		work, err := backend.Open(ctx, job.GetWorkStoreUrl(), store.Options{})
+		workLocation := &hopcopyv1.Location{Url: job.GetWorkStoreUrl()}
+		if err := remotes.ResolveLocation(ctx, workLocation); err != nil {
+			return err
+		}
+		work, err := remotes.OpenStore(ctx, workLocation, "")
 		if err != nil {
 			return err
 		}
