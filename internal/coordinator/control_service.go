@@ -27,6 +27,9 @@ const (
 func (c *Coordinator) AwaitLeadership(
 	ctx context.Context, _ *connect.Request[emptypb.Empty],
 ) (*connect.Response[emptypb.Empty], error) {
+	if identity, _ := pki.IdentityFromContext(ctx); !identity.IsRelay { // An untrusted relay must not move the leader.
+		c.searches.recordCall(identity.Name)
+	}
 	ctx, cancel := context.WithTimeout(ctx, leadershipWaitTimeout)
 	defer cancel()
 	isLeading := concurrent.PollUntil(ctx, leadershipPollInterval, func() bool {

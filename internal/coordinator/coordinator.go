@@ -62,6 +62,7 @@ type Coordinator struct {
 	// startFailure is set while a term waits for the work store.
 	startFailure atomic.Pointer[error]
 	delegations  delegationTable
+	searches     leaderSearches
 }
 
 // New returns a coordinator whose handlers answer connect.CodeUnavailable until Lead runs.
@@ -70,7 +71,7 @@ func New(config Config) *Coordinator {
 	if config.IsSuspended == nil {
 		config.IsSuspended = func() bool { return false }
 	}
-	return &Coordinator{config: config}
+	return &Coordinator{config: config, searches: leaderSearches{periods: map[string]searchPeriod{}}}
 }
 
 // Lead runs one leadership term, until ctx ends or a commit fails. It always returns an error.

@@ -34,10 +34,12 @@ type MemberStatus struct {
 	// Identifies the voters of the member's log if there are exactly two.
 	PairId string `protobuf:"bytes,5,opt,name=pair_id,json=pairId,proto3" json:"pair_id,omitempty"`
 	// Set for a leader. A stalled member may still claim an older term.
-	RaftTerm      uint64 `protobuf:"varint,6,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
-	HasReplica    bool   `protobuf:"varint,7,opt,name=has_replica,json=hasReplica,proto3" json:"has_replica,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RaftTerm   uint64 `protobuf:"varint,6,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
+	HasReplica bool   `protobuf:"varint,7,opt,name=has_replica,json=hasReplica,proto3" json:"has_replica,omitempty"`
+	// A gateway reaches this member, but finds no leader.
+	HasStrandedGateway bool `protobuf:"varint,8,opt,name=has_stranded_gateway,json=hasStrandedGateway,proto3" json:"has_stranded_gateway,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -115,6 +117,13 @@ func (x *MemberStatus) GetRaftTerm() uint64 {
 func (x *MemberStatus) GetHasReplica() bool {
 	if x != nil {
 		return x.HasReplica
+	}
+	return false
+}
+
+func (x *MemberStatus) GetHasStrandedGateway() bool {
+	if x != nil {
+		return x.HasStrandedGateway
 	}
 	return false
 }
@@ -301,7 +310,7 @@ var File_wire_consensus_proto protoreflect.FileDescriptor
 const file_wire_consensus_proto_rawDesc = "" +
 	"\n" +
 	"\x14wire/consensus.proto\x12\n" +
-	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\"\xc9\x01\n" +
+	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\"\xfb\x01\n" +
 	"\fMemberStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\bR\x06leader\x12\x12\n" +
 	"\x04idle\x18\x02 \x01(\bR\x04idle\x12\x19\n" +
@@ -310,7 +319,8 @@ const file_wire_consensus_proto_rawDesc = "" +
 	"\apair_id\x18\x05 \x01(\tR\x06pairId\x12\x1b\n" +
 	"\traft_term\x18\x06 \x01(\x04R\braftTerm\x12\x1f\n" +
 	"\vhas_replica\x18\a \x01(\bR\n" +
-	"hasReplica\".\n" +
+	"hasReplica\x120\n" +
+	"\x14has_stranded_gateway\x18\b \x01(\bR\x12hasStrandedGateway\".\n" +
 	"\x13DissolvePairRequest\x12\x17\n" +
 	"\apair_id\x18\x01 \x01(\tR\x06pairId\":\n" +
 	"\x11AddLearnerRequest\x12%\n" +

@@ -53,7 +53,10 @@ func (s membershipService) GetMemberStatus(
 			return connect.NewResponse(status), nil
 		}
 	}
-	status := &wire.MemberStatus{HasReplica: s.member.replica.Load() != nil}
+	health := s.member.config.Health
+	status := &wire.MemberStatus{
+		HasReplica: s.member.replica.Load() != nil, HasStrandedGateway: health != nil && health.HasStrandedGateway(),
+	}
 	if replica, err := s.getLeaderReplica(); err == nil {
 		status = &wire.MemberStatus{Leader: true, HasReplica: true, RaftTerm: replica.etcd.Server.Term()}
 	}

@@ -41,7 +41,7 @@ type Config struct {
 	Peers     Peers
 	// Bootstrap permits the creation of an empty group when no member has any data.
 	Bootstrap bool
-	// EvictionTimeout is how long one of three members may be unreachable before it loses its vote. Zero means 30 s.
+	// EvictionTimeout is how long one of three members may be unreachable before it loses its vote. Zero means 20 s.
 	EvictionTimeout time.Duration
 	// ElectionTimeout is how long a member waits for a silent leader. Zero derives it from measured round trips.
 	ElectionTimeout time.Duration

@@ -22,7 +22,8 @@ import (
 
 const (
 	// defaultEvictionTimeout lets a member keep its vote through a short partition; see journal/coordinator-restart.md.
-	defaultEvictionTimeout         = 30 * time.Second
+	// It leaves 10 s of the promised 30 s for an election and the first observation.
+	defaultEvictionTimeout         = 20 * time.Second
 	observationsPerEvictionTimeout = 15
 	// dissolvedFilePrefix and a pair's ID name an empty file in a log directory.
 	dissolvedFilePrefix = "dissolved-"

@@ -84,3 +84,13 @@ func TestRollbackDoesNotRestoreAPairThatARestartEnded(t *testing.T) {
 	group.killMembers(follower)
 	group.requireRestartWaitsForThird(leader, follower, evicted, restoreDisk[leader])
 }
+
+func TestPairRestartsThirtySecondsAfterTheLossOfTheLeader(t *testing.T) {
+	group := startGroup(t, 3, childConfig{Bootstrap: true})
+	lost, first, second := group.waitForLeaderAndFollowers()
+	group.killMembers(lost)
+	time.Sleep(30 * time.Second)
+	group.killMembers(first)
+	group.startMembers(first)
+	group.incrementOnLeader(first, second)
+}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,7 +15,11 @@ const (
 	healthPollInterval = 500 * time.Millisecond
 	// probeTimeout is below peerCallTimeout, so that a peer's probe ends before its caller gives up.
 	probeTimeout = time.Second
+	// attachmentTimeout is how long the gateways have to find a new leader, before it yields to a peer that they reach.
+	attachmentTimeout = 10 * time.Second
 )
+
+var errUnreachableLeader = errors.New("a gateway reaches the successor, but not this coordinator")
 
 // HealthChecker reports whether a member can serve. Raft elects a member for its log alone.
 type HealthChecker interface {
@@ -22,6 +27,8 @@ type HealthChecker interface {
 	IsServing() bool
 	// ProbeDependencies returns nil if this member has access to all that a term needs.
 	ProbeDependencies(ctx context.Context) error
+	// HasStrandedGateway reports whether a gateway reaches this member, but finds no leader. It must not block.
+	HasStrandedGateway() bool
 }
 
 // probeService bounds ProbeDependencies, which may block in a system call. Concurrent callers share one probe.
@@ -44,16 +51,21 @@ func (m *Member) transferLeadershipOnFaults(ctx context.Context, replica *replic
 			continue
 		}
 		if cause := m.probeService(ctx); cause != nil {
-			m.transferLeadership(ctx, replica, cause)
+			m.transferLeadership(ctx, replica, cause, func(string) bool { return true })
 		}
 	}
 	return ctx.Err()
 }
 
-func (m *Member) transferLeadership(ctx context.Context, replica *replica, cause error) {
+func (m *Member) transferLeadership(
+	ctx context.Context,
+	replica *replica,
+	cause error,
+	isEligible func(id string) bool,
+) {
 	server := replica.etcd.Server
 	for _, member := range server.Cluster().Members() {
-		if _, isPeer := m.config.Peers[member.Name]; !isPeer || member.IsLearner {
+		if _, isPeer := m.config.Peers[member.Name]; !isPeer || member.IsLearner || !isEligible(member.Name) {
 			continue
 		}
 		if _, err := m.config.Peers.newClient(member.Name).
@@ -72,6 +84,7 @@ func (m *Member) transferLeadership(ctx context.Context, replica *replica, cause
 // which a member with a stalled disk does not learn from its own replica.
 func (m *Member) monitorPeers(ctx context.Context, replica *replica, term *etcdTerm) {
 	raftTerm := replica.etcd.Server.Term()
+	termStart := time.Now()
 	evictions := evictor{member: m, replica: replica, term: term}
 	for len(m.config.Peers) > 0 && concurrent.Sleep(ctx, healthPollInterval) == nil {
 		if term.pendingWriteCount.Load() == 0 && !evictions.isObservationDue() {
@@ -83,5 +96,9 @@ func (m *Member) monitorPeers(ctx context.Context, replica *replica, term *etcdT
 			return
 		}
 		evictions.observePeers(ctx, statuses)
+		if time.Since(termStart) >= attachmentTimeout {
+			m.transferLeadership(ctx, replica, errUnreachableLeader,
+				func(id string) bool { return statuses[id].GetHasStrandedGateway() })
+		}
 	}
 }
