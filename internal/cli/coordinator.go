@@ -144,6 +144,7 @@ func (o *coordinatorOptions) completeConfig(command *cobra.Command) (err error) 
 	if config.Profile, err = o.loadUnscaledProfile(); err != nil {
 		return err
 	}
+	config.UnrestrictedProfile = config.Profile
 	usesClouds := o.provisionerName != "pool" && o.provisionerName != "command"
 	if usesClouds && !command.Flags().Changed("network-class") {
 		o.networkClasses = deployment.CloudNetworkClasses

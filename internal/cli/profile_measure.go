@@ -89,6 +89,12 @@ func (o *measureOptions) measureProfile(command *cobra.Command) error {
 	if err := os.MkdirAll(o.outputDirectory, 0o755); err != nil {
 		return wrapExitCode(exitUsage, err)
 	}
+	base := network.Scale(1 / scale)
+	if o.isRemote() {
+		if base, err = o.fetchUnrestrictedProfile(command); err != nil {
+			return err
+		}
+	}
 	var results []measure.Result
 	err = o.runWithClient(command, localcloud.PurposeRunJobs, func(jobs *client.Client) error {
 		return measure.RunProbes(command.Context(), jobs, probes, func(result measure.Result) {
@@ -100,7 +106,7 @@ func (o *measureOptions) measureProfile(command *cobra.Command) error {
 		return err
 	}
 	// What was paid for is saved even after an error.
-	saveErr := measure.ApplyResults(network.Scale(1/scale), results, scale).Save(o.outputDirectory)
+	saveErr := measure.ApplyResults(base, results, scale).Save(o.outputDirectory)
 	return errors.Join(err, saveErr, o.printMeasurements(command, results))
 }
 

@@ -79,6 +79,18 @@ func (o *globalOptions) fetchRemoteCluster(command *cobra.Command) (remote remot
 	return remote, err
 }
 
+// fetchUnrestrictedProfile returns the unscaled profile of a remote cluster, without the effects of its other flags.
+func (o *globalOptions) fetchUnrestrictedProfile(command *cobra.Command) (*profile.Profile, error) {
+	remote, err := o.fetchRemoteCluster(command)
+	if err != nil {
+		return nil, err
+	}
+	if remote.GetWireVersion() != wire.Version {
+		return nil, fmt.Errorf("the cluster does not have wire version %d; install the same release on both", wire.Version)
+	}
+	return profile.ParseFiles(remote.GetUnrestrictedProfileFiles())
+}
+
 // buildClusterRequest returns the fields of a quote request that depend on the cluster and not on the job.
 func (o *globalOptions) buildClusterRequest(command *cobra.Command) (quote.Request, error) {
 	if !o.isRemote() {

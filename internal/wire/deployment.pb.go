@@ -425,9 +425,11 @@ type Deployment struct {
 	// Absent unless the cluster uses the pool provisioner.
 	Pool *Pool `protobuf:"bytes,6,opt,name=pool,proto3" json:"pool,omitempty"`
 	// Zero in release c4617ce.
-	WireVersion   uint32 `protobuf:"varint,30,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WireVersion uint32 `protobuf:"varint,30,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
+	// As profile_files, before the coordinator's --allow-region, --deny-region and --network-class.
+	UnrestrictedProfileFiles map[string][]byte `protobuf:"bytes,31,rep,name=unrestricted_profile_files,json=unrestrictedProfileFiles,proto3" json:"unrestricted_profile_files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Deployment) Reset() {
@@ -500,6 +502,13 @@ func (x *Deployment) GetWireVersion() uint32 {
 		return x.WireVersion
 	}
 	return 0
+}
+
+func (x *Deployment) GetUnrestrictedProfileFiles() map[string][]byte {
+	if x != nil {
+		return x.UnrestrictedProfileFiles
+	}
+	return nil
 }
 
 type Pool struct {
@@ -642,7 +651,7 @@ const file_wire_deployment_proto_rawDesc = "" +
 	"\x16RotateReadTokenRequest\"!\n" +
 	"\tReadToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\x16\n" +
-	"\x14GetDeploymentRequest\"\xcf\x02\n" +
+	"\x14GetDeploymentRequest\"\x90\x04\n" +
 	"\n" +
 	"Deployment\x12M\n" +
 	"\rprofile_files\x18\x01 \x03(\v2(.hopcopy.v1.Deployment.ProfileFilesEntryR\fprofileFiles\x12\x14\n" +
@@ -650,8 +659,12 @@ const file_wire_deployment_proto_rawDesc = "" +
 	"\x0fpacket_overhead\x18\x03 \x01(\x01R\x0epacketOverhead\x12#\n" +
 	"\rlease_seconds\x18\x04 \x01(\x01R\fleaseSeconds\x12$\n" +
 	"\x04pool\x18\x06 \x01(\v2\x10.hopcopy.v1.PoolR\x04pool\x12!\n" +
-	"\fwire_version\x18\x1e \x01(\rR\vwireVersion\x1a?\n" +
+	"\fwire_version\x18\x1e \x01(\rR\vwireVersion\x12r\n" +
+	"\x1aunrestricted_profile_files\x18\x1f \x03(\v24.hopcopy.v1.Deployment.UnrestrictedProfileFilesEntryR\x18unrestrictedProfileFiles\x1a?\n" +
 	"\x11ProfileFilesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aK\n" +
+	"\x1dUnrestrictedProfileFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x05\x10\x06\"2\n" +
 	"\x04Pool\x12*\n" +
@@ -682,7 +695,7 @@ func file_wire_deployment_proto_rawDescGZIP() []byte {
 	return file_wire_deployment_proto_rawDescData
 }
 
-var file_wire_deployment_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_wire_deployment_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_wire_deployment_proto_goTypes = []any{
 	(*HostState)(nil),              // 0: hopcopy.v1.HostState
 	(*HostCommand)(nil),            // 1: hopcopy.v1.HostCommand
@@ -695,27 +708,29 @@ var file_wire_deployment_proto_goTypes = []any{
 	(*Pool)(nil),                   // 8: hopcopy.v1.Pool
 	(*PoolHost)(nil),               // 9: hopcopy.v1.PoolHost
 	nil,                            // 10: hopcopy.v1.Deployment.ProfileFilesEntry
-	(*Launch)(nil),                 // 11: hopcopy.v1.Launch
+	nil,                            // 11: hopcopy.v1.Deployment.UnrestrictedProfileFilesEntry
+	(*Launch)(nil),                 // 12: hopcopy.v1.Launch
 }
 var file_wire_deployment_proto_depIdxs = []int32{
-	11, // 0: hopcopy.v1.HostCommand.launch:type_name -> hopcopy.v1.Launch
+	12, // 0: hopcopy.v1.HostCommand.launch:type_name -> hopcopy.v1.Launch
 	2,  // 1: hopcopy.v1.HostCommand.extend_lease:type_name -> hopcopy.v1.HostLease
 	10, // 2: hopcopy.v1.Deployment.profile_files:type_name -> hopcopy.v1.Deployment.ProfileFilesEntry
 	8,  // 3: hopcopy.v1.Deployment.pool:type_name -> hopcopy.v1.Pool
-	9,  // 4: hopcopy.v1.Pool.hosts:type_name -> hopcopy.v1.PoolHost
-	0,  // 5: hopcopy.v1.PoolService.Join:input_type -> hopcopy.v1.HostState
-	6,  // 6: hopcopy.v1.DeploymentService.GetDeployment:input_type -> hopcopy.v1.GetDeploymentRequest
-	3,  // 7: hopcopy.v1.TokenService.GetReadToken:input_type -> hopcopy.v1.GetReadTokenRequest
-	4,  // 8: hopcopy.v1.TokenService.RotateReadToken:input_type -> hopcopy.v1.RotateReadTokenRequest
-	1,  // 9: hopcopy.v1.PoolService.Join:output_type -> hopcopy.v1.HostCommand
-	7,  // 10: hopcopy.v1.DeploymentService.GetDeployment:output_type -> hopcopy.v1.Deployment
-	5,  // 11: hopcopy.v1.TokenService.GetReadToken:output_type -> hopcopy.v1.ReadToken
-	5,  // 12: hopcopy.v1.TokenService.RotateReadToken:output_type -> hopcopy.v1.ReadToken
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 4: hopcopy.v1.Deployment.unrestricted_profile_files:type_name -> hopcopy.v1.Deployment.UnrestrictedProfileFilesEntry
+	9,  // 5: hopcopy.v1.Pool.hosts:type_name -> hopcopy.v1.PoolHost
+	0,  // 6: hopcopy.v1.PoolService.Join:input_type -> hopcopy.v1.HostState
+	6,  // 7: hopcopy.v1.DeploymentService.GetDeployment:input_type -> hopcopy.v1.GetDeploymentRequest
+	3,  // 8: hopcopy.v1.TokenService.GetReadToken:input_type -> hopcopy.v1.GetReadTokenRequest
+	4,  // 9: hopcopy.v1.TokenService.RotateReadToken:input_type -> hopcopy.v1.RotateReadTokenRequest
+	1,  // 10: hopcopy.v1.PoolService.Join:output_type -> hopcopy.v1.HostCommand
+	7,  // 11: hopcopy.v1.DeploymentService.GetDeployment:output_type -> hopcopy.v1.Deployment
+	5,  // 12: hopcopy.v1.TokenService.GetReadToken:output_type -> hopcopy.v1.ReadToken
+	5,  // 13: hopcopy.v1.TokenService.RotateReadToken:output_type -> hopcopy.v1.ReadToken
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_wire_deployment_proto_init() }
@@ -735,7 +750,7 @@ func file_wire_deployment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_deployment_proto_rawDesc), len(file_wire_deployment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -46,6 +46,8 @@ type CoordinatorConfig struct {
 	Remotes           remote.File
 	SharesCredentials bool
 	machine.Supervision
+	// UnrestrictedProfile may be nil. It is Profile before the restrictions of regions and network classes.
+	UnrestrictedProfile *profile.Profile
 	// Profile is not scaled yet.
 	Profile     *profile.Profile
 	Scale       float64

@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -21,10 +22,12 @@ type descriptionService struct {
 
 func newDescriptionService(config CoordinatorConfig) (*descriptionService, error) {
 	files, err := config.Profile.FormatFiles()
+	unrestrictedFiles, unrestrictedErr := cmp.Or(config.UnrestrictedProfile, config.Profile).FormatFiles()
 	return &descriptionService{settings: &wire.Deployment{
 		ProfileFiles: files, Scale: config.Scale, PacketOverhead: config.PacketOverhead,
 		LeaseSeconds: (config.Lease + config.Rental.ShutdownTime).Seconds(), WireVersion: wire.Version,
-	}}, err
+		UnrestrictedProfileFiles: unrestrictedFiles,
+	}}, cmp.Or(err, unrestrictedErr)
 }
 
 func (s *descriptionService) GetDeployment(context.Context, *connect.Request[wire.GetDeploymentRequest],
