@@ -121,10 +121,10 @@ func computeFingerprintKey(spec *hopcopyv1.JobSpec) uint64 {
 	return identity.ComputeKey(spec.GetSource().GetRegion(), identity.SourceFingerprintURL)
 }
 
-// pinSourceFingerprint reports the source's fingerprint once per job, if checkOutsideSource needs it.
+// pinSourceFingerprint reports the source's fingerprint once per job, if checkOutsideSource may need it.
 func (c *identityChecker) pinSourceFingerprint(spec *hopcopyv1.JobSpec) error {
 	key := computeFingerprintKey(spec)
-	mayBeInside := func(destination *hopcopyv1.Location) bool { return identity.MayBeInsideSource(spec, destination) }
+	mayBeInside := func(destination *hopcopyv1.Location) bool { return identity.CanDiffer(spec.GetSource(), destination) }
 	if !slices.ContainsFunc(spec.GetDestinations(), mayBeInside) || c.identities.isPinned(key) {
 		return nil
 	}
@@ -135,9 +135,22 @@ func (c *identityChecker) pinSourceFingerprint(spec *hopcopyv1.JobSpec) error {
 	return err
 }
 
+// mayBeInsideSource reports whether destination, which is on this machine, is inside the source if the source's path
+// names the same directory here as on its own hosts.
+func mayBeInsideSource(spec *hopcopyv1.JobSpec, destination *hopcopyv1.Location) bool {
+	source := spec.GetSource()
+	if !identity.CanDiffer(source, destination) {
+		return false
+	}
+	sourcePath, _ := resolveContentPath(source)
+	destinationPath, _ := resolveContentPath(destination)
+	return storeurl.ContainsLocation(source.GetUrl(), destination.GetUrl()) ||
+		identity.ContainsPath(sourcePath, destinationPath)
+}
+
 // checkOutsideSource fails the job if the source is mounted above destination on this machine. It writes nothing.
 func (c *identityChecker) checkOutsideSource(spec *hopcopyv1.JobSpec, destination *hopcopyv1.Location) error {
-	if !identity.MayBeInsideSource(spec, destination) {
+	if !mayBeInsideSource(spec, destination) {
 		return nil
 	}
 	fingerprint, err := identity.FingerprintSource(c.ctx, spec.GetSource().GetUrl())
@@ -158,7 +171,7 @@ func (c *identityChecker) wasNeverOpened(assignment *wire.Assignment, destinatio
 		return true
 	}
 	spec := assignment.GetSpec()
-	if !identity.MayBeInsideSource(spec, destination) {
+	if !mayBeInsideSource(spec, destination) {
 		return false
 	}
 	return !c.identities.isPinned(computeFingerprintKey(spec)) ||

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -109,8 +108,7 @@ func (o *storeOpener) checkSeparateServers(destination, other *hopcopyv1.Locatio
 	defer alias.Close()
 	isSame, err := identity.IsSameStore(o.ctx, opened, alias, o.config.Launch.GetJobId())
 	if isSame {
-		return outcome.WithClass(outcome.Fatal, fmt.Errorf("destination %q overlaps %q, because %s and %s are one server",
-			destination.GetUrl(), other.GetUrl(), destination.GetEndpoint(), other.GetEndpoint()))
+		return outcome.WithClass(outcome.Fatal, identity.DescribeAlias(destination, other))
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package destination
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,8 +11,10 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // A claimant acquires a destination and all directories below it for one job. See journal/fencing-token.md.
@@ -130,17 +133,12 @@ func (c *claimant) endStaleClaim(ctx context.Context, target store.Store, owner 
 	return recordUnfinishedDelivery(ctx, target, owner)
 }
 
-// checkNesting returns ErrOwned if a job of another cluster owns a directory above the destination, or, with
-// listsObjects, below it. Otherwise the inventory finds the owners below.
+// checkNesting returns ErrOwned if a directory above the destination has an owner that has not ceded it, or, with
+// listsObjects, if a job of another cluster owns one below it. Otherwise the inventory finds the owners below.
 func (c *claimant) checkNesting(ctx context.Context, target store.Store, listsObjects bool) error {
-	ancestors := storeurl.ListAncestors(c.config.getLocation().GetUrl())
-	err := pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors), func(ctx context.Context, i int) error {
-		// The job's credentials need not grant access to anything outside the destination.
-		if owner, _ := c.readAncestorOwner(ctx, ancestors[i]); owner != nil {
-			return c.checkNestedOwner(owner, strings.TrimSuffix(ancestors[i], "/")+"/"+receipt.OwnerPath)
-		}
-		return ctx.Err()
-	})
+	ancestors := listAncestors(c.config.getLocation().GetUrl())
+	err := pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors),
+		func(ctx context.Context, i int) error { return c.checkAncestorOwner(ctx, ancestors[i]) })
 	if err != nil || !listsObjects {
 		return err
 	}
@@ -157,6 +155,34 @@ func (c *claimant) checkNesting(ctx context.Context, target store.Store, listsOb
 		}
 	}
 	return nil
+}
+
+// listAncestors follows the symbolic links in the path of a directory.
+func listAncestors(url string) []string {
+	if path, isDirectory := storeurl.GetDirectory(url); isDirectory {
+		if resolved, err := jobspec.ResolvePath(path); err == nil {
+			url = resolved
+		}
+	}
+	return storeurl.ListAncestors(url)
+}
+
+// checkAncestorOwner accepts a running job only if the coordinator knows that it encloses the destination, because the
+// source gateway compares the keys of just those jobs. The coordinator does not recognize a store under another name.
+func (c *claimant) checkAncestorOwner(ctx context.Context, url string) error {
+	owner, err := c.readAncestorOwner(ctx, url)
+	if errors.Is(err, store.ErrOutage) || errors.Is(err, receipt.ErrOwned) {
+		return fmt.Errorf("enclosing directory %q: %w", url, err)
+	}
+	// The job's credentials need not grant access to anything outside the destination.
+	if owner == nil || c.isStale(owner) && !c.isOwn(owner) {
+		return ctx.Err()
+	}
+	isOwner := func(enclosing *wire.EnclosingJob) bool { return enclosing.GetJobId() == owner.JobID }
+	if slices.ContainsFunc(c.config.Assignment.GetEnclosingJobs(), isOwner) {
+		return nil
+	}
+	return owner.DescribeConflict(strconv.Quote(strings.TrimSuffix(url, "/") + "/" + receipt.OwnerPath))
 }
 
 func (c *claimant) readAncestorOwner(ctx context.Context, url string) (*receipt.Owner, error) {

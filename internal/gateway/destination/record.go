@@ -2,10 +2,12 @@ package destination
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
@@ -56,10 +58,13 @@ func (f *finisher) recordCompletion(ctx context.Context, unfinished []receipt.Or
 }
 
 // recordUnfinishedDelivery writes the record of an owner whose writers are revoked. A marker shows that the owner
-// has completed the destination, or has not written to it.
+// has completed the destination, or has not written to it, also if it cannot be decoded.
 func recordUnfinishedDelivery(ctx context.Context, target store.Store, owner *receipt.Owner) error {
-	if marker, _ := receipt.ReadMarker(ctx, target); marker != nil {
+	marker, err := receipt.ReadMarker(ctx, target)
+	if marker != nil || errors.Is(err, recordfile.ErrCorrupt) || errors.Is(err, recordfile.ErrVersion) {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	table, err := receipt.OpenTable(ctx, target)
 	if err != nil {

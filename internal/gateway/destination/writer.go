@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -140,8 +141,10 @@ func (p *writerProvider) prepareListing(ctx context.Context, target store.Store)
 	if p.config.Assignment.GetSpec().GetDryRun() {
 		return nil, p.checkNesting(ctx, target, false)
 	}
-	isCeded := len(p.config.Assignment.GetEnclosingJobs()) > 0
-	if owner == nil && !isCeded && isEmpty(target.List(ctx, "")) && isEmpty(receipt.ListFiles(target).Iterate(ctx)) {
+	// The source gateway's checks for an enclosing job, and for an alias of the source, rely on the claim.
+	needsClaim := len(p.config.Assignment.GetEnclosingJobs()) > 0 ||
+		identity.MayAliasSource(p.config.Assignment.GetSpec(), p.config.getLocation())
+	if owner == nil && !needsClaim && isEmpty(target.List(ctx, "")) && isEmpty(receipt.ListFiles(target).Iterate(ctx)) {
 		return nil, nil
 	}
 	return p.claimDestination(ctx, true)

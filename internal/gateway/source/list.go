@@ -44,6 +44,9 @@ func (s *Source) RunListing(ctx context.Context, pass *wire.Pass, task *wire.Lis
 	if hasOrder && order.IsUnordered() && len(task.GetCheckpoint().GetLastKey()) > 0 {
 		return nil, fmt.Errorf("%w, so keys before the checkpoint may be missing", store.ErrUnordered)
 	}
+	if err := s.checkSourceAliases(ctx, stores.source); err != nil {
+		return nil, err
+	}
 	if err := s.checkEnclosingJobs(ctx, stores.work); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package identity
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,12 +29,26 @@ func ListPossibleAliases(spec *hopcopyv1.JobSpec, destination *hopcopyv1.Locatio
 	})
 }
 
+// MayAliasSource reports whether destination overlaps the source if their endpoints, which are declared in different
+// regions, name one server. No gateway has both, so the source's looks for the destination's owner record.
+func MayAliasSource(spec *hopcopyv1.JobSpec, destination *hopcopyv1.Location) bool {
+	source := spec.GetSource()
+	return source.GetRegion() != destination.GetRegion() && source.GetObjectKey() == "" &&
+		HaveDifferentEndpoints(source, destination) && HaveNestedURLs(source, destination)
+}
+
 // FormatUniqueURL returns the URL of a location of spec, with its endpoint if another one may have the same URL.
 func FormatUniqueURL(spec *hopcopyv1.JobSpec, location *hopcopyv1.Location) string {
 	if len(ListPossibleAliases(spec, location)) == 0 {
 		return location.GetUrl()
 	}
 	return location.GetUrl() + " at " + location.GetEndpoint()
+}
+
+// DescribeAlias returns the error of a destination that overlaps other, which has another endpoint.
+func DescribeAlias(destination, other *hopcopyv1.Location) error {
+	return fmt.Errorf("destination %q overlaps %q, because %s and %s are one server",
+		destination.GetUrl(), other.GetUrl(), destination.GetEndpoint(), other.GetEndpoint())
 }
 
 // IsSameStore reports whether other has the job's identity of destination, which it creates if there is none.

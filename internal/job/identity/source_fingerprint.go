@@ -8,19 +8,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
-	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 // SourceFingerprintURL stands for the result of FingerprintSource in ComputeKey.
 const SourceFingerprintURL = "source-fingerprint"
-
-// MayBeInsideSource reports whether destination is inside the source if their hosts mount one store.
-func MayBeInsideSource(spec *hopcopyv1.JobSpec, destination *hopcopyv1.Location) bool {
-	source := spec.GetSource()
-	return CanDiffer(source, destination) && storeurl.ContainsLocation(source.GetUrl(), destination.GetUrl())
-}
 
 // FingerprintSource lets a destination's host recognize the source directory at url without a write. It hashes the
 // ctime of the first key, or of an empty root, because the roots of separate disks have equal inode numbers.

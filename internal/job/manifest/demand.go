@@ -113,18 +113,18 @@ func (o Output) Summarize(layout Layout, destinationCount int) *wire.Segment {
 	return summary
 }
 
-func (o Output) selectSampleKey(destinationIndex int) string {
+// selectSampleKey prefers an unchanged object. It returns no directory, which may outlast the removal of all files.
+func (o Output) selectSampleKey(destinationIndex int) (key string) {
 	for i := len(o.Entries) - 1; i >= 0; i-- {
-		if o.Entries[i].isUnchanged(destinationIndex) {
-			return o.Entries[i].Key
-		}
-	}
-	for i := len(o.Entries) - 1; i >= 0; i-- {
-		if entry := &o.Entries[i]; (entry.NeedMask|entry.VerifiedMask|entry.GetHashMask())&(1<<destinationIndex) != 0 {
+		switch entry := &o.Entries[i]; {
+		case entry.Kind == store.KindDirectory:
+		case entry.isUnchanged(destinationIndex):
 			return entry.Key
+		case key == "" && (entry.NeedMask|entry.VerifiedMask|entry.GetHashMask())&(1<<destinationIndex) != 0:
+			key = entry.Key
 		}
 	}
-	return ""
+	return key
 }
 
 // isUnchanged is false for a range, which has no OmitMask.
