@@ -104,7 +104,7 @@ func (r *Remote) expandSASURL() error {
 	r.Credential.Account = cmp.Or(parts.IPEndpointStyleInfo.AccountName, hostAccount)
 	r.Credential.Endpoint = parts.Scheme + "://" + parts.Host + "/" + parts.IPEndpointStyleInfo.AccountName
 	if parts.ContainerName != "" {
-		r.URL = cmp.Or(r.URL, "az://"+parts.ContainerName+"@"+r.Credential.Account)
+		r.URL = cmp.Or(r.URL, "az://"+parts.ContainerName+"@"+r.Credential.Account+"/"+parts.BlobName)
 	}
 	return nil
 }
