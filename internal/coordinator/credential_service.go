@@ -48,13 +48,21 @@ type locationIssuer struct {
 	issue    store.CredentialLoader
 }
 
-func (t *delegationTable) findCredential(key delegationKey) (store.Credential, bool) {
-	value, isFound := t.credentials.Load(key)
-	credential, _ := value.(store.Credential)
-	return credential, isFound
+// A delegation is a client's credential.
+type delegation struct {
+	store.Credential
+	// precedesPause means that the job has paused since, possibly because the credential was revoked.
+	precedesPause bool
 }
 
-// dropEndedJobs forgets the credentials of each job as soon as it ends, until ctx does.
+// findCredential ignores an expired credential.
+func (t *delegationTable) findCredential(key delegationKey) (_ delegation, isValid bool) {
+	value, isFound := t.credentials.Load(key)
+	found, _ := value.(delegation)
+	return found, isFound && (found.Expiry.IsZero() || time.Now().Before(found.Expiry))
+}
+
+// dropEndedJobs forgets the credentials of each job as soon as it ends, and marks those of a paused job, until ctx ends.
 func (t *delegationTable) dropEndedJobs(ctx context.Context, status *statusTable) {
 	for ctx.Err() == nil {
 		changed := status.watchChanges()
@@ -63,6 +71,11 @@ func (t *delegationTable) dropEndedJobs(ctx context.Context, status *statusTable
 				if !status.getSnapshot(key.(delegationKey).jobID).Job.GetState().IsUnfinished() {
 					table.Delete(key)
 				}
+			}
+		}
+		for key, value := range t.credentials.Range {
+			if status.getSnapshot(key.(delegationKey).jobID).Job.GetState() == hopcopyv1.JobState_JOB_STATE_PAUSED {
+				t.credentials.CompareAndSwap(key, value, delegation{value.(delegation).Credential, true})
 			}
 		}
 		select {
@@ -88,7 +101,7 @@ func (c *Coordinator) DelegateCredential(_ context.Context, request *connect.Req
 		return nil, connect.NewError(connect.CodeInvalidArgument,
 			fmt.Errorf("expected a location of a job and a credential of at most %d bytes", maxCredentialBytes))
 	}
-	c.delegations.credentials.Store(key, credential)
+	c.delegations.credentials.Store(key, delegation{Credential: credential})
 	return connect.NewResponse(&emptypb.Empty{}), nil
 }
 
@@ -140,16 +153,17 @@ func (c *Coordinator) getIssuer(key delegationKey, location *hopcopyv1.Location,
 	return created.issue
 }
 
-// loadCredential prefers a client's credential to the coordinator's own.
+// loadCredential prefers a client's credential to the coordinator's own, unless it precedes a pause.
 func (c *Coordinator) loadCredential(
 	ctx context.Context, key delegationKey, location *hopcopyv1.Location, loadOwn store.CredentialLoader,
 ) (credential store.Credential, err error) {
-	hasDelegation := func() (isFound bool) {
-		credential, isFound = c.delegations.findCredential(key)
-		return isFound && (credential.Expiry.IsZero() || time.Now().Before(credential.Expiry))
+	if found, isValid := c.delegations.findCredential(key); isValid && !found.precedesPause {
+		return found.Credential, nil
 	}
-	if hasDelegation() {
-		return credential, nil
+	hasDelegation := func() bool {
+		found, isValid := c.delegations.findCredential(key)
+		credential = found.Credential
+		return isValid
 	}
 	if credential, err = loadOwn(ctx); err == nil {
 		err = bucket.CheckBinding(credential, remote.ExtractOptions(location).Binding)

@@ -1,6 +1,9 @@
 package deployment
 
 import (
+	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,4 +35,33 @@ func TestHostsGetTheRemoteOfTheCoordinatorAndEventsNameTheClient(t *testing.T) {
 	require.Contains(t, job.Events, event{Kind: "submitted", Client: "ada"})
 	require.Contains(t, job.Events, event{Kind: "done"})
 	require.NoError(t, bucketserver.CompareCopy(f.ctx, server.ListEnvironment(), f.joinPath("source"), "s3://data/copy"))
+}
+
+func TestResumedJobPrefersTheCoordinatorsKeyToAnEarlierClients(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
+	f.writeFile("source/object", "content")
+	server := bucketserver.StartForTest(t, "s3", "west")
+	require.NoError(t, server.CreateBucket(f.ctx, "data"))
+	proxy := server.StartProxy(t)
+	proxy.SetHandler(func(e *bucketserver.Exchange) {
+		isRevoked := strings.Contains(e.Request.Header.Get("Authorization"), "=revoked/")
+		if isRevoked && strings.Contains(e.Request.URL.String(), "owner.json") { // The access check of cp passes.
+			e.Status = http.StatusForbidden
+		} else {
+			e.ForwardRequest()
+		}
+	})
+	f.startCoordinator(0, "--bootstrap", "--config", f.writeFile("remotes.conf", proxy.FormatRemoteSection("partner")))
+	f.startHosts("source", "west")
+	f.waitForIdleHosts(2)
+	flags := []string{"--credentials", f.joinPath("keys/client.pem"), "--server", f.addresses[0]}
+	f.cli.Flags = slices.Concat(flags,
+		[]string{"--config", f.writeFile("client.conf", proxy.FormatRemoteSection("partner", "access_key_id = revoked"))})
+	job := fetchDocument[harness.Job](f, harness.ExitPaused,
+		"cp", "source="+f.joinPath("source"), "west=partner:data/copy", "--max-cost", "1")
+
+	section := "[partner]\ntype = s3\ncluster_credentials = true\nendpoint = http://" + proxy.Address
+	f.cli.Flags = slices.Concat(flags, []string{"--config", f.writeFile("operator.conf", section)})
+	fetchDocument[harness.Job](f, 0, "job", "resume", job.ID)
 }
