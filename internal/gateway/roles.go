@@ -119,6 +119,7 @@ func (g *gateway) createDestinations(r *roles, assignment *wire.Assignment, key 
 			},
 			MemoryLimit: units.Bytes(assignment.GetBufferBytes()) / units.Bytes(destinationMemoryDivisor*len(locations)),
 			Logger:      g.config.Logger,
+			Warn:        g.warnings.addWarning,
 		})
 		if err != nil {
 			return nil, err

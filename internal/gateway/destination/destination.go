@@ -41,6 +41,8 @@ type Config struct {
 	// MemoryLimit bounds the decrypted chunks that are being committed. A larger chunk is committed alone.
 	MemoryLimit units.Bytes
 	Logger      *slog.Logger
+	// Warn, if set, receives what the user should know about the destination.
+	Warn func(message string)
 }
 
 // Destination serves one destination of a job. Its methods are safe for concurrent use.
@@ -52,6 +54,8 @@ type Destination struct {
 	writers *writerProvider
 	intents *receipt.IntentLog
 	copier  *reuse.Copier
+	// hasKeptCopy means that warnOfKeptCopy has warned.
+	hasKeptCopy atomic.Bool
 	// catalog is dropped when the transfer starts.
 	catalog atomic.Pointer[reuse.Catalog]
 	// firstKeys maps a pass number to the oldest key of the first receipt file that this gateway wrote for it.

@@ -3,6 +3,7 @@ package destination
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -41,7 +42,7 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 		id.Run = receipt.FormatSentinelRun(segment.Depth, true)
 	}
 	return d.useDeletionWriter(ctx, target, pass, id.SegmentIndex, func(writer store.Writer) error {
-		r := retirer{&d.policy, 1 << d.config.Index, store.FenceMetadata(target, writer), writer}
+		r := retirer{&d.policy, 1 << d.config.Index, store.FenceMetadata(target, writer), writer, d.warnOfKeptCopy}
 		if err := r.recordDeletions(ctx, id, segment.Entries, receipts); err != nil {
 			return err
 		}
@@ -81,6 +82,15 @@ type retirer struct {
 	destinationMask uint32
 	target          store.Store
 	writer          store.Writer
+	warnOfKeptCopy  func(error)
+}
+
+// warnOfKeptCopy names the first copy that the store refuses to delete. The report has all of them.
+func (d *Destination) warnOfKeptCopy(err error) {
+	if d.config.Warn != nil && !d.hasKeptCopy.Swap(true) {
+		d.config.Warn(fmt.Sprintf("--delete kept the copies that could not be deleted, as removed_at_source; "+
+			"the first is at %v", d.annotateError(err)))
+	}
 }
 
 // recordDeletions precedes the deletion of objects that were delivered once. It updates their receipts, and stores
@@ -157,6 +167,9 @@ func (r retirer) retireObject(ctx context.Context, absence manifest.Absence, sto
 	stored.Flags &^= receipt.FlagDeleting
 	deletion := store.Deletion{Key: stored.Key, Version: stored.DestinationVersion, KeptDepth: int(absence.KeptDepth)}
 	if err := r.writer.DeleteObject(ctx, deletion); errors.Is(err, store.ErrChanged) {
+		return nil
+	} else if store.IsObjectError(err) {
+		r.warnOfKeptCopy(err)
 		return nil
 	} else if err != nil {
 		return err

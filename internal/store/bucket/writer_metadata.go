@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -135,7 +136,11 @@ func (w *writer) DeleteObject(ctx context.Context, deletion store.Deletion) erro
 	})
 	switch {
 	case errors.Is(err, ErrDenied):
-		return w.permissions.describeDenial(OperationDelete, err)
+		err = w.permissions.describeDenial(OperationDelete, err)
+		// If the credentials may delete another name, the cause is the object's own hold, retention or policy.
+		if ignoreNotFound(w.root.client.DeleteObject(ctx, w.root.prefix+rand.Text(), "")) == nil {
+			return &store.ObjectError{Key: deletion.Key, Err: err}
+		}
 	case errors.Is(err, store.ErrChanged):
 		// After a lost reply, the repeated request fails its condition because the key is absent.
 		if _, statErr := w.root.client.StatObject(ctx, object.Key); statErr != nil {
