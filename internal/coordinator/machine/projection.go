@@ -46,7 +46,7 @@ func describeJob(j *job) replan.Job {
 		Optimistic:         content.EstimateBestWork(j.dispatcher.ListUnsentDemands()),
 		BestPacketOverhead: request.PacketOverhead,
 		Reserve:            j.cluster.terms.ComputeCleanupMargin(j.getSpec()) + j.budget.ExcessLeaseCost,
-		ExclusiveVMLimits:  computeVMLimits(j, nil),
+		ExclusiveVMLimits:  computeExclusiveVMLimits(j),
 		MeasuredCores:      j.fleet.AverageMeasuredCores(),
 		AllowedTime:        computeAllowedTime(j),
 		Partition: replan.Partition{

@@ -40,6 +40,24 @@ func computeVMLimits(j *job, activeJobs []*job) map[string]int {
 	return limits
 }
 
+// computeExclusiveVMLimits returns the VMs that j can wait for in each region. While it copies, these include the VMs
+// of its plans, because the loss of a pool host or a provider's shortage may be short.
+func computeExclusiveVMLimits(j *job) map[string]int {
+	limits := computeVMLimits(j, nil)
+	if j.record.Phase != phaseCopy {
+		return limits
+	}
+	admittedVMs := j.record.Job.AdmittedPlan.CountVMsByRegion()
+	for _, vms := range []map[string]int{j.controller.planner.Target().GetRequiredVMs(), admittedVMs} {
+		for region, count := range vms {
+			if limits[region] == 0 && isRegionAllowed(j, region) {
+				limits[region] = min(count, j.terms.GetRegion(region).MaxVMs)
+			}
+		}
+	}
+	return limits
+}
+
 func countAvailableVMs(j *job, region string) int {
 	return newShare(j, j.cluster.listActiveJobs()).CountAvailableVMs(region)
 }

@@ -48,7 +48,7 @@ type Target struct {
 	VMs      map[string]int
 	Prices   Prices
 	WireRate units.Gbps
-	// WaitCause is set while the job waits, with few VMs, for a link that it cannot do without.
+	// WaitCause is set while the job waits, with few VMs, for a link or a relay that it cannot do without.
 	WaitCause string
 	// IsCapTooLow means that a higher cap would end that wait.
 	IsCapTooLow bool
@@ -74,6 +74,14 @@ type Target struct {
 
 // IsLoose reports whether the cap pays for the fastest plan.
 func (t *Target) IsLoose() bool { return t.isLoose }
+
+// GetRequiredVMs returns the VMs that the plan needs, including those that the job waits for. t may be nil.
+func (t *Target) GetRequiredVMs() map[string]int {
+	if t == nil {
+		return nil
+	}
+	return t.requiredVMs
+}
 
 // CountVMs returns the number of VMs in all regions.
 func (t *Target) CountVMs() (total int) {
@@ -201,6 +209,9 @@ func solveFleet(r *Request) (*Target, error) {
 	if _, err := quote.Compute(optimistic); err != nil && !IsUnreachable(err) {
 		return nil, err
 	}
+	if target := findTargetAwaitingRelay(r, optimistic); target != nil {
+		return target, nil
+	}
 	faultFree := r.buildQuoteRequest(r.estimates.FaultFree)
 	cheapest, err := quote.ComputeCheapest(faultFree)
 	if err != nil { // The relays that the job needs have no VMs now.
@@ -215,6 +226,40 @@ func solveFleet(r *Request) (*Target, error) {
 		shrinkWhileWaiting(r, target, refusal)
 	}
 	return target, nil
+}
+
+// findTargetAwaitingRelay returns a target that waits, if the cap fits only plans with a relay that has no VM for the
+// job now. Otherwise it returns nil. Routes above the price of such a plan stay unused.
+func findTargetAwaitingRelay(r *Request, optimistic quote.Request) *Target {
+	optimistic.VMLimits = r.vms.Limits
+	optimistic.ProviderVMLimits = r.job.Quote.ProviderVMLimits
+	if _, err := quote.Compute(optimistic); err == nil || IsUnreachable(err) {
+		return nil
+	}
+	exclusive := r.buildQuoteRequest(r.estimates.FaultFree)
+	exclusive.VMLimits = r.job.ExclusiveVMLimits
+	exclusive.ProviderVMLimits = nil
+	cheapest, err := quote.ComputeCheapest(exclusive)
+	if err != nil {
+		return nil
+	}
+	target := newTargetWithoutMarginalPrice(r, cheapest, r.estimates.FaultFree)
+	target.VMs = map[string]int{}
+	for _, region := range exclusive.Profile.Regions {
+		providerLimit, hasQuota := r.job.Quote.ProviderVMLimits[region.Provider]
+		switch {
+		case target.requiredVMs[region.Name] == 0:
+		case r.vms.Limits[region.Name] == 0 || hasQuota && providerLimit == 0:
+			target.WaitCause = "waiting for a VM in " + region.Name + ": the cheapest completion does not fit the cap without it"
+			target.IsCapTooLow = true
+		default:
+			target.VMs[region.Name] = 1
+		}
+	}
+	if target.WaitCause == "" {
+		return nil
+	}
+	return target
 }
 
 // chooseTarget returns the target without spares, detours and trials. q is the best plan on any fleet.

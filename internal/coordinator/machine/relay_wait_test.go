@@ -1,0 +1,49 @@
+package machine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+)
+
+const relayedJobBytes = 50 * units.GB
+
+func (s *scenario) requireWaitForCheapRelay() {
+	s.RunFor(6 * time.Second)
+	require.Equal(s.t, running, s.Jobs[s.id].State)
+	require.Contains(s.t, s.Jobs[s.id].Reason, "waiting for a VM in cheap")
+}
+
+func TestJobWaitsForACheapRelayThatAnotherJobHasTaken(t *testing.T) {
+	s := newScenario(t, relayedJobBytes, 1.1)
+	s.startJob(5 * time.Second)
+	data, spec := s.AddDataset("cheap", "spare")
+	data.SegmentsPerStep = 50
+	for range 200 {
+		data.AddObject(100*units.MB, 1, 1)
+	}
+	spec.MaxCostNanodollars = new(int64(100 * units.Dollar))
+	spec.HighPriority = true
+	otherID := s.submitJob(spec)
+	s.RunFor(3 * time.Second)
+	s.requireWaitForCheapRelay()
+	require.Equal(t, done, s.WaitForJob(otherID).State)
+	s.requireEnd(done)
+}
+
+func TestJobWaitsForThePoolHostsOfACheapRelay(t *testing.T) {
+	s := newScenario(t, relayedJobBytes, 1.1)
+	hosts := map[string]int{"source": 4, "east": 4, "west": 4, "cheap": 4}
+	s.Machine.HandleCapacity(hosts)
+	s.startJob(5 * time.Second)
+	for _, g := range s.Provider.ListRunning("cheap") {
+		g.Terminate()
+	}
+	s.Machine.HandleCapacity(map[string]int{"source": 4, "east": 4, "west": 4})
+	s.requireWaitForCheapRelay()
+	s.Machine.HandleCapacity(hosts)
+	s.requireEnd(done)
+}
