@@ -419,9 +419,11 @@ type JobRecord struct {
 	// No pass omits a destination until the job is resumed.
 	ListsAllDestinations bool `protobuf:"varint,122,opt,name=lists_all_destinations,json=listsAllDestinations,proto3" json:"lists_all_destinations,omitempty"`
 	// The commands that have changed the job since its creation. Each is acknowledged once a durable mark counts it.
-	CommandCount  uint64 `protobuf:"varint,150,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommandCount uint64 `protobuf:"varint,150,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
+	// The cap before the monthly budget lowered it, or zero. A resume restores it.
+	UnloweredMaxCost int64 `protobuf:"varint,151,opt,name=unlowered_max_cost,json=unloweredMaxCost,proto3" json:"unlowered_max_cost,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -695,6 +697,13 @@ func (x *JobRecord) GetListsAllDestinations() bool {
 func (x *JobRecord) GetCommandCount() uint64 {
 	if x != nil {
 		return x.CommandCount
+	}
+	return 0
+}
+
+func (x *JobRecord) GetUnloweredMaxCost() int64 {
+	if x != nil {
+		return x.UnloweredMaxCost
 	}
 	return 0
 }
@@ -1881,6 +1890,7 @@ type Mark struct {
 	CommandCount      uint64            `protobuf:"varint,10,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
 	RequestIds        []string          `protobuf:"bytes,11,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
 	RequestSpecHashes map[string]uint64 `protobuf:"bytes,12,rep,name=request_spec_hashes,json=requestSpecHashes,proto3" json:"request_spec_hashes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	UnloweredMaxCost  int64             `protobuf:"varint,13,opt,name=unlowered_max_cost,json=unloweredMaxCost,proto3" json:"unlowered_max_cost,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2013,6 +2023,13 @@ func (x *Mark) GetRequestSpecHashes() map[string]uint64 {
 	return nil
 }
 
+func (x *Mark) GetUnloweredMaxCost() int64 {
+	if x != nil {
+		return x.UnloweredMaxCost
+	}
+	return 0
+}
+
 var File_wire_state_proto protoreflect.FileDescriptor
 
 const file_wire_state_proto_rawDesc = "" +
@@ -2027,7 +2044,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04mark\x125\n" +
 	"\acontrol\x18\a \x01(\v2\x19.hopcopy.v1.ControlRecordH\x00R\acontrolB\x06\n" +
-	"\x04kind\"\xf1\r\n" +
+	"\x04kind\"\xa0\x0e\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -2071,7 +2088,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x15pending_notifications\x18\x82\x01 \x03(\fR\x14pendingNotifications\x12%\n" +
 	"\x0ecompleted_mask\x18y \x01(\rR\rcompletedMask\x124\n" +
 	"\x16lists_all_destinations\x18z \x01(\bR\x14listsAllDestinations\x12$\n" +
-	"\rcommand_count\x18\x96\x01 \x01(\x04R\fcommandCount\x1aD\n" +
+	"\rcommand_count\x18\x96\x01 \x01(\x04R\fcommandCount\x12-\n" +
+	"\x12unlowered_max_cost\x18\x97\x01 \x01(\x03R\x10unloweredMaxCost\x1aD\n" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aB\n" +
@@ -2203,7 +2221,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fpart_loss_count\x18\x05 \x01(\rR\rpartLossCount\x12&\n" +
 	"\x0fmay_send_reused\x18Z \x01(\bR\rmaySendReused\x12\x1b\n" +
 	"\tdone_mask\x18x \x01(\rR\bdoneMask\x12%\n" +
-	"\x0efailed_objects\x18y \x01(\x03R\rfailedObjects\"\x97\x05\n" +
+	"\x0efailed_objects\x18y \x01(\x03R\rfailedObjects\"\xc5\x05\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
@@ -2223,7 +2241,8 @@ const file_wire_state_proto_rawDesc = "" +
 	" \x01(\x04R\fcommandCount\x12\x1f\n" +
 	"\vrequest_ids\x18\v \x03(\tR\n" +
 	"requestIds\x12W\n" +
-	"\x13request_spec_hashes\x18\f \x03(\v2'.hopcopy.v1.Mark.RequestSpecHashesEntryR\x11requestSpecHashes\x1aD\n" +
+	"\x13request_spec_hashes\x18\f \x03(\v2'.hopcopy.v1.Mark.RequestSpecHashesEntryR\x11requestSpecHashes\x12,\n" +
+	"\x12unlowered_max_cost\x18\r \x01(\x03R\x10unloweredMaxCost\x1aD\n" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\x9d\x01\n" +

@@ -153,8 +153,8 @@ func (j *job) resume(spec *hopcopyv1.JobSpec) error {
 			return fmt.Errorf("%w: the cap %v is below the %v that job %s has already spent or committed",
 				ErrConflict, newCap, j.ledger.Committed(), j.id)
 		}
-		j.record.Job.MaxCostNanodollars = spec.GetMaxCostNanodollars()
 	}
+	j.cap.Renew(spec.MaxCostNanodollars)
 	j.cap.ReserveBudget(j.AddEvent)
 	if !proto.Equal(spec, j.getSpec()) {
 		j.record.Job.Spec = spec

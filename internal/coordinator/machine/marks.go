@@ -39,7 +39,10 @@ func emitMark(j *job) {
 	view.Events = nil
 	view.Plan = nil
 	view.AdmittedPlan = nil
-	view.Bill = nil
+	view.Pass = j.record.Job.Pass // Clients may still be shown the previous pass.
+	if !j.isIdle() {
+		view.Bill = nil
+	}
 	j.cluster.output.Marks = append(j.cluster.output.Marks, buildMark(j, j.checkpoint.Sequence, j.checkpoint.Amount, view))
 }
 
@@ -56,7 +59,8 @@ func buildMark(j *job, sequence uint64, amount units.Money, view *hopcopyv1.Job)
 		HasSourceRevisions: record.HasSourceRevisions,
 		Outcome:            record.Outcome,
 		FirstListingCost:   record.FirstListingCost,
-		StopCause:          status.ResolveStopCause(view, record.StopCause),
+		StopCause:          status.ResolveStopCause(record, record.StopCause),
+		UnloweredMaxCost:   record.UnloweredMaxCost,
 		CommandCount:       record.CommandCount,
 		RequestIds:         slices.Clone(record.RequestIds),
 		RequestSpecHashes:  record.RequestSpecHashes, // The record's map is replaced, never edited.

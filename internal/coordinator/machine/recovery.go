@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/passes"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/replan"
@@ -58,7 +59,11 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 
 	record := j.record
 	view := proto.CloneOf(mark.Job)
-	view.Bill = record.Job.Bill
+	if view.Bill == nil {
+		view.Bill = record.Job.Bill
+	} else {
+		adoptBill(j, view)
+	}
 	view.Events = record.Job.Events
 	view.AdmittedPlan = record.Job.AdmittedPlan
 	record.Job = view
@@ -66,6 +71,7 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	record.MinPartBytes = mark.MinPartBytes
 	record.HasSourceRevisions = mark.HasSourceRevisions
 	record.IsAdmitted = mark.IsAdmitted
+	record.UnloweredMaxCost = mark.UnloweredMaxCost
 	record.CommandCount = mark.CommandCount
 	if len(mark.RequestIds) > 0 { // The marks of earlier releases have none.
 		record.RequestIds = slices.Clone(mark.RequestIds)
@@ -83,13 +89,17 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	j.storage.AddChanges(storage.ControlRecord)
 	j.AddEvent("recovered", "the coordinator's state was older than the work store's; %v counts as spent",
 		j.ledger.Settled())
+	j.pass.RestoreCounts(view)
 	if view.State.IsTerminal() {
-		j.pass.RestoreCounts(view)
 		return
 	}
 	record.JobKey = j.cluster.ids.generateBytes(jobKeySize)
 	view.Pass += passes.MaxRepeatCount // Passes may have started after the mark.
+	markedCounts := j.progress.Pass
 	j.startPass()
+	if view.State == statePaused && record.IsAdmitted {
+		j.progress.PreviousPass = markedCounts
+	}
 	wasActive := view.State.IsActive()
 	if wasActive {
 		j.activate()
@@ -98,5 +108,14 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	}
 	if mark.Outcome == stateCanceled || mark.Outcome == stateFailed || mark.Outcome == statePaused && wasActive {
 		j.end(mark.Outcome, stopCause, mark.Job.Reason)
+	}
+}
+
+// adoptBill makes the job's counters agree with the bill in the mark of a stopped job, which is net of its discounts.
+func adoptBill(j *job, view *hopcopyv1.Job) {
+	j.progress.ResentCost = view.Bill.RetryNanodollars
+	j.progress.ResentBytes = view.BytesResent
+	if usage := j.progress.TierUsage; usage != nil {
+		clear(usage.LinkDiscounts)
 	}
 }

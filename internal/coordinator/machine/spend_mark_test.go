@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 func TestReportedCancelSurvivesARollback(t *testing.T) {
@@ -73,4 +75,54 @@ func TestRevivedJobPassesNoReportedCap(t *testing.T) {
 
 func TestRollbackForfeitsNoMoreThanTheNewestMark(t *testing.T) {
 	runSchedule(t, 3000693, (*simulator).useSlowBoots)
+}
+
+func TestFinishTasksWaitUntilAMarkRecordsTheOutcome(t *testing.T) {
+	for _, outcome := range []hopcopyv1.JobState{done, canceled} {
+		t.Run(outcome.Name(), func(t *testing.T) {
+			s := newScenario(t, 10*units.GB, 2)
+			s.startJob(time.Second)
+			if outcome == canceled {
+				s.IsWorkStoreReadOnly = true
+				require.NoError(t, s.Machine.CancelJob(s.id))
+			}
+			s.waitForPhase(wire.JobPhase_JOB_PHASE_FINISH)
+			s.IsWorkStoreReadOnly = true
+			s.RunFor(2 * time.Second)
+			require.NotEqual(t, outcome, s.Marks[s.id].Outcome)
+			require.Zero(t, s.data.FinishedMask, "a rollback would continue the pass at a fenced destination")
+
+			s.IsWorkStoreReadOnly = false
+			s.requireEnd(outcome)
+			require.EqualValues(t, allDestinations, s.data.FinishedMask)
+		})
+	}
+}
+
+func TestCapThatTheBudgetLoweredIsRestoredByAResume(t *testing.T) {
+	for name, isStateLost := range map[string]bool{"intact": false, "wiped": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, 50*units.GB, 2)
+			s.MonthlyBudget = 100 * units.Dollar
+			s.ElectLeader()
+			s.spec.MaxCostNanodollars = nil
+			s.spec.DeadlineSeconds = 120
+			s.startJob(5 * time.Second)
+			require.NoError(t, s.Machine.PauseJob(s.id))
+			derivedCap := s.requireEnd(paused).MaxCostNanodollars
+			otherID := s.submitOtherJob(20*units.GB, func(spec *hopcopyv1.JobSpec) {
+				spec.MaxCostNanodollars = new(int64(s.MonthlyBudget))
+			})
+			s.submitJob(s.spec)
+			require.Contains(t, s.requireEnd(paused).Reason, "the monthly budget lowered the cap")
+			s.WaitForJob(otherID)
+			s.RunFor(time.Second)
+			if isStateLost {
+				s.RestoreBackup(map[string][]byte{})
+				s.requireEnd(paused)
+			}
+			s.submitJob(s.spec)
+			require.Equal(t, derivedCap, s.Jobs[s.id].MaxCostNanodollars)
+		})
+	}
 }

@@ -3,6 +3,7 @@
 package passes
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -62,17 +63,23 @@ func (p *Pass) InheritCounts(previous *wire.PassProgress) {
 	}
 }
 
-// RestoreCounts rebuilds the counters of a finished job from its last status.
+// RestoreCounts rebuilds the counters of a job from its last status.
 func (p *Pass) RestoreCounts(view *hopcopyv1.Job) {
 	pass := dispatch.NewPassProgress(len(view.Spec.Destinations))
 	pass.Listed = &wire.Volume{Objects: view.ObjectsTotal, Bytes: view.BytesTotal}
 	pass.FailedObjects = view.ObjectsFailed
+	pass.ObjectsWithoutProviderChecksum = view.ObjectsWithoutProviderChecksum
+	p.record.CompletedMask = 0
 	for index, totals := range pass.Destinations {
 		destination := dispatch.GetElement(view.Destinations, index)
 		totals.Needed = &wire.Volume{Objects: destination.GetObjectsNeeded(), Bytes: destination.GetBytesNeeded()}
 		totals.Reused = &wire.Volume{Objects: destination.GetObjectsReused(), Bytes: destination.GetBytesReused()}
 		totals.Needed.Add(&wire.Volume{Objects: -totals.Reused.Objects, Bytes: -totals.Reused.Bytes})
 		totals.Verified = &wire.Volume{Objects: destination.GetObjectsVerified(), Bytes: destination.GetBytesVerified()}
+		totals.Omissions = cmp.Or(destination.GetOmissions(), totals.Omissions)
+		if destination.GetIsComplete() {
+			p.record.CompletedMask |= 1 << index
+		}
 	}
 	p.progress.Pass = pass
 	p.progress.PreviousPass = nil

@@ -71,6 +71,15 @@ func (c *Cap) SetDerivedAmount(maxCost units.Money) {
 	c.checkpoint.RequireMark()
 }
 
+// Renew sets the cap of a job that is resumed. If requested is nil, it undoes the effect of ReserveBudget.
+func (c *Cap) Renew(requested *int64) {
+	c.record.Job.MaxCostNanodollars = max(c.record.Job.MaxCostNanodollars, c.record.UnloweredMaxCost)
+	c.record.UnloweredMaxCost = 0
+	if requested != nil {
+		c.record.Job.MaxCostNanodollars = *requested
+	}
+}
+
 // HideUnmarkedAmount removes a derived cap from view until a mark records it, because a rollback would derive another.
 func (c *Cap) HideUnmarkedAmount(view *hopcopyv1.Job) *hopcopyv1.Job {
 	if c.record.Job.Spec.MaxCostNanodollars == nil && c.checkpoint.Durable.MaxCost == 0 {
@@ -143,6 +152,7 @@ func (c *Cap) DescribeBudgetLimit() string {
 func (c *Cap) ReserveBudget(addEvent func(kind, format string, arguments ...any)) {
 	if limit := c.ComputeBudgetLimit(); c.IsSet() && c.getStoredAmount() > limit {
 		addEvent("cap_lowered", "the monthly budget lowers the cap from %v to %v", c.getStoredAmount(), limit)
+		c.record.UnloweredMaxCost = max(c.record.UnloweredMaxCost, int64(c.getStoredAmount()))
 		c.record.Job.MaxCostNanodollars = int64(limit)
 	}
 }

@@ -21,26 +21,30 @@ const (
 )
 
 // ResolveStopCause attributes to the monthly budget a stop at a cap that the budget lowered.
-func ResolveStopCause(view *hopcopyv1.Job, cause wire.StopCause) wire.StopCause {
-	if cause == causeCap && view.MaxCostNanodollars < view.Spec.GetMaxCostNanodollars() {
+func ResolveStopCause(record *wire.JobRecord, cause wire.StopCause) wire.StopCause {
+	if cause == causeCap && record.Job.MaxCostNanodollars < getUnloweredCap(record) {
 		return causeMonthlyBudget
 	}
 	return cause
 }
 
-// addBudgetCause returns the reason of view, which explains a cap that is not the one that the user gave.
-func addBudgetCause(view *hopcopyv1.Job, cause wire.StopCause) string {
-	if ResolveStopCause(view, cause) != cause {
-		requested := units.Money(view.Spec.GetMaxCostNanodollars())
-		return fmt.Sprintf("the monthly budget lowered the cap from %v, and %s", requested, view.Reason)
+// getUnloweredCap falls back to the spec, because the records of earlier releases have no other copy.
+func getUnloweredCap(record *wire.JobRecord) int64 {
+	return max(record.UnloweredMaxCost, record.Job.Spec.GetMaxCostNanodollars())
+}
+
+// addBudgetCause returns reason, extended to explain a cap that is not the one that the user gave or admission derived.
+func addBudgetCause(record *wire.JobRecord, reason string, cause wire.StopCause) string {
+	if ResolveStopCause(record, cause) != cause {
+		return fmt.Sprintf("the monthly budget lowered the cap from %v, and %s", units.Money(getUnloweredCap(record)), reason)
 	}
-	return view.Reason
+	return reason
 }
 
 // describeNextStep says what the user can do about the stopped job that view shows.
 func (j *Job) describeNextStep(view *hopcopyv1.Job) string {
 	required := units.Money(view.RequiredCostNanodollars)
-	cause := ResolveStopCause(view, j.Record.StopCause)
+	cause := ResolveStopCause(j.Record, j.Record.StopCause)
 	needsMoney := required > 0 && (cause == causeCap || cause == causeMonthlyBudget)
 	step := describeUserAction(view, cause, needsMoney)
 	if needsMoney && (cause == causeMonthlyBudget || required > j.ComputeBudgetLimit()) {

@@ -76,7 +76,7 @@ func (j *Job) BuildView() *hopcopyv1.Job {
 	case j.Record.IsFloorMissed:
 		view.Reason = FloorMissedReason
 	}
-	view.Reason = addBudgetCause(view, cause)
+	view.Reason = addBudgetCause(j.Record, view.Reason, cause)
 	view.NextStep = j.describeNextStep(view)
 	j.completeBill(view.Bill)
 	return view
