@@ -70,6 +70,7 @@ func (q *Queue) RestoreSegment(record *wire.SegmentRecord) {
 	}
 	s.servedMask = s.computePendingMask() &^ q.separatedMask
 	q.Backlog.adjustDemands(s, 1)
+	q.subtrees.hasSentinel = q.subtrees.hasSentinel || record.Segment.SubtreeStart != nil
 	if s.servedMask != 0 || record.RangeFailure != "" {
 		q.subtrees.addSegment(s)
 	}
@@ -190,7 +191,7 @@ func (q *Queue) FinishSegment(index uint64, failure string) {
 	wasServed := s.servedMask != 0
 	s.servedMask &= s.computePendingMask()
 	q.ReleaseSegment(index)
-	isAwaited := s.completion != nil || len(q.subtrees.waiters) > 0 || q.separatedMask != 0
+	isAwaited := s.completion != nil || q.subtrees.hasSentinel || q.separatedMask != 0
 	if s.computePendingMask() == 0 && (s.record.RangeFailure == "" || !isAwaited) {
 		delete(q.Table.byIndex, index)
 	}

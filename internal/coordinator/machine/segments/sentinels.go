@@ -24,6 +24,9 @@ type subtreeGate struct {
 	incomplete map[uint32]*roaring64.Bitmap
 	// waiters is keyed by the lowest incomplete index of each sentinel's range, which is assigned last.
 	waiters map[uint64][]*segment
+	// hasSentinel keeps failed segments in the table, from which the gate is rebuilt. A sentinel that still waits for
+	// its own ranges is not in waiters.
+	hasSentinel bool
 }
 
 // getDepth ranks ordinary segments below all sentinels. A sentinel waits only for deeper segments:

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -64,4 +65,21 @@ func TestCompletionOfASentinelWaitsForItsSubtreeAndReportsItsFailedRange(t *test
 	q.AssignSegment(1, AllDestinations)
 	q.FinishSegment(1, "the range failed")
 	require.Equal(t, []uint64{0, 2}, assignAllSegments(q, math.MaxInt64))
+}
+
+func TestFailureWithholdsASentinelThatStillWaitsForItsRanges(t *testing.T) {
+	q := NewQueue()
+	q.AddSegment(&wire.Segment{Index: 0})
+	q.AddSegment(&wire.Segment{Index: 1})
+	q.AddSegment(&wire.Segment{Index: 2, PublishLast: true, SubtreeStart: new(uint64(0)), DependencyCount: 1})
+	q.AssignSegment(0, AllDestinations)
+	q.FinishSegment(0, "an object failed")
+	restored := NewQueue()
+	for _, change := range q.Table.TakeChanges() {
+		if change.Record != nil {
+			restored.RestoreSegment(proto.CloneOf(change.Record))
+		}
+	}
+	require.Equal(t, []uint64{1}, assignAllSegments(restored, math.MaxInt64))
+	require.Equal(t, []uint64{1}, assignAllSegments(Separate(Separate(q, 0b10), 0), math.MaxInt64))
 }
