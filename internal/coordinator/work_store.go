@@ -137,6 +137,9 @@ func (w workStore) readMark(ctx context.Context, name string) (*wire.Mark, error
 		return nil, fmt.Errorf("%q: %w", name, err)
 	}
 	record, err := storage.DecodeRecord(content)
+	if errors.Is(err, storage.ErrUnsupportedVersion) {
+		return nil, fmt.Errorf("%q: %w", name, err)
+	}
 	if mark := record.GetMark(); err == nil && mark.GetJob().GetSpec().GetSource() != nil && formatMarkName(mark) == name {
 		return mark, nil
 	}

@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/prepayment"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -32,4 +34,17 @@ func TestRetriesOfAMarkEndWithItsPrepaidRequests(t *testing.T) {
 	require.ErrorIs(t, err, errNotPrepaid)
 	require.ErrorContains(t, err, "502")
 	require.EqualValues(t, prepayment.MarkWriteCount, writeCount.Load())
+}
+
+func TestMarkOfALaterFormatIsRefused(t *testing.T) {
+	work, err := openWorkStore(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	defer work.Close()
+	mark := &wire.Mark{Job: &hopcopyv1.Job{Id: "job-1"}}
+	encoded, err := proto.Marshal(&wire.Record{FormatVersion: 127, Kind: &wire.Record_Mark{Mark: mark}})
+	require.NoError(t, err)
+	require.NoError(t, work.WriteMetadata(t.Context(), formatMarkName(mark), encoded))
+	_, err = work.readMarks(t.Context(), lookupNoMark)
+	require.ErrorIs(t, err, storage.ErrUnsupportedVersion)
+	require.ErrorContains(t, err, formatMarkName(mark))
 }

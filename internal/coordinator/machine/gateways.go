@@ -1,8 +1,11 @@
 package machine
 
 import (
+	"time"
+
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/ledger"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outage"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/status"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -17,6 +20,12 @@ func (o fleetOwner) FenceGateway(g *fleet.Gateway) {
 		o.record.FencedGateways = keepLast(append(o.record.FencedGateways, fenced), maxFencedCount)
 		o.publisher.InvalidateOverlay()
 	}
+}
+
+func (o fleetOwner) RecordLoss(g *fleet.Gateway, cause string) {
+	o.outages.RecordLoss(outage.Loss{
+		Region: g.Region, Cause: cause, StartTime: time.Unix(0, g.Record.Account.StartUnixNanos), Time: o.cluster.clock.Now(),
+	}, o.dispatcher.LastProgress)
 }
 
 func (o fleetOwner) AbandonTasks(g *fleet.Gateway) { o.dispatcher.AbandonTasks(g) }

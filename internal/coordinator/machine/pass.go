@@ -39,6 +39,15 @@ func (j *job) checkCompletion() {
 	}
 }
 
+// markStaleAfterOutage schedules another listing if the job has had no gateway for longer than a lease, apart from
+// the boot of their replacements. The coordinator may have been frozen or cut off.
+func markStaleAfterOutage(j *job) {
+	haveLeasesEnded := len(j.fleet.Gateways()) > 0 && !j.fleet.HasLease()
+	if j.needsGateways() && (haveLeasesEnded || j.fleet.ComputeSilence() > j.terms.Lease+j.timers.Boot) {
+		j.pass.MarkStale()
+	}
+}
+
 // repeatPass lists the source again. If nothing is known to be lost, the job's counts do not decrease.
 func (j *job) repeatPass() {
 	record := j.record

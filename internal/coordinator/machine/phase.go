@@ -27,6 +27,7 @@ const (
 
 // reconcile makes every decision that the job's state calls for. Its cost is linear in the number of gateways.
 func (j *job) reconcile() {
+	markStaleAfterOutage(j)
 	fleet.ApplyTimeouts(j.fleet)
 	stopForbiddenGateways(j)
 	if j.record.Phase == phaseRelease || j.cluster.isSuspended {

@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"errors"
 	"maps"
 	"testing"
 	"time"
@@ -49,4 +50,38 @@ func TestStoppedJobKeepsItsCountsAndBillAfterAStateLoss(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestUndeliveredWebhookEventSurvivesAStateLoss(t *testing.T) {
+	s := newScenario(t, units.GB, 3)
+	s.WebhookURL = "https://example.com/hook"
+	s.ElectLeader()
+	var rejected, accepted []string
+	s.CallWebhook = func(body []byte) error {
+		rejected = append(rejected, string(body))
+		return errors.New("status 503")
+	}
+	s.runJob(done)
+	s.RunFor(time.Second)
+	s.CallWebhook = func(body []byte) error {
+		accepted = append(accepted, string(body))
+		return nil
+	}
+	for range 2 {
+		s.RestoreBackup(map[string][]byte{})
+		s.RunFor(5 * time.Second)
+		require.Equal(t, rejected[:1], accepted)
+	}
+}
+
+func TestRestartDoesNotChargeAMarkThatWasNeverWritten(t *testing.T) {
+	s := newBucketScenario(t, computeCap(10*units.GB, 2))
+	s.IsWorkStoreReadOnly = true
+	s.runJob(paused)
+	s.RunFor(5 * time.Second)
+	s.IsWorkStoreReadOnly = false
+	s.KillLeader(time.Second)
+	s.RunFor(5 * time.Second)
+	const submissionPrice = 2 * markPrice
+	require.LessOrEqual(t, s.requireEnd(paused).SpentNanodollars, s.MarkCount*markPrice+submissionPrice)
 }

@@ -77,6 +77,10 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 		record.RequestIds = slices.Clone(mark.RequestIds)
 		record.RequestSpecHashes = mark.RequestSpecHashes
 	}
+	if mark.HasFailedNotification {
+		record.PendingNotifications = mark.PendingNotifications
+		record.HasFailedNotification = true
+	}
 	record.Phase = phaseIdle
 	record.Outcome = view.State
 	stopCause := storage.MigrateStopCause(mark.StopCause, view.Reason)

@@ -9,7 +9,6 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -67,12 +66,11 @@ func (m *Machine) FinishRestore(marks []*wire.Mark) {
 			}))
 		}
 	}
-	hasLease := func(g *fleet.Gateway) bool { return m.cluster.clock.Now().Before(g.Account.LeaseDeadline()) }
 	for _, j := range m.cluster.jobs {
 		j.rollback.SetRestoredEpoch(j.progress.TopologyEpoch)
 		j.storage.AddChanges(storage.Status)
 		compareWithMark(j, stopAbandonedJob(j, marksByJobID[j.id]))
-		if !j.isIdle() && !j.fleet.Contains(hasLease) {
+		if !j.isIdle() && !j.fleet.HasLease() {
 			j.pass.MarkStale()
 		}
 		if j.controller.planner.Plan() == nil && j.record.Phase == phaseCopy {

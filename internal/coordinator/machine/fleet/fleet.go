@@ -18,6 +18,8 @@ import (
 type Owner interface {
 	// FenceGateway keeps a lost gateway from writing. It precedes AbandonTasks.
 	FenceGateway(g *Gateway)
+	// RecordLoss follows the loss of a gateway that had reported.
+	RecordLoss(g *Gateway, cause string)
 	// AbandonTasks makes the tasks of g available to other gateways.
 	AbandonTasks(g *Gateway)
 	// RecordForfeit follows a charge that no gateway will confirm.
@@ -66,6 +68,14 @@ func (f *Fleet) Gateways() []*Gateway { return f.gateways }
 func (f *Fleet) Contains(isMatch func(*Gateway) bool) bool {
 	return slices.ContainsFunc(f.gateways, isMatch)
 }
+
+// HasLease reports whether any gateway's lease has yet to end.
+func (f *Fleet) HasLease() bool {
+	return f.Contains(func(g *Gateway) bool { return f.clock.Now().Before(g.Account.LeaseDeadline()) })
+}
+
+// ComputeSilence returns the time since any gateway last reported in this term.
+func (f *Fleet) ComputeSilence() time.Duration { return f.clock.Since(f.lastReport) }
 
 // CountByRegion returns the number of matching gateways in each region that has one.
 func (f *Fleet) CountByRegion(isMatch func(*Gateway) bool) map[string]int {

@@ -31,6 +31,7 @@ type fixture struct {
 
 func (f *fixture) FenceGateway(g *Gateway)        { f.calls = append(f.calls, "fence "+g.ID) }
 func (f *fixture) AbandonTasks(g *Gateway)        { f.calls = append(f.calls, "abandon "+g.ID) }
+func (f *fixture) RecordLoss(*Gateway, string)    {}
 func (f *fixture) RecordForfeit(bool)             {}
 func (f *fixture) ForgetGateway(*Gateway)         {}
 func (f *fixture) AddEvent(_, _ string, _ ...any) {}

@@ -239,6 +239,9 @@ func (g *Gateway) DeclareLost(cause string) {
 	f := g.fleet
 	f.owner.AddEvent("gateway_lost", "gateway %s in %s is lost: %s", g.ID, g.Region, cause)
 	f.owner.FenceGateway(g)
+	if g.IsPeer() {
+		f.owner.RecordLoss(g, cause)
+	}
 	if g.state <= Suspected && !g.isUnverified {
 		survivorCount := f.CountByRegion(func(other *Gateway) bool { return other != g && other.IsActive() })[g.Region]
 		f.Regions.recordFailure(g, cause, survivorCount)

@@ -16,7 +16,7 @@ const (
 // ApplyTimeouts suspects silent gateways, and gives up those that are dead or that nothing would wait for.
 func ApplyTimeouts(f *Fleet) {
 	// If all gateways are silent, the coordinator is the more likely to be cut off.
-	silence := f.clock.Since(f.lastReport)
+	silence := f.ComputeSilence()
 	if silence >= policy.ResponsiveInterval && silence < f.timers.Persistence {
 		f.partitionEnd = f.clock.Now()
 	}

@@ -39,6 +39,8 @@ type Summary struct {
 	MaxCost        units.Money
 	IsAdmitted     bool
 	CommandCount   uint64
+	// NotificationCount counts the webhook requests that the mark holds.
+	NotificationCount int
 	// LaunchCount counts the gateways that this term has opened accounts for.
 	LaunchCount int
 	// requestCount counts this term's calls of RequireMark.
@@ -203,9 +205,10 @@ func (c *Checkpoint) Update(b *Budget, summary Summary) bool {
 	}
 	// A stopped job pays for retries only to record a command.
 	if !c.payForMark(b.Stage != Idle || summary.CommandCount > c.Durable.CommandCount) {
-		// A restart withholds up to c.Amount, which must not exceed a cap that was lowered.
-		c.Amount = min(c.Amount, max(c.cap, c.ledger.Committed()))
-		c.limit = min(c.limit, c.Amount)
+		if isLowering { // A restart withholds up to c.Amount, so it falls even without a mark.
+			c.Amount = amount
+			c.limit = min(c.limit, amount)
+		}
 		if c.ledger.Unverified() == 0 {
 			c.Durable.requestCount = c.requestCount // The status must not wait for this mark.
 			c.recordFailure(ErrMarkUnaffordable)

@@ -58,6 +58,7 @@ type Monitor struct {
 	start    time.Time
 	vmReason string
 	hang     hangDetector
+	crashes  crashDetector
 }
 
 // Reason returns what the job waits for.
@@ -68,6 +69,11 @@ func (m *Monitor) IsWaiting() bool { return m.reason.Text != "" }
 
 // SetVMReason records why the job lacks a VM that it needs. An empty text means that it lacks none.
 func (m *Monitor) SetVMReason(text string) { m.vmReason = text }
+
+// RecordLoss counts loss toward a crash loop, unless the job has made progress since the region's previous loss.
+func (m *Monitor) RecordLoss(loss Loss, lastProgress time.Time) {
+	m.crashes.addLoss(loss, lastProgress)
+}
 
 // Update pauses the job if its outage needs an operator or has lasted too long.
 func (m *Monitor) Update(o *Observation) Decision {
@@ -94,9 +100,9 @@ func (m *Monitor) findReason(o *Observation) Reason {
 	if err := o.MarkFailure; err != nil {
 		return Reason{"the work store is not writable: " + err.Error(), errors.Is(err, funding.ErrMarkUnaffordable)}
 	}
-	switch {
-	case o.RetryCause != "" || m.vmReason != "":
-		return Reason{Text: cmp.Or(o.SeparationRefusal, o.RetryCause, m.vmReason)}
+	switch cause := cmp.Or(o.RetryCause, m.vmReason, m.crashes.describeCrashLoop(o)); {
+	case cause != "":
+		return Reason{Text: cmp.Or(o.SeparationRefusal, cause)}
 	case o.Clock.Since(o.LastProgress) < o.Timers.Suspicion:
 		return Reason{}
 	case o.SeparationRefusal != "":

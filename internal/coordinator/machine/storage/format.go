@@ -2,6 +2,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -25,6 +26,9 @@ const (
 	formatVersion    = 2
 )
 
+// ErrUnsupportedVersion means that a later release wrote the record.
+var ErrUnsupportedVersion = errors.New("unsupported format version")
+
 // EncodeRecord returns the stored form of record.
 func EncodeRecord(record *wire.Record) []byte {
 	record.FormatVersion = formatVersion
@@ -41,8 +45,11 @@ func DecodeRecord(encoded []byte) (*wire.Record, error) {
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, record); err != nil {
 		return nil, err
 	}
-	if version := record.FormatVersion; version < minFormatVersion || version > formatVersion {
-		return nil, fmt.Errorf("unsupported format version %d: expected %d to %d", version, minFormatVersion, formatVersion)
+	switch version := record.FormatVersion; {
+	case version < minFormatVersion:
+		return nil, errors.New("the record has no format version")
+	case version > formatVersion:
+		return nil, fmt.Errorf("%w %d: expected %d to %d", ErrUnsupportedVersion, version, minFormatVersion, formatVersion)
 	}
 	return record, nil
 }
