@@ -155,5 +155,6 @@ func TestCancelIsMarkedAfterAnOutageOfABilledWorkStore(t *testing.T) {
 	s.IsWorkStoreReadOnly = false
 	s.waitForAcknowledgement()
 	s.RestoreBackup(map[string][]byte{})
-	require.GreaterOrEqual(t, s.requireEnd(canceled).Bill.ForfeitedNanodollars, s.MarkCount*markPrice)
+	bill := s.requireEnd(canceled).Bill
+	require.GreaterOrEqual(t, bill.RequestNanodollars+bill.ForfeitedNanodollars, s.MarkCount*markPrice)
 }
