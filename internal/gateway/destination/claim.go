@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -59,7 +60,7 @@ func (c *claimant) openWriter(
 			claimed := getScope(owner)
 			writer, err := target.OpenWriter(ctx, claimed.formatDataID(), c.config.GatewayID)
 			if !errors.Is(err, store.ErrFenced) || claimed.pass >= pass || !isRevoked(ctx, target, claimed) {
-				return writer, claimed, err
+				return writer, claimed, classifyOpenError(ctx, target, claimed, err)
 			}
 		}
 		if err := c.checkNesting(ctx, target, !isListing); err != nil {
@@ -69,7 +70,7 @@ func (c *claimant) openWriter(
 		next := scope{c.config.JobID, pass}
 		writer, err := target.OpenWriter(ctx, next.formatDataID(), c.config.GatewayID)
 		if err != nil {
-			return nil, next, err
+			return nil, next, classifyOpenError(ctx, target, next, err)
 		}
 		record := receipt.Owner{
 			Origin:            c.origin,
@@ -88,6 +89,15 @@ func (c *claimant) openWriter(
 			return nil, next, err
 		}
 	}
+}
+
+// classifyOpenError asks for another pass if err, which may be nil, means that the scope is revoked for all gateways.
+// A coordinator that was restored from a backup does not know that the pass has ended.
+func classifyOpenError(ctx context.Context, target store.Store, opened scope, err error) error {
+	if errors.Is(err, store.ErrFenced) && isRevoked(ctx, target, opened) {
+		return outcome.WithClass(outcome.StateLost, err)
+	}
+	return err
 }
 
 // isRevoked distinguishes a revoked scope from a fenced gateway, by an ID that is never fenced.
