@@ -6,6 +6,10 @@ import "time"
 // midnight in UTC, in Pacific Daylight Time and in Pacific Standard Time.
 var resetOffsets = []time.Duration{0, 7 * time.Hour, 8 * time.Hour}
 
+// ResetGuardTime covers clock skew and a report's delay. Bytes that are this close to the start of a billing period
+// may belong to either period, so they earn no discount.
+const ResetGuardTime = 30 * time.Second
+
 // FindBillingPeriod returns the longest interval around instant within which no provider resets its volume tiers.
 func FindBillingPeriod(instant time.Time) (start, end time.Time) {
 	year, month, _ := instant.UTC().Date()

@@ -158,3 +158,16 @@ func TestLiveFleetKeepsItsRateInTheLastSeconds(t *testing.T) {
 	}
 	require.InEpsilon(t, float64(first.WireRate), float64(requireQuote(t, request).WireRate), 1e-3)
 }
+
+func TestTransferWithinTheGuardTimeOfAResetHasNoDiscount(t *testing.T) {
+	reset := time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC)
+	require.Nil(t, computePeriodShares(reset.Add(-time.Minute), 0, 20*time.Second))
+	require.Equal(t, []float64{0.5, 0.5}, computePeriodShares(reset.Add(-40*time.Second), 0, 20*time.Second))
+	require.Equal(t, []float64{0, 1}, computePeriodShares(reset.Add(-time.Minute), 45*time.Second, 20*time.Second))
+
+	request := newBuiltinRequest(100 * units.TB)
+	request.Now = reset.Add(-profile.ResetGuardTime)
+	costInGuard := findMinCost(t, request)
+	request.Now = reset
+	require.InEpsilon(t, int64(findMinCost(t, request)), int64(costInGuard), 0.001)
+}

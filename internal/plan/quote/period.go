@@ -3,6 +3,7 @@ package quote
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/solver"
@@ -13,6 +14,20 @@ const (
 	// shareTolerance is a change of the shares that is not worth another plan.
 	shareTolerance = 0.005
 )
+
+// computePeriodShares returns the part of a transfer in each billing period from that of now on, or nil if that one
+// holds all. As in the ledger, each period ends profile.ResetGuardTime early.
+func computePeriodShares(now time.Time, startDelay, transferTime time.Duration) []float64 {
+	start := now.Add(startDelay + profile.ResetGuardTime)
+	shares := profile.SplitAtBillingPeriods(start, transferTime)
+	if _, end := profile.FindBillingPeriod(now); start.Before(end) {
+		return shares
+	}
+	if shares == nil {
+		return []float64{0, 1}
+	}
+	return append([]float64{0}, shares...)
+}
 
 // chooseAcrossPeriods returns the result of choosePlan. How the data divides between billing periods depends on the
 // plan's duration, so a job that spans several is planned again with the shares of its previous plan.
@@ -27,8 +42,7 @@ func (c *calculator) chooseAcrossPeriods(choosePlan planChooser) (*solver.Plan, 
 	first := *c
 	chooseWithSharesOf := func(reference *solver.Plan, tolerance float64) {
 		problem := *c.problem
-		problem.PeriodShares = profile.SplitAtBillingPeriods(c.Now.Add(c.computeStartDelay(reference)),
-			reference.TransferTime)
+		problem.PeriodShares = computePeriodShares(c.Now, c.computeStartDelay(reference), reference.TransferTime)
 		isClose := func(a, b float64) bool { return math.Abs(a-b) <= tolerance }
 		if slices.EqualFunc(problem.PeriodShares, c.problem.PeriodShares, isClose) {
 			return

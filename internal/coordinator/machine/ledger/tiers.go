@@ -12,10 +12,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// resetGuardTime covers clock skew and a report's delay. Bytes that are this close to the start of a billing period
-// may belong to either period, so they earn no discount.
-const resetGuardTime = 30 * time.Second
-
 // inheritedShare is the part of other jobs' metered bytes that counts as billed. A meter errs upward, and too high
 // a volume would price bytes below the bill.
 const inheritedShare = 0.9
@@ -36,7 +32,7 @@ func OpenTiers(network *profile.Profile, progress *wire.ProgressRecord, submitTi
 }
 
 func findPeriodStart(now time.Time) time.Time {
-	start, _ := profile.FindBillingPeriod(now.Add(resetGuardTime))
+	start, _ := profile.FindBillingPeriod(now.Add(profile.ResetGuardTime))
 	return start
 }
 
@@ -152,7 +148,7 @@ func (a *Account) CreditDiscounts(tiers Tiers, previous, report *wire.Report, no
 	previousTime := time.Unix(0, max(a.record.ReportUnixNanos, a.record.StartUnixNanos))
 	a.record.ReportUnixNanos = now.UnixNano()
 	periodStart := tiers.advancePeriod(now)
-	if previousTime.Before(periodStart.Add(resetGuardTime)) {
+	if previousTime.Before(periodStart.Add(profile.ResetGuardTime)) {
 		return
 	}
 	remainingSpend := report.Spent - previous.Spent
