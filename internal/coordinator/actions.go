@@ -31,7 +31,7 @@ func (l *leader) startActions(output machine.Output) {
 	for _, mark := range output.Marks {
 		l.startAction("write spend mark", mark.Job.Id, func(ctx context.Context) error { return l.writeSpendMark(ctx, mark) })
 	}
-	providerTimeout := actionTimeout
+	providerTimeout := machine.ProviderCallTimeout
 	if l.config.Machine.Rental.IsLeaseFinal {
 		providerTimeout = cloud.StartTimeout
 	}

@@ -21,6 +21,9 @@ import (
 // TickInterval is how often the caller should call HandleTick. Only timeouts depend on ticks.
 const TickInterval = 50 * time.Millisecond
 
+// ProviderCallTimeout is how long the caller should let a start or a stop of a VM with a renewable lease take.
+const ProviderCallTimeout = 45 * time.Second
+
 // Config is constant for the life of a Machine.
 type Config struct {
 	Profile *profile.Profile

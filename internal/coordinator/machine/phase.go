@@ -30,11 +30,7 @@ func (j *job) reconcile() {
 	markStaleAfterOutage(j)
 	fleet.ApplyTimeouts(j.fleet)
 	stopForbiddenGateways(j)
-	if j.record.Phase == phaseRelease || j.cluster.isSuspended {
-		j.fleet.Provider.ExpireStops(j.timers.FinalStop)
-	} else {
-		j.fleet.Provider.ExpireStops(j.timers.Stop)
-	}
+	j.fleet.Provider.ExpireStops(j.chooseStopTimeout())
 	if isReleased := j.rollback.ResolveUnverifiedSpend(); isReleased {
 		j.storage.AddChanges(storage.Status)
 	}
@@ -54,6 +50,7 @@ func (j *job) reconcile() {
 		}
 		if j.record.Phase == phase && j.needsGateways() && !j.cluster.isSuspended {
 			j.stopIfBlocked()
+			yieldToHighPriority(j)
 		}
 		if j.record.Phase == phase {
 			break

@@ -15,8 +15,10 @@ import (
 
 const (
 	// drainTimeout bounds the wait for tasks that report no progress during a drain.
-	drainTimeout      = 3 * time.Second
-	stagedDataWarning = "; staged data may remain under .hopcopy/: "
+	drainTimeout = 3 * time.Second
+	// maxSuspensionDrain leaves time for the final reports before a local cluster that is stopping kills its nodes.
+	maxSuspensionDrain = 8 * time.Second
+	stagedDataWarning  = "; staged data may remain under .hopcopy/: "
 )
 
 // drainTasks makes gateways return their tasks, and reports whether the drain is over.
@@ -83,9 +85,23 @@ func (j *job) advanceFinish() {
 func (j *job) suspend() {
 	j.outages = outage.Monitor{}
 	j.starvation = funding.Starvation{}
-	if j.drainTasks() {
+	if j.drainTasks() || j.cluster.clock.HasElapsed(j.phaseStart, maxSuspensionDrain) {
 		j.stopGateways()
 		j.pass.MarkStale()
+	}
+}
+
+// chooseStopTimeout returns how long the provider may take to confirm a stop before the VM's lease is forfeited.
+func (j *job) chooseStopTimeout() time.Duration {
+	switch {
+	case j.cluster.isSuspended:
+		return j.timers.FinalStop
+	case j.record.Outcome == statePaused:
+		return max(j.timers.Stop, ProviderCallTimeout)
+	case j.record.Phase == phaseRelease:
+		return j.timers.FinalStop
+	default:
+		return j.timers.Stop
 	}
 }
 

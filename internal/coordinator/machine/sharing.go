@@ -3,6 +3,7 @@ package machine
 import (
 	"slices"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/sharing"
 )
@@ -62,7 +63,7 @@ func countAvailableVMs(j *job, region string) int {
 	return newShare(j, j.cluster.listActiveJobs()).CountAvailableVMs(region)
 }
 
-// refuseIfNoVMIsFree refuses a job with a floor for which other floors leave no VM at an endpoint.
+// refuseIfNoVMIsFree refuses a job with a floor for which other jobs leave no VM at an endpoint.
 func refuseIfNoVMIsFree(j *job) {
 	if !j.getSpec().HasFloor() || j.record.IsAdmitted || len(j.fleet.Gateways()) > 0 {
 		return
@@ -73,6 +74,26 @@ func refuseIfNoVMIsFree(j *job) {
 			j.end(stateRefused, causeOther, "no VM is free in "+region+" to meet the floor or deadline"+competitor)
 			return
 		}
+	}
+	// Ordinary jobs keep their last VM, but may be about to end.
+	timeout := j.timers.ComputeDefaultRetryTime(0)
+	if seconds := j.getSpec().DeadlineSeconds; seconds > 0 {
+		timeout = min(timeout, units.ConvertSeconds(seconds))
+	}
+	if isQueued(j) && j.cluster.clock.HasElapsed(j.phaseStart, timeout) {
+		j.end(stateRefused, causeOther, "no VM is free to meet the floor or deadline: "+j.outages.Reason().Text)
+	}
+}
+
+// yieldToHighPriority releases all VMs of an ordinary job whose last VM in a region a high-priority job needs.
+// The job then queues.
+func yieldToHighPriority(j *job) {
+	if !j.isWorking() || len(j.fleet.Gateways()) == 0 {
+		return
+	}
+	if urgentID := newShare(j, j.cluster.listActiveJobs()).FindPreemptor(); urgentID != "" {
+		j.AddEvent("preempted", "releasing all gateways for job %s, which has a high priority", urgentID)
+		j.end(stateRunning, causeNone, "")
 	}
 }
 

@@ -89,3 +89,47 @@ func TestSilentGatewayIsReplacedAtTheAccountQuota(t *testing.T) {
 	require.Equal(t, 1, s.CountEvents("gateway_lost"))
 	s.requireEnd(done)
 }
+
+// fillRegions starts two ordinary jobs, each of which holds one of the two VMs of every endpoint for over 3 minutes.
+func fillRegions(t *testing.T) (s *scenario, jobIDs []string) {
+	s = newQuotaScenario(t, 2, 0)
+	for range 2 {
+		jobIDs = append(jobIDs, s.submitOtherJob(mainJobBytes, func(*hopcopyv1.JobSpec) {}))
+	}
+	s.RunFor(10 * time.Second)
+	return s, jobIDs
+}
+
+func TestQueuedJobWithAFloorIsRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		deadlineSeconds, minGbps float64
+		maxWait                  time.Duration
+	}{
+		"short deadline": {deadlineSeconds: 20, maxWait: 21 * time.Second},
+		"long deadline":  {deadlineSeconds: 3600, maxWait: 61 * time.Second},
+		"floor":          {minGbps: 1, maxWait: 61 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := fillRegions(t)
+			id := s.submitOtherJob(units.GB, func(spec *hopcopyv1.JobSpec) {
+				spec.DeadlineSeconds = test.deadlineSeconds
+				spec.MinGbps = test.minGbps
+			})
+			s.RunFor(test.maxWait)
+			require.Equal(t, refused, s.Jobs[id].State)
+			require.Contains(t, s.Jobs[id].Reason, "other jobs use all 2")
+		})
+	}
+}
+
+func TestHighPriorityJobTakesTheLastVMsOfAnOrdinaryJob(t *testing.T) {
+	s, ordinaryIDs := fillRegions(t)
+	id := s.submitOtherJob(units.GB, func(spec *hopcopyv1.JobSpec) { spec.HighPriority = true })
+	s.RunFor(20 * time.Second)
+	require.Equal(t, done, s.Jobs[id].State)
+	require.Equal(t, 1, s.CountEvents("preempted"))
+	for _, id := range ordinaryIDs {
+		require.Equal(t, done, s.WaitForJob(id).State)
+	}
+	require.Zero(t, s.Provider.OverLimitCount)
+}

@@ -130,6 +130,9 @@ func (p *Provider) ExpireStops(timeout time.Duration) {
 		if g.Account.IsLeaseFinal() {
 			timeout = max(timeout, finalLeaseStopTimeout)
 		}
+		if !f.clock.Now().Before(g.Account.BillingDeadline()) && !g.Account.IsLeaseFinal() {
+			timeout = min(timeout, f.timers.Stop) // A confirmation would refund nothing.
+		}
 		if g.state != Releasing || !f.clock.HasElapsed(g.stateTime, timeout) {
 			continue
 		}

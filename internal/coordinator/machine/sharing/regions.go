@@ -83,12 +83,71 @@ func (s Share) CountFairShareVMs(region string) int {
 	return max(count, 0)
 }
 
-// CountAvailableVMs returns the limit of region less what other jobs hold now.
+// needsFirstVM reports whether the job needs region as an endpoint, and holds no VM there.
+func (j Job) needsFirstVM(region string) bool {
+	return j.Targets[region] > 0 && j.Spec.IsEndpointRegion(region) && j.CountHeld(region) == 0
+}
+
+// countUnreservedVMs returns the VMs of region that remain once each job with a floor has its targets, and each other
+// high-priority job that needs the region has one. It is negative if they do not fit.
+func (s Share) countUnreservedVMs(region string) int {
+	count := s.GetVMLimit(region)
+	for _, other := range s.ActiveJobs {
+		switch {
+		case other.Spec.HasFloor():
+			count -= other.Targets[region]
+		case other.getRank() == rankHigh:
+			count -= min(other.Targets[region], 1)
+		}
+	}
+	return count
+}
+
+// canPreempt reports whether other has a high priority, lacks its first VM in region, and could run if the ordinary
+// jobs made room.
+func (s Share) canPreempt(other Job, region string) bool {
+	return s.Job.getRank() == rankOrdinary && other.getRank() == rankHigh && other.needsFirstVM(region) &&
+		!slices.ContainsFunc(other.Spec.ListEndpointRegions(), func(endpoint string) bool {
+			return s.countUnreservedVMs(endpoint) < 0
+		})
+}
+
+// FindPreemptor returns the ID of a high-priority job for which the job must give up its last VM in an endpoint
+// region, or "". The ordinary jobs that were submitted last give way first.
+func (s Share) FindPreemptor() string {
+	for _, urgent := range s.ActiveJobs {
+		for _, region := range s.Job.Spec.ListEndpointRegions() {
+			if s.canPreempt(urgent, region) && s.Job.CountHeld(region) > 0 &&
+				s.countEarlierHolders(region) >= s.countUnreservedVMs(region) {
+				return urgent.ID
+			}
+		}
+	}
+	return ""
+}
+
+// countEarlierHolders counts the ordinary jobs before this one that hold a VM of region as an endpoint.
+func (s Share) countEarlierHolders(region string) (count int) {
+	for _, other := range s.ActiveJobs {
+		if other.ID == s.Job.ID {
+			break
+		}
+		if other.getRank() == rankOrdinary && other.Spec.IsEndpointRegion(region) && other.CountHeld(region) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// CountAvailableVMs returns the limit of region less what other jobs hold now, or are about to preempt.
 func (s Share) CountAvailableVMs(region string) int {
 	count := s.GetVMLimit(region)
 	for _, other := range s.ActiveJobs {
 		if other.ID != s.Job.ID {
 			count -= other.CountHeld(region)
+		}
+		if s.canPreempt(other, region) {
+			count--
 		}
 	}
 	return max(count, 0)

@@ -1,0 +1,33 @@
+package machine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/test/simulation"
+)
+
+func TestPauseWaitsForSlowStopsAndForfeitsNoLease(t *testing.T) {
+	s := newCloudScenario(t, looseCap, nil)
+	s.Provider.DrawVMTimes = func(region profile.Region, _ int) simulation.VMTimes {
+		return simulation.VMTimes{Boot: region.VMBootTime, Stop: 3 * time.Second}
+	}
+	s.startJob(slowBoot + 5*time.Second) // The second VMs have just started, with leases that cover their boots.
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	s.RunUntil(func() bool { return s.Jobs[s.id].State == paused })
+	require.Empty(t, s.Provider.Running)
+	require.InEpsilon(t, s.Provider.ComputeBill(s.id), s.Jobs[s.id].SpentNanodollars, 0.01)
+}
+
+func TestSuspensionStopsGatewaysWhoseDrainIsSlow(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 2)
+	s.startJob(5 * time.Second)
+	s.scaleLinks(func(profile.LinkKey) float64 { return 0.001 })
+	s.Machine.SetSuspended(true)
+	s.RunFor(12 * time.Second)
+	require.Empty(t, s.Provider.Running)
+	require.Zero(t, s.CountEvents("gateway_lost"))
+}

@@ -1,0 +1,10 @@
+# A deadline job or a high-priority job waited behind ordinary jobs
+
+- **Found by** a model testing the product.
+- **Symptom.** With as many ordinary jobs as a region has VMs, a job with `--deadline 20s` or `--priority high` stayed `listing` without a VM, and was not refused.
+- **Cause.** An ordinary job always kept one VM per endpoint, and a floor was refused only if its competitor had a floor or a priority.
+- **Fix.** A queued job with a floor is refused after the default retry time, or at its deadline if that is earlier. For a high-priority job, the newest ordinary jobs
+  release all their VMs and queue, provided that it can then run.
+- **Considered.** Refusing at once. The other jobs may be about to end.
+- **Cost.** A preempted job pays for new VMs and another listing. A job with a distant deadline that used to wait for long jobs is now refused.
+- **Tests.** `TestQueuedJobWithAFloorIsRefused`, `TestHighPriorityJobTakesTheLastVMsOfAnOrdinaryJob`.
