@@ -2,6 +2,7 @@
 
 - **Found by** a model testing the product.
 - **Symptom.** After the coordinators lost their disks, a canceled or paused job ran again, and a repeated request ID started a second job.
+  A second tester lost a `--deny-region` of a repeated `cp` in the same way.
 - **Cause.** A cancel waited at most 5 s for its spend mark and then succeeded anyway. Other commands did not wait. A stopped job never retried a billed mark.
   Recovery ignored a pause that was still draining. Marks had no request IDs, and a changed spec caused no mark.
 - **Fix.** The record and the mark count the job's commands. The API replies once a durable mark has that count, and otherwise fails with `aborted` after 10 s.
