@@ -150,7 +150,8 @@ func newClient(ctx context.Context, bucketName string, initial store.Credential,
 
 func describeLeastGrant(bucketName, _ string, _ store.Settings, isWritten bool) string {
 	if isWritten {
-		return "the permissions storage.objects.list, get, create and delete on the bucket " + bucketName
+		return "the permissions storage.buckets.get, and storage.objects.list, get, create and delete on the bucket " +
+			bucketName
 	}
-	return "the permissions storage.objects.list and get on the bucket " + bucketName
+	return "the permissions storage.buckets.get, and storage.objects.list and get on the bucket " + bucketName
 }

@@ -1,0 +1,11 @@
+# A bucket's declared region was not checked with the recommended grants (partly fixed)
+
+- **Found by.** A model testing the product.
+- **Symptom.** By reading: with the grants that `doctor` printed, the region of a Cloud Storage bucket or an Azure container is unknown, so a wrong
+  declaration bills traffic outside the cap. For a multi-region bucket, `cp` rented a coordinator that could start no gateway.
+- **Cause.** Object permissions do not cover the bucket's location. A name such as `gcp:us` is no region of Compute Engine.
+- **Fix.** The printed Cloud Storage grant includes `storage.buckets.get`. `cp` rents nothing for a region without a quota. Still open: a container
+  SAS, and a Cloud Storage grant without that permission, leave the region unchecked, and a rented cluster cannot use a multi-region bucket.
+- **Rejected.** Refusing an unknown region would exclude every container SAS, which is the documented access to a partner on Azure.
+- **Cost.** none
+- **Test.** `TestQuotaWithoutRoomForAGatewayRentsNothing` covers the refusal, and the `doctor` example of `docs/partners.md` shows the grant.
