@@ -3,14 +3,12 @@ package cloud
 import (
 	"net"
 	"net/http"
-	"regexp"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/test/fakecloud"
 	"github.com/hopcopy/hopcopy/test/harness"
 )
@@ -31,16 +29,7 @@ func TestOwnCoordinatorRentsWithinQuotasAndAcceptsEachJoinTokenOnce(t *testing.T
 	f.waitForDelivery(job.ID, 0.2)
 
 	relay := f.findVM(relayRegion, "gw-")
-	request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, "https://"+address+"/join/session", nil)
-	require.NoError(t, err)
-	request.Header.Set("Authorization",
-		"Bearer "+regexp.MustCompile(`token=(\w+)`).FindStringSubmatch(relay.BootScript)[1])
-	credentials, err := pki.ReadCredentials(f.joinPath("keys/client.pem"), pki.RoleClient)
-	require.NoError(t, err)
-	response, err := credentials.NewTransport(pki.HasRole(pki.RoleCoordinator)).RoundTrip(request)
-	require.NoError(t, err)
-	response.Body.Close()
-	require.Equal(t, http.StatusUnauthorized, response.StatusCode)
+	require.Equal(t, http.StatusUnauthorized, f.redeemJoinToken(address, "keys", relay))
 
 	f.cloud.HangVM(relay.Name)
 	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))

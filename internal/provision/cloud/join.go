@@ -7,6 +7,7 @@ import (
 	_ "embed"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -54,6 +55,8 @@ type joinService struct {
 	binary         *Binary
 	certificatePEM []byte
 	stopGateway    func(ctx context.Context, gatewayID string) error
+	// checksPeerAddress is Config.ChecksPeerAddress.
+	checksPeerAddress bool
 
 	mutex   sync.Mutex
 	permits map[permit]*pendingJoin
@@ -85,11 +88,23 @@ func (s *joinService) issueToken(pending *pendingJoin, steps ...string) string {
 	return token
 }
 
-// consumeToken returns nil unless token allows step.
-func (s *joinService) consumeToken(token, step string) *pendingJoin {
+// consumeToken returns nil unless token allows step, for a VM that the provider has confirmed.
+// A request from another peerAddress than the required one leaves the token valid.
+func (s *joinService) consumeToken(token, step, peerAddress string) *pendingJoin {
+	key := derivePermit(token, step)
+	s.mutex.Lock()
+	pending := s.permits[key]
+	s.mutex.Unlock()
+	if pending == nil {
+		return nil
+	}
+	<-pending.created
+	peerHost, _, _ := net.SplitHostPort(peerAddress) // An empty host matches no VM.
+	if pending.address == "" || s.checksPeerAddress && peerHost != pending.address {
+		return nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	key := derivePermit(token, step)
 	defer delete(s.permits, key)
 	return s.permits[key]
 }
@@ -107,13 +122,11 @@ func (s *joinService) revokeTokens(gatewayID string) {
 // ServeHTTP ignores write errors, after which the boot script reports its exit.
 func (s *joinService) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	step := strings.TrimPrefix(request.URL.Path, JoinPath)
-	pending := s.consumeToken(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "), step)
-	if pending != nil {
-		<-pending.created
-	}
-	if pending == nil || pending.address == "" {
+	token := strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
+	pending := s.consumeToken(token, step, request.RemoteAddr)
+	if pending == nil {
 		writer.Header().Set("Connection", "close")
-		http.Error(writer, "the token is unknown or was already used", http.StatusUnauthorized)
+		http.Error(writer, "the token is unknown, was already used, or is for another address", http.StatusUnauthorized)
 		return
 	}
 	switch step {

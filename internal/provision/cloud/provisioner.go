@@ -44,6 +44,9 @@ type Config struct {
 	CertificatePEM []byte
 	ListInterval   time.Duration
 	Logger         *slog.Logger
+	// ChecksPeerAddress accepts a VM's tokens only from its public address, so that reading its user data is not enough
+	// to get its key. The VMs must reach the coordinator at a public address, without a proxy.
+	ChecksPeerAddress bool
 }
 
 // Provisioner implements provision.Provisioner and provision.CapacityReporter. Its leases are final.
@@ -64,7 +67,7 @@ func New(config Config) *Provisioner {
 	}
 	p.join = &joinService{
 		binary: config.Binary, certificatePEM: config.CertificatePEM, stopGateway: p.StopGateway,
-		permits: map[permit]*pendingJoin{},
+		permits: map[permit]*pendingJoin{}, checksPeerAddress: config.ChecksPeerAddress,
 	}
 	for provider, driver := range config.Drivers {
 		p.inventories[provider] = &inventory{

@@ -12,13 +12,14 @@ import (
 // CloudNetworkClasses are the network classes that the cloud drivers apply and confirm.
 var CloudNetworkClasses = []string{profile.GCPStandardTier, profile.AzureInternetRouting}
 
-// UseClouds makes the coordinator rent its gateways through drivers. Its profile, authority and logger must be set.
+// UseClouds makes the coordinator rent its gateways through drivers. Its profile, authority and logger must be set,
+// and its own rental if it has one.
 func (c *CoordinatorConfig) UseClouds(
 	drivers map[string]cloud.Driver, binary *cloud.Binary, listInterval time.Duration,
 ) {
 	provisioner := cloud.New(cloud.Config{
 		Drivers: drivers, Profile: c.Profile, Binary: binary, CertificatePEM: c.Authority.CertificatePEM(),
-		ListInterval: listInterval, Logger: c.Logger,
+		ListInterval: listInterval, Logger: c.Logger, ChecksPeerAddress: c.Rental.Coordinator.Name != "",
 	})
 	c.Provisioner = provisioner
 	c.Routes = append(c.Routes,
