@@ -30,9 +30,14 @@ func newCleanupCommand(options *globalOptions) *cobra.Command {
 	providerNames := flags.StringSlice("provisioner", nil, "the `providers` of a cluster whose coordinators you run")
 	command.MarkFlagsMutuallyExclusive("provisioner", "work-bucket")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if len(*providerNames) > 0 {
+		switch {
+		case len(*providerNames) > 0:
 			err = options.cleanDeployedCluster(command, *providerNames)
-		} else {
+		case options.isRemote() || options.stateDirectory != "" || options.credentialsPath != "":
+			err = wrapExitCode(exitUsage, errors.New("without --provisioner, cleanup applies to the cluster of "+
+				"'hopcopy init', but --state-dir, --server, --credentials or its HOPCOPY_ setting names another; "+
+				"stop a local cluster with 'hopcopy cluster down'"))
+		default:
 			err = options.cleanRentedCluster(command, *isForced, *deletesBucket)
 		}
 		if err != nil {

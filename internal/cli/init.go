@@ -46,7 +46,10 @@ func newInitCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		settings.Profile = options.profileDirectory
-		for _, path := range []*string{&settings.Profile, &settings.GatewayBinary} {
+		if settings.Prices, err = options.readPricesFlag(command); err != nil {
+			return err
+		}
+		for _, path := range []*string{&settings.Profile, &settings.Prices, &settings.GatewayBinary} {
 			if *path != "" {
 				if *path, err = filepath.Abs(*path); err != nil {
 					return err
@@ -72,4 +75,16 @@ func newInitCommand(options *globalOptions) *cobra.Command {
 		})
 	}
 	return command
+}
+
+// readPricesFlag returns the value of --prices, unless it is that of the setting, which applies without being saved.
+func (o *globalOptions) readPricesFlag(command *cobra.Command) (string, error) {
+	path := o.pricesPath
+	err := o.visitSettings(command, []string{"prices"}, func(_, value string) error {
+		if value == path {
+			path = ""
+		}
+		return nil
+	})
+	return path, err
 }

@@ -45,6 +45,8 @@ type globalOptions struct {
 	// rented is nil unless the command uses the cluster of "hopcopy init".
 	rented *rentedcluster.Cluster
 	order  rentedcluster.Order
+	// hasOwnProfile is as in rentedcluster.Order.
+	hasOwnProfile bool
 	// isDemo keeps the settings that are meant for real jobs from applying.
 	isDemo bool
 }

@@ -3,6 +3,9 @@ package coordinator
 import (
 	"context"
 	"path"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -31,23 +34,35 @@ func CheckWorkStoreOwner(ctx context.Context, workStoreURL, clusterID string) er
 	return err
 }
 
-// WriteFinalMark supersedes the marks of job, which has ended. No coordinator may be using the work store.
-func WriteFinalMark(ctx context.Context, workStoreURL string, job *hopcopyv1.Job) error {
+// WriteFinalMarks supersedes the newest mark of each of jobs that has stopped in another state than the mark's.
+// No coordinator may be using the work store.
+func WriteFinalMarks(ctx context.Context, workStoreURL string, jobs ...*hopcopyv1.Job) error {
 	work, err := openWorkStore(ctx, workStoreURL)
 	if err != nil {
 		return err
 	}
 	defer work.Close()
-	mark := &wire.Mark{Job: job, Amount: job.GetSpentNanodollars(), Outcome: job.GetState()}
-	if _, err := work.readMarks(ctx, func(jobID string, sequence uint64) *wire.Mark {
-		if jobID == job.GetId() {
-			mark.Sequence = sequence + 1
-		}
-		return mark
-	}); err != nil {
+	marks, err := work.readMarks(ctx, func(string, uint64) *wire.Mark { return nil })
+	if err != nil {
 		return err
 	}
-	return work.writeMark(ctx, mark)
+	for _, mark := range marks {
+		index := slices.IndexFunc(jobs, func(job *hopcopyv1.Job) bool { return job.GetId() == mark.Job.Id })
+		if index < 0 || jobs[index].GetState().IsActive() || jobs[index].GetState() == mark.Job.State {
+			continue
+		}
+		job := proto.CloneOf(jobs[index])
+		job.Events, job.Plan, job.AdmittedPlan = nil, nil, nil
+		mark.Sequence++
+		mark.Job = job
+		mark.Amount = max(job.SpentNanodollars, job.CommittedNanodollars)
+		mark.Outcome = job.State
+		mark.StopCause = wire.StopCause_STOP_CAUSE_UNSPECIFIED // A restore derives it from the job's reason.
+		if err := work.writeMark(ctx, mark); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ListWorkDirectories returns the metadata directories that a cluster writes to in its work store.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
@@ -25,10 +26,8 @@ func (c *Cluster) DeleteResources(ctx context.Context, isForced bool) error {
 	}
 	defer unlock()
 	if !isForced {
-		if status, _, err := c.findCoordinator(ctx, record, statusPath, responseTimeout); err != nil {
-			return fmt.Errorf("a job may be running, so cleanup needs --force: %w", err)
-		} else if status != nil && status.HasActiveJob {
-			return errors.New("a job is running; pause or cancel it first, or use --force")
+		if err := c.waitForNoCoordinator(ctx, record); err != nil {
+			return err
 		}
 	}
 	drivers, connectErr := c.connectProviders(ctx)
@@ -41,6 +40,25 @@ func (c *Cluster) DeleteResources(ctx context.Context, isForced bool) error {
 			record.Name, record.Region, provider)
 	}
 	return errors.Join(connectErr, err, cloud.DeleteCluster(ctx, drivers, c.Log))
+}
+
+// waitForNoCoordinator lets an idle coordinator save its state and delete itself. It fails if one stays in use.
+func (c *Cluster) waitForNoCoordinator(ctx context.Context, record *rentalRecord) error {
+	deadline := time.Now().Add(clientTimeout + heartbeatInterval) // A client that has died is forgotten by then.
+	return cloud.PollUntil(ctx, func() (bool, error) {
+		switch status, _, err := c.findCoordinator(ctx, record, statusPath, responseTimeout); {
+		case err != nil:
+			return false, fmt.Errorf("a job may be running, so cleanup needs --force: %w", err)
+		case status == nil:
+			return true, nil
+		case status.HasActiveJob:
+			return false, errors.New("a job is running; pause or cancel it first, or use --force")
+		case time.Now().After(deadline):
+			return false, errors.New("another command is using the coordinator; end it first, or use --force")
+		default:
+			return false, nil
+		}
+	})
 }
 
 // releaseProviders deletes the cluster's resources at the named providers, which no later command will visit.

@@ -31,8 +31,9 @@ type Settings struct {
 	Providers []string `ini:"providers"`
 	// WorkStores holds REGION=URL for each source region. A job's coordinator runs in that region too.
 	WorkStores []string `ini:"work_stores"`
-	// Profile and GatewayBinary are optional paths.
+	// Profile, Prices and GatewayBinary are optional paths.
 	Profile       string `ini:"profile"`
+	Prices        string `ini:"prices"`
 	GatewayBinary string `ini:"gateway_binary"`
 
 	Lease               time.Duration `ini:"lease"`

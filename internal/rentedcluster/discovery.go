@@ -193,6 +193,7 @@ func (f *coordinatorFinder) adoptCoordinator(ctx context.Context) error {
 	record.Name, record.Region, record.Address = name, region, liveness.Address
 	record.TerminationTime = liveness.TerminationTime
 	record.MonthlyBudget = liveness.MonthlyBudget
+	record.ProfileDigest = liveness.ProfileDigest
 	record.IsAdopted = true
 	return record.saveFile()
 }

@@ -51,10 +51,14 @@ func Initialize(
 		return nil, err
 	}
 	c.GatewayBinary = cmp.Or(requested.GatewayBinary, c.GatewayBinary)
-	return c, config.SetValues(configPath, Section, map[string]string{
+	values := map[string]string{
 		"providers": strings.Join(c.Providers, ","), "profile": cmp.Or(requested.Profile, c.Profile),
 		"gateway_binary": c.GatewayBinary,
-	})
+	}
+	if requested.Prices != "" {
+		values["prices"] = requested.Prices
+	}
+	return c, config.SetValues(configPath, Section, values)
 }
 
 // detectProviders requires each of requested or, if there is none, adds the usable providers to the stored ones.

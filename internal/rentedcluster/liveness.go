@@ -23,6 +23,7 @@ type livenessRecord struct {
 	Address         string      `json:"address"`
 	TerminationTime time.Time   `json:"termination_time"`
 	MonthlyBudget   units.Money `json:"monthly_budget_nanodollars"`
+	ProfileDigest   string      `json:"profile_digest"`
 	// Sequence increases with each write, so that a reader compares no clocks.
 	Sequence uint64 `json:"sequence"`
 	// IsStopping means that the coordinator is about to close its port, or has closed it.
@@ -56,6 +57,7 @@ func startLivenessWriter(ctx context.Context, content handoff, logger *slog.Logg
 	liveness := livenessRecord{
 		Name: content.Name, Address: content.Address, TerminationTime: content.TerminationTime,
 		MonthlyBudget: content.Supervision.MonthlyBudget,
+		ProfileDigest: jobProfile{files: content.ProfileFiles}.computeDigest(),
 	}
 	writeRecord := func() {
 		// A write is never canceled, because it could then take effect after the work store has been emptied.

@@ -43,6 +43,8 @@ type rentalRecord struct {
 	TerminationTime time.Time `json:"termination_time"`
 	// MonthlyBudget is the one that the coordinator enforces.
 	MonthlyBudget units.Money `json:"monthly_budget_nanodollars,omitempty"`
+	// ProfileDigest is that of the coordinator's jobProfile.
+	ProfileDigest string `json:"profile_digest,omitempty"`
 	// UnpaidCost is that of earlier coordinators for which no job has paid.
 	UnpaidCost units.Money `json:"unpaid_nanodollars"`
 	// IsAdopted means that another machine has rented the coordinator, and accounts for its cost.

@@ -39,6 +39,8 @@ type Order struct {
 	MaxCost *units.Money
 	// Profile is not scaled.
 	Profile *profile.Profile
+	// HasOwnProfile means that Profile is not that of the Settings. Later commands keep it for the job.
+	HasOwnProfile bool
 	// Confirm is called before anything is rented, with the job that is continued or nil. Its error ends the command.
 	Confirm func(unfinished *hopcopyv1.Job, request quote.Request) error
 }
@@ -118,6 +120,11 @@ func (c *Cluster) rentCoordinator(
 	if err != nil {
 		return err
 	}
+	resolved, err := c.resolveProfile(ctx, order, unfinished)
+	if err != nil {
+		return err
+	}
+	order.Profile = resolved.Profile
 	maxCost := order.resolveMaxCost(unfinished)
 	spent := units.Money(unfinished.GetSpentNanodollars())
 	unspentBudget := jobs.computeUnspentBudget(c.Supervision.MonthlyBudget)
@@ -131,6 +138,7 @@ func (c *Cluster) rentCoordinator(
 		Settings: c.Settings, Name: coordinatorPrefix + strings.ToLower(rand.Text()[:12]), AuthorityPEM: c.authority.PEM(),
 		PrepaidCost: record.UnpaidCost + computeRentalCost(lifetime), ClientID: c.clientID,
 		Supervision: c.Supervision, ExternalSpend: jobs.sumMonthlySpend(region), WorkStore: WorkStore{Region: region},
+		ProfileFiles: resolved.files,
 	}
 	binary, err := cloud.LoadBinary(c.GatewayBinary)
 	if err != nil {
@@ -150,9 +158,6 @@ func (c *Cluster) rentCoordinator(
 		return fmt.Errorf("the monthly budget of %v %w: %v of it is left, expected at least %v",
 			c.Supervision.MonthlyBudget, ErrCapTooLow, unspentBudget, required)
 	}
-	if content.ProfileFiles, err = order.Profile.FormatFiles(); err != nil {
-		return err
-	}
 	if order.Action != ActionCancel {
 		if err := c.checkEndpointQuotas(ctx, order.Profile, spec); err != nil {
 			return err
@@ -165,6 +170,9 @@ func (c *Cluster) rentCoordinator(
 		return err
 	}
 	if content.WorkStore.URL, err = c.prepareWorkStore(ctx, content.WorkStore); err != nil {
+		return err
+	}
+	if err := c.saveProfile(ctx, order, unfinished, resolved); err != nil {
 		return err
 	}
 	fmt.Fprintf(c.Log, "Renting a coordinator in %s for up to %v (%v of the cap).\n",
@@ -220,6 +228,7 @@ func (c *Cluster) startCoordinator(ctx context.Context, record *rentalRecord, dr
 	}
 	record.Name = content.Name
 	record.MonthlyBudget = content.Supervision.MonthlyBudget
+	record.ProfileDigest = jobProfile{files: content.ProfileFiles}.computeDigest()
 	record.Region = content.WorkStore.Region
 	if err := record.saveFile(); err != nil {
 		return err

@@ -102,7 +102,7 @@ func (c *Cluster) cancelSavedJob(ctx context.Context, job *hopcopyv1.Job, cause 
 	job.NextStep = "The same cp copies the remaining objects."
 	job.RequiredCostNanodollars = 0
 	job.ElapsedSeconds = time.Since(job.GetSubmitTime().AsTime()).Seconds()
-	return coordinator.WriteFinalMark(ctx, c.getWorkStoreURL(job.GetSpec().GetSource().GetRegion()), job)
+	return coordinator.WriteFinalMarks(ctx, c.getWorkStoreURL(job.GetSpec().GetSource().GetRegion()), job)
 }
 
 // savedJobService answers the calls that change no job.

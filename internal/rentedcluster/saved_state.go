@@ -26,6 +26,8 @@ const (
 	jobsName = store.SavedStatePrefix + "jobs"
 	// paidName holds the name of the last coordinator for which a job has paid.
 	paidName = store.SavedStatePrefix + "paid"
+	// profileDirectory holds the profiles that commands have chosen for their jobs.
+	profileDirectory = "rented-v1/profiles"
 	// livenessName is a livenessRecord.
 	livenessName = store.SavedStatePrefix + "liveness"
 )

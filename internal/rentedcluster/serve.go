@@ -18,6 +18,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 	"github.com/hopcopy/hopcopy/internal/provision/providers"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // memoryDirectory is a tmpfs.
@@ -118,13 +119,20 @@ func runCoordinator(ctx context.Context, content handoff, authority *pki.Authori
 	if err := <-result; err != nil && !errors.Is(err, context.Canceled) {
 		return err
 	}
-	saveCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
-	defer cancel()
 	if !owner.hasLed() {
 		return errors.New("no term has led, so the saved state is kept")
 	}
-	if err := coordinator.CheckWorkStoreOwner(saveCtx, content.WorkStore.URL, authority.DeriveClusterID()); err != nil {
-		return err
-	}
-	return saveState(saveCtx, content, directory, jobs)
+	// An outage of the work store is waited out for as long as the VM is prepaid.
+	saveTimeout := max(time.Until(content.Deadline)-pauseLead/2, time.Minute)
+	saveCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), saveTimeout)
+	defer cancel()
+	isOutage := func(err error) bool { return errors.Is(err, store.ErrOutage) }
+	return cloud.RetryWhile(saveCtx, isOutage, func() error {
+		url := content.WorkStore.URL
+		if err := coordinator.CheckWorkStoreOwner(saveCtx, url, authority.DeriveClusterID()); err != nil {
+			return err
+		}
+		// The coordinator may have failed to write a job's last mark, which clients would take for a lost job.
+		return errors.Join(coordinator.WriteFinalMarks(saveCtx, url, jobs...), saveState(saveCtx, content, directory, jobs))
+	})
 }

@@ -1,6 +1,7 @@
 package rentedcluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -61,10 +62,10 @@ type Connection struct {
 
 // RunWithConnection calls run with a connection to the coordinator, which it rents if order needs one.
 func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(Connection) error) error {
-	isConfirmed := false
+	hasRented := false
 	rentalOrder := order
 	rentalOrder.Confirm = func(unfinished *hopcopyv1.Job, request quote.Request) error {
-		isConfirmed = true
+		hasRented = true
 		return order.Confirm(unfinished, request)
 	}
 	record, savedJobs, err := c.ensureCoordinator(ctx, rentalOrder)
@@ -79,7 +80,8 @@ func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(C
 	if region := order.Spec.GetSource().GetRegion(); region != "" && region != record.Region {
 		return describeRegionConflict(record.Region, region)
 	}
-	if order.Action == ActionSubmit || order.Action == ActionResume {
+	maySpend := order.Action == ActionSubmit || order.Action == ActionResume
+	if maySpend {
 		if err := record.checkBudget(c.Supervision.MonthlyBudget); err != nil {
 			return err
 		}
@@ -95,8 +97,8 @@ func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(C
 			_, _ = c.sendHeartbeat(heartbeatCtx, address, attachPath) // The calls of run fail too.
 		}
 	}(record.Address)
-	if order.Action == ActionSubmit && !isConfirmed {
-		err = c.confirmSubmission(ctx, remote, order)
+	if maySpend && !hasRented {
+		err = c.admitOrder(ctx, remote, record, order)
 	}
 	if err == nil {
 		err = run(Connection{Client: remote, Address: record.Address, CACertificatePEM: c.authority.CertificatePEM()})
@@ -113,25 +115,37 @@ func describeRegionConflict(coordinatorRegion, jobRegion string) error {
 		coordinatorRegion, jobRegion)
 }
 
-// confirmSubmission precedes a submit to a coordinator that was already running.
-// It does not call order.Confirm for a command that only follows its active job, without a higher cap.
-func (c *Cluster) confirmSubmission(ctx context.Context, remote *client.Client, order Order) error {
+// admitOrder makes the checks of a rental before a submit or a resume on a coordinator that was already running.
+func (c *Cluster) admitOrder(ctx context.Context, remote *client.Client, record *rentalRecord, order Order) error {
 	response, err := remote.ListJobs(ctx, connect.NewRequest(&hopcopyv1.ListJobsRequest{}))
 	if err != nil {
 		return err
 	}
 	jobs := SavedJobs(response.Msg.GetJobs())
 	unfinished := order.findUnfinishedJob(jobs)
-	if unfinished.GetState().IsActive() &&
-		(order.MaxCost == nil || int64(*order.MaxCost) <= unfinished.GetMaxCostNanodollars()) {
-		return nil
+	spec := cmp.Or(order.Spec, unfinished.GetSpec())
+	isFollowing := unfinished.GetState().IsActive() &&
+		(order.MaxCost == nil || int64(*order.MaxCost) <= unfinished.GetMaxCostNanodollars())
+	if spec.GetSource().GetRegion() != record.Region || isFollowing && !order.HasOwnProfile {
+		return nil // The call fails, or changes no price and raises no cap.
 	}
-	if err := c.checkEndpointQuotas(ctx, order.Profile, order.Spec); err != nil {
+	resolved, err := c.resolveProfile(ctx, order, unfinished)
+	if err != nil {
+		return err
+	}
+	if err := record.checkProfile(resolved); err != nil || isFollowing {
+		return err
+	}
+	order.Profile = resolved.Profile
+	if err := c.checkEndpointQuotas(ctx, order.Profile, spec); err != nil {
 		return err
 	}
 	request := c.buildQuoteRequest(order, jobs, unfinished)
 	request.Spent = 0 // An earlier job has paid for the coordinator.
-	return order.Confirm(unfinished, request)
+	if err := order.Confirm(unfinished, request); err != nil {
+		return err
+	}
+	return c.saveProfile(ctx, order, unfinished, resolved)
 }
 
 // findCoordinatorOrJobs reports whether record names a coordinator that serves clients. If not, no coordinator runs

@@ -25,7 +25,8 @@ func stopAbandonedJob(j *job, mark *wire.Mark) *wire.Mark {
 	rental := j.cluster.config.Rental.Coordinator
 	sequence := max(mark.GetSequence(), j.checkpoint.Sequence) // Sequences follow the clock.
 	isOfEarlierRental := rental.Name != "" && time.Unix(0, int64(sequence)).Before(rental.StartTime)
-	if !isOfEarlierRental || !mark.GetJob().GetState().IsActive() ||
+	hasStoppedSinceMark := j.isIdle() && mark.GetSequence() <= j.checkpoint.Sequence
+	if !isOfEarlierRental || !mark.GetJob().GetState().IsActive() || hasStoppedSinceMark ||
 		mark.Outcome == stateCanceled || mark.Outcome == stateFailed {
 		return mark
 	}

@@ -1,0 +1,70 @@
+package cloud
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/test/fakecloud"
+	"github.com/hopcopy/hopcopy/test/harness"
+)
+
+func TestJobStaysDoneIfItsLastMarkFailsUntilTheCoordinatorStops(t *testing.T) {
+	t.Parallel()
+	// Marks fail from the release of the destination until the next listing of the claims, which follows the last term.
+	var isFailing atomic.Bool
+	f := newFixture(t, fakecloud.Config{ObserveStoreRequest: func(request *http.Request) {
+		switch path := request.URL.Path; {
+		case request.Method == http.MethodDelete && strings.HasSuffix(path, "run42/.hopcopy/owner.json"):
+			isFailing.Store(true)
+		case strings.Contains(request.URL.Query().Get("prefix"), "/claims"):
+			isFailing.Store(false)
+		case isFailing.Load() && request.Method == http.MethodPut && strings.Contains(path, "/marks/"):
+			panic(http.ErrAbortHandler)
+		}
+	}}, units.MB, "gs")
+	f.runInit("")
+	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
+	f.requireDone(job)
+	requireUnchanged := func() {
+		later := f.getJob(job.ID)
+		require.Equal(t, "done", later.State, later.Reason)
+		require.InDelta(t, job.SpentUSD, later.SpentUSD, 0.01)
+	}
+	requireUnchanged()
+	require.NotEqual(t, job.ID, fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...).ID)
+	requireUnchanged()
+}
+
+func TestCleanupLetsAnIdleCoordinatorSaveItsState(t *testing.T) {
+	t.Parallel()
+	var hasRequest atomic.Bool
+	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")
+	address := f.cloud.StartServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		hasRequest.Store(true)
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	f.runInit("", "--webhook", "http://"+address)
+	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach")...)
+	f.waitUntil("the done event is sent", hasRequest.Load)
+	fetchDocument[any](f, 0, "cleanup")
+	require.Empty(t, f.listExistingVMs())
+	require.NotEmpty(t, f.getJob(job.ID).FindEvents("done"))
+}
+
+func TestCleanupRejectsTheFlagsOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fakecloud.Config{}, units.MB)
+	f.runInit("")
+	buckets := f.runRclone("lsf", "s3:")
+	for flag, value := range map[string]string{
+		"--state-dir": f.joinPath("state"), "--server": "127.0.0.1:1", "--credentials": f.joinPath("authority.pem"),
+	} {
+		require.Equal(t, 2, f.cli.RunCommand(f.ctx, "cleanup", "--work-bucket", flag, value).ExitCode, flag)
+	}
+	require.Equal(t, buckets, f.runRclone("lsf", "s3:"))
+}
