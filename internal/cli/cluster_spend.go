@@ -43,11 +43,11 @@ func newClusterSpendCommand(options *globalOptions) *cobra.Command {
 		if _, err := time.Parse(hopcopyv1.MonthLayout, *month); *month != "" && err != nil {
 			return wrapExitCode(exitUsage, fmt.Errorf("--month is %q, expected YYYY-MM", *month))
 		}
-		jobs, err := options.fetchJobs(command, labels)
+		jobs, probes, err := options.fetchJobs(command, labels)
 		if err != nil {
 			return err
 		}
-		document := sumSpend(jobs, *month, *groupNames)
+		document := sumSpend(append(jobs, probes...), *month, *groupNames)
 		return options.printResult(command, document, func(output io.Writer) {
 			fmt.Fprintln(output, "MONTH\tJOBS\tSPENT\tLABELS")
 			for _, row := range document.Rows {

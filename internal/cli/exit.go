@@ -69,6 +69,9 @@ func convertJobStateToError(job *hopcopyv1.Job) error {
 	case hopcopyv1.JobState_JOB_STATE_PAUSED:
 		return wrapExitCode(exitPaused, err)
 	case hopcopyv1.JobState_JOB_STATE_FAILED, hopcopyv1.JobState_JOB_STATE_CANCELED:
+		if job.GetHasInvalidInput() {
+			return wrapExitCode(exitUsage, err)
+		}
 		return err
 	}
 	if job.GetSpec().GetDryRun() && job.GetObjectsFailed() > 0 {

@@ -17,7 +17,7 @@ func newJobListCommand(options *globalOptions) *cobra.Command {
 	}
 	labels := addLabelFlag(command, labelFilterUsage)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		jobs, err := options.fetchJobs(command, labels)
+		jobs, _, err := options.fetchJobs(command, labels)
 		if err != nil {
 			return err
 		}

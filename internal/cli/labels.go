@@ -30,17 +30,26 @@ func addLabelFlag(command *cobra.Command, usage string) map[string]string {
 	return labels
 }
 
-// fetchJobs returns the jobs that have all of labels, in submit order.
-func (o *globalOptions) fetchJobs(command *cobra.Command, labels map[string]string) (jobs []*hopcopyv1.Job, err error) {
+// fetchJobs returns the jobs and the link probes that have all of labels, in submit order.
+func (o *globalOptions) fetchJobs(
+	command *cobra.Command,
+	labels map[string]string,
+) (jobs, probes []*hopcopyv1.Job, err error) {
 	err = o.runWithClient(command, localcloud.PurposeInspect, func(cluster *client.Client) error {
 		response, err := cluster.ListJobs(command.Context(), connect.NewRequest(&hopcopyv1.ListJobsRequest{}))
 		if err == nil {
 			jobs = response.Msg.GetJobs()
+			probes = response.Msg.GetProbes()
 		}
 		return err
 	})
-	for name, value := range labels {
-		jobs = slices.DeleteFunc(jobs, func(job *hopcopyv1.Job) bool { return job.GetSpec().GetLabels()[name] != value })
+	for _, probe := range probes {
+		probe.Spec.Labels = map[string]string{"command": "profile measure"}
 	}
-	return jobs, err
+	for name, value := range labels {
+		lacksLabel := func(job *hopcopyv1.Job) bool { return job.GetSpec().GetLabels()[name] != value }
+		jobs = slices.DeleteFunc(jobs, lacksLabel)
+		probes = slices.DeleteFunc(probes, lacksLabel)
+	}
+	return jobs, probes, err
 }

@@ -214,6 +214,8 @@ func (c *Coordinator) ListJobs(
 	for _, snapshot := range snapshots {
 		if snapshot.Job.GetSpec().GetProbe() == nil {
 			response.Jobs = append(response.Jobs, snapshot.Job)
+		} else {
+			response.Probes = append(response.Probes, snapshot.Job)
 		}
 	}
 	return connect.NewResponse(response), nil

@@ -1,37 +1,20 @@
 package coordinator
 
 import (
-	"fmt"
-	"strings"
+	"cmp"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/storeurl"
+	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 )
 
-// validateLocations keeps a job from reading the cluster's work files, and from overwriting hopcopy's own files.
+// validateLocations checks the locations as they are written. The gateways check where their links lead.
 func validateLocations(spec *hopcopyv1.JobSpec, workStoreURL string) error {
 	if spec.GetProbe() != nil {
 		return nil
 	}
-	sourceURL := spec.GetSource().GetUrl()
-	if storeurl.ContainsLocation(workStoreURL, sourceURL) && isInMetadataDirectory(sourceURL) {
-		return fmt.Errorf("source %q is among the files of the work store", sourceURL)
-	}
+	err := jobspec.CheckSourceURL(spec.GetSource().GetUrl(), workStoreURL)
 	for _, destination := range spec.GetDestinations() {
-		switch url := destination.GetUrl(); {
-		case storeurl.ContainsLocation(workStoreURL, url):
-			return fmt.Errorf("destination %q is inside the work store %q", url, workStoreURL)
-		case storeurl.ContainsLocation(url, workStoreURL):
-			return fmt.Errorf("destination %q contains the work store %q", url, workStoreURL)
-		case isInMetadataDirectory(url):
-			return fmt.Errorf("destination %q is inside a %s directory", url, store.MetadataDirectory)
-		}
+		err = cmp.Or(err, jobspec.CheckDestinationURL(destination.GetUrl(), workStoreURL))
 	}
-	return nil
-}
-
-func isInMetadataDirectory(url string) bool {
-	path, _ := storeurl.GetDirectory(url)
-	return strings.Contains(path+"/", "/"+store.MetadataDirectory+"/")
+	return err
 }

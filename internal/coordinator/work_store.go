@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/prepayment"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
+	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
@@ -25,7 +26,7 @@ import (
 
 // markDirectory holds JOB_ID/SEQUENCE files. Each mark has its own name, so that a deposed leader's
 // delayed write cannot replace a newer mark.
-const markDirectory = "marks"
+const markDirectory = identity.MarkDirectory
 
 const (
 	// probeDirectory holds an empty file for each coordinator that has tested its write access.

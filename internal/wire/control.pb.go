@@ -2552,6 +2552,8 @@ type TaskResult struct {
 	SelectionReport *v1.SelectionReport `protobuf:"bytes,30,opt,name=selection_report,json=selectionReport,proto3" json:"selection_report,omitempty"`
 	// With STATE_LOST: another program deleted verified objects from a destination.
 	HasDeletedObjects bool `protobuf:"varint,40,opt,name=has_deleted_objects,json=hasDeletedObjects,proto3" json:"has_deleted_objects,omitempty"`
+	// With FATAL: as in Job.
+	HasInvalidInput bool `protobuf:"varint,200,opt,name=has_invalid_input,json=hasInvalidInput,proto3" json:"has_invalid_input,omitempty"`
 	// As in Job.
 	ObjectsWithoutProviderChecksum int64 `protobuf:"varint,51,opt,name=objects_without_provider_checksum,json=objectsWithoutProviderChecksum,proto3" json:"objects_without_provider_checksum,omitempty"`
 	// With RETURNED: the segment's new demands, because some of its content could not be reused.
@@ -2683,6 +2685,13 @@ func (x *TaskResult) GetSelectionReport() *v1.SelectionReport {
 func (x *TaskResult) GetHasDeletedObjects() bool {
 	if x != nil {
 		return x.HasDeletedObjects
+	}
+	return false
+}
+
+func (x *TaskResult) GetHasInvalidInput() bool {
+	if x != nil {
+		return x.HasInvalidInput
 	}
 	return false
 }
@@ -3630,7 +3639,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\frelease_only\x18\x14 \x01(\bR\vreleaseOnly\x12#\n" +
 	"\rhas_omissions\x18\x15 \x01(\bR\fhasOmissions\":\n" +
 	"\tProbeTask\x12-\n" +
-	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xa1\a\n" +
+	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xce\a\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x121\n" +
@@ -3646,7 +3655,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"lostRanges\x12=\n" +
 	"\vmeasurement\x18\x0f \x01(\v2\x1b.hopcopy.v1.LinkMeasurementR\vmeasurement\x12F\n" +
 	"\x10selection_report\x18\x1e \x01(\v2\x1b.hopcopy.v1.SelectionReportR\x0fselectionReport\x12.\n" +
-	"\x13has_deleted_objects\x18( \x01(\bR\x11hasDeletedObjects\x12I\n" +
+	"\x13has_deleted_objects\x18( \x01(\bR\x11hasDeletedObjects\x12+\n" +
+	"\x11has_invalid_input\x18\xc8\x01 \x01(\bR\x0fhasInvalidInput\x12I\n" +
 	"!objects_without_provider_checksum\x183 \x01(\x03R\x1eobjectsWithoutProviderChecksum\x12=\n" +
 	"\x10fallback_demands\x18Z \x03(\v2\x12.hopcopy.v1.DemandR\x0ffallbackDemands\x120\n" +
 	"\tunchanged\x18[ \x03(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12#\n" +

@@ -21,6 +21,7 @@ func TestMeasuredProfileShowsASlowedLinkWithinTheCap(t *testing.T) {
 	spent := fetchDocument[harness.Job](f, 0, append(arguments, harness.FormatNumber(maxCost))...).SpentUSD
 	require.LessOrEqual(t, fetchDocument[harness.Invoice](f, 0, "cluster", "invoice").TotalUSD, spent)
 	require.LessOrEqual(t, spent, maxCost)
+	require.InDelta(t, spent, fetchDocument[harness.Invoice](f, 0, "cluster", "spend").TotalUSD, 1e-9)
 
 	measured, err := profile.Load(output)
 	require.NoError(t, err)

@@ -19,13 +19,13 @@ func TestMistakenSelectionSendsNothing(t *testing.T) {
 		expectedExitCode int
 		expectedMessage  string
 	}{
-		{[]string{"--exclude", "source/private/*"}, 1, "write '/private/*'"},
-		{[]string{"--exclude", "source/private/*", "--dry-run"}, 1, "write '/private/*'"},
+		{[]string{"--exclude", "source/private/*"}, 2, "write '/private/*'"},
+		{[]string{"--exclude", "source/private/*", "--dry-run"}, 2, "write '/private/*'"},
 		{[]string{"--include", "*.vcf", "--exclude", "tmp/"}, 2, "--exclude 'tmp/' --exclude '*' to skip them"},
 		{[]string{"--exclude", "*", "--include", "*.vcf"}, 2, "--include '*.vcf' can never apply"},
-		{[]string{"--include", "*.bam"}, 1, "no key of the source is selected"},
-		{[]string{"--files-from", f.writeList("\n")}, 1, "no key of the source is selected"},
-		{[]string{"--include", "/s1.vcf", "--checksums", misplacedList}, 1, "--checksums checks nothing"},
+		{[]string{"--include", "*.bam"}, 2, "no key of the source is selected"},
+		{[]string{"--files-from", f.writeList("\n")}, 2, "no key of the source is selected"},
+		{[]string{"--include", "/s1.vcf", "--checksums", misplacedList}, 2, "--checksums checks nothing"},
 	} {
 		f.destinations = []string{filepath.Join(filepath.Dir(f.source), fmt.Sprint("copy-", index))}
 		result := f.cli.RunCommand(f.ctx, f.buildCopyArguments(append(test.flags, "--max-cost", "1")...)...)

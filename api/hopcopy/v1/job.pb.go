@@ -1256,8 +1256,10 @@ type Job struct {
 	IsArchived bool `protobuf:"varint,133,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
 	// The events that the webhook has not accepted yet.
 	PendingNotificationCount int32 `protobuf:"varint,140,opt,name=pending_notification_count,json=pendingNotificationCount,proto3" json:"pending_notification_count,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The job failed because its listing showed its selection to be invalid, so running it again does not help.
+	HasInvalidInput bool `protobuf:"varint,200,opt,name=has_invalid_input,json=hasInvalidInput,proto3" json:"has_invalid_input,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1533,6 +1535,13 @@ func (x *Job) GetPendingNotificationCount() int32 {
 		return x.PendingNotificationCount
 	}
 	return 0
+}
+
+func (x *Job) GetHasInvalidInput() bool {
+	if x != nil {
+		return x.HasInvalidInput
+	}
+	return false
 }
 
 // A Diagnosis says what limits a job now, and how it is expected to end.
@@ -2910,8 +2919,10 @@ func (*ListJobsRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListJobsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// The link probes of "profile measure". Their spend counts toward the monthly budget too.
+	Probes        []*Job `protobuf:"bytes,2,rep,name=probes,proto3" json:"probes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2949,6 +2960,13 @@ func (*ListJobsResponse) Descriptor() ([]byte, []int) {
 func (x *ListJobsResponse) GetJobs() []*Job {
 	if x != nil {
 		return x.Jobs
+	}
+	return nil
+}
+
+func (x *ListJobsResponse) GetProbes() []*Job {
+	if x != nil {
+		return x.Probes
 	}
 	return nil
 }
@@ -3238,7 +3256,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"H\n" +
 	"\x0fLinkMeasurement\x12\x1e\n" +
 	"\vgbps_per_vm\x18\x01 \x01(\x01R\tgbpsPerVm\x12\x15\n" +
-	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xe5\r\n" +
+	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\x92\x0e\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12*\n" +
@@ -3278,7 +3296,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x19monthly_spent_nanodollars\x18\x84\x01 \x03(\v2,.hopcopy.v1.Job.MonthlySpentNanodollarsEntryR\x17monthlySpentNanodollars\x12 \n" +
 	"\vis_archived\x18\x85\x01 \x01(\bR\n" +
 	"isArchived\x12=\n" +
-	"\x1apending_notification_count\x18\x8c\x01 \x01(\x05R\x18pendingNotificationCount\x1aJ\n" +
+	"\x1apending_notification_count\x18\x8c\x01 \x01(\x05R\x18pendingNotificationCount\x12+\n" +
+	"\x11has_invalid_input\x18\xc8\x01 \x01(\bR\x0fhasInvalidInput\x1aJ\n" +
 	"\x1cMonthlySpentNanodollarsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe2\x02\n" +
@@ -3402,9 +3421,10 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x19RecordRequiredCostRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12:\n" +
 	"\x19required_cost_nanodollars\x18\x02 \x01(\x03R\x17requiredCostNanodollars\"\x11\n" +
-	"\x0fListJobsRequest\"7\n" +
+	"\x0fListJobsRequest\"`\n" +
 	"\x10ListJobsResponse\x12#\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x0f.hopcopy.v1.JobR\x04jobs\"\x13\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x0f.hopcopy.v1.JobR\x04jobs\x12'\n" +
+	"\x06probes\x18\x02 \x03(\v2\x0f.hopcopy.v1.JobR\x06probes\"\x13\n" +
 	"\x11GetClusterRequest\"1\n" +
 	"\aCluster\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.hopcopy.v1.NodeR\x05nodes\"\xe3\x01\n" +
@@ -3547,30 +3567,31 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	43, // 37: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
 	6,  // 38: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
 	15, // 39: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
-	38, // 40: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	29, // 41: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	11, // 42: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	31, // 43: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	34, // 44: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	30, // 45: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	32, // 46: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	30, // 47: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	33, // 48: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	36, // 49: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	15, // 50: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	12, // 51: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	15, // 52: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	35, // 53: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	15, // 54: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	15, // 55: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	15, // 56: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	15, // 57: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	37, // 58: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	50, // [50:59] is the sub-list for method output_type
-	41, // [41:50] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	15, // 40: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
+	38, // 41: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	29, // 42: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	11, // 43: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	31, // 44: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	34, // 45: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	30, // 46: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	32, // 47: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	30, // 48: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	33, // 49: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	36, // 50: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	15, // 51: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	12, // 52: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	15, // 53: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	35, // 54: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	15, // 55: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	15, // 56: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	15, // 57: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	15, // 58: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	37, // 59: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	51, // [51:60] is the sub-list for method output_type
+	42, // [42:51] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }

@@ -87,6 +87,7 @@ func (o taskOwner) FailTask(result *wire.TaskResult) {
 	switch {
 	case !o.needsGateways():
 	case result.Outcome == wire.TaskOutcome_TASK_OUTCOME_FATAL && !o.isCleaningUp():
+		o.record.Job.HasInvalidInput = result.HasInvalidInput
 		o.end(stateFailed, causeOther, result.Cause)
 	default:
 		o.pause(causeOther, result.Cause)

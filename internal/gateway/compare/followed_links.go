@@ -10,14 +10,16 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 // refuseLinksIntoDestinations fails a listing that reaches one of its own destinations through a followed link or
 // another mount, because the job could replace or delete that source object. A destination is recognized by its owner
-// record. It has written that record before it returns the inventory of a range.
+// record. It has written that record before it returns the inventory of a range. The work files are refused alike.
 func (c *Config) refuseLinksIntoDestinations(ranges pipeline.Stream[*keyRange]) pipeline.Stream[*keyRange] {
 	root, isDirectory := storeurl.GetDirectory(c.spec.GetSource().GetUrl())
 	if !isDirectory {
@@ -78,8 +80,21 @@ func (c *linkChecker) checkKey(ctx context.Context, key string) error {
 			return outcome.WithClass(outcome.Fatal, fmt.Errorf("source key %q is reached through a mount or a symbolic "+
 				"link into %q, which is a destination of this job; exclude it, or choose another destination", key, resolved))
 		}
+		if c.hasOwnSpendMarks(resolved) {
+			return outcome.WithClass(outcome.Fatal,
+				fmt.Errorf("source key %q is among the files of the work store; exclude it with --exclude", key))
+		}
 	}
 	return ctx.Err()
+}
+
+// hasOwnSpendMarks recognizes the metadata directory of the work store, which holds the keys of other jobs' objects.
+func (c *linkChecker) hasOwnSpendMarks(directory string) bool {
+	if filepath.Base(directory) != store.MetadataDirectory {
+		return false
+	}
+	_, err := os.Lstat(filepath.Join(directory, identity.MarkDirectory, c.jobID))
+	return err == nil
 }
 
 func (c *linkChecker) isOwnDestination(ctx context.Context, directory string) bool {

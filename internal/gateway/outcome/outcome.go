@@ -10,6 +10,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/dataplane/meter"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -103,6 +104,7 @@ func BuildResult(err error) *wire.TaskResult {
 	case Outage:
 		result.Outcome = wire.TaskOutcome_TASK_OUTCOME_STORE_OUTAGE
 	case Fatal:
+		_, result.HasInvalidInput = errors.AsType[selection.MistakeError](err)
 		result.Outcome = wire.TaskOutcome_TASK_OUTCOME_FATAL
 	default:
 		result.Outcome = wire.TaskOutcome_TASK_OUTCOME_STORE_UNAVAILABLE

@@ -97,3 +97,6 @@ func DescribeMismatch(url, address string) string {
 		"%q is not shared: the gateway at %s finds another store there than earlier gateways of the job did; "+
 			"mount the same store on every host of the region, then resume the job", url, address)
 }
+
+// MarkDirectory holds, in a work store, a directory of spend marks for each job that may spend.
+const MarkDirectory = "marks"

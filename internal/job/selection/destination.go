@@ -39,7 +39,7 @@ func (t *MatchCounter) CheckDestinationRules() (isEmpty bool, err error) {
 		return false, nil
 	}
 	counts := t.sumCounts()
-	return counts[selectedCounter] == 0, t.checkGlobs(counts)
+	return counts[selectedCounter] == 0, wrapMistake(t.checkGlobs(counts))
 }
 
 // CountRuleMatches follows the last AddDestinationVerdict, and returns the number of keys that each rule was the first

@@ -18,6 +18,9 @@ const (
 	firstRuleCounter
 )
 
+// A MistakeError reports a selection that a complete listing shows not to be what the user intended.
+type MistakeError struct{ error }
+
 // MatchCounter counts how a selection applies to the keys of one listing. It is safe for concurrent use.
 type MatchCounter struct {
 	selection         *hopcopyv1.Selection
@@ -181,7 +184,14 @@ func (t *MatchCounter) BuildReport() (*hopcopyv1.SelectionReport, error) {
 		RuleMatchCounts:        counts[firstRuleCounter:t.getFirstPublishLastCounter()],
 		PublishLastMatchCounts: counts[t.getFirstPublishLastCounter():t.getFirstPrefixedCounter()],
 		ObjectsChecked:         counts[checkedCounter],
-	}, t.checkCounts(counts)
+	}, wrapMistake(t.checkCounts(counts))
+}
+
+func wrapMistake(err error) error {
+	if err == nil {
+		return nil
+	}
+	return MistakeError{err}
 }
 
 func (t *MatchCounter) sumCounts() []int64 {
