@@ -3,6 +3,7 @@ package bucketserver
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,12 +29,18 @@ func (s *Server) isReady() bool {
 
 // FormatRemoteSection returns a remote with full access. Further lines override its keys.
 func (s *Server) FormatRemoteSection(name string, lines ...string) string {
-	keys := map[string]string{
-		"s3": "\naccess_key_id = " + accountName + "\nsecret_access_key = " + SecretKey + "\nregion = " + s.Region,
-		"az": "/" + accountName + "\nkey = " + SecretKey + "\nregion = " + s.Region,
-	}
-	return fmt.Sprintf("[%s]\ntype = %s\nendpoint = http://%s%s\n%s\n",
-		name, s.Scheme, s.Address, keys[s.Scheme], strings.Join(lines, "\n"))
+	endpoint := "endpoint = http://" + s.Address
+	defaults := map[string][]string{
+		"s3": {endpoint, "access_key_id = " + accountName, "secret_access_key = " + SecretKey, "region = " + s.Region},
+		"gs": {endpoint},
+		"az": {endpoint + "/" + accountName, "key = " + SecretKey, "region = " + s.Region},
+	}[s.Scheme]
+	overrides := strings.Join(lines, "\n")
+	defaults = slices.DeleteFunc(defaults, func(line string) bool {
+		key, _, _ := strings.Cut(line, "=")
+		return strings.Contains("\n"+overrides, "\n"+key+"=")
+	})
+	return fmt.Sprintf("[%s]\ntype = %s\n%s\n%s\n", name, s.Scheme, strings.Join(defaults, "\n"), overrides)
 }
 
 // IssueKeys returns temporary MinIO credentials that an IAM policy restricts.
