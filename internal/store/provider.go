@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
@@ -97,4 +98,18 @@ const RevisionSeparator = " @"
 // Extends reports whether recorded is v without its revision, as in the receipts of release c4617ce.
 func (v Version) Extends(recorded Version) bool {
 	return recorded != "" && strings.HasPrefix(string(v), string(recorded)+RevisionSeparator)
+}
+
+// originSeparator precedes the origin in the Version of an Upload that is copied within a destination.
+const originSeparator = " from "
+
+// AppendOrigin returns the Version that separates an Upload from origin from any other of the same source version.
+func (v Version) AppendOrigin(origin Object) Version {
+	return v + Version(fmt.Sprintf("%s%q %q", originSeparator, origin.Key, origin.Version))
+}
+
+// TrimOrigin is the inverse of AppendOrigin.
+func (v Version) TrimOrigin() Version {
+	trimmed, _, _ := strings.Cut(string(v), originSeparator+`"`)
+	return Version(trimmed)
 }

@@ -177,7 +177,7 @@ func (o *objectCopy) copyWhole(ctx context.Context, origin store.Object) (versio
 func (o *objectCopy) copyParts(ctx context.Context, origin store.Object) (version store.Version, err error) {
 	upload := o.buildUpload()
 	// The parts are unverified until all are read, so they must not share their upload with those of a transfer.
-	upload.Source.Version += store.Version(fmt.Sprintf(" from %q %q", origin.Key, origin.Version))
+	upload.Source.Version = upload.Source.Version.AppendOrigin(origin)
 	if err = o.stageParts(ctx, upload, origin); err == nil {
 		upload.KeepsExisting = o.KeepsExisting
 		upload.Guard = func(ctx context.Context, digest checksum.Digest) error {

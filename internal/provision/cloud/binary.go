@@ -5,12 +5,16 @@ import (
 	"crypto/sha256"
 	"debug/elf"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 )
+
+// vmInterpreter is the dynamic linker of the VMs' image.
+const vmInterpreter = "/lib64/ld-linux-x86-64.so.2"
 
 // Binary is the hopcopy executable that VMs run.
 type Binary struct {
@@ -30,14 +34,30 @@ func LoadBinary(path string) (_ *Binary, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if file, err := elf.NewFile(bytes.NewReader(content)); err != nil || file.Machine != elf.EM_X86_64 {
+	file, err := elf.NewFile(bytes.NewReader(content))
+	if err != nil || file.Machine != elf.EM_X86_64 {
 		return nil, fmt.Errorf("%s is not an executable for Linux on x86-64; name one with --gateway-binary", path)
+	}
+	if interpreter := readInterpreter(file); interpreter != "" && interpreter != vmInterpreter {
+		return nil, fmt.Errorf("%s needs the dynamic linker %q, but the VMs have %q; "+
+			"build it with CGO_ENABLED=0, and name it with --gateway-binary", path, interpreter, vmInterpreter)
 	}
 	var compressed bytes.Buffer
 	writer := gzip.NewWriter(&compressed)
 	_, _ = writer.Write(content) // Close returns the error too.
 	err = writer.Close()
 	return &Binary{Compressed: compressed.Bytes(), SHA256: fmt.Sprintf("%x", sha256.Sum256(compressed.Bytes()))}, err
+}
+
+// readInterpreter returns "" for a static executable.
+func readInterpreter(file *elf.File) string {
+	for _, segment := range file.Progs {
+		if segment.Type == elf.PT_INTERP {
+			name, _ := io.ReadAll(segment.Open()) // A truncated name differs from vmInterpreter.
+			return string(bytes.TrimRight(name, "\x00"))
+		}
+	}
+	return ""
 }
 
 // ComputeDownloadBytes bounds the billed size of one download, with packet headers and retransmissions.

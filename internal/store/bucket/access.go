@@ -45,6 +45,11 @@ func (p permissionNames) describeDenial(operation Operation, err error) error {
 	return fmt.Errorf("the credentials may not %s, which needs %s: %w", operation, p[operation], err)
 }
 
+// NamespaceReporter is implemented by a Client whose accounts may have real directories, which list in another order.
+type NamespaceReporter interface {
+	HasHierarchicalNamespace(ctx context.Context) (bool, error)
+}
+
 // An accessChecker tests the credentials before a job starts.
 type accessChecker struct {
 	root        *root
@@ -92,6 +97,12 @@ func (c *accessChecker) CheckWriteAccess(ctx context.Context, deletesObjects boo
 	target := Target{Name: c.root.getMetadataPrefix() + name, IsData: true}
 	if _, err := c.root.client.ListPage(ctx, ListRequest{Prefix: target.Name}); err != nil {
 		return store.RequestFees{}, c.permissions.describeDenial(OperationList, err)
+	}
+	if reporter, isSupported := c.root.client.(NamespaceReporter); isSupported {
+		// The credentials need not allow this request.
+		if isHierarchical, _ := reporter.HasHierarchicalNamespace(ctx); isHierarchical {
+			return store.RequestFees{}, errors.New("an account with a hierarchical namespace cannot be a destination")
+		}
 	}
 	// Deletion is tested first, so that a refused grant leaves no file.
 	if err := c.metadata.deleteFile(ctx, name); err != nil {

@@ -24,7 +24,9 @@ type ProvenanceReader interface {
 }
 
 func formatProvenance(source store.Object) string {
-	digest := checksum.HashObject(fmt.Appendf(nil, "%x %x %d", source.Key, source.Version, int64(source.Size)))
+	digest := checksum.HashObject(
+		fmt.Appendf(nil, "%x %x %d", source.Key, source.Version.TrimOrigin(), int64(source.Size)),
+	)
 	return fmt.Sprintf("1-%x", digest[:16])
 }
 

@@ -71,6 +71,15 @@ func newClient(_ context.Context, bucketName string, initial store.Credential, r
 	}, err
 }
 
+// HasHierarchicalNamespace implements bucket.NamespaceReporter.
+func (c *client) HasHierarchicalNamespace(ctx context.Context) (bool, error) {
+	return bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(c.containerName, 0),
+		func(ctx context.Context) (bool, error) {
+			account, err := c.api.GetAccountInfo(ctx, nil)
+			return bucket.Dereference(account.IsHierarchicalNamespaceEnabled), err
+		})
+}
+
 // LocateBucket asks Resource Manager, because the Blob service does not report an account's region.
 func (c *client) LocateBucket(ctx context.Context) (string, error) {
 	err := c.requester.RunRequest(ctx, bucket.DescribeRead(c.containerName, 0), func(ctx context.Context) error {

@@ -6,10 +6,12 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/streaming"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blockblob"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -54,7 +56,7 @@ func (c *client) PutPart(
 	blockID := base64.StdEncoding.EncodeToString(append([]byte(upload.ID), label.Encode()...))
 	options := &blockblob.StageBlockOptions{TransactionalValidation: blob.TransferValidationTypeMD5(content.Checksum)}
 	options.CPKScopeInfo = &c.scope
-	return c.requester.RunRequest(ctx, content.DescribeWrite(upload.Name), func(ctx context.Context) error {
+	err := c.requester.RunRequest(ctx, content.DescribeWrite(upload.Name), func(ctx context.Context) error {
 		body := streaming.NopCloser(content.NewReader())
 		response, err := c.api.NewBlockBlobClient(upload.Name).StageBlock(ctx, blockID, body, options)
 		if err != nil || !c.isAzure && response.ContentMD5 == nil {
@@ -62,6 +64,12 @@ func (c *client) PutPart(
 		}
 		return bucket.WriteResponse{Checksum: response.ContentMD5, ExpectedChecksum: content.Checksum}.ValidateChecksum()
 	})
+	if rejection, isRejected := errors.AsType[*store.ObjectError](err); isRejected &&
+		bloberror.HasCode(err, bloberror.InvalidBlobOrBlock) {
+		rejection.Err = fmt.Errorf("the blob has uncommitted blocks of another tool; "+
+			"delete it, or wait until they expire after a week: %w", rejection.Err)
+	}
+	return err
 }
 
 func (c *client) ListParts(ctx context.Context, upload bucket.Upload) ([]bucket.StagedPart, error) {
