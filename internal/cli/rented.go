@@ -97,7 +97,7 @@ func (o *globalOptions) runWithRentedCluster(command *cobra.Command, isOwnJob fu
 		}
 	}
 	err = o.rented.RunWithConnection(command.Context(), order, run)
-	if errors.Is(err, rentedcluster.ErrCapTooLow) || errors.Is(err, rentedcluster.ErrNoQuota) {
+	if rentedcluster.IsRefusal(err) {
 		return wrapExitCode(exitCode, err)
 	}
 	return err

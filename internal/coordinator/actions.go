@@ -59,7 +59,7 @@ func (l *leader) startActions(output machine.Output) {
 	}
 	for _, notification := range output.Notifications {
 		l.startAction("call webhook", notification.JobID, func(ctx context.Context) error {
-			err := postNotification(ctx, l.config.Machine.WebhookURL, notification.Body)
+			err := PostNotification(ctx, l.config.Machine.WebhookURL, notification.Body)
 			l.postEvent(func() { l.machine.HandleNotificationResult(notification, err) })
 			return err
 		})

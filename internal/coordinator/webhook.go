@@ -23,8 +23,8 @@ func ValidateWebhookURL(webhookURL string) error {
 	return nil
 }
 
-// postNotification returns nil if the webhook answers with a 2xx status. Its errors omit webhookURL.
-func postNotification(ctx context.Context, webhookURL string, body []byte) error {
+// PostNotification returns nil if the webhook answers with a 2xx status. Its errors omit webhookURL.
+func PostNotification(ctx context.Context, webhookURL string, body []byte) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, webhookURL, bytes.NewReader(body))
 	if err != nil {
 		return errors.New("the webhook URL is invalid")

@@ -133,9 +133,12 @@ func deleteAllMetadata(ctx context.Context, work store.Metadata) (err error) {
 }
 
 // deleteGateways deletes the gateways that a deleted coordinator has left. On Akamai, nothing else ends their billing.
-func (c *Cluster) deleteGateways(ctx context.Context) {
+// After a failure, record makes the next command repeat it.
+func (c *Cluster) deleteGateways(ctx context.Context, record *rentalRecord) {
 	drivers, err := c.connectProviders(ctx)
-	c.warnOfRemainingVMs(errors.Join(err, cloud.DeleteVMs(ctx, drivers, cloud.IsGateway, c.Log)))
+	err = errors.Join(err, cloud.DeleteVMs(ctx, drivers, cloud.IsGateway, c.Log))
+	record.MayHaveGateways = err != nil
+	c.warnOfRemainingVMs(errors.Join(err, record.saveFile()))
 }
 
 func (c *Cluster) warnOfRemainingVMs(err error) {

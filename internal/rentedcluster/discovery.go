@@ -29,8 +29,6 @@ type coordinatorFinder struct {
 	// timeout is that of a silenceMonitor.
 	timeout time.Duration
 	drivers map[string]cloud.Driver
-	// hasEndedRental is set once a coordinator was found to be gone, or was deleted.
-	hasEndedRental bool
 }
 
 // findCoordinator returns the status of the coordinator that serves clients, which record then names, or nil if none
@@ -53,10 +51,11 @@ func (c *Cluster) findCoordinator(
 			break
 		}
 	}
-	if f.hasEndedRental {
-		c.deleteGateways(ctx)
+	hasDeletedGateways = record.MayHaveGateways
+	if hasDeletedGateways {
+		c.deleteGateways(ctx, record)
 	}
-	return nil, f.hasEndedRental, nil
+	return nil, hasDeletedGateways, nil
 }
 
 // connectProvider returns the driver of the provider of region.
@@ -124,7 +123,6 @@ func (f *coordinatorFinder) resolveRental(ctx context.Context) (serving *supervi
 	if err != nil {
 		return nil, err
 	}
-	f.hasEndedRental = true
 	return nil, f.deleteCoordinator(ctx, record, driver)
 }
 

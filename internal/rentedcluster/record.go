@@ -51,6 +51,10 @@ type rentalRecord struct {
 	IsAdopted bool `json:"is_adopted,omitempty"`
 	// EndedNames are the last coordinators that this machine has deleted. A provider may still list or create them.
 	EndedNames []string `json:"ended_names,omitempty"`
+	// MayHaveGateways is set from the end of a rental until all providers have confirmed that no gateway is left.
+	MayHaveGateways bool `json:"may_have_gateways,omitempty"`
+	// ReportedEventIDs are the events about the lost jobs that the webhook has accepted.
+	ReportedEventIDs []string `json:"reported_event_ids,omitempty"`
 
 	path string
 }
@@ -95,6 +99,9 @@ func (r *rentalRecord) endRental(paidName string) error {
 	if r.Name != "" {
 		r.EndedNames = append(r.EndedNames[max(len(r.EndedNames)+1-maxEndedNameCount, 0):], r.Name)
 	}
-	*r = rentalRecord{Version: recordVersion, UnpaidCost: r.UnpaidCost, EndedNames: r.EndedNames, path: r.path}
+	*r = rentalRecord{
+		Version: recordVersion, UnpaidCost: r.UnpaidCost, EndedNames: r.EndedNames, path: r.path,
+		MayHaveGateways: r.MayHaveGateways || r.Name != "", ReportedEventIDs: r.ReportedEventIDs,
+	}
 	return r.saveFile()
 }

@@ -74,6 +74,9 @@ const (
 // ErrCapTooLow means that a job's cap, or the monthly budget, does not cover its first VMs.
 var ErrCapTooLow = errors.New("does not cover the first VMs")
 
+// IsRefusal reports whether err means that a job's first VMs cannot be rented within its cap, the budget or a quota.
+func IsRefusal(err error) bool { return errors.Is(err, ErrCapTooLow) || errors.Is(err, ErrNoQuota) }
+
 var errCreationUnknown = errors.New("the provider may still create the VM; the next hopcopy command deletes it")
 
 func (s *Settings) chooseLifetime(unspentCap units.Money) time.Duration {

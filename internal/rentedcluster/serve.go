@@ -21,8 +21,12 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// memoryDirectory is a tmpfs.
-const memoryDirectory = "/dev/shm"
+const (
+	// memoryDirectory is a tmpfs.
+	memoryDirectory = "/dev/shm"
+	// selfDeletionLead lets the coordinator delete its own VM before its credentials expire.
+	selfDeletionLead = time.Minute
+)
 
 // Serve runs on a coordinator's VM. It receives its handoff, runs jobs until none is active, saves its state,
 // and deletes every VM of the cluster, its own last. pendingJoin is the input that the boot script provides.
@@ -44,15 +48,14 @@ func Serve(ctx context.Context, pendingJoin string, logger *slog.Logger) error {
 	if err := coordinator.CheckWorkStoreOwner(ctx, content.WorkStore.URL, authority.DeriveClusterID()); err != nil {
 		return errors.Join(err, drivers[provider].DeleteVM(context.WithoutCancel(ctx), region, content.Name))
 	}
+	deleteGateways := trackGateways(drivers)
 	liveness := startLivenessWriter(ctx, content, logger)
 	if err := runCoordinator(ctx, content, authority, drivers, liveness, logger); err != nil {
 		logger.Error("the coordinator failed", "error", err)
 	}
 	liveness.reportStopping()
 	ctx = context.WithoutCancel(ctx)
-	gatewayCtx, cancel := context.WithTimeout(ctx, maxPauseLead/4)
-	defer cancel()
-	if err := cloud.DeleteVMs(gatewayCtx, drivers, cloud.IsGateway, os.Stderr); err != nil {
+	if err := deleteGateways(ctx, content.Deadline.Add(-selfDeletionLead), os.Stderr); err != nil {
 		logger.Error("deleting the gateways failed", "error", err)
 	}
 	liveness.stopWrites()

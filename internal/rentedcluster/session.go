@@ -153,7 +153,7 @@ func (c *Cluster) admitOrder(ctx context.Context, remote *client.Client, record 
 func (c *Cluster) findCoordinatorOrJobs(
 	ctx context.Context, record *rentalRecord, action Action,
 ) (isServing bool, _ SavedJobs, _ error) {
-	if record.Name == "" && action == ActionRead {
+	if record.Name == "" && !record.MayHaveGateways && action == ActionRead {
 		if jobs, err := c.ReadSavedJobs(ctx); err != nil || !slices.ContainsFunc(jobs, isLost) {
 			return false, jobs, err
 		}
@@ -163,10 +163,13 @@ func (c *Cluster) findCoordinatorOrJobs(
 		return status != nil, nil, err
 	}
 	jobs, err := c.ReadSavedJobs(ctx)
-	if !hasDeletedGateways && slices.ContainsFunc(jobs, isLost) {
-		c.deleteGateways(ctx) // An earlier attempt may have failed, or another machine has rented the coordinator.
+	if err != nil {
+		return false, nil, err
 	}
-	return false, jobs, err
+	if !hasDeletedGateways && slices.ContainsFunc(jobs, isLost) {
+		c.deleteGateways(ctx, record) // Another machine may have rented the coordinator.
+	}
+	return false, jobs, c.reportLostJobs(ctx, record, jobs)
 }
 
 // ensureCoordinator returns the record of a coordinator that serves clients or, if order needs none, the saved jobs.
@@ -190,6 +193,9 @@ func (c *Cluster) ensureCoordinator(ctx context.Context, order Order) (*rentalRe
 	err = c.rentCoordinator(ctx, record, order, savedJobs, unfinished)
 	if errors.Is(err, ErrCapTooLow) && order.Action == ActionCancel {
 		return nil, savedJobs, c.cancelSavedJob(ctx, unfinished, err)
+	}
+	if IsRefusal(err) {
+		c.reportRefusal(ctx, order, unfinished, err)
 	}
 	return record, nil, err
 }

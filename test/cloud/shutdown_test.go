@@ -1,7 +1,9 @@
 package cloud
 
 import (
+	"io"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -67,4 +69,30 @@ func TestCleanupRejectsTheFlagsOfAnotherCluster(t *testing.T) {
 		require.Equal(t, 2, f.cli.RunCommand(f.ctx, "cleanup", "--work-bucket", flag, value).ExitCode, flag)
 	}
 	require.Equal(t, buckets, f.runRclone("lsf", "s3:"))
+}
+
+func TestLaterCommandRepeatsAFailedDeletionAndTheLossIsReportedOnce(t *testing.T) {
+	t.Parallel()
+	f, _ := newThrottledFixture(t)
+	bodies := make(chan string, 10)
+	address := f.cloud.StartServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		bodies <- string(body)
+	}))
+	f.cli.Environment = append(f.cli.Environment, "HOPCOPY_WEBHOOK=http://"+address)
+	job := f.startJob()
+	f.cloud.DestroyVM(f.findVM(sourceRegion, "coordinator-").Name)
+	f.findVM(gcpRegion, "gw-")
+	loginPath := f.joinPath(".config/gcloud/application_default_credentials.json")
+	login, err := os.ReadFile(loginPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(loginPath, []byte("{"), 0o600))
+	require.Contains(t, f.cli.RunCommand(f.ctx, "job", "status", job.ID).Stderr, "VMs may remain")
+	f.findVM(gcpRegion, "gw-")
+
+	require.NoError(t, os.WriteFile(loginPath, login, 0o600))
+	require.Equal(t, "paused", f.getJob(job.ID).State)
+	require.Empty(t, f.listExistingVMs())
+	require.Len(t, bodies, 1)
+	require.Regexp(t, `"event":"paused".*`+job.ID+`.*the coordinator was lost`, <-bodies)
 }

@@ -44,9 +44,12 @@ func TestMonthlyBudgetCoversAllSourceRegionsAndTheWebhookGetsEachOutcome(t *test
 	second := fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
 	f.requireDone(second)
 	require.InDelta(t, 10-first.SpentUSD, second.MaxCostUSD, 1e-6)
-	mutex.Lock()
-	defer mutex.Unlock()
-	require.Equal(t, []string{"done", "done"}, events)
+	requireEvents := func(expected ...string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		require.Equal(t, expected, events)
+	}
+	requireEvents("done", "done")
 	requireNoSecret(t, "the records", fmt.Sprint(f.readRecords(initialized)), webhookSecret)
 
 	vmCount := len(f.cloud.ListVMs())
@@ -54,6 +57,7 @@ func TestMonthlyBudgetCoversAllSourceRegionsAndTheWebhookGetsEachOutcome(t *test
 	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments()...)
 	require.Equal(t, harness.ExitRefused, result.ExitCode)
 	require.Contains(t, result.Stderr, "the monthly budget of $0.3000 does not cover")
+	requireEvents("done", "done", "refused")
 	require.Len(t, f.cloud.ListVMs(), vmCount)
 }
 
