@@ -103,6 +103,11 @@ func (o *globalOptions) validateLocalJob(command *cobra.Command, spec *hopcopyv1
 				local.Directory, location.GetUrl())
 		}
 	}
+	for _, destination := range spec.GetDestinations() {
+		if storeurl.ContainsLocation(local.Directory, destination.GetUrl()) {
+			return fmt.Errorf("destination %q is inside the state directory %q", destination.GetUrl(), local.Directory)
+		}
+	}
 	network, _, err := local.LoadProfile(options)
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/remote"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
+	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -47,6 +48,9 @@ func (o *storeOpener) prepareStore(location *hopcopyv1.Location) func() (store.S
 		if err := identity.CheckRootHistory(url, history.GetJobIds()); err != nil {
 			return nil, err
 		}
+		if err := o.checkOutsideWorkStore(location); err != nil {
+			return nil, outcome.WithClass(outcome.Fatal, err)
+		}
 		opened, err := o.config.OpenStore(o.ctx, url, options)
 		if errors.Is(err, store.ErrUnavailable) || outcome.ClassifyError(err) == outcome.Interrupted {
 			return nil, err
@@ -59,6 +63,20 @@ func (o *storeOpener) prepareStore(location *hopcopyv1.Location) func() (store.S
 		o.registerStore(opened)
 		return opened, nil
 	})
+}
+
+// checkOutsideWorkStore repeats the coordinator's check of location with the symbolic links of this machine resolved.
+func (o *storeOpener) checkOutsideWorkStore(location *hopcopyv1.Location) error {
+	url := jobspec.ResolveURL(location.GetUrl())
+	workStoreURL := jobspec.ResolveURL(o.assignment.GetWorkStoreUrl())
+	switch spec := o.assignment.GetSpec(); {
+	case workStoreURL == "":
+	case location == spec.GetSource():
+		return jobspec.CheckSourceURL(url, workStoreURL)
+	case slices.Contains(spec.GetDestinations(), location):
+		return jobspec.CheckDestinationURL(url, workStoreURL)
+	}
+	return nil
 }
 
 // prepareAncestorStores returns a function that opens each directory above location on first use.

@@ -67,11 +67,13 @@ func (c *Commands) SubmitJob(spec *hopcopyv1.JobSpec, requestID string) (string,
 // selectsWorkStore reports whether the job would copy the work files, which hold the keys of other jobs' objects.
 func (c *Commands) selectsWorkStore(spec *hopcopyv1.JobSpec) bool {
 	prefix, isInside := storeurl.CutLocation(spec.Source.GetUrl(), c.cluster.config.WorkStoreURL)
-	if !isInside || prefix == "" || spec.Source.GetUrl() == "" || spec.Selection.GetFileList() != nil {
+	// The listing of a directory recognizes each work file that is selected. A bucket's must be excluded as a whole.
+	_, isDirectory := storeurl.GetDirectory(spec.Source.GetUrl())
+	if !isInside || prefix == "" || spec.Source.GetUrl() == "" || isDirectory && spec.Selection.GetFileList() != nil {
 		return false
 	}
 	matcher, err := selection.Compile(spec.Selection)
-	return err == nil && matcher.IsIncluded(prefix+store.MetadataDirectory+"/jobs", false)
+	return err == nil && matcher.IsIncluded(prefix+store.MetadataDirectory+"/", !isDirectory)
 }
 
 // findUnfinishedJob returns the unfinished job with spec's locations, or nil.

@@ -1,0 +1,89 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/localcloud"
+	"github.com/hopcopy/hopcopy/test/harness"
+)
+
+func TestDestinationInsideTheStateDirectoryIsRejected(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("a")
+	f.startCluster()
+	f.requireCopyError("is inside the state directory",
+		sourceRegion+"="+f.source, destinationRegions[0]+"="+filepath.Join(f.cli.StateDirectory, "copy"))
+}
+
+func TestNoSelectionOrLinkReadsTheWorkFiles(t *testing.T) {
+	f := newFixture(t)
+	f.destinations = f.destinations[:1]
+	f.writeSourceKeys("a.segment")
+	f.startCluster("--work-store", filepath.Join(f.source, "work"))
+	first := f.runCopy(0, "--max-cost", "1", "--exclude", "work/")
+	marks, err := filepath.Glob(filepath.Join(f.source, "work/.hopcopy/marks", first.ID, "*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Symlink("work/.hopcopy/jobs", filepath.Join(f.source, "link")))
+
+	for _, flags := range [][]string{
+		{"--include", "*.segment"},
+		{"--files-from", f.writeList(marks[len(marks)-1][len(f.source)+1:] + "\n")},
+		{"--copy-links", "--exclude", "/work/"},
+	} {
+		require.Contains(t, f.runCopy(1, append(flags, "--max-cost", "1")...).Reason, "work store", flags)
+		f.requirePublishedFiles("a.segment")
+	}
+}
+
+// Only the CLI resolves links, so this test calls the API.
+func TestLocationThatLinksIntoTheWorkStoreFails(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("a")
+	f.startCluster()
+	f.runCopy(0, "--max-cost", "1")
+	session, err := localcloud.Cluster{Directory: f.cli.StateDirectory}.
+		OpenSession(localcloud.Options{}, localcloud.PurposeInspect)
+	require.NoError(t, err)
+	defer session.Close()
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(filepath.Join(f.cli.StateDirectory, "work/.hopcopy/marks"), link))
+
+	for _, urls := range [][2]string{{f.source, link}, {link, filepath.Join(t.TempDir(), "copy")}} {
+		response, err := session.Client.SubmitJob(f.ctx, connect.NewRequest(&hopcopyv1.SubmitJobRequest{
+			Spec: &hopcopyv1.JobSpec{
+				Source:             &hopcopyv1.Location{Region: sourceRegion, Url: urls[0]},
+				Destinations:       []*hopcopyv1.Location{{Region: destinationRegions[0], Url: urls[1]}},
+				MaxCostNanodollars: new(int64(units.Dollar)),
+			},
+		}))
+		require.NoError(t, err)
+		require.Contains(t, fetchDocument[harness.Job](f, 1, "job", "wait", response.Msg.GetId()).Reason, "work store")
+	}
+	require.NoFileExists(t, filepath.Join(link, "a"))
+}
+
+func TestWorkStoreInsideASourceBucketMustBeExcluded(t *testing.T) {
+	f := newFixture(t)
+	b := f.startProxiedBucket("s3")
+	b.putObjects(map[string][]byte{"run/a.segment": {1}})
+	f.startCluster("--work-store", "s3://data/run/work")
+	arguments := []string{
+		"cp",
+		"--max-cost",
+		"1",
+		b.formatLocation("run"),
+		destinationRegions[0] + "=" + f.destinations[0],
+	}
+	for _, flags := range [][]string{{"--include", "*.segment"}, {"--files-from", f.writeList("a.segment\n")}} {
+		require.Contains(t, f.cli.RunCommand(f.ctx, append(arguments, flags...)...).Stderr, "is inside the source", flags)
+		fetchDocument[harness.Job](f, 0, slices.Concat(arguments, []string{"--exclude", "/work/"}, flags)...)
+	}
+}
