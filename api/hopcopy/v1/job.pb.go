@@ -1938,8 +1938,10 @@ type Omissions struct {
 	RemovedKeys [][]byte `protobuf:"bytes,5,rep,name=removed_keys,json=removedKeys,proto3" json:"removed_keys,omitempty"`
 	// Keys that the destination held with other content. Selection.existing decides whether they are replaced.
 	ObjectsExisting int64 `protobuf:"varint,30,opt,name=objects_existing,json=objectsExisting,proto3" json:"objects_existing,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The size of the objects that failed in the listing. They are neither needed nor unchanged.
+	BytesFailed   int64 `protobuf:"varint,40,opt,name=bytes_failed,json=bytesFailed,proto3" json:"bytes_failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Omissions) Reset() {
@@ -2010,6 +2012,13 @@ func (x *Omissions) GetRemovedKeys() [][]byte {
 func (x *Omissions) GetObjectsExisting() int64 {
 	if x != nil {
 		return x.ObjectsExisting
+	}
+	return 0
+}
+
+func (x *Omissions) GetBytesFailed() int64 {
+	if x != nil {
+		return x.BytesFailed
 	}
 	return 0
 }
@@ -3340,14 +3349,15 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"separation\x12(\n" +
 	"\x0fthroughput_gbps\x18\x82\x01 \x01(\x01R\x0ethroughputGbps\x121\n" +
 	"\x11remaining_seconds\x18\x83\x01 \x01(\x01H\x00R\x10remainingSeconds\x88\x01\x01B\x14\n" +
-	"\x12_remaining_seconds\"\x8d\x02\n" +
+	"\x12_remaining_seconds\"\xb0\x02\n" +
 	"\tOmissions\x12'\n" +
 	"\x0fobjects_omitted\x18\x01 \x01(\x03R\x0eobjectsOmitted\x12#\n" +
 	"\rbytes_omitted\x18\x02 \x01(\x03R\fbytesOmitted\x12)\n" +
 	"\x10objects_deferred\x18\x03 \x01(\x03R\x0fobjectsDeferred\x129\n" +
 	"\x19objects_removed_at_source\x18\x04 \x01(\x03R\x16objectsRemovedAtSource\x12!\n" +
 	"\fremoved_keys\x18\x05 \x03(\fR\vremovedKeys\x12)\n" +
-	"\x10objects_existing\x18\x1e \x01(\x03R\x0fobjectsExisting\"7\n" +
+	"\x10objects_existing\x18\x1e \x01(\x03R\x0fobjectsExisting\x12!\n" +
+	"\fbytes_failed\x18( \x01(\x03R\vbytesFailed\"7\n" +
 	"\rObjectFailure\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\"\xef\x04\n" +

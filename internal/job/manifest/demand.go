@@ -139,11 +139,16 @@ func (e *Entry) IsListed(destinationCount int) bool {
 }
 
 func countOmissions(summary *wire.Segment, entry *Entry) {
-	for index := range bitmask.IterateIndexes(entry.OmitMask | entry.RemovedMask | entry.ExistingMask) {
+	var failedMask uint32
+	if entry.Failure != "" && entry.IsListed(len(summary.Unchanged)) {
+		failedMask = (1<<len(summary.Unchanged) - 1) &^ (entry.OmitMask | entry.NeedMask | entry.VerifiedMask)
+	}
+	for index := range bitmask.IterateIndexes(entry.OmitMask | entry.RemovedMask | entry.ExistingMask | failedMask) {
 		for len(summary.Omissions) < len(summary.Unchanged) {
 			summary.Omissions = append(summary.Omissions, &hopcopyv1.Omissions{})
 		}
 		omissions := summary.Omissions[index]
+		omissions.BytesFailed += int64(failedMask>>index&1) * int64(entry.Size)
 		omissions.ObjectsExisting += int64(entry.ExistingMask >> index & 1)
 		omissions.ObjectsDeferred += int64(entry.DeferMask >> index & 1)
 		if entry.Role == RoleAbsent {

@@ -87,7 +87,7 @@ func (j *Job) listDestinationProgress(pass *wire.PassProgress) []*hopcopyv1.Dest
 	for index, totals := range pass.Destinations {
 		verifiedBytes := totals.Unchanged.Bytes + totals.Verified.Bytes
 		deliveredBytes := totals.Unchanged.Bytes + j.CountDeliveredBytes(index, totals)
-		if j.Record.Job.State == stateFailed {
+		if j.Record.Job.State.IsTerminal() {
 			deliveredBytes = verifiedBytes // Its staged parts are gone.
 		}
 		destinations = append(destinations, &hopcopyv1.DestinationProgress{

@@ -3,7 +3,8 @@ import { formatBytes, formatCount, formatDuration, formatMoney, formatRate, form
 
 // Splits what a destination holds into the bytes that the job copied and those that needed no copy.
 export function computeProgress(job, progress) {
-  const total = parseNumber(job.bytesTotal) - parseNumber(progress.omissions?.bytesOmitted);
+  const total = parseNumber(job.bytesTotal) - parseNumber(progress.omissions?.bytesOmitted) -
+    parseNumber(progress.omissions?.bytesFailed);
   const delivered = parseNumber(progress.bytesDelivered);
   const needed = parseNumber(progress.bytesNeeded);
   const unchanged = Math.min(delivered, Math.max(total - needed, 0));
@@ -25,6 +26,7 @@ export function describeDestination(job, progress) {
   return [
     describeBytes(computeProgress(job, progress)),
     `${formatCount(progress.objectsVerified)} objects verified`,
+    progress.omissions?.objectsDeferred && `${formatCount(progress.omissions.objectsDeferred)} deferred`,
     job.diagnosis && formatRate(progress.throughputGbps),
     progress.remainingSeconds && `ETA ${formatDuration(progress.remainingSeconds)}`,
     progress.separation,
@@ -39,6 +41,7 @@ export function listFigures({ job, nodes }) {
   const formatEnd = (remainingSeconds) => formatTime(Date.parse(job.submitTime) + 1000 * (elapsedSeconds + remainingSeconds));
   const capText = job.maxCostNanodollars ? `of a ${formatMoney(job.maxCostNanodollars)} cap` : "";
   const gatewayCount = nodes.filter((node) => node.role === "gateway").length;
+  const deferredCount = Math.max(0, ...(job.destinations ?? []).map(({ omissions }) => parseNumber(omissions?.objectsDeferred)));
   return [
     ["Delivered", `${progress.percentage}%`, describeBytes(progress)],
     diagnosis
@@ -49,7 +52,7 @@ export function listFigures({ job, nodes }) {
     diagnosis?.remainingSeconds >= 0 &&
       ["Expected end", `in ${formatDuration(diagnosis.remainingSeconds)}`, formatEnd(diagnosis.remainingSeconds)],
     ["Elapsed", formatDuration(elapsedSeconds), diagnosis ? "" : `until ${formatEnd(0)}`],
-    ["Objects", formatCount(job.objectsTotal), `${formatCount(job.objectsFailed)} failed`],
+    ["Objects", formatCount(job.objectsTotal), `${formatCount(job.objectsFailed)} failed${deferredCount ? `, ${formatCount(deferredCount)} deferred` : ""}`],
     ["Gateways", formatCount(gatewayCount), `${formatBytes(job.bytesResent)} resent`],
   ].filter(Boolean);
 }

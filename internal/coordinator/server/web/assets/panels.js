@@ -64,6 +64,7 @@ function renderHeading({ job }) {
   const saving = savedSeconds >= 1 ? `; another $100 would save ${formatDuration(savedSeconds)}` : "";
   setNotice("bottleneck", "Bottleneck", bottleneck + saving);
   setNotice("reason", "Reason", job.reason);
+  setNotice("warnings", "Warning", job.warnings?.join(" · "));
   setNotice("next-step", "Next", job.nextStep);
   setNotice("archived", "Archived", job.isArchived && "Charts and events are kept for 30 days.");
 }
