@@ -16,3 +16,6 @@
   bucket. The limits are in docs/selection.md.
 - **Test:** `test/e2e/originals_test.go`. `TestCopyOfACopyIsRepairedAndDeletedOnlyWithRevert` now expects a refusal before its
   repair, because a restore has the same inputs.
+- **Other triggers:** Later tests found a canceled copy-back whose intents lacked the flag, a `--server` client without an endpoint,
+  and a first job that was canceled before any receipt. The fix covers them. The last one also showed that a bucket could not
+  list its whole metadata directory, so its receipts counted as unreadable.

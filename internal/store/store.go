@@ -91,6 +91,7 @@ type Metadata interface {
 	// CreateMetadata is WriteMetadata that returns ErrExists instead of replacing a file.
 	CreateMetadata(ctx context.Context, name string, content []byte) error
 	// ListMetadata yields, in byte order, the full names of all files below directory, which may be missing.
+	// The directory "" is MetadataDirectory itself.
 	ListMetadata(ctx context.Context, directory string) iter.Seq2[string, error]
 	// DeleteMetadata removes a file, or a directory and all below it. A missing name is not an error.
 	DeleteMetadata(ctx context.Context, name string) error

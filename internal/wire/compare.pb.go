@@ -708,6 +708,9 @@ type KeyHistory struct {
 	LacksPermissions bool `protobuf:"varint,7,opt,name=lacks_permissions,json=lacksPermissions,proto3" json:"lacks_permissions,omitempty"`
 	// The receipt's source version.
 	SourceVersion []byte `protobuf:"bytes,8,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	// The checksum and time of a receipt from this source.
+	Checksum      []byte `protobuf:"bytes,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	UnixSeconds   int64  `protobuf:"varint,10,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +799,20 @@ func (x *KeyHistory) GetSourceVersion() []byte {
 		return x.SourceVersion
 	}
 	return nil
+}
+
+func (x *KeyHistory) GetChecksum() []byte {
+	if x != nil {
+		return x.Checksum
+	}
+	return nil
+}
+
+func (x *KeyHistory) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
 }
 
 // An OriginalGuard accompanies the publication of a key that a destination may hold the original of.
@@ -980,7 +997,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x06exists\x18\x1e \x01(\bR\x06exists\x12(\n" +
 	"\x10is_archived_copy\x18\x1f \x01(\bR\x0eisArchivedCopy\x120\n" +
 	"\ahistory\x18  \x01(\v2\x16.hopcopy.v1.KeyHistoryR\ahistory\x12\x1e\n" +
-	"\vis_own_copy\x18! \x01(\bR\tisOwnCopy\"\xbf\x02\n" +
+	"\vis_own_copy\x18! \x01(\bR\tisOwnCopy\"\xfe\x02\n" +
 	"\n" +
 	"KeyHistory\x12!\n" +
 	"\fis_delivered\x18\x01 \x01(\bR\visDelivered\x12$\n" +
@@ -990,7 +1007,10 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x0eis_from_source\x18\x05 \x01(\bR\fisFromSource\x12*\n" +
 	"\x11is_unedited_write\x18\x06 \x01(\bR\x0fisUneditedWrite\x12+\n" +
 	"\x11lacks_permissions\x18\a \x01(\bR\x10lacksPermissions\x12%\n" +
-	"\x0esource_version\x18\b \x01(\fR\rsourceVersion\"\x82\x02\n" +
+	"\x0esource_version\x18\b \x01(\fR\rsourceVersion\x12\x1a\n" +
+	"\bchecksum\x18\t \x01(\fR\bchecksum\x12!\n" +
+	"\funix_seconds\x18\n" +
+	" \x01(\x03R\vunixSeconds\"\x82\x02\n" +
 	"\rOriginalGuard\x12(\n" +
 	"\x10copied_back_mask\x18\x01 \x01(\rR\x0ecopiedBackMask\x12$\n" +
 	"\x0efrom_copy_mask\x18\x02 \x01(\rR\ffromCopyMask\x12\\\n" +

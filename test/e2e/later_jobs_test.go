@@ -24,6 +24,18 @@ func TestJobFromAnotherSourceKeepsTheReceiptOfALostObject(t *testing.T) {
 	f.readOutput(0, "verify", f.destinations[0])
 }
 
+func TestLostObjectIsMissingAfterAJobWithoutDeliverOnce(t *testing.T) {
+	f := newFixture(t)
+	f.destinations = f.destinations[:1]
+	f.writeSourceKeys("lost")
+	f.startCluster()
+	f.runCopy(0, "--max-cost", "1", "--deliver-once")
+	f.runCopy(0, "--max-cost", "1")
+	f.removeMatches(f.destinations[0], "lost")
+	require.Equal(t, []objectStatus{{Key: "lost", Status: "missing"}},
+		fetchDocument[verification](f, 1, "verify", f.destinations[0]).Problems)
+}
+
 func TestPrivateDirectoryReachesTheCopyIfItsFirstKeyIsNotUpdated(t *testing.T) {
 	for name, test := range map[string]struct {
 		flags          []string

@@ -181,6 +181,18 @@ func TestContinuedRestoreKeepsOriginalsWrittenDuringItsPause(t *testing.T) {
 	}
 }
 
+func TestCopyingBackKeepsAnOriginalThatWasRestoredToItsFirstContent(t *testing.T) {
+	f := newFixture(t)
+	original, copied := f.copyOriginals()
+	f.editCopy("run/first", "rejected")
+	f.copyLocations(0, copied, original)
+	f.writeSourceFile("run/first", []byte("old"))
+	f.copyLocations(1, copied, original)
+	f.editCopy("run/first", "edited again")
+	f.copyLocations(1, copied, original)
+	requireContent(t, "old", f.source, "run/first")
+}
+
 func TestExistingSkipKeepsTheModeOfAnotherProgramsEqualFile(t *testing.T) {
 	f := newFixture(t)
 	f.destinations = f.destinations[:1]

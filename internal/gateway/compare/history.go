@@ -46,6 +46,9 @@ func (r *InventoryServer) inspectHistory(
 	}
 	if history.IsDelivered {
 		history.SourceVersion = []byte(stored.SourceVersion)
+	} else if history.IsFromSource {
+		history.Checksum = stored.Checksum[:]
+		history.UnixSeconds = stored.UnixSeconds
 	}
 	history.IsCopiedBack = history.IsFromSource && stored.Flags&receipt.FlagCopiedBack != 0
 	object, err := r.destination.Stat(ctx, entry.Key)

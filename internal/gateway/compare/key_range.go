@@ -134,7 +134,7 @@ func (m *rangeMatcher) matchEntries(matched *keyRange) error {
 			continue
 		}
 		source := computeFingerprint(m.Salt, &entry.Object, entry.Version)
-		isTooRecent := !m.DeferAfter.IsZero() && entry.ModTime.After(m.DeferAfter)
+		isTooRecent := m.isTooRecent(&entry.Object)
 		var masks [matchProvenance + 1]uint32
 		for destinationIndex, inventory := range m.inventories {
 			if entry.OmitMask&(1<<destinationIndex) != 0 {

@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -86,7 +87,19 @@ func (l *lineage) isReplaceableByVersion() bool {
 	if l.isUneditedCopy() {
 		return isUneditedWrite && !l.isUnattributed() && l.sourceReceipt.DestinationVersion != ""
 	}
-	return isUneditedWrite || l.hasCopiedVersion() || history.GetIsFromSource() && history.GetMatchesReceipt()
+	if isUneditedWrite || history.GetIsFromSource() && history.GetMatchesReceipt() {
+		return true
+	}
+	// On S3, restored content has its earlier version again. The times of receipts in one second do not order them.
+	return l.hasCopiedVersion() && (!l.isSuperseded() || history.GetUnixSeconds() == l.sourceReceipt.UnixSeconds)
+}
+
+// isSuperseded reports whether a job may have copied other content back since the source's receipt was written.
+// An original with the content of that receipt has then been edited.
+func (l *lineage) isSuperseded() bool {
+	history := l.held.GetHistory()
+	return len(history.GetChecksum()) > 0 && !bytes.Equal(history.GetChecksum(), l.sourceReceipt.Checksum[:]) &&
+		history.GetUnixSeconds() >= l.sourceReceipt.UnixSeconds
 }
 
 func (l *lineage) describeConflict() string {

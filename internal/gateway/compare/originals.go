@@ -142,7 +142,7 @@ func (f *OriginalFinder) selectConflicts(ctx context.Context, lineages []lineage
 	for _, l := range lineages {
 		switch {
 		case l.isReplaceableByVersion():
-		case l.sourceReceipt.Key == "" || l.isUneditedCopy():
+		case l.sourceReceipt.Key == "" || l.isUneditedCopy() || l.isSuperseded():
 			conflicts = append(conflicts, l)
 		default:
 			undecided[l.destinationIndex] = append(undecided[l.destinationIndex], l)

@@ -101,6 +101,17 @@ func TestVersionIdentifiesTheOriginOfAnUnattributedCopy(t *testing.T) {
 	}
 }
 
+func TestCopyOfAnUnfinishedJobWithoutReceiptsDoesNotReplaceItsOriginal(t *testing.T) {
+	f := newFixture(t)
+	entry, _ := f.putCopy("key")
+	f.destinations[0].PutObject("key", "edited")
+	require.NoError(t, receipt.WriteOwner(t.Context(), f.source.WriteMetadata, receipt.Owner{}))
+	entry.ExistingMask = 1
+	entries := []manifest.Entry{entry}
+	require.NoError(t, f.newOriginalFinder().protectOriginals(t.Context(), f.newNestedRoots(), entries))
+	require.Contains(t, entries[0].Failure, "--existing revert")
+}
+
 func TestCorruptCopyDoesNotReplaceItsOriginal(t *testing.T) {
 	for name, isInvalidated := range map[string]bool{"undetected": false, "found by verify": true} {
 		t.Run(name, func(t *testing.T) {

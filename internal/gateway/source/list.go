@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
@@ -25,6 +26,9 @@ func (s *Source) RunListing(ctx context.Context, pass *wire.Pass, task *wire.Lis
 	ctx = context.WithValue(ctx, unlistedMaskKey{}, task.GetUnlistedMask())
 	config, err := s.buildListingConfig(stores.source, stores.work, pass, task, emit)
 	if err != nil {
+		return nil, err
+	}
+	if err := config.DeferLaterSentinels(ctx, time.Unix(0, pass.GetStartUnixNanos())); err != nil {
 		return nil, err
 	}
 	config.Warn = warn

@@ -165,6 +165,8 @@ func (v verifier) classifyAbsence(stored *Receipt) Status {
 	switch {
 	case stored.State == StateExcluded:
 		return StatusExcluded
+	case isOfLastSource && !v.marker.DeliversOnce && !v.marker.IsPartial && stored.State == StateDelivered:
+		return StatusMissing // That job has required the object to be in place.
 	case stored.Flags&FlagDeliverOnce != 0 || isOfLastSource && v.marker.DeliversOnce:
 		return StatusConsumed
 	}

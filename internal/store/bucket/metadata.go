@@ -107,11 +107,15 @@ func (m *metadataFiles) ListMetadata(ctx context.Context, directory string) iter
 
 func (m *metadataFiles) streamMetadataNames(directory string) pipeline.Stream[string] {
 	return func(ctx context.Context, emit func(string) error) error {
-		resolved, err := m.resolveMetadata(directory)
-		if err != nil {
-			return err
+		prefix := m.root.getMetadataPrefix()
+		if directory != "" {
+			resolved, err := m.resolveMetadata(directory)
+			if err != nil {
+				return err
+			}
+			prefix = resolved + "/"
 		}
-		return m.root.streamObjects(ListRequest{Prefix: resolved + "/"})(ctx, func(object store.Object) error {
+		return m.root.streamObjects(ListRequest{Prefix: prefix})(ctx, func(object store.Object) error {
 			return emit(strings.TrimPrefix(object.Key, m.root.getMetadataPrefix()))
 		})
 	}

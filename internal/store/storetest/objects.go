@@ -152,6 +152,7 @@ func testMetadata(t *testing.T, f fixture) {
 		require.Equal(t, name, string(content))
 	}
 	require.Equal(t, names[:3], CollectItems(t, f.store.ListMetadata(ctx, "records")))
+	require.Subset(t, CollectItems(t, f.store.ListMetadata(ctx, "")), names)
 	require.Empty(t, ListKeys(t, f.store, ""))
 
 	require.NoError(t, f.store.DeleteMetadata(ctx, "records/a"))

@@ -1,0 +1,54 @@
+package compare
+
+import (
+	"context"
+	"iter"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// A datedSource reports modification times in whole seconds. Its keys "late/..." are written as they are listed.
+type datedSource struct {
+	store.Store
+	writeTime time.Time
+}
+
+func (s datedSource) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
+	return func(yield func(store.Object, error) bool) {
+		for object, err := range s.Store.List(ctx, startAfter) {
+			object.ModTime = s.writeTime.Truncate(time.Second)
+			if object.Key > "late/" {
+				object.ModTime = time.Now().Truncate(time.Second)
+			}
+			if !yield(object, err) {
+				return
+			}
+		}
+	}
+}
+
+func TestSentinelThatABucketGetsDuringItsListingIsDeferred(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Second / 2)
+		f := newFixture(t)
+		for _, key := range []string{"early/done", "late/data", "late/done"} {
+			f.source.PutObject(key, "x")
+		}
+		f.config.Source = datedSource{f.source, time.Now()}
+		require.NoError(t, f.config.ApplySelection(&hopcopyv1.JobSpec{
+			Source: &hopcopyv1.Location{Url: "s3://data/runs"}, Selection: &hopcopyv1.Selection{PublishLast: []string{"done"}},
+		}))
+		require.NoError(t, f.config.DeferLaterSentinels(t.Context(), time.Now()))
+		deferMasks := map[string]uint32{}
+		for _, entry := range f.listJob() {
+			deferMasks[entry.Key] = entry.DeferMask
+		}
+		require.Equal(t, map[string]uint32{"early/done": 0, "late/data": 0, "late/done": 3}, deferMasks)
+	})
+}
