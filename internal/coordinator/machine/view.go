@@ -87,7 +87,7 @@ func buildActivity(j *job) *hopcopyv1.JobActivity {
 		measured.Links = append(measured.Links, &hopcopyv1.LinkActivity{
 			Link: &hopcopyv1.Link{Src: key.Src, Dst: key.Dst}, PlannedGbps: float64(plannedRates[key]),
 			ActualGbps: float64(rates[key]),
-			Slow:       j.isWorking() && links.IsSlow(key), Unreachable: j.isWorking() && links.IsCut(key),
+			Slow:       j.isWorking() && links.IsReportedSlow(key), Unreachable: j.isWorking() && links.IsCut(key),
 		})
 	}
 	return measured

@@ -222,12 +222,23 @@ func (e *Estimator) observeLinks(o *Observation, w *timeWindow, ports map[Port]p
 		if l.slowdown != nil && l.slowdown.hasExpired(o.Now, minOutageMemory) {
 			l.slowdown = nil
 		}
-		switch isSlow := l.slowdown != nil; {
-		case isSlow && !wasSlow:
-			findings.addEvent("link_slow", "link %v delivers only %v per VM", key, l.slowdown.rate)
-		case wasSlow && !isSlow:
-			findings.addEvent("link_recovered", "link %v is used again", key)
-		}
+		reportSlowdown(key, l, wasSlow, findings)
+	}
+}
+
+// reportSlowdown adds the event for a slowdown that has begun, is being tested or has proved to be over.
+func reportSlowdown(key profile.LinkKey, l *link, wasSlow bool, findings *Findings) {
+	switch isSlow := l.slowdown != nil; {
+	case isSlow && !wasSlow:
+		l.trialWindowCount = 0
+		l.isRecoveryUnproven = true
+		findings.addEvent("link_slow", "link %v delivers only %v per VM", key, l.slowdown.rate)
+	case isSlow || !l.isRecoveryUnproven:
+	case l.hasProvedRecovery():
+		l.isRecoveryUnproven = false
+		findings.addEvent("link_recovered", "link %v is used again", key)
+	case wasSlow:
+		findings.addEvent("link_retried", "testing whether link %v is still slow", key)
 	}
 }
 
@@ -303,6 +314,11 @@ func (e *Estimator) NeedsHandshake(key profile.LinkKey) bool {
 func (e *Estimator) IsSlow(key profile.LinkKey) bool {
 	l := e.links[key]
 	return l != nil && (l.slowdown != nil || l.rate < outageShare*l.prior)
+}
+
+// IsReportedSlow is IsSlow for clients. It also holds while a link is tested for the end of its slowdown.
+func (e *Estimator) IsReportedSlow(key profile.LinkKey) bool {
+	return e.IsSlow(key) || e.links[key] != nil && e.links[key].isRecoveryUnproven
 }
 
 // EstimateLinkRate returns a link's long-term rate per sending VM.

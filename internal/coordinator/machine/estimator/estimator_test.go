@@ -24,6 +24,7 @@ var (
 type fixture struct {
 	*Estimator
 	observation Observation
+	eventKinds  []string
 }
 
 // traffic is what a link does during a window.
@@ -65,7 +66,9 @@ func (f *fixture) runWindows(count int, first, second traffic) {
 			}
 			g.Counters = report
 		}
-		f.Observe(&f.observation)
+		for _, event := range f.Observe(&f.observation).Events {
+			f.eventKinds = append(f.eventKinds, event.Kind)
+		}
 	}
 }
 
@@ -234,4 +237,23 @@ func TestOnlyALinkThatWasNeverTheLimitIsRaised(t *testing.T) {
 	assert.InEpsilon(t, 4, float64(raised[firstHop]), 0.01)
 	assert.InEpsilon(t, 4*lowerBoundLoad, float64(raised[secondHop]), 0.01)
 	assert.InEpsilon(t, 4, float64(estimates.Present.Links[secondHop]), 0.01)
+}
+
+func TestLinkIsReportedAsRecoveredOnlyOnceItDeliversAgain(t *testing.T) {
+	f := newFixture()
+	runAt := func(count int, plannedRate units.Gbps, sample traffic) {
+		f.observation.PlannedRates = map[profile.LinkKey]units.Gbps{firstHop: plannedRate, secondHop: plannedRate}
+		f.runWindows(count, sample, traffic{rate: sample.rate})
+	}
+	slow := traffic{rate: 0.2, isLimited: true}
+	runAt(2, profileRate, slow)
+	runAt(1, 0.2, traffic{rate: 0.2}) // One window without a backlog starts a trial at the full rate.
+	assert.Zero(t, f.buildEstimates().Present.OutageCount)
+	assert.True(t, f.IsReportedSlow(firstHop))
+	runAt(3, profileRate, slow)
+	assert.Equal(t, []string{"link_slow", "link_retried", "link_slow"}, f.eventKinds)
+
+	runAt(1, profileRate, traffic{rate: profileRate})
+	assert.False(t, f.IsReportedSlow(firstHop))
+	assert.Equal(t, []string{"link_recovered"}, f.eventKinds[3:])
 }

@@ -20,6 +20,8 @@ const (
 	unprovenDivisor = 8
 	// rampWindowCount is the number of windows in which a newly loaded link may still be in TCP's slow start.
 	rampWindowCount = 1
+	// A link that carries a small planned rate for recoveryWindowCount windows without a new slowdown has recovered.
+	recoveryWindowCount = 10
 	// minOutageMemory is the least time for which an outage that can no longer be observed is assumed to last.
 	minOutageMemory = 10 * time.Second
 )
@@ -43,6 +45,12 @@ type link struct {
 	// failingSince is the start of the first slowdown since the link last proved healthy.
 	failingSince time.Time
 	wasHealthy   bool
+	// isRecoveryUnproven is set from the start of a slowdown until hasProvedRecovery.
+	isRecoveryUnproven bool
+	// trialWindowCount counts the windows since the last slowdown in which the link was loaded. lastRate is that of the
+	// last loaded window.
+	trialWindowCount int
+	lastRate         units.Gbps
 	// loadedWindowCount counts the consecutive windows in which the plan used the link.
 	loadedWindowCount   int
 	previousPlannedRate units.Gbps
@@ -89,6 +97,10 @@ func (l *link) applyEvidence(now time.Time, e linkEvidence) {
 	}
 	l.unconfirmedRate = nil
 	l.loadedWindowCount++
+	l.lastRate = e.rate
+	if l.slowdown == nil {
+		l.trialWindowCount++
+	}
 	plannedRate := e.plannedRate
 	if l.loadedWindowCount > 1 && l.slowdown == nil {
 		e.plannedRate = min(plannedRate, l.previousPlannedRate) // The window may have begun under the previous plan.
@@ -147,6 +159,11 @@ func (l *link) recordHealth() {
 	l.slowdown = nil
 	l.failingSince = time.Time{}
 	l.wasHealthy = true
+}
+
+// hasProvedRecovery reports whether a link without a slowdown has delivered enough to rule out the last one.
+func (l *link) hasProvedRecovery() bool {
+	return l.lastRate >= outageShare*l.rate || l.trialWindowCount >= recoveryWindowCount
 }
 
 // isPersistentlySlow reports whether the slowdown may change the fleet.
