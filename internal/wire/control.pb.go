@@ -2791,8 +2791,10 @@ type Report struct {
 	Warnings []string `protobuf:"bytes,85,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The relays of the topology whose chunks a source gateway has repeatedly found corrupt.
 	FaultyRelayIds []string `protobuf:"bytes,86,rep,name=faulty_relay_ids,json=faultyRelayIds,proto3" json:"faulty_relay_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The TLS handshakes with coordinators that the gateway gave up after connecting. Their replies are billed unread.
+	AbandonedHandshakeCount int64 `protobuf:"varint,87,opt,name=abandoned_handshake_count,json=abandonedHandshakeCount,proto3" json:"abandoned_handshake_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -3061,6 +3063,13 @@ func (x *Report) GetFaultyRelayIds() []string {
 		return x.FaultyRelayIds
 	}
 	return nil
+}
+
+func (x *Report) GetAbandonedHandshakeCount() int64 {
+	if x != nil {
+		return x.AbandonedHandshakeCount
+	}
+	return 0
 }
 
 // WaitTimes is the wall time for which each resource kept a gateway from moving more chunks. No time counts twice.
@@ -3661,8 +3670,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x10fallback_demands\x18Z \x03(\v2\x12.hopcopy.v1.DemandR\x0ffallbackDemands\x120\n" +
 	"\tunchanged\x18[ \x03(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12#\n" +
 	"\rdiffering_key\x18\\ \x01(\fR\fdifferingKey\x126\n" +
-	"\x17failed_destination_mask\x18x \x01(\rR\x15failedDestinationMask\"\xf8\n" +
-	"\n" +
+	"\x17failed_destination_mask\x18x \x01(\rR\x15failedDestinationMask\"\xb4\v\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -3701,7 +3709,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"wait_times\x18\x18 \x01(\v2\x15.hopcopy.v1.WaitTimesR\twaitTimes\x12%\n" +
 	"\x0ereceived_bytes\x18\x19 \x01(\x03R\rreceivedBytes\x12\x1a\n" +
 	"\bwarnings\x18U \x03(\tR\bwarnings\x12(\n" +
-	"\x10faulty_relay_ids\x18V \x03(\tR\x0efaultyRelayIds\x1aB\n" +
+	"\x10faulty_relay_ids\x18V \x03(\tR\x0efaultyRelayIds\x12:\n" +
+	"\x19abandoned_handshake_count\x18W \x01(\x03R\x17abandonedHandshakeCount\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xac\x01\n" +

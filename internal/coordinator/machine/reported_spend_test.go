@@ -82,3 +82,18 @@ func TestLeaderChangeDuringABootCostsNothingOnceTheJobHasRun(t *testing.T) {
 	require.InEpsilon(t, s.requireEnd(done).SpentNanodollars, s.Provider.ComputeBill(s.id), 0.005)
 	require.Zero(t, s.CountEvents("gateway_lost"))
 }
+
+func TestAbandonedHandshakesAreChargedUpToWhatTheLifetimeAllows(t *testing.T) {
+	t.Parallel()
+	computeForfeit := func(handshakeCount int64) int64 {
+		s := &scenario{simulator: newSimulator(t, 1, buildProfile(nil))}
+		s.data, s.spec = s.addDataset(10*units.GB, 20, computeCap(10*units.GB, 2))
+		s.startJob(time.Second)
+		s.Provider.ListRunning("cheap")[0].Counters.AbandonedHandshakeCount = handshakeCount
+		return s.requireEnd(done).Bill.ForfeitedNanodollars
+	}
+	baseline := computeForfeit(0)
+	priceOfOne := computeForfeit(1) - baseline
+	require.Positive(t, priceOfOne)
+	require.Less(t, computeForfeit(1_000_000)-baseline, 20*priceOfOne)
+}

@@ -28,7 +28,7 @@ const (
 // relayFields names the fields of wire.Report that a relay may set. All others are cleared.
 var relayFields = []protoreflect.Name{
 	"address", "pid", "grant", "spent", "held", "blocked", "links", "buffered_bytes", "resent_bytes", "resent_cost",
-	"idle", "final", "topology_epoch", "uptime_nanos", "wait_times", "received_bytes",
+	"idle", "final", "topology_epoch", "uptime_nanos", "wait_times", "received_bytes", "abandoned_handshake_count",
 }
 
 // Sender is what the coordinator knows about the gateway that sent a report.

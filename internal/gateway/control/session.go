@@ -163,7 +163,15 @@ func (s *Session) attachToLeader(
 			return nil, err
 		}
 	}
-	return coordinator.attachStream(ctx, attemptCtx, s.config.BuildReport)
+	return coordinator.attachStream(ctx, attemptCtx, s.buildReport)
+}
+
+func (s *Session) buildReport() *wire.Report {
+	report := s.config.BuildReport()
+	for _, coordinator := range s.clients {
+		report.AbandonedHandshakeCount += coordinator.abandonedCount.Load()
+	}
+	return report
 }
 
 // serveStream exchanges messages until the stream ends. It returns nil if the leader ended it after a final report.
@@ -194,7 +202,7 @@ func (s *Session) sendReports(leader *stream) bool {
 		if leader.ctx.Err() != nil {
 			return false
 		}
-		report := s.config.BuildReport()
+		report := s.buildReport()
 		if leader.sendReport(report) != nil {
 			return false // receiveDirective returns the cause.
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,18 +33,26 @@ type client struct {
 	peer       *wire.Peer
 	transport  *http.Transport
 	connection *http.ClientConn
+	// dialCount counts the established TCP connections, and abandonedCount the handshakes that were given up on them.
+	dialCount, abandonedCount atomic.Int64
 }
 
 func newClient(config Config, peer *wire.Peer) *client {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
-	return &client{peer: peer, transport: &http.Transport{
+	c := &client{peer: peer}
+	c.transport = &http.Transport{
 		Protocols:       &protocols,
 		TLSClientConfig: config.Credentials.ClientConfig(pki.HasRole(pki.RoleCoordinator)),
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return config.Dial(ctx, peer.GetId(), peer.GetAddress())
+			conn, err := config.Dial(ctx, peer.GetId(), peer.GetAddress())
+			if err == nil {
+				c.dialCount.Add(1)
+			}
+			return conn, err
 		},
-	}}
+	}
+	return c
 }
 
 func (c *client) closeConnection() {
@@ -58,7 +67,11 @@ func (c *client) connectService(ctx context.Context) (service wireconnect.Contro
 	if c.connection == nil || c.connection.Err() != nil {
 		ctx, cancel := context.WithTimeout(ctx, directiveTimeout)
 		defer cancel()
+		dialCount := c.dialCount.Load()
 		if c.connection, err = c.transport.NewClientConn(ctx, "https", net.JoinHostPort(pki.ServerName, "443")); err != nil {
+			if ctx.Err() != nil {
+				c.abandonedCount.Add(c.dialCount.Load() - dialCount)
+			}
 			return nil, err
 		}
 	}

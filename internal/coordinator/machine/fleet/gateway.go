@@ -158,6 +158,7 @@ func (g *Gateway) ApplyReport(report *wire.Report) (previous *wire.Report) {
 	}
 
 	previous = g.Record.Counters
+	g.addAbandonedHandshakes(report)
 	g.Account.RecordReport(report.Grant, units.Money(report.Spent))
 	g.Account.AccrueVMTime(now)
 	g.spendRate.AddSample(now, float64(report.Spent-previous.Spent))

@@ -17,6 +17,10 @@ const (
 	ClosingBytes = 4 * units.KiB
 	// maxUnansweredBytes stops the directives to a silent gateway, so that the closing allowance covers them.
 	maxUnansweredBytes = 16 * units.KiB
+	// handshakeReplyBytes bounds a coordinator's part of a TLS handshake.
+	handshakeReplyBytes = 5 * units.KiB
+	// maxHandshakeRate bounds the handshakes per second that a gateway, which may be an untrusted relay, can abandon.
+	maxHandshakeRate = 3
 	// directiveFramingBytes bounds the Connect, HTTP/2, TLS and TCP/IP framing of one directive.
 	directiveFramingBytes = 128
 )
@@ -55,6 +59,16 @@ func (s *Stream) Open(g *Gateway, id uint64) {
 		g.Record.UnmeteredBytes += int64(s.EstimateUnreadBytes())
 		*s = Stream{id: id, isOpen: true}
 	}
+}
+
+// addAbandonedHandshakes adds the replies that the meter of g has missed since its last report, and limits the count
+// in report.
+func (g *Gateway) addAbandonedHandshakes(report *wire.Report) {
+	lifetime := g.fleet.clock.Since(time.Unix(0, g.Record.Account.StartUnixNanos))
+	previousCount := g.Record.Counters.GetAbandonedHandshakeCount()
+	count := max(previousCount, min(report.AbandonedHandshakeCount, maxHandshakeRate*(1+int64(lifetime.Seconds()))))
+	g.Record.UnmeteredBytes += (count - previousCount) * int64(handshakeReplyBytes)
+	report.AbandonedHandshakeCount = count
 }
 
 // Close stops the directives if id is that of the current stream.
