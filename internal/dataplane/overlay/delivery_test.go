@@ -203,3 +203,18 @@ func TestCrossingRoutesFinishWhenPoolsHoldFewerChunksThanLanes(t *testing.T) {
 		defer w.startTransfer(sourceID, 0b11, 40).requireResults(nil)
 	}
 }
+
+func TestCrossingRoutesFinishWhenTheyAreTallerThanThePools(t *testing.T) {
+	for name, middle := range map[string]string{"one link": ">", "three links": ">north>south>"} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestNetwork(t, "east", "west")
+			w.bufferBytes = 3 * w.chunkBytes // A receive pool of one chunk.
+			sourceIDs := []string{"source-1", "source-2"}
+			w.startGateways(append(sourceIDs, "north-1", "south-1", "east-1", "west-1")...)
+			w.publishRoutes(newRoute(10, 0b11, "source>east"+middle+"west"), newRoute(10, 0b11, "source>west"+middle+"east"))
+			for _, sourceID := range sourceIDs {
+				defer w.startTransfer(sourceID, 0b11, 40).requireResults(nil)
+			}
+		})
+	}
+}

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/base/buffer"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // A creditSink is the session through which a sender receives credit.
@@ -58,7 +60,8 @@ type account struct {
 	drainRate    rateEstimator
 }
 
-// A creditPool divides a fixed number of bytes among accounts. It performs no I/O and reads no clock.
+// A creditPool divides a number of bytes among accounts, which only growForRank raises. It performs no I/O and reads
+// no clock.
 //
 // Invariant: the sum over accounts of max(granted + held, reserved) is at most capacity.
 // An admitted account can therefore always receive one chunk, whatever the other accounts hold.
@@ -67,6 +70,9 @@ type creditPool struct {
 	capacity        units.Bytes
 	fullPoolWindows bool
 	isDestination   bool
+	// maxRank and maxChunkBytes bound the lanes that the topology allows, and so what a sender can make the pool grow to.
+	maxRank       int
+	maxChunkBytes units.Bytes
 
 	accounts     map[accountKey]*account
 	waiting      []*account
@@ -94,6 +100,7 @@ func (p *creditPool) openLane(key accountKey, parameters laneParameters, sink cr
 	parameters.chunkBytes = min(parameters.chunkBytes, p.capacity)
 	a.laneParameters = parameters
 	a.sink = sink
+	p.growForRank(a)
 	a.drainRate.applyPlan(parameters.plannedBytesPerSecond, parameters.transitTime)
 	if a.reservedBytes != a.chunkBytes && !slices.Contains(p.waiting, a) {
 		a.reservedBytes = 0
@@ -101,6 +108,26 @@ func (p *creditPool) openLane(key accountKey, parameters laneParameters, sink cr
 	}
 	p.sumDemand()
 	p.settleAccount(a)
+}
+
+// growForRank makes the pool hold one chunk more than the rank of a. In a smaller pool, the chunks of crossing routes
+// can wait for each other forever.
+func (p *creditPool) growForRank(a *account) {
+	chunkCount := units.Bytes(min(int(a.getRank()), p.maxRank) + 1)
+	p.capacity = max(p.capacity, chunkCount*min(a.chunkBytes, p.maxChunkBytes))
+}
+
+// applyTopology takes the limits of the lanes from topology. A route passes through each region at most once.
+func (p *creditPool) applyTopology(topology *wire.Topology) {
+	regions := map[string]bool{}
+	for _, peer := range topology.GetPeers() {
+		regions[peer.GetRegion()] = true
+	}
+	p.maxRank = len(regions)
+	p.maxChunkBytes = units.Bytes(topology.GetMaxChunkBytes()) + buffer.ChunkFramingBytes
+	for _, a := range p.accounts {
+		p.growForRank(a)
+	}
 }
 
 // closeLane closes a lane and takes back unusedBytes of its credit. Chunks in flight may still arrive.
@@ -225,7 +252,7 @@ func (p *creditPool) admitWaiting() {
 
 // leavesCapacityForLowerRanks keeps the accounts of rank r and above out of r chunks of the pool, for every r.
 // The lanes that a held chunk waits for can then be admitted even if the pool has fewer chunks than accounts.
-// A pool that is too small for that still admits one account at a time.
+// A lane of a rank that the topology does not allow is still admitted alone.
 func (p *creditPool) leavesCapacityForLowerRanks(a *account, increase units.Bytes) bool {
 	for rank := a.getRank(); rank > 0; rank-- {
 		var occupiedBytes units.Bytes

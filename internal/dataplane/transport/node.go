@@ -160,6 +160,7 @@ func (n *Node) Update(topology *wire.Topology) {
 		return
 	}
 	n.ingress.pool.isDestination = slices.Contains(topology.GetDestinationRegions(), n.peers.ownRegion)
+	n.ingress.pool.applyTopology(topology)
 	n.egress.applyPlan(topology)
 	n.peers.updatePeers(topology.GetPeers())
 	isListing := n.peers.ownRegion == topology.GetSourceRegion() && len(topology.GetRoutes()) == 0
