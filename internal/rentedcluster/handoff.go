@@ -43,10 +43,11 @@ var (
 type handoff struct {
 	Settings    Settings
 	Supervision machine.Supervision
-	// ExternalSpend is as in funding.CoordinatorRental.
-	ExternalSpend map[string]units.Money
-	WorkStore     WorkStore
-	Name, Address string
+	// ExternalSpend and ExternalEndedJobIDs are as in funding.CoordinatorRental.
+	ExternalEndedJobIDs []string
+	ExternalSpend       map[string]units.Money
+	WorkStore           WorkStore
+	Name, Address       string
 	// ClientID is the first client that is attached.
 	ClientID string
 	// Deadline is the VM's TerminationTime, or the earlier expiry of Credentials.

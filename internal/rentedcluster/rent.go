@@ -141,7 +141,7 @@ func (c *Cluster) rentCoordinator(
 		Settings: c.Settings, Name: coordinatorPrefix + strings.ToLower(rand.Text()[:12]), AuthorityPEM: c.authority.PEM(),
 		PrepaidCost: record.UnpaidCost + computeRentalCost(lifetime), ClientID: c.clientID,
 		Supervision: c.Supervision, ExternalSpend: jobs.sumMonthlySpend(region), WorkStore: WorkStore{Region: region},
-		ProfileFiles: resolved.files,
+		ProfileFiles: resolved.files, ExternalEndedJobIDs: jobs.listEndedJobIDs(region),
 	}
 	binary, err := cloud.LoadBinary(c.GatewayBinary)
 	if err != nil {

@@ -47,6 +47,17 @@ func (c *Cluster) readOtherJobs(ctx context.Context, excludedRegion string) (job
 	return jobs, nil
 }
 
+// listEndedJobIDs returns the jobs that may have left an owner record, except those with a source in excludedRegion.
+func (jobs SavedJobs) listEndedJobIDs(excludedRegion string) (ids []string) {
+	for _, job := range jobs {
+		if spec := job.GetSpec(); job.GetState().IsTerminal() && !spec.GetDryRun() &&
+			spec.GetSource().GetRegion() != excludedRegion {
+			ids = append(ids, job.GetId())
+		}
+	}
+	return ids
+}
+
 func (jobs SavedJobs) sortBySubmitTime() {
 	slices.SortStableFunc(jobs, func(a, b *hopcopyv1.Job) int {
 		return a.GetSubmitTime().AsTime().Compare(b.GetSubmitTime().AsTime())

@@ -550,6 +550,8 @@ type Assignment struct {
 	CheckStoreIdentity bool `protobuf:"varint,20,opt,name=check_store_identity,json=checkStoreIdentity,proto3" json:"check_store_identity,omitempty"`
 	// The cluster's other unfinished jobs. The owner record of any other job of the cluster may be replaced.
 	UnfinishedJobIds []string `protobuf:"bytes,70,rep,name=unfinished_job_ids,json=unfinishedJobIds,proto3" json:"unfinished_job_ids,omitempty"`
+	// The ended jobs of a rented cluster's other work stores. Their owner records have other cluster IDs, and are stale.
+	ExternalEndedJobIds []string `protobuf:"bytes,72,rep,name=external_ended_job_ids,json=externalEndedJobIds,proto3" json:"external_ended_job_ids,omitempty"`
 	// The unfinished jobs with a destination that contains one of this job's.
 	EnclosingJobs []*EnclosingJob `protobuf:"bytes,71,rep,name=enclosing_jobs,json=enclosingJobs,proto3" json:"enclosing_jobs,omitempty"`
 	// One for each destination if the gateways run on separate machines, and otherwise none.
@@ -675,6 +677,13 @@ func (x *Assignment) GetCheckStoreIdentity() bool {
 func (x *Assignment) GetUnfinishedJobIds() []string {
 	if x != nil {
 		return x.UnfinishedJobIds
+	}
+	return nil
+}
+
+func (x *Assignment) GetExternalEndedJobIds() []string {
+	if x != nil {
+		return x.ExternalEndedJobIds
 	}
 	return nil
 }
@@ -3455,7 +3464,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x13renewed_certificate\x18\x1e \x01(\fR\x12renewedCertificate\"9\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\xa6\x05\n" +
+	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\xdb\x05\n" +
 	"\n" +
 	"Assignment\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12\x17\n" +
@@ -3471,7 +3480,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x12read_request_price\x18\a \x01(\x03R\x10readRequestPrice\x12'\n" +
 	"\x10store_usd_per_gb\x18\t \x01(\x01R\rstoreUsdPerGb\x120\n" +
 	"\x14check_store_identity\x18\x14 \x01(\bR\x12checkStoreIdentity\x12,\n" +
-	"\x12unfinished_job_ids\x18F \x03(\tR\x10unfinishedJobIds\x12?\n" +
+	"\x12unfinished_job_ids\x18F \x03(\tR\x10unfinishedJobIds\x123\n" +
+	"\x16external_ended_job_ids\x18H \x03(\tR\x13externalEndedJobIds\x12?\n" +
 	"\x0eenclosing_jobs\x18G \x03(\v2\x18.hopcopy.v1.EnclosingJobR\renclosingJobs\x12>\n" +
 	"\x0eroot_histories\x18U \x03(\v2\x17.hopcopy.v1.RootHistoryR\rrootHistories\"&\n" +
 	"\vRootHistory\x12\x17\n" +

@@ -2,6 +2,7 @@ package cloud
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -64,4 +65,22 @@ func TestInitRecreatesADeletedWorkBucket(t *testing.T) {
 	require.Contains(t, f.cli.RunCommand(f.ctx, "job", "list").Stderr, "hopcopy init")
 	fetchDocument[any](f, 0, "init")
 	require.Empty(t, fetchDocument[harness.JobList](f, 0, "job", "list").Jobs)
+}
+
+func TestOnlyAnEndedJobCedesItsDestinationToAnotherSourceRegion(t *testing.T) {
+	t.Parallel()
+	f, removeThrottle := newThrottledFixture(t)
+	job := f.startJob()
+	fetchDocument[any](f, 0, "cleanup", "--force")
+	removeThrottle()
+	f.runRclone("copy", f.joinPath("profile"), "gs:bucket/small")
+	arguments := []string{"cp", "gs://bucket/small", f.locations[1], "--max-cost", "20"}
+	require.Contains(t, fetchDocument[harness.Job](f, 1, arguments...).Reason, "another unfinished job")
+
+	withoutBudget := f.cli
+	withoutBudget.Environment = append(slices.Clone(f.cli.Environment), "HOPCOPY_MONTHLY_BUDGET=0.1")
+	require.Equal(t, "canceled",
+		harness.RequireDocument[harness.Job](f.ctx, t, withoutBudget, 0, "job", "cancel", job.ID).State)
+	require.Contains(t, f.runRclone("cat", "gs:bucket/run42/.hopcopy/owner.json"), job.ID)
+	require.Equal(t, "done", fetchDocument[harness.Job](f, 0, arguments...).State)
 }

@@ -117,5 +117,6 @@ func buildAssignment(j *job, g *fleet.Gateway) *wire.Assignment {
 	assignment.WorkStoreService = j.cluster.config.WorkStoreService
 	assignment.CheckStoreIdentity = j.cluster.config.ChecksStoreIdentity && !spec.DryRun
 	j.cluster.newOwnerRegistry().FillAssignment(j.record.Job, assignment)
+	assignment.ExternalEndedJobIds = j.cluster.config.Rental.Coordinator.ExternalEndedJobIDs
 	return assignment
 }

@@ -26,7 +26,8 @@ type claimant struct {
 
 // isStale reports whether owner is of another job of this cluster that has ended.
 func (c *claimant) isStale(owner *receipt.Owner) bool {
-	return c.isOfCluster(owner) && !slices.Contains(c.config.Assignment.GetUnfinishedJobIds(), owner.JobID)
+	return slices.Contains(c.config.Assignment.GetExternalEndedJobIds(), owner.JobID) ||
+		c.isOfCluster(owner) && !slices.Contains(c.config.Assignment.GetUnfinishedJobIds(), owner.JobID)
 }
 
 func (c *claimant) isOfCluster(owner *receipt.Owner) bool {
@@ -206,7 +207,7 @@ func (c *claimant) readAncestorOwner(ctx context.Context, url string) (*receipt.
 
 // checkNestedOwner accepts the jobs of this cluster, whose coordinator admits only those that share no key.
 func (c *claimant) checkNestedOwner(owner *receipt.Owner, recordPath string) error {
-	if c.isOfCluster(owner) {
+	if c.isOfCluster(owner) || c.isStale(owner) {
 		return nil
 	}
 	return owner.DescribeConflict(strconv.Quote(recordPath))

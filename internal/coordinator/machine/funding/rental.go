@@ -39,6 +39,8 @@ type CoordinatorRental struct {
 	ComputeNextCost func(maxCost units.Money) units.Money
 	// ExternalSpend is what the jobs of the cluster's other work stores have spent of the monthly budget, by month.
 	ExternalSpend map[string]units.Money
+	// ExternalEndedJobIDs are the jobs of those work stores that have ended.
+	ExternalEndedJobIDs []string
 }
 
 // AddNextCost returns a cap that also covers the coordinator of a rerun, if requiredCost is stated.
