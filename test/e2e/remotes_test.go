@@ -62,7 +62,7 @@ func TestOneJobWritesToTwoS3AccountsAndAContainerSAS(t *testing.T) {
 	policy := backend.DescribeLeastGrant("s3://data/inbox/run", store.Settings{}, true)
 	restricted, secret := f.formatRestrictedRemote(first, "first", policy)
 	sasURL := third.IssueSASURL(t, "data", "rwdl")
-	f.writeRemotes(restricted+"region = gcp:west",
+	f.writeRemotes(strings.Replace(restricted, "region = west", "region = gcp:west", 1),
 		second.FormatRemoteSection("second", "role_arn = arn:aws:iam::000000000000:role/partner"),
 		"[third]\nregion = east\nsas_url = "+sasURL)
 	f.startCluster()

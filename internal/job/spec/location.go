@@ -68,6 +68,9 @@ func ParseStoreLocation(text string) (*hopcopyv1.Location, error) {
 	if _, err := os.Lstat(text); text == "" || err != nil && hasRegion && !strings.Contains(region, "/") {
 		return ParseLocation(text)
 	}
+	if err := storeurl.RejectSecret(text); err != nil {
+		return nil, err
+	}
 	return resolveLocation("", text)
 }
 
