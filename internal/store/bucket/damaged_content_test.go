@@ -2,7 +2,9 @@ package bucket_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +43,25 @@ func TestMD5MismatchFailsUnlessOtherObjectsShowOpaqueETags(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestServerThatIgnoresTheCRCNeverShowsADamagedWrite(t *testing.T) {
+	b := openProxiedBucket(t, "s3", store.Options{})
+	var damagedStatus atomic.Int64
+	b.SetHandler(func(e *bucketserver.Exchange) {
+		isDamaged := e.IsUpload() && strings.HasSuffix(e.Request.URL.Path, "/key") && damagedStatus.Load() == 0
+		if isDamaged {
+			e.RequestBody[0] ^= 1
+		}
+		e.Request.Header.Del("X-Amz-Checksum-Crc32c")
+		e.ForwardRequest()
+		e.Header.Del("X-Amz-Checksum-Crc32c")
+		if isDamaged {
+			damagedStatus.Store(int64(e.Status))
+		}
+	})
+	object := storetest.GenerateObject("key", 100)
+	storetest.PutObjects(t, storetest.OpenWriter(t, b.store, "gateway"), object)
+	require.EqualValues(t, http.StatusBadRequest, damagedStatus.Load())
+	storetest.RequireObject(t, b.store, object)
 }

@@ -64,7 +64,7 @@ func (c *client) selectChecksum(header http.Header) bucket.ProviderChecksum {
 }
 
 // describeWrite uses the ETag only if the server has ignored the CRC32C, because that reads content again.
-func describeWrite(header http.Header, content bucket.CheckedContent) (bucket.WriteResponse, error) {
+func (c *client) describeWrite(header http.Header, content bucket.CheckedContent) (bucket.WriteResponse, error) {
 	response := bucket.WriteResponse{
 		Tag: bucket.ParseETag(new(header.Get("ETag"))), IsTagContentBased: true,
 		Checksum: bucket.DecodeChecksum(header.Get("X-Amz-Checksum-Crc32c")), ExpectedChecksum: content.Checksum,
@@ -72,9 +72,15 @@ func describeWrite(header http.Header, content bucket.CheckedContent) (bucket.Wr
 	if len(response.Checksum) > 0 {
 		return response, nil
 	}
+	c.ignoresCRC.Store(true)
+	var err error
+	response.Checksum = findMD5(header)
+	response.ExpectedChecksum, err = computeMD5(content)
+	return response, err
+}
+
+func computeMD5(content bucket.CheckedContent) ([]byte, error) {
 	state := md5.New()
 	_, err := io.Copy(state, content.NewReader())
-	response.Checksum = findMD5(header)
-	response.ExpectedChecksum = state.Sum(nil)
-	return response, err
+	return state.Sum(nil), err
 }

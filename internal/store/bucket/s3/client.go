@@ -4,11 +4,13 @@ package s3
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"hash"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -31,6 +33,8 @@ type client struct {
 	requester  *bucket.Requester
 	// isAmazon is false for a compatible server.
 	isAmazon bool
+	// ignoresCRC means that the server has answered a write without its CRC32C, so it may not verify one.
+	ignoresCRC atomic.Bool
 }
 
 // skipPayloadHash omits the SHA-256 of content over HTTP, as the SDK does over HTTPS. The CRC32C header is signed.
@@ -46,8 +50,15 @@ func classifyError(err error) error {
 			return nil
 		}
 		switch code {
-		case "BadDigest", "XAmzContentChecksumMismatch", "IncompleteBody", "OperationAborted", "InternalError",
-			"RequestTimeTooSkewed", "RequestExpired", "RequestInTheFuture":
+		case "BadDigest",
+			"InvalidDigest",
+			"XAmzContentChecksumMismatch",
+			"IncompleteBody",
+			"OperationAborted",
+			"InternalError",
+			"RequestTimeTooSkewed",
+			"RequestExpired",
+			"RequestInTheFuture":
 			return nil
 		case "ConditionalRequestConflict":
 			return store.ErrChanged
@@ -251,10 +262,19 @@ func (c *client) putContent(ctx context.Context, target bucket.Target, content b
 	option func(*s3.Options),
 ) (store.Version, error) {
 	put := func(ctx context.Context, precondition store.Version) (bucket.WriteResponse, error) {
+		var contentMD5 *string
+		if c.ignoresCRC.Load() {
+			sum, err := computeMD5(content)
+			if err != nil {
+				return bucket.WriteResponse{}, err
+			}
+			contentMD5 = new(base64.StdEncoding.EncodeToString(sum))
+		}
 		ifMatch, ifNoneMatch := bucket.FormatConditions(precondition)
 		output, err := c.api.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: c.bucketName, Key: &target.Name, Body: content.NewReader(), ChecksumCRC32C: new(content.FormatChecksum()),
 			IfMatch: bucket.OmitEmpty(ifMatch), IfNoneMatch: bucket.OmitEmpty(ifNoneMatch),
+			ContentMD5:         contentMD5,
 			Metadata:           bucket.ExtractUserMetadata(target.Attributes),
 			ContentType:        target.LookupAttribute(bucket.ContentType),
 			ContentEncoding:    target.LookupAttribute(bucket.ContentEncoding),
@@ -265,7 +285,7 @@ func (c *client) putContent(ctx context.Context, target bucket.Target, content b
 		if err != nil {
 			return bucket.WriteResponse{}, err
 		}
-		return describeWrite(getResponse(output.ResultMetadata).Header, content)
+		return c.describeWrite(getResponse(output.ResultMetadata).Header, content)
 	}
 	return c.requester.SendWrite(ctx, content.DescribeWrite(target.Name), target.Precondition, put)
 }

@@ -61,7 +61,7 @@ func (c *client) PutPart(
 		if err != nil {
 			return bucket.WriteResponse{}, err
 		}
-		return describeWrite(getResponse(output.ResultMetadata).Header, content)
+		return c.describeWrite(getResponse(output.ResultMetadata).Header, content)
 	}
 	etag, err := c.requester.SendWrite(ctx, content.DescribeWrite(upload.Name), "", put)
 	if err == nil {
