@@ -40,7 +40,7 @@ func (c *identityChecker) checkStoreIdentity(assignment *wire.Assignment, url st
 		if err := c.pinSourceFingerprint(spec); err != nil {
 			return err
 		}
-		storeIdentity, err = identity.IdentifySource(url)
+		storeIdentity, err = identity.IdentifySource(spec.GetSource(), opened)
 	case isSourceRegion && url == assignment.GetWorkStoreUrl():
 		if !c.identities.isPinned(key) {
 			if err := identity.CheckWorkStoreClaim(url, c.config.AdvertiseAddress); err != nil {

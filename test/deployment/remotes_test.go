@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,4 +65,35 @@ func TestResumedJobPrefersTheCoordinatorsKeyToAnEarlierClients(t *testing.T) {
 	section := "[partner]\ntype = s3\ncluster_credentials = true\nendpoint = http://" + proxy.Address
 	f.cli.Flags = slices.Concat(flags, []string{"--config", f.writeFile("operator.conf", section)})
 	fetchDocument[harness.Job](f, 0, "job", "resume", job.ID)
+}
+
+func TestSourceHostWithAnotherEndpointPausesTheJob(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
+	server := bucketserver.StartForTest(t, "s3", "source")
+	require.NoError(t, server.CreateBucket(f.ctx, "data"))
+	source, err := server.OpenBucket(f.ctx, "data")
+	require.NoError(t, err)
+	require.NoError(t, source.PutObject(f.ctx, "run/object", []byte("content"), nil))
+	failing := server.StartProxy(t)
+	failing.SetHandler(func(e *bucketserver.Exchange) {
+		if e.ForwardRequest(); e.IsDownload() {
+			e.Status, e.Body = http.StatusInsufficientStorage, nil
+		}
+	})
+	startSourceHost := func(endpoint *bucketserver.Server) machine {
+		return f.startMachine(slices.Concat([]string{"env"}, endpoint.ListEnvironment(), f.buildHostArguments("source"))...)
+	}
+	f.startCoordinator(0, "--bootstrap")
+	f.startHosts("west")
+	first := startSourceHost(&failing.Server)
+	f.waitForIdleHosts(2)
+	job := fetchDocument[harness.Job](f, harness.ExitPaused,
+		"cp", "source=s3://data/run", "west="+f.joinPath("copy"), "--max-cost", "1")
+	require.Contains(t, job.Reason, "StatusCode: 507")
+
+	first.sendSignal(syscall.SIGTERM)
+	_ = first.Wait() // The exit status of a signal is no failure.
+	startSourceHost(server)
+	require.Contains(t, fetchDocument[harness.Job](f, harness.ExitPaused, "job", "resume", job.ID).Reason, "is not shared")
 }

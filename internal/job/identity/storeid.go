@@ -13,8 +13,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
@@ -29,9 +31,14 @@ const (
 func ComputeKey(region, url string) uint64 { return xxhash.Sum64String(region + "=" + url) }
 
 // IdentifySource writes nothing. It returns the inode number of a directory, which object versions already
-// require to be the same on all machines, and zero for a missing directory or another kind of store.
-func IdentifySource(url string) (uint64, error) {
-	path, isDirectory := storeurl.GetDirectory(url)
+// require to be the same on all machines, and a hash of the endpoint and account of a bucket for which the job names
+// none. It returns zero for a missing directory or another kind of store.
+func IdentifySource(source *hopcopyv1.Location, opened store.Store) (uint64, error) {
+	if sourceBucket, isBucket := opened.(*bucket.Store); isBucket && source.GetEndpoint() == "" {
+		binding := sourceBucket.GetBinding()
+		return xxhash.Sum64String(binding.Endpoint + " " + binding.Account), nil
+	}
+	path, isDirectory := storeurl.GetDirectory(source.GetUrl())
 	if !isDirectory {
 		return 0, nil
 	}

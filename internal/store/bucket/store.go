@@ -107,6 +107,12 @@ func (s *Store) checkRegion(declared string) error {
 // GetRegion returns the provider's name of the bucket's region, or "" if that is unknown.
 func (s *Store) GetRegion() string { return strings.ToLower(s.region) }
 
+// GetBinding returns the service that the store has opened.
+func (s *Store) GetBinding() store.Binding {
+	credential := s.root.requester.credentials.current.Load()
+	return store.Binding{Endpoint: credential.Endpoint, Account: credential.Account}
+}
+
 // CheckObject implements store.Store.
 func (s *Store) CheckObject(source store.Object) error { return s.root.CheckObject(source) }
 
