@@ -138,6 +138,10 @@ func TestReportOpensTheWorkStoreWithItsRemote(t *testing.T) {
 	job := fetchDocument[harness.JobList](f, 0, "job", "list").Jobs[0]
 
 	client := *f
-	client.cli.Environment = append(slices.Clone(f.cli.Environment), "AWS_ENDPOINT_URL=http://127.0.0.1:1", "AWS_ENDPOINT_URL_S3=")
+	client.cli.Environment = append(
+		slices.Clone(f.cli.Environment),
+		"AWS_ENDPOINT_URL=http://127.0.0.1:1",
+		"AWS_ENDPOINT_URL_S3=",
+	)
 	require.Equal(t, map[string]string{"reads": "copied"}, client.getStatuses(job, 0))
 }

@@ -57,7 +57,7 @@ func TestLocationThatLinksIntoTheWorkStoreFails(t *testing.T) {
 	require.NoError(t, os.Symlink(filepath.Join(f.cli.StateDirectory, "work/.hopcopy/marks"), link))
 
 	for _, urls := range [][2]string{{f.source, link}, {link, filepath.Join(t.TempDir(), "copy")}} {
-		response, err := session.Client.SubmitJob(f.ctx, connect.NewRequest(&hopcopyv1.SubmitJobRequest{
+		response, err := session.SubmitJob(f.ctx, connect.NewRequest(&hopcopyv1.SubmitJobRequest{
 			Spec: &hopcopyv1.JobSpec{
 				Source:             &hopcopyv1.Location{Region: sourceRegion, Url: urls[0]},
 				Destinations:       []*hopcopyv1.Location{{Region: destinationRegions[0], Url: urls[1]}},
@@ -72,9 +72,9 @@ func TestLocationThatLinksIntoTheWorkStoreFails(t *testing.T) {
 
 func TestWorkStoreInsideASourceBucketMustBeExcluded(t *testing.T) {
 	f := newFixture(t)
-	b := f.startProxiedBucket("s3")
+	b := f.startProxiedBucket("gs")
 	b.putObjects(map[string][]byte{"run/a.segment": {1}})
-	f.startCluster("--work-store", "s3://data/run/work")
+	f.startCluster("--work-store", "gs://data/run/work")
 	arguments := []string{
 		"cp",
 		"--max-cost",
