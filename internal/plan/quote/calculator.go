@@ -9,6 +9,13 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/solver"
 )
 
+const (
+	// noBoot is shorter than every boot time.
+	noBoot time.Duration = -1
+	// negligibleTimeShare is a part of a job's duration that is not worth another plan.
+	negligibleTimeShare = 0.03
+)
+
 var unlimitedRate = units.Gbps(math.Inf(1))
 
 // calculator searches for the plan and the cap of one quote.
@@ -72,6 +79,33 @@ func (c *calculator) findFastestAffordable() (*solver.Plan, error) {
 // It pays for no speed above the result of getSufficientRate.
 func (c *calculator) findEarliestFinish(budget units.Money, getSufficientRate func(*calculator) units.Gbps,
 ) (*solver.Plan, error) {
+	best, err := c.findEarliestOfAnyOrCurrentVMs(budget, getSufficientRate)
+	if err != nil {
+		return nil, err
+	}
+	computeFinish := func(plan *solver.Plan) time.Duration { return c.computeFleetWait(plan) + plan.TransferTime }
+	for _, limit := range c.listShorterBootTimes() {
+		if (c.getLongestBootTime() - limit).Seconds() < negligibleTimeShare*computeFinish(best).Seconds() {
+			continue
+		}
+		var plan *solver.Plan
+		restricted, err := c.restrictToBootTime(limit)
+		if err == nil {
+			plan, err = restricted.solver.FindFastest(budget, getSufficientRate(restricted))
+		}
+		switch {
+		case isInfeasible(err):
+		case err != nil:
+			return nil, err
+		case computeFinish(plan).Seconds() < (1-negligibleTimeShare)*computeFinish(best).Seconds():
+			best = plan
+		}
+	}
+	return best, nil
+}
+
+func (c *calculator) findEarliestOfAnyOrCurrentVMs(budget units.Money, getSufficientRate func(*calculator) units.Gbps,
+) (*solver.Plan, error) {
 	plan, err := c.solver.FindFastest(budget, getSufficientRate(c))
 	if err != nil {
 		return nil, err
@@ -121,11 +155,17 @@ func (c *calculator) computeThroughput(plan *solver.Plan) units.Gbps {
 }
 
 // restrictToCurrentVMs returns a calculator whose plans start no further VM.
-func (c *calculator) restrictToCurrentVMs() (*calculator, error) {
+func (c *calculator) restrictToCurrentVMs() (*calculator, error) { return c.restrictToBootTime(noBoot) }
+
+// restrictToBootTime returns a calculator whose plans start no VM that boots for longer than limit.
+func (c *calculator) restrictToBootTime(limit time.Duration) (*calculator, error) {
 	problem := *c.problem
 	problem.VMLimits = map[string]int{}
 	for _, region := range c.Profile.Regions {
-		problem.VMLimits[region.Name] = min(c.problem.GetVMLimit(region), c.countCurrentVMs(region.Name))
+		problem.VMLimits[region.Name] = c.problem.GetVMLimit(region)
+		if region.VMBootTime > limit {
+			problem.VMLimits[region.Name] = min(c.problem.GetVMLimit(region), c.countCurrentVMs(region.Name))
+		}
 	}
 	restricted := *c
 	return &restricted, restricted.setProblem(&problem)

@@ -51,10 +51,13 @@ func (c *calculator) findPlanForTargetRate() (*solver.Plan, error) {
 			plan, err = c.findCheapestAffordable(requiredRate)
 		}
 	}
-	if isInfeasible(err) && c.getLongestBootTime() > 0 {
-		// The current VMs may meet a deadline that leaves no time to boot others.
+	// The VMs that boot sooner, or the current ones, may meet a deadline that leaves no time to boot others.
+	for _, limit := range append(c.listShorterBootTimes(), noBoot) {
+		if !isInfeasible(err) || c.getLongestBootTime() == 0 {
+			break
+		}
 		var restricted *calculator
-		if restricted, err = c.restrictToCurrentVMs(); err == nil {
+		if restricted, err = c.restrictToBootTime(limit); err == nil {
 			plan, err = restricted.findCheapestAffordable(restricted.computeRequiredRate())
 		}
 	}
@@ -106,7 +109,7 @@ func (m *timeModel) computeFloorRate() units.Gbps {
 // With VMs that start at once, a job of a few seconds only has to transfer at the floor.
 func (m *timeModel) countsBootAgainstFloor() bool {
 	hasBootTime := func(name string) bool { return m.getBootTime(name) > 0 }
-	return !m.IsBareModel() && m.sumPayload() > 0 && slices.ContainsFunc(m.problem.ListEndpoints(), hasBootTime)
+	return m.sumPayload() > 0 && slices.ContainsFunc(m.problem.ListEndpoints(), hasBootTime)
 }
 
 // computeRequiredRate returns the wire rate below which the job is refused.
@@ -140,6 +143,23 @@ func (m *timeModel) getLongestBootTime() time.Duration {
 		}
 	}
 	return longest
+}
+
+// listShorterBootTimes returns, in descending order, boot times below the longest of the VMs that a plan may add.
+// Each is at most 80% of the previous one, which bounds the number of plans to compare.
+func (m *timeModel) listShorterBootTimes() (bootTimes []time.Duration) {
+	for previous := m.getLongestBootTime(); previous > 0; {
+		next := noBoot
+		for _, region := range m.Profile.Regions {
+			if m.problem.GetVMLimit(region) > m.countCurrentVMs(region.Name) && region.VMBootTime <= previous*4/5 {
+				next = max(next, region.VMBootTime)
+			}
+		}
+		if previous = next; next != noBoot {
+			bootTimes = append(bootTimes, next)
+		}
+	}
+	return bootTimes
 }
 
 // computeTargetRate returns the wire rate to plan for, headroom included. Fixed delays at most double a rate,

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/solver"
 )
@@ -55,8 +56,12 @@ func (c *calculator) chooseAcrossPeriods(choosePlan planChooser) (*solver.Plan, 
 		chooseWithSharesOf(plan, shareTolerance)
 	}
 	if err != nil {
-		if slowest, floorErr := first.solver.FindCheapest(first.computeRequiredRate()); floorErr == nil {
-			chooseWithSharesOf(slowest, 0)
+		reference, referenceErr := first.solver.FindCheapest(first.computeRequiredRate())
+		if isInfeasible(referenceErr) { // The refusal then states the cap of the highest floor.
+			reference, referenceErr = first.findHighestFloorPlan(units.MaxMoney)
+		}
+		if referenceErr == nil {
+			chooseWithSharesOf(reference, 0)
 		}
 	}
 	return plan, err
