@@ -171,14 +171,22 @@ func (s *scheduler) resetShares() {
 	}
 }
 
-// listCandidates returns the routes of the chunk's own demand, or else those that serve a part of it, or else any.
+// listCandidates returns the routes of the chunk's own demand, or else those that all other demands share in the plan,
+// or else those that serve a part of it, or else any.
 func (s *scheduler) listCandidates(request routeRequest) (candidates []*route) {
+	var sharedMask uint32
+	for _, r := range s.routes {
+		sharedMask |= r.demandMask
+	}
 	bestRank := 0
 	for _, r := range s.routes {
 		rank := 1
-		if r.demandMask == request.demandMask {
+		switch {
+		case r.demandMask == request.demandMask:
+			rank = 4
+		case r.demandMask == sharedMask:
 			rank = 3
-		} else if r.demandMask&^request.demandMask == 0 {
+		case r.demandMask&^request.demandMask == 0:
 			rank = 2
 		}
 		if r.mask&(1<<request.destinationIndex) == 0 || rank < bestRank {

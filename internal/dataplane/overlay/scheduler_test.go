@@ -124,3 +124,15 @@ func TestLastChunksDoNotProbeARouteWithALowPlannedRate(t *testing.T) {
 	assigned, _ = s.assignRoute(request, now.Add(time.Second))
 	require.NotNil(t, assigned)
 }
+
+func TestDemandWithoutItsOwnRouteTakesTheSharedOne(t *testing.T) {
+	var s scheduler
+	s.setRoutes(newTestView([]string{"a", "b", "c"},
+		newRoute(1, 0b001, "source>a"), newRoute(1, 0b010, "source>b"), newRoute(1, 0b111, "source>a>b>c"),
+	), time.Unix(0, 0))
+	for demandMask, expectedMask := range map[uint32]uint32{0b001: 0b001, 0b011: 0b111, 0b111: 0b111} {
+		candidates := s.listCandidates(routeRequest{demandMask: demandMask})
+		require.Len(t, candidates, 1)
+		require.Equal(t, expectedMask, candidates[0].demandMask)
+	}
+}
