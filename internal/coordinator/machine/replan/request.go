@@ -125,6 +125,7 @@ func solveServed(r *Request, result Result) Result {
 	case scopeAdmission:
 		result.Quote, result.target, result.Err = solveAdmission(r)
 		if result.Err == nil {
+			result.Quote.Plan.PriorCostNanodollars = int64(r.job.Quote.Spent) // The job's Reserve is a margin, not a cost.
 			result.plan = buildPlan(r, result.Quote, result.target)
 		}
 		return result
