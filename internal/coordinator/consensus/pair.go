@@ -25,6 +25,8 @@ const (
 	// It leaves 10 s of the promised 30 s for an election and the first observation.
 	defaultEvictionTimeout         = 20 * time.Second
 	observationsPerEvictionTimeout = 15
+	// minStallTimeout exceeds the time that a busy disk takes for a sync.
+	minStallTimeout = 10 * time.Second
 	// dissolvedFilePrefix and a pair's ID name an empty file in a log directory.
 	dissolvedFilePrefix = "dissolved-"
 )
@@ -98,7 +100,8 @@ func (l storedLog) buildIdleStatus() *wire.MemberStatus {
 	return status
 }
 
-// An evictor forms a pair whenever one of three voters has not answered for the eviction timeout.
+// An evictor forms a pair whenever one of three voters has not answered, or has stored no pending entry, for the
+// eviction timeout.
 type evictor struct {
 	member  *Member
 	replica *replica
@@ -107,6 +110,8 @@ type evictor struct {
 	unreachableID    string
 	unreachableSince time.Time
 	lastObservation  time.Time
+	// matchIndexes holds, by Raft ID, the last entry that each member had stored at the last observation.
+	matchIndexes map[uint64]uint64
 }
 
 func (e *evictor) getTimeout() time.Duration {
@@ -121,11 +126,15 @@ func (e *evictor) observePeers(ctx context.Context, statuses memberStatuses) {
 	m := e.member
 	e.lastObservation = time.Now()
 	voterIDs := e.replica.listVoters()
-	switch id := m.config.Peers.findUnreachable(statuses); {
+	id, timeout := m.config.Peers.findUnreachable(statuses), e.getTimeout()
+	if stalledID := e.findStalled(); id == "" && len(statuses) == len(m.config.Peers) {
+		id, timeout = stalledID, max(timeout, minStallTimeout)
+	}
+	switch {
 	case id == "" || id != e.unreachableID || len(voterIDs) != 3:
 		e.unreachableID = id
 		e.unreachableSince = time.Now()
-	case time.Since(e.unreachableSince) >= e.getTimeout():
+	case time.Since(e.unreachableSince) >= timeout:
 		// etcd applies a removal only after its commit. Until then, the evicted voter could complete a write's majority.
 		e.term.writeMutex.Lock()
 		defer e.term.writeMutex.Unlock()
@@ -134,6 +143,23 @@ func (e *evictor) observePeers(ctx context.Context, statuses memberStatuses) {
 			e.term.end()
 		}
 	}
+}
+
+// findStalled returns the ID of a peer that lacks a commit and has stored nothing since the last observation, or "".
+// Such a peer still answers if only its disk has stalled.
+func (e *evictor) findStalled() (stalledID string) {
+	status := readRaftStatus()
+	previous := e.matchIndexes
+	e.matchIndexes = map[uint64]uint64{}
+	for _, member := range e.replica.etcd.Server.Cluster().Members() {
+		progress, isTracked := status.Progress[uint64(member.ID)]
+		e.matchIndexes[uint64(member.ID)] = progress.Match
+		if _, isPeer := e.member.config.Peers[member.Name]; isPeer && isTracked &&
+			progress.Match < status.GetCommit() && progress.Match == previous[uint64(member.ID)] {
+			stalledID = member.Name
+		}
+	}
+	return stalledID
 }
 
 // findUnreachable returns the ID of the peer that does not answer while the other runs a replica, or an empty

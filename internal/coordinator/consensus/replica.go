@@ -179,13 +179,14 @@ func (r *replica) close() {
 // that they are applied, and Raft panics if an election starts in between.
 func (r *replica) startElection(ctx context.Context) error {
 	id := uint64(r.etcd.Server.MemberID())
-	// etcd exposes Raft's own applied index only in this variable, which describes the latest replica of the process.
-	if status := expvar.Get("raft.status").(expvar.Func)().(raft.Status); status.ID != id ||
-		status.Applied < status.GetCommit() {
+	if status := readRaftStatus(); status.ID != id || status.Applied < status.GetCommit() {
 		return nil
 	}
 	return r.etcd.Server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id})
 }
+
+// readRaftStatus describes the latest replica of the process. etcd exposes Raft's own state only in this variable.
+func readRaftStatus() raft.Status { return expvar.Get("raft.status").(expvar.Func)().(raft.Status) }
 
 func (r *replica) hasLeader() bool { return r.etcd.Server.Lead() != 0 }
 
