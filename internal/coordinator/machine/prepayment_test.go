@@ -8,6 +8,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/prepayment"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
 
 // markPrice is that of a mark's writes at $0.005 per 1,000.
@@ -56,4 +57,19 @@ func TestRestartKeepsTheSpendOfAJobThatCannotPayForItsSubmission(t *testing.T) {
 	s.KillLeader(time.Second)
 	s.RunFor(time.Minute)
 	require.Equal(t, spent, s.requireEnd(refused).SpentNanodollars)
+}
+
+func TestStatedCapCoversTheRequestsThatFinishEachDestination(t *testing.T) {
+	t.Parallel()
+	const readPrice, minFinishReadCount, destinationCount = units.Dollar / 1000, 30, 2
+	getStatedCap := func(usdPerThousandReads float64) int64 {
+		s := &scenario{simulator: newSimulator(t, 1, buildProfile(func(region *profile.Region) {
+			if region.Name != "source" {
+				region.StoreRead.USDPerThousandRequests = usdPerThousandReads
+			}
+		}))}
+		s.data, s.spec = s.addDataset(10*units.GB, 1, computeCap(10*units.GB, 0.5))
+		return s.runJob(refused).RequiredCostNanodollars
+	}
+	require.GreaterOrEqual(t, getStatedCap(1)-getStatedCap(0), int64(destinationCount*minFinishReadCount*readPrice))
 }

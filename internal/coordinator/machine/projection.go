@@ -59,6 +59,12 @@ func describeJob(j *job) replan.Job {
 	for _, g := range j.fleet.Gateways() {
 		described.Reserve += units.Money(g.Record.Counters.Held) // It is withheld until the last chunk has arrived.
 	}
+	// A stated cap must cover the finish. Later, only a plan that can spare it leaves it unspent.
+	if finishCost := describeRestart(j).EstimateFinishCost(); j.record.IsAdmitted {
+		described.Reserve += finishCost
+	} else {
+		described.Quote.Spent += finishCost
+	}
 	if j.pass.NeedsRepeat() {
 		described.Reserve += describeRestart(j).EstimateListingCost() + units.Money(j.record.UnlistedCost)
 	}

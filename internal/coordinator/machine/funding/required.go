@@ -16,6 +16,9 @@ const (
 	requiredMargin = 1.1
 	// inventoryBytesPerObject bounds what a destination sends for an unchanged object, framing included.
 	inventoryBytesPerObject = 16
+	// These bound the requests of one destination's claim, last check, delivery record and completion marker.
+	finishReadCount  = 48
+	finishWriteCount = 16
 )
 
 // ComputeWorkCost returns the cost of the store requests of work, and of its wire bytes at price.
@@ -80,6 +83,14 @@ func (r Restart) EstimateListingCost() units.Money {
 	return cost
 }
 
+// EstimateFinishCost returns the store requests that end a pass at all destinations, which no demand includes.
+func (r Restart) EstimateFinishCost() (cost units.Money) {
+	for _, region := range r.Record.Job.Spec.ListDestinationRegions() {
+		cost += r.Terms.GetRegion(region).ComputeStoreCost(finishReadCount, finishWriteCount, 0)
+	}
+	return cost
+}
+
 // ComputeRequiredBudget returns an amount that finishes a paused job, including another attempt at failedBytes.
 func (r Restart) ComputeRequiredBudget(failedBytes units.Bytes) units.Money {
 	return r.addReserve(r.ComputeMaxWorkCost()+r.getPrice().ComputeCost(failedBytes)) + r.EstimateListingCost()
@@ -95,7 +106,7 @@ func (r Restart) ComputePartialRequiredCap() units.Money {
 func (r Restart) addReserve(workCost units.Money) units.Money {
 	terms := r.Terms
 	job := r.Record.Job
-	budget := workCost.Scale(requiredMargin) + terms.ComputeMinBudget(job.Spec)
+	budget := workCost.Scale(requiredMargin) + terms.ComputeMinBudget(job.Spec) + r.EstimateFinishCost()
 	vmTerms := terms.Allowances.VM
 	request := quote.Request{Profile: terms.network, Lease: terms.Lease + vmTerms.ShutdownTime, BootCost: vmTerms.BootCost}
 	for _, region := range terms.network.Regions {
