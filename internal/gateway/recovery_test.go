@@ -326,3 +326,15 @@ func TestObjectsDeletedDuringTheTransferAreLostState(t *testing.T) {
 		})
 	}
 }
+
+func TestStagedObjectThatLeftTheSourceIsNotPublished(t *testing.T) {
+	j := startJob(t)
+	j.writeSource("large", 20*chunkBytes)
+	segments := j.listSegments()
+	for _, segment := range segments[:len(segments)-1] {
+		require.Empty(t, j.awaitResult("source", j.startSegment(segment, false, "")).GetRangeFailure())
+	}
+	require.NoError(t, os.Remove(filepath.Join(j.sourceDirectory, "large")))
+	result := j.awaitResult("source", j.startSegment(segments[len(segments)-1], false, ""))
+	require.Len(t, result.GetFailures(), 1)
+}

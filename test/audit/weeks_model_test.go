@@ -44,7 +44,7 @@ type destinationModel struct {
 	files   map[string]object
 	states  map[string]copyState
 	authors map[string]fileAuthor
-	// listedFiles is the source of a stopped job, which may still publish the objects whose parts it has staged.
+	// listedFiles is the source of a stopped job.
 	listedFiles map[string]object
 }
 
@@ -62,9 +62,6 @@ func (m *destinationModel) recordEdit(key string) {
 		m.authors[key] = authorUnknown
 	}
 	m.states[key] = copyEdited
-	if _, isListed := m.listedFiles[key]; isListed {
-		m.states[key] = copyUncertain
-	}
 	m.files = m.scanFiles(m.t)
 }
 
@@ -113,9 +110,6 @@ func (m *destinationModel) checkDoneJob(sourceFiles map[string]object, isSelecte
 			delete(m.states, key)
 		case exists && !isDeletable && isSelected(key) && m.states[key] == copyUncertain &&
 			actual.Digest == m.listedFiles[key].Digest:
-		case exists && !isDeletable && isSelected(key) && m.states[key] == copyDelivered &&
-			actual.Digest == m.listedFiles[key].Digest && actual.Digest != m.files[key].Digest:
-			// The key left the source during a pause, and the resumed job replaced the older copy by the listed version.
 		default:
 			require.Equal(m.t, m.files[key], actual, "the job changed %s/%s in state %d", m.root, key, m.states[key])
 		}

@@ -169,7 +169,7 @@ func TestObjectsRemovedAtTheSourceAreNamedUntilTheyAreDeleted(t *testing.T) {
 
 	for _, destination := range f.destinations {
 		for _, key := range []string{"edited", "partner-notes"} {
-			require.NoError(t, os.WriteFile(filepath.Join(destination, key), []byte(key), 0o644))
+			require.NoError(t, os.WriteFile(filepath.Join(destination, key), []byte(strings.ToUpper(key)), 0o644))
 		}
 	}
 	statuses := f.getStatuses(f.runCopy(0, "--max-cost", "1", "--delete", "--exclude", "skipped"), 0)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -146,6 +147,10 @@ func (m *absentMerger) appendAbsent(key, nextKey string, absence manifest.Absenc
 		m.output = append(m.output,
 			manifest.Entry{Object: needed.Object, OmitMask: needed.OmitMask, Failure: vanishedFailure})
 		return
+	}
+	if strings.HasSuffix(key, "/") && strings.HasPrefix(nextKey, key) {
+		// A listing omits a directory that has entries.
+		absence = manifest.Absence{MissingMask: absence.MissingMask, RetireMask: absence.MissingMask}
 	}
 	if absence == (manifest.Absence{}) {
 		return

@@ -81,10 +81,9 @@ func (p *Policy) listSkippedRanges(table *receipt.Table) receipt.KeyRanges {
 }
 
 // coversObject reports whether stored is of an object that the job would list if it existed.
-// An empty directory is not covered, because a listing omits it once it has entries.
+// For a directory, that includes any key below it.
 func (p *Policy) coversObject(stored *receipt.Receipt) bool {
-	return p.IsSelected != nil && !stored.State.IsTombstone() &&
-		stored.Kind != store.KindDirectory && p.IsSelected(stored.Key)
+	return p.IsSelected != nil && !stored.State.IsTombstone() && p.IsSelected(stored.Key)
 }
 
 // SelectMissingState returns the next state of a receipt whose key neither the destination nor the listing has.

@@ -141,7 +141,8 @@ func TestHooksSelectHoldBackAndObserveObjects(t *testing.T) {
 	require.True(t, f.batches[0].Segments[1].PublishLast)
 	require.Equal(t, "denied/", string(f.batches[0].Failures[0].Key))
 
-	require.Zero(t, f.runJob())
+	// The failure withdraws the sentinel, which only the fixture has published.
+	require.Equal(t, [2][]string{{"b.done.bam"}, {"b.done.bam"}}, f.runJob())
 	require.Equal(t, []string{"a.bam", "b.done.bam", "c.bam"}, observedKeys)
 }
 

@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -42,7 +44,10 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 		id.Run = receipt.FormatSentinelRun(segment.Depth, true)
 	}
 	return d.useDeletionWriter(ctx, target, pass, id.SegmentIndex, func(writer store.Writer) error {
-		r := retirer{&d.policy, 1 << d.config.Index, store.FenceMetadata(target, writer), writer, d.warnOfKeptCopy}
+		_, isDirectory := storeurl.GetDirectory(d.config.getLocation().GetUrl())
+		r := retirer{
+			&d.policy, 1 << d.config.Index, store.FenceMetadata(target, writer), writer, d.warnOfKeptCopy, isDirectory,
+		}
 		if err := r.recordDeletions(ctx, id, segment.Entries, receipts); err != nil {
 			return err
 		}
@@ -83,6 +88,7 @@ type retirer struct {
 	target          store.Store
 	writer          store.Writer
 	warnOfKeptCopy  func(error)
+	isDirectory     bool
 }
 
 // warnOfKeptCopy names the first copy that the store refuses to delete. The report has all of them.
@@ -160,13 +166,18 @@ func (r retirer) retireObject(ctx context.Context, absence manifest.Absence, sto
 		}
 		return err
 	}
+	isDeleted := r.deletesObject(absence, stored)
 	stored.State = receipt.StateRemovedAtSource
-	if !r.deletesObject(absence, stored) {
+	if stored.Kind == store.KindDirectory && r.isDirectory && r.policy.DeletesRemoved {
+		stored.State = receipt.StateForgotten // If it stays, the deletion of its last entry may remove it.
+	}
+	if !isDeleted {
 		return nil
 	}
 	stored.Flags &^= receipt.FlagDeleting
-	deletion := store.Deletion{Key: stored.Key, Version: stored.DestinationVersion, KeptDepth: int(absence.KeptDepth)}
-	if err := r.writer.DeleteObject(ctx, deletion); errors.Is(err, store.ErrChanged) {
+	if err := r.deleteCopy(ctx, stored, int(absence.KeptDepth)); errors.Is(err, store.ErrChanged) {
+		// No later job counts the modified copy as a change of its directory.
+		stored.Flags = stored.Flags&^receipt.FlagOwnCopy | receipt.FlagAdopted
 		return nil
 	} else if store.IsObjectError(err) {
 		r.warnOfKeptCopy(err)
@@ -179,9 +190,30 @@ func (r retirer) retireObject(ctx context.Context, absence manifest.Absence, sto
 	return nil
 }
 
+// deleteCopy returns store.ErrChanged if the object of stored has other content. A fence, a hard link or a chmod changes
+// only its version.
+func (r retirer) deleteCopy(ctx context.Context, stored *receipt.Receipt, keptDepth int) error {
+	deletion := store.Deletion{Key: stored.Key, Version: stored.DestinationVersion, KeptDepth: keptDepth}
+	err := r.writer.DeleteObject(ctx, deletion)
+	if !errors.Is(err, store.ErrChanged) || stored.Kind == store.KindDirectory {
+		return err
+	}
+	object, err := r.target.Stat(ctx, stored.Key)
+	if errors.Is(err, store.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if isUnmodified, err := r.hasRecordedContent(ctx, object, stored); !isUnmodified {
+		return cmp.Or(err, store.ErrChanged)
+	}
+	deletion.Version = object.Version
+	return r.writer.DeleteObject(ctx, deletion)
+}
+
 // confirmMissing checks a key that the inventory lacks, which also omits the objects of an unreadable directory.
 func (r retirer) confirmMissing(ctx context.Context, key string) (bool, error) {
-	if r.policy.DeliversOnce {
+	if r.policy.DeliversOnce && !r.isDirectory {
 		return true, nil
 	}
 	_, err := r.target.Stat(ctx, key)
@@ -199,12 +231,18 @@ func (r retirer) retireSentinel(ctx context.Context, entry *manifest.Entry, stor
 	if stored.Key == "" && !isRepublished {
 		return "", nil
 	}
-	// Without a receipt in force, the listing has compared a republished sentinel with its source.
-	isCompared := isRepublished && (stored.Key == "" || stored.State.IsTombstone())
 	object, err := r.target.Stat(ctx, entry.Key)
-	if err == nil && (r.policy.KeepsExisting && !isCompared || r.policy.MayBeOriginal(stored)) {
-		var isOwn bool
-		if isOwn, err = r.hasRecordedContent(ctx, object, stored); err == nil && !isOwn {
+	if err == nil && (r.policy.KeepsExisting || r.policy.MayBeOriginal(stored)) {
+		isOwn := false
+		if stored.Key != "" {
+			isOwn, err = r.hasRecordedContent(ctx, object, stored)
+		}
+		if err == nil && !isOwn && isRepublished && !r.policy.MayBeOriginal(stored) {
+			// The listing has found a sentinel without a valid receipt equal to its source.
+			compared := &receipt.Receipt{Size: entry.Size, Kind: entry.Kind, Checksum: entry.Checksum}
+			isOwn, err = r.hasRecordedContent(ctx, object, compared)
+		}
+		if err == nil && !isOwn {
 			*stored = receipt.Receipt{}
 			return "", nil
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -67,4 +68,40 @@ func TestInterruptedDeletionDistinguishesConsumedObjects(t *testing.T) {
 		require.Equal(t, receipt.StateConsumed, readReceipts()[0].State)
 		require.Equal(t, receipt.StateDeleted, readReceipts()[1].State)
 	}
+}
+
+func TestKeptSentinelWithoutAReceiptIsWithdrawnOnlyWithItsComparedContent(t *testing.T) {
+	root := t.TempDir()
+	g := startGateway(t, root, "cluster-1", "gateway")
+	g.policy.KeepsExisting = true
+	segment := manifest.Segment{Stage: manifest.Stage{PublishLast: true, IsWithdrawal: true}}
+	for _, file := range [][2]string{{"edited", "edit"}, {"equal", "done"}} {
+		require.NoError(t, os.WriteFile(filepath.Join(root, file[0]), []byte(file[1]), 0o644))
+		entry := manifest.Absence{RetireMask: 1, RepublishedMask: 1}.BuildEntry(file[0])
+		entry.Size = 4
+		entry.Checksum = checksum.HashObject([]byte("done"))
+		segment.Entries = append(segment.Entries, entry)
+	}
+	request := &wire.RetireReceiptsRequest{Segment: manifest.EncodeSegment(segment)}
+	require.NoError(t, g.retireReceipts(t.Context(), g.target, &wire.Pass{Number: 1}, request))
+	require.FileExists(t, filepath.Join(root, "edited"))
+	require.NoFileExists(t, filepath.Join(root, "equal"))
+}
+
+func TestObjectThatTheInventoryMissedIsNotConsumed(t *testing.T) {
+	g := startGateway(t, t.TempDir(), "cluster-1", "gateway")
+	g.policy = compare.Policy{DeliversOnce: true, IsSelected: func(string) bool { return true }}
+	g.writeObject("present")
+	id := receipt.FileID{JobID: "earlier", Pass: &wire.Pass{}}
+	stored := []receipt.Receipt{{Key: "present", DestinationVersion: "version"}}
+	require.NoError(t, receipt.WriteFile(t.Context(), g.target, id, stored))
+	segment := manifest.Segment{
+		Entries: []manifest.Entry{manifest.Absence{MissingMask: 1, RetireMask: 1}.BuildEntry("present")},
+	}
+	id = receipt.FileID{JobID: "cluster-1", Pass: &wire.Pass{Number: 1, StartUnixNanos: 1}, Run: receipt.RunRetired}
+	request := &wire.RetireReceiptsRequest{Segment: manifest.EncodeSegment(segment)}
+	require.NoError(t, g.retireReceipts(t.Context(), g.target, id.Pass, request))
+	stored, err := receipt.ReadFile(t.Context(), g.target, id)
+	require.NoError(t, err)
+	require.Equal(t, receipt.StateDelivered, stored[0].State)
 }

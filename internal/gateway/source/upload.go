@@ -54,15 +54,24 @@ func (s *chunkSender) startUpload(ctx, dispatchCtx context.Context, entryIndex i
 		u.check = rangecheck.New(ctx, source, u.Upload, s.stores.work, directory)
 	}
 	u.addOpenCounts(ctx, s.tracker.getPendingMask(entryIndex), 1)
+	readsSource := false
 	for partIndex := range u.digests {
 		offset := start + units.Bytes(partIndex)*partSize
 		mask := s.tracker.getPendingMask(entryIndex) &^ staged.GetMask(entryIndex, offset)
 		if mask == 0 {
 			continue
 		}
+		readsSource = true
 		u.addOpenCounts(ctx, mask, 1)
 		if err := s.startDelivery(dispatchCtx, u.planPart(ctx, offset, mask, &u.digests[partIndex])); err != nil {
 			return err
+		}
+	}
+	if !readsSource && entry.Role != manifest.RoleRange {
+		// All parts are staged, perhaps since before a pause.
+		if _, err := s.stores.source.Stat(dispatchCtx, entry.Key); err != nil {
+			s.tracker.recordError(entryIndex, s.tracker.getPendingMask(entryIndex), err)
+			return nil
 		}
 	}
 	u.addOpenCounts(ctx, s.tracker.getPendingMask(entryIndex), -1)

@@ -26,6 +26,7 @@ const (
 	// It is the only entry of its segment.
 	RoleCompletion
 	// RoleAbsent is a key that has a receipt at a destination but is not in the listing, or a sentinel to withdraw.
+	// The latter has the size, kind and any checksum of its source.
 	RoleAbsent
 )
 

@@ -96,8 +96,12 @@ func NewSegmenter(layout Layout, emit func(Output) error) *Segmenter {
 	return s
 }
 
-// SetKeepsExisting states whether the job has --existing skip or fail. It must precede AddEntry.
-func (s *Segmenter) SetKeepsExisting(keepsExisting bool) { s.sentinels.keepsExisting = keepsExisting }
+// SetJobOptions states the job's number of destinations, and whether it has --existing skip or fail. It must precede
+// the first sentinel.
+func (s *Segmenter) SetJobOptions(destinationCount int, keepsExisting bool) {
+	s.sentinels.destinationMask = 1<<destinationCount - 1
+	s.sentinels.keepsExisting = keepsExisting
+}
 
 // RestoreCheckpoint makes a new segmenter continue from checkpoint, which may be nil.
 func (s *Segmenter) RestoreCheckpoint(checkpoint *wire.ListCheckpoint) error {

@@ -47,6 +47,8 @@ type sentinelTracker struct {
 	open []Entry
 	// keepsExisting means that the job replaces no other content, so a destination of a NeedMask lacked the key.
 	keepsExisting bool
+	// destinationMask holds all destinations of the job.
+	destinationMask uint32
 	// addEntry receives each sentinel and withdrawal. firstSegment is nil unless a sentinel can precede other segments.
 	addEntry func(entry Entry, stage Stage, firstSegment *uint64)
 }
@@ -76,20 +78,34 @@ func (t *sentinelTracker) enterDirectories(key string, segmentIndex uint64) {
 // leaveDirectories closes all but the first keptCount directories, and releases their sentinels.
 func (t *sentinelTracker) leaveDirectories(keptCount int) {
 	for depth := len(t.subtrees) - 1; depth >= keptCount; depth-- {
-		state := t.subtrees[depth]
+		var closed []Entry
 		t.open = slices.DeleteFunc(t.open, func(sentinel Entry) bool {
 			isClosed := computeSentinelDepth(sentinel.Key) == depth
 			if isClosed {
-				t.releaseSentinel(&sentinel, depth, t.subtrees[depth])
-				state.addEntry(&sentinel)
+				closed = append(closed, sentinel)
 			}
 			return isClosed
 		})
+		state := t.subtrees[depth]
+		for i, sentinel := range closed {
+			t.releaseSentinel(&sentinel, depth, addSiblings(t.subtrees[depth], closed, i))
+			state.addEntry(&sentinel)
+		}
 		t.subtrees = t.subtrees[:depth]
 		if depth > 0 {
 			t.subtrees[depth-1].addChild(state)
 		}
 	}
+}
+
+// addSiblings returns directory with all of its sentinels except the one at ownIndex.
+func addSiblings(directory subtreeState, sentinels []Entry, ownIndex int) subtreeState {
+	for i := range sentinels {
+		if i != ownIndex {
+			directory.addEntry(&sentinels[i])
+		}
+	}
+	return directory
 }
 
 // releaseEarly makes the open sentinels wait for all other segments. They see only the entries listed so far.
@@ -104,14 +120,18 @@ func (t *sentinelTracker) releaseEarly() {
 	t.open = nil
 }
 
-// releaseSentinel withdraws and republishes a sentinel where its directory changes, and withholds it where that
-// directory stays incomplete.
+// releaseSentinel withdraws and republishes a sentinel where its directory changes, and withdraws and withholds it
+// where that directory stays incomplete.
 func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, directory subtreeState) {
 	if sentinel.Role == RoleAbsent { // Its deletion precedes the other changes of its directory.
 		t.addEntry(*sentinel, Stage{PublishLast: true, Depth: depth, IsWithdrawal: true}, nil)
 		return
 	}
-	withdrawnMask := directory.changedMask &^ (sentinel.OmitMask &^ sentinel.DeferMask)
+	withdrawnMask := directory.changedMask | directory.deferredMask
+	if directory.hasFailure {
+		withdrawnMask = t.destinationMask
+	}
+	withdrawnMask &^= sentinel.OmitMask &^ sentinel.DeferMask
 	if !sentinel.MayReplace {
 		withdrawnMask &^= sentinel.NeedMask | sentinel.DeferMask
 	}
@@ -120,6 +140,7 @@ func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, directory 
 		if sentinel.Failure == "" {
 			republishedMask := withdrawnMask &^ sentinel.DeferMask
 			withdrawal.RepublishedMask = republishedMask
+			withdrawal.Size, withdrawal.Kind, withdrawal.Checksum = sentinel.Size, sentinel.Kind, sentinel.Checksum
 			if t.keepsExisting {
 				withdrawal.RepublishedMask &^= sentinel.NeedMask // An object that appears there is another program's.
 			}

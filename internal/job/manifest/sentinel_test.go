@@ -62,7 +62,7 @@ func TestSentinelFollowsExactlyTheChangesBelowItsDirectory(t *testing.T) {
 					deferredMask |= other.DeferMask
 				}
 			}
-			require.Equal(t, changedMask&^sentinel.NeedMask, withdrawnMasks[sentinel.Key])
+			require.Equal(t, (changedMask|deferredMask)&^sentinel.NeedMask, withdrawnMasks[sentinel.Key])
 			require.Equal(t, (sentinel.NeedMask|changedMask)&^deferredMask, results[sentinel.Key].NeedMask)
 		}
 	})

@@ -268,3 +268,15 @@ func TestCompactionKeepsATombstoneWhileAnOlderRunRemains(t *testing.T) {
 		require.NotEqual(t, "job-0", jobID)
 	}
 }
+
+func TestRunWhoseStartTimeOverflowsIsIgnored(t *testing.T) {
+	destination := fakestore.New()
+	writeKeys(t, destination, newFileID(1, 0), "key")
+	name := receiptDirectory + "/9999999999999999999-000000-job-2.1/0000000000"
+	require.NoError(t, destination.WriteMetadata(t.Context(), name, Encode(nil)))
+	table, err := OpenTable(t.Context(), destination)
+	require.NoError(t, err)
+	start, err := table.GetNewestStart()
+	require.NoError(t, err)
+	require.EqualValues(t, 1, start)
+}

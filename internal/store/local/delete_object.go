@@ -34,10 +34,11 @@ func (w *Writer) removeVersion(deletion store.Deletion) error {
 		return fs.ErrNotExist
 	case err != nil:
 		return err
-	case object.Kind == store.KindDirectory:
-		return store.ErrChanged
 	}
 	prefix, name := splitKey(deletion.Key)
+	if object.Kind == store.KindDirectory {
+		return w.removeEmptyDirectory(parents.fd, prefix, name)
+	}
 	published := confinedPath{parents.fd, name}
 	var compared unix.Stat_t
 	if err := published.readStatus(&compared); err != nil {
@@ -53,6 +54,20 @@ func (w *Writer) removeVersion(deletion store.Deletion) error {
 		})
 	})
 	return cmp.Or(w.store.syncPath(w.store.resolvePath(prefix)), err)
+}
+
+// removeEmptyDirectory returns store.ErrChanged if the directory has entries.
+func (w *Writer) removeEmptyDirectory(parentFD int, prefix, name string) error {
+	if err := w.CheckFence(); err != nil {
+		return err
+	}
+	err := unix.Unlinkat(parentFD, name, unix.AT_REMOVEDIR)
+	if hasErrno(err, unix.ENOTEMPTY, unix.EEXIST, unix.EBUSY, unix.ENOTDIR) {
+		return store.ErrChanged
+	} else if err != nil {
+		return err
+	}
+	return ignoreMissing(w.store.syncPath(w.store.resolvePath(prefix)))
 }
 
 // removeComparedFile moves published to staged, which is in a writer's directory, and removes it there. No rename is

@@ -1,0 +1,10 @@
+# The receipts of directories were never retired
+
+- **Found by:** A model testing the product.
+- **Symptom:** `--delete` kept empty directories and bucket markers, a later file of that name always failed, and `verify` failed
+  on an exact copy.
+- **Cause:** `coversObject` excluded directories, because a listing omits one that has entries.
+- **Fix:** A directory counts as removed if the listing has no key at or below it. `--delete` removes it with `rmdir`, and forgets
+  the receipt of one that still has entries.
+- **Cost:** None.
+- **Test:** `TestDeleteRemovesDirectoriesThatWereDeliveredEmpty`.
