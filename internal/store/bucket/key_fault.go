@@ -50,7 +50,8 @@ func (r *objectReader) probeReads(ctx context.Context, key string) error {
 		return err
 	}
 	objects := slices.DeleteFunc(page.Objects, func(object store.Object) bool {
-		return object.Key == r.root.prefix+key || object.Size == 0 || object.Class == store.ClassOffline
+		otherKey := r.root.convertObject(object).Key
+		return otherKey == key || !isDataKey(otherKey) || object.Size == 0 || object.Class == store.ClassOffline
 	})
 	if len(objects) == 0 {
 		return store.ErrNotFound

@@ -6,6 +6,7 @@ import (
 	"path"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 )
 
 // UploadLister is implemented by a Client whose uploads are billed until somebody aborts them.
@@ -19,6 +20,20 @@ type UploadLister interface {
 func (u Upload) FormatRecordSuffix() string {
 	digest := checksum.HashObject([]byte(u.ID))
 	return fmt.Sprintf(".%x", digest[:12])
+}
+
+// deleteOwnFiles deletes the files in directory of ended, which is completed or aborted. It leaves the part records of
+// any other upload to abortOrphanedUploads.
+func (u *uploadRegistry) deleteOwnFiles(ctx context.Context, directory string, ended Upload) error {
+	_, hasOrphans := u.root.client.(UploadLister)
+	ownSuffix := ended.FormatRecordSuffix()
+	names := u.metadata.streamMetadataNames(directory)
+	return pipeline.RunEach(ctx, names, callConcurrency, func(ctx context.Context, name string) error {
+		if hasOrphans && path.Base(name) != recordName && path.Ext(name) != ownSuffix {
+			return nil
+		}
+		return u.metadata.deleteFile(ctx, name)
+	})
 }
 
 // abortOrphanedUploads aborts the uploads that the part records of a finished job name, so that an upload whose own

@@ -71,7 +71,7 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 	}
 	digest := checksum.CombineParts(digests)
 	var result store.PutResult
-	removeUpload := w.metadata.deleteDirectory
+	isConsumed := true
 	keepDuplicate := func(ctx context.Context, existing store.Object) {
 		if !w.mayBeDuplicate(existing, upload.Source) {
 			return
@@ -82,7 +82,7 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 			result.Err = incompleteErr
 		} else if w.isEqualCopy(ctx, existing, digest, shared.Attributes) {
 			result.Version = existing.Version
-			removeUpload = w.uploads.discardUpload
+			isConsumed = false
 		}
 	}
 	complete := func(ctx context.Context, precondition store.Version) (store.Version, error) {
@@ -103,9 +103,20 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 	if err = cmp.Or(err, result.Err); err != nil {
 		return "", checksum.Digest{}, err
 	}
-	return result.Version, digest, removeUpload(ctx, w.formatUploadDirectory(upload))
+	if !isConsumed {
+		return result.Version, digest, w.AbortUpload(ctx, upload)
+	}
+	return result.Version, digest, w.uploads.deleteOwnFiles(ctx, w.formatUploadDirectory(upload), shared)
 }
 
 func (w *writer) AbortUpload(ctx context.Context, upload store.Upload) error {
-	return w.uploads.discardUpload(ctx, w.formatUploadDirectory(upload))
+	directory := w.formatUploadDirectory(upload)
+	if _, hasOrphans := w.root.client.(UploadLister); !hasOrphans {
+		return w.uploads.discardUpload(ctx, directory)
+	}
+	shared, err := w.uploads.abortRecordedUpload(ctx, directory)
+	if err != nil {
+		return err
+	}
+	return w.uploads.deleteOwnFiles(ctx, directory, shared)
 }

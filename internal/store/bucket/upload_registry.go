@@ -92,13 +92,18 @@ func (u *uploadRegistry) joinUpload(ctx context.Context, directory string, uploa
 	return shared, err
 }
 
-// discardUpload aborts the provider's upload before it deletes the record, so an interrupted call can be repeated.
-func (u *uploadRegistry) discardUpload(ctx context.Context, directory string) error {
+// abortRecordedUpload returns the upload that it has aborted, which is zero if directory has no record.
+func (u *uploadRegistry) abortRecordedUpload(ctx context.Context, directory string) (Upload, error) {
 	shared, err := u.readUpload(ctx, directory)
 	if err == nil {
 		err = u.root.client.AbortUpload(ctx, shared)
 	}
-	if ignoreNotFound(err) != nil {
+	return shared, ignoreNotFound(err)
+}
+
+// discardUpload aborts the provider's upload before it deletes the record, so an interrupted call can be repeated.
+func (u *uploadRegistry) discardUpload(ctx context.Context, directory string) error {
+	if _, err := u.abortRecordedUpload(ctx, directory); err != nil {
 		return err
 	}
 	if uploader, isImplicit := u.root.client.(ImplicitUploader); isImplicit {
