@@ -553,8 +553,10 @@ type InspectedObject struct {
 	Failure string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	// With has_source_version: the receipt is of release c4617ce and lacks the version's revision.
 	NeedsReceipt bool `protobuf:"varint,8,opt,name=needs_receipt,json=needsReceipt,proto3" json:"needs_receipt,omitempty"`
-	// Set if a bucket's object is a copy of another source version: its store.Attributes.ComputeHash.
+	// Set if a bucket's object has no receipt of the source version: its store.Attributes.ComputeHash.
 	AttributesHash uint64 `protobuf:"fixed64,9,opt,name=attributes_hash,json=attributesHash,proto3" json:"attributes_hash,omitempty"`
+	// For a key without any receipt: those of its attributes that the source may lack although the copy is right.
+	OptionalAttributes map[string][]byte `protobuf:"bytes,34,rep,name=optional_attributes,json=optionalAttributes,proto3" json:"optional_attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The key has an object, of any content. Set only without a layout.
 	Exists bool `protobuf:"varint,30,opt,name=exists,proto3" json:"exists,omitempty"`
 	// That object is archived and has no receipt, but its metadata says that it is a copy of the source version.
@@ -659,6 +661,13 @@ func (x *InspectedObject) GetAttributesHash() uint64 {
 		return x.AttributesHash
 	}
 	return 0
+}
+
+func (x *InspectedObject) GetOptionalAttributes() map[string][]byte {
+	if x != nil {
+		return x.OptionalAttributes
+	}
+	return nil
 }
 
 func (x *InspectedObject) GetExists() bool {
@@ -983,7 +992,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.hopcopy.v1.InspectedObjectR\aobjects\x12\"\n" +
 	"\n" +
 	"free_bytes\x18\x0f \x01(\x03H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
-	"\v_free_bytes\"\xfc\x03\n" +
+	"\v_free_bytes\"\xa9\x05\n" +
 	"\x0fInspectedObject\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x18\n" +
@@ -993,11 +1002,15 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x16has_other_mode_or_time\x18\x06 \x01(\bR\x12hasOtherModeOrTime\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\x12#\n" +
 	"\rneeds_receipt\x18\b \x01(\bR\fneedsReceipt\x12'\n" +
-	"\x0fattributes_hash\x18\t \x01(\x06R\x0eattributesHash\x12\x16\n" +
+	"\x0fattributes_hash\x18\t \x01(\x06R\x0eattributesHash\x12d\n" +
+	"\x13optional_attributes\x18\" \x03(\v23.hopcopy.v1.InspectedObject.OptionalAttributesEntryR\x12optionalAttributes\x12\x16\n" +
 	"\x06exists\x18\x1e \x01(\bR\x06exists\x12(\n" +
 	"\x10is_archived_copy\x18\x1f \x01(\bR\x0eisArchivedCopy\x120\n" +
 	"\ahistory\x18  \x01(\v2\x16.hopcopy.v1.KeyHistoryR\ahistory\x12\x1e\n" +
-	"\vis_own_copy\x18! \x01(\bR\tisOwnCopy\"\xfe\x02\n" +
+	"\vis_own_copy\x18! \x01(\bR\tisOwnCopy\x1aE\n" +
+	"\x17OptionalAttributesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfe\x02\n" +
 	"\n" +
 	"KeyHistory\x12!\n" +
 	"\fis_delivered\x18\x01 \x01(\bR\visDelivered\x12$\n" +
@@ -1034,7 +1047,7 @@ func file_wire_compare_proto_rawDescGZIP() []byte {
 	return file_wire_compare_proto_rawDescData
 }
 
-var file_wire_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_wire_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_wire_compare_proto_goTypes = []any{
 	(*ListInventoryRequest)(nil),   // 0: hopcopy.v1.ListInventoryRequest
 	(*ListInventoryResponse)(nil),  // 1: hopcopy.v1.ListInventoryResponse
@@ -1048,20 +1061,22 @@ var file_wire_compare_proto_goTypes = []any{
 	(*OriginalGuard)(nil),          // 9: hopcopy.v1.OriginalGuard
 	(*StagedExtent)(nil),           // 10: hopcopy.v1.StagedExtent
 	nil,                            // 11: hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
-	nil,                            // 12: hopcopy.v1.OriginalGuard.ReplacedVersionsEntry
+	nil,                            // 12: hopcopy.v1.InspectedObject.OptionalAttributesEntry
+	nil,                            // 13: hopcopy.v1.OriginalGuard.ReplacedVersionsEntry
 }
 var file_wire_compare_proto_depIdxs = []int32{
 	11, // 0: hopcopy.v1.ListInventoryResponse.directory_modes:type_name -> hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
 	5,  // 1: hopcopy.v1.InspectObjectsRequest.layout:type_name -> hopcopy.v1.PartLayout
 	7,  // 2: hopcopy.v1.InspectObjectsResponse.objects:type_name -> hopcopy.v1.InspectedObject
 	10, // 3: hopcopy.v1.InspectedObject.staged_extents:type_name -> hopcopy.v1.StagedExtent
-	8,  // 4: hopcopy.v1.InspectedObject.history:type_name -> hopcopy.v1.KeyHistory
-	12, // 5: hopcopy.v1.OriginalGuard.replaced_versions:type_name -> hopcopy.v1.OriginalGuard.ReplacedVersionsEntry
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 4: hopcopy.v1.InspectedObject.optional_attributes:type_name -> hopcopy.v1.InspectedObject.OptionalAttributesEntry
+	8,  // 5: hopcopy.v1.InspectedObject.history:type_name -> hopcopy.v1.KeyHistory
+	13, // 6: hopcopy.v1.OriginalGuard.replaced_versions:type_name -> hopcopy.v1.OriginalGuard.ReplacedVersionsEntry
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_wire_compare_proto_init() }
@@ -1076,7 +1091,7 @@ func file_wire_compare_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_compare_proto_rawDesc), len(file_wire_compare_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

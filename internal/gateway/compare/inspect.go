@@ -141,9 +141,6 @@ func (r *InventoryServer) resolveChecksum(
 		if isTransfer && !inspected.result.HasSourceVersion {
 			return nil // The listing has compared this copy. Its checksum would make the source hash the whole object again.
 		}
-		if err := r.hashAttributes(ctx, inspected); err != nil {
-			return err
-		}
 	case inspected.entry.Role == manifest.RoleRange:
 		// While a range is open, the published object is an older version. Each range would hash all of it again.
 		return nil
@@ -153,6 +150,9 @@ func (r *InventoryServer) resolveChecksum(
 		} else if err != nil {
 			return err
 		}
+	}
+	if err := r.hashAttributes(ctx, inspected, stored); err != nil {
+		return err
 	}
 	needsDirectoryUpdate, err := r.needsDirectoryUpdate(ctx, inspected.published.ParentModes, inspected.entry.ParentModes)
 	if err != nil {
@@ -182,14 +182,17 @@ func (r *InventoryServer) recognizeCopy(ctx context.Context, inspected *inspecti
 	return err
 }
 
-// hashAttributes describes the copy of another source version, unless either is a file, which has no attributes.
-func (r *InventoryServer) hashAttributes(ctx context.Context, inspected *inspection) error {
+// hashAttributes describes a copy without a receipt of the source version, unless either is a file, which has none.
+func (r *InventoryServer) hashAttributes(ctx context.Context, inspected *inspection, stored *receipt.Receipt) error {
 	_, hasProvider := r.destination.(store.ProviderChecker)
 	if !hasProvider || inspected.entry.Mode != 0 || inspected.result.HasSourceVersion || inspected.isMissing {
 		return nil
 	}
 	attributes, err := r.destination.ReadRange(ctx, inspected.published, 0, nil)
 	inspected.result.AttributesHash = attributes.ComputeHash()
+	if stored.Key == "" {
+		inspected.result.OptionalAttributes = selectOptionalAttributes(attributes)
+	}
 	return err
 }
 

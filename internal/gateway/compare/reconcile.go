@@ -217,7 +217,7 @@ func (r *Reconciler) adoptEqualCopies(
 	for _, held := range holdings {
 		switch {
 		case !slices.Equal(held.Checksum, digest[:]) && !held.IsArchivedCopy:
-		case held.AttributesHash != 0 && attributes != nil && held.AttributesHash != attributes.ComputeHash():
+		case held.AttributesHash != 0 && attributes != nil && !hasEqualAttributes(held, r.hasher.objects, attributes):
 		case entry.Role == manifest.RoleRange,
 			current == duringListing && held.HasSourceVersion && !held.NeedsReceipt && !held.HasOtherModeOrTime:
 			entry.NeedMask &^= 1 << held.destinationIndex

@@ -46,6 +46,10 @@ func (d *maskDemand) addComparison(entry *Entry, readCount int64) {
 	d.addReceipt(entry)
 	if entry.Mode != 0 {
 		d.addModeTimeUpdate(entry)
+	} else { // Both sides read their attributes, which takes two requests for a copy in Cloud Storage.
+		d.ReadRequests++
+		d.RetrievalFee += int64(entry.Class.ComputeRetrievalFee(1, 1))
+		d.DestinationReadRequests += 2
 	}
 }
 

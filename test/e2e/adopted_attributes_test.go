@@ -1,0 +1,25 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCopyWithoutAReceiptIsAdoptedOnlyWithEqualMetadata(t *testing.T) {
+	f := newFixture(t)
+	source := f.startProxiedBucket("s3")
+	b := f.startProxiedBucket("az")
+	content := []byte("content")
+	for key, metadata := range map[string]map[string]string{
+		"equal": {"consent": "withdrawn"}, "other": {"consent": "granted"}, "missing": nil,
+		"extra": {"consent": "withdrawn", "sample": "B7"}, "rclone": {"consent": "withdrawn", "mtime": "1700000000"},
+	} {
+		require.NoError(t, source.direct.PutObject(f.ctx, "run/"+key, content, map[string]string{"consent": "withdrawn"}))
+		require.NoError(t, b.direct.PutObject(f.ctx, "copy/"+key, content, metadata))
+	}
+	job := f.copyLocations(0, source.formatLocation("run"), b.formatLocation("copy"))
+	require.Equal(t, map[string]string{
+		"equal": "adopted", "rclone": "adopted", "other": "copied", "missing": "copied", "extra": "copied",
+	}, f.getStatuses(job, 1))
+}
