@@ -71,6 +71,9 @@ func TestOnlyAnEndedJobCedesItsDestinationToAnotherSourceRegion(t *testing.T) {
 	t.Parallel()
 	f, removeThrottle := newThrottledFixture(t)
 	job := f.startJob()
+	f.waitUntil("the job has claimed its destination", func() bool {
+		return strings.Contains(f.runRclone("lsf", "--recursive", "gs:bucket"), "owner.json")
+	})
 	fetchDocument[any](f, 0, "cleanup", "--force")
 	removeThrottle()
 	f.runRclone("copy", f.joinPath("profile"), "gs:bucket/small")
