@@ -93,6 +93,7 @@ func NewSegmenter(layout Layout, emit func(Output) error) *Segmenter {
 	s.AllocateEntries = func(capacity int) []Entry { return make([]Entry, 0, capacity) }
 	s.demandBytes = map[uint32]int64{}
 	s.sentinels.addEntry = s.addStagedEntry
+	s.sentinels.emitFullSegments = s.emitFullSegments
 	return s
 }
 
@@ -128,11 +129,10 @@ func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
 	}
 	s.endsWithAbsence = entry.Role == RoleAbsent
 	isSentinel = isSentinel && (entry.Role != RoleAbsent || entry.DeletesCopies)
-	s.sentinels.leaveDirectories(CountSharedDirectories(s.lastKey, entry.Key) + 1)
-	isSplit := !isSentinel && s.spansSegments(&entry)
-	if isSentinel && len(s.sentinels.open) == maxOpenSentinelCount {
-		s.sentinels.releaseEarly()
+	if err := s.sentinels.leaveDirectories(CountSharedDirectories(s.lastKey, entry.Key) + 1); err != nil {
+		return err
 	}
+	isSplit := !isSentinel && s.spansSegments(&entry)
 	isHashedAlone := entry.GetHashMask() != 0 && entry.Size > s.computeTargetBytes()
 	if isSplit || isHashedAlone || entry.ReuseMask != 0 && !s.reused.acceptsReuse(&entry) {
 		if err := s.emitOpenSegments(isResumable); err != nil {
@@ -150,7 +150,7 @@ func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
 	case isSplit:
 		return s.emitSegments([]Output{{Segment: Segment{Entries: []Entry{buildCompletion(entry)}}}}, true)
 	case isSentinel:
-		s.sentinels.open = append(s.sentinels.open, entry)
+		s.sentinels.open.addSentinel(entry)
 	case entry.ReuseMask != 0:
 		s.reused.IsReuse = true
 		s.reusedBytes += entry.Size
@@ -158,10 +158,17 @@ func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
 	default:
 		s.appendEntry(&s.regular, &entry)
 	}
-	if !s.endsWithAbsence && s.hasFullSegment() {
-		return s.emitOpenSegments(true)
+	if s.endsWithAbsence {
+		return nil
 	}
-	return nil
+	return s.emitFullSegments()
+}
+
+func (s *Segmenter) emitFullSegments() error {
+	if !s.hasFullSegment() {
+		return nil
+	}
+	return s.emitOpenSegments(true)
 }
 
 func (s *Segmenter) hasFullSegment() bool {
@@ -230,7 +237,7 @@ func (s *Segmenter) isFull(open *openSegment) bool {
 	}
 	maxEntryCount := recordfile.MaxRecords
 	if open.PublishLast {
-		maxEntryCount -= maxOpenSentinelCount // The next key may release that many.
+		maxEntryCount -= 2 * maxOpenSentinelCount // The next key may release that many before the next check.
 	}
 	targetObjects := max(minSegmentObjects, int64(s.layout.ChunkBytes/chunkBytesPerObject),
 		(s.neededObjects+s.hashed.Objects)/growthDivisor)
@@ -245,12 +252,12 @@ func (s *Segmenter) isFull(open *openSegment) bool {
 
 // Flush ends the listing, and emits the remaining segments.
 func (s *Segmenter) Flush() error {
-	if s.hasFullSegment() {
-		if err := s.emitOpenSegments(true); err != nil {
-			return err
-		}
+	if err := s.emitFullSegments(); err != nil {
+		return err
 	}
-	s.sentinels.leaveDirectories(0)
+	if err := s.sentinels.leaveDirectories(0); err != nil {
+		return err
+	}
 	return s.emitOpenSegments(true)
 }
 

@@ -2,18 +2,13 @@ package manifest
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
-	"slices"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/varfield"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
-
-// maxOpenSentinelCount bounds the sentinels that a checkpoint carries. Beyond it, they wait for all other segments.
-const maxOpenSentinelCount = 64
 
 // subtreeState summarizes the entries that the listing has found below one directory.
 type subtreeState struct {
@@ -43,14 +38,15 @@ type sentinelTracker struct {
 	// subtrees has one element for each directory from the root to the parent of the last key.
 	subtrees       []subtreeState
 	failedPrefixes FailedPrefixes
-	// open is in key order.
-	open []Entry
+	open           openSentinels
 	// keepsExisting means that the job replaces no other content, so a destination of a NeedMask lacked the key.
 	keepsExisting bool
 	// destinationMask holds all destinations of the job.
 	destinationMask uint32
 	// addEntry receives each sentinel and withdrawal. firstSegment is nil unless a sentinel can precede other segments.
 	addEntry func(entry Entry, stage Stage, firstSegment *uint64)
+	// emitFullSegments bounds the open segments while many sentinels are released.
+	emitFullSegments func() error
 }
 
 // CountSharedDirectories returns the number of leading directories that two keys have in common.
@@ -76,48 +72,24 @@ func (t *sentinelTracker) enterDirectories(key string, segmentIndex uint64) {
 }
 
 // leaveDirectories closes all but the first keptCount directories, and releases their sentinels.
-func (t *sentinelTracker) leaveDirectories(keptCount int) {
+func (t *sentinelTracker) leaveDirectories(keptCount int) error {
 	for depth := len(t.subtrees) - 1; depth >= keptCount; depth-- {
-		var closed []Entry
-		t.open = slices.DeleteFunc(t.open, func(sentinel Entry) bool {
-			isClosed := computeSentinelDepth(sentinel.Key) == depth
-			if isClosed {
-				closed = append(closed, sentinel)
-			}
-			return isClosed
-		})
 		state := t.subtrees[depth]
-		for i, sentinel := range closed {
-			t.releaseSentinel(&sentinel, depth, addSiblings(t.subtrees[depth], closed, i))
-			state.addEntry(&sentinel)
+		err := t.open.closeDirectory(depth, func(sentinel *Entry, siblings subtreeState) {
+			directory := t.subtrees[depth]
+			directory.addChild(siblings)
+			t.releaseSentinel(sentinel, depth, directory)
+			state.addEntry(sentinel)
+		}, t.emitFullSegments)
+		if err != nil {
+			return err
 		}
 		t.subtrees = t.subtrees[:depth]
 		if depth > 0 {
 			t.subtrees[depth-1].addChild(state)
 		}
 	}
-}
-
-// addSiblings returns directory with all of its sentinels except the one at ownIndex.
-func addSiblings(directory subtreeState, sentinels []Entry, ownIndex int) subtreeState {
-	for i := range sentinels {
-		if i != ownIndex {
-			directory.addEntry(&sentinels[i])
-		}
-	}
-	return directory
-}
-
-// releaseEarly makes the open sentinels wait for all other segments. They see only the entries listed so far.
-func (t *sentinelTracker) releaseEarly() {
-	for i := range t.open {
-		var state subtreeState
-		for _, child := range t.subtrees[computeSentinelDepth(t.open[i].Key):] {
-			state.addChild(child)
-		}
-		t.releaseSentinel(&t.open[i], 0, state)
-	}
-	t.open = nil
+	return nil
 }
 
 // releaseSentinel withdraws and republishes a sentinel where its directory changes, and withdraws and withholds it
@@ -159,9 +131,7 @@ func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, directory 
 }
 
 func (t *sentinelTracker) saveCheckpoint(checkpoint *wire.ListCheckpoint) {
-	if len(t.open) > 0 {
-		checkpoint.OpenSentinels = EncodeSegment(Segment{Entries: t.open})
-	}
+	checkpoint.OpenSentinels = t.open.encodeCheckpoint()
 	checkpoint.SubtreeStates = t.failedPrefixes.encodePrefixes()
 	for _, state := range t.subtrees {
 		encoded := binary.AppendUvarint(checkpoint.SubtreeStates, state.firstSegment)
@@ -173,12 +143,8 @@ func (t *sentinelTracker) saveCheckpoint(checkpoint *wire.ListCheckpoint) {
 }
 
 func (t *sentinelTracker) restoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
-	if encoded := checkpoint.GetOpenSentinels(); len(encoded) > 0 {
-		segment, err := DecodeSegment(encoded)
-		if err != nil {
-			return fmt.Errorf("%w: the sentinels of the checkpoint: %w", ErrSegmentLost, err)
-		}
-		t.open = segment.Entries
+	if err := t.open.restoreCheckpoint(checkpoint.GetOpenSentinels()); err != nil {
+		return err
 	}
 	t.enterDirectories(string(checkpoint.GetLastKey()), 0)
 	// A directory that was closed before the checkpoint has no state, and reads as zeros.

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -78,4 +80,30 @@ func TestCheckpointCarriesTheOpenSentinels(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAllOfManySentinelsFollowAChangeAfterThem(t *testing.T) {
+	const sentinelCount = 2*recordfile.MaxRecords + 1
+	for changedMask := range uint32(2) {
+		var entries []Entry
+		for index := range sentinelCount {
+			entries = append(entries, Entry{Object: store.Object{Key: fmt.Sprintf("run/%05d", index), Size: 3}})
+		}
+		entries = append(entries, Entry{Object: store.Object{Key: "run/reads"}, NeedMask: changedMask})
+		counts := map[string]uint32{}
+		outputs := buildOutputs(t, directoryLayout, nil, entries)
+		for _, output := range outputs {
+			require.LessOrEqual(t, len(output.Entries), recordfile.MaxRecords)
+			for i := 0; output.PublishLast && i < len(output.Entries); i++ {
+				counts["withdrawn"] += output.Entries[i].RetireMask
+				counts["sent"] += output.Entries[i].NeedMask
+			}
+		}
+		expectedCount := changedMask * sentinelCount
+		require.Equal(t, map[string]uint32{"withdrawn": expectedCount, "sent": expectedCount}, counts)
+
+		index := slices.IndexFunc(outputs, func(output Output) bool { return output.Checkpoint != nil })
+		require.ErrorIs(t, NewSegmenter(directoryLayout, nil).RestoreCheckpoint(outputs[index].Checkpoint), ErrSegmentLost)
+		require.NoError(t, NewSegmenter(directoryLayout, nil).RestoreCheckpoint(outputs[len(outputs)-1].Checkpoint))
+	}
 }
