@@ -2,13 +2,48 @@ package source
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
+
+// lookupConcurrency bounds the concurrent requests of confirmAbsences.
+const lookupConcurrency = 64
+
+// confirmAbsences looks up each key of a source bucket whose copies are to be deleted, because a server's listing can
+// omit a key. If one exists, the job lists again.
+func confirmAbsences(ctx context.Context, source store.Store, entries []manifest.Entry) error {
+	if _, isBucket := source.(store.ProviderChecker); !isBucket {
+		return nil
+	}
+	var keys []string
+	for i := range entries {
+		// A server on a file system also finds a directory that has no marker.
+		if e := &entries[i]; e.DeletesCopies && e.RemovedMask&e.RetireMask != 0 && !strings.HasSuffix(e.Key, "/") {
+			keys = append(keys, e.Key)
+		}
+	}
+	return pipeline.RunEach(ctx, pipeline.StreamSlice(keys), lookupConcurrency,
+		func(ctx context.Context, key string) error {
+			object, err := source.Stat(ctx, key)
+			switch {
+			case errors.Is(err, store.ErrNotFound), err == nil && object.Kind == store.KindDirectory:
+				return nil
+			case err != nil:
+				return fmt.Errorf("confirm that the source lacks %q: %w", key, err)
+			}
+			return outcome.WithClass(outcome.StateLost, fmt.Errorf("the source has %q, which its listing lacks", key))
+		})
+}
 
 // retireReceipts has each destination apply its share of the segment's absent keys.
 // It precedes the segment's objects, of which one may take the name of a deleted file or directory.

@@ -86,6 +86,9 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResul
 			segment.Entries[entryIndex].RetireMask &^= keptMask
 		}
 	}
+	if err := confirmAbsences(dispatchCtx, t.stores.source, segment.Entries); err != nil {
+		return nil, err
+	}
 	if err := retireReceipts(dispatchCtx, t.source.destinations, t.task.GetIndex(), segment); err != nil {
 		return nil, err
 	}

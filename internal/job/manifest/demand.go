@@ -306,6 +306,12 @@ func (d *maskDemand) addRetirement(layout Layout, entry *Entry, isWithdrawal boo
 	} else if layout.HasPartRecords && entry.DeletesCopies {
 		d.WriteRequests++
 	}
+	if entry.DeletesCopies {
+		d.ReadRequests++ // The lookup in a source bucket.
+	}
+	if entry.DeletesCopies && layout.HasSourceCRCs {
+		d.WriteRequests++ // The listing that resolves that lookup under a grant for a prefix.
+	}
 	d.hasRetirements = true
 	d.hasDeletions = d.hasDeletions || isWithdrawal || entry.DeletesCopies
 }
