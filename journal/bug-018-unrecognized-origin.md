@@ -19,3 +19,23 @@
 - **Other triggers:** Later tests found a canceled copy-back whose intents lacked the flag, a `--server` client without an endpoint,
   and a first job that was canceled before any receipt. The fix covers them. The last one also showed that a bucket could not
   list its whole metadata directory, so its receipts counted as unreadable.
+
+## A second test of the fix
+
+A model that tested the first fix found these. Each has a test in `test/e2e/originals_test.go` or `internal/store/storetest`, except
+the crash, which was checked with that model's script only.
+
+| Find | Change |
+|---|---|
+| No receipt of a bucket source was read, so one without a marker was unprotected | A bucket lists its whole metadata directory |
+| A restored subdirectory made its parent's weekly job keep and refuse | The listing reads each nested root's sample, and ignores one that was only copied back |
+| `--delete` kept objects silently | The destination reports each case, and the listing warns |
+| A restore of a chain's middle made it an ordinary source | Its receipts keep `FlagFromCopy` beside `FlagCopiedBack` |
+| A followed link hid a copy | The link's directory becomes a nested root |
+| A chain refused to update what it had adopted | An object that is unchanged since the last job from this source is replaced, except in a recognized origin |
+| After a crash, a chain's own writes counted as adopted | Only an equal object that a conditional write has met does |
+| A conflict at one destination withheld the key from the others | The task then fails it at that destination only, after its egress is paid |
+| A chain dropped a whole mode update that added one bit, and no later job applied it | The update is restricted instead, and `FlagKeptMode` makes a job that may set the mode compare it |
+
+Two refusals remain as the cost of failing closed: an update after the chain's middle has moved, and one of an object that a
+canceled job wrote without a receipt. A bind mount of a part of a copy hides its receipts, and is not protected.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"io/fs"
 )
 
 // ModeTimeWriter is implemented by the Writer of a store that can change an object's permission bits and
@@ -33,3 +34,15 @@ func (o Object) HasModeAndTimeOf(source Object) bool {
 // FormatRootMarker names an empty metadata file, which states that hopcopy created the root and gave it these group and
 // other permission bits. While the root has those bits, a Writer removes any that the source's root lacks.
 func FormatRootMarker(mode byte) string { return fmt.Sprintf("root-mode-v1-%02o", mode) }
+
+// GroupAndOtherBits are the permission bits that decide who else can read an object.
+const GroupAndOtherBits fs.FileMode = 0o077
+
+// Restrict removes the bits that the same directory of existing lacks. It leaves the root, which a Writer only restricts.
+func (m DirectoryModes) Restrict(existing DirectoryModes) DirectoryModes {
+	modes := []byte(m)
+	for depth := 1; depth < min(len(modes), len(existing)); depth++ {
+		modes[depth] &= existing[depth]
+	}
+	return DirectoryModes(modes)
+}

@@ -293,9 +293,11 @@ type ListRemovedResponse struct {
 	// Each has the format of a manifest segment, and is not empty.
 	Segments [][]byte `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
 	// More objects may follow the last one.
-	IsTruncated   bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsTruncated bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// The job would delete one of the objects, if it did not count as an original.
+	HasKeptOriginals bool `protobuf:"varint,3,opt,name=has_kept_originals,json=hasKeptOriginals,proto3" json:"has_kept_originals,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListRemovedResponse) Reset() {
@@ -338,6 +340,13 @@ func (x *ListRemovedResponse) GetSegments() [][]byte {
 func (x *ListRemovedResponse) GetIsTruncated() bool {
 	if x != nil {
 		return x.IsTruncated
+	}
+	return false
+}
+
+func (x *ListRemovedResponse) GetHasKeptOriginals() bool {
+	if x != nil {
+		return x.HasKeptOriginals
 	}
 	return false
 }
@@ -551,7 +560,8 @@ type InspectedObject struct {
 	HasOtherModeOrTime bool `protobuf:"varint,6,opt,name=has_other_mode_or_time,json=hasOtherModeOrTime,proto3" json:"has_other_mode_or_time,omitempty"`
 	// Set only for a check_only request.
 	Failure string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
-	// With has_source_version: the receipt is of release c4617ce and lacks the version's revision.
+	// With has_source_version: the receipt is of release c4617ce and lacks the version's revision, or has
+	// receipt.FlagKeptMode, which this job clears.
 	NeedsReceipt bool `protobuf:"varint,8,opt,name=needs_receipt,json=needsReceipt,proto3" json:"needs_receipt,omitempty"`
 	// Set if a bucket's object has no receipt of the source version: its store.Attributes.ComputeHash.
 	AttributesHash uint64 `protobuf:"fixed64,9,opt,name=attributes_hash,json=attributesHash,proto3" json:"attributes_hash,omitempty"`
@@ -713,13 +723,16 @@ type KeyHistory struct {
 	IsFromSource bool `protobuf:"varint,5,opt,name=is_from_source,json=isFromSource,proto3" json:"is_from_source,omitempty"`
 	// The object has the content that a job from this source, or of release c4617ce, has written.
 	IsUneditedWrite bool `protobuf:"varint,6,opt,name=is_unedited_write,json=isUneditedWrite,proto3" json:"is_unedited_write,omitempty"`
-	// The entry, or one of its directories below the root, has a permission bit that the object's lacks.
-	LacksPermissions bool `protobuf:"varint,7,opt,name=lacks_permissions,json=lacksPermissions,proto3" json:"lacks_permissions,omitempty"`
+	// The receipt describes a copy from another source, or an object that may be one.
+	HoldsCopy bool `protobuf:"varint,7,opt,name=holds_copy,json=holdsCopy,proto3" json:"holds_copy,omitempty"`
 	// The receipt's source version.
 	SourceVersion []byte `protobuf:"bytes,8,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
 	// The checksum and time of a receipt from this source.
-	Checksum      []byte `protobuf:"bytes,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	UnixSeconds   int64  `protobuf:"varint,10,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	Checksum    []byte `protobuf:"bytes,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	UnixSeconds int64  `protobuf:"varint,10,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	// The permission bits of the object, and the group and other bits of each directory from the root to its parent.
+	Mode          uint32 `protobuf:"varint,11,opt,name=mode,proto3" json:"mode,omitempty"`
+	ParentModes   []byte `protobuf:"bytes,12,opt,name=parent_modes,json=parentModes,proto3" json:"parent_modes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,9 +809,9 @@ func (x *KeyHistory) GetIsUneditedWrite() bool {
 	return false
 }
 
-func (x *KeyHistory) GetLacksPermissions() bool {
+func (x *KeyHistory) GetHoldsCopy() bool {
 	if x != nil {
-		return x.LacksPermissions
+		return x.HoldsCopy
 	}
 	return false
 }
@@ -824,10 +837,24 @@ func (x *KeyHistory) GetUnixSeconds() int64 {
 	return 0
 }
 
+func (x *KeyHistory) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *KeyHistory) GetParentModes() []byte {
+	if x != nil {
+		return x.ParentModes
+	}
+	return nil
+}
+
 // An OriginalGuard accompanies the publication of a key that a destination may hold the original of.
 type OriginalGuard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The destinations whose receipt gets receipt.FlagCopiedBack, or else receipt.FlagFromCopy.
+	// The destinations whose receipt gets receipt.FlagCopiedBack, and receipt.FlagFromCopy.
 	CopiedBackMask uint32 `protobuf:"varint,1,opt,name=copied_back_mask,json=copiedBackMask,proto3" json:"copied_back_mask,omitempty"`
 	FromCopyMask   uint32 `protobuf:"varint,2,opt,name=from_copy_mask,json=fromCopyMask,proto3" json:"from_copy_mask,omitempty"`
 	// By destination index, the version that may be replaced. At the others of those destinations, the key must be absent.
@@ -970,10 +997,11 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x04salt\x18\x03 \x01(\x06R\x04salt\x12\x1d\n" +
 	"\n" +
 	"key_hashes\x18\x04 \x03(\x06R\tkeyHashes\x123\n" +
-	"\x15includes_unattributed\x18\x05 \x01(\bR\x14includesUnattributed\"T\n" +
+	"\x15includes_unattributed\x18\x05 \x01(\bR\x14includesUnattributed\"\x82\x01\n" +
 	"\x13ListRemovedResponse\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\x12!\n" +
-	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"\xa3\x01\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12,\n" +
+	"\x12has_kept_originals\x18\x03 \x01(\bR\x10hasKeptOriginals\"\xa3\x01\n" +
 	"\x15InspectObjectsRequest\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12.\n" +
 	"\x06layout\x18\x02 \x01(\v2\x16.hopcopy.v1.PartLayoutR\x06layout\x12\x1d\n" +
@@ -1010,7 +1038,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\vis_own_copy\x18! \x01(\bR\tisOwnCopy\x1aE\n" +
 	"\x17OptionalAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfe\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xa7\x03\n" +
 	"\n" +
 	"KeyHistory\x12!\n" +
 	"\fis_delivered\x18\x01 \x01(\bR\visDelivered\x12$\n" +
@@ -1018,12 +1046,15 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x0fmatches_receipt\x18\x03 \x01(\bR\x0ematchesReceipt\x12\x19\n" +
 	"\bis_newer\x18\x04 \x01(\bR\aisNewer\x12$\n" +
 	"\x0eis_from_source\x18\x05 \x01(\bR\fisFromSource\x12*\n" +
-	"\x11is_unedited_write\x18\x06 \x01(\bR\x0fisUneditedWrite\x12+\n" +
-	"\x11lacks_permissions\x18\a \x01(\bR\x10lacksPermissions\x12%\n" +
+	"\x11is_unedited_write\x18\x06 \x01(\bR\x0fisUneditedWrite\x12\x1d\n" +
+	"\n" +
+	"holds_copy\x18\a \x01(\bR\tholdsCopy\x12%\n" +
 	"\x0esource_version\x18\b \x01(\fR\rsourceVersion\x12\x1a\n" +
 	"\bchecksum\x18\t \x01(\fR\bchecksum\x12!\n" +
 	"\funix_seconds\x18\n" +
-	" \x01(\x03R\vunixSeconds\"\x82\x02\n" +
+	" \x01(\x03R\vunixSeconds\x12\x12\n" +
+	"\x04mode\x18\v \x01(\rR\x04mode\x12!\n" +
+	"\fparent_modes\x18\f \x01(\fR\vparentModes\"\x82\x02\n" +
 	"\rOriginalGuard\x12(\n" +
 	"\x10copied_back_mask\x18\x01 \x01(\rR\x0ecopiedBackMask\x12$\n" +
 	"\x0efrom_copy_mask\x18\x02 \x01(\rR\ffromCopyMask\x12\\\n" +

@@ -193,6 +193,70 @@ func TestCopyingBackKeepsAnOriginalThatWasRestoredToItsFirstContent(t *testing.T
 	requireContent(t, "old", f.source, "run/first")
 }
 
+func TestChainUpdatesAnAdoptedFileBesideAConflictAtAnotherDestination(t *testing.T) {
+	f := newFixture(t)
+	original, copied := f.copyOriginals()
+	seeded, edited := f.destinations[1], filepath.Join(t.TempDir(), "edited")
+	require.NoError(t, os.CopyFS(seeded, os.DirFS(f.source)))
+	chain := []string{copied, sourceRegion + "=" + seeded, destinationRegions[0] + "=" + edited}
+	f.copyLocations(0, chain...)
+	require.NoError(t, os.WriteFile(filepath.Join(edited, "run/first"), []byte("partner"), 0))
+	f.writeSourceFile("run/first", []byte("new"))
+	f.copyLocations(0, original, copied)
+	require.Contains(t, f.copyLocations(1, chain...).Reason, "--existing revert")
+	requireContent(t, "new", seeded, "run/first")
+	requireContent(t, "partner", edited, "run/first")
+}
+
+func TestChainRemovesPermissionsAndAddsThemOnlyWithRevert(t *testing.T) {
+	f := newFixture(t)
+	original, copied := f.copyOriginals()
+	third := sourceRegion + "=" + f.destinations[1]
+	f.copyLocations(0, copied, third)
+	require.NoError(t, os.Chmod(filepath.Join(f.source, "run/first"), 0o710))
+	f.copyLocations(0, original, copied)
+	f.copyLocations(0, copied, third)
+	requirePermissions(t, 0o700, f.destinations[1], "run/first")
+	f.copyLocations(0, copied, third, "--existing", "revert")
+	requirePermissions(t, 0o710, f.destinations[1], "run/first")
+}
+
+func TestRestoredSubdirectoryStaysAnOrdinarySource(t *testing.T) {
+	f := newFixture(t)
+	original, copied := f.copyOriginals()
+	require.NoError(t, os.Remove(filepath.Join(f.source, "run/first")))
+	f.copyLocations(0, copied+"/run", original+"/run")
+	f.writeSourceKeys("run/added")
+	f.copyLocations(0, original, copied)
+	require.NoError(t, os.Remove(filepath.Join(f.source, "run/added")))
+	f.copyLocations(0, original, copied, "--delete")
+	require.NoFileExists(t, filepath.Join(f.destinations[0], "run/added"))
+}
+
+func TestRestoredCopyStaysACopy(t *testing.T) {
+	f := newFixture(t)
+	_, copied := f.copyOriginals()
+	backup := sourceRegion + "=" + f.destinations[1]
+	f.copyLocations(0, copied, backup)
+	require.NoError(t, os.Remove(filepath.Join(f.destinations[0], "run/third")))
+	f.copyLocations(0, backup, copied)
+	require.NoError(t, os.Rename(f.source, f.source+"-renamed"))
+	f.source += "-renamed"
+	f.writeSourceFile("run/first", []byte("new"))
+	f.copyLocations(1, copied, sourceRegion+"="+f.source)
+	requireContent(t, "new", f.source, "run/first")
+}
+
+func TestLinkIntoACopyKeepsTheOriginals(t *testing.T) {
+	f := newFixture(t)
+	original, _ := f.copyOriginals()
+	project := t.TempDir()
+	require.NoError(t, os.Symlink(filepath.Join(f.destinations[0], "run"), filepath.Join(project, "run")))
+	f.writeSourceFile("run/first", []byte("new"))
+	f.copyLocations(1, sourceRegion+"="+project, original, "--copy-links")
+	requireContent(t, "new", f.source, "run/first")
+}
+
 func TestExistingSkipKeepsTheModeOfAnotherProgramsEqualFile(t *testing.T) {
 	f := newFixture(t)
 	f.destinations = f.destinations[:1]
@@ -202,4 +266,7 @@ func TestExistingSkipKeepsTheModeOfAnotherProgramsEqualFile(t *testing.T) {
 	f.runCopy(0, "--max-cost", "1", "--existing", "skip")
 	requirePermissions(t, 0o600, f.destinations[0], "forms/consent")
 	requirePermissions(t, 0o700, f.destinations[0], "forms")
+	require.NoError(t, os.Chmod(filepath.Join(f.destinations[0], "forms"), 0o755))
+	f.runCopy(0, "--max-cost", "1")
+	requirePermissions(t, 0o644, f.destinations[0], "forms/consent")
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -172,6 +173,8 @@ func TestCopyOfACopyIsRepairedAndDeletedOnlyWithRevert(t *testing.T) {
 			require.Regexp(t, `^1 of 2 objects failed.*--existing revert`, refused.Reason)
 			requireContent(t, "damaged", f.destinations[1], "run/first")
 			require.FileExists(t, filepath.Join(f.destinations[1], "run/third"))
+			status := fetchDocument[struct{ Warnings any }](f, 0, "job", "status", refused.ID)
+			require.Contains(t, fmt.Sprint(status.Warnings), "--delete keeps objects at destination 1")
 			f.copyLocations(0, copied, third, "--delete", "--existing", "revert")
 			requireContent(t, "old", f.destinations[1], "run/first")
 			require.NoFileExists(t, filepath.Join(f.destinations[1], "run/third"))

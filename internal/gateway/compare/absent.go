@@ -2,6 +2,7 @@ package compare
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -24,6 +25,8 @@ type absentMerger struct {
 	// needed is the next entry that the previous pass had to copy. Its key is empty after the last one.
 	needed     manifest.Entry
 	nextNeeded func() (manifest.Entry, error, bool)
+	// hasWarned means that reportKeptOriginals has done so.
+	hasWarned bool
 }
 
 func (c *Config) addAbsentKeys(ranges pipeline.Stream[*keyRange]) pipeline.Stream[[]manifest.Entry] {
@@ -40,7 +43,19 @@ func (c *Config) addAbsentKeys(ranges pipeline.Stream[*keyRange]) pipeline.Strea
 			return err
 		}
 		m.failedPrefixes = manifest.ReadFailedPrefixes(c.Checkpoint)
-		return ranges(ctx, func(matched *keyRange) error { return m.mergeRange(ctx, matched) })
+		return ranges(ctx, func(matched *keyRange) error {
+			defer m.reportKeptOriginals(matched)
+			return m.mergeRange(ctx, matched)
+		})
+	}
+}
+
+func (m *absentMerger) reportKeptOriginals(matched *keyRange) {
+	index := slices.IndexFunc(matched.surpluses, func(s surplus) bool { return s.hasKeptOriginals })
+	if index >= 0 && !m.hasWarned && m.Warn != nil {
+		m.hasWarned = true
+		m.Warn(fmt.Sprintf("--delete keeps objects at destination %d that may be originals, because they came from a copy; "+
+			"if they are not, add --existing revert", index+1))
 	}
 }
 

@@ -31,6 +31,7 @@ func (c *Config) refuseLinksIntoDestinations(ranges pipeline.Stream[*keyRange]) 
 			jobID:        c.JobID,
 			followsLinks: c.selection.GetCopyLinks(),
 			visited:      map[string]bool{},
+			copies:       c.newLinkedCopyFinder(root),
 		}
 		for i := range matched.entries {
 			if err := checker.checkKey(ctx, matched.entries[i].Key); err != nil {
@@ -49,6 +50,7 @@ type linkChecker struct {
 	lastParent string
 	// visited holds the resolved paths that have no such record.
 	visited map[string]bool
+	copies  *linkedCopyFinder
 }
 
 // resolveKey returns the path to check for key, or "" if that is checked or cannot be resolved. The listing or the
@@ -74,7 +76,8 @@ func (c *linkChecker) isOrdinaryFile(key string) bool {
 }
 
 func (c *linkChecker) checkKey(ctx context.Context, key string) error {
-	for resolved := c.resolveKey(key); resolved != "" && !c.visited[resolved]; resolved = filepath.Dir(resolved) {
+	target := c.resolveKey(key)
+	for resolved := target; resolved != "" && !c.visited[resolved]; resolved = filepath.Dir(resolved) {
 		c.visited[resolved] = true
 		if c.isOwnDestination(ctx, resolved) {
 			return outcome.WithClass(outcome.Fatal, fmt.Errorf("source key %q is reached through a mount or a symbolic "+
@@ -85,7 +88,10 @@ func (c *linkChecker) checkKey(ctx context.Context, key string) error {
 				fmt.Errorf("source key %q is among the files of the work store; exclude it with --exclude", key))
 		}
 	}
-	return ctx.Err()
+	if target == "" || !c.followsLinks {
+		return ctx.Err()
+	}
+	return c.copies.addKey(ctx, key, target)
 }
 
 // hasOwnSpendMarks recognizes the metadata directory of the work store, which holds the keys of other jobs' objects.

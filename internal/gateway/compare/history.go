@@ -5,7 +5,6 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
-	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -44,9 +43,9 @@ func (r *InventoryServer) inspectHistory(
 	if history.IsDelivered && history.IsFromSource {
 		return nil
 	}
-	if history.IsDelivered {
-		history.SourceVersion = []byte(stored.SourceVersion)
-	} else if history.IsFromSource {
+	history.SourceVersion = []byte(stored.SourceVersion)
+	history.HoldsCopy = history.IsDelivered || stored.Flags&receipt.FlagFromCopy != 0
+	if history.IsFromSource {
 		history.Checksum = stored.Checksum[:]
 		history.UnixSeconds = stored.UnixSeconds
 	}
@@ -58,7 +57,8 @@ func (r *InventoryServer) inspectHistory(
 	result.Version = []byte(object.Version)
 	history.MatchesReceipt = stored.MatchesObject(object)
 	history.IsNewer = object.ModTime.After(entry.ModTime)
-	history.LacksPermissions = lacksPermissions(object, entry.Object)
+	history.Mode = uint32(object.Mode)
+	history.ParentModes = []byte(object.ParentModes)
 	isOwnWrite := stored.Key != "" && stored.IsWrittenByJob() && (history.IsFromSource || stored.SourceID == "")
 	history.IsUneditedWrite = isOwnWrite && history.MatchesReceipt
 	// A fence or a new hard link changes only the version.
@@ -69,13 +69,4 @@ func (r *InventoryServer) inspectHistory(
 		return err
 	}
 	return nil
-}
-
-func lacksPermissions(published, source store.Object) bool {
-	for depth := 1; depth < min(len(published.ParentModes), len(source.ParentModes)); depth++ {
-		if source.ParentModes[depth]&^published.ParentModes[depth] != 0 {
-			return true
-		}
-	}
-	return source.Mode&^published.Mode != 0
 }

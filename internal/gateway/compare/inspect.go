@@ -138,6 +138,7 @@ func (r *InventoryServer) resolveChecksum(
 		recorded := getCurrentSourceVersion(stored)
 		inspected.result.NeedsReceipt = inspected.entry.Version.Extends(recorded)
 		inspected.result.HasSourceVersion = inspected.result.NeedsReceipt || recorded == inspected.entry.Version
+		inspected.result.NeedsReceipt = inspected.result.NeedsReceipt || r.policy.needsModeCheck(stored)
 		if isTransfer && !inspected.result.HasSourceVersion {
 			return nil // The listing has compared this copy. Its checksum would make the source hash the whole object again.
 		}

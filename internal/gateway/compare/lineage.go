@@ -3,6 +3,8 @@ package compare
 import (
 	"bytes"
 	"fmt"
+	"io/fs"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -33,7 +35,7 @@ func (l *lineage) selectFlag(evidence copyEvidence, isOrigin, isUnattributedOrig
 		return 0
 	case isOrigin, isUnattributedOrigin && l.isUnattributed() && l.isUndelivered():
 		return receipt.FlagCopiedBack
-	case l.sourceReceipt.Flags&receipt.FlagCopiedBack != 0:
+	case l.sourceReceipt.Flags&receipt.OriginalFlags == receipt.FlagCopiedBack && evidence != evidenceStrong:
 		return 0
 	case l.sourceReceipt.Key != "", evidence == evidenceStrong,
 		evidence == evidenceWeak && l.isUndelivered() && len(l.held.GetVersion()) > 0:
@@ -80,18 +82,41 @@ func (l *lineage) isUneditedCopy() bool {
 
 // isReplaceableByVersion reports whether the versions show that only the entry has changed since the last job in either
 // direction. An unedited copy differs from its own original only if it is older or corrupt. It may be newer than what
-// an earlier job from this source has written.
+// an earlier job from this source has written, or has adopted in a chain.
 func (l *lineage) isReplaceableByVersion() bool {
 	history := l.held.GetHistory()
 	isUneditedWrite := history.GetIsUneditedWrite() && !l.namesDestination
 	if l.isUneditedCopy() {
-		return isUneditedWrite && !l.isUnattributed() && l.sourceReceipt.DestinationVersion != ""
+		return (isUneditedWrite || l.isUnchangedInChain()) && !l.isUnattributed() && l.sourceReceipt.DestinationVersion != ""
 	}
 	if isUneditedWrite || history.GetIsFromSource() && history.GetMatchesReceipt() {
 		return true
 	}
 	// On S3, restored content has its earlier version again. The times of receipts in one second do not order them.
 	return l.hasCopiedVersion() && (!l.isSuperseded() || history.GetUnixSeconds() == l.sourceReceipt.UnixSeconds)
+}
+
+// isUnchangedInChain reports whether a destination that is no known origin has what the last job from this source left.
+func (l *lineage) isUnchangedInChain() bool {
+	history := l.held.GetHistory()
+	return l.flag == receipt.FlagFromCopy && history.GetIsFromSource() && history.GetMatchesReceipt()
+}
+
+// buildModeUpdate returns the mode and time that the entry may give its equal original, or nil if it may change neither.
+// It adds no group or other permission. If the entry has not changed since the last job, only its directories may have.
+func (l *lineage) buildModeUpdate() *store.Object {
+	history := l.held.GetHistory()
+	if !l.isUnchangedInChain() && (l.flag != receipt.FlagFromCopy || !history.GetIsUneditedWrite()) {
+		return nil
+	}
+	update := l.entry.Object
+	update.Mode &^= store.GroupAndOtherBits &^ fs.FileMode(history.GetMode())
+	update.ParentModes = update.ParentModes.Restrict(store.DirectoryModes(history.GetParentModes()))
+	if update.Kind != store.KindDirectory && update.Version == store.Version(history.GetSourceVersion()) {
+		update.Mode = 0
+		update.ModTime = time.Time{}
+	}
+	return &update
 }
 
 // isSuperseded reports whether a job may have copied other content back since the source's receipt was written.

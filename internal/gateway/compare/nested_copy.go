@@ -1,7 +1,6 @@
 package compare
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,17 +25,4 @@ func (c *Config) reportUnfinishedCopy(key string) {
 	if directory, isOwnerRecord := strings.CutSuffix(key, "/"+receipt.OwnerPath); isOwnerRecord && c.Warn != nil {
 		c.Warn(fmt.Sprintf("%q in the source is the destination of an unfinished job, so it may be incomplete", directory))
 	}
-}
-
-// reportKeptOriginals warns if the job has --delete, and its source has deliveries. finder may be nil.
-func (c *Config) reportKeptOriginals(ctx context.Context, finder *OriginalFinder) error {
-	if finder == nil || !c.DeletesRemoved || c.Warn == nil {
-		return nil
-	}
-	roots, err := finder.getRoots(ctx)
-	if slices.ContainsFunc(roots, func(root *copyRoot) bool { return root.evidence == evidenceStrong }) {
-		c.Warn("the source is itself a copy, so --delete keeps the objects that may be its originals; " +
-			"if the destination holds none, add --existing revert")
-	}
-	return err
 }

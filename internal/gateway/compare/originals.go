@@ -45,19 +45,30 @@ func NewOriginalFinder(spec *hopcopyv1.JobSpec, source store.Store,
 type Originals struct {
 	// Guards accompany the publication of the entries.
 	Guards map[int]*wire.OriginalGuard
-	// KeptMasks holds the destinations whose object gets no mode or time update, and is not withdrawn.
+	// KeptMasks holds the destinations whose sentinel is not withdrawn.
 	KeptMasks map[int]uint32
+	// modeUpdates holds the result of lineage.buildModeUpdate, by entry index and destination index.
+	modeUpdates map[[2]int]*store.Object
+}
+
+// GetModeUpdate returns the mode and time that an adopted object gets from the entry at entryIndex, which describes
+// source. It returns nil if the object must keep its own.
+func (o Originals) GetModeUpdate(entryIndex, destinationIndex int, source *store.Object) *store.Object {
+	if update, isOriginal := o.modeUpdates[[2]int{entryIndex, destinationIndex}]; isOriginal {
+		return update
+	}
+	return source
 }
 
 // GetOriginalFlags returns the receipt.OriginalFlags that guard, which may be nil, gives a destination's receipt.
-func GetOriginalFlags(guard *wire.OriginalGuard, destinationIndex int) receipt.Flags {
-	switch {
-	case guard.GetCopiedBackMask()&(1<<destinationIndex) != 0:
-		return receipt.FlagCopiedBack
-	case guard.GetFromCopyMask()&(1<<destinationIndex) != 0:
-		return receipt.FlagFromCopy
+func GetOriginalFlags(guard *wire.OriginalGuard, destinationIndex int) (flags receipt.Flags) {
+	if guard.GetCopiedBackMask()&(1<<destinationIndex) != 0 {
+		flags |= receipt.FlagCopiedBack
 	}
-	return 0
+	if guard.GetFromCopyMask()&(1<<destinationIndex) != 0 {
+		flags |= receipt.FlagFromCopy
+	}
+	return flags
 }
 
 // FindOriginals compares the segment with the present state of the destinations, which may be newer than the listing.
@@ -75,7 +86,7 @@ func (f *OriginalFinder) FindOriginals(ctx context.Context, nested *NestedRoots,
 	if err != nil {
 		return Originals{}, err
 	}
-	found := Originals{Guards: map[int]*wire.OriginalGuard{}, KeptMasks: map[int]uint32{}}
+	found := Originals{map[int]*wire.OriginalGuard{}, map[int]uint32{}, map[[2]int]*store.Object{}}
 	existing := f.spec.GetSelection().GetExisting()
 	for i := range lineages {
 		found.addLineage(&lineages[i], existing == hopcopyv1.ExistingPolicy_EXISTING_POLICY_REVERT)
@@ -103,25 +114,28 @@ func (o Originals) addLineage(l *lineage, isRevert bool) {
 		guard = &wire.OriginalGuard{ReplacedVersions: map[uint32][]byte{}}
 		o.Guards[l.entryIndex] = guard
 	}
+	history := l.held.GetHistory()
 	isCopiedBack := l.flag == receipt.FlagCopiedBack
-	if isCopiedBack {
-		guard.CopiedBackMask |= mask
-	} else {
+	// A restore does not turn the middle of a chain into an ordinary source.
+	if isCopiedBack && history.GetHoldsCopy() || !isCopiedBack && guard.CopiedBackMask&mask == 0 {
 		guard.FromCopyMask |= mask
 	}
-	history := l.held.GetHistory()
-	var mayChange bool
-	if l.entry.Role == manifest.RoleAbsent {
-		mayChange = !isCopiedBack && (isRevert || history.GetIsUneditedWrite() || len(l.held.GetVersion()) == 0)
-	} else {
-		mayChange = isRevert || !isCopiedBack && history.GetIsUneditedWrite() && !history.GetLacksPermissions()
+	if isCopiedBack {
+		guard.CopiedBackMask |= mask
 	}
-	if !mayChange {
-		o.KeptMasks[l.entryIndex] |= mask
+	position := [2]int{l.entryIndex, l.destinationIndex}
+	switch earlier, hasEarlier := o.modeUpdates[position]; {
+	case l.entry.Role == manifest.RoleAbsent:
+		if isCopiedBack || !isRevert && !history.GetIsUneditedWrite() && len(l.held.GetVersion()) > 0 {
+			o.KeptMasks[l.entryIndex] |= mask
+		}
+	case !isRevert && (!hasEarlier || earlier != nil):
+		o.modeUpdates[position] = l.buildModeUpdate()
 	}
 }
 
-// protectOriginals fails each entry that would replace an edited original.
+// protectOriginals fails each entry that would replace an edited original. If another destination needs the entry, it
+// leaves that to the task, which fails it at one destination only.
 func (f *OriginalFinder) protectOriginals(ctx context.Context, nested *NestedRoots, entries []manifest.Entry) error {
 	getMask := func(entry *manifest.Entry) uint32 { return entry.ExistingMask & entry.NeedMask }
 	lineages, err := f.listLineages(ctx, nested, entries, getMask)
@@ -129,8 +143,12 @@ func (f *OriginalFinder) protectOriginals(ctx context.Context, nested *NestedRoo
 		return err
 	}
 	conflicts, err := f.selectConflicts(ctx, lineages)
+	conflictMasks := map[int]uint32{}
 	for _, l := range conflicts {
-		l.entry.SetFailure(l.describeConflict())
+		conflictMasks[l.entryIndex] |= 1 << l.destinationIndex
+		if l.entry.Failure == "" && (l.entry.NeedMask&^conflictMasks[l.entryIndex] == 0 || f.spec.GetDryRun()) {
+			l.entry.SetFailure(l.describeConflict())
+		}
 	}
 	return err
 }
@@ -209,16 +227,20 @@ func (f *OriginalFinder) listLineages(ctx context.Context, nested *NestedRoots, 
 		return nil, err
 	}
 	query := lineageQuery{f, entries, getMask}
-	// The receipts of a nested root are not read.
-	if lineages, err = query.traceRoot(ctx, &copyRoot{evidence: evidenceStrong}, nestedIndexes); err != nil {
-		return nil, err
+	for _, evidence := range []copyEvidence{evidenceWeak, evidenceStrong} {
+		// Only the listing has read the receipts of a nested root.
+		traced, err := query.traceRoot(ctx, &copyRoot{evidence: evidence}, nestedIndexes[evidence])
+		if err != nil {
+			return nil, err
+		}
+		lineages = append(lineages, traced...)
 	}
 	for _, root := range roots {
 		traced, err := query.traceRoot(ctx, root, entryIndexes)
 		if err != nil {
 			return nil, err
 		}
-		lineages = append(lineages, traced...)
+		lineages = append(traced, lineages...) // A root that recognizes the origin precedes a nested one.
 	}
 	return lineages, nil
 }

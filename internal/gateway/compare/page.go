@@ -56,6 +56,9 @@ func (b *pageBuilder) addObject(ctx context.Context, object *store.Object) error
 	var sourceVersion store.Version
 	if b.current.MatchesObject(*object) {
 		sourceVersion = getCurrentSourceVersion(&b.current)
+		if sourceVersion != "" && b.policy.needsModeCheck(&b.current) {
+			sourceVersion += " with another mode" // No source object has this version, so the listing inspects the key.
+		}
 		if b.policy.KeepsExisting && (!b.current.IsCopyFrom(b.policy.SourceID) || !b.current.IsWrittenByJob()) {
 			markNextImmutable(b.page)
 		}

@@ -75,6 +75,12 @@ func (p *Policy) MayBeOriginal(stored *receipt.Receipt) bool {
 	return stored.Flags&receipt.FlagCopiedBack != 0 || stored.Flags&receipt.FlagFromCopy != 0 && !p.Reverts
 }
 
+// needsModeCheck reports whether this job may set the mode and time that the job of stored had to keep.
+func (p *Policy) needsModeCheck(stored *receipt.Receipt) bool {
+	return stored.Flags&receipt.FlagKeptMode != 0 && !p.KeepsExisting &&
+		(p.Reverts || stored.Flags&receipt.OriginalFlags == 0)
+}
+
 // listSkippedRanges returns the key ranges in which the job has no receipt to retire, and no copy to delete.
 func (p *Policy) listSkippedRanges(table *receipt.Table) receipt.KeyRanges {
 	return table.ListRetiredRanges(!p.DeletesRemoved)

@@ -55,7 +55,11 @@ func (r *InventoryServer) ListRemoved(
 		if request.GetIncludesUnattributed() {
 			entry.Version = store.Version(strings.Clone(string(stored.SourceVersion)))
 		}
-		isDeleted := r.policy.DeletesRemoved && stored.IsWrittenByJob() && !r.policy.MayBeOriginal(&stored)
+		isDeleted := r.policy.DeletesRemoved && stored.IsWrittenByJob()
+		if isDeleted && isOwn && r.policy.MayBeOriginal(&stored) {
+			response.HasKeptOriginals = true
+			isDeleted = false
+		}
 		if isOwn && (isDeleted || !r.policy.DeletesRemoved) {
 			entry.RemovedMask = 1
 		}
@@ -85,6 +89,8 @@ type surplus struct {
 	// segments holds the encoded keys that follow removed, and request, unless it is nil, asks for the keys after those.
 	segments [][]byte
 	request  *wire.ListRemovedRequest
+	// hasKeptOriginals is the union of that field in the responses.
+	hasKeptOriginals bool
 }
 
 // fetchRemoved refills removed if it is empty.
@@ -95,6 +101,7 @@ func (s *surplus) fetchRemoved(ctx context.Context) error {
 			return fmt.Errorf("list the objects that the source no longer has: %w", err)
 		}
 		s.segments = response.GetSegments()
+		s.hasKeptOriginals = s.hasKeptOriginals || response.GetHasKeptOriginals()
 		if !response.GetIsTruncated() || len(s.segments) == 0 {
 			s.request = nil
 		}

@@ -139,9 +139,6 @@ func Run(ctx context.Context, config Config) error {
 		reconciler.originals = NewOriginalFinder(config.spec, config.Source, config.GetAncestorStore, config.Destinations)
 		reconciler.nestedRoots = config.nestedRoots
 	}
-	if err := config.reportKeptOriginals(ctx, reconciler.originals); err != nil {
-		return err
-	}
 	matched := config.refuseLinksIntoDestinations(config.matchInventories(batches))
 	ranges := pipeline.Map(matched, maxPendingRangeCount, reconciler.reconcileRange)
 	reconciled := config.addAbsentKeys(ranges)

@@ -101,6 +101,16 @@ func TestSeekDoesNotSkipADanglingLinkToAnAncestor(t *testing.T) {
 	require.Equal(t, []string{"weeks"}, getKeys(f.listJob()))
 }
 
+func TestDanglingLinkIsSkippedIfTheGlobSelectsNothingBelowIt(t *testing.T) {
+	f := newFixture(t)
+	f.source.PutObject("run/a.bam", "x")
+	f.source.PutObject("run/latest", "")
+	f.source.Intercept = failOperation("List", "run/latest",
+		&store.ObjectError{Key: "run/latest", Err: store.ErrLookupFailed})
+	f.applyRules(&hopcopyv1.FilterRule{Glob: "/run/*.bam"})
+	require.Equal(t, []string{"run/a.bam"}, getKeys(f.listJob()))
+}
+
 func TestSeekDoesNotSkipTheOwnerOfAnAncestor(t *testing.T) {
 	f := newFixture(t)
 	destination := f.destinations[0]

@@ -15,11 +15,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-const (
-	// originalCheckConcurrency is the number of originals of one chunk that are checked at a time.
-	originalCheckConcurrency             = 16
-	groupAndOtherBits        fs.FileMode = 0o077
-)
+// originalCheckConcurrency is the number of originals of one chunk that are checked at a time.
+const originalCheckConcurrency = 16
 
 // A publication refers to the fields of a store.WholeObject, store.Upload or reuse.Request that protect an original.
 type publication struct {
@@ -93,13 +90,12 @@ func statExisting(ctx context.Context, target store.Store, key string) (store.Ob
 }
 
 // restrictModes removes from source the group and other permissions that its existing object or directories lack.
-// A writer only ever restricts the root.
 func restrictModes(ctx context.Context, target store.Store, source *store.Object) error {
 	existing, err := statExisting(ctx, target, source.Key)
 	if existing.Key != "" && existing.Kind == source.Kind && source.Mode == 0 {
 		source.Mode = existing.Mode
 	} else if existing.Key != "" {
-		source.Mode &^= groupAndOtherBits &^ existing.Mode
+		source.Mode &^= store.GroupAndOtherBits &^ existing.Mode
 	}
 	for key := source.Key; err == nil && existing.Key == "" && source.ParentModes != ""; {
 		if key = key[:strings.LastIndexByte(strings.TrimSuffix(key, "/"), '/')+1]; key == "" {
@@ -109,12 +105,8 @@ func restrictModes(ctx context.Context, target store.Store, source *store.Object
 	}
 	existingModes := []byte(existing.ParentModes)
 	if existing.Kind == store.KindDirectory {
-		existingModes = append(existingModes, byte(existing.Mode&groupAndOtherBits))
+		existingModes = append(existingModes, byte(existing.Mode&store.GroupAndOtherBits))
 	}
-	modes := []byte(source.ParentModes)
-	for depth := 1; depth < min(len(modes), len(existingModes)); depth++ {
-		modes[depth] &= existingModes[depth]
-	}
-	source.ParentModes = store.DirectoryModes(modes)
+	source.ParentModes = source.ParentModes.Restrict(store.DirectoryModes(existingModes))
 	return err
 }

@@ -21,8 +21,12 @@ func updateAdoptedCopies(
 	entryIndexes := make([][]int, len(requests))
 	for entryIndex := range t.entries {
 		entry := &t.entries[entryIndex]
-		for index := range bitmask.IterateIndexes(entry.ModeTimeMask &^ t.originals.KeptMasks[entryIndex]) {
-			adopted := manifest.Entry{Object: entry.Object}
+		for index := range bitmask.IterateIndexes(entry.ModeTimeMask) {
+			update := t.originals.GetModeUpdate(entryIndex, index, &entry.Object)
+			if update == nil {
+				continue
+			}
+			adopted := manifest.Entry{Object: *update}
 			adopted.MarkVerified(index, entry.VerifiedVersions[index], entry.Checksum)
 			requests[index].Entries = append(requests[index].Entries, adopted)
 			entryIndexes[index] = append(entryIndexes[index], entryIndex)

@@ -3,6 +3,7 @@ package source
 import (
 	"cmp"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -53,24 +54,37 @@ func (b *receiptBuilder) listReceipts(destinationIndex int) []receipt.Receipt {
 		} else if entry.NeedMask&(1<<destinationIndex) == 0 {
 			continue
 		}
-		adoptedMask := b.listedVerifiedMasks[i]
-		originalFlags := compare.GetOriginalFlags(b.tracker.originals.Guards[i], destinationIndex)
-		if originalFlags != 0 || b.config.Assignment.GetSpec().GetSelection().GetExisting().KeepsExisting() {
-			// Another program may have written an equal object after the listing. Other jobs would have replaced it.
-			adoptedMask |= entry.VerifiedMask &^ entry.OwnCopyMask
-		}
-		if adoptedMask&(1<<destinationIndex) != 0 {
-			r.Flags = receipt.FlagAdopted
-			if entry.OwnCopyMask&(1<<destinationIndex) != 0 {
-				r.Flags |= receipt.FlagOwnCopy
-			}
-		} else if entry.ReuseMask&(1<<destinationIndex) != 0 {
-			r.Flags = receipt.FlagReused
-		}
-		r.Flags |= originalFlags
+		r.Flags = b.computeFlags(i, destinationIndex)
 		receipts = append(receipts, r)
 	}
 	return receipts
+}
+
+// computeFlags requires the tracker's mutex.
+func (b *receiptBuilder) computeFlags(entryIndex, destinationIndex int) (flags receipt.Flags) {
+	entry := &b.tracker.entries[entryIndex]
+	mask := uint32(1) << destinationIndex
+	existing := b.config.Assignment.GetSpec().GetSelection().GetExisting()
+	adoptedMask := b.listedVerifiedMasks[entryIndex]
+	// Another program may have written an equal object after the listing. Other jobs would have replaced it.
+	if existing.KeepsExisting() || b.tracker.equalConflictMasks[entryIndex]&mask != 0 {
+		adoptedMask |= entry.VerifiedMask &^ entry.OwnCopyMask
+	}
+	if adoptedMask&mask != 0 {
+		flags = receipt.FlagAdopted
+		if entry.OwnCopyMask&mask != 0 {
+			flags |= receipt.FlagOwnCopy
+		}
+	} else if entry.ReuseMask&mask != 0 {
+		flags = receipt.FlagReused
+	}
+	originalFlags := compare.GetOriginalFlags(b.tracker.originals.Guards[entryIndex], destinationIndex)
+	isProtected := originalFlags != 0 && existing != hopcopyv1.ExistingPolicy_EXISTING_POLICY_REVERT
+	if isProtected && (adoptedMask&mask != 0 || entry.MayReplace) ||
+		existing.KeepsExisting() && flags == receipt.FlagAdopted {
+		flags |= receipt.FlagKeptMode
+	}
+	return flags | originalFlags
 }
 
 // buildRequest requires at least one receipt. uploadCount of them are for pending uploads.

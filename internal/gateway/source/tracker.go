@@ -32,6 +32,8 @@ type tracker struct {
 	failures map[int]failure
 	// conflictMasks holds, by entry index, the destinations that have reported an unresolved outcome.Conflict.
 	conflictMasks map[int]uint32
+	// equalConflictMasks holds those that resolveConflicts has found equal to the source.
+	equalConflictMasks map[int]uint32
 	// publishedCounts holds, by destination index, the number of objects that this transfer has written.
 	publishedCounts map[int]int
 	// retryCause is the last error that left an entry pending.
@@ -50,7 +52,7 @@ func newTracker(entries []manifest.Entry, dependencyFailure string, abortTransfe
 	t := &tracker{
 		abortTransfer: abortTransfer, entries: entries,
 		failures: map[int]failure{}, publishedCounts: map[int]int{}, oldestKeys: map[int]string{},
-		conflictMasks: map[int]uint32{},
+		conflictMasks: map[int]uint32{}, equalConflictMasks: map[int]uint32{},
 	}
 	for index := range entries {
 		t.demandMasks = append(t.demandMasks, entries[index].GetSendMask())

@@ -72,6 +72,8 @@ const (
 	FlagOwnCopy
 	// FlagFromCopy means that the job's source is itself a copy, so the object may be an original.
 	FlagFromCopy
+	// FlagKeptMode means that the job was not allowed to give the object the mode and time of its source.
+	FlagKeptMode
 )
 
 // OriginalFlags marks an object that counts as an original.

@@ -211,6 +211,13 @@ func translateGlob(tokens []string) (string, error) {
 // canMatchBelow reports whether the glob could match a key below directory.
 func (g glob) canMatchBelow(directory string) bool {
 	return slices.ContainsFunc(g.alternatives, func(a alternative) bool {
-		return strings.HasPrefix(directory, a.requiredPrefix) || strings.HasPrefix(a.requiredPrefix, directory)
+		isRelated := strings.HasPrefix(directory, a.requiredPrefix) || strings.HasPrefix(a.requiredPrefix, directory)
+		return isRelated && !a.endsAbove(strings.Count(directory, "/"))
 	})
+}
+
+// endsAbove reports whether every match has fewer than depth directories.
+func (a alternative) endsAbove(depth int) bool {
+	pattern := strings.Join(a.tokens, "")
+	return a.isAnchored && !a.coversSubtree && !strings.Contains(pattern, "**") && strings.Count(pattern, "/") < depth
 }
