@@ -1,0 +1,95 @@
+package bucket_test
+
+// Each test passes only while its bug exists. The README lists them as known issues.
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/storetest"
+	"github.com/hopcopy/hopcopy/test/bucketserver"
+)
+
+func isKeyUpload(e *bucketserver.Exchange) bool {
+	return e.IsUpload() && strings.HasSuffix(e.Request.URL.Path, "/key")
+}
+
+func TestKnownBug118LateWriteCreatesAKeyAfterItsJobHasEnded(t *testing.T) {
+	b := openProxiedBucket(t, "s3", store.Options{})
+	writer := storetest.OpenWriter(t, b.store, "gateway")
+	forwarded := make(chan struct{})
+	b.interceptOnce(isKeyUpload, func(e *bucketserver.Exchange) {
+		defer close(forwarded)
+		assert.NoError(t, b.store.FinishJob(t.Context(), storetest.JobID))
+		e.Request = e.Request.WithContext(t.Context()) // The request outlives the client's stall timeout.
+		e.ForwardRequest()
+	})
+	object := storetest.GenerateObject("key", 10)
+	_, _ = writer.PutObjects(t.Context(), []store.WholeObject{object}) // A repeated request is fenced.
+	<-forwarded
+	storetest.RequireObject(t, b.store, object)
+}
+
+func TestKnownBug119ServerThatIgnoresAllChecksumsShowsADamagedWrite(t *testing.T) {
+	b := openProxiedBucket(t, "s3", store.Options{})
+	writer := storetest.OpenWriter(t, b.store, "gateway")
+	var damagedStatus atomic.Int64
+	b.interceptOnce(isKeyUpload, func(e *bucketserver.Exchange) {
+		e.Request.Header.Del("X-Amz-Checksum-Crc32c")
+		e.Request.Header.Del("Content-MD5")
+		e.RequestBody[0] ^= 1
+		e.ForwardRequest()
+		damagedStatus.Store(int64(e.Status))
+	})
+	storetest.PutObjects(t, writer, storetest.GenerateObject("key", 10))
+	require.EqualValues(t, http.StatusOK, damagedStatus.Load())
+}
+
+func TestKnownBug120PageThatLostItsTokenEndsTheListing(t *testing.T) {
+	b := openProxiedBucket(t, "gs", store.Options{IsSource: true})
+	for _, key := range []string{"first", "second"} {
+		require.NoError(t, b.direct.PutObject(t.Context(), "copy/"+key, []byte("content"), nil))
+	}
+	tokenPattern := regexp.MustCompile(`"nextPageToken":"[^"]*"`)
+	b.SetHandler(func(e *bucketserver.Exchange) {
+		e.LimitPageSize(1)
+		e.ForwardRequest()
+		e.Body = tokenPattern.ReplaceAll(e.Body, []byte(`"nextPageToken":""`))
+	})
+	require.Equal(t, []string{"first"}, storetest.ListKeys(t, b.store, ""))
+}
+
+func TestKnownBug122StalledGatewayRewritesAnObjectThatIsOlderThanItsWriter(t *testing.T) {
+	b := openProxiedBucket(t, "az", store.Options{})
+	object := storetest.GenerateObject("key", 10)
+	first := storetest.PutObjects(t, storetest.OpenWriter(t, b.store, "first"), object)[0].Version
+	b.SetHandler(func(e *bucketserver.Exchange) {
+		e.ForwardRequest()
+		e.Header.Set("Last-Modified", "Sat, 01 Jan 2000 00:00:00 GMT")
+	})
+	require.NotEqual(t, first, storetest.PutObjects(t, storetest.OpenWriter(t, b.store, "second"), object)[0].Version)
+}
+
+func TestKnownBug124PageIsDownloadedBeforeItIsPaidFor(t *testing.T) {
+	errNoGrant := errors.New("the grant is exhausted")
+	b := openProxiedBucket(t, "s3", store.Options{
+		PayForListing: func(context.Context, units.Bytes) error { return errNoGrant },
+	})
+	var listingCount atomic.Int64
+	b.SetHandler(func(e *bucketserver.Exchange) {
+		listingCount.Add(1)
+		e.ForwardRequest()
+	})
+	require.ErrorIs(t, getListingError(t, b.store), errNoGrant)
+	require.NotZero(t, listingCount.Load())
+}
