@@ -3,9 +3,7 @@ package destination
 import (
 	"context"
 	"errors"
-	"fmt"
 
-	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -46,10 +44,7 @@ func (d *Destination) requireObjects(ctx context.Context, target store.Store, ke
 	}
 	for _, key := range keys {
 		if _, err := target.Stat(ctx, key); errors.Is(err, store.ErrNotFound) {
-			return outcome.WithClass(outcome.ObjectsDeleted, fmt.Errorf(
-				"%q was deleted after it was verified; if the recipient takes objects away, use --deliver-once",
-				key,
-			))
+			return describeLoss(key)
 		} else if err != nil {
 			return err
 		}

@@ -111,7 +111,7 @@ func (f *finisher) checkCompletedCopy(ctx context.Context, marker *receipt.Marke
 			return fmt.Errorf("%w: %s has %d receipt files, expected %d", receipt.ErrLost, directory, count, expected)
 		}
 	}
-	return nil
+	return f.checkObjects(ctx)
 }
 
 // claimDestination claims a destination that was empty and got no write, or whose owner record was deleted.
@@ -183,6 +183,9 @@ func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
 // completeDelivery overlaps its independent steps, because their latency adds to the job's.
 func (f *finisher) completeDelivery(ctx context.Context) error {
 	if err := f.checkCopy(ctx); err != nil {
+		return err
+	}
+	if err := f.checkObjects(ctx); err != nil {
 		return err
 	}
 	var unfinished []receipt.Origin

@@ -2,6 +2,7 @@ package funding
 
 import (
 	"cmp"
+	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -19,6 +20,11 @@ const (
 	// These bound the requests of one destination's claim, last check, delivery record and completion marker.
 	finishReadCount  = 48
 	finishWriteCount = 16
+	// The last check lists each destination. A parallel listing needs up to twice the pages of a sequential one, and is
+	// assumed to take checkTimePerObject. It also reads the receipts, in files of at least objectsPerReceiptFile.
+	objectsPerListRequest = 500
+	objectsPerReceiptFile = 256
+	checkTimePerObject    = 5 * time.Microsecond
 )
 
 // ComputeWorkCost returns the cost of the store requests of work, and of its wire bytes at price.
@@ -83,10 +89,18 @@ func (r Restart) EstimateListingCost() units.Money {
 	return cost
 }
 
-// EstimateFinishCost returns the store requests that end a pass at all destinations, which no demand includes.
+// EstimateFinishCost returns the cost of ending a pass at all destinations, which no demand includes.
 func (r Restart) EstimateFinishCost() (cost units.Money) {
-	for _, region := range r.Record.Job.Spec.ListDestinationRegions() {
-		cost += r.Terms.GetRegion(region).ComputeStoreCost(finishReadCount, finishWriteCount, 0)
+	spec := r.Record.Job.Spec
+	checkedCount := r.ListedObjectCount
+	if spec.GetSelection().GetDeliverOnce() {
+		checkedCount = 0
+	}
+	for _, name := range spec.ListDestinationRegions() {
+		region := r.Terms.GetRegion(name)
+		cost += region.ComputeStoreCost(
+			finishReadCount+checkedCount/objectsPerReceiptFile, finishWriteCount+checkedCount/objectsPerListRequest, 0)
+		cost += region.VMPrice.ComputeCost(time.Duration(checkedCount) * checkTimePerObject)
 	}
 	return cost
 }

@@ -1,0 +1,176 @@
+package destination
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+const (
+	// lookupConcurrency bounds the objects that are looked up or hashed at a time.
+	lookupConcurrency = 64
+	// The listing ends once it has passed minForeignCount keys that are not the job's, plus foreignPerObject for each
+	// that is. Direct lookups of the remaining keys then cost less.
+	minForeignCount  = 1000
+	foreignPerObject = 16
+)
+
+// An objectCheck compares a destination's objects with their receipts, to find those that another program has deleted
+// or changed since the job verified or listed them.
+//
+// A receipt without its object need not be a loss: its key may be deferred, or belong to another source. It is one if
+// the job wrote the receipt and deferred nothing, or if fewer objects are intact than the job has counted.
+type objectCheck struct {
+	*finisher
+	// nextObject is nil while no listing runs.
+	nextObject func() (store.Object, error, bool)
+	// listed is the first listed object that no receipt has passed.
+	listed       store.Object
+	foreignCount int64
+	// isExhausted means that the listing has no further object.
+	isExhausted bool
+
+	intactCount atomic.Int64
+	// lostKey is nil until a lookup has confirmed a loss.
+	lostKey atomic.Pointer[string]
+}
+
+// checkObjects returns an error of class outcome.ObjectsDeleted if the destination has lost an object of the pass.
+// With a file list, only the receipts of the job itself are known to be selected.
+func (f *finisher) checkObjects(ctx context.Context) error {
+	if f.policy.DeliversOnce || f.task.GetTotal().GetObjects() == 0 {
+		return nil
+	}
+	matcher, err := selection.Compile(f.config.Assignment.GetSpec().GetSelection())
+	if err != nil {
+		return err
+	}
+	table, err := receipt.OpenTable(ctx, f.target)
+	if err != nil {
+		return err
+	}
+	hasFileList := f.policy.IsSelected == nil
+	jobID := ""
+	if hasFileList {
+		jobID = f.config.JobID
+	}
+	receipts := table.IterateDelivered(ctx, jobID, matcher.FindCandidate)
+	check := &objectCheck{finisher: f}
+	if err = check.compareObjects(ctx, receipts); errors.Is(err, store.ErrUnordered) {
+		check = &objectCheck{finisher: f} // The store sorts its later listings.
+		err = check.compareObjects(ctx, receipts)
+	}
+	lostKey := check.lostKey.Load()
+	if err == nil && lostKey != nil && !hasFileList && check.intactCount.Load() < f.task.GetTotal().GetObjects() {
+		return describeLoss(*lostKey)
+	}
+	return err
+}
+
+func describeLoss(key string) error {
+	return outcome.WithClass(outcome.ObjectsDeleted, fmt.Errorf(
+		"%q was deleted or changed after it was verified; if the recipient takes objects away, use --deliver-once", key))
+}
+
+func (c *objectCheck) compareObjects(ctx context.Context, receipts iter.Seq2[receipt.Receipt, error]) error {
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(lookupConcurrency + 1)
+	lookups.Go(func() error {
+		stopListing := func() {}
+		defer func() { stopListing() }()
+		isFirst := true
+		for stored, err := range receipts {
+			if err != nil || ctx.Err() != nil {
+				return errors.Join(err, ctx.Err())
+			}
+			if c.policy.IsSelected != nil && !c.policy.IsSelected(stored.Key) {
+				continue
+			}
+			if err := c.checkReceipt(ctx, stored, lookups); err != nil {
+				return err
+			}
+			if isFirst {
+				isFirst = false
+				c.nextObject, stopListing = iter.Pull2(c.target.List(ctx, stored.Key))
+			}
+		}
+		return nil
+	})
+	return lookups.Wait()
+}
+
+// checkReceipt starts a lookup unless the listing decides the state of the object.
+func (c *objectCheck) checkReceipt(ctx context.Context, stored receipt.Receipt, lookups *errgroup.Group) error {
+	if err := c.advanceListing(stored.Key); err != nil {
+		return err
+	}
+	if c.listed.Key == stored.Key && stored.MatchesObject(c.listed) {
+		c.intactCount.Add(1)
+		return nil
+	}
+	// One confirmed loss suffices to trust the listing, which spares an emptied destination a lookup of every key.
+	// A listing omits a directory that has entries.
+	isMissing := c.nextObject != nil && c.listed.Key != stored.Key && stored.Kind != store.KindDirectory
+	if !isMissing || c.lostKey.Load() == nil || c.isRequired(&stored) {
+		copied := stored // Only this copy escapes to the heap.
+		lookups.Go(func() error { return c.lookUpObject(ctx, &copied) })
+	}
+	return nil
+}
+
+// advanceListing moves to the first object from key on, or ends the listing.
+func (c *objectCheck) advanceListing(key string) error {
+	for c.nextObject != nil && !c.isExhausted && c.listed.Key < key {
+		object, err, exists := c.nextObject()
+		if err != nil && !store.IsObjectError(err) && !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+		c.isExhausted = !exists
+		if exists && err == nil {
+			c.listed = object
+		}
+		if c.listed.Key < key {
+			c.foreignCount++
+		}
+		if c.foreignCount > minForeignCount+foreignPerObject*c.task.GetTotal().GetObjects() {
+			c.nextObject = nil
+		}
+	}
+	return nil
+}
+
+func (c *objectCheck) isRequired(stored *receipt.Receipt) bool {
+	return stored.JobID == c.config.JobID && stored.Kind != store.KindDirectory && !c.task.GetHasOmissions()
+}
+
+// lookUpObject hashes an object of the job's source that has another version, which a snapshot or a fence also causes.
+func (c *objectCheck) lookUpObject(ctx context.Context, stored *receipt.Receipt) error {
+	object, err := c.target.Stat(ctx, stored.Key)
+	isIntact := err == nil && object.Size == stored.Size
+	if err == nil && stored.SourceID == c.policy.SourceID {
+		isIntact, err = retirer{target: c.target}.hasRecordedContent(ctx, object, stored)
+	}
+	switch {
+	case errors.Is(err, fs.ErrPermission): // The recipient may close a directory.
+		c.intactCount.Add(1)
+	case err != nil && outcome.ClassifyError(err) != outcome.ObjectFailed:
+		return err
+	case isIntact:
+		c.intactCount.Add(1)
+	case c.isRequired(stored):
+		return describeLoss(stored.Key)
+	default:
+		c.lostKey.CompareAndSwap(nil, &stored.Key)
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+package destination
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+// recordFiles creates a file with the content "good" at each of keys, and their receipts as one run of jobID.
+func (g *testGateway) recordFiles(root, jobID string, pass *wire.Pass, keys ...string) {
+	content := []byte("good")
+	var receipts []receipt.Receipt
+	for _, key := range keys {
+		require.NoError(g.t, os.WriteFile(filepath.Join(root, key), content, 0o644))
+		object, err := g.target.Stat(g.t.Context(), key)
+		require.NoError(g.t, err)
+		receipts = append(receipts, receipt.Receipt{
+			Key: key, Size: object.Size, DestinationVersion: object.Version, Checksum: checksum.HashObject(content),
+		})
+	}
+	receipt.SetJobFields(receipts, jobID, g.config.Assignment.GetSpec())
+	require.NoError(g.t, receipt.WriteFile(g.t.Context(), g.target, receipt.FileID{JobID: jobID, Pass: pass}, receipts))
+}
+
+func TestMarkerRequiresEveryObjectOfThePass(t *testing.T) {
+	replaceWith := func(content string) func(string) error {
+		return func(path string) error {
+			temporaryPath := filepath.Join(t.TempDir(), "replacement")
+			require.NoError(t, os.WriteFile(temporaryPath, []byte(content), 0o644))
+			return os.Rename(temporaryPath, path)
+		}
+	}
+	for name, test := range map[string]struct {
+		key                  string
+		changeFile           func(path string) error
+		foreignCount         int
+		deferredCount        int64
+		deliversOnce, isLoss bool
+	}{
+		"deleted copy":                 {key: "d-sent", changeFile: os.Remove, isLoss: true},
+		"deleted unchanged copy":       {key: "c-unchanged", changeFile: os.Remove, isLoss: true},
+		"edited copy":                  {key: "d-sent", changeFile: replaceWith("evil"), isLoss: true},
+		"edited unchanged copy":        {key: "c-unchanged", changeFile: replaceWith("evil"), isLoss: true},
+		"deleted beyond foreign files": {key: "d-sent", changeFile: os.Remove, foreignCount: 1100, isLoss: true},
+		"equal copy of a new version":  {key: "d-sent", changeFile: replaceWith("good"), foreignCount: 1100},
+		"deferred key without a copy":  {key: "c-unchanged", changeFile: os.Remove, deferredCount: 1},
+		"consumed copy":                {key: "d-sent", changeFile: os.Remove, deliversOnce: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			root := t.TempDir()
+			g := startGateway(t, root, "a-2", "gateway")
+			g.policy.DeliversOnce = test.deliversOnce
+			require.NoError(t, os.WriteFile(filepath.Join(root, "z-foreign"), nil, 0o644))
+			require.NoError(t, g.startListing())
+			g.recordFiles(root, "a-1", &wire.Pass{Number: 1}, "a-unchanged", "c-unchanged")
+			g.recordFiles(root, "a-2", firstPass, "b-sent", "d-sent")
+			for index := range test.foreignCount {
+				require.NoError(t, os.WriteFile(filepath.Join(root, fmt.Sprint("bb", index)), nil, 0o644))
+			}
+			require.NoError(t, test.changeFile(filepath.Join(root, test.key)))
+
+			err := g.FinishJob(t.Context(), firstPass, &wire.FinishTask{
+				Complete: true, ReceiptFileCount: 1,
+				Total: &wire.Volume{Objects: 4 - test.deferredCount}, HasOmissions: test.deferredCount > 0,
+			})
+			require.Equal(t, test.isLoss, g.readMarker() == nil, err)
+			if test.isLoss {
+				require.ErrorContains(t, err, test.key)
+				require.Equal(t, outcome.ObjectsDeleted, outcome.ClassifyError(err))
+			}
+		})
+	}
+}

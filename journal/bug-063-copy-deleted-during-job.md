@@ -1,0 +1,15 @@
+# Bug 63: a job was done without a copy that another program had deleted
+
+- **Found by** a model testing the product.
+- **Symptom.** One verified copy was deleted while the job ran. The job was `done`, with a completion marker.
+- **Cause.** The last check looked only at the receipts and at sample keys.
+- **Fix.** Before its marker, a destination merges its listing with the selected receipts in force (`gateway/destination/object_check.go`). A lookup confirms a missing
+  key, and an object of another version is hashed. A loss starts the repair of an emptied destination. Among many foreign keys, lookups replace the listing.
+- **The expected set.** A destination has no manifest. A receipt of the job itself is required unless the job omits or defers keys there. Any other counts toward the
+  job's total, so a deferred key or another source's loss never pauses a job.
+- **Remains.** The loss of an unchanged copy is missed with a file list, or if other selected receipts, such as a second source's, make up the total.
+  The check that precedes the last sentinels still takes samples.
+- **Rejected.** One lookup for each object: $36 and hours for 90 million.
+- **Cost.** One listing of each destination, also in an unchanged rerun, which quotes include. On tmpfs, 200,000 files took 0.4-0.6 s on a loaded machine. By calculation,
+  90 million objects in S3 add at most $1.05 of requests and two to three minutes for each destination. A recipient that twice takes or edits copies during one job pauses it.
+- **Tests.** `TestMarkerRequiresEveryObjectOfThePass`, `TestDeliveredReceiptsAreIteratedAcrossExcludedRanges`.
