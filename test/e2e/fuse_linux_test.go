@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"math"
 	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -19,6 +21,10 @@ type faultyShare struct {
 	missingPrefix    string
 	renumbersInodes  bool
 	deniesAttributes bool
+	// cachesAttributes gives each new link a node of its own whose attributes the kernel caches, as libfuse does.
+	cachesAttributes bool
+	// linkedNodes maps the node ID of such a link to that of its file.
+	linkedNodes sync.Map
 
 	lastInode atomic.Uint64
 	// syncGate stalls each fsync while it is locked.
@@ -52,7 +58,29 @@ func (s *faultyShare) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	return s.RawFileSystem.Lookup(cancel, in, name, out)
 }
 
+func (s *faultyShare) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	status := s.RawFileSystem.Link(cancel, in, name, out)
+	if s.cachesAttributes && status.Ok() {
+		nodeID := math.MaxUint32 + s.lastInode.Add(1)
+		s.linkedNodes.Store(nodeID, out.NodeId)
+		out.NodeId = nodeID
+		out.Ctime-- // The unlink that follows changes the ctime, however fine the clock is.
+		out.SetEntryTimeout(time.Hour)
+		out.SetAttrTimeout(time.Hour)
+	}
+	return status
+}
+
+func (s *faultyShare) Forget(nodeID, lookupCount uint64) {
+	if _, isLinked := s.linkedNodes.Load(nodeID); !isLinked {
+		s.RawFileSystem.Forget(nodeID, lookupCount)
+	}
+}
+
 func (s *faultyShare) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if nodeID, isLinked := s.linkedNodes.Load(in.NodeId); isLinked {
+		in.NodeId = nodeID.(uint64)
+	}
 	status := s.RawFileSystem.GetAttr(cancel, in, out)
 	if s.renumbersInodes {
 		out.Ino = s.lastInode.Add(1)

@@ -108,9 +108,12 @@ func (b *pageBuilder) checkNestedOwner(ctx context.Context, object *store.Object
 	if owner == nil || b.policy.CheckNestedOwner == nil {
 		return err
 	}
+	if isCeded, err := b.policy.CheckNestedOwner(ctx, owner, object.Key); !isCeded || err != nil {
+		return err
+	}
 	b.page.CededPrefixes = append(b.page.CededPrefixes, []byte(strings.TrimSuffix(object.Key, receipt.OwnerPath)))
 	b.listBytes += len(object.Key)
-	return b.policy.CheckNestedOwner(owner, object.Key)
+	return nil
 }
 
 // addOrphans adds the receipts that precede next, which has an empty key at the end of the listing.

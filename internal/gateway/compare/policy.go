@@ -24,8 +24,8 @@ type Policy struct {
 	// StartAfter precedes the first key that the globs of the job select.
 	StartAfter string
 	// CheckNestedOwner, if set, returns an error unless the job may share the destination with the owner of a
-	// subdirectory.
-	CheckNestedOwner func(owner *receipt.Owner, recordKey string) error
+	// subdirectory. It reports whether that owner keeps the subdirectory.
+	CheckNestedOwner func(ctx context.Context, owner *receipt.Owner, recordKey string) (isCeded bool, err error)
 	// ObserveReceipt, if set, receives each receipt that the inventory reads.
 	ObserveReceipt func(*receipt.Receipt)
 	// ListUnfinishedPeriods, if set, returns when jobs from this source may have written objects without receipts.

@@ -121,7 +121,9 @@ func TestSeekDoesNotSkipTheOwnerOfAnAncestor(t *testing.T) {
 		destination.PutObject("runs/week02/"+receipt.OwnerPath, string(content))
 		return nil
 	}, receipt.Owner{}))
-	destination.inventoryServer.policy.CheckNestedOwner = func(*receipt.Owner, string) error { return nil }
+	destination.inventoryServer.policy.CheckNestedOwner = func(context.Context, *receipt.Owner, string) (bool, error) {
+		return true, nil
+	}
 	f.source.PutObject(formatWeekKey(2, 0), "x")
 	require.ErrorIs(t, Run(t.Context(), f.config), receipt.ErrOwned)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -60,6 +61,11 @@ func (c *claimant) openWriter(
 		if c.isOwn(owner) {
 			claimed := getScope(owner)
 			writer, err := target.OpenWriter(ctx, claimed.formatDataID(), c.config.GatewayID)
+			if err == nil && owner.ClusterID == "" {
+				if err = c.completeOldRecord(ctx, writer, *owner); err != nil {
+					err = errors.Join(err, writer.Close())
+				}
+			}
 			if !errors.Is(err, store.ErrFenced) || claimed.pass >= pass || !isRevoked(ctx, target, claimed) {
 				return writer, claimed, classifyOpenError(ctx, target, claimed, err)
 			}
@@ -90,6 +96,14 @@ func (c *claimant) openWriter(
 			return nil, next, err
 		}
 	}
+}
+
+// completeOldRecord adds what release c4617ce omitted from the job's own record, so that a later job of the cluster
+// can take it over.
+func (c *claimant) completeOldRecord(ctx context.Context, writer store.Writer, owner receipt.Owner) error {
+	owner.Origin = c.origin
+	owner.ClusterID = c.config.ClusterID
+	return receipt.WriteOwner(ctx, writer.WriteMetadata, owner)
 }
 
 // classifyOpenError asks for another pass if err, which may be nil, means that the scope is revoked for all gateways.
@@ -211,4 +225,34 @@ func (c *claimant) checkNestedOwner(owner *receipt.Owner, recordPath string) err
 		return nil
 	}
 	return owner.DescribeConflict(strconv.Quote(recordPath))
+}
+
+// resolveNestedOwner implements compare.Policy.CheckNestedOwner. The coordinator admits a job into a subdirectory only
+// after the first listing. During that, an owner that the assignment lacks has therefore ended, and its claim is ended.
+func (d *Destination) resolveNestedOwner(ctx context.Context, owner *receipt.Owner, recordKey string,
+) (isCeded bool, _ error) {
+	c := &d.writers.claimant
+	if !c.isStale(owner) || c.isOwn(owner) || d.tokens.getTopology().GetPass() > 1 {
+		return true, c.checkNestedOwner(owner, recordKey)
+	}
+	if d.config.Assignment.GetSpec().GetDryRun() {
+		return false, nil
+	}
+	nested, err := c.openSubdirectory(ctx, strings.TrimSuffix(recordKey, "/"+receipt.OwnerPath))
+	if err != nil {
+		return false, err
+	}
+	defer nested.Close()
+	if err := c.endStaleClaim(ctx, nested, owner); err != nil {
+		return false, err
+	}
+	return false, receipt.DeleteOwner(ctx, nested)
+}
+
+func (c *claimant) openSubdirectory(ctx context.Context, subdirectory string) (store.Store, error) {
+	url := c.config.getLocation().GetUrl()
+	if root, isDirectory := storeurl.GetDirectory(url); isDirectory {
+		return local.OpenBelow(root, subdirectory, local.SyncFiles)
+	}
+	return c.config.OpenAncestor(ctx, strings.TrimSuffix(url, "/")+"/"+subdirectory)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -69,4 +70,45 @@ func TestUnreadableMarkerKeepsTheDeliveryRecordComplete(t *testing.T) {
 	delivery, err := receipt.ReadDelivery(t.Context(), g.target, "a-1")
 	require.NoError(t, err)
 	require.False(t, delivery.IsUnfinished)
+}
+
+func TestFirstListingEndsTheNestedClaimOfAnEndedJob(t *testing.T) {
+	for name, test := range map[string]struct {
+		pass               uint32
+		isRunning, isCeded bool
+	}{
+		"ended job":                          {pass: 1},
+		"running job":                        {pass: 1, isRunning: true, isCeded: true},
+		"job that started after the gateway": {pass: 2, isCeded: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			root := t.TempDir()
+			inner := startGateway(t, filepath.Join(root, "week1"), "a-1", "inner")
+			inner.writeObject("first")
+			outer := startGateway(t, root, "a-2", "outer")
+			outer.publishTopology(test.pass, "source")
+			if test.isRunning {
+				outer.config.Assignment.UnfinishedJobIds = []string{"a-1"}
+			}
+			page, err := outer.listInventory(t.Context(), outer.target, compare.BuildFirstRequest(1, nil))
+			require.NoError(t, err)
+			require.Equal(t, test.isCeded, len(page.CededPrefixes) > 0)
+
+			inner.writeObject("second")
+			_, err = inner.target.Stat(t.Context(), "second")
+			require.Equal(t, test.isCeded, err == nil, err)
+			owner, err := receipt.ReadOwner(t.Context(), inner.target)
+			require.NoError(t, err)
+			require.Equal(t, test.isCeded, owner != nil)
+		})
+	}
+}
+
+func TestResumedJobAddsItsClusterToAnOldOwnerRecord(t *testing.T) {
+	root := t.TempDir()
+	resumed := startGateway(t, root, "a-1", "resumed")
+	require.NoError(t, resumed.target.WriteMetadata(t.Context(), "owner.json",
+		[]byte(`{"format_version": 1, "job_id": "a-1"}`)))
+	resumed.writeObject("key")
+	require.NoError(t, startGateway(t, root, "a-2", "next").startListing())
 }

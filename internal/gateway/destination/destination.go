@@ -36,7 +36,8 @@ type Config struct {
 	Key        *chunk.Key
 	// GetStore returns the same store on every call. The caller of New closes it.
 	GetStore func() (store.Store, error)
-	// OpenAncestor opens a location that contains the destination. Its caller closes the store.
+	// OpenAncestor opens a location that contains the destination, or a prefix below it in a bucket.
+	// Its caller closes the store.
 	OpenAncestor func(ctx context.Context, url string) (store.Store, error)
 	// MemoryLimit bounds the decrypted chunks that are being committed. A larger chunk is committed alone.
 	MemoryLimit units.Bytes
@@ -91,7 +92,7 @@ func New(config Config) (*Destination, error) {
 		return d.writers.useWriter(ctx, func(writer store.Writer) error { return writer.WriteMetadata(ctx, name, content) })
 	})
 	d.copier = reuse.NewCopier(manifest.NewLayout(config.Assignment), config.MemoryLimit, d.reserveMemory)
-	d.policy.CheckNestedOwner = d.writers.checkNestedOwner
+	d.policy.CheckNestedOwner = d.resolveNestedOwner
 	return d, nil
 }
 

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
-	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/retry"
@@ -197,10 +196,6 @@ func (f *finisher) completeDelivery(ctx context.Context) error {
 		}
 		return err
 	})
-	if spec := f.config.Assignment.GetSpec(); f.config.Assignment.GetCheckStoreIdentity() ||
-		len(identity.ListPossibleAliases(spec, spec.GetDestinations()[f.config.Index])) > 0 {
-		steps.Go(func() error { return identity.DeleteOtherJobs(ctx, f.target, f.config.JobID) })
-	}
 	if err := steps.Wait(); err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ func IdentifyWorkStore(ctx context.Context, work store.Metadata, jobID string) (
 }
 
 // IdentifyDestination is IdentifyWorkStore for a destination. Each job has its own identity, so two disks
-// that were cloned from one image still differ.
+// that were cloned from one image still differ. It outlives the job, because CheckRootHistory looks for it.
 func IdentifyDestination(ctx context.Context, destination store.Metadata, jobID string) (uint64, error) {
 	return ensureIdentity(ctx, destination, destinationDirectory+"/"+jobID)
 }
@@ -82,20 +82,6 @@ func ensureIdentity(ctx context.Context, target store.Metadata, name string) (ui
 		}
 	}
 	return xxhash.Sum64(content), err
-}
-
-// DeleteOtherJobs removes the identities of earlier jobs from a destination that jobID owns.
-// Its own stays, because an interrupted job finishes again on another gateway.
-func DeleteOtherJobs(ctx context.Context, destination store.Metadata, jobID string) error {
-	for name, err := range destination.ListMetadata(ctx, destinationDirectory) {
-		if err == nil && name != destinationDirectory+"/"+jobID {
-			err = destination.DeleteMetadata(ctx, name)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // DescribeMismatch tells the user that the gateway at address has another store at url, and what to do.

@@ -253,6 +253,10 @@ func (c *completion) publishStaged(ctx context.Context, data *os.File, verified 
 			return err
 		}
 	}
+	if err := errors.Join(staged.Close(), data.Close()); err != nil {
+		return err
+	}
+	waitForLastUnlink(published)
 	c.version = cmp.Or(keptVersion, w.store.readPublishedVersion(parentFD, source.Key, verified))
 	return nil
 }

@@ -49,10 +49,18 @@ func (t *directoryTree) confinePath(path string) (confinedPath, error) {
 		return confinedPath{}, fs.ErrInvalid
 	}
 	prefix, name := splitKey(relativePath)
-	if fd, err := openWithoutSymlinks(t.root, prefix+"."); err == nil {
+	if fd, err := openWithoutSymlinks(t.getBase(), t.rootPrefix+prefix+"."); err == nil {
 		return confinedPath{fd, name}, nil
 	}
 	fd, err := t.openDirectory("", false)
+	if err == nil {
+		fd, err = t.descendWithoutLinks(fd, prefix)
+	}
+	return confinedPath{fd, name}, err
+}
+
+// descendWithoutLinks closes the directory fd, and returns its subdirectory at prefix, which may be empty.
+func (t *directoryTree) descendWithoutLinks(fd int, prefix string) (_ int, err error) {
 	for component := range strings.SplitSeq(prefix, "/") {
 		if component != "" && err == nil {
 			parentFD := fd
@@ -60,7 +68,7 @@ func (t *directoryTree) confinePath(path string) (confinedPath, error) {
 			unix.Close(parentFD)
 		}
 	}
-	return confinedPath{fd, name}, err
+	return fd, err
 }
 
 func (p confinedPath) close() { unix.Close(p.parentFD) }

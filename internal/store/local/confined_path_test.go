@@ -122,3 +122,18 @@ func TestDeletionKeepsWhatReplacedTheComparedFile(t *testing.T) {
 		require.Equal(t, []string{s.resolvePath(key)}, listFiles(t, s.root))
 	}
 }
+
+func TestStoreBelowARootFollowsNoLinkToItself(t *testing.T) {
+	outer := openTestStore(t)
+	writeTestFile(t, outer, "run/week/key", "")
+	nested, err := OpenBelow(outer.root, "run/week", SyncFiles)
+	require.NoError(t, err)
+	require.NoError(t, nested.WriteMetadata(t.Context(), "owner.json", nil))
+	require.FileExists(t, outer.resolvePath("run/week/.hopcopy/owner.json"))
+
+	outside := moveBehindLink(t, outer, "run")
+	expected := describeTree(t, outside)
+	require.Error(t, nested.DeleteMetadata(t.Context(), "owner.json"))
+	require.Error(t, nested.FinishJob(t.Context(), storetest.JobID))
+	require.Equal(t, expected, describeTree(t, outside))
+}

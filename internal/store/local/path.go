@@ -43,7 +43,9 @@ type directoryTree struct {
 	// RequiresParent and FollowsLinks are those of store.Options. They may be set before the first call.
 	RequiresParent, FollowsLinks bool
 
-	root           string
+	root string
+	// rootPrefix is the end of root, with a final "/", in which no symbolic link is followed. OpenBelow sets it.
+	rootPrefix     string
 	nameCollisions *nameCollisionChecker
 	// runLimitBytes bounds the memory in which one directory's names are sorted.
 	runLimitBytes int
@@ -74,6 +76,14 @@ func (t *directoryTree) resolvePath(relativePath string) string {
 	return filepath.Join(t.root, relativePath)
 }
 
+// getBase returns the part of the root that may pass through symbolic links.
+func (t *directoryTree) getBase() string {
+	if t.rootPrefix == "" {
+		return t.root
+	}
+	return strings.TrimSuffix(t.root+"/", t.rootPrefix)
+}
+
 // splitKey returns the prefix of the key's parent directory, which is empty or ends in "/", and the key's file name.
 func splitKey(key string) (prefix, name string) { return path.Split(strings.TrimSuffix(key, "/")) }
 
@@ -85,7 +95,10 @@ func (t *directoryTree) openDirectory(relativePath string, create bool) (int, er
 
 // traversePath is openDirectory that calls visit with each directory, starting with the root at depth 0.
 func (t *directoryTree) traversePath(relativePath string, create bool, visit func(depth, fd int) error) (int, error) {
-	fd, err := unix.Open(t.root, directoryFlags, 0)
+	fd, err := unix.Open(t.getBase(), directoryFlags, 0)
+	if err == nil {
+		fd, err = t.descendWithoutLinks(fd, t.rootPrefix)
+	}
 	if err != nil {
 		return -1, fmt.Errorf("%w %q: %w", errRoot, t.root, err)
 	}
@@ -142,7 +155,7 @@ func (t *directoryTree) checkDirectory(relativePath string) error {
 
 // createDirectory creates the root durably, and relativePath without syncing it.
 func (t *directoryTree) createDirectory(relativePath string) error {
-	if err := t.createDurableDirectory(t.root); err != nil {
+	if err := t.createDurableDirectory(t.getBase()); err != nil {
 		return err
 	}
 	fd, err := t.openDirectory(relativePath, true)

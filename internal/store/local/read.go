@@ -159,7 +159,7 @@ func (s *Store) tryDirectRead(object store.Object, read rangeRead) bool {
 	if object.Kind != store.KindFile || s.nameCollisions.foldsNames.Load() {
 		return false
 	}
-	fd, err := openWithoutSymlinks(s.root, object.Key)
+	fd, err := openWithoutSymlinks(s.getBase(), s.rootPrefix+object.Key)
 	return err == nil && s.readAndClose(fd, object, read) == nil
 }
 

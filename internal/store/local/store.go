@@ -69,5 +69,17 @@ func Open(root string, syncMode SyncMode) (*Store, error) {
 	return s, nil
 }
 
+// OpenBelow returns the store at an existing subdirectory of root. It follows no symbolic link below root.
+func OpenBelow(root, subdirectory string, syncMode SyncMode) (*Store, error) {
+	if err := validatePath(subdirectory); err != nil {
+		return nil, err
+	}
+	s, err := Open(filepath.Join(root, subdirectory), syncMode)
+	if err == nil {
+		s.rootPrefix = subdirectory + "/"
+	}
+	return s, err
+}
+
 // Close implements store.Store.
 func (s *Store) Close() error { return nil }

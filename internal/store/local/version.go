@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,8 +29,11 @@ type versionReader struct {
 
 // computeVersion returns the version of a file that has, or will have, the name key.
 func (v *versionReader) computeVersion(key string, status *unix.Stat_t) store.Version {
-	prefix, _ := splitKey(key)
-	inode := int64(v.getStableInode(prefix, status))
+	relativePath := key
+	if !v.tree.FollowsLinks { // The file is on its parent's file system, and may be a link or not have its name yet.
+		relativePath, _ = splitKey(key)
+	}
+	inode := int64(v.getStableInode(relativePath, status))
 	var fields [32]byte
 	for i, field := range [...]int64{status.Size, status.Mtim.Nano(), status.Ctim.Nano(), inode} {
 		binary.LittleEndian.PutUint64(fields[8*i:], uint64(field))
@@ -38,12 +42,12 @@ func (v *versionReader) computeVersion(key string, status *unix.Stat_t) store.Ve
 	return store.Version(base64.RawURLEncoding.EncodeToString(digest[:versionHashBytes]))
 }
 
-// getStableInode returns the inode number of a file on the file system of the directory at prefix, or unstableInode.
-func (v *versionReader) getStableInode(prefix string, status *unix.Stat_t) uint64 {
+// getStableInode returns the inode number of a file on the file system of relativePath, or unstableInode.
+func (v *versionReader) getStableInode(relativePath string, status *unix.Stat_t) uint64 {
 	isStable, isCached := v.stableDevices.Load(status.Dev)
 	if !isCached {
 		var fileSystem unix.Statfs_t
-		err := unix.Statfs(v.tree.resolvePath(prefix), &fileSystem)
+		err := unix.Statfs(v.tree.resolvePath(relativePath), &fileSystem)
 		isStable = hasStableInodes(&fileSystem)
 		if err == nil {
 			v.stableDevices.Store(status.Dev, isStable)
@@ -76,9 +80,28 @@ func (v *versionReader) checkVersion(fd int, object store.Object) (status unix.S
 // readPublishedVersion returns the version of a file after its publication, which changed its ctime. All other fields
 // come from the verified status, so a file that was replaced or modified in the meantime never matches the result.
 func (v *versionReader) readPublishedVersion(parentFD int, key string, verified unix.Stat_t) store.Version {
+	_, name := splitKey(key)
+	path := confinedPath{parentFD, name}
 	var published unix.Stat_t
-	if _, name := splitKey(key); unix.Fstatat(parentFD, name, &published, unix.AT_SYMLINK_NOFOLLOW) == nil {
+	if path.readStatus(&published) == nil {
 		verified.Ctim = published.Ctim
 	}
+	// The staging name is unlinked. A FUSE or network file system may still return the status that it cached before.
+	if published.Nlink > 1 {
+		if changeTime, _, err := path.refreshStatus(); err == nil {
+			verified.Ctim = changeTime
+		}
+	}
 	return v.computeVersion(key, &verified)
+}
+
+// waitForLastUnlink returns once path is its file's only name, or after maxUnlinkDelay. FUSE and NFS only rename a file
+// that is unlinked while it is open, and remove that name, which changes the ctime, shortly after it is closed.
+func waitForLastUnlink(path confinedPath) {
+	const maxUnlinkDelay = time.Second
+	for deadline := time.Now().Add(maxUnlinkDelay); time.Now().Before(deadline); time.Sleep(lockRetryInterval) {
+		if _, linkCount, err := path.refreshStatus(); err != nil || linkCount <= 1 {
+			return
+		}
+	}
 }

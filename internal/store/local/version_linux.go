@@ -25,3 +25,16 @@ func readBirthTime(path string) time.Time {
 	}
 	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec))
 }
+
+// refreshStatus bypasses, and renews, the kernel's cached attributes of a remote file.
+func (p confinedPath) refreshStatus() (changeTime unix.Timespec, linkCount uint32, err error) {
+	var status unix.Statx_t
+	err = unix.Statx(
+		p.parentFD,
+		p.name,
+		unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_FORCE_SYNC,
+		unix.STATX_BASIC_STATS,
+		&status,
+	)
+	return unix.NsecToTimespec(time.Unix(status.Ctime.Sec, int64(status.Ctime.Nsec)).UnixNano()), status.Nlink, err
+}

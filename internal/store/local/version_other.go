@@ -21,3 +21,9 @@ func readBirthTime(path string) time.Time {
 	}
 	return time.Unix(status.Btim.Unix())
 }
+
+func (p confinedPath) refreshStatus() (changeTime unix.Timespec, linkCount uint32, err error) {
+	var status unix.Stat_t
+	err = p.readStatus(&status)
+	return status.Ctim, uint32(status.Nlink), err
+}

@@ -99,7 +99,7 @@ func (r Registry) FillAssignment(job *hopcopyv1.Job, assignment *wire.Assignment
 
 func (r Registry) buildRootHistory(destination *hopcopyv1.Location) *wire.RootHistory {
 	isDestination := func(location *hopcopyv1.Location) bool {
-		return location.Region == destination.Region && location.Url == destination.Url
+		return location.Region == destination.Region && storeurl.IsSameLocation(location.Url, destination.Url)
 	}
 	history := &wire.RootHistory{}
 	for record := range r.Records {
