@@ -7,6 +7,8 @@
   never if the cap could not pay for another mark. The call did not wait for a mark either.
 - **Fix.** The amount falls to the cap in the commit that lowers the cap, also without a new mark. A later raise needs a new mark before it is spent.
   The call waits for its mark; see [the commands](bug-040-commands-and-state-loss.md).
+  A random load then showed that call failing without a fault, because the new cap could not pay for its own mark. Such a cap is now rejected, unapplied.
 - **Considered.** Bounding the withheld amount by the cap at the restart. Lost records could have raised the cap again and spent under the old mark.
 - **Cost.** One mark for each change of the cap.
-- **Tests.** `TestLoweredCapHoldsAfterACrashDuringAnOutageOfTheWorkStore`, `TestAcknowledgedCapSurvivesARollback`.
+- **Tests.** `TestLoweredCapHoldsAfterACrashDuringAnOutageOfTheWorkStore`, `TestAcknowledgedCapSurvivesARollback`,
+  `TestLowestAcceptedCapPaysForItsOwnMarkAndACancel`.

@@ -158,3 +158,36 @@ func TestCancelIsMarkedAfterAnOutageOfABilledWorkStore(t *testing.T) {
 	bill := s.requireEnd(canceled).Bill
 	require.GreaterOrEqual(t, bill.RequestNanodollars+bill.ForfeitedNanodollars, s.MarkCount*markPrice)
 }
+
+func TestLowestAcceptedCapPaysForItsOwnMarkAndACancel(t *testing.T) {
+	s := newBucketScenario(t, computeCap(10*units.GB, 2))
+	s.startJob(time.Second)
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	s.requireEnd(paused)
+	s.RunFor(time.Second)
+	s.ElectLeader() // The next leader has no prepaid marks.
+	loweredCap := s.Jobs[s.id].CommittedNanodollars
+	require.ErrorIs(t, s.Machine.ResumeJob(s.id, &loweredCap), machine.ErrConflict)
+	for s.Machine.ResumeJob(s.id, &loweredCap) != nil {
+		loweredCap += markPrice
+	}
+	s.Timeout = 10 * time.Second
+	s.waitForAcknowledgement()
+	s.requireEnd(paused)
+	require.NoError(t, s.Machine.CancelJob(s.id))
+	s.waitForAcknowledgement()
+}
+
+func TestResumeOfAJobThatCannotPayForAMarkIsAcknowledged(t *testing.T) {
+	s := newBucketScenario(t, computeCap(10*units.GB, 2))
+	s.startJob(time.Second)
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	s.requireEnd(paused)
+	s.RunFor(time.Second)
+	s.MonthlyBudget = 1
+	s.ElectLeader()
+	require.NoError(t, s.Machine.ResumeJob(s.id, nil))
+	s.Timeout = 10 * time.Second
+	s.waitForAcknowledgement()
+	require.Contains(t, s.requireEnd(paused).Reason, "the monthly budget")
+}

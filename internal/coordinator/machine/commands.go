@@ -28,7 +28,11 @@ var (
 	ErrJobEnding = errors.New("the job with the same locations is ending")
 )
 
-const jobKeySize = 32
+const (
+	jobKeySize = 32
+	// closingMarkCount marks record a lower cap, the pause that follows and a cancel.
+	closingMarkCount = 8
+)
 
 // Commands is the part of a Machine that serves API clients.
 // The caller acknowledges a command only once the job's Snapshot.Commands shows that a mark records it.
@@ -151,14 +155,14 @@ func (j *job) attach(spec *hopcopyv1.JobSpec) error {
 
 func (j *job) resume(spec *hopcopyv1.JobSpec) error {
 	if spec.MaxCostNanodollars != nil {
-		if newCap := units.Money(spec.GetMaxCostNanodollars()); newCap < j.ledger.Committed() {
-			return fmt.Errorf("%w: the cap %v is below the %v that job %s has already spent or committed",
-				ErrConflict, newCap, j.ledger.Committed(), j.id)
+		if err := j.checkNewCap(units.Money(spec.GetMaxCostNanodollars())); err != nil {
+			return err
 		}
 	}
+	isSpecChanged := !proto.Equal(spec, j.getSpec())
 	j.cap.Renew(spec.MaxCostNanodollars)
 	j.cap.ReserveBudget(j.AddEvent)
-	if !proto.Equal(spec, j.getSpec()) {
+	if isSpecChanged {
 		j.record.Job.Spec = spec
 		j.record.IsFloorMissed = false
 		j.controller.planner.Invalidate("the constraints changed")
@@ -172,7 +176,23 @@ func (j *job) resume(spec *hopcopyv1.JobSpec) error {
 	case j.record.Outcome == statePaused:
 		j.record.Outcome = stateRunning
 	}
-	j.recordCommand()
+	j.markRecordChanged()
+	// An unchanged job that cannot pay for a mark pauses again without spending, so a loss of state undoes nothing.
+	if isSpecChanged || j.checkpoint.ComputeMinCap(1) <= j.cap.GetAmount() {
+		j.recordCommand()
+	}
+	return nil
+}
+
+func (j *job) checkNewCap(newCap units.Money) error {
+	if newCap < j.ledger.Committed() {
+		return fmt.Errorf("%w: the cap %v is below the %v that job %s has already spent or committed",
+			ErrConflict, newCap, j.ledger.Committed(), j.id)
+	}
+	if minCap := j.checkpoint.ComputeMinCap(closingMarkCount); newCap < min(minCap, j.cap.GetAmount()) {
+		return fmt.Errorf("%w: the cap %v is below the %v that job %s needs to record it in the work store and to stop",
+			ErrConflict, newCap, minCap, j.id)
+	}
 	return nil
 }
 

@@ -148,6 +148,11 @@ func (c *Checkpoint) ComputeFinalCost() units.Money {
 	return c.ledger.Settled() + c.unpaid.Cost + markBatchCount*c.markCharge.Cost
 }
 
+// ComputeMinCap returns the lowest cap that pays for the requests made so far, and for markCount further marks.
+func (c *Checkpoint) ComputeMinCap(markCount int) units.Money {
+	return c.ledger.SumCommitments() + c.unpaid.Cost + units.Money(max(markCount-c.prepaidMarkCount, 0))*c.markCharge.Cost
+}
+
 // settleCharge reports false if the cap or the durable mark does not cover charge.
 func (c *Checkpoint) settleCharge(charge RequestCharge) bool {
 	if charge.RequestCount == 0 {
