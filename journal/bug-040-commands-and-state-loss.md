@@ -11,5 +11,6 @@
   `unavailable` as the error: clients would retry it for 45 s and then blame the leader.
 - **Cost.** One mark for each command, and commands fail while the work store is not writable or the cap cannot pay for a mark. Added fields, which older builds ignore.
   The submit that creates a job does not wait, because nothing is spent before its first mark.
+  Such a job is lost if the state is lost before that mark. Waiting would instead fail every `cp` that starts during a 10 s outage of the work store.
 - **Tests.** `TestCancelFailsUntilTheWorkStoreRecordsIt`, `TestAcknowledgedStopSurvivesAStateLossDuringTheDrain`, `TestAcknowledgedSubmitSurvivesAStateLoss`,
   `TestCancelIsMarkedAfterAnOutageOfABilledWorkStore`.

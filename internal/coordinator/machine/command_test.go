@@ -84,8 +84,10 @@ func TestAcknowledgedStopSurvivesAStateLossDuringTheDrain(t *testing.T) {
 			require.NoError(t, runCommand(s.Machine.Commands, s.id))
 			s.waitForAcknowledgement()
 			require.Equal(t, running, s.Marks[s.id].Job.State)
+			verifiedCount := s.Marks[s.id].Job.Destinations[0].ObjectsVerified
+			require.Positive(t, verifiedCount)
 			s.RestoreBackup(map[string][]byte{})
-			s.requireEnd(expected)
+			require.Equal(t, verifiedCount, s.requireEnd(expected).Destinations[0].ObjectsVerified)
 		})
 	}
 }

@@ -101,7 +101,7 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	view.Pass += passes.MaxRepeatCount // Passes may have started after the mark.
 	markedCounts := j.progress.Pass
 	j.startPass()
-	if view.State == statePaused && record.IsAdmitted {
+	if record.IsAdmitted {
 		j.progress.PreviousPass = markedCounts
 	}
 	wasActive := view.State.IsActive()
