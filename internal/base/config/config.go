@@ -33,8 +33,10 @@ var (
 	sectionPattern       = regexp.MustCompile(`(?m)^[ \t]*\[`)
 	settingPattern       = regexp.MustCompile(`(?im)^[ \t]*(?:export[ \t]+)?(HOPCOPY_\w+)[ \t]*=`)
 	inlineCommentPattern = regexp.MustCompile(`\s[#;]`)
-	// dollarMasker keeps godotenv from expanding "$", which it cannot be told to leave alone.
-	dollarMasker = strings.NewReplacer(`\$`, dollarMask, "$", dollarMask)
+	quotedPattern        = regexp.MustCompile(`^("[^"]*"|'[^']*')$`)
+	// amountPattern matches a "$" that godotenv would expand to nothing, and dollarPattern every "$".
+	amountPattern = regexp.MustCompile(`\\?\$(\d)`)
+	dollarPattern = regexp.MustCompile(`\\?\$()`)
 	// A secret may contain "#" or ";", or end in a backslash.
 	iniOptions = ini.LoadOptions{IgnoreInlineComment: true, IgnoreContinuation: true, KeyValueDelimiters: "="}
 )
@@ -89,7 +91,7 @@ func parseFile(path string, content []byte) (*File, error) {
 	if match := sectionPattern.FindIndex(content); match != nil {
 		end = match[0]
 	}
-	settings, settingsErr := godotenv.Unmarshal(dollarMasker.Replace(string(content[:end])))
+	settings, settingsErr := parseSettings(content[:end], amountPattern)
 	sections, sectionsErr := ini.LoadSources(iniOptions, content[end:])
 	if settingsErr != nil || sectionsErr != nil {
 		// The parsers' errors quote the file, which may hold secrets.
@@ -101,10 +103,26 @@ func parseFile(path string, content []byte) (*File, error) {
 	if err := checkSections(content[end:]); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	unexpanded, _ := parseSettings(content[:end], dollarPattern) // Its syntax is that of settings.
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		if settings[name] != unexpanded[name] {
+			return nil, fmt.Errorf(
+				"%s: %s refers to a variable; write out its value, or enclose it in single quotes",
+				path,
+				name,
+			)
+		}
+	}
+	return &File{Path: path, Settings: settings, preamble: content[:end:end], sections: sections}, nil
+}
+
+// parseSettings keeps each "$" that literalPattern matches, because godotenv cannot be told not to expand it.
+func parseSettings(content []byte, literalPattern *regexp.Regexp) (map[string]string, error) {
+	settings, err := godotenv.UnmarshalBytes(literalPattern.ReplaceAll(content, []byte(dollarMask+"$1")))
 	for name, value := range settings {
 		settings[name] = strings.ReplaceAll(value, dollarMask, "$")
 	}
-	return &File{Path: path, Settings: settings, preamble: content[:end:end], sections: sections}, nil
+	return settings, err
 }
 
 // checkSections rejects what the INI parser would merge, drop or take for a part of a value.
@@ -112,6 +130,7 @@ func checkSections(content []byte) error {
 	options := iniOptions
 	options.AllowNonUniqueSections = true
 	options.AllowShadows = true
+	options.PreserveSurroundedQuote = true
 	unmerged, err := ini.LoadSources(options, content)
 	if err != nil {
 		return errors.New("a section repeats a key")
@@ -126,8 +145,8 @@ func checkSections(content []byte) error {
 			if len(key.ValueWithShadows()) > 1 {
 				return fmt.Errorf("[%.64s] has several values of %.24q", section.Name(), key.Name())
 			}
-			if inlineCommentPattern.MatchString(key.Value()) {
-				return fmt.Errorf("[%.64s] has a comment after the value of %.24q; move it to its own line",
+			if inlineCommentPattern.MatchString(key.Value()) && !quotedPattern.MatchString(key.Value()) {
+				return fmt.Errorf("[%.64s] has a comment after the value of %.24q; move it to its own line, or quote the value",
 					section.Name(), key.Name())
 			}
 		}

@@ -43,7 +43,7 @@ func FuzzParseErrorDoesNotQuoteTheFile(f *testing.F) {
 
 func TestDollarSignInASettingIsText(t *testing.T) {
 	for line, expected := range map[string]string{
-		`$2500`: "$2500", `"$20.50"`: "$20.50", `'$5'`: "$5", `\$5`: "$5", `https://h/${A}$B # note`: "https://h/${A}$B",
+		`$2500`: "$2500", `"$20.50"`: "$20.50", `'$5'`: "$5", `\$5`: "$5", `'https://h/${A}$B' # note`: "https://h/${A}$B",
 	} {
 		file, err := parseFile("path", []byte("HOPCOPY_VALUE="+line))
 		require.NoError(t, err)
@@ -73,4 +73,17 @@ func TestAmbiguousSectionIsRejectedByName(t *testing.T) {
 		_, err := parseFile("path", []byte(content))
 		require.ErrorContains(t, err, expectedError)
 	}
+}
+
+func TestSettingThatRefersToAVariableIsRejectedByName(t *testing.T) {
+	for _, value := range []string{"$HOME/state", `"${HOPCOPY_PROFILE}/state"`} {
+		_, err := parseFile("path", []byte("HOPCOPY_PROFILE=/p\nHOPCOPY_STATE_DIR="+value))
+		require.ErrorContains(t, err, "HOPCOPY_STATE_DIR refers to a variable")
+	}
+}
+
+func TestQuotedValueMayContainACommentCharacter(t *testing.T) {
+	file, err := parseFile("path", []byte("[boston]\nurl = \"s3://data/Run #12\"\n"))
+	require.NoError(t, err)
+	require.Equal(t, "s3://data/Run #12", file.sections.Section("boston").Key("url").Value())
 }
