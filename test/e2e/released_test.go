@@ -39,15 +39,25 @@ import (
 // releasedFixture holds what a released binary stored for done and paused jobs. See testdata/released/generate.
 type releasedFixture struct {
 	*fixture
-	root string
+	commit, root string
 }
 
 // releasedRoot is the directory in which the fixture was generated.
 var releasedRoot = "/srv/" + strings.Repeat("0", 195)
 
+// releasedEndpoint is that of the S3 server with which the fixture was generated.
+const releasedEndpoint = "http://127.0.0.1:17070"
+
+func runForEachRelease(t *testing.T, runTest func(*testing.T, releasedFixture)) {
+	t.Parallel()
+	for _, commit := range []string{"c4617ce", "36b45491"} {
+		t.Run(commit, func(t *testing.T) { runTest(t, extractReleasedFixture(t, commit)) })
+	}
+}
+
 // extractReleasedFixture extracts the archive to a path of the same length as releasedRoot.
-func extractReleasedFixture(t *testing.T) releasedFixture {
-	f := releasedFixture{fixture: newFixture(t)}
+func extractReleasedFixture(t *testing.T, commit string) releasedFixture {
+	f := releasedFixture{fixture: newFixture(t), commit: commit}
 	parent := filepath.Dir(f.source) + "/"
 	f.root = parent + strings.Repeat("1", len(releasedRoot)-len(parent))
 	f.source = filepath.Join(f.root, "source")
@@ -55,7 +65,7 @@ func extractReleasedFixture(t *testing.T) releasedFixture {
 	f.cli.StateDirectory = filepath.Join(f.root, "state")
 	f.cli.Flags = nil
 	require.NoError(t, os.MkdirAll(filepath.Join(f.cli.StateDirectory, "run"), 0o700))
-	const archivePath = "testdata/released/c4617ce.tar.gz"
+	archivePath := "testdata/released/" + commit + ".tar.gz"
 	output, err := exec.CommandContext(f.ctx, "tar", "--xattrs", "-xzf", archivePath, "-C", f.root).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return f
@@ -63,6 +73,12 @@ func extractReleasedFixture(t *testing.T) releasedFixture {
 
 // relocatePaths keeps the length of content, so a record stays in its released encoding.
 func (f releasedFixture) relocatePaths(content []byte) []byte {
+	for _, variable := range f.cli.Environment {
+		if endpoint, isEndpoint := strings.CutPrefix(variable, "AWS_ENDPOINT_URL="); isEndpoint {
+			require.Len(f.t, endpoint, len(releasedEndpoint))
+			content = bytes.ReplaceAll(content, []byte(releasedEndpoint), []byte(endpoint))
+		}
+	}
 	return bytes.ReplaceAll(content, []byte(releasedRoot), []byte(f.root))
 }
 
@@ -80,6 +96,10 @@ var memberMutex sync.Mutex
 func (f releasedFixture) rewriteCluster(rewriteJobRecord func(value []byte) []byte) {
 	_, err := pki.CreateFiles(f.cli.StateDirectory)
 	require.NoError(f.t, err)
+	require.NoError(
+		f.t,
+		os.RemoveAll(filepath.Join(f.cli.StateDirectory, "work/.hopcopy/claims")),
+	) // Of other credentials.
 	f.replaceAddresses()
 	markDirectory := filepath.Join(f.cli.StateDirectory, "work/.hopcopy/marks")
 	require.NoError(f.t, filepath.WalkDir(markDirectory, func(path string, entry fs.DirEntry, err error) error {
@@ -155,7 +175,12 @@ func readReleasedOutput[Document any](f releasedFixture, name string) Document {
 func (f releasedFixture) requireReleasedOutput(name string, arguments ...string) {
 	actual := map[string]any{}
 	visitLeaves(name, fetchDocument[any](f.fixture, 0, arguments...),
-		func(path string, value any) { actual[path] = value })
+		func(path string, value any) {
+			if text, isText := value.(string); isText {
+				value = string(f.relocatePaths([]byte(text))) // A destination's own files keep the released paths.
+			}
+			actual[path] = value
+		})
 	visitLeaves(name, readReleasedOutput[any](f, name), func(path string, expected any) {
 		require.Equal(f.t, expected, actual[path], path)
 	})
@@ -207,109 +232,125 @@ func (f releasedFixture) requireCompleteCopies(job harness.Job) {
 func (f releasedFixture) truncateLargeFiles() { f.writeSourceKeys("large", "z-large") }
 
 func TestReleasedDestinationVerifiesAndNeedsOnlyChanges(t *testing.T) {
-	f := extractReleasedFixture(t)
-	f.destinations = []string{filepath.Join(f.root, "complete")}
-	f.cli.Flags = []string{"--profile", "testdata/relay"}
-	f.cli.StateDirectory += "-new"
-	f.requireReleasedOutput("verify", "verify", f.destinations[0])
-	f.truncateLargeFiles()
-	require.EqualValues(t, 5, f.runCopy(0, "--max-cost", "1").Destinations[0].ObjectsNeeded)
-	require.EqualValues(t, 9, fetchDocument[verification](f.fixture, 0, "verify", f.destinations[0]).ObjectsVerified)
+	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+		f.destinations = []string{filepath.Join(f.root, "complete")}
+		f.cli.Flags = []string{"--profile", "testdata/relay"}
+		f.cli.StateDirectory += "-new"
+		f.requireReleasedOutput("verify", "verify", f.destinations[0])
+		f.truncateLargeFiles()
+		require.EqualValues(t, 5, f.runCopy(0, "--max-cost", "1").Destinations[0].ObjectsNeeded)
+		require.EqualValues(t, 9, fetchDocument[verification](f.fixture, 0, "verify", f.destinations[0]).ObjectsVerified)
+	})
 }
 
 func TestReleasedDoneJobsOpenReportAndVerify(t *testing.T) {
-	f := extractReleasedFixture(t)
-	f.restoreCluster()
-	f.startBucketServer()
-	f.requireReleasedOutput("done-status", "job", "status", readReleasedOutput[harness.Job](f, "done-status").ID)
-	jobID := readReleasedOutput[harness.Job](f, "bucket-done-status").ID
-	f.requireReleasedOutput("bucket-done-status", "job", "status", jobID)
-	f.requireReleasedOutput("bucket-done-report", "job", "report", jobID)
-	f.requireReleasedOutput("bucket-verify", "verify", "s3://data/complete")
+	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+		f.startBucketServer()
+		f.restoreCluster()
+		f.requireReleasedOutput("done-status", "job", "status", readReleasedOutput[harness.Job](f, "done-status").ID)
+		jobID := readReleasedOutput[harness.Job](f, "bucket-done-status").ID
+		f.requireReleasedOutput("bucket-done-status", "job", "status", jobID)
+		f.requireReleasedOutput("bucket-done-report", "job", "report", jobID)
+		f.requireReleasedOutput("bucket-verify", "verify", "s3://data/complete")
+	})
 }
 
 func TestReleasedPausedJobOpensAndResumes(t *testing.T) {
-	f := extractReleasedFixture(t)
-	f.restoreCluster()
-	paused := readReleasedOutput[harness.Job](f, "status")
-	f.requireReleasedOutput("status", "job", "status", paused.ID)
-	f.requireReleasedOutput("report", "job", "report", paused.ID)
-	f.requireReleasedOutput("invoice", "cluster", "invoice", "--job", paused.ID)
+	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+		f.restoreCluster()
+		paused := readReleasedOutput[harness.Job](f, "status")
+		f.requireReleasedOutput("status", "job", "status", paused.ID)
+		f.requireReleasedOutput("report", "job", "report", paused.ID)
+		f.requireReleasedOutput("invoice", "cluster", "invoice", "--job", paused.ID)
 
-	f.truncateLargeFiles()
-	f.requireResumableWithLostEdit(paused)
+		f.truncateLargeFiles()
+		f.requireResumableWithLostEdit(paused)
+	})
 }
 
 func TestReleasedSpendMarkRestoresAJobWithoutRecords(t *testing.T) {
-	f := extractReleasedFixture(t)
-	f.restoreClusterWithoutJobs()
-	f.truncateLargeFiles()
-	f.requireResumable(readReleasedOutput[harness.Job](f, "status"))
+	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+		f.restoreClusterWithoutJobs()
+		f.truncateLargeFiles()
+		f.requireResumable(readReleasedOutput[harness.Job](f, "status"))
+	})
 }
 
 func TestReleasedSegmentsNeedIntentsAndFindTheirStagedParts(t *testing.T) {
-	f := extractReleasedFixture(t)
-	openStore := func(path string) store.Store {
-		opened, err := backend.Open(f.ctx, filepath.Join(f.root, path), store.Options{})
+	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+		openStore := func(path string) store.Store {
+			opened, err := backend.Open(f.ctx, filepath.Join(f.root, path), store.Options{})
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, opened.Close()) })
+			return opened
+		}
+		jobID := readReleasedOutput[harness.Job](f, "status").ID
+		writer, err := openStore("west").OpenWriter(f.ctx, jobID, "gateway")
 		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, opened.Close()) })
-		return opened
-	}
-	jobID := readReleasedOutput[harness.Job](f, "status").ID
-	writer, err := openStore("west").OpenWriter(f.ctx, jobID, "gateway")
-	require.NoError(t, err)
-	defer writer.Close()
-	partCounts := map[string]int{}
-	for segment, err := range manifest.StreamPass(openStore("state/work"), jobID, 1).Iterate(f.ctx) {
-		require.NoError(t, err)
-		for _, entry := range segment.Entries {
-			isKnownNew := strings.HasSuffix(entry.Key, "large")
-			require.Equal(t, entry.NeedMask != 0 && !isKnownNew, entry.MayReplace, entry.Key)
-			if entry.Role == manifest.RoleCompletion {
-				parts, err := writer.ListParts(f.ctx, store.Upload{Source: entry.Object, PartSize: 64 * units.KiB})
-				require.NoError(t, err)
-				partCounts[entry.Key] = len(parts)
+		defer writer.Close()
+		partCounts := map[string]int{}
+		for segment, err := range manifest.StreamPass(openStore("state/work"), jobID, 1).Iterate(f.ctx) {
+			require.NoError(t, err)
+			for _, entry := range segment.Entries {
+				isKnownNew := strings.HasSuffix(entry.Key, "large")
+				require.Equal(t, entry.NeedMask != 0 && !isKnownNew, entry.MayReplace, entry.Key)
+				if entry.Role == manifest.RoleCompletion {
+					parts, err := writer.ListParts(f.ctx, store.Upload{Source: entry.Object, PartSize: 64 * units.KiB})
+					require.NoError(t, err)
+					partCounts[entry.Key] = len(parts)
+				}
 			}
 		}
-	}
-	require.Equal(t, map[string]int{"large": 88, "z-large": 384}, partCounts)
+		expectedCounts := map[string]map[string]int{"c4617ce": {"large": 88, "z-large": 384}, "36b45491": {"large": 89}}
+		require.Equal(t, expectedCounts[f.commit], partCounts)
+	})
 }
 
 func TestReleasedIntentCoversAReplacedObjectWithoutAReceipt(t *testing.T) {
-	f := extractReleasedFixture(t)
-	metadataDirectory := filepath.Join(f.destinations[0], ".hopcopy")
-	runs, err := filepath.Glob(filepath.Join(metadataDirectory, "receipts",
-		"*"+readReleasedOutput[harness.Job](f, "status").ID+".1"))
-	require.NoError(t, err)
-	require.NoError(t, os.RemoveAll(runs[0]))
-	require.Empty(t, fetchDocument[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+		metadataDirectory := filepath.Join(f.destinations[0], ".hopcopy")
+		runs, err := filepath.Glob(filepath.Join(metadataDirectory, "receipts",
+			"*"+readReleasedOutput[harness.Job](f, "status").ID+".1"))
+		require.NoError(t, err)
+		require.NoError(t, os.RemoveAll(runs[0]))
+		require.Empty(t, fetchDocument[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
 
-	require.NoError(t, os.RemoveAll(filepath.Join(metadataDirectory, "unconfirmed")))
-	require.Equal(t, []objectStatus{{Key: "n-replaced", Status: "altered"}},
-		fetchDocument[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+		require.NoError(t, os.RemoveAll(filepath.Join(metadataDirectory, "unconfirmed")))
+		expected := []objectStatus{{Key: "m-failed", Status: "altered"}, {Key: "n-replaced", Status: "altered"}}
+		if f.commit == "c4617ce" { // It had not replaced m-failed yet.
+			expected = expected[1:]
+		}
+		require.Equal(t, expected, fetchDocument[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+	})
 }
 
 func TestReleasedJobResendsOnlyItsLostRanges(t *testing.T) {
-	f := extractReleasedFixture(t)
-	f.restoreCluster()
-	paused := readReleasedOutput[harness.Job](f, "lost-parts-status")
-	f.requireReleasedOutput("lost-parts-status", "job", "status", paused.ID)
-	f.requireStagedBytesKept(paused, "lost-source", paused.Destinations[0].BytesDelivered, "lost-parts")
+	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+		f.startBucketServer()
+		f.restoreCluster()
+		paused := readReleasedOutput[harness.Job](f, "lost-parts-status")
+		f.requireReleasedOutput("lost-parts-status", "job", "status", paused.ID)
+		f.requireStagedBytesKept(paused, "lost-source", paused.Destinations[0].BytesDelivered, "lost-parts")
+	})
 }
 
 func TestReleasedBucketJobResumesFromItsStagedParts(t *testing.T) {
-	f := extractReleasedFixture(t)
-	f.restoreCluster()
-	paused := readReleasedOutput[harness.Job](f, "bucket-status")
-	f.requireReleasedOutput("bucket-status", "job", "status", paused.ID)
-	f.requireStagedBytesKept(paused, "source", paused.BytesTotal, "s3/data/copy", "from-bucket")
+	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+		f.startBucketServer()
+		f.restoreCluster()
+		paused := readReleasedOutput[harness.Job](f, "bucket-status")
+		f.requireReleasedOutput("bucket-status", "job", "status", paused.ID)
+		f.requireStagedBytesKept(paused, "source", paused.BytesTotal, "s3/data/copy", "from-bucket")
+	})
 }
 
 func TestReleasedSpendMarkRestoresThePartSize(t *testing.T) {
-	f := extractReleasedFixture(t)
-	f.restoreClusterWithoutJobs()
-	paused := readReleasedOutput[harness.Job](f, "bucket-status")
-	f.requireStagedBytesKept(paused, "source", paused.BytesTotal, "s3/data/copy", "from-bucket")
+	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+		f.startBucketServer()
+		f.restoreClusterWithoutJobs()
+		paused := readReleasedOutput[harness.Job](f, "bucket-status")
+		f.requireStagedBytesKept(paused, "source", paused.BytesTotal, "s3/data/copy", "from-bucket")
+	})
 }
 
 // requireStagedBytesKept resumes a job that copies the S3 object "multipart" below sourcePrefix, and requires that
@@ -317,7 +358,10 @@ func TestReleasedSpendMarkRestoresThePartSize(t *testing.T) {
 func (f releasedFixture) requireStagedBytesKept(
 	paused harness.Job, sourcePrefix string, stagedBytes int64, destinationDirectories ...string,
 ) {
-	f.startBucketServer()
+	if f.commit != "c4617ce" { // The later releases' versions and CRC records would reveal the edit below.
+		f.requireResumedWithoutStagedBytes(paused, destinationDirectories)
+		return
+	}
 	// The server keeps the ETag, so only a part that is sent again gets this content. The staged parts hold zeros.
 	require.NoError(f.t, os.WriteFile(filepath.Join(f.root, "s3/data", sourcePrefix, "multipart"),
 		bytes.Repeat([]byte{1}, int(paused.BytesTotal)), 0))
@@ -325,13 +369,38 @@ func (f releasedFixture) requireStagedBytesKept(
 	require.NoError(f.t, unix.Removexattr(filepath.Join(f.root, "s3/data", sourcePrefix, "multipart"), "user.checksums"))
 	f.requireWithinCap(fetchDocument[harness.Job](f.fixture, 0, "job", "resume", paused.ID))
 	for _, directory := range destinationDirectories {
-		location := filepath.Join(f.root, directory)
-		if bucketPath, isBucket := strings.CutPrefix(directory, "s3/"); isBucket {
-			location = "s3://" + bucketPath
-		}
-		require.EqualValues(f.t, 1, fetchDocument[verification](f.fixture, 0, "verify", location).ObjectsVerified)
+		f.requireOneVerifiedObject(directory)
 		content, err := os.ReadFile(filepath.Join(f.root, directory, "multipart"))
 		require.NoError(f.t, err)
-		require.EqualValues(f.t, stagedBytes, bytes.Count(content, []byte{0}), location)
+		require.EqualValues(f.t, stagedBytes, bytes.Count(content, []byte{0}), directory)
 	}
+}
+
+// requireResumedWithoutStagedBytes allows the framing, and the part that was in flight at the pause.
+func (f releasedFixture) requireResumedWithoutStagedBytes(paused harness.Job, destinationDirectories []string) {
+	sumLinkBytes := func() (total int64) {
+		type report struct {
+			Bill struct{ Links []struct{ Bytes int64 } }
+		}
+		for _, link := range fetchDocument[report](f.fixture, 0, "job", "report", paused.ID, "--format", "bill").Bill.Links {
+			total += link.Bytes
+		}
+		return total
+	}
+	previousBytes := sumLinkBytes()
+	require.Positive(f.t, previousBytes)
+	f.requireWithinCap(fetchDocument[harness.Job](f.fixture, 0, "job", "resume", paused.ID))
+	stagedBytes := paused.Destinations[len(paused.Destinations)-1].BytesDelivered
+	require.Less(f.t, sumLinkBytes()-previousBytes, paused.BytesTotal-stagedBytes/2)
+	for _, directory := range destinationDirectories {
+		f.requireOneVerifiedObject(directory)
+	}
+}
+
+func (f releasedFixture) requireOneVerifiedObject(directory string) {
+	location := filepath.Join(f.root, directory)
+	if bucketPath, isBucket := strings.CutPrefix(directory, "s3/"); isBucket {
+		location = "s3://" + bucketPath
+	}
+	require.EqualValues(f.t, 1, fetchDocument[verification](f.fixture, 0, "verify", location).ObjectsVerified)
 }
