@@ -14,6 +14,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/server"
 	"github.com/hopcopy/hopcopy/internal/localcloud/emulator"
 	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -35,7 +36,7 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	if !ok {
 		return fmt.Errorf("the cluster in %s has no node %q", c.Directory, id)
 	}
-	network, _, err := c.LoadProfile(Options{})
+	network, _, err := c.loadProfile(Options{}, (*profile.Profile).OverlayStoredPrices)
 	if err != nil {
 		return err
 	}

@@ -162,6 +162,11 @@ func (c Cluster) readSettings() (settings, error) {
 
 // LoadProfile returns the scaled profile that the cluster has, or would start with, under options, and its scale.
 func (c Cluster) LoadProfile(options Options) (*profile.Profile, float64, error) {
+	return c.loadProfile(options, (*profile.Profile).OverlayPrices)
+}
+
+func (c Cluster) loadProfile(options Options, overlayPrices func(*profile.Profile, string) (*profile.Profile, error),
+) (*profile.Profile, float64, error) {
 	stored, err := c.readSettings()
 	if err != nil {
 		return nil, 0, err
@@ -177,7 +182,7 @@ func (c Cluster) LoadProfile(options Options) (*profile.Profile, float64, error)
 		}
 	}
 	if merged.PricesPath != "" {
-		if network, err = network.OverlayPrices(cmp.Or(options.PricesPath, c.joinPath(pricesFileName))); err != nil {
+		if network, err = overlayPrices(network, cmp.Or(options.PricesPath, c.joinPath(pricesFileName))); err != nil {
 			return nil, 0, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 		}
 	}

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus"
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -33,7 +36,7 @@ func (s tokenService) readNewestSalt(ctx context.Context) (tokenSalt, error) {
 		// The caller may be anonymous, so the store's error, which names its location, is left out.
 		return "", errors.New("this coordinator cannot check for a rotated read token, because the work store is unreadable")
 	}
-	if saved.parseSequence() > tokenSalt(value).parseSequence() {
+	if len(value) == 0 || saved.parseSequence() > tokenSalt(value).parseSequence() {
 		return saved, nil
 	}
 	return tokenSalt(value), nil
@@ -76,8 +79,24 @@ func (s tokenService) rotateSalt(ctx context.Context) error {
 		return err
 	}
 	salt = salt.generateSuccessor()
-	if err := s.saved.writeSalt(ctx, salt); err != nil {
+	if err := s.saved.writeSalt(ctx, salt, store.Store.WriteMetadata); err != nil {
 		return fmt.Errorf("save the rotation in the work store: %w", err)
 	}
 	return s.member.CommitWrites(ctx, replicated.Write{Key: tokenSaltKey, Value: []byte(salt)})
+}
+
+// saveReleasedSalt copies a salt that release 36b45491 chose to the work store, unless that has one.
+func (s tokenService) saveReleasedSalt(ctx context.Context) {
+	var value []byte
+	concurrent.PollUntil(ctx, 10*time.Millisecond, func() bool {
+		var err error
+		value, err = s.member.ReadLocalValue(ctx, tokenSaltKey)
+		return err == nil
+	})
+	if salt := tokenSalt(value); salt != "" && salt.parseSequence() == 0 {
+		concurrent.PollUntil(ctx, 5*time.Second, func() bool {
+			err := s.saved.writeSalt(ctx, salt, store.Store.CreateMetadata)
+			return err == nil || errors.Is(err, store.ErrExists)
+		})
+	}
 }

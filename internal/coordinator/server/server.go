@@ -83,6 +83,7 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { httpServer.Close() })
 	group.Go(func() error { return member.Run(ctx, service.Lead) })
+	group.Go(func() error { tokens.saveReleasedSalt(ctx); return nil })
 	group.Go(func() error { return httpServer.ServeTLS(config.Listener, "", "") })
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -52,11 +52,16 @@ func (s *savedSalt) readSalt(ctx context.Context) (tokenSalt, error) {
 	return tokenSalt(content), nil
 }
 
-func (s *savedSalt) writeSalt(ctx context.Context, salt tokenSalt) error {
+// writeSalt stores salt with write, which is store.Store's WriteMetadata or CreateMetadata.
+func (s *savedSalt) writeSalt(
+	ctx context.Context,
+	salt tokenSalt,
+	write func(store.Store, context.Context, string, []byte) error,
+) error {
 	work, err := backend.Open(ctx, s.workStoreURL, store.Options{})
 	if err != nil {
 		return err
 	}
 	defer work.Close()
-	return work.WriteMetadata(ctx, tokenSaltKey, []byte(salt))
+	return write(work, ctx, tokenSaltKey, []byte(salt))
 }

@@ -18,10 +18,10 @@ type priceRow struct {
 	unit     volumeUnit
 }
 
-func (r *priceRow) bindColumns() []column {
+func (r *priceRow) bindColumns(dstPresence presence) []column {
 	return []column{
 		{"src", required, bindText(&r.src)},
-		{"dst", widening, bindText(&r.dst)},
+		{"dst", dstPresence, bindText(&r.dst)},
 		{"usd_per_gb", required, bindNumber(&r.price, 0, maxPrice)},
 		r.unit.bindColumn(),
 	}
@@ -37,6 +37,15 @@ func (r *priceRow) matchesLink(src, dst *Region) bool {
 // OverlayPrices returns a copy whose links have the flat prices of the CSV file at pricesPath, unless that is empty.
 // The last row that matches a link applies.
 func (p *Profile) OverlayPrices(pricesPath string) (*Profile, error) {
+	return p.overlayPrices(pricesPath, widening)
+}
+
+// OverlayStoredPrices is OverlayPrices that ignores unknown columns in a file without dst, as release 36b45491 did.
+func (p *Profile) OverlayStoredPrices(pricesPath string) (*Profile, error) {
+	return p.overlayPrices(pricesPath, optional)
+}
+
+func (p *Profile) overlayPrices(pricesPath string, dstPresence presence) (*Profile, error) {
 	if pricesPath == "" {
 		return p, nil
 	}
@@ -44,7 +53,8 @@ func (p *Profile) OverlayPrices(pricesPath string) (*Profile, error) {
 	links := slices.Clone(p.Links)
 	rowCount := 0
 	openFile := func(name string) (io.ReadCloser, error) { return os.Open(name) }
-	err := readTable(openFile, pricesPath, (*priceRow).bindColumns, func(row priceRow) error {
+	bindColumns := func(row *priceRow) []column { return row.bindColumns(dstPresence) }
+	err := readTable(openFile, pricesPath, bindColumns, func(row priceRow) error {
 		rowCount++
 		if rowCount > maxRowCount {
 			return fmt.Errorf("the file exceeds the limit of %d prices; use a profile instead", maxRowCount)

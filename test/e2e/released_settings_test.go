@@ -1,0 +1,58 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/coordinator/consensus"
+	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
+	"github.com/hopcopy/hopcopy/test/harness"
+)
+
+func TestStoredPricesWithAnUnknownColumnStillStartTheCluster(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("reads")
+	f.runCopy(0, "--max-cost", "1", "--prices", f.writeList("src,usd_per_gb\naws:*,0.05\n"))
+	// Release 36b45491 accepted and stored such a file.
+	require.NoError(t, os.WriteFile(filepath.Join(f.cli.StateDirectory, "prices.csv"),
+		[]byte("src,usd_per_gb,contract\naws:*,0.05,A-17\n"), 0))
+
+	require.Len(t, fetchDocument[harness.JobList](f, 0, "job", "list").Jobs, 1)
+	f.requireCopyError(`unknown column "contract"`, sourceRegion+"="+f.source, destinationRegions[0]+"="+f.destinations[0])
+}
+
+func TestTokenThatAnEarlierReleaseRotatedSurvivesALossOfState(t *testing.T) {
+	f := newFixture(t)
+	getToken := func() string {
+		f.startCluster()
+		defer func() { require.NoError(t, f.cli.StopCluster()) }()
+		return fetchDocument[pageDocument](f, 0, "cluster", "page").Token
+	}
+	first := getToken()
+	directory := filepath.Join(f.cli.StateDirectory, "coordinator-1")
+	func() {
+		memberMutex.Lock()
+		defer memberMutex.Unlock()
+		member := consensus.NewMember(consensus.Config{
+			ID: "coordinator-1", Directory: directory, Logger: slog.New(slog.DiscardHandler),
+		})
+		ctx, cancel := context.WithCancelCause(f.ctx)
+		defer cancel(nil)
+		require.NoError(t, member.Run(ctx, func(ctx context.Context, term replicated.Term) error {
+			cancel(term.CommitWrites(ctx, []replicated.Write{{Key: "read-token-salt", Value: []byte("RANDOM")}}))
+			return nil
+		}))
+		require.True(t, errors.Is(context.Cause(ctx), context.Canceled))
+	}()
+	rotated := getToken()
+	require.NotEqual(t, first, rotated)
+
+	require.NoError(t, os.RemoveAll(directory))
+	require.Equal(t, rotated, getToken())
+}
