@@ -1,6 +1,6 @@
 # Bug 120: `--delete` removed the copy of a key that a listing omitted (partly fixed)
 
-- **Found by** a model that audited the product. Another saw versitygw omit a stable key from 1 of 20 listings while a directory beside it was deleted.
+- **Found by** a model that audited the product.
 - **Symptom.** A well-formed listing lacked a key, so its copy was deleted and the job was `done`.
 - **Cause.** The listing alone was the proof of absence.
 - **Fix.** Before it deletes the copies of a key, the source gateway looks the key up in its bucket, and the job lists again if it exists. Still open: a new or changed key that a listing omits is not copied until a later job lists it, because no request names an unknown key.

@@ -2,15 +2,12 @@ package e2e
 
 import (
 	"context"
-	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hopcopy/hopcopy/internal/coordinator/consensus"
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
 	"github.com/hopcopy/hopcopy/test/harness"
 )
@@ -35,24 +32,12 @@ func TestTokenThatAnEarlierReleaseRotatedSurvivesALossOfState(t *testing.T) {
 		return fetchDocument[pageDocument](f, 0, "cluster", "page").Token
 	}
 	first := getToken()
-	directory := filepath.Join(f.cli.StateDirectory, "coordinator-1")
-	func() {
-		memberMutex.Lock()
-		defer memberMutex.Unlock()
-		member := consensus.NewMember(consensus.Config{
-			ID: "coordinator-1", Directory: directory, Logger: slog.New(slog.DiscardHandler),
-		})
-		ctx, cancel := context.WithCancelCause(f.ctx)
-		defer cancel(nil)
-		require.NoError(t, member.Run(ctx, func(ctx context.Context, term replicated.Term) error {
-			cancel(term.CommitWrites(ctx, []replicated.Write{{Key: "read-token-salt", Value: []byte("RANDOM")}}))
-			return nil
-		}))
-		require.True(t, errors.Is(context.Cause(ctx), context.Canceled))
-	}()
+	f.editReplicatedState(func(ctx context.Context, term replicated.Term) error {
+		return term.CommitWrites(ctx, []replicated.Write{{Key: "read-token-salt", Value: []byte("RANDOM")}})
+	})
 	rotated := getToken()
 	require.NotEqual(t, first, rotated)
 
-	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.RemoveAll(filepath.Join(f.cli.StateDirectory, "coordinator-1")))
 	require.Equal(t, rotated, getToken())
 }

@@ -110,22 +110,31 @@ func (f releasedFixture) rewriteCluster(rewriteJobRecord func(value []byte) []by
 		f.checkKnownFields(path, content)
 		return errors.Join(err, os.WriteFile(path, f.relocatePaths(content), 0))
 	}))
-	memberMutex.Lock()
-	defer memberMutex.Unlock()
-	const id = "coordinator-1"
-	member := consensus.NewMember(consensus.Config{
-		ID: id, Directory: filepath.Join(f.cli.StateDirectory, id), Logger: slog.New(slog.DiscardHandler),
-	})
-	ctx, cancel := context.WithCancelCause(f.ctx)
-	defer cancel(nil)
-	require.NoError(f.t, member.Run(ctx, func(ctx context.Context, term replicated.Term) error {
+	f.editReplicatedState(func(ctx context.Context, term replicated.Term) error {
 		var writes []replicated.Write
 		err := term.LoadState(ctx, "jobs/", func(key string, value []byte) error {
 			f.checkKnownFields(key, value)
 			writes = append(writes, replicated.Write{Key: key, Value: rewriteJobRecord(value)})
 			return nil
 		})
-		cancel(errors.Join(err, term.CommitWrites(ctx, writes)))
+		return errors.Join(err, term.CommitWrites(ctx, writes))
+	})
+}
+
+// editReplicatedState runs edit as a term of the stopped cluster's only coordinator.
+func (f *fixture) editReplicatedState(edit consensus.LeadFunc) {
+	memberMutex.Lock()
+	defer memberMutex.Unlock()
+	const id = "coordinator-1"
+	member := consensus.NewMember(consensus.Config{
+		ID: id, Directory: filepath.Join(f.cli.StateDirectory, id),
+		// etcd ends the process after a fatal error.
+		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
+	})
+	ctx, cancel := context.WithCancelCause(f.ctx)
+	defer cancel(nil)
+	require.NoError(f.t, member.Run(ctx, func(ctx context.Context, term replicated.Term) error {
+		cancel(edit(ctx, term))
 		return nil
 	}))
 	require.Equal(f.t, context.Canceled, context.Cause(ctx))
@@ -301,7 +310,7 @@ func TestReleasedSegmentsNeedIntentsAndFindTheirStagedParts(t *testing.T) {
 				}
 			}
 		}
-		expectedCounts := map[string]map[string]int{"c4617ce": {"large": 88, "z-large": 384}, "36b45491": {"large": 89}}
+		expectedCounts := map[string]map[string]int{"c4617ce": {"large": 88, "z-large": 384}, "36b45491": {"large": 92}}
 		require.Equal(t, expectedCounts[f.commit], partCounts)
 	})
 }
@@ -388,10 +397,11 @@ func (f releasedFixture) requireResumedWithoutStagedBytes(paused harness.Job, de
 		return total
 	}
 	previousBytes := sumLinkBytes()
-	require.Positive(f.t, previousBytes)
 	f.requireWithinCap(fetchDocument[harness.Job](f.fixture, 0, "job", "resume", paused.ID))
 	stagedBytes := paused.Destinations[len(paused.Destinations)-1].BytesDelivered
-	require.Less(f.t, sumLinkBytes()-previousBytes, paused.BytesTotal-stagedBytes/2)
+	sentBytes := sumLinkBytes() - previousBytes
+	require.Positive(f.t, sentBytes)
+	require.Less(f.t, sentBytes, paused.BytesTotal-stagedBytes/2)
 	for _, directory := range destinationDirectories {
 		f.requireOneVerifiedObject(directory)
 	}

@@ -72,9 +72,9 @@ func TestLocationThatLinksIntoTheWorkStoreFails(t *testing.T) {
 
 func TestWorkStoreInsideASourceBucketMustBeExcluded(t *testing.T) {
 	f := newFixture(t)
-	b := f.startProxiedBucket("gs")
-	b.putObjects(map[string][]byte{"run/a.segment": {1}})
-	f.startCluster("--work-store", "gs://data/run/work")
+	b := f.startProxiedBucket("s3")
+	b.putObjects(map[string][]byte{"a.segment": {1}})
+	f.startCluster("--work-store", "s3://data/run/work")
 	arguments := []string{
 		"cp",
 		"--max-cost",
