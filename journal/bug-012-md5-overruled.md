@@ -5,6 +5,7 @@
 - **Cause.** On a compatible server, a repeated mismatch was taken as proof that the ETag is opaque, whatever other objects had shown.
 - **Fix.** The object fails by name, unless other objects contradict their ETags too and none matches. If nothing is known yet, the reader samples up to eight small objects.
 - **Rejected.** Failing only after an earlier match: the outcome would depend on the order of the reads, and a single object would pass.
-- **Cost.** Up to two listings and eight reads after the first mismatch. On a server with opaque ETags of 32 hexadecimal digits, a source with only one small object fails,
+- **Failed first.** Sampled objects with a CRC gave no evidence, so intact objects failed. Their MD5 is now compared too (`TestObjectsWithACRCShowOpaqueETagsToo`).
+- **Cost.** Up to two listings and eight reads after the first mismatch. On a server with opaque ETags of 32 hexadecimal digits, a source with only one object below 256 MiB fails,
   so `TestEditOfTheSameSizeIsCopiedWithoutAUsableETag` now has two.
 - **Test.** `TestMD5MismatchFailsUnlessOtherObjectsShowOpaqueETags`.

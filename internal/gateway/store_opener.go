@@ -137,6 +137,7 @@ func (o *storeOpener) buildStoreOptions(location *hopcopyv1.Location) store.Opti
 	options.Region = o.config.Launch.GetRegion()
 	options.IsSource = location == spec.GetSource() && o.assignment.GetHasSourceRevisions()
 	options.FollowsLinks = location == spec.GetSource() && spec.GetSelection().GetCopyLinks()
+	options.OutageTimeout = units.ConvertSeconds(spec.GetRetryForSeconds())
 	options.DeletesObjects = spec.GetSelection().GetDeleteRemoved()
 	if patterns := spec.GetSelection().GetPublishLast(); len(patterns) > 0 {
 		if matcher, err := selection.Compile(&hopcopyv1.Selection{PublishLast: patterns}); err == nil {

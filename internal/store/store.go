@@ -212,6 +212,8 @@ type Options struct {
 	IsSentinel func(key string) bool
 	// DeletesObjects means that the job may delete any key, which a later pass may publish again.
 	DeletesObjects bool
+	// OutageTimeout is how long the job waits for a failing store. A bucket retries one failing key for that long too.
+	OutageTimeout time.Duration
 	// Admit may be nil.
 	Admit AdmitFunc
 	// PayForListing, if set, receives the estimated size of each page that a bucket has listed. It may block.

@@ -3,6 +3,7 @@ package bucket_test
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -64,4 +65,26 @@ func TestServerThatIgnoresTheCRCNeverShowsADamagedWrite(t *testing.T) {
 	storetest.PutObjects(t, storetest.OpenWriter(t, b.store, "gateway"), object)
 	require.EqualValues(t, http.StatusBadRequest, damagedStatus.Load())
 	storetest.RequireObject(t, b.store, object)
+}
+
+func TestObjectsWithACRCShowOpaqueETagsToo(t *testing.T) {
+	b := openProxiedBucket(t, "s3", store.Options{})
+	writer := storetest.OpenWriter(t, b.store, "gateway")
+	storetest.PutObjects(t, writer, storetest.GenerateObject("crc", 10), storetest.GenerateObject("plain", 1000))
+	md5Pattern := regexp.MustCompile(`\b[0-9a-f]{32}\b`)
+	b.SetHandler(func(e *bucketserver.Exchange) {
+		const opaqueTag = "0123456789abcdef0123456789abcdef"
+		e.Request.Header.Del("If-Match")
+		if strings.HasSuffix(e.Request.URL.Path, "/plain") {
+			e.Request.Header.Del("X-Amz-Checksum-Mode")
+		}
+		e.ForwardRequest()
+		e.Header.Set("ETag", opaqueTag)
+		if e.IsListing() {
+			e.Body = md5Pattern.ReplaceAll(e.Body, []byte(opaqueTag))
+		}
+	})
+	plain := storetest.CollectItems(t, b.store.List(t.Context(), ""))[1]
+	_, err := b.store.ReadRange(t.Context(), plain, 0, make([]byte, plain.Size))
+	require.NoError(t, err)
 }

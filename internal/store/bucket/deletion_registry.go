@@ -7,16 +7,21 @@ package bucket
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"net/http"
 	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/aws/smithy-go"
+
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/retry"
 )
 
 const (
@@ -28,6 +33,14 @@ const (
 
 // deletionKey holds, in the context of an object's deletion, the flag that an attempt without a final reply sets.
 type deletionKey struct{}
+
+// mayTakeEffect reports whether a request that has failed with err and status may still be applied. S3's own throttling
+// is final, unlike a bare status 5xx, which a proxy may send for a request that it has forwarded.
+func mayTakeEffect(status int, err error) bool {
+	apiErr, hasCode := errors.AsType[smithy.APIError](err)
+	isThrottled := status == http.StatusTooManyRequests || hasCode && apiErr.ErrorCode() == "SlowDown"
+	return retry.IsTransient(err) && !isThrottled
+}
 
 // A deletionRegistry keeps the records of the deletions that may still take effect.
 type deletionRegistry struct {

@@ -99,3 +99,15 @@ func TestLostReplyToADeletionOrTheMarkerIsASuccess(t *testing.T) {
 		require.NoError(t, writer.WriteRevocableMetadata(t.Context(), "marker", []byte("content")), scheme)
 	}
 }
+
+func TestThrottledDeletionLeavesNoRecord(t *testing.T) {
+	b := openProxiedBucket(t, "s3", sentinelOptions)
+	writer := storetest.OpenWriter(t, b.store, "gateway")
+	version := storetest.PutObjects(t, writer, storetest.GenerateObject("key", 10))[0].Version
+	b.interceptOnce(isDataDeletion, func(e *bucketserver.Exchange) {
+		e.Status = http.StatusServiceUnavailable
+		e.Body = []byte("<Error><Code>SlowDown</Code></Error>")
+	})
+	require.NoError(t, writer.DeleteObject(t.Context(), store.Deletion{Key: "key", Version: version}))
+	require.Empty(t, storetest.CollectItems(t, b.store.ListMetadata(t.Context(), "unanswered-deletions")))
+}

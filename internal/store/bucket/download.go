@@ -27,6 +27,8 @@ type Download struct {
 	Revision int64
 	// Checksum covers Body. It is never a value that a user supplied as metadata.
 	Checksum ProviderChecksum
+	// PresumedMD5 is the ETag of a whole object on a compatible server, if it has the form of an MD5.
+	PresumedMD5 []byte
 }
 
 // ProviderChecksum is a checksum that the provider computed or verified. Its Sum is empty if there is none.

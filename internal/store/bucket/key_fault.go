@@ -8,6 +8,7 @@ import (
 	mathrand "math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -15,15 +16,24 @@ import (
 // maxKeyFaultCount is the number of keys that may fail without a success in between. More are an outage.
 const maxKeyFaultCount = 16
 
+// maxKeyFaultTimeout ends the retries of one key before the coordinator takes its task for a hang.
+const maxKeyFaultTimeout = 10 * time.Minute
+
 // errInternal marks a response with status 500.
 var errInternal = errors.New("internal server error")
 
 // A keyFaultDetector tells a key that always gets status 500 from an outage of one kind of request.
-type keyFaultDetector struct{ faultCount atomic.Int64 }
+type keyFaultDetector struct {
+	// timeout is store.Options.OutageTimeout.
+	timeout    time.Duration
+	faultCount atomic.Int64
+}
 
-// runRequest calls send, which has its own retries. If those end with status 500 twice, and probe succeeds after each
-// time, the result is a *store.ObjectError of key. The second round covers an outage that has ended before the probe.
+// runRequest calls send, which has its own retries. If those end with status 500 at least twice and for the timeout,
+// and probe succeeds after each round, the result is a *store.ObjectError of key. The second round covers an outage
+// that has ended before the probe.
 func (d *keyFaultDetector) runRequest(key string, send, probe func() error) error {
+	startTime := time.Now()
 	for roundCount := 1; ; roundCount++ {
 		err := send()
 		if err == nil && d.faultCount.Load() != 0 {
@@ -32,14 +42,17 @@ func (d *keyFaultDetector) runRequest(key string, send, probe func() error) erro
 		if !errors.Is(err, store.ErrOutage) || !errors.Is(err, errInternal) || probe() != nil {
 			return err
 		}
-		if roundCount < 2 {
+		if roundCount < 2 || time.Since(startTime) < min(d.timeout, maxKeyFaultTimeout) {
 			continue
 		}
 		if d.faultCount.Add(1) > maxKeyFaultCount {
 			return err
 		}
 		response, _ := errors.AsType[sanitizedError](err)
-		return &store.ObjectError{Key: key, Err: fmt.Errorf("the server fails each request for this key only: %w", response)}
+		return &store.ObjectError{
+			Key: key,
+			Err: fmt.Errorf("the server keeps failing for this key, but serves others: %w", response),
+		}
 	}
 }
 
@@ -67,12 +80,20 @@ func (w *writer) runKeyRequest(ctx context.Context, key string, send func() erro
 	return w.faults.runRequest(key, send, func() error { return w.probeWrites(ctx) })
 }
 
-// probeWrites writes and deletes a file with the settings of a data object.
+// probeWrites writes a file with the settings of a data object, replaces it by an upload, and deletes it.
 func (w *writer) probeWrites(ctx context.Context) error {
-	name := joinName(stagingDirectory, w.jobID, rand.Text(), "probe")
-	target := Target{Name: w.root.getMetadataPrefix() + name, IsData: true}
-	if _, err := w.root.client.PutObject(ctx, target, []byte{0}); err != nil {
-		return err
+	directory := joinName(stagingDirectory, w.jobID, rand.Text())
+	probe := store.WholeObject{
+		Source: store.Object{Key: joinName(store.MetadataDirectory, directory, "probe"), Size: 1}, Content: []byte{0},
 	}
-	return w.metadata.deleteFile(ctx, name)
+	_, err := w.root.client.PutObject(ctx, Target{Name: w.root.prefix + probe.Source.Key, IsData: true}, probe.Content)
+	if err == nil {
+		_, err = w.uploadSinglePart(ctx, directory, probe, "")
+	}
+	return err
+}
+
+// probeDeletions deletes a data key that does not exist.
+func (w *writer) probeDeletions(ctx context.Context) error {
+	return ignoreNotFound(w.root.client.DeleteObject(ctx, w.root.prefix+rand.Text(), ""))
 }

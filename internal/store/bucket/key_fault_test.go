@@ -3,6 +3,7 @@ package bucket_test
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -50,4 +51,36 @@ func TestKeyThatAlwaysGetsStatus500FailsByName(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestStatus500IsAKeyFaultOnlyIfItsOperationWorksForOthers(t *testing.T) {
+	b := openProxiedBucket(t, "s3", store.Options{})
+	b.store.(*bucket.Store).SetRetryTimeout(time.Millisecond)
+	writer := storetest.OpenWriter(t, b.store, "gateway")
+	version := storetest.PutObjects(t, writer, storetest.GenerateObject("bad", 10))[0].Version
+	b.SetHandler(func(e *bucketserver.Exchange) {
+		if e.Request.URL.Query().Has("partNumber") || isDataDeletion(e) && strings.HasSuffix(e.Request.URL.Path, "/bad") {
+			e.Status = http.StatusInternalServerError
+		} else {
+			e.ForwardRequest()
+		}
+	})
+	storetest.RequireObjectError(t, writer.DeleteObject(t.Context(), store.Deletion{Key: "bad", Version: version}), "bad")
+	large := storetest.SplitObject(storetest.GenerateObject("large", 8*units.MiB+1), 8*units.MiB)
+	part, content := large.GetPart(1)
+	require.ErrorIs(t, writer.PutPart(t.Context(), large.Upload, part, store.Bytes(content)), store.ErrOutage)
+}
+
+func TestFaultOfOneKeyIsRetriedForTheOutageTimeoutOfItsJob(t *testing.T) {
+	b := openProxiedBucket(t, "s3", store.Options{OutageTimeout: time.Hour})
+	b.store.(*bucket.Store).SetRetryTimeout(time.Millisecond)
+	var failureCount atomic.Int64
+	b.SetHandler(func(e *bucketserver.Exchange) {
+		if isKeyUpload(e) && failureCount.Add(1) <= 10 {
+			e.Status = http.StatusInternalServerError
+		} else {
+			e.ForwardRequest()
+		}
+	})
+	storetest.PutObjects(t, storetest.OpenWriter(t, b.store, "gateway"), storetest.GenerateObject("key", 10))
 }

@@ -3,10 +3,12 @@ package bucket
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
 	"errors"
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -17,9 +19,9 @@ import (
 const (
 	// maxOpaqueTagCount is the number of objects after which a server's ETags are no longer presumed to be MD5s.
 	maxOpaqueTagCount = 16
-	// A server is tested with up to tagSampleCount objects of up to maxTagSampleBytes.
+	// A server is tested with up to tagSampleCount objects of up to maxTagSampleBytes in total.
 	tagSampleCount    = 8
-	maxTagSampleBytes = 32 * units.MiB
+	maxTagSampleBytes = 256 * units.MiB
 )
 
 // A tagClassifier finds out whether the ETags of a compatible server are MD5s, or opaque values of the same form.
@@ -67,13 +69,23 @@ func (c *tagClassifier) readSample(ctx context.Context, r *root, name string) er
 		return err
 	}
 	objects = slices.DeleteFunc(objects, func(object store.Object) bool {
-		return object.Key == name || object.Size == 0 || object.Size > maxTagSampleBytes || object.Class == store.ClassOffline
+		isMultipart := strings.Contains(ExtractTag(object.Version), "-")
+		return object.Key == name || object.Size == 0 || isMultipart || object.Class == store.ClassOffline
 	})
 	slices.SortFunc(objects, func(a, b store.Object) int { return cmp.Compare(a.Size, b.Size) })
+	sampleCount := 0
+	for remainingBytes := maxTagSampleBytes; sampleCount < min(len(objects), tagSampleCount); sampleCount++ {
+		if remainingBytes -= objects[sampleCount].Size; remainingBytes < 0 {
+			break
+		}
+	}
 	var mismatchCount atomic.Int64
 	compareObject := func(ctx context.Context, object store.Object) error {
 		check := newDownloadCheck(object.Key, object, 0, object.Size)
 		err := r.client.GetObject(ctx, check.request, func(download Download) error {
+			if len(download.PresumedMD5) > 0 { // A CRC would say nothing about the ETag.
+				download.Checksum = ProviderChecksum{NewHash: md5.New, Sum: download.PresumedMD5, IsPresumed: true}
+			}
 			return check.readBody(download, func(body io.Reader) error {
 				_, err := io.CopyN(io.Discard, body, int64(object.Size))
 				return err
@@ -88,7 +100,7 @@ func (c *tagClassifier) readSample(ctx context.Context, r *root, name string) er
 		}
 		return ignoreNotFound(err)
 	}
-	if err := VisitConcurrently(ctx, objects[:min(len(objects), tagSampleCount)], compareObject); err != nil {
+	if err := VisitConcurrently(ctx, objects[:sampleCount], compareObject); err != nil {
 		return err
 	}
 	c.opaqueCount.Add(mismatchCount.Load())

@@ -166,7 +166,8 @@ func (r *Requester) runAttempt(
 		}
 		err = convertError(request.Name, class, err)
 	}
-	if isUnanswered, isDeletion := ctx.Value(deletionKey{}).(*atomic.Bool); isDeletion && retry.IsTransient(err) {
+	if isUnanswered, isDeletion := ctx.Value(deletionKey{}).(*atomic.Bool); isDeletion &&
+		mayTakeEffect(current.status, err) {
 		isUnanswered.Store(true)
 	}
 	release(errors.Is(err, ErrThrottled))

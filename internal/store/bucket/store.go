@@ -83,6 +83,7 @@ func Open(ctx context.Context, path string, provider Provider, options store.Opt
 		r.orderProbe = &orderProbe{Client: client, children: children}
 	}
 	s := newStore(r, provider.Permissions)
+	s.faults.timeout = options.OutageTimeout
 	s.deletions = &deletionRegistry{
 		root: r, metadata: s.metadataFiles, isSentinel: options.IsSentinel, deletesObjects: options.DeletesObjects,
 	}
@@ -129,6 +130,7 @@ func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.
 		root: s.root, reader: s.objectReader, metadata: s.metadataFiles, uploads: s.uploads, writers: s.writerRegistry,
 		permissions: s.permissions, fence: fence, jobID: jobID, gatewayID: gatewayID, openTime: time.Now(),
 		writeSlots: semaphore.NewWeighted(maxRequestCount), batches: map[string]*partBatch{}, deletions: s.deletions,
+		faults: keyFaultDetector{timeout: s.faults.timeout},
 	}, nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -128,17 +127,20 @@ func (w *writer) DeleteObject(ctx context.Context, deletion store.Deletion) erro
 	if object.Version != deletion.Version {
 		return fmt.Errorf("%q: %w", deletion.Key, store.ErrChanged)
 	}
-	err = w.deletions.runDeletion(ctx, deletion.Key, object.Version, func(ctx context.Context) error {
+	send := func(ctx context.Context) error {
 		if err := w.fence.checkOpen(ctx); err != nil {
 			return err
 		}
 		return w.deleteVersion(withWriteGuard(ctx, w.fence.refreshCheck), object)
-	})
+	}
+	err = w.faults.runRequest(deletion.Key,
+		func() error { return w.deletions.runDeletion(ctx, deletion.Key, object.Version, send) },
+		func() error { return w.probeDeletions(ctx) })
 	switch {
 	case errors.Is(err, ErrDenied):
 		err = w.permissions.describeDenial(OperationDelete, err)
 		// If the credentials may delete another name, the cause is the object's own hold, retention or policy.
-		if ignoreNotFound(w.root.client.DeleteObject(ctx, w.root.prefix+rand.Text(), "")) == nil {
+		if w.probeDeletions(ctx) == nil {
 			return &store.ObjectError{Key: deletion.Key, Err: err}
 		}
 	case errors.Is(err, store.ErrChanged):

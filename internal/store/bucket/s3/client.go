@@ -244,6 +244,9 @@ func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consu
 		if !request.IsPartial {
 			download.Checksum = c.selectChecksum(response.Header)
 		}
+		if !request.IsPartial && !c.isAmazon {
+			download.PresumedMD5 = findMD5(response.Header)
+		}
 		return consume(download)
 	})
 	if request.Version != "" {
