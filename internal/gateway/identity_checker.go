@@ -99,7 +99,7 @@ func checkMounts(assignment *wire.Assignment, location *hopcopyv1.Location) erro
 			continue
 		}
 		otherPath, isDirectory := resolveContentPath(other)
-		if isDirectory && (identity.ContainsPath(path, otherPath) || identity.ContainsPath(otherPath, path)) {
+		if isDirectory && identity.OverlapPaths(path, otherPath) {
 			return outcome.WithClass(outcome.Fatal, fmt.Errorf(
 				"%q overlaps %q through another mount or a symbolic link", location.GetUrl(), other.GetUrl()))
 		}

@@ -45,6 +45,28 @@ func TestLocationsThatOverlapThroughABindMountFailTheJob(t *testing.T) {
 	})
 }
 
+func TestDestinationThatIsMountedInsideTheSourceFailsTheJob(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		volume := t.TempDir()
+		require.NoError(t, os.MkdirAll(volume+"/copy/lane", 0o755))
+		require.NoError(t, os.MkdirAll(volume+"/unrelated", 0o755))
+		f.destinations = []string{volume + "/copy"}
+		f.writeSourceKeys("lane/x")
+		mountPoint := filepath.Join(f.source, "previous")
+		require.NoError(t, os.Mkdir(mountPoint, 0o755))
+		f.startCluster()
+		for _, mounted := range []string{volume + "/copy/lane", volume} {
+			require.NoError(t, syscall.Mount(mounted, mountPoint, "", syscall.MS_BIND, ""))
+			require.Contains(t, f.runCopy(1, "--max-cost", "1").Reason, "another mount", mounted)
+			require.NoError(t, syscall.Unmount(mountPoint, syscall.MNT_DETACH))
+			require.NoFileExists(t, volume+"/copy/lane/x")
+		}
+		require.NoError(t, syscall.Mount(volume+"/unrelated", mountPoint, "", syscall.MS_BIND, ""))
+		f.runCopy(0, "--max-cost", "1")
+		require.NoError(t, syscall.Unmount(mountPoint, syscall.MNT_DETACH))
+	})
+}
+
 func TestSourceThatAShareAlsoServesAsTheDestinationIsNotChanged(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
 		f.writeSourceFile("lane/x", []byte("outer"))

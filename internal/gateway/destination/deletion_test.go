@@ -43,3 +43,17 @@ func TestSuccessorDetectsAnEmptiedDestination(t *testing.T) {
 	require.Equal(t, outcome.ObjectsDeleted, outcome.ClassifyError(err))
 	require.Nil(t, successor.readMarker())
 }
+
+func TestDestinationThatIsEmptiedWhileItFinishesNeedsRepair(t *testing.T) {
+	root := t.TempDir()
+	g := startGateway(t, root, "a-1", "gateway")
+	g.stallAt("put", "complete.json", func() {
+		require.NoError(t, os.RemoveAll(root))
+		require.NoError(t, os.Mkdir(root, 0o755))
+	})
+	require.NoError(t, g.deliverSegment(0, "key"))
+	err := g.FinishJob(t.Context(), firstPass,
+		&wire.FinishTask{Complete: true, Total: &wire.Volume{Objects: 1}, ReceiptFileCount: 1})
+	require.Error(t, err)
+	require.Equal(t, outcome.StateLost, outcome.ClassifyError(err), err)
+}

@@ -74,7 +74,14 @@ func (f *finisher) runTask(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return f.useWriter(ctx, func() error { return f.endClaim(ctx, completes) })
+	err = f.useWriter(ctx, func() error { return f.endClaim(ctx, completes) })
+	// A writer whose files were deleted along with the destination's objects also reports ErrFenced.
+	if errors.Is(err, store.ErrFenced) && f.task.GetComplete() {
+		if owner, readErr := receipt.ReadOwner(ctx, f.target); owner == nil && readErr == nil {
+			return outcome.WithClass(outcome.StateLost, fmt.Errorf("%s was deleted: %w", receipt.OwnerPath, err))
+		}
+	}
+	return err
 }
 
 // readMarker returns nil for a marker that cannot be read, which is replaced. As the task's first request, it fails

@@ -3,7 +3,10 @@ package reuse
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
@@ -102,10 +105,14 @@ func (c *Catalog) loadFiles(ctx context.Context, fileLimit int64) error {
 // MatchSample returns objects that still have the version of their receipt, and the requested size and sample.
 func (c *Catalog) MatchSample(ctx context.Context, request *wire.MatchSampleRequest) ([]*wire.VerifiedObject, error) {
 	key := string(request.GetKey())
+	// Deletions wait for the reuse, so a key whose name only a deletion frees must be sent.
+	if c.target.CheckObject(store.Object{Key: key, Size: units.Bytes(request.GetSize())}) != nil {
+		return nil, nil
+	}
 	matches, err := c.index.startLookup(key, units.Bytes(request.GetSize())).findMatches(ctx, request.GetSample())
 	var objects []*wire.VerifiedObject
 	for _, match := range matches {
-		if match.Key != key {
+		if !strings.EqualFold(norm.NFC.String(match.Key), norm.NFC.String(key)) { // A file system may fold the two.
 			objects = append(objects, &wire.VerifiedObject{Key: []byte(match.Key), Checksum: match.state[:]})
 		}
 	}

@@ -36,6 +36,24 @@ func ContainsPath(outer, inner string) bool {
 	})
 }
 
+// OverlapPaths reports whether either path contains the other, or a mount point that overlaps the other.
+// The paths are as for ContainsPath.
+func OverlapPaths(first, second string) bool {
+	areNested := func(a, b string) bool { return ContainsPath(a, b) || ContainsPath(b, a) }
+	mounts, _ := mountinfo.GetMounts(nil)
+	// Only a mount of the other path's device is examined, so an unrelated share that does not answer delays nothing.
+	hasOverlappingMount := func(directory, other string) bool {
+		return slices.ContainsFunc(mounts, func(inner *mountinfo.Info) bool {
+			holdsOther := func(outer *mountinfo.Info) bool {
+				return outer.Major == inner.Major && outer.Minor == inner.Minor && isAtOrBelow(other, outer.Mountpoint)
+			}
+			return isAtOrBelow(inner.Mountpoint, directory) && slices.ContainsFunc(mounts, holdsOther) &&
+				areNested(inner.Mountpoint, other)
+		})
+	}
+	return areNested(first, second) || hasOverlappingMount(first, second) || hasOverlappingMount(second, first)
+}
+
 func isAtOrBelow(path, directory string) bool {
 	return strings.HasPrefix(path+"/", strings.TrimSuffix(directory, "/")+"/")
 }
