@@ -85,3 +85,16 @@ func TestSourceThatAShareAlsoServesAsTheDestinationIsNotChanged(t *testing.T) {
 		}
 	})
 }
+
+// This test passes only while the bug exists.
+func TestKnownBug017NewDestinationInsideTheSourceIsMissedThroughAShare(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceKeys("key")
+		share := f.source
+		f.mountShare(share, &faultyShare{})
+		f.source = share + "-backing"
+		f.destinations = []string{share + "/new"}
+		f.runCopy(0, "--max-cost", "1")
+		require.FileExists(t, f.source+"/new/key")
+	})
+}
