@@ -92,10 +92,14 @@ func (o *remoteOptions) resolveLocations(ctx context.Context, spec *hopcopyv1.Jo
 		}
 	}
 	spec.Selection.WrittenSourcePath, err = jobspec.ParseWrittenPath(arguments[0])
-	if err != nil || !o.isReachable(spec.Source) {
+	switch {
+	case err != nil:
 		return err
+	case o.isReachable(spec.Source):
+		return jobspec.SelectSingleObject(ctx, spec, o.getRemotes())
 	}
-	return jobspec.SelectSingleObject(ctx, spec, o.getRemotes())
+	jobspec.SelectRemoteSingleObject(ctx, spec, o.getRemotes())
+	return nil
 }
 
 // isReachable reports whether this machine opens location as the job's gateways will.

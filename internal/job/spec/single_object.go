@@ -26,27 +26,55 @@ func GetContentURL(location *hopcopyv1.Location) string {
 }
 
 // SelectSingleObject turns a source that names one file or object on this machine into that key of its parent.
-func SelectSingleObject(ctx context.Context, spec *hopcopyv1.JobSpec, remotes remote.File) (err error) {
-	source := spec.GetSource()
-	selected := spec.GetSelection()
-	parent, key := path.Split(source.GetUrl())
-	if info, statErr := os.Stat(selected.GetWrittenSourcePath()); statErr == nil && info.Mode().IsRegular() {
-		// The copy of a symbolic link has the link's name.
-		parent, key = path.Split(selected.GetWrittenSourcePath())
-		if parent, err = ResolvePath(parent); err != nil {
-			return err
-		}
-		selected.CopyLinks = true
-		selected.WrittenSourcePath = ""
-	} else if isBucketObject(ctx, source, remotes) {
-		parent = strings.TrimSuffix(parent, "/")
-	} else {
+func SelectSingleObject(ctx context.Context, spec *hopcopyv1.JobSpec, remotes remote.File) error {
+	written := spec.GetSelection().GetWrittenSourcePath()
+	if !isRegularFile(written) {
+		selectBucketObject(ctx, spec, remotes)
 		return nil
 	}
-	source.Url = parent
-	source.ObjectKey = key
-	selected.Rules = append(selected.Rules, &hopcopyv1.FilterRule{Glob: formatObjectGlob(key)})
-	return nil
+	// The copy of a symbolic link has the link's name.
+	parent, err := ResolvePath(path.Dir(written))
+	if err == nil {
+		selectFile(spec, parent, path.Base(written))
+	}
+	return err
+}
+
+// SelectRemoteSingleObject is SelectSingleObject for a source that the gateways open with their own mounts or
+// credentials. This machine's view is only a hint: the job fails if the gateways find no such object.
+func SelectRemoteSingleObject(ctx context.Context, spec *hopcopyv1.JobSpec, remotes remote.File) {
+	source := spec.GetSource()
+	if written := spec.GetSelection().GetWrittenSourcePath(); isRegularFile(written) {
+		selectFile(spec, path.Dir(written), path.Base(written))
+	} else if source.GetRemote() == "" && source.GetEndpoint() != "" {
+		// Without an endpoint, this machine may have no credentials, and the search for them takes seconds.
+		selectBucketObject(ctx, spec, remotes)
+	}
+}
+
+func isRegularFile(filePath string) bool {
+	info, err := os.Stat(filePath)
+	return err == nil && info.Mode().IsRegular()
+}
+
+func selectFile(spec *hopcopyv1.JobSpec, parent, name string) {
+	spec.Selection.CopyLinks = true
+	spec.Selection.WrittenSourcePath = ""
+	selectKey(spec, parent, name)
+}
+
+// selectBucketObject leaves spec unchanged unless its source is an object in a bucket.
+func selectBucketObject(ctx context.Context, spec *hopcopyv1.JobSpec, remotes remote.File) {
+	if isBucketObject(ctx, spec.GetSource(), remotes) {
+		parent, key := path.Split(spec.GetSource().GetUrl())
+		selectKey(spec, strings.TrimSuffix(parent, "/"), key)
+	}
+}
+
+func selectKey(spec *hopcopyv1.JobSpec, parentURL, key string) {
+	spec.Source.Url = parentURL
+	spec.Source.ObjectKey = key
+	spec.Selection.Rules = append(spec.Selection.Rules, &hopcopyv1.FilterRule{Glob: formatObjectGlob(key)})
 }
 
 // isBucketObject leaves any error to CheckStores.
