@@ -83,6 +83,28 @@ func TestCorruptingRelayOnTheOnlyPathIsReportedAndItsReplacementDelivers(t *test
 	}
 }
 
+func TestCorruptingRelayThatDeniesReceivingChunksIsReported(t *testing.T) {
+	w := newTestNetwork(t, "east")
+	w.startGateways("source-1", "relay-1")
+	relay := w.nodes["relay-1"]
+	w.beforeChunk = func(context.Context, string) error {
+		relay.executor.withLock(func() {
+			for _, record := range relay.origins.ensureOrigin(computeGatewayKey("source-1")).chunks.records {
+				record.generation = 0
+			}
+		})
+		return chunk.ErrInvalid
+	}
+	w.startGateways("east-1")
+	w.publishRoutes(newRoute(1, 1, "source>relay>east"))
+	transfer := w.startTransfer("source-1", 1, 1)
+	source := w.nodes["source-1"]
+	w.waitUntil("the source reports a relay or fails the chunk", func() bool {
+		return len(source.Stats().FaultyRelayIDs)+len(transfer.results) > 0
+	})
+	require.Equal(t, []string{"relay-1"}, source.Stats().FaultyRelayIDs)
+}
+
 func TestRelaysThatShareOnlySomePathsWithAFaultyOneAreNotFaulty(t *testing.T) {
 	const faultyKey = 2
 	faults := relayFaults{}

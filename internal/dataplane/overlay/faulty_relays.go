@@ -36,12 +36,20 @@ func (f relayFaults) listFaultyIDs(v *view) (gatewayIDs []string) {
 }
 
 // listCarriers returns the relays on l.path that have received the chunk since previous was collected.
+// If all relays of a region on that path deny it, one of them lies, so it returns all of them.
 func (l loss) listCarriers(v *view, previous map[gatewayKey]holding) (carriers []gatewayKey) {
-	for key, state := range l.holdings {
-		region := v.peers[key].GetRegion()
-		if v.isRelayRegion(region) && l.path.hasRegion(region) && state.generation > previous[key].generation {
-			carriers = append(carriers, key)
+	hasReceived := func(key gatewayKey) bool { return l.holdings[key].generation > previous[key].generation }
+	relaysByRegion := map[string][]gatewayKey{}
+	for key, peer := range v.peers {
+		if region := peer.GetRegion(); v.isRelayRegion(region) && l.path.hasRegion(region) {
+			relaysByRegion[region] = append(relaysByRegion[region], key)
 		}
+	}
+	for _, relays := range relaysByRegion {
+		if slices.ContainsFunc(relays, hasReceived) {
+			relays = slices.DeleteFunc(relays, func(key gatewayKey) bool { return !hasReceived(key) })
+		}
+		carriers = append(carriers, relays...)
 	}
 	return carriers
 }
