@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -22,32 +24,55 @@ func isDataWrite(e *bucketserver.Exchange) bool {
 	return isWrite && strings.Contains(path, "/run/") && !strings.Contains(path, "/.hopcopy/")
 }
 
-func TestBucketObjectsCreatedAfterTheListingAreKept(t *testing.T) {
-	f := newFixture(t)
+// createObjectsAfterListing returns a bucket in which each key of existing appears just before the job writes it.
+func (f *fixture) createObjectsAfterListing(existing map[string][]byte) proxiedBucket {
 	f.writeReusedFiles("a", "b")
 	f.writeSourceFile("small", []byte("new"))
 	destination := f.startProxiedBucket("s3")
-	existing := map[string][]byte{"small": []byte("old"), "a/1": {1}, "b/0": {2}, "b/2": {3}}
 	var createdKeys sync.Map
 	destination.SetHandler(func(e *bucketserver.Exchange) {
 		_, key, _ := strings.Cut(e.Request.URL.Path, "/run/")
 		if content, isExisting := existing[key]; isExisting && isDataWrite(e) {
 			create, _ := createdKeys.LoadOrStore(key, sync.OnceFunc(func() {
-				assert.NoError(t, destination.direct.PutObject(f.ctx, "run/"+key, content, nil))
+				assert.NoError(f.t, destination.direct.PutObject(f.ctx, "run/"+key, content, nil))
 			}))
 			create.(func())()
 		}
 		e.ForwardRequest()
 	})
-	arguments := []string{sourceRegion + "=" + f.source, destination.formatLocation("run"), "--existing", "skip"}
+	return destination
+}
 
-	job := f.copyLocations(1, arguments...)
-	require.EqualValues(t, len(existing), job.ObjectsFailed)
-	destination.requireObjects("run", existing)
+var lateObjects = map[string][]byte{"small": []byte("old"), "a/1": {1}, "b/0": {2}, "b/2": {3}}
+
+func TestBucketObjectsCreatedAfterTheListingAreKept(t *testing.T) {
+	f := newFixture(t)
+	destination := f.createObjectsAfterListing(lateObjects)
+	arguments := []string{sourceRegion + "=" + f.source, destination.formatLocation("run"), "--existing"}
+
+	job := f.copyLocations(1, append(arguments, "fail")...)
+	require.EqualValues(t, len(lateObjects), job.ObjectsFailed)
+	destination.requireObjects("run", lateObjects)
 	destination.requireObjects("run", map[string][]byte{"b/1": generateBytes(reusedSizes[1])})
 
-	require.Zero(t, f.copyLocations(0, arguments...).Destinations[0].ObjectsNeeded)
-	destination.requireObjects("run", existing)
+	require.Zero(t, f.copyLocations(0, append(arguments, "skip")...).Destinations[0].ObjectsNeeded)
+	destination.requireObjects("run", lateObjects)
+}
+
+func TestSkipDefersBucketObjectsCreatedAfterTheListing(t *testing.T) {
+	f := newFixture(t)
+	destination := f.createObjectsAfterListing(lateObjects)
+
+	job := f.copyLocations(0, sourceRegion+"="+f.source, destination.formatLocation("run"), "--existing", "skip")
+	var deferredKeys []string
+	for _, object := range fetchDocument[jobReport](f, 0, "job", "report", job.ID).Objects {
+		if object.Status == "deferred" {
+			deferredKeys = append(deferredKeys, object.Key)
+		}
+	}
+	require.ElementsMatch(t, slices.Collect(maps.Keys(lateObjects)), deferredKeys)
+	destination.requireObjects("run", lateObjects)
+	destination.requireObjects("run", map[string][]byte{"b/1": generateBytes(reusedSizes[1])})
 }
 
 func TestWriteWithALostResponseIsNoConflict(t *testing.T) {

@@ -71,11 +71,13 @@ func (o taskOwner) RecordStateLoss(cause string, dropTask func()) {
 }
 
 func (o taskOwner) RecordDifference(key []byte) {
-	if !o.record.HasDifferingCopies {
-		o.record.HasDifferingCopies = true
-		o.markRecordChanged()
-		o.AddEvent("copy_differs", "the copy of %q differs from the source, so another listing follows", key)
+	if o.record.HasDifferingCopies {
+		o.pass.MarkStaleAgain()
+		return
 	}
+	o.record.HasDifferingCopies = true
+	o.markRecordChanged()
+	o.AddEvent("copy_differs", "the copy of %q differs from the source, so another listing follows", key)
 	o.pass.MarkStale()
 }
 

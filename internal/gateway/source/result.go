@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -38,6 +39,9 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 	encoders.Wait()
 	result.ObjectsWithoutProviderChecksum = t.sender.countUncheckedObjects()
 	t.hashing.fillResult(result, t.tracker)
+	if result.DifferingKey == nil {
+		result.DifferingKey = t.findSkippableKey()
+	}
 	failed := t.tracker.collectFailures()
 	if len(failed) > 0 && failed[0].Role == manifest.RoleRange {
 		result.RangeFailure = failed[0].Failure
@@ -83,4 +87,17 @@ func (t *Transfer) abortFailedUploads(ctx context.Context) {
 		}
 	}
 	calls.Wait()
+}
+
+// findSkippableKey returns a key under which other content has appeared, and which the next listing will defer, or nil.
+func (t *Transfer) findSkippableKey() []byte {
+	if t.source.config.Assignment.GetSpec().GetSelection().GetExisting() != hopcopyv1.ExistingPolicy_EXISTING_POLICY_SKIP {
+		return nil
+	}
+	for entryIndex := range t.tracker.entries {
+		if errors.Is(t.tracker.failures[entryIndex].cause, errOtherContent) {
+			return []byte(t.tracker.entries[entryIndex].Key)
+		}
+	}
+	return nil
 }

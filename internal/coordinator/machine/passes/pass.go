@@ -123,6 +123,14 @@ func (p *Pass) MarkStale() {
 	}
 }
 
+// MarkStaleAgain is MarkStale for a cause that may recur in every pass. It has no effect after MaxRepeatCount passes.
+func (p *Pass) MarkStaleAgain() {
+	if repeatedPassCount := p.record.RepeatedPassCount; repeatedPassCount < MaxRepeatCount {
+		p.MarkStale()
+		p.record.RepeatedPassCount = repeatedPassCount
+	}
+}
+
 // NeedsRepeat reports whether this pass cannot end the job.
 func (p *Pass) NeedsRepeat() bool { return p.record.StateLoss != "" || p.record.IsListingStale }
 
