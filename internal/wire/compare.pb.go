@@ -9,6 +9,7 @@
 package wire
 
 import (
+	v1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -219,8 +220,10 @@ type ListRemovedRequest struct {
 	KeyHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
 	// Also return the objects whose receipts name no source, and the source version of each receipt.
 	IncludesUnattributed bool `protobuf:"varint,5,opt,name=includes_unattributed,json=includesUnattributed,proto3" json:"includes_unattributed,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If set, the other fields are ignored, and the response holds only the copies that this job has deleted.
+	DeletingJobId string `protobuf:"bytes,6,opt,name=deleting_job_id,json=deletingJobId,proto3" json:"deleting_job_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRemovedRequest) Reset() {
@@ -288,12 +291,21 @@ func (x *ListRemovedRequest) GetIncludesUnattributed() bool {
 	return false
 }
 
+func (x *ListRemovedRequest) GetDeletingJobId() string {
+	if x != nil {
+		return x.DeletingJobId
+	}
+	return ""
+}
+
 type ListRemovedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each has the format of a manifest segment, and is not empty.
 	Segments [][]byte `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
 	// More objects may follow the last one.
 	IsTruncated bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// With deleting_job_id.
+	Deleted *v1.Omissions `protobuf:"bytes,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The job would delete one of the objects, if it did not count as an original.
 	HasKeptOriginals bool `protobuf:"varint,3,opt,name=has_kept_originals,json=hasKeptOriginals,proto3" json:"has_kept_originals,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -342,6 +354,13 @@ func (x *ListRemovedResponse) GetIsTruncated() bool {
 		return x.IsTruncated
 	}
 	return false
+}
+
+func (x *ListRemovedResponse) GetDeleted() *v1.Omissions {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
 }
 
 func (x *ListRemovedResponse) GetHasKeptOriginals() bool {
@@ -971,7 +990,7 @@ var File_wire_compare_proto protoreflect.FileDescriptor
 const file_wire_compare_proto_rawDesc = "" +
 	"\n" +
 	"\x12wire/compare.proto\x12\n" +
-	"hopcopy.v1\"a\n" +
+	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\"a\n" +
 	"\x14ListInventoryRequest\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\fR\n" +
 	"startAfter\x12\x14\n" +
@@ -989,7 +1008,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x0eceded_prefixes\x18\x15 \x03(\fR\rcededPrefixes\x1aA\n" +
 	"\x13DirectoryModesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb8\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe0\x01\n" +
 	"\x12ListRemovedRequest\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\fR\n" +
 	"startAfter\x12\x19\n" +
@@ -997,10 +1016,12 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x04salt\x18\x03 \x01(\x06R\x04salt\x12\x1d\n" +
 	"\n" +
 	"key_hashes\x18\x04 \x03(\x06R\tkeyHashes\x123\n" +
-	"\x15includes_unattributed\x18\x05 \x01(\bR\x14includesUnattributed\"\x82\x01\n" +
+	"\x15includes_unattributed\x18\x05 \x01(\bR\x14includesUnattributed\x12&\n" +
+	"\x0fdeleting_job_id\x18\x06 \x01(\tR\rdeletingJobId\"\xb3\x01\n" +
 	"\x13ListRemovedResponse\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\x12!\n" +
-	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12,\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +
+	"\adeleted\x18\x04 \x01(\v2\x15.hopcopy.v1.OmissionsR\adeleted\x12,\n" +
 	"\x12has_kept_originals\x18\x03 \x01(\bR\x10hasKeptOriginals\"\xa3\x01\n" +
 	"\x15InspectObjectsRequest\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12.\n" +
@@ -1094,20 +1115,22 @@ var file_wire_compare_proto_goTypes = []any{
 	nil,                            // 11: hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
 	nil,                            // 12: hopcopy.v1.InspectedObject.OptionalAttributesEntry
 	nil,                            // 13: hopcopy.v1.OriginalGuard.ReplacedVersionsEntry
+	(*v1.Omissions)(nil),           // 14: hopcopy.v1.Omissions
 }
 var file_wire_compare_proto_depIdxs = []int32{
 	11, // 0: hopcopy.v1.ListInventoryResponse.directory_modes:type_name -> hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
-	5,  // 1: hopcopy.v1.InspectObjectsRequest.layout:type_name -> hopcopy.v1.PartLayout
-	7,  // 2: hopcopy.v1.InspectObjectsResponse.objects:type_name -> hopcopy.v1.InspectedObject
-	10, // 3: hopcopy.v1.InspectedObject.staged_extents:type_name -> hopcopy.v1.StagedExtent
-	12, // 4: hopcopy.v1.InspectedObject.optional_attributes:type_name -> hopcopy.v1.InspectedObject.OptionalAttributesEntry
-	8,  // 5: hopcopy.v1.InspectedObject.history:type_name -> hopcopy.v1.KeyHistory
-	13, // 6: hopcopy.v1.OriginalGuard.replaced_versions:type_name -> hopcopy.v1.OriginalGuard.ReplacedVersionsEntry
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 1: hopcopy.v1.ListRemovedResponse.deleted:type_name -> hopcopy.v1.Omissions
+	5,  // 2: hopcopy.v1.InspectObjectsRequest.layout:type_name -> hopcopy.v1.PartLayout
+	7,  // 3: hopcopy.v1.InspectObjectsResponse.objects:type_name -> hopcopy.v1.InspectedObject
+	10, // 4: hopcopy.v1.InspectedObject.staged_extents:type_name -> hopcopy.v1.StagedExtent
+	12, // 5: hopcopy.v1.InspectedObject.optional_attributes:type_name -> hopcopy.v1.InspectedObject.OptionalAttributesEntry
+	8,  // 6: hopcopy.v1.InspectedObject.history:type_name -> hopcopy.v1.KeyHistory
+	13, // 7: hopcopy.v1.OriginalGuard.replaced_versions:type_name -> hopcopy.v1.OriginalGuard.ReplacedVersionsEntry
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_wire_compare_proto_init() }

@@ -74,6 +74,7 @@ func TestReportHasTheDeletionsOfEveryPass(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"early", "late"}, deletedKeys)
+	require.Regexp(t, `no longer has 2 delivered objects.*\s+"early"\s+"late"`, f.readOutput(0, "job", "status", job.ID))
 }
 
 func TestReportDoesNotProveASentinelThatTheJobWithdrew(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -30,6 +31,9 @@ func (r *InventoryServer) ListRemoved(
 	table, err := r.getTable(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if jobID := request.GetDeletingJobId(); jobID != "" {
+		return countDeletions(ctx, table.SelectRetirements(jobID))
 	}
 	sourceHashes := slices.Sorted(slices.Values(request.GetKeyHashes()))
 	retired := r.policy.listSkippedRanges(table)
@@ -78,6 +82,19 @@ func (r *InventoryServer) ListRemoved(
 	}
 	flushRemoved()
 	return response, nil
+}
+
+func countDeletions(ctx context.Context, retirements *receipt.Table) (*wire.ListRemovedResponse, error) {
+	deleted := &hopcopyv1.Omissions{}
+	for stored, err := range retirements.Iterate(ctx, "", "") {
+		if err != nil {
+			return nil, err
+		}
+		if stored.State == receipt.StateDeleted {
+			deleted.AddRemovedKey(stored.Key)
+		}
+	}
+	return &wire.ListRemovedResponse{Deleted: deleted}, nil
 }
 
 // A surplus is the keys of one range that have a receipt at one destination, and that the listing may lack.
