@@ -19,6 +19,9 @@ import (
 // MaxRepeatCount bounds the passes that follow the first without a resume.
 const MaxRepeatCount = 5
 
+// maxRecurringRepeatCount bounds them for a cause that a listing may not resolve, such as a FIFO under a key.
+const maxRecurringRepeatCount = 2
+
 // Pass is the current listing pass of one job.
 type Pass struct {
 	record      *wire.JobRecord
@@ -123,9 +126,9 @@ func (p *Pass) MarkStale() {
 	}
 }
 
-// MarkStaleAgain is MarkStale for a cause that may recur in every pass. It has no effect after MaxRepeatCount passes.
+// MarkStaleAgain is MarkStale for a cause that may recur in every pass, and so repeats only a few of them.
 func (p *Pass) MarkStaleAgain() {
-	if repeatedPassCount := p.record.RepeatedPassCount; repeatedPassCount < MaxRepeatCount {
+	if repeatedPassCount := p.record.RepeatedPassCount; repeatedPassCount < maxRecurringRepeatCount {
 		p.MarkStale()
 		p.record.RepeatedPassCount = repeatedPassCount
 	}
