@@ -25,7 +25,7 @@ Only the last of each table was built, and none was measured. A key without a co
 |---|---|
 | Defer the key in the segment's task | The totals, the marker's `partial` and the withheld sentinels all come from the listing |
 | Start another pass, as for a copy that differs in place | The exact outcome, but one file costs a listing that the quote lacks, and a key that the listing cannot see, such as a FIFO, repeats it without end |
-| Fail the key by name | Chosen. A failure already withholds sentinels and the marker, and the next job defers the key |
+| Fail the key by name | Chosen at first; [another pass now follows](bug-135-late-keys-and-lost-evidence.md). A failure already withholds sentinels and the marker, and the next job defers the key |
 
 The destination gateway takes the policy from the job's spec, so no stored format changes.
 

@@ -34,6 +34,6 @@ eight, an eighth of the traffic was paid twice until the end. Six false refusals
 
 The source reports a relay at its third corrupt chunk, and holds that relay's chunks until it has left. A chunk that a reported relay explains counts against no other,
 and neither does one that was sent before a gateway left. Without these two rules, one burst would replace every relay of the neighbouring region.
-A relay that shares all three paths is replaced too, and one that denies having received the chunks is not found: its job pauses.
+A relay that shares all three paths is replaced too, and one that denies having received the chunks is [replaced with its region](bug-133-lying-relay.md).
 
 A first version also counted refusals. It accused a correct relay whose next hop had too small a buffer, which an existing test showed.

@@ -25,7 +25,8 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 		Short: "Copy a dataset to one or more destinations",
 		Long: "Copy the contents of SOURCE into each DESTINATION.\n" +
 			"A location is REGION=PATH, [REGION=]URL or [REGION=]REMOTE:BUCKET/PREFIX.\n" +
-			"Only what differs is sent, and nothing at a destination is deleted without --delete.\n" +
+			"Only what differs is sent. Without --delete, nothing at a destination is deleted\n" +
+			"except the sentinels of --publish-last, while their directory is incomplete.\n" +
 			"Running the same command again resumes an unfinished job with its spend intact.",
 		Example: "  hopcopy cp aws:us-east-1=s3://lab/run42 gcp:europe-west1=gs://partner/run42 --max-cost 20\n" +
 			"  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a azure:koreacentral=/mnt/b --max-cost 20\n" +

@@ -45,7 +45,8 @@ func addSelectionFlags(command *cobra.Command) *selectionFlags {
 	flags.Func("exclude", "skip the keys and directories that match this `glob` (repeatable)", appendRule(true))
 	flags.Func("files-from",
 		"copy only the keys in this newline- or NUL-separated `file` (- for stdin)", setPath(&f.fileListPath))
-	flags.Func("checksums", "fail the objects that differ from this md5sum or sha256sum `file` (- for stdin)",
+	flags.Func("checksums",
+		"fail the objects that differ from this md5sum, sha1sum, sha256sum or sha512sum `file` (- for stdin)",
 		setPath(&f.checksumListPath))
 	flags.StringArrayVar(&f.selection.PublishLast, "publish-last", nil,
 		"publish each key that matches this `glob` after the rest of its directory is verified (repeatable)")

@@ -43,7 +43,8 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 		Long: "Read every object of a copy and check it against the receipts in the copy's .hopcopy directory.\n" +
 			"DESTINATION is REGION=PATH, REGION=URL, a path, a URL or REMOTE:BUCKET/PREFIX.\n" +
 			"Neither a cluster nor the source is needed.\n" +
-			"The exit code is 1 if an object is missing or altered, or if the last job has not completed.\n" +
+			"The exit code is 1 if an object is missing, altered or unreadable, if metadata is corrupt,\n" +
+			"or if the last job has not completed.\n" +
 			"The next cp repairs what verify has found, if the source still has it.",
 		Example: "  hopcopy verify /mnt/a\n  hopcopy verify gcp:europe-west1=gs://partner/run42 --sample 1% --json",
 		Args:    requireArguments(1, 1),

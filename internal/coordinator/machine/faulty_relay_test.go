@@ -71,6 +71,17 @@ func TestRelayIsReplacedIfASourceReportsItAsFaulty(t *testing.T) {
 	requireOnlyLoss(t, s, relay.Launch.GatewayId)
 }
 
+func TestRelayThatReportsEveryGrantAsSpentIsReplaced(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 2)
+	s.startJob(5 * time.Second)
+	relay := s.Provider.ListRunning("cheap")[0]
+	for s.Jobs[s.id].State == running {
+		relay.Counters.Spent = max(relay.Counters.Spent, relay.Counters.Grant.Limit)
+		s.Step()
+	}
+	requireOnlyLoss(t, s, relay.Launch.GatewayId)
+}
+
 // requireOnlyLoss runs the job until it is done, and requires that it lost only gatewayID.
 func requireOnlyLoss(t *testing.T, s *scenario, gatewayID string) {
 	s.requireEnd(done)

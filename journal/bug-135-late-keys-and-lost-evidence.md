@@ -1,0 +1,16 @@
+# Bug 135: late keys under `--existing skip`, and four cases without evidence or access
+
+- **Found by:** a model testing the product.
+- **Fixed:** With `--existing skip`, other content that appeared after the listing failed its key, because only a listing defers. The task now reports a differing copy, and
+  the job lists again. A conflict that no listing finds, such as a FIFO, fails by name after two more passes.
+- **Cost:** One more listing, which the quote does not include.
+- **Tests:** `TestSkipDefersBucketObjectsCreatedAfterTheListing`, `TestSkipFailsAKeyWhoseConflictNoListingFinds`. `TestBucketObjectsCreatedAfterTheListingAreKept` now expects its failures from `--existing fail`.
+
+The other four were reproduced, each by a `TestKnownBug135` test, and given up without a built attempt.
+
+| Case | Reason |
+|---|---|
+| `--delete` keeps a copy whose receipt is lost | Without `.hopcopy/`, a directory is the same as one in which a partner wrote that file, which must stay |
+| `verify` reports `altered` if intents are lost | The destination is the same as one in which another program wrote that content, and `verify` has no source |
+| No repair if `verify` cannot write | The version is unchanged, and the destination is all that `verify` shares with `cp`. Every job would have to read every copy |
+| Staged data outlasts a cancel | Removing it needs a VM, a store that answers, and money under the cap. The next job removes it |

@@ -1,0 +1,29 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each test of this file passes only while its bug exists.
+
+func TestKnownBug134FailureAtOneDestinationWithholdsTheSentinelAtAnother(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("run/DONE", "run/private/reads", "run/shared")
+	f.runCopy(1, "--max-cost", "1", "--publish-last", "DONE", "--destination-filter", "2="+f.writeList("- private/\n"),
+		"--checksums", f.writeList("00000000000000000000000000000000  run/private/reads\n"))
+	require.FileExists(t, filepath.Join(f.destinations[1], "run/shared"))
+	require.NoFileExists(t, filepath.Join(f.destinations[1], "run/DONE"))
+}
+
+func TestKnownBug135DeletionKeepsACopyWhoseReceiptIsLost(t *testing.T) {
+	f := newSingleDestinationFixture(t)
+	f.writeSourceKeys("kept", "removed")
+	f.runCopy(0, "--max-cost", "1")
+	f.removeMatches(f.destinations[0], ".hopcopy")
+	f.removeMatches(f.source, "removed")
+	f.runCopy(0, "--max-cost", "1", "--delete")
+	require.FileExists(t, filepath.Join(f.destinations[0], "removed"))
+}
