@@ -6,6 +6,6 @@
 - **Fix.** The coordinator tracks the gateways whose deletion is unconfirmed, and repeats those deletions until a minute before its deadline.
   `rental.json` makes each command repeat a failed attempt.
 - **Rejected.** Repeating the listing of every provider would keep the coordinator for hours because of an expired login that the job never used.
-- **Cost.** During such an outage the prepaid coordinator stays, and a command waits up to 5 minutes for it, or `cp` 10, before taking over.
+- **Cost.** During such an outage the prepaid coordinator stays, and commands wait for it.
 - **Test.** `TestShutdownDeletesItsGatewaysAfterAnOutageAndIgnoresUnusedProviders`, and
   `TestLaterCommandRepeatsAFailedDeletionAndTheLossIsReportedOnce` in `test/cloud`.

@@ -16,9 +16,15 @@ const (
 	coordinatorPrefix = "coordinator-"
 	// responseTimeout is how long a coordinator may neither answer nor write to the work store before it is deleted.
 	responseTimeout = 20 * time.Second
+	// stoppingTimeout is how long a command waits for a coordinator that answers, but is stopping.
+	stoppingTimeout = maxPauseLead
 )
 
-var errUnreachable = errors.New("it is unreachable from this machine, and its jobs may be running")
+var (
+	errUnreachable   = errors.New("it is unreachable from this machine, and its jobs may be running")
+	errStillStopping = errors.New("it is waiting for its work store or a provider, to save its state and delete its " +
+		"gateways; run the same command again later, or stop it with 'hopcopy cleanup --force'")
+)
 
 // A coordinatorFinder establishes whether the cluster has a coordinator. The caller holds the lock of record.
 type coordinatorFinder struct {
@@ -58,9 +64,7 @@ func (c *Cluster) findCoordinator(
 	return nil, hasDeletedGateways, nil
 }
 
-// connectProvider returns the driver of the provider of region.
-func (f *coordinatorFinder) connectProvider(ctx context.Context, region string) (cloud.Driver, error) {
-	provider, _ := cloud.SplitRegion(region)
+func (f *coordinatorFinder) connectProvider(ctx context.Context, provider string) (cloud.Driver, error) {
 	if f.drivers[provider] == nil {
 		driver, err := providers.Connect(ctx, provider, f.authority.DeriveClusterID())
 		if err != nil {
@@ -71,29 +75,48 @@ func (f *coordinatorFinder) connectProvider(ctx context.Context, region string) 
 	return f.drivers[provider], nil
 }
 
-// listCoordinators returns the names of the coordinator VMs in regionName.
-func (f *coordinatorFinder) listCoordinators(ctx context.Context, regionName string) (names []string, _ error) {
-	driver, err := f.connectProvider(ctx, regionName)
+// listCoordinators returns the coordinator VMs of provider in regions or, if there is none, in all regions.
+// With a *cloud.RegionError, it returns those of the remaining regions.
+func (f *coordinatorFinder) listCoordinators(
+	ctx context.Context, provider string, regions ...string,
+) ([]cloud.VM, error) {
+	driver, err := f.connectProvider(ctx, provider)
 	if err != nil {
 		return nil, err
 	}
-	_, region := cloud.SplitRegion(regionName)
-	vms, err := driver.ListVMs(ctx, region)
+	vms, err := driver.ListVMs(ctx, regions...)
 	if err != nil {
-		return nil, fmt.Errorf("list the coordinators in %s: %w", regionName, err)
+		err = fmt.Errorf("list the coordinators at %s: %w", provider, err)
 	}
-	for _, vm := range vms {
-		if vm.Region == region && strings.HasPrefix(vm.Name, coordinatorPrefix) {
-			names = append(names, vm.Name)
+	return slices.DeleteFunc(vms, func(vm cloud.VM) bool { return !strings.HasPrefix(vm.Name, coordinatorPrefix) }), err
+}
+
+// discoverCoordinators lists all regions of provider, because another machine may have added a work store.
+// It fails only if a region with a known work store cannot be listed, so that no other outage blocks the cluster.
+func (f *coordinatorFinder) discoverCoordinators(ctx context.Context, provider string) ([]cloud.VM, error) {
+	listCtx, cancel := context.WithTimeout(ctx, responseTimeout)
+	defer cancel()
+	vms, _ := f.listCoordinators(listCtx, provider)
+	var regions []string
+	for _, work := range f.listWorkStores() {
+		if workProvider, region := cloud.SplitRegion(work.Region); workProvider == provider {
+			regions = append(regions, region)
 		}
 	}
-	return names, nil
+	if len(regions) == 0 {
+		return vms, ctx.Err()
+	}
+	// A listing of all regions may omit a failing region without an error.
+	required, err := f.listCoordinators(ctx, provider, regions...)
+	vms = slices.DeleteFunc(vms, func(vm cloud.VM) bool { return slices.Contains(required, vm) })
+	return append(vms, required...), err
 }
 
 // resolveRental returns the status of the coordinator of the record or, after it has ended that rental, nil.
 func (f *coordinatorFinder) resolveRental(ctx context.Context) (serving *supervisorStatus, _ error) {
 	record := f.record
 	monitor := silenceMonitor{name: record.Name, timeout: f.timeout}
+	stoppingDeadline := time.Now().Add(stoppingTimeout)
 	err := cloud.PollUntil(ctx, func() (bool, error) {
 		requestTime := time.Now()
 		requestCtx, cancel := context.WithTimeout(ctx, exchangeTimeout)
@@ -103,6 +126,8 @@ func (f *coordinatorFinder) resolveRental(ctx context.Context) (serving *supervi
 			monitor.firstReadTime = time.Time{}
 			if !status.IsStopping {
 				serving = &status
+			} else if requestTime.After(stoppingDeadline) {
+				return false, errStillStopping
 			}
 			return serving != nil, nil
 		}
@@ -114,12 +139,13 @@ func (f *coordinatorFinder) resolveRental(ctx context.Context) (serving *supervi
 		return isDead, err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("VM %s in %s does not answer: %w", record.Name, record.Region, err)
+		return nil, fmt.Errorf("VM %s in %s does not serve clients: %w", record.Name, record.Region, err)
 	}
 	if serving != nil {
 		return serving, nil
 	}
-	driver, err := f.connectProvider(ctx, record.Region)
+	provider, _ := cloud.SplitRegion(record.Region)
+	driver, err := f.connectProvider(ctx, provider)
 	if err != nil {
 		return nil, err
 	}
@@ -131,8 +157,10 @@ func (f *coordinatorFinder) checkSilentCoordinator(
 	ctx context.Context, monitor *silenceMonitor, requestTime time.Time,
 ) (isDead bool, _ error) {
 	record := f.record
-	names, err := f.listCoordinators(ctx, record.Region)
-	if err != nil || !slices.Contains(names, record.Name) || time.Now().After(record.TerminationTime) {
+	provider, region := cloud.SplitRegion(record.Region)
+	vms, err := f.listCoordinators(ctx, provider, region)
+	isListed := slices.ContainsFunc(vms, func(vm cloud.VM) bool { return vm.Name == record.Name })
+	if err != nil || !isListed || time.Now().After(record.TerminationTime) {
 		return err == nil, err
 	}
 	switch liveness, err := f.readLiveness(ctx, record.Region); {
@@ -151,20 +179,16 @@ func (f *coordinatorFinder) checkSilentCoordinator(
 // findOtherCoordinator returns a listed coordinator that the record does not name, or an empty name.
 // It deletes again each one whose rental has ended, because a provider may create a VM after its deletion.
 func (f *coordinatorFinder) findOtherCoordinator(ctx context.Context) (name, region string, _ error) {
-	for _, work := range f.listWorkStores() {
-		provider, vmRegion := cloud.SplitRegion(work.Region)
-		if !slices.Contains(f.Providers, provider) {
+	for _, provider := range f.Providers {
+		if coordinatorTypes[provider] == "" {
 			continue
 		}
-		names, err := f.listCoordinators(ctx, work.Region)
-		if err != nil {
-			return "", "", err
-		}
-		for _, listed := range names {
-			if slices.Contains(f.record.EndedNames, listed) {
-				err = errors.Join(err, f.drivers[provider].DeleteVM(ctx, vmRegion, listed))
-			} else if listed != f.record.Name {
-				name, region = listed, work.Region
+		vms, err := f.discoverCoordinators(ctx, provider)
+		for _, vm := range vms {
+			if slices.Contains(f.record.EndedNames, vm.Name) {
+				err = errors.Join(err, f.drivers[provider].DeleteVM(ctx, vm.Region, vm.Name))
+			} else if vm.Name != f.record.Name {
+				name, region = vm.Name, provider+":"+vm.Region
 			}
 		}
 		if err != nil {
@@ -179,6 +203,11 @@ func (f *coordinatorFinder) adoptCoordinator(ctx context.Context) error {
 	name, region, err := f.findOtherCoordinator(ctx)
 	if name == "" {
 		return err
+	}
+	if f.getWorkStoreURL(region) == "" {
+		return fmt.Errorf("VM %s in %s is another machine's coordinator, and %s has no work store for that region; copy "+
+			"work_stores from that machine's file, or delete the VM with 'hopcopy cleanup --force'",
+			name, region, f.configPath)
 	}
 	liveness, err := f.readLiveness(ctx, region)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/client"
 	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
@@ -24,6 +25,8 @@ import (
 const (
 	// memoryDirectory is a tmpfs.
 	memoryDirectory = "/dev/shm"
+	// dataDirectory is relative to the working directory.
+	dataDirectory = "state"
 	// selfDeletionLead lets the coordinator delete its own VM before its credentials expire.
 	selfDeletionLead = time.Minute
 )
@@ -50,15 +53,24 @@ func Serve(ctx context.Context, pendingJoin string, logger *slog.Logger) error {
 	}
 	deleteGateways := trackGateways(drivers)
 	liveness := startLivenessWriter(ctx, content, logger)
-	if err := runCoordinator(ctx, content, authority, drivers, liveness, logger); err != nil {
+	jobs, err := runCoordinator(ctx, content, authority, drivers, liveness, logger)
+	liveness.reportStopping()
+	closePort, portErr := serveStoppingStatus(content, authority)
+	if portErr != nil {
+		logger.Error("reopening the coordinator's port failed", "error", portErr)
+	}
+	ctx = context.WithoutCancel(ctx)
+	if err == nil {
+		err = saveFinalState(ctx, content, authority, jobs)
+	}
+	if err != nil {
 		logger.Error("the coordinator failed", "error", err)
 	}
-	liveness.reportStopping()
-	ctx = context.WithoutCancel(ctx)
 	if err := deleteGateways(ctx, content.Deadline.Add(-selfDeletionLead), os.Stderr); err != nil {
 		logger.Error("deleting the gateways failed", "error", err)
 	}
 	liveness.stopWrites()
+	closePort()
 	return drivers[provider].DeleteVM(ctx, region, content.Name)
 }
 
@@ -77,15 +89,16 @@ func installCredentials(credentials []cloud.Credentials) (err error) {
 	return err
 }
 
+// runCoordinator returns the jobs as the last term has left them.
 func runCoordinator(ctx context.Context, content handoff, authority *pki.Authority, drivers map[string]cloud.Driver,
 	liveness *livenessWriter, logger *slog.Logger,
-) error {
+) ([]*hopcopyv1.Job, error) {
 	network, profileErr := profile.ParseFiles(content.ProfileFiles)
 	binary, binaryErr := cloud.LoadBinary("")
-	directory, pathErr := filepath.Abs("state")
+	directory, pathErr := filepath.Abs(dataDirectory)
 	credentials, issueErr := authority.IssueCredentials(pki.Identity{Role: pki.RoleClient, Name: content.Name})
 	if err := errors.Join(profileErr, binaryErr, pathErr, issueErr, restoreState(ctx, content, directory)); err != nil {
-		return err
+		return nil, err
 	}
 	owner := &supervisor{
 		jobs:   client.New([]string{fmt.Sprint("127.0.0.1:", cloud.CoordinatorPort)}, credentials, nil),
@@ -121,14 +134,17 @@ func runCoordinator(ctx context.Context, content handoff, authority *pki.Authori
 	liveness.reportStopping()
 	stop()
 	if err := <-result; err != nil && !errors.Is(err, context.Canceled) {
-		return err
+		return nil, err
 	}
 	if !owner.hasLed() {
-		return errors.New("no term has led, so the saved state is kept")
+		return nil, errors.New("no term has led, so the saved state is kept")
 	}
-	// An outage of the work store is waited out for as long as the VM is prepaid.
-	saveTimeout := max(time.Until(content.Deadline)-pauseLead/2, time.Minute)
-	saveCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), saveTimeout)
+	return jobs, nil
+}
+
+// saveFinalState waits out an outage of the work store for as long as the VM is prepaid.
+func saveFinalState(ctx context.Context, content handoff, authority *pki.Authority, jobs []*hopcopyv1.Job) error {
+	saveCtx, cancel := context.WithTimeout(ctx, max(time.Until(content.Deadline)-maxPauseLead/2, time.Minute))
 	defer cancel()
 	isOutage := func(err error) bool { return errors.Is(err, store.ErrOutage) }
 	return cloud.RetryWhile(saveCtx, isOutage, func() error {
@@ -137,6 +153,7 @@ func runCoordinator(ctx context.Context, content handoff, authority *pki.Authori
 			return err
 		}
 		// The coordinator may have failed to write a job's last mark, which clients would take for a lost job.
-		return errors.Join(coordinator.WriteFinalMarks(saveCtx, url, jobs...), saveState(saveCtx, content, directory, jobs))
+		markErr := coordinator.WriteFinalMarks(saveCtx, url, jobs...)
+		return errors.Join(markErr, saveState(saveCtx, content, dataDirectory, jobs))
 	})
 }

@@ -133,8 +133,11 @@ func (c *Cluster) admitOrder(ctx context.Context, remote *client.Client, record 
 	if err != nil {
 		return err
 	}
-	if err := record.checkProfile(resolved); err != nil || isFollowing {
-		return err
+	// An active job keeps the coordinator's prices, even if the profile of the Settings has been updated since.
+	if order.HasOwnProfile || !unfinished.GetState().IsActive() {
+		if err := record.checkProfile(resolved); err != nil || isFollowing {
+			return err
+		}
 	}
 	order.Profile = resolved.Profile
 	if err := c.checkEndpointQuotas(ctx, order.Profile, spec); err != nil {

@@ -4,16 +4,19 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
 	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/wire"
 	"github.com/hopcopy/hopcopy/test/fakecloud"
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 // Each test of this file passes only while its bug exists.
@@ -56,4 +59,16 @@ func TestKnownBug132OwnCoordinatorAcceptsAJoinTokenFromAnyAddress(t *testing.T) 
 		provisioner.GetJoinHandler().ServeHTTP(response, request)
 		require.Equal(t, http.StatusOK, response.Code)
 	})
+}
+
+func TestKnownBug181MonthlyBudgetOmitsAnUnknownWorkStore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")
+	f.runInit("", "--monthly-budget", "10")
+	require.NoError(t, exec.Command("cp", "-aT", f.joinPath(".config"), f.joinPath("second")).Run())
+	f.runRclone("copy", f.joinPath("data"), "gs:bucket/first")
+	first := fetchDocument[harness.Job](f, 0, "cp", "gs://bucket/first", "s3://bucket/first", "--max-cost", "20")
+	require.Greater(t, first.SpentUSD, 0.1)
+	f.cli = f.buildSecondCLI()
+	require.InDelta(t, 10, fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...).MaxCostUSD, 1e-6)
 }

@@ -28,6 +28,17 @@ func TestRunningCoordinatorRefusesOtherPrices(t *testing.T) {
 	require.Len(t, fetchDocument[harness.JobList](f, 0, "job", "list").Jobs, 1)
 }
 
+func TestCapOfARunningJobCanBeRaisedAfterAProfileUpdate(t *testing.T) {
+	t.Parallel()
+	f, _ := newThrottledFixture(t)
+	job := f.startJob()
+	updated := buildProfile()
+	updated.Links[len(updated.Links)-1].RatePerVM *= 2
+	require.NoError(t, updated.Save(f.joinPath("profile")))
+	resumed := fetchDocument[harness.Job](f, 0, "job", "resume", job.ID, "--max-cost", "30", "--detach")
+	require.InDelta(t, 30, resumed.MaxCostUSD, 1e-6)
+}
+
 func TestJobKeepsItsPricesOnTheNextCoordinator(t *testing.T) {
 	t.Parallel()
 	f, removeThrottle := newThrottledFixture(t)

@@ -95,6 +95,25 @@ func TestCopiedConfigurationUsesTheRunningCoordinator(t *testing.T) {
 	require.Equal(t, 1, f.countCoordinators())
 }
 
+func TestCopiedConfigurationFindsACoordinatorInARegionWithoutItsWorkStore(t *testing.T) {
+	t.Parallel()
+	f, removeThrottle := newThrottledFixture(t)
+	require.NoError(t, exec.Command("cp", "-aT", f.joinPath(".config"), f.joinPath("second")).Run())
+	f.runRclone("copy", f.joinPath("data"), "gs:bucket/run42")
+	f.locations = []string{"gs://bucket/run42", "s3://bucket/returned"}
+	job := f.startJob()
+	for _, arguments := range [][]string{
+		{"cleanup"}, {"cp", "s3://bucket/run42", "gs://bucket/other", "--max-cost", "20", "--detach"},
+	} {
+		result := f.buildSecondCLI().RunCommand(f.ctx, arguments...)
+		require.Equal(t, 1, result.ExitCode, "%v: %s", arguments, result.Stderr)
+		require.Contains(t, result.Stderr, "has no work store for that region")
+	}
+	removeThrottle()
+	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
+	require.Equal(t, 1, f.countCoordinators())
+}
+
 func TestHungCoordinatorIsDeletedWithItsGatewaysEvenIfNoOtherIsRented(t *testing.T) {
 	t.Parallel()
 	f, _ := newThrottledFixture(t)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,6 +41,29 @@ func TestJobStaysDoneIfItsLastMarkFailsUntilTheCoordinatorStops(t *testing.T) {
 	requireUnchanged()
 	require.NotEqual(t, job.ID, fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...).ID)
 	requireUnchanged()
+}
+
+func TestCommandKeepsACoordinatorThatWaitsOutAWriteOutage(t *testing.T) {
+	t.Parallel()
+	var isFailing, hasLastTermEnded atomic.Bool
+	f := newFixture(t, fakecloud.Config{ObserveStoreRequest: func(request *http.Request) {
+		switch path := request.URL.Path; {
+		case request.Method == http.MethodDelete && strings.HasSuffix(path, "run42/.hopcopy/owner.json"):
+			isFailing.Store(true)
+		case isFailing.Load() && strings.Contains(request.URL.Query().Get("prefix"), "/claims"):
+			hasLastTermEnded.Store(true)
+		case isFailing.Load() && request.Method == http.MethodPut && strings.HasPrefix(path, "/hopcopy-cluster-"):
+			panic(http.ErrAbortHandler)
+		}
+	}}, units.MB, "gs")
+	f.runInit("")
+	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach")...)
+	f.waitUntil("the coordinator tries to save its state", hasLastTermEnded.Load)
+	// A command classifies a silent coordinator as hung after 20 s.
+	defer time.AfterFunc(35*time.Second, func() { isFailing.Store(false) }).Stop()
+	saved := f.getJob(job.ID)
+	f.requireDone(saved)
+	require.NotEmpty(t, saved.FindEvents("done"))
 }
 
 func TestCleanupLetsAnIdleCoordinatorSaveItsState(t *testing.T) {
