@@ -12,3 +12,5 @@
 - **Cost.** none
 - **Test.** The fake cloud authorizes each AWS request against the printed policy, so every test that rents there shows the first fault.
   `TestPrintedAWSPolicyCannotGrantARoleArbitraryPermissions` shows the second.
+- **Replaced assertion.** `crashAtStep` asserted that the policy names each action. A second model found that status 403 alone was less strict, because
+  the driver ignores the errors of some requests. The fake now also fails the test at each denial.

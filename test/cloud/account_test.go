@@ -73,6 +73,27 @@ func TestFailureOfAUsedAWSRegionIsReportedAndLeavesTheOthersUsable(t *testing.T)
 	})
 }
 
+func TestFailingAWSRegionCountsAsUsedIfTheRolePredatesItsRegionTags(t *testing.T) {
+	var isFailing atomic.Bool
+	config := fakecloud.Config{InterceptRequest: func(request *http.Request) int {
+		request.Form.Del("Tags.member.2.Key") // An earlier release gave the role only the cluster's tag.
+		if request.FormValue("Action") == "TagRole" {
+			return http.StatusOK
+		}
+		if isFailing.Load() && isSignedForRelayRegion(request) {
+			return http.StatusUnauthorized
+		}
+		return 0
+	}}
+	testDriver(t, relayRegion, config, func(t *testing.T, _ driverFixture) {
+		isFailing.Store(true)
+		defer isFailing.Store(false)
+		drivers, err := providers.ConnectAll(t.Context(), []string{"aws"}, "cluster-1")
+		require.NoError(t, err)
+		require.ErrorContains(t, cloud.DeleteCluster(t.Context(), drivers, t.Output()), "eu-west-1")
+	})
+}
+
 func TestRoleProfileGetsAnHourAndPaysForNoMore(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")

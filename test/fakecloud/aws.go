@@ -174,9 +174,12 @@ func (a awsAPI) serveIAM(r request) (int, any) {
 		return http.StatusNotFound, "<Error><Code>NoSuchEntity</Code></Error>"
 	case action == "CreateRole":
 		a.resources[arn] = ""
-		a.roles[arn] = awsRole{r.FormValue("PermissionsBoundary"), map[string]bool{r.FormValue("Tags.member.1.Key"): true}}
+		a.roles[arn] = awsRole{r.FormValue("PermissionsBoundary"), map[string]bool{}}
+		fallthrough
 	case action == "TagRole":
-		a.roles[arn].tagKeys[r.FormValue("Tags.member.1.Key")] = true
+		for number := 1; r.Form.Has(fmt.Sprintf("Tags.member.%d.Key", number)); number++ {
+			a.roles[arn].tagKeys[r.FormValue(fmt.Sprintf("Tags.member.%d.Key", number))] = true
+		}
 	case action == "GetRole":
 		var tags strings.Builder
 		for key := range a.roles[arn].tagKeys {

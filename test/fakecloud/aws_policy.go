@@ -57,12 +57,14 @@ func listRequiredActions(r request) map[string]string {
 	}
 }
 
-// authorizeRequests rejects the requests that IsAllowedOnAWS does not allow.
+// authorizeRequests rejects the requests that IsAllowedOnAWS does not allow. It also fails the test, because
+// the driver ignores the errors of some requests.
 func (a awsAPI) authorizeRequests(serve handler) handler {
 	return func(r request) (int, any) {
 		boundary := cmp.Or(r.FormValue("PermissionsBoundary"), a.roles[formatRoleARN(r)].permissionsBoundary)
 		for action, resource := range listRequiredActions(r) {
 			if !IsAllowedOnAWS(action, resource, boundary) {
+				a.t.Errorf("the printed policy does not allow %s on %q", action, resource)
 				return http.StatusForbidden, "<Error><Code>AccessDenied</Code><Message>" + action + "</Message></Error>"
 			}
 		}

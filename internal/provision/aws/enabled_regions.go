@@ -15,6 +15,8 @@ const (
 	// regionTagPrefix and a region's name are the key of a tag of the cluster's role. The role is global, so it shows
 	// whether an unavailable region can have resources of the cluster.
 	regionTagPrefix = "hopcopy-region-"
+	// regionTrackingTag marks a role that has had those tags since its creation.
+	regionTrackingTag = "hopcopy-tracks-regions"
 	// unusedRegionTimeout is how long a request waits for a region that the cluster may not need.
 	unusedRegionTimeout = 4 * time.Second
 	// regionTimeout leaves a provisioner time to read the other regions' quotas after a listing.
@@ -46,7 +48,7 @@ func (d *driver) recordRegionUse(ctx context.Context, region string) error {
 	return cloud.RetryWhile(ctx, isConcurrent, func() error { return d.callIAM(ctx, "TagRole", tag, nil) })
 }
 
-// isRegionUnused reports false if the role's tags cannot be read.
+// isRegionUnused reports false if the role's tags cannot be read, or may be incomplete.
 func (d *driver) isRegionUnused(ctx context.Context, region string) bool {
 	if _, isPrepared := d.networks.Load(region); isPrepared {
 		return false
@@ -54,8 +56,10 @@ func (d *driver) isRegionUnused(ctx context.Context, region string) bool {
 	var role struct {
 		TagKeys []string `xml:"GetRoleResult>Role>Tags>member>Key"`
 	}
-	err := ignoreCode(d.callIAM(ctx, "GetRole", parameters{}, &role), "NoSuchEntity")
-	return err == nil && !slices.Contains(role.TagKeys, regionTagPrefix+region)
+	if err := d.callIAM(ctx, "GetRole", parameters{}, &role); err != nil {
+		return cloud.HasCode(err, "NoSuchEntity")
+	}
+	return slices.Contains(role.TagKeys, regionTrackingTag) && !slices.Contains(role.TagKeys, regionTagPrefix+region)
 }
 
 // A regionVisitor makes requests in one region.

@@ -35,6 +35,7 @@ func (d *driver) createRole(ctx context.Context) (arn string, err error) {
 	err = d.callIAM(ctx, "CreateRole", parameters{
 		"AssumeRolePolicyDocument": formatPolicy(trust), "Tags.member.1.Key": cloud.ClusterTag,
 		"Tags.member.1.Value": d.clusterID, "PermissionsBoundary": roleBoundaryARN,
+		"Tags.member.2.Key": regionTrackingTag, "Tags.member.2.Value": "true",
 	}, nil)
 	if cloud.IgnoreStatus(err, http.StatusConflict) != nil {
 		return "", err
