@@ -8,3 +8,6 @@
   a term has led.
 - **Cost.** One more listing of each work store in commands that read saved jobs.
 - **Test.** `TestWorkStoreOfAnotherClusterIsRefusedBeforeAnyWrite` in `test/cloud`.
+- **Replaced script.** The original required the second `init` to succeed. Its replacement also accepts a refusal that names the other cluster, except in
+  the control run. A second model found it as strict: the assertions on the owner's bill are the same, and it fails on 36b45491. After a refused `init`
+  it no longer reaches the check in `cp`, which the test above covers.

@@ -6,6 +6,9 @@
 - **Cause.** Object permissions do not cover the bucket's location. A name such as `gcp:us` is no region of Compute Engine.
 - **Fix.** The printed Cloud Storage grant includes `storage.buckets.get`. `cp` rents nothing for a region without a quota. Still open: a container
   SAS, and a Cloud Storage grant without that permission, leave the region unchecked, and a rented cluster cannot use a multi-region bucket.
-- **Rejected.** Refusing an unknown region would exclude every container SAS, which is the documented access to a partner on Azure.
+- **Rejected.** Refusing an unknown region would exclude every container SAS, which is the documented access to a partner on Azure. Such a SAS can call
+  Get Account Information, but that returns the SKU and the kind of the account, and no region. Accepting a member region for a multi-region bucket
+  would put the provider's transfer fee outside the cap, because no plan prices traffic between a bucket and its gateway.
+- **Not tried.** Pricing that traffic, at the highest rate if the region is unknown. It would close both cases.
 - **Cost.** none
 - **Test.** `TestQuotaWithoutRoomForAGatewayRentsNothing` covers the refusal, and the `doctor` example of `docs/partners.md` shows the grant.

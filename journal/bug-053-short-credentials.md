@@ -8,3 +8,6 @@
   that is only a possible relay still limits the rental; `cp` names it.
 - **Cost.** none
 - **Test.** `TestRoleProfileGetsAnHourAndPaysForNoMore` in `test/cloud`.
+- **Other providers.** Short credentials of a provider that the job does not use also shorten the rental. Reading confirms that, and it is kept: the coordinator
+  may plan relays or accept jobs there, and must be able to delete their VMs. The job pays only for the shorter time, pauses without loss, and
+  `init --provider` avoids it.

@@ -7,5 +7,8 @@
 - **Fix.** A rented coordinator accepts a gateway's tokens only from the public address that the provider has confirmed. Still open: a reader who also
   intercepts traffic, and the gateways of coordinators that users run, which may be behind a proxy or a private network. Both need a key that the VM
   generates and that the provider attests, through a different mechanism at each of the four providers.
+- **Not tried.** That attestation, which cannot be checked without the real providers. Also an address check for coordinators that users run, except
+  for private peers: it would refuse every gateway behind a proxy with a public address.
 - **Cost.** none
-- **Test.** `TestRentedCoordinatorAcceptsAJoinTokenOnlyFromItsVM` in `test/cloud`.
+- **Test.** `TestRentedCoordinatorAcceptsAJoinTokenOnlyFromItsVM` in `test/cloud`. `TestKnownBug132OwnCoordinatorAcceptsAJoinTokenFromAnyAddress`
+  shows the open case.

@@ -1,11 +1,15 @@
 # No webhook event reported a lost rented coordinator or an early refusal (partly fixed)
 
 - **Found by.** A model testing the product.
-- **Symptom.** An unattended `cp` that was refused before its rental, or whose coordinator died, sent nothing. The manual said so.
-- **Cause.** Only a coordinator posted events.
-- **Fix.** The command posts them. The event of a loss has a derived ID, and is repeated by later commands until it is accepted. Still open: nothing
-  reports the loss while no command runs, because nothing else of the cluster runs then; an early refusal is retried for only 20 s; and a job keeps
-  only its last 64 undelivered events.
-- **Cost.** Such a command waits up to 20 s for an unavailable webhook.
-- **Test.** `TestMonthlyBudgetCoversAllSourceRegionsAndTheWebhookGetsEachOutcome` and `TestLaterCommandRepeatsAFailedDeletionAndTheLossIsReportedOnce`
-  in `test/cloud`.
+- **Symptom.** An unattended `cp` that was refused before its rental, or whose coordinator died, sent nothing. A job kept only its last 64
+  undelivered events. The manual said so.
+- **Cause.** Only a coordinator posted events, and dropping the oldest was what bounded a job's record.
+- **Fix.** The command saves those events in `rental.json` and posts them, and later commands repeat them in order until they are accepted. The
+  event of a loss has a derived ID. No event is dropped: a job with 256 undelivered ones is not resumed, which bounds its record.
+- **Given up.** The event is late while no command runs. A dead coordinator cannot post it, and its gateways may have died with it, so no process of
+  the cluster is left that could.
+- **Cost.** Such a command waits up to 20 s for an unavailable webhook, and each later one makes one attempt. A job that has paused 256 times
+  with a broken webhook needs it repaired or unset.
+- **Test.** `TestMonthlyBudgetCoversAllSourceRegionsAndTheWebhookGetsEachOutcome`, `TestLaterCommandRepeatsAFailedDeletionAndTheLossIsReportedOnce`
+  and `TestLaterCommandRepeatsARefusalThatTheWebhookHasMissed` in `test/cloud`, each of which fails without its part of the fix;
+  `TestFullNotificationBacklogBlocksAResumeAndLosesNoEvent`. `TestKnownBug136LossIsNotReportedUntilACommandRuns` shows the rest.

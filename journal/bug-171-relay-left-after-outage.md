@@ -8,4 +8,5 @@
 - **Rejected.** Repeating the listing of every provider would keep the coordinator for hours because of an expired login that the job never used.
 - **Cost.** During such an outage the prepaid coordinator stays, and commands wait for it.
 - **Test.** `TestShutdownDeletesItsGatewaysAfterAnOutageAndIgnoresUnusedProviders`, and
-  `TestLaterCommandRepeatsAFailedDeletionAndTheLossIsReportedOnce` in `test/cloud`.
+  `TestLaterCommandRepeatsAFailedDeletionAfterTheLostJobHasEnded` in `test/cloud`. Each fails without its part of the fix. A test with a job that
+  stays lost does not, because each command then deletes the gateways anyway.

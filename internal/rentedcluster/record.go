@@ -53,8 +53,10 @@ type rentalRecord struct {
 	EndedNames []string `json:"ended_names,omitempty"`
 	// MayHaveGateways is set from the end of a rental until all providers have confirmed that no gateway is left.
 	MayHaveGateways bool `json:"may_have_gateways,omitempty"`
-	// ReportedEventIDs are the events about the lost jobs that the webhook has accepted.
+	// ReportedEventIDs are the events about the lost jobs that this machine has queued.
 	ReportedEventIDs []string `json:"reported_event_ids,omitempty"`
+	// PendingEvents are the request bodies that the webhook has yet to accept from this machine, in order.
+	PendingEvents []json.RawMessage `json:"pending_events,omitempty"`
 
 	path string
 }
@@ -102,6 +104,7 @@ func (r *rentalRecord) endRental(paidName string) error {
 	*r = rentalRecord{
 		Version: recordVersion, UnpaidCost: r.UnpaidCost, EndedNames: r.EndedNames, path: r.path,
 		MayHaveGateways: r.MayHaveGateways || r.Name != "", ReportedEventIDs: r.ReportedEventIDs,
+		PendingEvents: r.PendingEvents,
 	}
 	return r.saveFile()
 }

@@ -182,6 +182,9 @@ func (c *Cluster) ensureCoordinator(ctx context.Context, order Order) (*rentalRe
 		return nil, nil, err
 	}
 	defer unlock()
+	if err := c.postPendingEvents(ctx, record, false); err != nil {
+		return nil, nil, err
+	}
 	isServing, savedJobs, err := c.findCoordinatorOrJobs(ctx, record, order.Action)
 	if isServing {
 		return record, nil, nil
@@ -198,7 +201,7 @@ func (c *Cluster) ensureCoordinator(ctx context.Context, order Order) (*rentalRe
 		return nil, savedJobs, c.cancelSavedJob(ctx, unfinished, err)
 	}
 	if IsRefusal(err) {
-		c.reportRefusal(ctx, order, unfinished, err)
+		err = errors.Join(err, c.reportRefusal(ctx, record, order, unfinished, err))
 	}
 	return record, nil, err
 }

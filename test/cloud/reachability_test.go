@@ -19,8 +19,12 @@ import (
 
 // newThrottledFixture returns an initialized fixture whose source takes three minutes to read, until removeThrottle.
 func newThrottledFixture(t *testing.T) (_ *fixture, removeThrottle func()) {
+	return newThrottledFixtureWithConfig(t, fakecloud.Config{})
+}
+
+func newThrottledFixtureWithConfig(t *testing.T, config fakecloud.Config) (_ *fixture, removeThrottle func()) {
 	readLimiter := rate.NewLimiter(rate.Every(3*time.Second), 1)
-	observeRequest := func(request *http.Request) {
+	config.ObserveStoreRequest = func(request *http.Request) {
 		key, isObject := strings.CutPrefix(request.URL.Path, "/bucket/run42/")
 		if isObject && request.Method == http.MethodGet && !strings.HasPrefix(key, ".hopcopy") {
 			for !readLimiter.Allow() && request.Context().Err() == nil {
@@ -28,7 +32,7 @@ func newThrottledFixture(t *testing.T) (_ *fixture, removeThrottle func()) {
 			}
 		}
 	}
-	f := newFixture(t, fakecloud.Config{ObserveStoreRequest: observeRequest}, 3*units.MB, "gs")
+	f := newFixture(t, config, 3*units.MB, "gs")
 	f.runInit("")
 	return f, func() { readLimiter.SetLimit(rate.Inf) }
 }

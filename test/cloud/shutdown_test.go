@@ -120,3 +120,24 @@ func TestLaterCommandRepeatsAFailedDeletionAndTheLossIsReportedOnce(t *testing.T
 	require.Len(t, bodies, 1)
 	require.Regexp(t, `"event":"paused".*`+job.ID+`.*the coordinator was lost`, <-bodies)
 }
+
+func TestLaterCommandRepeatsAFailedDeletionAfterTheLostJobHasEnded(t *testing.T) {
+	t.Parallel()
+	var isFailing atomic.Bool
+	f, _ := newThrottledFixtureWithConfig(t, fakecloud.Config{InterceptRequest: func(request *http.Request) int {
+		if isFailing.Load() && request.Method == http.MethodDelete && strings.Contains(request.URL.Path, "/instances/gw-") {
+			return http.StatusForbidden
+		}
+		return 0
+	}})
+	job := f.startJob()
+	isFailing.Store(true)
+	f.cloud.DestroyVM(f.findVM(sourceRegion, "coordinator-").Name)
+	f.cli.Environment = append(f.cli.Environment, "HOPCOPY_MONTHLY_BUDGET=0.1") // The cancel then rents no coordinator.
+	require.Equal(t, "canceled", fetchDocument[harness.Job](f, 0, "job", "cancel", job.ID).State)
+	f.findVM(gcpRegion, "gw-")
+
+	isFailing.Store(false)
+	require.Equal(t, "canceled", f.getJob(job.ID).State)
+	require.Empty(t, f.listExistingVMs())
+}

@@ -3,8 +3,10 @@ package cloud
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,6 +61,29 @@ func TestMonthlyBudgetCoversAllSourceRegionsAndTheWebhookGetsEachOutcome(t *test
 	require.Contains(t, result.Stderr, "the monthly budget of $0.3000 does not cover")
 	requireEvents("done", "done", "refused")
 	require.Len(t, f.cloud.ListVMs(), vmCount)
+}
+
+func TestLaterCommandRepeatsARefusalThatTheWebhookHasMissed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")
+	var isAvailable atomic.Bool
+	bodies := make(chan string, 10)
+	address := f.cloud.StartServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !isAvailable.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		body, _ := io.ReadAll(request.Body)
+		bodies <- string(body)
+	}))
+	f.runInit("", "--webhook", "http://"+address)
+	fetchDocument[any](f, harness.ExitRefused, f.buildCopyArguments("--max-cost", "0.01")...)
+	isAvailable.Store(true)
+	for range 2 {
+		fetchDocument[any](f, 0, "job", "list")
+		require.Len(t, bodies, 1)
+	}
+	require.Contains(t, <-bodies, `"event":"refused"`)
 }
 
 func TestLostJobCountsAgainstTheMonthlyBudgetAndCanBeCanceledWithoutMoney(t *testing.T) {

@@ -154,6 +154,9 @@ func (j *job) attach(spec *hopcopyv1.JobSpec) error {
 }
 
 func (j *job) resume(spec *hopcopyv1.JobSpec) error {
+	if err := checkNotificationBacklog(j); err != nil {
+		return err
+	}
 	if spec.MaxCostNanodollars != nil {
 		if err := j.checkNewCap(units.Money(spec.GetMaxCostNanodollars())); err != nil {
 			return err

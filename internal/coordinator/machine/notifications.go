@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"fmt"
+
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outbox"
 )
@@ -16,6 +18,16 @@ func queueNotification(j *job, event *hopcopyv1.Event) {
 	if j.cluster.config.WebhookURL != "" && !j.getSpec().DryRun && outbox.IsNotifiable(event.Kind) {
 		j.outbox.AddNotification(j.cluster.ids.generateID("event"), event, j.cap.HideUnmarkedAmount(buildView(j)))
 	}
+}
+
+// checkNotificationBacklog fails if resuming j would let its undelivered notifications grow without bound.
+func checkNotificationBacklog(j *job) error {
+	count := len(j.record.PendingNotifications)
+	if j.cluster.config.WebhookURL == "" || !j.isIdle() || count < outbox.MaxPendingCount {
+		return nil
+	}
+	return fmt.Errorf("%w: the webhook has not accepted %d events of job %s; repair it, or unset it, before a resume",
+		ErrConflict, count, j.id)
 }
 
 func emitNotification(j *job) {

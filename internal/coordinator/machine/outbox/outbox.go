@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxPendingCount bounds a job's record. The oldest notifications are dropped.
-	maxPendingCount = 64
+	// MaxPendingCount is the backlog at which a job is not resumed. That bounds its record, and drops no notification.
+	MaxPendingCount = 256
 	minRetryDelay   = time.Second
 	maxRetryDelay   = 5 * time.Minute
 )
@@ -64,8 +64,7 @@ func (o *Outbox) AddNotification(id string, event *hopcopyv1.Event, view *hopcop
 		Reason: view.Reason, NextStep: view.NextStep, ObjectsFailed: view.ObjectsFailed,
 		SpentUSD: spent.USD(), MaxCostUSD: units.Money(view.MaxCostNanodollars).USD(),
 	})
-	pending := slices.Concat(o.record.PendingNotifications, [][]byte{body})
-	o.record.PendingNotifications = pending[max(len(pending)-maxPendingCount, 0):]
+	o.record.PendingNotifications = slices.Concat(o.record.PendingNotifications, [][]byte{body})
 }
 
 // TakeBody returns the request body to send now, or nil. ApplyResult must follow.
