@@ -19,6 +19,7 @@ import (
 )
 
 // maxSubmitBytes bounds a spec, which is stored in each job record and sent to gateways within their allowance.
+// It excludes the destinations' filters, which have their own limit and allowance.
 const maxSubmitBytes = 16 << 10
 
 // resubmitInterval bounds one wait for a job that is ending, because that job may instead start another pass.
@@ -38,13 +39,14 @@ type jobResponse = connect.Response[hopcopyv1.Job]
 func (c *Coordinator) SubmitJob(
 	ctx context.Context, request *connect.Request[hopcopyv1.SubmitJobRequest],
 ) (*jobResponse, error) {
+	if size := proto.Size(request.Msg) - request.Msg.GetSpec().ComputeFilterSize(); size > maxSubmitBytes {
+		return nil, connect.NewError(connect.CodeInvalidArgument,
+			fmt.Errorf("the request has %d bytes apart from destination filters, expected at most %d", size, maxSubmitBytes))
+	}
 	err := cmp.Or(
 		jobspec.Validate(request.Msg.GetSpec(), c.config.Machine.Profile, c.config.Machine.ChecksStoreIdentity),
 		validateLocations(request.Msg.GetSpec(), c.config.Machine.WorkStoreURL),
 	)
-	if size := proto.Size(request.Msg); size > maxSubmitBytes {
-		err = fmt.Errorf("the request has %d bytes, expected at most %d", size, maxSubmitBytes)
-	}
 	if err == nil && !c.config.Machine.ChecksStoreIdentity {
 		err = jobspec.RouteThroughThisMachine(ctx, request.Msg.Spec, c.config.Machine.Profile)
 	}

@@ -45,6 +45,7 @@ func (g *gateway) buildState() *wire.Report {
 		ResentBytes:   int64(stats.ResentBytes),
 		ResentCost:    int64(stats.ResentCost),
 		Final:         g.isFinal,
+		HasAssignment: g.roles != nil,
 		TopologyEpoch: g.topology.GetEpoch(),
 		UptimeNanos:   int64(spend.Uptime),
 		ReceivedBytes: int64(stats.ReceivedBytes),

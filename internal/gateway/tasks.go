@@ -66,8 +66,12 @@ func (t *taskTable) addBatch(ctx context.Context, taskID uint64, batch *wire.Lis
 	return nil
 }
 
+// countSegmentSlots also weighs the match counters of large filters, so that all uncommitted batches fit one report.
 func countSegmentSlots(batch *wire.ListBatch) int64 {
-	return min(int64(len(batch.GetSegments())), maxUncommittedSegmentCount)
+	const maxUncommittedCounterCount = 1 << 20
+	counterCount := int64(len(batch.GetCheckpoint().GetSelectionCounts()))
+	counterSlots := counterCount * maxUncommittedSegmentCount / maxUncommittedCounterCount
+	return min(max(int64(len(batch.GetSegments())), counterSlots), maxUncommittedSegmentCount)
 }
 
 func (t *taskTable) recordResult(taskID uint64, result *wire.TaskResult) {

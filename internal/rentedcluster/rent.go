@@ -151,7 +151,8 @@ func (c *Cluster) rentCoordinator(
 		ApplyRental(funding.Rental{ShutdownTime: cloud.DefaultShutdownTime, BootBytes: binary.ComputeDownloadBytes()})
 	required := content.PrepaidCost
 	if order.Spec != nil {
-		required += terms.ComputeMinBudget(order.Spec) // Without it, the coordinator would refuse the job at once.
+		// Without it, the coordinator would refuse the job at once.
+		required += terms.CoverFilters(order.Spec).ComputeMinBudget(order.Spec)
 	}
 	switch {
 	case spent+required > maxCost:

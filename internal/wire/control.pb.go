@@ -2802,8 +2802,10 @@ type Report struct {
 	FaultyRelayIds []string `protobuf:"bytes,86,rep,name=faulty_relay_ids,json=faultyRelayIds,proto3" json:"faulty_relay_ids,omitempty"`
 	// The TLS handshakes with coordinators that the gateway gave up after connecting. Their replies are billed unread.
 	AbandonedHandshakeCount int64 `protobuf:"varint,87,opt,name=abandoned_handshake_count,json=abandonedHandshakeCount,proto3" json:"abandoned_handshake_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The gateway has read its Assignment, so no later stream carries it.
+	HasAssignment bool `protobuf:"varint,88,opt,name=has_assignment,json=hasAssignment,proto3" json:"has_assignment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -3079,6 +3081,13 @@ func (x *Report) GetAbandonedHandshakeCount() int64 {
 		return x.AbandonedHandshakeCount
 	}
 	return 0
+}
+
+func (x *Report) GetHasAssignment() bool {
+	if x != nil {
+		return x.HasAssignment
+	}
+	return false
 }
 
 // WaitTimes is the wall time for which each resource kept a gateway from moving more chunks. No time counts twice.
@@ -3680,7 +3689,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x10fallback_demands\x18Z \x03(\v2\x12.hopcopy.v1.DemandR\x0ffallbackDemands\x120\n" +
 	"\tunchanged\x18[ \x03(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12#\n" +
 	"\rdiffering_key\x18\\ \x01(\fR\fdifferingKey\x126\n" +
-	"\x17failed_destination_mask\x18x \x01(\rR\x15failedDestinationMask\"\xb4\v\n" +
+	"\x17failed_destination_mask\x18x \x01(\rR\x15failedDestinationMask\"\xdb\v\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -3720,7 +3729,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x19 \x01(\x03R\rreceivedBytes\x12\x1a\n" +
 	"\bwarnings\x18U \x03(\tR\bwarnings\x12(\n" +
 	"\x10faulty_relay_ids\x18V \x03(\tR\x0efaultyRelayIds\x12:\n" +
-	"\x19abandoned_handshake_count\x18W \x01(\x03R\x17abandonedHandshakeCount\x1aB\n" +
+	"\x19abandoned_handshake_count\x18W \x01(\x03R\x17abandonedHandshakeCount\x12%\n" +
+	"\x0ehas_assignment\x18X \x01(\bR\rhasAssignment\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xac\x01\n" +

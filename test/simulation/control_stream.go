@@ -103,6 +103,7 @@ func (g *Gateway) sendReportIfDue() {
 func (g *Gateway) buildReport() *wire.Report {
 	g.Counters.SegmentBytesLimit, g.Counters.SegmentCountLimit = g.computeSegmentLimits()
 	report := proto.CloneOf(g.Counters)
+	report.HasAssignment = g.Assignment != nil
 	report.UptimeNanos = int64(g.s.Now.Sub(g.startTime) - g.times.Boot)
 	report.Idle = len(g.Tasks) == 0 && g.computeHeldShare() == 0
 	report.BufferedBytes = int64(float64(report.BufferedBytes) * g.computeHeldShare())

@@ -74,7 +74,7 @@ func applyVMTypes(j *job, result PlanResult) {
 		return
 	}
 	result.Quote.Plan.VmTypes = types
-	j.terms = j.cluster.terms.SelectVMTypes(types)
+	j.terms = j.cluster.terms.CoverFilters(j.getSpec()).SelectVMTypes(types)
 	j.controller.estimator = estimator.New(j.terms.GetProfile(), j.getSpec().ListLocationRegions())
 	inheritSlowLinks(j)
 	for _, g := range j.fleet.Gateways() {

@@ -54,7 +54,7 @@ func startGateway(j *job, region string, account *ledger.Account) {
 	launch := &wire.Launch{
 		GatewayId: id, JobId: j.id, Region: region, NeedsStoreAccess: j.getSpec().IsEndpointRegion(region),
 		LeaseDeadlineUnixNanos: account.LeaseDeadline().UnixNano(),
-		ControlAllowance:       int64(j.cluster.terms.Allowances.Control),
+		ControlAllowance:       account.Record().ControlAllowance,
 		ControlSendUsdPerGb:    float64(j.cluster.config.Profile.HighestPrice(region)),
 		ControlReceiveUsdPerGb: float64(j.cluster.terms.ControlPrice),
 		InstanceType:           j.terms.GetRegion(region).InstanceType,

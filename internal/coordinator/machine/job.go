@@ -78,7 +78,7 @@ type job struct {
 func newJob(c *cluster, record *wire.JobRecord) *job {
 	j := &job{
 		cluster: c, id: record.Job.Id, record: record,
-		terms:          c.terms.SelectVMTypes(record.Job.AdmittedPlan.GetVmTypes()),
+		terms:          c.terms.CoverFilters(record.Job.Spec).SelectVMTypes(record.Job.AdmittedPlan.GetVmTypes()),
 		progress:       &wire.ProgressRecord{},
 		ledger:         ledger.New(0, 0),
 		outbox:         outbox.New(record),

@@ -38,6 +38,7 @@ func describeJob(j *job) replan.Job {
 	if size := newSizer(j).MaxChunkBytes; size > units.Bytes(j.record.ChunkBytes) {
 		request.PartBytes = size
 	}
+	cleanupMargin := j.cluster.terms.CoverFilters(j.getSpec()).ComputeCleanupMargin(j.getSpec())
 	described := replan.Job{
 		Quote: request,
 		Expected: content.EstimateWork(
@@ -45,7 +46,7 @@ func describeJob(j *job) replan.Job {
 		),
 		Optimistic:         content.EstimateBestWork(j.dispatcher.ListUnsentDemands()),
 		BestPacketOverhead: request.PacketOverhead,
-		Reserve:            j.cluster.terms.ComputeCleanupMargin(j.getSpec()) + j.budget.ExcessLeaseCost,
+		Reserve:            cleanupMargin + j.budget.ExcessLeaseCost,
 		ExclusiveVMLimits:  computeExclusiveVMLimits(j),
 		MeasuredCores:      j.fleet.AverageMeasuredCores(),
 		AllowedTime:        computeAllowedTime(j),

@@ -66,9 +66,21 @@ func ValidateDelivery(spec *hopcopyv1.JobSpec) error {
 		return errors.New("--delete needs a complete listing, and cannot be combined with --files-from")
 	}
 	for index, destination := range spec.GetDestinations() {
-		if err := Validate(&hopcopyv1.Selection{Rules: destination.GetRules()}); err != nil {
+		if err := validateFilter(destination.GetRules()); err != nil {
 			return fmt.Errorf("the filter of destination %d: %w", index+1, err)
 		}
 	}
 	return nil
+}
+
+// validateFilter checks the size of rules, as that of their shortest file, before it compiles them.
+func validateFilter(rules []*hopcopyv1.FilterRule) error {
+	size := -len("\n")
+	for _, rule := range rules {
+		size += len("+ \n") + len(rule.GetGlob())
+	}
+	if size > maxFilterBytes {
+		return fmt.Errorf("its rules have %d bytes, expected at most %d", size, maxFilterBytes)
+	}
+	return Validate(&hopcopyv1.Selection{Rules: rules})
 }

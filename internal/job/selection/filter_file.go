@@ -13,7 +13,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 )
 
-// maxFilterBytes bounds a filter file, whose rules every gateway receives.
+// maxFilterBytes bounds a filter file, whose rules every source and destination gateway receives.
 const maxFilterBytes = 256 << 10
 
 // ParseFilterFile reads one rule from each line: "+ GLOB" includes and "- GLOB" excludes.

@@ -28,6 +28,8 @@ type MatchCounter struct {
 	prefixedGlobs     []prefixedGlob
 	directoryIncludes []*directoryInclude
 	caseVariants      []*caseVariant
+	// checkIndexes holds each exclude rule's index in caseVariants, and each other's in directoryIncludes or -1.
+	checkIndexes []int
 	// isPartial means that the keys before the checkpoint were not counted.
 	isPartial bool
 
@@ -58,12 +60,16 @@ func NewMatchCounter(selection *hopcopyv1.Selection, matcher *Matcher, sourceURL
 	sourcePaths := []string{sourcePath, selection.GetWrittenSourcePath()}
 	t := &MatchCounter{selection: selection, matcher: matcher}
 	for index, rule := range matcher.rules {
+		checkIndex := -1
 		if include := newDirectoryInclude(rule, index); include != nil {
+			checkIndex = len(t.directoryIncludes)
 			t.directoryIncludes = append(t.directoryIncludes, include)
 		}
 		if rule.excludes {
+			checkIndex = len(t.caseVariants)
 			t.caseVariants = append(t.caseVariants, newCaseVariant(rule, index))
 		}
+		t.checkIndexes = append(t.checkIndexes, checkIndex)
 		t.prefixedGlobs = append(t.prefixedGlobs, rule.findPrefixedGlobs(sourcePaths, rule.excludes)...)
 	}
 	for _, compiled := range matcher.publishLast {
@@ -107,7 +113,8 @@ func RestoreCounts(counters []*MatchCounter, counts []int64) {
 // ClassifyKey is Matcher.IsIncluded that also finds the counters of key.
 // isChecked means that key has a listed checksum.
 func (t *MatchCounter) ClassifyKey(key string, isSubtree, isChecked bool) Verdict {
-	ruleIndex, isIncluded := t.matcher.applyRules(key, isSubtree)
+	candidates := t.matcher.index.listCandidates(key)
+	ruleIndex, isIncluded := t.matcher.applyRules(key, isSubtree, candidates)
 	indexes := make([]int, 0, 2)
 	if ruleIndex >= 0 {
 		indexes = append(indexes, firstRuleCounter+ruleIndex)
@@ -117,14 +124,17 @@ func (t *MatchCounter) ClassifyKey(key string, isSubtree, isChecked bool) Verdic
 			indexes = append(indexes, t.getFirstPrefixedCounter()+index)
 		}
 	}
-	for index, include := range t.directoryIncludes {
-		if counter := include.findCounter(key, ruleIndex, isIncluded); counter >= 0 {
-			indexes = append(indexes, t.getFirstDirectoryCounter(index)+counter)
-		}
-	}
-	for index, variant := range t.caseVariants {
-		if variant.isFirstVariant(key, ruleIndex, isIncluded) {
-			indexes = append(indexes, t.getCaseCounter(index))
+	for _, candidate := range candidates {
+		switch index := t.checkIndexes[candidate]; {
+		case index < 0:
+		case t.matcher.rules[candidate].excludes:
+			if t.caseVariants[index].isFirstVariant(key, ruleIndex, isIncluded) {
+				indexes = append(indexes, t.getCaseCounter(index))
+			}
+		default:
+			if counter := t.directoryIncludes[index].findCounter(key, ruleIndex, isIncluded); counter >= 0 {
+				indexes = append(indexes, t.getFirstDirectoryCounter(index)+counter)
+			}
 		}
 	}
 	if isIncluded {

@@ -25,13 +25,12 @@ func FormatPublishLast(pattern string) string { return "--publish-last " + quote
 func quoteGlob(pattern string) string { return "'" + strings.ReplaceAll(pattern, "'", `'\''`) + "'" }
 
 // validateOrder rejects a sequence in which a rule can never apply, or in which an exclude rule widens the selection.
-func validateOrder(rules []rule) error {
-	for index, later := range rules {
-		for _, earlier := range rules[:index] {
-			if earlier.isCatchAll() || (!earlier.excludes || !later.excludes) && earlier.shadows(later.glob) {
-				return fmt.Errorf("%s can never apply, because the first matching rule applies and %s matches all of its keys; "+
-					"swap the two, or remove one", later.flag, earlier.flag)
-			}
+func (m *Matcher) validateOrder() error {
+	rules := m.rules
+	for index := 1; index < len(rules); index++ {
+		if earlier := m.findShadowingRule(index); earlier != nil {
+			return fmt.Errorf("%s can never apply, because the first matching rule applies and %s matches all of its keys; "+
+				"swap the two, or remove one", rules[index].flag, earlier.flag)
 		}
 	}
 	for index := 1; index < len(rules) && !rules[len(rules)-1].isCatchAll(); index++ {
@@ -48,6 +47,25 @@ func validateOrder(rules []rule) error {
 	return nil
 }
 
+// findShadowingRule returns the first rule that keeps the one at laterIndex from applying, or nil.
+// It requires that there is none for the rules before laterIndex.
+func (m *Matcher) findShadowingRule(laterIndex int) *rule {
+	later := &m.rules[laterIndex]
+	samples := later.listSampleKeys()
+	for _, index := range m.index.listCandidates(samples[0]) {
+		if index >= laterIndex {
+			break
+		}
+		if earlier := &m.rules[index]; (!earlier.excludes || !later.excludes) && earlier.shadows(&later.glob, samples) {
+			return earlier
+		}
+	}
+	if previous := &m.rules[laterIndex-1]; previous.isCatchAll() {
+		return previous
+	}
+	return nil
+}
+
 // isCatchAll reports whether g matches every key.
 func (g glob) isCatchAll() bool {
 	return slices.ContainsFunc(g.alternatives, func(a alternative) bool {
@@ -56,15 +74,23 @@ func (g glob) isCatchAll() bool {
 	})
 }
 
-// shadows returns true only if g matches every key that other matches.
-func (g glob) shadows(other glob) bool {
-	for _, a := range other.alternatives {
+// listSampleKeys returns, for each alternative, a key or directory that represents all of its matches, or "".
+func (g glob) listSampleKeys() (samples []string) {
+	for _, a := range g.alternatives {
 		sample, isWhole := a.buildSampleKey()
 		if !isWhole {
 			sample = sample[:strings.LastIndexByte(sample, '/')+1]
 		}
+		samples = append(samples, sample)
+	}
+	return samples
+}
+
+// shadows returns true only if g matches every key that other matches. samples is other.listSampleKeys().
+func (g glob) shadows(other *glob, samples []string) bool {
+	for index, sample := range samples {
 		subtrees := g.compileFloatingSubtrees
-		if a.isAnchored {
+		if other.alternatives[index].isAnchored {
 			subtrees = g.compileSubtrees
 		}
 		if sample == "" || !subtrees().MatchString(sample) {

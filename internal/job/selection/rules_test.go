@@ -35,7 +35,7 @@ func generateRules(random *rand.Rand) (rules string) {
 func selectKeys(t *testing.T, rules string) (keys []string, isAccepted bool) {
 	matcher := compileRules(t, rules)
 	keys = slices.DeleteFunc(generateKeys(), func(key string) bool { return !matcher.IsIncluded(key, false) })
-	return keys, validateOrder(matcher.rules) == nil
+	return keys, matcher.validateOrder() == nil
 }
 
 func TestAppendedExcludeNeverAddsAKey(t *testing.T) {
@@ -58,8 +58,8 @@ func TestRuleThatIsRejectedAsShadowedAppliesToNoKey(t *testing.T) {
 		for _, second := range generatedGlobs {
 			matcher := compileRules(t, "-"+first+" +"+second)
 			for _, key := range generateKeys() {
-				if ruleIndex, _ := matcher.applyRules(key, false); ruleIndex == 1 {
-					require.NoError(t, validateOrder(matcher.rules), key)
+				if ruleIndex, _ := matcher.applyRules(key, false, matcher.index.listCandidates(key)); ruleIndex == 1 {
+					require.NoError(t, matcher.validateOrder(), key)
 				}
 			}
 		}
@@ -118,7 +118,7 @@ func TestRuleOrderIsValidated(t *testing.T) {
 		"-[!a]* +*.log":          "",
 		"-tmp/ +{tmp/a,other/a}": "",
 	} {
-		if err := validateOrder(compileRules(t, rules).rules); expected == "" {
+		if err := compileRules(t, rules).validateOrder(); expected == "" {
 			assert.NoError(t, err, rules)
 		} else {
 			assert.ErrorContains(t, err, expected, rules)

@@ -15,6 +15,7 @@ import (
 // Matcher holds the compiled globs of a selection. It is safe for concurrent use.
 type Matcher struct {
 	rules       []rule
+	index       *literalIndex
 	publishLast []glob
 }
 
@@ -33,6 +34,7 @@ func Compile(selection *hopcopyv1.Selection) (*Matcher, error) {
 		}
 		matcher.rules = append(matcher.rules, rule{compiled, filter.GetExclude()})
 	}
+	matcher.index = newLiteralIndex(matcher.rules)
 	for _, pattern := range selection.GetPublishLast() {
 		compiled, err := compileGlob(pattern, FormatPublishLast(pattern), true)
 		if err != nil {
@@ -46,20 +48,26 @@ func Compile(selection *hopcopyv1.Selection) (*Matcher, error) {
 // IsIncluded applies the first rule that matches key. A key that matches none is included unless the last rule
 // is an include rule. If isSubtree is set, it reports whether any key below the directory key could be included.
 func (m *Matcher) IsIncluded(key string, isSubtree bool) bool {
-	_, isIncluded := m.applyRules(key, isSubtree)
+	_, isIncluded := m.applyRules(key, isSubtree, m.index.listCandidates(key))
 	return isIncluded
 }
 
 // applyRules is IsIncluded that also returns the index of the rule that applies, or -1.
-func (m *Matcher) applyRules(key string, isSubtree bool) (ruleIndex int, isIncluded bool) {
-	isIncluded = true
-	for index, rule := range m.rules {
-		if rule.matchesKey(key) || isSubtree && !rule.excludes && rule.canMatchBelow(key) {
-			return index, !rule.excludes
-		}
-		isIncluded = rule.excludes
+// candidates is the result of listCandidates for key.
+func (m *Matcher) applyRules(key string, isSubtree bool, candidates []int) (ruleIndex int, isIncluded bool) {
+	ruleIndex = len(m.rules)
+	if found := slices.IndexFunc(candidates, func(index int) bool { return m.rules[index].matchesKey(key) }); found >= 0 {
+		ruleIndex = candidates[found]
 	}
-	return -1, isIncluded
+	for index := 0; isSubtree && index < ruleIndex; index++ {
+		if rule := &m.rules[index]; !rule.excludes && rule.canMatchBelow(key) {
+			return index, true
+		}
+	}
+	if ruleIndex < len(m.rules) {
+		return ruleIndex, !m.rules[ruleIndex].excludes
+	}
+	return -1, len(m.rules) == 0 || m.rules[len(m.rules)-1].excludes
 }
 
 // IsPublishedLast reports whether key is held back until all other keys are verified.
@@ -84,7 +92,7 @@ func Validate(selection *hopcopyv1.Selection) error {
 			return err
 		}
 	}
-	return errors.Join(validateOrder(matcher.rules),
+	return errors.Join(matcher.validateOrder(),
 		keylist.ValidateReference(selection.GetFileList()), keylist.ValidateReference(selection.GetChecksumList()))
 }
 

@@ -212,6 +212,16 @@ func (r *Request) buildProblem() *solver.Problem {
 }
 
 func (r *Request) buildReserve() solver.Reserve {
+	reserve := r.buildBaseReserve()
+	// Each half of the control allowance grows by filterCost, and reading the assignment spends it once.
+	filterCost := r.Profile.HighestPrice(profile.ControlRegion).ComputeCost(ComputeFilterTraffic(r.Spec))
+	reserve.Allowance += 2 * filterCost
+	reserve.StartupCost += filterCost
+	return reserve
+}
+
+// buildBaseReserve omits the destination filters, whose size takes time in proportion to their rules.
+func (r *Request) buildBaseReserve() solver.Reserve {
 	controlPrice := r.Profile.HighestPrice(profile.ControlRegion)
 	return solver.Reserve{
 		EgressFraction: r.GetPacketOverhead(),
@@ -236,7 +246,7 @@ func (r *Request) computeAckFraction() float64 {
 // ComputeOverheadPrice returns what the automatic reserve adds to the price of a link.
 func (r *Request) ComputeOverheadPrice(key profile.LinkKey) units.USDPerGB {
 	return r.Profile.CeilingPrice(key.Src, key.Dst)*units.USDPerGB(r.GetPacketOverhead()) +
-		r.buildReserve().ComputeAckSurcharge(r.Profile, key)
+		r.buildBaseReserve().ComputeAckSurcharge(r.Profile, key)
 }
 
 // ComputeVMReserve returns what the automatic reserve sets aside for starting one VM in region.

@@ -130,3 +130,10 @@ func newProblem(spec *hopcopyv1.JobSpec, network *profile.Profile) *solver.Probl
 		Strategy: solver.Strategy(spec.GetStrategy()),
 	}
 }
+
+// ComputeFilterTraffic bounds the billed bytes that the destinations' filters add to one gateway's assignment.
+func ComputeFilterTraffic(spec *hopcopyv1.JobSpec) units.Bytes {
+	const framingDivisor = 4 // Covers HTTP/2, TLS and packet headers, and the acknowledgements.
+	size := units.Bytes(spec.ComputeFilterSize())
+	return size + size/framingDivisor
+}

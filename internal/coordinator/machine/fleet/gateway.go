@@ -148,6 +148,9 @@ func (g *Gateway) ApplyReport(report *wire.Report) (previous *wire.Report) {
 	g.fleet.lastReport = now
 	g.isUnverified = false
 	g.Stream.unansweredBytes = 0
+	if report.HasAssignment {
+		g.Stream.unconfirmedFilterBytes = 0
+	}
 	if g.IsBooting() {
 		g.Record.Peer.Address = report.Address
 		g.fleet.Provider.confirmStart(g)

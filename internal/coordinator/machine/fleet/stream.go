@@ -7,6 +7,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/decay"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/plan/quote"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -38,6 +39,8 @@ type Stream struct {
 	segmentCount    uint64
 	settledTaskIDs  []uint64
 	unansweredBytes units.Bytes
+	// unconfirmedFilterBytes is the part of the assignment that the filter allowance covers, until a report confirms it.
+	unconfirmedFilterBytes units.Bytes
 	// sendRate estimates the bytes that may still be in flight when the final report arrives.
 	sendRate decay.Sum
 }
@@ -79,7 +82,7 @@ func (s *Stream) SettleTask(id uint64) { s.settledTaskIDs = append(s.settledTask
 
 // EstimateUnreadBytes bounds the directives that the gateway's meter misses if the stream ends now.
 func (s *Stream) EstimateUnreadBytes() units.Bytes {
-	return max(s.unansweredBytes, units.Bytes(2*s.sendRate.ComputeTotal(s.lastSend)))
+	return max(s.unansweredBytes, units.Bytes(2*s.sendRate.ComputeTotal(s.lastSend))) + s.unconfirmedFilterBytes
 }
 
 func selectMode(state State) wire.GatewayMode {
@@ -117,8 +120,9 @@ func (s *Stream) TakeDirective(g *Gateway, job JobState) *wire.Directive {
 		SettledTaskIds:         s.settledTaskIDs,
 		CommittedSegmentCount:  job.SegmentCount,
 	}
-	if s.lastSend.IsZero() {
+	if s.lastSend.IsZero() && !g.Record.Counters.GetHasAssignment() {
 		directive.Assignment = job.BuildAssignment(g)
+		s.unconfirmedFilterBytes = quote.ComputeFilterTraffic(directive.Assignment.GetSpec())
 	}
 	if s.grant != g.Account.Grant() {
 		directive.Grant = g.Account.Grant()
@@ -138,7 +142,7 @@ func (s *Stream) TakeDirective(g *Gateway, job JobState) *wire.Directive {
 	s.grant = g.Account.Grant()
 	s.segmentCount = job.SegmentCount
 	s.settledTaskIDs = nil
-	size := proto.Size(directive) + directiveFramingBytes
+	size := proto.Size(directive) - directive.Assignment.GetSpec().ComputeFilterSize() + directiveFramingBytes
 	s.unansweredBytes += units.Bytes(size)
 	s.sendRate.AddSample(s.lastSend, float64(size))
 	return directive

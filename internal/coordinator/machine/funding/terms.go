@@ -41,6 +41,12 @@ func NewTerms(network *profile.Profile, fixedLease time.Duration) *Terms {
 	return terms
 }
 
+// CoverFilters returns the terms of a job whose gateways receive the destination filters of spec.
+func (t Terms) CoverFilters(spec *hopcopyv1.JobSpec) *Terms {
+	t.Allowances.Filter = t.ControlPrice.ComputeCost(quote.ComputeFilterTraffic(spec))
+	return &t
+}
+
 // SelectVMTypes returns the terms of a job that rents other VM types in the regions that types names.
 func (t Terms) SelectVMTypes(types map[string]string) *Terms {
 	t.network = t.network.SelectVMTypes(types)
@@ -69,7 +75,7 @@ func (t *Terms) computeRentalCost(regions []string) (cost units.Money) {
 	for index, region := range regions {
 		cost += t.GetRegion(region).ComputeStoreCost(0, cleanupRequestCount, 0)
 		if !slices.Contains(regions[:index], region) {
-			cost += t.ComputeOpeningCost(region)
+			cost += t.ComputeOpeningCost(region) + t.Allowances.Filter
 		}
 	}
 	return cost

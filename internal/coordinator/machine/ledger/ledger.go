@@ -26,6 +26,8 @@ type Ledger struct {
 
 // Allowances is what an account holds besides its lease and its grant.
 type Allowances struct {
+	// Filter pays for the destination filters of an assignment. It is added to Control and to Closing.
+	Filter units.Money
 	// Control is spent by the gateway's meter, so that a gateway with an empty grant can ask for more.
 	Control units.Money
 	// Closing pays for directives that the gateway never reads.
@@ -54,7 +56,7 @@ func (l *Ledger) RestoreTotals(closed, unverified, floor units.Money) {
 }
 
 // Sum returns the allowances for control traffic.
-func (a Allowances) Sum() units.Money { return a.Control + a.Closing }
+func (a Allowances) Sum() units.Money { return a.Control + a.Closing + 2*a.Filter }
 
 // SetLimit bounds further commitments. It does not revoke existing ones.
 func (l *Ledger) SetLimit(limit units.Money) { l.limit = limit }
@@ -130,8 +132,8 @@ func (l *Ledger) OpenAccount(
 		InstanceType:           region.InstanceType,
 		StartUnixNanos:         now.UnixNano(),
 		LeaseDeadlineUnixNanos: now.Add(region.VMBootTime + leaseDuration).UnixNano(),
-		ControlAllowance:       int64(allowances.Control),
-		ClosingAllowance:       int64(allowances.Closing),
+		ControlAllowance:       int64(allowances.Control + allowances.Filter),
+		ClosingAllowance:       int64(allowances.Closing + allowances.Filter),
 		IsLeaseFinal:           allowances.VM.IsLeaseFinal,
 		ShutdownNanos:          int64(allowances.VM.ShutdownTime),
 		BootCost:               int64(allowances.VM.BootCost),
