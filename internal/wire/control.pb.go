@@ -2543,6 +2543,8 @@ type TaskResult struct {
 	// Per destination: objects for which the segment has durable receipts.
 	// The segment has one receipt file in each destination with a non-zero object count.
 	Verified []*Volume `protobuf:"bytes,4,rep,name=verified,proto3" json:"verified,omitempty"`
+	// Per destination: the part of verified that it lacked in the listing.
+	Written []*v1.WrittenObjects `protobuf:"bytes,93,rep,name=written,proto3" json:"written,omitempty"`
 	// Excludes listing failures. A failed range of a multi-segment object is not counted; it sets range_failure.
 	FailedObjects int64 `protobuf:"varint,5,opt,name=failed_objects,json=failedObjects,proto3" json:"failed_objects,omitempty"`
 	// The first few failures.
@@ -2631,6 +2633,13 @@ func (x *TaskResult) GetCause() string {
 func (x *TaskResult) GetVerified() []*Volume {
 	if x != nil {
 		return x.Verified
+	}
+	return nil
+}
+
+func (x *TaskResult) GetWritten() []*v1.WrittenObjects {
+	if x != nil {
+		return x.Written
 	}
 	return nil
 }
@@ -3667,13 +3676,14 @@ const file_wire_control_proto_rawDesc = "" +
 	"\frelease_only\x18\x14 \x01(\bR\vreleaseOnly\x12#\n" +
 	"\rhas_omissions\x18\x15 \x01(\bR\fhasOmissions\":\n" +
 	"\tProbeTask\x12-\n" +
-	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xce\a\n" +
+	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\x84\b\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x121\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x17.hopcopy.v1.TaskOutcomeR\aoutcome\x12\x14\n" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12.\n" +
-	"\bverified\x18\x04 \x03(\v2\x12.hopcopy.v1.VolumeR\bverified\x12%\n" +
+	"\bverified\x18\x04 \x03(\v2\x12.hopcopy.v1.VolumeR\bverified\x124\n" +
+	"\awritten\x18] \x03(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\x12%\n" +
 	"\x0efailed_objects\x18\x05 \x01(\x03R\rfailedObjects\x125\n" +
 	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\x12#\n" +
 	"\rrange_failure\x18\a \x01(\tR\frangeFailure\x126\n" +
@@ -3840,10 +3850,11 @@ var file_wire_control_proto_goTypes = []any{
 	(*v1.ObjectFailure)(nil),   // 38: hopcopy.v1.ObjectFailure
 	(*v1.Omissions)(nil),       // 39: hopcopy.v1.Omissions
 	(*v1.LinkProbe)(nil),       // 40: hopcopy.v1.LinkProbe
-	(*v1.ContentSample)(nil),   // 41: hopcopy.v1.ContentSample
-	(*v1.LinkMeasurement)(nil), // 42: hopcopy.v1.LinkMeasurement
-	(*v1.SelectionReport)(nil), // 43: hopcopy.v1.SelectionReport
-	(*emptypb.Empty)(nil),      // 44: google.protobuf.Empty
+	(*v1.WrittenObjects)(nil),  // 41: hopcopy.v1.WrittenObjects
+	(*v1.ContentSample)(nil),   // 42: hopcopy.v1.ContentSample
+	(*v1.LinkMeasurement)(nil), // 43: hopcopy.v1.LinkMeasurement
+	(*v1.SelectionReport)(nil), // 44: hopcopy.v1.SelectionReport
+	(*emptypb.Empty)(nil),      // 45: google.protobuf.Empty
 }
 var file_wire_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -3890,31 +3901,32 @@ var file_wire_control_proto_depIdxs = []int32{
 	40, // 41: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
 	1,  // 42: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
 	21, // 43: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	38, // 44: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	41, // 45: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
-	19, // 46: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
-	42, // 47: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	43, // 48: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
-	22, // 49: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
-	21, // 50: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
-	5,  // 51: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	31, // 52: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	26, // 53: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	18, // 54: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	34, // 55: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	29, // 56: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	28, // 57: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
-	22, // 58: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	30, // 59: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	27, // 60: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	44, // 61: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 62: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	44, // 63: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	62, // [62:64] is the sub-list for method output_type
-	60, // [60:62] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	41, // 44: hopcopy.v1.TaskResult.written:type_name -> hopcopy.v1.WrittenObjects
+	38, // 45: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	42, // 46: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
+	19, // 47: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	43, // 48: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	44, // 49: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
+	22, // 50: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
+	21, // 51: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
+	5,  // 52: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	31, // 53: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	26, // 54: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	18, // 55: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	34, // 56: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	29, // 57: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	28, // 58: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
+	22, // 59: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	30, // 60: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	27, // 61: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	45, // 62: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 63: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	45, // 64: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	63, // [63:65] is the sub-list for method output_type
+	61, // [61:63] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_wire_control_proto_init() }

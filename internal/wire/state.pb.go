@@ -1333,7 +1333,9 @@ type DestinationTotals struct {
 	// The delivered bytes when a task was last interrupted, which the next task has to find again.
 	MinDeliveredBytes int64 `protobuf:"varint,7,opt,name=min_delivered_bytes,json=minDeliveredBytes,proto3" json:"min_delivered_bytes,omitempty"`
 	// What the destination lacks beyond needed, and copies from its own objects.
-	Reused        *Volume `protobuf:"bytes,90,opt,name=reused,proto3" json:"reused,omitempty"`
+	Reused *Volume `protobuf:"bytes,90,opt,name=reused,proto3" json:"reused,omitempty"`
+	// The part of verified that the destination lacked in the listing.
+	Written       *v1.WrittenObjects `protobuf:"bytes,91,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1427,6 +1429,13 @@ func (x *DestinationTotals) GetMinDeliveredBytes() int64 {
 func (x *DestinationTotals) GetReused() *Volume {
 	if x != nil {
 		return x.Reused
+	}
+	return nil
+}
+
+func (x *DestinationTotals) GetWritten() *v1.WrittenObjects {
+	if x != nil {
+		return x.Written
 	}
 	return nil
 }
@@ -2195,7 +2204,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x06listed\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\x06listed\x12%\n" +
 	"\x0efailed_objects\x18\x03 \x01(\x03R\rfailedObjects\x12A\n" +
 	"\fdestinations\x18\x04 \x03(\v2\x1d.hopcopy.v1.DestinationTotalsR\fdestinations\x12I\n" +
-	"!objects_without_provider_checksum\x183 \x01(\x03R\x1eobjectsWithoutProviderChecksum\"\xa8\x03\n" +
+	"!objects_without_provider_checksum\x183 \x01(\x03R\x1eobjectsWithoutProviderChecksum\"\xde\x03\n" +
 	"\x11DestinationTotals\x12*\n" +
 	"\x06needed\x18\x01 \x01(\v2\x12.hopcopy.v1.VolumeR\x06needed\x120\n" +
 	"\tunchanged\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12.\n" +
@@ -2206,7 +2215,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"sample_key\x18\x06 \x01(\fR\tsampleKey\x123\n" +
 	"\tomissions\x18\x14 \x01(\v2\x15.hopcopy.v1.OmissionsR\tomissions\x12.\n" +
 	"\x13min_delivered_bytes\x18\a \x01(\x03R\x11minDeliveredBytes\x12*\n" +
-	"\x06reused\x18Z \x01(\v2\x12.hopcopy.v1.VolumeR\x06reused\"\xd5\x03\n" +
+	"\x06reused\x18Z \x01(\v2\x12.hopcopy.v1.VolumeR\x06reused\x124\n" +
+	"\awritten\x18[ \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\"\xd5\x03\n" +
 	"\rGatewayRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.hopcopy.v1.PeerR\x04peer\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.hopcopy.v1.GatewayStatusR\x06status\x12-\n" +
@@ -2345,10 +2355,11 @@ var file_wire_state_proto_goTypes = []any{
 	(*ListCheckpoint)(nil),    // 31: hopcopy.v1.ListCheckpoint
 	(*Volume)(nil),            // 32: hopcopy.v1.Volume
 	(*v1.Omissions)(nil),      // 33: hopcopy.v1.Omissions
-	(*Task)(nil),              // 34: hopcopy.v1.Task
-	(*Report)(nil),            // 35: hopcopy.v1.Report
-	(*Grant)(nil),             // 36: hopcopy.v1.Grant
-	(*Segment)(nil),           // 37: hopcopy.v1.Segment
+	(*v1.WrittenObjects)(nil), // 34: hopcopy.v1.WrittenObjects
+	(*Task)(nil),              // 35: hopcopy.v1.Task
+	(*Report)(nil),            // 36: hopcopy.v1.Report
+	(*Grant)(nil),             // 37: hopcopy.v1.Grant
+	(*Segment)(nil),           // 38: hopcopy.v1.Segment
 }
 var file_wire_state_proto_depIdxs = []int32{
 	4,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
@@ -2386,23 +2397,24 @@ var file_wire_state_proto_depIdxs = []int32{
 	32, // 32: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
 	33, // 33: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
 	32, // 34: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	28, // 35: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	2,  // 36: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	14, // 37: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	34, // 38: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	35, // 39: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	36, // 40: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	15, // 41: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	37, // 42: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	25, // 43: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	26, // 44: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 45: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	24, // 46: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	34, // 35: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	28, // 36: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	2,  // 37: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	14, // 38: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	35, // 39: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	36, // 40: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	37, // 41: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	15, // 42: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	38, // 43: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	25, // 44: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	26, // 45: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 46: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
+	24, // 47: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }

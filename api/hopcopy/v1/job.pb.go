@@ -1790,8 +1790,11 @@ type DestinationProgress struct {
 	BytesNeeded   int64      `protobuf:"varint,6,opt,name=bytes_needed,json=bytesNeeded,proto3" json:"bytes_needed,omitempty"`
 	Omissions     *Omissions `protobuf:"bytes,20,opt,name=omissions,proto3" json:"omissions,omitempty"`
 	// The part of objects_needed and bytes_needed that is copied from other keys of the destination instead of being sent.
+	// With written, they are its values.
 	ObjectsReused int64 `protobuf:"varint,21,opt,name=objects_reused,json=objectsReused,proto3" json:"objects_reused,omitempty"`
 	BytesReused   int64 `protobuf:"varint,22,opt,name=bytes_reused,json=bytesReused,proto3" json:"bytes_reused,omitempty"`
+	// Set if the job has failed or was canceled, and is no dry run: the part of objects_needed that it has verified.
+	Written *WrittenObjects `protobuf:"bytes,23,opt,name=written,proto3" json:"written,omitempty"`
 	// The destination has its completion marker.
 	IsComplete bool `protobuf:"varint,30,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// "down" or "trailing" while the other destinations do not wait for this one. Otherwise empty.
@@ -1896,6 +1899,13 @@ func (x *DestinationProgress) GetBytesReused() int64 {
 	return 0
 }
 
+func (x *DestinationProgress) GetWritten() *WrittenObjects {
+	if x != nil {
+		return x.Written
+	}
+	return nil
+}
+
 func (x *DestinationProgress) GetIsComplete() bool {
 	if x != nil {
 		return x.IsComplete
@@ -1924,6 +1934,76 @@ func (x *DestinationProgress) GetRemainingSeconds() float64 {
 	return 0
 }
 
+// WrittenObjects counts the objects that a listing pass has written to one destination, and that have a receipt.
+type WrittenObjects struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ObjectsNew      int64                  `protobuf:"varint,1,opt,name=objects_new,json=objectsNew,proto3" json:"objects_new,omitempty"`
+	ObjectsReplaced int64                  `protobuf:"varint,2,opt,name=objects_replaced,json=objectsReplaced,proto3" json:"objects_replaced,omitempty"`
+	// The part of both that was copied from other keys of the destination.
+	ObjectsReused int64 `protobuf:"varint,3,opt,name=objects_reused,json=objectsReused,proto3" json:"objects_reused,omitempty"`
+	BytesReused   int64 `protobuf:"varint,4,opt,name=bytes_reused,json=bytesReused,proto3" json:"bytes_reused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrittenObjects) Reset() {
+	*x = WrittenObjects{}
+	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrittenObjects) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrittenObjects) ProtoMessage() {}
+
+func (x *WrittenObjects) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrittenObjects.ProtoReflect.Descriptor instead.
+func (*WrittenObjects) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *WrittenObjects) GetObjectsNew() int64 {
+	if x != nil {
+		return x.ObjectsNew
+	}
+	return 0
+}
+
+func (x *WrittenObjects) GetObjectsReplaced() int64 {
+	if x != nil {
+		return x.ObjectsReplaced
+	}
+	return 0
+}
+
+func (x *WrittenObjects) GetObjectsReused() int64 {
+	if x != nil {
+		return x.ObjectsReused
+	}
+	return 0
+}
+
+func (x *WrittenObjects) GetBytesReused() int64 {
+	if x != nil {
+		return x.BytesReused
+	}
+	return 0
+}
+
 // Omissions describes the keys of a listing that a job does not deliver to one destination.
 type Omissions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1946,7 +2026,7 @@ type Omissions struct {
 
 func (x *Omissions) Reset() {
 	*x = Omissions{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2038,7 @@ func (x *Omissions) String() string {
 func (*Omissions) ProtoMessage() {}
 
 func (x *Omissions) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2051,7 @@ func (x *Omissions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omissions.ProtoReflect.Descriptor instead.
 func (*Omissions) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{18}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Omissions) GetObjectsOmitted() int64 {
@@ -2033,7 +2113,7 @@ type ObjectFailure struct {
 
 func (x *ObjectFailure) Reset() {
 	*x = ObjectFailure{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2125,7 @@ func (x *ObjectFailure) String() string {
 func (*ObjectFailure) ProtoMessage() {}
 
 func (x *ObjectFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2138,7 @@ func (x *ObjectFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectFailure.ProtoReflect.Descriptor instead.
 func (*ObjectFailure) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{19}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ObjectFailure) GetKey() []byte {
@@ -2100,7 +2180,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2192,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2205,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{20}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Plan) GetThroughputGbps() float64 {
@@ -2227,7 +2307,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2319,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2332,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{21}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Route) GetGbps() float64 {
@@ -2295,7 +2375,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2387,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2400,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{22}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Link) GetSrc() string {
@@ -2361,7 +2441,7 @@ type Bill struct {
 
 func (x *Bill) Reset() {
 	*x = Bill{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2453,7 @@ func (x *Bill) String() string {
 func (*Bill) ProtoMessage() {}
 
 func (x *Bill) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2466,7 @@ func (x *Bill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bill.ProtoReflect.Descriptor instead.
 func (*Bill) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{23}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Bill) GetLinks() []*LinkCharge {
@@ -2445,7 +2525,7 @@ type LinkCharge struct {
 
 func (x *LinkCharge) Reset() {
 	*x = LinkCharge{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2537,7 @@ func (x *LinkCharge) String() string {
 func (*LinkCharge) ProtoMessage() {}
 
 func (x *LinkCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2550,7 @@ func (x *LinkCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkCharge.ProtoReflect.Descriptor instead.
 func (*LinkCharge) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{24}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LinkCharge) GetLink() *Link {
@@ -2519,7 +2599,7 @@ type VMCharge struct {
 
 func (x *VMCharge) Reset() {
 	*x = VMCharge{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2611,7 @@ func (x *VMCharge) String() string {
 func (*VMCharge) ProtoMessage() {}
 
 func (x *VMCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2624,7 @@ func (x *VMCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMCharge.ProtoReflect.Descriptor instead.
 func (*VMCharge) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{25}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VMCharge) GetRegion() string {
@@ -2581,7 +2661,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2673,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2686,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{26}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -2648,7 +2728,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2740,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2753,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{27}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SubmitJobRequest) GetSpec() *JobSpec {
@@ -2699,7 +2779,7 @@ type JobReference struct {
 
 func (x *JobReference) Reset() {
 	*x = JobReference{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2791,7 @@ func (x *JobReference) String() string {
 func (*JobReference) ProtoMessage() {}
 
 func (x *JobReference) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2804,7 @@ func (x *JobReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobReference.ProtoReflect.Descriptor instead.
 func (*JobReference) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{28}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *JobReference) GetId() string {
@@ -2745,7 +2825,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2837,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2850,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{29}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -2797,7 +2877,7 @@ type ResumeJobRequest struct {
 
 func (x *ResumeJobRequest) Reset() {
 	*x = ResumeJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2889,7 @@ func (x *ResumeJobRequest) String() string {
 func (*ResumeJobRequest) ProtoMessage() {}
 
 func (x *ResumeJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2902,7 @@ func (x *ResumeJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeJobRequest.ProtoReflect.Descriptor instead.
 func (*ResumeJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{30}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ResumeJobRequest) GetId() string {
@@ -2849,7 +2929,7 @@ type RecordRequiredCostRequest struct {
 
 func (x *RecordRequiredCostRequest) Reset() {
 	*x = RecordRequiredCostRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +2941,7 @@ func (x *RecordRequiredCostRequest) String() string {
 func (*RecordRequiredCostRequest) ProtoMessage() {}
 
 func (x *RecordRequiredCostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +2954,7 @@ func (x *RecordRequiredCostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequiredCostRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequiredCostRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{31}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecordRequiredCostRequest) GetId() string {
@@ -2899,7 +2979,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +2991,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3004,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{32}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{33}
 }
 
 type ListJobsResponse struct {
@@ -2938,7 +3018,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3030,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3043,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{33}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2988,7 +3068,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3080,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3093,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{34}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{35}
 }
 
 type Cluster struct {
@@ -3025,7 +3105,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3117,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3130,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{35}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Cluster) GetNodes() []*Node {
@@ -3078,7 +3158,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3170,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3183,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{36}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Node) GetId() string {
@@ -3331,7 +3411,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x18\n" +
 	"\aencoder\x18\x02 \x01(\tR\aencoder\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06saving\x18\x04 \x01(\x01R\x06saving\"\xa5\x04\n" +
+	"\x06saving\x18\x04 \x01(\x01R\x06saving\"\xdb\x04\n" +
 	"\x13DestinationProgress\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12)\n" +
 	"\x10objects_verified\x18\x02 \x01(\x03R\x0fobjectsVerified\x12%\n" +
@@ -3341,7 +3421,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\fbytes_needed\x18\x06 \x01(\x03R\vbytesNeeded\x123\n" +
 	"\tomissions\x18\x14 \x01(\v2\x15.hopcopy.v1.OmissionsR\tomissions\x12%\n" +
 	"\x0eobjects_reused\x18\x15 \x01(\x03R\robjectsReused\x12!\n" +
-	"\fbytes_reused\x18\x16 \x01(\x03R\vbytesReused\x12\x1f\n" +
+	"\fbytes_reused\x18\x16 \x01(\x03R\vbytesReused\x124\n" +
+	"\awritten\x18\x17 \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\x12\x1f\n" +
 	"\vis_complete\x18\x1e \x01(\bR\n" +
 	"isComplete\x12\x1e\n" +
 	"\n" +
@@ -3349,7 +3430,13 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"separation\x12(\n" +
 	"\x0fthroughput_gbps\x18\x82\x01 \x01(\x01R\x0ethroughputGbps\x121\n" +
 	"\x11remaining_seconds\x18\x83\x01 \x01(\x01H\x00R\x10remainingSeconds\x88\x01\x01B\x14\n" +
-	"\x12_remaining_seconds\"\xb0\x02\n" +
+	"\x12_remaining_seconds\"\xa6\x01\n" +
+	"\x0eWrittenObjects\x12\x1f\n" +
+	"\vobjects_new\x18\x01 \x01(\x03R\n" +
+	"objectsNew\x12)\n" +
+	"\x10objects_replaced\x18\x02 \x01(\x03R\x0fobjectsReplaced\x12%\n" +
+	"\x0eobjects_reused\x18\x03 \x01(\x03R\robjectsReused\x12!\n" +
+	"\fbytes_reused\x18\x04 \x01(\x03R\vbytesReused\"\xb0\x02\n" +
 	"\tOmissions\x12'\n" +
 	"\x0fobjects_omitted\x18\x01 \x01(\x03R\x0eobjectsOmitted\x12#\n" +
 	"\rbytes_omitted\x18\x02 \x01(\x03R\fbytesOmitted\x12)\n" +
@@ -3489,7 +3576,7 @@ func file_hopcopy_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_hopcopy_v1_job_proto_goTypes = []any{
 	(ExistingPolicy)(0),               // 0: hopcopy.v1.ExistingPolicy
 	(JobState)(0),                     // 1: hopcopy.v1.JobState
@@ -3511,30 +3598,31 @@ var file_hopcopy_v1_job_proto_goTypes = []any{
 	(*ContentSample)(nil),             // 17: hopcopy.v1.ContentSample
 	(*ContentClass)(nil),              // 18: hopcopy.v1.ContentClass
 	(*DestinationProgress)(nil),       // 19: hopcopy.v1.DestinationProgress
-	(*Omissions)(nil),                 // 20: hopcopy.v1.Omissions
-	(*ObjectFailure)(nil),             // 21: hopcopy.v1.ObjectFailure
-	(*Plan)(nil),                      // 22: hopcopy.v1.Plan
-	(*Route)(nil),                     // 23: hopcopy.v1.Route
-	(*Link)(nil),                      // 24: hopcopy.v1.Link
-	(*Bill)(nil),                      // 25: hopcopy.v1.Bill
-	(*LinkCharge)(nil),                // 26: hopcopy.v1.LinkCharge
-	(*VMCharge)(nil),                  // 27: hopcopy.v1.VMCharge
-	(*Event)(nil),                     // 28: hopcopy.v1.Event
-	(*SubmitJobRequest)(nil),          // 29: hopcopy.v1.SubmitJobRequest
-	(*JobReference)(nil),              // 30: hopcopy.v1.JobReference
-	(*GetJobRequest)(nil),             // 31: hopcopy.v1.GetJobRequest
-	(*ResumeJobRequest)(nil),          // 32: hopcopy.v1.ResumeJobRequest
-	(*RecordRequiredCostRequest)(nil), // 33: hopcopy.v1.RecordRequiredCostRequest
-	(*ListJobsRequest)(nil),           // 34: hopcopy.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),          // 35: hopcopy.v1.ListJobsResponse
-	(*GetClusterRequest)(nil),         // 36: hopcopy.v1.GetClusterRequest
-	(*Cluster)(nil),                   // 37: hopcopy.v1.Cluster
-	(*Node)(nil),                      // 38: hopcopy.v1.Node
-	nil,                               // 39: hopcopy.v1.JobSpec.LabelsEntry
-	nil,                               // 40: hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	nil,                               // 41: hopcopy.v1.Plan.VmsEntry
-	nil,                               // 42: hopcopy.v1.Plan.VmTypesEntry
-	(*timestamppb.Timestamp)(nil),     // 43: google.protobuf.Timestamp
+	(*WrittenObjects)(nil),            // 20: hopcopy.v1.WrittenObjects
+	(*Omissions)(nil),                 // 21: hopcopy.v1.Omissions
+	(*ObjectFailure)(nil),             // 22: hopcopy.v1.ObjectFailure
+	(*Plan)(nil),                      // 23: hopcopy.v1.Plan
+	(*Route)(nil),                     // 24: hopcopy.v1.Route
+	(*Link)(nil),                      // 25: hopcopy.v1.Link
+	(*Bill)(nil),                      // 26: hopcopy.v1.Bill
+	(*LinkCharge)(nil),                // 27: hopcopy.v1.LinkCharge
+	(*VMCharge)(nil),                  // 28: hopcopy.v1.VMCharge
+	(*Event)(nil),                     // 29: hopcopy.v1.Event
+	(*SubmitJobRequest)(nil),          // 30: hopcopy.v1.SubmitJobRequest
+	(*JobReference)(nil),              // 31: hopcopy.v1.JobReference
+	(*GetJobRequest)(nil),             // 32: hopcopy.v1.GetJobRequest
+	(*ResumeJobRequest)(nil),          // 33: hopcopy.v1.ResumeJobRequest
+	(*RecordRequiredCostRequest)(nil), // 34: hopcopy.v1.RecordRequiredCostRequest
+	(*ListJobsRequest)(nil),           // 35: hopcopy.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),          // 36: hopcopy.v1.ListJobsResponse
+	(*GetClusterRequest)(nil),         // 37: hopcopy.v1.GetClusterRequest
+	(*Cluster)(nil),                   // 38: hopcopy.v1.Cluster
+	(*Node)(nil),                      // 39: hopcopy.v1.Node
+	nil,                               // 40: hopcopy.v1.JobSpec.LabelsEntry
+	nil,                               // 41: hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	nil,                               // 42: hopcopy.v1.Plan.VmsEntry
+	nil,                               // 43: hopcopy.v1.Plan.VmTypesEntry
+	(*timestamppb.Timestamp)(nil),     // 44: google.protobuf.Timestamp
 }
 var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Location.options:type_name -> hopcopy.v1.BucketOptions
@@ -3545,7 +3633,7 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	2,  // 5: hopcopy.v1.JobSpec.destinations:type_name -> hopcopy.v1.Location
 	13, // 6: hopcopy.v1.JobSpec.probe:type_name -> hopcopy.v1.LinkProbe
 	7,  // 7: hopcopy.v1.JobSpec.selection:type_name -> hopcopy.v1.Selection
-	39, // 8: hopcopy.v1.JobSpec.labels:type_name -> hopcopy.v1.JobSpec.LabelsEntry
+	40, // 8: hopcopy.v1.JobSpec.labels:type_name -> hopcopy.v1.JobSpec.LabelsEntry
 	9,  // 9: hopcopy.v1.Selection.rules:type_name -> hopcopy.v1.FilterRule
 	10, // 10: hopcopy.v1.Selection.file_list:type_name -> hopcopy.v1.ListReference
 	10, // 11: hopcopy.v1.Selection.checksum_list:type_name -> hopcopy.v1.ListReference
@@ -3553,55 +3641,56 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	10, // 13: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
 	6,  // 14: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
 	1,  // 15: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
-	43, // 16: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	22, // 17: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
-	22, // 18: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
+	44, // 16: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	23, // 17: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
+	23, // 18: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
 	19, // 19: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
-	21, // 20: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
-	25, // 21: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
-	28, // 22: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
+	22, // 20: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
+	26, // 21: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
+	29, // 22: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
 	14, // 23: hopcopy.v1.Job.measurement:type_name -> hopcopy.v1.LinkMeasurement
 	8,  // 24: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
 	17, // 25: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
 	16, // 26: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
-	40, // 27: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	41, // 27: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
 	18, // 28: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
-	20, // 29: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
-	41, // 30: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
-	23, // 31: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
-	42, // 32: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
-	24, // 33: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
-	26, // 34: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
-	27, // 35: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
-	24, // 36: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
-	43, // 37: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
-	6,  // 38: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
-	15, // 39: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
-	15, // 40: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
-	38, // 41: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	29, // 42: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	11, // 43: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	31, // 44: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	34, // 45: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	30, // 46: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	32, // 47: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	30, // 48: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	33, // 49: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	36, // 50: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	15, // 51: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	12, // 52: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	15, // 53: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	35, // 54: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	15, // 55: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	15, // 56: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	15, // 57: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	15, // 58: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	37, // 59: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	51, // [51:60] is the sub-list for method output_type
-	42, // [42:51] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	21, // 29: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
+	20, // 30: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
+	42, // 31: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
+	24, // 32: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
+	43, // 33: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
+	25, // 34: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
+	27, // 35: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
+	28, // 36: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
+	25, // 37: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
+	44, // 38: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 39: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
+	15, // 40: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
+	15, // 41: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
+	39, // 42: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	30, // 43: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	11, // 44: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	32, // 45: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	35, // 46: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	31, // 47: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	33, // 48: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	31, // 49: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	34, // 50: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	37, // 51: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	15, // 52: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	12, // 53: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	15, // 54: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	36, // 55: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	15, // 56: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	15, // 57: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	15, // 58: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	15, // 59: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	38, // 60: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	52, // [52:61] is the sub-list for method output_type
+	43, // [43:52] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }
@@ -3612,14 +3701,14 @@ func file_hopcopy_v1_job_proto_init() {
 	file_hopcopy_v1_job_proto_msgTypes[4].OneofWrappers = []any{}
 	file_hopcopy_v1_job_proto_msgTypes[14].OneofWrappers = []any{}
 	file_hopcopy_v1_job_proto_msgTypes[17].OneofWrappers = []any{}
-	file_hopcopy_v1_job_proto_msgTypes[30].OneofWrappers = []any{}
+	file_hopcopy_v1_job_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_job_proto_rawDesc), len(file_hopcopy_v1_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

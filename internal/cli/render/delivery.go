@@ -35,6 +35,9 @@ func buildDeliveryDocument(job *hopcopyv1.Job, destinationIndex int) deliveryDoc
 		document.ObjectsReplaced = document.ObjectsExisting
 	}
 	document.ObjectsNew = max(0, job.GetDestinations()[destinationIndex].GetObjectsNeeded()-document.ObjectsReplaced)
+	if written := job.GetDestinations()[destinationIndex].GetWritten(); written != nil {
+		document.ObjectsReplaced, document.ObjectsNew = written.GetObjectsReplaced(), written.GetObjectsNew()
+	}
 	matchCounts := getFilterMatchCounts(job, destinationIndex)
 	for index, rule := range job.GetSpec().GetDestinations()[destinationIndex].GetRules() {
 		sign := "+ "

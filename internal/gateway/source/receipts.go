@@ -87,6 +87,30 @@ func (b *receiptBuilder) computeFlags(entryIndex, destinationIndex int) (flags r
 	return flags | originalFlags
 }
 
+// countWritten counts the objects that a destination lacked in the listing, and now holds.
+func (b *receiptBuilder) countWritten(destinationIndex int) *hopcopyv1.WrittenObjects {
+	b.tracker.mutex.Lock()
+	defer b.tracker.mutex.Unlock()
+	written := &hopcopyv1.WrittenObjects{}
+	mask := uint32(1) << destinationIndex
+	for i := range b.tracker.entries {
+		entry := &b.tracker.entries[i]
+		if entry.VerifiedMask&^b.listedVerifiedMasks[i]&mask == 0 {
+			continue
+		}
+		if entry.ExistingMask&mask != 0 {
+			written.ObjectsReplaced++
+		} else {
+			written.ObjectsNew++
+		}
+		if entry.ReuseMask&mask != 0 {
+			written.ObjectsReused++
+			written.BytesReused += int64(entry.Size)
+		}
+	}
+	return written
+}
+
 // buildRequest requires at least one receipt. uploadCount of them are for pending uploads.
 func (b *receiptBuilder) buildRequest(
 	destinationIndex int, receipts []receipt.Receipt, uploadCount int,

@@ -22,6 +22,7 @@ const maxReportedFailureCount = 8
 // recordResult makes the receipts and failures of a segment without pending entries durable.
 func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 	result := &wire.TaskResult{Verified: make([]*wire.Volume, len(t.source.destinations))}
+	result.Written = make([]*hopcopyv1.WrittenObjects, len(t.source.destinations))
 	group, ctx := errgroup.WithContext(ctx)
 	var encoders sync.WaitGroup
 	var requestBytes atomic.Int64
@@ -29,6 +30,7 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 		encoders.Go(func() {
 			receipts := t.receipts.listReceipts(index)
 			result.Verified[index] = sumReceipts(receipts)
+			result.Written[index] = t.receipts.countWritten(index)
 			if len(receipts) > 0 && !t.completer.hasWrittenReceipts(index) {
 				request := t.receipts.buildRequest(index, receipts, 0)
 				requestBytes.Add(int64(cap(request.Receipts) + len(request.Receipts))) // The call seals a copy.

@@ -15,12 +15,14 @@ import (
 
 // segmentFormat is specified in docs/formats.md.
 var segmentFormat = recordfile.Format{
-	Magic: "HCSG", Version: 6, OlderVersions: []byte{versionWithoutAddedFields, versionWithoutOwnCopies},
+	Magic: "HCSG", Version: 7,
+	OlderVersions: []byte{versionWithoutAddedFields, versionWithoutOwnCopies, versionWithoutExisting},
 }
 
 const (
 	versionWithoutAddedFields = 4
 	versionWithoutOwnCopies   = 5
+	versionWithoutExisting    = 6
 	typicalEntryBytes         = 64
 )
 
@@ -38,6 +40,7 @@ func EncodeSegment(segment Segment) []byte {
 		if segment.Entries[i].VerifiedMask != 0 {
 			writer.WriteUint(uint64(segment.Entries[i].OwnCopyMask))
 		}
+		writer.WriteUint(uint64(segment.Entries[i].ExistingMask))
 		previous = &segment.Entries[i]
 	}
 	return segmentFormat.Encode(writer, len(segment.Entries))
@@ -65,6 +68,9 @@ func DecodeSegment(content []byte) (Segment, error) {
 		}
 		if entry := &segment.Entries[i]; hasOwnCopies && entry.VerifiedMask != 0 {
 			entry.OwnCopyMask = readMask(reader) & entry.VerifiedMask
+		}
+		if recordfile.GetVersion(content) > versionWithoutExisting {
+			segment.Entries[i].ExistingMask = readMask(reader)
 		}
 		previous = &segment.Entries[i]
 	}

@@ -68,7 +68,7 @@ type Entry struct {
 	// OmitMask holds the destinations that do not get the object. DeferMask holds those of them that a later job will
 	// serve.
 	OmitMask, DeferMask uint32
-	// ExistingMask holds the destinations that have other content under the key. It is counted, but not stored.
+	// ExistingMask holds the destinations that have other content under the key.
 	ExistingMask uint32
 	// Absence is set for RoleAbsent.
 	Absence

@@ -10,11 +10,7 @@ import (
 const maxOpenSentinelCount = 64
 
 // A sentinelBatch holds up to maxOpenSentinelCount sentinels of one directory in little memory.
-type sentinelBatch struct {
-	encoded []byte
-	// existingMasks holds the field that EncodeSegment omits.
-	existingMasks []uint32
-}
+type sentinelBatch []byte
 
 // A siblingState summarizes the sentinels of one directory.
 type siblingState struct {
@@ -74,9 +70,8 @@ func (o *openSentinels) moveToOverflow(depth int) {
 	}
 	directory := o.overflowed[depth]
 	moved := o.takeRecent(depth)
-	batch := sentinelBatch{encoded: EncodeSegment(Segment{Entries: moved})}
+	batch := sentinelBatch(EncodeSegment(Segment{Entries: moved}))
 	for i := range moved {
-		batch.existingMasks = append(batch.existingMasks, moved[i].ExistingMask)
 		directory.siblings.addSentinel(&moved[i])
 	}
 	directory.batches = append(directory.batches, batch)
@@ -105,13 +100,12 @@ func (o *openSentinels) closeDirectory(depth int, release func(*Entry, subtreeSt
 		directory.siblings.addSentinel(&recent[i])
 	}
 	for _, batch := range directory.batches {
-		segment, err := DecodeSegment(batch.encoded)
+		segment, err := DecodeSegment(batch)
 		if err != nil {
 			return fmt.Errorf("decode the open sentinels of depth %d: %w", depth, err)
 		}
 		for i := range segment.Entries {
 			sentinel := &segment.Entries[i]
-			sentinel.ExistingMask = batch.existingMasks[i]
 			release(sentinel, directory.siblings.summarizeOthers(sentinel))
 		}
 		if err := endBatch(); err != nil {

@@ -50,6 +50,7 @@ func countFinishedSegment(pass *wire.PassProgress, segment *wire.Segment, mask u
 		verified := GetElement(result.Verified, index)
 		if verified.GetObjects() > 0 {
 			totals.Verified.Add(verified)
+			totals.Written = totals.Written.AddWritten(GetElement(result.Written, index))
 			totals.ReceiptFileCount++
 		}
 		switch sentBytes := segment.SumVolumes(1<<index, (*wire.Demand).GetPayload).Bytes; {

@@ -79,6 +79,7 @@ func (p *Pass) RestoreCounts(view *hopcopyv1.Job) {
 		totals.Reused = &wire.Volume{Objects: destination.GetObjectsReused(), Bytes: destination.GetBytesReused()}
 		totals.Needed.Add(&wire.Volume{Objects: -totals.Reused.Objects, Bytes: -totals.Reused.Bytes})
 		totals.Verified = &wire.Volume{Objects: destination.GetObjectsVerified(), Bytes: destination.GetBytesVerified()}
+		totals.Written = destination.GetWritten()
 		totals.Omissions = cmp.Or(destination.GetOmissions(), totals.Omissions)
 		if destination.GetIsComplete() {
 			p.record.CompletedMask |= 1 << index

@@ -90,7 +90,7 @@ func (j *Job) listDestinationProgress(pass *wire.PassProgress) []*hopcopyv1.Dest
 		if j.Record.Job.State.IsTerminal() {
 			deliveredBytes = verifiedBytes // Its staged parts are gone.
 		}
-		destinations = append(destinations, &hopcopyv1.DestinationProgress{
+		progress := &hopcopyv1.DestinationProgress{
 			Region:          j.Record.Job.Spec.Destinations[index].Region,
 			ObjectsVerified: totals.Unchanged.Objects + totals.Verified.Objects,
 			BytesVerified:   verifiedBytes,
@@ -102,9 +102,21 @@ func (j *Job) listDestinationProgress(pass *wire.PassProgress) []*hopcopyv1.Dest
 			Omissions:       totals.Omissions,
 			IsComplete:      j.Record.CompletedMask&(1<<index) != 0,
 			Separation:      formatSeparation(j.Record.Separation, index),
-		})
+		}
+		if hasEndedIncomplete(j.Record.Job) {
+			progress.Written = totals.Written.AddWritten(nil)
+			progress.ObjectsReused = progress.Written.ObjectsReused
+			progress.BytesReused = progress.Written.BytesReused
+		}
+		destinations = append(destinations, progress)
 	}
 	return destinations
+}
+
+// hasEndedIncomplete reports whether job will never write some of the objects that its listing counted.
+func hasEndedIncomplete(job *hopcopyv1.Job) bool {
+	return !job.Spec.DryRun &&
+		(job.State == hopcopyv1.JobState_JOB_STATE_FAILED || job.State == hopcopyv1.JobState_JOB_STATE_CANCELED)
 }
 
 func formatSeparation(separation *wire.Separation, index int) string {
