@@ -10,4 +10,4 @@
 - **Open, by reading.** A forfeit or a floor is reported after 5 s without its mark if the work store is not writable. If the state is then rolled back too, and the VM was never
   stopped and confirms the old records, the spend falls. Nothing durable holds that amount, so the alternatives are a blocked status or a stopped job below its invoice.
   A floor after every outage of over 5 s would close it, but would overstate each job that pauses after a restart by its whole leases.
-- **Tests.** `TestSpendDoesNotDecreaseWhileNoGatewayConfirmsARollback`, `TestSpendDoesNotDecreaseAfterARollbackDuringSlowBoots`, `TestLeaderChangeDuringABootCostsNothingOnceTheJobHasRun`.
+- **Tests.** `TestSpendDoesNotDecreaseWhileNoGatewayConfirmsARollback`, `TestFurtherFaultSchedulesKeepThePromises/9600229`, `TestLeaderChangeDuringABootCostsNothingOnceTheJobHasRun`.

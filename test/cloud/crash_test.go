@@ -1,7 +1,6 @@
 package cloud
 
 import (
-	"context"
 	"net/http"
 	"os"
 	"slices"
@@ -20,10 +19,6 @@ import (
 func TestHungVMsStopBillingWithinWhatWasPrepaidExceptOnAkamai(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{}, 20*units.MB, "gs", "az")
-	const terminationWaitTime = 100 * time.Second // The hung VMs reach their termination times in real time.
-	ctx, cancel := context.WithTimeout(context.Background(), harness.TestTimeout+terminationWaitTime)
-	defer cancel()
-	f.ctx = ctx
 	f.runInit("lease = 30s")
 	arguments := f.buildCopyArguments("--relay-provider", "akamai")
 	job := fetchDocument[harness.Job](f, 0, append(arguments, "--detach")...)

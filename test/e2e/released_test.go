@@ -336,7 +336,16 @@ func TestReleasedIntentCoversAReplacedObjectWithoutAReceipt(t *testing.T) {
 func TestReleasedJobResendsOnlyItsLostRanges(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
 		f.startBucketServer()
-		f.restoreCluster()
+		lostRangeCount := 0
+		f.rewriteCluster(func(value []byte) []byte {
+			var record wire.Record
+			assert.NoError(t, proto.Unmarshal(value, &record))
+			if record.GetSegment().GetSegment().GetLostRange() != nil {
+				lostRangeCount++
+			}
+			return f.relocatePaths(value)
+		})
+		require.Positive(t, lostRangeCount, "the fixture holds no segment of a lost range")
 		paused := readReleasedOutput[harness.Job](f, "lost-parts-status")
 		f.requireReleasedOutput("lost-parts-status", "job", "status", paused.ID)
 		f.requireStagedBytesKept(paused, "lost-source", paused.Destinations[0].BytesDelivered, "lost-parts")

@@ -42,10 +42,6 @@ func TestReportedForfeitSurvivesARollback(t *testing.T) {
 	s.requireEnd(done)
 }
 
-func TestCancelIsReportedAlthoughTheCapCoversNoMark(t *testing.T) {
-	runSchedule(t, 101729, (*simulator).useBucketWorkStore)
-}
-
 func TestDerivedCapIsReportedOnceAMarkRecordsIt(t *testing.T) {
 	for name, floorGbps := range map[string]float64{"admitted": 1, "refused": 1000} {
 		t.Run(name, func(t *testing.T) {
@@ -67,14 +63,6 @@ func TestDerivedCapIsReportedOnceAMarkRecordsIt(t *testing.T) {
 			require.Equal(t, reportedCap, s.Jobs[s.id].MaxCostNanodollars)
 		})
 	}
-}
-
-func TestRevivedJobPassesNoReportedCap(t *testing.T) {
-	runSchedule(t, 3000845, (*simulator).useBucketWorkStore)
-}
-
-func TestRollbackForfeitsNoMoreThanTheNewestMark(t *testing.T) {
-	runSchedule(t, 3000693, (*simulator).useSlowBoots)
 }
 
 func TestFinishTasksWaitUntilAMarkRecordsTheOutcome(t *testing.T) {

@@ -96,18 +96,25 @@ func TestTableYieldsTheNewestIntactReceiptOfEachKey(t *testing.T) {
 }
 
 func TestStartAfterReadsFewFiles(t *testing.T) {
-	destination := fakestore.New()
-	for i := range 1024 {
-		writeKeys(t, destination, newFileID(1, i), fmt.Sprintf("%04d", i))
-	}
-	updateIndex(t, destination, "job-1")
-	var readCount atomic.Int64
-	destination.Intercept = func(string, string) error {
-		readCount.Add(1)
-		return nil
-	}
-	require.Len(t, readJobIDs(t, destination, "1021"), 2)
-	require.LessOrEqual(t, readCount.Load(), int64(11+3))
+	runWithAndWithoutIndex(t, func(t *testing.T, hasIndex bool) {
+		destination := fakestore.New()
+		for i := range 1024 {
+			writeKeys(t, destination, newFileID(1, i), fmt.Sprintf("%04d", i))
+		}
+		if hasIndex {
+			updateIndex(t, destination, "job-1")
+		}
+		var readCount atomic.Int64
+		destination.Intercept = func(string, string) error {
+			readCount.Add(1)
+			return nil
+		}
+		require.Len(t, readJobIDs(t, destination, "1021"), 2)
+		if !hasIndex {
+			readCount.Add(-2) // The first and the last file give the run's key range.
+		}
+		require.LessOrEqual(t, readCount.Load(), int64(11+3))
+	})
 }
 
 func TestReadErrorIsNotTreatedAsAbsence(t *testing.T) {
@@ -228,28 +235,34 @@ func compactRuns(t *testing.T, destination store.Metadata, jobID string) error {
 }
 
 func TestSmallJobsNeverRewriteALargeHistory(t *testing.T) {
-	destination := fakestore.New()
-	for index := range 100 {
-		writeKeys(t, destination, newFileID(0, index), fmt.Sprintf("history-%03d", index))
-	}
-	updateIndex(t, destination, "job-0")
-	destination.Intercept = func(_, name string) error {
-		if strings.Contains(name, "job-0") {
-			return errCrash
+	runWithAndWithoutIndex(t, func(t *testing.T, hasIndex bool) {
+		destination := fakestore.New()
+		for index := range 100 {
+			writeKeys(t, destination, newFileID(0, index), fmt.Sprintf("history-%03d", index))
 		}
-		return nil
-	}
-	for week := 1; week <= 50; week++ {
-		id := newFileID(week, 0)
-		writeKeys(t, destination, id, fmt.Sprint("week-", week))
-		table, err := OpenTable(t.Context(), destination)
-		require.NoError(t, err)
-		require.NoError(t, table.WriteDelivery(t.Context(), &Delivery{Origin: Origin{JobID: id.JobID}}))
-		require.NoError(t, table.Compact(t.Context(), id.JobID))
-		require.LessOrEqual(t, len(table.CountFiles()), maxRunCount)
-	}
-	destination.Intercept = nil
-	require.Len(t, readJobIDs(t, destination, ""), 150)
+		if hasIndex {
+			updateIndex(t, destination, "job-0")
+		}
+		destination.Intercept = func(operation, name string) error {
+			readsKeyRange := !hasIndex && operation == "ReadMetadata" &&
+				(strings.HasSuffix(name, "/0000000000") || strings.HasSuffix(name, "/0000000099"))
+			if strings.Contains(name, "job-0") && !readsKeyRange {
+				return errCrash
+			}
+			return nil
+		}
+		for week := 1; week <= 50; week++ {
+			id := newFileID(week, 0)
+			writeKeys(t, destination, id, fmt.Sprint("week-", week))
+			table, err := OpenTable(t.Context(), destination)
+			require.NoError(t, err)
+			require.NoError(t, table.WriteDelivery(t.Context(), &Delivery{Origin: Origin{JobID: id.JobID}}))
+			require.NoError(t, table.Compact(t.Context(), id.JobID))
+			require.LessOrEqual(t, len(table.CountFiles()), maxRunCount)
+		}
+		destination.Intercept = nil
+		require.Len(t, readJobIDs(t, destination, ""), 150)
+	})
 }
 
 func TestCompactionKeepsATombstoneWhileAnOlderRunRemains(t *testing.T) {
@@ -279,4 +292,9 @@ func TestRunWhoseStartTimeOverflowsIsIgnored(t *testing.T) {
 	start, err := table.GetNewestStart()
 	require.NoError(t, err)
 	require.EqualValues(t, 1, start)
+}
+
+func runWithAndWithoutIndex(t *testing.T, test func(t *testing.T, hasIndex bool)) {
+	t.Run("indexed", func(t *testing.T) { test(t, true) })
+	t.Run("unindexed", func(t *testing.T) { test(t, false) })
 }

@@ -122,11 +122,14 @@ func TestOutageLeavesTheEstimateAndBecomesPersistentLate(t *testing.T) {
 
 func TestHeadroomGrowsWhileALinkKeepsUp(t *testing.T) {
 	f := newFixture()
-	for range 7 {
+	var offered traffic
+	for range 6 {
 		probe := f.buildEstimates().GetLinkProbe(firstHop)
-		offered := traffic{rate: probe.Rate * units.Gbps(1+probe.Headroom)}
+		offered = traffic{rate: probe.Rate * units.Gbps(1+probe.Headroom)}
 		f.runWindows(1, offered, offered)
 	}
+	assert.Greater(t, offered.rate, 2*profileRate)
+	f.runWindows(1, offered, offered) // An estimate is the mean of two windows. This one offers no higher rate.
 	assert.Greater(t, f.EstimateLinkRate(firstHop), 2*profileRate)
 }
 
