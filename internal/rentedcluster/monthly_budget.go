@@ -19,6 +19,9 @@ func (jobs SavedJobs) sumMonthlySpend(excludedRegion string) map[string]units.Mo
 		for month, spent := range job.GetMonthlySpentNanodollars() {
 			totals[month] += units.Money(spent)
 		}
+		for month, carried := range job.GetMonthlyCarriedNanodollars() {
+			totals[month] += units.Money(carried)
+		}
 	}
 	return totals
 }

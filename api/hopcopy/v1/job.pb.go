@@ -1252,6 +1252,9 @@ type Job struct {
 	NextStep string `protobuf:"bytes,131,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
 	// spent_nanodollars by the UTC month in which it was settled, such as "2027-01".
 	MonthlySpentNanodollars map[string]int64 `protobuf:"bytes,132,rep,name=monthly_spent_nanodollars,json=monthlySpentNanodollars,proto3" json:"monthly_spent_nanodollars,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By UTC month: money that was forfeited shortly before it, and that lost gateways may have spent in it.
+	// It counts against the monthly budgets of both months.
+	MonthlyCarriedNanodollars map[string]int64 `protobuf:"bytes,134,rep,name=monthly_carried_nanodollars,json=monthlyCarriedNanodollars,proto3" json:"monthly_carried_nanodollars,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The job's manifest, events and history have expired. Its summary and its bill remain.
 	IsArchived bool `protobuf:"varint,133,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
 	// The events that the webhook has not accepted yet.
@@ -1519,6 +1522,13 @@ func (x *Job) GetNextStep() string {
 func (x *Job) GetMonthlySpentNanodollars() map[string]int64 {
 	if x != nil {
 		return x.MonthlySpentNanodollars
+	}
+	return nil
+}
+
+func (x *Job) GetMonthlyCarriedNanodollars() map[string]int64 {
+	if x != nil {
+		return x.MonthlyCarriedNanodollars
 	}
 	return nil
 }
@@ -3345,7 +3355,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"H\n" +
 	"\x0fLinkMeasurement\x12\x1e\n" +
 	"\vgbps_per_vm\x18\x01 \x01(\x01R\tgbpsPerVm\x12\x15\n" +
-	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\x92\x0e\n" +
+	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xd1\x0f\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12*\n" +
@@ -3382,12 +3392,16 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\bwarnings\x18U \x03(\tR\bwarnings\x124\n" +
 	"\tdiagnosis\x18\x82\x01 \x01(\v2\x15.hopcopy.v1.DiagnosisR\tdiagnosis\x12\x1c\n" +
 	"\tnext_step\x18\x83\x01 \x01(\tR\bnextStep\x12i\n" +
-	"\x19monthly_spent_nanodollars\x18\x84\x01 \x03(\v2,.hopcopy.v1.Job.MonthlySpentNanodollarsEntryR\x17monthlySpentNanodollars\x12 \n" +
+	"\x19monthly_spent_nanodollars\x18\x84\x01 \x03(\v2,.hopcopy.v1.Job.MonthlySpentNanodollarsEntryR\x17monthlySpentNanodollars\x12o\n" +
+	"\x1bmonthly_carried_nanodollars\x18\x86\x01 \x03(\v2..hopcopy.v1.Job.MonthlyCarriedNanodollarsEntryR\x19monthlyCarriedNanodollars\x12 \n" +
 	"\vis_archived\x18\x85\x01 \x01(\bR\n" +
 	"isArchived\x12=\n" +
 	"\x1apending_notification_count\x18\x8c\x01 \x01(\x05R\x18pendingNotificationCount\x12+\n" +
 	"\x11has_invalid_input\x18\xc8\x01 \x01(\bR\x0fhasInvalidInput\x1aJ\n" +
 	"\x1cMonthlySpentNanodollarsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aL\n" +
+	"\x1eMonthlyCarriedNanodollarsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe2\x02\n" +
 	"\tDiagnosis\x12'\n" +
@@ -3576,7 +3590,7 @@ func file_hopcopy_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_hopcopy_v1_job_proto_goTypes = []any{
 	(ExistingPolicy)(0),               // 0: hopcopy.v1.ExistingPolicy
 	(JobState)(0),                     // 1: hopcopy.v1.JobState
@@ -3620,9 +3634,10 @@ var file_hopcopy_v1_job_proto_goTypes = []any{
 	(*Node)(nil),                      // 39: hopcopy.v1.Node
 	nil,                               // 40: hopcopy.v1.JobSpec.LabelsEntry
 	nil,                               // 41: hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	nil,                               // 42: hopcopy.v1.Plan.VmsEntry
-	nil,                               // 43: hopcopy.v1.Plan.VmTypesEntry
-	(*timestamppb.Timestamp)(nil),     // 44: google.protobuf.Timestamp
+	nil,                               // 42: hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	nil,                               // 43: hopcopy.v1.Plan.VmsEntry
+	nil,                               // 44: hopcopy.v1.Plan.VmTypesEntry
+	(*timestamppb.Timestamp)(nil),     // 45: google.protobuf.Timestamp
 }
 var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Location.options:type_name -> hopcopy.v1.BucketOptions
@@ -3641,7 +3656,7 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	10, // 13: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
 	6,  // 14: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
 	1,  // 15: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
-	44, // 16: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	45, // 16: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
 	23, // 17: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
 	23, // 18: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
 	19, // 19: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
@@ -3653,44 +3668,45 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	17, // 25: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
 	16, // 26: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
 	41, // 27: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	18, // 28: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
-	21, // 29: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
-	20, // 30: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
-	42, // 31: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
-	24, // 32: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
-	43, // 33: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
-	25, // 34: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
-	27, // 35: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
-	28, // 36: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
-	25, // 37: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
-	44, // 38: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
-	6,  // 39: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
-	15, // 40: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
-	15, // 41: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
-	39, // 42: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	30, // 43: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	11, // 44: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	32, // 45: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	35, // 46: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	31, // 47: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	33, // 48: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	31, // 49: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	34, // 50: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	37, // 51: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	15, // 52: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	12, // 53: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	15, // 54: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	36, // 55: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	15, // 56: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	15, // 57: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	15, // 58: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	15, // 59: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	38, // 60: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	52, // [52:61] is the sub-list for method output_type
-	43, // [43:52] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	42, // 28: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	18, // 29: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
+	21, // 30: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
+	20, // 31: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
+	43, // 32: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
+	24, // 33: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
+	44, // 34: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
+	25, // 35: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
+	27, // 36: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
+	28, // 37: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
+	25, // 38: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
+	45, // 39: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 40: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
+	15, // 41: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
+	15, // 42: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
+	39, // 43: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	30, // 44: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	11, // 45: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	32, // 46: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	35, // 47: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	31, // 48: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	33, // 49: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	31, // 50: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	34, // 51: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	37, // 52: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	15, // 53: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	12, // 54: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	15, // 55: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	36, // 56: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	15, // 57: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	15, // 58: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	15, // 59: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	15, // 60: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	38, // 61: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	53, // [53:62] is the sub-list for method output_type
+	44, // [44:53] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }
@@ -3708,7 +3724,7 @@ func file_hopcopy_v1_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_job_proto_rawDesc), len(file_hopcopy_v1_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

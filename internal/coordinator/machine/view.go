@@ -51,7 +51,11 @@ func buildView(j *job) *hopcopyv1.Job {
 		WaitCause:           selectCause(j.outages.Reason().IsCapTooLow),
 		SeparationRefusal:   sanitizeText(j.controller.separation.GetRefusal()),
 	}
-	return described.BuildView()
+	view := described.BuildView()
+	if isRaised := j.cap.CarryForfeit(view, j.terms.ComputeLongestLease()); isRaised {
+		j.storage.AddChanges(storage.JobRecord)
+	}
+	return view
 }
 
 // sampleActivity takes a reading when one is due, and a last one when the job becomes idle.

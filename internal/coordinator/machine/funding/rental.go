@@ -78,6 +78,18 @@ func (t *Terms) ComputeQuotedLease() time.Duration {
 	return t.Lease + t.Allowances.VM.ShutdownTime
 }
 
+// ComputeLongestLease bounds the time for which a gateway can go on spending without a coordinator.
+func (t *Terms) ComputeLongestLease() time.Duration {
+	switch {
+	case t.Allowances.VM.IsLeaseFinal:
+		return t.Lease + maxWorkTime
+	case t.isLeaseFixed:
+		return t.Lease
+	default:
+		return max(t.Lease, preferredLease)
+	}
+}
+
 // chooseWorkTime returns the time that a new VM's lease has in addition to the usual one.
 func chooseWorkTime(b *Budget) time.Duration {
 	switch {

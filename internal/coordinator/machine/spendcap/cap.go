@@ -5,6 +5,8 @@ package spendcap
 import (
 	"fmt"
 	"iter"
+	"maps"
+	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -31,6 +33,8 @@ type Cap struct {
 	record     *wire.JobRecord
 	ledger     *ledger.Ledger
 	checkpoint *funding.Checkpoint
+	// lastAttributed is what the last AttributeSpend added, and lastForfeited what the last CarryForfeit saw.
+	lastAttributed, lastForfeited int64
 }
 
 // New returns the cap that record stores. It updates record in place.
@@ -100,9 +104,29 @@ func (c *Cap) AttributeSpend() (isNewMonth bool) {
 	if view.MonthlySpentNanodollars == nil {
 		view.MonthlySpentNanodollars = map[string]int64{}
 	}
-	_, exists := view.MonthlySpentNanodollars[month]
+	previous, exists := view.MonthlySpentNanodollars[month]
 	view.MonthlySpentNanodollars[month] = int64(c.ledger.ComputeReportedSpend() - c.sumSpendOutside(month))
+	c.lastAttributed = view.MonthlySpentNanodollars[month] - previous
 	return !exists
+}
+
+// CarryForfeit follows each AttributeSpend. If a lease of longestLease would reach into the next month, it counts
+// what view has newly forfeited against that month too, in view and in the record.
+func (c *Cap) CarryForfeit(view *hopcopyv1.Job, longestLease time.Duration) (isRaised bool) {
+	job := c.record.Job
+	forfeited := view.Bill.GetForfeitedNanodollars()
+	amount := min(forfeited-c.lastForfeited, c.lastAttributed)
+	c.lastForfeited = forfeited
+	nextMonth := hopcopyv1.FormatMonth(status.GetActivityEnd(c.record, c.budget.Clock.Now()).Add(longestLease))
+	if amount <= 0 || nextMonth == c.getLatestMonth() {
+		return false
+	}
+	if job.MonthlyCarriedNanodollars == nil {
+		job.MonthlyCarriedNanodollars = map[string]int64{}
+	}
+	job.MonthlyCarriedNanodollars[nextMonth] += amount
+	view.MonthlyCarriedNanodollars = maps.Clone(job.MonthlyCarriedNanodollars)
+	return true
 }
 
 func (c *Cap) sumSpendOutside(excludedMonth string) (total units.Money) {
@@ -135,6 +159,7 @@ func (c *Cap) ComputeBudgetLimit() units.Money {
 	month := hopcopyv1.FormatMonth(c.budget.Clock.Now())
 	available -= c.budget.ExternalSpend[month]
 	for other := range c.budget.Caps {
+		available -= units.Money(other.record.Job.MonthlyCarriedNanodollars[month])
 		if other != c {
 			available -= other.computeCommitment(month)
 		}

@@ -1,0 +1,37 @@
+package machine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+)
+
+func TestGrantForfeitedBeforeAMonthsEndAlsoCountsAgainstTheNextBudget(t *testing.T) {
+	const size = 100 * units.GB
+	monthStart := time.Date(2027, time.February, 1, 0, 0, 0, 0, time.UTC)
+	s := newScenario(t, size, 3)
+	s.LeaseDuration = time.Minute
+	s.MonthlyBudget = computeCap(size, 4)
+	s.Now = monthStart.Add(-15 * time.Second)
+	s.ElectLeader()
+	s.startJob(5 * time.Second)
+	for _, g := range s.Provider.Running { // They are lost in January, and spend their grants in February.
+		g.IsUnstoppable = true
+		g.PartitionedUntil = s.Now.Add(time.Hour)
+		g.FrozenUntil = monthStart.Add(time.Second)
+	}
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	s.RunUntil(func() bool { return !s.Now.Before(monthStart) })
+	januaryBill := s.Provider.ComputeBill(s.id)
+	s.RunFor(2 * time.Minute)
+	februaryBill := s.Provider.ComputeBill(s.id) - januaryBill
+	require.Greater(t, februaryBill, s.Jobs[s.id].MonthlySpentNanodollars["2027-02"])
+
+	s.RestoreBackup(map[string][]byte{})
+	s.RunFor(5 * time.Second)
+	s.data, s.spec = s.addDataset(units.GB, 10, s.MonthlyBudget)
+	require.LessOrEqual(t, februaryBill+s.runJob(done).MaxCostNanodollars, int64(s.MonthlyBudget))
+}
