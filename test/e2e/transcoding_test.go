@@ -98,7 +98,7 @@ func TestReadsFollowedByNoiseAreNotAdmittedOnTheirFirstMembers(t *testing.T) {
 }
 
 // The sample codes each object alone. A chunk of 128 KiB holds two here, and the first makes the scanner skip the second.
-func TestMisleadingSamplePausesUnderTheCap(t *testing.T) {
+func TestKnownBug128MisleadingSamplePausesAnAdmittedJob(t *testing.T) {
 	f := newFixture(t)
 	byteCostUSD := f.useFastMesh(profile.VMType{Name: "large", MaxVMs: 1, Cores: 8, Price: 0.01})
 	var oversizedMember bytes.Buffer
