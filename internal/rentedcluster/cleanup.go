@@ -122,7 +122,7 @@ func (c *Cluster) deleteWorkBucket(ctx context.Context, work WorkStore) error {
 		return err
 	}
 	c.WorkStores = slices.DeleteFunc(c.WorkStores, func(entry string) bool { return entry == work.String() })
-	return c.saveWorkStores()
+	return errors.Join(c.saveWorkStores(), c.unregisterRegion(ctx, work.Region))
 }
 
 func deleteAllMetadata(ctx context.Context, work store.Metadata) (err error) {

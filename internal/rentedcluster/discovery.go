@@ -92,14 +92,16 @@ func (f *coordinatorFinder) listCoordinators(
 }
 
 // discoverCoordinators lists all regions of provider, because another machine may have added a work store.
-// It fails only if a region with a known work store cannot be listed, so that no other outage blocks the cluster.
-func (f *coordinatorFinder) discoverCoordinators(ctx context.Context, provider string) ([]cloud.VM, error) {
+// It fails only if one of sourceRegions cannot be listed, so that no other outage blocks the cluster.
+func (f *coordinatorFinder) discoverCoordinators(
+	ctx context.Context, provider string, sourceRegions []string,
+) ([]cloud.VM, error) {
 	listCtx, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()
 	vms, _ := f.listCoordinators(listCtx, provider)
 	var regions []string
-	for _, work := range f.listWorkStores() {
-		if workProvider, region := cloud.SplitRegion(work.Region); workProvider == provider {
+	for _, regionName := range sourceRegions {
+		if sourceProvider, region := cloud.SplitRegion(regionName); sourceProvider == provider {
 			regions = append(regions, region)
 		}
 	}
@@ -179,11 +181,17 @@ func (f *coordinatorFinder) checkSilentCoordinator(
 // findOtherCoordinator returns a listed coordinator that the record does not name, or an empty name.
 // It deletes again each one whose rental has ended, because a provider may create a VM after its deletion.
 func (f *coordinatorFinder) findOtherCoordinator(ctx context.Context) (name, region string, _ error) {
+	registryCtx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	sourceRegions, _ := f.listUnknownRegions(registryCtx) // An unreadable work store must not prevent a cleanup.
+	for _, work := range f.listWorkStores() {
+		sourceRegions = append(sourceRegions, work.Region)
+	}
 	for _, provider := range f.Providers {
 		if coordinatorTypes[provider] == "" {
 			continue
 		}
-		vms, err := f.discoverCoordinators(ctx, provider)
+		vms, err := f.discoverCoordinators(ctx, provider, sourceRegions)
 		for _, vm := range vms {
 			if slices.Contains(f.record.EndedNames, vm.Name) {
 				err = errors.Join(err, f.drivers[provider].DeleteVM(ctx, vm.Region, vm.Name))

@@ -124,7 +124,7 @@ func (c *Cluster) rentCoordinator(
 		return err
 	}
 	resolved, err := c.resolveProfile(ctx, order, unfinished)
-	if err != nil {
+	if err := cmp.Or(err, c.checkBudgetCoverage(ctx)); err != nil {
 		return err
 	}
 	order.Profile = resolved.Profile
@@ -176,7 +176,7 @@ func (c *Cluster) rentCoordinator(
 	if content.WorkStore.URL, err = c.prepareWorkStore(ctx, content.WorkStore); err != nil {
 		return err
 	}
-	if err := c.saveProfile(ctx, order, unfinished, resolved); err != nil {
+	if err := cmp.Or(c.registerRegion(ctx, region), c.saveProfile(ctx, order, unfinished, resolved)); err != nil {
 		return err
 	}
 	fmt.Fprintf(c.Log, "Renting a coordinator in %s for up to %v (%v of the cap).\n",

@@ -4,20 +4,17 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"os/exec"
 	"regexp"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/wire"
 	"github.com/hopcopy/hopcopy/test/fakecloud"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 // Each test of this file passes only while its bug exists.
@@ -75,16 +72,4 @@ func TestKnownBug136LossIsNotReportedUntilACommandRuns(t *testing.T) {
 	require.Zero(t, eventCount.Load())
 	require.Equal(t, "paused", f.getJob(job.ID).State)
 	require.EqualValues(t, 1, eventCount.Load())
-}
-
-func TestKnownBug181MonthlyBudgetOmitsAnUnknownWorkStore(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")
-	f.runInit("", "--monthly-budget", "10")
-	require.NoError(t, exec.Command("cp", "-aT", f.joinPath(".config"), f.joinPath("second")).Run())
-	f.runRclone("copy", f.joinPath("data"), "gs:bucket/first")
-	first := fetchDocument[harness.Job](f, 0, "cp", "gs://bucket/first", "s3://bucket/first", "--max-cost", "20")
-	require.Greater(t, first.SpentUSD, 0.1)
-	f.cli = f.buildSecondCLI()
-	require.InDelta(t, 10, fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...).MaxCostUSD, 1e-6)
 }

@@ -1,0 +1,77 @@
+package rentedcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// registryDirectory has an empty file for the region of each other work store. Through it, a machine with an older
+// copy of the configuration learns that its work stores are not all.
+const registryDirectory = store.SavedStatePrefix + "regions"
+
+func formatRegistryName(region string) string {
+	return path.Join(registryDirectory, strings.Replace(region, ":", ".", 1))
+}
+
+// registerRegion adds region to the registries of the other work stores. It must precede a rental there.
+func (c *Cluster) registerRegion(ctx context.Context, region string) error {
+	for _, work := range c.listWorkStores() {
+		if work.Region == region {
+			continue
+		}
+		if err := writeWorkFile(ctx, work.URL, formatRegistryName(region), []byte{}); err != nil {
+			return fmt.Errorf("register %s in the work store %s: %w", region, work.URL, err)
+		}
+	}
+	return nil
+}
+
+// unregisterRegion removes region from the registries of all work stores.
+func (c *Cluster) unregisterRegion(ctx context.Context, region string) (err error) {
+	for _, work := range c.listWorkStores() {
+		err = errors.Join(err, useStore(ctx, work.URL, func(opened store.Store) error {
+			return opened.DeleteMetadata(ctx, formatRegistryName(region))
+		}))
+	}
+	return err
+}
+
+// listUnknownRegions returns the registered regions for which the Settings have no work store.
+// With an error, it returns those of the readable registries.
+func (c *Cluster) listUnknownRegions(ctx context.Context) (regions []string, err error) {
+	for _, work := range c.listWorkStores() {
+		err = errors.Join(err, useStore(ctx, work.URL, func(opened store.Store) error {
+			for name, err := range opened.ListMetadata(ctx, registryDirectory) {
+				if err != nil {
+					return err
+				}
+				region := strings.Replace(path.Base(name), ".", ":", 1)
+				if c.getWorkStoreURL(region) == "" && !slices.Contains(regions, region) {
+					regions = append(regions, region)
+				}
+			}
+			return nil
+		}))
+	}
+	return regions, err
+}
+
+// checkBudgetCoverage fails if a monthly budget would omit the spend in a work store that the Settings lack.
+func (c *Cluster) checkBudgetCoverage(ctx context.Context) error {
+	if c.Supervision.MonthlyBudget == 0 {
+		return nil
+	}
+	regions, err := c.listUnknownRegions(ctx)
+	if len(regions) == 0 {
+		return err
+	}
+	return fmt.Errorf("the monthly budget covers the jobs from %s, but %s has no work store for that region; copy "+
+		"work_stores from the machine that ran them or, to abandon their spend, delete %s/%s in each work store",
+		regions[0], c.configPath, store.MetadataDirectory, formatRegistryName(regions[0]))
+}

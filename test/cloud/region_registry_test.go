@@ -1,0 +1,45 @@
+package cloud
+
+import (
+	"net/http"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/test/fakecloud"
+	"github.com/hopcopy/hopcopy/test/harness"
+)
+
+func TestCopiedConfigurationDoesNotIgnoreANewerWorkStore(t *testing.T) {
+	t.Parallel()
+	var isFailing atomic.Bool
+	f := newFixture(t, fakecloud.Config{InterceptRequest: func(request *http.Request) int {
+		if isFailing.Load() && strings.HasSuffix(request.URL.Path, "/aggregated/instances") {
+			return http.StatusForbidden
+		}
+		return 0
+	}}, units.MB, "gs")
+	f.runInit("", "--monthly-budget", "10")
+	copyConfiguration := func() {
+		require.NoError(t, exec.Command("cp", "-aT", f.joinPath(".config"), f.joinPath("second")).Run())
+	}
+	copyConfiguration()
+	f.runRclone("copy", f.joinPath("data"), "gs:bucket/first")
+	first := fetchDocument[harness.Job](f, 0, "cp", "gs://bucket/first", "s3://bucket/first", "--max-cost", "20")
+
+	f.cli = f.buildSecondCLI()
+	require.Contains(t, f.cli.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, "has no work store for that region")
+	isFailing.Store(true)
+	require.Contains(t, f.cli.RunCommand(f.ctx, "cleanup").Stderr, "cleanup needs --force")
+	isFailing.Store(false)
+	require.Equal(t, 1, f.countCoordinators())
+
+	copyConfiguration()
+	require.InDelta(t, 10-first.SpentUSD, fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...).MaxCostUSD, 1e-6)
+	fetchDocument[any](f, 0, "cleanup", "--work-bucket")
+	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
+}
