@@ -9,8 +9,11 @@
   The command is applied either way, so a cancel still releases the VMs. Its mark is retried, with a backoff if it is billed. Marks hold the request IDs, and recovery reapplies a pause.
 - **Considered.** Pausing every rebuilt job: an unattended job must continue. The counter of `RequireMark`: it restarts with each term, so a retry on a new leader would not wait.
   `unavailable` as the error: clients would retry it for 45 s and then blame the leader.
+- **Tried.** A tester found two faults of the first version. `cp` exited with 1 during a 13 s outage although its job ran on; it now repeats the call until the job stops.
+  Repeated resumes at an exhausted cap used up the marks; the last one is now kept for a cancel, and a command that changes nothing needs none.
+  A prepaid mark is lost with its leader, so the cancel of a job whose cap equals its spend can still fail after a restart.
 - **Cost.** One mark for each command, and commands fail while the work store is not writable or the cap cannot pay for a mark. Added fields, which older builds ignore.
   The submit that creates a job does not wait, because nothing is spent before its first mark.
   Such a job is lost if the state is lost before that mark. Waiting would instead fail every `cp` that starts during a 10 s outage of the work store.
 - **Tests.** `TestCancelFailsUntilTheWorkStoreRecordsIt`, `TestAcknowledgedStopSurvivesAStateLossDuringTheDrain`, `TestAcknowledgedSubmitSurvivesAStateLoss`,
-  `TestCancelIsMarkedAfterAnOutageOfABilledWorkStore`.
+  `TestCancelIsMarkedAfterAnOutageOfABilledWorkStore`, `TestRepeatedResumesAtAnExhaustedCapLeaveAMarkForTheCancel`, `TestUnrecordedCommandIsRepeatedWhileItsJobIsActive`.

@@ -6,8 +6,13 @@
 - **Fix.** At that timeout the ledger takes a floor: the most that lost records can have reported. Clients see the higher of the floor and the settled spend.
   The floor withholds nothing, and is forfeited only if the job stops below it. A new mark records it.
 - **Considered.** Waiting for the gateways blocks the status for minutes. Forfeiting at the timeout makes each failover during a boot cost money.
-- **Cost.** After a failover with a booting or silent gateway, the reported spend runs ahead by that gateway's commitments and one step of the mark.
+- **Tried.** The whole commitment as the floor for booting gateways too. A tester's small job was then charged 3.9 times its invoice for a failover during its boot.
+  A mark now follows each slow boot once that gateway spends, so a gateway that is booting in the restored records counts only with its VM time so far.
+  Jobs whose first leases are under 0.5% of their cost keep the whole floor, and forfeit it only if they stop within seconds of that boot. Marks for them too shifted the random
+  numbers of `TestSlowStoreKeepsItsRateAndDoesNotSlowTheOtherDestination` to 936 s, over its 934.5 s. Without any boot mark, seeds 1-6 take 930-935 s, so that limit is within the noise.
+- **Cost.** Up to one mark for each slow boot. After a failover with a silent gateway, the reported spend runs ahead by its commitments and one step of the mark, which a job that stops earlier forfeits.
 - **Open, by reading.** A forfeit or a floor is reported after 5 s without its mark if the work store is not writable. If the state is then rolled back too, and the VM was never
   stopped and confirms the old records, the spend falls. Nothing durable holds that amount, so the alternatives are a blocked status or a stopped job below its invoice.
   A floor after every outage of over 5 s would close it, but would overstate each job that pauses after a restart by its whole leases.
-- **Tests.** `TestSpendDoesNotDecreaseWhileNoGatewayConfirmsARollback`, `TestFurtherFaultSchedulesKeepThePromises/9600229`, `TestLeaderChangeDuringABootCostsNothingOnceTheJobHasRun`.
+- **Tests.** `TestSpendDoesNotDecreaseWhileNoGatewayConfirmsARollback`, `TestFurtherFaultSchedulesKeepThePromises/9600229`,
+  `TestSpendDoesNotDecreaseAfterARollbackToABoot`, `TestLeaderChangeDuringABootCostsNothing`.

@@ -3,8 +3,10 @@
 - **Found by** a model testing the product.
 - **Symptom.** With no host or quota in an endpoint region, a job stayed `listing` and a cancel stayed `running`. Both held the destination and the monthly budget.
 - **Cause.** A job without gateways counted as queued whenever a region had no free VM, and a queued job has no timeout.
-- **Fix.** A job is queued only if it could rent its endpoints once the other jobs have ended, and never while it cleans up. A failed job's cleanup has the short timeout of a cancel.
+- **Fix.** A job is queued only if it could rent its endpoints once the other jobs have ended, and a cleanup always has a timeout. A failed job's cleanup has the short timeout of a cancel.
   A cleanup first serves the destinations whose regions have a VM.
 - **Considered.** Letting a cancel queue behind other jobs. It would reserve its whole cap for as long as they run.
-- **Cost.** A cancel in a full region leaves its staged data for the next job. A job that is submitted long before its pool hosts join pauses, and needs a resume.
+- **Tried.** The short timeout behind other jobs too. A tester showed that the skipped cleanup left the owner record, which locks out other clusters.
+  A cleanup now [preempts](bug-084-queued-deadline-and-priority.md) an ordinary job, and waits a minute plus three boots.
+- **Cost.** A cancel may restart another job's VMs. Behind a floor, a priority or a tight cap, it leaves its staged data and owner record for the cluster's next job. A job that is submitted long before its pool hosts join pauses, and needs a resume.
 - **Tests.** `TestJobWithoutAHostAtAnEndpointPauses`, `TestCancelWithoutAHostEndsAndCleansTheOtherDestination`, `TestCancelDoesNotWaitForAnotherJob`.

@@ -136,7 +136,8 @@ func (o *globalOptions) runJob(command *cobra.Command, spec *hopcopyv1.JobSpec, 
 			return err
 		}
 		request := connect.NewRequest(&hopcopyv1.SubmitJobRequest{Spec: spec, RequestId: rand.Text()})
-		response, err := jobs.SubmitJob(command.Context(), request)
+		submit := func() (jobResponse, error) { return jobs.SubmitJob(command.Context(), request) }
+		response, err := runJobCall(command.ErrOrStderr(), !detach, submit)
 		if err != nil {
 			return err
 		}

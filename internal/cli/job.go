@@ -90,7 +90,8 @@ func newJobActionCommand(options *globalOptions, action *jobAction) *cobra.Comma
 			isOwnJob := func(job *hopcopyv1.Job) bool { return job.GetId() == arguments[0] }
 			options.order.Action = action.rentedAction
 			return options.runWithConnection(command, action.purpose, isOwnJob, func(jobs clusterConnection) error {
-				response, err := action.call(command.Context(), jobs.Client, arguments[0])
+				call := func() (jobResponse, error) { return action.call(command.Context(), jobs.Client, arguments[0]) }
+				response, err := runJobCall(command.ErrOrStderr(), action.follows && action.setsExitCode, call)
 				if err != nil {
 					return err
 				}

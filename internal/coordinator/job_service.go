@@ -158,10 +158,14 @@ func (l *leader) waitForCommandMark(ctx context.Context, jobID string, timeout t
 	if err != nil || commands.MarkedCount >= count {
 		return err
 	}
-	return connect.NewError(connect.CodeAborted, fmt.Errorf(
+	aborted := connect.NewError(connect.CodeAborted, fmt.Errorf(
 		"the command is applied to job %s, but a loss of coordinator state would undo it, "+
 			"because the work store has not recorded it within %v: %w; repeat the command",
 		jobID, timeout, cmp.Or(commands.MarkFailure, errMarkPending)))
+	if detail, err := connect.NewErrorDetail(l.status.getSnapshot(jobID).Job); err == nil {
+		aborted.AddDetail(detail)
+	}
+	return aborted
 }
 
 // GetJob returns a job's committed status, after waiting up to wait_seconds for the job to become inactive.

@@ -193,3 +193,23 @@ func TestResumeOfAJobThatCannotPayForAMarkIsAcknowledged(t *testing.T) {
 	s.waitForAcknowledgement()
 	require.Contains(t, s.requireEnd(paused).Reason, "the monthly budget")
 }
+
+func TestRepeatedResumesAtAnExhaustedCapLeaveAMarkForTheCancel(t *testing.T) {
+	s := newBucketScenario(t, computeCap(10*units.GB, 2))
+	s.startJob(time.Second)
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	exhaustedCap := s.requireEnd(paused).CommittedNanodollars
+	s.Timeout = 10 * time.Second
+	for range 20 {
+		require.NoError(t, s.Machine.ResumeJob(s.id, &exhaustedCap))
+		s.waitForAcknowledgement()
+		s.requireEnd(paused)
+		require.NoError(t, s.Machine.PauseJob(s.id))
+		s.waitForAcknowledgement()
+	}
+	require.NoError(t, s.Machine.CancelJob(s.id))
+	s.waitForAcknowledgement()
+	s.requireEnd(canceled)
+	s.RestoreBackup(map[string][]byte{})
+	s.requireEnd(canceled)
+}

@@ -31,7 +31,7 @@ var (
 const (
 	jobKeySize = 32
 	// closingMarkCount marks record a lower cap, the pause that follows and a cancel.
-	closingMarkCount = 8
+	closingMarkCount = 4
 )
 
 // Commands is the part of a Machine that serves API clients.
@@ -181,7 +181,8 @@ func (j *job) resume(spec *hopcopyv1.JobSpec) error {
 	}
 	j.markRecordChanged()
 	// An unchanged job that cannot pay for a mark pauses again without spending, so a loss of state undoes nothing.
-	if isSpecChanged || j.checkpoint.ComputeMinCap(1) <= j.cap.GetAmount() {
+	j.checkpoint.SetCap(j.cap.GetAmount())
+	if isSpecChanged || j.checkpoint.CanPayForMark(j.record.Outcome) {
 		j.recordCommand()
 	}
 	return nil
@@ -254,7 +255,8 @@ func (c *Commands) PauseJob(id string) error {
 	if j.record.Outcome != statePaused {
 		recordRequest(j, "pause")
 		j.pause(causeRequest, "paused on request")
-	} else if j.checkpoint.IsDurable() && j.checkpoint.Durable.Outcome == statePaused {
+	} else if j.checkpoint.IsDurable() && j.checkpoint.Durable.Outcome == statePaused ||
+		j.isIdle() && !j.checkpoint.CanPayForMark(statePaused) { // Without a mark, the job can spend nothing.
 		return nil
 	}
 	j.recordCommand()

@@ -73,6 +73,8 @@ type job struct {
 	phaseStart, lastCollection time.Time
 	// launchCount counts the gateways that this term has opened accounts for.
 	launchCount int
+	// markedBootCount counts the boots in this term that called for a mark.
+	markedBootCount int
 }
 
 func newJob(c *cluster, record *wire.JobRecord) *job {

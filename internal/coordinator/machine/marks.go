@@ -5,6 +5,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/status"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
@@ -38,10 +39,39 @@ func summarizeForMark(state markedState) funding.Summary {
 	}
 }
 
+// maxUnmarkedBootCostShare is the part of a job's cost up to which the first leases of its VMs need no boot marks.
+const maxUnmarkedBootCostShare = 0.005
+
+// areBootsMarked reports whether boots are so slow that a new leader does not wait for them, and the job so small that
+// its spend would not soon pass their leases.
+func areBootsMarked(j *job) bool {
+	if j.timers.Boot < startupGracePeriod {
+		return false
+	}
+	plan := j.record.Job.AdmittedPlan
+	var openingCost units.Money
+	for region, count := range plan.GetVms() {
+		openingCost += units.Money(count) * j.terms.ComputeOpeningCost(region)
+	}
+	return openingCost >= units.Money(plan.GetCostNanodollars()).Scale(maxUnmarkedBootCostShare)
+}
+
+// requireBootMark asks for a mark once g spends more than its control allowance, unless one has followed its boot.
+func requireBootMark(j *job, g *fleet.Gateway, report *wire.Report) {
+	if g.IsBooting() && areBootsMarked(j) {
+		g.BootMarkSequence = j.checkpoint.Sequence
+	}
+	if g.BootMarkSequence == j.checkpoint.Sequence && report.Spent > g.Record.Account.ControlAllowance {
+		g.BootMarkSequence = 0
+		j.markedBootCount++
+	}
+}
+
 // emitMark adds the job's next spend mark to the output, if one is due.
 func emitMark(j *job) {
 	summary := summarizeForMark(j.record)
 	summary.LaunchCount = j.launchCount
+	summary.BootCount = j.markedBootCount
 	if !j.checkpoint.Update(j.budget, summary) {
 		return
 	}

@@ -1,12 +1,10 @@
 package machine
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outage"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine/sharing"
 )
 
 // checkOutage reports what the job waits for, and pauses it if its monitor decides so.
@@ -45,21 +43,18 @@ func observeOutage(j *job) *outage.Observation {
 	return o
 }
 
-// isQueued reports whether the job waits, at no cost, only for other jobs to release their VMs. A job that could not
-// get its VMs even alone is not queued, and neither is one that only cleans up, so their timeouts apply.
+// isQueued reports whether the job waits, at no cost, only for other jobs to release their VMs.
+// A job that could not get its VMs even alone is not queued.
 func isQueued(j *job) bool {
 	provider := j.cluster.provider
-	if len(j.fleet.Gateways()) > 0 || provider.failure != nil || j.isCleaningUp() {
+	if len(j.fleet.Gateways()) > 0 || provider.failure != nil {
 		return false
 	}
-	regions := slices.DeleteFunc(slices.Sorted(maps.Keys(j.controller.goal.Targets)), func(region string) bool {
-		return !j.getSpec().IsEndpointRegion(region)
-	})
+	regions := listNeededEndpoints(j)
 	hasNoVMs := func(region string) bool { return provider.getVMLimit(region) == 0 }
-	unusedQuotas := sharing.NewProviderQuotas(j.cluster.config.Profile, slices.Values([]string{}))
-	if slices.ContainsFunc(regions, hasNoVMs) || unusedQuotas.FindShortage(regions) != "" {
+	if slices.ContainsFunc(regions, hasNoVMs) || !fitsAccountQuotas(j.cluster, regions) {
 		return false
 	}
 	isFull := func(region string) bool { return countAvailableVMs(j, region) == 0 }
-	return slices.ContainsFunc(regions, isFull) || newProviderQuotas(j.cluster, nil).FindShortage(regions) != ""
+	return slices.ContainsFunc(regions, isFull) || computeFreeAccountQuotas(j).FindShortage(regions) != ""
 }

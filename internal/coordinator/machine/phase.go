@@ -34,7 +34,7 @@ func (j *job) reconcile() {
 	if isReleased := j.rollback.ResolveUnverifiedSpend(); isReleased {
 		j.storage.AddChanges(storage.Status)
 	}
-	j.rollback.BoundUnverifiedSpend(j.cluster.clock, j.timers.Replacement)
+	j.rollback.BoundUnverifiedSpend(j.cluster.clock, j.timers.Replacement, areBootsMarked(j))
 	for j.budget = assessBudget(j); !j.isIdle(); j.budget = assessBudget(j) {
 		phase := j.record.Phase
 		applyCoordinatorRental(j)
@@ -50,7 +50,7 @@ func (j *job) reconcile() {
 		}
 		if j.record.Phase == phase && j.needsGateways() && !j.cluster.isSuspended {
 			j.stopIfBlocked()
-			yieldToHighPriority(j)
+			yieldToUrgentJob(j)
 		}
 		if j.record.Phase == phase {
 			break

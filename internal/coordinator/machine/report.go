@@ -51,6 +51,7 @@ func applyReport(j *job, g *fleet.Gateway, report *wire.Report) error {
 	samples := report.Samples
 	batches := report.ListBatches
 	results := report.Results
+	requireBootMark(j, g, report)
 	previous := g.ApplyReport(report)
 	g.Account.CreditDiscounts(openTiers(j), previous, report, j.cluster.clock.Now())
 	if !j.getSpec().IsEndpointRegion(g.Region) && reportsImpossibleSpend(j, g) {

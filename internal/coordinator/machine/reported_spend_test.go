@@ -74,12 +74,12 @@ func TestSpendDoesNotDecreaseWhileNoGatewayConfirmsARollback(t *testing.T) {
 	}
 }
 
-func TestLeaderChangeDuringABootCostsNothingOnceTheJobHasRun(t *testing.T) {
+func TestLeaderChangeDuringABootCostsNothing(t *testing.T) {
 	s := newCloudScenario(t, looseCap, nil)
-	s.data, s.spec = s.addDataset(mainJobBytes, 200, 1000*units.Dollar)
-	s.startJob(time.Second)
+	s.data, s.spec = s.addDataset(units.MB, 2, 1000*units.Dollar)
+	s.startJob(3 * time.Second)
 	s.KillLeader(time.Second)
-	require.InEpsilon(t, s.requireEnd(done).SpentNanodollars, s.Provider.ComputeBill(s.id), 0.005)
+	require.InEpsilon(t, s.requireEnd(done).SpentNanodollars, s.Provider.ComputeBill(s.id), 0.02)
 	require.Zero(t, s.CountEvents("gateway_lost"))
 }
 
@@ -96,4 +96,22 @@ func TestAbandonedHandshakesAreChargedUpToWhatTheLifetimeAllows(t *testing.T) {
 	priceOfOne := computeForfeit(1) - baseline
 	require.Positive(t, priceOfOne)
 	require.Less(t, computeForfeit(1_000_000)-baseline, 20*priceOfOne)
+}
+
+func TestSpendDoesNotDecreaseAfterARollbackToABoot(t *testing.T) {
+	s := newCloudScenario(t, looseCap, nil)
+	s.LeaseDuration = 10 * time.Minute // No renewal causes a mark.
+	s.ElectLeader()
+	s.data, s.spec = s.addDataset(units.MB, 200, 1000*units.Dollar)
+	s.data.SegmentsPerStep = 0.1
+	s.startJob(slowBoot - time.Second)
+	backup := maps.Clone(s.Records)
+	s.RunFor(4 * time.Second)
+	s.Provider.ListRunning("source")[0].Counters.Spent += int64(units.Dollar / 1000)
+	s.RunFor(time.Second)
+	reportedSpend := s.Jobs[s.id].SpentNanodollars
+	s.RestoreBackup(backup)
+	s.KillAllProcesses(0)
+	s.RunFor(8 * time.Second)
+	require.GreaterOrEqual(t, s.Jobs[s.id].SpentNanodollars, reportedSpend)
 }

@@ -19,7 +19,9 @@ func newShare(j *job, activeJobs []*job) sharing.Share {
 
 func describeVMDemand(j *job) sharing.Job {
 	c := j.controller
-	return sharing.Job{ID: j.id, Spec: j.getSpec(), Targets: c.goal.Targets, CountHeld: c.scaler.CountHeld}
+	return sharing.Job{
+		ID: j.id, Spec: j.getSpec(), Targets: c.goal.Targets, CountHeld: c.scaler.CountHeld, IsUrgent: isUrgent(j),
+	}
 }
 
 // computeVMLimits returns the VMs that j may plan for in each region. Every endpoint has one, which it may wait for.
@@ -85,18 +87,6 @@ func refuseIfNoVMIsFree(j *job) {
 	}
 }
 
-// yieldToHighPriority releases all VMs of an ordinary job whose last VM in a region a high-priority job needs.
-// The job then queues.
-func yieldToHighPriority(j *job) {
-	if !j.isWorking() || len(j.fleet.Gateways()) == 0 {
-		return
-	}
-	if urgentID := newShare(j, j.cluster.listActiveJobs()).FindPreemptor(); urgentID != "" {
-		j.AddEvent("preempted", "releasing all gateways for job %s, which has a high priority", urgentID)
-		j.end(stateRunning, causeNone, "")
-	}
-}
-
 // newProviderQuotas returns what all jobs but excluded, which may be nil, leave of the account-wide quotas.
 func newProviderQuotas(c *cluster, excluded *job) sharing.ProviderQuotas {
 	return sharing.NewProviderQuotas(c.config.Profile, func(yield func(region string) bool) {
@@ -118,7 +108,7 @@ func limitToProviderQuotas(j *job, orders fleet.Orders) fleet.Orders {
 	if len(orders.First)+len(orders.Further) == 0 {
 		return orders
 	}
-	quotas := newProviderQuotas(j.cluster, nil)
+	quotas := computeFreeAccountQuotas(j)
 	isRelay := func(region string) bool { return !j.getSpec().IsEndpointRegion(region) }
 	endpoints := slices.DeleteFunc(slices.Clone(orders.First), isRelay)
 	if region := quotas.FindShortage(endpoints); region != "" {

@@ -48,15 +48,24 @@ func TestCancelWithoutAHostEndsAndCleansTheOtherDestination(t *testing.T) {
 }
 
 func TestCancelDoesNotWaitForAnotherJob(t *testing.T) {
-	s := newQuotaScenario(t, 1, 0)
-	s.startJob(5 * time.Second)
-	require.NoError(t, s.Machine.PauseJob(s.id))
-	s.requireEnd(paused)
-	otherID := s.submitOtherJob(mainJobBytes, func(*hopcopyv1.JobSpec) {})
-	s.RunFor(5 * time.Second)
-	require.NoError(t, s.Machine.CancelJob(s.id))
-	require.Contains(t, s.requireEnd(canceled).Reason, "staged data may remain")
-	require.Equal(t, running, s.Jobs[otherID].State)
+	for name, otherMinGbps := range map[string]float64{"ordinary": 0, "floor": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := newQuotaScenario(t, 1, 0)
+			s.startJob(5 * time.Second)
+			require.NoError(t, s.Machine.PauseJob(s.id))
+			s.requireEnd(paused)
+			otherID := s.submitOtherJob(mainJobBytes, func(spec *hopcopyv1.JobSpec) { spec.MinGbps = otherMinGbps })
+			s.RunFor(5 * time.Second)
+			require.NoError(t, s.Machine.CancelJob(s.id))
+			if reason := s.requireEnd(canceled).Reason; otherMinGbps > 0 {
+				require.Contains(t, reason, "staged data may remain")
+			} else {
+				require.EqualValues(t, allDestinations, s.data.FinishedMask, "the cleanup releases the destinations")
+			}
+			require.Equal(t, running, s.Jobs[otherID].State)
+			require.Equal(t, done, s.WaitForJob(otherID).State)
+		})
+	}
 }
 
 func TestJobsTakeTheAccountQuotaInTurn(t *testing.T) {
@@ -132,4 +141,45 @@ func TestHighPriorityJobTakesTheLastVMsOfAnOrdinaryJob(t *testing.T) {
 		require.Equal(t, done, s.WaitForJob(id).State)
 	}
 	require.Zero(t, s.Provider.OverLimitCount)
+}
+
+func TestHighPriorityJobsPreemptUnderEitherQuota(t *testing.T) {
+	for name, limits := range map[string][2]int{"region": {1, 0}, "account": {4, 3}} {
+		t.Run(name, func(t *testing.T) {
+			s := newQuotaScenario(t, limits[0], limits[1])
+			s.startJob(5 * time.Second)
+			var urgentIDs []string
+			for range 2 {
+				urgentIDs = append(urgentIDs,
+					s.submitOtherJob(units.GB, func(spec *hopcopyv1.JobSpec) { spec.HighPriority = true }))
+			}
+			s.RunFor(30 * time.Second)
+			for _, id := range urgentIDs {
+				require.Equal(t, done, s.Jobs[id].State)
+			}
+			s.requireEnd(done)
+			require.Zero(t, s.Provider.OverLimitCount)
+		})
+	}
+}
+
+func TestNeitherADryRunNorATightCapLeadsToAPreemption(t *testing.T) {
+	for name, isDryRun := range map[string]bool{"dry run": true, "tight cap": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newQuotaScenario(t, 1, 0)
+			s.Profile = s.Profile.EditRegions(func(region *profile.Region) { region.VMMinimumBilling = 10 * time.Minute })
+			s.ElectLeader()
+			if !isDryRun {
+				s.spec.MaxCostNanodollars = new(int64(computeCap(mainJobBytes, 1.07)))
+			}
+			s.startJob(5 * time.Second)
+			s.submitOtherJob(units.GB, func(spec *hopcopyv1.JobSpec) {
+				spec.HighPriority = true
+				spec.DryRun = isDryRun
+				spec.Strategy = "direct"
+			})
+			s.requireEnd(done)
+			require.Zero(t, s.CountEvents("preempted"))
+		})
+	}
 }

@@ -56,6 +56,8 @@ type Gateway struct {
 	Record  *wire.GatewayRecord
 	Account *ledger.Account
 	Stream  Stream
+	// BootMarkSequence is that of the job's last spend mark at the first report, or zero. It is not stored.
+	BootMarkSequence uint64
 
 	fleet                 *Fleet
 	state                 State

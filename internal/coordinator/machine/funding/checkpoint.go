@@ -43,6 +43,8 @@ type Summary struct {
 	NotificationCount int
 	// LaunchCount counts the gateways that this term has opened accounts for.
 	LaunchCount int
+	// BootCount counts the gateways whose boot called for a mark in this term.
+	BootCount int
 	// requestCount counts this term's calls of RequireMark.
 	requestCount int
 }
@@ -179,15 +181,25 @@ func (c *Checkpoint) prepayRequests(isSpending bool) {
 	}
 }
 
+// CanPayForMark reports whether the cap covers another mark. Until the job's outcome is terminal, the last one is
+// kept for a cancel.
+func (c *Checkpoint) CanPayForMark(outcome hopcopyv1.JobState) bool {
+	markCount := 2
+	if outcome.IsTerminal() {
+		markCount = 1
+	}
+	return c.markCharge.Cost == 0 || c.prepaidMarkCount >= markCount || c.ComputeMinCap(markCount) <= c.cap
+}
+
 // payForMark reports false if the job may not write another mark.
-func (c *Checkpoint) payForMark(mayPayForRetry bool) bool {
+func (c *Checkpoint) payForMark(outcome hopcopyv1.JobState, mayPayForRetry bool) bool {
 	switch {
 	case c.markCharge.Cost == 0:
+	case !c.CanPayForMark(outcome):
+		return false
 	case c.prepaidMarkCount > 0:
 		c.prepaidMarkCount--
 	case c.Failure != nil && !mayPayForRetry:
-		return false
-	case c.ledger.SumCommitments()+c.unpaid.Cost+c.markCharge.Cost > c.cap:
 		return false
 	default:
 		c.AddCharge(c.markCharge)
@@ -209,7 +221,7 @@ func (c *Checkpoint) Update(b *Budget, summary Summary) bool {
 		return false
 	}
 	// A stopped job pays for retries only to record a command.
-	if !c.payForMark(b.Stage != Idle || summary.CommandCount > c.Durable.CommandCount) {
+	if !c.payForMark(summary.Outcome, b.Stage != Idle || summary.CommandCount > c.Durable.CommandCount) {
 		if isLowering { // A restart withholds up to c.Amount, so it falls even without a mark.
 			c.Amount = amount
 			c.limit = min(c.limit, amount)

@@ -86,8 +86,11 @@ func (a *Account) ComputeRefundableCost() units.Money {
 		units.Money(a.record.ControlAllowance+a.record.ClosingAllowance)
 }
 
-// ComputeUnsettledCost returns the part of the account's commitment that is not settled.
-func (a *Account) ComputeUnsettledCost() units.Money { return a.committed - a.settled }
+// ComputeUnsettledCost returns the most that the account can settle in addition if its VM is billed until end.
+func (a *Account) ComputeUnsettledCost(end time.Time) units.Money {
+	vmCost := a.computeVMCostUntil(min(end.UnixNano(), a.BillingDeadline().UnixNano()))
+	return max(vmCost+a.computeSpendBound()-a.settled, 0)
+}
 
 // ComputeExtensionCost returns the amount that ExtendLease commits.
 func (a *Account) ComputeExtensionCost(deadline time.Time) units.Money {

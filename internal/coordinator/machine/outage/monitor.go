@@ -54,11 +54,12 @@ type Decision struct {
 
 // Monitor follows the outages of one phase of a job. The zero value knows of none.
 type Monitor struct {
-	reason   Reason
-	start    time.Time
-	vmReason string
-	hang     hangDetector
-	crashes  crashDetector
+	reason    Reason
+	start     time.Time
+	vmReason  string
+	wasQueued bool
+	hang      hangDetector
+	crashes   crashDetector
 }
 
 // Reason returns what the job waits for.
@@ -89,7 +90,11 @@ func (m *Monitor) Update(o *Observation) Decision {
 			m.start = o.Clock.Now()
 		}
 	}
-	if o.IsQueued {
+	if m.wasQueued && !o.IsQueued {
+		m.start = o.Clock.Now() // The wait for other jobs does not count against the start of a VM.
+	}
+	m.wasQueued = o.IsQueued
+	if o.IsQueued && !o.IsCleaningUp {
 		m.start = o.Clock.Now()
 		return Decision{HasStartedWaiting: !wasWaiting}
 	}
@@ -144,6 +149,8 @@ func (m *Monitor) computeRetryTimeout(o *Observation) time.Duration {
 	switch {
 	case !o.IsCleaningUp:
 		return timeout
+	case o.IsQueued: // Other jobs are giving up a VM, or may be about to end.
+		return o.Timers.ComputeDefaultRetryTime(0)
 	case m.vmReason != "":
 		return min(timeout, o.Timers.Persistence)
 	default:

@@ -82,15 +82,26 @@ func (d *Detector) ForfeitUnverifiedSpend() {
 }
 
 // BoundUnverifiedSpend ends the wait for the gateways' first reports after timeout. The reported spend then includes
-// all that the silent ones may have spent. That money stays available, because they may be booting.
-func (d *Detector) BoundUnverifiedSpend(clock *policy.Clock, timeout time.Duration) {
+// all that the silent ones may have spent. That money stays available. areBootsMarked means that a new mark follows
+// a boot once the gateway spends, so that one that is booting in the restored records has spent only its allowance.
+func (d *Detector) BoundUnverifiedSpend(clock *policy.Clock, timeout time.Duration, areBootsMarked bool) {
 	if !d.isAwaitingGateways() || !clock.HasElapsed(time.Time{}, timeout) {
 		return
 	}
-	bound := d.ledger.SumCommitments()
+	mayHaveLostGrants := d.fleet.Contains(func(g *fleet.Gateway) bool {
+		return g.IsUnverified() && (!areBootsMarked || !g.IsBooting())
+	})
+	bound := d.ledger.Settled()
+	if mayHaveLostGrants {
+		bound += d.ledger.Unverified()
+	}
 	for _, g := range d.fleet.Gateways() {
-		if !g.IsUnverified() {
-			bound -= g.Account.ComputeUnsettledCost()
+		switch {
+		case !g.IsUnverified():
+		case mayHaveLostGrants:
+			bound += g.Account.ComputeUnsettledCost(g.Account.BillingDeadline())
+		default:
+			bound += g.Account.ComputeUnsettledCost(clock.Now())
 		}
 	}
 	d.ledger.RaiseFloor(bound)

@@ -28,6 +28,8 @@ type Job struct {
 	Targets map[string]int
 	// CountHeld returns the VMs of a region that the job has rented or claimed.
 	CountHeld func(region string) int
+	// IsUrgent is set if ordinary jobs give up their last VM in a region for this one.
+	IsUrgent bool
 }
 
 func (j Job) getRank() rank {
@@ -88,31 +90,44 @@ func (j Job) needsFirstVM(region string) bool {
 	return j.Targets[region] > 0 && j.Spec.IsEndpointRegion(region) && j.CountHeld(region) == 0
 }
 
-// countUnreservedVMs returns the VMs of region that remain once each job with a floor has its targets, and each other
-// high-priority job that needs the region has one. It is negative if they do not fit.
-func (s Share) countUnreservedVMs(region string) int {
+// IsPreemptible reports whether the job gives up its last VMs for an urgent one.
+func (j Job) IsPreemptible() bool { return j.getRank() == rankOrdinary && !j.IsUrgent }
+
+// countVMsBesideFloors returns the VMs of region that the jobs with a floor leave, unless they are urgent.
+func (s Share) countVMsBesideFloors(region string) int {
 	count := s.GetVMLimit(region)
 	for _, other := range s.ActiveJobs {
-		switch {
-		case other.Spec.HasFloor():
+		if other.Spec.HasFloor() && !other.IsUrgent {
 			count -= other.Targets[region]
-		case other.getRank() == rankHigh:
+		}
+	}
+	return count
+}
+
+// countUnreservedVMs returns what remains of countVMsBesideFloors once each urgent job that needs region has one VM.
+func (s Share) countUnreservedVMs(region string) int {
+	count := s.countVMsBesideFloors(region)
+	for _, other := range s.ActiveJobs {
+		if other.IsUrgent {
 			count -= min(other.Targets[region], 1)
 		}
 	}
 	return count
 }
 
-// canPreempt reports whether other has a high priority, lacks its first VM in region, and could run if the ordinary
-// jobs made room.
-func (s Share) canPreempt(other Job, region string) bool {
-	return s.Job.getRank() == rankOrdinary && other.getRank() == rankHigh && other.needsFirstVM(region) &&
+// YieldsTo reports whether the job gives way to other, which is urgent and could run if the ordinary jobs made room.
+func (s Share) YieldsTo(other Job) bool {
+	return s.Job.IsPreemptible() && other.IsUrgent &&
 		!slices.ContainsFunc(other.Spec.ListEndpointRegions(), func(endpoint string) bool {
-			return s.countUnreservedVMs(endpoint) < 0
+			return other.Targets[endpoint] > 0 && s.countVMsBesideFloors(endpoint) < 1
 		})
 }
 
-// FindPreemptor returns the ID of a high-priority job for which the job must give up its last VM in an endpoint
+func (s Share) canPreempt(other Job, region string) bool {
+	return s.YieldsTo(other) && other.needsFirstVM(region)
+}
+
+// FindPreemptor returns the ID of an urgent job for which the job must give up its last VM in an endpoint
 // region, or "". The ordinary jobs that were submitted last give way first.
 func (s Share) FindPreemptor() string {
 	for _, urgent := range s.ActiveJobs {
@@ -132,7 +147,7 @@ func (s Share) countEarlierHolders(region string) (count int) {
 		if other.ID == s.Job.ID {
 			break
 		}
-		if other.getRank() == rankOrdinary && other.Spec.IsEndpointRegion(region) && other.CountHeld(region) > 0 {
+		if other.IsPreemptible() && other.Spec.IsEndpointRegion(region) && other.CountHeld(region) > 0 {
 			count++
 		}
 	}

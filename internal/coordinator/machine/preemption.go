@@ -1,0 +1,97 @@
+package machine
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/sharing"
+)
+
+// A job gives way only if its slack is restartCostFactor times what the restart commits.
+const restartCostFactor = 2
+
+// isUrgent reports whether ordinary jobs give up their last VMs for j. A cleanup is short, and releases destinations.
+func isUrgent(j *job) bool {
+	return j.isCleaningUp() || j.getSpec().HighPriority && !j.getSpec().DryRun
+}
+
+// listNeededEndpoints returns the source and destination regions in which the job's phase needs a gateway.
+func listNeededEndpoints(j *job) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(j.controller.goal.Targets)), func(region string) bool {
+		return !j.getSpec().IsEndpointRegion(region)
+	})
+}
+
+// fitsAccountQuotas reports whether the account-wide quotas allow one VM in each of regions while no job runs.
+func fitsAccountQuotas(c *cluster, regions []string) bool {
+	return sharing.NewProviderQuotas(c.config.Profile, slices.Values([]string{})).FindShortage(regions) == ""
+}
+
+// findWaitingUrgentJob returns an urgent job without gateways that could run if j gave way, or nil.
+func findWaitingUrgentJob(j *job) *job {
+	activeJobs := j.cluster.listActiveJobs()
+	for _, other := range activeJobs {
+		if isUrgent(other) && len(other.fleet.Gateways()) == 0 && fitsAccountQuotas(j.cluster, listNeededEndpoints(other)) &&
+			newShare(j, activeJobs).YieldsTo(describeVMDemand(other)) {
+			return other
+		}
+	}
+	return nil
+}
+
+// computeFreeAccountQuotas returns what j may still rent of the account-wide quotas.
+func computeFreeAccountQuotas(j *job) sharing.ProviderQuotas {
+	quotas := newProviderQuotas(j.cluster, nil)
+	if urgent := findWaitingUrgentJob(j); urgent != nil {
+		quotas.ReserveVMs(listNeededEndpoints(urgent))
+	}
+	return quotas
+}
+
+// findAccountPreemptor returns the ID of an urgent job that waits for an account-wide quota, of which j is the newest
+// ordinary user, or "".
+func findAccountPreemptor(j *job) string {
+	urgent := findWaitingUrgentJob(j)
+	if urgent == nil {
+		return ""
+	}
+	region := newProviderQuotas(j.cluster, nil).FindShortage(listNeededEndpoints(urgent))
+	if region == "" {
+		return ""
+	}
+	provider := j.terms.GetRegion(region).Provider
+	for _, other := range slices.Backward(j.cluster.listActiveJobs()) {
+		usesProvider := other.fleet.Contains(func(g *fleet.Gateway) bool {
+			return j.terms.GetRegion(g.Region).Provider == provider
+		})
+		if usesProvider && describeVMDemand(other).IsPreemptible() {
+			if other == j {
+				return urgent.id
+			}
+			break
+		}
+	}
+	return ""
+}
+
+// yieldToUrgentJob releases all VMs of an ordinary job whose last VM in a region an urgent job needs, if its cap pays
+// for the restart. The job then queues.
+func yieldToUrgentJob(j *job) {
+	if !j.isWorking() || len(j.fleet.Gateways()) == 0 || !slices.ContainsFunc(j.cluster.listActiveJobs(), isUrgent) {
+		return
+	}
+	urgentID := cmp.Or(newShare(j, j.cluster.listActiveJobs()).FindPreemptor(), findAccountPreemptor(j))
+	if urgentID == "" {
+		return
+	}
+	restartCost := describeRestart(j).EstimateListingCost()
+	for _, g := range j.fleet.Gateways() {
+		restartCost += j.terms.ComputeOpeningCost(g.Region)
+	}
+	if j.budget.Slack >= restartCostFactor*restartCost {
+		j.AddEvent("preempted", "releasing all gateways for job %s", urgentID)
+		j.end(stateRunning, causeNone, "")
+	}
+}
