@@ -28,7 +28,8 @@ const (
 type ExistingPolicy int32
 
 const (
-	// The key fails by name only if the source is a copy, and the destination's object may be an edited original.
+	// The key fails by name only if the source is a copy, and the destination's object may be an edited original,
+	// whether or not the copy has changed too.
 	ExistingPolicy_EXISTING_POLICY_REPLACE ExistingPolicy = 0
 	ExistingPolicy_EXISTING_POLICY_SKIP    ExistingPolicy = 1
 	// The key fails by name.
@@ -690,7 +691,7 @@ type Selection struct {
 	FileList *ListReference `protobuf:"bytes,2,opt,name=file_list,json=fileList,proto3" json:"file_list,omitempty"`
 	// If set, each selected key of this list must exist and have its checksum.
 	ChecksumList *ListReference `protobuf:"bytes,3,opt,name=checksum_list,json=checksumList,proto3" json:"checksum_list,omitempty"`
-	// Globs of the keys that are published after all others are verified.
+	// Globs of the keys that are published after all others in and below their own directory are verified.
 	PublishLast []string `protobuf:"bytes,4,rep,name=publish_last,json=publishLast,proto3" json:"publish_last,omitempty"`
 	// The source's absolute path before its symbolic links were resolved. Globs that repeat it are diagnosed.
 	WrittenSourcePath string `protobuf:"bytes,5,opt,name=written_source_path,json=writtenSourcePath,proto3" json:"written_source_path,omitempty"`
@@ -1210,9 +1211,10 @@ type Job struct {
 	CommittedNanodollars int64 `protobuf:"varint,7,opt,name=committed_nanodollars,json=committedNanodollars,proto3" json:"committed_nanodollars,omitempty"`
 	// Sent objects whose source bucket had no provider-computed checksum to compare.
 	ObjectsWithoutProviderChecksum int64 `protobuf:"varint,80,opt,name=objects_without_provider_checksum,json=objectsWithoutProviderChecksum,proto3" json:"objects_without_provider_checksum,omitempty"`
-	// For a paused or refused job, a cap that would be accepted.
+	// For a paused or refused job, a cap that is accepted, and that finishes the job if nothing else fails.
 	RequiredCostNanodollars int64 `protobuf:"varint,8,opt,name=required_cost_nanodollars,json=requiredCostNanodollars,proto3" json:"required_cost_nanodollars,omitempty"`
 	// The job stopped during its first listing, so the required cost omits the objects that were not listed.
+	// The CLI's required_cost_is_partial is also true with has_uncompared_copies.
 	IsRequiredCostPartial bool `protobuf:"varint,50,opt,name=is_required_cost_partial,json=isRequiredCostPartial,proto3" json:"is_required_cost_partial,omitempty"`
 	// The listing left copies without a receipt to be hashed later. The quote, the required cost and the counts assume that
 	// they equal their sources.
@@ -2020,7 +2022,8 @@ type Omissions struct {
 	// Objects of the job's totals that only other destinations get.
 	ObjectsOmitted int64 `protobuf:"varint,1,opt,name=objects_omitted,json=objectsOmitted,proto3" json:"objects_omitted,omitempty"`
 	BytesOmitted   int64 `protobuf:"varint,2,opt,name=bytes_omitted,json=bytesOmitted,proto3" json:"bytes_omitted,omitempty"`
-	// Objects that Selection.min_age_seconds leaves to a later job.
+	// Objects that are left to a later job: by Selection.min_age_seconds, or because they are skipped as archived or
+	// existing.
 	ObjectsDeferred int64 `protobuf:"varint,3,opt,name=objects_deferred,json=objectsDeferred,proto3" json:"objects_deferred,omitempty"`
 	// Objects that jobs delivered from this source, and that the source no longer has.
 	ObjectsRemovedAtSource int64 `protobuf:"varint,4,opt,name=objects_removed_at_source,json=objectsRemovedAtSource,proto3" json:"objects_removed_at_source,omitempty"`
