@@ -39,14 +39,30 @@ func (c *claimant) isOwn(owner *receipt.Owner) bool {
 	return owner != nil && owner.JobID == c.config.JobID
 }
 
+// isReleased reports whether the claim of owner has ended, as when a delayed request has created its record again.
+func isReleased(ctx context.Context, target store.Metadata, owner *receipt.Owner) (bool, error) {
+	checker, isChecker := target.(store.FinishChecker)
+	if !isChecker {
+		return false, nil
+	}
+	return checker.IsJobFinished(ctx, getScope(owner).formatFinishID())
+}
+
 // readOwner returns the owner record, which may be nil, or ErrOwned if the job cannot claim the destination.
 // Only a listing may replace a stale record, so a gateway that wakes after its job has ended never does.
 func (c *claimant) readOwner(ctx context.Context, target store.Metadata, isListing bool) (*receipt.Owner, error) {
 	owner, err := receipt.ReadOwner(ctx, target)
-	if owner != nil && !c.isOwn(owner) && (!isListing || !c.isStale(owner)) {
-		return nil, owner.DescribeConflict(receipt.OwnerPath + " in the destination")
+	if owner == nil || c.isOwn(owner) || isListing && c.isStale(owner) {
+		return owner, err
 	}
-	return owner, err
+	if isListing {
+		if isEnded, err := isReleased(ctx, target, owner); err != nil {
+			return nil, err
+		} else if isEnded {
+			return owner, nil
+		}
+	}
+	return nil, owner.DescribeConflict(receipt.OwnerPath + " in the destination")
 }
 
 // openWriter returns a writer in the scope of the job's claim, which it makes in pass if there is none.
@@ -89,10 +105,10 @@ func (c *claimant) openWriter(
 		if c.isOwn(owner) {
 			record.ClaimTime = owner.ClaimTime // It must precede all writes of the job.
 		}
-		if err = c.writeClaim(ctx, store.FenceMetadata(target, writer), owner, record); err == nil {
+		if err = c.writeClaim(ctx, target, writer, owner, record); err == nil {
 			return writer, next, nil
 		}
-		if err = errors.Join(err, writer.Close()); !errors.Is(err, store.ErrExists) {
+		if err = errors.Join(err, writer.Close()); !errors.Is(err, store.ErrExists) && !errors.Is(err, store.ErrChanged) {
 			return nil, next, err
 		}
 	}
@@ -127,22 +143,29 @@ func isRevoked(ctx context.Context, target store.Store, claimed scope) bool {
 // writeClaim checks the enclosing and nested destinations again after it writes record. Of two jobs that claim
 // nested destinations concurrently, at least one therefore sees the other.
 func (c *claimant) writeClaim(
-	ctx context.Context, target store.Store, previous *receipt.Owner, record receipt.Owner,
-) error {
-	write := target.CreateMetadata
-	if previous != nil {
-		if err := c.endStaleClaim(ctx, target, previous); err != nil {
-			return err
-		}
-		write = target.WriteMetadata
+	ctx context.Context, target store.Store, writer store.Writer, previous *receipt.Owner, record receipt.Owner,
+) (err error) {
+	target = store.FenceMetadata(target, writer)
+	if previous == nil {
+		err = receipt.WriteOwner(ctx, target.CreateMetadata, record)
+	} else if err = c.endStaleClaim(ctx, target, previous); err == nil {
+		err = replaceOwner(ctx, writer, previous, record)
 	}
-	if err := receipt.WriteOwner(ctx, write, record); err != nil {
+	if err != nil {
 		return err
 	}
 	if err := c.checkNesting(ctx, target, record.FollowsComparison); err != nil {
 		return errors.Join(err, receipt.DeleteOwner(ctx, target))
 	}
 	return nil
+}
+
+// replaceOwner compares and swaps wherever isReleased lets the jobs of several clusters replace one record.
+func replaceOwner(ctx context.Context, writer store.Writer, previous *receipt.Owner, record receipt.Owner) error {
+	if replacer, isReplacer := writer.(store.MetadataReplacer); isReplacer {
+		return receipt.ReplaceOwner(ctx, replacer, previous, record)
+	}
+	return receipt.WriteOwner(ctx, writer.WriteMetadata, record)
 }
 
 // endStaleClaim does the cleanup that the owner could not.
@@ -173,7 +196,7 @@ func (c *claimant) checkNesting(ctx context.Context, target store.Store, listsOb
 			owner, err = receipt.ReadNestedOwner(ctx, target, object)
 		}
 		if owner != nil {
-			err = c.checkNestedOwner(owner, object.Key)
+			_, err = c.checkNestedOwner(ctx, owner, object.Key)
 		}
 		if err != nil && !store.IsObjectError(err) && !errors.Is(err, store.ErrNotFound) {
 			return err
@@ -216,15 +239,30 @@ func (c *claimant) readAncestorOwner(ctx context.Context, url string) (*receipt.
 		return nil, err
 	}
 	defer ancestor.Close()
-	return receipt.ReadOwner(ctx, ancestor)
+	owner, err := receipt.ReadOwner(ctx, ancestor)
+	if owner != nil && !c.isOwn(owner) {
+		// A record whose state cannot be read still counts.
+		if isEnded, _ := isReleased(ctx, ancestor, owner); isEnded {
+			return nil, nil
+		}
+	}
+	return owner, err
 }
 
 // checkNestedOwner accepts the jobs of this cluster, whose coordinator admits only those that share no key.
-func (c *claimant) checkNestedOwner(owner *receipt.Owner, recordPath string) error {
+// It also accepts a released claim, which cedes nothing.
+func (c *claimant) checkNestedOwner(ctx context.Context, owner *receipt.Owner, recordKey string,
+) (isCeded bool, _ error) {
 	if c.isOfCluster(owner) || c.isStale(owner) {
-		return nil
+		return true, nil
 	}
-	return owner.DescribeConflict(strconv.Quote(recordPath))
+	if nested, err := c.openSubdirectory(ctx, strings.TrimSuffix(recordKey, "/"+receipt.OwnerPath)); err == nil {
+		defer nested.Close()
+		if isEnded, _ := isReleased(ctx, nested, owner); isEnded {
+			return false, nil
+		}
+	}
+	return true, owner.DescribeConflict(strconv.Quote(recordKey))
 }
 
 // resolveNestedOwner implements compare.Policy.CheckNestedOwner. The coordinator admits a job into a subdirectory only
@@ -233,7 +271,7 @@ func (d *Destination) resolveNestedOwner(ctx context.Context, owner *receipt.Own
 ) (isCeded bool, _ error) {
 	c := &d.writers.claimant
 	if !c.isStale(owner) || c.isOwn(owner) || d.tokens.getTopology().GetPass() > 1 {
-		return true, c.checkNestedOwner(owner, recordKey)
+		return c.checkNestedOwner(ctx, owner, recordKey)
 	}
 	if d.config.Assignment.GetSpec().GetDryRun() {
 		return false, nil

@@ -86,6 +86,17 @@ func WriteOwner(ctx context.Context, write WriteFunc, owner Owner) error {
 	return writeDocument(ctx, write, ownerName, owner)
 }
 
+// ReplaceOwner stores owner if the record is still previous, and otherwise returns store.ErrChanged.
+func ReplaceOwner(ctx context.Context, replacer store.MetadataReplacer, previous *Owner, owner Owner) error {
+	isPrevious := func(content []byte) bool {
+		var current Owner
+		return decodeDocument(content, &current) == nil && current.JobID == previous.JobID && current.Pass == previous.Pass
+	}
+	return WriteOwner(ctx, func(ctx context.Context, name string, content []byte) error {
+		return replacer.ReplaceMetadata(ctx, name, isPrevious, content)
+	}, owner)
+}
+
 // DeleteOwner deletes the owner record.
 func DeleteOwner(ctx context.Context, destination store.Metadata) error {
 	return destination.DeleteMetadata(ctx, ownerName)

@@ -53,7 +53,7 @@ func (r *writerRegistry) admitWriter(ctx context.Context, jobID, gatewayID strin
 	if err != nil {
 		return nil, err
 	}
-	if isFinished, err := r.isJobFinished(ctx, jobID); err != nil {
+	if isFinished, err := r.IsJobFinished(ctx, jobID); err != nil {
 		return nil, err
 	} else if isFinished {
 		fencedErr := fmt.Errorf("job %q has finished: %w", jobID, store.ErrFenced)
@@ -62,7 +62,8 @@ func (r *writerRegistry) admitWriter(ctx context.Context, jobID, gatewayID strin
 	return fence, nil
 }
 
-func (r *writerRegistry) isJobFinished(ctx context.Context, jobID string) (bool, error) {
+// IsJobFinished implements store.FinishChecker.
+func (r *writerRegistry) IsJobFinished(ctx context.Context, jobID string) (bool, error) {
 	_, err := r.metadata.ReadMetadata(ctx, joinName(finishedDirectory, jobID))
 	return err == nil, ignoreNotFound(err)
 }
@@ -107,7 +108,7 @@ func (r *writerRegistry) discardAbandonedUploads(ctx context.Context) error {
 			return nil
 		}
 		previousDirectory = path.Dir(name)
-		if isFinished, err := r.isJobFinished(ctx, components[1]); !isFinished {
+		if isFinished, err := r.IsJobFinished(ctx, components[1]); !isFinished {
 			return err
 		}
 		return r.uploads.discardUpload(ctx, previousDirectory)

@@ -90,7 +90,7 @@ func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Pa
 
 // discardIfFinished also aborts shared, which may be nil, because FinishJob may have deleted its record.
 func (w *writer) discardIfFinished(ctx context.Context, directory string, shared *Upload) (err error) {
-	if isFinished, _ := w.writers.isJobFinished(ctx, w.jobID); !isFinished {
+	if isFinished, _ := w.writers.IsJobFinished(ctx, w.jobID); !isFinished {
 		return nil
 	}
 	if shared != nil {

@@ -39,6 +39,27 @@ func (w *writer) WriteMetadata(ctx context.Context, name string, content []byte)
 	return fmt.Errorf("%w: %d conditional writes of %q failed", store.ErrUnavailable, maxConflictCount, name)
 }
 
+// ReplaceMetadata implements store.MetadataReplacer. After a lost response, ErrChanged may be the caller's own write.
+func (w *writer) ReplaceMetadata(
+	ctx context.Context, name string, isExpected func(current []byte) bool, content []byte,
+) error {
+	file, err := w.root.client.StatObject(ctx, w.root.getMetadataPrefix()+name)
+	var current []byte
+	if err == nil {
+		current, err = w.metadata.ReadMetadata(ctx, name)
+	}
+	if fenceErr := w.fence.checkOpen(ctx); fenceErr != nil {
+		return cmp.Or(ignoreNotFound(err), fenceErr)
+	}
+	if err == nil && isExpected(current) {
+		err = w.metadata.putMetadata(withWriteGuard(ctx, w.fence.refreshCheck), name, content, file.Version)
+		if !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+	}
+	return cmp.Or(ignoreNotFound(err), fmt.Errorf("%q: %w", name, store.ErrChanged))
+}
+
 // locateMetadataUpload returns the directory of a writer's upload for WriteRevocableMetadata.
 func locateMetadataUpload(jobID, gatewayID string) string {
 	return joinName(stagingDirectory, jobID, "metadata-"+gatewayID)

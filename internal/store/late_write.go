@@ -1,0 +1,19 @@
+package store
+
+import "context"
+
+// In a bucket, a delayed request can create a metadata file again after its job has deleted it.
+// These interfaces let a later job recognize and replace such a file.
+
+// FinishChecker is implemented by a Store whose writers are MetadataReplacers.
+type FinishChecker interface {
+	// IsJobFinished reports whether FinishJob has been called for jobID.
+	IsJobFinished(ctx context.Context, jobID string) (bool, error)
+}
+
+// MetadataReplacer is implemented by a Writer that can compare and swap a metadata file.
+type MetadataReplacer interface {
+	// ReplaceMetadata atomically replaces the file if isExpected accepts its content, and otherwise returns ErrChanged.
+	// It never creates the file.
+	ReplaceMetadata(ctx context.Context, name string, isExpected func(current []byte) bool, content []byte) error
+}
