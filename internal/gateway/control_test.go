@@ -80,13 +80,20 @@ func TestStoreRequestsWaitForAGrant(t *testing.T) {
 	var callCount atomic.Int64
 	j.interceptCalls(func(context.Context, storeCall) error { callCount.Add(1); return nil })
 	g := j.live["source"]
-	j.updateState(func() { g.directive.Grant = &wire.Grant{Sequence: 2} })
-	j.waitUntil(func() bool { return g.report.GetGrant().GetSequence() == 2 })
+	// A recall leaves the money that sockets hold, which pays for requests once it is released.
+	sequence := uint64(2)
+	for isExhausted := false; !isExhausted; sequence++ {
+		j.updateState(func() { g.directive.Grant = &wire.Grant{Sequence: sequence} })
+		j.waitUntil(func() bool {
+			isExhausted = g.report.GetGrant().GetLimit() <= g.report.GetSpent()
+			return g.report.GetGrant().GetSequence() == sequence
+		})
+	}
 	taskID := j.startListing()
 	j.waitUntil(func() bool { return g.report.GetBlocked() >= j.assignment.GetWriteRequestPrice() })
 	require.Zero(t, callCount.Load())
 
-	j.updateState(func() { g.directive.Grant = &wire.Grant{Sequence: 3, Limit: 1e9} })
+	j.updateState(func() { g.directive.Grant = &wire.Grant{Sequence: sequence, Limit: 1e9} })
 	j.requireCompleteCopy(j.transferSegments(j.awaitSegments(taskID), false))
 	j.stopGateway("source")
 	// The listings of the objects, of the source's metadata and of its nested roots, and one segment file, are writes.
