@@ -9,3 +9,4 @@
 - **Cost.** Up to two listings and eight reads after the first mismatch. On a server with opaque ETags of 32 hexadecimal digits, a source with only one object below 256 MiB fails,
   so `TestEditOfTheSameSizeIsCopiedWithoutAUsableETag` now has two.
 - **Test.** `TestMD5MismatchFailsUnlessOtherObjectsShowOpaqueETags`.
+- **Second reader** (a model). `TestEditOfTheSameSizeIsCopiedWithoutAUsableETag` has a second object now and keeps its assertions, so it is as strict. Its former input, one object that contradicts an MD5-shaped ETag, must fail, which `TestMD5MismatchFailsUnlessOtherObjectsShowOpaqueETags` asserts.

@@ -5,4 +5,4 @@
 - **Cause.** Every error of a token service was permanent.
 - **Fix.** Network errors, throttling and status 5xx of STS, Google and Microsoft are retried for 10 s, and are then an outage. An unreachable metadata service or a missing login stays permanent.
 - **Cost.** A wrong token endpoint is reported after 10 s.
-- **Tests.** `TestOnlyTransientErrorsOfATokenServiceAreRetried`. Microsoft's service has no test, because its SDK requires its own hosts.
+- **Tests.** `TestOnlyTransientErrorsOfATokenServiceAreRetried`. `TestOnlyTransientErrorsOfTheTokenServiceAreAnOutage` covers Microsoft's service through a stub transport, and fails without the fix.

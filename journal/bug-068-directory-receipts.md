@@ -8,3 +8,4 @@
   the receipt of one that still has entries.
 - **Cost:** None.
 - **Test:** `TestDeleteRemovesDirectoriesThatWereDeliveredEmpty`.
+- **Second reader** (a model). The first versitygw copy of the script did not set up, because versitygw reports its region. The copy that declares that region has the same assertions: it fails on 36b45491, and passes now, also as a control.

@@ -7,3 +7,4 @@
   need the manifest in key order, which it is not.
 - **Cost:** Such a report reads the job's receipts once more.
 - **Test:** `TestReportHasTheDeletionsOfEveryPass`.
+- **Second reader** (a model). The versitygw copy of the script differs only in its server: it fails on 36b45491, and passes now, also as a control.

@@ -6,3 +6,4 @@
 - **Fix.** An S3-compatible server gets the bytes. Amazon S3, which rejects their signature, and Azure get the `filename*=` form of RFC 6266. Comparisons treat both forms as equal.
 - **Cost.** None.
 - **Tests.** `TestCopyHasTheFileNameAndCacheControlOfItsSource`.
+- **Second reader** (a model). The test passed if an S3-compatible server got the `filename*=` form, and now requires the bytes. It fails without either half of the fix.

@@ -6,3 +6,4 @@
 - **Fix.** A comparison reads the copy's value through the JSON API. The checks for duplicate writes and reused objects use it too.
 - **Cost.** One more read for each copy in Cloud Storage whose attributes are compared.
 - **Tests.** `TestCopyHasTheFileNameAndCacheControlOfItsSource`.
+- **Second reader** (a model). The test fails without the read through the JSON API.

@@ -8,3 +8,4 @@
   The probe now uses the failing operation, and a key is retried for `--retry-for`, up to 10 minutes.
 - **Cost.** A faulty key takes at least 40 s to fail. A sentinel that cannot be withdrawn still pauses the job, and so does status 500 for the metadata request of one key.
 - **Tests.** `TestCopyThatCannotBeDeletedIsKeptAndNamed`, `TestKeyThatAlwaysGetsStatus500FailsByName`, `TestStatus500IsAKeyFaultOnlyIfItsOperationWorksForOthers`, `TestFaultOfOneKeyIsRetriedForTheOutageTimeoutOfItsJob`.
+- **Second reader** (a model). `TestKeyThatAlwaysGetsStatus500FailsByName` fails if status 500 is always an outage.

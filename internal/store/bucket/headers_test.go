@@ -23,6 +23,9 @@ func TestCopyHasTheFileNameAndCacheControlOfItsSource(t *testing.T) {
 		actual, err := b.store.ReadRange(t.Context(), storetest.RequireObject(t, b.store, object), 0, nil)
 		require.NoError(t, err)
 		require.Equal(t, "max-age=60", actual[bucket.CacheControl], scheme)
+		if scheme == "s3" {
+			require.Equal(t, object.Attributes[bucket.ContentDisposition], actual[bucket.ContentDisposition])
+		}
 		dispositionType, parameters, err := mime.ParseMediaType(actual[bucket.ContentDisposition])
 		require.NoError(t, err, scheme)
 		require.Equal(t, "attachment", dispositionType)

@@ -110,8 +110,13 @@ func issueCredential(ctx context.Context, credential store.Credential) (store.Cr
 	if credential.ClientSecret == "" {
 		return credential, nil
 	}
+	return exchangeClientSecret(ctx, credential, policy.ClientOptions{})
+}
+
+func exchangeClientSecret(ctx context.Context, credential store.Credential, options policy.ClientOptions,
+) (store.Credential, error) {
 	principal, err := azidentity.NewClientSecretCredential(credential.TenantID, credential.ClientID,
-		credential.ClientSecret, nil)
+		credential.ClientSecret, &azidentity.ClientSecretCredentialOptions{ClientOptions: options})
 	if err != nil {
 		return credential, err
 	}
