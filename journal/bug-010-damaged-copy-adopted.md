@@ -7,3 +7,4 @@
   A fence no longer uploads damaged bytes again under a new, valid checksum.
 - **Cost.** A copy without a receipt that the job may not read is sent again.
 - **Test.** `TestCopyThatFailsItsProviderChecksumIsSentAgain`.
+- **Second reader** (a model). The test fails on 36b45491. `TestFenceDoesNotRewriteDamagedBytesUnderANewChecksum` covers the fence, and fails without its check. An object that hopcopy had uploaded in one part had no checksum that the fence could check, so its composite CRC32C is now used.

@@ -1,7 +1,9 @@
-# Bug 184: a delayed PUT delivers a consumed object again (open)
+# Bug 184: a delayed PUT delivered a consumed object again (fixed, except for empty Azure blobs and directory markers)
 
 - **Found by** a model testing the product.
 - **Symptom.** With `--deliver-once`, the first of two PUTs arrived after the partner had taken the object.
-- **Cause.** The condition that the key is absent holds again.
-- **Options, none built.** Use `uploadSinglePart` for every object of such a job, because an upload completes only once. The quote must count its requests, and a directory marker cannot be uploaded on every server.
-- **Test.** A script with a delaying proxy.
+- **Cause.** The condition that the key is absent held again.
+- **Fix.** Such a job publishes each whole object as an upload of one part, which completes at most once. The quote counts its requests. Reads check the composite CRC32C of such an S3 object, which has no MD5.
+- **Remains.** Azure rejects an empty block, so an empty blob has nothing that its first write could consume. Not every server accepts an upload of a directory marker. A sentinel whose upload form has an unanswered deletion is a plain write too; a sentinel may appear again anyway.
+- **Cost.** With `--deliver-once`, up to 8 writes and 5 reads for each small object instead of one write, and no MD5 at the provider.
+- **Tests.** `TestRepeatedWritesDoNotRestoreAConsumedObject`, `TestSinglePartUploadsStayWithinTheirEstimate`, `TestKnownBug184EmptyAzureBlobReturnsAfterItsConsumption`. The script now uses versitygw, because `--publish-last` is refused on MinIO.

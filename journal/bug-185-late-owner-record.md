@@ -1,7 +1,9 @@
-# Bug 185: a delayed PUT of `owner.json` locks a finished destination (open)
+# Bug 185: a delayed PUT of `owner.json` locked a finished destination
 
 - **Found by** a model testing the product.
-- **Symptom.** Jobs of other clusters fail until the file is deleted.
-- **Cause.** The job has deleted the record, so the condition of the first request holds again.
-- **Options, none built.** Create the record through an upload, which completes only once. Ignoring a record whose job has finished is not enough: two clusters could both replace it, because the metadata API has no conditional replacement.
-- **Test.** A script with a delaying proxy.
+- **Symptom.** Jobs of other clusters failed until the file was deleted.
+- **Cause.** The job had deleted the record, so the condition of the first request held again.
+- **Fix.** In a bucket, a record whose finish scope has been revoked protects nothing, whether it is in the destination, above or below it. A listing replaces it. Every replacement of a record in a bucket is a compare-and-swap, so only one of several clusters succeeds.
+- **Rejected.** Creating the record through an upload: exclusive ownership would depend on a condition of completions, which the access check does not test and fake-gcs-server ignores.
+- **Cost.** One read for each foreign record. A record that arrives after another job's listing has begun can still fail that job; its rerun works.
+- **Tests.** `TestLateOwnerRecordDoesNotLockTheDestination`, `TestOnlyOneWriterReplacesAMetadataFile`.

@@ -88,3 +88,23 @@ func TestObjectsWithACRCShowOpaqueETagsToo(t *testing.T) {
 	_, err := b.store.ReadRange(t.Context(), plain, 0, make([]byte, plain.Size))
 	require.NoError(t, err)
 }
+
+func TestFenceDoesNotRewriteDamagedBytesUnderANewChecksum(t *testing.T) {
+	b := openProxiedBucket(t, "s3", store.Options{DeliversOnce: true}) // The fence downloads an object of one part.
+	writer := storetest.OpenWriter(t, b.store, "gateway")
+	object := storetest.GenerateObject("key", 10)
+	version := storetest.PutObjects(t, writer, object)[0].Version
+	record := fmt.Appendf(nil, `{"format_version": 1, "replacements": [{"key": "key", "version": %q}]}`, version)
+	for _, isDamaged := range []bool{true, false} {
+		require.NoError(t, b.store.WriteMetadata(t.Context(), "replacements/"+storetest.JobID+"/gateway/record", record))
+		b.SetHandler(func(e *bucketserver.Exchange) {
+			e.ForwardRequest()
+			if isDamaged && e.IsDownload() && strings.HasSuffix(e.Request.URL.Path, "/key") {
+				e.Body[0] ^= 1
+			}
+		})
+		require.NoError(t, b.store.FenceWriter(t.Context(), storetest.JobID, "gateway"))
+		b.SetHandler((*bucketserver.Exchange).ForwardRequest)
+		require.Equal(t, isDamaged, storetest.RequireObject(t, b.store, object).Version == version)
+	}
+}

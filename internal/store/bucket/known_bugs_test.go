@@ -93,3 +93,20 @@ func TestKnownBug124PageIsDownloadedBeforeItIsPaidFor(t *testing.T) {
 	require.ErrorIs(t, getListingError(t, b.store), errNoGrant)
 	require.NotZero(t, listingCount.Load())
 }
+
+func TestKnownBug184EmptyAzureBlobReturnsAfterItsConsumption(t *testing.T) {
+	b := openProxiedBucket(t, "az", store.Options{DeliversOnce: true})
+	writer := storetest.OpenWriter(t, b.store, "gateway")
+	writes := make(chan bucketserver.Exchange, 1)
+	b.interceptOnce(func(e *bucketserver.Exchange) bool { return isWrite(e.Request) }, func(e *bucketserver.Exchange) {
+		e.ForwardRequest()
+		writes <- *e
+	})
+	object := storetest.GenerateObject("key", 0)
+	version := storetest.PutObjects(t, writer, object)[0].Version
+	require.NoError(t, writer.DeleteObject(t.Context(), store.Deletion{Key: "key", Version: version}))
+	lateWrite := <-writes
+	lateWrite.Request = lateWrite.Request.WithContext(t.Context())
+	lateWrite.ForwardRequest()
+	storetest.RequireObject(t, b.store, object)
+}

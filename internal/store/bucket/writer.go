@@ -43,6 +43,7 @@ type writer struct {
 
 	jobID, gatewayID string
 	openTime         time.Time
+	deliversOnce     bool
 	// writeSlots delays the choice of a precondition until the request can be sent.
 	writeSlots *semaphore.Weighted
 	// statFirstRemaining is positive while keys are expected to exist, so that a read saves a failed write.
@@ -119,22 +120,31 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 	return results, w.publishObjects(ctx, publications, false)
 }
 
-// writeObject uses an upload of one part if a plain write would get the ETag of an unanswered deletion.
+// prefersUpload reports whether object needs an upload of one part, which completes at most once. A delayed plain
+// write would create the key again after a consumer has removed it.
+func (w *writer) prefersUpload(object store.Object) bool {
+	return w.deliversOnce && object.Kind != store.KindDirectory &&
+		(object.Size > 0 || !w.root.conventions.RejectsEmptyParts)
+}
+
+// writeObject uses a plain write or an upload of one part, and avoids the form with the ETag of an unanswered deletion.
 func (w *writer) writeObject(ctx context.Context, object store.WholeObject, precondition store.Version,
 ) (store.Version, error) {
 	key := object.Source.Key
-	if w.deletions.checkForm(key, 0) == nil {
+	uploadErr := w.deletions.checkForm(key, 1)
+	if (uploadErr != nil || !w.prefersUpload(object.Source)) && w.deletions.checkForm(key, 0) == nil {
 		target := w.root.buildTarget(key, w.root.convertAttributes(object.Source, object.Attributes))
 		target.Precondition = precondition
 		return w.root.client.PutObject(ctx, target, object.Content)
 	}
-	if err := w.deletions.checkForm(key, 1); err != nil {
-		return "", err
+	if uploadErr != nil {
+		return "", uploadErr
 	}
 	directory := joinName(stagingDirectory, w.jobID, rand.Text())
 	version, err := w.uploadSinglePart(ctx, directory, object, precondition)
-	if errors.Is(err, store.ErrNotFound) {
-		err = store.ErrChanged // The reply to the completion was lost, so the key is read again.
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrIncomplete) {
+		// The reply to the completion was lost, or another completion has discarded the part. The key is read again.
+		err = store.ErrChanged
 	}
 	return version, err
 }

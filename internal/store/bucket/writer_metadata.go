@@ -109,7 +109,8 @@ func (w *writer) publishSinglePart(ctx context.Context, upload Upload, content [
 	}
 	parts = slices.DeleteFunc(parts, func(part StagedPart) bool { return part.Digest != label.Digest })
 	if len(parts) != 1 {
-		return "", fmt.Errorf("%w: %q has %d staged parts, expected 1", store.ErrUnavailable, upload.Name, len(parts))
+		return "", fmt.Errorf("%w: %w: %q has %d staged parts, expected 1",
+			store.ErrUnavailable, store.ErrIncomplete, upload.Name, len(parts))
 	}
 	return client.CompleteUpload(ctx, upload, parts)
 }

@@ -50,10 +50,24 @@ func findMD5(header http.Header) []byte {
 	return sum
 }
 
+// A singlePartCRC computes the composite CRC32C of an object of one part, which is the CRC32C of that part's CRC32C.
+type singlePartCRC struct{ hash.Hash }
+
+func newSinglePartCRC() hash.Hash { return singlePartCRC{checksum.CRC32C.NewHash()} }
+
+func (h singlePartCRC) Sum(prefix []byte) []byte {
+	composite := checksum.CRC32C.NewHash()
+	composite.Write(h.Hash.Sum(nil))
+	return composite.Sum(prefix)
+}
+
 // selectChecksum returns the cheapest checksum of a whole object.
 func (c *client) selectChecksum(header http.Header) bucket.ProviderChecksum {
 	if algorithm, sum := findCRC(header); algorithm != nil {
 		return bucket.ProviderChecksum{NewHash: algorithm.NewHash, Sum: sum}
+	}
+	if encoded, isSinglePart := strings.CutSuffix(header.Get("X-Amz-Checksum-Crc32c"), "-1"); isSinglePart {
+		return bucket.ProviderChecksum{NewHash: newSinglePartCRC, Sum: bucket.DecodeChecksum(encoded)}
 	}
 	for name, newHash := range map[string]func() hash.Hash{"SHA256": sha256.New, "SHA1": sha1.New} {
 		if sum := findObjectSum(header, name); len(sum) > 0 {
