@@ -1,8 +1,12 @@
-# Bug 134: one destination's failure withholds a shared sentinel at another
+# Bug 134: one destination's failure withheld a shared sentinel at another
 
 - **Found by:** a model testing the product.
-- **Symptom:** A key that only the first destination gets fails. The second has all of its directory, but no sentinel.
-- **Cause:** A segment's result and record hold one failure for all destinations, and `subtreeGate` holds a sentinel's segment as a whole.
-- **Open:** No fix was built. It needs a failure mask in the result, the segment record and the listing, a gate for each destination, and a count of failures for each
-  destination for the root's sentinel. The job fails by name, and no sentinel appears too early.
-- **Test:** `TestKnownBug134FailureAtOneDestinationWithholdsTheSentinelAtAnother`.
+- **Symptom:** A key failed at the first destination only. The second had all of its directory, but no sentinel.
+- **Cause:** A segment's result and record held one failure for all destinations, and `subtreeGate` held a sentinel's segment as a whole.
+- **Fix:** A result names the destinations that omit or have verified each failed key. The gate withholds a sentinel only at the others, and passes
+  that mask on to the sentinels above it. A record without the mask withholds everywhere, as before.
+- **Open:** A key that fails in the listing, and the root's sentinel. Both make the sentinel follow all other segments, which needs a job without any
+  failure. That would need a count of failures for each destination, which was not built.
+- **Cost:** One field in a result and in a segment record.
+- **Tests:** `TestWriteFailureWithholdsASentinelOnlyAtItsDestination`, `TestFailureWithholdsSentinelsOnlyAtItsDestinations`,
+  `TestKnownBug134ListingFailureAtOneDestinationWithholdsTheSentinelAtAnother`.

@@ -2575,8 +2575,10 @@ type TaskResult struct {
 	DifferingKey []byte `protobuf:"bytes,92,opt,name=differing_key,json=differingKey,proto3" json:"differing_key,omitempty"`
 	// The destination whose error ended the task, if any.
 	FailedDestinationMask uint32 `protobuf:"varint,120,opt,name=failed_destination_mask,json=failedDestinationMask,proto3" json:"failed_destination_mask,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// With failed_objects or range_failure: the destinations that do not get the failed objects, or have verified them.
+	UnaffectedMask uint32 `protobuf:"varint,134,opt,name=unaffected_mask,json=unaffectedMask,proto3" json:"unaffected_mask,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -2745,6 +2747,13 @@ func (x *TaskResult) GetDifferingKey() []byte {
 func (x *TaskResult) GetFailedDestinationMask() uint32 {
 	if x != nil {
 		return x.FailedDestinationMask
+	}
+	return 0
+}
+
+func (x *TaskResult) GetUnaffectedMask() uint32 {
+	if x != nil {
+		return x.UnaffectedMask
 	}
 	return 0
 }
@@ -3676,7 +3685,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\frelease_only\x18\x14 \x01(\bR\vreleaseOnly\x12#\n" +
 	"\rhas_omissions\x18\x15 \x01(\bR\fhasOmissions\":\n" +
 	"\tProbeTask\x12-\n" +
-	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\x84\b\n" +
+	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xae\b\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x121\n" +
@@ -3699,7 +3708,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x10fallback_demands\x18Z \x03(\v2\x12.hopcopy.v1.DemandR\x0ffallbackDemands\x120\n" +
 	"\tunchanged\x18[ \x03(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12#\n" +
 	"\rdiffering_key\x18\\ \x01(\fR\fdifferingKey\x126\n" +
-	"\x17failed_destination_mask\x18x \x01(\rR\x15failedDestinationMask\"\xdb\v\n" +
+	"\x17failed_destination_mask\x18x \x01(\rR\x15failedDestinationMask\x12(\n" +
+	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\"\xdb\v\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +

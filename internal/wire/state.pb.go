@@ -1798,8 +1798,10 @@ type SegmentRecord struct {
 	DoneMask uint32 `protobuf:"varint,120,opt,name=done_mask,json=doneMask,proto3" json:"done_mask,omitempty"`
 	// The most failed objects that one of those results has reported.
 	FailedObjects int64 `protobuf:"varint,121,opt,name=failed_objects,json=failedObjects,proto3" json:"failed_objects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With range_failure: the destinations that none of those failures concerns.
+	UnaffectedMask uint32 `protobuf:"varint,134,opt,name=unaffected_mask,json=unaffectedMask,proto3" json:"unaffected_mask,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SegmentRecord) Reset() {
@@ -1884,6 +1886,13 @@ func (x *SegmentRecord) GetDoneMask() uint32 {
 func (x *SegmentRecord) GetFailedObjects() int64 {
 	if x != nil {
 		return x.FailedObjects
+	}
+	return 0
+}
+
+func (x *SegmentRecord) GetUnaffectedMask() uint32 {
+	if x != nil {
+		return x.UnaffectedMask
 	}
 	return 0
 }
@@ -2249,7 +2258,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\fusd_per_hour\x18\x01 \x01(\x01R\n" +
 	"usdPerHour\x12#\n" +
 	"\rminimum_nanos\x18\x02 \x01(\x03R\fminimumNanos\x12'\n" +
-	"\x0fincrement_nanos\x18\x03 \x01(\x03R\x0eincrementNanos\"\xcb\x02\n" +
+	"\x0fincrement_nanos\x18\x03 \x01(\x03R\x0eincrementNanos\"\xf5\x02\n" +
 	"\rSegmentRecord\x12-\n" +
 	"\asegment\x18\x01 \x01(\v2\x13.hopcopy.v1.SegmentR\asegment\x12#\n" +
 	"\rinspect_first\x18\x02 \x01(\bR\finspectFirst\x12-\n" +
@@ -2258,7 +2267,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fpart_loss_count\x18\x05 \x01(\rR\rpartLossCount\x12&\n" +
 	"\x0fmay_send_reused\x18Z \x01(\bR\rmaySendReused\x12\x1b\n" +
 	"\tdone_mask\x18x \x01(\rR\bdoneMask\x12%\n" +
-	"\x0efailed_objects\x18y \x01(\x03R\rfailedObjects\"\xb2\x06\n" +
+	"\x0efailed_objects\x18y \x01(\x03R\rfailedObjects\x12(\n" +
+	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\"\xb2\x06\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +

@@ -9,10 +9,9 @@ import (
 
 // Each test of this file passes only while its bug exists.
 
-func TestKnownBug134FailureAtOneDestinationWithholdsTheSentinelAtAnother(t *testing.T) {
+func TestKnownBug134ListingFailureAtOneDestinationWithholdsTheSentinelAtAnother(t *testing.T) {
 	f := newFixture(t)
-	f.writeSourceKeys("run/DONE", "run/private/reads", "run/shared")
-	f.runCopy(1, "--max-cost", "1", "--publish-last", "DONE", "--destination-filter", "2="+f.writeList("- private/\n"),
+	f.copyWithPrivateDirectory("run/private/reads", 10,
 		"--checksums", f.writeList("00000000000000000000000000000000  run/private/reads\n"))
 	require.FileExists(t, filepath.Join(f.destinations[1], "run/shared"))
 	require.NoFileExists(t, filepath.Join(f.destinations[1], "run/DONE"))

@@ -44,6 +44,7 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 	if result.DifferingKey == nil {
 		result.DifferingKey = t.findSkippableKey()
 	}
+	result.UnaffectedMask = t.tracker.computeUnaffectedMask()
 	failed := t.tracker.collectFailures()
 	if len(failed) > 0 && failed[0].Role == manifest.RoleRange {
 		result.RangeFailure = failed[0].Failure
@@ -102,4 +103,21 @@ func (t *Transfer) findSkippableKey() []byte {
 		}
 	}
 	return nil
+}
+
+// computeUnaffectedMask returns the destinations whose directories no failed entry leaves incomplete.
+func (t *tracker) computeUnaffectedMask() uint32 {
+	var affectedMask uint32
+	for index := range t.entries {
+		switch entry := &t.entries[index]; {
+		case entry.Failure == "" && t.failures[index].cause == nil:
+		case entry.Role == manifest.RoleRange: // It has no OmitMask. Its completion segment fails too.
+			affectedMask |= t.demandMasks[index]
+		case entry.Failure != "":
+			affectedMask |= ^entry.OmitMask | entry.DeferMask
+		default:
+			affectedMask |= ^(entry.OmitMask | entry.VerifiedMask) | entry.DeferMask | t.failures[index].mask
+		}
+	}
+	return ^affectedMask
 }

@@ -251,7 +251,7 @@ func (d *Dispatcher) completeSegment(g *fleet.Gateway, segmentTask *wire.Segment
 	if result.FailedObjects > 0 {
 		failure = "an object failed"
 	}
-	d.Queue.FinishSegment(index, failure)
+	d.Queue.FinishSegment(index, failure, result.UnaffectedMask)
 }
 
 // limitRepairs lets one pass replace objects that another program has deleted. If that recurs, a person must act.
@@ -275,7 +275,7 @@ func (d *Dispatcher) applyStateLoss(segmentTask *wire.SegmentTask, result *wire.
 			case d.Queue.Table.LookupSegment(segmentTask.Index).WithdrawsSentinels:
 				d.Queue.ReleaseSegment(segmentTask.Index) // Its sentinels are still visible, so no other segment may run.
 			default:
-				d.Queue.FinishSegment(segmentTask.Index, "")
+				d.Queue.FinishSegment(segmentTask.Index, "", 0)
 			}
 		})
 		return

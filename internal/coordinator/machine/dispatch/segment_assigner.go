@@ -171,7 +171,7 @@ func (a segmentAssigner) assignPacedSegment() (isAssigned bool) {
 }
 
 func (a segmentAssigner) assignSegment(g *fleet.Gateway, index uint64, mask uint32, isBackground bool) *wire.Task {
-	segmentTask, followingBytes := a.Queue.AssignSegment(index, mask)
+	segmentTask, followingBytes := a.Queue.AssignSegment(index, mask&^a.Queue.FindWithheldMask(index))
 	segmentTask.InspectFirst = segmentTask.InspectFirst || index >= a.record.InspectFromIndex
 	segmentTask.IsBackground = isBackground
 	if followingBytes < a.TailBytes {

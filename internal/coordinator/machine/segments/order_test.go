@@ -21,7 +21,7 @@ func assignAllSegments(q *Queue, minDominantBytes units.Bytes) (indexes []uint64
 	for !q.IsFinished(AllSentinels) {
 		index, _ := q.FindNext(AllSentinels, minDominantBytes)
 		q.AssignSegment(index, AllDestinations)
-		q.FinishSegment(index, "")
+		q.FinishSegment(index, "", 0)
 		indexes = append(indexes, index)
 	}
 	return indexes

@@ -75,6 +75,9 @@ func (q *Queue) RestoreSegment(record *wire.SegmentRecord) {
 		q.subtrees.addSegment(s)
 	}
 	if s.servedMask == 0 {
+		if record.RangeFailure != "" {
+			q.subtrees.completeSegment(s) // No sentinel precedes it, so none waits for it.
+		}
 		return
 	}
 	for rangeIndex := index - min(index, uint64(record.Segment.DependencyCount)); rangeIndex < index; rangeIndex++ {
@@ -106,10 +109,22 @@ func (q *Queue) enqueueIfReady(s *segment) {
 	if s.servedMask == 0 || s.assignedMask != 0 || s.isReady {
 		return
 	}
-	if s.pendingRangeCount == 0 && !q.subtrees.holdSentinel(s) && !q.origins.holdSegment(s, q.Table.byIndex) {
+	if s.pendingRangeCount > 0 || q.subtrees.holdSentinel(s) {
+		return
+	}
+	s.withheldMask = q.subtrees.findWithheldMask(s)
+	if s.servedMask&^s.withheldMask == 0 {
+		for _, waiter := range q.subtrees.completeSegment(s) {
+			q.enqueueIfReady(waiter)
+		}
+	} else if !q.origins.holdSegment(s, q.Table.byIndex) {
 		q.Ready.addSegment(s)
 	}
 }
+
+// FindWithheldMask returns the destinations that a ready segment must not be assigned for, because it holds sentinels
+// whose directories have a failure there.
+func (q *Queue) FindWithheldMask(index uint64) uint32 { return q.Table.byIndex[index].withheldMask }
 
 // FindNext returns the segment to assign next. Objects of at least minDominantBytes go first.
 func (q *Queue) FindNext(limit SentinelLimit, minDominantBytes units.Bytes) (index uint64, isFound bool) {
@@ -179,9 +194,12 @@ func (q *Queue) ReleaseSegment(index uint64) {
 }
 
 // FinishSegment ends a segment at the destinations of its task. A failure is kept for the completion segment,
-// and withholds sentinels, at all destinations.
-func (q *Queue) FinishSegment(index uint64, failure string) {
+// and withholds sentinels at the destinations outside unaffectedMask.
+func (q *Queue) FinishSegment(index uint64, failure string, unaffectedMask uint32) {
 	s := q.Table.byIndex[index]
+	if failure != "" {
+		s.record.UnaffectedMask = unaffectedMask &^ s.computeFailedMask()
+	}
 	q.Backlog.adjustDemands(s, -1)
 	s.record.DoneMask |= s.assignedMask
 	s.record.RangeFailure = cmp.Or(s.record.RangeFailure, failure)
@@ -211,10 +229,7 @@ func (q *Queue) releaseDependents(s *segment) {
 		}
 	}
 	waiters := q.origins.releaseWaiters(s.record.Segment.Index)
-	if s.record.RangeFailure == "" {
-		waiters = append(waiters, q.subtrees.completeSegment(s)...)
-	}
-	for _, waiter := range waiters {
+	for _, waiter := range append(waiters, q.subtrees.completeSegment(s)...) {
 		q.enqueueIfReady(waiter)
 	}
 	if s.completion == nil {

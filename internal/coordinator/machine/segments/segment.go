@@ -17,6 +17,8 @@ type segment struct {
 	servedMask uint32
 	// assignedMask holds the destinations of the present task, of which there is at most one.
 	assignedMask uint32
+	// withheldMask holds the destinations at which a failure withholds these sentinels. It is valid while isReady is set.
+	withheldMask uint32
 	// isReady is set while s is in Ready.
 	isReady bool
 	// completion is the segment that waits for this range.

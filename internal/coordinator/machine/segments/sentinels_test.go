@@ -37,7 +37,7 @@ func TestNoSegmentIsAssignedDuringAWithdrawal(t *testing.T) {
 func TestFailureWithholdsItsSentinelsAfterARestore(t *testing.T) {
 	q := buildSampleQueue()
 	q.AssignSegment(2, AllDestinations)
-	q.FinishSegment(2, "an object failed")
+	q.FinishSegment(2, "an object failed", 0)
 	restored := NewQueue()
 	for _, change := range q.Table.TakeChanges() {
 		restored.RestoreSegment(change.Record)
@@ -63,7 +63,7 @@ func TestCompletionOfASentinelWaitsForItsSubtreeAndReportsItsFailedRange(t *test
 	q.AddSegment(&wire.Segment{Index: 1})
 	q.AddSegment(&wire.Segment{Index: 2, PublishLast: true, SubtreeStart: new(uint64(0)), DependencyCount: 1})
 	q.AssignSegment(1, AllDestinations)
-	q.FinishSegment(1, "the range failed")
+	q.FinishSegment(1, "the range failed", 0)
 	require.Equal(t, []uint64{0, 2}, assignAllSegments(q, math.MaxInt64))
 }
 
@@ -73,7 +73,7 @@ func TestFailureWithholdsASentinelThatStillWaitsForItsRanges(t *testing.T) {
 	q.AddSegment(&wire.Segment{Index: 1})
 	q.AddSegment(&wire.Segment{Index: 2, PublishLast: true, SubtreeStart: new(uint64(0)), DependencyCount: 1})
 	q.AssignSegment(0, AllDestinations)
-	q.FinishSegment(0, "an object failed")
+	q.FinishSegment(0, "an object failed", 0)
 	restored := NewQueue()
 	for _, change := range q.Table.TakeChanges() {
 		if change.Record != nil {
@@ -82,4 +82,28 @@ func TestFailureWithholdsASentinelThatStillWaitsForItsRanges(t *testing.T) {
 	}
 	require.Equal(t, []uint64{1}, assignAllSegments(restored, math.MaxInt64))
 	require.Equal(t, []uint64{1}, assignAllSegments(Separate(Separate(q, 0b10), 0), math.MaxInt64))
+}
+
+func TestFailureWithholdsSentinelsOnlyAtItsDestinations(t *testing.T) {
+	for _, childMask := range []uint32{0b01, 0b11} {
+		q := NewQueue()
+		for index, mask := range []uint32{0b11, childMask, 0b11} {
+			listed := &wire.Segment{Index: uint64(index), Demands: []*wire.Demand{{DestinationMask: mask}}}
+			if index > 0 {
+				listed.PublishLast, listed.SubtreeStart, listed.SentinelDepth = true, new(uint64(0)), uint32(3-index)
+			}
+			q.AddSegment(listed)
+		}
+		q.AssignSegment(0, AllDestinations)
+		q.FinishSegment(0, "an object failed", 0b10)
+		publishedMasks := make([]uint32, 3)
+		for !q.IsFinished(SubtreeSentinels) {
+			index, _ := q.FindNext(SubtreeSentinels, math.MaxInt64)
+			task, _ := q.AssignSegment(index, ^q.FindWithheldMask(index))
+			publishedMasks[index] |= task.DestinationMask
+			q.FinishSegment(index, "", 0)
+			q = Separate(Separate(q, 0b100), 0) // This restores the queue from its records.
+		}
+		require.Equal(t, []uint32{0, childMask & 0b10, 0b10}, publishedMasks)
+	}
 }
