@@ -33,6 +33,12 @@ func TestStatedCapPaysForLargeDestinationFilters(t *testing.T) {
 		}
 	}
 	require.Equal(t, done, job.State, job.Reason)
+	filterCost := s.Profile.HighestPrice(profile.ControlRegion).ComputeCost(units.Bytes(spec.ComputeFilterSize()))
+	require.Positive(t, filterCost)
+	s.submitJob(spec)
+	s.RunUntil(func() bool { return len(s.Provider.Running) > 0 })
+	require.Greater(t, units.Money(s.Provider.Running[0].Launch.ControlAllowance), filterCost,
+		"a gateway reads its assignment before it has a grant")
 	require.LessOrEqual(t, s.Provider.ComputeBill(id), units.Money(job.SpentNanodollars))
 }
 
