@@ -2399,7 +2399,9 @@ type FinishTask struct {
 	// The job was never admitted, so it only releases a destination that it owns.
 	ReleaseOnly bool `protobuf:"varint,20,opt,name=release_only,json=releaseOnly,proto3" json:"release_only,omitempty"`
 	// The listing omitted or deferred objects at this destination.
-	HasOmissions  bool `protobuf:"varint,21,opt,name=has_omissions,json=hasOmissions,proto3" json:"has_omissions,omitempty"`
+	HasOmissions bool `protobuf:"varint,21,opt,name=has_omissions,json=hasOmissions,proto3" json:"has_omissions,omitempty"`
+	// The job continues for other destinations, so the owner record remains until a later FinishTask.
+	KeepsClaim    bool `protobuf:"varint,22,opt,name=keeps_claim,json=keepsClaim,proto3" json:"keeps_claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2486,6 +2488,13 @@ func (x *FinishTask) GetReleaseOnly() bool {
 func (x *FinishTask) GetHasOmissions() bool {
 	if x != nil {
 		return x.HasOmissions
+	}
+	return false
+}
+
+func (x *FinishTask) GetKeepsClaim() bool {
+	if x != nil {
+		return x.KeepsClaim
 	}
 	return false
 }
@@ -3671,7 +3680,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0fmay_send_reused\x18[ \x01(\bR\rmaySendReused\x12#\n" +
 	"\ris_background\x18x \x01(\bR\fisBackground\x12,\n" +
 	"\x12objects_per_second\x18y \x01(\x01R\x10objectsPerSecondB\x12\n" +
-	"\x10_following_bytes\"\xb3\x02\n" +
+	"\x10_following_bytes\"\xd4\x02\n" +
 	"\n" +
 	"FinishTask\x12+\n" +
 	"\x11destination_index\x18\x01 \x01(\rR\x10destinationIndex\x12\x1a\n" +
@@ -3683,7 +3692,9 @@ const file_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"check_only\x18\x06 \x01(\bR\tcheckOnly\x12!\n" +
 	"\frelease_only\x18\x14 \x01(\bR\vreleaseOnly\x12#\n" +
-	"\rhas_omissions\x18\x15 \x01(\bR\fhasOmissions\":\n" +
+	"\rhas_omissions\x18\x15 \x01(\bR\fhasOmissions\x12\x1f\n" +
+	"\vkeeps_claim\x18\x16 \x01(\bR\n" +
+	"keepsClaim\":\n" +
 	"\tProbeTask\x12-\n" +
 	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xae\b\n" +
 	"\n" +

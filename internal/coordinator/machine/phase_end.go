@@ -52,6 +52,7 @@ func (j *job) advanceDrain() {
 	}
 	j.dispatcher.RecordProgress()
 	if j.record.IsAdmitted && j.record.Outcome.IsTerminal() {
+		j.finisher.ReopenFinished() // A destination that was completed early is still claimed.
 		j.setPhase(phaseFinish)
 	} else if !j.finisher.StartClaimRelease() {
 		j.setPhase(phaseRelease)

@@ -174,6 +174,9 @@ func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
 			f.config.Logger.Warn("the delivery record is left to a later job", "error", f.annotateError(err))
 		}
 	}
+	if f.task.GetKeepsClaim() {
+		return err
+	}
 	if err == nil && f.deletesObjects() {
 		err = f.target.DeleteMetadata(ctx, deletionsDirectory)
 	}

@@ -55,6 +55,8 @@ const (
 	Check FinishKind = iota
 	// Complete also fences its writers, removes staged data and writes the completion marker.
 	Complete
+	// CompleteEarly is Complete for a job that continues, and so keeps its claim.
+	CompleteEarly
 	// CleanUp only fences its writers and removes staged data.
 	CleanUp
 )
@@ -83,6 +85,7 @@ func AssignFinishTasks(d *Dispatcher, doneMask uint32, kind FinishKind) {
 		addTask(d, g, &wire.Task{Kind: &wire.Task_Finish{Finish: &wire.FinishTask{
 			DestinationIndex: uint32(index), Complete: kind != CleanUp, CheckOnly: kind == Check,
 			ReceiptFileCount: totals.ReceiptFileCount, Total: total, SampleKey: totals.SampleKey,
+			KeepsClaim:   kind == CompleteEarly,
 			ReleaseOnly:  kind == CleanUp && !d.record.IsAdmitted,
 			HasOmissions: totals.Omissions.GetObjectsOmitted()+totals.Omissions.GetObjectsDeferred() > 0,
 		}}})

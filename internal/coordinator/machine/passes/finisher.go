@@ -78,7 +78,7 @@ func (f *Finisher) FinishEarly(remainingTime time.Duration) (hasReopened bool) {
 		f.checkpoint.RequireMark()
 	}
 	if completeMask != 0 && !f.checkpoint.IsMarkAwaited(math.MaxInt64) && f.checkpoint.Failure == nil {
-		dispatch.AssignFinishTasks(p.dispatcher, ^completeMask, dispatch.Complete)
+		dispatch.AssignFinishTasks(p.dispatcher, ^completeMask, dispatch.CompleteEarly)
 	}
 	return hasReopened
 }
