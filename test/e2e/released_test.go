@@ -253,7 +253,7 @@ func TestReleasedDestinationVerifiesAndNeedsOnlyChanges(t *testing.T) {
 }
 
 func TestReleasedDoneJobsOpenReportAndVerify(t *testing.T) {
-	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+	runForEachRelease(t, func(_ *testing.T, f releasedFixture) {
 		f.startBucketServer()
 		f.restoreCluster()
 		f.requireReleasedOutput("done-status", "job", "status", readReleasedOutput[harness.Job](f, "done-status").ID)
@@ -265,7 +265,7 @@ func TestReleasedDoneJobsOpenReportAndVerify(t *testing.T) {
 }
 
 func TestReleasedPausedJobOpensAndResumes(t *testing.T) {
-	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+	runForEachRelease(t, func(_ *testing.T, f releasedFixture) {
 		f.restoreCluster()
 		paused := readReleasedOutput[harness.Job](f, "status")
 		f.requireReleasedOutput("status", "job", "status", paused.ID)
@@ -278,7 +278,7 @@ func TestReleasedPausedJobOpensAndResumes(t *testing.T) {
 }
 
 func TestReleasedSpendMarkRestoresAJobWithoutRecords(t *testing.T) {
-	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+	runForEachRelease(t, func(_ *testing.T, f releasedFixture) {
 		f.restoreClusterWithoutJobs()
 		f.truncateLargeFiles()
 		f.requireResumable(readReleasedOutput[harness.Job](f, "status"))
