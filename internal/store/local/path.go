@@ -219,6 +219,8 @@ type parentCache struct {
 	prefix     string
 	modes      store.DirectoryModes
 	fd         int
+	// privacy is the cache of readDeniedBits.
+	privacy *linkPrivacy
 }
 
 // openParent returns the key's parent directory, which is valid until the next call, and the key's file name.

@@ -30,6 +30,10 @@ func statKey(parents *parentCache, key string) (store.Object, error) {
 	if err == nil {
 		err = parents.store.nameCollisions.checkExisting(parentFD, name)
 	}
+	var deniedBits fs.FileMode
+	if err == nil {
+		deniedBits, err = parents.readDeniedBits(key, name)
+	}
 	object := store.Object{Key: key}
 	switch fileType := status.Mode & unix.S_IFMT; {
 	case isMissing(err) && !errors.Is(err, errRoot):
@@ -50,7 +54,7 @@ func statKey(parents *parentCache, key string) (store.Object, error) {
 	default:
 		return object, &store.ObjectError{Key: key, Err: errSpecialFile}
 	}
-	object.Mode = fs.FileMode(status.Mode).Perm() | ownerRead
+	object.Mode = fs.FileMode(status.Mode).Perm()&^deniedBits | ownerRead
 	object.ModTime = time.Unix(status.Mtim.Unix())
 	object.ParentModes = parents.modes
 	return object, nil
