@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
+)
+
+func TestChainCountsTheWriteOfALostTaskAsItsOwn(t *testing.T) {
+	t.Parallel()
+	first := createJob(t)
+	first.startGateways()
+	first.writeSource("object", 10)
+	first.requireCompleteCopy(first.transferSegments(first.listSegments(), false))
+
+	j := createJob(t)
+	j.id = "job-2"
+	j.sourceDirectory, j.contents = first.destinationDirectories[0], first.contents
+	j.assignment.Spec.Source.Url = j.sourceDirectory
+	j.startGateways()
+	segments := j.listSegments()
+	// The lost task has published the object, so its retry finds it by inspection.
+	for _, directory := range j.destinationDirectories {
+		require.NoError(t, os.MkdirAll(directory, 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "object"), j.contents["object"], 0o640))
+	}
+	j.requireCompleteCopy(j.transferSegments(segments, true))
+	table, err := receipt.OpenTable(t.Context(), j.openDirectory(j.destinationDirectories[0]))
+	require.NoError(t, err)
+	receipts, err := table.LookupKeys(t.Context(), []string{"object"})
+	require.NoError(t, err)
+	require.NotZero(t, receipts[0].Flags&receipt.FlagFromCopy)
+	require.True(t, receipts[0].IsWrittenByJob())
+}
