@@ -42,3 +42,14 @@ func TestKnownBug115EqualFileWrittenDuringAJobIsDeletedAsItsOwn(t *testing.T) {
 	f.runCopy(0, "--max-cost", "1", "--delete")
 	require.NoFileExists(t, foreignPath)
 }
+
+// A share or a bind mount of a copy's subdirectory shows the same as the renamed one. The expected content is "new".
+func TestKnownBug018CopyWithoutItsMetadataDirectoryReplacesOriginals(t *testing.T) {
+	f := newFixture(t)
+	original, _ := f.copyOriginals()
+	exported := filepath.Join(t.TempDir(), "run")
+	require.NoError(t, os.Rename(filepath.Join(f.destinations[0], "run"), exported))
+	f.writeSourceFile("run/first", []byte("new"))
+	f.copyLocations(0, sourceRegion+"="+exported, original+"/run")
+	requireContent(t, "old", f.source, "run/first")
+}

@@ -38,7 +38,8 @@ func (c *Config) compileDestinationRules(spec *hopcopyv1.JobSpec) error {
 	return nil
 }
 
-// applyDestinationRules sets the OmitMask of each entry, and drops the entries that no destination gets.
+// applyDestinationRules sets the OmitMask of each entry, and drops the entries that no destination gets, except
+// for sentinels.
 func (c *Config) applyDestinationRules(batches pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry] {
 	if len(c.filters) == 0 {
 		return batches
@@ -48,8 +49,12 @@ func (c *Config) applyDestinationRules(batches pipeline.Stream[[]manifest.Entry]
 	) (classifiedBatch, error) {
 		verdicts := make([]selection.Verdict, 0, len(entries)*len(c.filters))
 		for i := range entries {
+			isUnselected := entries[i].IsUnselected(len(c.Destinations))
 			for _, filter := range c.filters {
-				verdict := classifyEntry(filter.counter, &entries[i], false)
+				var verdict selection.Verdict
+				if !isUnselected {
+					verdict = classifyEntry(filter.counter, &entries[i], false)
+				}
 				if !verdict.IsIncluded {
 					entries[i].OmitMask |= 1 << filter.destinationIndex
 				}
@@ -60,15 +65,21 @@ func (c *Config) applyDestinationRules(batches pipeline.Stream[[]manifest.Entry]
 	})
 	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
 		err := classified(ctx, func(batch classifiedBatch) error {
+			kept := batch.entries[:0]
 			for i := range batch.entries {
 				entry := &batch.entries[i]
 				isListed := entry.IsListed(len(c.Destinations))
+				if !isListed && c.isMatchedSentinel(entry.Key) {
+					*entry, isListed = manifest.BuildUnselectedSentinel(entry.Key, len(c.Destinations)), true
+				}
 				for j, filter := range c.filters {
-					filter.counter.AddDestinationVerdict(entry.Key, batch.verdicts[i*len(c.filters)+j], isListed)
+					filter.counter.AddVerdict(entry.Key, batch.verdicts[i*len(c.filters)+j], isListed)
+				}
+				if isListed {
+					kept = append(kept, *entry)
 				}
 			}
-			return emit(slices.DeleteFunc(batch.entries,
-				func(entry manifest.Entry) bool { return !entry.IsListed(len(c.Destinations)) }))
+			return emit(kept)
 		})
 		if err != nil {
 			return err

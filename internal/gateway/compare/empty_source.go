@@ -30,7 +30,9 @@ func (c *Config) refuseEmptySource(batches pipeline.Stream[[]manifest.Entry]) pi
 	if !c.DeletesRemoved {
 		return batches
 	}
-	isFile := func(entry manifest.Entry) bool { return entry.Failure == "" && entry.Kind != store.KindDirectory }
+	isFile := func(entry manifest.Entry) bool {
+		return entry.Failure == "" && entry.Kind != store.KindDirectory && !entry.IsUnselected(len(c.Destinations))
+	}
 	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
 		hasFile := c.Checkpoint.GetSegmentCount() > 0
 		err := batches(ctx, func(entries []manifest.Entry) error {

@@ -34,6 +34,9 @@ func (c *Config) refuseLinksIntoDestinations(ranges pipeline.Stream[*keyRange]) 
 			copies:       c.newLinkedCopyFinder(root),
 		}
 		for i := range matched.entries {
+			if matched.entries[i].IsUnselected(len(c.Destinations)) {
+				continue
+			}
 			if err := checker.checkKey(ctx, matched.entries[i].Key); err != nil {
 				return nil, err
 			}

@@ -22,7 +22,9 @@ type listedObject struct {
 	store.Object
 	failure        string
 	hasUnknownKind bool
-	digests        []keylist.Digest
+	// isUnlisted marks a sentinel that the file list does not name.
+	isUnlisted bool
+	digests    []keylist.Digest
 }
 
 func (o listedObject) countTextBytes() int {
@@ -83,10 +85,19 @@ func (c *Config) applyGlobs(batches pipeline.Stream[[]listedObject], buffers buf
 	// A glob takes microseconds per key, which is longer than listing it, so batches are classified concurrently.
 	classified := pipeline.Map(batches, prefetchedBatchCount, func(_ context.Context, batch []listedObject,
 	) (classifiedBatch, error) {
+		isUnlisted := make([]bool, len(batch))
+		for i := range batch {
+			isUnlisted[i] = batch[i].isUnlisted
+		}
 		entries := buildEntries(batch, buffers)
 		verdicts := make([]selection.Verdict, len(entries))
 		for i := range entries {
-			verdicts[i] = classifyEntry(c.MatchCounter, &entries[i], len(entries[i].ListedDigests) > 0)
+			if !isUnlisted[i] {
+				verdicts[i] = classifyEntry(c.MatchCounter, &entries[i], len(entries[i].ListedDigests) > 0)
+			}
+			if !verdicts[i].IsIncluded && c.isMatchedSentinel(entries[i].Key) {
+				entries[i] = manifest.BuildUnselectedSentinel(entries[i].Key, len(c.Destinations))
+			}
 		}
 		return classifiedBatch{entries, verdicts}, nil
 	})
@@ -94,14 +105,22 @@ func (c *Config) applyGlobs(batches pipeline.Stream[[]listedObject], buffers buf
 		return classified(ctx, func(batch classifiedBatch) error {
 			selected := batch.entries[:0]
 			for i, verdict := range batch.verdicts {
-				c.MatchCounter.AddVerdict(batch.entries[i].Key, verdict)
-				if verdict.IsIncluded {
+				isKept := verdict.IsIncluded || batch.entries[i].IsUnselected(len(c.Destinations))
+				c.MatchCounter.AddVerdict(batch.entries[i].Key, verdict, isKept)
+				if isKept {
 					selected = append(selected, batch.entries[i])
 				}
 			}
 			return emit(selected)
 		})
 	}
+}
+
+// hasSentinelGlobs means that the listing must reach every key, because it withdraws unselected sentinels too.
+func (c *Config) hasSentinelGlobs() bool { return len(c.selection.GetPublishLast()) > 0 }
+
+func (c *Config) isMatchedSentinel(key string) bool {
+	return c.hasSentinelGlobs() && !strings.HasSuffix(key, "/") && c.matcher.IsPublishedLast(key)
 }
 
 // classifyEntry includes a failed entry that may be a directory if the rules may include a key below it.
@@ -182,7 +201,7 @@ func (j *listJoin) openCursor(ctx context.Context, list *hopcopyv1.ListReference
 }
 
 func (j *listJoin) addObject(ctx context.Context, object listedObject) error {
-	if j.isFileList && j.cursor.Key == "" && len(j.directoryKeys) == 0 {
+	if j.isFileList && j.cursor.Key == "" && len(j.directoryKeys) == 0 && j.config.maySkipAfter(object.Key) {
 		return errFileListEnded
 	}
 	for j.cursor.Key != "" && j.cursor.Key < object.Key {
@@ -204,7 +223,8 @@ func (j *listJoin) addObject(ctx context.Context, object listedObject) error {
 		isListed = isListed || j.directoryKeys[last] == object.Key
 		j.directoryKeys = j.directoryKeys[:last]
 	}
-	if j.isFileList && !isListed {
+	object.isUnlisted = j.isFileList && !isListed
+	if object.isUnlisted && !j.config.isMatchedSentinel(object.Key) {
 		return nil
 	}
 	return j.emit(object)

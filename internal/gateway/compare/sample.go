@@ -27,7 +27,7 @@ func (c *Config) sampleBatches(batches pipeline.Stream[[]manifest.Entry]) pipeli
 		err := batches(ctx, func(entries []manifest.Entry) error {
 			batchCount++
 			for i := 0; i < len(entries) && batchCount <= maxSampledBatchCount; i++ {
-				if entry := &entries[i]; entry.Failure == "" {
+				if entry := &entries[i]; entry.Failure == "" && !entry.IsUnselected(len(c.Destinations)) {
 					objects = append(objects, buildSampledObject(entry.Size, computeFingerprint(c.Salt, &entry.Object, entry.Version)))
 					counter.AddObject(entry.Object)
 				}

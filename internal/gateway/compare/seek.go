@@ -124,7 +124,21 @@ func (l *sourceLister) emitObject(ctx context.Context, listed listedObject, emit
 	return emit(listed)
 }
 
+// maySkipAfter reports whether the listing may skip the unselected keys after key. It must reach the metadata directory
+// of each subdirectory above key, which shows that the keys before it are a copy.
+func (c *Config) maySkipAfter(key string) bool {
+	for end := range len(key) {
+		if key[end] == '/' && key[end+1:] < store.MetadataDirectory+"/" {
+			return false
+		}
+	}
+	return !c.hasSentinelGlobs()
+}
+
 func (l *sourceLister) findGapEnd(key string) (seekKey string, isGap bool) {
+	if !l.maySkipAfter(key) {
+		return "", false
+	}
 	candidate, exists := l.matcher.FindCandidate(key)
 	if !exists {
 		return "", true

@@ -225,14 +225,20 @@ func (r retirer) confirmMissing(ctx context.Context, key string) (bool, error) {
 
 // retireSentinel makes stored a tombstone, and returns the version to delete, or "" for none.
 // It clears stored instead if the sentinel is an edited original, or another program's that the job keeps.
+// A sentinel that the job does not select is retired only if a job from this source wrote it, and it is unedited.
 func (r retirer) retireSentinel(ctx context.Context, entry *manifest.Entry, stored *receipt.Receipt,
 ) (store.Version, error) {
 	isRepublished := entry.RepublishedMask&r.destinationMask != 0
 	if stored.Key == "" && !isRepublished {
 		return "", nil
 	}
+	isUnselected := entry.OmitMask&r.destinationMask != 0
+	if isUnselected && (stored.State.IsTombstone() || !stored.IsCopyFrom(r.policy.SourceID) || !stored.IsWrittenByJob()) {
+		*stored = receipt.Receipt{}
+		return "", nil
+	}
 	object, err := r.target.Stat(ctx, entry.Key)
-	if err == nil && (r.policy.KeepsExisting || r.policy.MayBeOriginal(stored)) {
+	if err == nil && (isUnselected || r.policy.KeepsExisting || r.policy.MayBeOriginal(stored)) {
 		isOwn := false
 		if stored.Key != "" {
 			isOwn, err = r.hasRecordedContent(ctx, object, stored)

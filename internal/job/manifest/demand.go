@@ -143,7 +143,11 @@ func countOmissions(summary *wire.Segment, entry *Entry) {
 	if entry.Failure != "" && entry.IsListed(len(summary.Unchanged)) {
 		failedMask = (1<<len(summary.Unchanged) - 1) &^ (entry.OmitMask | entry.NeedMask | entry.VerifiedMask)
 	}
-	for index := range bitmask.IterateIndexes(entry.OmitMask | entry.RemovedMask | entry.ExistingMask | failedMask) {
+	countedMask := entry.OmitMask | entry.ExistingMask | failedMask
+	if entry.Role == RoleAbsent {
+		countedMask = entry.RemovedMask
+	}
+	for index := range bitmask.IterateIndexes(countedMask) {
 		for len(summary.Omissions) < len(summary.Unchanged) {
 			summary.Omissions = append(summary.Omissions, &hopcopyv1.Omissions{})
 		}

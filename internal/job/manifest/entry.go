@@ -66,7 +66,7 @@ type Entry struct {
 	// HasUnknownKind means that the lookup of a failed key has failed, so it may be a directory. It is not stored.
 	HasUnknownKind bool
 	// OmitMask holds the destinations that do not get the object. DeferMask holds those of them that a later job will
-	// serve.
+	// serve. For a withdrawal, OmitMask holds the destinations at which the job does not select the sentinel.
 	OmitMask, DeferMask uint32
 	// ExistingMask holds the destinations that have other content under the key.
 	ExistingMask uint32

@@ -3,12 +3,23 @@ package manifest
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/varfield"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
+
+// BuildUnselectedSentinel returns the entry of a sentinel that the job sends nowhere, but may have to withdraw.
+func BuildUnselectedSentinel(key string, destinationCount int) Entry {
+	return Entry{Object: store.Object{Key: key}, OmitMask: 1<<destinationCount - 1}
+}
+
+// IsUnselected recognizes the result of BuildUnselectedSentinel, which no segment holds.
+func (e *Entry) IsUnselected(destinationCount int) bool {
+	return e.OmitMask != 0 && e.OmitMask&^e.DeferMask == 1<<destinationCount-1
+}
 
 // subtreeState summarizes the entries that the listing has found below one directory.
 type subtreeState struct {
@@ -93,7 +104,7 @@ func (t *sentinelTracker) leaveDirectories(keptCount int) error {
 }
 
 // releaseSentinel withdraws and republishes a sentinel where its directory changes, and withdraws and withholds it
-// where that directory stays incomplete.
+// where that directory stays incomplete. Where it is not selected, a change only withdraws it.
 func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, directory subtreeState) {
 	if sentinel.Role == RoleAbsent { // Its deletion precedes the other changes of its directory.
 		t.addEntry(*sentinel, Stage{PublishLast: true, Depth: depth, IsWithdrawal: true}, nil)
@@ -103,14 +114,16 @@ func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, directory 
 	if directory.hasFailure {
 		withdrawnMask = t.destinationMask
 	}
-	withdrawnMask &^= sentinel.OmitMask &^ sentinel.DeferMask
+	unselectedMask := sentinel.OmitMask &^ sentinel.DeferMask
+	withdrawnMask &^= unselectedMask &^ directory.changedMask
 	if !sentinel.MayReplace {
 		withdrawnMask &^= sentinel.NeedMask | sentinel.DeferMask
 	}
 	if withdrawnMask != 0 && sentinel.Kind != store.KindDirectory {
 		withdrawal := Absence{RetireMask: withdrawnMask}.BuildEntry(sentinel.Key)
+		withdrawal.OmitMask = withdrawnMask & unselectedMask
 		if sentinel.Failure == "" {
-			republishedMask := withdrawnMask &^ sentinel.DeferMask
+			republishedMask := withdrawnMask &^ sentinel.OmitMask
 			withdrawal.RepublishedMask = republishedMask
 			withdrawal.Size, withdrawal.Kind, withdrawal.Checksum = sentinel.Size, sentinel.Kind, sentinel.Checksum
 			if t.keepsExisting {
@@ -121,6 +134,9 @@ func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, directory 
 			sentinel.MayReplace = true
 		}
 		t.addEntry(withdrawal, Stage{PublishLast: true, Depth: depth, IsWithdrawal: true}, nil)
+	}
+	if sentinel.IsUnselected(bits.Len32(t.destinationMask)) {
+		return
 	}
 	sentinel.DeferDelivery(directory.deferredMask)
 	var firstSegment *uint64

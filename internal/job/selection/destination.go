@@ -32,7 +32,7 @@ func ComputeID(selection *hopcopyv1.Selection, destination *hopcopyv1.Location) 
 	return hex.EncodeToString(digest[:8])
 }
 
-// CheckDestinationRules follows the last AddDestinationVerdict. It returns an error if a rule cannot be what the user
+// CheckDestinationRules follows the last AddVerdict. It returns an error if a rule cannot be what the user
 // intended. Unlike BuildReport, it accepts rules that select no key, and reports that in isEmpty.
 func (t *MatchCounter) CheckDestinationRules() (isEmpty bool, err error) {
 	if t.isPartial {
@@ -42,7 +42,7 @@ func (t *MatchCounter) CheckDestinationRules() (isEmpty bool, err error) {
 	return counts[selectedCounter] == 0, wrapMistake(t.checkGlobs(counts))
 }
 
-// CountRuleMatches follows the last AddDestinationVerdict, and returns the number of keys that each rule was the first
+// CountRuleMatches follows the last AddVerdict, and returns the number of keys that each rule was the first
 // to match. It returns nil if the keys before the checkpoint were not counted.
 func (t *MatchCounter) CountRuleMatches() []int64 {
 	if t.isPartial {

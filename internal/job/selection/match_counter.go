@@ -149,13 +149,8 @@ func (t *MatchCounter) ClassifyKey(key string, isSubtree, isChecked bool) Verdic
 	return Verdict{isIncluded, indexes}
 }
 
-// AddVerdict counts key. The keys of successive calls ascend.
-func (t *MatchCounter) AddVerdict(key string, verdict Verdict) {
-	t.AddDestinationVerdict(key, verdict, verdict.IsIncluded)
-}
-
-// AddDestinationVerdict is AddVerdict for a destination's own rules. isListed means that any destination gets key.
-func (t *MatchCounter) AddDestinationVerdict(key string, verdict Verdict, isListed bool) {
+// AddVerdict counts key. The keys of successive calls ascend. isListed means that a checkpoint may end at key.
+func (t *MatchCounter) AddVerdict(key string, verdict Verdict, isListed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, counterIndex := range verdict.counterIndexes {

@@ -11,7 +11,8 @@ import (
 
 func addKeys(counter *MatchCounter, keys ...string) {
 	for _, key := range keys {
-		counter.AddVerdict(key, counter.ClassifyKey(key, false, false))
+		verdict := counter.ClassifyKey(key, false, false)
+		counter.AddVerdict(key, verdict, verdict.IsIncluded)
 	}
 }
 
