@@ -42,3 +42,25 @@ func TestCopyThatCannotBeDeletedIsKeptAndNamed(t *testing.T) {
 	}, f.getStatuses(job, 1))
 	require.Contains(t, strings.Join(warnings, "\n"), "--delete kept")
 }
+
+func TestRetryOfARefusedDeletionDoesNotRepublishTheSentinel(t *testing.T) {
+	f := newFixture(t)
+	b := f.startProxiedBucket("az")
+	f.startCluster()
+	arguments := []string{sourceRegion + "=" + f.source, b.formatLocation("copy"), "--delete", "--publish-last", "DONE"}
+	f.writeSourceKeys("run/DONE", "run/held")
+	f.copyLocations(0, arguments...)
+	require.NoError(t, os.Remove(filepath.Join(f.source, "run/held")))
+	b.SetHandler(func(e *bucketserver.Exchange) {
+		if e.Request.Method == http.MethodDelete && strings.HasSuffix(e.Request.URL.Path, "/held") {
+			e.Status = http.StatusForbidden
+		} else {
+			e.ForwardRequest()
+		}
+	})
+	f.copyLocations(0, arguments...)
+	require.Equal(t, map[string]string{"run/DONE": "unchanged", "run/held": "removed_at_source"},
+		f.getStatuses(f.copyLocations(0, arguments...), 1))
+	b.SetHandler(func(e *bucketserver.Exchange) { e.ForwardRequest() })
+	require.Equal(t, "deleted", f.getStatuses(f.copyLocations(0, arguments...), 1)["run/held"])
+}

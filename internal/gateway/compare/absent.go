@@ -2,6 +2,7 @@ package compare
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 const vanishedFailure = "the object disappeared from the source after it was listed, and was never copied"
@@ -121,13 +123,13 @@ func (m *absentMerger) mergeThrough(
 		if key == "" {
 			return err
 		}
-		if err := m.mergeKey(matched, key, next); err != nil {
+		if err := m.mergeKey(ctx, matched, key, next); err != nil {
 			return err
 		}
 	}
 }
 
-func (m *absentMerger) mergeKey(matched *keyRange, key string, next *manifest.Entry) error {
+func (m *absentMerger) mergeKey(ctx context.Context, matched *keyRange, key string, next *manifest.Entry) error {
 	var absence manifest.Absence
 	// receiptMask holds the destinations with a receipt of the source version that the previous pass had to copy.
 	var receiptMask uint32
@@ -140,7 +142,7 @@ func (m *absentMerger) mergeKey(matched *keyRange, key string, next *manifest.En
 	if excludedMask := absence.MissingMask & next.OmitMask &^ next.DeferMask; key == next.Key && excludedMask != 0 {
 		m.output = append(m.output, manifest.Absence{MissingMask: excludedMask, RetireMask: excludedMask}.BuildEntry(key))
 	} else if key != next.Key && !m.failedPrefixes.CoverKey(key) {
-		m.appendAbsent(key, next.Key, absence, receiptMask)
+		m.appendAbsent(ctx, key, next.Key, absence, receiptMask)
 	}
 	if len(m.output) >= 2*batchEntryCount {
 		if err := m.emit(m.output); err != nil {
@@ -154,7 +156,19 @@ func (m *absentMerger) mergeKey(matched *keyRange, key string, next *manifest.En
 	return nil
 }
 
-func (m *absentMerger) appendAbsent(key, nextKey string, absence manifest.Absence, receiptMask uint32) {
+// mayHaveDirectory reports whether the source may have a directory at key that holds only unselected entries.
+// A bucket lists its markers in any case.
+func (m *absentMerger) mayHaveDirectory(ctx context.Context, key string) bool {
+	if _, isDirectory := storeurl.GetDirectory(m.spec.GetSource().GetUrl()); !isDirectory {
+		return false
+	}
+	_, err := m.Source.Stat(ctx, key)
+	return !errors.Is(err, store.ErrNotFound)
+}
+
+func (m *absentMerger) appendAbsent(
+	ctx context.Context, key, nextKey string, absence manifest.Absence, receiptMask uint32,
+) {
 	// A key that was copied counts as removed at the source, unless its transfer failed and the whole source is gone.
 	needed := &m.needed
 	lacksReceipt := needed.Failure == vanishedFailure || needed.NeedMask&^receiptMask != 0
@@ -163,7 +177,7 @@ func (m *absentMerger) appendAbsent(key, nextKey string, absence manifest.Absenc
 			manifest.Entry{Object: needed.Object, OmitMask: needed.OmitMask, Failure: vanishedFailure})
 		return
 	}
-	if strings.HasSuffix(key, "/") && strings.HasPrefix(nextKey, key) {
+	if strings.HasSuffix(key, "/") && (strings.HasPrefix(nextKey, key) || m.mayHaveDirectory(ctx, key)) {
 		// A listing omits a directory that has entries.
 		absence = manifest.Absence{MissingMask: absence.MissingMask, RetireMask: absence.MissingMask}
 	}

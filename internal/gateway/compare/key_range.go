@@ -215,7 +215,8 @@ func (r *Reconciler) applyPolicies(entry *manifest.Entry) {
 	case r.selection.GetExisting() == hopcopyv1.ExistingPolicy_EXISTING_POLICY_SKIP:
 		entry.DeferDelivery(existingMask)
 	case r.selection.GetExisting() == hopcopyv1.ExistingPolicy_EXISTING_POLICY_FAIL:
-		entry.SetFailure(fmt.Sprintf("destination %d has other content under this key", bits.TrailingZeros32(existingMask)+1))
+		entry.SetFailureAfterComparison(
+			fmt.Sprintf("destination %d has other content under this key", bits.TrailingZeros32(existingMask)+1))
 		entry.ExistingMask = existingMask
 	}
 	switch {
@@ -223,6 +224,6 @@ func (r *Reconciler) applyPolicies(entry *manifest.Entry) {
 	case r.selection.GetSkipArchived():
 		entry.DeferDelivery(entry.NeedMask)
 	default:
-		entry.SetFailure("the object is archived; restore it at the source, or use --archived skip")
+		entry.SetFailureAfterComparison("the object is archived; restore it at the source, or use --archived skip")
 	}
 }

@@ -147,7 +147,7 @@ func (f *OriginalFinder) protectOriginals(ctx context.Context, nested *NestedRoo
 	for _, l := range conflicts {
 		conflictMasks[l.entryIndex] |= 1 << l.destinationIndex
 		if l.entry.Failure == "" && (l.entry.NeedMask&^conflictMasks[l.entryIndex] == 0 || f.spec.GetDryRun()) {
-			l.entry.SetFailure(l.describeConflict())
+			l.entry.SetFailureAfterComparison(l.describeConflict())
 		}
 	}
 	return err

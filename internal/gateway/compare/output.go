@@ -36,7 +36,7 @@ func (c *Config) buildSegments(batches pipeline.Stream[[]manifest.Entry], buffer
 	return func(ctx context.Context, emit func(manifest.Output) error) error {
 		segmenter := manifest.NewSegmenter(c.Layout, emit)
 		segmenter.AllocateEntries = buffers.takeBuffer
-		segmenter.SetJobOptions(len(c.Destinations), c.selection.GetExisting().KeepsExisting())
+		segmenter.SetJobOptions(len(c.Destinations), c.selection)
 		if err := segmenter.RestoreCheckpoint(c.Checkpoint); err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ const maxAbsentCount = 4000
 // maxRemovedBytes ends a ListRemovedResponse. Most inventory pages need only one.
 const maxRemovedBytes = 2 << 20
 
-// ListRemoved implements Destination. The masks of its entries are 0 or 1.
+// ListRemoved implements Destination. The masks of its entries are 0 or 1, and DeferMask marks a refused deletion.
 func (r *InventoryServer) ListRemoved(
 	ctx context.Context, request *wire.ListRemovedRequest,
 ) (*wire.ListRemovedResponse, error) {
@@ -66,6 +66,9 @@ func (r *InventoryServer) ListRemoved(
 		}
 		if isOwn && (isDeleted || !r.policy.DeletesRemoved) {
 			entry.RemovedMask = 1
+		}
+		if stored.Flags&receipt.FlagDeleting != 0 {
+			entry.OmitMask, entry.DeferMask = 1, 1
 		}
 		if isOwn && (isDeleted || stored.State != receipt.StateRemovedAtSource) {
 			entry.RetireMask = 1
@@ -160,6 +163,7 @@ func (s *surplus) takeKey(key string, absence *manifest.Absence) (sourceVersion 
 	if len(s.removed) > 0 && s.removed[0].Key == key {
 		absence.RemovedMask |= s.mask * s.removed[0].RemovedMask &^ absence.MissingMask
 		absence.RetireMask |= s.mask * s.removed[0].RetireMask
+		absence.RefusedMask |= s.mask * s.removed[0].DeferMask
 		sourceVersion = s.removed[0].Version
 		s.removed = s.removed[1:]
 	}

@@ -181,6 +181,7 @@ func (r retirer) retireObject(ctx context.Context, absence manifest.Absence, sto
 		return nil
 	} else if store.IsObjectError(err) {
 		r.warnOfKeptCopy(err)
+		stored.Flags |= receipt.FlagDeleting
 		return nil
 	} else if err != nil {
 		return err

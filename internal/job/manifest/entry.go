@@ -70,6 +70,8 @@ type Entry struct {
 	OmitMask, DeferMask uint32
 	// ExistingMask holds the destinations that have other content under the key.
 	ExistingMask uint32
+	// IntactMask holds the destinations that are known to have the content of a failed entry. It is not stored.
+	IntactMask uint32
 	// Absence is set for RoleAbsent.
 	Absence
 	// ListedDigests holds the checksums that the user expects. They are stored only with a CheckMask.
@@ -87,6 +89,8 @@ type Absence struct {
 	// RepublishedMask holds the destinations to which the job sends a withdrawn sentinel again. There it is withdrawn even
 	// if it has no receipt. If the job keeps existing objects, it omits those that lacked the sentinel.
 	RepublishedMask uint32
+	// RefusedMask holds the destinations of RemovedMask that have refused an earlier deletion. It is not stored.
+	RefusedMask uint32
 	// DeletesCopies means that the copies of RemovedMask are deleted. KeptDepth is as in store.Deletion.
 	DeletesCopies bool
 	KeptDepth     uint16
@@ -159,6 +163,13 @@ func (e *Entry) SetFailure(cause string) {
 		Object: e.Object, Role: e.Role, Offset: e.Offset, Length: e.Length, Failure: cause,
 		OmitMask: e.OmitMask &^ e.DeferMask,
 	}
+}
+
+// SetFailureAfterComparison is SetFailure for an entry whose masks show which destinations lack the content.
+func (e *Entry) SetFailureAfterComparison(cause string) {
+	intactMask := ^(e.NeedMask | e.DeferMask | e.GetHashMask())
+	e.SetFailure(cause)
+	e.IntactMask = intactMask
 }
 
 // CountTextBytes returns the total length of the entry's variable-length fields.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -97,11 +98,12 @@ func NewSegmenter(layout Layout, emit func(Output) error) *Segmenter {
 	return s
 }
 
-// SetJobOptions states the job's number of destinations, and whether it has --existing skip or fail. It must precede
-// the first sentinel.
-func (s *Segmenter) SetJobOptions(destinationCount int, keepsExisting bool) {
+// SetJobOptions states the job's number of destinations and its selection, which may be nil. It must precede the first
+// sentinel.
+func (s *Segmenter) SetJobOptions(destinationCount int, selected *hopcopyv1.Selection) {
 	s.sentinels.destinationMask = 1<<destinationCount - 1
-	s.sentinels.keepsExisting = keepsExisting
+	s.sentinels.keepsExisting = selected.GetExisting().KeepsExisting()
+	s.sentinels.skipsArchived = selected.GetSkipArchived()
 }
 
 // RestoreCheckpoint makes a new segmenter continue from checkpoint, which may be nil.

@@ -26,6 +26,7 @@ type subtreeState struct {
 	// firstSegment is the lowest index of a segment that may hold one of them.
 	firstSegment uint64
 	// changedMask and deferredMask hold the destinations at which the job changes, or defers, one of them.
+	// With hasFailure, changedMask also holds those that may lack a failed one, and bits beyond the last destination.
 	changedMask, deferredMask uint32
 	hasFailure                bool
 }
@@ -33,7 +34,10 @@ type subtreeState struct {
 func (s *subtreeState) addEntry(entry *Entry) {
 	child := subtreeState{changedMask: entry.NeedMask, deferredMask: entry.DeferMask, hasFailure: entry.Failure != ""}
 	if entry.DeletesCopies {
-		child.changedMask = entry.RemovedMask
+		child.changedMask = entry.RemovedMask &^ entry.RefusedMask
+	}
+	if child.hasFailure {
+		child.changedMask |= ^(entry.OmitMask | entry.IntactMask)
 	}
 	s.addChild(child)
 }
@@ -52,6 +56,8 @@ type sentinelTracker struct {
 	open           openSentinels
 	// keepsExisting means that the job replaces no other content, so a destination of a NeedMask lacked the key.
 	keepsExisting bool
+	// skipsArchived means that the job defers an archived object.
+	skipsArchived bool
 	// destinationMask holds all destinations of the job.
 	destinationMask uint32
 	// addEntry receives each sentinel and withdrawal. firstSegment is nil unless a sentinel can precede other segments.
@@ -112,7 +118,7 @@ func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, directory 
 	}
 	withdrawnMask := directory.changedMask | directory.deferredMask
 	if directory.hasFailure {
-		withdrawnMask = t.destinationMask
+		withdrawnMask &= t.destinationMask
 	}
 	unselectedMask := sentinel.OmitMask &^ sentinel.DeferMask
 	withdrawnMask &^= unselectedMask &^ directory.changedMask
@@ -123,6 +129,10 @@ func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, directory 
 		withdrawal := Absence{RetireMask: withdrawnMask}.BuildEntry(sentinel.Key)
 		withdrawal.OmitMask = withdrawnMask & unselectedMask
 		if sentinel.Failure == "" {
+			if t.skipsArchived && sentinel.Class == store.ClassOffline {
+				sentinel.NeedMask |= withdrawnMask &^ sentinel.OmitMask
+				sentinel.DeferDelivery(withdrawnMask)
+			}
 			republishedMask := withdrawnMask &^ sentinel.OmitMask
 			withdrawal.RepublishedMask = republishedMask
 			withdrawal.Size, withdrawal.Kind, withdrawal.Checksum = sentinel.Size, sentinel.Kind, sentinel.Checksum

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -106,4 +107,23 @@ func TestAllOfManySentinelsFollowAChangeAfterThem(t *testing.T) {
 		require.ErrorIs(t, NewSegmenter(directoryLayout, nil).RestoreCheckpoint(outputs[index].Checkpoint), ErrSegmentLost)
 		require.NoError(t, NewSegmenter(directoryLayout, nil).RestoreCheckpoint(outputs[len(outputs)-1].Checkpoint))
 	}
+}
+
+func TestSkippedArchivedSentinelIsWithdrawnAndDeferred(t *testing.T) {
+	var entries []Entry
+	segmenter := NewSegmenter(directoryLayout, func(output Output) error {
+		entries = append(entries, output.Entries...)
+		return nil
+	})
+	segmenter.SetJobOptions(2, &hopcopyv1.Selection{SkipArchived: true})
+	require.NoError(t, segmenter.AddEntry(Entry{Object: store.Object{Key: "DONE", Class: store.ClassOffline}}, true))
+	require.NoError(t, segmenter.AddEntry(Entry{Object: store.Object{Key: "report"}, NeedMask: 1}, false))
+	require.NoError(t, segmenter.Flush())
+	var masks [3]uint32
+	for _, entry := range entries {
+		if entry.Key == "DONE" {
+			masks = [3]uint32{masks[0] | entry.RetireMask, masks[1] | entry.DeferMask, masks[2] | entry.NeedMask}
+		}
+	}
+	require.Equal(t, [3]uint32{1, 1, 0}, masks, "RetireMask, DeferMask and NeedMask")
 }

@@ -67,6 +67,7 @@ const (
 	// FlagCopiedBack means that the object is an original, and that the job's source holds its copy.
 	FlagCopiedBack
 	// FlagDeleting means that a job has begun to delete the object, so its absence does not show that it was consumed.
+	// It stays if the store has refused that deletion, whose retries then count as no change of the directory.
 	FlagDeleting
 	// FlagOwnCopy means that an adopted object was written by a job from the same source.
 	FlagOwnCopy
