@@ -11,3 +11,5 @@
   version of each missing key.
 - **Test:** `TestKeyThatLeftTheSourceFailsUnlessItsListedVersionWasCopied`. The paused job of the released fixture has such an edit, and
   `TestReleasedPausedJobOpensAndResumes` expected `done`. It now expects that one failure, and a next job that sends only the withheld sentinel.
+- **Second reader:** Another model checked that change. The fixture removes `m-failed` after its edit was listed, so `done` was
+  wrong. The new test keeps every earlier assertion on the output, the spend and the copies, and adds the exact failure.

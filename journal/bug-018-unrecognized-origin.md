@@ -22,8 +22,8 @@
 
 ## A second test of the fix
 
-A model that tested the first fix found these. Each has a test in `test/e2e/originals_test.go` or `internal/store/storetest`, except
-the crash, which was checked with that model's script only.
+A model that tested the first fix found these. Each has a test in `test/e2e/originals_test.go` or `internal/store/storetest`. That of
+the crash is `TestChainCountsTheWriteOfALostTaskAsItsOwn`.
 
 | Find | Change |
 |---|---|
@@ -38,4 +38,23 @@ the crash, which was checked with that model's script only.
 | A chain dropped a whole mode update that added one bit, and no later job applied it | The update is restricted instead, and `FlagKeptMode` makes a job that may set the mode compare it |
 
 Two refusals remain as the cost of failing closed: an update after the chain's middle has moved, and one of an object that a
-canceled job wrote without a receipt. A bind mount of a part of a copy hides its receipts, and is not protected.
+canceled job wrote without a receipt.
+
+## A partial listing
+
+A file list or an anchored glob could end the listing, or seek, before the `.hopcopy/` of a subdirectory whose keys it had
+selected. A listing now skips nothing until it has passed that name in each directory above its key.
+`TestPartialListingOfTheParentOfACopyKeepsTheOriginals` shows it.
+
+## Given up
+
+- A share or a mount of a part of a copy shows the same files as an ordinary source, without any metadata. A job from it has the
+  same inputs as one that must update its destination, so no rule satisfies both. A bind mount on the gateway's own machine could
+  be traced through the mount table; that was not built. `TestKnownBug018CopyWithoutItsMetadataDirectoryReplacesOriginals` shows it.
+- What `36b45491` copied back to an origin that it did not recognize has the receipts of an ordinary delivery, for the same reason.
+
+## Second reader
+
+Another model checked two changed tests. `TestCopyOfACopyIsRepairedAndDeletedOnlyWithRevert` keeps the old assertions for
+`--existing revert`, and adds those of the refusal. `TestStoreRequestsWaitForAGrant` still compares the exact spend, which has one
+more write for the listing of the nested roots.

@@ -7,3 +7,6 @@
 - **Cost:** A changed sentinel makes the job publish its siblings again. Siblings are published together, so one that fails only
   in its transfer does not withhold the others.
 - **Test:** `TestSentinelIsWithheldIfASiblingSentinelFails`.
+- **Given up:** No store publishes two keys atomically, so one sibling is visible before the other's publication, which the store may
+  still refuse. No order of writes avoids that. Reading all siblings before the first write would cover only failures at the
+  source, and was not built. `TestKnownBug064SentinelIsPublishedIfItsSiblingFailsInTransfer` shows such a failure.

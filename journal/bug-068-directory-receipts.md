@@ -9,3 +9,7 @@
 - **Cost:** None.
 - **Test:** `TestDeleteRemovesDirectoriesThatWereDeliveredEmpty`.
 - **Second reader** (a model). The first versitygw copy of the script did not set up, because versitygw reports its region. The copy that declares that region has the same assertions: it fails on 36b45491, and passes now, also as a control.
+- **Regression:** A model testing the fix found that `--delete` removed a directory whose source held only excluded files. The
+  listing now looks up each absent directory of a directory source. `TestDeleteKeepsADirectoryThatHoldsOnlyExcludedFiles` shows it.
+- **Second reader:** Another model checked the replacement of the script `removed-directory-marker.py`. It has the same keys and
+  assertions. It uses versitygw, because `--delete` is refused on MinIO, and gives both locations of that server one region.

@@ -7,3 +7,5 @@
 - **Cost:** One read of each such copy, which the quote omits and the cap covers. A rewrite with equal content is deleted too.
 - **Test:** `TestDeleteComparesTheContentOfACopyWithANewVersion`. The edit in
   `TestObjectsRemovedAtTheSourceAreNamedUntilTheyAreDeleted` wrote the same bytes again, and now changes them.
+- **Second reader:** Another model checked the change of `TestObjectsRemovedAtTheSourceAreNamedUntilTheyAreDeleted`. The old test was
+  wrong: its "edit" wrote the same bytes again. The new edit has other bytes of the same size, and the assertions are the same.

@@ -65,27 +65,32 @@ func (c *Config) applyDestinationRules(batches pipeline.Stream[[]manifest.Entry]
 	})
 	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
 		err := classified(ctx, func(batch classifiedBatch) error {
-			kept := batch.entries[:0]
-			for i := range batch.entries {
-				entry := &batch.entries[i]
-				isListed := entry.IsListed(len(c.Destinations))
-				if !isListed && c.isMatchedSentinel(entry.Key) {
-					*entry, isListed = manifest.BuildUnselectedSentinel(entry.Key, len(c.Destinations)), true
-				}
-				for j, filter := range c.filters {
-					filter.counter.AddVerdict(entry.Key, batch.verdicts[i*len(c.filters)+j], isListed)
-				}
-				if isListed {
-					kept = append(kept, *entry)
-				}
-			}
-			return emit(kept)
+			return emit(c.countDestinationVerdicts(batch))
 		})
 		if err != nil {
 			return err
 		}
 		return c.checkDestinationRules()
 	}
+}
+
+// countDestinationVerdicts returns the entries of batch that the listing keeps.
+func (c *Config) countDestinationVerdicts(batch classifiedBatch) []manifest.Entry {
+	kept := batch.entries[:0]
+	for i := range batch.entries {
+		entry := &batch.entries[i]
+		isListed := entry.IsListed(len(c.Destinations))
+		if !isListed && c.isMatchedSentinel(entry.Key) {
+			*entry, isListed = manifest.BuildUnselectedSentinel(entry.Key, len(c.Destinations)), true
+		}
+		for j, filter := range c.filters {
+			filter.counter.AddVerdict(entry.Key, batch.verdicts[i*len(c.filters)+j], isListed)
+		}
+		if isListed {
+			kept = append(kept, *entry)
+		}
+	}
+	return kept
 }
 
 func (c *Config) checkDestinationRules() error {

@@ -55,10 +55,7 @@ func (r *InventoryServer) ListRemoved(
 		if isListed || !isRequested || !r.policy.coversObject(&stored) || retired.ContainsKey(stored.Key) {
 			continue
 		}
-		entry := manifest.Absence{}.BuildEntry(strings.Clone(stored.Key))
-		if request.GetIncludesUnattributed() {
-			entry.Version = store.Version(strings.Clone(string(stored.SourceVersion)))
-		}
+		entry := buildRemovedEntry(&stored, request.GetIncludesUnattributed())
 		isDeleted := r.policy.DeletesRemoved && stored.IsWrittenByJob()
 		if isDeleted && isOwn && r.policy.MayBeOriginal(&stored) {
 			response.HasKeptOriginals = true
@@ -66,9 +63,6 @@ func (r *InventoryServer) ListRemoved(
 		}
 		if isOwn && (isDeleted || !r.policy.DeletesRemoved) {
 			entry.RemovedMask = 1
-		}
-		if stored.Flags&receipt.FlagDeleting != 0 {
-			entry.OmitMask, entry.DeferMask = 1, 1
 		}
 		if isOwn && (isDeleted || stored.State != receipt.StateRemovedAtSource) {
 			entry.RetireMask = 1
@@ -98,6 +92,17 @@ func countDeletions(ctx context.Context, retirements *receipt.Table) (*wire.List
 		}
 	}
 	return &wire.ListRemovedResponse{Deleted: deleted}, nil
+}
+
+func buildRemovedEntry(stored *receipt.Receipt, includesVersion bool) manifest.Entry {
+	entry := manifest.Absence{}.BuildEntry(strings.Clone(stored.Key))
+	if includesVersion {
+		entry.Version = store.Version(strings.Clone(string(stored.SourceVersion)))
+	}
+	if stored.Flags&receipt.FlagDeleting != 0 {
+		entry.OmitMask, entry.DeferMask = 1, 1
+	}
+	return entry
 }
 
 // A surplus is the keys of one range that have a receipt at one destination, and that the listing may lack.
