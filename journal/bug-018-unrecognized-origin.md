@@ -57,4 +57,5 @@ selected. A listing now skips nothing until it has passed that name in each dire
 
 Another model checked two changed tests. `TestCopyOfACopyIsRepairedAndDeletedOnlyWithRevert` keeps the old assertions for
 `--existing revert`, and adds those of the refusal. `TestStoreRequestsWaitForAGrant` still compares the exact spend, which has one
-more write for the listing of the nested roots.
+more write for the listing of the nested roots. Its setup now repeats the recall until the balance is zero, which the old one
+wrongly assumed, and it still expects no store call before the grant.
