@@ -12,3 +12,4 @@
 - **Cost.** One mark for each change of the cap.
 - **Tests.** `TestLoweredCapHoldsAfterACrashDuringAnOutageOfTheWorkStore`, `TestAcknowledgedCapSurvivesARollback`,
   `TestLowestAcceptedCapPaysForItsOwnMarkAndACancel`.
+- **Checked** by a second model. The replacement of `spend_above_lowered_cap.py` accepts `aborted` but keeps the check of the cap. Both variants show the bug on 36b45491, and pass now.

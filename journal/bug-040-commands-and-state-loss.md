@@ -17,3 +17,4 @@
   Such a job is lost if the state is lost before that mark. Waiting would instead fail every `cp` that starts during a 10 s outage of the work store.
 - **Tests.** `TestCancelFailsUntilTheWorkStoreRecordsIt`, `TestAcknowledgedStopSurvivesAStateLossDuringTheDrain`, `TestAcknowledgedSubmitSurvivesAStateLoss`,
   `TestCancelIsMarkedAfterAnOutageOfABilledWorkStore`, `TestRepeatedResumesAtAnExhaustedCapLeaveAMarkForTheCancel`, `TestUnrecordedCommandIsRepeatedWhileItsJobIsActive`.
+- **Checked** by a second model. The replacement of `cancel_lost_with_state.py` repeats only a cancel that failed, and keeps the final check. It shows the bug on 36b45491, and passes now.

@@ -7,3 +7,4 @@
 - **Considered.** The long wait for every outcome. It would add the stop time to each job's duration.
 - **Cost.** A pause takes as long as its stops. `cluster down` may drop chunks in flight, which are sent again.
 - **Tests.** `TestPauseWaitsForSlowStopsAndForfeitsNoLease`, `TestSuspensionStopsGatewaysWhoseDrainIsSlow`.
+- **Checked** by a second model. The suspension test never slowed its links, and passed without the fix. It now requires a drain that lasts, and fails without the fix.

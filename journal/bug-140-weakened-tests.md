@@ -12,3 +12,5 @@
 | The released fixtures' lost range | Restored: the test fails unless the Raft log holds such a segment |
 
 The two exemptions of the random weeks' model belong to bug 117.
+
+A third model checked the first three: they allow only the stated window and the two reads, and fail with slower growth of the headroom, a limit of one read less, or a read of another file.

@@ -18,3 +18,5 @@
 | 3000845 | `TestDerivedCapIsReportedOnceAMarkRecordsIt`, which existed | Fails |
 | 101729 | `TestCancelIsReportedAtAnExhaustedCap` | Passes. A cap must now cover the marks of a stop, and no attempt reached the old situation |
 | 9200113 | `TestSourceThatWakesAfterTheMarkersIsNoLongerAPeer` | Passes. That fix was in the simulator, and the woken source's tasks do not get as far as publishing |
+
+A second model reverted the first four fixes, and each test failed. All nine seeds still run, so no check was lost. The last two tests are not evidence for their fixes.

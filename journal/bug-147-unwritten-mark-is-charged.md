@@ -7,3 +7,4 @@
 - **Considered.** Withholding nothing if the work store has no mark. A wiped work store looks the same.
 - **Cost.** None. The restart still settles the failed requests, which were billed.
 - **Test.** `TestRestartDoesNotChargeAMarkThatWasNeverWritten`.
+- **Checked** by a second model. The replacement of `core-unwritten-mark-is-charged.py` takes the lowest accepted cap, and keeps both limits. It shows the bug on 36b45491, and passes now.

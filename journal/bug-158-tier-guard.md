@@ -6,3 +6,4 @@
 - **Fix.** The quote divides the transfer by the ledger's periods, counted from the time of the quote.
 - **Cost.** A slightly higher quote at a reset. A tier that is first reached within a minute of a reset is still quoted that much too early.
 - **Test.** `TestTransferWithinTheGuardTimeOfAResetHasNoDiscount`.
+- **Checked** by a second model. That test passed with the quote's old division restored. `TestQuoteRestartsTheTiersAtTheGuardTimeOfAReset` fails with it.

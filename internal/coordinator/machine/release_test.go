@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/test/simulation"
 )
@@ -24,10 +25,17 @@ func TestPauseWaitsForSlowStopsAndForfeitsNoLease(t *testing.T) {
 
 func TestSuspensionStopsGatewaysWhoseDrainIsSlow(t *testing.T) {
 	s := newScenario(t, mainJobBytes, 2)
+	s.Network.SourceQueueBytes = int64(2 * units.GB)
 	s.startJob(5 * time.Second)
-	s.scaleLinks(func(profile.LinkKey) float64 { return 0.001 })
+	for _, src := range s.Profile.Regions {
+		for _, dst := range s.Profile.Regions {
+			s.Network.LinkFactors[profile.LinkKey{Src: src.Name, Dst: dst.Name}] = 0.01
+		}
+	}
 	s.Machine.SetSuspended(true)
-	s.RunFor(12 * time.Second)
+	s.RunFor(6 * time.Second)
+	require.NotEmpty(t, s.Provider.Running, "the drain has ended before its timeout")
+	s.RunFor(6 * time.Second)
 	require.Empty(t, s.Provider.Running)
 	require.Zero(t, s.CountEvents("gateway_lost"))
 }

@@ -171,3 +171,18 @@ func TestTransferWithinTheGuardTimeOfAResetHasNoDiscount(t *testing.T) {
 	request.Now = reset
 	require.InEpsilon(t, int64(findMinCost(t, request)), int64(costInGuard), 0.001)
 }
+
+func TestQuoteRestartsTheTiersAtTheGuardTimeOfAReset(t *testing.T) {
+	mesh := newBootMesh(0, map[string]time.Duration{"src": 0, "dst": 0})
+	mesh.Region.MaxVMs = 1
+	mesh.EditLink = nil
+	mesh.Link = profile.Link{RatePerVM: 0.5, Price: 0.09, TierSchedule: "internet"}
+	mesh.Tariff.Schedules = map[string][]profile.Tier{"internet": {{Price: 0.09}, {From: 800 * units.MB, Price: 0.01}}}
+	request := newMeshRequest(mesh, 1250*units.MB) // The transfer takes 20 s.
+	reset := time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC)
+	request.Now = reset.Add(-time.Hour)
+	discountedCost := findMinCost(t, request)
+	// The transfer ends before the reset, but neither of its halves reaches the second tier.
+	request.Now = reset.Add(-profile.ResetGuardTime - 10*time.Second)
+	require.Greater(t, findMinCost(t, request), addFraction(discountedCost, 0.25))
+}
