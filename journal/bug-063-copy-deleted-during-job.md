@@ -5,9 +5,10 @@
 - **Cause.** The last check looked only at the receipts and at sample keys.
 - **Fix.** Before its marker, a destination merges its listing with the selected receipts in force (`gateway/destination/object_check.go`). A lookup confirms a missing
   key, and an object of another version is hashed. A loss starts the repair of an emptied destination. Among many foreign keys, lookups replace the listing.
-- **The expected set.** A destination has no manifest. A receipt of the job itself is required unless the job omits or defers keys there. Any other counts toward the
-  job's total, so a deferred key or another source's loss never pauses a job.
-- **Remains.** The loss of an unchanged copy is missed with a file list, or if other selected receipts, such as a second source's, make up the total.
+- **The expected set.** A destination has no manifest. A receipt of this pass is required. So is the existence of every other copy from the job's source, unless the job
+  omits or defers keys there. The rest counts toward the job's total, so a deferred key or another source's loss never pauses a job.
+- **Second report.** The first fix relied on that count alone for unchanged copies, and each receipt outside the total hid one loss (`TestReceiptOutsideTheTotalHidesNoLoss`).
+- **Remains.** An unchanged copy is not checked with a file list. Its edit, or its deletion where the job omits or defers keys, is missed if other receipts make up the total.
   The check that precedes the last sentinels still takes samples.
 - **Rejected.** One lookup for each object: $36 and hours for 90 million.
 - **Cost.** One listing of each destination, also in an unchanged rerun, which quotes include. On tmpfs, 200,000 files took 0.4-0.6 s on a loaded machine. By calculation,

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"iter"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,7 +30,7 @@ const (
 // or changed since the job verified or listed them.
 //
 // A receipt without its object need not be a loss: its key may be deferred, or belong to another source. It is one if
-// the job wrote the receipt and deferred nothing, or if fewer objects are intact than the job has counted.
+// isRequired says so, or if fewer objects are intact than the job has counted.
 type objectCheck struct {
 	*finisher
 	// nextObject is nil while no listing runs.
@@ -121,7 +122,7 @@ func (c *objectCheck) checkReceipt(ctx context.Context, stored receipt.Receipt, 
 	// One confirmed loss suffices to trust the listing, which spares an emptied destination a lookup of every key.
 	// A listing omits a directory that has entries.
 	isMissing := c.nextObject != nil && c.listed.Key != stored.Key && stored.Kind != store.KindDirectory
-	if !isMissing || c.lostKey.Load() == nil || c.isRequired(&stored) {
+	if !isMissing || c.lostKey.Load() == nil || c.isRequired(&stored, true) {
 		copied := stored // Only this copy escapes to the heap.
 		lookups.Go(func() error { return c.lookUpObject(ctx, &copied) })
 	}
@@ -149,8 +150,17 @@ func (c *objectCheck) advanceListing(key string) error {
 	return nil
 }
 
-func (c *objectCheck) isRequired(stored *receipt.Receipt) bool {
-	return stored.JobID == c.config.JobID && stored.Kind != store.KindDirectory && !c.task.GetHasOmissions()
+// isRequired reports whether the object of stored, which is missing or else changed, was intact in this pass.
+// Unless it defers keys, a pass replaces or retires each receipt of its source whose object its listing lacks.
+func (c *objectCheck) isRequired(stored *receipt.Receipt, isMissing bool) bool {
+	switch {
+	case stored.Kind == store.KindDirectory:
+		return false
+	case stored.JobID != c.config.JobID:
+		return isMissing && stored.SourceID == c.policy.SourceID && !c.task.GetHasOmissions()
+	}
+	isOfPass := c.pass.GetNumber() == 1 || time.Unix(stored.UnixSeconds, 0).After(time.Unix(0, c.pass.GetStartUnixNanos()))
+	return isOfPass || !c.task.GetHasOmissions()
 }
 
 // lookUpObject hashes an object of the job's source that has another version, which a snapshot or a fence also causes.
@@ -167,7 +177,7 @@ func (c *objectCheck) lookUpObject(ctx context.Context, stored *receipt.Receipt)
 		return err
 	case isIntact:
 		c.intactCount.Add(1)
-	case c.isRequired(stored):
+	case c.isRequired(stored, errors.Is(err, store.ErrNotFound)):
 		return describeLoss(stored.Key)
 	default:
 		c.lostKey.CompareAndSwap(nil, &stored.Key)

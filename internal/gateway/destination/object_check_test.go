@@ -79,3 +79,20 @@ func TestMarkerRequiresEveryObjectOfThePass(t *testing.T) {
 		})
 	}
 }
+
+func TestReceiptOutsideTheTotalHidesNoLoss(t *testing.T) {
+	for lostKey, hasOmissions := range map[string]bool{"c-unchanged": false, "d-sent": true} {
+		root := t.TempDir()
+		g := startGateway(t, root, "a-2", "gateway")
+		require.NoError(t, os.WriteFile(filepath.Join(root, "z-foreign"), nil, 0o644))
+		require.NoError(t, g.startListing())
+		g.recordFiles(root, "a-1", &wire.Pass{Number: 1}, "a-uncounted", "c-unchanged")
+		g.recordFiles(root, "a-2", firstPass, "b-sent", "d-sent")
+		require.NoError(t, os.Remove(filepath.Join(root, lostKey)))
+
+		err := g.FinishJob(t.Context(), firstPass, &wire.FinishTask{
+			Complete: true, ReceiptFileCount: 1, Total: &wire.Volume{Objects: 3}, HasOmissions: hasOmissions,
+		})
+		require.ErrorContains(t, err, lostKey)
+	}
+}
