@@ -32,6 +32,12 @@ func TestCancelFailsUntilTheWorkStoreRecordsIt(t *testing.T) {
 			_, err = f.CancelJob(t.Context(), request)
 			require.Equal(t, connect.CodeAborted, connect.CodeOf(err), "%v", err)
 			require.ErrorContains(t, err, "the work store has not recorded it")
+			var aborted *connect.Error
+			require.ErrorAs(t, err, &aborted)
+			require.Len(t, aborted.Details(), 1, "the CLI repeats only a call whose error holds the job")
+			detail, detailErr := aborted.Details()[0].Value()
+			require.NoError(t, detailErr)
+			require.IsType(t, job.Msg, detail)
 		}
 
 		synctest.Wait()
