@@ -8,6 +8,8 @@
 - **The expected set.** A destination has no manifest. A receipt of this pass is required. So is the existence of every other copy from the job's source, unless the job
   omits or defers keys there. The rest counts toward the job's total, so a deferred key or another source's loss never pauses a job.
 - **Second report.** The first fix relied on that count alone for unchanged copies, and each receipt outside the total hid one loss (`TestReceiptOutsideTheTotalHidesNoLoss`).
+- **Regression.** The comparison also ran after an early marker, and replaced an edit that the recipient had made since. It now runs only before a marker
+  (`TestEditAfterAnEarlyMarkerStartsNoRepair`).
 - **Remains.** An unchanged copy is not checked with a file list. Its edit, or its deletion where the job omits or defers keys, is missed if other receipts make up the total.
   The check that precedes the last sentinels still takes samples.
 - **Rejected.** One lookup for each object: $36 and hours for 90 million.

@@ -23,6 +23,7 @@ func (g *testGateway) deliverSegment(segmentIndex uint64, keys ...string) error 
 		require.NoError(g.t, err)
 		receipts = append(receipts, receipt.Receipt{Key: key, DestinationVersion: object.Version})
 	}
+	receipt.SetJobFields(receipts, g.config.JobID, g.config.Assignment.GetSpec())
 	return g.writeReceipts(g.t.Context(), g.target, firstPass, &wire.WriteReceiptsRequest{
 		SegmentIndex: segmentIndex, Receipts: receipt.Encode(receipts), OldestKey: []byte(keys[0]),
 	}, receipts)

@@ -101,6 +101,7 @@ func (f *finisher) readMarker(ctx context.Context) (*receipt.Marker, error) {
 }
 
 // checkCompletedCopy finds losses since marker, which is hours old if other destinations took longer.
+// It does not compare each object, because the marker has let the recipient start to edit them.
 func (f *finisher) checkCompletedCopy(ctx context.Context, marker *receipt.Marker) error {
 	if key := string(f.task.GetSampleKey()); key != "" && marker.Objects > 0 {
 		if err := f.requireObjects(ctx, f.target, key); err != nil {
@@ -117,7 +118,7 @@ func (f *finisher) checkCompletedCopy(ctx context.Context, marker *receipt.Marke
 			return fmt.Errorf("%w: %s has %d receipt files, expected %d", receipt.ErrLost, directory, count, expected)
 		}
 	}
-	return f.checkObjects(ctx)
+	return nil
 }
 
 // claimDestination claims a destination that was empty and got no write, or whose owner record was deleted.

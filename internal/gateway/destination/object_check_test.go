@@ -96,3 +96,15 @@ func TestReceiptOutsideTheTotalHidesNoLoss(t *testing.T) {
 		require.ErrorContains(t, err, lostKey)
 	}
 }
+
+func TestEditAfterAnEarlyMarkerStartsNoRepair(t *testing.T) {
+	root := t.TempDir()
+	g := startGateway(t, root, "a-1", "gateway")
+	require.NoError(t, g.deliverSegment(0, "key"))
+	task := &wire.FinishTask{Complete: true, KeepsClaim: true, ReceiptFileCount: 1, Total: &wire.Volume{Objects: 1}}
+	require.NoError(t, g.FinishJob(t.Context(), firstPass, task))
+	require.NoError(t, os.WriteFile(filepath.Join(root, "key"), []byte("edited"), 0o644))
+
+	task.KeepsClaim = false
+	require.NoError(t, g.FinishJob(t.Context(), firstPass, task))
+}
