@@ -183,8 +183,9 @@ func (o *storeOpener) applyInternetAccess(options store.Options, access *hopcopy
 		usage.RetrievalFee += units.Money(access.ComputeSurcharge(usage.Reads, usage.Writes, int64(usage.BytesRead)))
 		return admit(ctx, usage)
 	}
-	options.PayForListing = func(ctx context.Context, size units.Bytes) error {
-		return o.meter.SpendOnRequests(ctx, 0, units.Money(access.ComputeSurcharge(0, 0, int64(size))))
+	options.PayForListing = func(ctx context.Context, maxSize units.Bytes) (func(units.Bytes), error) {
+		settle, err := o.meter.HoldForRequest(ctx, units.Money(access.ComputeSurcharge(0, 0, int64(maxSize))))
+		return func(size units.Bytes) { settle(units.Money(access.ComputeSurcharge(0, 0, int64(size)))) }, err
 	}
 	return options
 }

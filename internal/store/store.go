@@ -218,8 +218,9 @@ type Options struct {
 	OutageTimeout time.Duration
 	// Admit may be nil.
 	Admit AdmitFunc
-	// PayForListing, if set, receives the estimated size of each page that a bucket has listed. It may block.
-	PayForListing func(ctx context.Context, size units.Bytes) error
+	// PayForListing, if set, reserves maxSize before a bucket requests a page, and may block. The bucket then calls
+	// settle once, with the estimated size of what it has received.
+	PayForListing func(ctx context.Context, maxSize units.Bytes) (settle func(size units.Bytes), _ error)
 	// RequiresParent makes a directory whose parent is missing, as on a host without the mount, ErrUnavailable.
 	RequiresParent bool
 	// Warn, if set, receives what the user should know about a store that works. It may be called concurrently.

@@ -53,7 +53,7 @@ type Snapshot struct {
 	Grant Grant
 	// Spent never decreases. It includes control traffic and store requests.
 	Spent units.Money
-	// Held is reserved for segments that the kernel may send without another call.
+	// Held is reserved for segments that the kernel may send without another call, and by HoldForRequest.
 	Held units.Money
 	// Blocked is the money that blocked calls are waiting for.
 	Blocked units.Money
@@ -154,6 +154,30 @@ func (m *Meter) SpendOnRequests(ctx context.Context, count int64, amount units.M
 		m.checkLowBalance()
 		return true, nil
 	})
+}
+
+// HoldForRequest reserves maxAmount for a store request whose cost only its response reveals. It blocks until the
+// grant covers maxAmount. settle must be called once, and replaces the hold with a debit.
+func (m *Meter) HoldForRequest(ctx context.Context, maxAmount units.Money) (settle func(amount units.Money), _ error) {
+	err := m.awaitDebit(ctx, maxAmount, func() (bool, error) {
+		if err := m.checkLease(time.Now()); err != nil || maxAmount > max(m.computeBalance(), 0) {
+			return false, err
+		}
+		m.held += maxAmount
+		m.checkLowBalance()
+		return true, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return func(amount units.Money) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.held -= maxAmount
+		m.spent += amount
+		m.requestSpent += amount
+		m.retryWaiters()
+	}, nil
 }
 
 // LowBalance is signalled when half of the balance of the last grant is used, and when a call blocks.

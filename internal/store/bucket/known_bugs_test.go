@@ -3,8 +3,6 @@ package bucket_test
 // Each test passes only while its bug exists. The README lists them as known issues.
 
 import (
-	"context"
-	"errors"
 	"net/http"
 	"regexp"
 	"strings"
@@ -14,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
 	"github.com/hopcopy/hopcopy/test/bucketserver"
@@ -78,20 +75,6 @@ func TestKnownBug122StalledGatewayRewritesAnObjectThatIsOlderThanItsWriter(t *te
 		e.Header.Set("Last-Modified", "Sat, 01 Jan 2000 00:00:00 GMT")
 	})
 	require.NotEqual(t, first, storetest.PutObjects(t, storetest.OpenWriter(t, b.store, "second"), object)[0].Version)
-}
-
-func TestKnownBug124PageIsDownloadedBeforeItIsPaidFor(t *testing.T) {
-	errNoGrant := errors.New("the grant is exhausted")
-	b := openProxiedBucket(t, "s3", store.Options{
-		PayForListing: func(context.Context, units.Bytes) error { return errNoGrant },
-	})
-	var listingCount atomic.Int64
-	b.SetHandler(func(e *bucketserver.Exchange) {
-		listingCount.Add(1)
-		e.ForwardRequest()
-	})
-	require.ErrorIs(t, getListingError(t, b.store), errNoGrant)
-	require.NotZero(t, listingCount.Load())
 }
 
 func TestKnownBug184EmptyAzureBlobReturnsAfterItsConsumption(t *testing.T) {

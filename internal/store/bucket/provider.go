@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -21,6 +22,8 @@ type Provider struct {
 	// DefaultEndpoint is the endpoint without any configuration.
 	DefaultEndpoint string
 	Conventions     Conventions
+	// MaxPageBytes bounds a page of a listing. Zero means bucketusage.MaxPageBytes.
+	MaxPageBytes units.Bytes
 	// Classes holds the storage classes in which objects may be written.
 	Classes map[string]store.StorageClass
 	// Permissions names what each operation needs.

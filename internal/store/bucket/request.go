@@ -47,7 +47,8 @@ type Requester struct {
 	ClassifyError func(error) error
 
 	admit                     store.AdmitFunc
-	payForListing             func(context.Context, units.Bytes) error
+	payForListing             func(context.Context, units.Bytes) (func(units.Bytes), error)
+	maxPageBytes              units.Bytes
 	throttle                  *throttle
 	retryTimeout              time.Duration
 	readHealth, writeHealth   health

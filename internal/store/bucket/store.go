@@ -14,6 +14,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 )
 
 // ErrWrongRegion means that a bucket is not in its declared region.
@@ -66,6 +67,7 @@ func Open(ctx context.Context, path string, provider Provider, options store.Opt
 	}
 	requester := newRequester(options)
 	requester.payForListing = options.PayForListing
+	requester.maxPageBytes = cmp.Or(provider.MaxPageBytes, bucketusage.MaxPageBytes)
 	requester.credentials.load = provider.NewIssuer(load, options.Binding)
 	initial, err := requester.credentials.getCredential(ctx)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 )
 
 var errInvalidResponse = errors.New("invalid response")
@@ -126,23 +127,24 @@ type ListResponse struct {
 func (r *Requester) SendListing(
 	ctx context.Context, request ListRequest, send func(context.Context) (ListResponse, error),
 ) (Page, error) {
-	page, err := SendRequest(ctx, r, DescribeWrite(request.Prefix), func(ctx context.Context) (Page, error) {
+	var receivedBytes units.Bytes
+	if r.payForListing != nil {
+		settle, err := r.payForListing(ctx, r.maxPageBytes)
+		if err != nil {
+			return Page{}, err
+		}
+		defer func() { settle(receivedBytes) }()
+	}
+	return SendRequest(ctx, r, DescribeWrite(request.Prefix), func(ctx context.Context) (Page, error) {
 		response, err := send(ctx)
 		if err != nil {
 			return Page{}, err
 		}
+		for i := range response.Objects {
+			receivedBytes += units.Bytes(bucketusage.ListEntryBytes + len(response.Objects[i].Name))
+		}
 		return r.validator.buildPage(request, response)
 	})
-	if err != nil || r.payForListing == nil {
-		return page, err
-	}
-	// entryBytes is an upper estimate of an entry without its name.
-	const entryBytes = 700
-	var size units.Bytes
-	for i := range page.Objects {
-		size += units.Bytes(entryBytes + len(page.Objects[i].Key))
-	}
-	return page, r.payForListing(ctx, size)
 }
 
 func (v *validator) buildPage(request ListRequest, response ListResponse) (page Page, err error) {

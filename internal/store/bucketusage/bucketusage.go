@@ -2,7 +2,10 @@
 // Quotes use these bounds.
 package bucketusage
 
-import "github.com/hopcopy/hopcopy/internal/store"
+import (
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
 
 const (
 	// WritesPerWastedWrite is the long-run number of objects per write that fails because its key exists.
@@ -11,6 +14,16 @@ const (
 	maxCreatorCount = 8
 	// partsPerCompletionWrite covers one compose request per 31 parts, and the pages of three listings.
 	partsPerCompletionWrite = 25
+)
+
+const (
+	// ListEntryBytes is an upper estimate of an entry of a listing without its name.
+	ListEntryBytes = 700
+	// MaxPageBytes bounds a page of 1,000 names of 1,024 bytes, and MaxAzurePageBytes one of 5,000.
+	MaxPageBytes      units.Bytes = 1000 * (ListEntryBytes + 1024)
+	MaxAzurePageBytes             = 5 * MaxPageBytes
+	// MaxAttributeBytes covers the 8 KiB of user metadata that a provider allows, and the content headers.
+	MaxAttributeBytes = 10 * units.KiB
 )
 
 // AccessCheckSampleCount is the number of objects that the access check of a source tries to read.

@@ -9,6 +9,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/replan"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/segments"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
+	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -102,12 +104,30 @@ func (r Restart) EstimateFinishCost() (cost units.Money) {
 			finishReadCount+checkedCount/objectsPerReceiptFile, finishWriteCount+checkedCount/objectsPerListRequest, 0)
 		cost += region.VMPrice.ComputeCost(time.Duration(checkedCount) * checkTimePerObject)
 	}
+	// A gateway reserves the price of a full page before each listing request to a bucket outside its region.
+	for _, location := range spec.ListLocations() {
+		cost += units.Money(location.GetInternetAccess().ComputeSurcharge(0, 0, int64(bucketusage.MaxAzurePageBytes)))
+	}
 	return cost
+}
+
+// ComputeMaxAttributeCost bounds the transfer of the attributes of a source bucket's remaining objects.
+// No demand includes them, because a listing does not reveal them.
+func (r Restart) ComputeMaxAttributeCost() units.Money {
+	if storeurl.GetFeatures(r.Record.Job.Spec.GetSource().GetUrl()).MaxPartCount == 0 {
+		return 0
+	}
+	var objectCount int64
+	for _, demand := range r.Backlog.ListAllDemands() {
+		objectCount += demand.GetPayload().GetObjects()
+	}
+	return r.getPrice().ComputeCost(units.Bytes(objectCount) * bucketusage.MaxAttributeBytes)
 }
 
 // ComputeRequiredBudget returns an amount that finishes a paused job, including another attempt at failedBytes.
 func (r Restart) ComputeRequiredBudget(failedBytes units.Bytes) units.Money {
-	return r.addReserve(r.ComputeMaxWorkCost()+r.getPrice().ComputeCost(failedBytes)) + r.EstimateListingCost()
+	workCost := r.ComputeMaxWorkCost() + r.ComputeMaxAttributeCost() + r.getPrice().ComputeCost(failedBytes)
+	return r.addReserve(workCost) + r.EstimateListingCost()
 }
 
 // ComputePartialRequiredCap is for a job whose cap did not cover its first listing. The size of the source is not

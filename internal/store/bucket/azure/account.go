@@ -19,6 +19,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
+	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 )
 
 // Provider takes CONTAINER or CONTAINER@ACCOUNT as the bucket name. The environment names the default account, and may
@@ -29,6 +30,7 @@ var Provider = bucket.Provider{
 	HasAccountScopedNames: true,
 	DescribeLeastGrant:    describeLeastGrant,
 	Conventions:           bucket.Conventions{HasHeaderMetadata: true, HasBareMarkers: true, RejectsEmptyParts: true},
+	MaxPageBytes:          bucketusage.MaxAzurePageBytes,
 	Classes: map[string]store.StorageClass{
 		"Hot": store.ClassStandard, "Cool": store.ClassInfrequent, "Cold": store.ClassCold,
 	},
