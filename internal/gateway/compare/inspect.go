@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -187,6 +188,10 @@ func (r *InventoryServer) recognizeCopy(ctx context.Context, inspected *inspecti
 func (r *InventoryServer) hashAttributes(ctx context.Context, inspected *inspection, stored *receipt.Receipt) error {
 	_, hasProvider := r.destination.(store.ProviderChecker)
 	if !hasProvider || inspected.entry.Mode != 0 || inspected.result.HasSourceVersion || inspected.isMissing {
+		return nil
+	}
+	// Some servers do not keep the attributes of a directory marker, so a difference is no sign of another writer.
+	if stored.Key == "" && strings.HasSuffix(inspected.entry.Key, "/") {
 		return nil
 	}
 	attributes, err := r.destination.ReadRange(ctx, inspected.published, 0, nil)
