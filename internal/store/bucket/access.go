@@ -50,6 +50,13 @@ type NamespaceReporter interface {
 	HasHierarchicalNamespace(ctx context.Context) (bool, error)
 }
 
+// ChecksumProber is implemented by a Client whose server may ignore the checksums of a write.
+type ChecksumProber interface {
+	// AcceptsWrongChecksum reports whether the server stores target although its checksums are wrong.
+	// It follows a successful write.
+	AcceptsWrongChecksum(ctx context.Context, target Target) bool
+}
+
 // An accessChecker tests the credentials before a job starts.
 type accessChecker struct {
 	root        *root
@@ -116,7 +123,7 @@ func (c *accessChecker) CheckWriteAccess(ctx context.Context, deletesObjects boo
 	written, statErr := c.root.client.StatObject(ctx, target.Name)
 	_, readErr := c.metadata.ReadMetadata(ctx, name)
 	err := cmp.Or(c.permissions.describeDenial(OperationRead, cmp.Or(readErr, statErr)), c.checkUploadAccess(ctx, target))
-	conditionErr := c.checkConditions(ctx, target, deletesObjects)
+	conditionErr := cmp.Or(c.checkChecksums(ctx, target), c.checkConditions(ctx, target, deletesObjects))
 	deletionErr := c.metadata.deleteFile(context.WithoutCancel(ctx), name)
 	if store.IsObjectError(deletionErr) {
 		return store.RequestFees{}, fmt.Errorf("a job must replace and delete its files below %s/, "+
@@ -133,6 +140,14 @@ func (c *accessChecker) CheckWriteAccess(ctx context.Context, deletesObjects boo
 		err = conditionErr
 	}
 	return c.addKeyFee(written.Class.GetRequestFees()), err
+}
+
+// checkChecksums refuses a server that would show a damaged write until its retry.
+func (c *accessChecker) checkChecksums(ctx context.Context, target Target) error {
+	if prober, isProber := c.root.client.(ChecksumProber); isProber && prober.AcceptsWrongChecksum(ctx, target) {
+		return errors.New("the server ignores both x-amz-checksum-crc32c and Content-MD5, so it could show a damaged object")
+	}
+	return nil
 }
 
 // checkConditions refuses an S3-compatible server that applies a request to the existing target although its

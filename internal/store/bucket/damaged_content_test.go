@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
 	"github.com/hopcopy/hopcopy/test/bucketserver"
 )
@@ -106,5 +107,24 @@ func TestFenceDoesNotRewriteDamagedBytesUnderANewChecksum(t *testing.T) {
 		require.NoError(t, b.store.FenceWriter(t.Context(), storetest.JobID, "gateway"))
 		b.SetHandler((*bucketserver.Exchange).ForwardRequest)
 		require.Equal(t, isDamaged, storetest.RequireObject(t, b.store, object).Version == version)
+	}
+}
+
+func TestServerThatIgnoresAllChecksumsIsRefused(t *testing.T) {
+	for _, ignoresMD5 := range []bool{false, true} {
+		b := openProxiedBucket(t, "s3", store.Options{})
+		b.SetHandler(func(e *bucketserver.Exchange) {
+			e.Request.Header.Del("X-Amz-Checksum-Crc32c")
+			if ignoresMD5 {
+				e.Request.Header.Del("Content-MD5")
+			}
+			e.ForwardRequest()
+			e.Header.Del("X-Amz-Checksum-Crc32c")
+		})
+		if _, err := b.store.(*bucket.Store).CheckWriteAccess(t.Context(), false); ignoresMD5 {
+			require.ErrorContains(t, err, "Content-MD5")
+		} else {
+			require.NoError(t, err)
+		}
 	}
 }

@@ -3,10 +3,8 @@ package bucket_test
 // Each test passes only while its bug exists. The README lists them as known issues.
 
 import (
-	"net/http"
 	"regexp"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -37,19 +35,22 @@ func TestKnownBug118LateWriteCreatesAKeyAfterItsJobHasEnded(t *testing.T) {
 	storetest.RequireObject(t, b.store, object)
 }
 
-func TestKnownBug119ServerThatIgnoresAllChecksumsShowsADamagedWrite(t *testing.T) {
-	b := openProxiedBucket(t, "s3", store.Options{})
+func TestKnownBug119AzureBlockThatIsReplacedUnderItsIDIsPublished(t *testing.T) {
+	b := openProxiedBucket(t, "az", store.Options{DeliversOnce: true}) // The object is an upload of one block.
 	writer := storetest.OpenWriter(t, b.store, "gateway")
-	var damagedStatus atomic.Int64
-	b.interceptOnce(isKeyUpload, func(e *bucketserver.Exchange) {
-		e.Request.Header.Del("X-Amz-Checksum-Crc32c")
-		e.Request.Header.Del("Content-MD5")
-		e.RequestBody[0] ^= 1
+	isBlock := func(e *bucketserver.Exchange) bool { return e.Request.URL.Query().Get("comp") == "block" }
+	b.interceptOnce(isBlock, func(e *bucketserver.Exchange) {
 		e.ForwardRequest()
-		damagedStatus.Store(int64(e.Status))
+		replacement := *e
+		replacement.Request.Header.Del("Content-MD5")
+		replacement.RequestBody[0] ^= 1
+		replacement.ForwardRequest()
 	})
-	storetest.PutObjects(t, writer, storetest.GenerateObject("key", 10))
-	require.EqualValues(t, http.StatusOK, damagedStatus.Load())
+	object := storetest.GenerateObject("key", 10)
+	storetest.PutObjects(t, writer, object)
+	digest, err := store.HashObject(t.Context(), b.store, storetest.CollectItems(t, b.store.List(t.Context(), ""))[0])
+	require.NoError(t, err)
+	require.NotEqual(t, object.Checksum, digest)
 }
 
 func TestKnownBug120PageThatLostItsTokenEndsTheListing(t *testing.T) {

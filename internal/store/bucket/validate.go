@@ -118,6 +118,8 @@ type ListResponse struct {
 	// IsListing means that the body has the fields that even an empty listing has.
 	IsListing   bool
 	IsTruncated *bool
+	// IsFull means that the page has the most entries that the server returns, and that only NextToken can show more.
+	IsFull      bool
 	ObjectCount *int32
 	// Token is the server's copy of ListRequest.Token.
 	Token *string
@@ -125,6 +127,21 @@ type ListResponse struct {
 
 // SendListing sends the request of Client.ListPage. It does not check the order of the names.
 func (r *Requester) SendListing(
+	ctx context.Context, request ListRequest, send func(context.Context) (ListResponse, error),
+) (Page, error) {
+	var isFull bool
+	page, err := r.requestPage(ctx, request, func(ctx context.Context) (ListResponse, error) {
+		response, err := send(ctx)
+		isFull = response.IsFull
+		return response, err
+	})
+	if err == nil && isFull && page.NextToken == "" {
+		return r.requestPage(ctx, request, send) // A last page is rarely full, so its token may have been lost.
+	}
+	return page, err
+}
+
+func (r *Requester) requestPage(
 	ctx context.Context, request ListRequest, send func(context.Context) (ListResponse, error),
 ) (Page, error) {
 	var receivedBytes units.Bytes

@@ -30,7 +30,7 @@ const (
 const AccessCheckSampleCount = 3
 
 // SubmitUsage covers a client's region lookup and access check of one location.
-var SubmitUsage = store.Usage{Writes: 7, Reads: 4 + AccessCheckSampleCount}
+var SubmitUsage = store.Usage{Writes: 8, Reads: 4 + AccessCheckSampleCount}
 
 // EstimatePutUsage covers objectCount whole objects in batchCount calls of PutObjects.
 // The reads of objects, and the write and deletion of a replacement record per batch, are needed only where objects are

@@ -14,6 +14,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
 )
 
+// listPageSize is the default and the maximum of the service.
+const listPageSize = 5000
+
 // startFromPolicy adds the startFrom parameter, which the SDK's flat pager drops. It is also the value's context key.
 type startFromPolicy struct{}
 
@@ -90,6 +93,7 @@ func (c *client) fetchPage(ctx context.Context, request bucket.ListRequest, maxR
 			described.IsDirectory = isDirectoryMarker(item.Metadata)
 			response.Objects = append(response.Objects, described)
 		}
+		response.IsFull = len(response.Objects) >= listPageSize
 		return response, err
 	})
 }

@@ -135,6 +135,7 @@ func (c *client) fetchPage(ctx context.Context, request bucket.ListRequest,
 		}
 		objects = listed.Items
 		response := bucket.ListResponse{NextToken: listed.NextPageToken, IsListing: listed.Kind == "storage#objects"}
+		response.IsFull = len(objects) >= listPageSize
 		for _, object := range objects {
 			response.Objects = append(response.Objects, describeObject(object))
 		}

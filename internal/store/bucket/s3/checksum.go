@@ -1,9 +1,11 @@
 package s3
 
 import (
+	"context"
 	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"hash"
 	"io"
@@ -97,4 +99,21 @@ func computeMD5(content bucket.CheckedContent) ([]byte, error) {
 	state := md5.New()
 	_, err := io.Copy(state, content.NewReader())
 	return state.Sum(nil), err
+}
+
+// AcceptsWrongChecksum implements bucket.ChecksumProber. A server that returns the CRC32C of a write needs no probe.
+func (c *client) AcceptsWrongChecksum(ctx context.Context, target bucket.Target) (isAccepted bool) {
+	if !c.ignoresCRC.Load() {
+		return false
+	}
+	other := bucket.HashContent(c, []byte("other"))
+	otherMD5, err := computeMD5(other)
+	return err == nil && c.requester.RunRequest(ctx, bucket.DescribeWrite(target.Name), func(ctx context.Context) error {
+		_, err := c.api.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: c.bucketName, Key: &target.Name, Body: strings.NewReader("probe"),
+			ChecksumCRC32C: new(other.FormatChecksum()), ContentMD5: new(base64.StdEncoding.EncodeToString(otherMD5)),
+		}, skipPayloadHash, c.applySettings(target))
+		isAccepted = err == nil
+		return nil // The expected rejection must not be retried.
+	}) == nil && isAccepted
 }
