@@ -6,3 +6,5 @@
 - **Fix.** Before it deletes the copies of a key, the source gateway looks the key up in its bucket, and the job lists again if it exists. Still open: a new or changed key that a listing omits is not copied until a later job lists it, because no request names an unknown key.
 - **Cost.** One read at the source for each deleted key, and a listing under an S3 grant for a prefix. The quote counts both.
 - **Tests.** `TestKeyThatOneListingOmitsIsNotDeleted`.
+- **Lost tokens.** A full Cloud Storage or Azure page without a token is requested again (`TestFullPageThatLostItsTokenIsRequestedAgain`), at one more request if a range ends exactly with a page.
+- **Given up.** A server that consistently omits a key answers every request that does not name it as a bucket without the key does, so no client can tell. `TestKnownBug120PageThatLostItsTokenEndsTheListing` shows a short page that loses its token every time; a further listing after the last key of each range could detect that case, and was not built.

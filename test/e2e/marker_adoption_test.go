@@ -8,7 +8,6 @@ import (
 
 // versitygw does not keep the content type of a directory marker.
 func TestDirectoryMarkerWithoutAReceiptIsNotOtherContent(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	source, destination := f.startProxiedBucket("gs"), f.startProxiedBucket("s3")
 	source.putObjects(map[string][]byte{"lane/": nil, "lane/key": []byte("ACGT")})

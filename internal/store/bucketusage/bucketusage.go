@@ -19,9 +19,10 @@ const (
 const (
 	// ListEntryBytes is an upper estimate of an entry of a listing without its name.
 	ListEntryBytes = 700
-	// MaxPageBytes bounds a page of 1,000 names of 1,024 bytes, and MaxAzurePageBytes one of 5,000.
-	MaxPageBytes      units.Bytes = 1000 * (ListEntryBytes + 1024)
-	MaxAzurePageBytes             = 5 * MaxPageBytes
+	// MaxPageBytes bounds a page of 1,000 names of 1,024 bytes.
+	MaxPageBytes units.Bytes = 1000 * (ListEntryBytes + 1024)
+	// MaxAzurePageBytes bounds a page of 5,000 such names.
+	MaxAzurePageBytes = 5 * MaxPageBytes
 	// MaxAttributeBytes covers the 8 KiB of user metadata that a provider allows, and the content headers.
 	MaxAttributeBytes = 10 * units.KiB
 )

@@ -27,6 +27,7 @@ func countListedSegment(pass *wire.PassProgress, listed *wire.Segment) {
 	pass.Listed.Add(listed.Listed)
 	countDemands(pass, listed, 1)
 	pass.FailedObjects += listed.Failed.GetObjects()
+	pass.HasListingFailures = pass.HasListingFailures || listed.Failed.GetObjects() > 0
 	for index, totals := range pass.Destinations {
 		unchanged := GetElement(listed.Unchanged, index)
 		key := GetElement(listed.SampleKeys, index)

@@ -35,3 +35,12 @@ func TestSimultaneousFailuresDelayTheRetryOnce(t *testing.T) {
 	retry.recordFailure(outage, retry.nextAttempt)
 	assert.Equal(t, now.Add(3*initialRetryDelay), retry.nextAttempt)
 }
+
+func TestPassRemembersThatAPathFailedInItsListing(t *testing.T) {
+	pass := &wire.PassProgress{Listed: &wire.Volume{}}
+	countListedSegment(pass, &wire.Segment{Listed: &wire.Volume{Objects: 1}})
+	assert.False(t, pass.HasListingFailures)
+	countListedSegment(pass, &wire.Segment{Listed: &wire.Volume{Objects: 1}, Failed: &wire.Volume{Objects: 1}})
+	countListedSegment(pass, &wire.Segment{Listed: &wire.Volume{Objects: 1}})
+	assert.True(t, pass.HasListingFailures)
+}

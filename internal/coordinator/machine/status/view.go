@@ -61,7 +61,7 @@ func (j *Job) BuildView() *hopcopyv1.Job {
 	view.Destinations = j.listDestinationProgress(pass)
 	if view.State == statePaused {
 		view.RequiredCostNanodollars = view.SpentNanodollars + j.Record.RequiredBudget
-		view.IsRequiredCostPartial = !j.Record.IsAdmitted && !j.Record.IsListingSealed
+		view.IsRequiredCostPartial = !j.Record.IsAdmitted && !j.Record.IsListingSealed || pass.HasListingFailures
 	}
 	view.RequiredCostNanodollars = int64(j.Rental.Coordinator.AddNextCost(units.Money(view.RequiredCostNanodollars)))
 	view.ElapsedSeconds = j.ActivityEnd.Sub(view.SubmitTime.AsTime()).Seconds()
