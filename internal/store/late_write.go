@@ -1,9 +1,12 @@
 package store
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // In a bucket, a delayed request can create a metadata file again after its job has deleted it.
-// These interfaces let a later job recognize and replace such a file.
+// FinishChecker and MetadataReplacer let a later job recognize and replace such a file.
 
 // FinishChecker is implemented by a Store whose writers are MetadataReplacers.
 type FinishChecker interface {
@@ -16,4 +19,10 @@ type MetadataReplacer interface {
 	// ReplaceMetadata atomically replaces the file if isExpected accepts its content, and otherwise returns ErrChanged.
 	// It never creates the file.
 	ReplaceMetadata(ctx context.Context, name string, isExpected func(current []byte) bool, content []byte) error
+}
+
+// ClaimTimeSetter is implemented by a Writer that recognizes another gateway's write of an object by its time.
+type ClaimTimeSetter interface {
+	// SetClaimTime states a time that precedes all writes of the job. It must precede the writer's first write.
+	SetClaimTime(claimTime time.Time)
 }

@@ -77,6 +77,7 @@ func (c *claimant) openWriter(
 		if c.isOwn(owner) {
 			claimed := getScope(owner)
 			writer, err := target.OpenWriter(ctx, claimed.formatDataID(), c.config.GatewayID)
+			shareClaimTime(writer, owner.ClaimTime)
 			if err == nil && owner.ClusterID == "" {
 				if err = c.completeOldRecord(ctx, writer, *owner); err != nil {
 					err = errors.Join(err, writer.Close())
@@ -111,6 +112,13 @@ func (c *claimant) openWriter(
 		if err = errors.Join(err, writer.Close()); !errors.Is(err, store.ErrExists) && !errors.Is(err, store.ErrChanged) {
 			return nil, next, err
 		}
+	}
+}
+
+// shareClaimTime lets writer, which may be nil, keep the equal objects that the job published before it was opened.
+func shareClaimTime(writer store.Writer, claimTime time.Time) {
+	if setter, isSetter := writer.(store.ClaimTimeSetter); isSetter {
+		setter.SetClaimTime(claimTime)
 	}
 }
 

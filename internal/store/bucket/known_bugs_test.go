@@ -67,7 +67,7 @@ func TestKnownBug120PageThatLostItsTokenEndsTheListing(t *testing.T) {
 	require.Equal(t, []string{"first"}, storetest.ListKeys(t, b.store, ""))
 }
 
-func TestKnownBug122StalledGatewayRewritesAnObjectThatIsOlderThanItsWriter(t *testing.T) {
+func TestKnownBug122ObjectIsRewrittenIfTheProviderClockLags(t *testing.T) {
 	b := openProxiedBucket(t, "az", store.Options{})
 	object := storetest.GenerateObject("key", 10)
 	first := storetest.PutObjects(t, storetest.OpenWriter(t, b.store, "first"), object)[0].Version

@@ -3,6 +3,7 @@ package bucket_test
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -90,4 +91,36 @@ func TestOnlyOneWriterReplacesAMetadataFile(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "winner", string(content))
 	}
+}
+
+func TestEndOfTheJobRevokesTheUploadOfAWholeObject(t *testing.T) {
+	b := openProxiedBucket(t, "s3", store.Options{DeliversOnce: true})
+	writer := storetest.OpenWriter(t, b.store, "gateway")
+	finishErr := make(chan error, 1)
+	b.interceptOnce(func(e *bucketserver.Exchange) bool {
+		return e.Request.Method == http.MethodPost && e.Request.URL.Query().Has("uploadId")
+	}, func(e *bucketserver.Exchange) {
+		err := b.store.FinishJob(t.Context(), storetest.JobID)
+		e.Request = e.Request.WithContext(t.Context()) // The request outlives the client's stall timeout.
+		e.ForwardRequest()
+		finishErr <- err
+	})
+	_, err := writer.PutObjects(t.Context(), []store.WholeObject{storetest.GenerateObject("key", 10)})
+	require.NoError(t, <-finishErr)
+	require.ErrorIs(t, err, store.ErrFenced)
+	require.Empty(t, storetest.ListKeys(t, b.store, ""))
+}
+
+func TestLaterWriterKeepsAnEqualObjectOfItsJob(t *testing.T) {
+	b := openProxiedBucket(t, "az", store.Options{})
+	object := storetest.GenerateObject("key", 10)
+	object.Source.Mode = 0o644
+	first := storetest.PutObjects(t, storetest.OpenWriter(t, b.store, "first"), object)[0].Version
+	b.SetHandler(func(e *bucketserver.Exchange) {
+		e.ForwardRequest()
+		e.Header.Set("Last-Modified", time.Now().Add(-time.Hour).UTC().Format(http.TimeFormat))
+	})
+	second := storetest.OpenWriter(t, b.store, "second")
+	second.(store.ClaimTimeSetter).SetClaimTime(time.Now().Add(-2 * time.Hour))
+	require.Equal(t, first, storetest.PutObjects(t, second, object)[0].Version)
 }

@@ -73,7 +73,7 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 	var result store.PutResult
 	isConsumed := true
 	keepDuplicate := func(ctx context.Context, existing store.Object) {
-		if !w.mayBeDuplicate(existing, upload.Source) {
+		if !w.mayBeDuplicate(existing, upload.Source, upload.Attributes) {
 			return
 		}
 		// Another completion either made a precondition fail, or has deleted the record. The caller inspects the object.

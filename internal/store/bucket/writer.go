@@ -42,8 +42,9 @@ type writer struct {
 	faults      keyFaultDetector
 
 	jobID, gatewayID string
-	openTime         time.Time
-	deliversOnce     bool
+	// claimTime is zero if it is unknown.
+	openTime, claimTime time.Time
+	deliversOnce        bool
 	// writeSlots delays the choice of a precondition until the request can be sent.
 	writeSlots *semaphore.Weighted
 	// statFirstRemaining is positive while keys are expected to exist, so that a read saves a failed write.
@@ -112,7 +113,8 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 		publications[index].digest = object.Checksum
 		publications[index].keepsExisting = object.KeepsExisting
 		publications[index].keepDuplicate = func(ctx context.Context, existing store.Object) {
-			if w.mayBeDuplicate(existing, object.Source) && w.isEqualCopy(ctx, existing, object.Checksum, object.Attributes) {
+			if w.mayBeDuplicate(existing, object.Source, object.Attributes) &&
+				w.isEqualCopy(ctx, existing, object.Checksum, object.Attributes) {
 				result.Version = existing.Version
 			}
 		}
@@ -163,9 +165,17 @@ func (w *writer) isEqualCopy(
 	return err == nil && actual.ComputeHash() == expected.ComputeHash()
 }
 
+// SetClaimTime implements store.ClaimTimeSetter.
+func (w *writer) SetClaimTime(claimTime time.Time) { w.claimTime = claimTime }
+
 // mayBeDuplicate is false for the objects of earlier jobs, so that replacing them needs no further request.
-func (w *writer) mayBeDuplicate(existing, source store.Object) bool {
-	return existing.Size == source.Size && existing.ModTime.After(w.openTime.Add(-clockTolerance))
+func (w *writer) mayBeDuplicate(existing, source store.Object, attributes store.Attributes) bool {
+	startTime := w.openTime
+	// isEqualCopy cannot detect that a bucket's object has lost all its attributes since an earlier pass.
+	if isComparable := source.Mode != 0 || len(attributes) > 0; isComparable && !w.claimTime.IsZero() {
+		startTime = w.claimTime
+	}
+	return existing.Size == source.Size && existing.ModTime.After(startTime.Add(-clockTolerance))
 }
 
 // publishObjects reads versions, then checks the fence, and then writes on the condition that the versions still hold.
