@@ -14,13 +14,13 @@ import (
 // Each test of this file passes only while its bug exists.
 
 // The expected mode is 0700.
-func TestKnownBug029DirectoryWithoutAnUpdatableKeyKeepsItsMode(t *testing.T) {
+func TestKnownBug029DirectoryWithoutACopyKeepsItsMode(t *testing.T) {
 	f := newSingleDestinationFixture(t)
 	f.writeSourceKeys("run/only")
-	f.runCopy(0, "--max-cost", "1")
-	f.writeSourceFile("run/only", []byte("deferred"))
+	f.runCopy(0, "--max-cost", "1", "--deliver-once")
+	f.removeMatches(f.destinations[0], "run/only")
 	require.NoError(t, os.Chmod(filepath.Join(f.source, "run"), 0o700))
-	f.runCopy(0, "--max-cost", "1", "--min-age", "1h")
+	f.runCopy(0, "--max-cost", "1", "--deliver-once")
 	requirePermissions(t, 0o755, f.destinations[0], "run")
 }
 

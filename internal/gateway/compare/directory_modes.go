@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -65,16 +66,44 @@ func hasOtherDirectoryMode(
 	if len(page.DirectoryModes) == 0 || !isFirstBelow(parent) {
 		return false
 	}
+	return matchesAnyDirectory(page, salt, object, func(prefix string, published, source uint32) bool {
+		return published != source && isFirstBelow(prefix)
+	})
+}
+
+// isExposed reports whether a directory above object, which page lists, has a permission that its source lacks.
+func isExposed(page *wire.ListInventoryResponse, salt uint64, object *store.Object) bool {
+	return matchesAnyDirectory(page, salt, object, func(_ string, published, source uint32) bool {
+		return published&^source != 0
+	})
+}
+
+// matchesAnyDirectory applies isMatch to the two modes of each directory above object.
+func matchesAnyDirectory(
+	page *wire.ListInventoryResponse, salt uint64, object *store.Object,
+	isMatch func(prefix string, published, source uint32) bool,
+) bool {
 	var mode uint32
 	for depth, prefix := range iterateDirectories(object) {
 		if listed, isListed := page.DirectoryModes[hashKey(salt, prefix)]; isListed {
 			mode = listed
 		}
-		if mode != uint32(object.ParentModes[depth]) && isFirstBelow(prefix) {
+		if isMatch(prefix, mode, uint32(object.ParentModes[depth])) {
 			return true
 		}
 	}
 	return false
+}
+
+// addRestriction precedes entry with one that restricts its directories where no write or update of entry does so.
+func addRestriction(segmenter *manifest.Segmenter, entry *manifest.Entry) error {
+	mask := entry.ExposedMask &^ (entry.NeedMask | entry.VerifiedMask | entry.GetHashMask())
+	if mask == 0 {
+		return nil
+	}
+	restriction := manifest.Absence{RetireMask: mask}.BuildEntry(entry.Key)
+	restriction.ParentModes, restriction.OmitMask = entry.ParentModes, entry.OmitMask&^entry.DeferMask
+	return segmenter.AddEntry(restriction, false)
 }
 
 // needsDirectoryUpdate reports whether a store.ModeTimeUpdate would change the directories of a published object.

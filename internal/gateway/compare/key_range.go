@@ -145,6 +145,10 @@ func (m *rangeMatcher) matchEntries(matched *keyRange) error {
 				return err
 			}
 			masks[result] |= 1 << destinationIndex
+			mayBeDeferred := isTooRecent || result != matchProvenance && m.selection.GetExisting().KeepsExisting()
+			if mayBeDeferred && result != matchNone && isExposed(inventory.page, m.Salt, &entry.Object) {
+				entry.ExposedMask |= 1 << destinationIndex
+			}
 		}
 		newMasks[entryIndex] = masks[matchNone]
 		entry.NeedMask = masks[matchNone] | masks[matchKey] | masks[matchIdentity] | masks[matchUnrecorded]

@@ -46,6 +46,9 @@ func (c *Config) buildSegments(batches pipeline.Stream[[]manifest.Entry], buffer
 				if entry.GetSendMask() != 0 && c.ObserveNeeded != nil {
 					c.ObserveNeeded(entry.Object)
 				}
+				if err := addRestriction(segmenter, entry); err != nil {
+					return err
+				}
 				if err := segmenter.AddEntry(*entry, c.PublishLast != nil && c.PublishLast(entry.Key)); err != nil {
 					return err
 				}

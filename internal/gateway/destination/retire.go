@@ -54,6 +54,10 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 		withdrawnVersions := make([]store.Version, len(receipts))
 		err := pipeline.VisitIndexes(ctx, len(receipts), retireConcurrency, func(ctx context.Context, i int) (err error) {
 			entry := &segment.Entries[i]
+			if entry.ParentModes != "" {
+				defer func() { receipts[i] = receipt.Receipt{} }() // The receipt stays as it is.
+				return r.restrictDirectories(ctx, entry, &receipts[i])
+			}
 			if segment.IsWithdrawal && !entry.DeletesCopies {
 				withdrawnVersions[i], err = r.retireSentinel(ctx, entry, &receipts[i])
 				return err
@@ -210,6 +214,29 @@ func (r retirer) deleteCopy(ctx context.Context, stored *receipt.Receipt, keptDe
 	}
 	deletion.Version = object.Version
 	return r.writer.DeleteObject(ctx, deletion)
+}
+
+// restrictDirectories removes the permissions that entry.ParentModes lacks from the directories above an own copy.
+func (r retirer) restrictDirectories(ctx context.Context, entry *manifest.Entry, stored *receipt.Receipt) error {
+	updater, isSupported := r.writer.(store.ModeTimeWriter)
+	if !isSupported || stored.State.IsTombstone() || !stored.IsCopyFrom(r.policy.SourceID) || !stored.IsWrittenByJob() {
+		return nil
+	}
+	object, err := r.target.Stat(ctx, entry.Key)
+	if errors.Is(err, store.ErrNotFound) || store.IsObjectError(err) {
+		return nil
+	}
+	if err != nil || object.Kind == store.KindDirectory || len(object.ParentModes) != len(entry.ParentModes) {
+		return err
+	}
+	modes := []byte(entry.ParentModes) // The store has its own rule for the root.
+	for depth := 1; depth < len(modes); depth++ {
+		modes[depth] &= object.ParentModes[depth]
+	}
+	object.ParentModes = store.DirectoryModes(modes)
+	// An object's own error means that the copy was replaced or removed after its lookup.
+	_, err = updater.SetModeAndTime(ctx, []store.ModeTimeUpdate{{Source: object, Version: object.Version}})
+	return err
 }
 
 // confirmMissing checks a key that the inventory lacks, which also omits the objects of an unreadable directory.

@@ -26,7 +26,8 @@ const (
 	// It is the only entry of its segment.
 	RoleCompletion
 	// RoleAbsent is a key that has a receipt at a destination but is not in the listing, or a sentinel to withdraw.
-	// The latter has the size, kind and any checksum of its source.
+	// The latter has the size, kind and any checksum of its source. With ParentModes, the entry instead restricts the
+	// directories above a copy that the job leaves as it is.
 	RoleAbsent
 )
 
@@ -72,6 +73,9 @@ type Entry struct {
 	ExistingMask uint32
 	// IntactMask holds the destinations that are known to have the content of a failed entry. It is not stored.
 	IntactMask uint32
+	// ExposedMask holds the destinations with a copy below a directory that grants more than its source.
+	// It is not stored.
+	ExposedMask uint32
 	// Absence is set for RoleAbsent.
 	Absence
 	// ListedDigests holds the checksums that the user expects. They are stored only with a CheckMask.
