@@ -213,3 +213,27 @@ func TestRepeatedResumesAtAnExhaustedCapLeaveAMarkForTheCancel(t *testing.T) {
 	s.RestoreBackup(map[string][]byte{})
 	s.requireEnd(canceled)
 }
+
+func TestSubmitOfANewJobIsAcknowledgedOnlyWithItsFirstMark(t *testing.T) {
+	for name, isBilled := range map[string]bool{"directory": false, "bucket": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, 10*units.GB, 2)
+			if isBilled {
+				s.useBucketWorkStore()
+			}
+			s.IsWorkStoreReadOnly = true
+			s.startJob(3 * time.Second)
+			require.Less(t, s.Commands[s.id].MarkedCount, s.Commands[s.id].Count)
+			s.IsWorkStoreReadOnly = false
+			s.waitForAcknowledgement()
+			s.RestoreBackup(map[string][]byte{})
+			s.requireEnd(done)
+		})
+	}
+}
+
+func TestSubmitOfAJobThatCannotPayForAMarkIsAcknowledged(t *testing.T) {
+	s := newBucketScenario(t, markPrice)
+	s.startJob(0)
+	require.Equal(t, s.Commands[s.id].Count, s.Commands[s.id].MarkedCount)
+}

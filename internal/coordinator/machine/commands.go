@@ -57,7 +57,8 @@ func (c *Commands) SubmitJob(spec *hopcopyv1.JobSpec, requestID string) (string,
 		return "", fmt.Errorf("%w: the work store %q is inside the source; exclude it with --exclude",
 			ErrConflict, c.cluster.config.WorkStoreURL)
 	}
-	if j == nil {
+	isNew := j == nil
+	if isNew {
 		j = c.createJob(spec)
 	} else if err := j.attach(spec); err != nil {
 		return j.id, err
@@ -65,6 +66,13 @@ func (c *Commands) SubmitJob(spec *hopcopyv1.JobSpec, requestID string) (string,
 	j.checkpoint.AddCharge(c.cluster.requestPricer.PriceSubmission(j.getSpec()))
 	request.addToRecord(j.record)
 	j.markRecordChanged()
+	// A dry run changes nothing, and a job that cannot pay for a mark stops without spending.
+	if isNew && !spec.DryRun {
+		j.checkpoint.SetCap(j.cap.GetAmount())
+		if j.checkpoint.CanPayForMark(j.record.Outcome) {
+			j.recordCommand()
+		}
+	}
 	return j.id, nil
 }
 
