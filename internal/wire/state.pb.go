@@ -414,8 +414,6 @@ type JobRecord struct {
 	Separation         *Separation `protobuf:"bytes,120,opt,name=separation,proto3" json:"separation,omitempty"`
 	// The request bodies that the webhook has not accepted yet, oldest first.
 	PendingNotifications [][]byte `protobuf:"bytes,130,rep,name=pending_notifications,json=pendingNotifications,proto3" json:"pending_notifications,omitempty"`
-	// A delivery has failed since pending_notifications was last empty, so the job's marks hold them too.
-	HasFailedNotification bool `protobuf:"varint,131,opt,name=has_failed_notification,json=hasFailedNotification,proto3" json:"has_failed_notification,omitempty"`
 	// The destinations that have a completion marker of this pass.
 	CompletedMask uint32 `protobuf:"varint,121,opt,name=completed_mask,json=completedMask,proto3" json:"completed_mask,omitempty"`
 	// No pass omits a destination until the job is resumed.
@@ -680,13 +678,6 @@ func (x *JobRecord) GetPendingNotifications() [][]byte {
 		return x.PendingNotifications
 	}
 	return nil
-}
-
-func (x *JobRecord) GetHasFailedNotification() bool {
-	if x != nil {
-		return x.HasFailedNotification
-	}
-	return false
 }
 
 func (x *JobRecord) GetCompletedMask() uint32 {
@@ -1936,11 +1927,10 @@ type Mark struct {
 	RequestIds        []string          `protobuf:"bytes,11,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
 	RequestSpecHashes map[string]uint64 `protobuf:"bytes,12,rep,name=request_spec_hashes,json=requestSpecHashes,proto3" json:"request_spec_hashes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	UnloweredMaxCost  int64             `protobuf:"varint,13,opt,name=unlowered_max_cost,json=unloweredMaxCost,proto3" json:"unlowered_max_cost,omitempty"`
-	// Empty unless a delivery has failed.
-	PendingNotifications  [][]byte `protobuf:"bytes,14,rep,name=pending_notifications,json=pendingNotifications,proto3" json:"pending_notifications,omitempty"`
-	HasFailedNotification bool     `protobuf:"varint,15,opt,name=has_failed_notification,json=hasFailedNotification,proto3" json:"has_failed_notification,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// As in JobRecord.
+	PendingNotifications [][]byte `protobuf:"bytes,14,rep,name=pending_notifications,json=pendingNotifications,proto3" json:"pending_notifications,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
@@ -2085,13 +2075,6 @@ func (x *Mark) GetPendingNotifications() [][]byte {
 	return nil
 }
 
-func (x *Mark) GetHasFailedNotification() bool {
-	if x != nil {
-		return x.HasFailedNotification
-	}
-	return false
-}
-
 var File_wire_state_proto protoreflect.FileDescriptor
 
 const file_wire_state_proto_rawDesc = "" +
@@ -2106,7 +2089,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04mark\x125\n" +
 	"\acontrol\x18\a \x01(\v2\x19.hopcopy.v1.ControlRecordH\x00R\acontrolB\x06\n" +
-	"\x04kind\"\xd9\x0e\n" +
+	"\x04kind\"\xa0\x0e\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -2147,8 +2130,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"separation\x18x \x01(\v2\x16.hopcopy.v1.SeparationR\n" +
 	"separation\x124\n" +
-	"\x15pending_notifications\x18\x82\x01 \x03(\fR\x14pendingNotifications\x127\n" +
-	"\x17has_failed_notification\x18\x83\x01 \x01(\bR\x15hasFailedNotification\x12%\n" +
+	"\x15pending_notifications\x18\x82\x01 \x03(\fR\x14pendingNotifications\x12%\n" +
 	"\x0ecompleted_mask\x18y \x01(\rR\rcompletedMask\x124\n" +
 	"\x16lists_all_destinations\x18z \x01(\bR\x14listsAllDestinations\x12$\n" +
 	"\rcommand_count\x18\x96\x01 \x01(\x04R\fcommandCount\x12-\n" +
@@ -2288,7 +2270,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fmay_send_reused\x18Z \x01(\bR\rmaySendReused\x12\x1b\n" +
 	"\tdone_mask\x18x \x01(\rR\bdoneMask\x12%\n" +
 	"\x0efailed_objects\x18y \x01(\x03R\rfailedObjects\x12(\n" +
-	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\"\xb2\x06\n" +
+	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\"\xfa\x05\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
@@ -2310,8 +2292,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"requestIds\x12W\n" +
 	"\x13request_spec_hashes\x18\f \x03(\v2'.hopcopy.v1.Mark.RequestSpecHashesEntryR\x11requestSpecHashes\x12,\n" +
 	"\x12unlowered_max_cost\x18\r \x01(\x03R\x10unloweredMaxCost\x123\n" +
-	"\x15pending_notifications\x18\x0e \x03(\fR\x14pendingNotifications\x126\n" +
-	"\x17has_failed_notification\x18\x0f \x01(\bR\x15hasFailedNotification\x1aD\n" +
+	"\x15pending_notifications\x18\x0e \x03(\fR\x14pendingNotifications\x1aD\n" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\x9d\x01\n" +

@@ -38,6 +38,8 @@ type Coordinator struct {
 	PartitionedUntil time.Time
 	// CallWebhook is required with a WebhookURL.
 	CallWebhook func(body []byte) error
+	// WebhookDelay passes before a request reaches the webhook.
+	WebhookDelay time.Duration
 
 	s             *Simulator
 	lastStreamID  uint64
@@ -188,7 +190,7 @@ func (c *Coordinator) Flush() {
 		c.DeliverEvent(0, func(m *machine.Machine) { m.HandleCollection(collection) })
 	}
 	for _, notification := range output.Notifications {
-		c.DeliverEvent(0, func(m *machine.Machine) {
+		c.DeliverEvent(c.WebhookDelay, func(m *machine.Machine) {
 			m.HandleNotificationResult(notification, c.CallWebhook(notification.Body))
 		})
 	}

@@ -19,15 +19,6 @@ type markedState interface {
 	GetIsAdmitted() bool
 	GetCommandCount() uint64
 	GetPendingNotifications() [][]byte
-	GetHasFailedNotification() bool
-}
-
-// listMarkedNotifications returns none while the webhook works, so that a delivery needs no further mark.
-func listMarkedNotifications(state markedState) [][]byte {
-	if !state.GetHasFailedNotification() {
-		return nil
-	}
-	return state.GetPendingNotifications()
 }
 
 func summarizeForMark(state markedState) funding.Summary {
@@ -35,7 +26,7 @@ func summarizeForMark(state markedState) funding.Summary {
 	return funding.Summary{
 		State: view.State, Outcome: state.GetOutcome(), Pass: view.Pass, MaxCost: units.Money(view.MaxCostNanodollars),
 		IsAdmitted: state.GetIsAdmitted(), CommandCount: state.GetCommandCount(),
-		NotificationCount: len(listMarkedNotifications(state)),
+		NotificationCount: len(state.GetPendingNotifications()),
 	}
 }
 
@@ -90,23 +81,22 @@ func emitMark(j *job) {
 func buildMark(j *job, sequence uint64, amount units.Money, view *hopcopyv1.Job) *wire.Mark {
 	record := j.record
 	return &wire.Mark{
-		Sequence:              sequence,
-		Amount:                int64(amount),
-		Job:                   view,
-		RemainingCost:         int64(describeRestart(j).ComputeRelistedWorkCost()),
-		ChunkBytes:            record.ChunkBytes,
-		MinPartBytes:          record.MinPartBytes,
-		IsAdmitted:            record.IsAdmitted,
-		HasSourceRevisions:    record.HasSourceRevisions,
-		Outcome:               record.Outcome,
-		FirstListingCost:      record.FirstListingCost,
-		StopCause:             status.ResolveStopCause(record, record.StopCause),
-		UnloweredMaxCost:      record.UnloweredMaxCost,
-		CommandCount:          record.CommandCount,
-		PendingNotifications:  listMarkedNotifications(record), // The slice is never edited.
-		HasFailedNotification: record.HasFailedNotification,
-		RequestIds:            slices.Clone(record.RequestIds),
-		RequestSpecHashes:     record.RequestSpecHashes, // The record's map is replaced, never edited.
+		Sequence:             sequence,
+		Amount:               int64(amount),
+		Job:                  view,
+		RemainingCost:        int64(describeRestart(j).ComputeRelistedWorkCost()),
+		ChunkBytes:           record.ChunkBytes,
+		MinPartBytes:         record.MinPartBytes,
+		IsAdmitted:           record.IsAdmitted,
+		HasSourceRevisions:   record.HasSourceRevisions,
+		Outcome:              record.Outcome,
+		FirstListingCost:     record.FirstListingCost,
+		StopCause:            status.ResolveStopCause(record, record.StopCause),
+		UnloweredMaxCost:     record.UnloweredMaxCost,
+		CommandCount:         record.CommandCount,
+		PendingNotifications: record.PendingNotifications, // The slice is never edited.
+		RequestIds:           slices.Clone(record.RequestIds),
+		RequestSpecHashes:    record.RequestSpecHashes, // The record's map is replaced, never edited.
 	}
 }
 

@@ -42,9 +42,8 @@ func emitNotification(j *job) {
 // HandleNotificationResult applies the webhook's answer to notification.
 func (m *Machine) HandleNotificationResult(notification Notification, err error) {
 	if j, exists := m.cluster.jobsByID[notification.JobID]; exists {
-		hadFailed := j.record.HasFailedNotification
 		j.outbox.ApplyResult(notification.Body, err, m.cluster.clock.Now())
-		if err == nil || !hadFailed {
+		if err == nil {
 			j.markRecordChanged()
 		}
 	}

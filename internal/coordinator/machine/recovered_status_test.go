@@ -85,3 +85,23 @@ func TestRestartDoesNotChargeAMarkThatWasNeverWritten(t *testing.T) {
 	const submissionPrice = 2 * markPrice
 	require.LessOrEqual(t, s.requireEnd(paused).SpentNanodollars, s.MarkCount*markPrice+submissionPrice)
 }
+
+func TestWebhookEventSurvivesAStateLossDuringItsFirstDelivery(t *testing.T) {
+	s := newScenario(t, units.GB, 3)
+	s.WebhookURL = "https://example.com/hook"
+	s.ElectLeader()
+	var accepted []string
+	s.CallWebhook = func(body []byte) error {
+		accepted = append(accepted, string(body))
+		return nil
+	}
+	s.WebhookDelay = 3 * time.Second
+	s.runJob(done)
+	s.RunFor(time.Second)
+	require.Empty(t, accepted)
+	for range 2 {
+		s.RestoreBackup(map[string][]byte{})
+		s.RunFor(10 * time.Second)
+		require.Len(t, accepted, 1)
+	}
+}

@@ -77,9 +77,8 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 		record.RequestIds = slices.Clone(mark.RequestIds)
 		record.RequestSpecHashes = mark.RequestSpecHashes
 	}
-	if mark.HasFailedNotification {
+	if len(mark.PendingNotifications) > 0 {
 		record.PendingNotifications = mark.PendingNotifications
-		record.HasFailedNotification = true
 	}
 	record.Phase = phaseIdle
 	record.Outcome = view.State

@@ -82,12 +82,10 @@ func (o *Outbox) ApplyResult(body []byte, err error, now time.Time) {
 	if err != nil {
 		o.retryDelay = min(max(2*o.retryDelay, minRetryDelay), maxRetryDelay)
 		o.retryTime = now.Add(o.retryDelay)
-		o.record.HasFailedNotification = true
 		return
 	}
 	o.retryDelay = 0
 	if pending := o.record.PendingNotifications; len(pending) > 0 && bytes.Equal(pending[0], body) {
 		o.record.PendingNotifications = pending[1:]
-		o.record.HasFailedNotification = o.record.HasFailedNotification && len(pending) > 1
 	}
 }
