@@ -11,10 +11,10 @@
   `unavailable` as the error: clients would retry it for 45 s and then blame the leader.
 - **Tried.** A tester found two faults of the first version. `cp` exited with 1 during a 13 s outage although its job ran on; it now repeats the call until the job stops.
   Repeated resumes at an exhausted cap used up the marks; the last one is now kept for a cancel, and a command that changes nothing needs none.
-  A prepaid mark is lost with its leader, so the cancel of a job whose cap equals its spend can still fail after a restart.
 - **Cost.** One mark for each command, and commands fail while the work store is not writable or the cap cannot pay for a mark. Added fields, which older builds ignore.
-  The submit that creates a job does not wait, because nothing is spent before its first mark.
-  Such a job is lost if the state is lost before that mark. Waiting would instead fail every `cp` that starts during a 10 s outage of the work store.
+- **Open.** A prepaid mark is lost with its leader. If the cap equals the spend on a billed work store, a cancel after a restart is applied but fails with `aborted`,
+  and a loss of state returns the job to `paused` (`TestKnownBug040CancelAtAnExhaustedCapIsNotRecordedAfterARestart`).
+  Considered, not built: a stored count of prepaid marks lets each rollback pay for one write twice, past the cap. Unsettled headroom below the cap does not survive a loss of state, which forfeits the whole mark.
 - **Tests.** `TestCancelFailsUntilTheWorkStoreRecordsIt`, `TestAcknowledgedStopSurvivesAStateLossDuringTheDrain`, `TestAcknowledgedSubmitSurvivesAStateLoss`,
   `TestCancelIsMarkedAfterAnOutageOfABilledWorkStore`, `TestRepeatedResumesAtAnExhaustedCapLeaveAMarkForTheCancel`, `TestUnrecordedCommandIsRepeatedWhileItsJobIsActive`.
 - **Checked** by a second model. The replacement of `cancel_lost_with_state.py` repeats only a cancel that failed, and keeps the final check. It shows the bug on 36b45491, and passes now.

@@ -10,3 +10,6 @@
   A cleanup now [preempts](bug-084-queued-deadline-and-priority.md) an ordinary job, and waits a minute plus three boots.
 - **Cost.** A cancel may restart another job's VMs. Behind a floor, a priority or a tight cap, it leaves its staged data and owner record for the cluster's next job. A job that is submitted long before its pool hosts join pauses, and needs a resume.
 - **Tests.** `TestJobWithoutAHostAtAnEndpointPauses`, `TestCancelWithoutAHostEndsAndCleansTheOtherDestination`, `TestCancelDoesNotWaitForAnotherJob`.
+- **Open.** Behind a floor, a priority or a tight cap, no finish task runs, so `owner.json` locks out other clusters
+  (`TestKnownBug061CancelBehindAJobThatIsNotPreemptedReleasesNoDestination`). Considered, not built: preempting such a job breaks its floor or pauses it,
+  and a later cleanup needs money and a VM for a job that has ended.

@@ -5,5 +5,8 @@
 - **Cause.** A slow link that keeps up with its lowered plan for one window, or goes unobserved, is tried at its full rate again. That trial was reported as a recovery.
 - **Fix.** The trial has its own event, `link_retried`, and the link stays marked. It has recovered once it delivers half its rate, or carries its plan for ten windows.
 - **Considered.** Requiring several windows before a trial. Every real recovery would then take that much longer.
-- **Cost.** None. Healthy links that large segments make look slow (see [segment size](segment-size.md)) are not addressed.
+- **Cost.** None.
+- **Open.** Healthy links are marked slow if their source VMs send far less than the profile says (`TestKnownBug091HealthyLinksAreMarkedSlowBehindSlowSourceVMs`).
+  With relays, the simulator gives 1, 2 and 4 `link_slow` events at 40%, 20% and 10% of the VMs' rate, and none at 100%. No fix was built: each link's counters equal those of a slow link.
+  The false events with eight destinations in [segment size](segment-size.md) may have the same cause; that run was not repeated.
 - **Test.** `TestLinkIsReportedAsRecoveredOnlyOnceItDeliversAgain`.

@@ -1,0 +1,118 @@
+package machine_test
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/test/simulation"
+)
+
+// Each test of this file passes only while its bug exists.
+
+// newViolatingScenario returns a scenario that fails the test on any violation that does not match expectedPattern.
+func newViolatingScenario(t *testing.T, expectedPattern string) *scenario {
+	t.Parallel()
+	return &scenario{simulator: &simulator{t: t, Simulator: simulation.New(
+		machine.Config{Profile: buildProfile(nil)}, simulation.Conditions{Step: stepDuration}, 1,
+		func(err error) { require.Regexp(t, expectedPattern, err.Error()) })}}
+}
+
+func TestKnownBug041SpendFallsIfAnUnmarkedForfeitIsRolledBack(t *testing.T) {
+	s := newViolatingScenario(t, "spend fell")
+	s.LeaseDuration = 10 * time.Minute
+	s.ElectLeader()
+	s.data, s.spec = s.addDataset(units.MB, 200, 1000*units.Dollar)
+	s.data.SegmentsPerStep = 0.01
+	s.startJob(3 * time.Second)
+	backup := maps.Clone(s.Records)
+	for _, g := range s.Provider.Running {
+		g.IsUnstoppable = true
+	}
+	s.IsWorkStoreReadOnly = true
+	s.PartitionedUntil = s.Now.Add(time.Hour)
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	reported := s.requireEnd(paused)
+	s.RestoreBackup(backup)
+	s.PartitionedUntil = s.Now
+	s.RunUntil(func() bool { return s.Jobs[s.id] != reported })
+	require.Less(t, s.Jobs[s.id].SpentNanodollars, reported.SpentNanodollars)
+}
+
+func TestKnownBug040CancelAtAnExhaustedCapIsNotRecordedAfterARestart(t *testing.T) {
+	s := newBucketScenario(t, computeCap(10*units.GB, 2))
+	s.startJob(time.Second)
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	exhaustedCap := s.requireEnd(paused).CommittedNanodollars
+	require.NoError(t, s.Machine.ResumeJob(s.id, &exhaustedCap))
+	s.waitForAcknowledgement()
+	s.requireEnd(paused)
+	s.RunFor(time.Second)
+	s.ElectLeader()
+	require.NoError(t, s.Machine.CancelJob(s.id))
+	s.requireEnd(canceled)
+	s.RunFor(time.Minute)
+	require.Less(t, s.Commands[s.id].MarkedCount, s.Commands[s.id].Count)
+	require.ErrorIs(t, s.Commands[s.id].MarkFailure, funding.ErrMarkUnaffordable)
+	s.RestoreBackup(map[string][]byte{})
+	s.requireEnd(paused)
+}
+
+func TestKnownBug126SpendIsForgottenIfTheWorkStoreIsRolledBackWithTheState(t *testing.T) {
+	s := newViolatingScenario(t, `spend fell|the bill \d+ exceeds`)
+	s.data, s.spec = s.addDataset(100*units.GB, 200, computeCap(100*units.GB, 1.3))
+	s.startJob(2 * time.Second)
+	records, marks := maps.Clone(s.Records), maps.Clone(s.Marks)
+	s.RunUntil(func() bool { return units.Bytes(s.data.SentBytes) >= 80*units.GB })
+	reportedSpend := s.Jobs[s.id].SpentNanodollars
+	s.KillAllProcesses(time.Second)
+	s.RestoreBackup(records)
+	s.Marks = marks
+	job := s.requireEnd(done)
+	require.Less(t, job.SpentNanodollars, reportedSpend)
+	require.Greater(t, s.Provider.ComputeBill(s.id), job.SpentNanodollars)
+}
+
+func TestKnownBug061CancelBehindAJobThatIsNotPreemptedReleasesNoDestination(t *testing.T) {
+	for name, editSpec := range map[string]func(*hopcopyv1.JobSpec){
+		"floor":    func(spec *hopcopyv1.JobSpec) { spec.MinGbps = 1 },
+		"priority": func(spec *hopcopyv1.JobSpec) { spec.HighPriority = true },
+		"tight cap": func(spec *hopcopyv1.JobSpec) {
+			spec.MaxCostNanodollars = new(int64(computeCap(mainJobBytes, 1.07)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newQuotaScenario(t, 1, 0)
+			s.Profile = s.Profile.EditRegions(func(region *profile.Region) { region.VMMinimumBilling = 10 * time.Minute })
+			s.ElectLeader()
+			s.startJob(5 * time.Second)
+			require.NoError(t, s.Machine.PauseJob(s.id))
+			s.requireEnd(paused)
+			otherID := s.submitOtherJob(mainJobBytes, editSpec)
+			s.RunFor(5 * time.Second)
+			require.NoError(t, s.Machine.CancelJob(s.id))
+			require.Contains(t, s.requireEnd(canceled).Reason, "staged data may remain")
+			require.Equal(t, done, s.WaitForJob(otherID).State)
+			s.RunFor(time.Minute)
+			require.Zero(t, s.data.FinishedMask, "a finish task removes the owner record")
+		})
+	}
+}
+
+func TestKnownBug091HealthyLinksAreMarkedSlowBehindSlowSourceVMs(t *testing.T) {
+	s := newCloudScenario(t, looseCap, nil)
+	s.startSteadyJob()
+	require.Zero(t, s.CountEvents("link_slow"))
+	for _, g := range s.Provider.ListRunning("source") {
+		g.Region.VMEgress /= 10
+	}
+	s.RunFor(30 * time.Second)
+	require.Positive(t, s.CountEvents("link_slow"))
+}
