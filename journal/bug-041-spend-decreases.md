@@ -14,6 +14,6 @@
 - **Open.** A forfeit is reported after 5 s without its mark if the work store is not writable. If the state is then rolled back too, and the VM was never
   stopped and confirms the old records, the spend falls. Nothing durable holds that amount, so the alternatives are a blocked status or a stopped job below its invoice.
   A floor after every outage of over 5 s would close it, but would overstate each job that pauses after a restart by its whole leases.
-  `TestKnownBug041SpendFallsIfAnUnmarkedForfeitIsRolledBack` shows a fall from $0.75 to $0.07, which is still above the invoice. One attempt with a floor in place of the forfeit showed no fall.
+  `TestKnownBug041SpendFallsIfAnUnmarkedForfeitIsRolledBack` shows a fall from $0.75 to $0.07, about the invoice. One attempt with a floor in place of the forfeit showed no fall.
 - **Tests.** `TestSpendDoesNotDecreaseWhileNoGatewayConfirmsARollback`, `TestFurtherFaultSchedulesKeepThePromises/9600229`,
   `TestSpendDoesNotDecreaseAfterARollbackToABoot`, `TestLeaderChangeDuringABootCostsNothing`.
