@@ -353,7 +353,7 @@ func TestReleasedJobResendsOnlyItsLostRanges(t *testing.T) {
 }
 
 func TestReleasedBucketJobResumesFromItsStagedParts(t *testing.T) {
-	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+	runForEachRelease(t, func(_ *testing.T, f releasedFixture) {
 		f.startBucketServer()
 		f.restoreCluster()
 		paused := readReleasedOutput[harness.Job](f, "bucket-status")
@@ -363,7 +363,7 @@ func TestReleasedBucketJobResumesFromItsStagedParts(t *testing.T) {
 }
 
 func TestReleasedSpendMarkRestoresThePartSize(t *testing.T) {
-	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+	runForEachRelease(t, func(_ *testing.T, f releasedFixture) {
 		f.startBucketServer()
 		f.restoreClusterWithoutJobs()
 		paused := readReleasedOutput[harness.Job](f, "bucket-status")
