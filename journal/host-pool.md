@@ -19,7 +19,7 @@ confirm the stop of its predecessor's gateway either.
 Wrong guess: that such a gateway holds its share of the limit for only 5 s. The wait grew with the profile's boot time, so after
 a power loss the source's only host was idle for 67 s. A lost gateway that no host lists now occupies none of the connected hosts.
 With a boot time of 2 minutes, the test of a restarted host took 141 s before, and takes 16 s. The price is that a fenced gateway on a host that is
-cut off can run beside `max_vms` others until its lease ends, which was [fixed later](bug-137-cut-off-host-exceeds-quota.md). Two options were not built. Adding lost hosts to the count would let
+cut off can run beside `max_vms` others until its lease ends, which is [still open](bug-137-cut-off-host-exceeds-quota.md). Two options were not built. Adding lost hosts to the count would let
 plans use them, and a stop that the restarted host confirms would not help if the host stays down.
 
 Without a host count, the coordinator learns a region's size from failed starts, one replan for each region and

@@ -36,10 +36,8 @@ type HostState struct {
 	RefusedGatewayId string `protobuf:"bytes,5,opt,name=refused_gateway_id,json=refusedGatewayId,proto3" json:"refused_gateway_id,omitempty"`
 	// Increases with each stream that the host opens to one coordinator.
 	StreamSequence uint64 `protobuf:"varint,6,opt,name=stream_sequence,json=streamSequence,proto3" json:"stream_sequence,omitempty"`
-	// When the host kills the running gateway.
-	LeaseDeadlineUnixNanos int64 `protobuf:"varint,7,opt,name=lease_deadline_unix_nanos,json=leaseDeadlineUnixNanos,proto3" json:"lease_deadline_unix_nanos,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HostState) Reset() {
@@ -110,13 +108,6 @@ func (x *HostState) GetRefusedGatewayId() string {
 func (x *HostState) GetStreamSequence() uint64 {
 	if x != nil {
 		return x.StreamSequence
-	}
-	return 0
-}
-
-func (x *HostState) GetLeaseDeadlineUnixNanos() int64 {
-	if x != nil {
-		return x.LeaseDeadlineUnixNanos
 	}
 	return 0
 }
@@ -638,7 +629,7 @@ var File_wire_deployment_proto protoreflect.FileDescriptor
 const file_wire_deployment_proto_rawDesc = "" +
 	"\n" +
 	"\x15wire/deployment.proto\x12\n" +
-	"hopcopy.v1\x1a\x12wire/control.proto\"\x80\x02\n" +
+	"hopcopy.v1\x1a\x12wire/control.proto\"\xc5\x01\n" +
 	"\tHostState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -646,8 +637,7 @@ const file_wire_deployment_proto_rawDesc = "" +
 	"gateway_id\x18\x03 \x01(\tR\tgatewayId\x12\x18\n" +
 	"\arunning\x18\x04 \x01(\bR\arunning\x12,\n" +
 	"\x12refused_gateway_id\x18\x05 \x01(\tR\x10refusedGatewayId\x12'\n" +
-	"\x0fstream_sequence\x18\x06 \x01(\x04R\x0estreamSequence\x129\n" +
-	"\x19lease_deadline_unix_nanos\x18\a \x01(\x03R\x16leaseDeadlineUnixNanos\"\xa9\x01\n" +
+	"\x0fstream_sequence\x18\x06 \x01(\x04R\x0estreamSequence\"\xa9\x01\n" +
 	"\vHostCommand\x12,\n" +
 	"\x06launch\x18\x01 \x01(\v2\x12.hopcopy.v1.LaunchH\x00R\x06launch\x12:\n" +
 	"\fextend_lease\x18\x02 \x01(\v2\x15.hopcopy.v1.HostLeaseH\x00R\vextendLease\x12(\n" +

@@ -47,9 +47,7 @@ type Pool struct {
 	mutex   sync.Mutex
 	changed *sync.Cond
 	// members is in order of the last launch, so that a host whose gateways fail is not chosen repeatedly.
-	members []*member
-	// lostMembers holds the hosts that left with a gateway, and have not joined again.
-	lostMembers      []*member
+	members          []*member
 	exitedGatewayIDs map[string]bool
 	isDiscovering    bool
 }
@@ -64,8 +62,6 @@ type member struct {
 	endStream context.CancelCauseFunc
 	// pendingGatewayID names a launch that the host has not answered.
 	pendingGatewayID string
-	// leaseDeadlineUnixNanos is the latest that the host has reported or been sent for its gateway.
-	leaseDeadlineUnixNanos int64
 }
 
 // getGatewayID returns the gateway that the host runs or may be starting, or "" if it is idle.
@@ -80,8 +76,6 @@ func (m *member) sendCommand(command *wire.HostCommand) error {
 	if m.isConnected {
 		select {
 		case m.commands <- command:
-			m.leaseDeadlineUnixNanos = max(m.leaseDeadlineUnixNanos,
-				command.GetLaunch().GetLeaseDeadlineUnixNanos(), command.GetExtendLease().GetDeadlineUnixNanos())
 			return nil
 		default:
 		}
@@ -146,7 +140,7 @@ func (p *Pool) StartGateway(ctx context.Context, launch *wire.Launch) error {
 		idle := p.findMember(func(m *member) bool {
 			return m.region == launch.GetRegion() && m.isConnected && m.getGatewayID() == "" && !wasOffered[m]
 		})
-		if idle == nil || p.isQuotaHeldByLostHosts(launch.GetRegion()) {
+		if idle == nil {
 			return provision.ErrNoCapacity
 		}
 		wasOffered[idle] = true
@@ -247,16 +241,8 @@ func (p *Pool) ListHosts() (hosts []*wire.PoolHost) {
 	return hosts
 }
 
-// CountVMs returns the number of hosts in each region, up to the quota that the gateways of lost hosts leave.
-func (p *Pool) CountVMs() map[string]int {
-	counts := CountHosts(p.network, p.ListHosts())
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for region, quota := range p.computeReducedQuotas() {
-		counts[region] = min(counts[region], quota)
-	}
-	return counts
-}
+// CountVMs returns the number of hosts in each region.
+func (p *Pool) CountVMs() map[string]int { return CountHosts(p.network, p.ListHosts()) }
 
 // CountHosts returns the number of hosts in every region of network, including those with none.
 func CountHosts(network *profile.Profile, hosts []*wire.PoolHost) map[string]int {

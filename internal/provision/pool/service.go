@@ -57,7 +57,7 @@ func (p *Pool) Join(ctx context.Context, stream *connect.BidiStream[wire.HostSta
 	err = p.serveMember(ctx, m, stream)
 	logger.Info("host disconnected", "error", err)
 	p.applyChange(func() { m.isConnected = false })
-	time.AfterFunc(reconnectTimeout, func() { p.applyChange(func() { p.expireMember(m) }) })
+	time.AfterFunc(reconnectTimeout, func() { p.applyChange(func() { p.removeMember(m) }) })
 	return connect.NewError(connect.CodeUnavailable, err)
 }
 
@@ -86,7 +86,6 @@ func (p *Pool) addMember(m *member, state *wire.HostState, remoteAddress string)
 	}
 	p.members = append(p.members, m)
 	p.applyState(m, state)
-	p.forgetLostHost(m)
 	return nil
 }
 
@@ -129,10 +128,6 @@ func (p *Pool) applyState(m *member, state *wire.HostState) {
 	if !m.isConnected {
 		return
 	}
-	if m.getGatewayID() == "" {
-		m.leaseDeadlineUnixNanos = 0
-	}
-	m.leaseDeadlineUnixNanos = max(m.leaseDeadlineUnixNanos, state.GetLeaseDeadlineUnixNanos())
 	m.state = state
 	gatewayID := state.GetGatewayId()
 	if m.pendingGatewayID == gatewayID || m.pendingGatewayID == state.GetRefusedGatewayId() {

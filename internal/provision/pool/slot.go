@@ -44,11 +44,7 @@ func (s *slot) applyChange(change func()) {
 func (s *slot) watchState() (*wire.HostState, <-chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state := &wire.HostState{GatewayId: s.gatewayID, Running: s.isRunning}
-	if s.isRunning {
-		state.LeaseDeadlineUnixNanos = s.leaseDeadline.UnixNano()
-	}
-	return state, s.changed.WatchChange()
+	return &wire.HostState{GatewayId: s.gatewayID, Running: s.isRunning}, s.changed.WatchChange()
 }
 
 // startGateway returns an error only if it starts nothing.
