@@ -3,7 +3,9 @@
 package audit
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/hopcopy/hopcopy/test/harness"
 )
@@ -53,6 +55,33 @@ func (h *history) checkObjects(region string) map[objectVersion]int {
 	return rewriteIndexes
 }
 
+// restoreWithdrawnSentinel returns the region's scan at index as evidence for a reply about job. Such a reply stays true
+// when a later job withdraws the sentinel, so the result then has the sentinel of the first scan after job was done.
+func (h *history) restoreWithdrawnSentinel(region string, job *jobHistory, index int) snapshot {
+	current := h.snapshots[region][index]
+	_, isPresent := current.objects[sentinelKey]
+	if isPresent || job.finalReply.document.State != "done" || !h.hasLaterJob(job, current.end) ||
+		!h.isSuperseded(objectVersion{sentinelKey, job.requiredVersions[sentinelKey]}, current.end) {
+		return current
+	}
+	if finalIndex := h.findNextSnapshot(region, job.finalReply.end); finalIndex < index {
+		restored := map[string]object{sentinelKey: h.snapshots[region][finalIndex].objects[sentinelKey]}
+		maps.Copy(restored, current.objects)
+		current.objects = restored
+	}
+	return current
+}
+
+// hasLaterJob reports whether the client submitted a job between the end of job and instant.
+func (h *history) hasLaterJob(job *jobHistory, instant time.Time) bool {
+	for _, other := range h.jobs {
+		if start := other.replies[0].start; start.After(job.finalReply.end) && h.isCertainlyBefore(start, instant) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkVerifiedCounts checks that at least as many objects as each reply counts are in place and are not written again.
 func (h *history) checkVerifiedCounts(region string, job *jobHistory, rewriteIndexes map[objectVersion]int) {
 	for _, reply := range job.replies {
@@ -63,9 +92,10 @@ func (h *history) checkVerifiedCounts(region string, job *jobHistory, rewriteInd
 		index := h.findNextSnapshot(region, reply.end)
 		presentCount := 0
 		stableCount := 0
-		for key := range h.snapshots[region][index].objects {
+		next := h.restoreWithdrawnSentinel(region, job, index)
+		for key := range next.objects {
 			required, isListed := job.requiredVersions[key]
-			if h.findVersion(h.snapshots[region][index], key) >= required && (isListed || h.isEditedDuring(job, key)) {
+			if h.findVersion(next, key) >= required && (isListed || h.isEditedDuring(job, key)) {
 				presentCount++
 				if rewriteIndexes[objectVersion{key, required}] <= index {
 					stableCount++
@@ -86,12 +116,13 @@ func (h *history) checkVerifiedCounts(region string, job *jobHistory, rewriteInd
 func (h *history) checkReports(region string, job *jobHistory, rewriteIndexes map[objectVersion]int) {
 	for _, report := range job.reports {
 		index := h.findNextSnapshot(region, report.end)
+		next := h.restoreWithdrawnSentinel(region, job, index)
 		for _, row := range report.document {
 			switch {
 			case row.Region != region:
 			case row.Status == "failed" && row.Key != sentinelKey && !h.isEditedDuring(job, row.Key):
 				h.reportViolation(promiseNoLoss, "%s failed %q, which did not change", job.id, row.Key)
-			case row.isVerified() && h.findVersion(h.snapshots[region][index], row.Key) < job.requiredVersions[row.Key]:
+			case row.isVerified() && h.findVersion(next, row.Key) < job.requiredVersions[row.Key]:
 				h.reportViolation(promiseVerified, "%s reports %q as %s in %s at %v, but it is not in place",
 					job.id, row.Key, row.Status, region, report.end)
 			case row.isVerified() && rewriteIndexes[objectVersion{row.Key, job.requiredVersions[row.Key]}] > index:

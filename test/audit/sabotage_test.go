@@ -4,10 +4,12 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/test/harness"
@@ -83,6 +85,50 @@ func TestChecksDetectEachViolation(t *testing.T) {
 		record := newExampleRecord()
 		corruptRecord(record)
 		require.Contains(t, record.findViolations(), promise)
+	}
+}
+
+func TestReplyAboutADoneJobSurvivesTheWithdrawalOfItsSentinel(t *testing.T) {
+	example := newExampleRecord()
+	buildReport := func(key string) event {
+		stdout := fmt.Sprintf(`{"key":%q,"region":"west","status":"copied"}`, key)
+		return event{Command: &command{example.report.Arguments, harness.Result{Stdout: stdout}}}
+	}
+	buildRemoval := func(key string) event {
+		return event{Scan: &scan{Region: "west", Changes: map[string]object{key: {}}}}
+	}
+	var (
+		start = []event{
+			{SourceWrites: map[string]string{"a": "digest-a", sentinelKey: "digest-s"}},
+			{Command: example.submit}, {Scan: example.objectScan},
+		}
+		publication = event{Scan: example.sentinelScan}
+		done        = event{Command: example.wait}
+		finalScan   = event{Scan: example.finalScan}
+		emptyScan   = event{Scan: &scan{Region: "west"}}
+		edit        = event{SourceWrites: map[string]string{"a": "digest-b", sentinelKey: "digest-t"}}
+		nextJob     = event{Command: &command{
+			example.submit.Arguments, harness.Result{Stdout: strings.Replace(example.submit.Stdout, "job", "next", 1)},
+		}}
+		report     = buildReport(sentinelKey)
+		status     = event{Command: buildReply("job status job", "done", 2, 2)}
+		withdrawal = buildRemoval(sentinelKey)
+	)
+	for name, test := range map[string]struct {
+		events        []event
+		expectedCount int
+	}{
+		"report":           {[]event{publication, done, finalScan, edit, nextJob, report, withdrawal}, 0},
+		"status":           {[]event{publication, done, finalScan, edit, nextJob, status, withdrawal}, 0},
+		"no later job":     {[]event{publication, done, finalScan, edit, report, withdrawal}, 1},
+		"unchanged source": {[]event{publication, done, finalScan, nextJob, report, withdrawal}, 1},
+		"other key":        {[]event{publication, done, finalScan, edit, nextJob, buildReport("a"), buildRemoval("a")}, 1},
+		"premature report": {[]event{report, emptyScan, publication, done, finalScan, edit, nextJob, withdrawal}, 1},
+		// The count of the final reply and the outcome are violations too.
+		"no publication": {[]event{done, finalScan, edit, nextJob, report, emptyScan}, 3},
+	} {
+		violations := findSequenceViolations(slices.Concat(start, test.events))
+		assert.Len(t, violations[promiseVerified], test.expectedCount, name)
 	}
 }
 
