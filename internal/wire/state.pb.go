@@ -1242,10 +1242,8 @@ type PassProgress struct {
 	ObjectsWithoutProviderChecksum int64                  `protobuf:"varint,51,opt,name=objects_without_provider_checksum,json=objectsWithoutProviderChecksum,proto3" json:"objects_without_provider_checksum,omitempty"`
 	// A path has failed in the listing, so the size of what a later listing finds there is unknown.
 	HasListingFailures bool `protobuf:"varint,82,opt,name=has_listing_failures,json=hasListingFailures,proto3" json:"has_listing_failures,omitempty"`
-	// After a loss of state: the most that a destination held without a receipt. The listing counts it as missing.
-	RecoveredStagedBytes int64 `protobuf:"varint,52,opt,name=recovered_staged_bytes,json=recoveredStagedBytes,proto3" json:"recovered_staged_bytes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PassProgress) Reset() {
@@ -1318,13 +1316,6 @@ func (x *PassProgress) GetHasListingFailures() bool {
 		return x.HasListingFailures
 	}
 	return false
-}
-
-func (x *PassProgress) GetRecoveredStagedBytes() int64 {
-	if x != nil {
-		return x.RecoveredStagedBytes
-	}
-	return 0
 }
 
 type DestinationTotals struct {
@@ -2205,7 +2196,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +
 	"\x13PriorPoolBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x93\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xdd\x02\n" +
 	"\fPassProgress\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
@@ -2214,8 +2205,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0efailed_objects\x18\x03 \x01(\x03R\rfailedObjects\x12A\n" +
 	"\fdestinations\x18\x04 \x03(\v2\x1d.hopcopy.v1.DestinationTotalsR\fdestinations\x12I\n" +
 	"!objects_without_provider_checksum\x183 \x01(\x03R\x1eobjectsWithoutProviderChecksum\x120\n" +
-	"\x14has_listing_failures\x18R \x01(\bR\x12hasListingFailures\x124\n" +
-	"\x16recovered_staged_bytes\x184 \x01(\x03R\x14recoveredStagedBytes\"\xde\x03\n" +
+	"\x14has_listing_failures\x18R \x01(\bR\x12hasListingFailures\"\xde\x03\n" +
 	"\x11DestinationTotals\x12*\n" +
 	"\x06needed\x18\x01 \x01(\v2\x12.hopcopy.v1.VolumeR\x06needed\x120\n" +
 	"\tunchanged\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12.\n" +

@@ -30,11 +30,19 @@ func TestKnownBug127InvoicePassesTheLedgerIfABillingPeriodStartsMidMonth(t *test
 	require.Greater(t, s.Provider.ComputeBill(id), s.Jobs[id].SpentNanodollars, violations[0])
 }
 
-func TestKnownBug129JobPausesAfterALossOfStateAlthoughItBarelyFits(t *testing.T) {
-	s := newStagedObjectScenario(t, 0.5)
-	maxCost := s.runJob(refused).RequiredCostNanodollars * 5 / 4
+func TestKnownBug129JobPausesAfterALossOfStateAlthoughItFits(t *testing.T) {
+	const size = 10 * units.GB
+	s := newScenario(t, size, 1)
+	s.data, s.spec = s.AddDataset("source", "east", "west")
+	s.data.SegmentsPerStep = 50
+	s.data.AddObject(size, 1, 50)
+	maxCost := int64(computeCap(size, 1.5))
 	s.spec.MaxCostNanodollars = &maxCost
-	s.loseStateWithStagedParts()
+	s.spec.AllowRegions = []string{"cheap"}
+	s.startJob(0)
+	s.RunUntil(func() bool { return units.Bytes(s.data.SentBytes) >= size*6/10 })
+	s.RestoreBackup(map[string][]byte{})
+	s.RunFor(5 * time.Second)
 	requiredCost := s.requireEnd(paused).RequiredCostNanodollars
 	require.NoError(t, s.Machine.ResumeJob(s.id, &requiredCost))
 	require.Less(t, s.requireEnd(done).SpentNanodollars, maxCost)

@@ -102,10 +102,6 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	j.startPass()
 	if record.IsAdmitted {
 		j.progress.PreviousPass = markedCounts
-		for _, destination := range view.Destinations {
-			pass := j.progress.Pass
-			pass.RecoveredStagedBytes = max(pass.RecoveredStagedBytes, destination.BytesDelivered-destination.BytesVerified)
-		}
 	}
 	wasActive := view.State.IsActive()
 	if wasActive {

@@ -106,30 +106,3 @@ func TestLeaderChangeNearTheEndOfAJobAtItsStatedCapLosesNoGateway(t *testing.T) 
 		})
 	}
 }
-
-const stagedObjectBytes = 10 * units.GB
-
-// newStagedObjectScenario returns a job of one object, which has no receipt until all of its ranges are staged.
-func newStagedObjectScenario(t *testing.T, capFactor float64) *scenario {
-	s := newScenario(t, stagedObjectBytes, capFactor)
-	s.data, s.spec = s.AddDataset("source", "east", "west")
-	s.data.SegmentsPerStep = 50
-	s.data.AddObject(stagedObjectBytes, 1, 50)
-	s.spec.MaxCostNanodollars = new(int64(computeCap(stagedObjectBytes, capFactor)))
-	return s
-}
-
-func (s *scenario) loseStateWithStagedParts() {
-	s.startJob(0)
-	s.RunUntil(func() bool { return units.Bytes(s.data.SentBytes) >= stagedObjectBytes*6/10 })
-	s.RestoreBackup(map[string][]byte{})
-	s.RunFor(5 * time.Second)
-}
-
-func TestStagedPartsDoNotPauseAJobAfterALossOfState(t *testing.T) {
-	s := newStagedObjectScenario(t, 1.5)
-	s.spec.AllowRegions = []string{"cheap"}
-	s.loseStateWithStagedParts()
-	s.requireEnd(done)
-	require.Equal(t, 1, s.CountEvents("recovered"))
-}

@@ -92,13 +92,7 @@ func (d *Dispatcher) HasTasks() bool {
 // ListUnsentDemands returns the remaining work without the chunks in flight, which is a lower bound.
 // A chunk is in flight from the start of its read, because the store's fees are paid then.
 func (d *Dispatcher) ListUnsentDemands() []*wire.Demand {
-	// What a pass has delivered without sending it are staged parts that its tasks have found.
-	var foundBytes int64
-	for _, totals := range d.progress.Pass.GetDestinations() {
-		foundBytes = max(foundBytes, totals.DeliveredBytes-d.progress.PayloadBytes)
-	}
-	stagedBytes := max(d.progress.Pass.GetRecoveredStagedBytes()-foundBytes, 0)
-	return d.Queue.Backlog.ListDemands(d.sumSentBytes() + units.Bytes(stagedBytes))
+	return d.Queue.Backlog.ListDemands(d.sumSentBytes())
 }
 
 // ListUndeliveredDemands returns the remaining work with the chunks in flight, less paidBytes of them.
