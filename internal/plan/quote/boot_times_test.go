@@ -91,3 +91,54 @@ func TestFloorThatBootsMakeImpossibleIsRefusedWithoutAReserve(t *testing.T) {
 	request.Spec.ReserveFraction = new(0.0)
 	require.Contains(t, requireRefusal(t, request).Reason, "no plan meets the floor")
 }
+
+// newRelayRequest has a slow direct link and a fast relay at twice the price. The region "unused" has no link.
+func newRelayRequest(size units.Bytes, bootSeconds, unusedBootSeconds int) Request {
+	boot := time.Duration(bootSeconds)
+	mesh := newBootMesh(0, map[string]time.Duration{
+		"src": boot, "dst": boot, "relay": boot, "unused": time.Duration(unusedBootSeconds),
+	})
+	rates := map[[2]string]units.Gbps{{"src", "dst"}: 1, {"src", "relay"}: 10, {"relay", "dst"}: 10}
+	mesh.EditLink = func(link *profile.Link) { link.RatePerVM = rates[[2]string{link.Src, link.Dst}] }
+	return newMeshRequest(mesh, size)
+}
+
+func TestLaterDeadlineCostsNoMore(t *testing.T) {
+	for name, request := range map[string]Request{
+		"slow boot of an unused region": newRelayRequest(200*units.GB, 40, 600),
+		"current VMs suffice":           newRelayRequest(20*units.GB, 300, 300),
+	} {
+		t.Run(name, func(t *testing.T) {
+			lowestCost := math.Inf(1)
+			for deadline := 9 * time.Minute; deadline <= 15*time.Minute; deadline += 20 * time.Second {
+				request.Spec.DeadlineSeconds = deadline.Seconds()
+				plan := requireQuote(t, request).Plan
+				cost := float64(plan.CostNanodollars)
+				require.Less(t, cost, 1.03*lowestCost, deadline)
+				require.Less(t, plan.DurationSeconds, deadline.Seconds())
+				lowestCost = min(lowestCost, cost)
+			}
+		})
+	}
+}
+
+func TestSlowBootOfAnUnusedRegionChangesNoRefusal(t *testing.T) {
+	for _, deadline := range []time.Duration{time.Minute, 9 * time.Minute} {
+		expected := newRelayRequest(200*units.GB, 40, 40)
+		expected.Spec.DeadlineSeconds = deadline.Seconds()
+		expected.Spec.MaxCostNanodollars = new(int64(units.Dollar))
+		request := newRelayRequest(200*units.GB, 40, 600)
+		request.Spec = expected.Spec
+		expectedRefusal, refusal := requireRefusal(t, expected), requireRefusal(t, request)
+		require.Equal(t, expectedRefusal.IsCapTooLow, refusal.IsCapTooLow, deadline)
+		require.InEpsilon(t, float64(expectedRefusal.MaxThroughput), float64(refusal.MaxThroughput), 0.03, deadline)
+		require.InEpsilon(t, float64(expectedRefusal.MinCost), float64(refusal.MinCost), 0.03, deadline)
+
+		request.Spec.MaxCostNanodollars = new(int64(refusal.MinCost))
+		if !refusal.IsCapTooLow {
+			request.Spec.DeadlineSeconds = 0
+			request.Spec.MinGbps = float64(roundDownRate(refusal.MaxThroughput))
+		}
+		requireQuote(t, request)
+	}
+}

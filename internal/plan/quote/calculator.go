@@ -14,6 +14,8 @@ const (
 	noBoot time.Duration = -1
 	// negligibleTimeShare is a part of a job's duration that is not worth another plan.
 	negligibleTimeShare = 0.03
+	// negligibleCostShare is a saving that is not worth a lower rate on fewer VMs.
+	negligibleCostShare = 0.01
 )
 
 var unlimitedRate = units.Gbps(math.Inf(1))
@@ -67,7 +69,7 @@ func (c *calculator) choosePlan() (*solver.Plan, error) {
 	if !isInfeasible(err) {
 		return plan, err
 	}
-	return c.findPlanWithShortLeases(0)
+	return c.findPlanWithShortLeases()
 }
 
 // findFastestAffordable returns the plan that finishes first on what the reserve leaves of the cap.

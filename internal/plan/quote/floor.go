@@ -51,9 +51,10 @@ func (c *calculator) findPlanForTargetRate() (*solver.Plan, error) {
 			plan, err = c.findCheapestAffordable(requiredRate)
 		}
 	}
+	plan, err = c.findCheapestOverBootLimits(plan, err, (*calculator).findPlanWithHeadroom)
 	// The VMs that boot sooner, or the current ones, may meet a deadline that leaves no time to boot others.
-	for _, limit := range append(c.listShorterBootTimes(), noBoot) {
-		if !isInfeasible(err) || c.getLongestBootTime() == 0 {
+	for _, limit := range c.listBootLimits() {
+		if !isInfeasible(err) {
 			break
 		}
 		var restricted *calculator
@@ -62,9 +63,54 @@ func (c *calculator) findPlanForTargetRate() (*solver.Plan, error) {
 		}
 	}
 	if isInfeasible(err) {
-		return c.findPlanWithShortLeases(requiredRate)
+		return c.findPlanWithShortLeases()
 	}
 	return plan, err
+}
+
+// findPlanWithHeadroom returns the cheapest affordable plan at the target rate, unless that misses the floor.
+func (c *calculator) findPlanWithHeadroom() (*solver.Plan, error) {
+	plan, err := c.findCheapestAffordable(c.computeTargetRate(c.computeRequiredRate()))
+	if err == nil && c.missesFloor(plan) {
+		return nil, &solver.InfeasibleError{Reason: "the plan at the target rate misses " + c.describeFloor()}
+	}
+	return plan, err
+}
+
+// findCheapestAcceptable returns the cheapest plan that is fast enough, whatever the cap.
+func (c *calculator) findCheapestAcceptable() (*solver.Plan, error) {
+	choosePlan := func(c *calculator) (*solver.Plan, error) { return c.solver.FindCheapest(c.computeRequiredRate()) }
+	plan, err := choosePlan(c)
+	return c.findCheapestOverBootLimits(plan, err, choosePlan)
+}
+
+// findCheapestOverBootLimits returns the cheapest of best and the results of choosePlan under each boot limit.
+// A plan without the VMs that boot longest has more time to transfer, and so needs a lower rate.
+// bestErr is the error of the search for best, and is returned if no limit gives a plan either.
+func (c *calculator) findCheapestOverBootLimits(best *solver.Plan, bestErr error, choosePlan planChooser,
+) (*solver.Plan, error) {
+	if bestErr != nil && !isInfeasible(bestErr) {
+		return nil, bestErr
+	}
+	for _, limit := range c.listBootLimits() {
+		if bestErr == nil && (best.Cost.Ceiling <= c.cheapest.Cost.Ceiling ||
+			(c.getLongestBootTime()-limit).Seconds() < negligibleTimeShare*best.TransferTime.Seconds()) {
+			continue
+		}
+		var plan *solver.Plan
+		restricted, err := c.restrictToBootTime(limit)
+		if err == nil {
+			plan, err = choosePlan(restricted)
+		}
+		switch {
+		case isInfeasible(err):
+		case err != nil:
+			return nil, err
+		case bestErr != nil || addFraction(plan.Cost.Ceiling, negligibleCostShare) < best.Cost.Ceiling:
+			best, bestErr = plan, nil
+		}
+	}
+	return best, bestErr
 }
 
 func (c *calculator) findCheapestAffordable(minRate units.Gbps) (*solver.Plan, error) {
@@ -162,6 +208,14 @@ func (m *timeModel) listShorterBootTimes() (bootTimes []time.Duration) {
 	return bootTimes
 }
 
+// listBootLimits returns the arguments of restrictToBootTime that shorten the wait for VMs, in descending order.
+func (m *timeModel) listBootLimits() []time.Duration {
+	if m.getLongestBootTime() == 0 {
+		return nil
+	}
+	return append(m.listShorterBootTimes(), noBoot)
+}
+
 // computeTargetRate returns the wire rate to plan for, headroom included. Fixed delays at most double a rate,
 // so that a job that is too short to meet its floor from submit to done does not rent every VM.
 func (m *timeModel) computeTargetRate(requiredRate units.Gbps) units.Gbps {
@@ -187,7 +241,13 @@ func (m *timeModel) missesFloor(plan *solver.Plan) bool {
 func (m *timeModel) computeMinDeadline(plan *solver.Plan) time.Duration {
 	fixedTime := 2*m.Elapsed + m.computeInitialBootTime() + m.computeListingTime() + m.forwardingTime
 	if m.needsMoreVMs(plan) {
-		fixedTime += m.computeLongestBootWait()
+		bootLimit := m.getLongestBootTime()
+		for _, limit := range m.listShorterBootTimes() {
+			if limit >= m.computeBootTime(plan) {
+				bootLimit = limit
+			}
+		}
+		fixedTime += max(0, bootLimit-m.computeListingTime())
 	}
 	if m.countsBootAgainstFloor() {
 		fixedTime += rampTime

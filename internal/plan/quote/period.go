@@ -56,7 +56,7 @@ func (c *calculator) chooseAcrossPeriods(choosePlan planChooser) (*solver.Plan, 
 		chooseWithSharesOf(plan, shareTolerance)
 	}
 	if err != nil {
-		reference, referenceErr := first.solver.FindCheapest(first.computeRequiredRate())
+		reference, referenceErr := first.findCheapestAcceptable()
 		if isInfeasible(referenceErr) { // The refusal then states the cap of the highest floor.
 			reference, referenceErr = first.findHighestFloorPlan(units.MaxMoney)
 		}

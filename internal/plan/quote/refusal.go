@@ -27,7 +27,7 @@ func (c *calculator) buildRefusal(requiredRate units.Gbps) error {
 	alternative := fmt.Sprintf("a floor of %v or a deadline of %v would be accepted",
 		roundDownRate(refusal.MaxThroughput), c.computeMinDeadline(fastest))
 
-	cheapest, err := c.solver.FindCheapest(requiredRate)
+	cheapest, err := c.findCheapestAcceptable()
 	refusal.IsCapTooLow = err == nil
 	switch {
 	case isInfeasible(err):

@@ -83,11 +83,11 @@ func (c *calculator) computeFaultCost() units.Money {
 		c.computeDelayCost(c.cheapest, source.VMBootTime+faultDelay)
 }
 
-// findPlanWithShortLeases returns the cheapest plan that reaches requiredRate, if it fits with leases that end
+// findPlanWithShortLeases returns the cheapest plan that is fast enough, if it fits with leases that end
 // FinalLeaseMargin after the transfer or with the first lease, whichever is later.
 // Otherwise it returns a *RefusalError.
-func (c *calculator) findPlanWithShortLeases(requiredRate units.Gbps) (*solver.Plan, error) {
-	if cheapest, err := c.solver.FindCheapest(requiredRate); err == nil && c.hasAutomaticReserve() && c.Lease == 0 {
+func (c *calculator) findPlanWithShortLeases() (*solver.Plan, error) {
+	if cheapest, err := c.findCheapestAcceptable(); err == nil && c.hasAutomaticReserve() && c.Lease == 0 {
 		problem := *c.problem
 		plan := *cheapest
 		problem.Reserve.Lease = max(problem.Reserve.Lease-plan.TransferTime, FinalLeaseMargin)
@@ -96,7 +96,7 @@ func (c *calculator) findPlanWithShortLeases(requiredRate units.Gbps) (*solver.P
 			return &plan, nil
 		}
 	}
-	return nil, c.buildRefusal(requiredRate)
+	return nil, c.buildRefusal(c.computeRequiredRate())
 }
 
 // computeDelayCost returns the cost of keeping the VMs of plan for delay.
