@@ -8,3 +8,10 @@
   that is not the one that it compared.
 - **Cost.** That of bug 1, and a few more system calls for each deletion.
 - **Tests.** `TestLateWithdrawalKeepsTheRepublishedSentinel`, `TestDeletionKeepsWhatReplacedTheComparedFile`.
+
+## Second reader
+
+Another model confirmed that `TestLateWithdrawalKeepsTheRepublishedSentinel` fails on the parent of its fix, and that
+`TestDeletionKeepsWhatReplacedTheComparedFile` fails without the comparison of the moved file. The replaced reproduction script was
+weaker than the original: it delayed only a rename by relative name, so its setup failed on `36b45491`. It now matches both forms of
+the path. It shows the bug on `36b45491`, and passes with the fix. Its control passes on both.

@@ -59,3 +59,4 @@ Another model checked two changed tests. `TestCopyOfACopyIsRepairedAndDeletedOnl
 `--existing revert`, and adds those of the refusal. `TestStoreRequestsWaitForAGrant` still compares the exact spend, which has one
 more write for the listing of the nested roots. Its setup now repeats the recall until the balance is zero, which the old one
 wrongly assumed, and it still expects no store call before the grant.
+A third model read both changes to that test and found it as strict: the spend is still exact, and no store call precedes the grant.

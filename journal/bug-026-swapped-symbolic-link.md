@@ -8,3 +8,8 @@
 - **Rejected.** `os.Root`: it follows a link that stays inside the root, so `tmp` could still lead to verified objects.
 - **Cost.** Four more system calls for each path on Linux, and two for each component elsewhere. In turn, a staged file's path is resolved less often.
 - **Tests.** `TestOpenWriterFollowsNoLinkThatReplacesADirectory`, `TestMetadataWriteFollowsNoLinkThatAppearsDuringIt`, `TestCleanupFollowsNoLinkThatAppearsDuringIt`.
+
+## Second reader
+
+Another model checked `TestInterruptedDeletionDistinguishesConsumedObjects`. It injects the lost reply through the store and no longer
+through the gateway's current writer, because a deletion now opens a writer of its own. Its fault and assertions are unchanged.

@@ -14,3 +14,9 @@
   `TestKnownBug029DirectoryWithoutACopyKeepsItsMode` shows it.
 - **Test:** `TestPrivateDirectoryReachesTheCopyIfItsFirstKeyIsNotUpdated`,
   `TestPrivateDirectoryReachesTheCopyIfAllItsKeysAreDeferred`.
+
+## Second reader
+
+Another model checked the narrowed `TestKnownBug029DirectoryWithoutACopyKeepsItsMode`. It still asserts the exact wrong mode, for the
+case that remains. Its former scenario, a key deferred by `--min-age`, is in `TestPrivateDirectoryReachesTheCopyIfAllItsKeysAreDeferred`,
+which requires mode 700.

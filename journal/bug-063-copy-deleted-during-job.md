@@ -16,3 +16,8 @@
 - **Cost.** One listing of each destination, also in an unchanged rerun, which quotes include. On tmpfs, 200,000 files took 0.4-0.6 s on a loaded machine. By calculation,
   90 million objects in S3 add at most $1.05 of requests and two to three minutes for each destination. A recipient that twice takes or edits copies during one job pauses it.
 - **Tests.** `TestMarkerRequiresEveryObjectOfThePass`, `TestDeliveredReceiptsAreIteratedAcrossExcludedRanges`.
+
+## Second reader
+
+Another model confirmed that `TestMarkerRequiresEveryObjectOfThePass` and `TestReceiptOutsideTheTotalHidesNoLoss` each fail on the
+parent of their fix.

@@ -14,3 +14,10 @@ The other four were reproduced, each by a `TestKnownBug135` test, and given up w
 | `verify` reports `altered` if intents are lost | The destination is the same as one in which another program wrote that content, and `verify` has no source |
 | No repair if `verify` cannot write | The version is unchanged, and the destination is all that `verify` shares with `cp`. Every job would have to read every copy |
 | Staged data outlasts a cancel | Removing it needs a VM, a store that answers, and money under the cap. The next job removes it |
+
+## Second reader
+
+Another model checked `TestBucketObjectsCreatedAfterTheListingAreKept`. It keeps every assertion, and the new test covers
+`--existing skip`, but neither reran a job that had met the conflict under `skip`. `TestSkipDefersBucketObjectsCreatedAfterTheListing`
+now does. That test fails on `36b45491`. `TestSkipFailsAKeyWhoseConflictNoListingFinds` guards the bound on the new passes: it passes on
+`36b45491`, which has none, and fails on the parent of the commit that added the bound.

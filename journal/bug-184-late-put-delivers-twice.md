@@ -7,3 +7,8 @@
 - **Remains.** Azure rejects an empty block, so an empty blob has nothing that its first write could consume. Not every server accepts an upload of a directory marker. A sentinel whose upload form has an unanswered deletion is a plain write too; a sentinel may appear again anyway.
 - **Cost.** With `--deliver-once`, up to 8 writes and 5 reads for each small object instead of one write, and no MD5 at the provider.
 - **Tests.** `TestRepeatedWritesDoNotRestoreAConsumedObject`, `TestSinglePartUploadsStayWithinTheirEstimate`, `TestKnownBug184EmptyAzureBlobReturnsAfterItsConsumption`. The script now uses versitygw, because `--publish-last` is refused on MinIO.
+
+## Second reader
+
+Another model checked the replaced reproduction script. Only the server differs. It shows the second delivery on `36b45491`, and passes
+with the fix. Its control passes on `36b45491`.

@@ -7,3 +7,8 @@
 - **Open:** A source that the client cannot see. A gateway could detect it, but the source's URL is by then part of the job's identity and of the receipts' source ID. That was not built.
 - **Cost:** One or two requests from the client for such a bucket.
 - **Tests:** `TestSourceIsASingleFile`, `TestRemoteSingleFileKeepsTheLinksInItsPath`, `TestKnownBug188FileThatOnlyTheGatewaysSeeIsOpenedAsADirectory`.
+
+## Second reader
+
+Another model confirmed that `TestSourceIsASingleFile` fails on the parent of the fix, and that
+`TestRemoteSingleFileKeepsTheLinksInItsPath` fails without the selection of the file.

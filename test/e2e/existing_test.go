@@ -62,8 +62,9 @@ func TestBucketObjectsCreatedAfterTheListingAreKept(t *testing.T) {
 func TestSkipDefersBucketObjectsCreatedAfterTheListing(t *testing.T) {
 	f := newFixture(t)
 	destination := f.createObjectsAfterListing(lateObjects)
+	arguments := []string{sourceRegion + "=" + f.source, destination.formatLocation("run"), "--existing", "skip"}
 
-	job := f.copyLocations(0, sourceRegion+"="+f.source, destination.formatLocation("run"), "--existing", "skip")
+	job := f.copyLocations(0, arguments...)
 	var deferredKeys []string
 	for _, object := range fetchDocument[jobReport](f, 0, "job", "report", job.ID).Objects {
 		if object.Status == "deferred" {
@@ -73,6 +74,9 @@ func TestSkipDefersBucketObjectsCreatedAfterTheListing(t *testing.T) {
 	require.ElementsMatch(t, slices.Collect(maps.Keys(lateObjects)), deferredKeys)
 	destination.requireObjects("run", lateObjects)
 	destination.requireObjects("run", map[string][]byte{"b/1": generateBytes(reusedSizes[1])})
+
+	require.Zero(t, f.copyLocations(0, arguments...).Destinations[0].ObjectsNeeded)
+	destination.requireObjects("run", lateObjects)
 }
 
 func TestWriteWithALostResponseIsNoConflict(t *testing.T) {
