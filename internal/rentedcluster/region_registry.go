@@ -19,15 +19,34 @@ func formatRegistryName(region string) string {
 	return path.Join(registryDirectory, strings.Replace(region, ":", ".", 1))
 }
 
-// registerRegion adds region to the registries of the other work stores. It must precede a rental there.
+// registerRegion makes the work store of region and each older one list each other. It must precede a rental there.
+// An older copy of the configuration lacks only newer work stores, so a rental needs no write to those.
 func (c *Cluster) registerRegion(ctx context.Context, region string) error {
-	for _, work := range c.listWorkStores() {
-		if work.Region == region {
-			continue
+	for _, older := range c.listWorkStores() {
+		if older.Region == region {
+			break
 		}
-		if err := writeWorkFile(ctx, work.URL, formatRegistryName(region), []byte{}); err != nil {
-			return fmt.Errorf("register %s in the work store %s: %w", region, work.URL, err)
+		if err := addRegistryEntry(ctx, older.URL, region); err != nil {
+			return err
 		}
+		if err := addRegistryEntry(ctx, c.getWorkStoreURL(region), older.Region); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addRegistryEntry only reads the work store at url if its registry already has region.
+func addRegistryEntry(ctx context.Context, url, region string) error {
+	name := formatRegistryName(region)
+	err := useStore(ctx, url, func(work store.Store) error {
+		if _, err := work.ReadMetadata(ctx, name); !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+		return work.WriteMetadata(ctx, name, []byte{})
+	})
+	if err != nil {
+		return fmt.Errorf("register %s in the work store %s: %w", region, url, err)
 	}
 	return nil
 }

@@ -43,3 +43,25 @@ func TestCopiedConfigurationDoesNotIgnoreANewerWorkStore(t *testing.T) {
 	fetchDocument[any](f, 0, "cleanup", "--work-bucket")
 	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
 }
+
+func TestWriteOutageOfAnotherWorkStoreBlocksNoRental(t *testing.T) {
+	t.Parallel()
+	var failsGoogleWrites, failsS3Writes atomic.Bool
+	f := newFixture(t, fakecloud.Config{ObserveStoreRequest: func(request *http.Request) {
+		isGoogle := strings.Contains(request.URL.Path, "/storage/v1/")
+		isFailing := isGoogle && failsGoogleWrites.Load() ||
+			failsS3Writes.Load() && strings.HasPrefix(request.Header.Get("Authorization"), "AWS4")
+		if isFailing && request.Method != http.MethodGet && request.Method != http.MethodHead {
+			panic(http.ErrAbortHandler)
+		}
+	}}, units.MB, "gs")
+	f.runInit("")
+	f.runRclone("copy", f.joinPath("profile"), "gs:bucket/small")
+	fetchDocument[any](f, 0, "cp", "gs://bucket/small", "s3://bucket/small", "--max-cost", "20")
+
+	failsGoogleWrites.Store(true)
+	fetchDocument[any](f, 0, "cp", "s3://bucket/small", "s3://bucket/copy", "--max-cost", "20")
+	failsGoogleWrites.Store(false)
+	failsS3Writes.Store(true)
+	fetchDocument[any](f, 0, "cp", "gs://bucket/small", "gs://bucket/copy", "--max-cost", "20")
+}
