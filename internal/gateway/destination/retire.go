@@ -178,14 +178,14 @@ func (r retirer) retireObject(ctx context.Context, absence manifest.Absence, sto
 	if !isDeleted {
 		return nil
 	}
-	stored.Flags &^= receipt.FlagDeleting
+	stored.Flags &^= receipt.FlagDeleting | receipt.FlagDeletionRefused
 	if err := r.deleteCopy(ctx, stored, int(absence.KeptDepth)); errors.Is(err, store.ErrChanged) {
 		// No later job counts the modified copy as a change of its directory.
 		stored.Flags = stored.Flags&^receipt.FlagOwnCopy | receipt.FlagAdopted
 		return nil
 	} else if store.IsObjectError(err) {
 		r.warnOfKeptCopy(err)
-		stored.Flags |= receipt.FlagDeleting
+		stored.Flags |= receipt.FlagDeletionRefused
 		return nil
 	} else if err != nil {
 		return err

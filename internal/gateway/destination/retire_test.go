@@ -105,3 +105,46 @@ func TestObjectThatTheInventoryMissedIsNotConsumed(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, receipt.StateDelivered, stored[0].State)
 }
+
+type refusingStore struct{ store.Store }
+
+func (s refusingStore) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.Writer, error) {
+	writer, err := s.Store.OpenWriter(ctx, jobID, gatewayID)
+	return refusingDeleter{writer}, err
+}
+
+type refusingDeleter struct{ store.Writer }
+
+func (refusingDeleter) DeleteObject(_ context.Context, deletion store.Deletion) error {
+	return &store.ObjectError{Key: deletion.Key, Err: os.ErrPermission}
+}
+
+func TestObjectThatDisappearsAfterARefusedDeletionIsConsumed(t *testing.T) {
+	root := t.TempDir()
+	g := startGateway(t, root, "cluster-1", "gateway")
+	g.policy = compare.Policy{DeliversOnce: true, DeletesRemoved: true, IsSelected: func(string) bool { return true }}
+	ctx := t.Context()
+	g.writeObject("key")
+	object, err := g.target.Stat(ctx, "key")
+	require.NoError(t, err)
+	require.NoError(t, receipt.WriteFile(ctx, g.target, receipt.FileID{JobID: "earlier", Pass: &wire.Pass{}},
+		[]receipt.Receipt{{Key: "key", DestinationVersion: object.Version}}))
+	entry := manifest.Absence{RemovedMask: 1, RetireMask: 1, DeletesCopies: true}.BuildEntry("key")
+	request := &wire.RetireReceiptsRequest{
+		Segment: manifest.EncodeSegment(manifest.Segment{Entries: []manifest.Entry{entry}}),
+	}
+	retireKey := func(target store.Store, pass *wire.Pass) *receipt.Receipt {
+		require.NoError(t, g.retireReceipts(ctx, target, pass, request))
+		id := receipt.FileID{JobID: "cluster-1", Pass: pass, Run: receipt.RunRetired}
+		stored, err := receipt.ReadFile(ctx, g.target, id)
+		require.NoError(t, err)
+		return &stored[0]
+	}
+
+	refused := retireKey(refusingStore{g.target}, &wire.Pass{Number: 1, StartUnixNanos: 1})
+	require.Equal(t, receipt.StateRemovedAtSource, refused.State)
+	require.NoError(t, os.Remove(filepath.Join(root, "key")))
+	require.Equal(t, receipt.StateConsumed, g.policy.SelectMissingState(refused), "in a later pass")
+	retried := retireKey(g.target, &wire.Pass{Number: 2, StartUnixNanos: 2})
+	require.Equal(t, receipt.StateConsumed, retried.State, "in a retry of the deletion")
+}

@@ -20,13 +20,14 @@ import (
 )
 
 var fileFormat = recordfile.Format{
-	Magic: "HCRC", Version: 3,
-	OlderVersions: []byte{versionWithoutState, versionWithoutConsumed},
+	Magic: "HCRC", Version: 4,
+	OlderVersions: []byte{versionWithoutState, versionWithoutConsumed, versionWithoutRefusal},
 }
 
 const (
 	versionWithoutState    = 1
 	versionWithoutConsumed = 2
+	versionWithoutRefusal  = 3
 	typicalReceiptBytes    = 96
 )
 
@@ -55,7 +56,7 @@ func (s State) IsTombstone() bool {
 }
 
 // Flags describes how an object was delivered.
-type Flags uint8
+type Flags uint16
 
 const (
 	// FlagAdopted means that the job found the content in place.
@@ -67,7 +68,6 @@ const (
 	// FlagCopiedBack means that the object is an original, and that the job's source holds its copy.
 	FlagCopiedBack
 	// FlagDeleting means that a job has begun to delete the object, so its absence does not show that it was consumed.
-	// It stays if the store has refused that deletion, whose retries then count as no change of the directory.
 	FlagDeleting
 	// FlagOwnCopy means that an adopted object was written by a job from the same source.
 	FlagOwnCopy
@@ -75,6 +75,8 @@ const (
 	FlagFromCopy
 	// FlagKeptMode means that the job was not allowed to give the object the mode and time of its source.
 	FlagKeptMode
+	// FlagDeletionRefused means that the store has refused to delete the object. A retry is no change of its directory.
+	FlagDeletionRefused
 )
 
 // OriginalFlags marks an object that counts as an original.
@@ -158,7 +160,10 @@ func (r *Receipt) countTextBytes() int {
 func compareKeys(a, b Receipt) int { return strings.Compare(a.Key, b.Key) }
 
 // Encode serializes the receipts of one segment, which are in strictly ascending key order.
+// It writes versionWithoutRefusal, which the previous release reads, unless a receipt has FlagDeletionRefused.
 func Encode(receipts []Receipt) []byte {
+	format := fileFormat
+	format.Version = versionWithoutRefusal
 	writer := recordfile.NewWriter(len(receipts) * typicalReceiptBytes)
 	previous := &Receipt{}
 	for i := range receipts {
@@ -173,13 +178,16 @@ func Encode(receipts []Receipt) []byte {
 		writer.WriteInt(receipt.UnixSeconds - previous.UnixSeconds)
 		writer.WriteUint(uint64(receipt.State))
 		writer.WriteUint(uint64(receipt.Flags))
+		if receipt.Flags&FlagDeletionRefused != 0 {
+			format = fileFormat
+		}
 		previous = receipt
 	}
 	// Checksums are incompressible. In a column of their own, the compressor skips them quickly.
 	for i := range receipts {
 		writer.WriteFixed(receipts[i].Checksum[:])
 	}
-	return fileFormat.Encode(writer, len(receipts))
+	return format.Encode(writer, len(receipts))
 }
 
 // Decode is the inverse of Encode. It returns recordfile.ErrCorrupt for invalid content, including unsorted keys.
@@ -205,7 +213,7 @@ func Decode(content []byte) ([]Receipt, error) {
 			receipt.SourceID = SourceID(reader.ReadDelta(string(previous.SourceID)))
 			receipt.UnixSeconds = previous.UnixSeconds + reader.ReadInt()
 			receipt.State = State(reader.ReadUint(uint64(StateConsumed)))
-			receipt.Flags = Flags(reader.ReadUint(math.MaxUint8))
+			receipt.Flags = Flags(reader.ReadUint(uint64(FlagDeletionRefused<<1 - 1)))
 		}
 		previous = receipt
 	}
