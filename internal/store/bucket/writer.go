@@ -119,7 +119,10 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 			}
 		}
 	}
-	return results, w.publishObjects(ctx, publications, false)
+	// Quotes cover a read of each key, but few failed writes. An object has a Guard if it may replace another,
+	// and an upload of one part fails only after all of its requests.
+	statFirst := w.deliversOnce || slices.ContainsFunc(objects, func(o store.WholeObject) bool { return o.Guard != nil })
+	return results, w.publishObjects(ctx, publications, statFirst)
 }
 
 // prefersUpload reports whether object needs an upload of one part, which completes at most once. A delayed plain
