@@ -8,6 +8,8 @@
 - **Considered.** Refusing at once. The other jobs may be about to end.
 - **Tried.** A first version let a dry run preempt a job at its stated cap, which then paused. It also ignored account-wide quotas, and failed for two waiting jobs. A tester found all three.
   A job now gives way only if its slack is twice what the restart commits.
+  The second version preempted for a job that still waited for the VMs of another high-priority job, or for an account-wide quota that jobs with a floor held.
+  Those VMs now count as taken (`TestNoJobIsPreemptedForAHighPriorityJobThatCannotRun`).
 - **Cost.** A preempted job pays for new VMs and another listing. A job with a distant deadline that used to wait for long jobs is now refused.
 - **Tests.** `TestQueuedJobWithAFloorIsRefused`, `TestHighPriorityJobTakesTheLastVMsOfAnOrdinaryJob`,
   `TestHighPriorityJobsPreemptUnderEitherQuota`, `TestNeitherADryRunNorATightCapLeadsToAPreemption`.

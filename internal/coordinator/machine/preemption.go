@@ -29,12 +29,28 @@ func fitsAccountQuotas(c *cluster, regions []string) bool {
 	return sharing.NewProviderQuotas(c.config.Profile, slices.Values([]string{})).FindShortage(regions) == ""
 }
 
+// lacksAccountQuota reports whether j is urgent, has no gateway, and would not fit the account-wide quotas even if all
+// preemptible jobs gave way.
+func lacksAccountQuota(j *job) bool {
+	if !isUrgent(j) || len(j.fleet.Gateways()) > 0 {
+		return false
+	}
+	quotas := sharing.NewProviderQuotas(j.cluster.config.Profile, func(yield func(region string) bool) {
+		for _, g := range j.cluster.gatewaysByID {
+			holder := sharing.Job{Spec: g.job.getSpec(), IsUrgent: isUrgent(g.job)}
+			if !holder.IsPreemptible() && !yield(g.Region) {
+				return
+			}
+		}
+	})
+	return quotas.FindShortage(listNeededEndpoints(j)) != ""
+}
+
 // findWaitingUrgentJob returns an urgent job without gateways that could run if j gave way, or nil.
 func findWaitingUrgentJob(j *job) *job {
 	activeJobs := j.cluster.listActiveJobs()
 	for _, other := range activeJobs {
-		if isUrgent(other) && len(other.fleet.Gateways()) == 0 && fitsAccountQuotas(j.cluster, listNeededEndpoints(other)) &&
-			newShare(j, activeJobs).YieldsTo(describeVMDemand(other)) {
+		if isUrgent(other) && len(other.fleet.Gateways()) == 0 && newShare(j, activeJobs).YieldsTo(describeVMDemand(other)) {
 			return other
 		}
 	}

@@ -21,6 +21,7 @@ func describeVMDemand(j *job) sharing.Job {
 	c := j.controller
 	return sharing.Job{
 		ID: j.id, Spec: j.getSpec(), Targets: c.goal.Targets, CountHeld: c.scaler.CountHeld, IsUrgent: isUrgent(j),
+		LacksAccountQuota: lacksAccountQuota(j),
 	}
 }
 

@@ -183,3 +183,37 @@ func TestNeitherADryRunNorATightCapLeadsToAPreemption(t *testing.T) {
 		})
 	}
 }
+
+func TestNoJobIsPreemptedForAHighPriorityJobThatCannotRun(t *testing.T) {
+	for name, test := range map[string]struct {
+		accountLimit       int
+		holderMinGbps      float64
+		urgentDestinations []string
+	}{
+		"a high-priority job holds a region":   {0, 0, []string{"fast"}},
+		"a job with a floor holds the account": {4, 0.1, []string{"east", "west"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newQuotaScenario(t, 1, test.accountLimit)
+			submitDirectJob := func(size units.Bytes, isHigh bool, minGbps float64, regions ...string) string {
+				data, spec := s.AddDataset(regions[0], regions[1:]...)
+				data.SegmentsPerStep = 50
+				for range 100 {
+					data.AddObject(size/100, 1, 1)
+				}
+				spec.MaxCostNanodollars = new(int64(computeCap(size, 10)))
+				spec.Strategy, spec.HighPriority, spec.MinGbps = "direct", isHigh, minGbps
+				return s.submitJob(spec)
+			}
+			holderID := submitDirectJob(100*units.GB, test.holderMinGbps == 0, test.holderMinGbps, "cheap", "fast")
+			s.RunFor(3 * time.Second)
+			s.id = submitDirectJob(10*units.GB, false, 0, "source", "east")
+			s.RunFor(3 * time.Second)
+			urgentID := submitDirectJob(units.GB, true, 0, append([]string{"source"}, test.urgentDestinations...)...)
+			s.requireEnd(done)
+			require.Zero(t, s.CountEvents("preempted"))
+			require.Equal(t, running, s.Jobs[holderID].State)
+			require.Equal(t, done, s.WaitForJob(urgentID).State)
+		})
+	}
+}

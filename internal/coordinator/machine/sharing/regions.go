@@ -30,6 +30,8 @@ type Job struct {
 	CountHeld func(region string) int
 	// IsUrgent is set if ordinary jobs give up their last VM in a region for this one.
 	IsUrgent bool
+	// LacksAccountQuota is set if the job is urgent, and waits for an account-wide quota that no preemption frees.
+	LacksAccountQuota bool
 }
 
 func (j Job) getRank() rank {
@@ -115,11 +117,27 @@ func (s Share) countUnreservedVMs(region string) int {
 	return count
 }
 
+// countObtainableVMs returns what remains of countVMsBesideFloors for urgent beside the VMs that other urgent jobs
+// hold and keep: all of them for a job with a floor, otherwise one.
+func (s Share) countObtainableVMs(urgent Job, region string) int {
+	count := s.countVMsBesideFloors(region)
+	for _, other := range s.ActiveJobs {
+		switch {
+		case !other.IsUrgent || other.ID == urgent.ID:
+		case other.Spec.HasFloor():
+			count -= other.CountHeld(region)
+		default:
+			count -= min(other.CountHeld(region), 1)
+		}
+	}
+	return count
+}
+
 // YieldsTo reports whether the job gives way to other, which is urgent and could run if the ordinary jobs made room.
 func (s Share) YieldsTo(other Job) bool {
-	return s.Job.IsPreemptible() && other.IsUrgent &&
+	return s.Job.IsPreemptible() && other.IsUrgent && !other.LacksAccountQuota &&
 		!slices.ContainsFunc(other.Spec.ListEndpointRegions(), func(endpoint string) bool {
-			return other.Targets[endpoint] > 0 && s.countVMsBesideFloors(endpoint) < 1
+			return other.Targets[endpoint] > 0 && s.countObtainableVMs(other, endpoint) < 1
 		})
 }
 
