@@ -11,6 +11,8 @@
   `unavailable` as the error: clients would retry it for 45 s and then blame the leader.
 - **Tried.** A tester found two faults of the first version. `cp` exited with 1 during a 13 s outage although its job ran on; it now repeats the call until the job stops.
   Repeated resumes at an exhausted cap used up the marks; the last one is now kept for a cancel, and a command that changes nothing needs none.
+  Another tester found that each repeat of `job resume` was applied again, which undid a later pause or lower cap. A resume now has a request ID, and its repeat only waits for the mark
+  (`TestRepeatedResumeDoesNotUndoALaterCommand`).
 - **Cost.** One mark for each command, and commands fail while the work store is not writable or the cap cannot pay for a mark. Added fields, which older builds ignore.
 - **Open.** A prepaid mark is lost with its leader. If the cap equals the spend on a billed work store, a cancel after a restart is applied but fails with `aborted`,
   and a loss of state returns the job to `paused` (`TestKnownBug040CancelAtAnExhaustedCapIsNotRecordedAfterARestart`).

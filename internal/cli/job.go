@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -61,12 +62,13 @@ func newJobCommand(options *globalOptions) *cobra.Command {
 
 func newJobResumeCommand(options *globalOptions) *cobra.Command {
 	var maxCost moneyFlag
+	requestID := rand.Text()
 	action := &jobAction{
 		name: "resume", summary: "Continue a paused job and wait for it", purpose: localcloud.PurposeRunJobs,
 		rentedAction: rentedcluster.ActionResume, setsExitCode: true,
 		call: func(ctx context.Context, jobs *client.Client, id string) (jobResponse, error) {
-			return jobs.ResumeJob(ctx,
-				connect.NewRequest(&hopcopyv1.ResumeJobRequest{Id: id, MaxCostNanodollars: maxCost.nanodollars}))
+			return jobs.ResumeJob(ctx, connect.NewRequest(
+				&hopcopyv1.ResumeJobRequest{Id: id, MaxCostNanodollars: maxCost.nanodollars, RequestId: requestID}))
 		},
 	}
 	command := newJobActionCommand(options, action)

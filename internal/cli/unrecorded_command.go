@@ -13,6 +13,7 @@ import (
 
 // runJobCall returns the result of call. With awaitsOutcome, it repeats a call that is applied but not yet recorded in
 // the work store, for as long as the job waits out that outage. If the job stops first, it returns the stopped job.
+// call must send the same request ID each time, so that a repeat cannot undo a later command.
 func runJobCall(stderr io.Writer, awaitsOutcome bool, call func() (jobResponse, error)) (jobResponse, error) {
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		response, err := call()

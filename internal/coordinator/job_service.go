@@ -22,6 +22,9 @@ import (
 // It excludes the destinations' filters, which have their own limit and allowance.
 const maxSubmitBytes = 16 << 10
 
+// maxResumeRequestIDBytes bounds the request ID of a resume, which is stored in the job record and in each spend mark.
+const maxResumeRequestIDBytes = 128
+
 // resubmitInterval bounds one wait for a job that is ending, because that job may instead start another pass.
 const resubmitInterval = time.Second
 
@@ -83,12 +86,16 @@ func (c *Coordinator) PauseJob(
 func (c *Coordinator) ResumeJob(
 	ctx context.Context, request *connect.Request[hopcopyv1.ResumeJobRequest],
 ) (*jobResponse, error) {
+	if size := len(request.Msg.RequestId); size > maxResumeRequestIDBytes {
+		return nil, connect.NewError(connect.CodeInvalidArgument,
+			fmt.Errorf("request_id has %d bytes, expected at most %d", size, maxResumeRequestIDBytes))
+	}
 	if maxCost := units.Money(request.Msg.GetMaxCostNanodollars()); maxCost < 0 || maxCost > units.MaxMoney {
 		return nil, connect.NewError(connect.CodeInvalidArgument,
 			fmt.Errorf("the cap is %v, expected 0 to %v", maxCost, units.MaxMoney))
 	}
 	return c.runCommand(ctx, func(commands *machine.Commands) (string, error) {
-		return request.Msg.Id, commands.ResumeJob(request.Msg.Id, request.Msg.MaxCostNanodollars)
+		return request.Msg.Id, commands.ResumeJobOnce(request.Msg.Id, request.Msg.MaxCostNanodollars, request.Msg.RequestId)
 	})
 }
 

@@ -2884,8 +2884,10 @@ type ResumeJobRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Id                 string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	MaxCostNanodollars *int64                 `protobuf:"varint,2,opt,name=max_cost_nanodollars,json=maxCostNanodollars,proto3,oneof" json:"max_cost_nanodollars,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A repeated request_id only waits for the record of the first call, and is an error with another cap.
+	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResumeJobRequest) Reset() {
@@ -2930,6 +2932,13 @@ func (x *ResumeJobRequest) GetMaxCostNanodollars() int64 {
 		return *x.MaxCostNanodollars
 	}
 	return 0
+}
+
+func (x *ResumeJobRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type RecordRequiredCostRequest struct {
@@ -3527,10 +3536,12 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"B\n" +
 	"\rGetJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
-	"\fwait_seconds\x18\x02 \x01(\x01R\vwaitSeconds\"r\n" +
+	"\fwait_seconds\x18\x02 \x01(\x01R\vwaitSeconds\"\x91\x01\n" +
 	"\x10ResumeJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
-	"\x14max_cost_nanodollars\x18\x02 \x01(\x03H\x00R\x12maxCostNanodollars\x88\x01\x01B\x17\n" +
+	"\x14max_cost_nanodollars\x18\x02 \x01(\x03H\x00R\x12maxCostNanodollars\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestIdB\x17\n" +
 	"\x15_max_cost_nanodollars\"g\n" +
 	"\x19RecordRequiredCostRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12:\n" +

@@ -237,3 +237,26 @@ func TestSubmitOfAJobThatCannotPayForAMarkIsAcknowledged(t *testing.T) {
 	s.startJob(0)
 	require.Equal(t, s.Commands[s.id].Count, s.Commands[s.id].MarkedCount)
 }
+
+func TestRepeatedResumeDoesNotUndoALaterCommand(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 2)
+	lowCap := s.spec.GetMaxCostNanodollars()
+	highCap := 2 * lowCap
+	s.startJob(5 * time.Second)
+	require.NoError(t, s.Machine.ResumeJobOnce(s.id, &highCap, "first"))
+	require.NoError(t, s.Machine.ResumeJobOnce(s.id, &lowCap, "second"))
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	require.NoError(t, s.Machine.ResumeJobOnce(s.id, &highCap, "first"))
+	require.Equal(t, lowCap, s.requireEnd(paused).MaxCostNanodollars)
+	require.ErrorIs(t, s.Machine.ResumeJobOnce(s.id, &lowCap, "first"), machine.ErrConflict)
+
+	s.waitForAcknowledgement()
+	s.RestoreBackup(map[string][]byte{})
+	s.RunFor(5 * time.Second)
+	require.NoError(t, s.Machine.ResumeJobOnce(s.id, &highCap, "first"))
+	require.Equal(t, lowCap, s.requireEnd(paused).MaxCostNanodollars)
+
+	require.NoError(t, s.Machine.ResumeJobOnce(s.id, &highCap, "third"))
+	s.requireEnd(done)
+	require.NoError(t, s.Machine.ResumeJobOnce(s.id, &highCap, "third"))
+}

@@ -251,6 +251,26 @@ func (c *Commands) ResumeJob(id string, maxCost *int64) error {
 	return j.resume(spec)
 }
 
+// ResumeJobOnce is ResumeJob, except that a repeated requestID is not applied again, because it would undo the
+// commands that followed the first call.
+func (c *Commands) ResumeJobOnce(id string, maxCost *int64, requestID string) error {
+	j, err := c.cluster.lookupJob(id)
+	if err != nil {
+		return err
+	}
+	request := newSubmission(requestID, &hopcopyv1.JobSpec{MaxCostNanodollars: maxCost})
+	if isRepeat, err := request.isRecordedIn(j.record); isRepeat {
+		j.retryUnmarkedCommand()
+		return err
+	}
+	if err := c.ResumeJob(id, maxCost); err != nil {
+		return err
+	}
+	request.addToRecord(j.record)
+	j.markRecordChanged()
+	return nil
+}
+
 // PauseJob drains a job and releases its gateways.
 func (c *Commands) PauseJob(id string) error {
 	j, err := c.cluster.lookupUnfinishedJob(id)
