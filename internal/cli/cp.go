@@ -138,6 +138,9 @@ func (o *globalOptions) runJob(command *cobra.Command, spec *hopcopyv1.JobSpec, 
 		request := connect.NewRequest(&hopcopyv1.SubmitJobRequest{Spec: spec, RequestId: rand.Text()})
 		submit := func() (jobResponse, error) { return jobs.SubmitJob(command.Context(), request) }
 		response, err := runJobCall(command.ErrOrStderr(), !detach, submit)
+		if err != nil && command.Context().Err() != nil && !spec.GetDryRun() {
+			return jobs.explainInterruptedSubmit(command.Context(), isOwnJob)
+		}
 		if err != nil {
 			return err
 		}

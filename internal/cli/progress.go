@@ -54,6 +54,10 @@ func (c clusterConnection) printExhaustedResources(output io.Writer) (hasWarned 
 	return len(causes) > 0
 }
 
+func newInterruptedError(job *hopcopyv1.Job) error {
+	return fmt.Errorf("interrupted; job %s keeps its progress, and the same command continues it", job.GetId())
+}
+
 // showProgress shows the job's progress on stderr until it is no longer listing or running.
 func (c clusterConnection) showProgress(ctx context.Context, stderr io.Writer, job *hopcopyv1.Job,
 ) (*hopcopyv1.Job, error) {
@@ -69,7 +73,7 @@ func (c clusterConnection) showProgress(ctx context.Context, stderr io.Writer, j
 		request := connect.NewRequest(&hopcopyv1.GetJobRequest{Id: job.GetId(), WaitSeconds: statusPollInterval.Seconds()})
 		response, err := c.GetJob(ctx, request)
 		if ctx.Err() != nil {
-			return nil, fmt.Errorf("interrupted; job %s keeps its progress, and the same command continues it", job.GetId())
+			return nil, newInterruptedError(job)
 		}
 		if err != nil {
 			return nil, err

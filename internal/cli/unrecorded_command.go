@@ -1,15 +1,20 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"connectrpc.com/connect"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/cli/report"
 )
+
+// interruptedLookupTimeout bounds the search for the job of an interrupted submit.
+const interruptedLookupTimeout = 2 * time.Second
 
 // runJobCall returns the result of call. With awaitsOutcome, it repeats a call that is applied but not yet recorded in
 // the work store, for as long as the job waits out that outage. If the job stops first, it returns the stopped job.
@@ -43,4 +48,19 @@ func findAbortedJob(err error) *hopcopyv1.Job {
 		}
 	}
 	return nil
+}
+
+// explainInterruptedSubmit returns the error of a submit whose ctx ended before the reply. The job exists while the
+// submit waits for the work store to record it.
+func (c clusterConnection) explainInterruptedSubmit(ctx context.Context, isOwnJob func(*hopcopyv1.Job) bool) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), interruptedLookupTimeout)
+	defer cancel()
+	if response, err := c.ListJobs(ctx, connect.NewRequest(&hopcopyv1.ListJobsRequest{})); err == nil {
+		for _, job := range response.Msg.GetJobs() {
+			if isOwnJob(job) && !job.GetState().IsTerminal() {
+				return newInterruptedError(job)
+			}
+		}
+	}
+	return errors.New(`interrupted; the job may have been submitted, which "hopcopy job list" shows`)
 }
