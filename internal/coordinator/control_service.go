@@ -69,7 +69,12 @@ func (c *Coordinator) Attach(ctx context.Context, connection *connect.BidiStream
 	stream := &controlStream{gatewayID: identity.Name, directives: make(chan *wire.Directive, maxQueuedDirectiveCount)}
 	l.postEvent(func() { l.openStream(stream) })
 	renewer := c.config.Authority.NewRenewer(ctx)
-	go l.receiveReports(stream, connection) // Receive fails once this handler returns.
+	recordReport := func() {
+		if !identity.IsRelay { // An untrusted relay must not keep the leader in place.
+			c.lastEndpointReport.Store(new(time.Now()))
+		}
+	}
+	go l.receiveReports(stream, connection, recordReport) // Receive fails once this handler returns.
 	for {
 		select {
 		case directive, isOpen := <-stream.directives:
@@ -88,13 +93,16 @@ func (c *Coordinator) Attach(ctx context.Context, connection *connect.BidiStream
 	}
 }
 
-func (l *leader) receiveReports(stream *controlStream, connection *connect.BidiStream[wire.Report, wire.Directive]) {
+func (l *leader) receiveReports(
+	stream *controlStream, connection *connect.BidiStream[wire.Report, wire.Directive], recordReport func(),
+) {
 	defer l.postEvent(func() { l.closeStream(stream) })
 	for {
 		report, err := connection.Receive()
 		if err != nil {
 			return
 		}
+		recordReport()
 		l.applyEvent(func() {
 			if !l.machine.HandleReport(stream.gatewayID, stream.id, report) {
 				l.commitCallbacks = append(l.commitCallbacks, func() { l.closeStream(stream) })

@@ -63,6 +63,8 @@ type Coordinator struct {
 	startFailure atomic.Pointer[error]
 	delegations  delegationTable
 	searches     leaderSearches
+	// lastEndpointReport is when a source or destination gateway last reported, or nil.
+	lastEndpointReport atomic.Pointer[time.Time]
 }
 
 // New returns a coordinator whose handlers answer connect.CodeUnavailable until Lead runs.

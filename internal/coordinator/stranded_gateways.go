@@ -47,3 +47,9 @@ func (c *Coordinator) HasStrandedGateway() bool {
 	}
 	return false
 }
+
+// HasAttachedGateway reports whether a source or destination gateway has reported within strandedDuration.
+func (c *Coordinator) HasAttachedGateway() bool {
+	lastReport := c.lastEndpointReport.Load()
+	return lastReport != nil && time.Since(*lastReport) < strandedDuration
+}

@@ -140,6 +140,8 @@ func (s *counterService) IsServing() bool { return s.ProbeDependencies(context.B
 
 func (s *counterService) HasStrandedGateway() bool { return false }
 
+func (s *counterService) HasAttachedGateway() bool { return false }
+
 func (s *counterService) ProbeDependencies(context.Context) error {
 	if _, err := os.Stat(filepath.Join(s.directory, faultFile)); err == nil {
 		return errors.New("injected fault")

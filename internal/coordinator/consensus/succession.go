@@ -29,6 +29,8 @@ type HealthChecker interface {
 	ProbeDependencies(ctx context.Context) error
 	// HasStrandedGateway reports whether a gateway reaches this member, but finds no leader. It must not block.
 	HasStrandedGateway() bool
+	// HasAttachedGateway reports whether a gateway that a transfer could strand reports to this member. It must not block.
+	HasAttachedGateway() bool
 }
 
 // probeService bounds ProbeDependencies, which may block in a system call. Concurrent callers share one probe.
@@ -96,7 +98,9 @@ func (m *Member) monitorPeers(ctx context.Context, replica *replica, term *etcdT
 			return
 		}
 		evictions.observePeers(ctx, statuses)
-		if time.Since(termStart) >= attachmentTimeout {
+		// The attached gateways may not reach the successor, which would then transfer the leadership back.
+		health := m.config.Health
+		if time.Since(termStart) >= attachmentTimeout && health != nil && !health.HasAttachedGateway() {
 			m.transferLeadership(ctx, replica, errUnreachableLeader,
 				func(id string) bool { return statuses[id].GetHasStrandedGateway() })
 		}
