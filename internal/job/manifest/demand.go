@@ -259,21 +259,13 @@ func (d *maskDemand) addReuse(layout Layout, entry *Entry, origin Origin) {
 		d.addUploadRequests(layout, entry, partCount)
 		d.addDestinationUsage(store.Usage{Writes: 1, Reads: 1}) // The listing of staged parts.
 	case layout.HasBucket:
-		d.addPutRequests(layout, 1, 1)
+		d.addDestinationUsage(bucketusage.EstimatePutUsage(1, 1))
 	default:
 		d.WriteRequests++
 	}
 	d.OverheadBytes += int64(len(entry.Key)+len(entry.Version)+len(entry.ParentModes)+len(origin.Key)) +
 		2*ObjectHeaderBytes + AcknowledgementBytes + CallFramingBytes
 	d.addReceipt(entry)
-}
-
-// addPutRequests adds a bucket's requests for objectCount whole objects in batchCount calls.
-func (d *maskDemand) addPutRequests(layout Layout, objectCount, batchCount int64) {
-	d.addDestinationUsage(bucketusage.EstimatePutUsage(objectCount, batchCount))
-	if layout.UploadsWholeObjects {
-		d.addDestinationUsage(bucketusage.EstimateSinglePartUsage(objectCount))
-	}
 }
 
 // addUploadRequests adds a destination's requests for partCount parts of entry, and for its completion if it has one.
@@ -335,7 +327,7 @@ func (d *maskDemand) addFraming(layout Layout) {
 	d.OverheadBytes += chunkCount * ChunkFramingBytes
 	d.WriteRequests += min(chunkCount, d.replacingCount)
 	if layout.HasBucket {
-		d.addPutRequests(layout, d.packedCount, chunkCount)
+		d.addDestinationUsage(bucketusage.EstimatePutUsage(d.packedCount, chunkCount))
 		d.DestinationReadRequests += min(chunkCount, d.replacingCount) // The fence checks of the intent files.
 	} else {
 		d.WriteRequests += d.packedCount

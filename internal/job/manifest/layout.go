@@ -29,8 +29,6 @@ type Layout struct {
 	HasPartRecords bool
 	// HasSourceCRCs means that the parts of an object are compared with a CRC from the source's provider.
 	HasSourceCRCs bool
-	// UploadsWholeObjects means that a bucket gets each whole object as an upload of one part.
-	UploadsWholeObjects bool
 }
 
 // NewLayout returns the layout for the sizes and the destinations of assignment.
@@ -40,7 +38,6 @@ func NewLayout(assignment *wire.Assignment) Layout {
 		MinPartBytes: units.Bytes(assignment.GetMinPartBytes()),
 	}
 	layout.HasSourceCRCs = storeurl.GetFeatures(assignment.GetSpec().GetSource().GetUrl()).HasObjectCRCs
-	layout.UploadsWholeObjects = assignment.GetSpec().GetSelection().GetDeliverOnce()
 	for _, destination := range assignment.GetSpec().GetDestinations() {
 		if features := storeurl.GetFeatures(destination.GetUrl()); features.MaxPartCount > 0 {
 			layout.HasBucket = true

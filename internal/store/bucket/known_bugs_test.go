@@ -36,7 +36,7 @@ func TestKnownBug118LateWriteCreatesAKeyAfterItsJobHasEnded(t *testing.T) {
 }
 
 func TestKnownBug119AzureBlockThatIsReplacedUnderItsIDIsPublished(t *testing.T) {
-	b := openProxiedBucket(t, "az", store.Options{DeliversOnce: true}) // The object is an upload of one block.
+	b := openProxiedBucket(t, "az", store.Options{})
 	writer := storetest.OpenWriter(t, b.store, "gateway")
 	isBlock := func(e *bucketserver.Exchange) bool { return e.Request.URL.Query().Get("comp") == "block" }
 	b.interceptOnce(isBlock, func(e *bucketserver.Exchange) {
@@ -46,8 +46,10 @@ func TestKnownBug119AzureBlockThatIsReplacedUnderItsIDIsPublished(t *testing.T) 
 		replacement.RequestBody[0] ^= 1
 		replacement.ForwardRequest()
 	})
-	object := storetest.GenerateObject("key", 10)
-	storetest.PutObjects(t, writer, object)
+	object := storetest.GenerateObject("key", 2048)
+	upload := storetest.SplitObject(object, 1024)
+	upload.PutParts(t, writer, 0, 1)
+	upload.CompleteUpload(t, writer)
 	digest, err := store.HashObject(t.Context(), b.store, storetest.CollectItems(t, b.store.List(t.Context(), ""))[0])
 	require.NoError(t, err)
 	require.NotEqual(t, object.Checksum, digest)
@@ -78,15 +80,15 @@ func TestKnownBug122ObjectIsRewrittenIfTheProviderClockLags(t *testing.T) {
 	require.NotEqual(t, first, storetest.PutObjects(t, storetest.OpenWriter(t, b.store, "second"), object)[0].Version)
 }
 
-func TestKnownBug184EmptyAzureBlobReturnsAfterItsConsumption(t *testing.T) {
-	b := openProxiedBucket(t, "az", store.Options{DeliversOnce: true})
+func TestKnownBug184ObjectReturnsAfterItsConsumption(t *testing.T) {
+	b := openProxiedBucket(t, "az", store.Options{})
 	writer := storetest.OpenWriter(t, b.store, "gateway")
 	writes := make(chan bucketserver.Exchange, 1)
 	b.interceptOnce(func(e *bucketserver.Exchange) bool { return isWrite(e.Request) }, func(e *bucketserver.Exchange) {
 		e.ForwardRequest()
 		writes <- *e
 	})
-	object := storetest.GenerateObject("key", 0)
+	object := storetest.GenerateObject("key", 10)
 	version := storetest.PutObjects(t, writer, object)[0].Version
 	require.NoError(t, writer.DeleteObject(t.Context(), store.Deletion{Key: "key", Version: version}))
 	lateWrite := <-writes

@@ -2,72 +2,16 @@ package bucket_test
 
 import (
 	"bytes"
-	"fmt"
 	"net/http"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/backend"
-	"github.com/hopcopy/hopcopy/internal/store/bucket"
-	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
 	"github.com/hopcopy/hopcopy/test/bucketserver"
 )
-
-func TestRepeatedWritesDoNotRestoreAConsumedObject(t *testing.T) {
-	for _, scheme := range bucketserver.Schemes {
-		t.Run(scheme, func(t *testing.T) {
-			b := openProxiedBucket(t, scheme, store.Options{DeliversOnce: true})
-			writer := storetest.OpenWriter(t, b.store, "gateway")
-			for _, size := range []units.Bytes{10, 0} {
-				var mutex sync.Mutex
-				var lastWrite bucketserver.Exchange
-				b.SetHandler(func(e *bucketserver.Exchange) {
-					e.ForwardRequest()
-					if isWrite(e.Request) {
-						mutex.Lock()
-						defer mutex.Unlock()
-						lastWrite = *e
-					}
-				})
-				object := storetest.GenerateObject(fmt.Sprint("key", int(size)), size)
-				version := storetest.PutObjects(t, writer, object)[0].Version
-				storetest.RequireObject(t, b.store, object)
-				if scheme == "az" && size == 0 {
-					continue // TestKnownBug184EmptyAzureBlobReturnsAfterItsConsumption
-				}
-				b.SetHandler((*bucketserver.Exchange).ForwardRequest)
-				require.NoError(t, writer.DeleteObject(t.Context(), store.Deletion{Key: object.Source.Key, Version: version}))
-				mutex.Lock()
-				lastWrite.Request = lastWrite.Request.WithContext(t.Context())
-				lastWrite.ForwardRequest()
-				mutex.Unlock()
-				require.Empty(t, storetest.ListKeys(t, b.store, ""), "size=%d", size)
-			}
-		})
-	}
-}
-
-func TestSinglePartUploadsStayWithinTheirEstimate(t *testing.T) {
-	for _, scheme := range bucketserver.Schemes {
-		f := newFixture(t, bucketserver.StartForTest(t, scheme, "west"))
-		opened, err := backend.Open(t.Context(), f.location, store.Options{Admit: f.admitUsage, DeliversOnce: true})
-		require.NoError(t, err)
-		t.Cleanup(func() { opened.Close() })
-		opened.(*bucket.Store).SetMaxFenceCheckAge(time.Hour)
-		writer := storetest.OpenWriter(t, opened, "gateway")
-		f.takeUsage()
-		storetest.PutObjects(t, writer, storetest.GenerateObject("first", 10), storetest.GenerateObject("second", 10))
-		actual, puts, uploads := f.takeUsage(), bucketusage.EstimatePutUsage(2, 1), bucketusage.EstimateSinglePartUsage(2)
-		require.LessOrEqual(t, actual.Writes, puts.Writes+uploads.Writes, scheme)
-		require.LessOrEqual(t, actual.Reads, puts.Reads+uploads.Reads, scheme)
-	}
-}
 
 func TestOnlyOneWriterReplacesAMetadataFile(t *testing.T) {
 	for _, scheme := range bucketserver.Schemes {
@@ -91,24 +35,6 @@ func TestOnlyOneWriterReplacesAMetadataFile(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "winner", string(content))
 	}
-}
-
-func TestEndOfTheJobRevokesTheUploadOfAWholeObject(t *testing.T) {
-	b := openProxiedBucket(t, "s3", store.Options{DeliversOnce: true})
-	writer := storetest.OpenWriter(t, b.store, "gateway")
-	finishErr := make(chan error, 1)
-	b.interceptOnce(func(e *bucketserver.Exchange) bool {
-		return e.Request.Method == http.MethodPost && e.Request.URL.Query().Has("uploadId")
-	}, func(e *bucketserver.Exchange) {
-		err := b.store.FinishJob(t.Context(), storetest.JobID)
-		e.Request = e.Request.WithContext(t.Context()) // The request outlives the client's stall timeout.
-		e.ForwardRequest()
-		finishErr <- err
-	})
-	_, err := writer.PutObjects(t.Context(), []store.WholeObject{storetest.GenerateObject("key", 10)})
-	require.NoError(t, <-finishErr)
-	require.ErrorIs(t, err, store.ErrFenced)
-	require.Empty(t, storetest.ListKeys(t, b.store, ""))
 }
 
 func TestLaterWriterKeepsAnEqualObjectOfItsJob(t *testing.T) {

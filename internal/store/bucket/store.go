@@ -35,8 +35,6 @@ type Store struct {
 	deletions *deletionRegistry
 	root      *root
 	region    string
-	// deliversOnce is store.Options.DeliversOnce.
-	deliversOnce bool
 }
 
 func newStore(r *root, permissions permissionNames) *Store {
@@ -88,7 +86,6 @@ func Open(ctx context.Context, path string, provider Provider, options store.Opt
 	}
 	s := newStore(r, provider.Permissions)
 	s.faults.timeout = options.OutageTimeout
-	s.deliversOnce = options.DeliversOnce
 	s.deletions = &deletionRegistry{
 		root: r, metadata: s.metadataFiles, isSentinel: options.IsSentinel, deletesObjects: options.DeletesObjects,
 	}
@@ -135,7 +132,7 @@ func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.
 		root: s.root, reader: s.objectReader, metadata: s.metadataFiles, uploads: s.uploads, writers: s.writerRegistry,
 		permissions: s.permissions, fence: fence, jobID: jobID, gatewayID: gatewayID, openTime: time.Now(),
 		writeSlots: semaphore.NewWeighted(maxRequestCount), batches: map[string]*partBatch{}, deletions: s.deletions,
-		faults: keyFaultDetector{timeout: s.faults.timeout}, deliversOnce: s.deliversOnce,
+		faults: keyFaultDetector{timeout: s.faults.timeout},
 	}, nil
 }
 

@@ -44,7 +44,6 @@ type writer struct {
 	jobID, gatewayID string
 	// claimTime is zero if it is unknown.
 	openTime, claimTime time.Time
-	deliversOnce        bool
 	// writeSlots delays the choice of a precondition until the request can be sent.
 	writeSlots *semaphore.Weighted
 	// statFirstRemaining is positive while keys are expected to exist, so that a read saves a failed write.
@@ -119,31 +118,22 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 			}
 		}
 	}
-	// Quotes cover a read of each key, but few failed writes. An object has a Guard if it may replace another,
-	// and an upload of one part fails only after all of its requests.
-	statFirst := w.deliversOnce || slices.ContainsFunc(objects, func(o store.WholeObject) bool { return o.Guard != nil })
+	// Quotes cover a read of each key, but few failed writes. An object has a Guard if it may replace another.
+	statFirst := slices.ContainsFunc(objects, func(o store.WholeObject) bool { return o.Guard != nil })
 	return results, w.publishObjects(ctx, publications, statFirst)
-}
-
-// prefersUpload reports whether object needs an upload of one part, which completes at most once. A delayed plain
-// write would create the key again after a consumer has removed it.
-func (w *writer) prefersUpload(object store.Object) bool {
-	return w.deliversOnce && object.Kind != store.KindDirectory &&
-		(object.Size > 0 || !w.root.conventions.RejectsEmptyParts)
 }
 
 // writeObject uses a plain write or an upload of one part, and avoids the form with the ETag of an unanswered deletion.
 func (w *writer) writeObject(ctx context.Context, object store.WholeObject, precondition store.Version,
 ) (store.Version, error) {
 	key := object.Source.Key
-	uploadErr := w.deletions.checkForm(key, 1)
-	if (uploadErr != nil || !w.prefersUpload(object.Source)) && w.deletions.checkForm(key, 0) == nil {
+	if w.deletions.checkForm(key, 0) == nil {
 		target := w.root.buildTarget(key, w.root.convertAttributes(object.Source, object.Attributes))
 		target.Precondition = precondition
 		return w.root.client.PutObject(ctx, target, object.Content)
 	}
-	if uploadErr != nil {
-		return "", uploadErr
+	if err := w.deletions.checkForm(key, 1); err != nil {
+		return "", err
 	}
 	directory := joinName(stagingDirectory, w.jobID, rand.Text())
 	version, err := w.uploadSinglePart(ctx, directory, object, precondition)

@@ -42,12 +42,6 @@ func EstimatePutUsage(objectCount, batchCount int64) store.Usage {
 	}
 }
 
-// EstimateSinglePartUsage covers what objectCount uploads of one part need beyond EstimatePutUsage.
-func EstimateSinglePartUsage(objectCount int64) store.Usage {
-	uploadCount := objectCount + objectCount/WritesPerWastedWrite
-	return store.Usage{Writes: 7 * uploadCount, Reads: 5 * uploadCount}
-}
-
 // EstimatePartUsage covers partCount calls of PutPart. hasPartRecords means that a label is a separate object.
 func EstimatePartUsage(partCount int64, hasPartRecords bool) store.Usage {
 	usage := store.Usage{Writes: partCount, Reads: 3 * partCount}
