@@ -13,3 +13,5 @@
 
 Another model checked `TestInterruptedDeletionDistinguishesConsumedObjects`. It injects the lost reply through the store and no longer
 through the gateway's current writer, because a deletion now opens a writer of its own. Its fault and assertions are unchanged.
+- **Measured.** With all of this release's fixes, a first copy of 200,000 files of 500 bytes on tmpfs took 3.3, 3.2 and 3.4 s, against 2.1, 2.2 and 2.0 s for
+  `36b45491`, run alternately on 32 loaded cores. That includes bug 63's listing; the shares were not separated.

@@ -7,3 +7,6 @@
   failure was seen.
 - **`TestBucketCopyFitsItsStatedMinimumCapAndIsIncremental`.** It failed once at a load of 190, when Azurite stalled: the VMs' time then exceeds what the
   exact minimum cap leaves, and the job rightly pauses. The test is unchanged, and it passed in a full run at a load of about 130.
+- **Not explained.** `TestVotersKeepTheirLogsThroughALongFreeze` failed twice, and `TestRollbackDoesNotRestoreAPairThatAPromotionEnded` once, at a load above 100
+  while a benchmark wrote 21 GB to the same disk: no member answered for 60 s, and none logged anything. A stalled sync would fit. About 700 further runs, also under
+  CPU load, passed. One run of the released fixtures' tests ended with exit code 1 and no output, so their in-process etcd now logs its errors.
