@@ -184,9 +184,15 @@ func (r retirer) retireObject(ctx context.Context, absence manifest.Absence, sto
 		stored.Flags = stored.Flags&^receipt.FlagOwnCopy | receipt.FlagAdopted
 		return nil
 	} else if store.IsObjectError(err) {
-		r.warnOfKeptCopy(err)
-		stored.Flags |= receipt.FlagDeletionRefused
-		return nil
+		// The store may have applied an attempt whose reply was an error or was lost.
+		if _, statErr := r.target.Stat(ctx, stored.Key); !errors.Is(statErr, store.ErrNotFound) {
+			r.warnOfKeptCopy(err)
+			stored.Flags |= receipt.FlagDeletionRefused
+			if statErr != nil {
+				stored.Flags |= receipt.FlagDeleting
+			}
+			return nil
+		}
 	} else if err != nil {
 		return err
 	}

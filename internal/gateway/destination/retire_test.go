@@ -148,3 +148,40 @@ func TestObjectThatDisappearsAfterARefusedDeletionIsConsumed(t *testing.T) {
 	retried := retireKey(g.target, &wire.Pass{Number: 2, StartUnixNanos: 2})
 	require.Equal(t, receipt.StateConsumed, retried.State, "in a retry of the deletion")
 }
+
+// misreportingStore applies each deletion, and reports that it failed.
+type misreportingStore struct{ store.Store }
+
+func (s misreportingStore) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.Writer, error) {
+	writer, err := s.Store.OpenWriter(ctx, jobID, gatewayID)
+	return misreportingDeleter{writer}, err
+}
+
+type misreportingDeleter struct{ store.Writer }
+
+func (d misreportingDeleter) DeleteObject(ctx context.Context, deletion store.Deletion) error {
+	if err := d.Writer.DeleteObject(ctx, deletion); err != nil {
+		return err
+	}
+	return &store.ObjectError{Key: deletion.Key, Err: os.ErrPermission}
+}
+
+func TestAppliedDeletionThatIsReportedAsFailedCountsAsDeleted(t *testing.T) {
+	g := startGateway(t, t.TempDir(), "cluster-1", "gateway")
+	g.policy = compare.Policy{DeliversOnce: true, DeletesRemoved: true, IsSelected: func(string) bool { return true }}
+	ctx := t.Context()
+	g.writeObject("key")
+	object, err := g.target.Stat(ctx, "key")
+	require.NoError(t, err)
+	require.NoError(t, receipt.WriteFile(ctx, g.target, receipt.FileID{JobID: "earlier", Pass: &wire.Pass{}},
+		[]receipt.Receipt{{Key: "key", DestinationVersion: object.Version}}))
+	entry := manifest.Absence{RemovedMask: 1, RetireMask: 1, DeletesCopies: true}.BuildEntry("key")
+	pass := &wire.Pass{Number: 1, StartUnixNanos: 1}
+
+	require.NoError(t, g.retireReceipts(ctx, misreportingStore{g.target}, pass, &wire.RetireReceiptsRequest{
+		Segment: manifest.EncodeSegment(manifest.Segment{Entries: []manifest.Entry{entry}}),
+	}))
+	stored, err := receipt.ReadFile(ctx, g.target, receipt.FileID{JobID: "cluster-1", Pass: pass, Run: receipt.RunRetired})
+	require.NoError(t, err)
+	require.Equal(t, receipt.StateDeleted, stored[0].State)
+}
