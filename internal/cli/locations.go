@@ -70,6 +70,9 @@ func (o *remoteOptions) resolveLocations(ctx context.Context, spec *hopcopyv1.Jo
 ) (err error) {
 	for index, argument := range arguments {
 		location, err := o.parseLocation(argument)
+		if err == nil && index > 0 && !o.isRemote() { // The location no longer has the links.
+			err = jobspec.CheckDestinationArgument(argument)
+		}
 		if err == nil {
 			err = jobspec.BindLocation(ctx, location, o.getRemotes(), o.isRemote())
 		}

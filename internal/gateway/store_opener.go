@@ -58,6 +58,11 @@ func (o *storeOpener) prepareStore(location *hopcopyv1.Location) func() (store.S
 		if err := o.checkOutsideWorkStore(location); err != nil {
 			return nil, outcome.WithClass(outcome.Fatal, err)
 		}
+		if slices.Contains(o.assignment.GetSpec().GetDestinations(), location) {
+			if err := jobspec.CheckLinkOwners(url); err != nil {
+				return nil, outcome.WithClass(outcome.Fatal, err)
+			}
+		}
 		opened, err := o.config.OpenStore(o.ctx, url, options)
 		if errors.Is(err, store.ErrUnavailable) || outcome.ClassifyError(err) == outcome.Interrupted {
 			return nil, err

@@ -29,3 +29,19 @@ func TestFollowedLinkExposesNoFileOfAPrivateDirectory(t *testing.T) {
 		requirePermissions(t, expected, f.destinations[0], key)
 	}
 }
+
+func TestPartnersLinkAtTheDestinationRootIsRefused(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("chown needs root")
+	}
+	f := newSingleDestinationFixture(t)
+	f.writeSourceKeys("file")
+	otherCopy := t.TempDir()
+	require.NoError(t, os.RemoveAll(f.destinations[0]))
+	require.NoError(t, os.Symlink(otherCopy, f.destinations[0]))
+	require.NoError(t, os.Lchown(f.destinations[0], 4242, 4242))
+	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stderr, "of user 4242")
+	require.NoFileExists(t, filepath.Join(otherCopy, "file"))
+}
