@@ -14,7 +14,7 @@ and copied again. The old receipt stayed in force, and `verify` reported the int
 | Report it in the first page of a scan | Failed the test that pages do not depend on the responder's state |
 | Report it in every page, keep it in the listing's checkpoint, and raise the pass's start when the listing is sealed | Chosen: about 10 bytes per page, and no further request |
 
-## Limit
+## Equal starts
 
-If two jobs both run behind the newest run, and the first writes no receipt, they get the same start. The second then
-treats the first one's intents as its own. This follows from the code and has not been reproduced.
+If two jobs both run behind the newest run, and the first writes no receipt, they get the same start. Their intents
+[differ by the job's ID](bug-326-intents-with-one-start.md).

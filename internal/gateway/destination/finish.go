@@ -219,7 +219,7 @@ func (f *finisher) completeDelivery(ctx context.Context) error {
 	if err := steps.Wait(); err != nil {
 		return err
 	}
-	if err := receipt.ResolveIntents(ctx, f.target, f.pass); err != nil {
+	if err := receipt.ResolveIntents(ctx, f.target, f.config.JobID, f.pass); err != nil {
 		f.config.Logger.Warn("resolving intents failed; the next job repeats it", "error", f.annotateError(err))
 	}
 	return f.recordCompletion(ctx, unfinished)

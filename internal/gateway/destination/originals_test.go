@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -48,4 +49,20 @@ func TestOriginalIsReplacedOnlyAtTheGuardedVersion(t *testing.T) {
 			require.Equal(t, expectedContent, string(content))
 		})
 	}
+}
+
+func TestIntentOfARestoreMarksTheObjectAsAnOriginal(t *testing.T) {
+	root := t.TempDir()
+	g := startGateway(t, root, "a-1", "gateway")
+	objects := []store.WholeObject{storetest.NewObject("key", []byte("copy"))}
+	g.guardObjects(objects, []*wire.OriginalGuard{{CopiedBackMask: 1}}, firstPass.GetStartUnixNanos())
+	require.NoError(t, objects[0].Guard(t.Context(), objects[0].Checksum))
+	paths, err := filepath.Glob(filepath.Join(root, store.MetadataDirectory, "unconfirmed", "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	intents, err := receipt.Decode(content)
+	require.NoError(t, err)
+	require.Equal(t, receipt.FlagCopiedBack, intents[0].Flags)
 }

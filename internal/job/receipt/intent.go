@@ -25,11 +25,14 @@ const unconfirmedDirectory = "unconfirmed"
 // intentNamePattern captures the start time of an intent file's pass.
 var intentNamePattern = regexp.MustCompile(`^` + unconfirmedDirectory + `/(\d{19})-[^/]+$`)
 
-func formatIntentPrefix(passStart int64) string {
-	return fmt.Sprintf("%s/%019d-", unconfirmedDirectory, passStart)
+// formatIntentPrefix includes jobID, because jobs whose clock is behind the newest run can have the same passStart.
+func formatIntentPrefix(passStart int64, jobID string) string {
+	return fmt.Sprintf("%s/%019d-%s-", unconfirmedDirectory, passStart, jobID)
 }
 
-func generateIntentName(passStart int64) string { return formatIntentPrefix(passStart) + rand.Text() }
+func generateIntentName(passStart int64, jobID string) string {
+	return formatIntentPrefix(passStart, jobID) + rand.Text()
+}
 
 // isIntentPending reports whether intent may be newer than inForce, the receipt of its key.
 // A merged or retired run does not record the age of its receipts.
@@ -54,10 +57,10 @@ func readUnconfirmed(destination store.Metadata, isSelected func(name string) bo
 
 // ResolveIntents turns each pending intent whose content was published into the receipt of its key, and then deletes
 // all intents. The owner calls it once completedPass has verified all objects and all writers are fenced.
-func ResolveIntents(ctx context.Context, destination store.Store, completedPass *wire.Pass) error {
+func ResolveIntents(ctx context.Context, destination store.Store, jobID string, completedPass *wire.Pass) error {
 	hasFiles := false
 	// Every intent of completedPass has a receipt, so its files need not be read.
-	completedPrefix := formatIntentPrefix(completedPass.GetStartUnixNanos())
+	completedPrefix := formatIntentPrefix(completedPass.GetStartUnixNanos(), jobID)
 	files := readUnconfirmed(destination, func(name string) bool {
 		hasFiles = true
 		return intentNamePattern.MatchString(name) && !strings.HasPrefix(name, completedPrefix)

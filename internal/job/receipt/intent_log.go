@@ -21,6 +21,7 @@ type IntentLog struct {
 
 // intentGroup is the content of one intent file.
 type intentGroup struct {
+	jobID     string
 	intents   []Receipt
 	textBytes int
 }
@@ -33,6 +34,7 @@ func (g *intentGroup) addIntents(intents []Receipt) bool {
 	}
 	g.intents = append(g.intents, intents...)
 	for i := range intents {
+		g.jobID = intents[i].JobID
 		g.textBytes += intents[i].countTextBytes()
 	}
 	return true
@@ -51,7 +53,8 @@ func (l *IntentLog) Close() {
 	l.writes.Wait()
 }
 
-// AppendIntents starts to write at most recordfile.MaxRecords intents of the pass that started at passStart.
+// AppendIntents starts to write at most recordfile.MaxRecords intents of one job, whose pass started at
+// passStart.
 func (l *IntentLog) AppendIntents(passStart int64, intents ...Receipt) (waitUntilDurable func(context.Context) error) {
 	addIntents := func(group *intentGroup) bool { return group.addIntents(intents) }
 	return l.writes.JoinGroup(passStart, addIntents,
@@ -63,5 +66,5 @@ func (l *IntentLog) writeGroup(passStart int64, group *intentGroup) error {
 	intents := slices.DeleteFunc(group.intents, func(r Receipt) bool { return r.Key == "" })
 	slices.SortFunc(intents, compareKeys)
 	intents = slices.CompactFunc(intents, func(a, b Receipt) bool { return a.Key == b.Key })
-	return l.write(l.lifetime, generateIntentName(passStart), Encode(intents))
+	return l.write(l.lifetime, generateIntentName(passStart, group.jobID), Encode(intents))
 }

@@ -58,7 +58,7 @@ func TestVerifyAcceptsOnlyPublishedPendingIntents(t *testing.T) {
 	_, outcomes := runVerify(t, destination)
 	require.Equal(t, expected, outcomes)
 
-	require.NoError(t, ResolveIntents(t.Context(), destination, newFileID(4, 0).Pass))
+	require.NoError(t, ResolveIntents(t.Context(), destination, "job", newFileID(4, 0).Pass))
 	require.Empty(t, destination.GetMetadataNames(unconfirmedDirectory))
 	_, outcomes = runVerify(t, destination)
 	require.Equal(t, expected, outcomes)
@@ -67,6 +67,18 @@ func TestVerifyAcceptsOnlyPublishedPendingIntents(t *testing.T) {
 	destination.CorruptObject("twice", "THIRD")
 	_, outcomes = runVerify(t, destination)
 	require.Subset(t, outcomes, []string{"published altered", "twice altered"})
+}
+
+func TestIntentOfAnotherJobWithTheSameStartIsResolved(t *testing.T) {
+	destination := newCompleteCopy(t, "key")
+	pass := newFileID(2, 0).Pass
+	intents := buildIntents("second", "key")
+	intents[0].JobID = "canceled"
+	require.NoError(t, openIntentLog(t, destination).AppendIntents(pass.GetStartUnixNanos(), intents...)(t.Context()))
+	destination.PutObject("key", "second")
+	require.NoError(t, ResolveIntents(t.Context(), destination, "completed", pass))
+	_, outcomes := runVerify(t, destination)
+	require.Equal(t, []string{"key verified"}, outcomes)
 }
 
 func TestVerifyAcceptsObjectsThatAJobReplacesMeanwhile(t *testing.T) {
@@ -115,7 +127,7 @@ func TestIntentsSurviveAFailedResolutionAndCompaction(t *testing.T) {
 			}
 			return nil
 		}
-		require.ErrorIs(t, ResolveIntents(t.Context(), destination, pass), store.ErrUnavailable, failingMethod)
+		require.ErrorIs(t, ResolveIntents(t.Context(), destination, "job", pass), store.ErrUnavailable, failingMethod)
 	}
 	destination.Intercept = nil
 	require.NoError(t, compactRuns(t, destination, "next"))
