@@ -4,10 +4,15 @@
 - **Symptom:** A partner held a lease on a sentinel whose directory changed. The job paused, and delivered no other
   directory.
 - **Cause:** The refusal was the error of the withdrawal's task, which precedes all other segments.
-- **Fix:** The sentinel's receipt records the refusal. For that pass, the destination fails each key below it by name and
-  deletes none, so the sentinel stays true. The root's sentinel, which covers all keys, or one without a receipt in force still pauses the job.
-- **Cost:** With `--publish-last`, each destination gateway lists the receipts once more per pass. The keys below the
-  sentinel are sent before they fail.
-- **Test:** `TestSentinelThatCannotBeWithdrawnFailsOnlyTheChangesOfItsDirectory`.
-- **Open:** Without a receipt, the pass has no place for the refusal. `TestKnownBug258RefusedSentinelWithoutAReceiptPausesTheJob`
-  shows it.
+- **Fix:** The withdrawal stores its refused sentinels in a file of the pass, so they need no receipt. For that pass, the
+  destination fails each key below them by name and deletes none, so the sentinels stay true.
+- **Cost:** With `--publish-last`, each destination gateway lists those files once per pass. The keys below the sentinel are
+  sent before they fail.
+- **Test:** `TestSentinelThatCannotBeWithdrawnFailsOnlyTheChangesOfItsDirectory`,
+  `TestRefusedSentinelWithoutAReceiptInForceFailsOnlyTheChangesOfItsDirectory`.
+
+## Given up: the root's sentinel
+
+No job can deliver anything to that destination. Every key is below the root, so any write or deletion would make the visible
+sentinel false. The job can only stop, and a pause before any payload keeps it resumable once the store allows the deletion.
+`TestKnownBug258RefusedSentinelOfTheRootPausesTheJob` shows it.

@@ -3,5 +3,9 @@
 - **Found by** a model testing the product.
 - **Symptom.** Destination 1 denied the deletion of `a/DONE`, so a new object failed there and reached destination 2. After the next addition, destination 2 had every object, but no `a/DONE` in any rerun.
 - **Cause.** `computeUnaffectedMask` counts a destination at which a failed entry is unchanged as affected.
-- **Open.** No fix was tried, for lack of time to test it. A failure that a destination reports could affect only that destination and those that defer the entry.
-- **Test.** `TestKnownBug318FailureAtOneDestinationAffectsAnotherThatHasTheObject`.
+
+## Fixed
+
+- **Fix.** A failure affects only the destinations at which the entry failed, is deferred, or has a copy that the task did not confirm. If the source object has changed, it still affects those that hold the listed version.
+- **Cost.** None.
+- **Test.** `TestRepeatedFailureAtOneDestinationDoesNotAffectAnotherThatHasTheObject`.

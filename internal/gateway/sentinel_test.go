@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,21 +27,21 @@ func startSelectingJob(t *testing.T, selected *hopcopyv1.Selection) *testJob {
 	return j
 }
 
-// copyInOrder lists the next pass, and runs its withdrawals and then its other segments, one at a time.
+// copyInOrder lists the next pass, and runs its withdrawals by depth and then its other segments, one at a time.
 // It returns the causes of the failures in transfer, by key.
 func (j *testJob) copyInOrder() map[string]string {
 	j.startPass(j.pass.GetNumber() + 1)
 	segments := j.listSegments()
 	failures := map[string]string{}
-	for _, isWithdrawal := range []bool{true, false} {
-		for _, segment := range segments {
-			if segment.GetWithdrawsSentinels() != isWithdrawal {
-				continue
-			}
-			for key, cause := range j.transferSegments([]*wire.Segment{segment}, false).failures {
-				failures[key] = cause
-			}
+	getRank := func(segment *wire.Segment) uint32 {
+		if segment.GetWithdrawsSentinels() {
+			return segment.GetSentinelDepth()
 		}
+		return math.MaxUint32
+	}
+	slices.SortStableFunc(segments, func(a, b *wire.Segment) int { return cmp.Compare(getRank(a), getRank(b)) })
+	for _, segment := range segments {
+		maps.Copy(failures, j.transferSegments([]*wire.Segment{segment}, false).failures)
 	}
 	return failures
 }
@@ -290,4 +292,80 @@ func TestSymbolicLinkIsPublishedBesideAnotherSentinel(t *testing.T) {
 	target, err := os.Readlink(j.locateCopy(0, "b.done"))
 	require.NoError(t, err)
 	require.Equal(t, "a.done", target)
+}
+
+func TestRefusedSentinelWithoutAReceiptInForceFailsOnlyTheChangesOfItsDirectory(t *testing.T) {
+	for name, leaveSentinel := range map[string]func(*testJob){
+		"no receipt": func(j *testJob) { require.NoError(j.t, os.RemoveAll(j.locateCopy(0, ".hopcopy/receipts"))) },
+		"removed at the source": func(j *testJob) {
+			require.NoError(j.t, os.Remove(filepath.Join(j.sourceDirectory, "held/DONE")))
+			require.Empty(j.t, j.copyInOrder())
+		},
+		"tombstone": func(j *testJob) {
+			require.NoError(j.t, os.Remove(filepath.Join(j.sourceDirectory, "held/DONE")))
+			require.NoError(j.t, os.Remove(j.locateCopy(0, "held/DONE")))
+			require.Empty(j.t, j.copyInOrder())
+			require.NoError(j.t, os.WriteFile(j.locateCopy(0, "held/DONE"), nil, 0o644))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			j := startSelectingJob(t, &hopcopyv1.Selection{PublishLast: []string{"DONE"}})
+			j.writeSource("held/DONE", 10)
+			j.writeSource("held/first", 10)
+			require.Empty(t, j.copyInOrder())
+			leaveSentinel(j)
+			for _, key := range []string{"held/DONE", "held/second", "other"} {
+				j.writeSource(key, 20)
+			}
+			j.refuseDeletions("held/DONE")
+			for range 2 {
+				require.Equal(t, []string{"held/DONE", "held/second"}, slices.Sorted(maps.Keys(j.copyInOrder())))
+				require.NoFileExists(t, j.locateCopy(0, "held/second"))
+				require.FileExists(t, j.locateCopy(0, "other"))
+			}
+			j.refuseDeletions("")
+			require.Empty(t, j.copyInOrder())
+			j.requireReceipts(0, "held/DONE", "held/first", "held/second", "other")
+		})
+	}
+}
+
+func TestInnerSentinelsStayBelowARefusedSentinel(t *testing.T) {
+	j := startSelectingJob(t, &hopcopyv1.Selection{PublishLast: []string{"DONE"}, DeleteRemoved: true})
+	sentinelKeys := []string{"held/DONE", "held/inner/DONE", "held/removed/DONE"}
+	for _, key := range sentinelKeys {
+		j.writeSource(key, 10)
+	}
+	require.Empty(t, j.copyInOrder())
+	j.writeSource("held/inner/added", 10)
+	require.NoError(t, os.RemoveAll(filepath.Join(j.sourceDirectory, "held/removed")))
+	j.refuseDeletions("held/DONE")
+	require.Contains(t, j.copyInOrder(), "held/inner/added")
+	for _, key := range sentinelKeys {
+		require.FileExists(t, j.locateCopy(0, key))
+	}
+	j.refuseDeletions("")
+	require.Empty(t, j.copyInOrder())
+	j.requireReceipts(0, "held/DONE", "held/inner/DONE", "held/inner/added")
+}
+
+func TestRepeatedFailureAtOneDestinationDoesNotAffectAnotherThatHasTheObject(t *testing.T) {
+	j := startSelectingJob(t, &hopcopyv1.Selection{PublishLast: []string{"DONE"}})
+	j.writeSource("held/DONE", 10)
+	require.Empty(t, j.copyInOrder())
+	j.refuseDeletions("held/DONE")
+	j.writeSource("held/second", 10)
+	require.Contains(t, j.copyInOrder(), "held/second")
+	require.FileExists(t, j.locateCopy(1, "held/second"))
+
+	j.writeSource("held/third", 10)
+	j.startPass(j.pass.GetNumber() + 1)
+	segments := j.listSegments()
+	withdrawal := segments[slices.IndexFunc(segments, (*wire.Segment).GetWithdrawsSentinels)]
+	j.transferSegments([]*wire.Segment{withdrawal}, false)
+	result := j.awaitResult("source", j.startSegment(segments[0], false, ""))
+	j.requireOutcome(outcomeDone, result)
+	require.NoFileExists(t, j.locateCopy(0, "held/third"))
+	require.FileExists(t, j.locateCopy(1, "held/third"))
+	require.EqualValues(t, 0b10, result.GetUnaffectedMask()&0b11)
 }

@@ -47,16 +47,21 @@ func (f *finisher) iterateExpectations(ctx context.Context, isDeferred bool) ite
 	}
 }
 
-func readExpectations(ctx context.Context, target store.Metadata, name string, isDeferred bool,
-) (keys []string, _ error) {
-	var segment manifest.Segment
+// readSegmentFile returns manifest.ErrSegmentLost for a file that is missing or corrupt.
+func readSegmentFile(ctx context.Context, target store.Metadata, name string) (segment manifest.Segment, _ error) {
 	content, err := target.ReadMetadata(ctx, name)
 	if err == nil {
 		segment, err = manifest.DecodeSegment(content)
 	}
 	if errors.Is(err, store.ErrNotFound) || errors.Is(err, recordfile.ErrCorrupt) {
-		return nil, fmt.Errorf("%w: %s: %w", manifest.ErrSegmentLost, name, err)
+		err = fmt.Errorf("%w: %s: %w", manifest.ErrSegmentLost, name, err)
 	}
+	return segment, err
+}
+
+func readExpectations(ctx context.Context, target store.Metadata, name string, isDeferred bool,
+) (keys []string, _ error) {
+	segment, err := readSegmentFile(ctx, target, name)
 	for i := range segment.Entries {
 		if entry := &segment.Entries[i]; (entry.DeferMask != 0) == isDeferred {
 			keys = append(keys, entry.Key)

@@ -68,8 +68,11 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 			}
 			return r.retireObject(ctx, entry.Absence, &receipts[i])
 		})
-		if err == nil {
-			err = r.deleteSentinels(ctx, id, segment.Entries, receipts, withdrawnVersions)
+		if err == nil && segment.IsWithdrawal {
+			var isRefused []bool
+			if isRefused, err = r.deleteSentinels(ctx, id, segment.Entries, receipts, withdrawnVersions); err == nil {
+				err = r.recordLocks(ctx, id, segment, receipts, isRefused)
+			}
 		}
 		if err != nil {
 			return err
@@ -83,24 +86,28 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 // have the receipt of one that an interruption has left in place.
 func (r retirer) deleteSentinels(ctx context.Context, id receipt.FileID, entries []manifest.Entry,
 	receipts []receipt.Receipt, versions []store.Version,
-) error {
+) (isRefused []bool, err error) {
+	isRefused = make([]bool, len(entries))
 	if !slices.ContainsFunc(versions, func(version store.Version) bool { return version != "" }) {
-		return nil
+		return isRefused, nil
 	}
 	if err := receipt.WriteFile(ctx, r.target, id, dropEmptyReceipts(receipts)); err != nil {
-		return err
+		return nil, err
 	}
-	return pipeline.VisitIndexes(ctx, len(receipts), retireConcurrency, func(ctx context.Context, i int) error {
+	return isRefused, pipeline.VisitIndexes(ctx, len(receipts), retireConcurrency, func(ctx context.Context, i int) error {
 		if versions[i] == "" {
 			return nil
 		}
 		err := r.writer.DeleteObject(ctx, store.Deletion{Key: entries[i].Key, Version: versions[i], KeptDepth: math.MaxInt})
 		// The root's sentinel would lock every key, so the job pauses instead of sending them.
-		canLock := receipts[i].IsBeingWithdrawn() && manifest.GetParentPrefix(receipts[i].Key) != ""
+		canLock := manifest.GetParentPrefix(entries[i].Key) != ""
 		if canLock && store.IsObjectError(err) && !errors.Is(err, store.ErrChanged) {
 			// The store may have applied an attempt whose reply was an error or was lost.
 			if _, err = r.target.Stat(ctx, entries[i].Key); !errors.Is(err, store.ErrNotFound) {
-				receipts[i].Flags |= receipt.FlagDeletionRefused
+				isRefused[i] = true
+				if receipts[i].State.IsTombstone() {
+					receipts[i].Flags &^= receipt.FlagDeleting // No later job may report the sentinel as deleted.
+				}
 				return err
 			}
 			err = nil
@@ -304,12 +311,14 @@ func (r retirer) confirmMissing(ctx context.Context, key string) (bool, error) {
 
 // retireSentinel returns the version to delete, and sets receipt.FlagDeleting in stored. If there is none, it returns ""
 // and makes stored a tombstone.
-// It clears stored instead if the sentinel is an edited original, or another program's that the job keeps.
+// It clears stored instead if the sentinel is an edited original, or another program's that the job keeps, or if it is
+// below a sentinel that could not be withdrawn.
 // A sentinel that the job does not select is retired only if a job from this source wrote it, and it is unedited.
 func (r retirer) retireSentinel(ctx context.Context, entry *manifest.Entry, stored *receipt.Receipt,
 ) (store.Version, error) {
 	isRepublished := entry.RepublishedMask&r.destinationMask != 0
-	if stored.Key == "" && !isRepublished {
+	if _, isReadOnly := r.lockedDirectories.findLock(entry.Key); isReadOnly || stored.Key == "" && !isRepublished {
+		*stored = receipt.Receipt{}
 		return "", nil
 	}
 	isUnselected := entry.OmitMask&r.destinationMask != 0

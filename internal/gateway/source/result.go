@@ -117,8 +117,10 @@ func (t *tracker) computeUnaffectedMask() uint32 {
 			affectedMask |= entry.ConflictMask
 		case entry.Failure != "":
 			affectedMask |= ^entry.OmitMask | entry.DeferMask
-		default:
+		case errors.Is(t.failures[index].cause, store.ErrChanged): // A copy of the listed version may be outdated.
 			affectedMask |= ^(entry.OmitMask | entry.VerifiedMask) | entry.DeferMask | t.failures[index].mask
+		default:
+			affectedMask |= entry.GetHashMask()&^entry.VerifiedMask | entry.DeferMask | t.failures[index].mask
 		}
 	}
 	return ^affectedMask

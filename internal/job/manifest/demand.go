@@ -39,8 +39,8 @@ const deletionReadCount = 3
 var retirementUsage = store.Usage{Writes: 2, Reads: 16}
 
 // withdrawalUsage is a destination's requests to write the receipts of a segment of withdrawals before its deletions,
-// and to list and read them before the deletions of the other segments.
-var withdrawalUsage = store.Usage{Writes: 2, Reads: 3}
+// and to list the locked directories before these and before the deletions of the other segments.
+var withdrawalUsage = store.Usage{Writes: 3, Reads: 3}
 
 // deletionFenceUsage is a destination's requests to record, open and fence the writer of a segment that deletes.
 var deletionFenceUsage = store.Usage{Writes: 7, Reads: 6}

@@ -15,7 +15,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // fileNamePattern captures the start time, generation and job ID of a file's run.
@@ -103,14 +102,6 @@ func (t *Table) selectJob(jobID string) *Table {
 func (t *Table) SelectRetirements(jobID string) *Table {
 	selected := t.selectJob(jobID)
 	selected.runs = slices.DeleteFunc(selected.runs, func(r run) bool { return !r.isRetirement() })
-	return selected
-}
-
-// SelectWithdrawals returns a table of the receipts of the sentinels that one pass of jobID has withdrawn or deleted.
-func (t *Table) SelectWithdrawals(jobID string, pass *wire.Pass) *Table {
-	selected := t.selectJob(jobID)
-	prefix := formatPassDirectory(jobID, pass) + string(runWithdrawn)
-	selected.runs = slices.DeleteFunc(selected.runs, func(r run) bool { return !strings.HasPrefix(r.directory, prefix) })
 	return selected
 }
 

@@ -9,13 +9,29 @@ import (
 // Ready holds the segments of a Queue that can be assigned, and selects among them.
 type Ready struct {
 	separatedMask uint32
-	// These hold the segments by kind, in order of precedence.
-	withdrawals, subtreeSentinels, ordinary, lastSentinels dispatchOrder
-	hashing                                                hashOrder
+	// These hold the segments by kind, in order of precedence. withdrawals is indexed by sentinel depth.
+	withdrawals                               []*withdrawalLevel
+	subtreeSentinels, ordinary, lastSentinels dispatchOrder
+	hashing                                   hashOrder
 	// indexLimit exceeds every index that the queue has held.
 	indexLimit uint64
 	// These count unfinished segments, ready or not. ordinaryCount covers all that precede lastSentinels.
 	ordinaryCount, withdrawalCount int
+}
+
+// A withdrawalLevel holds the withdrawals of one depth. They wait for those of lower depths, because nothing may be
+// removed below a sentinel that the store refuses to remove.
+type withdrawalLevel struct {
+	order           dispatchOrder
+	unfinishedCount int
+}
+
+func (r *Ready) getWithdrawalLevel(s *segment) *withdrawalLevel {
+	depth := int(s.record.Segment.SentinelDepth)
+	for len(r.withdrawals) <= depth {
+		r.withdrawals = append(r.withdrawals, &withdrawalLevel{})
+	}
+	return r.withdrawals[depth]
 }
 
 func (r *Ready) adjustCounts(s *segment, sign int) {
@@ -24,6 +40,7 @@ func (r *Ready) adjustCounts(s *segment, sign int) {
 	}
 	if s.record.Segment.WithdrawsSentinels {
 		r.withdrawalCount += sign
+		r.getWithdrawalLevel(s).unfinishedCount += sign
 	}
 }
 
@@ -33,7 +50,7 @@ func (r *Ready) AwaitsWithdrawal() bool { return r.withdrawalCount > 0 }
 func (r *Ready) getOrder(s *segment) *dispatchOrder {
 	switch {
 	case s.record.Segment.WithdrawsSentinels:
-		return &r.withdrawals
+		return &r.getWithdrawalLevel(s).order
 	case s.followsAll():
 		return &r.lastSentinels
 	case s.record.Segment.PublishLast:
@@ -45,7 +62,8 @@ func (r *Ready) getOrder(s *segment) *dispatchOrder {
 func (r *Ready) getCurrentOrder(limit SentinelLimit) *dispatchOrder {
 	switch {
 	case r.AwaitsWithdrawal():
-		return &r.withdrawals
+		depth := slices.IndexFunc(r.withdrawals, func(level *withdrawalLevel) bool { return level.unfinishedCount > 0 })
+		return &r.withdrawals[depth].order
 	case limit >= SubtreeSentinels && len(r.subtreeSentinels.listHeads()) > 0:
 		return &r.subtreeSentinels
 	case limit == AllSentinels && r.ordinaryCount == 0:

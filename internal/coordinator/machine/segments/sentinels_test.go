@@ -107,3 +107,18 @@ func TestFailureWithholdsSentinelsOnlyAtItsDestinations(t *testing.T) {
 		require.Equal(t, []uint32{0, childMask & 0b10, 0b10}, publishedMasks)
 	}
 }
+
+func TestWithdrawalWaitsForThoseOfLowerDepths(t *testing.T) {
+	q := NewQueue()
+	for index, depth := range []uint32{3, 1, 3} {
+		q.AddSegment(&wire.Segment{Index: uint64(index), WithdrawsSentinels: true, SentinelDepth: depth})
+	}
+	index, _ := q.FindNext(AllSentinels, math.MaxInt64)
+	require.EqualValues(t, 1, index)
+	q.AssignSegment(index, AllDestinations)
+	_, isFound := q.FindNext(AllSentinels, math.MaxInt64)
+	require.False(t, isFound)
+	require.False(t, q.IsFinished(AllSentinels))
+	q.FinishSegment(index, "", 0)
+	require.Equal(t, []uint64{2, 0}, assignAllSegments(q, math.MaxInt64))
+}

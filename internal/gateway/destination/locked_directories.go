@@ -1,0 +1,139 @@
+package destination
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"path"
+	"strings"
+	"sync"
+
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+// allDepths is the depth limit of a request that follows all withdrawals of its pass.
+const allDepths = math.MaxInt
+
+// lockDepthFormat starts the name of the file that holds the refused sentinels of one segment.
+const lockDepthFormat = "%d-"
+
+func formatLockDirectory(jobID string, pass *wire.Pass) string {
+	return formatExpectationDirectory(jobID, pass) + "-locks"
+}
+
+// lockedDirectories holds the directories whose sentinels the store has refused to delete in one pass. Nothing below
+// them is deleted. A value is true if the source still has that sentinel, so nothing below it is published either.
+type lockedDirectories map[string]bool
+
+// findLock reports whether key is below one of the directories, and whether one of those admits no publication.
+func (l lockedDirectories) findLock(key string) (isLocked, isReadOnly bool) {
+	for key != "" && len(l) > 0 && !isReadOnly {
+		key = manifest.GetParentPrefix(key)
+		var isFound bool
+		isReadOnly, isFound = l[key]
+		isLocked = isLocked || isFound
+	}
+	return isLocked, isReadOnly
+}
+
+var errSentinelKept = errors.New(
+	"the store has refused to remove the sentinel of a directory that holds this key, so that directory cannot change")
+
+// checkPublication returns a *store.ObjectError if key is below a sentinel that the pass could not withdraw.
+func (d *Destination) checkPublication(ctx context.Context, pass *wire.Pass, key string) error {
+	if d.policy.MatchesSentinel == nil {
+		return nil
+	}
+	target, err := d.config.GetStore()
+	if err != nil {
+		return err
+	}
+	locked, err := d.getLockedDirectories(ctx, target, pass, allDepths)
+	if _, isReadOnly := locked.findLock(key); isReadOnly {
+		return &store.ObjectError{Key: key, Err: errSentinelKept}
+	}
+	return err
+}
+
+// isLocked reports whether key is below one of lockedDirectories.
+func (r retirer) isLocked(key string) bool {
+	isLocked, _ := r.lockedDirectories.findLock(key)
+	return isLocked
+}
+
+// recordLocks stores the sentinels of a withdrawal segment that stay in place. isRefused and receipts are indexed like
+// its entries. A sentinel need not have a receipt, so the locks have a file of their own.
+func (r retirer) recordLocks(
+	ctx context.Context, id receipt.FileID, segment manifest.Segment, receipts []receipt.Receipt, isRefused []bool,
+) error {
+	var kept []manifest.Entry
+	for i := range segment.Entries {
+		entry := &segment.Entries[i]
+		hasRefusal := receipts[i].Flags&receipt.FlagDeletionRefused != 0 && !receipts[i].State.IsTombstone()
+		if isRefused[i] || entry.DeletesCopies && hasRefusal {
+			kept = append(kept, manifest.Absence{DeletesCopies: entry.DeletesCopies}.BuildEntry(entry.Key))
+		}
+	}
+	if len(kept) == 0 {
+		return nil
+	}
+	name := fmt.Sprintf("%s/"+lockDepthFormat+"%010d", formatLockDirectory(id.JobID, id.Pass), segment.Depth,
+		id.SegmentIndex)
+	return r.target.WriteMetadata(ctx, name, manifest.EncodeSegment(manifest.Segment{Entries: kept}))
+}
+
+// A lockedDirectoryCache holds the last result of getLockedDirectories.
+type lockedDirectoryCache struct {
+	mutex sync.Mutex
+	// pass and depthLimit are those of prefixes, or zero before the first read.
+	pass       uint32
+	depthLimit int
+	prefixes   lockedDirectories
+}
+
+// getLockedDirectories returns the locks of the sentinels with fewer than depthLimit directories above them. It must
+// follow their withdrawals in pass.
+func (d *Destination) getLockedDirectories(ctx context.Context, target store.Store, pass *wire.Pass, depthLimit int,
+) (lockedDirectories, error) {
+	if d.policy.MatchesSentinel == nil || depthLimit == 0 {
+		return lockedDirectories{}, nil
+	}
+	c := &d.lockedDirectories
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pass != pass.GetNumber() || c.depthLimit != depthLimit {
+		prefixes, err := readLocks(ctx, target, formatLockDirectory(d.config.JobID, pass), depthLimit)
+		if err != nil {
+			return nil, err
+		}
+		c.pass, c.depthLimit, c.prefixes = pass.GetNumber(), depthLimit, prefixes
+	}
+	return c.prefixes, nil
+}
+
+func readLocks(ctx context.Context, target store.Metadata, directory string, depthLimit int,
+) (lockedDirectories, error) {
+	prefixes := lockedDirectories{}
+	for name, err := range target.ListMetadata(ctx, directory) {
+		if err != nil {
+			return nil, err
+		}
+		var depth int
+		if _, err := fmt.Sscanf(path.Base(name), lockDepthFormat, &depth); err != nil || depth >= depthLimit {
+			continue
+		}
+		segment, err := readSegmentFile(ctx, target, name)
+		if err != nil {
+			return nil, err
+		}
+		for i := range segment.Entries {
+			prefix := strings.Clone(manifest.GetParentPrefix(segment.Entries[i].Key))
+			prefixes[prefix] = prefixes[prefix] || !segment.Entries[i].DeletesCopies
+		}
+	}
+	return prefixes, nil
+}
