@@ -89,6 +89,7 @@ func (o *globalOptions) runWithRentedCluster(command *cobra.Command, isOwnJob fu
 		}
 		return isOwnJob(unfinished)
 	}
+	order.IsInteractive = o.needsConfirmation(command)
 	order.Confirm = func(unfinished *hopcopyv1.Job, request quote.Request) error {
 		return o.confirmRental(command, unfinished, request)
 	}

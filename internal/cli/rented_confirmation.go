@@ -22,11 +22,16 @@ const maxSampledObjects = 100_000
 
 var errNotConfirmed = errors.New("not confirmed; nothing was rented")
 
+func (o *globalOptions) needsConfirmation(command *cobra.Command) bool {
+	input, _ := command.InOrStdin().(io.Writer)
+	isConfirmed, _ := command.Flags().GetBool("yes")
+	return !isConfirmed && o.order.Spec != nil && isTerminal(input)
+}
+
 // confirmRental asks before cp rents any VM, if its input is a terminal.
 // unfinished is the job that it resumes, or nil.
 func (o *globalOptions) confirmRental(command *cobra.Command, unfinished *hopcopyv1.Job, request quote.Request) error {
-	input, _ := command.InOrStdin().(io.Writer)
-	if isConfirmed, _ := command.Flags().GetBool("yes"); isConfirmed || o.order.Spec == nil || !isTerminal(input) {
+	if !o.needsConfirmation(command) {
 		return nil
 	}
 	output := command.ErrOrStderr()

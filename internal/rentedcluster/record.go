@@ -1,6 +1,8 @@
 package rentedcluster
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -84,6 +86,32 @@ func (c *Cluster) lockRecord(ctx context.Context) (_ *rentalRecord, unlock func(
 		return nil, nil, errors.Join(fmt.Errorf("%s: %w", record.path, err), lock.Close())
 	}
 	return record, func() { lock.Close() }, nil
+}
+
+// runUnlocked calls run without the lock of record, and returns the function that replaces unlock. If another command
+// has changed the record meanwhile, it updates record and returns errJobsChanged. After any other error, the caller
+// must not save record.
+func (c *Cluster) runUnlocked(ctx context.Context, record *rentalRecord, unlock func(), run func() error,
+) (func(), error) {
+	configuration, _ := os.ReadFile(c.configPath) // Only a difference matters.
+	unlock()
+	if err := run(); err != nil {
+		return func() {}, err
+	}
+	current, unlock, err := c.lockRecord(ctx)
+	if err != nil {
+		return func() {}, err
+	}
+	if content, _ := os.ReadFile(c.configPath); !bytes.Equal(content, configuration) {
+		return unlock, fmt.Errorf("%s has changed during the confirmation; run the same command again", c.configPath)
+	}
+	previousJSON, previousErr := json.Marshal(record)
+	currentJSON, currentErr := json.Marshal(current)
+	if err := cmp.Or(previousErr, currentErr); err != nil || bytes.Equal(previousJSON, currentJSON) {
+		return unlock, err
+	}
+	*record = *current
+	return unlock, errJobsChanged
 }
 
 func (r *rentalRecord) saveFile() error {

@@ -45,6 +45,8 @@ type Order struct {
 	RequestID string
 	// Confirm is called before anything is rented, with the job that is continued or nil. Its error ends the command.
 	Confirm func(unfinished *hopcopyv1.Job, request quote.Request) error
+	// IsInteractive means that Confirm waits for the user, so other commands of this machine may run meanwhile.
+	IsInteractive bool
 }
 
 // findUnfinishedJob returns the element of jobs that the command continues, or nil.

@@ -203,7 +203,7 @@ func (c *Cluster) ensureCoordinator(ctx context.Context, order Order) (*rentalRe
 	if err != nil {
 		return nil, nil, err
 	}
-	defer unlock()
+	defer func() { unlock() }()
 	confirm := order.Confirm
 	var confirmedJobID *string
 	order.Confirm = func(unfinished *hopcopyv1.Job, request quote.Request) error {
@@ -211,7 +211,12 @@ func (c *Cluster) ensureCoordinator(ctx context.Context, order Order) (*rentalRe
 			return nil
 		}
 		confirmedJobID = new(unfinished.GetId())
-		return confirm(unfinished, request)
+		if !order.IsInteractive {
+			return confirm(unfinished, request)
+		}
+		var err error
+		unlock, err = c.runUnlocked(ctx, record, unlock, func() error { return confirm(unfinished, request) })
+		return err
 	}
 	for attemptCount := 1; ; attemptCount++ {
 		found, savedJobs, err := c.findOrRentCoordinator(ctx, record, order)
