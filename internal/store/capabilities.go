@@ -42,6 +42,8 @@ type ReadChecker interface {
 type CopyRecognizer interface {
 	// IsCopyOf reports, without reading its content, whether a Writer has published copied from that version of source.
 	IsCopyOf(ctx context.Context, copied, source Object) (bool, error)
+	// IsOwnCopyOf also requires that the Writer was one of this store, and not of a store that copied was copied from.
+	IsOwnCopyOf(ctx context.Context, copied, source Object) (bool, error)
 }
 
 // WriteRecognizer is implemented by a Store that can tell the objects of a Writer from those of other programs.

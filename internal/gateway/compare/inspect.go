@@ -196,7 +196,7 @@ func (r *InventoryServer) resolveChecksum(
 		return nil
 	default:
 		if digest, err = r.hashPublished(ctx, inspected); errors.Is(err, bucket.ErrArchived) {
-			return r.recognizeCopy(ctx, inspected)
+			return r.recognizeCopy(ctx, inspected, stored)
 		} else if err != nil {
 			return err
 		}
@@ -224,10 +224,22 @@ func (r *InventoryServer) resolveChecksum(
 }
 
 // recognizeCopy describes an archived object.
-func (r *InventoryServer) recognizeCopy(ctx context.Context, inspected *inspection) (err error) {
-	if recognizer, canArchive := r.destination.(store.CopyRecognizer); canArchive {
-		inspected.result.Version = []byte(inspected.published.Version)
-		inspected.result.IsArchivedCopy, err = recognizer.IsCopyOf(ctx, inspected.published, inspected.entry.Object)
+func (r *InventoryServer) recognizeCopy(ctx context.Context, inspected *inspection, stored *receipt.Receipt,
+) (err error) {
+	recognizer, canArchive := r.destination.(store.CopyRecognizer)
+	if !canArchive {
+		return nil
+	}
+	result := inspected.result
+	result.Version = []byte(inspected.published.Version)
+	result.IsArchivedCopy, err = recognizer.IsCopyOf(ctx, inspected.published, inspected.entry.Object)
+	if err != nil || !result.IsArchivedCopy {
+		return err
+	}
+	result.IsOwnCopy = stored.Key != "" && !stored.State.IsTombstone() && stored.IsCopyFrom(r.policy.SourceID) &&
+		stored.IsWrittenByJob() && getCurrentSourceVersion(stored) == inspected.entry.Version
+	if !result.IsOwnCopy {
+		result.IsOwnCopy, err = recognizer.IsOwnCopyOf(ctx, inspected.published, inspected.entry.Object)
 	}
 	return err
 }

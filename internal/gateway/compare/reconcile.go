@@ -234,7 +234,7 @@ func (r *Reconciler) adoptEqualCopies(
 			entry.NeedMask &^= 1 << held.destinationIndex
 		default:
 			entry.MarkVerified(held.destinationIndex, store.Version(held.Version), digest)
-			if held.IsOwnCopy || held.IsArchivedCopy {
+			if held.IsOwnCopy {
 				entry.OwnCopyMask |= 1 << held.destinationIndex
 			}
 			if held.HasOtherModeOrTime {

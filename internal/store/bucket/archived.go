@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
@@ -29,22 +30,44 @@ type AttributeReader interface {
 	ReadAttributes(ctx context.Context, object store.Object) (store.Attributes, error)
 }
 
-func formatProvenance(source store.Object) string {
-	digest := checksum.HashObject(
-		fmt.Appendf(nil, "%x %x %d", source.Key, source.Version.TrimOrigin(), int64(source.Size)),
-	)
-	return fmt.Sprintf("1-%x", digest[:16])
+func hashSourceVersion(source store.Object) checksum.Digest {
+	return checksum.HashObject(fmt.Appendf(nil, "%x %x %d", source.Key, source.Version.TrimOrigin(), int64(source.Size)))
 }
 
-// IsCopyOf implements store.CopyRecognizer.
-func (r *objectReader) IsCopyOf(ctx context.Context, copied, source store.Object) (bool, error) {
-	reader, canArchive := r.root.client.(ProvenanceReader)
-	if !canArchive {
-		return false, nil
+// formatProvenancePrefix returns the part of a provenance that does not depend on the destination.
+func formatProvenancePrefix(source store.Object) string {
+	digest := hashSourceVersion(source)
+	return fmt.Sprintf("2-%x", digest[:12])
+}
+
+// formatProvenance ends in a hash of r.location, because another program may copy an object with its metadata.
+func (r *root) formatProvenance(source store.Object) string {
+	digest := checksum.HashObject([]byte(r.location))
+	return fmt.Sprintf("%s%x", formatProvenancePrefix(source), digest[:4])
+}
+
+// readProvenance returns "" if copied has none.
+func (r *objectReader) readProvenance(ctx context.Context, copied store.Object) (string, error) {
+	reader, hasProvenance := r.root.client.(ProvenanceReader)
+	if !hasProvenance {
+		return "", nil
 	}
 	copied.Key = r.root.prefix + copied.Key
-	provenance, err := reader.ReadProvenance(ctx, copied)
-	return provenance == formatProvenance(source), err
+	return reader.ReadProvenance(ctx, copied)
+}
+
+// IsCopyOf implements store.CopyRecognizer. It also accepts version 1, which does not name a destination.
+func (r *objectReader) IsCopyOf(ctx context.Context, copied, source store.Object) (bool, error) {
+	provenance, err := r.readProvenance(ctx, copied)
+	digest := hashSourceVersion(source)
+	isVersion1Copy := provenance == fmt.Sprintf("1-%x", digest[:16])
+	return isVersion1Copy || strings.HasPrefix(provenance, formatProvenancePrefix(source)), err
+}
+
+// IsOwnCopyOf implements store.CopyRecognizer.
+func (r *objectReader) IsOwnCopyOf(ctx context.Context, copied, source store.Object) (bool, error) {
+	provenance, err := r.readProvenance(ctx, copied)
+	return provenance == r.root.formatProvenance(source), err
 }
 
 // IsWrittenDuring implements store.WriteRecognizer. It requires the provenance of source, and a server's time of the
@@ -57,5 +80,5 @@ func (r *objectReader) IsWrittenDuring(
 	if !store.IsInPeriods(copied.ModTime, periods, maxClockSkew) {
 		return false, nil
 	}
-	return r.IsCopyOf(ctx, copied, source)
+	return r.IsOwnCopyOf(ctx, copied, source)
 }

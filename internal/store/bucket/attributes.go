@@ -111,7 +111,7 @@ func (r *root) convertAttributes(source store.Object, attributes store.Attribute
 		totalBytes += len(name) + len(converted[name])
 	}
 	if _, canArchive := r.client.(ProvenanceReader); canArchive && source.Version != "" && totalBytes <= maxMetadataBytes {
-		converted[userMetadataPrefix+ProvenanceName] = formatProvenance(source)
+		converted[userMetadataPrefix+ProvenanceName] = r.formatProvenance(source)
 	}
 	return converted
 }

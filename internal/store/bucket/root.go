@@ -18,7 +18,9 @@ type root struct {
 	client    Client
 	requester *Requester
 	// prefix is empty or ends in "/".
-	prefix      string
+	prefix string
+	// location distinguishes this root from those of other providers, servers, buckets and prefixes.
+	location    string
 	conventions Conventions
 	// isCompatible marks an S3-compatible server other than Amazon's.
 	isCompatible bool

@@ -82,7 +82,9 @@ func Open(ctx context.Context, path string, provider Provider, options store.Opt
 	if err != nil {
 		return nil, err
 	}
+	unscopedName, _, _ := strings.Cut(bucketName, "@") // The endpoint names the account.
 	r := &root{
+		location:            strings.Join([]string{provider.RegionPrefix, initial.Endpoint, unscopedName, prefix}, " "),
 		maxFenceCheckAge:    defaultMaxFenceCheckAge,
 		creationGracePeriod: defaultCreationGracePeriod,
 		client:              client, requester: requester, prefix: prefix, warn: options.Warn,

@@ -160,7 +160,7 @@ func (w *writer) isEqualCopy(
 
 // hasProvenance distinguishes a job's write from an equal object of another program, which must not count as its own.
 func (w *writer) hasProvenance(ctx context.Context, existing, source store.Object) bool {
-	isCopy, err := w.reader.IsCopyOf(ctx, existing, source)
+	isCopy, err := w.reader.IsOwnCopyOf(ctx, existing, source)
 	return isCopy && err == nil
 }
 
