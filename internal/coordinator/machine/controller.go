@@ -46,6 +46,8 @@ type controller struct {
 	spendRates  map[string]units.SpendRate
 	// isFleetMinimal limits a job whose leases have starved it to one VM per region.
 	isFleetMinimal bool
+	// lacksEndpointQuota caches the function of that name, because every other job's share depends on it.
+	lacksEndpointQuota bool
 }
 
 func newController(j *job, prices replan.Prices) *controller {
@@ -211,6 +213,7 @@ func (c *controller) runLoop() {
 		j.outages.SetVMReason(fleet.DescribeWait(orders.First[0],
 			"the provider does not answer: "+j.cluster.provider.failure.Error()))
 	}
+	c.lacksEndpointQuota = lacksEndpointQuota(j)
 }
 
 func (c *controller) requestPlan() {

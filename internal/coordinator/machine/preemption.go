@@ -5,7 +5,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/sharing"
+	"github.com/hopcopy/hopcopy/internal/plan/quote"
 )
 
 // A job gives way only if its slack is restartCostFactor times what the restart commits.
@@ -49,7 +52,8 @@ func lacksAccountQuota(j *job) bool {
 func findWaitingUrgentJob(j *job) *job {
 	activeJobs := j.cluster.listActiveJobs()
 	for _, other := range activeJobs {
-		if isUrgent(other) && len(other.fleet.Gateways()) == 0 && newShare(j, activeJobs).YieldsTo(describeVMDemand(other)) {
+		isWaiting := isUrgent(other) && len(other.fleet.Gateways()) == 0 && !awaitsPredecessor(other)
+		if isWaiting && newShare(j, activeJobs).YieldsTo(describeVMDemand(other)) {
 			return other
 		}
 	}
@@ -111,5 +115,24 @@ func canRestart(j *job) bool {
 	for _, g := range j.fleet.Gateways() {
 		restartCost += j.terms.ComputeOpeningCost(g.Region)
 	}
-	return j.budget != nil && j.budget.Slack >= restartCostFactor*restartCost
+	switch {
+	case j.budget == nil || j.budget.Slack < restartCostFactor*restartCost:
+		return false
+	case j.record.IsAdmitted:
+		return j.budget.ComputeUnspent() >= estimateReadmissionCost(j)
+	case isIdleWithGateways(j) && j.outages.IsWaiting():
+		return true // Its VMs cost money while it waits, too.
+	default: // The cost of the copy is unknown, so only the margin of a stated cap counts as slack.
+		return j.cap.GetAmount().Scale(quote.RerunCostFraction) >= restartCostFactor*restartCost
+	}
+}
+
+// estimateReadmissionCost returns the unspent cap that j needs to drain its chunks in flight on the routes in force,
+// and to be admitted on new VMs, including the relays that it waits for.
+func estimateReadmissionCost(j *job) units.Money {
+	planner := j.controller.planner
+	unsent := j.pass.DescribeContent().EstimateWork(listLeastDemands(j))
+	drainCost := j.budget.PlannedCost - funding.ComputeWorkCost(j.terms, j.getSpec(), unsent, planner.Prices().Planned)
+	drainCost = max(drainCost-planner.CatchUpCost(), 0)
+	return drainCost + j.budget.CheapestCost + describeRestart(j).ComputeVMReserves(planner.Target().GetRequiredVMs())
 }

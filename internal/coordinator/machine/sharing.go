@@ -26,6 +26,7 @@ func describeVMDemand(j *job) sharing.Job {
 	demand := sharing.Job{
 		ID: j.id, Spec: j.getSpec(), Targets: c.goal.Targets, CountHeld: c.scaler.CountHeld, IsUrgent: isUrgent(j),
 		LacksAccountQuota: lacksAccountQuota(j), KeepsTargets: hasAdmittedFloor || j.isCleaningUp(),
+		LacksEndpointQuota: c.lacksEndpointQuota,
 	}
 	switch {
 	case awaitsPredecessor(j):
@@ -34,6 +35,22 @@ func describeVMDemand(j *job) sharing.Job {
 		reserveFinishedDestinations(j, &demand)
 	}
 	return demand
+}
+
+// lacksEndpointQuota reports whether j has no gateway, and cannot rent its endpoints even if the other jobs give up
+// their relays and surplus VMs in those regions.
+func lacksEndpointQuota(j *job) bool {
+	if len(j.fleet.Gateways()) > 0 {
+		return false
+	}
+	regions := listNeededEndpoints(j)
+	isFull := func(region string) bool {
+		holders := slices.DeleteFunc(j.cluster.listActiveJobs(), func(other *job) bool {
+			return !other.getSpec().IsEndpointRegion(region) || other.fleet.CountRented(region) == 0
+		})
+		return len(holders) >= j.cluster.provider.getVMLimit(region)
+	}
+	return slices.ContainsFunc(regions, isFull) || newProviderQuotas(j.cluster, nil).FindShortage(regions) != ""
 }
 
 // reserveFinishedDestinations keeps one VM from the other jobs, without renting it, for the last check of each

@@ -25,9 +25,9 @@ const (
 	// faultFraction of a job's cost is the most that it reserves beyond that.
 	faultFraction = 0.001
 
-	// A stated minimum cap exceeds the least acceptable one by these margins, because listing spend and
-	// the sampled compression ratio vary between runs.
-	rerunCostFraction  = 0.005
+	// RerunCostFraction is one of the three margins by which a stated minimum cap exceeds the least acceptable one,
+	// because listing spend and the sampled compression ratio vary between runs.
+	RerunCostFraction  = 0.005
 	rerunSpendFraction = 0.5
 	rerunVMTime        = 2 * time.Second
 	// overrunVMTime is the delay, beyond twice the planned time, that the cap of a job with only a floor covers.
@@ -140,7 +140,7 @@ func (c *calculator) computeMinCap(plan *solver.Plan) units.Money {
 	}
 	amount := spent + c.UnplannedCost + addFraction(solver.AddCostMargin(c.computeRestartCeiling(plan)), fraction)
 	if c.hasAutomaticReserve() || c.Spent > 0 {
-		amount += units.Money(float64(plan.Cost.Ceiling)*rerunCostFraction) + c.computeDelayCost(plan, delay)
+		amount += units.Money(float64(plan.Cost.Ceiling)*RerunCostFraction) + c.computeDelayCost(plan, delay)
 	}
 	return min(amount, units.MaxMoney)
 }

@@ -143,16 +143,19 @@ func (r Restart) ComputePartialRequiredCap() units.Money {
 
 // addReserve returns workCost with its margin, and with what one new VM in each of the job's regions commits.
 func (r Restart) addReserve(workCost units.Money) units.Money {
+	return workCost.Scale(requiredMargin) + r.Terms.ComputeMinBudget(r.Record.Job.Spec) + r.EstimateFinishCost() +
+		r.UnpaidCost + r.ComputeVMReserves(r.Record.Job.Plan.CountVMsByRegion())
+}
+
+// ComputeVMReserves returns what an admission sets aside for one new VM in each endpoint region and each region of vms.
+func (r Restart) ComputeVMReserves(vms map[string]int) (total units.Money) {
 	terms := r.Terms
-	job := r.Record.Job
-	budget := workCost.Scale(requiredMargin) + terms.ComputeMinBudget(job.Spec) + r.EstimateFinishCost() +
-		r.UnpaidCost
 	vmTerms := terms.Allowances.VM
 	request := quote.Request{Profile: terms.network, Lease: terms.Lease + vmTerms.ShutdownTime, BootCost: vmTerms.BootCost}
 	for _, region := range terms.network.Regions {
-		if job.Spec.IsEndpointRegion(region.Name) || job.Plan.GetVms()[region.Name] > 0 {
-			budget += request.ComputeVMReserve(region) + region.VMPrice.ComputeCost(region.VMBootTime+region.VMBillingIncrement)
+		if r.Record.Job.Spec.IsEndpointRegion(region.Name) || vms[region.Name] > 0 {
+			total += request.ComputeVMReserve(region) + region.VMPrice.ComputeCost(region.VMBootTime+region.VMBillingIncrement)
 		}
 	}
-	return budget
+	return total
 }

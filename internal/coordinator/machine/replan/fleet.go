@@ -62,6 +62,9 @@ type Target struct {
 	// budgetPrice is the budget per wire GB, and marginalPrice the price above which the plan uses no route.
 	budgetPrice, marginalPrice units.USDPerGB
 	isLoose                    bool
+	// isProvisional is set if an admission counted on a relay that has no VM for the job now. The fleet is then solved
+	// at once, so that the plan's more expensive routes do not spend the slack that the wait needs.
+	isProvisional bool
 	// outageCount is the number of outages that the plan avoids.
 	outageCount int
 
@@ -191,7 +194,9 @@ func solveAdmission(r *Request) (*quote.Quote, *Target, error) {
 			return nil, nil, err
 		}
 	}
-	return q, newTarget(r, q, r.estimates.FaultFree), nil
+	target := newTarget(r, q, r.estimates.FaultFree)
+	target.isProvisional = findTargetAwaitingRelay(r, request) != nil
+	return q, target, nil
 }
 
 // solveFleet returns the target of a running job.
@@ -232,14 +237,16 @@ func solveFleet(r *Request) (*Target, error) {
 // findTargetAwaitingRelay returns a target that waits, if the cap fits only plans with a relay that has no VM for the
 // job now. Otherwise it returns nil. Routes above the price of such a plan stay unused.
 func findTargetAwaitingRelay(r *Request, optimistic quote.Request) *Target {
-	optimistic.VMLimits = r.vms.Limits
-	optimistic.ProviderVMLimits = r.job.Quote.ProviderVMLimits
-	if _, err := quote.Compute(optimistic); err == nil || IsUnreachable(err) {
-		return nil
-	}
 	exclusive := r.buildQuoteRequest(r.estimates.FaultFree)
 	exclusive.VMLimits = r.job.ExclusiveVMLimits
 	exclusive.ProviderVMLimits = nil
+	expected := exclusive
+	expected.Spent = optimistic.Spent
+	expected.Lease = optimistic.Lease
+	needsRelay := exceedsCapOnAvailableVMs(r, optimistic) || exceedsCapOnAvailableVMs(r, expected) && fitsCap(expected)
+	if !needsRelay {
+		return nil
+	}
 	cheapest, err := quote.ComputeCheapest(exclusive)
 	if err != nil {
 		return nil
@@ -274,6 +281,19 @@ func findTargetAwaitingRelay(r *Request, optimistic quote.Request) *Target {
 		return nil
 	}
 	return target
+}
+
+// exceedsCapOnAvailableVMs reports whether request has plans on the VMs that the job may have now, but none fits the cap.
+func exceedsCapOnAvailableVMs(r *Request, request quote.Request) bool {
+	request.VMLimits = r.vms.Limits
+	request.ProviderVMLimits = r.job.Quote.ProviderVMLimits
+	_, err := quote.Compute(request)
+	return err != nil && !IsUnreachable(err)
+}
+
+func fitsCap(request quote.Request) bool {
+	_, err := quote.Compute(request)
+	return err == nil
 }
 
 // chooseTarget returns the target without spares, detours and trials. q is the best plan on any fleet.

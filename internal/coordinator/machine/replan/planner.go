@@ -207,6 +207,7 @@ func (p *Planner) Apply(result Result) (change Change, cause string) {
 	p.prices.Cheapest = p.target.Prices.Cheapest
 	if result.Request.scope == scopeAdmission {
 		p.lastRates.VMs.Working = p.target.requiredVMs
+		p.isFleetInvalid = p.isFleetInvalid || p.target.isProvisional
 	}
 	if result.plan != nil && (p.plan == nil || !p.plan.isEquivalent(result.plan)) {
 		p.plan = result.plan

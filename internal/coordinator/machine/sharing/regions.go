@@ -32,6 +32,8 @@ type Job struct {
 	IsUrgent bool
 	// LacksAccountQuota is set if the job is urgent, and waits for an account-wide quota that no preemption frees.
 	LacksAccountQuota bool
+	// LacksEndpointQuota is set if the job has no gateway, and other jobs keep a VM that one of its endpoints needs.
+	LacksEndpointQuota bool
 	// KeepsTargets is set for an admitted floor and for a cleanup. Any other job takes no VM from an admitted floor.
 	KeepsTargets bool
 }
@@ -85,8 +87,10 @@ func (s Share) CountFairShareVMs(region string) int {
 	if len(s.ActiveJobs) < 2 {
 		return limit
 	}
+	isRelay := !s.Job.Spec.IsEndpointRegion(region)
 	users := slices.DeleteFunc(slices.Clone(s.ActiveJobs), func(other Job) bool {
-		return other.ID != s.Job.ID && other.Targets[region] == 0
+		// A job that cannot start takes no relay, because the job that it waits for may need that relay to finish.
+		return other.ID != s.Job.ID && (other.Targets[region] == 0 || isRelay && other.LacksEndpointQuota)
 	})
 	count := limit
 	for index, other := range users {

@@ -1,0 +1,89 @@
+package machine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/plan/profile/profiletest"
+)
+
+func TestJobIsPreemptedBeforeItsAdmissionOnlyUnderALargeCap(t *testing.T) {
+	t.Parallel()
+	startListing := func(maxCost units.Money) *scenario {
+		s := &scenario{simulator: newSimulator(t, 1, buildProfile(func(region *profile.Region) {
+			region.MaxVMs = 1
+			region.VMMinimumBilling = time.Minute
+		}))}
+		s.data, s.spec = s.addDataset(8*units.GB, 20, maxCost)
+		s.data.SegmentsPerStep = 0.2
+		s.startJob(time.Second)
+		return s
+	}
+	maxCost := units.Money(startListing(units.Dollar / 2).requireEnd(refused).RequiredCostNanodollars)
+	startListing(maxCost).requireEnd(done)
+
+	preemptListing := func(maxCost units.Money) (preemptionCount int) {
+		s := startListing(maxCost)
+		_, urgentSpec := s.addDataset(units.GB, 20, 10*units.Dollar)
+		urgentSpec.HighPriority = true
+		urgentID := s.submitJob(urgentSpec)
+		s.RunFor(100 * time.Millisecond)
+		require.Nil(t, s.Jobs[s.id].AdmittedPlan)
+		preemptionCount = s.CountEvents("preempted")
+		s.requireEnd(done)
+		require.Equal(t, done, s.WaitForJob(urgentID).State)
+		return preemptionCount
+	}
+	require.Zero(t, preemptListing(maxCost))
+	require.Equal(t, 1, preemptListing(1000*units.Dollar))
+}
+
+// newSmallJobSimulator has an account-wide quota of 4 VMs, whose reserves are about as large as the cost of a 6 MB job.
+func newSmallJobSimulator(t *testing.T) *simulator {
+	s := newSimulator(t, 1, profiletest.Mesh{
+		Names:      []string{"a", "b", "east", "relay"},
+		Region:     profile.Region{MaxVMs: 2, VMEgress: 10, VMIngress: 16, VMPrice: 1.536},
+		Link:       profile.Link{RatePerVM: 5, Price: 0.09, RTT: 10 * time.Millisecond},
+		EditRegion: func(region *profile.Region) { region.Provider, region.ProviderMaxVMs = "cloud", 4 },
+		EditLink: func(link *profile.Link) {
+			if link.Dst == "relay" || link.Src == "relay" && link.Dst == "east" {
+				link.Price = 0.02
+			}
+		},
+	}.BuildProfile().Scale(0.002))
+	s.Network.SourceQueueBytes = int64(1500 * units.KB)
+	return s
+}
+
+func (s *simulator) submitSmallJob(source string, maxCostNanodollars int64, isHighPriority bool) string {
+	data, spec := s.AddDataset(source, "east")
+	for range 6 {
+		data.AddObject(units.MB, 1, 1)
+	}
+	spec.MaxCostNanodollars = &maxCostNanodollars
+	spec.HighPriority = isHighPriority
+	return s.submitJob(spec)
+}
+
+func TestSmallJobsWhoseEndpointsFillTheAccountQuotaRestartOnce(t *testing.T) {
+	t.Parallel()
+	for _, isHighPriority := range []bool{false, true} {
+		s := newSmallJobSimulator(t)
+		for _, id := range []string{s.submitSmallJob("a", 590_000, false), s.submitSmallJob("b", 580_000, isHighPriority)} {
+			require.Equal(t, done, s.WaitForJob(id).State, s.FormatEvents())
+		}
+		require.Equal(t, 1, s.CountEvents("preempted"), s.FormatEvents())
+	}
+}
+
+func TestSmallJobGivesWayOnlyIfItsCapCoversTheReservesOfNewVMs(t *testing.T) {
+	t.Parallel()
+	s := newSmallJobSimulator(t)
+	for _, id := range []string{s.submitSmallJob("a", 590_000, false), s.submitSmallJob("b", 405_000, false)} {
+		require.Equal(t, done, s.WaitForJob(id).State, s.FormatEvents())
+	}
+}
