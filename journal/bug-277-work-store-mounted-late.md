@@ -4,9 +4,8 @@
 - **Symptom.** A job that had spent $0.12 and was canceled came back paused at $0.028, also after the mount. Its resume passed the cap.
 - **Cause.** The leader found no mark, and issued new ones from the restored records. Their sequences followed the clock, so they superseded the true
   mark once the store was back.
-- **Fix.** If a directory lacks the mark of a job that has issued one, that job's sequences advance by one and no longer follow the clock. Any later
-  mark in the real store stays newer. The first mark after the mount ends the term, because its claim is missing, and the next leader recovers the job
-  from the true mark.
+- **Fix.** The first mark after the mount ends the term, because its claim is missing, and the next leader recovers the job from the true mark.
+  [Bug 303](bug-303-second-late-mount.md) describes how it recognizes that mark.
 - **Considered.** Refusing to lead without the marks. A work store that is lost for good looks the same.
 - **Cost.** None. Until the mount, the status is that of the backup. With a writable mount point, a stopped job keeps that status until the next mark
   of any job, and what it spends meanwhile counts only up to the true mark.

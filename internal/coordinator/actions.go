@@ -10,6 +10,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -106,7 +107,14 @@ func (l *leader) writeSpendMark(ctx context.Context, mark *wire.Mark) error {
 
 func (l *leader) writeConfirmedMark(ctx context.Context, mark *wire.Mark) error {
 	defer time.AfterFunc(markStallTimeout, l.recordWorkStoreFault).Stop()
-	err := l.work.writeMark(ctx, mark)
+	var err error
+	if _, isDirectory := storeurl.GetDirectory(l.config.Machine.WorkStoreURL); isDirectory {
+		// A mark would supersede those of a directory that was mounted after this term had read it.
+		err = l.claim.checkClaimBeforeWrite(ctx)
+	}
+	if err == nil {
+		err = l.work.writeMark(ctx, mark)
+	}
 	if err == nil {
 		err = l.claim.confirmClaim(ctx)
 	}

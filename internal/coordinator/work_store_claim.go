@@ -122,3 +122,15 @@ func (c *workStoreClaim) confirmClaim(ctx context.Context) error {
 	write := replicated.Write{Key: lostClaimKey, Value: strconv.AppendUint(nil, c.sequence, 10)}
 	return errors.Join(errClaimLost, c.term.CommitWrites(ctx, []replicated.Write{write}))
 }
+
+// checkClaimBeforeWrite is confirmClaim, except that a term that could not write its claim gets the error of another
+// attempt, and errClaimLost only once the next term can claim the work store.
+func (c *workStoreClaim) checkClaimBeforeWrite(ctx context.Context) error {
+	if c.isExclusive {
+		return c.confirmClaim(ctx)
+	}
+	if err := c.writeClaim(ctx); err != nil {
+		return err
+	}
+	return errors.Join(errClaimLost, c.work.DeleteMetadata(ctx, c.formatName(c.sequence)))
+}

@@ -60,6 +60,27 @@ func TestEmptiedWorkStoreIsClaimedAgain(t *testing.T) {
 	<-f.launches
 }
 
+func TestTermWritesNoMarkToADirectoryThatWasMountedAfterItsStart(t *testing.T) {
+	for name, hasClaim := range map[string]bool{"writable mount point": true, "read-only mount point": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			directory := f.config.Machine.WorkStoreURL
+			l, err := startLeader(t.Context(), f.config, f.term)
+			require.NoError(t, err)
+			defer l.shutDown()
+			l.claim.isExclusive = hasClaim
+			require.NoError(t, os.Rename(directory, directory+".hidden"))
+			require.NoError(t, os.Mkdir(directory, 0o700))
+
+			err = l.writeConfirmedMark(t.Context(), &wire.Mark{Sequence: 1, Job: &hopcopyv1.Job{Id: "job-1"}})
+			require.ErrorIs(t, err, errClaimLost)
+			marks, err := l.work.readMarks(t.Context(), lookupNoMark)
+			require.NoError(t, err)
+			require.Empty(t, marks)
+		})
+	}
+}
+
 type readCountingStore struct {
 	store.Store
 	readCount atomic.Int64

@@ -1022,9 +1022,9 @@ type ProgressRecord struct {
 	HasFinalMark bool `protobuf:"varint,13,opt,name=has_final_mark,json=hasFinalMark,proto3" json:"has_final_mark,omitempty"`
 	// As Mark.staged_bytes, at the start of this pass.
 	EarlierStagedBytes int64 `protobuf:"varint,14,opt,name=earlier_staged_bytes,json=earlierStagedBytes,proto3" json:"earlier_staged_bytes,omitempty"`
-	// A leader has found no mark in a directory, although one was issued. The directory may lack its mount.
-	HasMissedMark bool       `protobuf:"varint,15,opt,name=has_missed_mark,json=hasMissedMark,proto3" json:"has_missed_mark,omitempty"`
-	TierUsage     *TierUsage `protobuf:"bytes,60,opt,name=tier_usage,json=tierUsage,proto3" json:"tier_usage,omitempty"`
+	// Only for a work store in a directory.
+	SequenceGaps []*SequenceGap `protobuf:"bytes,16,rep,name=sequence_gaps,json=sequenceGaps,proto3" json:"sequence_gaps,omitempty"`
+	TierUsage    *TierUsage     `protobuf:"bytes,60,opt,name=tier_usage,json=tierUsage,proto3" json:"tier_usage,omitempty"`
 	// What clients see while a job that was stopped lists again.
 	PreviousPass  *PassProgress `protobuf:"bytes,50,opt,name=previous_pass,json=previousPass,proto3" json:"previous_pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1166,11 +1166,11 @@ func (x *ProgressRecord) GetEarlierStagedBytes() int64 {
 	return 0
 }
 
-func (x *ProgressRecord) GetHasMissedMark() bool {
+func (x *ProgressRecord) GetSequenceGaps() []*SequenceGap {
 	if x != nil {
-		return x.HasMissedMark
+		return x.SequenceGaps
 	}
-	return false
+	return nil
 }
 
 func (x *ProgressRecord) GetTierUsage() *TierUsage {
@@ -1185,6 +1185,59 @@ func (x *ProgressRecord) GetPreviousPass() *PassProgress {
 		return x.PreviousPass
 	}
 	return nil
+}
+
+// SequenceGap is an open interval of mark sequences that a job skipped between two terms.
+type SequenceGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
+	Before        uint64                 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SequenceGap) Reset() {
+	*x = SequenceGap{}
+	mi := &file_wire_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SequenceGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SequenceGap) ProtoMessage() {}
+
+func (x *SequenceGap) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SequenceGap.ProtoReflect.Descriptor instead.
+func (*SequenceGap) Descriptor() ([]byte, []int) {
+	return file_wire_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SequenceGap) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *SequenceGap) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
 }
 
 // TierUsage is a job's position in the volume tiers.
@@ -1204,7 +1257,7 @@ type TierUsage struct {
 
 func (x *TierUsage) Reset() {
 	*x = TierUsage{}
-	mi := &file_wire_state_proto_msgTypes[7]
+	mi := &file_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1269,7 @@ func (x *TierUsage) String() string {
 func (*TierUsage) ProtoMessage() {}
 
 func (x *TierUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[7]
+	mi := &file_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1282,7 @@ func (x *TierUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TierUsage.ProtoReflect.Descriptor instead.
 func (*TierUsage) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TierUsage) GetPeriodStartUnixNanos() int64 {
@@ -1279,7 +1332,7 @@ type PassProgress struct {
 
 func (x *PassProgress) Reset() {
 	*x = PassProgress{}
-	mi := &file_wire_state_proto_msgTypes[8]
+	mi := &file_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1344,7 @@ func (x *PassProgress) String() string {
 func (*PassProgress) ProtoMessage() {}
 
 func (x *PassProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[8]
+	mi := &file_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1357,7 @@ func (x *PassProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassProgress.ProtoReflect.Descriptor instead.
 func (*PassProgress) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PassProgress) GetCheckpoint() *ListCheckpoint {
@@ -1389,7 +1442,7 @@ type DestinationTotals struct {
 
 func (x *DestinationTotals) Reset() {
 	*x = DestinationTotals{}
-	mi := &file_wire_state_proto_msgTypes[9]
+	mi := &file_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1454,7 @@ func (x *DestinationTotals) String() string {
 func (*DestinationTotals) ProtoMessage() {}
 
 func (x *DestinationTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[9]
+	mi := &file_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1467,7 @@ func (x *DestinationTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationTotals.ProtoReflect.Descriptor instead.
 func (*DestinationTotals) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DestinationTotals) GetNeeded() *Volume {
@@ -1517,7 +1570,7 @@ type GatewayRecord struct {
 
 func (x *GatewayRecord) Reset() {
 	*x = GatewayRecord{}
-	mi := &file_wire_state_proto_msgTypes[10]
+	mi := &file_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1582,7 @@ func (x *GatewayRecord) String() string {
 func (*GatewayRecord) ProtoMessage() {}
 
 func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[10]
+	mi := &file_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1595,7 @@ func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayRecord.ProtoReflect.Descriptor instead.
 func (*GatewayRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GatewayRecord) GetPeer() *Peer {
@@ -1648,7 +1701,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_wire_state_proto_msgTypes[11]
+	mi := &file_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1713,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[11]
+	mi := &file_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1726,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Account) GetStartUnixNanos() int64 {
@@ -1786,7 +1839,7 @@ type VMBilling struct {
 
 func (x *VMBilling) Reset() {
 	*x = VMBilling{}
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1851,7 @@ func (x *VMBilling) String() string {
 func (*VMBilling) ProtoMessage() {}
 
 func (x *VMBilling) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1864,7 @@ func (x *VMBilling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMBilling.ProtoReflect.Descriptor instead.
 func (*VMBilling) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VMBilling) GetUsdPerHour() float64 {
@@ -1860,7 +1913,7 @@ type SegmentRecord struct {
 
 func (x *SegmentRecord) Reset() {
 	*x = SegmentRecord{}
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1925,7 @@ func (x *SegmentRecord) String() string {
 func (*SegmentRecord) ProtoMessage() {}
 
 func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1938,7 @@ func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
 func (*SegmentRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SegmentRecord) GetSegment() *Segment {
@@ -1986,7 +2039,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2051,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2064,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Mark) GetSequence() uint64 {
@@ -2239,7 +2292,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x04gbps\x18\x02 \x01(\x01R\x04gbps\"T\n" +
 	"\fLinkEstimate\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopcopy.v1.LinkR\x04link\x12\x1e\n" +
-	"\vgbps_per_vm\x18\x02 \x01(\x01R\tgbpsPerVm\"\xe4\x05\n" +
+	"\vgbps_per_vm\x18\x02 \x01(\x01R\tgbpsPerVm\"\x80\x06\n" +
 	"\x0eProgressRecord\x12!\n" +
 	"\fclosed_spend\x18\x01 \x01(\x03R\vclosedSpend\x12)\n" +
 	"\x10unverified_spend\x18\x02 \x01(\x03R\x0funverifiedSpend\x12#\n" +
@@ -2261,11 +2314,14 @@ const file_wire_state_proto_rawDesc = "" +
 	"\vspend_floor\x18\f \x01(\x03R\n" +
 	"spendFloor\x12$\n" +
 	"\x0ehas_final_mark\x18\r \x01(\bR\fhasFinalMark\x120\n" +
-	"\x14earlier_staged_bytes\x18\x0e \x01(\x03R\x12earlierStagedBytes\x12&\n" +
-	"\x0fhas_missed_mark\x18\x0f \x01(\bR\rhasMissedMark\x124\n" +
+	"\x14earlier_staged_bytes\x18\x0e \x01(\x03R\x12earlierStagedBytes\x12<\n" +
+	"\rsequence_gaps\x18\x10 \x03(\v2\x17.hopcopy.v1.SequenceGapR\fsequenceGaps\x124\n" +
 	"\n" +
 	"tier_usage\x18< \x01(\v2\x15.hopcopy.v1.TierUsageR\ttierUsage\x12=\n" +
-	"\rprevious_pass\x182 \x01(\v2\x18.hopcopy.v1.PassProgressR\fpreviousPass\"\xf0\x03\n" +
+	"\rprevious_pass\x182 \x01(\v2\x18.hopcopy.v1.PassProgressR\fpreviousPassJ\x04\b\x0f\x10\x10\";\n" +
+	"\vSequenceGap\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x06R\x06before\"\xf0\x03\n" +
 	"\tTierUsage\x125\n" +
 	"\x17period_start_unix_nanos\x18\x01 \x01(\x03R\x14periodStartUnixNanos\x12C\n" +
 	"\n" +
@@ -2411,7 +2467,7 @@ func file_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_wire_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(StopCause)(0),            // 1: hopcopy.v1.StopCause
@@ -2423,90 +2479,92 @@ var file_wire_state_proto_goTypes = []any{
 	(*LinkRate)(nil),          // 7: hopcopy.v1.LinkRate
 	(*LinkEstimate)(nil),      // 8: hopcopy.v1.LinkEstimate
 	(*ProgressRecord)(nil),    // 9: hopcopy.v1.ProgressRecord
-	(*TierUsage)(nil),         // 10: hopcopy.v1.TierUsage
-	(*PassProgress)(nil),      // 11: hopcopy.v1.PassProgress
-	(*DestinationTotals)(nil), // 12: hopcopy.v1.DestinationTotals
-	(*GatewayRecord)(nil),     // 13: hopcopy.v1.GatewayRecord
-	(*Account)(nil),           // 14: hopcopy.v1.Account
-	(*VMBilling)(nil),         // 15: hopcopy.v1.VMBilling
-	(*SegmentRecord)(nil),     // 16: hopcopy.v1.SegmentRecord
-	(*Mark)(nil),              // 17: hopcopy.v1.Mark
-	nil,                       // 18: hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	nil,                       // 19: hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	nil,                       // 20: hopcopy.v1.ControlRecord.TargetVmsEntry
-	nil,                       // 21: hopcopy.v1.TierUsage.PoolBytesEntry
-	nil,                       // 22: hopcopy.v1.TierUsage.LinkDiscountsEntry
-	nil,                       // 23: hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	nil,                       // 24: hopcopy.v1.Mark.RequestSpecHashesEntry
-	(*v1.Job)(nil),            // 25: hopcopy.v1.Job
-	(v1.JobState)(0),          // 26: hopcopy.v1.JobState
-	(*Pass)(nil),              // 27: hopcopy.v1.Pass
-	(*Peer)(nil),              // 28: hopcopy.v1.Peer
-	(*v1.HistorySample)(nil),  // 29: hopcopy.v1.HistorySample
-	(*v1.Link)(nil),           // 30: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 31: hopcopy.v1.ListCheckpoint
-	(*Volume)(nil),            // 32: hopcopy.v1.Volume
-	(*v1.Omissions)(nil),      // 33: hopcopy.v1.Omissions
-	(*v1.WrittenObjects)(nil), // 34: hopcopy.v1.WrittenObjects
-	(*Task)(nil),              // 35: hopcopy.v1.Task
-	(*Report)(nil),            // 36: hopcopy.v1.Report
-	(*Grant)(nil),             // 37: hopcopy.v1.Grant
-	(*Segment)(nil),           // 38: hopcopy.v1.Segment
+	(*SequenceGap)(nil),       // 10: hopcopy.v1.SequenceGap
+	(*TierUsage)(nil),         // 11: hopcopy.v1.TierUsage
+	(*PassProgress)(nil),      // 12: hopcopy.v1.PassProgress
+	(*DestinationTotals)(nil), // 13: hopcopy.v1.DestinationTotals
+	(*GatewayRecord)(nil),     // 14: hopcopy.v1.GatewayRecord
+	(*Account)(nil),           // 15: hopcopy.v1.Account
+	(*VMBilling)(nil),         // 16: hopcopy.v1.VMBilling
+	(*SegmentRecord)(nil),     // 17: hopcopy.v1.SegmentRecord
+	(*Mark)(nil),              // 18: hopcopy.v1.Mark
+	nil,                       // 19: hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	nil,                       // 20: hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	nil,                       // 21: hopcopy.v1.ControlRecord.TargetVmsEntry
+	nil,                       // 22: hopcopy.v1.TierUsage.PoolBytesEntry
+	nil,                       // 23: hopcopy.v1.TierUsage.LinkDiscountsEntry
+	nil,                       // 24: hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	nil,                       // 25: hopcopy.v1.Mark.RequestSpecHashesEntry
+	(*v1.Job)(nil),            // 26: hopcopy.v1.Job
+	(v1.JobState)(0),          // 27: hopcopy.v1.JobState
+	(*Pass)(nil),              // 28: hopcopy.v1.Pass
+	(*Peer)(nil),              // 29: hopcopy.v1.Peer
+	(*v1.HistorySample)(nil),  // 30: hopcopy.v1.HistorySample
+	(*v1.Link)(nil),           // 31: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 32: hopcopy.v1.ListCheckpoint
+	(*Volume)(nil),            // 33: hopcopy.v1.Volume
+	(*v1.Omissions)(nil),      // 34: hopcopy.v1.Omissions
+	(*v1.WrittenObjects)(nil), // 35: hopcopy.v1.WrittenObjects
+	(*Task)(nil),              // 36: hopcopy.v1.Task
+	(*Report)(nil),            // 37: hopcopy.v1.Report
+	(*Grant)(nil),             // 38: hopcopy.v1.Grant
+	(*Segment)(nil),           // 39: hopcopy.v1.Segment
 }
 var file_wire_state_proto_depIdxs = []int32{
 	4,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
 	9,  // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
-	13, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
-	16, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
-	17, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
+	14, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
+	17, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
+	18, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
 	6,  // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
-	25, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	26, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
 	0,  // 7: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	26, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	27, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 9: hopcopy.v1.JobRecord.stop_cause:type_name -> hopcopy.v1.StopCause
-	18, // 10: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	27, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	28, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
-	19, // 13: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	29, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	19, // 10: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	28, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	29, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	20, // 13: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	30, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
 	5,  // 15: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
 	8,  // 16: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
-	20, // 17: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
+	21, // 17: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
 	7,  // 18: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
-	30, // 19: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	30, // 20: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
-	11, // 21: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
-	10, // 22: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
-	11, // 23: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
-	21, // 24: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
-	22, // 25: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
-	23, // 26: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	31, // 27: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	32, // 28: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
-	12, // 29: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	32, // 30: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	32, // 31: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	32, // 32: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	33, // 33: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	32, // 34: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	34, // 35: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	28, // 36: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	2,  // 37: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	14, // 38: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	35, // 39: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	36, // 40: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	37, // 41: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	15, // 42: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	38, // 43: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	25, // 44: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	26, // 45: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 46: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	24, // 47: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	31, // 19: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	31, // 20: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
+	12, // 21: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
+	10, // 22: hopcopy.v1.ProgressRecord.sequence_gaps:type_name -> hopcopy.v1.SequenceGap
+	11, // 23: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
+	12, // 24: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
+	22, // 25: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
+	23, // 26: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
+	24, // 27: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	32, // 28: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	33, // 29: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	13, // 30: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
+	33, // 31: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	33, // 32: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	33, // 33: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	34, // 34: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	33, // 35: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	35, // 36: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	29, // 37: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	2,  // 38: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	15, // 39: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	36, // 40: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	37, // 41: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	38, // 42: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	16, // 43: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	39, // 44: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	26, // 45: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	27, // 46: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 47: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
+	25, // 48: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }
@@ -2529,7 +2587,7 @@ func file_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_state_proto_rawDesc), len(file_wire_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

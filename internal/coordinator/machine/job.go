@@ -78,6 +78,8 @@ type job struct {
 	launchCount int
 	// markedBootCount counts the boots in this term that called for a mark.
 	markedBootCount int
+	// hasIssuedMark is set once this term has issued a spend mark.
+	hasIssuedMark bool
 }
 
 func newJob(c *cluster, record *wire.JobRecord) *job {

@@ -63,9 +63,11 @@ func emitMark(j *job) {
 	summary := summarizeForMark(j.record)
 	summary.LaunchCount = j.launchCount
 	summary.BootCount = j.markedBootCount
+	previousSequence := j.checkpoint.Sequence
 	if !j.checkpoint.Update(j.budget, summary) {
 		return
 	}
+	recordSequenceGap(j, previousSequence)
 	j.storage.AddChanges(storage.Urgent)
 	view := buildView(j)
 	view.Events = nil

@@ -12,30 +12,17 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/replan"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/status"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
-	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
-
-// foundMarkSequenceStep applies to a term that finds a mark after an earlier term found none. The mark may be in a
-// writable mount point, so the step is far below the nanoseconds between two marks that follow the clock. Or it is in
-// the mounted store, so the step exceeds 18 hours of retries, one per second, by a later term that finds no mark.
-const foundMarkSequenceStep = 1 << 16
 
 // compareWithMark withholds the money that records newer than the restored ones could have committed.
 // mark is nil if the work store has none.
 func compareWithMark(j *job, mark *wire.Mark) {
-	if _, isDirectory := storeurl.GetDirectory(j.cluster.config.WorkStoreURL); isDirectory && mark == nil &&
-		j.checkpoint.Sequence != 0 {
-		j.progress.HasMissedMark = true
-		j.checkpoint.SequenceStep = 1
-	} else if j.progress.HasMissedMark {
-		j.checkpoint.SequenceStep = foundMarkSequenceStep
-	}
 	if mark != nil && mark.Job.Spec == nil {
 		mark = replaceCorruptMark(j, mark.Sequence)
 	}
-	if mark.GetSequence() > j.checkpoint.Sequence {
-		rebuildFromMark(j, mark)
+	if isMarkUnrecorded(j, mark.GetSequence()) {
+		rebuildFromMark(j, preserveCancel(j, mark))
 		return
 	}
 	bound := j.checkpoint.Amount
@@ -49,10 +36,23 @@ func compareWithMark(j *job, mark *wire.Mark) {
 // replaceCorruptMark returns nil if the records cover the mark. Otherwise it assumes the whole cap.
 func replaceCorruptMark(j *job, sequence uint64) *wire.Mark {
 	j.AddEvent("recovered", "spend mark %016x in the work store is corrupt", sequence)
-	if sequence <= j.checkpoint.Sequence {
+	if !isMarkUnrecorded(j, sequence) {
 		return nil
 	}
 	return buildMark(j, sequence, max(units.Money(j.record.Job.MaxCostNanodollars), j.checkpoint.Amount), buildView(j))
+}
+
+// preserveCancel returns mark with the cancel that the job may have acknowledged before the work store was mounted.
+func preserveCancel(j *job, mark *wire.Mark) *wire.Mark {
+	if j.record.Outcome != stateCanceled || mark.Outcome.IsTerminal() {
+		return mark
+	}
+	mark = proto.CloneOf(mark)
+	mark.Job.State = stateRunning // A paused job becomes active to remove its staged data.
+	mark.Outcome = stateCanceled
+	mark.StopCause = j.record.StopCause
+	mark.Job.Reason = j.record.Job.Reason
+	return mark
 }
 
 // rebuildFromMark replaces records that are older than mark, or missing. The whole mark counts as spent,
@@ -68,9 +68,7 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	j.ledger.ForfeitUnverified()
 	j.ledger.ForfeitFloor()
 	discardSegments(j)
-	j.progress.HasMissedMark = false
-	j.checkpoint.SequenceStep = 0
-	j.checkpoint.Sequence = mark.Sequence
+	adoptMarkSequence(j, mark.Sequence)
 	j.checkpoint.Amount = units.Money(mark.Amount)
 	j.checkpoint.HasFinalMark = mark.HasFinalMark
 	j.checkpoint.RequireMark()

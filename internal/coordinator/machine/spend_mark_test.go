@@ -3,11 +3,11 @@ package machine_test
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -184,9 +184,7 @@ func TestMarkCountsOnceTheWorkStoreOfARestoredCoordinatorIsMounted(t *testing.T)
 			}
 			runTerm()
 			runTerm()
-			if s.Marks[s.id].Sequence > marks[s.id].GetSequence() { // The last term may have written to the mount.
-				marks[s.id] = s.Marks[s.id]
-			}
+			marks[s.id] = s.Marks[s.id] // A term writes no mark to a directory that lacks its claim.
 			job := runTerm()
 			require.Equal(t, canceled, job.State)
 			require.GreaterOrEqual(t, job.SpentNanodollars, spent)
@@ -194,14 +192,16 @@ func TestMarkCountsOnceTheWorkStoreOfARestoredCoordinatorIsMounted(t *testing.T)
 	}
 }
 
-// restoreAfterLateMount mounts the work store late, takes a backup, and cancels the job. It then restores the backup,
-// runs termCount terms before the mount, and returns the outcome in the job's mark after the mount.
-func restoreAfterLateMount(t *testing.T, termCount int, isWritable bool) hopcopyv1.JobState {
+// restoreAfterLateMount mounts the work store late, takes a backup, and runs the command mounted. It then restores the
+// backup, runs termCount terms with the command unmounted, and returns the outcome in the job's mark after the mount.
+func restoreAfterLateMount(
+	t *testing.T, termCount int, isWritable bool, mounted, unmounted func(*machine.Machine, string) error,
+) hopcopyv1.JobState {
 	s := newScenario(t, 100*units.GB, 2)
 	s.startJob(2 * time.Second)
 	records := maps.Clone(s.Records)
 	// runTerm starts from mark, which may be nil, and returns the newest mark.
-	runTerm := func(mark *wire.Mark, shouldCancel bool) (*wire.Mark, hopcopyv1.JobState) {
+	runTerm := func(mark *wire.Mark, command func(*machine.Machine, string) error) (*wire.Mark, hopcopyv1.JobState) {
 		s.Now = s.Now.Add(time.Minute)
 		m := machine.New(s.Config, [32]byte{}, s.Now)
 		for _, key := range slices.Sorted(maps.Keys(records)) {
@@ -212,8 +212,8 @@ func restoreAfterLateMount(t *testing.T, termCount int, isWritable bool) hopcopy
 			marks = append(marks, mark)
 		}
 		m.FinishRestore(marks)
-		if shouldCancel {
-			require.NoError(t, m.CancelJob(s.id))
+		if command != nil {
+			require.NoError(t, command(m, s.id))
 		}
 		output := m.Flush()
 		for _, write := range output.Writes {
@@ -226,31 +226,36 @@ func restoreAfterLateMount(t *testing.T, termCount int, isWritable bool) hopcopy
 		}
 		return mark, mark.GetOutcome()
 	}
-	runTerm(nil, false)
-	mountedMark, _ := runTerm(s.Marks[s.id], false)
+	runTerm(nil, nil)
+	mountedMark, _ := runTerm(s.Marks[s.id], nil)
 	backup := maps.Clone(records)
-	mountedMark, _ = runTerm(mountedMark, true)
+	mountedMark, _ = runTerm(mountedMark, mounted)
 
 	records = backup
 	var unmountedMark *wire.Mark
 	for range termCount {
-		if issued, _ := runTerm(unmountedMark, false); isWritable {
-			unmountedMark = proto.CloneOf(issued)
-			unmountedMark.Sequence-- // The next term must issue a mark too.
+		if issued, _ := runTerm(unmountedMark, unmounted); isWritable {
+			require.Greater(t, issued.Sequence, unmountedMark.GetSequence())
+			unmountedMark = issued
 		}
 	}
-	_, outcome := runTerm(mountedMark, false)
+	_, outcome := runTerm(mountedMark, nil)
 	return outcome
 }
 
 func TestMarkCountsAfterARestoreIfTheWorkStoreWasMountedLateBefore(t *testing.T) {
-	require.Equal(t, canceled, restoreAfterLateMount(t, 40, false))
+	require.Equal(t, canceled, restoreAfterLateMount(t, 40, false, (*machine.Machine).CancelJob, nil))
 }
 
 func TestMarkCountsAfterARestoreOnAWritableMountPointIfTheWorkStoreWasMountedLateBefore(t *testing.T) {
-	require.Equal(t, canceled, restoreAfterLateMount(t, 1, true))
+	for _, termCount := range []int{1, 3, 200} {
+		t.Run(strconv.Itoa(termCount), func(t *testing.T) {
+			require.Equal(t, canceled,
+				restoreAfterLateMount(t, termCount, true, (*machine.Machine).CancelJob, (*machine.Machine).PauseJob))
+		})
+	}
 }
 
-func TestKnownBug303SeveralTermsOnAWritableMountPointSupersedeTheMark(t *testing.T) {
-	require.NotEqual(t, canceled, restoreAfterLateMount(t, 3, true))
+func TestCancelOnAWritableMountPointSurvivesTheMount(t *testing.T) {
+	require.Equal(t, canceled, restoreAfterLateMount(t, 1, true, (*machine.Machine).PauseJob, (*machine.Machine).CancelJob))
 }

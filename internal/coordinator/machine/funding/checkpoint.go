@@ -96,9 +96,6 @@ type Checkpoint struct {
 	// HasFinalMark is set while one further mark is prepaid, which only a terminal outcome may use. It is stored,
 	// because a rollback past that mark finds the mark.
 	HasFinalMark bool
-	// SequenceStep, unless zero, separates new sequences, which then do not follow the clock. That keeps them below
-	// the sequence of any later mark in a work store that is not mounted.
-	SequenceStep uint64
 	// CoversFinalMark means that the amount of the last mark issued includes that further mark.
 	CoversFinalMark bool
 	// unpaid is withheld from the ledger's limit, and settled once a durable mark covers it.
@@ -267,11 +264,8 @@ func (c *Checkpoint) Update(b *Budget, summary Summary) bool {
 		return false
 	}
 	c.Amount, _ = c.chooseAmount(b, summary.State)
-	c.Sequence += max(c.SequenceStep, 1)
-	if c.SequenceStep == 0 {
-		// Sequences follow the clock, so that they also order the histories that a rollback leaves.
-		c.Sequence = max(c.Sequence, uint64(c.clock.Now().UnixNano()))
-	}
+	// Sequences follow the clock, so that they also order the histories that a rollback leaves.
+	c.Sequence = max(c.Sequence+1, uint64(c.clock.Now().UnixNano()))
 	c.limit = min(c.limit, c.Amount)
 	c.CoversFinalMark = c.HasFinalMark || c.markCharge.Cost > 0 && !summary.Outcome.IsTerminal() &&
 		c.ledger.Committed()+c.unpaid.Cost+c.markCharge.Cost <= c.Amount
