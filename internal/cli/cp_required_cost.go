@@ -25,6 +25,9 @@ import (
 // listingMargin is the part of a transfer's cost that is added for the listing that precedes it.
 const listingMargin = 0.1
 
+// maxComparisonCount is how often a job compares a copy in place: under a tight cap, it lists twice.
+const maxComparisonCount = 2
+
 // completeRequiredCost replaces the partial required cost of a job that could not afford its listing with an upper
 // bound. That is possible only for a directory on this machine, which costs nothing to list.
 // The source does not reveal what --delete removes, so the cost of such a job stays partial.
@@ -64,7 +67,7 @@ func (o *globalOptions) completeRequiredCost(command *cobra.Command, job *hopcop
 }
 
 // measureFullDemand returns the demand of replacing every key that the globs select at every destination, in the
-// smallest chunks.
+// smallest chunks. If a destination may have copies, the demand includes their comparison.
 func measureFullDemand(ctx context.Context, spec *hopcopyv1.JobSpec) (*wire.Demand, error) {
 	matcher, err := selection.Compile(spec.GetSelection())
 	if err != nil {
@@ -72,6 +75,7 @@ func measureFullDemand(ctx context.Context, spec *hopcopyv1.JobSpec) (*wire.Dema
 	}
 	layout := manifest.NewLayout(&wire.Assignment{Spec: spec, ChunkBytes: int64(sizing.MinChunkBytes)})
 	counter := manifest.NewDemandCounter(layout, len(spec.GetDestinations()))
+	comparisons := manifest.NewDemandCounter(layout, len(spec.GetDestinations()))
 	addedCount := 0
 	addObject := func(object store.Object) {
 		counter.AddObject(object)
@@ -80,18 +84,22 @@ func measureFullDemand(ctx context.Context, spec *hopcopyv1.JobSpec) (*wire.Dema
 	err = visitObjects(ctx, spec.GetSource().GetUrl(), func(object store.Object) {
 		if matcher.IsIncluded(object.Key, false) {
 			addObject(object)
+			comparisons.AddComparison(object)
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
+	mayHaveCopies := false
 	// listingMargin covers an inventory no larger than the source. Each further object counts as the transfer of its key.
 	for _, destination := range spec.GetDestinations() {
 		if _, isDirectory := storeurl.GetDirectory(destination.GetUrl()); !isDirectory {
+			mayHaveCopies = true // Listing a bucket would be billed outside the cap.
 			continue
 		}
 		objectCount := 0
 		err := visitObjects(ctx, destination.GetUrl(), func(object store.Object) {
+			mayHaveCopies = true
 			objectCount++
 			if objectCount > addedCount {
 				addObject(store.Object{Key: object.Key})
@@ -101,7 +109,11 @@ func measureFullDemand(ctx context.Context, spec *hopcopyv1.JobSpec) (*wire.Dema
 			return nil, err
 		}
 	}
-	return counter.ComputeTotal(), nil
+	demand := counter.ComputeTotal()
+	if mayHaveCopies {
+		demand.AddScaled(comparisons.ComputeTotal(), maxComparisonCount)
+	}
+	return demand, nil
 }
 
 // visitObjects calls visit for each object that can be listed at url.

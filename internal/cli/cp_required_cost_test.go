@@ -22,3 +22,20 @@ func TestFullDemandCoversTheLargestDestinationInventory(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 3, demand.GetPayload().GetObjects())
 }
+
+func TestFullDemandIncludesTheComparisonOfCopiesThatMayExist(t *testing.T) {
+	const content = "content"
+	root := t.TempDir()
+	require.NoError(t, os.CopyFS(root,
+		fstest.MapFS{"source/object": {Data: []byte(content)}, "seeded/object": {Data: []byte(content)}}))
+	for url, expectedBytes := range map[string]int{
+		root + "/absent": 0, root + "/seeded": 2 * len(content), "s3://bucket/prefix": 2 * len(content),
+	} {
+		demand, err := measureFullDemand(t.Context(), &hopcopyv1.JobSpec{
+			Source: &hopcopyv1.Location{Url: root + "/source"}, Destinations: []*hopcopyv1.Location{{Url: url}},
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, expectedBytes, demand.GetComparedBytes(), url)
+		require.EqualValues(t, len(content), demand.GetPayload().GetBytes(), url)
+	}
+}

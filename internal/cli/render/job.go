@@ -222,8 +222,12 @@ func printDryRunQuote(output io.Writer, job *hopcopyv1.Job) {
 	PrintRoutes(output, plan)
 	fmt.Fprintf(output, "\nThroughput\t%v\nTime\t%s\n",
 		units.Gbps(plan.GetThroughputGbps()), FormatSeconds(plan.GetDurationSeconds()))
+	listingCost := units.Money(job.GetSpentNanodollars())
+	if job.GetHasUncomparedCopies() {
+		listingCost = max(listingCost, units.Money(plan.GetPriorCostNanodollars())) // It includes a second listing.
+	}
 	fmt.Fprintf(output, "Cost\t%v, plus about %v to list and compare again\n",
-		units.Money(plan.GetCostNanodollars()), units.Money(job.GetSpentNanodollars()))
+		units.Money(plan.GetCostNanodollars()), listingCost)
 	fmt.Fprintf(output, "Bottleneck\t%s\n\n'hopcopy job report %s --format csv' lists the objects to send as pending.\n",
 		plan.GetBottleneck(), job.GetId())
 	printSentences(output, plan.GetNotes())

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"strings"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -112,17 +111,17 @@ func compareCopiesFirst(j *job, safeCap units.Money) bool {
 	return true
 }
 
-// addComparisonCost returns refusal with a MinCost that also pays for the listing that compareCopiesFirst would start.
-func addComparisonCost(j *job, refusal quote.RefusalError) *quote.RefusalError {
-	if refusal.MinCost > 0 && !j.record.HasDifferingCopies && j.record.Job.HasUncomparedCopies {
-		minCost := min(refusal.MinCost+describeRestart(j).EstimateListingCost(), units.MaxMoney)
-		if index := strings.LastIndex(refusal.Reason, "a cap of "+refusal.MinCost.String()); index >= 0 {
-			refusal.Reason = refusal.Reason[:index] +
-				strings.Replace(refusal.Reason[index:], refusal.MinCost.String(), minCost.String(), 1)
-		}
-		refusal.MinCost = minCost
+// hasPendingComparison reports whether compareCopiesFirst would list again under a tight cap.
+func hasPendingComparison(j *job) bool {
+	return !j.record.IsAdmitted && !j.record.HasDifferingCopies && j.record.Job.HasUncomparedCopies
+}
+
+// estimateComparisonCost returns the cost of that listing for a quote from which a user chooses a cap, and otherwise zero.
+func estimateComparisonCost(j *job) units.Money {
+	if !hasPendingComparison(j) || !j.getSpec().DryRun && !j.isPricingRefusal {
+		return 0
 	}
-	return &refusal
+	return describeRestart(j).EstimateListingCost()
 }
 
 // admitJob starts the copy. A cap that it derives is at least safeCap.
@@ -173,8 +172,9 @@ func stopUnplannableJob(j *job, err error) {
 		j.pause(causeOther, "planning failed: "+err.Error())
 	case j.record.Phase == phaseAdmit && j.record.Separation.GetUnlistedMask() != 0:
 		awaitUnlisted(j, refusal.MinCost)
+	case hasPendingComparison(j) && !j.getSpec().DryRun && !j.isPricingRefusal:
+		j.isPricingRefusal = true // The next request for admission states the amounts.
 	case !j.record.IsAdmitted:
-		refusal = addComparisonCost(j, *refusal)
 		j.record.Job.RequiredCostNanodollars = int64(refusal.MinCost)
 		j.record.Job.MaxThroughputGbps = float64(refusal.MaxThroughput)
 		j.end(

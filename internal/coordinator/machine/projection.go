@@ -67,7 +67,7 @@ func describeJob(j *job) replan.Job {
 	if restart := describeRestart(j); j.record.IsAdmitted {
 		described.Reserve += restart.EstimateFinishCost()
 	} else {
-		described.Quote.Spent += restart.EstimateFinishCost()
+		described.Quote.Spent += restart.EstimateFinishCost() + estimateComparisonCost(j)
 		described.Quote.UnplannedCost = restart.ComputeMaxAttributeCost() + restart.UnpaidCost
 	}
 	if j.pass.NeedsRepeat() {

@@ -36,9 +36,16 @@ func TestAdoptionFinishesAtTheCapThatItsRefusalStates(t *testing.T) {
 	runAdoption(t, requiredCost, false, done)
 }
 
-func TestKnownBug307DryRunOmitsTheListingThatComparesAllCopies(t *testing.T) {
+func TestDryRunIsRefusedIfItsCapOmitsTheListingThatComparesAllCopies(t *testing.T) {
 	t.Parallel()
 	maxCost := units.RoundUpUSD(0.34)
-	runAdoption(t, maxCost, true, done)
 	runAdoption(t, maxCost, false, hopcopyv1.JobState_JOB_STATE_REFUSED)
+	refusal := runAdoption(t, maxCost, true, hopcopyv1.JobState_JOB_STATE_REFUSED)
+	runAdoption(t, units.Money(refusal.RequiredCostNanodollars), false, done)
+}
+
+func TestAdoptionFinishesAtTheCostThatItsDryRunQuotes(t *testing.T) {
+	t.Parallel()
+	plan := runAdoption(t, units.RoundUpUSD(100), true, done).AdmittedPlan
+	runAdoption(t, units.Money(plan.PriorCostNanodollars+plan.CostNanodollars), false, done)
 }

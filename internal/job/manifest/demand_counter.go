@@ -5,7 +5,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// DemandCounter sums the demand of replacing objects at every destination.
+// DemandCounter sums the demand of replacing or comparing objects at every destination.
 type DemandCounter struct {
 	segmenter *Segmenter
 	total     *wire.Demand
@@ -26,6 +26,12 @@ func NewDemandCounter(layout Layout, destinationCount int) DemandCounter {
 func (c DemandCounter) AddObject(object store.Object) {
 	// Only the callback can fail.
 	_ = c.segmenter.AddEntry(Entry{Object: object, NeedMask: c.total.DestinationMask, MayReplace: true}, false)
+}
+
+// AddComparison adds the next object in key order as one that every destination compares with a copy in place.
+func (c DemandCounter) AddComparison(object store.Object) {
+	// Only the callback can fail.
+	_ = c.segmenter.AddEntry(Entry{Object: object, CompareMask: c.total.DestinationMask}, false)
 }
 
 // ComputeTotal returns the demand after the last object.
