@@ -119,7 +119,7 @@ func (o *globalOptions) runWithConnection(command *cobra.Command, purpose localc
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: HOPCOPY_WEBHOOK is ignored, because the cluster in %s was started "+
 				"without it; stop it with 'hopcopy cluster down' to change that.\n", local.Directory)
 		}
-		err = session.CheckBudget(configured.MonthlyBudget)
+		err = errors.Join(session.CheckBudget(configured.MonthlyBudget), session.CheckProfile(options))
 	}
 	if err == nil && purpose == localcloud.PurposeRunJobs {
 		fmt.Fprintf(command.ErrOrStderr(), "Local cluster: %v\n", session.Options)

@@ -1,10 +1,12 @@
 package localcloud
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -18,6 +20,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/client"
 	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
 
 // Purpose is what a command needs the cluster for.
@@ -134,6 +137,25 @@ func (s *Session) CheckBudget(configuredBudget units.Money) error {
 		return nil
 	}
 	return fmt.Errorf("HOPCOPY_MONTHLY_BUDGET is %v: %w", configuredBudget, s.cluster.newMismatchError(s.Options))
+}
+
+// CheckProfile fails if the profile or the prices file that options name has changed since the cluster started.
+func (s *Session) CheckProfile(options Options) error {
+	if options.ProfileDirectory == "" && options.PricesPath == "" {
+		return nil
+	}
+	named, _, namedErr := s.cluster.LoadProfile(options)
+	running, _, runningErr := s.cluster.loadProfile(Options{}, (*profile.Profile).OverlayStoredPrices)
+	if err := cmp.Or(namedErr, runningErr); err != nil {
+		return err
+	}
+	namedFiles, namedErr := named.FormatFiles()
+	runningFiles, runningErr := running.FormatFiles()
+	if err := cmp.Or(namedErr, runningErr); err != nil || maps.EqualFunc(namedFiles, runningFiles, bytes.Equal) {
+		return err
+	}
+	return fmt.Errorf("%w: the files of --profile or --prices have changed since the cluster in %s started; "+
+		"stop it with 'hopcopy cluster down' to apply them", ErrInvalidOptions, s.cluster.Directory)
 }
 
 // GetWebhookURL returns the webhook that the cluster runs with, which may be empty.
