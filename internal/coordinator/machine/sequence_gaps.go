@@ -20,7 +20,8 @@ func recordSequenceGap(j *job, previousSequence uint64) {
 		previousSequence == 0 {
 		return
 	}
-	gaps := append(j.progress.SequenceGaps, &wire.SequenceGap{After: previousSequence, Before: j.checkpoint.Sequence})
+	gaps := j.progress.SequenceGaps
+	gaps = append(gaps, &wire.SequenceGap{After: previousSequence, Before: j.checkpoint.Sequence})
 	if len(gaps) > maxSequenceGapCount { // A restart loop leaves the shortest gaps.
 		shortest := slices.MinFunc(gaps, func(a, b *wire.SequenceGap) int {
 			return cmp.Compare(a.Before-a.After, b.Before-b.After)

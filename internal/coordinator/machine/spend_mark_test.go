@@ -257,5 +257,6 @@ func TestMarkCountsAfterARestoreOnAWritableMountPointIfTheWorkStoreWasMountedLat
 }
 
 func TestCancelOnAWritableMountPointSurvivesTheMount(t *testing.T) {
-	require.Equal(t, canceled, restoreAfterLateMount(t, 1, true, (*machine.Machine).PauseJob, (*machine.Machine).CancelJob))
+	require.Equal(t, canceled,
+		restoreAfterLateMount(t, 1, true, (*machine.Machine).PauseJob, (*machine.Machine).CancelJob))
 }
