@@ -5,5 +5,9 @@
 - **Cause.** The fix of [bug 295](bug-295-remounted-source.md) knew only the mount points below the root, and those that the gateway had already opened.
 - **Fix.** A store that follows links keeps all mount points of the machine from its start. The read of a directory that resolves to one fails with a transient error while it is not mounted.
 - **Cost.** With `--copy-links`, one path resolution for each directory.
-- **Remains.** A linked mount that is missing when the gateway starts is listed as empty. The work store's record of mount points has only those below the root, and extending it was not tried.
-- **Test.** `TestListingFailsWhileALinkedMountIsMissing`. `TestKnownBug312NewGatewayListsAnUnmountedLinkTargetAsEmpty` shows what remains.
+- **Test.** `TestListingFailsWhileALinkedMountIsMissing`.
+
+## Fixed: a mount that is missing when the gateway starts
+
+The records of [bug 295](bug-295-remounted-source.md) now include the mounts behind followed links, by absolute path, so that removing a link still deletes its copies.
+`TestDeletionKeepsTheCopiesOfAMissingLinkedMount` shows it.

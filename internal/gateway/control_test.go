@@ -10,6 +10,8 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/meter"
+	"github.com/hopcopy/hopcopy/internal/gateway/compare"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -98,7 +100,9 @@ func TestStoreRequestsWaitForAGrant(t *testing.T) {
 	j.stopGateway("source")
 	// The listings of the objects, of the source's metadata and of its nested roots, and one segment file, are writes.
 	// The segment file and the object are read.
-	require.Equal(t, 4*j.assignment.GetWriteRequestPrice()+2*j.assignment.GetReadRequestPrice(),
+	// If the temporary directory is not on "/", the records of the source's mounts are listed, and one is written.
+	mountCount := len(compare.ListMountNames(j.assignment.GetSpec(), []receipt.Receipt{{Key: "object"}}))
+	require.Equal(t, int64(4+2*mountCount)*j.assignment.GetWriteRequestPrice()+2*j.assignment.GetReadRequestPrice(),
 		g.report.GetRequestSpent())
 	require.Greater(t, g.report.GetSpent(), g.report.GetRequestSpent())
 }

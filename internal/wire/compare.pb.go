@@ -317,8 +317,10 @@ type ListRemovedResponse struct {
 	Deleted *v1.Omissions `protobuf:"bytes,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The job would delete one of the objects, if it did not count as an original.
 	HasKeptOriginals bool `protobuf:"varint,3,opt,name=has_kept_originals,json=hasKeptOriginals,proto3" json:"has_kept_originals,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With segments, for a job that deletes: the mount_names of all earlier receipts from its source.
+	MountNames    []string `protobuf:"bytes,10,rep,name=mount_names,json=mountNames,proto3" json:"mount_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRemovedResponse) Reset() {
@@ -377,6 +379,13 @@ func (x *ListRemovedResponse) GetHasKeptOriginals() bool {
 		return x.HasKeptOriginals
 	}
 	return false
+}
+
+func (x *ListRemovedResponse) GetMountNames() []string {
+	if x != nil {
+		return x.MountNames
+	}
+	return nil
 }
 
 type InspectObjectsRequest struct {
@@ -1045,12 +1054,15 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\n" +
 	"key_hashes\x18\x04 \x03(\x06R\tkeyHashes\x123\n" +
 	"\x15includes_unattributed\x18\x05 \x01(\bR\x14includesUnattributed\x12&\n" +
-	"\x0fdeleting_job_id\x18\x06 \x01(\tR\rdeletingJobId\"\xb3\x01\n" +
+	"\x0fdeleting_job_id\x18\x06 \x01(\tR\rdeletingJobId\"\xd4\x01\n" +
 	"\x13ListRemovedResponse\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +
 	"\adeleted\x18\x04 \x01(\v2\x15.hopcopy.v1.OmissionsR\adeleted\x12,\n" +
-	"\x12has_kept_originals\x18\x03 \x01(\bR\x10hasKeptOriginals\"\xa3\x01\n" +
+	"\x12has_kept_originals\x18\x03 \x01(\bR\x10hasKeptOriginals\x12\x1f\n" +
+	"\vmount_names\x18\n" +
+	" \x03(\tR\n" +
+	"mountNames\"\xa3\x01\n" +
 	"\x15InspectObjectsRequest\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12.\n" +
 	"\x06layout\x18\x02 \x01(\v2\x16.hopcopy.v1.PartLayoutR\x06layout\x12\x1d\n" +

@@ -835,8 +835,10 @@ type WriteReceiptsRequest struct {
 	OldestKey []byte `protobuf:"bytes,5,opt,name=oldest_key,json=oldestKey,proto3" json:"oldest_key,omitempty"`
 	// Set if an object was found at the destination, so that no writer has confirmed its durability.
 	HasAdoptedObjects bool `protobuf:"varint,6,opt,name=has_adopted_objects,json=hasAdoptedObjects,proto3" json:"has_adopted_objects,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Identifies the mounts that hold the source objects. The destination stores each name as an empty metadata file.
+	MountNames    []string `protobuf:"bytes,10,rep,name=mount_names,json=mountNames,proto3" json:"mount_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteReceiptsRequest) Reset() {
@@ -902,6 +904,13 @@ func (x *WriteReceiptsRequest) GetHasAdoptedObjects() bool {
 		return x.HasAdoptedObjects
 	}
 	return false
+}
+
+func (x *WriteReceiptsRequest) GetMountNames() []string {
+	if x != nil {
+		return x.MountNames
+	}
+	return nil
 }
 
 // A DestinationReply answers a call, or acknowledges a chunk. What it reports as written is durable.
@@ -1153,7 +1162,7 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\tpart_size\x18\a \x01(\x03R\bpartSize\x12!\n" +
 	"\fparent_modes\x18\b \x01(\fR\vparentModes\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\fR\bchecksum\x12@\n" +
-	"\x0eoriginal_guard\x18\x10 \x01(\v2\x19.hopcopy.v1.OriginalGuardR\roriginalGuard\"\xcb\x01\n" +
+	"\x0eoriginal_guard\x18\x10 \x01(\v2\x19.hopcopy.v1.OriginalGuardR\roriginalGuard\"\xec\x01\n" +
 	"\x14WriteReceiptsRequest\x12#\n" +
 	"\rsegment_index\x18\x02 \x01(\x04R\fsegmentIndex\x12\x1d\n" +
 	"\n" +
@@ -1161,7 +1170,10 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x01(\fR\breceipts\x12\x1d\n" +
 	"\n" +
 	"oldest_key\x18\x05 \x01(\fR\toldestKey\x12.\n" +
-	"\x13has_adopted_objects\x18\x06 \x01(\bR\x11hasAdoptedObjectsJ\x04\b\a\x10\b\"\xee\x05\n" +
+	"\x13has_adopted_objects\x18\x06 \x01(\bR\x11hasAdoptedObjects\x12\x1f\n" +
+	"\vmount_names\x18\n" +
+	" \x03(\tR\n" +
+	"mountNamesJ\x04\b\a\x10\b\"\xee\x05\n" +
 	"\x10DestinationReply\x122\n" +
 	"\x05error\x18\x01 \x01(\v2\x1c.hopcopy.v1.DestinationErrorR\x05error\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\fR\bversions\x12S\n" +

@@ -10,7 +10,7 @@ import (
 const (
 	// Version identifies the protocols between coordinators, pool hosts and gateways, the data plane's included.
 	// Processes of different versions refuse each other.
-	Version = 8
+	Version = 9
 
 	versionHeader = "Hopcopy-Wire-Version"
 	// headerlessVersion is that of release c4617ce, which sends no versionHeader.

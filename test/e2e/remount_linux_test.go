@@ -45,11 +45,17 @@ func (m removableMount) requireEmptyPoint() {
 }
 
 // openPinnedStore opens root as a gateway does, but without retries.
-func (f *fixture) openPinnedStore(root string) *local.Store {
+func (f *fixture) openPinnedStore(root string) *local.Store { return f.openStore(root, false) }
+
+// openLinkedStore is openPinnedStore for a job with --copy-links.
+func (f *fixture) openLinkedStore(root string) *local.Store { return f.openStore(root, true) }
+
+func (f *fixture) openStore(root string, followsLinks bool) *local.Store {
 	mount, err := local.FindMount(root)
 	require.NoError(f.t, err)
 	opened, err := local.Open(root, local.SyncFiles)
 	require.NoError(f.t, err)
+	opened.FollowsLinks = followsLinks
 	opened.PinMount(mount)
 	return opened
 }
@@ -118,6 +124,28 @@ func TestListingFailsWhileAMountPointIsRemoved(t *testing.T) {
 	})
 }
 
+func TestListingFailsWhileALinkedMountPointOrItsParentIsRemoved(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		media := f.t.TempDir()
+		mount := f.moveBehindMount(filepath.Join(media, "user/disk"))
+		require.NoError(f.t, os.WriteFile(filepath.Join(mount.point, "first"), nil, 0o644))
+		require.NoError(f.t, os.Symlink(media, filepath.Join(f.source, "link")))
+		for _, removedPath := range []string{mount.point, filepath.Dir(mount.point)} {
+			for _, source := range []*local.Store{f.openLinkedStore(f.source), f.openPinnedStore(media)} {
+				mount.detach()
+				require.NoError(f.t, os.RemoveAll(removedPath))
+				_, err := f.countListedKeys(source, nil)
+				require.NoError(f.t, os.MkdirAll(mount.point, 0o755))
+				mount.attach()
+				f.requireUnmountError(err)
+				keyCount, err := f.countListedKeys(source, nil)
+				require.NoError(f.t, err)
+				require.Equal(f.t, 1, keyCount)
+			}
+		}
+	})
+}
+
 func TestListingFailsWhileALinkedMountIsMissing(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
 		mount := f.moveBehindMount(filepath.Join(f.t.TempDir(), "share"))
@@ -127,36 +155,16 @@ func TestListingFailsWhileALinkedMountIsMissing(t *testing.T) {
 		for _, target := range []string{mount.point, filepath.Dir(mount.point)} {
 			root := f.t.TempDir()
 			require.NoError(f.t, os.Symlink(target, filepath.Join(root, "link")))
-			rootMount, err := local.FindMount(root)
-			require.NoError(f.t, err)
-			source, err := local.Open(root, local.SyncFiles)
-			require.NoError(f.t, err)
-			source.FollowsLinks = true
-			source.PinMount(rootMount)
+			source := f.openLinkedStore(root)
 
 			mount.detach()
-			_, err = f.countListedKeys(source, nil)
+			_, err := f.countListedKeys(source, nil)
 			mount.attach()
 			f.requireUnmountError(err)
 			keyCount, err := f.countListedKeys(source, nil)
 			require.NoError(f.t, err)
 			require.Equal(f.t, 2, keyCount, target)
 		}
-	})
-}
-
-func TestKnownBug312NewGatewayListsAnUnmountedLinkTargetAsEmpty(t *testing.T) {
-	runInUserNamespace(t, 0, func(f *fixture) {
-		f.writeSourceKeys("kept")
-		mount := f.moveBehindMount(filepath.Join(f.t.TempDir(), "share"))
-		require.NoError(f.t, os.WriteFile(filepath.Join(mount.point, "first"), nil, 0o644))
-		require.NoError(f.t, os.Symlink(mount.point, filepath.Join(f.source, "link")))
-		f.runCopy(0, "--max-cost", "1", "--copy-links")
-		require.FileExists(f.t, filepath.Join(f.destinations[0], "link/first"))
-		mount.detach()
-		defer mount.attach()
-		f.runCopy(0, "--max-cost", "1", "--copy-links", "--delete")
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "link/first"))
 	})
 }
 
@@ -182,19 +190,6 @@ func TestDeletionKeepsTheCopiesOfAMissingMount(t *testing.T) {
 
 		mount.attach()
 		require.NoError(f.t, os.Remove(filepath.Join(mount.point, "first")))
-		f.requireDone(f.runCopy(0, "--max-cost", "1", "--delete"))
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "share/first"))
-	})
-}
-
-func TestKnownBug295DeletionRemovesTheCopiesOfAMissingMountWhoseMountPointIsNotEmpty(t *testing.T) {
-	runInUserNamespace(t, 0, func(f *fixture) {
-		f.writeSourceKeys("kept", "share/first")
-		mount := f.moveBehindMount(filepath.Join(f.source, "share"))
-		f.requireDone(f.runCopy(0, "--max-cost", "1"))
-		mount.detach()
-		defer mount.attach()
-		f.writeSourceKeys("share/stray")
 		f.requireDone(f.runCopy(0, "--max-cost", "1", "--delete"))
 		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "share/first"))
 	})

@@ -29,6 +29,9 @@ type absentMerger struct {
 	nextNeeded func() (manifest.Entry, error, bool)
 	// hasWarned means that reportKeptOriginals has done so.
 	hasWarned bool
+	// lastMount caches findFormerMount within one range. missingMountPoints holds those that a warning has named.
+	lastMount          *formerMount
+	missingMountPoints []string
 }
 
 func (c *Config) addAbsentKeys(ranges pipeline.Stream[*keyRange]) pipeline.Stream[[]manifest.Entry] {
@@ -78,6 +81,7 @@ func (m *absentMerger) mergeRange(ctx context.Context, matched *keyRange) error 
 		return m.emit(slices.Clip(matched.entries))
 	}
 	m.output = make([]manifest.Entry, 0, len(matched.entries))
+	m.lastMount = nil
 	for i := range matched.entries {
 		entry := &matched.entries[i]
 		if err := m.mergeThrough(ctx, matched, entry.Key, entry); err != nil {
@@ -142,6 +146,9 @@ func (m *absentMerger) mergeKey(ctx context.Context, matched *keyRange, key stri
 	if excludedMask := absence.MissingMask & next.OmitMask &^ next.DeferMask; key == next.Key && excludedMask != 0 {
 		m.output = append(m.output, manifest.Absence{MissingMask: excludedMask, RetireMask: excludedMask}.BuildEntry(key))
 	} else if key != next.Key && !m.failedPrefixes.CoverKey(key) {
+		if err := m.keepUnmountedCopies(ctx, matched, key, &absence); err != nil {
+			return err
+		}
 		m.appendAbsent(ctx, key, next.Key, absence, receiptMask)
 	} else if mask := absence.RemovedMask & absence.RetireMask; key != next.Key && mask != 0 && m.isMatchedSentinel(key) {
 		m.output = append(m.output, manifest.BuildUnlistedWithdrawal(key, mask))

@@ -20,6 +20,7 @@ import (
 // refuseLinksIntoDestinations fails a listing that reaches one of its own destinations through a followed link or
 // another mount, because the job could replace or delete that source object. A destination is recognized by its owner
 // record. It has written that record before it returns the inventory of a range. The work files are refused alike.
+// It also records the mounts of the keys.
 func (c *Config) refuseLinksIntoDestinations(ranges pipeline.Stream[*keyRange]) pipeline.Stream[*keyRange] {
 	root, isDirectory := storeurl.GetDirectory(c.spec.GetSource().GetUrl())
 	if !isDirectory {
@@ -33,15 +34,17 @@ func (c *Config) refuseLinksIntoDestinations(ranges pipeline.Stream[*keyRange]) 
 			visited:      map[string]bool{},
 			copies:       c.newLinkedCopyFinder(root),
 		}
+		var selected []string
 		for i := range matched.entries {
 			if matched.entries[i].IsUnselected(len(c.Destinations)) {
 				continue
 			}
+			selected = append(selected, matched.entries[i].Key)
 			if err := checker.checkKey(ctx, matched.entries[i].Key); err != nil {
 				return nil, err
 			}
 		}
-		return matched, nil
+		return matched, c.knownMounts.addKeys(ctx, selected)
 	})
 }
 

@@ -41,6 +41,8 @@ type InventoryServer struct {
 	table      *receipt.Table
 	// lookupPass is the pass of the last LookupReceipts call.
 	lookupPass uint32
+	// mountNames is nil until listSourceMounts has read it.
+	mountNames map[string]bool
 }
 
 // inventoryScan is a running listing of the destination.

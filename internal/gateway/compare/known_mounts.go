@@ -2,94 +2,199 @@ package compare
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 
-	"github.com/hopcopy/hopcopy/internal/base/checksum"
-	"github.com/hopcopy/hopcopy/internal/job/identity"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/storeurl"
+	"github.com/hopcopy/hopcopy/internal/store/local"
 )
 
 const missingMountFailure = "the directory is empty, and was a mount point in an earlier listing; " +
 	"mount it again, remove it or exclude it"
 
-// knownMounts is the set of mount points below a source directory that the listings of all jobs have recorded in the
-// work store. A nil value is the empty set. See journal/bug-295-remounted-source.md.
+// knownMounts is the set of mounts that a source directory has used, as the listings of all jobs have recorded them in
+// the work store. A nil value is the empty set. It is safe for concurrent use. See journal/bug-295-remounted-source.md.
 type knownMounts struct {
+	*mountTracer
 	work      store.Metadata
 	directory string
-	// isMounted has the key prefixes that were mount points when this listing started.
+	// isMounted has the paths that were mount points when this listing started.
 	isMounted map[string]bool
-	// names holds the recorded results of formatMountName. It is nil until the work store has been read.
-	names map[string]bool
-}
 
-func formatMountName(prefix string) string {
-	digest := checksum.HashObject([]byte(prefix))
-	return fmt.Sprintf("v1-%x", digest[:16])
+	mutex sync.Mutex
+	// names holds the recorded results of formatName. It is nil until the work store has been read.
+	names map[string]bool
 }
 
 // recordMounts adds the selected mount points below the source to the work store. It returns nil for a bucket.
 func (c *Config) recordMounts(ctx context.Context) (*knownMounts, error) {
-	root, isDirectory := storeurl.GetDirectory(c.spec.GetSource().GetUrl())
-	if !isDirectory || root == "" {
+	tracer := newMountTracer(c.spec)
+	if tracer == nil {
 		return nil, nil
 	}
 	known := &knownMounts{
-		work:      c.Work,
-		directory: identity.MountDirectory + "/" + string(receipt.ComputeSourceID(c.spec.GetSource())),
-		isMounted: map[string]bool{},
+		mountTracer: tracer,
+		work:        c.Work,
+		directory:   FormatMountDirectory(receipt.ComputeSourceID(c.spec.GetSource())),
+		isMounted:   map[string]bool{},
 	}
-	for _, prefix := range c.mounts.ListMountPrefixes(resolveRoot(root)) {
-		known.isMounted[prefix] = true
-		if prefix != "" && c.matcher.IsIncluded(prefix, true) {
-			if err := known.addPrefix(ctx, prefix); err != nil {
-				return nil, err
-			}
-		}
+	for _, mount := range c.mounts {
+		known.isMounted[mount.Mountpoint] = true
 	}
-	return known, nil
+	var names []string
+	for _, prefix := range c.ListSelectedMounts(c.mounts, tracer.root)[1:] {
+		names = append(names, tracer.formatName(filepath.Join(tracer.root, prefix)))
+	}
+	return known, known.addNames(ctx, names)
 }
 
-func (k *knownMounts) addPrefix(ctx context.Context, prefix string) error {
-	if isRecorded, err := k.containsPrefix(ctx, prefix); isRecorded || err != nil {
-		return err
+// addKeys records the mounts that hold keys, which include those of the root, of links and of automounts.
+func (k *knownMounts) addKeys(ctx context.Context, keys []string) error {
+	if k == nil {
+		return nil
 	}
-	if err := k.work.WriteMetadata(ctx, k.directory+"/"+formatMountName(prefix), nil); err != nil {
-		return fmt.Errorf("record the mount point %q in the work store: %w", prefix, err)
+	return k.addNames(ctx, k.listNames(keys))
+}
+
+func (k *knownMounts) addNames(ctx context.Context, names []string) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for _, name := range names {
+		if err := k.loadNames(ctx); err != nil {
+			return err
+		} else if k.names[name] {
+			continue
+		}
+		if err := k.work.WriteMetadata(ctx, k.directory+"/"+name, nil); err != nil {
+			return fmt.Errorf("record a mount of the source in the work store: %w", err)
+		}
+		k.names[name] = true
 	}
-	k.names[formatMountName(prefix)] = true
 	return nil
 }
 
-func (k *knownMounts) containsPrefix(ctx context.Context, prefix string) (_ bool, err error) {
+// loadNames requires mutex.
+func (k *knownMounts) loadNames(ctx context.Context) (err error) {
 	if k.names == nil {
 		k.names, err = listBaseNames(ctx, k.work, k.directory)
 	}
-	return k.names[formatMountName(prefix)], err
+	return err
+}
+
+func (k *knownMounts) containsName(ctx context.Context, name string) (bool, error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	err := k.loadNames(ctx)
+	return k.names[name], err
 }
 
 // failMissingMount fails listed if it is an empty directory that was a mount point and is none now.
 // A failed directory protects the copies below it from deletion.
 func (k *knownMounts) failMissingMount(ctx context.Context, listed *listedObject) error {
-	if k == nil || listed.Kind != store.KindDirectory || listed.failure != "" || k.isMounted[listed.Key] {
+	if k == nil || listed.Kind != store.KindDirectory || listed.failure != "" {
 		return nil
 	}
-	isRecorded, err := k.containsPrefix(ctx, listed.Key)
+	directory := k.resolvePrefix(listed.Key)
+	if k.isMounted[directory] {
+		return nil
+	}
+	isRecorded, err := k.containsName(ctx, k.formatName(directory))
 	if isRecorded {
 		*listed = listedObject{Object: store.Object{Key: listed.Key}, failure: missingMountFailure}
 	}
 	return err
 }
 
-// listBaseNames returns the last path element of each file in a metadata directory of work.
-func listBaseNames(ctx context.Context, work store.Metadata, directory string) (map[string]bool, error) {
-	names := map[string]bool{}
-	for name, err := range work.ListMetadata(ctx, directory) {
+// A formerMount is the innermost recorded mount point at or above the directory at prefix.
+type formerMount struct {
+	prefix string
+	// point is empty if there is none, or if another mount below it holds the directory.
+	point     string
+	isPresent bool
+}
+
+// findFormerMount also counts destinationNames, which the destinations have recorded.
+func (k *knownMounts) findFormerMount(ctx context.Context, prefix string, destinationNames []string,
+) (*formerMount, error) {
+	for point := k.resolvePrefix(prefix); point != filepath.Dir(point); point = filepath.Dir(point) {
+		name := k.formatName(point)
+		isRecorded, err := k.containsName(ctx, name)
 		if err != nil {
-			return nil, fmt.Errorf("list %s in the work store: %w", directory, err)
+			return nil, err
+		}
+		if isRecorded || slices.Contains(destinationNames, name) {
+			return &formerMount{prefix: prefix, point: point, isPresent: local.IsMountPoint(point)}, nil
+		} else if k.isMounted[point] && local.IsMountPoint(point) {
+			break
+		}
+	}
+	return &formerMount{prefix: prefix}, nil
+}
+
+// keepUnmountedCopies cancels the deletions of absence if key is below a recorded mount that the listing has not seen.
+func (m *absentMerger) keepUnmountedCopies(
+	ctx context.Context, matched *keyRange, key string, absence *manifest.Absence,
+) (err error) {
+	if m.knownMounts == nil || !m.DeletesRemoved || absence.RemovedMask == 0 {
+		return nil
+	}
+	prefix := key[:strings.LastIndexByte(key, '/')+1]
+	if m.lastMount == nil || m.lastMount.prefix != prefix {
+		var destinationNames []string
+		for i := range matched.surpluses {
+			destinationNames = append(destinationNames, matched.surpluses[i].mountNames...)
+		}
+		if m.lastMount, err = m.knownMounts.findFormerMount(ctx, prefix, destinationNames); err != nil {
+			return err
+		}
+	}
+	mount := m.lastMount
+	if mount.point == "" || mount.isPresent && m.knownMounts.isMounted[mount.point] {
+		return nil
+	}
+	if mount.isPresent { // It was mounted during the listing, which may have read the directory that it hides.
+		if _, err := m.Source.Stat(ctx, key); errors.Is(err, store.ErrNotFound) {
+			return nil
+		}
+	}
+	absence.RemovedMask, absence.RefusedMask = 0, 0
+	if !slices.Contains(m.missingMountPoints, mount.point) && m.Warn != nil {
+		m.missingMountPoints = append(m.missingMountPoints, mount.point)
+		m.Warn(fmt.Sprintf("--delete keeps %q and the other copies from %q, which was a mount point and was none during "+
+			"the listing; mount it again or, if it is gone for good, remove %s/%s/%s from the work store and the destinations",
+			key, mount.point, store.MetadataDirectory, m.knownMounts.directory, m.knownMounts.formatName(mount.point)))
+	}
+	return nil
+}
+
+// listSourceMounts returns the names of the mounts from which the job's source has delivered objects.
+func (r *InventoryServer) listSourceMounts(ctx context.Context) ([]string, error) {
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	if r.mountNames == nil {
+		names, err := listBaseNames(ctx, r.destination, FormatMountDirectory(r.policy.SourceID))
+		if err != nil {
+			return nil, err
+		}
+		r.mountNames = names
+	}
+	return slices.Sorted(maps.Keys(r.mountNames)), nil
+}
+
+// listBaseNames returns the last path element of each file in a metadata directory.
+func listBaseNames(ctx context.Context, metadata store.Metadata, directory string) (map[string]bool, error) {
+	names := map[string]bool{}
+	for name, err := range metadata.ListMetadata(ctx, directory) {
+		if err != nil {
+			return nil, fmt.Errorf("list the metadata directory %s: %w", directory, err)
 		}
 		names[path.Base(name)] = true
 	}

@@ -20,6 +20,8 @@ type Policy struct {
 	KeepsExisting bool
 	// HasDirectoryModes means that the destination is a directory.
 	HasDirectoryModes bool
+	// HasDirectorySource means that the source is a directory, whose mounts the destination records.
+	HasDirectorySource bool
 	// Reverts means that the job treats an object with receipt.FlagFromCopy as an ordinary delivery.
 	Reverts bool
 	// IsSelected applies the globs. It is nil with a file list, because the job then does not show what its source
@@ -50,6 +52,7 @@ func NewPolicy(spec *hopcopyv1.JobSpec, destinationIndex int) (Policy, error) {
 		Reverts:       selected.GetExisting() == hopcopyv1.ExistingPolicy_EXISTING_POLICY_REVERT,
 	}
 	_, policy.HasDirectoryModes = storeurl.GetDirectory(spec.GetDestinations()[destinationIndex].GetUrl())
+	_, policy.HasDirectorySource = storeurl.GetDirectory(spec.GetSource().GetUrl())
 	jobMatcher, jobErr := selection.Compile(selected)
 	ownMatcher, ownErr := selection.CompileDestination(spec.GetDestinations()[destinationIndex])
 	if selected.GetFileList() == nil {

@@ -78,7 +78,10 @@ func (r *InventoryServer) ListRemoved(
 		}
 	}
 	flushRemoved()
-	return response, nil
+	if r.policy.DeletesRemoved && r.policy.HasDirectorySource && len(response.Segments) > 0 {
+		response.MountNames, err = r.listSourceMounts(ctx)
+	}
+	return response, err
 }
 
 func countDeletions(ctx context.Context, retirements *receipt.Table) (*wire.ListRemovedResponse, error) {
@@ -116,6 +119,8 @@ type surplus struct {
 	request  *wire.ListRemovedRequest
 	// hasKeptOriginals is the union of that field in the responses.
 	hasKeptOriginals bool
+	// mountNames is that field of the last response that had keys.
+	mountNames []string
 }
 
 // fetchRemoved refills removed if it is empty.
@@ -127,6 +132,9 @@ func (s *surplus) fetchRemoved(ctx context.Context) error {
 		}
 		s.segments = response.GetSegments()
 		s.hasKeptOriginals = s.hasKeptOriginals || response.GetHasKeptOriginals()
+		if len(s.segments) > 0 {
+			s.mountNames = response.GetMountNames()
+		}
 		if !response.GetIsTruncated() || len(s.segments) == 0 {
 			s.request = nil
 		}

@@ -140,6 +140,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.knownMounts, err = config.recordMounts(ctx); err != nil {
 		return err
 	}
+	if err := config.checkResumedDirectories(ctx); err != nil {
+		return err
+	}
 	batches := config.reportOutsideLinks(config.applyDestinationRules(config.selectEntries()))
 	// With a checksum list, the listing may last until the source has been read.
 	if config.EmitSample != nil && config.Checkpoint.GetSegmentCount() == 0 && config.ChecksumList == nil {

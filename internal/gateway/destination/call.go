@@ -177,6 +177,9 @@ func (d *Destination) writeReceipts(ctx context.Context, target store.Store, pas
 				return err
 			}
 		}
+		if err := d.recordSourceMounts(ctx, writer, pass.GetNumber(), request.GetMountNames()); err != nil {
+			return err
+		}
 		fenced := store.FenceMetadata(target, writer)
 		if err := receipt.WriteEncodedFile(ctx, fenced, id, receipts, request.GetReceipts()); err != nil {
 			return err

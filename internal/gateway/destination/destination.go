@@ -62,6 +62,8 @@ type Destination struct {
 	catalog atomic.Pointer[reuse.Catalog]
 	// firstKeys maps a pass number to the oldest key of the first receipt file that this gateway wrote for it.
 	firstKeys sync.Map
+	// recordedMounts has a key for each recordedMount.
+	recordedMounts sync.Map
 	// listingSalt identifies the last listing that this gateway has prepared.
 	listingSalt atomic.Pointer[uint64]
 	// deniedReceiptBits holds the permission bits that this gateway has removed from the receipts.

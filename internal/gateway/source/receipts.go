@@ -117,10 +117,11 @@ func (b *receiptBuilder) buildRequest(
 ) *wire.WriteReceiptsRequest {
 	receipt.SetJobFields(receipts, b.config.JobID, b.config.Assignment.GetSpec())
 	encoded := receipt.Encode(receipts)
+	mountNames := compare.ListMountNames(b.config.Assignment.GetSpec(), receipts)
 	b.tracker.mutex.Lock()
 	defer b.tracker.mutex.Unlock()
 	return &wire.WriteReceiptsRequest{
-		SegmentIndex: b.segmentIndex, RunSuffix: string(b.run), Receipts: encoded,
+		SegmentIndex: b.segmentIndex, RunSuffix: string(b.run), Receipts: encoded, MountNames: mountNames,
 		OldestKey:         []byte(cmp.Or(b.tracker.oldestKeys[destinationIndex], receipts[0].Key)),
 		HasAdoptedObjects: len(receipts) > b.tracker.publishedCounts[destinationIndex]+uploadCount,
 	}

@@ -98,5 +98,5 @@ func DescribeMismatch(url, address string) string {
 // MarkDirectory holds, in a work store, a directory of spend marks for each job that may spend.
 const MarkDirectory = "marks"
 
-// MountDirectory holds, in a work store, a directory for each source directory that has had mount points below it.
+// MountDirectory holds, in a work store or a destination, a directory for each source directory that has used a mount.
 const MountDirectory = "mounts"

@@ -31,14 +31,14 @@ func (t *directoryTree) visitEntries(ctx context.Context, prefix string, visit f
 		return err
 	}
 	defer unix.Close(fd)
+	omittedMounts := t.mounts.listChildMounts(prefix)
 	if t.FollowsLinks {
-		if err := t.mounts.checkLinkedDirectory(fd, t.resolvePath(prefix)); err != nil {
+		if omittedMounts, err = t.mounts.checkLinkedDirectory(fd, prefix); err != nil {
 			return err
 		}
 	}
 	memory := buffer.Get(direntBufferBytes)
 	defer memory.Release()
-	omittedMounts := t.mounts.listChildMounts(prefix)
 	for ctx.Err() == nil {
 		stallTimer.Reset(stallWarningDelay)
 		byteCount, err := t.readDirent(fd, memory.Bytes())
@@ -75,4 +75,9 @@ func (t *directoryTree) isDirectoryEntry(parentFD int, name string, entryType by
 	var status unix.Stat_t
 	err := unix.Fstatat(parentFD, name, &status, t.getStatFlags())
 	return err == nil && status.Mode&unix.S_IFMT == unix.S_IFDIR
+}
+
+func (t *directoryTree) canLookUp(key string) bool {
+	var status unix.Stat_t
+	return unix.Fstatat(unix.AT_FDCWD, t.resolvePath(key), &status, t.getStatFlags()) == nil
 }

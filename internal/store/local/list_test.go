@@ -82,6 +82,22 @@ func TestListingResumesAfterAnyString(t *testing.T) {
 	}
 }
 
+func TestListingDoesNotResumeInADanglingLink(t *testing.T) {
+	s := openTestStore(t)
+	s.FollowsLinks = true
+	writeTestFile(t, s, "next", "")
+	require.NoError(t, os.Symlink("missing", s.resolvePath("link")))
+	var listErr error
+	for _, listErr = range s.List(t.Context(), "link/key") {
+		break
+	}
+	require.ErrorIs(t, listErr, store.ErrLookupFailed)
+	require.False(t, store.IsObjectError(listErr))
+
+	require.NoError(t, os.WriteFile(s.resolvePath("missing"), nil, 0o644))
+	require.Equal(t, []string{"missing", "next"}, listOutcomes(t, s, "link/key"))
+}
+
 func TestDirectoryBeyondPrefetchAndRunLimitsIsListedInOrder(t *testing.T) {
 	s := openTestStore(t)
 	s.runLimitBytes = 32 << 10

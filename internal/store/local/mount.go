@@ -74,24 +74,39 @@ type mountGuard struct {
 	rootMountID atomic.Uint64
 	// submounts has a key for each path, relative to the root, that has been a mount point.
 	submounts sync.Map
-	// childMounts holds the names of the mount points at the time of PinMount, by the prefix of their directory.
+	// childMounts is the result of indexMountPaths for the mount points below the root at the time of PinMount.
 	childMounts map[string][]string
 	// linkableMounts holds the mount points at the time of PinMount, relative to "/", if the store follows links.
 	linkableMounts map[string]bool
+	// linkableChildren is the result of indexMountPaths for linkableMounts.
+	linkableChildren map[string][]string
 }
 
 // PinMount makes each call fail while the root is not on expected, or while a mount below the root is missing.
 // It must follow the setting of FollowsLinks, and precede the first call.
 func (s *Store) PinMount(expected store.Mount) {
-	s.mounts = &mountGuard{root: s.root, expected: expected, childMounts: map[string][]string{}}
-	for relativePath := range listSubmounts(s.root) {
+	submounts := listSubmounts(s.root)
+	s.mounts = &mountGuard{root: s.root, expected: expected, childMounts: indexMountPaths(submounts)}
+	for relativePath := range submounts {
 		s.mounts.submounts.Store(relativePath, nil)
-		prefix, name := splitKey(relativePath)
-		s.mounts.childMounts[prefix] = append(s.mounts.childMounts[prefix], name)
 	}
 	if s.FollowsLinks {
 		s.mounts.linkableMounts = listSubmounts("/")
+		s.mounts.linkableChildren = indexMountPaths(s.mounts.linkableMounts)
 	}
+}
+
+// indexMountPaths returns the names of the mount points and of their ancestors, by the prefix of their directory.
+func indexMountPaths(relativePaths map[string]bool) map[string][]string {
+	names, isIndexed := map[string][]string{}, map[string]bool{".": true}
+	for relativePath := range relativePaths {
+		for ; !isIndexed[relativePath]; relativePath = path.Dir(relativePath) {
+			isIndexed[relativePath] = true
+			prefix, name := splitKey(relativePath)
+			names[prefix] = append(names[prefix], name)
+		}
+	}
+	return names
 }
 
 // listSubmounts returns the visible mount points below root, relative to it. It accesses none of them.
@@ -189,12 +204,15 @@ func (g *mountGuard) listChildMounts(prefix string) []string {
 	return slices.Clone(g.childMounts[prefix])
 }
 
-// visitOmittedMounts visits the mount points in names, which the read of the directory at prefix has omitted.
-// Opening one triggers its automount, or fails in checkChild.
+// visitOmittedMounts visits the mount points, and their ancestors, in names, which the read of the directory at prefix
+// has omitted. Opening one triggers its automount, or fails.
 func (t *directoryTree) visitOmittedMounts(prefix string, names []string, visit func(name string) error) error {
 	for _, name := range names {
 		fd, err := t.openDirectory(prefix+name+"/", false)
-		if err != nil {
+		if isMissing(err) && !errors.Is(err, errRoot) {
+			return fmt.Errorf("%w: %q is missing, and was or contained a mount point; mount it again",
+				errUnmounted, t.resolvePath(prefix+name))
+		} else if err != nil {
 			return err
 		}
 		unix.Close(fd)
@@ -205,22 +223,26 @@ func (t *directoryTree) visitOmittedMounts(prefix string, names []string, visit 
 	return nil
 }
 
-// checkLinkedDirectory returns an error if fd, the open directory at linkedPath, has been a mount point and is none
-// now. linkedPath is absolute and may pass through symbolic links.
-func (g *mountGuard) checkLinkedDirectory(fd int, linkedPath string) error {
+// checkLinkedDirectory returns an error if fd, the open directory at prefix, has been a mount point and is none now.
+// Otherwise it is listChildMounts for a prefix that may pass through symbolic links.
+func (g *mountGuard) checkLinkedDirectory(fd int, prefix string) (childMounts []string, _ error) {
 	if g == nil {
-		return nil
+		return nil, nil
 	}
-	resolved, _ := filepath.EvalSymlinks(linkedPath) // The lookups of the entries report a path that does not resolve.
+	resolved, err := filepath.EvalSymlinks(filepath.Join(g.root, prefix))
+	if err != nil {
+		return g.listChildMounts(prefix), nil //nolint:nilerr // The lookups of the entries report it.
+	}
+	childMounts = slices.Clone(g.linkableChildren[strings.TrimPrefix(resolved+"/", "/")])
 	if !g.linkableMounts[strings.TrimPrefix(resolved, "/")] {
-		return nil
+		return childMounts, nil
 	}
 	parentID, parentErr := readMountID(unix.AT_FDCWD, filepath.Dir(resolved))
 	mountID, err := readMountID(fd, "")
 	if err = errors.Join(parentErr, err); err != nil || mountID != parentID {
-		return err
+		return childMounts, err
 	}
-	return fmt.Errorf("%w: %q is no longer a mount point; mount it again", errUnmounted, resolved)
+	return nil, fmt.Errorf("%w: %q is no longer a mount point; mount it again", errUnmounted, resolved)
 }
 
 // cutDirectory returns the part of the absolute path below directory, if there is one.
@@ -254,4 +276,11 @@ func readDeviceNumber(fd int, relativePath string) (uint64, error) {
 	var status unix.Stat_t
 	err := unix.Fstatat(fd, path.Clean(relativePath), &status, 0)
 	return uint64(status.Dev), err //nolint:unconvert // Dev is an int32 on macOS.
+}
+
+// IsMountPoint reports whether the directory at absolutePath exists, and is on another mount than its parent.
+func IsMountPoint(absolutePath string) bool {
+	parentID, parentErr := readMountID(unix.AT_FDCWD, filepath.Dir(absolutePath))
+	mountID, err := readMountID(unix.AT_FDCWD, absolutePath)
+	return parentErr == nil && err == nil && mountID != parentID
 }

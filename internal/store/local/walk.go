@@ -143,6 +143,9 @@ func (w *walker) readNames(ctx context.Context, prefix string, maxEntries int, l
 			return errEntryLimit
 		case prefix == "" && strings.TrimSuffix(name, "/") == store.MetadataDirectory:
 			return nil
+		case containsStart && strings.HasPrefix(startAfter, name+"/") && !w.tree.canLookUp(prefix+name):
+			// The walk may resume inside this name, as in a link whose target is missing for a while.
+			return wrapPathError("list", prefix+name, errLookupFailed)
 		case containsStart && !hasKeysAfter(name, startAfter):
 			return nil
 		}

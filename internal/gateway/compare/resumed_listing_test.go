@@ -1,0 +1,38 @@
+package compare
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+func TestListingThatResumesInAMissingMountOrADanglingLinkAsksForANewPass(t *testing.T) {
+	root := resolveRoot(t.TempDir())
+	require.NoError(t, os.Mkdir(filepath.Join(root, "share"), 0o755))
+	require.NoError(t, os.Symlink("missing", filepath.Join(root, "link")))
+	f := newFixture(t)
+	f.config.spec = &hopcopyv1.JobSpec{
+		Source: &hopcopyv1.Location{Url: root}, Selection: &hopcopyv1.Selection{CopyLinks: true},
+	}
+	recordName := FormatMountDirectory(receipt.ComputeSourceID(f.config.spec.Source)) + "/" +
+		newMountTracer(f.config.spec).formatName(filepath.Join(root, "share"))
+	require.NoError(t, f.config.Work.WriteMetadata(t.Context(), recordName, nil))
+
+	for _, lastKey := range []string{"share/run/key", "link/run/key"} {
+		f.config.Checkpoint = &wire.ListCheckpoint{LastKey: []byte(lastKey)}
+		err := Run(t.Context(), f.config)
+		require.ErrorContains(t, err, "cannot resume", lastKey)
+		require.Equal(t, outcome.StateLost, outcome.ClassifyError(err))
+	}
+	for _, lastKey := range []string{"share/", "link", "deleted/key"} {
+		f.config.Checkpoint = &wire.ListCheckpoint{LastKey: []byte(lastKey)}
+		require.NoError(t, Run(t.Context(), f.config), lastKey)
+	}
+}

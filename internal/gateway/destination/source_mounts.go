@@ -1,0 +1,28 @@
+package destination
+
+import (
+	"context"
+
+	"github.com/hopcopy/hopcopy/internal/gateway/compare"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// A recordedMount is an element of wire.WriteReceiptsRequest.MountNames that was stored in a pass.
+type recordedMount struct {
+	pass uint32
+	name string
+}
+
+// recordSourceMounts precedes the receipts of the objects on those mounts. See journal/bug-295-remounted-source.md.
+func (d *Destination) recordSourceMounts(ctx context.Context, writer store.Writer, pass uint32, names []string) error {
+	for _, name := range names {
+		if _, isRecorded := d.recordedMounts.Load(recordedMount{pass, name}); isRecorded {
+			continue
+		}
+		if err := writer.WriteMetadata(ctx, compare.FormatMountDirectory(d.policy.SourceID)+"/"+name, nil); err != nil {
+			return err
+		}
+		d.recordedMounts.Store(recordedMount{pass, name}, nil)
+	}
+	return nil
+}

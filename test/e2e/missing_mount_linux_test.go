@@ -1,0 +1,149 @@
+package e2e
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/job/identity"
+)
+
+// removeMountRecords removes the records of the source's mounts from all stores below root.
+func (f *fixture) removeMountRecords(root string) {
+	require.NoError(f.t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, _ error) error {
+		if entry != nil && entry.IsDir() && entry.Name() == identity.MountDirectory {
+			require.NoError(f.t, os.RemoveAll(path))
+			return fs.SkipDir
+		}
+		return nil
+	}))
+}
+
+func (f *fixture) deleteAndListWarnings(flags ...string) []string {
+	arguments := f.buildCopyArguments(append(flags, "--max-cost", "1", "--delete")...)
+	return fetchDocument[struct{ Warnings []string }](f, 0, arguments...).Warnings
+}
+
+func (f *fixture) requireCopiesExist(keys ...string) {
+	f.t.Helper()
+	for _, destination := range f.destinations {
+		for _, key := range keys {
+			require.FileExists(f.t, filepath.Join(destination, key))
+		}
+	}
+}
+
+func TestDeletionKeepsTheCopiesOfAMountWhoseMountPointHasEntriesOrIsRemoved(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		keys := []string{"share/first", "share/run/second", "media/disk/third", "outer/inner/fourth"}
+		f.writeSourceKeys(append(keys, "kept", "removed", "outer/removed")...)
+		share := f.moveBehindMount(filepath.Join(f.source, "share"))
+		disk := f.moveBehindMount(filepath.Join(f.source, "media/disk"))
+		f.moveBehindMount(filepath.Join(f.source, "outer"))
+		inner := removableMount{t, t.TempDir(), filepath.Join(f.source, "outer/inner")}
+		require.NoError(f.t, os.WriteFile(filepath.Join(inner.backing, "fourth"), nil, 0o644))
+		f.bindDirectory(inner.backing, inner.point)
+		f.requireDone(f.runCopy(0, "--max-cost", "1"))
+
+		for _, mount := range []removableMount{share, disk, inner} {
+			mount.detach()
+			require.NoError(f.t, os.RemoveAll(mount.point))
+		}
+		f.writeSourceKeys("share/stray")
+		f.removeMatches(f.source, "removed")
+		f.removeMatches(f.source, "outer/removed")
+		require.Len(f.t, f.deleteAndListWarnings(), 3)
+		f.requireCopiesExist(append(keys, "share/stray")...)
+		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "removed"))
+		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "outer/removed"))
+
+		for _, mount := range []removableMount{share, disk, inner} {
+			require.NoError(f.t, os.MkdirAll(mount.point, 0o755))
+			mount.attach()
+		}
+		f.removeMatches(f.source, "share/first")
+		require.Empty(f.t, f.deleteAndListWarnings())
+		f.requireCopiesExist(keys[1:]...)
+		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "share/first"))
+	})
+}
+
+func TestDestinationsAndTheWorkStoreEachRecordAMount(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceKeys("kept", "share/first")
+		mount := f.moveBehindMount(filepath.Join(f.source, "share"))
+		f.requireDone(f.runCopy(0, "--max-cost", "1"))
+		mount.detach()
+		defer mount.attach()
+
+		f.removeMountRecords(f.cli.StateDirectory)
+		warnings := f.deleteAndListWarnings()
+		require.Len(f.t, warnings, 1)
+		require.Contains(f.t, warnings[0], `--delete keeps "share/first"`)
+		f.requireCopiesExist("share/first")
+
+		mount.attach()
+		f.runCopy(0, "--max-cost", "1")
+		mount.detach()
+		f.writeSourceKeys("share/stray")
+		for _, destination := range f.destinations {
+			f.removeMountRecords(destination)
+		}
+		require.Len(f.t, f.deleteAndListWarnings(), 1)
+		f.requireCopiesExist("share/first")
+	})
+}
+
+// Release 36b45491 recorded no mount. Removing the records is also how a user deletes the copies of a former mount.
+func TestKnownBug295DeletionRemovesTheCopiesOfAMountWithoutARecord(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceKeys("kept", "share/first")
+		mount := f.moveBehindMount(filepath.Join(f.source, "share"))
+		f.requireDone(f.runCopy(0, "--max-cost", "1"))
+		mount.detach()
+		defer mount.attach()
+		f.removeMountRecords(filepath.Dir(f.source))
+		require.Empty(f.t, f.deleteAndListWarnings())
+		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "share/first"))
+	})
+}
+
+func TestDeletionKeepsTheCopiesOfAMissingMountThatHoldsTheSource(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		mount := f.moveBehindMount(f.source)
+		f.source = filepath.Join(mount.point, "runs")
+		f.writeSourceKeys("first", "run/second")
+		f.requireDone(f.runCopy(0, "--max-cost", "1"))
+		mount.detach()
+		defer mount.attach()
+		f.writeSourceKeys("stray")
+		require.Len(f.t, f.deleteAndListWarnings(), 1)
+		f.requireCopiesExist("first", "run/second", "stray")
+	})
+}
+
+func TestDeletionKeepsTheCopiesOfAMissingLinkedMount(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceKeys("kept")
+		mount := f.moveBehindMount(filepath.Join(f.t.TempDir(), "share"))
+		require.NoError(f.t, os.WriteFile(filepath.Join(mount.point, "first"), nil, 0o644))
+		require.NoError(f.t, os.Symlink(mount.point, filepath.Join(f.source, "link")))
+		require.NoError(f.t, os.Symlink(filepath.Dir(mount.point), filepath.Join(f.source, "parent")))
+		f.runCopy(0, "--max-cost", "1", "--copy-links")
+		mount.detach()
+		defer mount.attach()
+		require.Contains(f.t, f.runCopy(1, "--max-cost", "1", "--copy-links", "--delete").Reason, "was a mount point")
+		f.requireCopiesExist("link/first", "parent/share/first")
+
+		f.removeMatches(f.source, "link")
+		require.NoError(f.t, os.Remove(mount.point))
+		warnings := f.deleteAndListWarnings("--copy-links")
+		require.NoError(f.t, os.Mkdir(mount.point, 0o755))
+		require.Len(f.t, warnings, 1)
+		f.requireCopiesExist("parent/share/first")
+		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "link/first"))
+	})
+}
