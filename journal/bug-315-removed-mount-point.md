@@ -5,5 +5,5 @@
 - **Cause.** The fix of [bug 295](bug-295-remounted-source.md) checks a mount point when it is opened, and the walker opens only the names that the parent has.
 - **Fix.** After the read of a directory, the store opens each mount point that the directory had when the gateway started and that the read omitted. That triggers an automount,
   or fails with a transient error. A mount point that is already gone when the gateway starts belongs to bug 295.
-- **Cost.** Removing a mount point below a source or destination during a job stalls it as an unmount does, also if the job does not select it.
+- **Cost.** Removing a mount point that the job selects below its source stalls it as an unmount does.
 - **Test.** `TestListingFailsWhileAMountPointIsRemoved`. No test uses autofs.

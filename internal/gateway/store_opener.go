@@ -46,6 +46,7 @@ func (o *storeOpener) prepareStore(location *hopcopyv1.Location) func() (store.S
 	options := o.buildStoreOptions(location)
 	options.RequiresParent = history != nil
 	options.Warn = o.warnings.addWarning
+	options.IsExcluded = o.compileExclusion(location)
 	return concurrent.CacheSuccess(func() (store.Store, error) {
 		// The mount is pinned first, so that the store can use no other directory than the one that passes the checks.
 		var err error
@@ -75,6 +76,16 @@ func (o *storeOpener) prepareStore(location *hopcopyv1.Location) func() (store.S
 		o.registerStore(opened)
 		return opened, nil
 	})
+}
+
+// compileExclusion returns store.Options.IsExcluded for location.
+func (o *storeOpener) compileExclusion(location *hopcopyv1.Location) func(prefix string) bool {
+	spec := o.assignment.GetSpec()
+	matcher, err := selection.Compile(spec.GetSelection())
+	if err != nil || !slices.Contains(spec.ListLocations(), location) {
+		return nil // The listing reports an invalid pattern.
+	}
+	return func(prefix string) bool { return !matcher.IsIncluded(prefix, true) }
 }
 
 // findMount returns the zero value unless location is a directory that is the job's source or a destination.
@@ -167,7 +178,8 @@ func (o *storeOpener) buildStoreOptions(location *hopcopyv1.Location) store.Opti
 	options.FollowsLinks = location == spec.GetSource() && spec.GetSelection().GetCopyLinks()
 	options.OutageTimeout = units.ConvertSeconds(spec.GetRetryForSeconds())
 	options.DeletesObjects = spec.GetSelection().GetDeleteRemoved()
-	options.IsUnchecked = slices.Contains(spec.GetDestinations(), location) && !location.GetFees().GetChecked()
+	options.IsDestination = slices.Contains(spec.GetDestinations(), location)
+	options.IsUnchecked = options.IsDestination && !location.GetFees().GetChecked()
 	options.DeliversOnce = spec.GetSelection().GetDeliverOnce()
 	if patterns := spec.GetSelection().GetPublishLast(); len(patterns) > 0 {
 		if matcher, err := selection.Compile(&hopcopyv1.Selection{PublishLast: patterns}); err == nil {

@@ -208,6 +208,11 @@ type Options struct {
 	FollowsLinks bool
 	// IsSource makes the Version of a bucket's object change with its attributes and its modification time too.
 	IsSource bool
+	// IsDestination makes a directory's listing fail by name, or omit, a missing mount, through which no job can write.
+	IsDestination bool
+	// IsExcluded, if set, reports whether the job selects no key below prefix. An error of such a subdirectory fails
+	// only its key in a directory's listing.
+	IsExcluded func(prefix string) bool
 	// IsSentinel, if set, selects the keys that the job may delete and then publish again in one pass.
 	IsSentinel func(key string) bool
 	// DeletesObjects means that the job may delete any key, which a later pass may publish again.

@@ -124,6 +124,62 @@ func TestListingFailsWhileAMountPointIsRemoved(t *testing.T) {
 	})
 }
 
+func TestListingContinuesWithoutAMountThatIsExcludedOrBelowADestination(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceKeys("first", "usb/key", "z")
+		mount := f.moveBehindMount(filepath.Join(f.source, "usb"))
+		source, destination := f.openPinnedStore(f.source), f.openPinnedStore(f.source)
+		source.IsExcluded = func(prefix string) bool { return prefix == "usb/" }
+		destination.IsDestination = true
+		listKeys := func(listed store.Store, startAfter string) (keys []string) {
+			for object, err := range listed.List(f.ctx, startAfter) {
+				require.Equal(f.t, object.Key == "usb/", store.IsObjectError(err), err)
+				keys = append(keys, object.Key)
+			}
+			return keys
+		}
+		mount.detach()
+		for _, listed := range []store.Store{source, destination} {
+			require.Equal(f.t, []string{"first", "usb/", "z"}, listKeys(listed, ""))
+			require.Equal(f.t, []string{"z"}, listKeys(listed, "usb/a"))
+		}
+		require.NoError(f.t, os.Remove(mount.point))
+		for _, listed := range []store.Store{source, destination} {
+			require.Equal(f.t, []string{"first", "z"}, listKeys(listed, ""))
+		}
+		_, err := destination.Stat(f.ctx, "usb/key")
+		f.requireUnmountError(err)
+		require.NoError(f.t, os.Mkdir(mount.point, 0o755))
+		mount.attach()
+	})
+}
+
+// mountDeadShare mounts a FUSE file system without a server, so each access below point fails with ENOTCONN.
+func (f *fixture) mountDeadShare(point string) {
+	require.NoError(f.t, os.MkdirAll(point, 0o755))
+	device, err := syscall.Open("/dev/fuse", syscall.O_RDWR|syscall.O_CLOEXEC, 0)
+	if err == nil {
+		defer syscall.Close(device)
+		err = syscall.Mount("dead", point, "fuse", 0, fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", device))
+	}
+	if err != nil {
+		f.t.Skip("cannot mount a FUSE file system:", err)
+	}
+	f.t.Cleanup(func() { require.NoError(f.t, syscall.Unmount(point, syscall.MNT_DETACH)) })
+}
+
+func TestJobIgnoresADeadMountThatItExcludes(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceKeys("first", "second")
+		f.mountDeadShare(filepath.Join(f.source, "nas"))
+		f.mountDeadShare(filepath.Join(f.destinations[0], "nas"))
+		f.runCopy(0, "--max-cost", "1", "--include", "/first")
+		f.requireCopiesExist("first")
+		f.runCopy(0, "--max-cost", "1", "--exclude", "/nas/", "--delete")
+		f.requireCopiesExist("first", "second")
+	})
+}
+
 func TestListingFailsWhileALinkedMountPointOrItsParentIsRemoved(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
 		media := f.t.TempDir()

@@ -135,6 +135,8 @@ func openDirectory(path string, syncMode local.SyncMode, options store.Options) 
 	}
 	directory.FollowsLinks = options.FollowsLinks
 	directory.RequiresParent = options.RequiresParent
+	directory.IsDestination = options.IsDestination
+	directory.IsExcluded = options.IsExcluded
 	if options.Mount != (store.Mount{}) {
 		directory.PinMount(options.Mount)
 	}

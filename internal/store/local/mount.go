@@ -208,6 +208,9 @@ func (g *mountGuard) listChildMounts(prefix string) []string {
 // has omitted. Opening one triggers its automount, or fails.
 func (t *directoryTree) visitOmittedMounts(prefix string, names []string, visit func(name string) error) error {
 	for _, name := range names {
+		if t.mayOmitDirectory(prefix+name+"/", errUnmounted) {
+			continue
+		}
 		fd, err := t.openDirectory(prefix+name+"/", false)
 		if isMissing(err) && !errors.Is(err, errRoot) {
 			return fmt.Errorf("%w: %q is missing, and was or contained a mount point; mount it again",

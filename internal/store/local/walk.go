@@ -106,6 +106,11 @@ func (w *walker) visitDirectory(ctx context.Context, prefix string, listing *dir
 		return err
 	case isMissing(err):
 		return w.visitKey(prefix, store.ErrNotFound)
+	case err != nil && w.tree.mayOmitDirectory(prefix, err):
+		if prefix <= w.startAfter {
+			return nil
+		}
+		return w.visitKey(prefix, &store.ObjectError{Key: prefix, Err: err})
 	case err != nil && !errors.Is(err, fs.ErrPermission):
 		return err
 	case prefix > w.startAfter:
@@ -116,6 +121,11 @@ func (w *walker) visitDirectory(ctx context.Context, prefix string, listing *dir
 		// The walk resumes inside this directory, so a failure cannot be reported in key order.
 		return err
 	}
+}
+
+// mayOmitDirectory reports whether a listing continues without the subdirectory at prefix, whose read failed with err.
+func (t *directoryTree) mayOmitDirectory(prefix string, err error) bool {
+	return t.IsDestination && errors.Is(err, errUnmounted) || t.IsExcluded != nil && t.IsExcluded(prefix)
 }
 
 func (w *walker) prefetchDirectory(ctx context.Context, prefix string) <-chan *directoryListing {
@@ -143,7 +153,8 @@ func (w *walker) readNames(ctx context.Context, prefix string, maxEntries int, l
 			return errEntryLimit
 		case prefix == "" && strings.TrimSuffix(name, "/") == store.MetadataDirectory:
 			return nil
-		case containsStart && strings.HasPrefix(startAfter, name+"/") && !w.tree.canLookUp(prefix+name):
+		case containsStart && strings.HasPrefix(startAfter, name+"/") && !w.tree.canLookUp(prefix+name) &&
+			!w.tree.mayOmitDirectory(prefix+name+"/", errLookupFailed):
 			// The walk may resume inside this name, as in a link whose target is missing for a while.
 			return wrapPathError("list", prefix+name, errLookupFailed)
 		case containsStart && !hasKeysAfter(name, startAfter):
