@@ -55,11 +55,9 @@ older than the source's or an unfinished job from this source has written it. A 
 the copy makes it newer. Without those two exceptions, a job could not replace its own object ([bug 246](bug-246-own-object-from-a-share.md)).
 
 - **Cost:** One lookup at the destination for each changed key of such a source, and one write to the work store for each
-  pass. In a destination that another program has filled, a newer object with other content needs `--existing revert`, and its
-  key is withheld from all destinations. Wire version 8.
+  pass. In a destination that another program has filled, a newer object with other content needs `--existing revert`.
+  Wire version 8.
 - **Test:** `test/e2e/mounted_copy_linux_test.go`.
-- **Open:** The listing fails that key also at the destinations without a conflict.
-  `TestKnownBug018NewerForeignObjectWithholdsAKeyOfAShareFromAllDestinations` shows it.
 
 ## Given up
 

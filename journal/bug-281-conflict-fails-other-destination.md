@@ -8,5 +8,10 @@
   key only there, without sending it. The sentinels above it are deferred there.
 - **Cost:** Such a segment needs a task.
 - **Test:** `TestOtherContentFailsAKeyOnlyAtItsDestination`, `TestOtherContentOfSentinelsFailsThemAndWithholdsTheirSibling`.
-- **Open:** A dry run has no tasks, so its listing still fails the key at every destination. No fix was tried.
-  `TestKnownBug281DryRunFailsAKeyAtTheIntactDestination` shows it.
+
+## Fixed: failures that no task reports
+
+A dry run has no tasks, so its listing failed such a key at every destination. So it did for a name that one destination rejects,
+and for a full disk. An edited original had that effect in a real job too, unless another destination needed the key. The listing now
+stores such a cause with its destinations, and counts the failure itself. That needs version 9 of the manifest.
+`TestDryRunFailsAKeyOnlyAtTheDestinationsThatRejectIt` and `TestEditedOriginalDoesNotFailAtAnotherDestination` fail without it.

@@ -20,14 +20,3 @@ func TestKnownBug018CopyWithoutItsMetadataDirectoryReplacesOriginals(t *testing.
 	f.copyLocations(0, sourceRegion+"="+exported, original+"/run")
 	requireContent(t, "old", f.source, "run/first")
 }
-
-// The expected status at destination 1 is "unchanged", as without --dry-run.
-func TestKnownBug281DryRunFailsAKeyAtTheIntactDestination(t *testing.T) {
-	f := newFixture(t)
-	f.startCluster()
-	f.writeSourceKeys("edited")
-	f.runCopy(0, "--max-cost", "1")
-	f.editCopy("edited", "partner")
-	job := f.runCopy(1, "--max-cost", "1", "--existing", "fail", "--dry-run")
-	require.Equal(t, map[string]string{"edited": "failed"}, f.getStatuses(job, 1))
-}

@@ -122,8 +122,7 @@ func TestJobFromAShareTreatsWhatItHasAdoptedAsADelivery(t *testing.T) {
 	})
 }
 
-// This test passes only while its bug exists. Destination 1 has no conflict, and is expected to get the key.
-func TestKnownBug018NewerForeignObjectWithholdsAKeyOfAShareFromAllDestinations(t *testing.T) {
+func TestNewerForeignObjectFailsAKeyOfAShareOnlyAtItsDestination(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
 		f.writeSourceKeys("key")
 		require.NoError(t, os.Chtimes(f.source+"/key", time.Time{}, time.Unix(1_600_000_000, 0)))
@@ -133,7 +132,8 @@ func TestKnownBug018NewerForeignObjectWithholdsAKeyOfAShareFromAllDestinations(t
 		f.startCluster()
 		job := f.runCopy(1, "--max-cost", "1")
 		require.Contains(t, job.Reason, "--existing revert")
-		require.Equal(t, map[string]string{"key": "failed"}, f.getStatuses(job, 1))
-		require.NoFileExists(t, f.destinations[1]+"/key")
+		require.Equal(t, map[string]string{"key": "failed"}, f.getStatuses(job, 0))
+		require.Equal(t, map[string]string{"key": "copied"}, f.getStatuses(job, 1))
+		requireContent(t, "foreign", f.destinations[0], "key")
 	})
 }

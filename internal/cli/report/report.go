@@ -302,7 +302,7 @@ func (d destination) hasWrittenAllReceipts() bool {
 // getPlannedStatus returns "" if the entry does not concern this destination.
 func (d destination) getPlannedStatus(entry *manifest.Entry) Status {
 	switch bit := uint32(1) << d.index; {
-	case entry.RemovedMask&bit != 0:
+	case (entry.RemovedMask|entry.KeptMask)&bit != 0:
 		return StatusRemovedAtSource
 	case entry.DeferMask&bit != 0:
 		return StatusDeferred
@@ -330,9 +330,9 @@ func (d destination) buildResult(entry *manifest.Entry, planned Status, stored *
 	}
 	switch {
 	case planned == StatusDeferred || planned == StatusRemovedAtSource:
-	case planned != StatusUnchanged && entry.Failure != "":
+	case planned != StatusUnchanged && entry.Failure != "", planned == StatusFailed && entry.ConflictCause != "":
 		result.Status = StatusFailed
-		result.Cause = entry.Failure
+		result.Cause = entry.GetCause()
 	case planned != StatusUnchanged && !d.hasWrittenAllReceipts():
 		result.Status = StatusPending
 	default:

@@ -35,10 +35,10 @@ func (r *Reconciler) failRejectedKeys(batches pipeline.Stream[[]manifest.Entry],
 		freedNames := listFreedNames(entries)
 		getMask := func(i int) uint32 { return entries[i].NeedMask &^ freedNames.getMask(entries[i].Key) }
 		replies, err := r.inspectDestinations(ctx, reduced, getMask, &wire.InspectObjectsRequest{CheckOnly: true})
-		for _, reply := range replies {
+		for destinationIndex, reply := range replies {
 			for entryIndex, object := range reply {
 				if object.Failure != "" {
-					entries[entryIndex].SetFailure(object.Failure)
+					entries[entryIndex].FailDestinations(1<<destinationIndex, object.Failure, len(r.destinations))
 				}
 			}
 		}
@@ -93,7 +93,7 @@ func (r *Reconciler) failOverflowingKeys(batches pipeline.Stream[[]manifest.Entr
 		return batches(ctx, func(entries []manifest.Entry) error {
 			for i := range entries {
 				for destinationIndex := range bitmask.IterateIndexes(entries[i].NeedMask) {
-					budgets[destinationIndex].addEntry(&entries[i], destinationIndex)
+					budgets[destinationIndex].addEntry(&entries[i], destinationIndex, len(budgets))
 				}
 			}
 			return emit(entries)
@@ -108,15 +108,16 @@ type spaceBudget struct {
 	newBytes units.Bytes
 }
 
-func (b *spaceBudget) addEntry(entry *manifest.Entry, destinationIndex int) {
+func (b *spaceBudget) addEntry(entry *manifest.Entry, destinationIndex, destinationCount int) {
 	neededBytes := b.newBytes + entry.Size
 	if !entry.MayReplace {
 		b.newBytes = neededBytes
 	}
 	if b.isLimited && neededBytes > b.freeBytes {
 		b.isLimited = false
-		entry.SetFailure(fmt.Sprintf("the copy cannot fit: destination %d has %v free, and needs %v up to this key",
-			destinationIndex+1, b.freeBytes, neededBytes))
+		cause := fmt.Sprintf("the copy cannot fit: destination %d has %v free, and needs %v up to this key",
+			destinationIndex+1, b.freeBytes, neededBytes)
+		entry.FailDestinations(1<<destinationIndex, cause, destinationCount)
 	}
 }
 

@@ -239,8 +239,8 @@ func (r *Reconciler) applyPolicies(entry *manifest.Entry) {
 		entry.NeedMask &^= existingMask
 		entry.ConflictMask = existingMask
 	default:
-		entry.SetFailureAfterComparison(manifest.DescribeConflict(existingMask))
-		entry.ExistingMask = existingMask
+		entry.FailDestinations(existingMask, manifest.DescribeConflict(existingMask), len(r.destinations))
+		entry.ExistingMask |= existingMask
 	}
 	switch {
 	case entry.NeedMask == 0 || entry.Class != store.ClassOffline:

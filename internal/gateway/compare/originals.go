@@ -149,7 +149,7 @@ func (f *OriginalFinder) protectOriginals(ctx context.Context, nested *NestedRoo
 		conflictMasks[l.entryIndex] |= 1 << l.destinationIndex
 		isLeftToTask := l.entry.NeedMask&^conflictMasks[l.entryIndex] != 0 && !f.spec.GetDryRun() && !l.isHidden
 		if l.entry.Failure == "" && !isLeftToTask {
-			l.entry.SetFailureAfterComparison(l.describeConflict())
+			l.entry.FailDestinations(conflictMasks[l.entryIndex], l.describeConflict(), len(f.spec.GetDestinations()))
 		}
 	}
 	return err

@@ -83,8 +83,9 @@ func (c *Config) writeSegments(outputs pipeline.Stream[manifest.Output], buffers
 			stored = storedSegment{summary: output.Summarize(c.Layout, len(c.Destinations)), checkpoint: output.Checkpoint}
 			failureCount := min(int(stored.summary.Failed.Objects), maxReportedFailures)
 			for i := 0; len(stored.failures) < failureCount; i++ {
-				if entry := &output.Entries[i]; entry.Failure != "" {
-					stored.failures = append(stored.failures, &hopcopyv1.ObjectFailure{Key: []byte(entry.Key), Cause: entry.Failure})
+				if entry := &output.Entries[i]; entry.GetCause() != "" {
+					failure := &hopcopyv1.ObjectFailure{Key: []byte(entry.Key), Cause: entry.GetCause()}
+					stored.failures = append(stored.failures, failure)
 				}
 			}
 			stored.summary.Digest, err = manifest.WriteSegment(ctx, c.Work, c.JobID, c.Pass, output.Index, attempt,

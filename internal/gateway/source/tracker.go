@@ -56,7 +56,7 @@ func newTracker(entries []manifest.Entry, dependencyFailure string, abortTransfe
 	}
 	for index := range entries {
 		t.demandMasks = append(t.demandMasks, entries[index].GetSendMask())
-		if mask := entries[index].ConflictMask; mask != 0 {
+		if mask := entries[index].GetUncountedConflictMask(); mask != 0 {
 			t.failures[index] = failure{mask, errors.New(manifest.DescribeConflict(mask))}
 		}
 	}

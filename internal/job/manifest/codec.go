@@ -15,9 +15,10 @@ import (
 
 // segmentFormat is specified in docs/formats.md.
 var segmentFormat = recordfile.Format{
-	Magic: "HCSG", Version: 8,
+	Magic: "HCSG", Version: 9,
 	OlderVersions: []byte{
 		versionWithoutAddedFields, versionWithoutOwnCopies, versionWithoutExisting, versionWithoutWithdrawable,
+		versionWithoutKeptCopies,
 	},
 }
 
@@ -26,6 +27,7 @@ const (
 	versionWithoutOwnCopies    = 5
 	versionWithoutExisting     = 6
 	versionWithoutWithdrawable = 7
+	versionWithoutKeptCopies   = 8
 	typicalEntryBytes          = 64
 )
 
@@ -48,6 +50,7 @@ func EncodeSegment(segment Segment) []byte {
 			writer.WriteUint(uint64(segment.Entries[i].WithdrawableMask))
 			writer.WriteUint(uint64(segment.Entries[i].ConflictMask))
 		}
+		writeReportFields(writer, &segment.Entries[i])
 		previous = &segment.Entries[i]
 	}
 	return segmentFormat.Encode(writer, len(segment.Entries))
@@ -82,6 +85,9 @@ func DecodeSegment(content []byte) (Segment, error) {
 		if recordfile.GetVersion(content) > versionWithoutWithdrawable && segment.Entries[i].ExistingMask != 0 {
 			segment.Entries[i].WithdrawableMask = readMask(reader)
 			segment.Entries[i].ConflictMask = readMask(reader)
+		}
+		if recordfile.GetVersion(content) > versionWithoutKeptCopies {
+			readReportFields(reader, &segment.Entries[i])
 		}
 		previous = &segment.Entries[i]
 	}
@@ -220,5 +226,25 @@ func readAddedFields(reader *recordfile.Reader, entry *Entry) {
 		entry.RepublishedMask = readMask(reader)
 		entry.DeletesCopies = readFlag(reader)
 		entry.KeptDepth = uint16(reader.ReadUint(math.MaxUint16))
+	}
+}
+
+// writeReportFields writes the fields that follow those of version 8.
+func writeReportFields(writer *recordfile.Writer, entry *Entry) {
+	writer.WriteText(entry.ConflictCause)
+	if entry.ConflictCause != "" {
+		writer.WriteUint(uint64(entry.ConflictMask))
+	}
+	if entry.Role == RoleAbsent {
+		writer.WriteUint(uint64(entry.KeptMask))
+	}
+}
+
+func readReportFields(reader *recordfile.Reader, entry *Entry) {
+	if entry.ConflictCause = reader.ReadText(); entry.ConflictCause != "" {
+		entry.ConflictMask = readMask(reader)
+	}
+	if entry.Role == RoleAbsent {
+		entry.KeptMask = readMask(reader)
 	}
 }

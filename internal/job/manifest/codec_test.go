@@ -51,6 +51,9 @@ func drawEntry(t *rapid.T) Entry {
 	if rapid.Bool().Draw(t, "hasFailure") {
 		entry.SetFailure("denied" + string(text.Draw(t, "cause")))
 	}
+	if entry.NeedMask&1 != 0 && rapid.Bool().Draw(t, "failsFirstDestination") {
+		entry.FailDestinations(1, "rejected", 2)
+	}
 	entry.MayReplace = entry.NeedMask != 0 && rapid.Bool().Draw(t, "mayReplace")
 	return entry
 }
@@ -65,6 +68,26 @@ func TestSegmentRoundTrips(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	})
+}
+
+func TestSegmentOfVersion8IsRead(t *testing.T) {
+	entries := []Entry{
+		Absence{RemovedMask: 2, RetireMask: 3}.BuildEntry("absent"),
+		{Object: store.Object{Key: "existing"}, ExistingMask: 1, ConflictMask: 1},
+	}
+	writer := recordfile.NewWriter(0)
+	writer.WriteFixed([]byte{0, 0, 0, 0}) // The stage.
+	previous := newBaseEntry()
+	for i, existingFields := range [][]byte{{0}, {1, 0, 1}} {
+		writeEntry(writer, previous, &entries[i])
+		writeAddedFields(writer, &entries[i])
+		writer.WriteFixed(existingFields)
+		previous = &entries[i]
+	}
+	format := recordfile.Format{Magic: segmentFormat.Magic, Version: versionWithoutKeptCopies}
+	segment, err := DecodeSegment(format.Encode(writer, len(entries)))
+	require.NoError(t, err)
+	require.Equal(t, entries, segment.Entries)
 }
 
 // FuzzDecodeSegment wraps its input in a valid container, so that mutations pass the checksum.

@@ -97,8 +97,8 @@ func (o Output) Summarize(layout Layout, destinationCount int) *wire.Segment {
 		for index := range bitmask.IterateIndexes(entry.ReuseMask) { // Each destination gets its own call.
 			demands.getDemand(1<<index).addReuse(layout, entry, entry.Origins[index])
 		}
-		if entry.ConflictMask != 0 {
-			demands.getDemand(entry.ConflictMask).WriteRequests++ // The task stores the failure.
+		if mask := entry.GetUncountedConflictMask(); mask != 0 {
+			demands.getDemand(mask).WriteRequests++ // The task stores the failure.
 		}
 		if entry.VerifiedMask != 0 {
 			demands.getDemand(entry.VerifiedMask).addReceipt(entry)
@@ -150,14 +150,25 @@ func (e *Entry) IsListed(destinationCount int) bool {
 	return e.Role != RoleAbsent && (e.OmitMask == 0 || e.OmitMask != 1<<destinationCount-1)
 }
 
+// computeFailedMask returns the destinations at which the listing has failed the entry.
+func (e *Entry) computeFailedMask(destinationCount int) uint32 {
+	switch {
+	case e.Failure != "":
+		return (1<<destinationCount - 1) &^ e.OmitMask
+	case e.ConflictCause != "":
+		return e.ConflictMask
+	}
+	return 0
+}
+
 func countOmissions(summary *wire.Segment, entry *Entry) {
 	var failedMask uint32
-	if entry.Failure != "" && entry.IsListed(len(summary.Unchanged)) {
-		failedMask = (1<<len(summary.Unchanged) - 1) &^ (entry.OmitMask | entry.NeedMask | entry.VerifiedMask)
+	if entry.IsListed(len(summary.Unchanged)) {
+		failedMask = entry.computeFailedMask(len(summary.Unchanged)) &^ (entry.NeedMask | entry.VerifiedMask)
 	}
 	countedMask := entry.OmitMask | entry.ExistingMask | failedMask
 	if entry.Role == RoleAbsent {
-		countedMask = entry.RemovedMask
+		countedMask = entry.RemovedMask | entry.KeptMask
 	}
 	for index := range bitmask.IterateIndexes(countedMask) {
 		for len(summary.Omissions) < len(summary.Unchanged) {
@@ -181,9 +192,9 @@ func countListed(summary *wire.Segment, entry *Entry) {
 		return
 	}
 	addObject(summary.Listed, entry.Size)
-	if entry.Failure != "" {
+	if entry.GetCause() != "" {
 		addObject(summary.Failed, entry.Size)
-		summary.FailedMask |= (1<<len(summary.Unchanged) - 1) &^ entry.OmitMask
+		summary.FailedMask |= entry.computeFailedMask(len(summary.Unchanged))
 	}
 	for destinationIndex, unchanged := range summary.Unchanged {
 		if entry.isUnchanged(destinationIndex) {

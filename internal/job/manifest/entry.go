@@ -2,6 +2,7 @@
 package manifest
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"strings"
@@ -76,8 +77,11 @@ type Entry struct {
 	OmitMask, DeferMask uint32
 	// ExistingMask holds the destinations that have other content under the key.
 	ExistingMask uint32
-	// ConflictMask holds the destinations of ExistingMask at which the segment's task fails the entry, without sending it.
+	// ConflictMask holds the destinations at which the entry fails without being sent. Unless ConflictCause is set, they
+	// are those of ExistingMask, and the segment's task reports the failure.
 	ConflictMask uint32
+	// ConflictCause is the failure at ConflictMask, if the listing has counted it.
+	ConflictCause string
 	// WithdrawableMask holds the destinations of ExistingMask whose content a job from this source has written.
 	WithdrawableMask uint32
 	// IntactMask holds the destinations that are known to have the content of a failed entry. It is not stored.
@@ -98,6 +102,8 @@ type Entry struct {
 type Absence struct {
 	// RemovedMask holds the destinations with a copy from this source. With DeletesCopies, a job has written that copy.
 	RemovedMask uint32
+	// KeptMask holds the destinations with a copy from this source that --delete must keep, such as an adopted one.
+	KeptMask uint32
 	// MissingMask holds the destinations whose inventory has a receipt but no object.
 	MissingMask uint32
 	// RetireMask holds the destinations whose receipt must change its state.
@@ -180,15 +186,18 @@ func DescribeConflict(mask uint32) string {
 	return fmt.Sprintf("destination %d has other content under this key", bits.TrailingZeros32(mask)+1)
 }
 
-// SetFailure marks the entry as failed and clears its masks.
-// It stores cause as valid UTF-8, and keeps the two ends of a cause that exceeds maxFailureBytes.
-func (e *Entry) SetFailure(cause string) {
+// limitCause returns cause as valid UTF-8, and keeps the two ends of a cause that exceeds maxFailureBytes.
+func limitCause(cause string) string {
 	if len(cause) > maxFailureBytes {
 		cause = cause[:maxFailureBytes/2] + "..." + cause[len(cause)-maxFailureBytes/2:]
 	}
-	cause = strings.ToValidUTF8(cause, "?")
+	return strings.ToValidUTF8(cause, "?")
+}
+
+// SetFailure marks the entry as failed and clears its masks.
+func (e *Entry) SetFailure(cause string) {
 	*e = Entry{
-		Object: e.Object, Role: e.Role, Offset: e.Offset, Length: e.Length, Failure: cause,
+		Object: e.Object, Role: e.Role, Offset: e.Offset, Length: e.Length, Failure: limitCause(cause),
 		OmitMask: e.OmitMask &^ e.DeferMask, ExposedMask: e.ExposedMask,
 	}
 }
@@ -200,9 +209,32 @@ func (e *Entry) SetFailureAfterComparison(cause string) {
 	e.IntactMask = intactMask
 }
 
+// FailDestinations makes the listing fail the entry at the destinations of mask, which are in its NeedMask. The job's
+// other destinations keep their work.
+func (e *Entry) FailDestinations(mask uint32, cause string, destinationCount int) {
+	e.NeedMask &^= mask
+	e.ExistingMask &^= mask
+	e.ConflictMask |= mask
+	e.ConflictCause = cmp.Or(e.ConflictCause, limitCause(cause))
+	if e.ConflictMask|e.OmitMask == 1<<destinationCount-1 {
+		e.SetFailureAfterComparison(e.ConflictCause)
+	}
+}
+
+// GetUncountedConflictMask returns the destinations of ConflictMask whose failure the segment's task must report.
+func (e *Entry) GetUncountedConflictMask() uint32 {
+	if e.ConflictCause != "" {
+		return 0
+	}
+	return e.ConflictMask
+}
+
+// GetCause returns why the entry has failed at one destination or at all, or "".
+func (e *Entry) GetCause() string { return cmp.Or(e.Failure, e.ConflictCause) }
+
 // CountTextBytes returns the total length of the entry's variable-length fields.
 func (e *Entry) CountTextBytes() int {
-	total := len(e.Key) + len(e.Version) + len(e.ParentModes) + len(e.Failure)
+	total := len(e.Key) + len(e.Version) + len(e.ParentModes) + len(e.GetCause())
 	for _, origin := range e.Origins {
 		total += len(origin.Key)
 	}
