@@ -16,5 +16,8 @@
   and costs one call for each range with a key to write, and one `lstat` for each of its directories.
 - **Tests.** `TestLocationsThatOverlapThroughABindMountFailTheJob`, `TestDestinationThatIsMountedInsideTheSourceFailsTheJob`, `TestSourceThatAShareAlsoServesAsTheDestinationIsNotChanged`,
   `TestNewDestinationInsideTheSourceFailsTheJobThroughAShare`, `TestShareOfASubdirectoryOfTheDestinationIsNotChanged`, `TestEarlierCopyInASubdirectoryOfTheDestinationIsNotTakenForTheSource`.
-- **Open.** A probe stays, possibly inside the source, if a gateway dies between its creation and its removal. Only a repeated listing of the same job and range
-  removes it; the cleanup does not. No fix was tried. `TestKnownBug017ProbeOfALostGatewayRemainsAfterTheCleanup` shows it.
+
+## Fixed: the probe of a lost gateway
+
+A probe stayed, possibly inside the source, if a gateway died between its creation and its removal. Its key is now synced to the metadata directory first, and each job
+removes the recorded probes before it ends its claim. That costs three syncs for each probe. `TestProbeOfALostGatewayIsRemovedByItsJobOrTheNextOne` shows it.

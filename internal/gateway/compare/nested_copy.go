@@ -7,11 +7,14 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/local"
 )
 
 // transientNames are the entries of a metadata directory that belong to a job and not to its copy. Delivering them
 // would expose partial objects, and would lock the new copy for a job that never releases it.
-var transientNames = []string{"owner.json", "staging", "tmp", "writers", "replacements", "identities", "deletions"}
+var transientNames = []string{
+	"owner.json", "staging", "tmp", "writers", "replacements", "identities", "deletions", local.ProbeRecordDirectory,
+}
 
 // isTransientKey reports whether key is job state in a subdirectory of the source that is another job's destination.
 func isTransientKey(key string) bool {

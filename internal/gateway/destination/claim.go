@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -207,6 +210,9 @@ func (c *claimant) writeClaim(
 	if previous == nil {
 		checks.Go(func() error { return c.revokeOrphanedWriters(checkCtx, target) })
 	}
+	for _, url := range listAncestors(c.config.getLocation().GetUrl()) {
+		checks.Go(func() error { return c.revokeOrphanedAncestorWriters(checkCtx, url) })
+	}
 	if err := checks.Wait(); err != nil {
 		return errors.Join(err, receipt.DeleteOwner(ctx, fenced))
 	}
@@ -287,7 +293,12 @@ func (c *claimant) checkAncestorOwner(ctx context.Context, url string) error {
 	if errors.Is(err, store.ErrOutage) || errors.Is(err, receipt.ErrOwned) {
 		return fmt.Errorf("enclosing directory %q: %w", url, err)
 	}
-	// The job's credentials need not grant access to anything outside the destination.
+	if errors.Is(err, store.ErrUnavailable) && mayHaveOwnerRecord(url) {
+		return fmt.Errorf("%w: enclosing directory %q may have an owner, because %s cannot be read there (%s); "+
+			"make that path readable, or delete it if no job is writing there", receipt.ErrOwned, url, receipt.OwnerPath,
+			err.Error())
+	}
+	// The job's credentials need not grant access to anything outside a destination in a bucket.
 	if owner == nil || c.isStale(owner) && !c.isOwn(owner) {
 		return ctx.Err()
 	}
@@ -295,6 +306,20 @@ func (c *claimant) checkAncestorOwner(ctx context.Context, url string) error {
 		return nil
 	}
 	return owner.DescribeConflict(strconv.Quote(strings.TrimSuffix(url, "/") + "/" + receipt.OwnerPath))
+}
+
+// mayHaveOwnerRecord reports whether url is a directory with an owner record, or with a metadata directory that denies
+// the lookup of one. It needs no permission to read either.
+func mayHaveOwnerRecord(url string) bool {
+	directory, isDirectory := storeurl.GetDirectory(url)
+	if !isDirectory {
+		return false
+	}
+	if _, err := os.Lstat(filepath.Join(directory, receipt.OwnerPath)); !errors.Is(err, fs.ErrPermission) {
+		return err == nil
+	}
+	_, err := os.Lstat(filepath.Join(directory, store.MetadataDirectory))
+	return err == nil
 }
 
 func (c *claimant) readAncestorOwner(ctx context.Context, url string) (*receipt.Owner, error) {

@@ -170,6 +170,7 @@ func (f *finisher) useWriter(ctx context.Context, write func() error) error {
 }
 
 func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
+	f.removeRecordedProbes(ctx)
 	switch {
 	case f.task.GetCheckOnly():
 		return f.checkCopy(ctx)

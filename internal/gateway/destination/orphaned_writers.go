@@ -2,27 +2,66 @@ package destination
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // revokeOrphanedWriters fences the writers of all other jobs, in a destination that had no owner record. A job whose
 // record was deleted may still be running.
 func (c *claimant) revokeOrphanedWriters(ctx context.Context, target store.Store) error {
-	lister, isLister := target.(store.JobLister)
-	if !isLister {
-		return nil
-	}
-	scopeIDs, err := lister.ListOpenJobs(ctx)
+	scopeIDs, err := listOpenScopes(ctx, target, []string{c.config.JobID})
 	if err != nil {
 		return err
 	}
-	for _, scopeID := range scopeIDs {
-		if jobID, _, _ := strings.Cut(scopeID, "."); jobID != c.config.JobID {
-			if err := target.FinishJob(ctx, scopeID); err != nil {
-				return err
+	return revokeScopeIDs(ctx, target, scopeIDs)
+}
+
+// revokeOrphanedAncestorWriters is revokeOrphanedWriters for the directory at url, which encloses the destination. It
+// spares the jobs of this cluster, whose coordinator admits only those that share no key.
+func (c *claimant) revokeOrphanedAncestorWriters(ctx context.Context, url string) error {
+	var scopeIDs []string
+	ancestor, err := c.config.OpenAncestor(ctx, url)
+	if err == nil {
+		defer ancestor.Close()
+		scopeIDs, err = listOpenScopes(ctx, ancestor,
+			slices.Concat([]string{c.config.JobID}, c.listEnclosingJobIDs(), c.config.Assignment.GetUnfinishedJobIds()))
+	}
+	if len(scopeIDs) > 0 {
+		var owner *receipt.Owner
+		if owner, err = receipt.ReadOwner(ctx, ancestor); owner == nil && err == nil {
+			if err := revokeScopeIDs(ctx, ancestor, scopeIDs); err != nil {
+				return fmt.Errorf("fence the writers %q of enclosing directory %q, which has no owner: %w", scopeIDs, url, err)
 			}
+		}
+	}
+	if errors.Is(err, store.ErrOutage) { // checkAncestorOwner decides on a directory that denies access.
+		return fmt.Errorf("enclosing directory %q: %w", url, err)
+	}
+	return ctx.Err()
+}
+
+// listOpenScopes returns the scope IDs of the writers in target, other than those of sparedJobIDs.
+func listOpenScopes(ctx context.Context, target store.Store, sparedJobIDs []string) ([]string, error) {
+	lister, isLister := target.(store.JobLister)
+	if !isLister {
+		return nil, nil
+	}
+	scopeIDs, err := lister.ListOpenJobs(ctx)
+	return slices.DeleteFunc(scopeIDs, func(scopeID string) bool {
+		jobID, _, _ := strings.Cut(scopeID, ".")
+		return slices.Contains(sparedJobIDs, jobID)
+	}), err
+}
+
+func revokeScopeIDs(ctx context.Context, target store.Store, scopeIDs []string) error {
+	for _, scopeID := range scopeIDs {
+		if err := target.FinishJob(ctx, scopeID); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -50,6 +50,17 @@ func (d *Destination) probeDirectories(ctx context.Context, request *wire.ProbeD
 	return probed, ctx.Err()
 }
 
+// removeRecordedProbes requires the claim, so that it removes no probe that another job is using.
+func (d *Destination) removeRecordedProbes(ctx context.Context) {
+	directory, err := d.openDirectory()
+	if directory != nil {
+		err = directory.RemoveRecordedProbes(ctx)
+	}
+	if err != nil {
+		d.config.Logger.Warn("the removal of probes is left to a later job", "error", d.annotateError(err))
+	}
+}
+
 // listPrefixes returns directories and their ancestors below the root, without duplicates.
 func listPrefixes(directories [][]byte) (prefixes []string) {
 	seen := map[string]bool{"": true}

@@ -108,7 +108,7 @@ func (c *overlapChecker) checkEntries(ctx context.Context, entries []manifest.En
 		// A repeated listing removes the probes of an interrupted one.
 		digest := checksum.HashObject(fmt.Append(nil, c.jobID, destination.index, entries[0].Key))
 		return c.probeDirectories(ctx, destination, &wire.ProbeDirectoriesRequest{
-			Name: fmt.Sprintf("%s-probe-%x", store.MetadataDirectory, digest[:8]), Directories: directories, Samples: samples,
+			Name: fmt.Sprintf("%s%x", local.ProbeNamePrefix, digest[:8]), Directories: directories, Samples: samples,
 		})
 	})
 }
