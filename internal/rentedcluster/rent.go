@@ -61,7 +61,11 @@ func (o Order) findUnfinishedJob(jobs SavedJobs) *hopcopyv1.Job {
 
 // resolveMaxCost returns the cap that the job has after the command, or units.MaxMoney if it is not known yet.
 func (o Order) resolveMaxCost(unfinished *hopcopyv1.Job) units.Money {
-	return *cmp.Or(o.MaxCost, new(cmp.Or(units.Money(unfinished.GetMaxCostNanodollars()), units.MaxMoney)))
+	maxCost := unfinished.GetMaxCostNanodollars()
+	if o.Action != ActionCancel {
+		maxCost = max(maxCost, unfinished.GetUnloweredMaxCostNanodollars())
+	}
+	return *cmp.Or(o.MaxCost, new(cmp.Or(units.Money(maxCost), units.MaxMoney)))
 }
 
 // Action is what a command does to its job.

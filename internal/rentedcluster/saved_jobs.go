@@ -125,6 +125,7 @@ func (c *Cluster) readJobs(ctx context.Context, url string, history *savedHistor
 			// The mark may precede the last deliveries.
 			pending = pending[max(len(pending)-int(job.GetPendingNotificationCount()), 0):]
 		}
+		job.UnloweredMaxCostNanodollars = mark.GetUnloweredMaxCost() // The jobs of earlier releases lack it.
 		history.jobs = append(history.jobs, job)
 		for _, body := range pending {
 			history.pendingEvents = append(history.pendingEvents, body)

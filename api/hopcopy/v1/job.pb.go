@@ -1216,6 +1216,8 @@ type Job struct {
 	MaxCostNanodollars int64                  `protobuf:"varint,5,opt,name=max_cost_nanodollars,json=maxCostNanodollars,proto3" json:"max_cost_nanodollars,omitempty"`
 	// Settled spend. It never decreases.
 	SpentNanodollars int64 `protobuf:"varint,6,opt,name=spent_nanodollars,json=spentNanodollars,proto3" json:"spent_nanodollars,omitempty"`
+	// The cap that a resume restores as far as the monthly budget allows, or zero if that budget has not lowered it.
+	UnloweredMaxCostNanodollars int64 `protobuf:"varint,141,opt,name=unlowered_max_cost_nanodollars,json=unloweredMaxCostNanodollars,proto3" json:"unlowered_max_cost_nanodollars,omitempty"`
 	// Settled spend plus outstanding grants and prepaid leases.
 	CommittedNanodollars int64 `protobuf:"varint,7,opt,name=committed_nanodollars,json=committedNanodollars,proto3" json:"committed_nanodollars,omitempty"`
 	// Sent objects whose source bucket had no provider-computed checksum to compare.
@@ -1344,6 +1346,13 @@ func (x *Job) GetMaxCostNanodollars() int64 {
 func (x *Job) GetSpentNanodollars() int64 {
 	if x != nil {
 		return x.SpentNanodollars
+	}
+	return 0
+}
+
+func (x *Job) GetUnloweredMaxCostNanodollars() int64 {
+	if x != nil {
+		return x.UnloweredMaxCostNanodollars
 	}
 	return 0
 }
@@ -3377,14 +3386,15 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"H\n" +
 	"\x0fLinkMeasurement\x12\x1e\n" +
 	"\vgbps_per_vm\x18\x01 \x01(\x01R\tgbpsPerVm\x12\x15\n" +
-	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xd1\x0f\n" +
+	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\x97\x10\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12*\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x14.hopcopy.v1.JobStateR\x05state\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x120\n" +
 	"\x14max_cost_nanodollars\x18\x05 \x01(\x03R\x12maxCostNanodollars\x12+\n" +
-	"\x11spent_nanodollars\x18\x06 \x01(\x03R\x10spentNanodollars\x123\n" +
+	"\x11spent_nanodollars\x18\x06 \x01(\x03R\x10spentNanodollars\x12D\n" +
+	"\x1eunlowered_max_cost_nanodollars\x18\x8d\x01 \x01(\x03R\x1bunloweredMaxCostNanodollars\x123\n" +
 	"\x15committed_nanodollars\x18\a \x01(\x03R\x14committedNanodollars\x12I\n" +
 	"!objects_without_provider_checksum\x18P \x01(\x03R\x1eobjectsWithoutProviderChecksum\x12:\n" +
 	"\x19required_cost_nanodollars\x18\b \x01(\x03R\x17requiredCostNanodollars\x127\n" +

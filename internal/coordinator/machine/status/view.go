@@ -52,6 +52,7 @@ func (j *Job) BuildView() *hopcopyv1.Job {
 	view.WorkStoreUrl = j.WorkStoreURL
 	view.SpentNanodollars = int64(j.Settled)
 	view.CommittedNanodollars = int64(j.Committed)
+	view.UnloweredMaxCostNanodollars = j.Record.UnloweredMaxCost
 	view.ObjectsTotal = pass.Listed.Objects
 	view.BytesTotal = pass.Listed.Bytes
 	view.ObjectsWithoutProviderChecksum = pass.ObjectsWithoutProviderChecksum
