@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"regexp"
@@ -36,6 +37,14 @@ func (w *workStoreWitness) identifyFile(ctx context.Context, name string) (ident
 	return fmt.Sprintf("%x", identity), err
 }
 
+// isSameIdentity compares two results of identifyFile.
+func (w *workStoreWitness) isSameIdentity(a, b string) bool {
+	first, firstErr := hex.DecodeString(a)
+	second, secondErr := hex.DecodeString(b)
+	_, isDirectory := storeurl.GetDirectory(w.url)
+	return a == b || isDirectory && firstErr == nil && secondErr == nil && local.IsSameIdentity(string(first), string(second))
+}
+
 // checkForRestore reports whether a witness of an earlier term has been created again.
 func (w *workStoreWitness) checkForRestore(ctx context.Context) (isRestored bool, _ error) {
 	for name, err := range w.work.ListMetadata(ctx, witnessDirectory) {
@@ -52,7 +61,7 @@ func (w *workStoreWitness) checkForRestore(ctx context.Context) (isRestored bool
 			if err != nil {
 				return false, err
 			}
-			isRestored = isRestored || identity != "" && identity != recorded
+			isRestored = isRestored || identity != "" && !w.isSameIdentity(identity, recorded)
 		}
 	}
 	return isRestored, nil

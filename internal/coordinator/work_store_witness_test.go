@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -84,6 +86,29 @@ func TestLeaderForfeitsTheCapOnlyOnceAfterTheWorkStoreIsRestored(t *testing.T) {
 	require.Error(t, endTerm())
 	startTerm()
 	require.Less(t, getPausedJob().SpentNanodollars, raisedCap)
+}
+
+func TestWitnessOfAMountWithCoarserTimesIsNoRestore(t *testing.T) {
+	directory := t.TempDir()
+	work, err := openWorkStore(t.Context(), directory)
+	require.NoError(t, err)
+	defer work.Close()
+	const name = witnessDirectory + "/0000000000000000001"
+	require.NoError(t, work.WriteMetadata(t.Context(), name, nil))
+	birthNanos, err := strconv.ParseInt(local.IdentifyMetadata(directory, name), 10, 64)
+	if err != nil {
+		t.Skip("the file system has no birth times")
+	}
+	for recordedNanos, expected := range map[int64]bool{
+		birthNanos - birthNanos%100: false, birthNanos - birthNanos%1e9: false, birthNanos - 1e9: true,
+	} {
+		recordName := fmt.Sprintf("%s.%x", name, strconv.FormatInt(recordedNanos, 10))
+		require.NoError(t, work.WriteMetadata(t.Context(), recordName, nil))
+		isRestored, err := (&workStoreWitness{work: work, url: directory}).checkForRestore(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, isRestored, "birth time %d, recorded as %d", birthNanos, recordedNanos)
+		require.NoError(t, work.DeleteMetadata(t.Context(), recordName))
+	}
 }
 
 // duplicatingStore delivers each metadata write twice, and counts the deliveries that succeed.
