@@ -10,7 +10,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
-	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -107,11 +106,8 @@ func (l *leader) writeSpendMark(ctx context.Context, mark *wire.Mark) error {
 
 func (l *leader) writeConfirmedMark(ctx context.Context, mark *wire.Mark) error {
 	defer time.AfterFunc(markStallTimeout, l.recordWorkStoreFault).Stop()
-	var err error
-	if _, isDirectory := storeurl.GetDirectory(l.config.Machine.WorkStoreURL); isDirectory {
-		// A mark would supersede those of a directory that was mounted after this term had read it.
-		err = l.claim.checkClaimBeforeWrite(ctx)
-	}
+	// A mark would supersede those of a directory that was mounted after this term had read it.
+	err := l.probeMount(ctx)
 	if err == nil {
 		err = l.work.writeMark(ctx, mark)
 	}

@@ -57,6 +57,12 @@ func (c *Coordinator) SubmitJob(
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	jobspec.AddOptionFees(request.Msg.Spec)
+	// A work store that has just been mounted may hold the job that this request continues.
+	if l := c.leader.Load(); l != nil {
+		if err := l.waitForMountProbe(); err != nil {
+			return nil, err
+		}
+	}
 	for {
 		var jobID string
 		response, err := c.runCommand(ctx, func(commands *machine.Commands) (_ string, err error) {

@@ -33,6 +33,8 @@ type leader struct {
 	status  *statusTable
 	events  chan func()
 	workers sync.WaitGroup
+	// probeRequests carries channels that watchMount closes after a probe.
+	probeRequests chan chan struct{}
 	// lastWorkStoreFault is in Unix nanoseconds.
 	lastWorkStoreFault atomic.Int64
 
@@ -59,6 +61,7 @@ func startLeader(ctx context.Context, config Config, term replicated.Term) (*lea
 		ctx: ctx, cancel: cancel, config: config, term: term, work: work, status: newStatusTable(),
 		claim:  &workStoreClaim{work: work, term: term, clusterID: config.Authority.DeriveClusterID()},
 		events: make(chan func(), maxBatchEventCount), streams: map[uint64]*controlStream{},
+		probeRequests: make(chan chan struct{}),
 	}
 	if err = l.claimWorkStore(); err == nil {
 		err = l.loadMachine()
@@ -121,6 +124,7 @@ func (l *leader) shutDown() {
 
 func (l *leader) runLoop() error {
 	l.workers.Go(l.pollGateways)
+	l.workers.Go(l.watchMount)
 	l.workers.Go(func() {
 		for l.waitForNextPoll(machine.TickInterval) == nil {
 			l.applyEvent(l.handleTick)

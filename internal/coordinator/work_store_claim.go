@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -37,6 +38,8 @@ type workStoreClaim struct {
 	clusterID string
 	// sequence exceeds that of every earlier claim.
 	sequence uint64
+	// earlierSequences are those of the claims that the term found at its start.
+	earlierSequences []uint64
 	// isExclusive is set once all other claims are deleted.
 	isExclusive bool
 }
@@ -77,6 +80,7 @@ func (c *workStoreClaim) chooseSequence(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.earlierSequences = sequences
 	c.sequence = uint64(time.Now().UnixNano())
 	for _, sequence := range sequences {
 		if lostSequence != 0 && sequence > lostSequence {
@@ -123,11 +127,16 @@ func (c *workStoreClaim) confirmClaim(ctx context.Context) error {
 	return errors.Join(errClaimLost, c.term.CommitWrites(ctx, []replicated.Write{write}))
 }
 
-// checkClaimBeforeWrite is confirmClaim, except that a term that could not write its claim gets the error of another
-// attempt, and errClaimLost only once the next term can claim the work store.
-func (c *workStoreClaim) checkClaimBeforeWrite(ctx context.Context) error {
+// probeClaim is confirmClaim, except that a term that could not write its claim gets the error of another attempt.
+// It gets errClaimLost once the next term can claim the work store, or would find other claims there.
+func (c *workStoreClaim) probeClaim(ctx context.Context) error {
 	if c.isExclusive {
 		return c.confirmClaim(ctx)
+	}
+	sequences, err := c.listSequences(ctx)
+	isNew := func(sequence uint64) bool { return sequence != c.sequence && !slices.Contains(c.earlierSequences, sequence) }
+	if errors.Is(err, errWorkStoreInUse) || slices.ContainsFunc(sequences, isNew) {
+		return errClaimLost
 	}
 	if err := c.writeClaim(ctx); err != nil {
 		return err

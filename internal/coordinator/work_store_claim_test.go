@@ -28,11 +28,10 @@ func TestClusterWithOtherCredentialsIsRefusedTheWorkStore(t *testing.T) {
 	<-owner.launches
 }
 
-// loseClaim submits a job, whose first spend mark shows the running term that its claim is gone.
+// loseClaim submits a job to a term whose claim is gone, unless the term has found that already.
 func (f *fixture) loseClaim(endTerm func() error) {
-	termContext := f.leader.Load().ctx
-	_, _ = f.submitJob("/source") // The term may end before the reply.
-	<-termContext.Done()
+	_, err := f.submitJob("/source")
+	require.Equal(f.t, connect.CodeUnavailable, connect.CodeOf(err))
 	require.ErrorIs(f.t, endTerm(), errClaimLost)
 	require.Empty(f.t, f.launches)
 }
@@ -57,7 +56,35 @@ func TestEmptiedWorkStoreIsClaimedAgain(t *testing.T) {
 	f.loseClaim(endTerm)
 	require.ErrorIs(t, f.startTerm()(), context.Canceled)
 	f.startTerm()
+	_, err := f.submitJob("/source")
+	require.NoError(t, err)
 	<-f.launches
+}
+
+func TestIdleLeaderFindsTheJobsOfAWorkStoreThatIsMountedLate(t *testing.T) {
+	f := newFixture(t)
+	directory := f.config.Machine.WorkStoreURL
+	endTerm := f.startTerm()
+	job, err := f.submitJob("/source")
+	require.NoError(t, err)
+	require.ErrorIs(t, endTerm(), context.Canceled)
+
+	f.term.values = map[string][]byte{}
+	require.NoError(t, os.Rename(directory, directory+".share"))
+	endTerm = f.startTerm()
+	termContext := f.leader.Load().ctx
+	require.NoError(t, os.Rename(directory, directory+".hidden"))
+	select {
+	case <-termContext.Done():
+	case <-time.After(time.Minute):
+	}
+	require.ErrorIs(t, endTerm(), errClaimLost)
+	require.NoError(t, os.RemoveAll(directory)) // The term may have created it again for its witness.
+	require.NoError(t, os.Rename(directory+".share", directory))
+	f.startTerm()
+	repeated, err := f.submitJob("/source")
+	require.NoError(t, err)
+	require.Equal(t, job.Msg.Id, repeated.Msg.Id)
 }
 
 func TestTermWritesNoMarkToADirectoryThatWasMountedAfterItsStart(t *testing.T) {
