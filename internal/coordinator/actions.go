@@ -98,6 +98,7 @@ func (l *leader) writeSpendMark(ctx context.Context, mark *wire.Mark) error {
 	if err != nil {
 		return err
 	}
+	l.hasUnwitnessedMark.Store(true)
 	if err := l.work.deleteMarksBefore(ctx, mark); !errors.Is(err, errNotPrepaid) {
 		return err
 	}

@@ -37,6 +37,7 @@ type leader struct {
 	probeRequests chan chan struct{}
 	// lastWorkStoreFault is in Unix nanoseconds.
 	lastWorkStoreFault atomic.Int64
+	hasUnwitnessedMark atomic.Bool
 
 	machine      *machine.Machine
 	streams      map[uint64]*controlStream
@@ -99,8 +100,7 @@ func (l *leader) loadMachine() error {
 	if err != nil {
 		return fmt.Errorf("read the spend marks in the work store: %w", err)
 	}
-	witness := &workStoreWitness{work: l.work, url: l.config.Machine.WorkStoreURL}
-	isRestored, err := witness.checkForRestore(l.ctx)
+	isRestored, err := l.checkWitnesses()
 	if err != nil {
 		return fmt.Errorf("read the witnesses in the work store: %w", err)
 	}
@@ -108,11 +108,6 @@ func (l *leader) loadMachine() error {
 	if isRestored {
 		l.machine.HandleWorkStoreRestore()
 	}
-	l.commitCallbacks = append(l.commitCallbacks, func() {
-		l.startAction("replace the witness in the work store", "", func(ctx context.Context) error {
-			return witness.replaceWitness(ctx, l.claim.sequence)
-		})
-	})
 	return nil
 }
 

@@ -70,6 +70,6 @@ func WriteFinalMarks(ctx context.Context, workStoreURL string, jobs ...*hopcopyv
 func ListWorkDirectories() []string {
 	return []string{
 		path.Dir(manifest.FormatJobDirectory("")), path.Dir(keylist.FormatDirectory(&hopcopyv1.ListReference{})),
-		markDirectory, probeDirectory, claimDirectory, witnessDirectory, identity.MountDirectory,
+		markDirectory, probeDirectory, claimDirectory, witnessDirectory, markWitnessDirectory, identity.MountDirectory,
 	}
 }

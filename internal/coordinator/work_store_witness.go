@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"time"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/store/local"
@@ -17,13 +19,21 @@ import (
 // store gave the first. A restore from a backup creates the files again, which changes that identity.
 const witnessDirectory = "witnesses"
 
-var witnessNamePattern = regexp.MustCompile(`^(` + witnessDirectory + `/[0-9]{19})(?:\.([0-9a-f]+))?$`)
+// markWitnessDirectory holds such a pair for the newest spend marks in a directory. A restore that skips unchanged files
+// keeps the term's witness if the backup is of that term. A slow backup may miss this one, so both are needed.
+const markWitnessDirectory = "mark-witnesses"
+
+const markWitnessInterval = time.Second
+
+var witnessNamePattern = regexp.MustCompile(`^([^/]+/[0-9]{19})(?:\.([0-9a-f]+))?$`)
 
 // A workStoreWitness reveals that the work store has been restored. See journal/bug-126-work-store-rolled-back.md.
 type workStoreWitness struct {
 	work workStore
 	url  string
-	// earlierNames are the files that checkForRestore found.
+	// directory is witnessDirectory or markWitnessDirectory.
+	directory string
+	// earlierNames are the files that checkForRestore found, or that replaceWitness wrote.
 	earlierNames []string
 }
 
@@ -47,7 +57,7 @@ func (w *workStoreWitness) isSameIdentity(a, b string) bool {
 
 // checkForRestore reports whether a witness of an earlier term has been created again.
 func (w *workStoreWitness) checkForRestore(ctx context.Context) (isRestored bool, _ error) {
-	for name, err := range w.work.ListMetadata(ctx, witnessDirectory) {
+	for name, err := range w.work.ListMetadata(ctx, w.directory) {
 		if err != nil {
 			return false, err
 		}
@@ -70,7 +80,7 @@ func (w *workStoreWitness) checkForRestore(ctx context.Context) (isRestored bool
 // replaceWitness removes the evidence of a restore, so the effects of checkForRestore must be committed before it.
 // Each term has a new witness, so that a restore that skips unchanged files also has to create an earlier one again.
 func (w *workStoreWitness) replaceWitness(ctx context.Context, sequence uint64) error {
-	name := fmt.Sprintf("%s/%019d", witnessDirectory, sequence)
+	name := fmt.Sprintf("%s/%019d", w.directory, sequence)
 	var identity string
 	// The write is conditional, so that a delayed attempt cannot change the identity. ErrExists means that one has succeeded.
 	err := w.work.CreateMetadata(ctx, name, nil)
@@ -80,8 +90,57 @@ func (w *workStoreWitness) replaceWitness(ctx context.Context, sequence uint64) 
 	if identity != "" {
 		err = w.work.WriteMetadata(ctx, name+"."+identity, nil)
 	}
-	for _, earlier := range w.earlierNames {
-		err = errors.Join(err, w.work.DeleteMetadata(ctx, earlier))
+	remainingNames := []string{name}
+	if identity != "" {
+		remainingNames = append(remainingNames, name+"."+identity)
 	}
+	for _, earlier := range w.earlierNames {
+		if deleteErr := w.work.DeleteMetadata(ctx, earlier); deleteErr != nil {
+			err = errors.Join(err, deleteErr)
+			remainingNames = append(remainingNames, earlier)
+		}
+	}
+	w.earlierNames = remainingNames
 	return err
+}
+
+// checkWitnesses reports whether the work store has been restored. It replaces the witnesses after the term's first commit.
+func (l *leader) checkWitnesses() (isRestored bool, _ error) {
+	url := l.config.Machine.WorkStoreURL
+	directories := []string{witnessDirectory}
+	if _, isDirectory := storeurl.GetDirectory(url); isDirectory {
+		directories = append(directories, markWitnessDirectory)
+	}
+	for _, directory := range directories {
+		witness := &workStoreWitness{work: l.work, url: url, directory: directory}
+		isCreatedAgain, err := witness.checkForRestore(l.ctx)
+		if err != nil {
+			return false, err
+		}
+		isRestored = isRestored || isCreatedAgain
+		l.commitCallbacks = append(l.commitCallbacks, func() {
+			if directory == markWitnessDirectory {
+				l.workers.Go(func() { l.renewMarkWitness(witness) })
+				return
+			}
+			l.startAction("replace the witness in the work store", "", func(ctx context.Context) error {
+				return witness.replaceWitness(ctx, l.claim.sequence)
+			})
+		})
+	}
+	return isRestored, nil
+}
+
+// renewMarkWitness replaces witness at the start of the term, and after each interval in which a mark was written.
+func (l *leader) renewMarkWitness(witness *workStoreWitness) {
+	l.hasUnwitnessedMark.Store(true)
+	for sequence := l.claim.sequence; l.ctx.Err() == nil; {
+		if l.hasUnwitnessedMark.Swap(false) {
+			if err := witness.replaceWitness(l.ctx, sequence); err != nil && l.ctx.Err() == nil {
+				l.config.Logger.Warn("replacing the witness of the spend marks failed", "error", err)
+			}
+			sequence++
+		}
+		_ = concurrent.Sleep(l.ctx, markWitnessInterval) // The loop condition checks the context.
+	}
 }

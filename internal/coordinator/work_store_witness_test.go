@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -45,7 +46,7 @@ func TestLeaderForfeitsTheCapOnlyOnceAfterTheWorkStoreIsRestored(t *testing.T) {
 	}
 	endTerm := startTerm()
 	identifyWitness := func() string { return local.IdentifyMetadata(work, witnessDirectory+"/"+witness) }
-	if identifyWitness() == "" {
+	if _, err := strconv.ParseInt(identifyWitness(), 10, 64); err != nil {
 		t.Skip("the file system has no birth times")
 	}
 	submitted, err := f.submitJob("/source")
@@ -88,6 +89,40 @@ func TestLeaderForfeitsTheCapOnlyOnceAfterTheWorkStoreIsRestored(t *testing.T) {
 	require.Less(t, getPausedJob().SpentNanodollars, raisedCap)
 }
 
+func TestRestoreThatSkipsUnchangedFilesIsDetectedWithinOneTerm(t *testing.T) {
+	f := newFixture(t)
+	work := f.config.Machine.WorkStoreURL
+	witnessPath := filepath.Join(work, store.MetadataDirectory, markWitnessDirectory)
+	// waitForWitness returns the names of a complete pair other than previous.
+	waitForWitness := func(previous []string) (names []string) {
+		require.Eventually(t, func() bool {
+			names, _ = filepath.Glob(witnessPath + "/[0-9]*")
+			return len(names) == 2 && strings.HasPrefix(names[1], names[0]+".") && !slices.Equal(names, previous)
+		}, time.Minute, time.Millisecond)
+		return names
+	}
+	endTerm := f.startTerm()
+	backup := waitForWitness(nil)
+	submitted, err := f.submitJob("/source")
+	require.NoError(t, err)
+	waitForWitness(backup)
+	require.Error(t, endTerm())
+	name := markWitnessDirectory + "/" + filepath.Base(backup[0])
+	for _, path := range backup {
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+	}
+	if _, err := strconv.ParseInt(local.IdentifyMetadata(work, name), 10, 64); err != nil {
+		t.Skip("the file system has no birth times")
+	}
+
+	f.startTerm()
+	request := &hopcopyv1.GetJobRequest{Id: submitted.Msg.Id}
+	require.Eventually(t, func() bool {
+		job, err := f.GetJob(t.Context(), connect.NewRequest(request))
+		return err == nil && job.Msg.SpentNanodollars == submitted.Msg.MaxCostNanodollars
+	}, time.Minute, time.Millisecond)
+}
+
 func TestWitnessOfAMountWithCoarserTimesIsNoRestore(t *testing.T) {
 	directory := t.TempDir()
 	work, err := openWorkStore(t.Context(), directory)
@@ -104,7 +139,7 @@ func TestWitnessOfAMountWithCoarserTimesIsNoRestore(t *testing.T) {
 	} {
 		recordName := fmt.Sprintf("%s.%x", name, strconv.FormatInt(recordedNanos, 10))
 		require.NoError(t, work.WriteMetadata(t.Context(), recordName, nil))
-		isRestored, err := (&workStoreWitness{work: work, url: directory}).checkForRestore(t.Context())
+		isRestored, err := (&workStoreWitness{work: work, url: directory, directory: witnessDirectory}).checkForRestore(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, expected, isRestored, "birth time %d, recorded as %d", birthNanos, recordedNanos)
 		require.NoError(t, work.DeleteMetadata(t.Context(), recordName))
@@ -136,7 +171,7 @@ func (s *duplicatingStore) CreateMetadata(ctx context.Context, name string, cont
 
 func TestDuplicateRequestDoesNotOverwriteTheWitness(t *testing.T) {
 	work := &duplicatingStore{Store: fakestore.New()}
-	witness := &workStoreWitness{work: workStore{work}, url: "s3://bucket/work"}
+	witness := &workStoreWitness{work: workStore{work}, url: "s3://bucket/work", directory: witnessDirectory}
 	require.NoError(t, witness.replaceWitness(t.Context(), 1))
 	require.Equal(t, 1, work.writeCount)
 }
