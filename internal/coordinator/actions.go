@@ -107,8 +107,11 @@ func (l *leader) writeSpendMark(ctx context.Context, mark *wire.Mark) error {
 
 func (l *leader) writeConfirmedMark(ctx context.Context, mark *wire.Mark) error {
 	defer time.AfterFunc(markStallTimeout, l.recordWorkStoreFault).Stop()
-	// A mark would supersede those of a directory that was mounted after this term had read it.
-	err := l.probeMount(ctx)
+	var err error
+	if l.hasDirectoryWorkStore() {
+		// A mark would supersede those of a directory that was mounted after this term had read it.
+		err = l.claim.probeClaim(ctx)
+	}
 	if err == nil {
 		err = l.work.writeMark(ctx, mark)
 	}

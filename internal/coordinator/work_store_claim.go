@@ -127,19 +127,27 @@ func (c *workStoreClaim) confirmClaim(ctx context.Context) error {
 	return errors.Join(errClaimLost, c.term.CommitWrites(ctx, []replicated.Write{write}))
 }
 
-// probeClaim is confirmClaim, except that a term that could not write its claim gets the error of another attempt.
-// It gets errClaimLost once the next term can claim the work store, or would find other claims there.
+// probeClaim is confirmClaim, except that a term that could not write its claim gets the error of another attempt,
+// and errClaimLost once the next term can claim the work store.
 func (c *workStoreClaim) probeClaim(ctx context.Context) error {
 	if c.isExclusive {
 		return c.confirmClaim(ctx)
-	}
-	sequences, err := c.listSequences(ctx)
-	isNew := func(sequence uint64) bool { return sequence != c.sequence && !slices.Contains(c.earlierSequences, sequence) }
-	if errors.Is(err, errWorkStoreInUse) || slices.ContainsFunc(sequences, isNew) {
-		return errClaimLost
 	}
 	if err := c.writeClaim(ctx); err != nil {
 		return err
 	}
 	return errors.Join(errClaimLost, c.work.DeleteMetadata(ctx, c.formatName(c.sequence)))
+}
+
+// checkOtherClaims returns errClaimLost if other claims have replaced the ones that the term knows. A work store
+// without claims passes, because an operator deletes them to give it to another cluster.
+func (c *workStoreClaim) checkOtherClaims(ctx context.Context) error {
+	sequences, err := c.listSequences(ctx)
+	isUnknown := func(sequence uint64) bool {
+		return sequence != c.sequence && (c.isExclusive || !slices.Contains(c.earlierSequences, sequence))
+	}
+	if errors.Is(err, errWorkStoreInUse) || slices.ContainsFunc(sequences, isUnknown) {
+		return c.confirmClaim(ctx)
+	}
+	return err
 }

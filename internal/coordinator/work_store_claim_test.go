@@ -56,8 +56,6 @@ func TestEmptiedWorkStoreIsClaimedAgain(t *testing.T) {
 	f.loseClaim(endTerm)
 	require.ErrorIs(t, f.startTerm()(), context.Canceled)
 	f.startTerm()
-	_, err := f.submitJob("/source")
-	require.NoError(t, err)
 	<-f.launches
 }
 
@@ -73,14 +71,14 @@ func TestIdleLeaderFindsTheJobsOfAWorkStoreThatIsMountedLate(t *testing.T) {
 	require.NoError(t, os.Rename(directory, directory+".share"))
 	endTerm = f.startTerm()
 	termContext := f.leader.Load().ctx
-	require.NoError(t, os.Rename(directory, directory+".hidden"))
+	require.Eventually(t, func() bool { // The term may create the directory again for its witnesses.
+		return os.RemoveAll(directory) == nil && os.Rename(directory+".share", directory) == nil
+	}, time.Minute, time.Millisecond)
 	select {
 	case <-termContext.Done():
 	case <-time.After(time.Minute):
 	}
 	require.ErrorIs(t, endTerm(), errClaimLost)
-	require.NoError(t, os.RemoveAll(directory)) // The term may have created it again for its witness.
-	require.NoError(t, os.Rename(directory+".share", directory))
 	f.startTerm()
 	repeated, err := f.submitJob("/source")
 	require.NoError(t, err)

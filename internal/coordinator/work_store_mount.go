@@ -11,17 +11,20 @@ import (
 // mountPollInterval is also how long a submit waits for a probe, so that a hung mount delays no reply for longer.
 const mountPollInterval = time.Second
 
-// probeMount ends the term with errClaimLost if the work store is a directory that has been mounted, unmounted or
-// replaced since the term read it. It makes no request to a bucket.
-func (l *leader) probeMount(ctx context.Context) error {
-	if _, isDirectory := storeurl.GetDirectory(l.config.Machine.WorkStoreURL); !isDirectory {
-		return nil
+func (l *leader) hasDirectoryWorkStore() bool {
+	_, isDirectory := storeurl.GetDirectory(l.config.Machine.WorkStoreURL)
+	return isDirectory
+}
+
+// probeMount ends the term if the work store is a directory that has been mounted since the term read it.
+func (l *leader) probeMount() {
+	if !l.hasDirectoryWorkStore() {
+		return // The requests to a bucket would be billed outside every cap.
 	}
-	err := l.claim.probeClaim(ctx)
-	if errors.Is(err, errClaimLost) {
+	// The spend marks report other errors.
+	if err := l.claim.checkOtherClaims(l.ctx); errors.Is(err, errClaimLost) {
 		l.cancel(err)
 	}
-	return err
 }
 
 // watchMount probes the work store at each interval, and for each call of waitForMountProbe.
@@ -34,7 +37,7 @@ func (l *leader) watchMount() {
 		case done = <-l.probeRequests:
 		case <-time.After(mountPollInterval):
 		}
-		_ = l.probeMount(l.ctx) // The spend marks report a work store that fails.
+		l.probeMount()
 		close(done)
 	}
 }

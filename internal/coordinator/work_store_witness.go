@@ -106,13 +106,12 @@ func (w *workStoreWitness) replaceWitness(ctx context.Context, sequence uint64) 
 
 // checkWitnesses reports whether the work store has been restored. It replaces the witnesses after the term's first commit.
 func (l *leader) checkWitnesses() (isRestored bool, _ error) {
-	url := l.config.Machine.WorkStoreURL
 	directories := []string{witnessDirectory}
-	if _, isDirectory := storeurl.GetDirectory(url); isDirectory {
+	if l.hasDirectoryWorkStore() {
 		directories = append(directories, markWitnessDirectory)
 	}
 	for _, directory := range directories {
-		witness := &workStoreWitness{work: l.work, url: url, directory: directory}
+		witness := &workStoreWitness{work: l.work, url: l.config.Machine.WorkStoreURL, directory: directory}
 		isCreatedAgain, err := witness.checkForRestore(l.ctx)
 		if err != nil {
 			return false, err
