@@ -52,7 +52,8 @@ func (w *workStoreWitness) isSameIdentity(a, b string) bool {
 	first, firstErr := hex.DecodeString(a)
 	second, secondErr := hex.DecodeString(b)
 	_, isDirectory := storeurl.GetDirectory(w.url)
-	return a == b || isDirectory && firstErr == nil && secondErr == nil && local.IsSameIdentity(string(first), string(second))
+	return a == b ||
+		isDirectory && firstErr == nil && secondErr == nil && local.IsSameIdentity(string(first), string(second))
 }
 
 // checkForRestore reports whether a witness of an earlier term has been created again.

@@ -139,7 +139,9 @@ func TestWitnessOfAMountWithCoarserTimesIsNoRestore(t *testing.T) {
 	} {
 		recordName := fmt.Sprintf("%s.%x", name, strconv.FormatInt(recordedNanos, 10))
 		require.NoError(t, work.WriteMetadata(t.Context(), recordName, nil))
-		isRestored, err := (&workStoreWitness{work: work, url: directory, directory: witnessDirectory}).checkForRestore(t.Context())
+		isRestored, err := (&workStoreWitness{work: work, url: directory, directory: witnessDirectory}).checkForRestore(
+			t.Context(),
+		)
 		require.NoError(t, err)
 		require.Equal(t, expected, isRestored, "birth time %d, recorded as %d", birthNanos, recordedNanos)
 		require.NoError(t, work.DeleteMetadata(t.Context(), recordName))
