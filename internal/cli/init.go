@@ -46,8 +46,8 @@ func newInitCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		settings.Profile = options.profileDirectory
-		if settings.Prices, err = options.readPricesFlag(command); err != nil {
-			return err
+		if options.profileChoice.HasPricesFlag { // HOPCOPY_PRICES applies without being saved.
+			settings.Prices = options.pricesPath
 		}
 		for _, path := range []*string{&settings.Profile, &settings.Prices, &settings.GatewayBinary} {
 			if *path != "" {
@@ -75,16 +75,4 @@ func newInitCommand(options *globalOptions) *cobra.Command {
 		})
 	}
 	return command
-}
-
-// readPricesFlag returns the value of --prices, unless it is that of the setting, which applies without being saved.
-func (o *globalOptions) readPricesFlag(command *cobra.Command) (string, error) {
-	path := o.pricesPath
-	err := o.visitSettings(command, []string{"prices"}, func(_, value string) error {
-		if value == path {
-			path = ""
-		}
-		return nil
-	})
-	return path, err
 }

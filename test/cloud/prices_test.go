@@ -2,6 +2,7 @@ package cloud
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -88,4 +89,15 @@ func TestJobKeepsThePricesOfAnAcceptedResume(t *testing.T) {
 	fetchDocument[any](f, 0, "job", "resume", job.ID, "--detach", "--prices", f.writePrices())
 	partial := f.cli.RunCommand(f.ctx, "job", "resume", job.ID, "--detach", "--profile", f.joinPath("profile"))
 	require.Contains(t, partial.Stderr, "pass both --profile and --prices")
+}
+
+func TestInitSavesThePricesThatTheVariableAlsoNames(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fakecloud.Config{}, units.MB)
+	environment := f.cli.Environment
+	f.cli.Environment = append(slices.Clone(environment), "HOPCOPY_PRICES="+f.writePrices())
+	f.runInit("", "--prices", f.writePrices())
+	f.cli.Environment = environment
+	arguments := []string{"plan", "--from", sourceRegion, "--to", gcpRegion, "--size", "1GB", "--max-cost", "20"}
+	fetchDocument[any](f, harness.ExitRefused, arguments...)
 }

@@ -16,6 +16,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/joho/godotenv"
@@ -189,8 +190,15 @@ func (f *File) DecodeSection(name string, targets ...any) error {
 	var knownKeys []string
 	for _, target := range targets {
 		for field := range reflect.TypeOf(target).Elem().Fields() {
-			if key := field.Tag.Get("ini"); key != "" && key != "-" {
+			key := field.Tag.Get("ini")
+			if key != "" && key != "-" {
 				knownKeys = append(knownKeys, key)
+			}
+			// StrictMapTo reads a number without a unit as nanoseconds.
+			if field.Type == reflect.TypeFor[time.Duration]() && section.HasKey(key) && section.Key(key).String() != "" {
+				if _, err := section.Key(key).Duration(); err != nil {
+					return fmt.Errorf("%s: [%s]: %s: %w", f.Path, name, key, err)
+				}
 			}
 		}
 		if err := section.StrictMapTo(target); err != nil {
@@ -248,6 +256,11 @@ func SetValues(path, sectionName string, values map[string]string) error {
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
+	}
+	if _, err := os.Readlink(path); err == nil { // The rename would replace the link instead of its target.
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return err
+		}
 	}
 	return renameio.WriteFile(path, content.Bytes(), 0o600)
 }

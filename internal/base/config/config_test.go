@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -114,4 +115,30 @@ func TestUpdateKeepsAQuotedValueWithABacktick(t *testing.T) {
 	file, err := Load(path)
 	require.NoError(t, err)
 	require.Equal(t, "a`b", file.sections.Section("partner").Key("key").Value())
+}
+
+func TestUpdateKeepsALinkedFileLinked(t *testing.T) {
+	target := filepath.Join(t.TempDir(), "managed.conf")
+	link := filepath.Join(t.TempDir(), "hopcopy.conf")
+	require.NoError(t, os.Symlink(target, link))
+	values := map[string]string{"HOPCOPY_SERVER": "new:1"}
+	require.ErrorIs(t, SetValues(link, "", values), os.ErrNotExist)
+	require.NoError(t, os.WriteFile(target, []byte(sample), 0o600))
+	require.NoError(t, SetValues(link, "", values))
+	file, err := Load(target)
+	require.NoError(t, err)
+	require.Equal(t, values, file.Settings)
+}
+
+func TestDurationWithoutAUnitIsRejected(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "hopcopy.conf")
+	require.NoError(t, os.WriteFile(path, []byte("[bare]\nlifetime = 12\n[hours]\nlifetime = 12h\n"), 0o600))
+	file, err := Load(path)
+	require.NoError(t, err)
+	var section struct {
+		Lifetime time.Duration `ini:"lifetime"`
+	}
+	require.ErrorContains(t, file.DecodeSection("bare", &section), `lifetime: time: missing unit in duration "12"`)
+	require.NoError(t, file.DecodeSection("hours", &section))
+	require.Equal(t, 12*time.Hour, section.Lifetime)
 }
