@@ -37,11 +37,16 @@ type deletionFence struct {
 
 // useDeletionWriter calls write, which is idempotent, with the writer of a segment that may delete objects.
 // It succeeds without a call if another attempt has finished the segment.
-func (d *Destination) useDeletionWriter(
-	ctx context.Context, target store.Store, pass *wire.Pass, segmentIndex uint64, write func(store.Writer) error,
+func (d *Destination) useDeletionWriter(ctx context.Context, target store.Store, pass *wire.Pass, segmentIndex uint64,
+	isWithdrawal bool, write func(store.Writer) error,
 ) error {
 	if !d.deletesObjects() {
-		return d.writers.useWriter(ctx, func(writer store.Writer) error { return write(d.tolerateDeniedWithdrawals(writer)) })
+		if !isWithdrawal {
+			return d.writers.useWriter(ctx, write)
+		}
+		d.hasWithdrawnMarker.Store(true)
+		withdraw := write
+		write = func(writer store.Writer) error { return withdraw(d.tolerateDeniedWithdrawals(writer)) }
 	}
 	name := fmt.Sprintf("%d-%d", pass.GetStartUnixNanos(), segmentIndex)
 	return d.writers.useScopedWriter(ctx, func(writer *scopedWriter) error {
@@ -54,7 +59,7 @@ func (d *Destination) useDeletionWriter(
 func (d *Destination) prepareListing(ctx context.Context, target store.Store) error {
 	pass := d.tokens.getTopology().GetPass()
 	writer, err := d.writers.prepareListing(ctx, target)
-	if err != nil || writer == nil || pass <= 1 || !d.deletesObjects() {
+	if err != nil || writer == nil || pass <= 1 {
 		return err
 	}
 	return deletionFence{target, writer, d.config.JobID, pass}.fenceEarlierPasses(ctx)

@@ -28,9 +28,9 @@ func (s statStallingStore) Stat(ctx context.Context, key string) (store.Object, 
 	return s.Store.Stat(ctx, key)
 }
 
-func startSentinelGateway(t *testing.T, root, gatewayID string) *testGateway {
+func startSentinelGateway(t *testing.T, root, gatewayID string, publishLast []string) *testGateway {
 	g := startGateway(t, root, "cluster-1", gatewayID)
-	g.config.Assignment.Spec.Selection = &hopcopyv1.Selection{PublishLast: []string{"done.txt"}}
+	g.config.Assignment.Spec.Selection = &hopcopyv1.Selection{PublishLast: publishLast}
 	return g
 }
 
@@ -43,6 +43,13 @@ func (g *testGateway) withdrawSentinel() error {
 }
 
 func TestLateWithdrawalKeepsTheRepublishedSentinel(t *testing.T) {
+	checkLateWithdrawals(t, []string{"done.txt"})
+}
+
+// Such a job withdraws only the markers of nested copies, which the destination treats like any sentinel.
+func TestLateWithdrawalIsFencedInAJobWithoutPublishLast(t *testing.T) { checkLateWithdrawals(t, nil) }
+
+func checkLateWithdrawals(t *testing.T, publishLast []string) {
 	successors := map[string]func(*testGateway){
 		"repeated call": func(g *testGateway) {
 			require.NoError(g.t, g.withdrawSentinel())
@@ -57,8 +64,8 @@ func TestLateWithdrawalKeepsTheRepublishedSentinel(t *testing.T) {
 		for stallPoint, hasStarted := range map[string]bool{"before the call": false, "in the call": true} {
 			t.Run(name+"/"+stallPoint, func(t *testing.T) {
 				root := t.TempDir()
-				stalled := startSentinelGateway(t, root, "stalled")
-				healthy := startSentinelGateway(t, root, "healthy")
+				stalled := startSentinelGateway(t, root, "stalled", publishLast)
+				healthy := startSentinelGateway(t, root, "healthy", publishLast)
 				stalled.writeObject(sentinelKey)
 				republishSentinel := sync.OnceFunc(func() {
 					runSuccessor(healthy)

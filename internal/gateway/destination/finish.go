@@ -185,7 +185,7 @@ func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
 	if f.task.GetKeepsClaim() {
 		return err
 	}
-	if err == nil && f.deletesObjects() {
+	if err == nil && (f.deletesObjects() || f.hasWithdrawnMarker.Load() || f.pass.GetNumber() > 1) {
 		err = f.target.DeleteMetadata(ctx, deletionsDirectory)
 	}
 	if err == nil {

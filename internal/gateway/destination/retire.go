@@ -43,7 +43,7 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 	if segment.IsWithdrawal {
 		id.Run = receipt.FormatSentinelRun(segment.Depth, true)
 	}
-	return d.useDeletionWriter(ctx, target, pass, id.SegmentIndex, func(writer store.Writer) error {
+	return d.useDeletionWriter(ctx, target, pass, id.SegmentIndex, segment.IsWithdrawal, func(writer store.Writer) error {
 		_, isDirectory := storeurl.GetDirectory(d.config.getLocation().GetUrl())
 		r := retirer{
 			policy: &d.policy, destinationMask: 1 << d.config.Index, target: store.FenceMetadata(target, writer),
