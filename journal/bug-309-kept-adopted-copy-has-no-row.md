@@ -5,7 +5,10 @@
   omits the key. A job without `--delete` reports `removed_at_source`.
 - **Cause:** `Absence.RemovedMask` selects the report's rows, and with `DeletesCopies` also the copies to delete. So
   `ListRemoved` clears it for each copy that must stay.
-- **Open:** No fix was built. Setting `RemovedMask` would mark the copy for deletion. A row derived from `RetireMask` would
-  appear only in the first job, and not in the counts. A full fix needs a mask of kept copies in the manifest and in
-  `ListRemoved`.
-- **Test:** `TestKnownBug309DeletionOmitsAKeptAdoptedCopyFromTheReport`.
+
+## Fixed
+
+- **Fix:** `ListRemoved` and version 9 of the manifest have a mask of kept copies, which selects rows and counts but no deletion.
+  It also covers the originals that a job from a copy keeps.
+- **Cost:** One manifest entry for each such key, as without `--delete`.
+- **Test:** `TestDeletionReportsAKeptAdoptedCopyInEachJob`.

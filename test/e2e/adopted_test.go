@@ -119,8 +119,7 @@ func TestConsumedDirectoryIsNotDeliveredAgainAfterAnAbsence(t *testing.T) {
 	require.True(t, fetchDocument[verification](f, 0, "verify", f.destinations[0]).Complete)
 }
 
-// This test passes only while its bug exists.
-func TestKnownBug309DeletionOmitsAKeptAdoptedCopyFromTheReport(t *testing.T) {
+func TestDeletionReportsAKeptAdoptedCopyInEachJob(t *testing.T) {
 	f := newSingleDestinationFixture(t)
 	f.writeSourceKeys("kept", "removed")
 	f.runCopy(0, "--max-cost", "1")
@@ -128,7 +127,10 @@ func TestKnownBug309DeletionOmitsAKeptAdoptedCopyFromTheReport(t *testing.T) {
 	require.Equal(t, "adopted", f.getStatuses(f.runCopy(0, "--max-cost", "1"), 0)["removed"])
 	f.removeMatches(f.source, "removed")
 
-	require.NotContains(t, f.getStatuses(f.runCopy(0, "--max-cost", "1", "--delete"), 0), "removed")
-	require.FileExists(t, filepath.Join(f.destinations[0], "removed"))
+	for range 2 {
+		job := f.runCopy(0, "--max-cost", "1", "--delete")
+		require.Equal(t, map[string]string{"kept": "unchanged", "removed": "removed_at_source"}, f.getStatuses(job, 0))
+		require.FileExists(t, filepath.Join(f.destinations[0], "removed"))
+	}
 	require.Equal(t, "removed_at_source", f.getStatuses(f.runCopy(0, "--max-cost", "1"), 0)["removed"])
 }

@@ -90,7 +90,7 @@ func printDeliveryDetails(output io.Writer, job *hopcopyv1.Job, destinationIndex
 	}
 	treatment := "they stay unless a job has --delete"
 	if job.GetSpec().GetSelection().GetDeleteRemoved() {
-		treatment = "--delete removes those that are unmodified"
+		treatment = "--delete removes those that a job wrote and that are unmodified"
 	}
 	fmt.Fprintf(output, "  Removed\tthe source no longer has %d delivered objects; %s\n",
 		document.ObjectsRemovedAtSource, treatment)

@@ -183,6 +183,7 @@ func (m *absentMerger) appendAbsent(
 		absence.RetireMask |= m.needed.DeferMask // The withdrawal of a deferred sentinel has become its deletion.
 	}
 	absence.RemovedMask &^= failedMask
+	absence.KeptMask &^= failedMask
 	absence.MissingMask &^= failedMask
 	absence.RetireMask &^= failedMask
 	absence.RefusedMask &^= failedMask
@@ -218,7 +219,7 @@ func (m *absentMerger) appendRemoved(ctx context.Context, key, nextKey string, a
 	if absence == (manifest.Absence{}) {
 		return
 	}
-	absence.DeletesCopies = m.DeletesRemoved
+	absence.DeletesCopies = m.DeletesRemoved && absence != manifest.Absence{KeptMask: absence.KeptMask}
 	for _, sourceKey := range [...]string{m.previousKey, m.keptDirectory, nextKey} {
 		absence.KeptDepth = max(absence.KeptDepth, uint16(manifest.CountSharedDirectories(sourceKey, key)))
 	}

@@ -63,6 +63,8 @@ func (r *InventoryServer) ListRemoved(
 		}
 		if isOwn && (isDeleted || !r.policy.DeletesRemoved) {
 			entry.RemovedMask = 1
+		} else if isOwn {
+			entry.KeptMask = 1
 		}
 		if isOwn && (isDeleted || stored.State != receipt.StateRemovedAtSource || stored.Flags&receipt.FlagDeleting != 0) {
 			entry.RetireMask = 1
@@ -175,6 +177,7 @@ func (s *surplus) takeKey(key string, absence *manifest.Absence) (sourceVersion 
 	}
 	if len(s.removed) > 0 && s.removed[0].Key == key {
 		absence.RemovedMask |= s.mask * s.removed[0].RemovedMask &^ absence.MissingMask
+		absence.KeptMask |= s.mask * s.removed[0].KeptMask &^ absence.MissingMask
 		absence.RetireMask |= s.mask * s.removed[0].RetireMask
 		absence.RefusedMask |= s.mask * s.removed[0].DeferMask
 		sourceVersion = s.removed[0].Version
