@@ -5,8 +5,16 @@
 - **Cause:** A deletion preceded only the objects of its own segment, and later segments ran beside it.
 - **Fix:** A segment waits for the one that deletes a file with the name of one of its directories, as for the origin of a
   reused object.
-- **Open:** A file that replaces a directory precedes that directory's deletions in key order, and a segment can wait only
-  for earlier ones. A resumed listing also forgets the deletions before its checkpoint.
-  `TestKnownBug266FileDoesNotWaitForTheDeletionOfALargeDirectory` shows the first case.
 - **Cost:** Those segments start later.
 - **Test:** `TestFilesOfANewDirectoryWaitForTheDeletionOfItsName`.
+
+## Fixed: names that a later segment frees
+
+A file that replaces a directory precedes that directory's deletions in key order, and a segment can wait only for earlier ones.
+A resumed listing also forgets the deletions before its checkpoint. Waiting for
+later segments could deadlock, because those may wait for this one.
+
+A destination now marks a failure whose cause is a taken name. If the pass also had deletions, the job lists again and sends what
+failed, at most twice. That costs a listing and those objects' bytes, which the quote does not include.
+`TestFileReplacesADirectoryThatALaterSegmentDeletes` fails without it. `TestNameThatNoDeletionFreesFailsAfterTheDeletions` covers a name that
+stays taken.

@@ -46,3 +46,15 @@ func IsObjectError(err error) bool {
 	_, isObjectError := errors.AsType[*ObjectError](err)
 	return isObjectError
 }
+
+// A NameTakenError is the cause of an *ObjectError in a file system where an object of another key has the name of the
+// key, or of one of its directories.
+type NameTakenError string
+
+func (e NameTakenError) Error() string { return string(e) }
+
+// IsNameTaken reports whether err wraps a NameTakenError.
+func IsNameTaken(err error) bool {
+	_, isNameTaken := errors.AsType[NameTakenError](err)
+	return isNameTaken
+}

@@ -2623,8 +2623,10 @@ type TaskResult struct {
 	FailedDestinationMask uint32 `protobuf:"varint,120,opt,name=failed_destination_mask,json=failedDestinationMask,proto3" json:"failed_destination_mask,omitempty"`
 	// With failed_objects or range_failure: the destinations that do not get the failed objects, or have verified them.
 	UnaffectedMask uint32 `protobuf:"varint,134,opt,name=unaffected_mask,json=unaffectedMask,proto3" json:"unaffected_mask,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With failed_objects or range_failure: an object failed with DestinationError.is_name_taken.
+	HasTakenName  bool `protobuf:"varint,266,opt,name=has_taken_name,json=hasTakenName,proto3" json:"has_taken_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -2802,6 +2804,13 @@ func (x *TaskResult) GetUnaffectedMask() uint32 {
 		return x.UnaffectedMask
 	}
 	return 0
+}
+
+func (x *TaskResult) GetHasTakenName() bool {
+	if x != nil {
+		return x.HasTakenName
+	}
+	return false
 }
 
 // The counters of a Report are cumulative over the gateway's life.
@@ -3738,7 +3747,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\vkeeps_claim\x18\x16 \x01(\bR\n" +
 	"keepsClaim\":\n" +
 	"\tProbeTask\x12-\n" +
-	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xae\b\n" +
+	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xd5\b\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x121\n" +
@@ -3762,7 +3771,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\tunchanged\x18[ \x03(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12#\n" +
 	"\rdiffering_key\x18\\ \x01(\fR\fdifferingKey\x126\n" +
 	"\x17failed_destination_mask\x18x \x01(\rR\x15failedDestinationMask\x12(\n" +
-	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\"\xdb\v\n" +
+	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\x12%\n" +
+	"\x0ehas_taken_name\x18\x8a\x02 \x01(\bR\fhasTakenName\"\xdb\v\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +

@@ -1054,9 +1054,11 @@ func (x *DestinationReply) GetProbedDirectories() [][]byte {
 }
 
 type DestinationError struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ErrorClass    ErrorClass             `protobuf:"varint,1,opt,name=error_class,json=errorClass,proto3,enum=hopcopy.v1.ErrorClass" json:"error_class,omitempty"`
-	Cause         string                 `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ErrorClass ErrorClass             `protobuf:"varint,1,opt,name=error_class,json=errorClass,proto3,enum=hopcopy.v1.ErrorClass" json:"error_class,omitempty"`
+	Cause      string                 `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	// With ERROR_CLASS_OBJECT: an object of another key has the name of the key or of one of its directories.
+	IsNameTaken   bool `protobuf:"varint,3,opt,name=is_name_taken,json=isNameTaken,proto3" json:"is_name_taken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1103,6 +1105,13 @@ func (x *DestinationError) GetCause() string {
 		return x.Cause
 	}
 	return ""
+}
+
+func (x *DestinationError) GetIsNameTaken() bool {
+	if x != nil {
+		return x.IsNameTaken
+	}
+	return false
 }
 
 var File_wire_destination_proto protoreflect.FileDescriptor
@@ -1191,11 +1200,12 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\x12probed_directories\x18( \x03(\fR\x11probedDirectories\x1a]\n" +
 	"\x11ObjectErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.hopcopy.v1.DestinationErrorR\x05value:\x028\x01\"a\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.hopcopy.v1.DestinationErrorR\x05value:\x028\x01\"\x85\x01\n" +
 	"\x10DestinationError\x127\n" +
 	"\verror_class\x18\x01 \x01(\x0e2\x16.hopcopy.v1.ErrorClassR\n" +
 	"errorClass\x12\x14\n" +
-	"\x05cause\x18\x02 \x01(\tR\x05cause*\x9a\x02\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\"\n" +
+	"\ris_name_taken\x18\x03 \x01(\bR\visNameTaken*\x9a\x02\n" +
 	"\n" +
 	"ErrorClass\x12\x1b\n" +
 	"\x17ERROR_CLASS_UNAVAILABLE\x10\x00\x12\x16\n" +

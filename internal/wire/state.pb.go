@@ -1324,6 +1324,9 @@ type PassProgress struct {
 	HasListingFailures bool `protobuf:"varint,82,opt,name=has_listing_failures,json=hasListingFailures,proto3" json:"has_listing_failures,omitempty"`
 	// The destinations that may lack one of failed_objects. Zero means all of them.
 	FailedMask uint32 `protobuf:"varint,134,opt,name=failed_mask,json=failedMask,proto3" json:"failed_mask,omitempty"`
+	// A segment has deletes_objects, and a result has has_taken_name.
+	HasDeletions bool `protobuf:"varint,266,opt,name=has_deletions,json=hasDeletions,proto3" json:"has_deletions,omitempty"`
+	HasTakenName bool `protobuf:"varint,267,opt,name=has_taken_name,json=hasTakenName,proto3" json:"has_taken_name,omitempty"`
 	// Set only in ProgressRecord.previous_pass, except by earlier releases.
 	Number        uint32 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1407,6 +1410,20 @@ func (x *PassProgress) GetFailedMask() uint32 {
 		return x.FailedMask
 	}
 	return 0
+}
+
+func (x *PassProgress) GetHasDeletions() bool {
+	if x != nil {
+		return x.HasDeletions
+	}
+	return false
+}
+
+func (x *PassProgress) GetHasTakenName() bool {
+	if x != nil {
+		return x.HasTakenName
+	}
+	return false
 }
 
 func (x *PassProgress) GetNumber() uint32 {
@@ -2336,7 +2353,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +
 	"\x13PriorPoolBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x97\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe4\x03\n" +
 	"\fPassProgress\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
@@ -2347,7 +2364,9 @@ const file_wire_state_proto_rawDesc = "" +
 	"!objects_without_provider_checksum\x183 \x01(\x03R\x1eobjectsWithoutProviderChecksum\x120\n" +
 	"\x14has_listing_failures\x18R \x01(\bR\x12hasListingFailures\x12 \n" +
 	"\vfailed_mask\x18\x86\x01 \x01(\rR\n" +
-	"failedMask\x12\x16\n" +
+	"failedMask\x12$\n" +
+	"\rhas_deletions\x18\x8a\x02 \x01(\bR\fhasDeletions\x12%\n" +
+	"\x0ehas_taken_name\x18\x8b\x02 \x01(\bR\fhasTakenName\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\rR\x06number\"\x81\x04\n" +
 	"\x11DestinationTotals\x12*\n" +
 	"\x06needed\x18\x01 \x01(\v2\x12.hopcopy.v1.VolumeR\x06needed\x120\n" +

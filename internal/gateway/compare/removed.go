@@ -61,13 +61,8 @@ func (r *InventoryServer) ListRemoved(
 			response.HasKeptOriginals = true
 			isDeleted = false
 		}
-		if isOwn && (isDeleted || !r.policy.DeletesRemoved) {
-			entry.RemovedMask = 1
-		} else if isOwn {
-			entry.KeptMask = 1
-		}
-		if isOwn && (isDeleted || stored.State != receipt.StateRemovedAtSource || stored.Flags&receipt.FlagDeleting != 0) {
-			entry.RetireMask = 1
+		if isOwn {
+			entry.Absence = r.policy.describeRemovedCopy(&stored, isDeleted)
 		}
 		removed = append(removed, entry)
 		if len(removed) < maxAbsentCount {
@@ -84,6 +79,19 @@ func (r *InventoryServer) ListRemoved(
 		response.MountNames, err = r.listSourceMounts(ctx)
 	}
 	return response, err
+}
+
+// describeRemovedCopy returns the masks, 0 or 1, of a copy from this source that the listing lacks.
+func (p *Policy) describeRemovedCopy(stored *receipt.Receipt, isDeleted bool) (absence manifest.Absence) {
+	if isDeleted || !p.DeletesRemoved {
+		absence.RemovedMask = 1
+	} else {
+		absence.KeptMask = 1
+	}
+	if isDeleted || stored.State != receipt.StateRemovedAtSource || stored.Flags&receipt.FlagDeleting != 0 {
+		absence.RetireMask = 1
+	}
+	return absence
 }
 
 func countDeletions(ctx context.Context, retirements *receipt.Table) (*wire.ListRemovedResponse, error) {

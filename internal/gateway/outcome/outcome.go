@@ -81,11 +81,16 @@ func formatCause(err error) string { return strings.ToValidUTF8(err.Error(), "\u
 
 // EncodeError returns the wire form of err.
 func EncodeError(err error) *wire.DestinationError {
-	return &wire.DestinationError{ErrorClass: ClassifyError(err), Cause: formatCause(err)}
+	return &wire.DestinationError{
+		ErrorClass: ClassifyError(err), Cause: formatCause(err), IsNameTaken: store.IsNameTaken(err),
+	}
 }
 
 // DecodeError returns an error with the text and class of encoded.
 func DecodeError(encoded *wire.DestinationError) error {
+	if encoded.GetIsNameTaken() {
+		return WithClass(encoded.GetErrorClass(), store.NameTakenError(encoded.GetCause()))
+	}
 	return WithClass(encoded.GetErrorClass(), errors.New(encoded.GetCause()))
 }
 

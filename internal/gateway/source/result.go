@@ -45,6 +45,7 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 		result.DifferingKey = t.findSkippableKey()
 	}
 	result.UnaffectedMask = t.tracker.computeUnaffectedMask()
+	result.HasTakenName = t.tracker.hasTakenName
 	failed := t.tracker.collectFailures()
 	if len(failed) > 0 && failed[0].Role == manifest.RoleRange {
 		result.RangeFailure = failed[0].Failure

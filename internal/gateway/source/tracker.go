@@ -36,6 +36,8 @@ type tracker struct {
 	equalConflictMasks map[int]uint32
 	// publishedCounts holds, by destination index, the number of objects that this transfer has written.
 	publishedCounts map[int]int
+	// hasTakenName means that an entry has failed with a store.NameTakenError.
+	hasTakenName bool
 	// retryCause is the last error that left an entry pending.
 	retryCause error
 	// oldestKeys holds, by destination index, the key that a destination verified first.
@@ -147,6 +149,7 @@ func (t *tracker) recordError(entryIndex int, mask uint32, err error) {
 		if mask != 0 {
 			entry.NeedMask &^= mask
 			t.failures[entryIndex] = failure{t.failures[entryIndex].mask | mask, err}
+			t.hasTakenName = t.hasTakenName || store.IsNameTaken(err)
 		}
 	case outcome.Conflict:
 		t.conflictMasks[entryIndex] |= mask

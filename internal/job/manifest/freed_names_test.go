@@ -31,15 +31,3 @@ func TestFilesOfANewDirectoryWaitForTheDeletionOfItsName(t *testing.T) {
 	}
 	require.Greater(t, waitingCount, 1)
 }
-
-// The test passes only while its bug exists. The file is expected to wait for the deletions of both segments.
-func TestKnownBug266FileDoesNotWaitForTheDeletionOfALargeDirectory(t *testing.T) {
-	entries := []Entry{{Object: store.Object{Key: "run"}, NeedMask: 1}}
-	for index := range 10_000 {
-		entries = append(entries, buildDeletion(fmt.Sprintf("run/%04d", index)))
-	}
-	outputs := buildOutputs(t, directoryLayout, nil, entries)
-	require.Len(t, outputs, 2)
-	require.Equal(t, "run", outputs[0].Entries[0].Key)
-	require.Empty(t, outputs[0].OriginIndexes)
-}

@@ -42,10 +42,10 @@ func convertKeyError(key string, err error) error {
 		return nil
 	case hasErrno(err, unix.ENOTDIR, unix.ELOOP):
 		return &store.ObjectError{
-			Key: key, Err: errors.New("a parent of the key is a file or a symbolic link at the destination"),
+			Key: key, Err: store.NameTakenError("a parent of the key is a file or a symbolic link at the destination"),
 		}
 	case hasErrno(err, unix.EISDIR, unix.ENOTEMPTY):
-		return &store.ObjectError{Key: key, Err: errors.New("the key is a directory at the destination")}
+		return &store.ObjectError{Key: key, Err: store.NameTakenError("the key is a directory at the destination")}
 	case hasErrno(err, unix.ENAMETOOLONG, unix.EILSEQ, unix.EINVAL, unix.EXDEV, unix.EFBIG, unix.EMLINK),
 		errors.Is(err, errNameCollision), errors.Is(err, store.ErrExists):
 		return &store.ObjectError{Key: key, Err: err}

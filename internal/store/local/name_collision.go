@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 )
 
 var (
-	errNameCollision = errors.New(
+	errNameCollision error = store.NameTakenError(
 		"the destination ignores case or Unicode normalization, and has another spelling of the name")
 	errNotDecomposed = errors.New("the destination would convert the key to Unicode normalization form D")
 )

@@ -33,6 +33,7 @@ func countListedSegment(pass *wire.PassProgress, listed *wire.Segment) {
 	if listed.Failed.GetObjects() > 0 {
 		pass.FailedMask |= cmp.Or(listed.FailedMask, segments.AllDestinations)
 	}
+	pass.HasDeletions = pass.HasDeletions || listed.DeletesObjects
 	pass.HasListingFailures = pass.HasListingFailures || listed.Failed.GetObjects() > 0
 	for index, totals := range pass.Destinations {
 		unchanged := GetElement(listed.Unchanged, index)
@@ -49,6 +50,7 @@ func countListedSegment(pass *wire.PassProgress, listed *wire.Segment) {
 
 func countFinishedSegment(pass *wire.PassProgress, segment *wire.Segment, mask uint32, result *wire.TaskResult) {
 	pass.ObjectsWithoutProviderChecksum += result.ObjectsWithoutProviderChecksum
+	pass.HasTakenName = pass.HasTakenName || result.HasTakenName
 	if result.FailedObjects > 0 {
 		pass.FailedMask |= cmp.Or(segments.AllDestinations&^result.UnaffectedMask, segments.AllDestinations)
 	}
