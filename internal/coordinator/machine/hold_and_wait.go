@@ -20,6 +20,18 @@ func listBlockedRegions(j *job) []string {
 	})
 }
 
+// listMissingRelays returns the relay regions that the plan of j needs, in which j has no VM although the region has one.
+func listMissingRelays(j *job) []string {
+	if j.record.Phase != phaseCopy || len(j.fleet.Gateways()) == 0 {
+		return nil
+	}
+	regions := slices.Sorted(maps.Keys(j.controller.planner.Target().GetRequiredVMs()))
+	return slices.DeleteFunc(regions, func(region string) bool {
+		return j.getSpec().IsEndpointRegion(region) || j.fleet.CountRented(region) > 0 || !isRegionAllowed(j, region) ||
+			j.fleet.Regions.LimitVMs(region, countAvailableVMs(j, region)) == 0
+	})
+}
+
 // isAccountFull reports whether the account-wide quota of the provider of region has no free VM.
 func isAccountFull(c *cluster, region string) bool {
 	return newProviderQuotas(c, nil).FindShortage([]string{region}) != ""

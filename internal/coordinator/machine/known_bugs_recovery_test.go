@@ -53,8 +53,7 @@ func TestKnownBug126SpendIsForgottenIfASnapshotRollsBackTheWorkStoreWithTheState
 
 func TestKnownBug061CancelBehindAJobThatIsNotPreemptedReleasesNoDestination(t *testing.T) {
 	for name, editSpec := range map[string]func(*hopcopyv1.JobSpec){
-		"floor":    func(spec *hopcopyv1.JobSpec) { spec.MinGbps = 1 },
-		"priority": func(spec *hopcopyv1.JobSpec) { spec.HighPriority = true },
+		"floor": func(spec *hopcopyv1.JobSpec) { spec.MinGbps = 1 },
 		"tight cap": func(spec *hopcopyv1.JobSpec) {
 			spec.MaxCostNanodollars = new(int64(computeCap(mainJobBytes, 1.07)))
 		},

@@ -19,6 +19,11 @@ func isUrgent(j *job) bool {
 	return j.isCleaningUp() || j.getSpec().HighPriority && !j.getSpec().DryRun
 }
 
+// describePriority returns the fields of describeVMDemand that decide which job preempts which.
+func describePriority(j *job) sharing.Job {
+	return sharing.Job{Spec: j.getSpec(), IsUrgent: isUrgent(j), IsCleanup: j.isCleaningUp()}
+}
+
 // listNeededEndpoints returns the source and destination regions in which the job's phase needs a gateway.
 func listNeededEndpoints(j *job) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(j.controller.goal.Targets)), func(region string) bool {
@@ -39,8 +44,7 @@ func lacksAccountQuota(j *job) bool {
 	}
 	quotas := sharing.NewProviderQuotas(j.cluster.config.Profile, func(yield func(region string) bool) {
 		for _, g := range j.cluster.gatewaysByID {
-			holder := sharing.Job{Spec: g.job.getSpec(), IsUrgent: isUrgent(g.job)}
-			if !holder.IsPreemptible() && !yield(g.Region) {
+			if !describePriority(g.job).IsPreemptibleBy(describePriority(j)) && !yield(g.Region) {
 				return
 			}
 		}
@@ -66,11 +70,17 @@ func computeFreeAccountQuotas(j *job) sharing.ProviderQuotas {
 	if urgent := findWaitingUrgentJob(j); urgent != nil {
 		quotas.ReserveVMs(listNeededEndpoints(urgent))
 	}
+	if len(j.fleet.Gateways()) == 0 && !isUrgent(j) {
+		// A job that pays for its endpoints gets its relays before a job that waits at no cost starts.
+		for _, other := range j.cluster.listActiveJobs() {
+			quotas.ReserveVMs(listMissingRelays(other))
+		}
+	}
 	return quotas
 }
 
 // findAccountPreemptor returns the ID of an urgent job that waits for an account-wide quota, of which j is the newest
-// ordinary user, or "".
+// ordinary user or, if it has none, the newest preemptible one. Otherwise it returns "".
 func findAccountPreemptor(j *job) string {
 	urgent := findWaitingUrgentJob(j)
 	if urgent == nil {
@@ -81,19 +91,20 @@ func findAccountPreemptor(j *job) string {
 		return ""
 	}
 	provider := j.terms.GetRegion(region).Provider
-	for _, other := range slices.Backward(j.cluster.listActiveJobs()) {
-		if usesProvider(other, provider) && describeVMDemand(other).IsPreemptible() {
-			if other == j {
-				return urgent.id
-			}
-			break
-		}
+	users := slices.DeleteFunc(j.cluster.listActiveJobs(), func(other *job) bool {
+		return !usesProvider(other, provider) || !describePriority(other).IsPreemptibleBy(describePriority(urgent))
+	})
+	if slices.ContainsFunc(users, func(other *job) bool { return !isUrgent(other) }) {
+		users = slices.DeleteFunc(users, isUrgent)
 	}
-	return ""
+	if len(users) == 0 || users[len(users)-1] != j {
+		return ""
+	}
+	return urgent.id
 }
 
-// yieldToUrgentJob releases all VMs of an ordinary job whose last VM in a region an urgent job needs, if its cap pays
-// for the restart. The job then queues. A job that writes its completion markers yields only while it waits.
+// yieldToUrgentJob releases all VMs of a preemptible job whose last VM in a region an urgent job needs, if its cap
+// pays for the restart. The job then queues. A job that writes its completion markers yields only while it waits.
 func yieldToUrgentJob(j *job) {
 	canYield := j.isWorking() || j.record.Outcome == stateDone && j.outages.IsWaiting()
 	if !canYield || len(j.fleet.Gateways()) == 0 || !slices.ContainsFunc(j.cluster.listActiveJobs(), isUrgent) {

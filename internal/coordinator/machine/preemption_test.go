@@ -87,3 +87,19 @@ func TestSmallJobGivesWayOnlyIfItsCapCoversTheReservesOfNewVMs(t *testing.T) {
 		require.Equal(t, done, s.WaitForJob(id).State, s.FormatEvents())
 	}
 }
+
+func TestQueuedJobsLeaveTheReleasedVMToTheJobThatWaitsForItsRelay(t *testing.T) {
+	t.Parallel()
+	s := newSmallJobSimulator(t)
+	var jobIDs []string
+	for _, source := range []string{"a", "b", "a", "b"} {
+		jobIDs = append(jobIDs, s.submitSmallJob(source, 590_000, false))
+	}
+	require.Equal(t, done, s.WaitForJob(jobIDs[0]).State)
+	for _, id := range jobIDs[2:] {
+		require.Nil(t, s.Jobs[id].AdmittedPlan, s.FormatEvents())
+	}
+	for _, id := range jobIDs[1:] {
+		require.Equal(t, done, s.WaitForJob(id).State, s.FormatEvents())
+	}
+}

@@ -26,7 +26,7 @@ func describeVMDemand(j *job) sharing.Job {
 	demand := sharing.Job{
 		ID: j.id, Spec: j.getSpec(), Targets: c.goal.Targets, CountHeld: c.scaler.CountHeld, IsUrgent: isUrgent(j),
 		LacksAccountQuota: lacksAccountQuota(j), KeepsTargets: hasAdmittedFloor || j.isCleaningUp(),
-		LacksEndpointQuota: c.lacksEndpointQuota,
+		LacksEndpointQuota: c.lacksEndpointQuota, IsCleanup: j.isCleaningUp(),
 	}
 	switch {
 	case awaitsPredecessor(j):

@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -236,6 +237,55 @@ func TestJobThatWaitsToWriteItsMarkersYieldsToAHighPriorityJob(t *testing.T) {
 			s.requireEnd(done)
 			require.EqualValues(t, allDestinations, s.data.CompletedMask)
 			require.EqualValues(t, units.GB, s.data.SentBytes)
+		})
+	}
+}
+
+func TestCancelTakesAVMFromAHighPriorityJob(t *testing.T) {
+	for name, test := range map[string]struct{ regionLimit, accountLimit, expectedPreemptionCount int }{
+		"last VM":       {1, 0, 1},
+		"surplus VM":    {2, 0, 0},
+		"account quota": {4, 3, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newQuotaScenario(t, test.regionLimit, test.accountLimit)
+			s.spec.Strategy = "direct"
+			s.startJob(5 * time.Second)
+			require.NoError(t, s.Machine.PauseJob(s.id))
+			s.requireEnd(paused)
+			otherID := s.submitOtherJob(50*units.GB, func(spec *hopcopyv1.JobSpec) {
+				spec.HighPriority, spec.Strategy = true, "direct"
+			})
+			s.RunFor(5 * time.Second)
+			require.NoError(t, s.Machine.CancelJob(s.id))
+			s.requireEnd(canceled)
+			require.EqualValues(t, allDestinations, s.data.FinishedMask, "the cleanup releases the destinations")
+			require.Equal(t, running, s.Jobs[otherID].State)
+			require.Equal(t, done, s.WaitForJob(otherID).State)
+			require.Equal(t, test.expectedPreemptionCount, s.CountEvents("preempted"))
+			require.Zero(t, s.Provider.OverLimitCount)
+		})
+	}
+}
+
+func TestCancelPreemptsAnOrdinaryJobBeforeAHighPriorityJob(t *testing.T) {
+	for name, limits := range map[string][2]int{"region": {2, 0}, "account": {2, 6}} {
+		t.Run(name, func(t *testing.T) {
+			s := newQuotaScenario(t, limits[0], limits[1])
+			s.startJob(5 * time.Second)
+			require.NoError(t, s.Machine.PauseJob(s.id))
+			s.requireEnd(paused)
+			ordinaryID := s.submitOtherJob(mainJobBytes, func(spec *hopcopyv1.JobSpec) { spec.Strategy = "direct" })
+			urgentID := s.submitOtherJob(mainJobBytes, func(spec *hopcopyv1.JobSpec) {
+				spec.HighPriority, spec.Strategy = true, "direct"
+			})
+			s.RunFor(10 * time.Second)
+			require.NoError(t, s.Machine.CancelJob(s.id))
+			s.requireEnd(canceled)
+			require.EqualValues(t, allDestinations, s.data.FinishedMask)
+			isPreemption := func(event *hopcopyv1.Event) bool { return event.Kind == "preempted" }
+			require.True(t, slices.ContainsFunc(s.Jobs[ordinaryID].Events, isPreemption))
+			require.False(t, slices.ContainsFunc(s.Jobs[urgentID].Events, isPreemption))
 		})
 	}
 }

@@ -30,6 +30,8 @@ type Job struct {
 	CountHeld func(region string) int
 	// IsUrgent is set if ordinary jobs give up their last VM in a region for this one.
 	IsUrgent bool
+	// IsCleanup is set for a canceled or failed job. It is urgent, and takes one VM per region from high-priority jobs too.
+	IsCleanup bool
 	// LacksAccountQuota is set if the job is urgent, and waits for an account-wide quota that no preemption frees.
 	LacksAccountQuota bool
 	// LacksEndpointQuota is set if the job has no gateway, and other jobs keep a VM that one of its endpoints needs.
@@ -106,8 +108,13 @@ func (j Job) needsFirstVM(region string) bool {
 	return j.Targets[region] > 0 && j.Spec.IsEndpointRegion(region) && j.CountHeld(region) == 0
 }
 
-// IsPreemptible reports whether the job gives up its last VMs for an urgent one.
-func (j Job) IsPreemptible() bool { return j.getRank() == rankOrdinary && !j.IsUrgent }
+// IsOrdinary reports whether the job gives up its last VMs for any urgent one.
+func (j Job) IsOrdinary() bool { return j.getRank() == rankOrdinary && !j.IsUrgent }
+
+// IsPreemptibleBy reports whether the job gives up its last VMs for other.
+func (j Job) IsPreemptibleBy(other Job) bool {
+	return other.IsUrgent && j.IsOrdinary() || other.IsCleanup && !j.IsCleanup && !j.Spec.HasFloor()
+}
 
 // countVMsBesideFloors returns the VMs of region that the jobs with a floor leave, unless they are urgent.
 func (s Share) countVMsBesideFloors(region string) int {
@@ -132,12 +139,12 @@ func (s Share) countUnreservedVMs(region string) int {
 }
 
 // countObtainableVMs returns what remains of countVMsBesideFloors for urgent beside the VMs that other urgent jobs
-// hold and keep: all of them for a job with a floor, otherwise one.
+// hold and keep from it: all of them for a job with a floor, otherwise one.
 func (s Share) countObtainableVMs(urgent Job, region string) int {
 	count := s.countVMsBesideFloors(region)
 	for _, other := range s.ActiveJobs {
 		switch {
-		case !other.IsUrgent || other.ID == urgent.ID:
+		case !other.IsUrgent || other.ID == urgent.ID || other.IsPreemptibleBy(urgent):
 		case other.Spec.HasFloor():
 			count -= other.CountHeld(region)
 		default:
@@ -149,7 +156,7 @@ func (s Share) countObtainableVMs(urgent Job, region string) int {
 
 // YieldsTo reports whether the job gives way to other, which is urgent and could run if the ordinary jobs made room.
 func (s Share) YieldsTo(other Job) bool {
-	return s.Job.IsPreemptible() && other.IsUrgent && !other.LacksAccountQuota &&
+	return s.Job.IsPreemptibleBy(other) && !other.LacksAccountQuota &&
 		!slices.ContainsFunc(other.Spec.ListEndpointRegions(), func(endpoint string) bool {
 			return other.Targets[endpoint] > 0 && s.countObtainableVMs(other, endpoint) < 1
 		}) && s.CanRestart()
@@ -160,12 +167,11 @@ func (s Share) canPreempt(other Job, region string) bool {
 }
 
 // FindPreemptor returns the ID of an urgent job for which the job must give up its last VM in an endpoint
-// region, or "". The ordinary jobs that were submitted last give way first.
+// region, or "". Ordinary jobs give way before high-priority ones, and of each kind those that were submitted last.
 func (s Share) FindPreemptor() string {
 	for _, urgent := range s.ActiveJobs {
 		for _, region := range s.Job.Spec.ListEndpointRegions() {
-			if s.canPreempt(urgent, region) && s.Job.CountHeld(region) > 0 &&
-				s.countEarlierHolders(region) >= s.countUnreservedVMs(region) {
+			if s.canPreempt(urgent, region) && s.Job.CountHeld(region) > 0 && s.mustReleaseLastVM(region) {
 				return urgent.ID
 			}
 		}
@@ -173,13 +179,31 @@ func (s Share) FindPreemptor() string {
 	return ""
 }
 
-// countEarlierHolders counts the ordinary jobs before this one that hold a VM of region as an endpoint.
-func (s Share) countEarlierHolders(region string) (count int) {
+// mustReleaseLastVM reports whether region lacks a VM for an urgent job even if the jobs that give way first do so.
+func (s Share) mustReleaseLastVM(region string) bool {
+	if s.Job.IsOrdinary() {
+		return s.countEarlierHolders(region, Job.IsOrdinary) >= s.countUnreservedVMs(region)
+	}
+	isHighPriority := func(other Job) bool { return !other.IsOrdinary() && other.IsPreemptibleBy(Job{IsCleanup: true}) }
+	count := s.countVMsBesideFloors(region)
+	for _, other := range s.ActiveJobs {
+		switch {
+		case other.IsUrgent && other.Spec.HasFloor() && !other.IsCleanup:
+			count -= other.CountHeld(region)
+		case other.IsCleanup:
+			count -= min(other.Targets[region], 1)
+		}
+	}
+	return s.countEarlierHolders(region, isHighPriority) >= count
+}
+
+// countEarlierHolders counts the jobs before this one that match isCounted, and hold a VM of region as an endpoint.
+func (s Share) countEarlierHolders(region string, isCounted func(Job) bool) (count int) {
 	for _, other := range s.ActiveJobs {
 		if other.ID == s.Job.ID {
 			break
 		}
-		if other.IsPreemptible() && other.Spec.IsEndpointRegion(region) && other.CountHeld(region) > 0 {
+		if isCounted(other) && other.Spec.IsEndpointRegion(region) && other.CountHeld(region) > 0 {
 			count++
 		}
 	}
