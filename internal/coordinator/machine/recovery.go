@@ -71,6 +71,7 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	adoptMarkSequence(j, mark.Sequence)
 	j.checkpoint.Amount = units.Money(mark.Amount)
 	j.checkpoint.HasFinalMark = mark.HasFinalMark
+	j.checkpoint.Durable.MaxCost = units.Money(mark.Job.MaxCostNanodollars) // The cap may not pay for another mark.
 	j.checkpoint.RequireMark()
 
 	record := j.record
