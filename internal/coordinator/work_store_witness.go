@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/store/local"
@@ -24,6 +26,9 @@ const witnessDirectory = "witnesses"
 const markWitnessDirectory = "mark-witnesses"
 
 const markWitnessInterval = time.Second
+
+// checkedWitnessKeyPrefix starts the keys of checkOnce in the replicated state.
+const checkedWitnessKeyPrefix = "checked/"
 
 var witnessNamePattern = regexp.MustCompile(`^([^/]+/[0-9]{19})(?:\.([0-9a-f]+))?$`)
 
@@ -56,8 +61,10 @@ func (w *workStoreWitness) isSameIdentity(a, b string) bool {
 		isDirectory && firstErr == nil && secondErr == nil && local.IsSameIdentity(string(first), string(second))
 }
 
-// checkForRestore reports whether a witness of an earlier term has been created again.
-func (w *workStoreWitness) checkForRestore(ctx context.Context) (isRestored bool, _ error) {
+// checkForRestore reports whether a witness of an earlier term has been created again. Delayed requests can
+// create one again after its deletion, so one up to checkedName does not count while a later one is intact.
+func (w *workStoreWitness) checkForRestore(ctx context.Context, checkedName string) (isRestored bool, _ error) {
+	var hasCheckedMismatch, hasIntactSuccessor bool
 	for name, err := range w.work.ListMetadata(ctx, w.directory) {
 		if err != nil {
 			return false, err
@@ -72,10 +79,37 @@ func (w *workStoreWitness) checkForRestore(ctx context.Context) (isRestored bool
 			if err != nil {
 				return false, err
 			}
-			isRestored = isRestored || identity != "" && !w.isSameIdentity(identity, recorded)
+			switch isChecked := match[1] <= checkedName; {
+			case identity == "":
+			case w.isSameIdentity(identity, recorded):
+				hasIntactSuccessor = hasIntactSuccessor || !isChecked
+			case isChecked:
+				hasCheckedMismatch = true
+			default:
+				isRestored = true
+			}
 		}
 	}
-	return isRestored, nil
+	return isRestored || hasCheckedMismatch && !hasIntactSuccessor, nil
+}
+
+// checkOnce is checkForRestore with the highest name that an earlier term has found, which it then raises.
+func (w *workStoreWitness) checkOnce(ctx context.Context, term replicated.Term) (isRestored bool, _ error) {
+	key := checkedWitnessKeyPrefix + w.directory
+	var checkedName string
+	err := term.LoadState(ctx, key, func(_ string, value []byte) error {
+		checkedName = string(value)
+		return nil
+	})
+	if err == nil {
+		isRestored, err = w.checkForRestore(ctx, checkedName)
+	}
+	if err != nil || len(w.earlierNames) == 0 {
+		return isRestored, err
+	}
+	// The effects of a restore may be committed after this, because only then does the term write a later witness.
+	checkedName = max(checkedName, slices.Max(w.earlierNames))
+	return isRestored, term.CommitWrites(ctx, []replicated.Write{{Key: key, Value: []byte(checkedName)}})
 }
 
 // replaceWitness removes the evidence of a restore, so the effects of checkForRestore must be committed before it.
@@ -113,7 +147,7 @@ func (l *leader) checkWitnesses() (isRestored bool, _ error) {
 	}
 	for _, directory := range directories {
 		witness := &workStoreWitness{work: l.work, url: l.config.Machine.WorkStoreURL, directory: directory}
-		isCreatedAgain, err := witness.checkForRestore(l.ctx)
+		isCreatedAgain, err := witness.checkOnce(l.ctx, l.term)
 		if err != nil {
 			return false, err
 		}

@@ -141,11 +141,42 @@ func TestWitnessOfAMountWithCoarserTimesIsNoRestore(t *testing.T) {
 		require.NoError(t, work.WriteMetadata(t.Context(), recordName, nil))
 		isRestored, err := (&workStoreWitness{work: work, url: directory, directory: witnessDirectory}).checkForRestore(
 			t.Context(),
+			"",
 		)
 		require.NoError(t, err)
 		require.Equal(t, expected, isRestored, "birth time %d, recorded as %d", birthNanos, recordedNanos)
 		require.NoError(t, work.DeleteMetadata(t.Context(), recordName))
 	}
+}
+
+func TestDelayedWritesOfADeletedWitnessAreNoRestore(t *testing.T) {
+	directory := t.TempDir()
+	work, err := openWorkStore(t.Context(), directory)
+	require.NoError(t, err)
+	defer work.Close()
+	term := &memoryTerm{values: map[string][]byte{}}
+	runTerm := func(sequence uint64) (isRestored bool) {
+		witness := &workStoreWitness{work: work, url: directory, directory: witnessDirectory}
+		isRestored, err := witness.checkOnce(t.Context(), term)
+		require.NoError(t, err)
+		require.NoError(t, witness.replaceWitness(t.Context(), sequence))
+		return isRestored
+	}
+	createAgain := func(sequence uint64) {
+		name := fmt.Sprintf("%s/%019d", witnessDirectory, sequence)
+		require.NoError(t, work.WriteMetadata(t.Context(), name, nil))
+		require.NoError(t, work.WriteMetadata(t.Context(), fmt.Sprintf("%s.%x", name, "1"), nil))
+	}
+	require.False(t, runTerm(1))
+	require.False(t, runTerm(2))
+	createAgain(1)
+	require.False(t, runTerm(3))
+
+	createAgain(3)
+	require.True(t, runTerm(4), "no term has checked that witness")
+	require.NoError(t, work.DeleteMetadata(t.Context(), witnessDirectory))
+	createAgain(1)
+	require.True(t, runTerm(5), "no later witness is intact")
 }
 
 // duplicatingStore delivers each metadata write twice, and counts the deliveries that succeed.
