@@ -6,7 +6,9 @@
   in flight, and the abort of the unrecorded uploads exceeded its timeout.
 - **Fix.** Each group of 64 objects is created, recorded, staged and completed by itself. A writer has at most 256 in progress, and starts no group after
   its context has ended. The creations and their record outlive the context by 2 s, so a fence or the job's end finds the uploads.
-- **Remains.** Only an acknowledged chunk counts as progress, so the drain of a slow store still ends after 3 s, as it does for plain writes.
-  The requests of the groups in progress are then repeated. Progress within a chunk needs a protocol change, which was not tried.
+- **Slow stores.** Only an acknowledged chunk counted as progress, so the drain ended after 3 s and the groups in progress were repeated. A pause now also waits
+  while a destination's gateway reports new store requests. They may be retries, so that ends a minute after the last acknowledged chunk. With 1 s of latency,
+  a paused and resumed job of 1,500 objects makes 4,500 data writes, as one without a pause does, instead of 4,688.
 - **Cost.** A record and a fence check for each group instead of each chunk, and 256 staged writes in progress instead of 1,024 requests.
-- **Test.** `TestInterruptedCallPublishesGroupsAndLeavesNoUpload`.
+  A pause on a slow store takes as long as its chunks in flight.
+- **Test.** `TestInterruptedCallPublishesGroupsAndLeavesNoUpload`, `TestPauseWaitsForADestinationThatIsSendingStoreRequests`.

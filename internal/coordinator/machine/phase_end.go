@@ -17,6 +17,8 @@ import (
 const (
 	// drainTimeout bounds the wait for tasks that report no progress during a drain.
 	drainTimeout = 3 * time.Second
+	// slowStoreDrainTimeout replaces drainTimeout while a destination sends store requests, which may only be retries.
+	slowStoreDrainTimeout = time.Minute
 	// maxSuspensionDrain leaves time for the final reports before a local cluster that is stopping kills its nodes.
 	maxSuspensionDrain = 8 * time.Second
 	stagedDataWarning  = "; staged data may remain under .hopcopy/: "
@@ -29,14 +31,17 @@ func (j *job) drainTasks() bool {
 			g.Drain()
 		}
 	}
+	clock := j.cluster.clock
 	minDuration := drainTimeout
 	progressTimeout := drainTimeout
 	if len(j.publisher.Cuts()) > 0 && len(j.publisher.Overlay().Routes) == 0 || funding.HasUnfundableGateway(j.budget) {
 		// The chunks in flight wait for a link or for money that will not come.
 		minDuration = fleet.MinDrainDuration
 		progressTimeout = funding.StarvationTimeout
+	} else if !j.record.Outcome.IsTerminal() && !clock.HasElapsed(j.dispatcher.LastDestinationRequest, drainTimeout) {
+		// A chunk of many objects is acknowledged only as a whole, and a resumed job would repeat its requests.
+		progressTimeout = slowStoreDrainTimeout
 	}
-	clock := j.cluster.clock
 	return !j.dispatcher.HasTasks() ||
 		clock.HasElapsed(j.phaseStart, minDuration) && clock.HasElapsed(j.dispatcher.LastProgress, progressTimeout)
 }

@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -38,4 +39,26 @@ func TestSuspensionStopsGatewaysWhoseDrainIsSlow(t *testing.T) {
 	s.RunFor(6 * time.Second)
 	require.Empty(t, s.Provider.Running)
 	require.Zero(t, s.CountEvents("gateway_lost"))
+}
+
+func TestPauseWaitsForADestinationThatIsSendingStoreRequests(t *testing.T) {
+	for expectedSeconds, requestSeconds := range map[int]int{3: 0, 23: 20, 60: 1000} {
+		t.Run(strconv.Itoa(requestSeconds), func(t *testing.T) {
+			s := newScenario(t, mainJobBytes, 2)
+			s.Network.SourceQueueBytes = int64(2 * units.GB)
+			s.startJob(5 * time.Second)
+			s.data.IsStalled = true
+			require.NoError(t, s.Machine.PauseJob(s.id))
+			elapsedSeconds := 0
+			for ; len(s.Provider.ListRunning("source")) > 0; elapsedSeconds++ {
+				if elapsedSeconds < requestSeconds {
+					for _, g := range s.Provider.ListRunning("east") {
+						g.Counters.RequestCount++
+					}
+				}
+				s.RunFor(time.Second)
+			}
+			require.InDelta(t, expectedSeconds, elapsedSeconds, 3)
+		})
+	}
 }

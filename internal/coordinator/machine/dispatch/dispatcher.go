@@ -37,7 +37,9 @@ type Dispatcher struct {
 	Queue *segments.Queue
 	// LastProgress is when a gateway last reported a listing batch, a finished task or newly delivered bytes.
 	LastProgress time.Time
-	Retry        Retry
+	// LastDestinationRequest is when a gateway in a destination's region last reported a new store request.
+	LastDestinationRequest time.Time
+	Retry                  Retry
 
 	record   *wire.JobRecord
 	progress *wire.ProgressRecord
@@ -160,6 +162,9 @@ func (d *Dispatcher) ApplyCounters(g *fleet.Gateway, previous *wire.Report) {
 	d.progress.TranscodedBytes += current.TranscodedBytes - previous.TranscodedBytes
 	d.progress.ResentBytes += current.ResentBytes - previous.ResentBytes
 	d.progress.ResentCost += current.ResentCost - previous.ResentCost
+	if current.RequestCount > previous.RequestCount && d.record.Job.GetSpec().IsDestinationRegion(g.Region) {
+		d.LastDestinationRequest = d.clock.Now()
+	}
 	if len(g.Record.Tasks) == 0 {
 		return
 	}
