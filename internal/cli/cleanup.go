@@ -55,10 +55,7 @@ func (o *remoteOptions) cleanRentedCluster(command *cobra.Command, isForced, del
 	if err != nil {
 		return wrapExitCode(exitUsage, err)
 	}
-	if err := cluster.DeleteResources(command.Context(), isForced); err != nil || !deletesBucket {
-		return err
-	}
-	return cluster.DeleteWorkBuckets(command.Context())
+	return cluster.DeleteResources(command.Context(), isForced, deletesBucket)
 }
 
 func (o *remoteOptions) cleanDeployedCluster(command *cobra.Command, providerNames []string) error {

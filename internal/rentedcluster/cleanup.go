@@ -19,8 +19,8 @@ import (
 
 // DeleteResources deletes the cluster's VMs, disks, addresses and network resources.
 // Unless isForced, it refuses while a job may be active, because that job would forfeit all that it has prepaid.
-// A provider that fails does not prevent the deletions at the others.
-func (c *Cluster) DeleteResources(ctx context.Context, isForced bool) error {
+// A provider that fails does not prevent the deletions at the others, but keeps the work buckets.
+func (c *Cluster) DeleteResources(ctx context.Context, isForced, deletesWorkBuckets bool) error {
 	record, unlock, err := c.lockRecord(ctx)
 	if err != nil {
 		return err
@@ -40,7 +40,10 @@ func (c *Cluster) DeleteResources(ctx context.Context, isForced bool) error {
 		err = fmt.Errorf("VM %s may still run in %s, but %s is not among the usable providers",
 			record.Name, record.Region, provider)
 	}
-	return errors.Join(connectErr, err, cloud.DeleteCluster(ctx, drivers, c.Log))
+	if err := errors.Join(connectErr, err, cloud.DeleteCluster(ctx, drivers, c.Log)); err != nil || !deletesWorkBuckets {
+		return err
+	}
+	return c.deleteWorkBuckets(ctx, record)
 }
 
 // waitForNoCoordinator lets an idle coordinator save its state and delete itself. It fails if one stays in use.
@@ -84,8 +87,9 @@ func (c *Cluster) releaseProviders(ctx context.Context, names []string) error {
 	return errors.Join(err, cloud.DeleteCluster(ctx, drivers, c.Log))
 }
 
-// DeleteWorkBuckets deletes hopcopy's files in the buckets that it has created, and then each bucket if it is empty.
-func (c *Cluster) DeleteWorkBuckets(ctx context.Context) error {
+// deleteWorkBuckets deletes hopcopy's files in the buckets that it has created, and then each bucket if it is empty.
+// The caller has held the lock of record since it found no coordinator.
+func (c *Cluster) deleteWorkBuckets(ctx context.Context, record *rentalRecord) error {
 	if err := c.checkSoleConfiguration(); err != nil {
 		return fmt.Errorf("the work buckets are kept, because %w", err)
 	}
@@ -97,7 +101,7 @@ func (c *Cluster) DeleteWorkBuckets(ctx context.Context) error {
 		return fmt.Errorf("the work buckets are kept, because job %s is unfinished; finish or cancel it first",
 			jobs[index].GetId())
 	}
-	if err := c.recordForgottenJobs(ctx, jobs); err != nil {
+	if err := c.recordForgottenJobs(ctx, record, jobs); err != nil {
 		return err
 	}
 	for _, work := range c.listWorkStores() { // One that is kept must not lose a rotation with the others.
@@ -115,12 +119,7 @@ func (c *Cluster) DeleteWorkBuckets(ctx context.Context) error {
 
 // recordForgottenJobs lets later jobs replace the owner records of jobs, whose work stores will no longer show that
 // they have ended.
-func (c *Cluster) recordForgottenJobs(ctx context.Context, jobs SavedJobs) error {
-	record, unlock, err := c.lockRecord(ctx)
-	if err != nil {
-		return err
-	}
-	defer unlock()
+func (c *Cluster) recordForgottenJobs(ctx context.Context, record *rentalRecord, jobs SavedJobs) error {
 	if err := c.endLostCleanups(ctx, jobs, nil, ""); err != nil {
 		return err
 	}

@@ -99,6 +99,18 @@ func loadSettings(configPath string, log io.Writer) (*Cluster, error) {
 	return c, file.DecodeSection(Section, &c.Settings)
 }
 
+// reloadWorkStores keeps c.WorkStores if the configuration file has no Section yet.
+func (c *Cluster) reloadWorkStores() error {
+	current, err := loadSettings(c.configPath, c.Log)
+	if errors.Is(err, ErrNotInitialized) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	c.WorkStores = current.WorkStores
+	return nil
+}
+
 func (c *Cluster) readKeys() (err error) {
 	if c.authority, err = pki.ReadAuthority(filepath.Join(c.directory, pki.AuthorityFile)); err == nil {
 		c.credentials, err = pki.ReadCredentials(filepath.Join(c.directory, pki.ClientFile), pki.RoleClient)

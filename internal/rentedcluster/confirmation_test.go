@@ -42,7 +42,6 @@ func TestOtherCommandRunsDuringAConfirmation(t *testing.T) {
 
 func TestChangeDuringAConfirmationIsDetected(t *testing.T) {
 	c := newTestCluster(t)
-	c.configPath = filepath.Join(t.TempDir(), "hopcopy.conf")
 	record, unlock, err := c.lockRecord(t.Context())
 	require.NoError(t, err)
 	defer func() { unlock() }()

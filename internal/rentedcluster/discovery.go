@@ -10,6 +10,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 	"github.com/hopcopy/hopcopy/internal/provision/providers"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 const (
@@ -92,7 +93,7 @@ func (f *coordinatorFinder) listCoordinators(
 }
 
 // discoverCoordinators lists all regions of provider, because another machine may have added a work store.
-// It fails only if one of sourceRegions cannot be listed, so that no other outage blocks the cluster.
+// It fails only if one of its sourceRegions cannot be listed, so that no other outage blocks the cluster.
 func (f *coordinatorFinder) discoverCoordinators(
 	ctx context.Context, provider string, sourceRegions []string,
 ) ([]cloud.VM, error) {
@@ -101,9 +102,8 @@ func (f *coordinatorFinder) discoverCoordinators(
 	vms, _ := f.listCoordinators(listCtx, provider)
 	var regions []string
 	for _, regionName := range sourceRegions {
-		if sourceProvider, region := cloud.SplitRegion(regionName); sourceProvider == provider {
-			regions = append(regions, region)
-		}
+		_, region := cloud.SplitRegion(regionName)
+		regions = append(regions, region)
 	}
 	if len(regions) == 0 {
 		return vms, ctx.Err()
@@ -178,7 +178,16 @@ func (f *coordinatorFinder) checkSilentCoordinator(
 	}
 }
 
+// mayHaveCoordinator is false if the work store of region shows that its last coordinator is gone.
+func (f *coordinatorFinder) mayHaveCoordinator(ctx context.Context, region string) bool {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	liveness, err := f.readLiveness(ctx, region)
+	return err != nil || time.Now().Before(liveness.TerminationTime) && !slices.Contains(f.record.EndedNames, liveness.Name)
+}
+
 // findOtherCoordinator returns a listed coordinator that the record does not name, or an empty name.
+// It also searches the source regions at the providers that the Settings lack, which another machine may have.
 // It deletes again each one whose rental has ended, because a provider may create a VM after its deletion.
 func (f *coordinatorFinder) findOtherCoordinator(ctx context.Context) (name, region string, _ error) {
 	registryCtx, cancel := context.WithTimeout(ctx, exchangeTimeout)
@@ -187,11 +196,21 @@ func (f *coordinatorFinder) findOtherCoordinator(ctx context.Context) (name, reg
 	for _, work := range f.listWorkStores() {
 		sourceRegions = append(sourceRegions, work.Region)
 	}
-	for _, provider := range f.Providers {
-		if coordinatorTypes[provider] == "" {
+	for _, provider := range providers.Names {
+		isConfigured := slices.Contains(f.Providers, provider)
+		regions := slices.DeleteFunc(slices.Clone(sourceRegions), func(regionName string) bool {
+			regionProvider, _ := cloud.SplitRegion(regionName)
+			return regionProvider != provider || !isConfigured && !f.mayHaveCoordinator(ctx, regionName)
+		})
+		if coordinatorTypes[provider] == "" || !isConfigured && len(regions) == 0 {
 			continue
 		}
-		vms, err := f.discoverCoordinators(ctx, provider, sourceRegions)
+		vms, err := f.discoverCoordinators(ctx, provider, regions)
+		if err != nil && !isConfigured {
+			err = fmt.Errorf("another machine may run a coordinator in %s; log in to %s or, to abandon that region, remove "+
+				"it from work_stores in %s and delete %s/%s in each work store: %w",
+				regions[0], provider, f.configPath, store.MetadataDirectory, formatRegistryName(regions[0]), err)
+		}
 		for _, vm := range vms {
 			if slices.Contains(f.record.EndedNames, vm.Name) {
 				err = errors.Join(err, f.drivers[provider].DeleteVM(ctx, vm.Region, vm.Name))
@@ -256,5 +275,6 @@ func (c *Cluster) deleteCoordinator(ctx context.Context, record *rentalRecord, d
 			return err
 		}
 	}
-	return record.endRental(c.readPaidName(ctx, record.Region))
+	paidNames, _ := readPaidNames(ctx, c.getWorkStoreURL(record.Region)) // At worst, the coordinator is charged twice.
+	return record.endRental(slices.Contains(paidNames, record.Name))
 }

@@ -3,6 +3,7 @@ package rentedcluster
 import (
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -26,6 +27,8 @@ func newTestCluster(t *testing.T) *Cluster {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	c := &Cluster{Log: io.Discard, directory: t.TempDir(), authority: authority}
+	c.configPath = filepath.Join(t.TempDir(), "hopcopy.conf")
+	require.NoError(t, os.WriteFile(c.configPath, nil, 0o600))
 	c.Lease = cloud.DefaultLease
 	c.CoordinatorLifetime = maxLifetime
 	for _, region := range []string{sourceRegion, destinationRegion} {

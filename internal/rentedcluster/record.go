@@ -68,7 +68,7 @@ type rentalRecord struct {
 	isRentedByCommand bool
 }
 
-// lockRecord excludes the other commands of this machine.
+// lockRecord excludes the other commands of this machine, and reads the work stores that they have added or deleted.
 func (c *Cluster) lockRecord(ctx context.Context) (_ *rentalRecord, unlock func(), _ error) {
 	record := &rentalRecord{Version: recordVersion, path: filepath.Join(c.directory, "rental.json")}
 	lock := flock.New(filepath.Join(c.directory, "rental.lock"))
@@ -84,6 +84,9 @@ func (c *Cluster) lockRecord(ctx context.Context) (_ *rentalRecord, unlock func(
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, errors.Join(fmt.Errorf("%s: %w", record.path, err), lock.Close())
+	}
+	if err := c.reloadWorkStores(); err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
 	}
 	return record, func() { lock.Close() }, nil
 }
@@ -122,11 +125,11 @@ func (r *rentalRecord) saveFile() error {
 	return renameio.WriteFile(r.path, content, 0o600)
 }
 
-// endRental records that the coordinator's VM is gone. A job that has paid for paidName has paid UnpaidCost too.
-func (r *rentalRecord) endRental(paidName string) error {
+// endRental records that the coordinator's VM is gone. A job that has paid for it has paid UnpaidCost too.
+func (r *rentalRecord) endRental(isPaid bool) error {
 	switch {
 	case r.Name == "" || r.IsAdopted:
-	case r.Name == paidName:
+	case isPaid:
 		r.UnpaidCost = 0
 	default:
 		r.UnpaidCost += computeRentalCost(min(time.Since(r.StartTime), r.TerminationTime.Sub(r.StartTime)))

@@ -10,6 +10,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"os"
+	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,7 +26,7 @@ const (
 	stateName = store.SavedStatePrefix + "state.zip"
 	// jobsName is a ListJobsResponse.
 	jobsName = store.SavedStatePrefix + "jobs"
-	// paidName holds the name of the last coordinator for which a job has paid.
+	// paidName holds the names of the last coordinators for which a job has paid, one on each line.
 	paidName = store.SavedStatePrefix + "paid"
 	// profileDirectory holds the profiles that commands have chosen for their jobs.
 	profileDirectory = "rented-v1/profiles"
@@ -58,10 +60,20 @@ func writeWorkFile(ctx context.Context, url, name string, content []byte) error 
 	return useStore(ctx, url, func(work store.Store) error { return work.WriteMetadata(ctx, name, content) })
 }
 
-// readPaidName returns an empty name after an error, which at worst charges a coordinator twice.
-func (c *Cluster) readPaidName(ctx context.Context, region string) string {
-	content, _ := readWorkFile(ctx, c.getWorkStoreURL(region), paidName)
-	return string(content)
+func readPaidNames(ctx context.Context, url string) ([]string, error) {
+	content, err := readWorkFile(ctx, url, paidName)
+	return strings.Fields(string(content)), err
+}
+
+// addPaidName keeps the earlier names, because the machines that rented them may not have run a command since.
+func addPaidName(ctx context.Context, url, name string) error {
+	const maxNameCount = 4096
+	names, err := readPaidNames(ctx, url)
+	if err != nil || slices.Contains(names, name) {
+		return err
+	}
+	names = append(names[max(len(names)+1-maxNameCount, 0):], name)
+	return writeWorkFile(ctx, url, paidName, []byte(strings.Join(names, "\n")))
 }
 
 // saveState encrypts the archive, because the state holds the jobs' keys.

@@ -104,7 +104,7 @@ func runCoordinator(ctx context.Context, content handoff, authority *pki.Authori
 		jobs:   client.New([]string{fmt.Sprint("127.0.0.1:", cloud.CoordinatorPort)}, credentials, nil),
 		logger: logger, heartbeats: map[string]time.Time{content.ClientID: time.Now()},
 		recordPayment: func(ctx context.Context) error {
-			return writeWorkFile(ctx, content.WorkStore.URL, paidName, []byte(content.Name))
+			return addPaidName(ctx, content.WorkStore.URL, content.Name)
 		},
 		name: content.Name, renterID: content.ClientID, hasWebhook: content.Supervision.WebhookURL != "",
 	}

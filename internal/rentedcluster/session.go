@@ -245,6 +245,9 @@ func (c *Cluster) findOrRentCoordinator(
 	if unfinished == nil && order.Action != ActionSubmit {
 		return nil, savedJobs, nil
 	}
+	if err := c.checkJobProviders(order, unfinished); err != nil {
+		return nil, nil, err
+	}
 	err = c.rentCoordinator(ctx, record, order, savedJobs, unfinished)
 	if errors.Is(err, ErrCapTooLow) && order.Action == ActionCancel {
 		return nil, savedJobs, c.cancelSavedJob(ctx, unfinished, err)
@@ -253,6 +256,25 @@ func (c *Cluster) findOrRentCoordinator(
 		err = errors.Join(err, c.reportRefusal(ctx, record, order, unfinished, err))
 	}
 	return record, nil, err
+}
+
+// checkJobProviders fails if order needs a VM for the job unfinished, which may be nil, at a provider that the Settings
+// lack. A cancel also ends without the VMs of its destinations.
+func (c *Cluster) checkJobProviders(order Order, unfinished *hopcopyv1.Job) error {
+	if unfinished == nil {
+		return nil
+	}
+	regions := []string{unfinished.GetSpec().GetSource().GetRegion()}
+	if order.Action != ActionCancel {
+		regions = unfinished.GetSpec().ListEndpointRegions()
+	}
+	for _, region := range regions {
+		if provider, _ := cloud.SplitRegion(region); !slices.Contains(c.Providers, provider) {
+			return fmt.Errorf("job %s needs a VM in %s, but the cluster has only the providers %v; log in and run "+
+				"'hopcopy init' again", unfinished.GetId(), region, c.Providers)
+		}
+	}
+	return nil
 }
 
 // releaseCoordinator lets a coordinator without an active job stop at once, and waits for its deletion.

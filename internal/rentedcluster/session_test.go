@@ -1,0 +1,24 @@
+package rentedcluster
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
+
+func TestJobWhoseProviderWasDroppedRentsNothing(t *testing.T) {
+	c := newTestCluster(t)
+	mark := buildTestMark(hopcopyv1.JobState_JOB_STATE_PAUSED)
+	writeNextMark(t, c, mark)
+	for _, action := range []Action{ActionResume, ActionCancel} {
+		order := buildOrder("request", ProfileChoice{}, 1)
+		order.Action, order.Spec = action, nil
+		order.IsOwnJob = func(*hopcopyv1.Job) bool { return true }
+		require.ErrorContains(t, c.RunWithConnection(t.Context(), order, nil), "needs a VM in "+sourceRegion)
+	}
+	c.Providers = []string{"aws"}
+	require.ErrorContains(t, c.checkJobProviders(Order{Action: ActionResume}, mark.Job), destinationRegion)
+	require.NoError(t, c.checkJobProviders(Order{Action: ActionCancel}, mark.Job))
+}
