@@ -170,7 +170,8 @@ func (d *doctor) checkLocations(ctx context.Context, arguments []string) (region
 			spec.Source = location
 		}
 		result := diagnosis{Subject: location.Url, Detail: "not checked, because only the cluster has access"}
-		result.LeastGrant = backend.DescribeLeastGrant(location.Url, remote.ExtractOptions(location).Settings, index > 0)
+		settings := remote.ExtractOptions(location).Settings
+		result.LeastGrant = backend.DescribeLeastGrant(location.Url, location.Endpoint, settings, index > 0)
 		result.grantNote = "; --delete and a changed --publish-last directory also delete objects"
 		if d.isReachable(location) {
 			err = cmp.Or(jobspec.CheckStore(ctx, spec, location, d.getRemotes()),

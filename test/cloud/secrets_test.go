@@ -134,7 +134,7 @@ func TestJobWithPartnersCredentialsExposesNone(t *testing.T) {
 	for _, server := range []*bucketserver.Server{first, second, third} {
 		require.NoError(t, server.CreateBucket(f.ctx, "data"))
 	}
-	keys := first.IssueKeys(t, backend.DescribeLeastGrant("s3://data/run42", store.Settings{}, true))
+	keys := first.IssueKeys(t, backend.DescribeLeastGrant("s3://data/run42", first.Address, store.Settings{}, true))
 	sasURL, err := url.Parse(third.IssueSASURL(t, "data", "rwdl"))
 	require.NoError(t, err)
 	initialized := f.runInit(

@@ -29,7 +29,7 @@ func TestDoctorPrintsAPolicyThatPassesItsChecks(t *testing.T) {
 			"--json", sourceRegion+"="+f.source, "s3://data/copy").Checks
 		return checks[len(checks)-1].Error, checks[len(checks)-1].LeastGrant
 	}
-	cause, policy := runDoctor(backend.DescribeLeastGrant("s3://data/other", store.Settings{}, true), 1)
+	cause, policy := runDoctor(backend.DescribeLeastGrant("s3://data/other", server.Address, store.Settings{}, true), 1)
 	require.Contains(t, cause, "s3:ListBucket")
 	fetchDocument[document](f, 1, "doctor", "--json")
 	runDoctor(policy, 0)

@@ -59,7 +59,7 @@ func TestOneJobWritesToTwoS3AccountsAndAContainerSAS(t *testing.T) {
 	first, firstBucket := f.startBucketServer(bucketserver.MinIO, "west")
 	second, secondBucket := f.startBucketServer(bucketserver.MinIO, "relay")
 	third, thirdBucket := f.startBucketServer("az", "east")
-	policy := backend.DescribeLeastGrant("s3://data/inbox/run", store.Settings{}, true)
+	policy := backend.DescribeLeastGrant("s3://data/inbox/run", first.Address, store.Settings{}, true)
 	restricted, secret := f.formatRestrictedRemote(first, "first", policy)
 	sasURL := third.IssueSASURL(t, "data", "rwdl")
 	f.writeRemotes(strings.Replace(restricted, "region = west", "region = gcp:west", 1),
@@ -100,7 +100,7 @@ func TestInsufficientGrantIsRefusedWithTheMissingPermission(t *testing.T) {
 	server, bucket := f.startBucketServer(bucketserver.MinIO, "relay")
 	bucket.putObjects(map[string][]byte{"key": {1}})
 	withholdPermission := func(permission, url string, isWritten bool) {
-		policy := backend.DescribeLeastGrant(url, store.Settings{}, isWritten)
+		policy := backend.DescribeLeastGrant(url, server.Address, store.Settings{}, isWritten)
 		if permission == "s3:ListBucket" {
 			policy = strings.Replace(policy, `prefix": "`, `prefix": "other/`, 1)
 		} else {

@@ -78,13 +78,15 @@ func FindScheme(cloudName string) string {
 }
 
 // DescribeLeastGrant returns the permissions to request from the owner of location, or "" unless it is a bucket.
-func DescribeLeastGrant(location string, settings store.Settings, isWritten bool) string {
+// An empty endpoint is the provider's default.
+func DescribeLeastGrant(location, endpoint string, settings store.Settings, isWritten bool) string {
 	provider, bucketName, isBucket := FindProvider(location)
 	if !isBucket {
 		return ""
 	}
 	_, prefix, _ := strings.Cut(location+"/", "://"+bucketName+"/")
-	return provider.DescribeLeastGrant(bucketName, prefix, settings, isWritten)
+	isCompatible := endpoint != "" && endpoint != provider.DefaultEndpoint
+	return provider.DescribeLeastGrant(bucketName, prefix, settings, isWritten, isCompatible)
 }
 
 // ResolveBinding returns the service that location names with a remote's credential or, if that is nil, in this

@@ -29,7 +29,8 @@ type Provider struct {
 	// Permissions names what each operation needs.
 	Permissions map[Operation]string
 	// DescribeLeastGrant returns the permissions that a job needs on prefix, as a policy or a sentence.
-	DescribeLeastGrant func(bucketName, prefix string, settings store.Settings, isWritten bool) string
+	// isCompatible means that the server may not be the provider's own.
+	DescribeLeastGrant func(bucketName, prefix string, settings store.Settings, isWritten, isCompatible bool) string
 	// ValidateSettings rejects the settings that the provider lacks. It may be nil.
 	ValidateSettings func(store.Settings) error
 	// Configure sets the endpoint and account of configured, or reads the environment if that is nil.

@@ -163,7 +163,7 @@ func fetchAccountPage(ctx context.Context, pipeline runtime.Pipeline, pageURL st
 	return page, err
 }
 
-func describeLeastGrant(bucketName, _ string, settings store.Settings, isWritten bool) string {
+func describeLeastGrant(bucketName, _ string, settings store.Settings, isWritten, _ bool) string {
 	switch {
 	case !isWritten:
 		return "a container SAS with the permissions rl, or the role Storage Blob Data Reader, for " + bucketName

@@ -148,7 +148,7 @@ func newClient(ctx context.Context, bucketName string, initial store.Credential,
 	return c, err
 }
 
-func describeLeastGrant(bucketName, _ string, _ store.Settings, isWritten bool) string {
+func describeLeastGrant(bucketName, _ string, _ store.Settings, isWritten, _ bool) string {
 	if isWritten {
 		return "the permissions storage.buckets.get, and storage.objects.list, get, create and delete on the bucket " +
 			bucketName

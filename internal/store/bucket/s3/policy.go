@@ -16,7 +16,7 @@ type statement struct {
 }
 
 // describeLeastGrant returns an IAM policy.
-func describeLeastGrant(bucketName, prefix string, settings store.Settings, isWritten bool) string {
+func describeLeastGrant(bucketName, prefix string, settings store.Settings, isWritten, isCompatible bool) string {
 	prefix = strings.NewReplacer("*", "${*}", "?", "${?}", "$", "${$}").Replace(prefix)
 	bucketARN := "arn:aws:s3:::" + bucketName
 	var statements []statement
@@ -34,7 +34,11 @@ func describeLeastGrant(bucketName, prefix string, settings store.Settings, isWr
 		keyActions = append(keyActions, "kms:GenerateDataKey")
 		allowActions(bucketARN+"/"+prefix+store.MetadataDirectory+"/*", "s3:DeleteObject")
 	}
-	if isWritten && len(settings.Tags) > 0 {
+	// A fence rewrites an object with its tags and grants. MinIO rejects a policy that has s3:GetObjectAcl.
+	if isWritten && !isCompatible {
+		objectActions = append(objectActions, "s3:GetObjectAcl", "s3:GetObjectTagging")
+	}
+	if isWritten && (!isCompatible || len(settings.Tags) > 0) {
 		objectActions = append(objectActions, "s3:PutObjectTagging")
 	}
 	allowActions(bucketARN+"/"+prefix+"*", objectActions...)
