@@ -8,7 +8,10 @@
   a read waits for the end of the listed second.
 - **Cost.** Two system calls for each read of such a file. The read waits for the writeback if the file has a writer or another owner. A program that opens the file for writing
   with `O_NONBLOCK` between those two calls gets `EWOULDBLOCK`. An object that was just written to such a server waits up to 2 s.
-- **Not fixed.** A mapping on tmpfs, on macOS or on another machine, a direct or remote write that was already running, and an edit under a constant ETag that keeps the size
-  and restores the modification time. Only reading every source object in every job would find them.
+- **Remains.** A mapping on tmpfs, on macOS or on another machine, a direct or remote write that was already running, and an edit under a constant ETag that keeps the size
+  and restores the modification time.
+- **Given up.** In each case, the store returns the same description before and after the edit, so only the content shows it. A version that includes a hash of the content was built for tmpfs.
+  It detected the edit. But each read must confirm its version, so a 128 MiB file in 16 parts was hashed 33 times, and the work grows with the square of the size. Hashing only in the listing cannot show that the parts
+  are of one content. On a network mount or a bucket, every listing of every job would also download the whole source, also when nothing has changed.
 - **Tests.** `TestEditThroughAMemoryMappingAfterAReadChangesTheVersion`, `TestReadFollowsTheEditsOfTheListedSecond`.
   `TestKnownBug121EditThroughAMemoryMappingKeepsTheVersionOnTmpfs` passes while the rest exists.

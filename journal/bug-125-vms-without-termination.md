@@ -12,6 +12,8 @@
   deallocation, but deletes only at once. A scale set that autoscales to zero would delete the disk and the address, but was not built: like an
   address inside a VM's resource, its address cannot name the zones that Internet routing requires, so it could lose the cheaper network to save $0.01
   an hour. The coordinator and each later command repeat failed deletions.
+- **Given up.** With the VM hung and no other process running, only an action that the provider has stored can end the billing. Akamai's API stores none. On Azure, a stored deletion runs under an identity, which the
+  Contributor role cannot authorize. The scale set is the one exception. It has no real attempt, because only Azure itself could show whether it keeps the cheaper network and deletes a hung VM in time.
 - **Cost.** Four state transitions, about $0.0001, for each requested EC2 instance and each preparation of a region, which no job is charged. A new
   AWS policy, a second role, and one probe execution before a region's first VM.
 - **Test.** `TestCallerThatDiesAtAnyRequestLeavesATerminationTimeExceptAsDocumented` and `TestKillingCopyAtEachProvisioningRequestLeavesNoUnpaidVM` in

@@ -6,10 +6,10 @@
 - **Cause.** Only a coordinator posted events, and dropping the oldest was what bounded a job's record.
 - **Fix.** The command saves those events in `rental.json` and posts them, and later commands repeat them in order until they are accepted. The
   event of a loss has a derived ID. No event is dropped: a job with 256 undelivered ones is not resumed, which bounds its record.
-- **Given up.** The event is late while no command runs. A dead coordinator cannot post it, and its gateways may have died with it, so no process of
-  the cluster is left that could. Two designs were assessed, and not built. A source gateway could watch the liveness record, but only while it
-  survives, and it would need the webhook's secret URL and could post `paused` after a later coordinator's `done`. A timer at the provider needs that
-  URL stored there, a different service at each of three providers, and on AWS a role beyond the permissions boundary.
+- **Given up.** The event is late while no command runs. A prototype made each gateway post `paused` after 20 s without a coordinator, and ran against the fake cloud.
+  It reported a destroyed coordinator, but nothing when all VMs were destroyed. When the coordinator was frozen for 40 s, it posted `paused` for a job that kept running and spending, and ended as `done`.
+  A command avoids that false event by deleting the coordinator's VM first, which a gateway has no credentials for. If all VMs are gone, only a timer at the provider could post.
+  That needs permissions beyond the documented ones on AWS and Google Cloud, and stores the webhook's secret URL there.
 - **Cost.** Such a command waits up to 20 s for an unavailable webhook, and each later one makes one attempt. A job that has paused 256 times
   with a broken webhook needs it repaired or unset.
 - **Test.** `TestMonthlyBudgetCoversAllSourceRegionsAndTheWebhookGetsEachOutcome`, `TestLaterCommandRepeatsAFailedDeletionAndTheLossIsReportedOnce`

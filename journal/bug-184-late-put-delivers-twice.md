@@ -9,7 +9,10 @@
 - **Failed first.** Each object had an upload with a record of its own, at up to 8 writes. A pause left up to 1,024 of them, whose cleanup the required cost
   omitted, so each resume paused again. The estimate of each object now includes its discarding.
 - **Remains.** Azure rejects an empty block, and an S3-compatible server may have no upload of a directory marker, so these are plain writes.
-  Copy Blob from a staging blob could cover the first, but it may be asynchronous and takes no encryption scope; it was not built.
+- **Given up: Azure.** Copy Blob from a staging blob, pinned by its ETag, was built, and stopped the delayed write on Azurite. With a SAS, the source URL needs that SAS, and the
+  published blob then showed its signature to every reader in `x-ms-copy-source`. The request takes no encryption scope. It also does not consume its source, so a delayed one still succeeds until that is deleted.
+- **Given up: directory markers.** `CopyObject` from a staging object was built. MinIO ignored its `If-None-Match: *` and replaced a partner's marker, which `--existing fail` must keep.
+- **Not refused.** Failing empty objects would fail the usual sentinel, such as `_SUCCESS`, in every job.
 - **Cost.** With `--deliver-once`, 2 writes for each new small object, or 3 on S3, instead of 1. S3 and Cloud Storage have no MD5 of it.
   A crash between the creation of an S3 upload and its record leaves an empty upload, which is not billed.
 - **Tests.** `TestDelayedWritesDoNotRestoreAConsumedObject`, `TestCompletionOfAFailedCallDoesNotRestoreAConsumedObject`,
