@@ -1,4 +1,4 @@
-# Bug 342: a command used the work stores that it had read before its lock
+# Bug 343: a command used the work stores that it had read before its lock
 
 - **Found by** a model testing the product.
 - **Symptom.** Of two `cp` commands that started together from a new source region, one failed with `open store "": empty directory path`.
