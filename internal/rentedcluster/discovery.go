@@ -183,7 +183,8 @@ func (f *coordinatorFinder) mayHaveCoordinator(ctx context.Context, region strin
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	liveness, err := f.readLiveness(ctx, region)
-	return err != nil || time.Now().Before(liveness.TerminationTime) && !slices.Contains(f.record.EndedNames, liveness.Name)
+	return err != nil || time.Now().Before(liveness.TerminationTime) &&
+		!slices.Contains(f.record.EndedNames, liveness.Name)
 }
 
 // findOtherCoordinator returns a listed coordinator that the record does not name, or an empty name.
