@@ -6,7 +6,7 @@
 - **Cost:** One more listing, which the quote does not include.
 - **Tests:** `TestSkipDefersBucketObjectsCreatedAfterTheListing`, `TestSkipFailsAKeyWhoseConflictNoListingFinds`. `TestBucketObjectsCreatedAfterTheListingAreKept` now expects its failures from `--existing fail`.
 
-The other four were reproduced, each by a `TestKnownBug135` test, and given up without a built attempt.
+The other four were reproduced, each by a `TestKnownBug135` test.
 
 | Case | Reason |
 |---|---|
@@ -15,18 +15,24 @@ The other four were reproduced, each by a `TestKnownBug135` test, and given up w
 | No repair if `verify` cannot write | The version is unchanged, and the destination is all that `verify` shares with `cp`. Every job would have to read every copy |
 | Staged data outlasts a cancel | Removing it needs a VM, a store that answers, and money under the cap. The next job removes it |
 
-## Whether the writer's mark can replace the lost evidence
+## Fixed in directories: `altered` after a lost intent
 
-No fix was built for these three cases, and none is proven impossible.
+The writer's mark hashed only the path, so it stayed valid after an edit in place. Its version 2 also hashes the job and the
+checksum. While a destination has no completion marker, `verify` accepts a file whose mark names its content and an unfinished job
+other than its receipt's. The mark grows from 12 to 20 bytes. `TestVerifyAcceptsAFileThatAnUnfinishedJobHasMarked` fails without it.
 
-- **`--delete`:** The mark of bug 115 hashes only the path. In an experiment, it stayed valid after the file was overwritten in
-  place. Without a receipt, a rule that trusts it would delete a partner's edit, or a copy from another source. The mark would
-  have to cover the source's identity and the content's checksum, and the job would have to read each candidate.
-- **`altered`:** By the same experiment, a job's replacement and a partner's edit in place have the same mark. A rule that trusts
-  it would hide real alterations. This too needs a checksum in the mark.
-- **Repair:** If `verify` writes nothing and the version is unchanged, a corrupt copy and an intact one have the same listing and
-  receipts. No job that uses only those can repair one and skip the other. A fix must read every copy, or pass the keys from
-  `verify` to `cp` outside the destination.
+## Given up
+
+- **`altered`, where the mark cannot help.** Symbolic links and some file systems have no extended attributes. A multipart upload
+  fixes a bucket object's metadata before its checksum is known, and tools copy metadata to edited content. There, a job's write and
+  a partner's leave the same state, and `verify` must not accept the second. A mark also does not order two writes of one job.
+- **`--delete`.** Without marks, and for every copy of an earlier release, a partner's file and a copy without a receipt are the same
+  state, so no rule deletes one and keeps the other. A deletion by the new mark was not built, because it would break the released
+  manual: that promises that `--delete` keeps copies without receipts, and tells users to remove `.hopcopy` to make a restored copy
+  a source. A scheduled job from the damaged origin would then delete the only copies.
+- **Repair.** If `verify` writes nothing and the version is unchanged, a corrupt copy and an intact one have the same listing,
+  receipts and mark. Only reading every copy in every job tells them apart, and a rerun promises to read none.
+- **Staged data.** Its removal is a billed request from a VM to the store. Without a VM, an answer or money under the cap, none can be made.
 
 ## Second reader
 

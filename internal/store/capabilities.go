@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 )
 
@@ -51,6 +52,13 @@ type WriteRecognizer interface {
 	// IsWrittenDuring reports whether a Writer appears to have published copied from source during one of periods.
 	// It returns false if the store has no evidence.
 	IsWrittenDuring(ctx context.Context, copied, source Object, periods []Period) (bool, error)
+}
+
+// ContentRecognizer is implemented by a Store that records, with an object, its checksum and the job that wrote it.
+type ContentRecognizer interface {
+	// RecognizeContent returns the checksum of object if a Writer has published that content under its key, for one of
+	// jobIDs or an ID that extends it after a ".". Without evidence, or if object cannot be read, it recognizes nothing.
+	RecognizeContent(ctx context.Context, object Object, jobIDs []string) (content checksum.Digest, isRecognized bool)
 }
 
 // Period is an interval of a gateway's clock.

@@ -10,6 +10,7 @@ import (
 
 // Each test of this file passes only while its bug exists.
 
+// The store has no writer marks, like a bucket.
 func TestKnownBug135ReplacedObjectIsAlteredIfItsIntentIsLost(t *testing.T) {
 	destination := newCompleteCopy(t, "key")
 	writeIntents(t, destination, newFileID(2, 0), "second", "key")

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // rechecker compares objects that differ from their receipts with what hopcopy may have published since. It reads the
@@ -49,6 +50,10 @@ func (r *rechecker) recheckBatch(ctx context.Context, batch []verification) erro
 	if err != nil {
 		return err
 	}
+	unfinished, err := r.listUnfinishedWriters(ctx)
+	if err != nil {
+		return err
+	}
 	return pipeline.VisitIndexes(ctx, len(mismatches), cap(r.objectSlots), func(ctx context.Context, i int) error {
 		candidates := intents[i]
 		if inForce[i].Receipt != nil {
@@ -61,7 +66,11 @@ func (r *rechecker) recheckBatch(ctx context.Context, batch []verification) erro
 		if recorded[i].Receipt != nil {
 			candidates = append(candidates, recorded[i])
 		}
-		return r.recheckObject(ctx, mismatches[i], candidates)
+		if err := r.recheckObject(ctx, mismatches[i], candidates); err != nil {
+			return err
+		}
+		r.acceptUnfinishedWrite(ctx, mismatches[i], unfinished)
+		return nil
 	})
 }
 
@@ -74,7 +83,7 @@ func (r *rechecker) findInRecords(ctx context.Context, keys []string, mismatches
 		}
 	}
 	return r.records.locateMatches(ctx, keys, func(i int, recorded *Receipt) bool {
-		return recorded.DestinationVersion == mismatches[i].foundVersion && !recorded.State.IsTombstone() &&
+		return recorded.DestinationVersion == mismatches[i].found.Version && !recorded.State.IsTombstone() &&
 			recorded.UnixSeconds >= mismatches[i].UnixSeconds
 	})
 }
@@ -91,6 +100,40 @@ func (r *rechecker) recheckObject(ctx context.Context, mismatch *verification, c
 		}
 	}
 	return nil
+}
+
+// listUnfinishedWriters returns the job that owns the destination, whose EndTime is zero, and those that have ended
+// unfinished. It returns none if the destination has a completion marker, which must not cover content without a receipt.
+func (r *rechecker) listUnfinishedWriters(ctx context.Context) ([]Delivery, error) {
+	if r.marker != nil || r.scope.SkipsContent {
+		return nil, nil
+	}
+	unfinished, err := ListUnfinished(ctx, r.destination)
+	if owner, _ := readDocument[Owner](ctx, r.destination, ownerName); owner != nil {
+		unfinished = append(unfinished, Delivery{Origin: owner.Origin})
+	}
+	return unfinished, err
+}
+
+// acceptUnfinishedWrite stands in for a lost intent. It verifies an altered object if the store shows that one of
+// unfinished has written its content. A job that had ended before the receipt was written does not count.
+func (r *rechecker) acceptUnfinishedWrite(ctx context.Context, mismatch *verification, unfinished []Delivery) {
+	recognizer, isSupported := r.destination.(store.ContentRecognizer)
+	if !isSupported || mismatch.Status != StatusAltered {
+		return
+	}
+	var jobIDs []string
+	for _, delivery := range unfinished {
+		isLater := delivery.EndTime.IsZero() || delivery.EndTime.Unix() >= mismatch.UnixSeconds
+		if isLater && delivery.JobID != mismatch.JobID {
+			jobIDs = append(jobIDs, delivery.JobID)
+		}
+	}
+	found := mismatch.found
+	if content, isRecognized := recognizer.RecognizeContent(ctx, found, jobIDs); isRecognized {
+		intent := Receipt{Key: found.Key, Size: found.Size, Kind: found.Kind, Checksum: content}
+		*mismatch = verification{Result: Result{Receipt: intent, Status: StatusVerified}}
+	}
 }
 
 // findIntents returns the intents of each of keys, which ascend.

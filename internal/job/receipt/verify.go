@@ -21,8 +21,8 @@ type verification struct {
 	fileName string
 	// isSilent means that the content is altered or lost although the version is not, which comparison cannot detect.
 	isSilent bool
-	// foundVersion is that of an altered object.
-	foundVersion store.Version
+	// found is set for an altered object.
+	found store.Object
 }
 
 // A verifier compares objects with their receipts.
@@ -153,7 +153,7 @@ func (v verifier) verifyObject(ctx context.Context, located locatedReceipt) (ver
 	case verified.Cause != "":
 		verified.Status = StatusAltered
 		verified.isSilent = located.MatchesObject(object)
-		verified.foundVersion = object.Version
+		verified.found = object
 	case located.State == StateRemovedAtSource:
 		verified.Status = StatusRemovedAtSource
 	}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"iter"
 
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/retry"
@@ -272,4 +273,12 @@ func (s *retryingStore) IsWrittenDuring(
 		return err
 	})
 	return isWritten, err
+}
+
+func (s *retryingStore) RecognizeContent(ctx context.Context, object store.Object, jobIDs []string,
+) (content checksum.Digest, isRecognized bool) {
+	if inner, isSupported := s.inner.(store.ContentRecognizer); isSupported {
+		return inner.RecognizeContent(ctx, object, jobIDs)
+	}
+	return content, false
 }

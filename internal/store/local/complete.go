@@ -88,7 +88,7 @@ func (c *completion) commitUpload(ctx context.Context) error {
 	if err := c.writer.setPathMode(c.stagedPath, selectMode(source)|stagingMode); err != nil {
 		return err
 	}
-	if err := cmp.Or(c.markStaged(), c.writer.setModTime(c.stagedPath, source)); err != nil {
+	if err := cmp.Or(c.markStaged(records), c.writer.setModTime(c.stagedPath, source)); err != nil {
 		return err
 	}
 	if err := c.writer.syncer.syncPaths(ctx, c.stagedPath); err != nil {
@@ -107,12 +107,17 @@ func (c *completion) commitUpload(ctx context.Context) error {
 	return c.publishStaged(ctx, data, status)
 }
 
-func (c *completion) markStaged() error {
+// markStaged uses the digests of records, which cover the file, and against which it is checked afterwards.
+func (c *completion) markStaged(records []partRecord) error {
+	digests := make([]checksum.Digest, c.upload.CountParts())
+	for _, record := range records {
+		digests[record.Offset/c.upload.PartSize] = record.Digest
+	}
 	fd, err := c.writer.store.openDescriptor(c.stagedPath, unix.O_RDONLY, 0)
 	if err != nil {
 		return err
 	}
-	c.writer.store.setWriterMark(fd, c.upload.Source.Key)
+	c.writer.setWriterMark(fd, c.upload.Source.Key, checksum.CombineParts(digests))
 	return unix.Close(fd)
 }
 

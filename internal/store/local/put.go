@@ -176,7 +176,7 @@ func (b *objectBatch) createFile(path confinedPath, object *store.WholeObject) e
 	if err != nil {
 		return err
 	}
-	b.writer.store.setWriterMark(fd, object.Source.Key)
+	b.writer.setWriterMark(fd, object.Source.Key, object.Checksum)
 	err = writeFull(fd, object.Content, 0)
 	return errors.Join(err, b.writer.attributes.setMode(fd, selectMode(object.Source)), unix.Close(fd))
 }

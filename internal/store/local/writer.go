@@ -32,6 +32,7 @@ type Writer struct {
 	store           *Store
 	syncer          *syncer
 	directory       string
+	jobID           string
 	jobDirectory    string
 	logSuffix       string
 	attributes      attributeSetter
@@ -47,6 +48,7 @@ func newWriter(s *Store, directory *os.File, jobID, gatewayID string) *Writer {
 		store:           s,
 		syncer:          newSyncer(&s.directoryTree, directory),
 		directory:       directory.Name(),
+		jobID:           jobID,
 		jobDirectory:    s.resolvePath(locateJob(jobID)),
 		logSuffix:       "/" + logNamePrefix + url.PathEscape(gatewayID),
 		ioSlots:         semaphore.NewWeighted(ioConcurrency),

@@ -2,32 +2,67 @@ package local
 
 import (
 	"bytes"
+	"context"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // writerMarkName is the extended attribute that distinguishes the files of a Writer from equal ones of other programs.
 const writerMarkName = "user.hopcopy"
 
+// A mark is a version byte and the hash of a path. From contentMarkVersion on, the hash of a job and a checksum follows.
+const (
+	pathMarkVersion, contentMarkVersion = 1, 2
+	pathHashBytes, contentHashBytes     = 11, 8
+)
+
 // computeWriterMark hashes the path of key, so that a copy or a rename that keeps extended attributes has no valid mark.
-func (s *Store) computeWriterMark(key string) []byte {
-	const formatVersion, hashBytes = 1, 11
-	digest := checksum.HashObject([]byte(s.resolvePath(key)))
-	return append([]byte{formatVersion}, digest[:hashBytes]...)
+// It ignores the part of jobID from the first ".", which distinguishes the scopes of one job.
+func (s *Store) computeWriterMark(key, jobID string, content checksum.Digest) []byte {
+	jobID, _, _ = strings.Cut(jobID, ".")
+	pathHash := checksum.HashObject([]byte(s.resolvePath(key)))
+	contentHash := checksum.HashObject(append([]byte(jobID), content[:]...))
+	return slices.Concat([]byte{contentMarkVersion}, pathHash[:pathHashBytes], contentHash[:contentHashBytes])
 }
 
 // setWriterMark requires write permission. It ignores errors, because a file without the mark is only never deleted
 // unless it has a receipt.
-func (s *Store) setWriterMark(fd int, key string) {
-	_ = unix.Fsetxattr(fd, writerMarkName, s.computeWriterMark(key), 0)
+func (w *Writer) setWriterMark(fd int, key string, content checksum.Digest) {
+	_ = unix.Fsetxattr(fd, writerMarkName, w.store.computeWriterMark(key, w.jobID, content), 0)
 }
 
-// hasWriterMark is false for a symbolic link, and in a file system without extended attributes.
+// readWriterMark returns nil for a symbolic link, and in a file system without extended attributes.
+func (s *Store) readWriterMark(key string) []byte {
+	mark := make([]byte, 1+pathHashBytes+contentHashBytes)
+	size, err := unix.Lgetxattr(s.resolvePath(key), writerMarkName, mark)
+	if err != nil {
+		return nil
+	}
+	return mark[:size]
+}
+
+// hasWriterMark reports whether a Writer has created the file at key, whatever its content is now.
 func (s *Store) hasWriterMark(key string) bool {
-	expected := s.computeWriterMark(key)
-	actual := make([]byte, len(expected))
-	size, err := unix.Lgetxattr(s.resolvePath(key), writerMarkName, actual)
-	return err == nil && bytes.Equal(actual[:size], expected)
+	mark := s.readWriterMark(key)
+	pathHash := s.computeWriterMark(key, "", checksum.Digest{})[1 : 1+pathHashBytes]
+	return len(mark) > 0 && (mark[0] == pathMarkVersion || mark[0] == contentMarkVersion) &&
+		bytes.HasPrefix(mark[1:], pathHash)
+}
+
+// RecognizeContent implements store.ContentRecognizer. It reads only a file that has a mark.
+func (s *Store) RecognizeContent(ctx context.Context, object store.Object, jobIDs []string,
+) (content checksum.Digest, isRecognized bool) {
+	if len(jobIDs) == 0 || !s.hasWriterMark(object.Key) {
+		return content, false
+	}
+	mark := s.readWriterMark(object.Key)
+	content, err := store.HashObject(ctx, s, object)
+	return content, err == nil && slices.ContainsFunc(jobIDs, func(jobID string) bool {
+		return bytes.Equal(mark, s.computeWriterMark(object.Key, jobID, content))
+	})
 }
