@@ -6,8 +6,8 @@
 - **Fix.** The trial has its own event, `link_retried`, and the link stays marked. It has recovered once it delivers half its rate, or carries its plan for ten windows.
 - **Considered.** Requiring several windows before a trial. Every real recovery would then take that much longer.
 - **Cost.** None.
-- **Open.** Healthy links are marked slow if their source VMs send far less than the profile says (`TestKnownBug091HealthyLinksAreMarkedSlowBehindSlowSourceVMs`).
-  With relays, the simulator gives 1, 2 and 4 `link_slow` events at 40%, 20% and 10% of the VMs' rate, and none at 100%. No fix was built: each link's counters equal those of a slow link.
+- **Given up,** after the attempt below. Healthy links are marked slow if their source VMs send far less than the profile says (`TestKnownBug091HealthyLinksAreMarkedSlowBehindSlowSourceVMs`).
+  With relays, the simulator gives 1, 2 and 4 `link_slow` events at 40%, 20% and 10% of the VMs' rate, and none at 100%. Each link's counters equal those of a slow link.
   The false events with eight destinations in [segment size](segment-size.md) may have the same cause; that run was not repeated.
 - **Tried and reverted.** A slowdown was reported as `vm_slow`, and not for its links, if all links of the senders fell short together. That removed the
   false events at 40%, 20% and 10%. But links that were really slow together were then no longer reported, and `TestSlowRelayRegionIsNotTriedLinkByLink`

@@ -7,6 +7,7 @@
 - **Whole grant, not reproducible:** A relay that reports more than four times its VM's rate is already released. See `TestRelayThatReportsEveryGrantAsSpentIsReplaced`.
 - **Spend without bytes, fixed:** A relay is also released once its spend exceeds the price of the bytes that it reports by the cost of its buffer. An honest
   meter has no such excess. `TestRelayThatReportsMoreSpendThanItsBytesCostIsReplaced` fails without that.
-- **Open:** A relay that overstates its bytes and its spend together, below that rate, still uses up a tight cap. The bytes that the other gateways report
-  are sums over a region, so with several relays and destinations they allow more than the rate limit does. A tighter bound needs counters for each peer, and
-  must allow for messages and retransmissions. That was not built. See `TestKnownBug133RelayThatReportsAPlausibleFalseSpendPausesTheJob`.
+- **Given up, after an attempt:** A relay that overstates its bytes and its spend together, below that rate, still uses up a tight cap
+  (`TestKnownBug133RelayThatReportsAPlausibleFalseSpendPausesTheJob`). The attempt released the largest relay once the bytes billed to a region exceeded
+  1.25 times those that it received, for three windows. That stopped a relay that added a whole VM's rate. One that added a quarter of it passed, and paused jobs with
+  caps of 1.01 to 1.05 times their cost. A lower tolerance would release honest relays, whose headers and retransmissions look the same and are really billed.

@@ -7,7 +7,8 @@
 - **Fix.** A stopped job retries each mark, with a backoff if marks are billed. The status of a stop waits up to 5 s for the mark.
 - **Cost.** The retries are billed within the cap, so a stopped job's spend can rise: under 30 marks in the first ten minutes, and two more for each
   doubling of the outage.
-- **Open.** If the state is lost before a retry succeeds, nothing durable holds the stop, and the job continues from its last mark, within its cap.
-  Withholding the status until the mark is written would hide the pause that an unwritable work store causes. Pausing every rebuilt job would stop
-  unattended ones (`TestKnownBug205JobRunsAgainIfStateIsLostBeforeTheWorkStoreReturns`).
+- **Given up, with a proof.** If the state is lost before a retry succeeds, the job continues from its last mark, within its cap
+  (`TestKnownBug205JobRunsAgainIfStateIsLostBeforeTheWorkStoreReturns`). Compare a job that stops during the outage with one whose coordinators and gateways are lost
+  just before it would. If no store accepts a write, both leave the same mark and nothing else, so a new leader must treat them alike. The manual promises that the second
+  continues unattended. Withholding the first one's stop instead would break the promise that a job pauses if its work store is not writable.
 - **Tests.** `TestStopDuringAnOutageOfABilledWorkStoreIsMarkedAfterIt`, `TestReportedEndSurvivesAnImmediateStateLoss`.

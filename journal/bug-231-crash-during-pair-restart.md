@@ -1,6 +1,6 @@
 # Bug 231: a crash during a pair's restart leaves no leader
 
-- **Found by:** a model testing the product. **Open.**
+- **Found by:** a model testing the product. **Given up,** with the proof below.
 - **Symptom:** The third coordinator is gone, and the other two restart the group. If the one that leads that restart crashes before it has promoted its partner,
   both wait for the third. Nothing is lost.
 - **Cause:** Each member dissolves a pair only once, before the restart, because the new group may commit with the third instead of the partner.

@@ -45,3 +45,13 @@ func TestDeadlineAllowsForTheLastSegmentOfASourceVM(t *testing.T) {
 		})
 	}
 }
+
+func TestDeadlineIsNotMissedByWaitingForGrantsOnSlowLinks(t *testing.T) {
+	const deadlineSeconds = 162
+	s := newCloudScenario(t, looseCap, nil)
+	s.Profile = s.Profile.Scale(0.001)
+	s.ElectLeader()
+	s.data, s.spec = s.addDataset(300*units.MB, 200, computeCap(100*units.GB, looseCap))
+	s.spec.DeadlineSeconds = deadlineSeconds
+	assert.Less(t, s.runJob(done).ElapsedSeconds, float64(deadlineSeconds))
+}

@@ -9,7 +9,7 @@ import (
 )
 
 func TestKnownBug130AdmittedDeadlineIsMissedWithoutAFault(t *testing.T) {
-	const deadlineSeconds = 158
+	const deadlineSeconds = 156
 	s := newCloudScenario(t, looseCap, nil)
 	s.Profile = s.Profile.Scale(0.001)
 	s.ElectLeader()

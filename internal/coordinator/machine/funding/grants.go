@@ -16,6 +16,8 @@ const (
 	balanceCostShare      = 0.0025
 	minBalanceDuration    = 500 * time.Millisecond
 	maxBalanceDuration    = 12 * time.Second
+	// minFloorBalanceDuration applies to a job with a floor or a deadline, whose admission allows for no wait for a top-up.
+	minFloorBalanceDuration = 3 * time.Second
 	// A forfeit slows a job whose cap binds. Beyond leaderChangeDuration of spend, all balances together
 	// therefore risk only balancePlanSlackShare of what the plan leaves of the cap.
 	leaderChangeDuration  = 3 * time.Second
@@ -105,8 +107,12 @@ func UpdateGrants(b *Budget) (isDenied bool) {
 // computeTargetBalance returns the balance of a gateway that has share of the job's spend rate.
 func (g grant) computeTargetBalance(share float64) units.Money {
 	b := g.budget
+	minDuration := minBalanceDuration
+	if b.Spec.HasFloor() {
+		minDuration = minFloorBalanceDuration
+	}
 	preferred := policy.Clamp(b.estimateTotalCost().Scale(min(balanceCostShare, totalBalanceCostShare*share)),
-		g.rate.ComputeCost(minBalanceDuration), g.rate.ComputeCost(maxBalanceDuration))
+		g.rate.ComputeCost(minDuration), g.rate.ComputeCost(maxBalanceDuration))
 	if b.PlannedCost > 0 {
 		// A job that is shorter than the balance lasts needs only its share of the remaining cost.
 		preferred = min(preferred, max(b.PlannedCost.Scale(2*share), g.observedRate.ComputeCost(minBalanceDuration)))
