@@ -874,8 +874,10 @@ type Topology struct {
 	// The source returns the segment tasks up to last_revoked_task_id that serve a destination of revoked_mask.
 	RevokedMask       uint32 `protobuf:"varint,120,opt,name=revoked_mask,json=revokedMask,proto3" json:"revoked_mask,omitempty"`
 	LastRevokedTaskId uint64 `protobuf:"varint,121,opt,name=last_revoked_task_id,json=lastRevokedTaskId,proto3" json:"last_revoked_task_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The destinations that held an object of this pass when the epoch began, so a new claim there follows a loss.
+	ClaimedDestinationMask uint32 `protobuf:"varint,32,opt,name=claimed_destination_mask,json=claimedDestinationMask,proto3" json:"claimed_destination_mask,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -1037,6 +1039,13 @@ func (x *Topology) GetRevokedMask() uint32 {
 func (x *Topology) GetLastRevokedTaskId() uint64 {
 	if x != nil {
 		return x.LastRevokedTaskId
+	}
+	return 0
+}
+
+func (x *Topology) GetClaimedDestinationMask() uint32 {
+	if x != nil {
+		return x.ClaimedDestinationMask
 	}
 	return 0
 }
@@ -3574,7 +3583,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\fEnclosingJob\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\x96\a\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\xd0\a\n" +
 	"\bTopology\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rsource_region\x18\x02 \x01(\tR\fsourceRegion\x12/\n" +
@@ -3596,7 +3605,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\vsample_salt\x18\x1f \x01(\x06R\n" +
 	"sampleSalt\x12!\n" +
 	"\frevoked_mask\x18x \x01(\rR\vrevokedMask\x12/\n" +
-	"\x14last_revoked_task_id\x18y \x01(\x04R\x11lastRevokedTaskId\x1aB\n" +
+	"\x14last_revoked_task_id\x18y \x01(\x04R\x11lastRevokedTaskId\x128\n" +
+	"\x18claimed_destination_mask\x18  \x01(\rR\x16claimedDestinationMask\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc9\x02\n" +

@@ -60,6 +60,7 @@ func newTopology(j *job, region string) *wire.Topology {
 	view := &wire.Topology{Epoch: j.progress.TopologyEpoch, Pass: j.record.Job.Pass}
 	if j.getSpec().IsEndpointRegion(region) {
 		view.StoreIdentities = j.record.StoreIdentities
+		view.ClaimedDestinationMask = computeClaimedMask(j)
 	}
 	if region == j.getSpec().Source.Region {
 		view.RevokedMask = j.record.Separation.GetSeparatedMask()
@@ -78,4 +79,19 @@ func newTopology(j *job, region string) *wire.Topology {
 		}
 	}
 	return view
+}
+
+// computeClaimedMask returns the destinations that hold an object on which the current pass relies.
+func computeClaimedMask(j *job) (mask uint32) {
+	for index, totals := range j.progress.Pass.GetDestinations() {
+		hasOpenBytes := func(g *fleet.Gateway) bool {
+			openBytes := g.Record.Counters.GetOpenDeliveredBytes()
+			return index < len(openBytes) && openBytes[index] > 0
+		}
+		if totals.GetUnchanged().GetObjects() > 0 || totals.GetVerified().GetObjects() > 0 ||
+			totals.GetMinDeliveredBytes() > 0 || j.fleet.Contains(hasOpenBytes) {
+			mask |= 1 << index
+		}
+	}
+	return mask
 }

@@ -172,6 +172,9 @@ func (d *Destination) writeReceipts(ctx context.Context, target store.Store, pas
 		Run:          receipt.RunSuffix(request.GetRunSuffix()),
 	}
 	return d.writers.useWriter(ctx, func(writer store.Writer) error {
+		if err := d.checkObjectsAfterLoss(ctx, target, keys); err != nil {
+			return err
+		}
 		if syncer, isSupported := writer.(store.ObjectSyncer); isSupported && request.GetHasAdoptedObjects() {
 			if err := syncer.SyncObjects(ctx, keys); err != nil {
 				return err

@@ -82,14 +82,15 @@ func (c *claimant) readOwner(ctx context.Context, target store.Metadata, isListi
 	return nil, owner.DescribeConflict(receipt.OwnerPath + " in the destination")
 }
 
-// openWriter returns a writer in the scope of the job's claim, which it makes in pass if there is none.
+// openWriter returns a writer in the scope of the job's claim, which it makes in pass if there is none, and its record.
+// wasClaimed means that pass has had a claim.
 func (c *claimant) openWriter(
-	ctx context.Context, target store.Store, pass uint32, isListing bool,
-) (store.Writer, scope, error) {
+	ctx context.Context, target store.Store, pass uint32, isListing, wasClaimed bool,
+) (store.Writer, *receipt.Owner, error) {
 	for {
 		owner, err := c.readOwner(ctx, target, isListing)
 		if err != nil {
-			return nil, scope{}, err
+			return nil, nil, err
 		}
 		if c.isOwn(owner) {
 			claimed := getScope(owner)
@@ -101,17 +102,17 @@ func (c *claimant) openWriter(
 				}
 			}
 			if !errors.Is(err, store.ErrFenced) || claimed.pass >= pass || !isRevoked(ctx, target, claimed) {
-				return writer, claimed, classifyOpenError(ctx, target, claimed, err)
+				return writer, owner, classifyOpenError(ctx, target, claimed, err)
 			}
 		}
 		if err := c.checkNesting(ctx, target, !isListing); err != nil {
-			return nil, scope{}, err
+			return nil, nil, err
 		}
 		// The writer precedes the record, so a gateway of a revoked scope claims nothing.
 		next := scope{c.config.JobID, pass}
 		writer, err := target.OpenWriter(ctx, next.formatDataID(), c.config.GatewayID)
 		if err != nil {
-			return nil, next, c.explainFence(ctx, target, isListing, classifyOpenError(ctx, target, next, err))
+			return nil, nil, c.explainFence(ctx, target, isListing, classifyOpenError(ctx, target, next, err))
 		}
 		record := receipt.Owner{
 			Origin:            c.origin,
@@ -119,16 +120,17 @@ func (c *claimant) openWriter(
 			ClaimTime:         time.Now().UTC(),
 			Pass:              pass,
 			FollowsComparison: !isListing,
+			FollowsLoss:       wasClaimed && !c.isOwn(owner),
 			EnclosingJobIDs:   c.listEnclosingJobIDs(),
 		}
 		if c.isOwn(owner) {
 			record.ClaimTime = owner.ClaimTime // It must precede all writes of the job.
 		}
 		if err = c.writeClaim(ctx, target, writer, owner, record); err == nil {
-			return writer, next, nil
+			return writer, &record, nil
 		}
 		if err = errors.Join(err, writer.Close()); !errors.Is(err, store.ErrExists) && !errors.Is(err, store.ErrChanged) {
-			return nil, next, c.explainFence(ctx, target, isListing, err)
+			return nil, nil, c.explainFence(ctx, target, isListing, err)
 		}
 	}
 }

@@ -87,6 +87,9 @@ func (d *Destination) completeUpload(ctx context.Context, upload store.Upload, e
 		return awaitIntent.Wait(ctx, digest)
 	}
 	return d.writers.useWriter(ctx, func(writer store.Writer) (err error) {
+		if err := d.checkSentinelAfterLoss(upload.Source.Key); err != nil {
+			return err
+		}
 		result.DestinationVersion, result.Checksum, err = writer.CompleteUpload(ctx, upload)
 		if errors.Is(err, errOtherChecksum) {
 			err = cmp.Or(writer.AbortUpload(ctx, upload), err)

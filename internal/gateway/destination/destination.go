@@ -188,6 +188,9 @@ func (d *Destination) putObjects(
 	results := make([]store.PutResult, len(objects))
 	admitted := make([]store.WholeObject, 0, len(objects))
 	for i := range objects {
+		if err := d.checkSentinelAfterLoss(objects[i].Source.Key); err != nil {
+			return err
+		}
 		switch results[i].Err = d.checkPublication(ctx, pass, objects[i].Source.Key); {
 		case results[i].Err == nil:
 			admitted = append(admitted, objects[i])

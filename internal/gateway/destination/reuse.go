@@ -35,6 +35,9 @@ func (d *Destination) copyObject(ctx context.Context, target store.Store, pass *
 		return err
 	}
 	return d.writers.useWriter(ctx, func(writer store.Writer) error {
+		if err := d.checkSentinelAfterLoss(request.Source.Key); err != nil {
+			return err
+		}
 		request := request
 		published := publication{&request.Source, &request.KeepsExisting, &request.Guard}
 		if err := d.protectOriginal(ctx, encoded.GetOriginalGuard(), published); err != nil {

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
@@ -24,6 +25,8 @@ var errReleased = fmt.Errorf("%w: the job has released the destination", store.E
 type writerProvider struct {
 	claimant
 	getTopology func() *wire.Topology
+	// heldPass is the last pass in which this gateway has used the claim, and lostPass the last that has replaced it.
+	heldPass, lostPass atomic.Uint32
 
 	mutex sync.Mutex
 	// current is nil before the first use, and after the writer reported store.ErrFenced.
@@ -80,9 +83,13 @@ func (p *writerProvider) useScopedWriter(ctx context.Context, write func(*scoped
 }
 
 func (p *writerProvider) attemptWrite(ctx context.Context, write func(*scopedWriter) error) error {
+	pass := p.getTopology().GetPass()
 	writer, err := p.prepareWrite(ctx)
 	if err == nil {
 		err = write(writer)
+	}
+	if err == nil {
+		p.heldPass.Store(pass)
 	}
 	if errors.Is(err, store.ErrFenced) {
 		p.mutex.Lock()
@@ -118,11 +125,16 @@ func (p *writerProvider) prepareWriter(ctx context.Context, isListing bool) erro
 		if p.areClaimsDisabled {
 			return errReleased
 		}
-		writer, claimed, err := p.openWriter(ctx, target, p.getTopology().GetPass(), isListing)
+		pass := p.getTopology().GetPass()
+		writer, owner, err := p.openWriter(ctx, target, pass, isListing, p.wasClaimed())
 		if err != nil {
 			return err
 		}
-		p.current = &scopedWriter{Writer: writer, scopeID: claimed.formatDataID()}
+		p.heldPass.Store(pass)
+		if owner.FollowsLoss {
+			p.lostPass.Store(owner.Pass)
+		}
+		p.current = &scopedWriter{Writer: writer, scopeID: getScope(owner).formatDataID()}
 		p.opened = append(p.opened, writer)
 	}
 	return p.current.fenceLostGateways(ctx, target, p.getTopology())

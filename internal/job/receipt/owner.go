@@ -35,6 +35,8 @@ type Owner struct {
 	Pass uint32 `json:"pass"`
 	// FollowsComparison means that this pass had compared the destination before the claim.
 	FollowsComparison bool `json:"follows_comparison"`
+	// FollowsLoss means that this pass had held an earlier claim, whose record was deleted.
+	FollowsLoss bool `json:"follows_loss,omitempty"`
 	// EnclosingJobIDs are the unfinished jobs above the destination whose keys this job has compared with its own.
 	EnclosingJobIDs []string `json:"enclosing_job_ids,omitempty"`
 }

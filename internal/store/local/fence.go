@@ -3,6 +3,7 @@ package local
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/url"
@@ -18,6 +19,9 @@ import (
 // checks the tombstones. In every interleaving, either OpenWriter fails or its directory is removed, and a writer
 // never creates its directory again.
 
+// writerNameLength gives the name of a writer's own directory 40 random bits.
+const writerNameLength = 8
+
 func locateJob(jobID string) string { return stagingPrefix + "job-" + url.PathEscape(jobID) }
 
 func locateJobTombstone(jobID string) string { return fencesPrefix + "job-" + url.PathEscape(jobID) }
@@ -32,13 +36,14 @@ func locateWriterTombstone(jobID, gatewayID string) string {
 
 // OpenWriter implements store.Store. The result is a *Writer.
 func (s *Store) OpenWriter(_ context.Context, jobID, gatewayID string) (store.Writer, error) {
-	directory := locateWriter(jobID, gatewayID)
+	// Each writer has its own directory, so a later one does not revive it in a root that was emptied or replaced.
+	directory := locateWriter(jobID, gatewayID) + "/" + rand.Text()[:writerNameLength]
 	// Checking first as well keeps a late call from restoring the directory of an open writer that is fenced.
 	if err := s.fencer.enforceTombstones(jobID, gatewayID); err != nil {
 		return nil, classifyError(err)
 	}
 	if err := s.createDirectory(directory); err != nil {
-		return nil, classifyError(err)
+		return nil, classifyError(cmp.Or(s.fencer.enforceTombstones(jobID, gatewayID), err))
 	}
 	if err := s.fencer.enforceTombstones(jobID, gatewayID); err != nil {
 		return nil, classifyError(err)

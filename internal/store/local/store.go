@@ -2,7 +2,7 @@
 //
 // Below store.MetadataDirectory, the package reserves these paths:
 //
-//	staging/job-J/writer-G/N/I     files that gateway G is about to publish
+//	staging/job-J/writer-G/W/N/I   files that writer W of gateway G is about to publish
 //	staging/job-J/fenced-G         tombstone of gateway G
 //	staging/job-J/upload-U/data    the parts of upload U, at their offsets
 //	staging/job-J/upload-U/log-G   the part log of gateway G
