@@ -2620,6 +2620,8 @@ type TaskResult struct {
 	HasDeletedObjects bool `protobuf:"varint,40,opt,name=has_deleted_objects,json=hasDeletedObjects,proto3" json:"has_deleted_objects,omitempty"`
 	// With FATAL: as in Job.
 	HasInvalidInput bool `protobuf:"varint,200,opt,name=has_invalid_input,json=hasInvalidInput,proto3" json:"has_invalid_input,omitempty"`
+	// With FATAL, for a ListTask: the source names one file or object, and the job has no object_key.
+	IsSingleObject bool `protobuf:"varint,201,opt,name=is_single_object,json=isSingleObject,proto3" json:"is_single_object,omitempty"`
 	// As in Job.
 	ObjectsWithoutProviderChecksum int64 `protobuf:"varint,51,opt,name=objects_without_provider_checksum,json=objectsWithoutProviderChecksum,proto3" json:"objects_without_provider_checksum,omitempty"`
 	// With RETURNED: the segment's new demands, because some of its content could not be reused.
@@ -2769,6 +2771,13 @@ func (x *TaskResult) GetHasDeletedObjects() bool {
 func (x *TaskResult) GetHasInvalidInput() bool {
 	if x != nil {
 		return x.HasInvalidInput
+	}
+	return false
+}
+
+func (x *TaskResult) GetIsSingleObject() bool {
+	if x != nil {
+		return x.IsSingleObject
 	}
 	return false
 }
@@ -3757,7 +3766,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\vkeeps_claim\x18\x16 \x01(\bR\n" +
 	"keepsClaim\":\n" +
 	"\tProbeTask\x12-\n" +
-	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xd5\b\n" +
+	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\x80\t\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x121\n" +
@@ -3775,7 +3784,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\vmeasurement\x18\x0f \x01(\v2\x1b.hopcopy.v1.LinkMeasurementR\vmeasurement\x12F\n" +
 	"\x10selection_report\x18\x1e \x01(\v2\x1b.hopcopy.v1.SelectionReportR\x0fselectionReport\x12.\n" +
 	"\x13has_deleted_objects\x18( \x01(\bR\x11hasDeletedObjects\x12+\n" +
-	"\x11has_invalid_input\x18\xc8\x01 \x01(\bR\x0fhasInvalidInput\x12I\n" +
+	"\x11has_invalid_input\x18\xc8\x01 \x01(\bR\x0fhasInvalidInput\x12)\n" +
+	"\x10is_single_object\x18\xc9\x01 \x01(\bR\x0eisSingleObject\x12I\n" +
 	"!objects_without_provider_checksum\x183 \x01(\x03R\x1eobjectsWithoutProviderChecksum\x12=\n" +
 	"\x10fallback_demands\x18Z \x03(\v2\x12.hopcopy.v1.DemandR\x0ffallbackDemands\x120\n" +
 	"\tunchanged\x18[ \x03(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12#\n" +
