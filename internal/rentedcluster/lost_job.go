@@ -38,7 +38,7 @@ func hasLostCleanup(job *hopcopyv1.Job) bool {
 // coordinator has saved it, or nil.
 func (c *Cluster) stopLostJob(ctx context.Context, mark *wire.Mark, saved *hopcopyv1.Job) {
 	job := mark.Job
-	forfeitMark(job, mark.Amount, cmp.Or(saved.GetBill(), &hopcopyv1.Bill{}))
+	forfeitMark(mark, cmp.Or(saved.GetBill(), &hopcopyv1.Bill{}))
 	job.NextStep = "Run the same cp, or 'hopcopy cleanup'."
 	switch mark.Outcome {
 	case hopcopyv1.JobState_JOB_STATE_CANCELED:
@@ -57,9 +57,10 @@ func (c *Cluster) stopLostJob(ctx context.Context, mark *wire.Mark, saved *hopco
 	}
 }
 
-// forfeitMark makes markAmount the spend of job. What bill and the months do not hold yet counts as forfeited in the
-// present month.
-func forfeitMark(job *hopcopyv1.Job, markAmount int64, bill *hopcopyv1.Bill) {
+// forfeitMark makes the amount of mark the spend of its job. What bill and the months do not hold yet counts as
+// forfeited in the month of the loss.
+func forfeitMark(mark *wire.Mark, bill *hopcopyv1.Bill) {
+	job, markAmount := mark.Job, mark.Amount
 	job.SpentNanodollars = markAmount
 	job.CommittedNanodollars = markAmount
 	job.Bill = bill
@@ -77,7 +78,7 @@ func forfeitMark(job *hopcopyv1.Job, markAmount int64, bill *hopcopyv1.Bill) {
 	for _, spent := range job.MonthlySpentNanodollars {
 		unattributed -= spent
 	}
-	job.MonthlySpentNanodollars[hopcopyv1.FormatMonth(time.Now())] += unattributed
+	job.MonthlySpentNanodollars[hopcopyv1.FormatMonth(machine.BoundSpendTime(mark, time.Now()))] += unattributed
 }
 
 // computeRequiredCost returns a cap that finishes the lost job of mark, or zero if its profile is not available.

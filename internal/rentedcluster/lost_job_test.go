@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -44,6 +45,14 @@ func TestAmountsOfALostJobAgree(t *testing.T) {
 		max(job.MonthlySpentNanodollars[firstMonth], job.MonthlySpentNanodollars[hopcopyv1.FormatMonth(time.Now())]))
 	require.Greater(t, job.RequiredCostNanodollars, mark.Amount+mark.RemainingCost+int64(computeRentalCost(minLifetime)))
 	require.False(t, job.IsRequiredCostPartial)
+}
+
+func TestForfeitOfALostJobStaysInTheMonthOfItsLoss(t *testing.T) {
+	c := newTestCluster(t)
+	mark := buildLostMark(0)
+	mark.Job.SubmitTime = timestamppb.New(time.Date(2020, time.January, 9, 0, 0, 0, 0, time.UTC))
+	writeNextMark(t, c, mark)
+	require.Equal(t, map[string]int64{"2020-01": mark.Amount}, readOnlyJob(t, c).MonthlySpentNanodollars)
 }
 
 func TestLostJobKeepsItsFinalOutcome(t *testing.T) {

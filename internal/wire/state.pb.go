@@ -1189,9 +1189,11 @@ func (x *ProgressRecord) GetPreviousPass() *PassProgress {
 
 // SequenceGap is an open interval of mark sequences that a job skipped between two terms.
 type SequenceGap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
-	Before        uint64                 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	After  uint64                 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
+	Before uint64                 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
+	// The job's committed amount that a mark in the interval also covers.
+	SharedAmount  int64 `protobuf:"varint,3,opt,name=shared_amount,json=sharedAmount,proto3" json:"shared_amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1236,6 +1238,13 @@ func (x *SequenceGap) GetAfter() uint64 {
 func (x *SequenceGap) GetBefore() uint64 {
 	if x != nil {
 		return x.Before
+	}
+	return 0
+}
+
+func (x *SequenceGap) GetSharedAmount() int64 {
+	if x != nil {
+		return x.SharedAmount
 	}
 	return 0
 }
@@ -2335,10 +2344,11 @@ const file_wire_state_proto_rawDesc = "" +
 	"\rsequence_gaps\x18\x10 \x03(\v2\x17.hopcopy.v1.SequenceGapR\fsequenceGaps\x124\n" +
 	"\n" +
 	"tier_usage\x18< \x01(\v2\x15.hopcopy.v1.TierUsageR\ttierUsage\x12=\n" +
-	"\rprevious_pass\x182 \x01(\v2\x18.hopcopy.v1.PassProgressR\fpreviousPassJ\x04\b\x0f\x10\x10\";\n" +
+	"\rprevious_pass\x182 \x01(\v2\x18.hopcopy.v1.PassProgressR\fpreviousPassJ\x04\b\x0f\x10\x10\"`\n" +
 	"\vSequenceGap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x06R\x06before\"\xf0\x03\n" +
+	"\x06before\x18\x02 \x01(\x06R\x06before\x12#\n" +
+	"\rshared_amount\x18\x03 \x01(\x03R\fsharedAmount\"\xf0\x03\n" +
 	"\tTierUsage\x125\n" +
 	"\x17period_start_unix_nanos\x18\x01 \x01(\x03R\x14periodStartUnixNanos\x12C\n" +
 	"\n" +

@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 func TestDerivedCapIsReportedAfterAStateLossWithoutANewMark(t *testing.T) {
@@ -18,4 +22,27 @@ func TestDerivedCapIsReportedAfterAStateLossWithoutANewMark(t *testing.T) {
 	s.RestoreBackup(map[string][]byte{})
 	s.RunUntil(func() bool { return s.CountEvents("recovered") > 0 })
 	require.Equal(t, maxCost, s.requireEnd(paused).MaxCostNanodollars)
+}
+
+// rebuildJob returns the status of a running job that a leader without records finds in its mark, after delay.
+func rebuildJob(t *testing.T, delay time.Duration) machine.Snapshot {
+	s := newScenario(t, 100*units.GB, 2)
+	s.Now = time.Date(2027, time.January, 9, 0, 0, 0, 0, time.UTC)
+	s.ElectLeader()
+	s.startJob(2 * time.Second)
+	m := machine.New(s.Config, [32]byte{}, s.Now.Add(delay))
+	m.FinishRestore([]*wire.Mark{s.Marks[s.id]})
+	return m.Flush().Snapshots[0]
+}
+
+func TestCommandsOfARecoveredMarkNeedNoOtherMark(t *testing.T) {
+	commands := rebuildJob(t, time.Minute).Commands
+	require.Positive(t, commands.Count)
+	require.Equal(t, commands.Count, commands.MarkedCount)
+}
+
+func TestForfeitOfARecoveredMarkCountsInTheMonthOfItsLoss(t *testing.T) {
+	job := rebuildJob(t, 40*24*time.Hour).Job
+	require.Positive(t, job.SpentNanodollars)
+	require.Equal(t, job.SpentNanodollars, job.MonthlySpentNanodollars["2027-01"])
 }

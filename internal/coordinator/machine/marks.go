@@ -60,6 +60,9 @@ func requireBootMark(j *job, g *fleet.Gateway, report *wire.Report) {
 
 // emitMark adds the job's next spend mark to the output, if one is due.
 func emitMark(j *job) {
+	if !resolveMissingMark(j) {
+		return
+	}
 	summary := summarizeForMark(j.record)
 	summary.LaunchCount = j.launchCount
 	summary.BootCount = j.markedBootCount

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // attributeRestoredSpend assigns the stored spend to the month in which it was stored. The job's record is written
@@ -30,5 +32,30 @@ func settleEarlierMonths(j *job) {
 			j.cap.AttributeEarlierSpend(end)
 			j.markRecordChanged()
 		}
+	}
+}
+
+// maxMarkLifetime exceeds the longest lease, and the lifetime of a rented coordinator.
+const maxMarkLifetime = 24 * time.Hour
+
+// BoundSpendTime returns the time, at most now, by which a job that has no later mark has spent the amount of mark.
+func BoundSpendTime(mark *wire.Mark, now time.Time) time.Time {
+	job := mark.GetJob()
+	end := job.GetSubmitTime().AsTime().Add(units.ConvertSeconds(job.GetElapsedSeconds())).Add(maxMarkLifetime)
+	if job.GetSubmitTime() == nil || end.After(now) {
+		return now
+	}
+	return end
+}
+
+// attributeMarkedSpend assigns the forfeit of a job that is rebuilt from mark to the month of its loss, if that is over.
+func attributeMarkedSpend(j *job, mark *wire.Mark) {
+	now := j.cluster.clock.Now()
+	if end := BoundSpendTime(
+		mark,
+		now,
+	); mark.Job.State.IsActive() &&
+		hopcopyv1.FormatMonth(end) != hopcopyv1.FormatMonth(now) {
+		j.cap.AttributeEarlierSpend(end)
 	}
 }

@@ -18,11 +18,18 @@ import (
 // compareWithMark withholds the money that records newer than the restored ones could have committed.
 // mark is nil if the work store has none.
 func compareWithMark(j *job, mark *wire.Mark) {
-	if mark != nil && mark.Job.Spec == nil {
+	switch {
+	case mark == nil:
+		recordMissingMark(j)
+	case mark.Job.Spec == nil:
 		mark = replaceCorruptMark(j, mark.Sequence)
+	default:
+		// The cap may not pay for another mark.
+		j.checkpoint.Durable.MaxCost = units.Money(mark.Job.MaxCostNanodollars)
+		j.checkpoint.Durable.CommandCount = mark.CommandCount
 	}
 	if isMarkUnrecorded(j, mark.GetSequence()) {
-		rebuildFromMark(j, preserveCancel(j, mark))
+		rebuildFromMark(j, preserveCancel(j, addLaterSpend(j, mark)))
 		return
 	}
 	bound := j.checkpoint.Amount
@@ -42,6 +49,18 @@ func replaceCorruptMark(j *job, sequence uint64) *wire.Mark {
 	return buildMark(j, sequence, max(units.Money(j.record.Job.MaxCostNanodollars), j.checkpoint.Amount), buildView(j))
 }
 
+// addLaterSpend returns mark with what the job has committed from restored records before the work store was mounted.
+func addLaterSpend(j *job, mark *wire.Mark) *wire.Mark {
+	gap := findSequenceGap(j, mark.Sequence)
+	if gap == nil {
+		return mark
+	}
+	laterAmount := max(int64(j.ledger.Committed())-gap.SharedAmount, 0)
+	mark = proto.CloneOf(mark)
+	mark.Amount = max(mark.Amount, min(mark.Amount+laterAmount, mark.Job.MaxCostNanodollars))
+	return mark
+}
+
 // preserveCancel returns mark with the cancel that the job may have acknowledged before the work store was mounted.
 func preserveCancel(j *job, mark *wire.Mark) *wire.Mark {
 	if j.record.Outcome != stateCanceled || mark.Outcome.IsTerminal() {
@@ -50,6 +69,7 @@ func preserveCancel(j *job, mark *wire.Mark) *wire.Mark {
 	mark = proto.CloneOf(mark)
 	mark.Job.State = stateRunning // A paused job becomes active to remove its staged data.
 	mark.Outcome = stateCanceled
+	mark.CommandCount++
 	mark.StopCause = j.record.StopCause
 	mark.Job.Reason = j.record.Job.Reason
 	return mark
@@ -71,7 +91,6 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	adoptMarkSequence(j, mark.Sequence)
 	j.checkpoint.Amount = units.Money(mark.Amount)
 	j.checkpoint.HasFinalMark = mark.HasFinalMark
-	j.checkpoint.Durable.MaxCost = units.Money(mark.Job.MaxCostNanodollars) // The cap may not pay for another mark.
 	j.checkpoint.RequireMark()
 
 	record := j.record
@@ -84,6 +103,7 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	view.Events = record.Job.Events
 	view.AdmittedPlan = record.Job.AdmittedPlan
 	record.Job = view
+	attributeMarkedSpend(j, mark)
 	record.ChunkBytes = mark.ChunkBytes
 	record.MinPartBytes = mark.MinPartBytes
 	record.HasSourceRevisions = mark.HasSourceRevisions

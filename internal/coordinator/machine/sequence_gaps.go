@@ -21,7 +21,10 @@ func recordSequenceGap(j *job, previousSequence uint64) {
 		return
 	}
 	gaps := j.progress.SequenceGaps
-	gaps = append(gaps, &wire.SequenceGap{After: previousSequence, Before: j.checkpoint.Sequence})
+	gaps = append(
+		gaps,
+		&wire.SequenceGap{After: previousSequence, Before: j.checkpoint.Sequence, SharedAmount: int64(j.ledger.Committed())},
+	)
 	if len(gaps) > maxSequenceGapCount { // A restart loop leaves the shortest gaps.
 		shortest := slices.MinFunc(gaps, func(a, b *wire.SequenceGap) int {
 			return cmp.Compare(a.Before-a.After, b.Before-b.After)
@@ -50,6 +53,7 @@ func isMarkUnrecorded(j *job, sequence uint64) bool {
 func adoptMarkSequence(j *job, sequence uint64) {
 	if gap := findSequenceGap(j, sequence); gap != nil {
 		gap.After = sequence
+		gap.SharedAmount = int64(j.ledger.Committed())
 	}
 	j.checkpoint.Sequence = max(j.checkpoint.Sequence, sequence)
 }

@@ -169,6 +169,7 @@ func TestMarkCountsOnceTheWorkStoreOfARestoredCoordinatorIsMounted(t *testing.T)
 					require.NoError(t, m.RestoreRecord(key, records[key]))
 				}
 				m.FinishRestore(slices.Collect(maps.Values(marks)))
+				m.SetTime(s.Now.Add(30 * time.Second)) // Without a mark, the job first waits for its gateways.
 				output := m.Flush()
 				for _, write := range output.Writes {
 					if records[write.Key] = write.Value; write.Value == nil {
@@ -212,6 +213,7 @@ func restoreAfterLateMount(
 			marks = append(marks, mark)
 		}
 		m.FinishRestore(marks)
+		m.SetTime(s.Now.Add(30 * time.Second)) // Without a mark, the job first waits for its gateways.
 		if command != nil {
 			require.NoError(t, command(m, s.id))
 		}

@@ -16,6 +16,9 @@ import (
 // Detector compares a job's restored records with the first reports of its gateways, and then releases or forfeits
 // the money that the ledger withholds for lost commits.
 type Detector struct {
+	// MissingMark is set while a job whose mark was not found may write no other.
+	MissingMark *MissingMark
+
 	fleet      *fleet.Fleet
 	ledger     *ledger.Ledger
 	checkpoint *funding.Checkpoint
@@ -28,6 +31,9 @@ type Detector struct {
 	// isSpendBounded is set once the reported spend covers all that lost records can have reported.
 	isSpendBounded bool
 }
+
+// MissingMark is the state of a job when its mark was not found.
+type MissingMark struct{ CommandCount uint64 }
 
 // NewDetector returns a detector that has verified no gateway.
 func NewDetector(
@@ -118,6 +124,11 @@ func (d *Detector) BoundUnverifiedSpend(clock *policy.Clock, timeout time.Durati
 	d.ledger.RaiseFloor(bound)
 	d.checkpoint.RequireMark() // Another rollback must not remove the floor.
 	d.isSpendBounded = true
+}
+
+// GetConfirmation reports whether the wait for the gateways is over, and whether one has confirmed the records.
+func (d *Detector) GetConfirmation() (isDecided, isConfirmed bool) {
+	return !d.isAwaitingGateways(), d.hasVerifiedGateway
 }
 
 func (d *Detector) isAwaitingGateways() bool {
