@@ -16,8 +16,8 @@ const (
 	balanceCostShare      = 0.0025
 	minBalanceDuration    = 500 * time.Millisecond
 	maxBalanceDuration    = 12 * time.Second
-	// minFloorBalanceDuration applies to a job with a floor or a deadline, whose admission allows for no wait for a top-up.
-	minFloorBalanceDuration = 3 * time.Second
+	// minDeadlineBalanceDuration applies to a job with a deadline, whose admission allows for no wait for a top-up.
+	minDeadlineBalanceDuration = 3 * time.Second
 	// A forfeit slows a job whose cap binds. Beyond leaderChangeDuration of spend, all balances together
 	// therefore risk only balancePlanSlackShare of what the plan leaves of the cap.
 	leaderChangeDuration  = 3 * time.Second
@@ -108,8 +108,8 @@ func UpdateGrants(b *Budget) (isDenied bool) {
 func (g grant) computeTargetBalance(share float64) units.Money {
 	b := g.budget
 	minDuration := minBalanceDuration
-	if b.Spec.HasFloor() {
-		minDuration = minFloorBalanceDuration
+	if b.Spec.GetDeadlineSeconds() > 0 {
+		minDuration = minDeadlineBalanceDuration
 	}
 	preferred := policy.Clamp(b.estimateTotalCost().Scale(min(balanceCostShare, totalBalanceCostShare*share)),
 		g.rate.ComputeCost(minDuration), g.rate.ComputeCost(maxBalanceDuration))
