@@ -4,5 +4,5 @@
 - **Symptom.** After `init`, a remote's quoted secret that contained a backtick no longer worked.
 - **Cause.** Since the fix of bug 289, `SetValues` keeps the quotes in the value. The library wraps a value with a backtick in `"""`, so the inner quotes become part of it.
 - **Fix.** Such a value is written without its quotes, so the library's are the only ones.
-- **Cost.** A value with both a backtick and a comment character makes the update fail, and leaves the file as it was.
+- **Cost.** None since the fix of [bug 365](bug-365-backtick-and-comment.md).
 - **Test.** `TestUpdateKeepsAQuotedValueWithABacktick`.

@@ -247,12 +247,13 @@ func TestReleasedDestinationVerifiesAndNeedsOnlyChanges(t *testing.T) {
 }
 
 func TestReleasedDoneJobsOpenReportAndVerify(t *testing.T) {
-	runForEachRelease(t, func(_ *testing.T, f releasedFixture) {
+	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
 		f.startBucketServer()
 		f.restoreCluster()
 		f.requireReleasedOutput("done-status", "job", "status", readReleasedOutput[harness.Job](f, "done-status").ID)
 		jobID := readReleasedOutput[harness.Job](f, "bucket-done-status").ID
 		f.requireReleasedOutput("bucket-done-status", "job", "status", jobID)
+		require.Regexp(t, `"is_complete": ?true`, f.cli.RunCommand(f.ctx, "job", "status", jobID).Stdout)
 		f.requireReleasedOutput("bucket-done-report", "job", "report", jobID)
 		f.requireReleasedOutput("bucket-verify", "verify", "s3://data/complete")
 	})

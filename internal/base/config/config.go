@@ -165,7 +165,9 @@ func checkSections(content []byte) error {
 			if len(key.ValueWithShadows()) > 1 {
 				return fmt.Errorf("[%.64s] has several values of %.24q", section.Name(), key.Name())
 			}
-			if inlineCommentPattern.MatchString(key.Value()) && !quotedPattern.MatchString(key.Value()) {
+			// The parser always removes triple quotes, in which it writes a value with a backtick.
+			if value := key.Value(); inlineCommentPattern.MatchString(value) && !quotedPattern.MatchString(value) &&
+				!bytes.Contains(content, []byte(`"""`+value+`"""`)) {
 				return fmt.Errorf("[%.64s] has a comment after the value of %.24q; move it to its own line, or quote the value",
 					section.Name(), key.Name())
 			}

@@ -110,11 +110,12 @@ func TestUpdateKeepsAValueThatNeedsQuotes(t *testing.T) {
 
 func TestUpdateKeepsAQuotedValueWithABacktick(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "hopcopy.conf")
-	require.NoError(t, os.WriteFile(path, []byte("[partner]\nkey = \"a`b\"\n"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("[partner]\nkey = \"a`b\"\nsecret = \"a`b #c\"\n"), 0o600))
 	require.NoError(t, SetValues(path, "cloud aws", map[string]string{"profile": "lab"}))
 	file, err := Load(path)
 	require.NoError(t, err)
 	require.Equal(t, "a`b", file.sections.Section("partner").Key("key").Value())
+	require.Equal(t, "a`b #c", file.sections.Section("partner").Key("secret").Value())
 }
 
 func TestUpdateKeepsALinkedFileLinked(t *testing.T) {
