@@ -197,15 +197,8 @@ func stopUnplannableJob(j *job, err error) {
 // stopStarvedJob ends the activity of a job whose cap denies it what it needs.
 func stopStarvedJob(j *job) {
 	switch {
-	case !j.record.IsAdmitted:
-		j.record.Job.RequiredCostNanodollars = int64(describeRestart(j).ComputePartialRequiredCap())
-		j.record.Job.IsRequiredCostPartial = true
-		const problem = "does not cover listing the source, so the full cost is not known"
-		if j.cap.IsBudgetRemainder() {
-			j.end(stateRefused, causeMonthlyBudget, fmt.Sprintf("%s, which %s", j.cap.DescribeBudgetLimit(), problem))
-		} else {
-			j.end(stateRefused, causeCap, fmt.Sprintf("the cap of %v %s", j.cap.GetAmount(), problem))
-		}
+	case !j.record.IsAdmitted && !j.isCleaningUp():
+		stopStarvedListing(j)
 	case j.record.Phase == phaseCopy && !j.controller.isFleetMinimal &&
 		len(j.fleet.Gateways()) > len(j.getSpec().ListEndpointRegions()):
 		j.controller.isFleetMinimal = true
@@ -215,6 +208,23 @@ func stopStarvedJob(j *job) {
 		j.pause(causeCap, fmt.Sprintf("the cap of %v is exhausted", j.cap.GetAmount()))
 		j.record.RequiredBudget = int64(j.cap.GetAmount() - j.ledger.Settled())
 	}
+}
+
+// stopStarvedListing refuses a job whose cap does not cover its first listing. It pauses one that cannot pay for the
+// gateways that would release its destinations, because only an unfinished job may keep them.
+func stopStarvedListing(j *job) {
+	const problem = "does not cover listing the source, so the full cost is not known"
+	cause, reason := causeCap, fmt.Sprintf("the cap of %v %s", j.cap.GetAmount(), problem)
+	if j.cap.IsBudgetRemainder() {
+		cause, reason = causeMonthlyBudget, fmt.Sprintf("%s, which %s", j.cap.DescribeBudgetLimit(), problem)
+	}
+	if j.progress.LastTaskId > 0 && !j.getSpec().DryRun && len(j.fleet.Gateways()) == 0 {
+		j.pause(cause, reason)
+		return
+	}
+	j.record.Job.RequiredCostNanodollars = int64(describeRestart(j).ComputePartialRequiredCap())
+	j.record.Job.IsRequiredCostPartial = true
+	j.end(stateRefused, cause, reason)
 }
 
 // computeAllowedTime returns the time from submit that the job's floor and deadline allow, or zero if it has neither.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -337,11 +338,15 @@ func (c *Commands) RecordRequiredCost(id string, required units.Money) error {
 		required = policy.Clamp(required, units.Money(view.RequiredCostNanodollars), units.MaxMoney)
 		view.RequiredCostNanodollars = int64(required)
 		view.IsRequiredCostPartial = false
+		_, cleanupFailure, hasWarning := strings.Cut(view.Reason, stagedDataWarning)
 		view.Reason = fmt.Sprintf("the cap of %v does not cover listing the source; a cap of %v would be accepted",
 			j.cap.GetAmount(), required)
 		if j.record.StopCause == causeMonthlyBudget {
 			view.Reason = fmt.Sprintf(
 				"the remainder of the monthly budget does not cover listing the source, and the job needs %v", required)
+		}
+		if hasWarning {
+			view.Reason += stagedDataWarning + cleanupFailure
 		}
 		j.markRecordChanged()
 	}

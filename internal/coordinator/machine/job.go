@@ -118,9 +118,16 @@ func (j *job) isWorking() bool {
 // needsGateways reports whether the job's phase cannot end without gateways.
 func (j *job) needsGateways() bool { return j.isWorking() || j.record.Phase == phaseFinish }
 
-// isCleaningUp reports whether the job has only its staged data left to remove.
+// isCleaningUp reports whether the job has only its staged data or its claims left to remove.
 func (j *job) isCleaningUp() bool {
-	return j.record.Outcome == stateCanceled || j.record.Outcome == stateFailed
+	return j.record.Outcome.IsTerminal() && j.record.Outcome != stateDone
+}
+
+// mayHaveClaimed reports whether a listing of the job may have claimed its destinations.
+// A job that is rebuilt from its mark has forgotten its tasks, and is past its first pass.
+func (j *job) mayHaveClaimed() bool {
+	mayHaveListed := j.progress.LastTaskId > 0 || j.record.Job.Pass > 1
+	return mayHaveListed && !j.getSpec().DryRun
 }
 
 func (j *job) isInFirstListing() bool { return j.record.Phase == phaseList && !j.record.IsAdmitted }

@@ -86,15 +86,3 @@ func TestKnownBug091HealthyLinksAreMarkedSlowBehindSlowSourceVMs(t *testing.T) {
 	s.RunFor(30 * time.Second)
 	require.Positive(t, s.CountEvents("link_slow"))
 }
-
-func TestKnownBug189RefusalDoesNotReleaseADestinationWithoutAGateway(t *testing.T) {
-	s := newScenario(t, 10*units.GB, 0.9)
-	s.startJob(0)
-	s.RunUntil(func() bool { return s.Jobs[s.id].GetObjectsTotal() == int64(len(s.data.Objects)) })
-	gateways := s.Provider.ListRunning("east")
-	require.Len(t, gateways, 1)
-	gateways[0].Terminate()
-	s.requireEnd(refused)
-	s.RunFor(time.Minute)
-	require.EqualValues(t, 0b10, s.data.FinishedMask, "only a finish task removes the identity file in east")
-}

@@ -50,6 +50,7 @@ func (j *job) advanceDrain() {
 	if !j.drainTasks() {
 		return
 	}
+	needsFinish := j.record.IsAdmitted && j.record.Outcome.IsTerminal() || needsGatewayForClaims(j)
 	for _, g := range j.fleet.Gateways() {
 		// A silent gateway is fenced before any marker is written or staged data is removed.
 		if g.State() == fleet.Draining || g.State() == fleet.Suspected {
@@ -57,7 +58,7 @@ func (j *job) advanceDrain() {
 		}
 	}
 	j.dispatcher.RecordProgress()
-	if j.record.IsAdmitted && j.record.Outcome.IsTerminal() || needsGatewayForClaims(j) {
+	if needsFinish {
 		j.finisher.ReopenFinished() // A destination that was completed early is still claimed.
 		j.setPhase(phaseFinish)
 	} else if !j.finisher.StartClaimRelease() {
@@ -65,16 +66,17 @@ func (j *job) advanceDrain() {
 	}
 }
 
-// needsGatewayForClaims reports whether a job that is canceled before its admission may have claimed a destination in
-// whose region it no longer has a gateway.
+// needsGatewayForClaims reports whether a job that ends before its admission may have claimed a destination in whose
+// region it has no gateway, or has lost the one that was to release it.
 func needsGatewayForClaims(j *job) bool {
-	spec := j.getSpec()
-	hasListed := j.progress.LastTaskId > 0
-	return j.record.Outcome == stateCanceled && !spec.DryRun && j.record.FinishedMask == 0 && hasListed &&
-		slices.ContainsFunc(
-			spec.ListDestinationRegions(),
-			func(region string) bool { return j.fleet.FindActive(region) == nil },
-		)
+	hasStartedRelease := j.record.FinishedMask != 0
+	lacksGateway := func(region string) bool {
+		return !j.fleet.Contains(func(g *fleet.Gateway) bool {
+			isAlive := g.IsPeer() && (!holdsTasks(g) || g.IsResponsive())
+			return g.Region == region && (hasStartedRelease && isAlive || !hasStartedRelease && g.IsActive())
+		})
+	}
+	return j.isCleaningUp() && j.mayHaveClaimed() && slices.ContainsFunc(j.getSpec().ListDestinationRegions(), lacksGateway)
 }
 
 func (j *job) advanceFinish() {
