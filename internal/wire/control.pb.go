@@ -847,6 +847,9 @@ type Topology struct {
 	Peers []*Peer `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
 	// Wire rates summed over all source gateways. Only source gateways get routes.
 	Routes []*v1.Route `protobuf:"bytes,5,rep,name=routes,proto3" json:"routes,omitempty"`
+	// Links from relay regions that no route uses, over which their gateways may resend the lost chunks that they retain.
+	// Only source gateways get them.
+	ResendLinks []*v1.Link `protobuf:"bytes,131,rep,name=resend_links,json=resendLinks,proto3" json:"resend_links,omitempty"`
 	// Links from this gateway's region to each region that has peers.
 	Links []*OutgoingLink `protobuf:"bytes,6,rep,name=links,proto3" json:"links,omitempty"`
 	// A path for calls and acknowledgements from the source region to each other region with peers.
@@ -941,6 +944,13 @@ func (x *Topology) GetPeers() []*Peer {
 func (x *Topology) GetRoutes() []*v1.Route {
 	if x != nil {
 		return x.Routes
+	}
+	return nil
+}
+
+func (x *Topology) GetResendLinks() []*v1.Link {
+	if x != nil {
+		return x.ResendLinks
 	}
 	return nil
 }
@@ -3592,13 +3602,14 @@ const file_wire_control_proto_rawDesc = "" +
 	"\fEnclosingJob\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\xd0\a\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\x86\b\n" +
 	"\bTopology\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rsource_region\x18\x02 \x01(\tR\fsourceRegion\x12/\n" +
 	"\x13destination_regions\x18\x03 \x03(\tR\x12destinationRegions\x12&\n" +
 	"\x05peers\x18\x04 \x03(\v2\x10.hopcopy.v1.PeerR\x05peers\x12)\n" +
-	"\x06routes\x18\x05 \x03(\v2\x11.hopcopy.v1.RouteR\x06routes\x12.\n" +
+	"\x06routes\x18\x05 \x03(\v2\x11.hopcopy.v1.RouteR\x06routes\x124\n" +
+	"\fresend_links\x18\x83\x01 \x03(\v2\x10.hopcopy.v1.LinkR\vresendLinks\x12.\n" +
 	"\x05links\x18\x06 \x03(\v2\x18.hopcopy.v1.OutgoingLinkR\x05links\x12;\n" +
 	"\rmessage_paths\x18\a \x03(\v2\x16.hopcopy.v1.RegionPathR\fmessagePaths\x12-\n" +
 	"\x13max_in_flight_bytes\x18\b \x01(\x03R\x10maxInFlightBytes\x12&\n" +
@@ -3939,15 +3950,16 @@ var file_wire_control_proto_goTypes = []any{
 	nil,                        // 34: hopcopy.v1.Report.StoreIdentitiesEntry
 	(*v1.JobSpec)(nil),         // 35: hopcopy.v1.JobSpec
 	(*v1.Route)(nil),           // 36: hopcopy.v1.Route
-	(*ReuseTerms)(nil),         // 37: hopcopy.v1.ReuseTerms
-	(*v1.ObjectFailure)(nil),   // 38: hopcopy.v1.ObjectFailure
-	(*v1.Omissions)(nil),       // 39: hopcopy.v1.Omissions
-	(*v1.LinkProbe)(nil),       // 40: hopcopy.v1.LinkProbe
-	(*v1.WrittenObjects)(nil),  // 41: hopcopy.v1.WrittenObjects
-	(*v1.ContentSample)(nil),   // 42: hopcopy.v1.ContentSample
-	(*v1.LinkMeasurement)(nil), // 43: hopcopy.v1.LinkMeasurement
-	(*v1.SelectionReport)(nil), // 44: hopcopy.v1.SelectionReport
-	(*emptypb.Empty)(nil),      // 45: google.protobuf.Empty
+	(*v1.Link)(nil),            // 37: hopcopy.v1.Link
+	(*ReuseTerms)(nil),         // 38: hopcopy.v1.ReuseTerms
+	(*v1.ObjectFailure)(nil),   // 39: hopcopy.v1.ObjectFailure
+	(*v1.Omissions)(nil),       // 40: hopcopy.v1.Omissions
+	(*v1.LinkProbe)(nil),       // 41: hopcopy.v1.LinkProbe
+	(*v1.WrittenObjects)(nil),  // 42: hopcopy.v1.WrittenObjects
+	(*v1.ContentSample)(nil),   // 43: hopcopy.v1.ContentSample
+	(*v1.LinkMeasurement)(nil), // 44: hopcopy.v1.LinkMeasurement
+	(*v1.SelectionReport)(nil), // 45: hopcopy.v1.SelectionReport
+	(*emptypb.Empty)(nil),      // 46: google.protobuf.Empty
 }
 var file_wire_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -3961,65 +3973,66 @@ var file_wire_control_proto_depIdxs = []int32{
 	7,  // 8: hopcopy.v1.Assignment.root_histories:type_name -> hopcopy.v1.RootHistory
 	3,  // 9: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
 	36, // 10: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
-	10, // 11: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
-	11, // 12: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
-	32, // 13: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
-	13, // 14: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
-	16, // 15: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
-	23, // 16: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
-	24, // 17: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
-	25, // 18: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
-	14, // 19: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
-	13, // 20: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
-	17, // 21: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	37, // 22: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
-	21, // 23: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
-	14, // 24: hopcopy.v1.ListCheckpoint.private_masks:type_name -> hopcopy.v1.PrivateMasks
-	21, // 25: hopcopy.v1.ListCheckpoint.hashed:type_name -> hopcopy.v1.Volume
-	33, // 26: hopcopy.v1.ListCheckpoint.demand_bytes:type_name -> hopcopy.v1.ListCheckpoint.DemandBytesEntry
-	19, // 27: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
-	17, // 28: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	38, // 29: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
-	21, // 30: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
-	21, // 31: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
-	21, // 32: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
-	22, // 33: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
-	20, // 34: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
-	39, // 35: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
-	21, // 36: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
-	21, // 37: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
-	21, // 38: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
-	20, // 39: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
-	21, // 40: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	40, // 41: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
-	1,  // 42: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	21, // 43: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	41, // 44: hopcopy.v1.TaskResult.written:type_name -> hopcopy.v1.WrittenObjects
-	38, // 45: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	42, // 46: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
-	19, // 47: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
-	43, // 48: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	44, // 49: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
-	22, // 50: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
-	21, // 51: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
-	5,  // 52: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	31, // 53: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	26, // 54: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	18, // 55: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	34, // 56: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	29, // 57: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	28, // 58: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
-	22, // 59: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	30, // 60: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	27, // 61: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	45, // 62: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 63: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	45, // 64: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	63, // [63:65] is the sub-list for method output_type
-	61, // [61:63] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	37, // 11: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
+	10, // 12: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
+	11, // 13: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
+	32, // 14: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
+	13, // 15: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
+	16, // 16: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
+	23, // 17: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
+	24, // 18: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
+	25, // 19: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
+	14, // 20: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
+	13, // 21: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
+	17, // 22: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	38, // 23: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
+	21, // 24: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
+	14, // 25: hopcopy.v1.ListCheckpoint.private_masks:type_name -> hopcopy.v1.PrivateMasks
+	21, // 26: hopcopy.v1.ListCheckpoint.hashed:type_name -> hopcopy.v1.Volume
+	33, // 27: hopcopy.v1.ListCheckpoint.demand_bytes:type_name -> hopcopy.v1.ListCheckpoint.DemandBytesEntry
+	19, // 28: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
+	17, // 29: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	39, // 30: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
+	21, // 31: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
+	21, // 32: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
+	21, // 33: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
+	22, // 34: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
+	20, // 35: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
+	40, // 36: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
+	21, // 37: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
+	21, // 38: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
+	21, // 39: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
+	20, // 40: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
+	21, // 41: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	41, // 42: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 43: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	21, // 44: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	42, // 45: hopcopy.v1.TaskResult.written:type_name -> hopcopy.v1.WrittenObjects
+	39, // 46: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	43, // 47: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
+	19, // 48: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	44, // 49: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	45, // 50: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
+	22, // 51: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
+	21, // 52: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
+	5,  // 53: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	31, // 54: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	26, // 55: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	18, // 56: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	34, // 57: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	29, // 58: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	28, // 59: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
+	22, // 60: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	30, // 61: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	27, // 62: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	46, // 63: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 64: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	46, // 65: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	64, // [64:66] is the sub-list for method output_type
+	62, // [62:64] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_wire_control_proto_init() }

@@ -50,6 +50,7 @@ type testNetwork struct {
 	updaters     map[string]func(*wire.Topology)
 	peers        []*wire.Peer
 	routes       []*hopcopyv1.Route
+	resendLinks  []*hopcopyv1.Link
 	messagePaths []*wire.RegionPath
 
 	hasDefaultWindows bool
@@ -240,6 +241,13 @@ func (w *testNetwork) publishRoutes(routes ...*hopcopyv1.Route) {
 		}
 		if peer.GetRegion() == "source" {
 			topology.Routes = routes
+			topology.ResendLinks = w.resendLinks
+		}
+		for _, link := range w.resendLinks {
+			if link.GetSrc() == peer.GetRegion() {
+				topology.Links = append(topology.Links,
+					&wire.OutgoingLink{Region: link.GetDst(), ConnectionCount: 2, DialsOnDemand: true})
+			}
 		}
 		for _, planned := range routes {
 			for _, link := range planned.GetLinks() {

@@ -313,3 +313,24 @@ func TestRelayedChunksArriveAfterTheirSourceDied(t *testing.T) {
 	unblock()
 	w.waitUntil("east has every chunk", func() bool { return w.handledCount.Load() == chunkCount })
 }
+
+func TestHolderThatAReplanDropsResendsOverAResendLink(t *testing.T) {
+	const chunkCount = 40
+	w := newTestNetwork(t, "west")
+	_, unblock := w.blockHandlers("west")
+	w.startGateways("source-1", "first-1", "second-1")
+	w.bufferBytes = 8 * testChunkBytes // Most chunks wait in the second relay, because west has little credit.
+	w.startGateways("west-1")
+	w.publishRoutes(newRoute(10, 0b1, "source>first>second>west"))
+	transfer := w.startTransfer("source-1", 0b1, chunkCount)
+	w.waitUntil("the second relay has every chunk",
+		func() bool { return w.countSentChunks("first", "second") == chunkCount })
+
+	w.killGateway("second-1")
+	w.startGateways("third-1")
+	w.resendLinks = newRoute(0, 0, "first>west").Links
+	w.publishRoutes(newRoute(10, 0b1, "source>third>west"))
+	unblock()
+	transfer.requireResults(nil)
+	require.EqualValues(t, chunkCount, transfer.loadCount.Load(), "first-1 retains every chunk")
+}

@@ -118,7 +118,9 @@ func (r *resender) planRecovery(l loss, avoidsPath bool, now time.Time) (resends
 	})
 	if l.delayedMask == 0 && !avoidsPath {
 		// A lost chunk queues on the cheapest path rather than pay for a less busy one.
-		preferredLinks = slices.DeleteFunc(slices.Clone(allLinks), func(link *hopcopyv1.Link) bool {
+		resendLinks := slices.DeleteFunc(slices.Clone(v.topology.GetResendLinks()),
+			func(link *hopcopyv1.Link) bool { return !v.hasActivePeers(link.GetDst()) })
+		preferredLinks = slices.DeleteFunc(slices.Concat(allLinks, resendLinks), func(link *hopcopyv1.Link) bool {
 			return now.Sub(r.slowTimes[linkKey{link.GetSrc(), link.GetDst()}]) <= slowLinkMemory
 		})
 	}
@@ -135,12 +137,14 @@ func (r *resender) planRecovery(l loss, avoidsPath bool, now time.Time) (resends
 	return resends
 }
 
-// reserveLinks adds the time that size takes at the planned rates to the links of t.
+// reserveLinks adds the time that size takes at the planned rates to the planned links of t.
 func (r *resender) reserveLinks(t *tree, size units.Bytes, now time.Time) {
 	for _, child := range t.children {
 		key := linkKey{t.region, child.region}
-		duration := units.ConvertSeconds(min(float64(size)/r.members.view.computeLinkShare(key), maxResendBacklog.Seconds()))
-		r.idleTimes[key] = now.Add(max(r.idleTimes[key].Sub(now), 0) + duration)
+		if v := r.members.view; findLinkIn(v.plannedLinks, key.src, key.dst) != nil {
+			duration := units.ConvertSeconds(min(float64(size)/v.computeLinkShare(key), maxResendBacklog.Seconds()))
+			r.idleTimes[key] = now.Add(max(r.idleTimes[key].Sub(now), 0) + duration)
+		}
 		r.reserveLinks(child, size, now)
 	}
 }

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"slices"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -60,7 +61,7 @@ func newView(topology *wire.Topology) *view {
 			if link.GetSrc() == topology.GetSourceRegion() {
 				v.plannedNextHops[link.GetDst()] = true
 			}
-			if v.findLink(link.GetSrc(), link.GetDst()) == nil {
+			if findLinkIn(v.plannedLinks, link.GetSrc(), link.GetDst()) == nil {
 				v.plannedLinks = append(v.plannedLinks, link)
 			}
 		}
@@ -68,8 +69,13 @@ func newView(topology *wire.Topology) *view {
 	return v
 }
 
+// findLink returns the planned link or the resend link from src to dst, or nil.
 func (v *view) findLink(src, dst string) *hopcopyv1.Link {
-	for _, link := range v.plannedLinks {
+	return cmp.Or(findLinkIn(v.plannedLinks, src, dst), findLinkIn(v.topology.GetResendLinks(), src, dst))
+}
+
+func findLinkIn(links []*hopcopyv1.Link, src, dst string) *hopcopyv1.Link {
+	for _, link := range links {
 		if link.GetSrc() == src && link.GetDst() == dst {
 			return link
 		}

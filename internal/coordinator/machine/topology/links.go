@@ -27,7 +27,7 @@ const (
 	initialCreditShare = 0.125
 )
 
-func buildLink(in *Input, key profile.LinkKey, isDialed bool) *wire.OutgoingLink {
+func buildLink(in *Input, key profile.LinkKey, isDialed, isResendLink bool) *wire.OutgoingLink {
 	link, _ := in.lookupEitherDirection(key)
 	vms := in.Plan.Message.GetVms()
 	rate := in.Plan.LinkRates[key] / units.Gbps(max(vms[key.Src], 1))
@@ -36,7 +36,7 @@ func buildLink(in *Input, key profile.LinkKey, isDialed bool) *wire.OutgoingLink
 		UsdPerGb:        float64(in.Profile.CeilingPrice(key.Src, key.Dst)),
 		Gbps:            float64(rate),
 		RttMs:           link.RTT.Seconds() * 1000,
-		ConnectionCount: countMessageConnections(in, key),
+		ConnectionCount: countMessageConnections(in, key, isResendLink),
 		DialsOnDemand:   !isDialed,
 	}
 	if rate > 0 {
@@ -57,10 +57,11 @@ func countAffordableConnections(in *Input, key profile.LinkKey, amount units.Mon
 }
 
 // countMessageConnections returns the connections of a link without a planned rate. A listing sends inventories of
-// 12 bytes per object, for which one connection is too slow. A gateway dials the others only for a large message.
-func countMessageConnections(in *Input, key profile.LinkKey) int32 {
+// 12 bytes per object, for which one connection is too slow. So is it for resent chunks.
+// A gateway dials the others only for a large message or a chunk.
+func countMessageConnections(in *Input, key profile.LinkKey, isResendLink bool) int32 {
 	connectionRate := in.Profile.ConnectionRate(key.Src, key.Dst)
-	if !in.IsListing || connectionRate <= 0 {
+	if !in.IsListing && !isResendLink || connectionRate <= 0 {
 		return 1
 	}
 	link, _ := in.lookupEitherDirection(key)

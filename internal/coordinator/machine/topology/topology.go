@@ -68,6 +68,35 @@ func (o *Overlay) selectRoutes(plan *replan.Plan, spec *hopcopyv1.JobSpec, e *es
 	})
 }
 
+// listResendLinks returns the healthy links from each relay region that no route uses, but whose gateways may still
+// retain chunks, to the regions of the routes. It omits those that cost as much as the most expensive route.
+func (o *Overlay) listResendLinks(in *Input) (links []*hopcopyv1.Link) {
+	isRouted := map[string]bool{}
+	var maxRoutePrice float64
+	for _, route := range o.Routes {
+		var price float64
+		for _, link := range route.Links {
+			isRouted[link.Dst] = true
+			price += link.UsdPerGb
+		}
+		maxRoutePrice = max(maxRoutePrice, price)
+	}
+	for _, src := range o.regions {
+		if isRouted[src] || in.Spec.IsEndpointRegion(src) {
+			continue
+		}
+		for _, dst := range o.regions {
+			key := profile.LinkKey{Src: src, Dst: dst}
+			price := float64(in.Profile.CeilingPrice(src, dst))
+			if _, exists := in.Profile.LookupLink(src, dst); exists && isRouted[dst] && price < maxRoutePrice &&
+				!in.Estimator.IsCut(key) && !in.Estimator.IsSlow(key) && !in.Estimator.NeedsHandshake(key) {
+				links = append(links, &hopcopyv1.Link{Src: src, Dst: dst, UsdPerGb: price})
+			}
+		}
+	}
+	return links
+}
+
 func listRegions(peers []*wire.Peer, isIncluded func(*wire.Peer) bool) (regions []string) {
 	for _, peer := range peers {
 		if isIncluded(peer) {
@@ -89,6 +118,7 @@ func Build(in *Input) Overlay {
 	}))
 	overlay.DialedLinks = listDialedLinks(in, paths)
 	overlay.Routes = overlay.selectRoutes(in.Plan, in.Spec, in.Estimator)
+	resendLinks := overlay.listResendLinks(in)
 	byRegion := map[string]*wire.Topology{}
 	for _, region := range overlay.regions {
 		topology := in.NewTopology(region)
@@ -105,10 +135,13 @@ func Build(in *Input) Overlay {
 		}
 		if region == in.SourceRegion {
 			topology.Routes = overlay.Routes
+			topology.ResendLinks = resendLinks
 		}
 		for _, peerRegion := range overlay.regions {
 			key := profile.LinkKey{Src: region, Dst: peerRegion}
-			topology.Links = append(topology.Links, buildLink(in, key, overlay.DialedLinks[key]))
+			isResendLink := slices.ContainsFunc(resendLinks,
+				func(link *hopcopyv1.Link) bool { return replan.GetLinkKey(link) == key })
+			topology.Links = append(topology.Links, buildLink(in, key, overlay.DialedLinks[key], isResendLink))
 		}
 		byRegion[region] = topology
 	}
