@@ -8,5 +8,8 @@
 - **Rejected.** Deferring the file: it shows, before admission, that two destinations are one store or that hosts do not share one.
 - **Cost.** One deletion in a bucket.
 - **Test.** `TestRefusedJobLeavesItsDestinationsAsTheyWere`.
-- **Open.** The file and its directories stay if the destination has no gateway when the job is refused, because no VM is rented to remove them. No fix was tried.
-  `TestKnownBug189RefusalDoesNotReleaseADestinationWithoutAGateway` shows, in the simulator, that the task is never run there.
+
+## Fixed: a destination without a gateway
+
+The file and its directories stayed if the destination had no gateway at the refusal, or lost it during the release. A refused or failed job now rents a VM for the release, as a
+canceled one does, and warns if it gets none. That can delay the refusal by a boot. `TestRefusalReleasesADestinationWithoutAGateway` shows it.
