@@ -2058,9 +2058,13 @@ type Mark struct {
 	// The pass that the counters of job belong to, whose own pass is the current one. Zero in earlier releases.
 	ReportedPass uint32 `protobuf:"varint,16,opt,name=reported_pass,json=reportedPass,proto3" json:"reported_pass,omitempty"`
 	// A bound on the staged parts of incomplete objects, which a new listing counts as missing.
-	StagedBytes   int64 `protobuf:"varint,17,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StagedBytes int64 `protobuf:"varint,17,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	// The destination gateways that may still write: the lost ones, then the rented ones. Empty in earlier releases.
+	DestinationGateways []*Peer `protobuf:"bytes,80,rep,name=destination_gateways,json=destinationGateways,proto3" json:"destination_gateways,omitempty"`
+	// The source's fingerprint in JobRecord.store_identities, without which a cleanup opens no directory at its path.
+	SourceFingerprint *uint64 `protobuf:"fixed64,81,opt,name=source_fingerprint,json=sourceFingerprint,proto3,oneof" json:"source_fingerprint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
@@ -2222,6 +2226,20 @@ func (x *Mark) GetReportedPass() uint32 {
 func (x *Mark) GetStagedBytes() int64 {
 	if x != nil {
 		return x.StagedBytes
+	}
+	return 0
+}
+
+func (x *Mark) GetDestinationGateways() []*Peer {
+	if x != nil {
+		return x.DestinationGateways
+	}
+	return nil
+}
+
+func (x *Mark) GetSourceFingerprint() uint64 {
+	if x != nil && x.SourceFingerprint != nil {
+		return *x.SourceFingerprint
 	}
 	return 0
 }
@@ -2433,7 +2451,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fmay_send_reused\x18Z \x01(\bR\rmaySendReused\x12\x1b\n" +
 	"\tdone_mask\x18x \x01(\rR\bdoneMask\x12%\n" +
 	"\x0efailed_objects\x18y \x01(\x03R\rfailedObjects\x12(\n" +
-	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\"\xe8\x06\n" +
+	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\"\xf8\a\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
@@ -2458,10 +2476,13 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x15pending_notifications\x18\x0e \x03(\fR\x14pendingNotifications\x12$\n" +
 	"\x0ehas_final_mark\x18\x0f \x01(\bR\fhasFinalMark\x12#\n" +
 	"\rreported_pass\x18\x10 \x01(\rR\freportedPass\x12!\n" +
-	"\fstaged_bytes\x18\x11 \x01(\x03R\vstagedBytes\x1aD\n" +
+	"\fstaged_bytes\x18\x11 \x01(\x03R\vstagedBytes\x12C\n" +
+	"\x14destination_gateways\x18P \x03(\v2\x10.hopcopy.v1.PeerR\x13destinationGateways\x122\n" +
+	"\x12source_fingerprint\x18Q \x01(\x06H\x00R\x11sourceFingerprint\x88\x01\x01\x1aD\n" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\x9d\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x15\n" +
+	"\x13_source_fingerprint*\x9d\x01\n" +
 	"\bJobPhase\x12\x12\n" +
 	"\x0eJOB_PHASE_IDLE\x10\x00\x12\x12\n" +
 	"\x0eJOB_PHASE_LIST\x10\x01\x12\x13\n" +
@@ -2589,11 +2610,12 @@ var file_wire_state_proto_depIdxs = []int32{
 	27, // 46: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 47: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
 	25, // 48: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	29, // 49: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }
@@ -2610,6 +2632,7 @@ func file_wire_state_proto_init() {
 		(*Record_Mark)(nil),
 		(*Record_Control)(nil),
 	}
+	file_wire_state_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

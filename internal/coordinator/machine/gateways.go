@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
@@ -16,10 +17,29 @@ type fleetOwner struct{ *job }
 
 func (o fleetOwner) FenceGateway(g *fleet.Gateway) {
 	if o.getSpec().IsDestinationRegion(g.Region) {
-		fenced := &wire.Peer{Id: g.ID, Region: g.Region}
-		o.record.FencedGateways = keepLast(append(o.record.FencedGateways, fenced), maxFencedCount)
-		o.publisher.InvalidateOverlay()
+		fencePeers(o.job, []*wire.Peer{{Id: g.ID, Region: g.Region}})
 	}
+}
+
+// fencePeers makes the job's next destination gateways revoke the writers of peers before they write or list.
+func fencePeers(j *job, peers []*wire.Peer) {
+	for _, peer := range peers {
+		if !slices.ContainsFunc(j.record.FencedGateways, func(fenced *wire.Peer) bool { return fenced.Id == peer.Id }) {
+			j.record.FencedGateways = keepLast(append(j.record.FencedGateways, peer), maxFencedCount)
+		}
+	}
+	j.publisher.InvalidateOverlay()
+}
+
+// listPossibleWriters returns the lost and the rented destination gateways. No gateway starts before a mark lists it.
+func listPossibleWriters(j *job) []*wire.Peer {
+	peers := slices.Clone(j.record.FencedGateways)
+	for _, g := range j.fleet.Gateways() {
+		if j.getSpec().IsDestinationRegion(g.Region) {
+			peers = append(peers, &wire.Peer{Id: g.ID, Region: g.Region})
+		}
+	}
+	return peers
 }
 
 func (o fleetOwner) RecordLoss(g *fleet.Gateway, cause string) {

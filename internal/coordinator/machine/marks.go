@@ -91,6 +91,8 @@ func buildMark(j *job, sequence uint64, amount units.Money, view *hopcopyv1.Job)
 		Job:                  view,
 		RemainingCost:        int64(describeRestart(j).ComputeRelistedWorkCost()),
 		StagedBytes:          int64(boundMarkedStagedBytes(j, amount)),
+		DestinationGateways:  listPossibleWriters(j),
+		SourceFingerprint:    getSourceFingerprint(j),
 		ChunkBytes:           record.ChunkBytes,
 		MinPartBytes:         record.MinPartBytes,
 		IsAdmitted:           record.IsAdmitted,

@@ -135,6 +135,8 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 		view.Pass = reportedPass
 		return
 	}
+	fencePeers(j, mark.DestinationGateways)
+	restoreSourceFingerprint(j, mark.SourceFingerprint)
 	wasActive := view.State.IsActive()
 	if wasActive {
 		record.CompletedMask = 0 // The job may have deleted a completion marker since the mark.

@@ -28,12 +28,7 @@ func applyStoreIdentities(j *job, g *fleet.Gateway, identities map[uint64]uint64
 				j.end(stateFailed, causeOther, identity.DescribeOverlap(url, g.Region))
 			}
 		case !isPinned:
-			// Topologies that have been output share the map, so it is replaced.
-			extended := map[uint64]uint64{key: storeIdentity}
-			maps.Copy(extended, record.StoreIdentities)
-			record.StoreIdentities = extended
-			j.publisher.InvalidateOverlay()
-			j.markRecordChanged()
+			pinIdentity(j, key, storeIdentity)
 		case storeIdentity != pinned && !record.HasStoreMismatch && url != identity.SourceFingerprintURL:
 			record.HasStoreMismatch = true
 			j.markRecordChanged()
@@ -41,6 +36,35 @@ func applyStoreIdentities(j *job, g *fleet.Gateway, identities map[uint64]uint64
 				j.pause(causeOther, identity.DescribeMismatch(url, g.Record.Peer.Address))
 			}
 		}
+	}
+}
+
+// pinIdentity pins storeIdentity unless key has a pin.
+func pinIdentity(j *job, key, storeIdentity uint64) {
+	// Topologies that have been output share the map, so it is replaced.
+	extended := map[uint64]uint64{key: storeIdentity}
+	maps.Copy(extended, j.record.StoreIdentities)
+	j.record.StoreIdentities = extended
+	j.publisher.InvalidateOverlay()
+	j.markRecordChanged()
+}
+
+func computeFingerprintKey(j *job) uint64 {
+	return identity.ComputeKey(j.getSpec().GetSource().GetRegion(), identity.SourceFingerprintURL)
+}
+
+// getSourceFingerprint returns nil if the job has pinned no fingerprint.
+func getSourceFingerprint(j *job) *uint64 {
+	if fingerprint, isPinned := j.record.StoreIdentities[computeFingerprintKey(j)]; isPinned {
+		return &fingerprint
+	}
+	return nil
+}
+
+// restoreSourceFingerprint pins the fingerprint of a mark, which may be nil. A cancel rents no source gateway that would.
+func restoreSourceFingerprint(j *job, fingerprint *uint64) {
+	if fingerprint != nil {
+		pinIdentity(j, computeFingerprintKey(j), *fingerprint)
 	}
 }
 
