@@ -76,7 +76,8 @@ func needsGatewayForClaims(j *job) bool {
 			return g.Region == region && (hasStartedRelease && isAlive || !hasStartedRelease && g.IsActive())
 		})
 	}
-	return j.isCleaningUp() && j.mayHaveClaimed() && slices.ContainsFunc(j.getSpec().ListDestinationRegions(), lacksGateway)
+	return j.isCleaningUp() && j.mayHaveClaimed() &&
+		slices.ContainsFunc(j.getSpec().ListDestinationRegions(), lacksGateway)
 }
 
 func (j *job) advanceFinish() {
