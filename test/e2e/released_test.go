@@ -253,7 +253,7 @@ func TestReleasedDoneJobsOpenReportAndVerify(t *testing.T) {
 		f.requireReleasedOutput("done-status", "job", "status", readReleasedOutput[harness.Job](f, "done-status").ID)
 		jobID := readReleasedOutput[harness.Job](f, "bucket-done-status").ID
 		f.requireReleasedOutput("bucket-done-status", "job", "status", jobID)
-		require.Regexp(t, `"is_complete": ?true`, f.cli.RunCommand(f.ctx, "job", "status", jobID).Stdout)
+		require.Regexp(t, `"is_complete": ?true`, f.cli.RunCommand(f.ctx, "job", "status", jobID, "--json").Stdout)
 		f.requireReleasedOutput("bucket-done-report", "job", "report", jobID)
 		f.requireReleasedOutput("bucket-verify", "verify", "s3://data/complete")
 	})
