@@ -1,12 +1,10 @@
 package localcloud
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -20,7 +18,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/client"
 	"github.com/hopcopy/hopcopy/internal/pki"
-	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
 
 // Purpose is what a command needs the cluster for.
@@ -141,17 +138,14 @@ func (s *Session) CheckBudget(configuredBudget units.Money) error {
 
 // CheckProfile fails if the profile or the prices file that options name has changed since the cluster started.
 func (s *Session) CheckProfile(options Options) error {
-	if options.ProfileDirectory == "" && options.PricesPath == "" {
+	if options.ProfileDirectory == "" && options.PricesPath == "" || s.settings.ProfileDigest == "" {
 		return nil
 	}
-	named, _, namedErr := s.cluster.LoadProfile(options)
-	running, _, runningErr := s.cluster.loadProfile(Options{}, (*profile.Profile).OverlayStoredPrices)
-	if err := cmp.Or(namedErr, runningErr); err != nil {
+	network, _, err := s.cluster.LoadProfile(options)
+	if err != nil {
 		return err
 	}
-	namedFiles, namedErr := named.FormatFiles()
-	runningFiles, runningErr := running.FormatFiles()
-	if err := cmp.Or(namedErr, runningErr); err != nil || maps.EqualFunc(namedFiles, runningFiles, bytes.Equal) {
+	if digest, err := computeProfileDigest(network); err != nil || digest == s.settings.ProfileDigest {
 		return err
 	}
 	return fmt.Errorf("%w: the files of --profile or --prices have changed since the cluster in %s started; "+

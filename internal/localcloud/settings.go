@@ -4,6 +4,7 @@ package localcloud
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -75,6 +76,8 @@ type settings struct {
 	Addresses map[string]string `json:"addresses"`
 	// WorkStoreService is the endpoint and account of a bucket WorkStoreURL, as of the first start.
 	WorkStoreService string `json:"work_store_service,omitempty"`
+	// ProfileDigest identifies the profile, with its prices, of the last start. It is empty if that is not known.
+	ProfileDigest string `json:"profile_digest,omitempty"`
 }
 
 // Cluster is the local cluster of one state directory, running or not.
@@ -192,6 +195,15 @@ func (c Cluster) loadProfile(options Options, overlayPrices func(*profile.Profil
 	return network.Scale(merged.Scale), merged.Scale, nil
 }
 
+func computeProfileDigest(network *profile.Profile) (string, error) {
+	files, err := network.FormatFiles()
+	if err != nil {
+		return "", err
+	}
+	encoded, err := json.Marshal(files) // It sorts the names.
+	return fmt.Sprintf("%x", sha256.Sum256(encoded)), err
+}
+
 // writeSettings prepares the state directory for a start from stopped.
 func (c Cluster) writeSettings(stored settings, options Options) error {
 	updated := settings{
@@ -215,6 +227,12 @@ func (c Cluster) writeSettings(stored settings, options Options) error {
 	updated.WorkStoreService = service
 	if err := c.copyInputFiles(options); err != nil {
 		return err
+	}
+	// The nodes report a stored profile that they cannot load.
+	if network, _, err := c.loadProfile(options, (*profile.Profile).OverlayStoredPrices); err == nil {
+		if updated.ProfileDigest, err = computeProfileDigest(network); err != nil {
+			return err
+		}
 	}
 	if stored.Version == 0 {
 		if _, err := pki.CreateFiles(c.Directory); err != nil {

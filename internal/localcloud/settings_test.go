@@ -35,7 +35,16 @@ func TestProfileAndPricesThatChangedSinceTheStartAreRejected(t *testing.T) {
 	writePrice("0.035")
 	require.NoError(t, profile.Builtin().Save(options.ProfileDirectory))
 	require.NoError(t, cluster.writeSettings(settings{}, options))
-	session := &Session{cluster: cluster}
+	stored, err := cluster.readSettings()
+	require.NoError(t, err)
+	session := &Session{cluster: cluster, settings: stored}
+	require.NoError(t, session.CheckProfile(options))
+	require.NoError(t, session.CheckProfile(Options{PricesPath: options.PricesPath}))
+
+	// A start without the flags uses the stored copies.
+	require.NoError(t, cluster.writeSettings(stored, Options{}))
+	session.settings, err = cluster.readSettings()
+	require.NoError(t, err)
 	require.NoError(t, session.CheckProfile(options))
 
 	writePrice("0.07")
