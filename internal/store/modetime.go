@@ -22,6 +22,8 @@ type ModeTimeUpdate struct {
 	// OnlyRestricts means that the update only removes, from those directories of Source that exist, the bits that
 	// ParentModes lacks. The key need not have an object, and the result has no version.
 	OnlyRestricts bool
+	// OnlySetsTime means that the update only sets the modification time of the directory Source, if that exists.
+	OnlySetsTime bool
 }
 
 // HasModeAndTimeOf reports whether a copy has the mode and modification time of source, or is in a store without modes.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -36,4 +37,21 @@ func TestNameThatNoDeletionFreesFailsAfterTheDeletions(t *testing.T) {
 	job := f.runCopy(1, "--max-cost", "1", "--delete")
 	require.Equal(t, map[string]string{"run": "failed", "run/reads": "deleted"}, f.getStatuses(job, 0))
 	requireContent(t, "partner", f.destinations[0], "run/notes")
+}
+
+func TestDeletionKeepsTheTimeOfADeliveredEmptyDirectory(t *testing.T) {
+	f := newSingleDestinationFixture(t)
+	f.startCluster()
+	f.writeSourceKeys("kept", "run/DONE", "run/lane/reads", "run/reads")
+	flags := []string{"--max-cost", "1", "--publish-last", "DONE"}
+	f.runCopy(0, flags...)
+	f.removeMatches(f.source, "run/*")
+	modTime := time.Unix(1e9, 0)
+	require.NoError(t, os.Chtimes(filepath.Join(f.source, "run"), time.Time{}, modTime))
+	f.runCopy(0, flags...)
+	f.runCopy(0, append(flags, "--delete")...)
+	require.NoDirExists(t, filepath.Join(f.destinations[0], "run/lane"))
+	info, err := os.Stat(filepath.Join(f.destinations[0], "run"))
+	require.NoError(t, err)
+	require.WithinDuration(t, modTime, info.ModTime(), 0)
 }

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -24,6 +25,8 @@ type absentMerger struct {
 	// keptDirectory is the last directory that the source has, although the listing omits it.
 	keptDirectory  string
 	failedPrefixes manifest.FailedPrefixes
+	// emptyDirectory caches the result of readDirectoryTime.
+	emptyDirectory store.Object
 	// needed is the next entry that the previous pass had to copy. Its key is empty after the last one.
 	needed     manifest.Entry
 	nextNeeded func() (manifest.Entry, error, bool)
@@ -223,5 +226,19 @@ func (m *absentMerger) appendRemoved(ctx context.Context, key, nextKey string, a
 	for _, sourceKey := range [...]string{m.previousKey, m.keptDirectory, nextKey} {
 		absence.KeptDepth = max(absence.KeptDepth, uint16(manifest.CountSharedDirectories(sourceKey, key)))
 	}
-	m.output = append(m.output, absence.BuildEntry(key))
+	entry := absence.BuildEntry(key)
+	if absence.DeletesCopies && strings.HasSuffix(m.previousKey, "/") && strings.HasPrefix(key, m.previousKey) {
+		entry.ModTime = m.readDirectoryTime(ctx, m.previousKey)
+	}
+	m.output = append(m.output, entry)
+}
+
+// readDirectoryTime returns the modification time of a listed directory, which may precede the checkpoint. It returns
+// zero for a bucket's marker, and if the lookup fails.
+func (m *absentMerger) readDirectoryTime(ctx context.Context, key string) time.Time {
+	if _, isDirectory := storeurl.GetDirectory(m.spec.GetSource().GetUrl()); isDirectory && m.emptyDirectory.Key != key {
+		object, _ := m.Source.Stat(ctx, key)
+		m.emptyDirectory = store.Object{Key: key, ModTime: object.ModTime}
+	}
+	return m.emptyDirectory.ModTime
 }

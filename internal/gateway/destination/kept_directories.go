@@ -56,3 +56,33 @@ func (d *Destination) keepDeliveredDirectories(
 	}
 	return err
 }
+
+// listDirectoryTimes returns an update for each empty directory of the source below which entries delete a copy.
+func listDirectoryTimes(entries []manifest.Entry) (updates []store.ModeTimeUpdate) {
+	for i := range entries {
+		entry := &entries[i]
+		if !entry.DeletesCopies || entry.ModTime.IsZero() {
+			continue
+		}
+		prefix := entry.Key
+		for strings.Count(prefix, "/") > int(entry.KeptDepth) || prefix == entry.Key {
+			prefix = manifest.GetParentPrefix(prefix)
+		}
+		if len(updates) == 0 || updates[len(updates)-1].Source.Key != prefix {
+			directory := store.Object{Key: prefix, Kind: store.KindDirectory, ModTime: entry.ModTime}
+			updates = append(updates, store.ModeTimeUpdate{Source: directory, OnlySetsTime: true})
+		}
+	}
+	return updates
+}
+
+// restoreDirectoryTimes follows the deletions of each segment, so the order of the segments does not matter.
+// It ignores a directory that is missing or has another owner.
+func (r retirer) restoreDirectoryTimes(ctx context.Context, updates []store.ModeTimeUpdate) error {
+	updater, isSupported := r.writer.(store.ModeTimeWriter)
+	if !isSupported || !r.isDirectory || len(updates) == 0 {
+		return nil
+	}
+	_, err := updater.SetModeAndTime(ctx, updates)
+	return err
+}

@@ -49,6 +49,7 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 			policy: &d.policy, destinationMask: 1 << d.config.Index, target: store.FenceMetadata(target, writer),
 			writer: writer, warnOfKeptCopy: d.warnOfKeptCopy, isDirectory: isDirectory,
 		}
+		timeUpdates := listDirectoryTimes(segment.Entries) // protectDirectories may raise their KeptDepth.
 		if err := d.protectDirectories(ctx, target, pass, &r, segment); err != nil {
 			return err
 		}
@@ -73,6 +74,9 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 			if isRefused, err = r.deleteSentinels(ctx, id, segment.Entries, receipts, withdrawnVersions); err == nil {
 				err = r.recordLocks(ctx, id, segment, receipts, isRefused)
 			}
+		}
+		if err == nil {
+			err = r.restoreDirectoryTimes(ctx, timeUpdates)
 		}
 		if err != nil {
 			return err

@@ -114,6 +114,7 @@ type Absence struct {
 	// RefusedMask holds the destinations of RemovedMask that have refused an earlier deletion. It is not stored.
 	RefusedMask uint32
 	// DeletesCopies means that the copies of RemovedMask are deleted. KeptDepth is as in store.Deletion.
+	// If the source has an empty directory at KeptDepth, the entry has its ModTime.
 	DeletesCopies bool
 	KeptDepth     uint16
 }

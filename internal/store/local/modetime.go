@@ -82,6 +82,9 @@ func (w *Writer) applyUpdate(ctx context.Context, parents *parentCache, update s
 	if err := w.store.readStatus(w.store.resolvePath(strings.TrimSuffix(source.Key, "/")), &status); isMissing(err) {
 		return "", err
 	}
+	if update.OnlySetsTime {
+		return directoryVersion, w.setDirectoryTime(source, &status)
+	}
 	if source.Kind == store.KindDirectory {
 		return directoryVersion, w.publishDirectory(source)
 	}
@@ -111,6 +114,17 @@ func (w *Writer) applyUpdate(ctx context.Context, parents *parentCache, update s
 		return "", err
 	}
 	return w.store.readPublishedVersion(parentFD, source.Key, status), nil
+}
+
+// setDirectoryTime returns store.ErrChanged unless status, which is that of the key of source, is a directory's.
+func (w *Writer) setDirectoryTime(source store.Object, status *unix.Stat_t) error {
+	if status.Mode&unix.S_IFMT != unix.S_IFDIR {
+		return store.ErrChanged
+	}
+	if err := w.CheckFence(); err != nil {
+		return err
+	}
+	return w.setModTime(w.store.resolvePath(strings.TrimSuffix(source.Key, "/")), source)
 }
 
 // updateLinkedFile requires that the file at linkPath has status, apart from the ctime that linking has changed.
