@@ -134,3 +134,51 @@ func TestChecksumListRepairsACopyThatADamagedReadHasWritten(t *testing.T) {
 	require.Equal(t, [2]int64{1, 0}, totals.verifiedCounts)
 	j.requireReceipts(0, "reads")
 }
+
+// checkFailedPass runs a second job in which "failed" fails, removes keys from the first destination, and checks that.
+// editedContent, unless it is nil, has replaced the first job's copy of "failed" there.
+func checkFailedPass(t *testing.T, editedContent []byte, keys ...string) wire.TaskOutcome {
+	first := startJob(t)
+	first.writeSource("failed", 10)
+	first.writeSource("unchanged", 10)
+	require.Empty(t, first.transferSegments(first.listSegments(), false).failures)
+	if editedContent != nil {
+		require.NoError(t, os.WriteFile(first.locateCopy(0, "failed"), editedContent, 0o644))
+	}
+	j := first.startNextJob(nil, func(*hopcopyv1.JobSpec) {})
+	for _, key := range []string{"added", "added-later", "failed"} {
+		j.writeSource(key, 20)
+	}
+	segments := j.listSegments()
+	j.writeSource("failed", 30)
+	require.Len(t, j.transferSegments(segments, false).failures, 1)
+	for _, key := range keys {
+		require.NoError(t, os.Remove(j.locateCopy(0, key)))
+	}
+	region := destinationRegions[0]
+	return j.awaitResult(region, j.startTask(region, &wire.Task{Kind: &wire.Task_Finish{Finish: &wire.FinishTask{
+		Complete: true, CheckOnly: true, HasFailures: true, Total: &wire.Volume{Objects: 3}, SampleKey: []byte("failed"),
+	}}})).GetOutcome()
+}
+
+func TestPassWithAFailedObjectFindsTheLossOfAnother(t *testing.T) {
+	for name, test := range map[string]struct {
+		editedContent []byte
+		removedKeys   []string
+		expected      wire.TaskOutcome
+	}{
+		"edited copy of the failed key":  {[]byte("edit"), nil, outcomeDone},
+		"removed copy of the failed key": {nil, []string{"failed"}, outcomeDone},
+		"lost new copy":                  {nil, []string{"added-later"}, outcomeStateLost},
+		"lost unchanged copy":            {[]byte("edit"), []string{"unchanged"}, outcomeStateLost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, test.expected, checkFailedPass(t, test.editedContent, test.removedKeys...))
+		})
+	}
+}
+
+// The test passes only while its bug exists. The expected outcome is outcomeStateLost.
+func TestKnownBug361EarlierCopyOfAFailedKeyHidesTheLossOfAnUnchangedOne(t *testing.T) {
+	require.Equal(t, outcomeDone, checkFailedPass(t, nil, "unchanged"))
+}

@@ -2457,7 +2457,9 @@ type FinishTask struct {
 	// The listing omitted or deferred objects at this destination.
 	HasOmissions bool `protobuf:"varint,21,opt,name=has_omissions,json=hasOmissions,proto3" json:"has_omissions,omitempty"`
 	// The job continues for other destinations, so the owner record remains until a later FinishTask.
-	KeepsClaim    bool `protobuf:"varint,22,opt,name=keeps_claim,json=keepsClaim,proto3" json:"keeps_claim,omitempty"`
+	KeepsClaim bool `protobuf:"varint,22,opt,name=keeps_claim,json=keepsClaim,proto3" json:"keeps_claim,omitempty"`
+	// With check_only: the pass ends with failed objects. The task also compares the others with their receipts.
+	HasFailures   bool `protobuf:"varint,361,opt,name=has_failures,json=hasFailures,proto3" json:"has_failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2551,6 +2553,13 @@ func (x *FinishTask) GetHasOmissions() bool {
 func (x *FinishTask) GetKeepsClaim() bool {
 	if x != nil {
 		return x.KeepsClaim
+	}
+	return false
+}
+
+func (x *FinishTask) GetHasFailures() bool {
+	if x != nil {
+		return x.HasFailures
 	}
 	return false
 }
@@ -3761,7 +3770,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0fmay_send_reused\x18[ \x01(\bR\rmaySendReused\x12#\n" +
 	"\ris_background\x18x \x01(\bR\fisBackground\x12,\n" +
 	"\x12objects_per_second\x18y \x01(\x01R\x10objectsPerSecondB\x12\n" +
-	"\x10_following_bytes\"\xd4\x02\n" +
+	"\x10_following_bytes\"\xf8\x02\n" +
 	"\n" +
 	"FinishTask\x12+\n" +
 	"\x11destination_index\x18\x01 \x01(\rR\x10destinationIndex\x12\x1a\n" +
@@ -3775,7 +3784,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\frelease_only\x18\x14 \x01(\bR\vreleaseOnly\x12#\n" +
 	"\rhas_omissions\x18\x15 \x01(\bR\fhasOmissions\x12\x1f\n" +
 	"\vkeeps_claim\x18\x16 \x01(\bR\n" +
-	"keepsClaim\":\n" +
+	"keepsClaim\x12\"\n" +
+	"\fhas_failures\x18\xe9\x02 \x01(\bR\vhasFailures\":\n" +
 	"\tProbeTask\x12-\n" +
 	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\x80\t\n" +
 	"\n" +

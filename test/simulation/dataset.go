@@ -286,7 +286,11 @@ func (d *Dataset) finishDestination(task *wire.FinishTask) *wire.TaskResult {
 	if mask&d.FinishOutageMask != 0 {
 		return &wire.TaskResult{Outcome: wire.TaskOutcome_TASK_OUTCOME_STORE_OUTAGE, Cause: "injected store outage"}
 	}
-	if task.Complete && !d.hasReceipts(mask, !task.CheckOnly) {
+	isLost := func(object *Object) bool {
+		return object.VerifiedMask&mask == 0 && !object.IsUnreadable && !object.IsSentinel
+	}
+	if task.HasFailures && slices.ContainsFunc(d.Objects, isLost) ||
+		task.Complete && !task.HasFailures && !d.hasReceipts(mask, !task.CheckOnly) {
 		return &wire.TaskResult{Outcome: outcomeStateLost, Cause: "a receipt file is missing"}
 	}
 	if !task.CheckOnly {

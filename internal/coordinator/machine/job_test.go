@@ -261,6 +261,24 @@ func TestFailedObjectsFailTheJobAfterAllOthers(t *testing.T) {
 	assert.Zero(t, s.data.CompletedMask)
 }
 
+func TestJobWithAFailedObjectRepairsALostOne(t *testing.T) {
+	for name, unchangedMask := range map[string]uint32{"both need all": 0, "first is unchanged": 0b01} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, 20*units.GB, 3)
+			for _, object := range s.data.Objects {
+				object.VerifiedMask = unchangedMask
+			}
+			s.data.Objects[195].IsUnreadable = true
+			s.startJob(0)
+			lost := s.data.Objects[199]
+			s.RunUntil(func() bool { return lost.VerifiedMask == allDestinations })
+			lost.VerifiedMask = 0b10
+			assert.EqualValues(t, 2, s.requireEnd(failed).Pass)
+			assert.EqualValues(t, allDestinations, lost.VerifiedMask)
+		})
+	}
+}
+
 func TestSentinelIsPublishedLast(t *testing.T) {
 	s := newScenario(t, 10*units.GB, 2)
 	s.data.Objects[199].IsSentinel = true

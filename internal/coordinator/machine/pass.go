@@ -36,7 +36,10 @@ func (j *job) checkCompletion() {
 	case j.pass.NeedsRepeat():
 		j.repeatPass()
 	case j.progress.Pass.FailedObjects > 0:
-		j.end(stateFailed, causeOther, j.pass.DescribeFailures())
+		// A pass that ends with its listing has just compared every object.
+		if j.record.Phase == phaseList || j.finisher.CheckFailedPass() {
+			j.end(stateFailed, causeOther, j.pass.DescribeFailures())
+		}
 	default:
 		j.finisher.ReopenFinished()
 		j.end(stateDone, causeNone, "")

@@ -26,7 +26,8 @@ func (f *finisher) checkCopy(ctx context.Context) error {
 	if objectCount == 0 {
 		return nil
 	}
-	if key := string(f.task.GetSampleKey()); key != "" {
+	// The sample key may be one that has failed.
+	if key := string(f.task.GetSampleKey()); key != "" && !f.task.GetHasFailures() {
 		if err := f.requireObjects(ctx, f.target, key); err != nil {
 			return err
 		}

@@ -172,6 +172,11 @@ func (f *finisher) useWriter(ctx context.Context, write func() error) error {
 func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
 	f.removeRecordedProbes(ctx)
 	switch {
+	case f.task.GetHasFailures():
+		if err := f.checkCopy(ctx); err != nil {
+			return err
+		}
+		return f.checkObjects(ctx)
 	case f.task.GetCheckOnly():
 		return f.checkCopy(ctx)
 	case completes:

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"iter"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -173,9 +174,14 @@ func (c *objectCheck) advanceListing(key string) error {
 
 // isRequired reports whether the object of stored was intact in this pass. A pass replaces or retires the receipt of
 // each copy from its source that its listing does not find unchanged, unless it defers that key.
+// A key that fails keeps its earlier receipt, so after a failure only those of this pass are known to be required.
 func (c *objectCheck) isRequired(stored *receipt.Receipt) bool {
 	if c.isDeferred == nil {
 		return true
+	}
+	if c.task.GetHasFailures() {
+		return stored.JobID == c.config.JobID &&
+			(c.pass.GetNumber() == 1 || time.Unix(stored.UnixSeconds, 0).UnixNano() > c.pass.GetStartUnixNanos())
 	}
 	return (stored.JobID == c.config.JobID || stored.IsCopyFrom(c.policy.SourceID)) && !c.isDeferred(stored.Key)
 }

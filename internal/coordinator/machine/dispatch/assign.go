@@ -53,6 +53,8 @@ type FinishKind int
 const (
 	// Check confirms a destination's copy.
 	Check FinishKind = iota
+	// CheckFailedPass is Check for a pass that ends with failed objects. It compares each of the others too.
+	CheckFailedPass
 	// Complete also fences its writers, removes staged data and writes the completion marker.
 	Complete
 	// CompleteEarly is Complete for a job that continues, and so keeps its claim.
@@ -83,8 +85,9 @@ func AssignFinishTasks(d *Dispatcher, doneMask uint32, kind FinishKind) {
 		total.Add(totals.Unchanged)
 		total.Add(totals.Verified)
 		addTask(d, g, &wire.Task{Kind: &wire.Task_Finish{Finish: &wire.FinishTask{
-			DestinationIndex: uint32(index), Complete: kind != CleanUp, CheckOnly: kind == Check,
+			DestinationIndex: uint32(index), Complete: kind != CleanUp, CheckOnly: kind == Check || kind == CheckFailedPass,
 			ReceiptFileCount: totals.ReceiptFileCount, Total: total, SampleKey: totals.SampleKey,
+			HasFailures:  kind == CheckFailedPass,
 			KeepsClaim:   kind == CompleteEarly,
 			ReleaseOnly:  kind == CleanUp && (!d.record.IsAdmitted || d.record.CompletedMask&(1<<index) != 0),
 			HasOmissions: totals.Omissions.GetObjectsOmitted()+totals.Omissions.GetObjectsDeferred() > 0,

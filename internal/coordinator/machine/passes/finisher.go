@@ -22,6 +22,8 @@ type Finisher struct {
 	checkedMask uint32
 	// markedMask holds those of them for whose early completion a mark was required.
 	markedMask uint32
+	// failedPassMask holds the destinations that have passed dispatch.CheckFailedPass.
+	failedPassMask uint32
 }
 
 // NewFinisher returns a finisher that has checked no destination.
@@ -33,10 +35,14 @@ func NewFinisher(pass *Pass, checkpoint *funding.Checkpoint, clock *policy.Clock
 func (f *Finisher) Reset() {
 	f.checkedMask = 0
 	f.markedMask = 0
+	f.failedPassMask = 0
 }
 
 // ApplyFinishedTask records that a destination has passed its check, or is finished.
 func (f *Finisher) ApplyFinishedTask(task *wire.FinishTask) {
+	if task.HasFailures {
+		f.failedPassMask |= 1 << task.DestinationIndex
+	}
 	if task.CheckOnly {
 		f.checkedMask |= 1 << task.DestinationIndex
 		return
@@ -86,6 +92,24 @@ func (f *Finisher) FinishEarly(remainingTime time.Duration) (hasReopened bool) {
 	return hasReopened
 }
 
+// CheckFailedPass has each destination look for lost objects before a pass with failed objects ends its job.
+// It reports whether all have done so. One that gets no gateway delays the end only for a while.
+func (f *Finisher) CheckFailedPass() (isChecked bool) {
+	p := f.pass
+	doneMask := f.failedPassMask | p.record.FinishedMask
+	for index, totals := range p.progress.Pass.Destinations {
+		if totals.Unchanged.Objects+totals.Verified.Objects == 0 {
+			doneMask |= 1 << index
+		}
+	}
+	dispatch.AssignFinishTasks(p.dispatcher, doneMask, dispatch.CheckFailedPass)
+	return doneMask == p.getSpec().ComputeFullMask() || !p.dispatcher.HasTasks() && f.isCheckOverdue()
+}
+
+func (f *Finisher) isCheckOverdue() bool {
+	return f.clock.Since(f.pass.dispatcher.LastProgress) > f.timers.QuotaRelease+2*f.timers.Boot
+}
+
 // ReopenFinished makes the destinations that were completed early pass the final check again.
 // It reports whether there were any.
 func (f *Finisher) ReopenFinished() bool {
@@ -104,7 +128,7 @@ func (f *Finisher) ReopenFinished() bool {
 func (f *Finisher) SelectSentinels() (limit segments.SentinelLimit, earlyMask uint32) {
 	p := f.pass
 	awaitedMask := p.getOpenMask()
-	if f.clock.Since(p.dispatcher.LastProgress) > f.timers.QuotaRelease+2*f.timers.Boot {
+	if f.isCheckOverdue() {
 		awaitedMask &^= p.record.CompletedMask
 	}
 	earlyMask = f.checkedMask & p.findUnaffectedMask()
