@@ -137,3 +137,20 @@ func TestNewerForeignObjectFailsAKeyOfAShareOnlyAtItsDestination(t *testing.T) {
 		requireContent(t, "foreign", f.destinations[0], "key")
 	})
 }
+
+func TestKeyThatFailsInTheListingAndInItsTaskIsCountedOnce(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceKeys("key")
+		require.NoError(t, os.Chtimes(f.source+"/key", time.Time{}, time.Unix(1_600_000_000, 0)))
+		f.mountShare(f.source, &faultyShare{})
+		require.NoError(t, os.MkdirAll(f.destinations[0], 0o755))
+		f.editCopy("key", "foreign")
+		require.NoError(t, os.MkdirAll(f.destinations[1]+"/key/child", 0o755))
+		f.startCluster()
+		job := f.runCopy(1, "--max-cost", "1")
+		require.EqualValues(t, 1, job.ObjectsFailed)
+		for index, expected := range []string{"--existing revert", "the key is a directory"} {
+			require.Contains(t, f.readOutput(0, "job", "report", job.ID, "--destination", destinationRegions[index]), expected)
+		}
+	})
+}

@@ -330,9 +330,11 @@ func (d destination) buildResult(entry *manifest.Entry, planned Status, stored *
 	}
 	switch {
 	case planned == StatusDeferred || planned == StatusRemovedAtSource:
-	case planned != StatusUnchanged && entry.Failure != "", planned == StatusFailed && entry.ConflictCause != "":
+	case planned == StatusFailed && entry.ConflictCause != "":
+		result.Cause = entry.ConflictCause
+	case planned != StatusUnchanged && entry.Failure != "":
 		result.Status = StatusFailed
-		result.Cause = entry.GetCause()
+		result.Cause = entry.Failure
 	case planned != StatusUnchanged && !d.hasWrittenAllReceipts():
 		result.Status = StatusPending
 	default:

@@ -52,8 +52,12 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 		failed = nil // The object's completion segment records it.
 	}
 	result.FailedObjects = int64(len(failed))
-	for _, entry := range failed[:min(len(failed), maxReportedFailureCount)] {
-		result.Failures = append(result.Failures, &hopcopyv1.ObjectFailure{Key: []byte(entry.Key), Cause: entry.Failure})
+	for _, entry := range failed {
+		if t.tracker.countedKeys[entry.Key] {
+			result.RecountedObjects++
+		} else if len(result.Failures) < maxReportedFailureCount {
+			result.Failures = append(result.Failures, &hopcopyv1.ObjectFailure{Key: []byte(entry.Key), Cause: entry.Failure})
+		}
 	}
 	if len(failed) > 0 || t.task.GetInspectFirst() {
 		group.Go(func() error {

@@ -23,6 +23,8 @@ type tracker struct {
 	abortTransfer func(error)
 	// demandMasks holds, by entry index, the destinations for which the plan counts the entry.
 	demandMasks []uint32
+	// countedKeys holds the keys whose failure at some destination the listing has counted.
+	countedKeys map[string]bool
 	// originals changes only while no operation is open.
 	originals compare.Originals
 
@@ -52,12 +54,15 @@ type failure struct {
 // newTracker takes ownership of entries, each of which needs content or a receipt.
 func newTracker(entries []manifest.Entry, dependencyFailure string, abortTransfer func(error)) *tracker {
 	t := &tracker{
-		abortTransfer: abortTransfer, entries: entries,
+		abortTransfer: abortTransfer, entries: entries, countedKeys: map[string]bool{},
 		failures: map[int]failure{}, publishedCounts: map[int]int{}, oldestKeys: map[int]string{},
 		conflictMasks: map[int]uint32{}, equalConflictMasks: map[int]uint32{},
 	}
 	for index := range entries {
 		t.demandMasks = append(t.demandMasks, entries[index].GetSendMask())
+		if entries[index].ConflictCause != "" {
+			t.countedKeys[entries[index].Key] = true
+		}
 		if mask := entries[index].GetUncountedConflictMask(); mask != 0 {
 			t.failures[index] = failure{mask, errors.New(manifest.DescribeConflict(mask))}
 		}

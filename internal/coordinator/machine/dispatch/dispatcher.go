@@ -251,7 +251,7 @@ func (d *Dispatcher) ApplyResult(g *fleet.Gateway, result *wire.TaskResult, prev
 
 func (d *Dispatcher) completeSegment(g *fleet.Gateway, segmentTask *wire.SegmentTask, result *wire.TaskResult) {
 	index := segmentTask.Index
-	d.progress.Pass.FailedObjects += d.Queue.Table.CountNewFailures(index, result.FailedObjects)
+	d.progress.Pass.FailedObjects += d.Queue.Table.CountNewFailures(index, result.FailedObjects-result.RecountedObjects)
 	d.RecordProgress()
 	d.deductSentBytes(g, index)
 	countFinishedSegment(d.progress.Pass, d.Queue.Table.LookupSegment(index), getTaskMask(segmentTask), result)
