@@ -143,7 +143,7 @@ func (r *roles) routeRequests(
 	return func(ctx context.Context, destinationIndex int, payload []byte) ([]byte, error) {
 		target := r.destinations[destinationIndex]
 		if target == nil {
-			return nil, fmt.Errorf("the gateway does not serve destination %d", destinationIndex)
+			return nil, fmt.Errorf("the gateway does not serve destination index %d", destinationIndex)
 		}
 		return method(target, ctx, payload)
 	}

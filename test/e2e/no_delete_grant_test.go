@@ -30,3 +30,27 @@ func TestSentinelThatCannotBeWithdrawnPausesTheJobBeforeAnyPayload(t *testing.T)
 	require.NoError(t, err)
 	require.NotContains(t, versions, "copy/second")
 }
+
+func TestDryRunQuotesTheRestOfAPausedJob(t *testing.T) {
+	f := newFixture(t)
+	_, bucket := f.startBucketServer("s3", "relay")
+	bucket.SetHandler(func(e *bucketserver.Exchange) {
+		if e.Request.Method == http.MethodDelete && e.Request.URL.Path == "/data/copy/sentinel" {
+			e.Status = http.StatusForbidden
+		} else {
+			e.ForwardRequest()
+		}
+	})
+	f.writeRemotes(bucket.FormatRemoteSection("partner"))
+	arguments := []string{sourceRegion + "=" + f.source, "partner:data/copy", "--publish-last", "sentinel"}
+	f.writeSourceKeys("first", "sentinel")
+	f.startCluster()
+	f.copyLocations(0, arguments...)
+	f.writeSourceKeys("second")
+	paused := f.copyLocations(harness.ExitPaused, arguments...)
+	dryRun := f.copyLocations(0, append(arguments, "--dry-run")...)
+	require.EqualValues(t, 2, dryRun.Destinations[0].ObjectsNeeded)
+
+	bucket.SetHandler((*bucketserver.Exchange).ForwardRequest)
+	require.Equal(t, paused.ID, f.copyLocations(0, arguments...).ID)
+}

@@ -29,7 +29,8 @@ func (s *sender) handleChunkResults(results *wire.ChunkResults) {
 		case outcome == wire.ChunkOutcome_CHUNK_OUTCOME_REJECTED, outcome == wire.ChunkOutcome_CHUNK_OUTCOME_CORRUPT:
 			d.wasCorrupt = d.wasCorrupt || outcome == wire.ChunkOutcome_CHUNK_OUTCOME_CORRUPT
 			s.detector.suspectChunk(d.id, now)
-			d.recordRejection(fmt.Errorf("%w: destination %d: %s", ErrRejected, result.GetDestinationIndex(), result.GetReply()))
+			d.recordRejection(fmt.Errorf("%w: destination %d: %s", ErrRejected, result.GetDestinationIndex()+1,
+				result.GetReply()))
 		case outcome == wire.ChunkOutcome_CHUNK_OUTCOME_ACKNOWLEDGED:
 			d.recordAcknowledgement(result, now)
 			s.detector.stopAwaiting(d.id, destinationMask)

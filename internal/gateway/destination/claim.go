@@ -72,6 +72,9 @@ func (c *claimant) readOwner(ctx context.Context, target store.Metadata, isListi
 	if owner == nil || c.isOwn(owner) || isListing && c.isStale(owner) {
 		return owner, err
 	}
+	if isListing && c.config.Assignment.GetSpec().GetDryRun() && c.isOfCluster(owner) {
+		return nil, nil // A dry run claims nothing, and may quote what that job has left to do.
+	}
 	if isListing {
 		if isEnded, err := isReleased(ctx, target, owner); err != nil {
 			return nil, err

@@ -22,7 +22,7 @@ func (d *Destination) setModeAndTime(
 	for i := range segment.Entries {
 		if entry := &segment.Entries[i]; entry.VerifiedMask != 1<<d.config.Index {
 			return outcome.WithClass(outcome.Fatal,
-				fmt.Errorf("%q has verified mask %b, expected destination %d", entry.Key, entry.VerifiedMask, d.config.Index))
+				fmt.Errorf("%q has verified mask %b, expected bit %d", entry.Key, entry.VerifiedMask, d.config.Index))
 		}
 	}
 	return d.writers.useWriter(ctx, func(writer store.Writer) error {

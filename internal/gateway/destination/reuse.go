@@ -65,7 +65,7 @@ func (d *Destination) decodeCopyRequest(pass *wire.Pass, encoded *wire.CopyObjec
 	if len(segment.Entries) != 1 || segment.Entries[0].ReuseMask != 1<<d.config.Index ||
 		len(encoded.Attributes)%2 != 0 {
 		return reuse.Request{}, fmt.Errorf("a copy request has %d entries and %d attribute strings, expected "+
-			"one entry for destination %d and pairs", len(segment.Entries), len(encoded.Attributes), d.config.Index)
+			"one entry for destination index %d and pairs", len(segment.Entries), len(encoded.Attributes), d.config.Index)
 	}
 	entry := &segment.Entries[0]
 	request := reuse.Request{
