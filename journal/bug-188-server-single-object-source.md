@@ -4,9 +4,16 @@
 - **Symptom:** The job failed with "not a directory", or with a prefix that was not found.
 - **Cause:** Only the client tells an object from a directory, and it skipped each source that the gateways open with their own mounts or credentials.
 - **Fix:** The client uses its own view as a hint, for a path and for a bucket whose endpoint it has configured. The gateway looks up that key, so a wrong hint fails the job.
-- **Open:** A source that the client cannot see. A gateway could detect it, but the source's URL is by then part of the job's identity and of the receipts' source ID. That was not built.
 - **Cost:** One or two requests from the client for such a bucket.
-- **Tests:** `TestSourceIsASingleFile`, `TestRemoteSingleFileKeepsTheLinksInItsPath`, `TestKnownBug188FileThatOnlyTheGatewaysSeeIsOpenedAsADirectory`.
+- **Tests:** `TestSourceIsASingleFile`, `TestRemoteSingleFileKeepsTheLinksInItsPath`.
+
+## Fixed: a source that the client cannot see
+
+- **Fix:** If the listing fails before its first key, the gateway checks whether the source is one file or object. The leader then rewrites the job's source as the client would have,
+  and replaces the gateways. No receipt exists yet, so the source ID may still change. A repeated submit is rewritten alike, and so attaches to the job.
+- **Rejected:** A second submit by the client: it would have a cap of its own, and `--detach` could not make it.
+- **Cost:** One more boot of the endpoint gateways for such a job, and one request after a failed listing of a bucket.
+- **Tests:** `TestSourceIsAFileThatOnlyTheGatewaysSee`, `TestSourceIsAnObjectThatOnlyTheGatewaysMayRead`, `TestRepeatedSubmitAttachesToAJobWhoseSourceWasFoundToBeOneObject`.
 
 ## Second reader
 

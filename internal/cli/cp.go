@@ -152,7 +152,8 @@ func (o *globalOptions) validateLocalJob(command *cobra.Command, spec *hopcopyv1
 func (o *globalOptions) runJob(command *cobra.Command, spec *hopcopyv1.JobSpec, detach bool, lists ...*keylist.List,
 ) (job *hopcopyv1.Job, err error) {
 	isOwnJob := func(other *hopcopyv1.Job) bool {
-		return !spec.GetDryRun() && !other.GetSpec().GetDryRun() && spec.HasSameLocations(other.GetSpec())
+		return !spec.GetDryRun() && !other.GetSpec().GetDryRun() &&
+			jobspec.AlignSource(spec, other.GetSpec()).HasSameLocations(other.GetSpec())
 	}
 	o.order = rentedcluster.Order{
 		Action: rentedcluster.ActionSubmit, Spec: spec, MaxCost: (*units.Money)(spec.MaxCostNanodollars),

@@ -176,6 +176,11 @@ func (g *gateway) prepareTask(task *wire.Task) (func() (*wire.TaskResult, error)
 			defer stop()
 			result, err := assigned.source.RunListing(dispatchCtx, task.GetPass(), task.GetList(),
 				emit, g.reportSample, g.warnings.addWarning)
+			if err != nil {
+				if explained := assigned.source.ExplainListingFailure(dispatchCtx, task.GetList(), err); explained != nil {
+					return explained, nil
+				}
+			}
 			return result, cmp.Or(g.checker.checkSeparation(assigned.assignment, assigned.assignment.GetSpec().GetSource()), err)
 		}, nil
 	case task.GetFinish() != nil && finisher != nil:

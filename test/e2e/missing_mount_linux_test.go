@@ -125,6 +125,20 @@ func TestDeletionKeepsTheCopiesOfAMissingMountThatHoldsTheSource(t *testing.T) {
 	})
 }
 
+func TestDeletionKeepsTheCopiesOfALinkToAMissingMountThatIsExcluded(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceKeys("kept", "nas/first")
+		mount := f.moveBehindMount(filepath.Join(f.source, "nas"))
+		require.NoError(f.t, os.Symlink("nas", filepath.Join(f.source, "current")))
+		flags := []string{"--max-cost", "1", "--copy-links", "--delete", "--exclude", "/nas/"}
+		f.runCopy(0, flags...)
+		mount.detach()
+		defer mount.attach()
+		require.Contains(f.t, f.runCopy(1, flags...).Reason, `"current/"`)
+		f.requireCopiesExist("current/first")
+	})
+}
+
 func TestDeletionKeepsTheCopiesOfAMissingLinkedMount(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
 		f.writeSourceKeys("kept")

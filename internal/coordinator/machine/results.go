@@ -88,6 +88,8 @@ func (o taskOwner) IsolateFailure(result *wire.TaskResult) bool {
 func (o taskOwner) FailTask(result *wire.TaskResult) {
 	switch {
 	case !o.needsGateways():
+	case result.IsSingleObject && o.record.Phase == phaseList && !o.record.IsAdmitted:
+		convertToSingleObject(o.job)
 	case result.Outcome == wire.TaskOutcome_TASK_OUTCOME_FATAL && !o.isCleaningUp():
 		o.record.Job.HasInvalidInput = result.HasInvalidInput
 		o.end(stateFailed, causeOther, result.Cause)

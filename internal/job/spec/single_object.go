@@ -7,6 +7,8 @@ import (
 	"path"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/remote"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
@@ -52,6 +54,32 @@ func SelectRemoteSingleObject(ctx context.Context, spec *hopcopyv1.JobSpec, remo
 	}
 }
 
+// ConvertToSingleObject returns a copy of spec whose source, which names one file or object, is that key of its parent.
+func ConvertToSingleObject(spec *hopcopyv1.JobSpec) (*hopcopyv1.JobSpec, error) {
+	converted := proto.CloneOf(spec)
+	if converted.Selection == nil {
+		converted.Selection = &hopcopyv1.Selection{}
+	}
+	if filePath, isDirectory := storeurl.GetDirectory(spec.GetSource().GetUrl()); isDirectory {
+		selectFile(converted, path.Dir(filePath), path.Base(filePath))
+	} else {
+		selectLastComponent(converted)
+	}
+	return converted, validateObjectKey(converted)
+}
+
+// AlignSource returns spec in the form of existing if the gateways of that job have found spec's source to be one
+// object, and otherwise spec itself.
+func AlignSource(spec, existing *hopcopyv1.JobSpec) *hopcopyv1.JobSpec {
+	if existing.GetSource().GetObjectKey() == "" || spec.GetSource().GetObjectKey() != "" {
+		return spec
+	}
+	if converted, err := ConvertToSingleObject(spec); err == nil && existing.HasSameLocations(converted) {
+		return converted
+	}
+	return spec
+}
+
 func isRegularFile(filePath string) bool {
 	info, err := os.Stat(filePath)
 	return err == nil && info.Mode().IsRegular()
@@ -66,9 +94,13 @@ func selectFile(spec *hopcopyv1.JobSpec, parent, name string) {
 // selectBucketObject leaves spec unchanged unless its source is an object in a bucket.
 func selectBucketObject(ctx context.Context, spec *hopcopyv1.JobSpec, remotes remote.File) {
 	if isBucketObject(ctx, spec.GetSource(), remotes) {
-		parent, key := path.Split(spec.GetSource().GetUrl())
-		selectKey(spec, strings.TrimSuffix(parent, "/"), key)
+		selectLastComponent(spec)
 	}
+}
+
+func selectLastComponent(spec *hopcopyv1.JobSpec) {
+	parent, key := path.Split(spec.GetSource().GetUrl())
+	selectKey(spec, strings.TrimSuffix(parent, "/"), key)
 }
 
 func selectKey(spec *hopcopyv1.JobSpec, parentURL, key string) {

@@ -26,11 +26,3 @@ func TestRemoteSingleFileKeepsTheLinksInItsPath(t *testing.T) {
 	require.Equal(t, link, source.Url)
 	require.Equal(t, "reads", source.ObjectKey)
 }
-
-// This test passes only while its bug exists.
-func TestKnownBug188FileThatOnlyTheGatewaysSeeIsOpenedAsADirectory(t *testing.T) {
-	sourcePath := filepath.Join(t.TempDir(), "unmounted/reads")
-	source := selectRemotePath(t, sourcePath)
-	require.Equal(t, sourcePath, source.Url)
-	require.Empty(t, source.ObjectKey)
-}

@@ -1,0 +1,18 @@
+package machine
+
+import jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
+
+// convertToSingleObject restarts a job whose source is one file or object, which its client could not see.
+// See journal/bug-188-server-single-object-source.md.
+func convertToSingleObject(j *job) {
+	converted, err := jobspec.ConvertToSingleObject(j.getSpec())
+	if err != nil {
+		j.record.Job.HasInvalidInput = true
+		j.end(stateFailed, causeOther, err.Error())
+		return
+	}
+	j.record.Job.Spec = converted
+	// A gateway receives the spec only once.
+	j.AddEvent("replanned", "replacing all gateways, because the source is the one object %q", converted.Source.ObjectKey)
+	j.end(stateRunning, causeNone, "")
+}

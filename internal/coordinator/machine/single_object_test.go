@@ -1,0 +1,26 @@
+package machine_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
+)
+
+func TestRepeatedSubmitAttachesToAJobWhoseSourceWasFoundToBeOneObject(t *testing.T) {
+	s := newScenario(t, units.GB, 2)
+	s.spec.Source.Url = "/data/object"
+	converted, err := jobspec.ConvertToSingleObject(s.spec)
+	require.NoError(t, err)
+	firstID, err := s.Machine.SubmitJob(converted, "request-1")
+	require.NoError(t, err)
+	secondID, err := s.Machine.SubmitJob(s.spec, "request-2")
+	require.NoError(t, err)
+	require.Equal(t, firstID, secondID)
+
+	s.spec.Source.Url = "/data/other"
+	_, err = s.Machine.SubmitJob(s.spec, "request-3")
+	require.ErrorContains(t, err, "unfinished job")
+}
