@@ -123,6 +123,7 @@ type DestinationRequest struct {
 	//	*DestinationRequest_CopyObject
 	//	*DestinationRequest_CreateIdentity
 	//	*DestinationRequest_ProbeDirectories
+	//	*DestinationRequest_RecordMount
 	Kind          isDestinationRequest_Kind `protobuf_oneof:"kind"`
 	Token         *FencingToken             `protobuf:"bytes,7,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -292,6 +293,15 @@ func (x *DestinationRequest) GetProbeDirectories() *ProbeDirectoriesRequest {
 	return nil
 }
 
+func (x *DestinationRequest) GetRecordMount() string {
+	if x != nil {
+		if x, ok := x.Kind.(*DestinationRequest_RecordMount); ok {
+			return x.RecordMount
+		}
+	}
+	return ""
+}
+
 func (x *DestinationRequest) GetToken() *FencingToken {
 	if x != nil {
 		return x.Token
@@ -362,6 +372,11 @@ type DestinationRequest_ProbeDirectories struct {
 	ProbeDirectories *ProbeDirectoriesRequest `protobuf:"bytes,41,opt,name=probe_directories,json=probeDirectories,proto3,oneof"`
 }
 
+type DestinationRequest_RecordMount struct {
+	// An element of WriteReceiptsRequest.mount_names that a listing has found. It is stored only under a claim.
+	RecordMount string `protobuf:"bytes,42,opt,name=record_mount,json=recordMount,proto3,oneof"`
+}
+
 func (*DestinationRequest_ListInventory) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_InspectObjects) isDestinationRequest_Kind() {}
@@ -389,6 +404,8 @@ func (*DestinationRequest_CopyObject) isDestinationRequest_Kind() {}
 func (*DestinationRequest_CreateIdentity) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_ProbeDirectories) isDestinationRequest_Kind() {}
+
+func (*DestinationRequest_RecordMount) isDestinationRequest_Kind() {}
 
 // A ProbeDirectoriesRequest has a destination create an empty file in each subdirectory that may be the source or a
 // mount inside it. The source then looks for that file.
@@ -1119,7 +1136,7 @@ var File_wire_destination_proto protoreflect.FileDescriptor
 const file_wire_destination_proto_rawDesc = "" +
 	"\n" +
 	"\x16wire/destination.proto\x12\n" +
-	"hopcopy.v1\x1a\x12wire/compare.proto\x1a\x12wire/control.proto\x1a\x10wire/reuse.proto\"\xb7\b\n" +
+	"hopcopy.v1\x1a\x12wire/compare.proto\x1a\x12wire/control.proto\x1a\x10wire/reuse.proto\"\xdc\b\n" +
 	"\x12DestinationRequest\x12I\n" +
 	"\x0elist_inventory\x18\x01 \x01(\v2 .hopcopy.v1.ListInventoryRequestH\x00R\rlistInventory\x12L\n" +
 	"\x0finspect_objects\x18\x02 \x01(\v2!.hopcopy.v1.InspectObjectsRequestH\x00R\x0einspectObjects\x12O\n" +
@@ -1136,7 +1153,8 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\vcopy_object\x18\\ \x01(\v2\x1d.hopcopy.v1.CopyObjectRequestH\x00R\n" +
 	"copyObject\x12)\n" +
 	"\x0fcreate_identity\x18( \x01(\bH\x00R\x0ecreateIdentity\x12R\n" +
-	"\x11probe_directories\x18) \x01(\v2#.hopcopy.v1.ProbeDirectoriesRequestH\x00R\x10probeDirectories\x12.\n" +
+	"\x11probe_directories\x18) \x01(\v2#.hopcopy.v1.ProbeDirectoriesRequestH\x00R\x10probeDirectories\x12#\n" +
+	"\frecord_mount\x18* \x01(\tH\x00R\vrecordMount\x12.\n" +
 	"\x05token\x18\a \x01(\v2\x18.hopcopy.v1.FencingTokenR\x05tokenB\x06\n" +
 	"\x04kindJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0f\"\xa9\x01\n" +
 	"\x17ProbeDirectoriesRequest\x12\x12\n" +
@@ -1315,6 +1333,7 @@ func file_wire_destination_proto_init() {
 		(*DestinationRequest_CopyObject)(nil),
 		(*DestinationRequest_CreateIdentity)(nil),
 		(*DestinationRequest_ProbeDirectories)(nil),
+		(*DestinationRequest_RecordMount)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -97,6 +97,21 @@ func TestDestinationsAndTheWorkStoreEachRecordAMount(t *testing.T) {
 	})
 }
 
+func TestDestinationRecordsAMountWhoseCopiesAreUnchanged(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceKeys("kept", "share/first")
+		mount := f.moveBehindMount(filepath.Join(f.source, "share"))
+		f.runCopy(0, "--max-cost", "1")
+		f.removeMountRecords(filepath.Dir(f.source))
+		f.runCopy(0, "--max-cost", "1")
+		f.removeMountRecords(f.cli.StateDirectory)
+		mount.detach()
+		defer mount.attach()
+		require.Len(f.t, f.deleteAndListWarnings(), 1)
+		f.requireCopiesExist("share/first")
+	})
+}
+
 // Release 36b45491 recorded no mount. Removing the records is also how a user deletes the copies of a former mount.
 func TestKnownBug295DeletionRemovesTheCopiesOfAMountWithoutARecord(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {

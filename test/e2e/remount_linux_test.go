@@ -202,6 +202,23 @@ func TestListingFailsWhileALinkedMountPointOrItsParentIsRemoved(t *testing.T) {
 	})
 }
 
+func TestListingFailsWhileALinkLeadsToADirectoryThatAMissingMountHides(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		mount := f.moveBehindMount(filepath.Join(f.t.TempDir(), "share"))
+		target := filepath.Join(mount.point, "runs")
+		require.NoError(f.t, os.MkdirAll(filepath.Join(target, "first"), 0o755))
+		require.NoError(f.t, os.Symlink(target, filepath.Join(f.source, "link")))
+		source := f.openLinkedStore(f.source)
+		mount.detach()
+		require.NoError(f.t, os.Mkdir(target, 0o755))
+		_, err := f.countListedKeys(source, nil)
+		mount.attach()
+		f.requireUnmountError(err)
+		_, err = f.countListedKeys(source, nil)
+		require.NoError(f.t, err)
+	})
+}
+
 func TestListingFailsWhileALinkedMountIsMissing(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
 		mount := f.moveBehindMount(filepath.Join(f.t.TempDir(), "share"))

@@ -28,6 +28,9 @@ type knownMounts struct {
 	directory string
 	// isMounted has the paths that were mount points when this listing started.
 	isMounted map[string]bool
+	// reportName is Config.RecordMount. reportedNames has a key for each of its calls.
+	reportName    func(ctx context.Context, name string) error
+	reportedNames sync.Map
 
 	mutex sync.Mutex
 	// names holds the recorded results of formatName. It is nil until the work store has been read.
@@ -45,6 +48,7 @@ func (c *Config) recordMounts(ctx context.Context) (*knownMounts, error) {
 		work:        c.Work,
 		directory:   FormatMountDirectory(receipt.ComputeSourceID(c.spec.GetSource())),
 		isMounted:   map[string]bool{},
+		reportName:  c.RecordMount,
 	}
 	for _, mount := range c.mounts {
 		known.isMounted[mount.Mountpoint] = true
@@ -61,7 +65,15 @@ func (k *knownMounts) addKeys(ctx context.Context, keys []string) error {
 	if k == nil {
 		return nil
 	}
-	return k.addNames(ctx, k.listNames(keys))
+	names := k.listNames(keys)
+	for _, name := range names {
+		if _, isReported := k.reportedNames.LoadOrStore(name, nil); !isReported && k.reportName != nil {
+			if err := k.reportName(ctx, name); err != nil {
+				return err
+			}
+		}
+	}
+	return k.addNames(ctx, names)
 }
 
 func (k *knownMounts) addNames(ctx context.Context, names []string) error {

@@ -67,6 +67,8 @@ type Config struct {
 	FindOrigins func(pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry]
 	// CheckEntries, if set, may fail the listing before it writes the entries of a range. Calls are concurrent.
 	CheckEntries func(context.Context, []manifest.Entry) error
+	// RecordMount, if set, is called once for each mount that holds a listed key, after the inventories have started.
+	RecordMount func(ctx context.Context, name string) error
 	// ObserveNeeded, if set, is called in key order for each object that is sent to at least one destination.
 	ObserveNeeded func(store.Object)
 	// Warn, if set, receives what the user should know about the source.

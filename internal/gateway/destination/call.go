@@ -67,6 +67,8 @@ func (d *Destination) executeCall(
 		_, err = identity.IdentifyDestination(ctx, target, d.config.JobID)
 	case *wire.DestinationRequest_ProbeDirectories:
 		reply.ProbedDirectories, err = d.probeDirectories(ctx, kind.ProbeDirectories)
+	case *wire.DestinationRequest_RecordMount:
+		err = d.recordListedMount(ctx, target, pass.GetNumber(), kind.RecordMount)
 	default:
 		err = outcome.WithClass(outcome.Fatal, errors.New("unknown request kind; the gateways run different versions"))
 	}

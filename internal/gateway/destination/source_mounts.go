@@ -26,3 +26,12 @@ func (d *Destination) recordSourceMounts(ctx context.Context, writer store.Write
 	}
 	return nil
 }
+
+// recordListedMount covers the unchanged copies, which get no new receipt. A destination without a claim has none.
+func (d *Destination) recordListedMount(ctx context.Context, target store.Store, pass uint32, name string) error {
+	writer, err := d.writers.getListingWriter(ctx, target)
+	if writer == nil || err != nil {
+		return err
+	}
+	return d.recordSourceMounts(ctx, writer, pass, []string{name})
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -120,6 +121,9 @@ func (s *Source) buildListingConfig(
 			return emit(batch)
 		},
 	}
+	if !config.IsDryRun {
+		config.RecordMount = s.recordMount
+	}
 	config.GetAncestorStore = s.config.GetAncestorStore
 	config.ReadChecker, _ = source.(store.ReadChecker)
 	if err := config.ApplySelection(s.config.Assignment.GetSpec()); err != nil {
@@ -127,6 +131,18 @@ func (s *Source) buildListingConfig(
 	}
 	config.FindOrigins = s.newFinder(source, task.GetReuseTerms(), config.PublishLast).FindOrigins
 	return config, nil
+}
+
+// recordMount has each destination store the name of a mount of the source.
+func (s *Source) recordMount(ctx context.Context, name string) error {
+	return pipeline.VisitIndexes(ctx, len(s.destinations), len(s.destinations), func(ctx context.Context, i int) error {
+		if s.destinations[i].emptiness.isReportedEmpty() {
+			return nil
+		}
+		_, err := s.destinations[i].sendCall(ctx, 0,
+			&wire.DestinationRequest{Kind: &wire.DestinationRequest_RecordMount{RecordMount: name}})
+		return err
+	})
 }
 
 // A checkedSource names the source in the error that ends a listing, and makes a missing or unreadable root fatal.

@@ -226,7 +226,7 @@ func (t *directoryTree) visitOmittedMounts(prefix string, names []string, visit 
 	return nil
 }
 
-// checkLinkedDirectory returns an error if fd, the open directory at prefix, has been a mount point and is none now.
+// checkLinkedDirectory returns an error if fd, the open directory at prefix, is hidden by a mount that is missing now.
 // Otherwise it is listChildMounts for a prefix that may pass through symbolic links.
 func (g *mountGuard) checkLinkedDirectory(fd int, prefix string) (childMounts []string, _ error) {
 	if g == nil {
@@ -237,15 +237,23 @@ func (g *mountGuard) checkLinkedDirectory(fd int, prefix string) (childMounts []
 		return g.listChildMounts(prefix), nil //nolint:nilerr // The lookups of the entries report it.
 	}
 	childMounts = slices.Clone(g.linkableChildren[strings.TrimPrefix(resolved+"/", "/")])
-	if !g.linkableMounts[strings.TrimPrefix(resolved, "/")] {
+	point := resolved
+	for point != "/" && !g.linkableMounts[point[1:]] {
+		point = filepath.Dir(point)
+	}
+	if point == "/" {
 		return childMounts, nil
 	}
-	parentID, parentErr := readMountID(unix.AT_FDCWD, filepath.Dir(resolved))
+	parentID, parentErr := readMountID(unix.AT_FDCWD, filepath.Dir(point))
 	mountID, err := readMountID(fd, "")
 	if err = errors.Join(parentErr, err); err != nil || mountID != parentID {
 		return childMounts, err
 	}
-	return nil, fmt.Errorf("%w: %q is no longer a mount point; mount it again", errUnmounted, resolved)
+	// A device number, which substitutes for the mount ID, does not show a bind mount.
+	if point != resolved && listSubmounts("/")[point[1:]] && !IsMountPoint(point) {
+		return childMounts, nil
+	}
+	return nil, fmt.Errorf("%w: %q is no longer a mount point; mount it again", errUnmounted, point)
 }
 
 // cutDirectory returns the part of the absolute path below directory, if there is one.
