@@ -4,5 +4,5 @@
 - **Symptom.** After an upgrade and a job with the mount present, `--delete` from another work store still removed all copies of that mount while it was missing.
 - **Cause.** A destination recorded a mount only with new receipts.
 - **Fix.** The listing also sends each mount of its keys to the destinations, which store it if the job has claimed them.
-- **Cost.** One call and one write for each mount, destination and listing.
+- **Cost.** For each destination and listing, one list request, one call for each mount, and one write for each new one.
 - **Test.** `TestDestinationRecordsAMountWhoseCopiesAreUnchanged`.

@@ -41,7 +41,7 @@ type InventoryServer struct {
 	table      *receipt.Table
 	// lookupPass is the pass of the last LookupReceipts call.
 	lookupPass uint32
-	// mountNames is nil until listSourceMounts has read it.
+	// mountNames is nil until ListSourceMounts has read it.
 	mountNames map[string]bool
 }
 

@@ -11,11 +11,15 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/local"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
+
+const mountReportConcurrency = 16
 
 const missingMountFailure = "the directory is empty, and was a mount point in an earlier listing; " +
 	"mount it again, remove it or exclude it"
@@ -31,6 +35,8 @@ type knownMounts struct {
 	// reportName is Config.RecordMount. reportedNames has a key for each of its calls.
 	reportName    func(ctx context.Context, name string) error
 	reportedNames sync.Map
+	// quotedNames has a key for each write that addRecordWrites has counted.
+	quotedNames sync.Map
 
 	mutex sync.Mutex
 	// names holds the recorded results of formatName. It is nil until the work store has been read.
@@ -66,14 +72,34 @@ func (k *knownMounts) addKeys(ctx context.Context, keys []string) error {
 		return nil
 	}
 	names := k.listNames(keys)
-	for _, name := range names {
-		if _, isReported := k.reportedNames.LoadOrStore(name, nil); !isReported && k.reportName != nil {
-			if err := k.reportName(ctx, name); err != nil {
-				return err
+	err := pipeline.VisitIndexes(ctx, len(names), mountReportConcurrency, func(ctx context.Context, i int) error {
+		if _, isReported := k.reportedNames.LoadOrStore(names[i], nil); isReported || k.reportName == nil {
+			return nil
+		}
+		return k.reportName(ctx, names[i])
+	})
+	if err != nil {
+		return err
+	}
+	return k.addNames(ctx, names)
+}
+
+// addRecordWrites adds, to the demands of a segment, one write for each mount of entries that no other segment has.
+func (k *knownMounts) addRecordWrites(demands []*wire.Demand, entries []manifest.Entry) {
+	if k == nil || len(demands) == 0 {
+		return
+	}
+	keys := make([]string, len(entries))
+	for i := range entries {
+		keys[i] = entries[i].Key
+	}
+	for _, name := range k.listNames(keys) {
+		if _, isQuoted := k.quotedNames.LoadOrStore(name, nil); !isQuoted {
+			for _, demand := range demands {
+				demand.WriteRequests++
 			}
 		}
 	}
-	return k.addNames(ctx, names)
 }
 
 func (k *knownMounts) addNames(ctx context.Context, names []string) error {
@@ -187,8 +213,8 @@ func (m *absentMerger) keepUnmountedCopies(
 	return nil
 }
 
-// listSourceMounts returns the names of the mounts from which the job's source has delivered objects.
-func (r *InventoryServer) listSourceMounts(ctx context.Context) ([]string, error) {
+// ListSourceMounts returns the names of the mounts from which the job's source has delivered objects.
+func (r *InventoryServer) ListSourceMounts(ctx context.Context) ([]string, error) {
 	r.tableMutex.Lock()
 	defer r.tableMutex.Unlock()
 	if r.mountNames == nil {

@@ -81,6 +81,7 @@ func (c *Config) writeSegments(outputs pipeline.Stream[manifest.Output], buffers
 			defer entrySlots.Release(countSlots(output))
 			defer buffers.releaseBuffer(output.Entries)
 			stored = storedSegment{summary: output.Summarize(c.Layout, len(c.Destinations)), checkpoint: output.Checkpoint}
+			c.knownMounts.addRecordWrites(stored.summary.Demands, output.Entries)
 			failureCount := min(int(stored.summary.Failed.Objects), maxReportedFailures)
 			for i := 0; len(stored.failures) < failureCount; i++ {
 				if entry := &output.Entries[i]; entry.GetCause() != "" {

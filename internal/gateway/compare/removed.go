@@ -76,7 +76,7 @@ func (r *InventoryServer) ListRemoved(
 	}
 	flushRemoved()
 	if r.policy.DeletesRemoved && r.policy.HasDirectorySource && len(response.Segments) > 0 {
-		response.MountNames, err = r.listSourceMounts(ctx)
+		response.MountNames, err = r.ListSourceMounts(ctx)
 	}
 	return response, err
 }

@@ -2,6 +2,8 @@ package destination
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -29,9 +31,21 @@ func (d *Destination) recordSourceMounts(ctx context.Context, writer store.Write
 
 // recordListedMount covers the unchanged copies, which get no new receipt. A destination without a claim has none.
 func (d *Destination) recordListedMount(ctx context.Context, target store.Store, pass uint32, name string) error {
-	writer, err := d.writers.getListingWriter(ctx, target)
-	if writer == nil || err != nil {
+	names, err := d.getInventoryServer(target).ListSourceMounts(ctx)
+	if err != nil || slices.Contains(names, name) {
 		return err
 	}
-	return d.recordSourceMounts(ctx, writer, pass, []string{name})
+	write := func() error {
+		writer, err := d.writers.getListingWriter(ctx, target)
+		if writer == nil || err != nil {
+			return err
+		}
+		err = d.recordSourceMounts(ctx, writer, pass, []string{name})
+		d.writers.dropFencedWriter(writer, err)
+		return err
+	}
+	if err = write(); errors.Is(err, store.ErrFenced) { // The destination may have been emptied since the last pass.
+		err = write()
+	}
+	return err
 }

@@ -91,6 +91,12 @@ func (p *writerProvider) attemptWrite(ctx context.Context, write func(*scopedWri
 	if err == nil {
 		p.heldPass.Store(pass)
 	}
+	p.dropFencedWriter(writer, err)
+	return err
+}
+
+// dropFencedWriter makes the next use open another writer if err, the result of using writer, is store.ErrFenced.
+func (p *writerProvider) dropFencedWriter(writer *scopedWriter, err error) {
 	if errors.Is(err, store.ErrFenced) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -98,7 +104,6 @@ func (p *writerProvider) attemptWrite(ctx context.Context, write func(*scopedWri
 			p.current = nil
 		}
 	}
-	return err
 }
 
 func (p *writerProvider) prepareWrite(ctx context.Context) (*scopedWriter, error) {
