@@ -144,6 +144,9 @@ func (c *claimant) explainFence(ctx context.Context, target store.Store, isListi
 		if _, conflict := c.readOwner(ctx, target, isListing); errors.Is(conflict, receipt.ErrOwned) {
 			return conflict
 		}
+		if conflict := c.checkNesting(ctx, target, true); errors.Is(conflict, receipt.ErrOwned) {
+			return conflict
+		}
 	}
 	return err
 }
@@ -215,10 +218,13 @@ func (c *claimant) writeClaim(
 	if previous == nil {
 		checks.Go(func() error { return c.revokeOrphanedWriters(checkCtx, target) })
 	}
-	for _, url := range listAncestors(c.config.getLocation().GetUrl()) {
-		checks.Go(func() error { return c.revokeOrphanedAncestorWriters(checkCtx, url) })
+	// Only a claim that has won may fence above it, so that a concurrent claim that it fences finds its record.
+	if err = checks.Wait(); err == nil {
+		ancestors := listAncestors(c.config.getLocation().GetUrl())
+		err = pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors),
+			func(ctx context.Context, i int) error { return c.revokeOrphanedAncestorWriters(ctx, ancestors[i]) })
 	}
-	if err := checks.Wait(); err != nil {
+	if err != nil {
 		return errors.Join(err, receipt.DeleteOwner(ctx, fenced))
 	}
 	return nil
