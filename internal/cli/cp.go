@@ -14,6 +14,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/cli/report"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/prepayment"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
 	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 	"github.com/hopcopy/hopcopy/internal/localcloud"
@@ -153,7 +154,7 @@ func (o *globalOptions) runJob(command *cobra.Command, spec *hopcopyv1.JobSpec, 
 ) (job *hopcopyv1.Job, err error) {
 	isOwnJob := func(other *hopcopyv1.Job) bool {
 		return !spec.GetDryRun() && !other.GetSpec().GetDryRun() &&
-			jobspec.AlignSource(spec, other.GetSpec()).HasSameLocations(other.GetSpec())
+			selection.AlignSource(spec, other.GetSpec()).HasSameLocations(other.GetSpec())
 	}
 	o.order = rentedcluster.Order{
 		Action: rentedcluster.ActionSubmit, Spec: spec, MaxCost: (*units.Money)(spec.MaxCostNanodollars),

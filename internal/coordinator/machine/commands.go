@@ -13,7 +13,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
-	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -62,7 +61,7 @@ func (c *Commands) SubmitJob(spec *hopcopyv1.JobSpec, requestID string) (string,
 	isNew := j == nil
 	if isNew {
 		j = c.createJob(spec)
-	} else if err := j.attach(jobspec.AlignSource(spec, j.getSpec())); err != nil {
+	} else if err := j.attach(selection.AlignSource(spec, j.getSpec())); err != nil {
 		return j.id, err
 	}
 	j.checkpoint.AddCharge(c.cluster.requestPricer.PriceSubmission(j.getSpec()))
@@ -97,7 +96,7 @@ func (c *Commands) findUnfinishedJob(spec *hopcopyv1.JobSpec) (*job, error) {
 		if spec.DryRun || j.getSpec().DryRun || j.record.Job.State.IsTerminal() {
 			continue
 		}
-		if aligned := jobspec.AlignSource(spec, j.getSpec()); j.getSpec().HasSameLocations(aligned) {
+		if aligned := selection.AlignSource(spec, j.getSpec()); j.getSpec().HasSameLocations(aligned) {
 			if flags := selection.FindDifference(j.getSpec().Selection, aligned.Selection); flags != "" {
 				return nil,
 					fmt.Errorf("%w: unfinished job %s has the same locations but a different %s; resume or cancel it first",

@@ -1,11 +1,11 @@
 package machine
 
-import jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
+import "github.com/hopcopy/hopcopy/internal/job/selection"
 
 // convertToSingleObject restarts a job whose source is one file or object, which its client could not see.
 // See journal/bug-188-server-single-object-source.md.
 func convertToSingleObject(j *job) {
-	converted, err := jobspec.ConvertToSingleObject(j.getSpec())
+	converted, err := selection.ConvertToSingleObject(j.getSpec())
 	if err != nil {
 		j.record.Job.HasInvalidInput = true
 		j.end(stateFailed, causeOther, err.Error())

@@ -6,13 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 )
 
 func TestRepeatedSubmitAttachesToAJobWhoseSourceWasFoundToBeOneObject(t *testing.T) {
 	s := newScenario(t, units.GB, 2)
 	s.spec.Source.Url = "/data/object"
-	converted, err := jobspec.ConvertToSingleObject(s.spec)
+	converted, err := selection.ConvertToSingleObject(s.spec)
 	require.NoError(t, err)
 	firstID, err := s.Machine.SubmitJob(converted, "request-1")
 	require.NoError(t, err)

@@ -24,7 +24,7 @@ func Validate(spec *hopcopyv1.JobSpec, network *profile.Profile, hasSeparateMach
 			return err
 		}
 	}
-	if err := validateObjectKey(spec); err != nil {
+	if err := selection.ValidateObjectKey(spec); err != nil {
 		return err
 	}
 	if err := errors.Join(quote.ValidateSpec(spec, network), selection.Validate(spec.GetSelection())); err != nil {
