@@ -46,3 +46,22 @@ func TestForfeitOfARecoveredMarkCountsInTheMonthOfItsLoss(t *testing.T) {
 	require.Positive(t, job.SpentNanodollars)
 	require.Equal(t, job.SpentNanodollars, job.MonthlySpentNanodollars["2027-01"])
 }
+
+func TestRecoveredJobKeepsThePlannedDurationThatBoundsAnOutage(t *testing.T) {
+	require.Positive(t, rebuildJob(t, time.Minute).Job.AdmittedPlan.GetDurationSeconds())
+}
+
+func TestJobThatWasPausedBeforeItsAdmissionKeepsItsCountsAfterAStateLoss(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 2)
+	s.data.SegmentsPerStep = 0.05
+	s.startJob(0)
+	s.RunUntil(func() bool { return s.Jobs[s.id].GetObjectsTotal() > 0 })
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	job := s.requireEnd(paused)
+	require.Nil(t, job.AdmittedPlan)
+	s.RestoreBackup(map[string][]byte{})
+	s.RunUntil(func() bool { return s.CountEvents("recovered") > 0 })
+	require.Equal(t, job.ObjectsTotal, s.requireEnd(paused).ObjectsTotal)
+	require.NoError(t, s.Machine.ResumeJob(s.id, nil))
+	require.NotNil(t, s.requireEnd(done).AdmittedPlan)
+}

@@ -75,7 +75,9 @@ func emitMark(j *job) {
 	view := buildView(j)
 	view.Events = nil
 	view.Plan = nil
-	view.AdmittedPlan = nil
+	if view.AdmittedPlan != nil {
+		view.AdmittedPlan.VmTypes = nil // A job that is rebuilt rents the default types.
+	}
 	view.Pass = j.record.Job.Pass // Clients may still be shown the previous pass.
 	if !j.isIdle() {
 		view.Bill = nil

@@ -101,7 +101,7 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 		adoptBill(j, view)
 	}
 	view.Events = record.Job.Events
-	view.AdmittedPlan = record.Job.AdmittedPlan
+	view.AdmittedPlan = cmp.Or(record.Job.AdmittedPlan, view.AdmittedPlan)
 	record.Job = view
 	attributeMarkedSpend(j, mark)
 	record.ChunkBytes = mark.ChunkBytes
@@ -147,7 +147,7 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	view.Pass += passes.MaxRepeatCount // Passes may have started after the mark.
 	j.startPass()
 	j.progress.EarlierStagedBytes = mark.StagedBytes
-	if record.IsAdmitted {
+	if record.IsAdmitted || !wasActive {
 		j.progress.PreviousPass = markedCounts
 	}
 	if wasActive {

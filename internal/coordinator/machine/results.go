@@ -48,7 +48,7 @@ func (o taskOwner) sealListing(result *wire.TaskResult) {
 	o.pass.SealListing(result, o.ledger.Settled())
 	switch {
 	case record.Phase != phaseList:
-	case o.progress.PreviousPass != nil && record.Separation == nil &&
+	case record.IsAdmitted && o.progress.PreviousPass != nil && record.Separation == nil &&
 		o.dispatcher.Queue.IsFinished(segments.AllSentinels):
 		o.checkCompletion() // Nothing changed while the job was stopped, so it needs no plan.
 	default:
