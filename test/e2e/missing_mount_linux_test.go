@@ -176,3 +176,18 @@ func TestDeletionKeepsTheCopiesOfAMissingLinkedMount(t *testing.T) {
 		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "link/first"))
 	})
 }
+
+func TestDeletionReportsTheCopiesThatItKeepsForAMissingMount(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		mount := f.moveBehindMount(f.source)
+		f.source = filepath.Join(mount.point, "runs")
+		f.writeSourceKeys("kept")
+		f.runCopy(0, "--max-cost", "1")
+		mount.detach()
+		defer mount.attach()
+		f.writeSourceKeys("stray")
+		job := f.runCopy(0, "--max-cost", "1", "--delete")
+		require.Equal(f.t, map[string]string{"kept": "removed_at_source", "stray": "copied"}, f.getStatuses(job, 0))
+		f.requireCopiesExist("kept")
+	})
+}

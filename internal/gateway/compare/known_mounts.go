@@ -203,6 +203,7 @@ func (m *absentMerger) keepUnmountedCopies(
 			return nil
 		}
 	}
+	absence.KeptMask |= absence.RemovedMask
 	absence.RemovedMask, absence.RefusedMask = 0, 0
 	if !slices.Contains(m.missingMountPoints, mount.point) && m.Warn != nil {
 		m.missingMountPoints = append(m.missingMountPoints, mount.point)
