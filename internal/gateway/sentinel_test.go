@@ -369,17 +369,3 @@ func TestRepeatedFailureAtOneDestinationDoesNotAffectAnotherThatHasTheObject(t *
 	require.FileExists(t, j.locateCopy(1, "held/third"))
 	require.EqualValues(t, 0b10, result.GetUnaffectedMask()&0b11)
 }
-
-func TestSentinelIsWithheldIfALargeSiblingLeavesTheSourceAfterTheListing(t *testing.T) {
-	j := startSelectingJob(t, &hopcopyv1.Selection{PublishLast: []string{"*.done"}})
-	for _, directory := range []string{"failed/", "intact/"} {
-		j.writeSource(directory+"a.done", 10)
-		j.writeSource(directory+"b.done", 20*chunkBytes)
-		j.writeSource(directory+"c.done", 10)
-	}
-	segments := j.listSegments()
-	require.NoError(t, os.Remove(filepath.Join(j.sourceDirectory, "failed/b.done")))
-	require.Len(t, j.transferSegments(segments, false).failures, 3)
-	j.requireReceipts(0, "intact/a.done", "intact/b.done", "intact/c.done")
-	require.NoDirExists(t, j.locateCopy(0, "failed"))
-}

@@ -18,7 +18,6 @@ type sentinelBatch []byte
 type siblingState struct {
 	// once holds what applies to at least one of them, and twice what applies to at least two.
 	once, twice subtreeState
-	count       int
 }
 
 func (s *siblingState) addSentinel(sentinel *Entry) {
@@ -29,7 +28,6 @@ func (s *siblingState) addSentinel(sentinel *Entry) {
 		failedMask: s.once.failedMask & own.failedMask,
 	})
 	s.once.addChild(own)
-	s.count++
 }
 
 // summarizeOthers returns the state of all sentinels except one of them.
@@ -106,9 +104,9 @@ func (o *openSentinels) resumeWithdrawable(depth int, changedMask uint32) {
 	}
 }
 
-// closeDirectory passes each sentinel of depth to release, in key order, with the state of all of them.
+// closeDirectory passes each sentinel of depth to release, in key order, with the state of its siblings.
 // It calls endBatch after each overflowed batch, while the directory still counts as overflowed.
-func (o *openSentinels) closeDirectory(depth int, release func(*Entry, *siblingState), endBatch func() error) error {
+func (o *openSentinels) closeDirectory(depth int, release func(*Entry, subtreeState), endBatch func() error) error {
 	var directory overflowedSentinels
 	if overflowed := o.overflowed[depth]; overflowed != nil {
 		directory = *overflowed
@@ -123,7 +121,8 @@ func (o *openSentinels) closeDirectory(depth int, release func(*Entry, *siblingS
 			return fmt.Errorf("decode the open sentinels of depth %d: %w", depth, err)
 		}
 		for i := range segment.Entries {
-			release(&segment.Entries[i], &directory.siblings)
+			sentinel := &segment.Entries[i]
+			release(sentinel, directory.siblings.summarizeOthers(sentinel))
 		}
 		if err := endBatch(); err != nil {
 			return err
@@ -131,7 +130,7 @@ func (o *openSentinels) closeDirectory(depth int, release func(*Entry, *siblingS
 	}
 	delete(o.overflowed, depth)
 	for i := range recent {
-		release(&recent[i], &directory.siblings)
+		release(&recent[i], directory.siblings.summarizeOthers(&recent[i]))
 	}
 	return nil
 }

@@ -96,7 +96,7 @@ func NewSegmenter(layout Layout, emit func(Output) error) *Segmenter {
 	s.freed = freedNames{}
 	s.demandBytes = map[uint32]int64{}
 	s.sentinels.addEntry = s.addStagedEntry
-	s.sentinels.emitSegmentsAtLimit = s.emitSegmentsAtLimit
+	s.sentinels.emitFullSegments = s.emitFullSegments
 	return s
 }
 
@@ -175,14 +175,6 @@ func (s *Segmenter) emitFullSegments() error {
 	return s.emitOpenSegments(true)
 }
 
-// emitSegmentsAtLimit ignores the target size, because only the sentinels of one segment are checked together.
-func (s *Segmenter) emitSegmentsAtLimit() error {
-	if !slices.ContainsFunc(s.staged, (*openSegment).isAtLimit) {
-		return nil
-	}
-	return s.emitOpenSegments(true)
-}
-
 func (s *Segmenter) hasFullSegment() bool {
 	return s.isFull(&s.regular) || s.isFull(&s.reused) || slices.ContainsFunc(s.staged, s.isFull)
 }
@@ -201,19 +193,14 @@ func buildCompletion(entry Entry) Entry {
 func (s Segment) hasRole(role Role) bool { return len(s.Entries) == 1 && s.Entries[0].Role == role }
 
 // addStagedEntry extends only the last segment of a stage, so that the stage's keys ascend.
-// A sentinel with siblings stays in their segment, whose task checks them together, while that has room for it.
-func (s *Segmenter) addStagedEntry(entry Entry, stage Stage, firstSegment *uint64, hasSiblings bool) {
+func (s *Segmenter) addStagedEntry(entry Entry, stage Stage, firstSegment *uint64) {
 	var last *openSegment
 	for _, open := range s.staged {
 		if open.Stage == stage && (open.SubtreeStart == nil) == (firstSegment == nil) {
 			last = open
 		}
 	}
-	segmentBytes := entry.Size
-	if last != nil {
-		segmentBytes += last.neededBytes
-	}
-	isSplit := s.spansSegments(&entry) && (!hasSiblings || segmentBytes > maxSegmentBytes)
+	isSplit := s.spansSegments(&entry)
 	if last == nil || isSplit || last.hasRole(RoleCompletion) {
 		last = &openSegment{Output: Output{Segment: Segment{Stage: stage}, SubtreeStart: firstSegment}}
 		s.staged = append(s.staged, last)
@@ -248,19 +235,13 @@ func (s *Segmenter) countSentBytes(entry *Entry, size units.Bytes) {
 	s.demandBytes[entry.GetSendMask()] += int64(size)
 }
 
-// isAtLimit reports whether the segment must end, whatever its target size.
-func (o *openSegment) isAtLimit() bool {
-	maxEntryCount := recordfile.MaxRecords
-	if o.PublishLast {
-		maxEntryCount -= 2 * maxOpenSentinelCount // The next key may release that many before the next check.
-	}
-	return len(o.Entries) >= maxEntryCount || o.textBytes >= recordfile.TargetTextBytes ||
-		o.neededBytes >= maxSegmentBytes || o.PublishLast && o.hasRole(RoleCompletion)
-}
-
 func (s *Segmenter) isFull(open *openSegment) bool {
 	if len(open.Entries) == 0 {
 		return false
+	}
+	maxEntryCount := recordfile.MaxRecords
+	if open.PublishLast {
+		maxEntryCount -= 2 * maxOpenSentinelCount // The next key may release that many before the next check.
 	}
 	targetObjects := max(minSegmentObjects, int64(s.layout.ChunkBytes/chunkBytesPerObject),
 		(s.neededObjects+s.hashed.Objects)/growthDivisor)
@@ -268,8 +249,9 @@ func (s *Segmenter) isFull(open *openSegment) bool {
 	if open.IsReuse {
 		targetBytes = max(targetBytes, minReusedSegmentBytes, min(s.reusedBytes/growthDivisor, maxSegmentBytes))
 	}
-	return open.isAtLimit() || open.neededBytes >= targetBytes || open.neededObjects >= targetObjects ||
-		len(s.demandBytes) > 1 && open.demandLoad >= 1
+	return len(open.Entries) >= maxEntryCount || open.textBytes >= recordfile.TargetTextBytes ||
+		open.neededBytes >= targetBytes || open.neededObjects >= targetObjects ||
+		len(s.demandBytes) > 1 && open.demandLoad >= 1 || open.PublishLast && open.hasRole(RoleCompletion)
 }
 
 // Flush ends the listing, and emits the remaining segments.

@@ -77,9 +77,9 @@ type sentinelTracker struct {
 	// destinationMask holds all destinations of the job.
 	destinationMask uint32
 	// addEntry receives each sentinel and withdrawal. firstSegment is nil unless a sentinel can precede other segments.
-	addEntry func(entry Entry, stage Stage, firstSegment *uint64, hasSiblings bool)
-	// emitSegmentsAtLimit bounds the open segments while many sentinels are released.
-	emitSegmentsAtLimit func() error
+	addEntry func(entry Entry, stage Stage, firstSegment *uint64)
+	// emitFullSegments bounds the open segments while many sentinels are released.
+	emitFullSegments func() error
 }
 
 // CountSharedDirectories returns the number of leading directories that two keys have in common.
@@ -131,12 +131,12 @@ func (t *sentinelTracker) leaveDirectories(keptCount int) error {
 	for depth := len(t.subtrees) - 1; depth >= keptCount; depth-- {
 		state := t.subtrees[depth]
 		t.open.resumeWithdrawable(depth, state.changedMask&^state.failedMask)
-		err := t.open.closeDirectory(depth, func(sentinel *Entry, siblings *siblingState) {
+		err := t.open.closeDirectory(depth, func(sentinel *Entry, siblings subtreeState) {
 			directory := t.subtrees[depth]
-			directory.addChild(siblings.summarizeOthers(sentinel))
-			t.releaseSentinel(sentinel, depth, directory, siblings.count > 1)
+			directory.addChild(siblings)
+			t.releaseSentinel(sentinel, depth, directory)
 			state.addEntry(sentinel)
-		}, t.emitSegmentsAtLimit)
+		}, t.emitFullSegments)
 		if err != nil {
 			return err
 		}
@@ -150,9 +150,9 @@ func (t *sentinelTracker) leaveDirectories(keptCount int) error {
 
 // releaseSentinel withdraws and republishes a sentinel where its directory changes, and withdraws and withholds it
 // where that directory stays incomplete. Where it is not selected, a change only withdraws it.
-func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, directory subtreeState, hasSiblings bool) {
+func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, directory subtreeState) {
 	if sentinel.Role == RoleAbsent { // Its deletion precedes the other changes of its directory.
-		t.addEntry(*sentinel, Stage{PublishLast: true, Depth: depth, IsWithdrawal: true}, nil, hasSiblings)
+		t.addEntry(*sentinel, Stage{PublishLast: true, Depth: depth, IsWithdrawal: true}, nil)
 		return
 	}
 	withdrawnMask := directory.changedMask | directory.deferredMask
@@ -187,7 +187,7 @@ func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, directory 
 			sentinel.ConflictMask = conflictMask
 			sentinel.MayReplace = true
 		}
-		t.addEntry(withdrawal, Stage{PublishLast: true, Depth: depth, IsWithdrawal: true}, nil, hasSiblings)
+		t.addEntry(withdrawal, Stage{PublishLast: true, Depth: depth, IsWithdrawal: true}, nil)
 	}
 	if sentinel.IsUnselected(bits.Len32(t.destinationMask)) {
 		return
@@ -198,7 +198,7 @@ func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, directory 
 		sentinel.DeferDelivery(directory.failedMask)
 		firstSegment = &directory.firstSegment
 	}
-	t.addEntry(*sentinel, Stage{PublishLast: true, Depth: depth}, firstSegment, hasSiblings)
+	t.addEntry(*sentinel, Stage{PublishLast: true, Depth: depth}, firstSegment)
 }
 
 func (t *sentinelTracker) saveCheckpoint(checkpoint *wire.ListCheckpoint) {

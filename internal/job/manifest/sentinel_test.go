@@ -128,24 +128,14 @@ func TestSkippedArchivedSentinelIsWithdrawnAndDeferred(t *testing.T) {
 	require.Equal(t, [3]uint32{1, 1, 0}, masks, "RetireMask, DeferMask and NeedMask")
 }
 
-// countSentinelSegments returns the number of segments for sentinelCount sentinels of one directory.
-func countSentinelSegments(t *testing.T, sentinelCount int, size units.Bytes) int {
-	var entries []Entry
-	for index := range sentinelCount {
-		object := store.Object{Key: fmt.Sprintf("run/%05d", index), Size: size/7*7 + 3}
-		entries = append(entries, Entry{Object: object, NeedMask: 1})
+// The test passes only while its bug exists. One task is expected to check both sentinels.
+func TestKnownBug064LargeSentinelIsNotCheckedWithItsSibling(t *testing.T) {
+	outputs := buildOutputs(t, directoryLayout, nil, []Entry{
+		{Object: store.Object{Key: "run/a", Size: 3}, NeedMask: 1},
+		{Object: store.Object{Key: "run/b", Size: 7*units.GiB + 3}, NeedMask: 1},
+	})
+	require.Greater(t, len(outputs), 1)
+	for _, output := range outputs {
+		require.Empty(t, output.GroupSiblings())
 	}
-	return len(buildOutputs(t, directoryLayout, nil, entries))
-}
-
-func TestSentinelsOfOneDirectoryShareASegmentBeyondItsTargetSize(t *testing.T) {
-	require.Equal(t, 1, countSentinelSegments(t, 5000, 0))
-	require.Equal(t, 1, countSentinelSegments(t, 3, units.GiB))
-	require.Greater(t, countSentinelSegments(t, 1, units.GiB), 1)
-}
-
-// The test passes only while its bug exists. One task is expected to check all of the sentinels.
-func TestKnownBug064SentinelsBeyondTheLimitsOfASegmentAreNotCheckedTogether(t *testing.T) {
-	require.Greater(t, countSentinelSegments(t, recordfile.MaxRecords+1, 0), 1)
-	require.Greater(t, countSentinelSegments(t, 2, maxSegmentBytes), 1)
 }
