@@ -12,6 +12,6 @@
 
 ## Open
 
-An intact earlier copy of a failed key counts as intact, so each can hide the loss of one unchanged copy. The next job repairs it.
+An intact earlier copy of a failed key counts as intact, so each can hide the loss of one unchanged copy (also found as bug 383). The next job repairs it.
 A full fix would send the failed keys to each destination, and was not built.
 `TestKnownBug361EarlierCopyOfAFailedKeyHidesTheLossOfAnUnchangedOne` shows it.

@@ -96,14 +96,18 @@ func (f *Finisher) FinishEarly(remainingTime time.Duration) (hasReopened bool) {
 // It reports whether all have done so. One that gets no gateway delays the end only for a while.
 func (f *Finisher) CheckFailedPass() (isChecked bool) {
 	p := f.pass
-	doneMask := f.failedPassMask | p.record.FinishedMask
+	// A completion marker has let the recipient edit the objects.
+	doneMask := f.failedPassMask | p.record.FinishedMask | p.record.CompletedMask
 	for index, totals := range p.progress.Pass.Destinations {
 		if totals.Unchanged.Objects+totals.Verified.Objects == 0 {
 			doneMask |= 1 << index
 		}
 	}
+	if doneMask == p.getSpec().ComputeFullMask() {
+		return true
+	}
 	dispatch.AssignFinishTasks(p.dispatcher, doneMask, dispatch.CheckFailedPass)
-	return doneMask == p.getSpec().ComputeFullMask() || !p.dispatcher.HasTasks() && f.isCheckOverdue()
+	return !p.dispatcher.HasTasks() && f.isCheckOverdue()
 }
 
 func (f *Finisher) isCheckOverdue() bool {

@@ -70,3 +70,11 @@ func TestLastSentinelsNeedAllChecksAndAFreshListing(t *testing.T) {
 	p.MarkStale()
 	requireLimit(segments.NoSentinels)
 }
+
+func TestFailedPassDoesNotCheckADestinationThatHasItsMarker(t *testing.T) {
+	_, f := newVerifiedPass()
+	f.ApplyFinishedTask(&wire.FinishTask{Complete: true})
+	require.True(t, f.ReopenFinished())
+	f.ApplyFinishedTask(&wire.FinishTask{DestinationIndex: 1, CheckOnly: true, HasFailures: true})
+	require.True(t, f.CheckFailedPass())
+}
