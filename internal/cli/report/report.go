@@ -87,6 +87,9 @@ type destination struct {
 	own, history, current *receipt.Table
 	// returnedKeys holds the keys that the job has deleted, and that its last listing has again.
 	returnedKeys *sync.Map
+	metadata     store.Metadata
+	// laterJobs caches the results of isLaterJob, by job ID.
+	laterJobs *sync.Map
 }
 
 // StreamResults streams, for each object of job, its results at the destinations with the given indexes.
@@ -118,7 +121,9 @@ func StreamResults(job *hopcopyv1.Job, destinationIndexes []int, remotes remote.
 			if err := cmp.Or(ownErr, historyErr, currentErr); err != nil {
 				return fmt.Errorf("destination %s: %w", url, err)
 			}
-			destinations = append(destinations, destination{job, index, reportedIndex, own, history, current, &sync.Map{}})
+			destinations = append(destinations, destination{
+				job, index, reportedIndex, own, history, current, &sync.Map{}, target, &sync.Map{},
+			})
 		}
 		err = joinReceipts(ctx, job, work, destinations, emit)
 		for _, target := range destinations {
@@ -276,12 +281,13 @@ func (d destination) addReceiptsUntil(
 			keys = append(keys, entries[i].Key)
 		}
 	}
-	earlier, err := d.history.LookupMatches(ctx, keys, func(i int, stored *receipt.Receipt) bool {
+	earlier, err := d.findNewestMatches(ctx, keys, func(i int, stored *receipt.Receipt) bool {
 		entry := &entries[indexes[i]]
 		if entry.Role == manifest.RoleAbsent {
 			return d.isRemovedCopy(stored)
 		}
-		return !stored.State.IsTombstone() && stored.SourceVersion == entry.Version && stored.UnixSeconds <= maxUnixSeconds
+		return !stored.State.IsTombstone() && stored.SourceVersion == entry.Version &&
+			(stored.UnixSeconds < maxUnixSeconds || stored.UnixSeconds == maxUnixSeconds && !d.isLaterJob(ctx, stored.JobID))
 	})
 	for i := range earlier {
 		receipts[indexes[i]] = earlier[i]
