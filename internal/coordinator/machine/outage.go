@@ -24,7 +24,7 @@ func observeOutage(j *job) *outage.Observation {
 		Clock:             j.cluster.clock,
 		Timers:            j.timers,
 		LastProgress:      j.dispatcher.LastProgress,
-		MarkFailure:       j.checkpoint.Failure,
+		MarkFailure:       j.checkpoint.GetCurrentFailure(j.record.Outcome),
 		RetryCause:        j.dispatcher.Retry.Cause,
 		SeparationRefusal: c.separation.GetRefusal(),
 		Cuts:              j.publisher.Cuts(),

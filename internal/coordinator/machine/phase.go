@@ -70,8 +70,8 @@ func (j *job) reconcile() {
 // stopIfBlocked stops a job that lacks money, or that has waited for too long.
 func (j *job) stopIfBlocked() {
 	// A job that cannot pay for the marks of its first listing can rent no VM for it.
-	lacksMarks := j.isInFirstListing() && errors.Is(j.checkpoint.Failure, funding.ErrMarkUnaffordable) &&
-		!j.checkpoint.CanPayForMark(j.record.Outcome)
+	lacksMarks := j.isInFirstListing() &&
+		errors.Is(j.checkpoint.GetCurrentFailure(j.record.Outcome), funding.ErrMarkUnaffordable)
 	if j.starvation.Update(j.budget, j.cluster.clock, j.dispatcher.LastProgress) || lacksMarks {
 		stopStarvedJob(j)
 	} else {

@@ -25,7 +25,8 @@ func buildSnapshot(j *job, isProvisional bool) Snapshot {
 	}
 	nodes := status.ListNodes(j.id, j.fleet.Gateways())
 	commands := CommandStatus{
-		Count: j.record.CommandCount, MarkedCount: j.checkpoint.Durable.CommandCount, MarkFailure: j.checkpoint.Failure,
+		Count: j.record.CommandCount, MarkedCount: j.checkpoint.Durable.CommandCount,
+		MarkFailure: j.checkpoint.GetCurrentFailure(j.record.Outcome),
 	}
 	return Snapshot{Job: view, Nodes: nodes, Activity: measured, IsProvisional: isProvisional, Commands: commands}
 }

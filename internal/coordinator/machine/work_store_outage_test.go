@@ -105,3 +105,23 @@ func TestHungWorkStoreIsNamedAndPausesTheJob(t *testing.T) {
 	require.NoError(t, s.Machine.ResumeJob(s.id, nil))
 	s.requireEnd(done)
 }
+
+func TestJobResumedWithAHigherCapOutlastsAStallOfItsWorkStore(t *testing.T) {
+	s := newBucketScenario(t, computeCap(10*units.GB, 2))
+	s.startJob(time.Second)
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	s.requireEnd(paused)
+	s.KillLeader(time.Second) // The next leader has no prepaid marks.
+	s.RunFor(time.Minute)
+	s.IsWorkStoreReadOnly = true // The retries use up the cap.
+	require.NoError(t, s.Machine.ResumeJob(s.id, new(s.Jobs[s.id].CommittedNanodollars+4*markPrice)))
+	s.RunFor(time.Minute)
+	s.requireEnd(paused)
+
+	s.IsWorkStoreReadOnly = false
+	s.WorkStoreHungUntil = s.Now.Add(9 * time.Second)
+	require.NoError(t, s.Machine.ResumeJob(s.id, new(int64(100*units.Dollar))))
+	s.RunFor(8 * time.Second)
+	require.NotContains(t, s.Jobs[s.id].Reason, "the cap does not cover")
+	s.requireEnd(done)
+}

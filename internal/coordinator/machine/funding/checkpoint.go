@@ -220,6 +220,14 @@ func (c *Checkpoint) CanPayForMark(outcome hopcopyv1.JobState) bool {
 	return minCap == c.ComputeMinCap(0) || minCap <= c.cap
 }
 
+// GetCurrentFailure returns Failure, or nil if that is ErrMarkUnaffordable and the cap now covers a mark.
+func (c *Checkpoint) GetCurrentFailure(outcome hopcopyv1.JobState) error {
+	if errors.Is(c.Failure, ErrMarkUnaffordable) && c.CanPayForMark(outcome) {
+		return nil
+	}
+	return c.Failure
+}
+
 // payForMark reports false if the job may not write another mark.
 func (c *Checkpoint) payForMark(outcome hopcopyv1.JobState) bool {
 	switch {
