@@ -26,12 +26,13 @@ func (c *Cluster) DeleteResources(ctx context.Context, isForced, deletesWorkBuck
 		return err
 	}
 	defer unlock()
-	if !isForced {
-		if err := c.waitForNoCoordinator(ctx, record); err != nil {
-			return err
-		}
+	names := c.Providers
+	if isForced {
+		names = slices.Concat(names, (&coordinatorFinder{Cluster: c, record: record}).listUnconfiguredProviders(ctx))
+	} else if err := c.waitForNoCoordinator(ctx, record); err != nil {
+		return err
 	}
-	drivers, connectErr := c.connectProviders(ctx)
+	drivers, connectErr := providers.ConnectAll(ctx, names, c.authority.DeriveClusterID())
 	// A VM whose creation is pending is not listed yet, so the coordinator is deleted by name.
 	if provider, _ := cloud.SplitRegion(record.Region); drivers[provider] != nil && record.Name != "" {
 		fmt.Fprintf(c.Log, "Deleting VM %q in %s.\n", record.Name, record.Region)

@@ -187,16 +187,34 @@ func (f *coordinatorFinder) mayHaveCoordinator(ctx context.Context, region strin
 		!slices.Contains(f.record.EndedNames, liveness.Name)
 }
 
+// listSourceRegions returns the regions of the work stores, including those that only another machine has.
+func (c *Cluster) listSourceRegions(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	regions, _ := c.listUnknownRegions(ctx) // An unreadable work store must not prevent a cleanup.
+	for _, work := range c.listWorkStores() {
+		regions = append(regions, work.Region)
+	}
+	return regions
+}
+
+// listUnconfiguredProviders returns the providers that the Settings lack, and that may have a coordinator.
+func (f *coordinatorFinder) listUnconfiguredProviders(ctx context.Context) (names []string) {
+	for _, region := range f.listSourceRegions(ctx) {
+		provider, _ := cloud.SplitRegion(region)
+		isKnown := slices.Contains(f.Providers, provider) || slices.Contains(names, provider)
+		if !isKnown && coordinatorTypes[provider] != "" && f.mayHaveCoordinator(ctx, region) {
+			names = append(names, provider)
+		}
+	}
+	return names
+}
+
 // findOtherCoordinator returns a listed coordinator that the record does not name, or an empty name.
 // It also searches the source regions at the providers that the Settings lack, which another machine may have.
 // It deletes again each one whose rental has ended, because a provider may create a VM after its deletion.
 func (f *coordinatorFinder) findOtherCoordinator(ctx context.Context) (name, region string, _ error) {
-	registryCtx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
-	sourceRegions, _ := f.listUnknownRegions(registryCtx) // An unreadable work store must not prevent a cleanup.
-	for _, work := range f.listWorkStores() {
-		sourceRegions = append(sourceRegions, work.Region)
-	}
+	sourceRegions := f.listSourceRegions(ctx)
 	for _, provider := range providers.Names {
 		isConfigured := slices.Contains(f.Providers, provider)
 		regions := slices.DeleteFunc(slices.Clone(sourceRegions), func(regionName string) bool {
