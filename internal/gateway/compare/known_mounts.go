@@ -203,7 +203,11 @@ func (m *absentMerger) keepUnmountedCopies(
 			return nil
 		}
 	}
-	absence.KeptMask |= absence.RemovedMask
+	if strings.HasSuffix(key, "/") { // With --delete, the retirement of a directory drops its receipt.
+		absence.RetireMask &= absence.MissingMask
+	} else {
+		absence.KeptMask |= absence.RemovedMask
+	}
 	absence.RemovedMask, absence.RefusedMask = 0, 0
 	if !slices.Contains(m.missingMountPoints, mount.point) && m.Warn != nil {
 		m.missingMountPoints = append(m.missingMountPoints, mount.point)

@@ -2,28 +2,32 @@ package compare
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// checkResumedDirectories asks for a new pass if the checkpoint is below a missing mount or a dangling link. The listing
-// has passed that directory's key, so it could not fail it. See journal/bug-327-resumed-in-missing-mount.md.
+// checkResumedDirectories asks for a new pass if the checkpoint is below a bare mount point or a dangling link. The
+// listing has passed that key, so it could not fail it. See journal/bug-327-resumed-in-missing-mount.md.
 func (c *Config) checkResumedDirectories(ctx context.Context) error {
 	if c.knownMounts == nil {
 		return nil
 	}
 	lastKey := string(c.Checkpoint.GetLastKey())
 	for prefix := manifest.GetParentPrefix(lastKey); prefix != ""; prefix = manifest.GetParentPrefix(prefix) {
-		mount, err := c.knownMounts.findFormerMount(ctx, prefix, nil)
-		if err != nil {
+		listed := listedObject{Object: store.Object{Key: prefix, Kind: store.KindDirectory}}
+		if err := c.knownMounts.failMissingMount(ctx, &listed); err != nil {
 			return err
 		}
-		isMountMissing := mount.point != "" && !mount.isPresent
+		isMountMissing := listed.failure != "" && isEmptyDirectory(filepath.Join(c.knownMounts.root, prefix))
 		if isMountMissing || c.knownMounts.followsLinks && isDanglingLink(filepath.Join(c.knownMounts.root, prefix)) {
 			return outcome.WithClass(outcome.StateLost, fmt.Errorf("the listing cannot resume in source directory %q, "+
 				"whose mount or link target is missing", strings.TrimSuffix(prefix, "/")))
@@ -36,4 +40,14 @@ func isDanglingLink(path string) bool {
 	_, linkErr := os.Lstat(path)
 	_, targetErr := os.Stat(path)
 	return linkErr == nil && targetErr != nil
+}
+
+func isEmptyDirectory(path string) bool {
+	directory, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return false
+	}
+	defer directory.Close()
+	_, err = directory.Readdirnames(1)
+	return errors.Is(err, io.EOF)
 }

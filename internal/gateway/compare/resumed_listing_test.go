@@ -36,3 +36,17 @@ func TestListingThatResumesInAMissingMountOrADanglingLinkAsksForANewPass(t *test
 		require.NoError(t, Run(t.Context(), f.config), lastKey)
 	}
 }
+
+func TestListingResumesInAFormerMountPointThatHasEntries(t *testing.T) {
+	root := resolveRoot(t.TempDir())
+	require.NoError(t, os.MkdirAll(filepath.Join(root, "share/run"), 0o755))
+	for _, formerPoint := range []string{filepath.Dir(root), root, filepath.Join(root, "share")} {
+		f := newFixture(t)
+		f.config.spec = &hopcopyv1.JobSpec{Source: &hopcopyv1.Location{Url: root}}
+		recordName := FormatMountDirectory(receipt.ComputeSourceID(f.config.spec.Source)) + "/" +
+			newMountTracer(f.config.spec).formatName(formerPoint)
+		require.NoError(t, f.config.Work.WriteMetadata(t.Context(), recordName, nil))
+		f.config.Checkpoint = &wire.ListCheckpoint{LastKey: []byte("share/run/key")}
+		require.NoError(t, Run(t.Context(), f.config), formerPoint)
+	}
+}
