@@ -50,6 +50,28 @@ func TestResumedListingPausesAgainIfItsCapCoversNoVM(t *testing.T) {
 	s.requireEnd(done)
 }
 
+// A sample claims its destination, and only a job that has had a task rents gateways to release its claims.
+func TestDestinationIsSampledOnlyOnceTheListingIsAssigned(t *testing.T) {
+	for _, slowRegion := range []string{"source", "west"} {
+		t.Run(slowRegion, func(t *testing.T) {
+			t.Parallel()
+			s := &scenario{simulator: newSimulator(t, 1, buildProfile(func(region *profile.Region) {
+				if region.Name == slowRegion {
+					region.VMBootTime = 8 * time.Second
+				}
+			}))}
+			s.data, s.spec = s.addDataset(100*units.MB, 20, units.Dollar)
+			s.data.SegmentsPerStep = 0.02
+			s.startJob(2 * time.Second)
+			east := s.Provider.ListRunning("east")[0]
+			require.Zero(t, east.Topology.SampleSalt)
+			s.RunFor(7 * time.Second)
+			require.NotZero(t, east.Topology.SampleSalt)
+			s.requireEnd(done)
+		})
+	}
+}
+
 func TestRefusalReleasesADestinationWithoutAGateway(t *testing.T) {
 	s := newScenario(t, 10*units.GB, 0.9)
 	s.startJob(0)

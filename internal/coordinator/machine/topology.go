@@ -68,7 +68,10 @@ func newTopology(j *job, region string) *wire.Topology {
 	}
 	// Nothing is written before admission, so an earlier report is still true.
 	if j.isInFirstListing() {
-		view.SampleSalt = getSampleSalt(j)
+		// A sample claims its destination, which a job without a task would not release.
+		if j.progress.LastTaskId > 0 {
+			view.SampleSalt = getSampleSalt(j)
+		}
 		for _, g := range j.fleet.Gateways() {
 			view.EmptyDestinationMask |= g.Record.Counters.EmptyDestinationMask
 		}
