@@ -56,6 +56,9 @@ func TestEmptiedWorkStoreIsClaimedAgain(t *testing.T) {
 	f.loseClaim(endTerm)
 	require.ErrorIs(t, f.startTerm()(), context.Canceled)
 	f.startTerm()
+	// The job has no mark, so it pauses if the first term has committed money. The repeated submit continues it.
+	_, err := f.submitJob("/source")
+	require.NoError(t, err)
 	<-f.launches
 }
 
