@@ -148,7 +148,8 @@ func printVerificationText(output io.Writer, verify verifyFunc) (receipt.Summary
 			fmt.Fprintf(output, "%d objects %s.\n", count, description)
 		}
 	}
-	printCount(summary.ObjectsRemovedAtSource, "are no longer in their source; cp --delete removes them")
+	printCount(summary.ObjectsRemovedAtSource,
+		"are no longer in their source; cp --delete removes those that a job is known to have written")
 	printCount(summary.ObjectsConsumed, "were delivered once, and have been consumed")
 	printCount(summary.ObjectsExcluded, "were excluded and removed")
 	printCount(summary.ObjectsNotSampled, "are outside the sample, and were not checked")
