@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/store/retry"
@@ -343,5 +345,70 @@ func TestKnownBug316JobPausesAgainAfterItsFullDiskIsReplaced(t *testing.T) {
 		defer mount.attach()
 		require.Contains(f.t, fetchDocument[harness.Job](f, 4, "job", "resume", job.ID).Reason, "replaced on purpose")
 		f.requireDone(fetchDocument[harness.Job](f, 0, "job", "resume", job.ID))
+	})
+}
+
+func TestJobIgnoresADeadMountBelowItsDestination(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceKeys("first", "second")
+		f.mountDeadShare(filepath.Join(f.destinations[0], "nas"))
+		destination := f.openPinnedStore(f.destinations[0])
+		_, err := f.countListedKeys(destination, nil)
+		require.True(f.t, retry.IsTransient(err), err)
+		destination.IsDestination = true
+		_, err = f.countListedKeys(destination, nil)
+		require.True(f.t, store.IsObjectError(err), err)
+		for object, err := range destination.List(f.ctx, "nas/") {
+			require.Fail(f.t, "the listing continues after the last key", "key %q, error %v", object.Key, err)
+		}
+		_, err = destination.Stat(f.ctx, "nas/key")
+		require.True(f.t, retry.IsTransient(err), err)
+
+		f.runCopy(0, "--max-cost", "1", "--delete")
+		f.requireCopiesExist("first", "second")
+	})
+}
+
+func (f *fixture) countMountRecords() (recordCount int) {
+	require.NoError(f.t, filepath.WalkDir(f.cli.StateDirectory, func(path string, _ fs.DirEntry, _ error) error {
+		if filepath.Base(filepath.Dir(filepath.Dir(path))) == identity.MountDirectory {
+			recordCount++
+		}
+		return nil
+	}))
+	return recordCount
+}
+
+// An automounter mounts a share when the listing opens it. Here, a dead mount delays the listing until that mount.
+func TestMountThatAppearsDuringTheListingMayBeEmpty(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceKeys("kept", "share/removed")
+		mount := f.moveBehindMount(filepath.Join(f.source, "share"))
+		f.runCopy(0, "--max-cost", "1")
+		f.removeMatches(f.source, "share/removed")
+		mount.detach()
+		deadPoint := filepath.Join(f.source, "dead")
+		f.mountDeadShare(deadPoint)
+
+		recordCount := f.countMountRecords()
+		process := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--max-cost", "1", "--delete")...)
+		f.waitUntil("the listing has recorded the dead mount", func() bool { return f.countMountRecords() > recordCount })
+		mount.attach()
+		require.NoError(f.t, syscall.Mount(f.t.TempDir(), deadPoint, "", syscall.MS_BIND, ""))
+		defer removableMount{t: t, point: deadPoint}.detach()
+		f.requireDone(f.waitForJob(process, 0))
+		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "share/removed"))
+	})
+}
+
+func TestOnlyAMountWithoutEntriesIsAnEmptyMount(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		mount := f.moveBehindMount(filepath.Join(f.source, "share"))
+		require.True(f.t, local.IsEmptyMount(mount.point))
+		f.writeSourceKeys("share/key")
+		require.False(f.t, local.IsEmptyMount(mount.point))
+		mount.detach()
+		defer mount.attach()
+		require.False(f.t, local.IsEmptyMount(mount.point))
 	})
 }

@@ -145,7 +145,8 @@ func (k *knownMounts) failMissingMount(ctx context.Context, listed *listedObject
 		return nil
 	}
 	isRecorded, err := k.containsName(ctx, k.formatName(directory))
-	if isRecorded {
+	// The listing triggers automounts, but it may also have read the directory that a later mount hides.
+	if isRecorded && !local.IsEmptyMount(directory) {
 		*listed = listedObject{Object: store.Object{Key: listed.Key}, failure: missingMountFailure}
 	}
 	return err

@@ -3,8 +3,10 @@ package local
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -189,11 +191,20 @@ func (g *mountGuard) checkChild(parentFD int, parentPath, name string, childFD i
 			return nil
 		}
 	}
-	if _, wasMounted := g.submounts.Load(relativePath); wasMounted {
+	if g.hasSubmount(relativePath) {
 		return fmt.Errorf("%w: %q is no longer a mount point; mount it again",
 			errUnmounted, filepath.Join(g.root, relativePath))
 	}
 	return openErr
+}
+
+// hasSubmount reports whether relativePath is or has been a mount point.
+func (g *mountGuard) hasSubmount(relativePath string) bool {
+	if g == nil {
+		return false
+	}
+	_, isFound := g.submounts.Load(relativePath)
+	return isFound
 }
 
 // listChildMounts returns a copy of the element of childMounts for prefix.
@@ -294,4 +305,21 @@ func IsMountPoint(absolutePath string) bool {
 	parentID, parentErr := readMountID(unix.AT_FDCWD, filepath.Dir(absolutePath))
 	mountID, err := readMountID(unix.AT_FDCWD, absolutePath)
 	return parentErr == nil && err == nil && mountID != parentID
+}
+
+// IsEmptyMount reports whether the directory at absolutePath is a mount point, and its file system has no entry there.
+func IsEmptyMount(absolutePath string) bool {
+	fd, err := unix.Open(absolutePath, directoryFlags, 0)
+	if err != nil {
+		return false
+	}
+	directory := os.NewFile(uintptr(fd), absolutePath)
+	defer directory.Close()
+	parentID, parentErr := readMountID(unix.AT_FDCWD, filepath.Dir(absolutePath))
+	mountID, err := readMountID(fd, "")
+	if parentErr != nil || err != nil || mountID == parentID {
+		return false
+	}
+	_, err = directory.Readdirnames(1)
+	return errors.Is(err, io.EOF)
 }

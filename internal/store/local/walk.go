@@ -124,8 +124,10 @@ func (w *walker) visitDirectory(ctx context.Context, prefix string, listing *dir
 }
 
 // mayOmitDirectory reports whether a listing continues without the subdirectory at prefix, whose read failed with err.
+// No job writes through a mount point below a destination.
 func (t *directoryTree) mayOmitDirectory(prefix string, err error) bool {
-	return t.IsDestination && errors.Is(err, errUnmounted) || t.IsExcluded != nil && t.IsExcluded(prefix)
+	isMount := errors.Is(err, errUnmounted) || t.mounts.hasSubmount(strings.TrimSuffix(prefix, "/"))
+	return t.IsDestination && isMount || t.IsExcluded != nil && t.IsExcluded(prefix)
 }
 
 func (w *walker) prefetchDirectory(ctx context.Context, prefix string) <-chan *directoryListing {
