@@ -1,13 +1,14 @@
-# Bug 377: `cleanup --work-bucket` deletes the files of a job that another machine starts
+# Bug 377: `cleanup --work-bucket` deleted the files of a job that another machine started
 
 - **Found by** a model testing the product.
-- **Symptom.** A `cp` on a second machine starts while a cleanup is deleting the work bucket. The cleanup deletes the running job's files there, including
+- **Symptom.** A `cp` on a second machine started while a cleanup was deleting the work bucket. The cleanup deleted the running job's files there, including
   its coordinator's liveness record.
-- **Cause.** The cleanup checks for a coordinator and for unfinished jobs once, before it deletes. The lock of [bug 337](bug-337-cleanup-releases-the-lock.md) is local to one machine.
-- **Test.** `TestKnownBug377CleanupDeletesTheFilesOfAJobThatAnotherMachineStarts`. It writes that record itself. A version with a real `cp` showed
-  the same deletion, but under load the rental outlasted the timeout of the cleanup's blocked request.
-
-## Open
-
-No fix was built. A second check only shortens the window. A fix needs a new file in the work store: the cleanup writes it before it lists the coordinators and
-deletes it last, and `cp` reads it between the creation of its coordinator and the handoff. It also needs a rule for the file that a killed cleanup leaves.
+- **Cause.** The cleanup checked for a coordinator and for unfinished jobs once, before it deleted. The lock of [bug 337](bug-337-cleanup-releases-the-lock.md) is local to one machine.
+- **Fix.** The cleanup writes `cleanups/ID` in each work bucket before it lists the coordinators, and deletes it last. A rental lists that directory between the creation of its
+  VM and the handoff, so at least one sees the other. It also lists it before the creation, to pay for no VM in the usual case. A second cleanup refuses too, because the
+  first to end deletes both markers. `rental.json` holds the ID, so the next cleanup or rental on the same machine deletes the marker of a killed cleanup.
+- **Considered.** A second check by the cleanup only shortens the window. A marker that expires would let a suspended cleanup continue after a job has started.
+- **Cost.** Two listings for each rental. After a killed cleanup, other machines rent nothing in those regions until its marker is deleted; their error names the file.
+  An earlier release ignores the marker.
+- **Tests.** `TestNoMachineRentsACoordinatorDuringTheDeletionOfTheWorkBucket`, `TestRentalIsAbortedIfACleanupHasStartedBeforeItsVMExists`,
+  `TestMarkerOfAKilledCleanupIsDeleted` and `TestRefusedCleanupLeavesNoMarker`.

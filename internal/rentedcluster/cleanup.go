@@ -26,6 +26,11 @@ func (c *Cluster) DeleteResources(ctx context.Context, isForced, deletesWorkBuck
 		return err
 	}
 	defer unlock()
+	defer c.releaseCleanupMarkers(ctx, record)
+	var markerErr error // It does not prevent the deletion of the VMs.
+	if deletesWorkBuckets {
+		markerErr = c.writeCleanupMarkers(ctx, record, isForced)
+	}
 	names := c.Providers
 	if isForced {
 		names = slices.Concat(names, (&coordinatorFinder{Cluster: c, record: record}).listUnconfiguredProviders(ctx))
@@ -43,6 +48,9 @@ func (c *Cluster) DeleteResources(ctx context.Context, isForced, deletesWorkBuck
 	}
 	if err := errors.Join(connectErr, err, cloud.DeleteCluster(ctx, drivers, c.Log)); err != nil || !deletesWorkBuckets {
 		return err
+	}
+	if markerErr != nil {
+		return fmt.Errorf("the work buckets are kept: %w", markerErr)
 	}
 	return c.deleteWorkBuckets(ctx, record)
 }
@@ -89,7 +97,7 @@ func (c *Cluster) releaseProviders(ctx context.Context, names []string) error {
 }
 
 // deleteWorkBuckets deletes hopcopy's files in the buckets that it has created, and then each bucket if it is empty.
-// The caller has held the lock of record since it found no coordinator.
+// The caller has held the lock of record and its cleanup markers since before it found no coordinator.
 func (c *Cluster) deleteWorkBuckets(ctx context.Context, record *rentalRecord) error {
 	if err := c.checkSoleConfiguration(); err != nil {
 		return fmt.Errorf("the work buckets are kept, because %w", err)
@@ -144,7 +152,10 @@ func (c *Cluster) deleteWorkBucket(ctx context.Context, work WorkStore) error {
 		return nil
 	}
 	if err := useStore(ctx, work.URL, func(opened store.Store) error {
-		return deleteAllMetadata(ctx, opened)
+		if err := deleteAllMetadata(ctx, opened); err != nil {
+			return err
+		}
+		return opened.DeleteMetadata(ctx, cleanupMarkerDirectory)
 	}); err != nil {
 		return err
 	}
@@ -156,7 +167,7 @@ func (c *Cluster) deleteWorkBucket(ctx context.Context, work WorkStore) error {
 }
 
 // deleteAllMetadata deletes the files outside the known directories only if work has no object, because they may be
-// the receipts of a job that had it as a destination.
+// the receipts of a job that had it as a destination. It keeps the cleanup markers.
 func deleteAllMetadata(ctx context.Context, work store.Store) (err error) {
 	for _, directory := range append(coordinator.ListWorkDirectories(), path.Dir(stateName)) {
 		err = errors.Join(err, work.DeleteMetadata(ctx, directory))
@@ -168,7 +179,9 @@ func deleteAllMetadata(ctx context.Context, work store.Store) (err error) {
 		if listErr != nil {
 			return errors.Join(err, listErr)
 		}
-		err = errors.Join(err, work.DeleteMetadata(ctx, name))
+		if path.Dir(name) != cleanupMarkerDirectory {
+			err = errors.Join(err, work.DeleteMetadata(ctx, name))
+		}
 	}
 	return err
 }

@@ -58,6 +58,8 @@ type rentalRecord struct {
 	MayHaveGateways bool `json:"may_have_gateways,omitempty"`
 	// ForgottenJobIDs are the last ended jobs of deleted work buckets that may have left an owner record.
 	ForgottenJobIDs []string `json:"forgotten_job_ids,omitempty"`
+	// CleanupID names the cleanup markers that this machine may have in the work buckets.
+	CleanupID string `json:"cleanup_id,omitempty"`
 	// ReportedEventIDs are the events in the work stores, and about lost jobs, that this machine has queued.
 	ReportedEventIDs []string `json:"reported_event_ids,omitempty"`
 	// PendingEvents are the request bodies that the webhook has yet to accept from this machine, in order.
@@ -140,7 +142,7 @@ func (r *rentalRecord) endRental(isPaid bool) error {
 	*r = rentalRecord{
 		Version: recordVersion, UnpaidCost: r.UnpaidCost, EndedNames: r.EndedNames, path: r.path,
 		MayHaveGateways: r.MayHaveGateways || r.Name != "", ReportedEventIDs: r.ReportedEventIDs,
-		PendingEvents: r.PendingEvents, ForgottenJobIDs: r.ForgottenJobIDs,
+		PendingEvents: r.PendingEvents, ForgottenJobIDs: r.ForgottenJobIDs, CleanupID: r.CleanupID,
 	}
 	return r.saveFile()
 }

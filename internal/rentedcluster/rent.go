@@ -189,6 +189,10 @@ func (c *Cluster) rentCoordinator(
 	if content.WorkStore.URL, err = c.prepareWorkStore(ctx, content.WorkStore); err != nil {
 		return err
 	}
+	c.releaseCleanupMarkers(ctx, record)
+	if err := checkNoOtherCleanup(ctx, record, content.WorkStore.URL); err != nil {
+		return err
+	}
 	if err := cmp.Or(c.registerRegion(ctx, region), c.saveProfile(ctx, order, unfinished, resolved)); err != nil {
 		return err
 	}
@@ -199,8 +203,16 @@ func (c *Cluster) rentCoordinator(
 	fmt.Fprintf(c.Log, "Renting a coordinator in %s for up to %v (%v of the cap).\n",
 		content.WorkStore.Region, lifetime.Round(time.Minute), content.PrepaidCost)
 	prepareHandoff := func() error {
+		if err := checkNoOtherCleanup(ctx, record, content.WorkStore.URL); err != nil {
+			return err
+		}
 		if c.Supervision.MonthlyBudget != 0 {
 			if err := c.checkJobsUnchanged(ctx, order, jobs); err != nil {
+				return err
+			}
+		}
+		if unfinished == nil && order.hasOwnProfile() { // A cleanup may have emptied the bucket during the rental.
+			if err := c.saveProfile(ctx, order, nil, resolved); err != nil {
 				return err
 			}
 		}

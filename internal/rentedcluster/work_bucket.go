@@ -81,8 +81,24 @@ func (c *Cluster) describeOwnBucket(ctx context.Context, regionName string) (own
 	}
 	driver, err := providers.Connect(ctx, provider, c.authority.DeriveClusterID())
 	creator, _ := driver.(cloud.BucketCreator)
-	name := "hopcopy-" + c.authority.DeriveClusterID() + "-" + region
-	return ownBucket{creator, region, name, backend.FindScheme(provider) + "://" + name}, err
+	name, url := c.formatOwnBucket(regionName)
+	return ownBucket{creator, region, name, url}, err
+}
+
+func (c *Cluster) formatOwnBucket(regionName string) (name, url string) {
+	provider, region := cloud.SplitRegion(regionName)
+	name = "hopcopy-" + c.authority.DeriveClusterID() + "-" + region
+	return name, backend.FindScheme(provider) + "://" + name
+}
+
+// listOwnBucketURLs returns the work stores that hopcopy has created.
+func (c *Cluster) listOwnBucketURLs() (urls []string) {
+	for _, work := range c.listWorkStores() {
+		if _, url := c.formatOwnBucket(work.Region); url == work.URL {
+			urls = append(urls, url)
+		}
+	}
+	return urls
 }
 
 // recreateWorkBuckets creates each recorded bucket of hopcopy's own that cannot be read.

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"os/exec"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -13,8 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/job/identity"
-	"github.com/hopcopy/hopcopy/test/bucketserver"
 	"github.com/hopcopy/hopcopy/test/fakecloud"
 )
 
@@ -30,34 +27,6 @@ func TestForcedCleanupDeletesACoordinatorAtAProviderThatTheMachineLacks(t *testi
 	f.cli = second
 	fetchDocument[any](f, 0, "cleanup", "--force")
 	require.Empty(t, f.listExistingVMs())
-}
-
-// The test writes the liveness record of the other machine's coordinator, because a rental can outlast the timeout of
-// the blocked request.
-func TestKnownBug377CleanupDeletesTheFilesOfAJobThatAnotherMachineStarts(t *testing.T) {
-	t.Parallel()
-	var hasDeletedLiveness atomic.Bool
-	var writeLiveness sync.Once
-	var startedFixture atomic.Pointer[fixture]
-	f := newFixture(t, fakecloud.Config{ObserveStoreRequest: func(request *http.Request) {
-		switch {
-		case !strings.HasPrefix(request.URL.Path, "/hopcopy-cluster-"):
-		case strings.Contains(request.URL.Query().Get("prefix"), identity.MountDirectory):
-			// The cleanup lists this directory after its checks, and before that of the liveness record.
-			writeLiveness.Do(func() {
-				f := startedFixture.Load()
-				url := "s3://" + strings.Trim(request.URL.Path, "/") + "/.hopcopy/rented-v1/liveness"
-				_, err := bucketserver.RunRclone(f.ctx, f.rcloneEnvironment, "touch", bucketserver.FormatRemote(url))
-				assert.NoError(t, err)
-			})
-		case request.Method == http.MethodDelete && strings.HasSuffix(request.URL.Path, "/liveness"):
-			hasDeletedLiveness.Store(true)
-		}
-	}}, units.MB)
-	startedFixture.Store(f)
-	f.runInit("")
-	fetchDocument[any](f, 0, "cleanup", "--work-bucket")
-	require.True(t, hasDeletedLiveness.Load())
 }
 
 func TestMachineWithoutTheCoordinatorsProviderDoesNotTakeItForLost(t *testing.T) {

@@ -1,0 +1,128 @@
+package cloud
+
+import (
+	"net/http"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/identity"
+	"github.com/hopcopy/hopcopy/test/fakecloud"
+	"github.com/hopcopy/hopcopy/test/harness"
+)
+
+const otherCleanupMessage = "another machine's cleanup is deleting"
+
+// A twoMachineFixture has a second copy of the configuration, and suspends commands at a listing of the work bucket.
+type twoMachineFixture struct {
+	*fixture
+	second harness.CLI
+	// observeListing, if set, precedes each listing.
+	observeListing atomic.Pointer[func(prefix string)]
+}
+
+func newTwoMachineFixture(t *testing.T) *twoMachineFixture {
+	f := &twoMachineFixture{}
+	f.fixture = newFixture(t, fakecloud.Config{ObserveStoreRequest: func(request *http.Request) {
+		if observe := f.observeListing.Load(); observe != nil {
+			(*observe)(request.URL.Query().Get("prefix"))
+		}
+	}}, units.MB, "gs")
+	f.runInit("")
+	require.NoError(t, exec.Command("cp", "-aT", f.joinPath(".config"), f.joinPath("second")).Run())
+	f.second = f.buildSecondCLI()
+	return f
+}
+
+// startSuspendedCommand returns once the command has been stopped at its listing of the metadata directory.
+func (f *twoMachineFixture) startSuspendedCommand(
+	cli harness.CLI, directory string, arguments ...string,
+) *harness.Process {
+	processes, signalErrors := make(chan *harness.Process, 1), make(chan error, 1)
+	suspend := sync.OnceFunc(func() { signalErrors <- (<-processes).Process.Signal(syscall.SIGSTOP) })
+	f.observeListing.Store(new(func(prefix string) {
+		if strings.HasPrefix(prefix, ".hopcopy/"+directory) {
+			suspend()
+		}
+	}))
+	process := cli.StartCommand(f.ctx, arguments...)
+	processes <- process
+	select {
+	case err := <-signalErrors:
+		require.NoError(f.t, err)
+	case <-f.ctx.Done():
+		require.FailNow(f.t, "the command has not listed "+directory, process.WaitForResult().Stderr)
+	}
+	return process
+}
+
+// startSuspendedCleanup stops the first machine's cleanup after its checks, and before it deletes rented-v1/.
+func (f *twoMachineFixture) startSuspendedCleanup() *harness.Process {
+	return f.startSuspendedCommand(f.cli, identity.MountDirectory, "cleanup", "--work-bucket")
+}
+
+func (f *twoMachineFixture) resumeCommand(process *harness.Process) harness.Result {
+	require.NoError(f.t, process.Process.Signal(syscall.SIGCONT))
+	return process.WaitForResult()
+}
+
+func TestNoMachineRentsACoordinatorDuringTheDeletionOfTheWorkBucket(t *testing.T) {
+	t.Parallel()
+	f := newTwoMachineFixture(t)
+	cleanup := f.startSuspendedCleanup()
+	require.Contains(t, f.second.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, otherCleanupMessage)
+	require.Empty(t, f.cloud.ListVMs())
+	require.Contains(t, f.second.RunCommand(f.ctx, "cleanup", "--work-bucket").Stderr, otherCleanupMessage)
+
+	result := f.resumeCommand(cleanup)
+	require.Zero(t, result.ExitCode, result.Stderr)
+	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
+}
+
+func TestRentalIsAbortedIfACleanupHasStartedBeforeItsVMExists(t *testing.T) {
+	t.Parallel()
+	f := newTwoMachineFixture(t)
+	copyProcess := f.startSuspendedCommand(f.second, "rented-v1/profiles", f.buildCopyArguments()...)
+	cleanup := f.startSuspendedCleanup()
+	require.Contains(t, f.resumeCommand(copyProcess).Stderr, otherCleanupMessage)
+	require.Len(t, f.cloud.ListVMs(), 1)
+	require.Empty(t, f.listExistingVMs())
+
+	result := f.resumeCommand(cleanup)
+	require.Zero(t, result.ExitCode, result.Stderr)
+	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
+}
+
+func TestMarkerOfAKilledCleanupIsDeleted(t *testing.T) {
+	t.Parallel()
+	f := newTwoMachineFixture(t)
+	killCleanup := func() {
+		cleanup := f.startSuspendedCleanup()
+		require.NoError(t, cleanup.Process.Kill())
+		cleanup.WaitForResult()
+		require.Contains(t, f.runRclone("lsf", "-R", "--files-only", "s3:"), "/cleanups/")
+	}
+	killCleanup()
+	f.requireDone(fetchDocument[harness.Job](f.fixture, 0, f.buildCopyArguments()...))
+	require.NotContains(t, f.runRclone("lsf", "-R", "--files-only", "s3:"), "/cleanups/")
+
+	killCleanup()
+	killCleanup()
+	require.Equal(t, 1, strings.Count(f.runRclone("lsf", "-R", "--files-only", "s3:"), "/cleanups/"))
+	harness.RequireDocument[any](f.ctx, t, f.second, 0, "cleanup", "--work-bucket", "--force")
+	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
+}
+
+func TestRefusedCleanupLeavesNoMarker(t *testing.T) {
+	t.Parallel()
+	f, _ := newThrottledFixture(t)
+	f.startJob()
+	require.Contains(t, f.cli.RunCommand(f.ctx, "cleanup", "--work-bucket").Stderr, "a job is running")
+	require.NotContains(t, f.runRclone("lsf", "-R", "--files-only", "s3:"), "/cleanups/")
+}
