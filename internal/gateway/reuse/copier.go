@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -100,6 +101,9 @@ func (o *objectCopy) findPublished(ctx context.Context) (store.Version, error) {
 	if err != nil {
 		return "", err
 	}
+	if mayBeOwn, err := o.mayBeOwnWrite(ctx, published); !mayBeOwn || err != nil {
+		return "", err
+	}
 	attributes, err := o.target.ReadRange(ctx, published, 0, nil)
 	if err != nil || attributes != nil && o.Source.Mode == 0 && attributes.ComputeHash() != o.Attributes.ComputeHash()|1 {
 		return "", err
@@ -121,6 +125,20 @@ func (o *objectCopy) findPublished(ctx context.Context) (store.Version, error) {
 		err = syncer.SyncObjects(ctx, []string{published.Key})
 	}
 	return published.Version, err
+}
+
+// mayBeOwnWrite reports whether published counts as the job's write if its content is equal. With KeepsExisting, that
+// requires the store's evidence of a Writer, because --delete must keep another program's object.
+func (o *objectCopy) mayBeOwnWrite(ctx context.Context, published store.Object) (bool, error) {
+	if !o.KeepsExisting {
+		return o.Source.Mode == 0 || published.HasModeAndTimeOf(o.Source), nil
+	}
+	recognizer, isSupported := o.target.(store.WriteRecognizer)
+	if !isSupported {
+		return false, nil
+	}
+	anyTime := []store.Period{{Start: time.Unix(1, 0), End: time.Now().AddDate(1, 0, 0)}}
+	return recognizer.IsWrittenDuring(ctx, published, o.Source, anyTime)
 }
 
 func (o *objectCopy) buildUpload() store.Upload {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -194,5 +195,36 @@ func TestCopierPublishesOnlyTheExpectedContentAndOnlyOnce(t *testing.T) {
 		_, err = copyOrigin(0)
 		require.ErrorIs(t, err, store.ErrFenced)
 		require.NoFileExists(t, filepath.Join(root, "fenced"))
+	}
+}
+
+func TestCopierDoesNotReturnAnEqualFileOfAnotherProgram(t *testing.T) {
+	for _, size := range []int{1000, 300_000} {
+		root := t.TempDir()
+		target, err := backend.Open(t.Context(), root, store.Options{})
+		require.NoError(t, err)
+		writer, err := target.OpenWriter(t.Context(), "job", "gateway")
+		require.NoError(t, err)
+		layout := manifest.Layout{ChunkBytes: 64 * units.KiB}
+		copier := NewCopier(layout, units.MiB, func(context.Context, units.Bytes) (func(), error) { return func() {}, nil })
+		content := make([]byte, size)
+		for _, key := range []string{"origin", "kept", "replaced"} {
+			require.NoError(t, os.WriteFile(filepath.Join(root, key), content, 0o600))
+		}
+		copyOrigin := func(key string, mode fs.FileMode, keepsExisting bool) (store.Version, error) {
+			return copier.CopyObject(t.Context(), target, writer, Request{
+				Source:   store.Object{Key: key, Size: units.Bytes(size), Version: "1", Mode: mode},
+				Checksum: checksum.HashObject(content), OriginKey: "origin", KeepsExisting: keepsExisting,
+			})
+		}
+
+		_, err = copyOrigin("kept", 0o600, true)
+		require.ErrorIs(t, err, store.ErrExists)
+
+		_, err = copyOrigin("replaced", 0o640, false)
+		require.NoError(t, err)
+		replaced, err := target.Stat(t.Context(), "replaced")
+		require.NoError(t, err)
+		require.Equal(t, fs.FileMode(0o640), replaced.Mode)
 	}
 }
