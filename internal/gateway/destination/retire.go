@@ -240,6 +240,7 @@ func (r retirer) retireObject(ctx context.Context, absence manifest.Absence, sto
 		// The store may have applied an attempt whose reply was an error or was lost.
 		if _, statErr := r.target.Stat(ctx, stored.Key); !errors.Is(statErr, store.ErrNotFound) {
 			r.warnOfKeptCopy(err)
+			stored.State = receipt.StateRemovedAtSource // A directory keeps its receipt too, for the next job's retry.
 			stored.Flags |= receipt.FlagDeletionRefused
 			if statErr != nil {
 				stored.Flags |= receipt.FlagDeleting

@@ -12,12 +12,30 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
+// A deniedRemovalError concerns one name, such as an immutable file or an entry of a read-only directory.
+type deniedRemovalError struct{ error }
+
+func (e deniedRemovalError) Unwrap() error { return e.error }
+
+// markDeniedRemoval returns err unchanged unless it is a permission error.
+func markDeniedRemoval(err error) error {
+	if errors.Is(err, fs.ErrPermission) {
+		return deniedRemovalError{err}
+	}
+	return err
+}
+
 // DeleteObject implements store.Writer.
 func (w *Writer) DeleteObject(_ context.Context, deletion store.Deletion) error {
 	if err := w.store.validateKey(deletion.Key); err != nil {
 		return err
 	}
-	if err := w.classifyRemovalError(w.removeVersion(deletion)); err != nil {
+	err := w.removeVersion(deletion)
+	// The marker of a nested copy covers keys outside its directory, so the job must not continue without its removal.
+	isNestedMetadata := strings.Contains(deletion.Key, "/"+store.MetadataDirectory+"/")
+	if denial, isDenied := errors.AsType[deniedRemovalError](err); isDenied && !isNestedMetadata {
+		return &store.ObjectError{Key: deletion.Key, Err: wrapPathError("delete", w.store.resolvePath(deletion.Key), denial)}
+	} else if err = w.classifyRemovalError(err); err != nil {
 		return wrapPathError("delete", deletion.Key, err)
 	}
 	w.store.removeEmptyParents(deletion.Key, deletion.KeptDepth)
@@ -65,7 +83,7 @@ func (w *Writer) removeEmptyDirectory(parentFD int, prefix, name string) error {
 	if hasErrno(err, unix.ENOTEMPTY, unix.EEXIST, unix.EBUSY, unix.ENOTDIR) {
 		return store.ErrChanged
 	} else if err != nil {
-		return err
+		return markDeniedRemoval(err)
 	}
 	return ignoreMissing(w.store.syncPath(w.store.resolvePath(prefix)))
 }
@@ -82,7 +100,7 @@ func removeComparedFile(published, staged confinedPath, isCompared func(*unix.St
 		if hasErrno(err, unix.ENOTDIR) {
 			return fs.ErrNotExist
 		}
-		return err
+		return markDeniedRemoval(err) // The write of staged has shown that the store is writable.
 	}
 	var moved unix.Stat_t
 	statErr := staged.readStatus(&moved)
