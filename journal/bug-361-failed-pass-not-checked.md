@@ -10,8 +10,17 @@
 - **Cost:** A failing job lists each destination once more, as a complete one does.
 - **Test:** `TestJobWithAFailedObjectRepairsALostOne`, `TestPassWithAFailedObjectFindsTheLossOfAnother`.
 
-## Open
+## Fixed: earlier copies of failed keys
 
-An intact earlier copy of a failed key counts as intact, so each can hide the loss of one unchanged copy (also found as bug 383). The next job repairs it.
-A full fix would send the failed keys to each destination, and was not built.
-`TestKnownBug361EarlierCopyOfAFailedKeyHidesTheLossOfAnUnchangedOne` shows it.
+An intact earlier copy of a failed key counted as intact, so each could hide the loss of one unchanged copy (also found as bug 383).
+
+The listing and the segment tasks now record their failed keys at each destination that lacks them. The check keeps a second count
+without the receipts of failed and deferred keys, of the keys below a failed directory, and of other sources. A loss needs both a
+missing object among the remaining receipts and a count below the job's. So a pass whose failures an earlier build did not record
+reports no false loss.
+
+Listing again at every unexplained receipt was rejected: it sends the failed keys twice, and replaces edits as in
+[bug 382](bug-382-check-of-a-complete-destination.md). The job's status names only 20 failures, so the task cannot carry them.
+
+- **Cost:** One more metadata write for each destination and segment with a failed key, which the quote does not include.
+- **Test:** `TestEarlierCopyOfAFailedKeyDoesNotHideTheLossOfAnUnchangedOne`, `TestCopiesOfKeysThatFailInTheListingDoNotHideALoss`.

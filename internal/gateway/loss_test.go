@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -178,7 +179,53 @@ func TestPassWithAFailedObjectFindsTheLossOfAnother(t *testing.T) {
 	}
 }
 
-// The test passes only while its bug exists. The expected outcome is outcomeStateLost.
-func TestKnownBug361EarlierCopyOfAFailedKeyHidesTheLossOfAnUnchangedOne(t *testing.T) {
-	require.Equal(t, outcomeDone, checkFailedPass(t, nil, "unchanged"))
+func TestEarlierCopyOfAFailedKeyDoesNotHideTheLossOfAnUnchangedOne(t *testing.T) {
+	require.Equal(t, outcomeStateLost, checkFailedPass(t, nil, "unchanged"))
+}
+
+// Each copy below "failed" is outdated in the second job. Both destinations also have an edit of one, which is no loss.
+func TestCopiesOfKeysThatFailInTheListingDoNotHideALoss(t *testing.T) {
+	for name, selected := range map[string]*hopcopyv1.Selection{
+		"unreadable directory": nil,
+		"existing objects":     {Existing: hopcopyv1.ExistingPolicy_EXISTING_POLICY_FAIL},
+	} {
+		t.Run(name, func(t *testing.T) {
+			failedKeys := []string{"failed/edited", "failed/intact", "failed/nested/intact"}
+			first := startJob(t)
+			for _, key := range append(failedKeys, "failed-unchanged", "unchanged") {
+				first.writeSource(key, 10)
+			}
+			require.Empty(t, first.transferSegments(first.listSegments(), false).failures)
+			for index := range destinationRegions {
+				require.NoError(t, os.WriteFile(first.locateCopy(index, "failed/edited"), nil, 0o644))
+			}
+			j := first.startNextJob(selected, func(*hopcopyv1.JobSpec) {})
+			for _, key := range failedKeys {
+				j.writeSource(key, 20)
+			}
+			if selected == nil {
+				directory := filepath.Join(j.sourceDirectory, "failed")
+				require.NoError(t, os.RemoveAll(directory))
+				require.NoError(t, os.Mkdir(directory, 0o755))
+				j.interceptCalls(func(_ context.Context, call storeCall) error {
+					if call.method == "List" && call.key == "failed/" {
+						return &store.ObjectError{Key: call.key, Err: os.ErrPermission}
+					}
+					return nil
+				})
+			}
+			require.Zero(t, j.transferSegments(j.listSegments(), false).verifiedCounts)
+			require.NoError(t, os.Remove(j.locateCopy(0, "failed-unchanged")))
+
+			checkDestination := func(index int) *wire.TaskResult {
+				region := destinationRegions[index]
+				return j.awaitResult(region, j.startTask(region, &wire.Task{Kind: &wire.Task_Finish{Finish: &wire.FinishTask{
+					DestinationIndex: uint32(index), Complete: true, CheckOnly: true, HasFailures: true,
+					Total: &wire.Volume{Objects: 2},
+				}}}))
+			}
+			require.Contains(t, j.requireOutcome(outcomeStateLost, checkDestination(0)).GetCause(), `"failed-unchanged"`)
+			j.requireOutcome(outcomeDone, checkDestination(1))
+		})
+	}
 }

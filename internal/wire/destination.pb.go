@@ -557,7 +557,9 @@ type RecordExpectationsRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SegmentIndex uint64                 `protobuf:"varint,1,opt,name=segment_index,json=segmentIndex,proto3" json:"segment_index,omitempty"`
 	// In the format of a manifest segment. A key with a defer mask is deferred, and any other is unchanged.
-	Segment       []byte `protobuf:"bytes,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	Segment []byte `protobuf:"bytes,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	// The keys have failed at this destination instead. One with a failure text also covers the keys below it.
+	HasFailedKeys bool `protobuf:"varint,3,opt,name=has_failed_keys,json=hasFailedKeys,proto3" json:"has_failed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +606,13 @@ func (x *RecordExpectationsRequest) GetSegment() []byte {
 		return x.Segment
 	}
 	return nil
+}
+
+func (x *RecordExpectationsRequest) GetHasFailedKeys() bool {
+	if x != nil {
+		return x.HasFailedKeys
+	}
+	return false
 }
 
 // A RetireReceiptsRequest applies the removals of one segment.
@@ -1166,10 +1175,11 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\fmount_prefix\x18\x01 \x01(\fR\vmountPrefix\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12#\n" +
-	"\rmtime_seconds\x18\x04 \x01(\x03R\fmtimeSeconds\"Z\n" +
+	"\rmtime_seconds\x18\x04 \x01(\x03R\fmtimeSeconds\"\x82\x01\n" +
 	"\x19RecordExpectationsRequest\x12#\n" +
 	"\rsegment_index\x18\x01 \x01(\x04R\fsegmentIndex\x12\x18\n" +
-	"\asegment\x18\x02 \x01(\fR\asegment\"V\n" +
+	"\asegment\x18\x02 \x01(\fR\asegment\x12&\n" +
+	"\x0fhas_failed_keys\x18\x03 \x01(\bR\rhasFailedKeys\"V\n" +
 	"\x15RetireReceiptsRequest\x12#\n" +
 	"\rsegment_index\x18\x01 \x01(\x04R\fsegmentIndex\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\fR\asegment\"\xae\x01\n" +

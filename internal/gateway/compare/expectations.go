@@ -11,7 +11,8 @@ import (
 
 // Before its marker, a destination requires the object of each selected receipt of a copy from the job's source.
 // A listing tells it the exceptions: the deferred keys, which are not required, and the unchanged keys that this rule
-// does not cover. See journal/bug-063-copy-deleted-during-job.md.
+// does not cover. The listing and the segment tasks also tell it the failed keys.
+// See journal/bug-063-copy-deleted-during-job.md.
 
 // An ExpectationRecorder is a Destination that stores those keys.
 type ExpectationRecorder interface {
@@ -25,8 +26,14 @@ func (c *Config) recordExpectations(ctx context.Context, output manifest.Output)
 	}
 	for index, destination := range c.Destinations {
 		recorder, isRecorder := destination.(ExpectationRecorder)
+		if !isRecorder {
+			continue
+		}
+		if err := RecordFailedKeys(ctx, recorder, selectFailedKeys(output.Entries, index)); err != nil {
+			return err
+		}
 		entries := c.selectExpectations(output.Entries, index)
-		if !isRecorder || len(entries) == 0 {
+		if len(entries) == 0 {
 			continue
 		}
 		err := recorder.RecordExpectations(ctx, &wire.RecordExpectationsRequest{
@@ -50,4 +57,33 @@ func (c *Config) selectExpectations(entries []manifest.Entry, destinationIndex i
 		}
 	}
 	return selected
+}
+
+// selectFailedKeys omits the causes, which may name other destinations.
+func selectFailedKeys(entries []manifest.Entry, destinationIndex int) (selected []manifest.Entry) {
+	mask := uint32(1) << destinationIndex
+	for i := range entries {
+		switch entry := &entries[i]; {
+		case entry.Failure != "" && entry.OmitMask&mask == 0:
+			selected = append(selected, manifest.Entry{Object: store.Object{Key: entry.Key}, Failure: "not listed"})
+		case entry.ConflictMask&mask != 0:
+			selected = append(selected, manifest.Entry{Object: store.Object{Key: entry.Key}})
+		}
+	}
+	return selected
+}
+
+// RecordFailedKeys tells recorder that the pass does not count the earlier copies of entries.
+// An entry with a Failure also covers the keys below it.
+func RecordFailedKeys(ctx context.Context, recorder ExpectationRecorder, entries []manifest.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	err := recorder.RecordExpectations(ctx, &wire.RecordExpectationsRequest{
+		Segment: manifest.EncodeSegment(manifest.Segment{Entries: entries}), HasFailedKeys: true,
+	})
+	if err != nil {
+		return fmt.Errorf("record the failed keys from %q on: %w", entries[0].Key, err)
+	}
+	return nil
 }

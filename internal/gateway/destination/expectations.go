@@ -2,11 +2,13 @@ package destination
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -19,6 +21,10 @@ func formatExpectationDirectory(jobID string, pass *wire.Pass) string {
 	return fmt.Sprintf("%s/%s/%d", receipt.ExpectationDirectory, jobID, pass.GetNumber())
 }
 
+func formatFailedKeyDirectory(jobID string, pass *wire.Pass) string {
+	return formatExpectationDirectory(jobID, pass) + "-failed"
+}
+
 // recordExpectations keeps the completion marker, because the job may still be refused. It writes nothing to a
 // destination that the listing has not claimed, which has no receipts.
 func (d *Destination) recordExpectations(
@@ -29,6 +35,9 @@ func (d *Destination) recordExpectations(
 		return err
 	}
 	name := fmt.Sprintf("%s/%010d", formatExpectationDirectory(d.config.JobID, pass), request.GetSegmentIndex())
+	if request.GetHasFailedKeys() { // The listing and each task of a segment may have their own.
+		name = fmt.Sprintf("%s/%x", formatFailedKeyDirectory(d.config.JobID, pass), sha256.Sum256(request.GetSegment()))
+	}
 	return writer.WriteMetadata(ctx, name, request.GetSegment())
 }
 
@@ -114,6 +123,40 @@ func (f *finisher) readDeferredKeys(ctx context.Context) (isDeferred func(key st
 	slices.Sort(hashes)
 	return func(key string) bool {
 		_, isFound := slices.BinarySearch(hashes, maphash.String(seed, key))
+		return isFound
+	}, nil
+}
+
+// readFailedKeys returns a function that reports whether a key has failed at this destination in the pass, or is below
+// one that has failed in its listing. It keeps up to 16 bytes for each failed key.
+func (f *finisher) readFailedKeys(ctx context.Context) (isFailed func(key string) bool, _ error) {
+	var keyHashes, directoryHashes []uint64
+	seed := maphash.MakeSeed()
+	for name, err := range f.target.ListMetadata(ctx, formatFailedKeyDirectory(f.config.JobID, f.pass)) {
+		var segment manifest.Segment
+		if err == nil {
+			segment, err = readSegmentFile(ctx, f.target, name)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for i := range segment.Entries {
+			entry := &segment.Entries[i]
+			keyHashes = append(keyHashes, maphash.String(seed, entry.Key))
+			if entry.Failure != "" {
+				directoryHashes = append(directoryHashes, maphash.String(seed, strings.TrimSuffix(entry.Key, "/")))
+			}
+		}
+	}
+	slices.Sort(keyHashes)
+	slices.Sort(directoryHashes)
+	return func(key string) bool {
+		_, isFound := slices.BinarySearch(keyHashes, maphash.String(seed, key))
+		for end := len(key) - 1; end > 0 && !isFound; end-- {
+			if key[end] == '/' {
+				_, isFound = slices.BinarySearch(directoryHashes, maphash.String(seed, key[:end]))
+			}
+		}
 		return isFound
 	}, nil
 }

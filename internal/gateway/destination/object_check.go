@@ -30,11 +30,13 @@ const (
 // or changed since the job verified or listed them.
 //
 // A receipt without its object need not be a loss: its key may be deferred, or belong to another source. It is one if
-// isRequired says so, or if fewer objects are intact than the job has counted.
+// isRequired says so, or if a tally has fewer intact objects than the job has counted.
 type objectCheck struct {
 	*finisher
 	// isDeferred is nil if every receipt is of an unchanged key of the pass.
 	isDeferred func(key string) bool
+	// isFailed is nil unless the pass has failed objects.
+	isFailed func(key string) bool
 	// nextObject is nil while no listing runs.
 	nextObject func() (store.Object, error, bool)
 	// listed is the first listed object that no receipt has passed.
@@ -45,7 +47,13 @@ type objectCheck struct {
 
 	// hasOtherSource means that a receipt that is of no copy from the job's source may not match its object.
 	hasOtherSource bool
-	intactCount    atomic.Int64
+	// all has every receipt, and expected those that isExpected selects.
+	all, expected receiptTally
+}
+
+// A receiptTally summarizes the objects of a set of receipts.
+type receiptTally struct {
+	intactCount atomic.Int64
 	// lostKey is nil until a lookup has confirmed a loss.
 	lostKey atomic.Pointer[string]
 }
@@ -73,27 +81,35 @@ func (f *finisher) checkObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	check, err := f.runObjectCheck(ctx, table.IterateDelivered(ctx, jobID, matcher.FindCandidate), isDeferred)
+	var isFailed func(key string) bool
+	if f.task.GetHasFailures() {
+		if isFailed, err = f.readFailedKeys(ctx); err != nil {
+			return err
+		}
+	}
+	check, err := f.runObjectCheck(ctx, table.IterateDelivered(ctx, jobID, matcher.FindCandidate), isDeferred, isFailed)
 	if err != nil {
 		return err
 	}
-	if lostKey := check.lostKey.Load(); lostKey != nil && !hasFileList &&
-		check.intactCount.Load() < f.task.GetTotal().GetObjects() {
-		return describeLoss(*lostKey)
+	for _, tally := range []*receiptTally{&check.expected, &check.all} {
+		if lostKey := tally.lostKey.Load(); lostKey != nil && !hasFileList &&
+			tally.intactCount.Load() < f.task.GetTotal().GetObjects() {
+			return describeLoss(*lostKey)
+		}
 	}
 	if hasFileList || check.hasOtherSource {
-		_, err = f.runObjectCheck(ctx, f.iterateUnchangedReceipts(ctx, table), nil)
+		_, err = f.runObjectCheck(ctx, f.iterateUnchangedReceipts(ctx, table), nil, nil)
 	}
 	return err
 }
 
 func (f *finisher) runObjectCheck(
-	ctx context.Context, receipts iter.Seq2[receipt.Receipt, error], isDeferred func(key string) bool,
+	ctx context.Context, receipts iter.Seq2[receipt.Receipt, error], isDeferred, isFailed func(key string) bool,
 ) (*objectCheck, error) {
-	check := &objectCheck{finisher: f, isDeferred: isDeferred}
+	check := &objectCheck{finisher: f, isDeferred: isDeferred, isFailed: isFailed}
 	err := check.compareObjects(ctx, receipts)
 	if errors.Is(err, store.ErrUnordered) {
-		check = &objectCheck{finisher: f, isDeferred: isDeferred} // The store sorts its later listings.
+		check = &objectCheck{finisher: f, isDeferred: isDeferred, isFailed: isFailed} // The store sorts its later listings.
 		err = check.compareObjects(ctx, receipts)
 	}
 	return check, err
@@ -137,14 +153,15 @@ func (c *objectCheck) checkReceipt(ctx context.Context, stored receipt.Receipt, 
 		return err
 	}
 	if c.listed.Key == stored.Key && stored.MatchesObject(c.listed) {
-		c.intactCount.Add(1)
+		c.countIntact(&stored)
 		return nil
 	}
 	c.hasOtherSource = c.hasOtherSource || !stored.IsCopyFrom(c.policy.SourceID)
 	// One confirmed loss suffices to trust the listing, which spares an emptied destination a lookup of every key.
 	// A listing omits a directory that has entries.
 	isMissing := c.nextObject != nil && c.listed.Key != stored.Key && stored.Kind != store.KindDirectory
-	if !isMissing || c.lostKey.Load() == nil || c.isRequired(&stored) {
+	if !isMissing || c.all.lostKey.Load() == nil || c.isRequired(&stored) ||
+		c.expected.lostKey.Load() == nil && c.isExpected(&stored) {
 		copied := stored // Only this copy escapes to the heap.
 		lookups.Go(func() error { return c.lookUpObject(ctx, &copied) })
 	}
@@ -186,6 +203,21 @@ func (c *objectCheck) isRequired(stored *receipt.Receipt) bool {
 	return (stored.JobID == c.config.JobID || stored.IsCopyFrom(c.policy.SourceID)) && !c.isDeferred(stored.Key)
 }
 
+// isExpected reports whether a pass with failed objects has counted the object of stored, as far as its records show.
+// An earlier build recorded no failed keys, so unlike isRequired it proves a loss only together with a count.
+func (c *objectCheck) isExpected(stored *receipt.Receipt) bool {
+	return c.isFailed != nil && (c.isRequired(stored) ||
+		(stored.JobID == c.config.JobID || stored.IsCopyFrom(c.policy.SourceID)) &&
+			!c.isDeferred(stored.Key) && !c.isFailed(stored.Key))
+}
+
+func (c *objectCheck) countIntact(stored *receipt.Receipt) {
+	c.all.intactCount.Add(1)
+	if c.isExpected(stored) {
+		c.expected.intactCount.Add(1)
+	}
+}
+
 // lookUpObject hashes an object of the job's source that has another version, which a snapshot or a fence also causes.
 func (c *objectCheck) lookUpObject(ctx context.Context, stored *receipt.Receipt) error {
 	object, err := c.target.Stat(ctx, stored.Key)
@@ -195,15 +227,18 @@ func (c *objectCheck) lookUpObject(ctx context.Context, stored *receipt.Receipt)
 	}
 	switch {
 	case errors.Is(err, fs.ErrPermission): // The recipient may close a directory.
-		c.intactCount.Add(1)
+		c.countIntact(stored)
 	case err != nil && outcome.ClassifyError(err) != outcome.ObjectFailed:
 		return err
 	case isIntact:
-		c.intactCount.Add(1)
+		c.countIntact(stored)
 	case c.isRequired(stored):
 		return describeLoss(stored.Key)
 	default:
-		c.lostKey.CompareAndSwap(nil, &stored.Key)
+		c.all.lostKey.CompareAndSwap(nil, &stored.Key)
+		if c.isExpected(stored) {
+			c.expected.lostKey.CompareAndSwap(nil, &stored.Key)
+		}
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
+	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -27,6 +28,9 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 	var encoders sync.WaitGroup
 	var requestBytes atomic.Int64
 	for index, destination := range t.source.destinations {
+		if failedKeys := t.tracker.selectFailedKeys(index); len(failedKeys) > 0 {
+			group.Go(func() error { return compare.RecordFailedKeys(ctx, destination, failedKeys) })
+		}
 		encoders.Go(func() {
 			receipts := t.receipts.listReceipts(index)
 			result.Verified[index] = sumReceipts(receipts)
@@ -108,6 +112,20 @@ func (t *Transfer) findSkippableKey() []byte {
 		}
 	}
 	return nil
+}
+
+// selectFailedKeys returns the keys that have failed at a destination that may have an earlier receipt of them.
+// The listing has recorded those of ConflictMask, and a completion segment records that of a range.
+func (t *tracker) selectFailedKeys(destinationIndex int) (selected []manifest.Entry) {
+	for index := range t.entries {
+		entry := &t.entries[index]
+		failedMask := t.failures[index].mask &^ (entry.ConflictMask | entry.VerifiedMask)
+		mayHaveReceipt := entry.MayReplace || entry.GetHashMask() != 0
+		if failedMask&(1<<destinationIndex) != 0 && mayHaveReceipt && entry.Role != manifest.RoleRange {
+			selected = append(selected, manifest.Entry{Object: store.Object{Key: entry.Key}})
+		}
+	}
+	return selected
 }
 
 // computeUnaffectedMask returns the destinations whose directories no failed entry leaves incomplete.
