@@ -14,7 +14,7 @@ A file that replaces a directory precedes that directory's deletions in key orde
 A resumed listing also forgets the deletions before its checkpoint. Waiting for
 later segments could deadlock, because those may wait for this one.
 
-A destination now marks a failure whose cause is a taken name. If the pass also had deletions, the job lists again and sends what
+A destination now marks a failure whose cause is a taken name. If the pass also had deletions, and [that name is free at its end](bug-387-taken-name-sent-twice.md), the job lists again and sends what
 failed, at most twice. That costs a listing and those objects' bytes, which the quote does not include.
 `TestFileReplacesADirectoryThatALaterSegmentDeletes` fails without it. `TestNameThatNoDeletionFreesFailsAfterTheDeletions` covers a name that
 stays taken.

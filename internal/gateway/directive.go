@@ -190,7 +190,12 @@ func (g *gateway) prepareTask(task *wire.Task) (func() (*wire.TaskResult, error)
 			if !task.GetFinish().GetComplete() && g.checker.wasNeverOpened(assigned.assignment, location) {
 				return &wire.TaskResult{}, nil
 			}
-			return &wire.TaskResult{}, finisher.FinishJob(g.ctx, task.GetPass(), task.GetFinish())
+			result := &wire.TaskResult{}
+			err := finisher.FinishJob(g.ctx, task.GetPass(), task.GetFinish())
+			if err == nil && task.GetFinish().GetHasFailures() && spec.GetSelection().GetDeleteRemoved() {
+				result.HasFreedName, err = finisher.HasFreedName(g.ctx, task.GetPass())
+			}
+			return result, err
 		}, nil
 	default:
 		err := fmt.Errorf("gateway %s in %s has no role for task {%v}",

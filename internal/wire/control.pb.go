@@ -2655,6 +2655,8 @@ type TaskResult struct {
 	UnaffectedMask uint32 `protobuf:"varint,134,opt,name=unaffected_mask,json=unaffectedMask,proto3" json:"unaffected_mask,omitempty"`
 	// With failed_objects or range_failure: an object failed with DestinationError.is_name_taken.
 	HasTakenName bool `protobuf:"varint,266,opt,name=has_taken_name,json=hasTakenName,proto3" json:"has_taken_name,omitempty"`
+	// Of a FinishTask with has_failures: such a name is no longer taken.
+	HasFreedName bool `protobuf:"varint,387,opt,name=has_freed_name,json=hasFreedName,proto3" json:"has_freed_name,omitempty"`
 	// The part of failed_objects that the listing has counted already, because they failed at another destination.
 	RecountedObjects int64 `protobuf:"varint,371,opt,name=recounted_objects,json=recountedObjects,proto3" json:"recounted_objects,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -2848,6 +2850,13 @@ func (x *TaskResult) GetUnaffectedMask() uint32 {
 func (x *TaskResult) GetHasTakenName() bool {
 	if x != nil {
 		return x.HasTakenName
+	}
+	return false
+}
+
+func (x *TaskResult) GetHasFreedName() bool {
+	if x != nil {
+		return x.HasFreedName
 	}
 	return false
 }
@@ -3796,7 +3805,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"keepsClaim\x12\"\n" +
 	"\fhas_failures\x18\xe9\x02 \x01(\bR\vhasFailures\":\n" +
 	"\tProbeTask\x12-\n" +
-	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xae\t\n" +
+	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xd5\t\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x121\n" +
@@ -3822,7 +3831,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\rdiffering_key\x18\\ \x01(\fR\fdifferingKey\x126\n" +
 	"\x17failed_destination_mask\x18x \x01(\rR\x15failedDestinationMask\x12(\n" +
 	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\x12%\n" +
-	"\x0ehas_taken_name\x18\x8a\x02 \x01(\bR\fhasTakenName\x12,\n" +
+	"\x0ehas_taken_name\x18\x8a\x02 \x01(\bR\fhasTakenName\x12%\n" +
+	"\x0ehas_freed_name\x18\x83\x03 \x01(\bR\fhasFreedName\x12,\n" +
 	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjects\"\xdb\v\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +

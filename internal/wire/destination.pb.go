@@ -559,6 +559,7 @@ type RecordExpectationsRequest struct {
 	// In the format of a manifest segment. A key with a defer mask is deferred, and any other is unchanged.
 	Segment []byte `protobuf:"bytes,2,opt,name=segment,proto3" json:"segment,omitempty"`
 	// The keys have failed at this destination instead. One with a failure text also covers the keys below it.
+	// One with a need mask has failed because its name was taken.
 	HasFailedKeys bool `protobuf:"varint,3,opt,name=has_failed_keys,json=hasFailedKeys,proto3" json:"has_failed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

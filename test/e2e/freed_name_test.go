@@ -37,6 +37,7 @@ func TestNameThatNoDeletionFreesFailsAfterTheDeletions(t *testing.T) {
 	job := f.runCopy(1, "--max-cost", "1", "--delete")
 	require.Equal(t, map[string]string{"run": "failed", "run/reads": "deleted"}, f.getStatuses(job, 0))
 	requireContent(t, "partner", f.destinations[0], "run/notes")
+	require.Empty(t, job.FindEvents("relisting"), "another pass would send the file again")
 }
 
 func TestDeletionKeepsTheTimeOfADeliveredEmptyDirectory(t *testing.T) {

@@ -28,9 +28,6 @@ func (j *job) checkCompletion() {
 		j.record.Separation != nil {
 		return
 	}
-	if pass := j.progress.Pass; pass.FailedObjects > 0 && pass.HasTakenName && pass.HasDeletions {
-		j.pass.MarkStaleAgain() // A deletion may have freed that name after the object failed.
-	}
 	j.pass.CheckReceipts()
 	switch {
 	case j.pass.NeedsRepeat():

@@ -28,6 +28,9 @@ func (o taskOwner) CompleteTask(task *wire.Task, result *wire.TaskResult) {
 		}
 	case *wire.Task_Finish:
 		o.finisher.ApplyFinishedTask(kind.Finish)
+		if result.HasFreedName && o.progress.Pass.HasDeletions {
+			o.pass.MarkStaleAgain() // A deletion has freed a name after its object failed.
+		}
 		if kind.Finish.CheckOnly {
 			return
 		}

@@ -132,21 +132,14 @@ func (f *finisher) readDeferredKeys(ctx context.Context) (isDeferred func(key st
 func (f *finisher) readFailedKeys(ctx context.Context) (isFailed func(key string) bool, _ error) {
 	var keyHashes, directoryHashes []uint64
 	seed := maphash.MakeSeed()
-	for name, err := range f.target.ListMetadata(ctx, formatFailedKeyDirectory(f.config.JobID, f.pass)) {
-		var segment manifest.Segment
-		if err == nil {
-			segment, err = readSegmentFile(ctx, f.target, name)
+	err := visitFailedKeys(ctx, f.target, f.config.JobID, f.pass, func(entry *manifest.Entry) {
+		keyHashes = append(keyHashes, maphash.String(seed, entry.Key))
+		if entry.Failure != "" {
+			directoryHashes = append(directoryHashes, maphash.String(seed, strings.TrimSuffix(entry.Key, "/")))
 		}
-		if err != nil {
-			return nil, err
-		}
-		for i := range segment.Entries {
-			entry := &segment.Entries[i]
-			keyHashes = append(keyHashes, maphash.String(seed, entry.Key))
-			if entry.Failure != "" {
-				directoryHashes = append(directoryHashes, maphash.String(seed, strings.TrimSuffix(entry.Key, "/")))
-			}
-		}
+	})
+	if err != nil {
+		return nil, err
 	}
 	slices.Sort(keyHashes)
 	slices.Sort(directoryHashes)
@@ -159,4 +152,36 @@ func (f *finisher) readFailedKeys(ctx context.Context) (isFailed func(key string
 		}
 		return isFound
 	}, nil
+}
+
+// HasFreedName reports whether a key that has failed in pass because its name was taken could be published now.
+func (d *Destination) HasFreedName(ctx context.Context, pass *wire.Pass) (hasFreedName bool, _ error) {
+	target, err := d.config.GetStore()
+	if err == nil {
+		err = visitFailedKeys(ctx, target, d.config.JobID, pass, func(entry *manifest.Entry) {
+			hasFreedName = hasFreedName || entry.NeedMask != 0 && !store.IsNameTaken(target.CheckObject(entry.Object))
+		})
+	}
+	if err != nil {
+		return false, d.annotateError(err)
+	}
+	return hasFreedName, nil
+}
+
+func visitFailedKeys(
+	ctx context.Context, target store.Metadata, jobID string, pass *wire.Pass, visit func(*manifest.Entry),
+) error {
+	for name, err := range target.ListMetadata(ctx, formatFailedKeyDirectory(jobID, pass)) {
+		var segment manifest.Segment
+		if err == nil {
+			segment, err = readSegmentFile(ctx, target, name)
+		}
+		if err != nil {
+			return err
+		}
+		for i := range segment.Entries {
+			visit(&segment.Entries[i])
+		}
+	}
+	return nil
 }

@@ -49,7 +49,7 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 		result.DifferingKey = t.findSkippableKey()
 	}
 	result.UnaffectedMask = t.tracker.computeUnaffectedMask()
-	result.HasTakenName = t.tracker.hasTakenName
+	result.HasTakenName = len(t.tracker.takenNameMasks) > 0
 	failed := t.tracker.collectFailures()
 	if len(failed) > 0 && failed[0].Role == manifest.RoleRange {
 		result.RangeFailure = failed[0].Failure
@@ -114,14 +114,18 @@ func (t *Transfer) findSkippableKey() []byte {
 	return nil
 }
 
-// selectFailedKeys returns the keys that have failed at a destination that may have an earlier receipt of them.
-// The listing has recorded those of ConflictMask, and a completion segment records that of a range.
+// selectFailedKeys returns the keys that have failed at a destination that may have an earlier receipt of them,
+// and with a NeedMask those whose name was taken. The listing has recorded those of ConflictMask.
 func (t *tracker) selectFailedKeys(destinationIndex int) (selected []manifest.Entry) {
 	for index := range t.entries {
 		entry := &t.entries[index]
 		failedMask := t.failures[index].mask &^ (entry.ConflictMask | entry.VerifiedMask)
-		mayHaveReceipt := entry.MayReplace || entry.GetHashMask() != 0
-		if failedMask&(1<<destinationIndex) != 0 && mayHaveReceipt && entry.Role != manifest.RoleRange {
+		switch {
+		case failedMask&(1<<destinationIndex) == 0:
+		case t.takenNameMasks[index]&(1<<destinationIndex) != 0:
+			object := store.Object{Key: entry.Key, Kind: entry.Kind, Size: min(entry.Size, 1)}
+			selected = append(selected, manifest.Entry{Object: object, NeedMask: 1})
+		case entry.Role != manifest.RoleRange && (entry.MayReplace || entry.GetHashMask() != 0):
 			selected = append(selected, manifest.Entry{Object: store.Object{Key: entry.Key}})
 		}
 	}

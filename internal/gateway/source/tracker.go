@@ -38,8 +38,8 @@ type tracker struct {
 	equalConflictMasks map[int]uint32
 	// publishedCounts holds, by destination index, the number of objects that this transfer has written.
 	publishedCounts map[int]int
-	// hasTakenName means that an entry has failed with a store.NameTakenError.
-	hasTakenName bool
+	// takenNameMasks holds, by entry index, the destinations that have reported a store.NameTakenError.
+	takenNameMasks map[int]uint32
 	// retryCause is the last error that left an entry pending.
 	retryCause error
 	// oldestKeys holds, by destination index, the key that a destination verified first.
@@ -56,7 +56,7 @@ func newTracker(entries []manifest.Entry, dependencyFailure string, abortTransfe
 	t := &tracker{
 		abortTransfer: abortTransfer, entries: entries, countedKeys: map[string]bool{},
 		failures: map[int]failure{}, publishedCounts: map[int]int{}, oldestKeys: map[int]string{},
-		conflictMasks: map[int]uint32{}, equalConflictMasks: map[int]uint32{},
+		conflictMasks: map[int]uint32{}, equalConflictMasks: map[int]uint32{}, takenNameMasks: map[int]uint32{},
 	}
 	for index := range entries {
 		t.demandMasks = append(t.demandMasks, entries[index].GetSendMask())
@@ -154,7 +154,9 @@ func (t *tracker) recordError(entryIndex int, mask uint32, err error) {
 		if mask != 0 {
 			entry.NeedMask &^= mask
 			t.failures[entryIndex] = failure{t.failures[entryIndex].mask | mask, err}
-			t.hasTakenName = t.hasTakenName || store.IsNameTaken(err)
+			if store.IsNameTaken(err) {
+				t.takenNameMasks[entryIndex] |= mask
+			}
 		}
 	case outcome.Conflict:
 		t.conflictMasks[entryIndex] |= mask

@@ -92,14 +92,15 @@ func (f *Finisher) FinishEarly(remainingTime time.Duration) (hasReopened bool) {
 	return hasReopened
 }
 
-// CheckFailedPass has each destination look for lost objects before a pass with failed objects ends its job.
-// It reports whether all have done so. One that gets no gateway delays the end only for a while.
+// CheckFailedPass has each destination look for lost objects and freed names before a pass with failed objects ends its
+// job. It reports whether all have done so. One that gets no gateway delays the end only for a while.
 func (f *Finisher) CheckFailedPass() (isChecked bool) {
 	p := f.pass
 	// A completion marker has let the recipient edit the objects.
 	doneMask := f.failedPassMask | p.record.FinishedMask | p.record.CompletedMask
+	mayHaveFreedName := p.progress.Pass.HasTakenName && p.progress.Pass.HasDeletions
 	for index, totals := range p.progress.Pass.Destinations {
-		if totals.Unchanged.Objects+totals.Verified.Objects == 0 {
+		if totals.Unchanged.Objects+totals.Verified.Objects == 0 && !mayHaveFreedName {
 			doneMask |= 1 << index
 		}
 	}
