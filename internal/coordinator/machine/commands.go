@@ -141,6 +141,9 @@ func (j *job) attach(spec *hopcopyv1.JobSpec) error {
 	if j.record.Outcome.IsTerminal() {
 		return ErrJobEnding
 	}
+	if err := rejectMissingMark(j); err != nil { // A scheduled submit may repeat a cap that only lost records have.
+		return err
+	}
 	spec.Destinations = j.getSpec().Destinations // Destination masks depend on the order.
 	// An omitted flag must not route the rest of the data through a region that was forbidden.
 	if len(spec.DenyRegions) == 0 && !slices.Contains(spec.AllowRegions, "*") {
@@ -259,7 +262,18 @@ func (c *Commands) ResumeJob(id string, maxCost *int64) error {
 	if maxCost != nil {
 		spec.MaxCostNanodollars = proto.Int64(*maxCost)
 	}
-	return j.resume(spec)
+	missing := j.rollback.MissingMark
+	if missing == nil || maxCost == nil || units.Money(*maxCost) <= missing.MaxSpend {
+		if err := rejectMissingMark(j); err != nil {
+			return err
+		}
+		return j.resume(spec)
+	}
+	if err := j.resume(spec); err != nil {
+		return err
+	}
+	forfeitMissingMark(j)
+	return nil
 }
 
 // ResumeJobOnce is ResumeJob, except that a repeated requestID is not applied again, because it would undo the
@@ -320,6 +334,7 @@ func (c *Commands) CancelJob(id string) error {
 		j.resetObservations()
 		j.record.Job.State = stateRunning
 	}
+	forfeitMissingMark(j)
 	recordRequest(j, "cancel")
 	j.end(stateCanceled, causeRequest, "canceled on request")
 	j.checkpoint.RequireMark()

@@ -57,6 +57,11 @@ func addLaterSpend(j *job, mark *wire.Mark) *wire.Mark {
 	}
 	laterAmount := max(int64(j.ledger.Committed())-gap.SharedAmount, 0)
 	mark = proto.CloneOf(mark)
+	if int64(j.ledger.Committed()) > mark.Job.MaxCostNanodollars { // Only the job's present cap covers its ledger.
+		mark.Job.MaxCostNanodollars = j.record.Job.MaxCostNanodollars
+		mark.Job.Spec.MaxCostNanodollars = j.getSpec().MaxCostNanodollars
+		mark.UnloweredMaxCost = j.record.UnloweredMaxCost
+	}
 	mark.Amount = max(mark.Amount, min(mark.Amount+laterAmount, mark.Job.MaxCostNanodollars))
 	return mark
 }

@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strconv"
@@ -252,8 +253,11 @@ func TestMarkCountsAfterARestoreIfTheWorkStoreWasMountedLateBefore(t *testing.T)
 func TestMarkCountsAfterARestoreOnAWritableMountPointIfTheWorkStoreWasMountedLateBefore(t *testing.T) {
 	for _, termCount := range []int{1, 3, 200} {
 		t.Run(strconv.Itoa(termCount), func(t *testing.T) {
-			require.Equal(t, canceled,
-				restoreAfterLateMount(t, termCount, true, (*machine.Machine).CancelJob, (*machine.Machine).PauseJob))
+			// Without its mark, a job writes another only after its cap is raised.
+			raiseCapAndPause := func(m *machine.Machine, id string) error {
+				return errors.Join(m.ResumeJob(id, new(int64(1000*units.Dollar))), m.PauseJob(id))
+			}
+			require.Equal(t, canceled, restoreAfterLateMount(t, termCount, true, (*machine.Machine).CancelJob, raiseCapAndPause))
 		})
 	}
 }

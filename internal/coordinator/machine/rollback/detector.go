@@ -33,7 +33,10 @@ type Detector struct {
 }
 
 // MissingMark is the state of a job when its mark was not found.
-type MissingMark struct{ CommandCount uint64 }
+type MissingMark struct {
+	// MaxSpend bounds what lost records can have spent, unless they raised the cap.
+	MaxSpend units.Money
+}
 
 // NewDetector returns a detector that has verified no gateway.
 func NewDetector(
