@@ -19,6 +19,7 @@ func recordMissingMark(j *job) {
 	if isDirectory && hasRentedVM && !view.State.IsTerminal() {
 		maxCost := units.Money(max(view.MaxCostNanodollars, j.record.UnloweredMaxCost))
 		j.rollback.MissingMark = &rollback.MissingMark{MaxSpend: max(maxCost, j.ledger.Committed())}
+		j.checkpoint.Durable.MaxCost = units.Money(view.MaxCostNanodollars) // The status omits an unmarked derived cap.
 	}
 }
 
@@ -42,7 +43,11 @@ func resolveMissingMark(j *job) bool {
 }
 
 func describeMissingMark(j *job) string {
-	return fmt.Sprintf("the work store has no spend mark of this job; mount it, and then resume the job; if it is lost, "+
+	const cause = "the work store has no spend mark of this job"
+	if j.getSpec().DryRun || j.isCleaningUp() { // Neither can be resumed.
+		return cause
+	}
+	return fmt.Sprintf(cause+"; mount it, and then resume the job; if it is lost, "+
 		"run `hopcopy job resume` with a --max-cost above %v, which then counts as spent", j.rollback.MissingMark.MaxSpend)
 }
 

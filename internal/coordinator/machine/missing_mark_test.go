@@ -100,6 +100,17 @@ func TestHigherCapContinuesAJobWithoutItsMarkAndForfeitsTheEarlierCap(t *testing
 	})
 }
 
+func TestJobWithoutItsMarkReportsItsDerivedCap(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 2)
+	s.spec.MaxCostNanodollars = nil
+	s.spec.MinGbps = 1
+	s.startJob(2 * time.Second)
+	derivedCap := s.Jobs[s.id].MaxCostNanodollars
+	require.Positive(t, derivedCap)
+	s.restartWithoutMarks(s.Records)
+	require.Equal(t, derivedCap, s.requireEnd(paused).MaxCostNanodollars)
+}
+
 func TestCancelOfAJobWithoutItsMarkRentsNoVM(t *testing.T) {
 	runForActiveAndPausedJob(t, func(t *testing.T, s *scenario) {
 		s.restartWithoutMarks(s.Records)
