@@ -25,6 +25,8 @@ const (
 	maxRangeCount = 4096
 	// maxDemandDivisor bounds the factor by which many different demands increase the number of segments.
 	maxDemandDivisor = 8
+	// maxStagedSegmentCount bounds the open segments of sentinels while failed and intact directories alternate.
+	maxStagedSegmentCount = 256
 )
 
 // Output is a finished segment.
@@ -176,7 +178,8 @@ func (s *Segmenter) emitFullSegments() error {
 }
 
 func (s *Segmenter) hasFullSegment() bool {
-	return s.isFull(&s.regular) || s.isFull(&s.reused) || slices.ContainsFunc(s.staged, s.isFull)
+	return s.isFull(&s.regular) || s.isFull(&s.reused) || len(s.staged) >= maxStagedSegmentCount ||
+		slices.ContainsFunc(s.staged, s.isFull)
 }
 
 func (s *Segmenter) spansSegments(entry *Entry) bool {
@@ -196,12 +199,12 @@ func (s Segment) hasRole(role Role) bool { return len(s.Entries) == 1 && s.Entri
 func (s *Segmenter) addStagedEntry(entry Entry, stage Stage, firstSegment *uint64) {
 	var last *openSegment
 	for _, open := range s.staged {
-		if open.Stage == stage && (open.SubtreeStart == nil) == (firstSegment == nil) {
+		if open.Stage == stage {
 			last = open
 		}
 	}
 	isSplit := s.spansSegments(&entry)
-	if last == nil || isSplit || last.hasRole(RoleCompletion) {
+	if last == nil || isSplit || last.hasRole(RoleCompletion) || (last.SubtreeStart == nil) != (firstSegment == nil) {
 		last = &openSegment{Output: Output{Segment: Segment{Stage: stage}, SubtreeStart: firstSegment}}
 		s.staged = append(s.staged, last)
 	}

@@ -139,3 +139,25 @@ func TestKnownBug064LargeSentinelIsNotCheckedWithItsSibling(t *testing.T) {
 		require.Empty(t, output.GroupSiblings())
 	}
 }
+
+// The segments of one stage write one run of receipts, whose keys must ascend.
+func TestSentinelsOfFailedAndIntactDirectoriesAscendInTheirStage(t *testing.T) {
+	var entries []Entry
+	var expectedKeys, sentinelKeys []string
+	for index := range 3 * maxStagedSegmentCount {
+		data := Entry{Object: store.Object{Key: fmt.Sprintf("%05d/data", index), Size: 7}}
+		if index%2 == 0 {
+			data.SetFailure("unreadable")
+		}
+		sentinel := Entry{Object: store.Object{Key: fmt.Sprintf("%05d/done", index), Size: 3}, NeedMask: 1}
+		entries = append(entries, data, sentinel)
+		expectedKeys = append(expectedKeys, sentinel.Key)
+	}
+	for _, output := range buildOutputs(t, directoryLayout, nil, entries) {
+		for i := 0; output.PublishLast && !output.IsWithdrawal && i < len(output.Entries); i++ {
+			require.Equal(t, len(sentinelKeys)%2 == 0, output.SubtreeStart == nil, output.Entries[i].Key)
+			sentinelKeys = append(sentinelKeys, output.Entries[i].Key)
+		}
+	}
+	require.Equal(t, expectedKeys, sentinelKeys)
+}
