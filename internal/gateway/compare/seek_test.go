@@ -202,3 +202,14 @@ func TestComparisonSkipsConsumedWeeksUnlessTheyAreListed(t *testing.T) {
 	require.Zero(t, restored.NeedMask)
 	require.EqualValues(t, 0b11, restored.VerifiedMask)
 }
+
+// The test passes only while its bug exists. The listing is expected to name each kept copy, and each missing one.
+func TestKnownBug390ListingOmitsALongRangeOfKeysThatLeftTheSourceEarlier(t *testing.T) {
+	f, newKeys := newYearFixture(t, 51)
+	f.enableRetirement()
+	f.retireWeeks(51, receipt.StateRemovedAtSource)
+	for _, destination := range f.destinations {
+		destination.DeleteObject(formatWeekKey(20, 20*keysPerWeek))
+	}
+	require.Equal(t, newKeys, getKeys(f.listJob()))
+}
