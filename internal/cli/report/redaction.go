@@ -9,10 +9,11 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
 )
 
 // hiddenCause replaces the cause of a failure that names an unreported destination.
-const hiddenCause = "the object failed at another destination"
+const hiddenCause = "the recorded cause concerns another destination"
 
 // HideOtherDestinations returns a copy of job with only the destinations at reportedIndexes, and without the fields
 // that may name another destination or a key that only another one gets.
@@ -43,7 +44,7 @@ func HideOtherDestinations(job *hopcopyv1.Job, reportedIndexes []int) *hopcopyv1
 	return job
 }
 
-// HideOtherCauses replaces each cause that contains the URL of a destination of job outside reportedIndexes.
+// HideOtherCauses removes each cause that contains the URL of a destination of job outside reportedIndexes.
 func HideOtherCauses(
 	objects pipeline.Stream[[]Result], job *hopcopyv1.Job, reportedIndexes []int,
 ) pipeline.Stream[[]Result] {
@@ -55,11 +56,16 @@ func HideOtherCauses(
 			otherURLs = append(otherURLs, location.GetUrl())
 		}
 	}
+	isHidden := func(cause string) bool { return containsOtherURL(cause, reportedURLs, otherURLs) }
 	return func(ctx context.Context, emit func([]Result) error) error {
 		return objects(ctx, func(results []Result) error {
 			for index := range results {
-				if cause := results[index].Cause; cause != "" && containsOtherURL(cause, reportedURLs, otherURLs) {
-					results[index].Cause = hiddenCause
+				if cause := results[index].Cause; cause != "" && isHidden(cause) {
+					kept := slices.DeleteFunc(strings.Split(cause, manifest.CauseSeparator), isHidden)
+					results[index].Cause = strings.Join(kept, manifest.CauseSeparator)
+					if len(kept) == 0 || isHidden(results[index].Cause) { // A URL may contain the separator.
+						results[index].Cause = hiddenCause
+					}
 				}
 			}
 			return emit(results)

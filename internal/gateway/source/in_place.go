@@ -44,7 +44,7 @@ func (h *inPlaceHashing) applyResults(t *tracker) {
 			err = t.pinDigest(&entry.Checksum, hashed.Checksum)
 		}
 		if err != nil {
-			t.failures[entryIndex] = failure{t.failures[entryIndex].mask | entry.GetHashMask(), err}
+			t.failures[entryIndex] = t.failures[entryIndex].addCause(entry.GetHashMask(), err)
 			continue
 		}
 		entry.ModTime = hashed.ModTime // A bucket object's attributes may have replaced it.

@@ -49,6 +49,27 @@ type tracker struct {
 type failure struct {
 	mask  uint32
 	cause error
+	// earlierCauses holds the causes at the other destinations of mask.
+	earlierCauses []error
+}
+
+// addCause returns f after a failure at the destinations of mask.
+func (f failure) addCause(mask uint32, cause error) failure {
+	if f.cause != nil {
+		f.earlierCauses = append(f.earlierCauses, f.cause)
+	}
+	return failure{f.mask | mask, cause, f.earlierCauses}
+}
+
+func (f failure) formatCauses() string {
+	var texts []string
+	for _, cause := range append([]error{f.cause}, f.earlierCauses...) {
+		if objectErr, ok := errors.AsType[*store.ObjectError](cause); ok {
+			cause = objectErr.Err // The key is reported separately.
+		}
+		texts = append(texts, cause.Error())
+	}
+	return manifest.JoinCauses(texts)
 }
 
 // newTracker takes ownership of entries, each of which needs content or a receipt.
@@ -64,7 +85,7 @@ func newTracker(entries []manifest.Entry, dependencyFailure string, abortTransfe
 			t.countedKeys[entries[index].Key] = true
 		}
 		if mask := entries[index].GetUncountedConflictMask(); mask != 0 {
-			t.failures[index] = failure{mask, errors.New(manifest.DescribeConflict(mask))}
+			t.failures[index] = failure{mask: mask, cause: errors.New(manifest.DescribeConflict(mask))}
 		}
 	}
 	if dependencyFailure != "" {
@@ -153,7 +174,7 @@ func (t *tracker) recordError(entryIndex int, mask uint32, err error) {
 		mask &= entry.NeedMask
 		if mask != 0 {
 			entry.NeedMask &^= mask
-			t.failures[entryIndex] = failure{t.failures[entryIndex].mask | mask, err}
+			t.failures[entryIndex] = t.failures[entryIndex].addCause(mask, err)
 			if store.IsNameTaken(err) {
 				t.takenNameMasks[entryIndex] |= mask
 			}
@@ -172,7 +193,7 @@ func (t *tracker) revokeVerification(entryIndex, destinationIndex int, cause err
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.entries[entryIndex].VerifiedMask &^= 1 << destinationIndex
-	t.failures[entryIndex] = failure{t.failures[entryIndex].mask | 1<<destinationIndex, cause}
+	t.failures[entryIndex] = t.failures[entryIndex].addCause(1<<destinationIndex, cause)
 }
 
 func (t *tracker) hasRejection() bool {
@@ -185,11 +206,8 @@ func (t *tracker) hasRejection() bool {
 func (t *tracker) collectFailures() []manifest.Entry {
 	var failed []manifest.Entry
 	for index, entry := range t.entries {
-		if cause := t.failures[index].cause; cause != nil {
-			if objectErr, ok := errors.AsType[*store.ObjectError](cause); ok {
-				cause = objectErr.Err // The key is reported separately.
-			}
-			entry.SetFailure(cause.Error())
+		if t.failures[index].cause != nil {
+			entry.SetFailure(t.failures[index].formatCauses())
 		}
 		if entry.Failure != "" {
 			failed = append(failed, entry)

@@ -5,8 +5,11 @@ import (
 	"cmp"
 	"fmt"
 	"math/bits"
+	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
@@ -184,7 +187,29 @@ func (e *Entry) DeferDelivery(mask uint32) {
 
 // DescribeConflict returns the failure of an entry that has other content at the destinations of mask.
 func DescribeConflict(mask uint32) string {
-	return fmt.Sprintf("destination %d has other content under this key", bits.TrailingZeros32(mask)+1)
+	var numbers []string
+	for index := range bitmask.IterateIndexes(mask) {
+		numbers = append(numbers, strconv.Itoa(index+1))
+	}
+	if len(numbers) == 1 {
+		return fmt.Sprintf("destination %s has other content under this key", numbers[0])
+	}
+	return fmt.Sprintf("destinations %s have other content under this key", strings.Join(numbers, ", "))
+}
+
+// CauseSeparator separates the causes of one key at several destinations.
+const CauseSeparator = "; and "
+
+// JoinCauses returns the first of causes, and each other one that is distinct and fits in maxFailureBytes.
+func JoinCauses(causes []string) string {
+	joined := causes[0]
+	for index, cause := range causes {
+		isDistinct := slices.Index(causes, cause) == index
+		if index > 0 && isDistinct && len(joined)+len(CauseSeparator)+len(cause) <= maxFailureBytes {
+			joined += CauseSeparator + cause
+		}
+	}
+	return joined
 }
 
 // limitCause returns cause as valid UTF-8, and keeps the two ends of a cause that exceeds maxFailureBytes.
