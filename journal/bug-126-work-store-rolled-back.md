@@ -11,6 +11,12 @@
 - **Given up, with a proof.** A snapshot of the file system, or a removal of newer object versions, keeps the witness. Coordinators and work store then equal those of a crash at the
   time of the backup, after which the job must continue with its unspent cap. The destinations cannot tell the two apart either: the later spend may have delivered nothing, and reading
   them needs a VM that an exhausted cap does not cover. Jobs and higher caps from after the backup are recorded nowhere.
-- **Open.** In a bucket, an in-place synchronization from a backup of the same term also keeps the witness. The second witness of a directory was not built for buckets, where each job would have to prepay it.
+- **Synchronization of a bucket.** `rclone sync` from a backup of the same term kept the witness, and a job's spend fell from $0.075 to $0.030. A bucket now has the
+  [second witness](bug-336-restore-without-birth-times.md) of a directory, at no higher price: the leader deletes a job's previous mark by name, and the listings that this saves pay
+  for a replacement after two marks, or three on Azure. Only the newest one counts, so neither delayed writes nor a copy that deletes nothing forfeit a cap.
+  A higher price for each mark was rejected, because the least step of a mark, which a restart forfeits, is a multiple of it. Each term makes about nine more requests.
+- **Retry.** A failed replacement left a term without a witness, or with the evidence of an earlier restore. It is now repeated, with a delay that doubles.
+- **Open.** A restore that skips unchanged files is missed if no witness was replaced since the backup. It then forgets the last second of marks or, in a bucket, the last few marks.
 - **Tests.** `TestLeaderForfeitsTheCapOnlyOnceAfterTheWorkStoreIsRestored`, `TestRestoredWorkStoreForfeitsTheCapOfAnUnfinishedJob`,
+  `TestSynchronizationOfABucketIsDetectedWithinOneTerm`, `TestMarkWitnessesOfABucketUseOnlyPrepaidRequests`, `TestFailedReplacementOfAWitnessIsRetried`,
   `TestIdentityOfAMetadataFileChangesOnlyWhenItIsWrittenAgain`, `TestKnownBug126SpendIsForgottenIfASnapshotRollsBackTheWorkStoreWithTheState`.

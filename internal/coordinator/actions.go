@@ -92,17 +92,36 @@ func (l *leader) postOnSuccess(err error, event func()) error {
 }
 
 func (l *leader) writeSpendMark(ctx context.Context, mark *wire.Mark) error {
-	ctx = withMarkAllowance(ctx)
+	ctx, allowance := withMarkAllowance(ctx)
+	previous, _ := l.soleMarkNames.LoadAndDelete(mark.Job.Id)
+	previousName, _ := previous.(string)
 	err := l.writeConfirmedMark(ctx, mark)
 	l.postEvent(func() { l.machine.HandleMarkResult(mark, err) })
 	if err != nil {
 		return err
 	}
 	l.hasUnwitnessedMark.Store(true)
-	if err := l.work.deleteMarksBefore(ctx, mark); !errors.Is(err, errNotPrepaid) {
-		return err
+	err = l.deleteEarlierMarks(ctx, mark, previousName)
+	l.spareRequests.addRemainder(allowance)
+	if errors.Is(err, errNotPrepaid) {
+		return nil // The next mark continues the deletion.
 	}
-	return nil // The next mark continues the deletion.
+	return err
+}
+
+// deleteEarlierMarks saves the listing of a bucket if previousName, from l.soleMarkNames, is not empty. It always lists
+// for a job that has ended, because a delayed request may have written a deleted mark again.
+func (l *leader) deleteEarlierMarks(ctx context.Context, mark *wire.Mark, previousName string) (err error) {
+	name, hasEnded := formatMarkName(mark), mark.Job.State.IsTerminal()
+	if previousName != "" && previousName < name && !hasEnded {
+		err = l.work.DeleteMetadata(ctx, previousName)
+	} else {
+		err = l.work.deleteMarksBefore(ctx, mark)
+	}
+	if err == nil && !hasEnded && !l.hasDirectoryWorkStore() {
+		l.soleMarkNames.Store(mark.Job.Id, name)
+	}
+	return err
 }
 
 func (l *leader) writeConfirmedMark(ctx context.Context, mark *wire.Mark) error {

@@ -38,6 +38,10 @@ type leader struct {
 	// lastWorkStoreFault is in Unix nanoseconds.
 	lastWorkStoreFault atomic.Int64
 	hasUnwitnessedMark atomic.Bool
+	// spareRequests were prepaid for spend marks, which have not used them.
+	spareRequests requestAllowance
+	// soleMarkNames maps a job ID to the name of a mark, if all earlier marks of that job have been deleted.
+	soleMarkNames sync.Map
 
 	machine      *machine.Machine
 	streams      map[uint64]*controlStream

@@ -57,20 +57,33 @@ func ResolveWorkStoreService(ctx context.Context, url string) (string, error) {
 
 var errNotPrepaid = errors.New("the spend mark's prepaid requests are exhausted")
 
-// A markAllowance counts the requests that are made for one spend mark.
-type markAllowance struct{ writeCount, readCount atomic.Int64 }
+// A requestAllowance holds the remaining prepaid requests. A count is negative after a refusal.
+type requestAllowance struct{ writeCount, readCount atomic.Int64 }
 
-type markAllowanceKey struct{}
+type requestAllowanceKey struct{}
 
-// withMarkAllowance limits the bucket requests under the result to those that the job has prepaid for one mark.
-func withMarkAllowance(ctx context.Context) context.Context {
-	return context.WithValue(ctx, markAllowanceKey{}, &markAllowance{})
+// withAllowance limits the bucket requests under the resulting context.
+func withAllowance(ctx context.Context, writeCount, readCount int64) (context.Context, *requestAllowance) {
+	allowance := &requestAllowance{}
+	allowance.writeCount.Store(writeCount)
+	allowance.readCount.Store(readCount)
+	return context.WithValue(ctx, requestAllowanceKey{}, allowance), allowance
+}
+
+// withMarkAllowance is withAllowance for the requests that a job has prepaid for one mark.
+func withMarkAllowance(ctx context.Context) (context.Context, *requestAllowance) {
+	return withAllowance(ctx, prepayment.MarkWriteCount, prepayment.MarkReadCount)
+}
+
+// addRemainder adds the unused requests of other, which admits no further request.
+func (a *requestAllowance) addRemainder(other *requestAllowance) {
+	a.writeCount.Add(max(other.writeCount.Swap(0), 0))
+	a.readCount.Add(max(other.readCount.Swap(0), 0))
 }
 
 func admitPrepaidUsage(ctx context.Context, usage store.Usage) error {
-	used, isLimited := ctx.Value(markAllowanceKey{}).(*markAllowance)
-	if isLimited && (used.writeCount.Add(usage.Writes) > prepayment.MarkWriteCount ||
-		used.readCount.Add(usage.Reads) > prepayment.MarkReadCount) {
+	remaining, isLimited := ctx.Value(requestAllowanceKey{}).(*requestAllowance)
+	if isLimited && (remaining.writeCount.Add(-usage.Writes) < 0 || remaining.readCount.Add(-usage.Reads) < 0) {
 		return errNotPrepaid
 	}
 	return nil

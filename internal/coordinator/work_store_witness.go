@@ -21,11 +21,17 @@ import (
 // store gave the first. A restore from a backup creates the files again, which changes that identity.
 const witnessDirectory = "witnesses"
 
-// markWitnessDirectory holds such a pair for the newest spend marks in a directory. A restore that skips unchanged files
+// markWitnessDirectory holds such a pair for the newest spend marks. A restore that skips unchanged files
 // keeps the term's witness if the backup is of that term. A slow backup may miss this one, so both are needed.
 const markWitnessDirectory = "mark-witnesses"
 
 const markWitnessInterval = time.Second
+
+// The requests that write a witness to a bucket, identify it, and delete the previous pair.
+const (
+	witnessWriteCount = 2
+	witnessReadCount  = 5
+)
 
 // checkedWitnessKeyPrefix starts the keys of checkOnce in the replicated state.
 const checkedWitnessKeyPrefix = "checked/"
@@ -65,6 +71,7 @@ func (w *workStoreWitness) isSameIdentity(a, b string) bool {
 // create one again after its deletion, so one up to checkedName does not count while a later one is intact.
 func (w *workStoreWitness) checkForRestore(ctx context.Context, checkedName string) (isRestored bool, _ error) {
 	var hasCheckedMismatch, hasIntactSuccessor bool
+	var newestIntactName, newestMismatchName string
 	for name, err := range w.work.ListMetadata(ctx, w.directory) {
 		if err != nil {
 			return false, err
@@ -83,6 +90,9 @@ func (w *workStoreWitness) checkForRestore(ctx context.Context, checkedName stri
 			case identity == "":
 			case w.isSameIdentity(identity, recorded):
 				hasIntactSuccessor = hasIntactSuccessor || !isChecked
+				newestIntactName = max(newestIntactName, match[1])
+			case w.isMarkWitnessOfBucket():
+				newestMismatchName = max(newestMismatchName, match[1])
 			case isChecked:
 				hasCheckedMismatch = true
 			default:
@@ -90,7 +100,14 @@ func (w *workStoreWitness) checkForRestore(ctx context.Context, checkedName stri
 			}
 		}
 	}
-	return isRestored || hasCheckedMismatch && !hasIntactSuccessor, nil
+	return isRestored || hasCheckedMismatch && !hasIntactSuccessor || newestMismatchName > newestIntactName, nil
+}
+
+// isMarkWitnessOfBucket reports whether only the newest witness counts. A delayed request can create one of the same
+// term again, and a restore that keeps the newest witness keeps the newest marks too.
+func (w *workStoreWitness) isMarkWitnessOfBucket() bool {
+	_, isDirectory := storeurl.GetDirectory(w.url)
+	return w.directory == markWitnessDirectory && !isDirectory
 }
 
 // checkOnce is checkForRestore with the highest name that an earlier term has found, which it then raises.
@@ -130,7 +147,11 @@ func (w *workStoreWitness) replaceWitness(ctx context.Context, sequence uint64) 
 		remainingNames = append(remainingNames, name+"."+identity)
 	}
 	for _, earlier := range w.earlierNames {
-		if deleteErr := w.work.DeleteMetadata(ctx, earlier); deleteErr != nil {
+		if slices.Contains(remainingNames, earlier) {
+			continue // An earlier attempt has written it.
+		}
+		// A file whose deletion is not prepaid is left to the next term.
+		if deleteErr := w.work.DeleteMetadata(ctx, earlier); deleteErr != nil && !errors.Is(deleteErr, errNotPrepaid) {
 			err = errors.Join(err, deleteErr)
 			remainingNames = append(remainingNames, earlier)
 		}
@@ -141,11 +162,7 @@ func (w *workStoreWitness) replaceWitness(ctx context.Context, sequence uint64) 
 
 // checkWitnesses reports whether the work store has been restored. It replaces the witnesses after the term's first commit.
 func (l *leader) checkWitnesses() (isRestored bool, _ error) {
-	directories := []string{witnessDirectory}
-	if l.hasDirectoryWorkStore() {
-		directories = append(directories, markWitnessDirectory)
-	}
-	for _, directory := range directories {
+	for _, directory := range []string{witnessDirectory, markWitnessDirectory} {
 		witness := &workStoreWitness{work: l.work, url: l.config.Machine.WorkStoreURL, directory: directory}
 		isCreatedAgain, err := witness.checkOnce(l.ctx, l.term)
 		if err != nil {
@@ -153,16 +170,59 @@ func (l *leader) checkWitnesses() (isRestored bool, _ error) {
 		}
 		isRestored = isRestored || isCreatedAgain
 		l.commitCallbacks = append(l.commitCallbacks, func() {
-			if directory == markWitnessDirectory {
-				l.workers.Go(func() { l.renewMarkWitness(witness) })
-				return
-			}
-			l.startAction("replace the witness in the work store", "", func(ctx context.Context) error {
-				return witness.replaceWitness(ctx, l.claim.sequence)
+			l.workers.Go(func() {
+				switch {
+				case directory == witnessDirectory:
+					l.writeFirstWitness(witness)
+				case l.hasDirectoryWorkStore():
+					l.renewMarkWitness(witness)
+				default:
+					l.renewPrepaidMarkWitness(witness)
+				}
 			})
 		})
 	}
 	return isRestored, nil
+}
+
+// tryReplaceWitness logs the error of replaceWitness, and reports whether there was none.
+func (l *leader) tryReplaceWitness(ctx context.Context, witness *workStoreWitness, sequence uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	err := witness.replaceWitness(ctx, sequence)
+	if err != nil && l.ctx.Err() == nil {
+		l.config.Logger.Warn("replacing the witness in the work store failed", "directory", witness.directory, "error", err)
+	}
+	return err == nil
+}
+
+// writeFirstWitness doubles its retry delay without a limit, because no job pays for its requests. A term without a
+// claim does not retry, because it ends before it confirms a mark.
+func (l *leader) writeFirstWitness(witness *workStoreWitness) {
+	for delay := markWitnessInterval; !l.tryReplaceWitness(l.ctx, witness, l.claim.sequence); delay *= 2 {
+		if !l.claim.isExclusive || concurrent.Sleep(l.ctx, delay) != nil {
+			return
+		}
+	}
+}
+
+// renewPrepaidMarkWitness is renewMarkWitness for a bucket. After the first witness, it uses only l.spareRequests.
+func (l *leader) renewPrepaidMarkWitness(witness *workStoreWitness) {
+	l.writeFirstWitness(witness)
+	spare := &l.spareRequests
+	for sequence := l.claim.sequence + 1; concurrent.Sleep(l.ctx, markWitnessInterval) == nil; sequence++ {
+		if spare.writeCount.Load() < witnessWriteCount || spare.readCount.Load() < witnessReadCount ||
+			!l.hasUnwitnessedMark.Swap(false) {
+			continue
+		}
+		spare.writeCount.Add(-witnessWriteCount)
+		spare.readCount.Add(-witnessReadCount)
+		ctx, allowance := withAllowance(l.ctx, witnessWriteCount, witnessReadCount)
+		if !l.tryReplaceWitness(ctx, witness, sequence) {
+			l.hasUnwitnessedMark.Store(true)
+		}
+		spare.addRemainder(allowance)
+	}
 }
 
 // renewMarkWitness replaces witness at the start of the term, and after each interval in which a mark was written.
@@ -170,9 +230,7 @@ func (l *leader) renewMarkWitness(witness *workStoreWitness) {
 	l.hasUnwitnessedMark.Store(true)
 	for sequence := l.claim.sequence; l.ctx.Err() == nil; {
 		if l.hasUnwitnessedMark.Swap(false) {
-			if err := witness.replaceWitness(l.ctx, sequence); err != nil && l.ctx.Err() == nil {
-				l.config.Logger.Warn("replacing the witness of the spend marks failed", "error", err)
-			}
+			l.tryReplaceWitness(l.ctx, witness, sequence)
 			sequence++
 		}
 		_ = concurrent.Sleep(l.ctx, markWitnessInterval) // The loop condition checks the context.
