@@ -145,7 +145,9 @@ func readEntry(reader *recordfile.Reader, previous, entry *Entry) {
 	entry.Role = Role(reader.ReadUint(uint64(RoleAbsent)))
 	entry.NeedMask = readMask(reader)
 	entry.VerifiedMask = readMask(reader)
-	entry.Failure = reader.ReadText()
+	if entry.Failure = reader.ReadText(); entry.Failure == releasedVanishedFailure {
+		entry.Failure = VanishedFailure
+	}
 	seconds := previous.ModTime.Unix() + reader.ReadInt()
 	if modTime := time.Unix(seconds, int64(reader.ReadUint(uint64(time.Second-1)))); !modTime.IsZero() {
 		entry.ModTime = modTime

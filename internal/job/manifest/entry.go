@@ -21,7 +21,10 @@ const maxFailureBytes = 1024
 
 // VanishedFailure is the Failure of a key that an earlier pass had to copy. An entry with RoleAbsent may precede it, for
 // the destinations of its OmitMask.
-const VanishedFailure = "the object disappeared from the source after it was listed, and was never copied"
+const VanishedFailure = "the object disappeared from the source after it was listed, and before a copy had a receipt"
+
+// releasedVanishedFailure is VanishedFailure in the segments of release 36b45491.
+const releasedVanishedFailure = "the object disappeared from the source after it was listed, and was never copied"
 
 // Role is the share of an object's transfer that an entry stands for.
 type Role uint8
