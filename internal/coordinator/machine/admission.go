@@ -218,7 +218,9 @@ func stopStarvedListing(j *job) {
 	if j.cap.IsBudgetRemainder() {
 		cause, reason = causeMonthlyBudget, fmt.Sprintf("%s, which %s", j.cap.DescribeBudgetLimit(), problem)
 	}
-	if j.progress.LastTaskId > 0 && !j.getSpec().DryRun && len(j.fleet.Gateways()) == 0 {
+	// A job that is rebuilt from the mark of its submit has rented no destination gateway.
+	mayHaveRented := j.progress.LastTaskId > 0 || len(j.record.FencedGateways) > 0 || j.record.CommandCount > 1
+	if j.mayHaveClaimed() && mayHaveRented && len(j.fleet.Gateways()) == 0 {
 		j.pause(cause, reason)
 		return
 	}

@@ -10,9 +10,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
 
-// pauseInFirstListing returns a job that was paused after its listing had claimed the destinations.
-// Each of its three VMs has cost $0.025.
-func pauseInFirstListing(t *testing.T, maxCost units.Money) *scenario {
+// startFirstListing returns a job whose listing has claimed the destinations. Each of its three VMs has cost $0.025.
+func startFirstListing(t *testing.T, maxCost units.Money) *scenario {
 	t.Parallel()
 	s := &scenario{simulator: newSimulator(t, 1, buildProfile(func(region *profile.Region) {
 		region.MaxVMs = 1
@@ -21,6 +20,11 @@ func pauseInFirstListing(t *testing.T, maxCost units.Money) *scenario {
 	s.data, s.spec = s.addDataset(100*units.MB, 20, maxCost)
 	s.data.SegmentsPerStep = 0.02
 	s.startJob(time.Second)
+	return s
+}
+
+func pauseInFirstListing(t *testing.T, maxCost units.Money) *scenario {
+	s := startFirstListing(t, maxCost)
 	require.NoError(t, s.Machine.PauseJob(s.id))
 	require.Nil(t, s.requireEnd(paused).AdmittedPlan)
 	return s
@@ -48,6 +52,22 @@ func TestResumedListingPausesAgainIfItsCapCoversNoVM(t *testing.T) {
 	require.Contains(t, job.Reason, "does not cover listing the source")
 	require.NoError(t, s.Machine.ResumeJob(s.id, &job.RequiredCostNanodollars))
 	s.requireEnd(done)
+}
+
+func TestListingPausesAfterAStateLossIfItsCapCoversNoVM(t *testing.T) {
+	t.Run("paused", func(t *testing.T) {
+		s := pauseInFirstListing(t, units.Dollar/10)
+		s.RestoreBackup(map[string][]byte{})
+		s.RunUntil(func() bool { return s.CountEvents("recovered") > 0 })
+		require.NoError(t, s.Machine.ResumeJob(s.id, nil))
+		require.Contains(t, s.requireEnd(paused).Reason, "does not cover listing the source")
+	})
+	t.Run("active", func(t *testing.T) {
+		s := startFirstListing(t, units.Dollar/10)
+		s.RestoreBackup(map[string][]byte{})
+		s.RunUntil(func() bool { return s.CountEvents("recovered") > 0 })
+		require.Contains(t, s.requireEnd(paused).Reason, "does not cover listing the source")
+	})
 }
 
 // A sample claims its destination, and only a job that has had a task rents gateways to release its claims.
