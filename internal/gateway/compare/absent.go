@@ -206,7 +206,9 @@ func (m *absentMerger) findVanishedMask(key, nextKey string, receiptMask uint32)
 	switch needed := &m.needed; {
 	case key != needed.Key:
 		return 0
-	case needed.Failure == manifest.VanishedFailure || needed.Failure != "" && m.previousKey == "" && nextKey == "":
+	case needed.Failure == manifest.VanishedFailure: // The previous pass may not have listed the receipt's destination.
+		return (1<<len(m.Destinations) - 1) &^ (needed.OmitMask | receiptMask)
+	case needed.Failure != "" && m.previousKey == "" && nextKey == "":
 		return (1<<len(m.Destinations) - 1) &^ needed.OmitMask
 	default:
 		return needed.NeedMask &^ receiptMask

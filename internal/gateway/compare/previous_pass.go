@@ -19,45 +19,71 @@ import (
 )
 
 // listPreviouslyNeeded streams, in key order, the objects after the checkpoint that the previous pass had to copy,
-// and the deferred sentinels that it may have withdrawn.
+// and the deferred sentinels that it may have withdrawn. A pass whose listing was interrupted has copied nothing, so it
+// also has those of the pass before it.
 func (c *Config) listPreviouslyNeeded(ctx context.Context, emit func(manifest.Entry) error) error {
 	if c.Pass <= 1 {
 		return nil
 	}
-	if len(c.selection.GetPublishLast()) == 0 {
-		return c.listNeededObjects(ctx, emit)
-	}
-	nextSentinel, stop := iter.Pull2(pipeline.Stream[manifest.Entry](c.listNeededSentinels).Iterate(ctx))
-	defer stop()
-	sentinel, err, _ := nextSentinel()
-	// emitSentinels emits those that precede key, or all if that is "".
-	emitSentinels := func(key string) error {
-		for err == nil && sentinel.Key != "" && (key == "" || sentinel.Key < key) {
-			if err = emit(sentinel); err == nil {
-				sentinel, err, _ = nextSentinel()
-			}
-		}
+	passes, err := manifest.ListRecentPasses(ctx, c.Work, c.JobID, c.Pass-1)
+	if err != nil {
 		return err
 	}
-	if err := c.listNeededObjects(ctx, func(entry manifest.Entry) error {
-		if err := emitSentinels(entry.Key); err != nil {
-			return err
+	var streams []pipeline.Stream[manifest.Entry]
+	for _, pass := range passes {
+		streams = append(streams, func(ctx context.Context, emit func(manifest.Entry) error) error {
+			return c.listNeededObjects(ctx, pass, emit)
+		})
+		if len(c.selection.GetPublishLast()) > 0 {
+			streams = append(streams, func(ctx context.Context, emit func(manifest.Entry) error) error {
+				return c.listNeededSentinels(ctx, pass, emit)
+			})
 		}
-		return emit(entry)
-	}); err != nil {
-		return err
 	}
-	return emitSentinels("")
+	if len(streams) == 0 {
+		return nil
+	}
+	merged := streams[0]
+	for _, stream := range streams[1:] {
+		merged = mergeByKey(merged, stream)
+	}
+	return merged(ctx, emit)
 }
 
-// visitPreviousPass calls visit with each segment, reduced to its needed objects. A lost segment ends the pass.
-func (c *Config) visitPreviousPass(ctx context.Context, visit func(manifest.Segment) error) error {
-	startAfter := string(c.Checkpoint.GetLastKey())
-	pass, err := manifest.FindNewestPass(ctx, c.Work, c.JobID, c.Pass-1)
-	if err != nil || pass == 0 {
-		return err
+// mergeByKey merges two streams in key order. It omits the entries of fallback whose key preferred has.
+func mergeByKey(preferred, fallback pipeline.Stream[manifest.Entry]) pipeline.Stream[manifest.Entry] {
+	return func(ctx context.Context, emit func(manifest.Entry) error) error {
+		nextFallback, stop := iter.Pull2(fallback.Iterate(ctx))
+		defer stop()
+		pending, err, _ := nextFallback()
+		// emitFallback emits the entries that precede key, or all if that is "".
+		emitFallback := func(key string) error {
+			for err == nil && pending.Key != "" && (key == "" || pending.Key <= key) {
+				if pending.Key != key {
+					err = emit(pending)
+				}
+				if err == nil {
+					pending, err, _ = nextFallback()
+				}
+			}
+			return err
+		}
+		if err := preferred(ctx, func(entry manifest.Entry) error {
+			if err := emitFallback(entry.Key); err != nil {
+				return err
+			}
+			return emit(entry)
+		}); err != nil {
+			return err
+		}
+		return emitFallback("")
 	}
-	err = manifest.StreamUntilGap(c.Work, c.JobID, pass)(ctx, func(segment manifest.Segment) error {
+}
+
+// visitPreviousPass calls visit with each segment of pass, reduced to its needed objects. A lost segment ends the pass.
+func (c *Config) visitPreviousPass(ctx context.Context, pass uint32, visit func(manifest.Segment) error) error {
+	startAfter := string(c.Checkpoint.GetLastKey())
+	err := manifest.StreamUntilGap(c.Work, c.JobID, pass)(ctx, func(segment manifest.Segment) error {
 		segment.Entries = slices.DeleteFunc(segment.Entries, func(entry manifest.Entry) bool {
 			mayBeWithdrawn := segment.PublishLast && entry.DeferMask != 0 && entry.MayReplace
 			return entry.Key <= startAfter || entry.Role == manifest.RoleRange || entry.Kind == store.KindDirectory ||
@@ -72,7 +98,7 @@ func (c *Config) visitPreviousPass(ctx context.Context, visit func(manifest.Segm
 }
 
 // listNeededObjects omits the sentinels.
-func (c *Config) listNeededObjects(ctx context.Context, emit func(manifest.Entry) error) error {
+func (c *Config) listNeededObjects(ctx context.Context, pass uint32, emit func(manifest.Entry) error) error {
 	// The keys of a segment of reused entries interleave with those of the segment before it.
 	var needed []manifest.Entry
 	flush := func() error {
@@ -82,7 +108,7 @@ func (c *Config) listNeededObjects(ctx context.Context, emit func(manifest.Entry
 		return err
 	}
 	var isAfterReuse bool
-	err := c.visitPreviousPass(ctx, func(segment manifest.Segment) (err error) {
+	err := c.visitPreviousPass(ctx, pass, func(segment manifest.Segment) (err error) {
 		if !segment.IsReuse || isAfterReuse {
 			err = flush()
 		}
@@ -99,10 +125,10 @@ func (c *Config) listNeededObjects(ctx context.Context, emit func(manifest.Entry
 }
 
 // listNeededSentinels sorts the sentinels, because the manifest has each one after all keys of its directory.
-func (c *Config) listNeededSentinels(ctx context.Context, emit func(manifest.Entry) error) error {
+func (c *Config) listNeededSentinels(ctx context.Context, pass uint32, emit func(manifest.Entry) error) error {
 	sorter := extsort.New(extsort.DefaultRunBytes)
 	defer sorter.Close()
-	err := c.visitPreviousPass(ctx, func(segment manifest.Segment) (err error) {
+	err := c.visitPreviousPass(ctx, pass, func(segment manifest.Segment) (err error) {
 		for i := 0; segment.PublishLast && i < len(segment.Entries) && err == nil; i++ {
 			err = sorter.AddValue(encodeSortable(&segment.Entries[i]))
 		}
@@ -112,7 +138,7 @@ func (c *Config) listNeededSentinels(ctx context.Context, emit func(manifest.Ent
 		err = sorter.FinishInput()
 	}
 	if err != nil {
-		return fmt.Errorf("sort the sentinels of the pass before %d: %w", c.Pass, err)
+		return fmt.Errorf("sort the sentinels of pass %d: %w", pass, err)
 	}
 	return sorter.VisitValues(func(value string) error { return emit(decodeSortable(value)) })
 }

@@ -136,6 +136,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.Salt = cmp.Or(config.Salt, rand.Uint64())
 	config.nestedRoots = NewNestedRoots(config.Work, config.JobID, config.Pass)
 	config.mounts = identity.ReadMountTable()
+	if err := manifest.RecordListingStart(ctx, config.Work, config.JobID, config.Pass); err != nil {
+		return err
+	}
 	if err := config.addMountedRoots(ctx); err != nil {
 		return err
 	}
@@ -173,5 +176,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		reconciled = config.FindOrigins(reconciled)
 	}
 	buffers := make(bufferPool[manifest.Entry], spareSegmentCount)
-	return config.emitBatches(ctx, config.writeSegments(config.buildSegments(reconciled, buffers), buffers))
+	segments := config.writeSegments(config.buildSegments(reconciled, buffers), buffers)
+	if err := config.emitBatches(ctx, segments); err != nil {
+		return err
+	}
+	return manifest.RecordListingEnd(ctx, config.Work, config.JobID, config.Pass)
 }
