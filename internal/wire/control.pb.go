@@ -2289,6 +2289,8 @@ type SegmentTask struct {
 	PayloadBytes int64 `protobuf:"varint,4,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	// For a completion segment: why one of its ranges failed. The object is then recorded as failed.
 	DependencyFailure string `protobuf:"bytes,5,opt,name=dependency_failure,json=dependencyFailure,proto3" json:"dependency_failure,omitempty"`
+	// With dependency_failure: the destinations at which no range failed, and which still get the object.
+	DependencyUnaffectedMask uint32 `protobuf:"varint,397,opt,name=dependency_unaffected_mask,json=dependencyUnaffectedMask,proto3" json:"dependency_unaffected_mask,omitempty"`
 	// One source gateway's share of the payload that was not assigned yet. It is set near the end of a job
 	// that can afford to move its last chunks to the routes with the lowest latency.
 	FollowingBytes *int64 `protobuf:"varint,6,opt,name=following_bytes,json=followingBytes,proto3,oneof" json:"following_bytes,omitempty"`
@@ -2373,6 +2375,13 @@ func (x *SegmentTask) GetDependencyFailure() string {
 		return x.DependencyFailure
 	}
 	return ""
+}
+
+func (x *SegmentTask) GetDependencyUnaffectedMask() uint32 {
+	if x != nil {
+		return x.DependencyUnaffectedMask
+	}
+	return 0
 }
 
 func (x *SegmentTask) GetFollowingBytes() int64 {
@@ -3770,13 +3779,14 @@ const file_wire_control_proto_rawDesc = "" +
 	"\rretrieval_fee\x182 \x01(\x03R\fretrievalFee\x12*\n" +
 	"\x06reused\x18Z \x01(\v2\x12.hopcopy.v1.VolumeR\x06reused\x12*\n" +
 	"\x06hashed\x18[ \x01(\v2\x12.hopcopy.v1.VolumeR\x06hashed\x12%\n" +
-	"\x0ecompared_bytes\x18\\ \x01(\x03R\rcomparedBytes\"\xc5\x04\n" +
+	"\x0ecompared_bytes\x18\\ \x01(\x03R\rcomparedBytes\"\x84\x05\n" +
 	"\vSegmentTask\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12#\n" +
 	"\rinspect_first\x18\x03 \x01(\bR\finspectFirst\x12#\n" +
 	"\rpayload_bytes\x18\x04 \x01(\x03R\fpayloadBytes\x12-\n" +
-	"\x12dependency_failure\x18\x05 \x01(\tR\x11dependencyFailure\x12,\n" +
+	"\x12dependency_failure\x18\x05 \x01(\tR\x11dependencyFailure\x12=\n" +
+	"\x1adependency_unaffected_mask\x18\x8d\x03 \x01(\rR\x18dependencyUnaffectedMask\x12,\n" +
 	"\x0ffollowing_bytes\x18\x06 \x01(\x03H\x00R\x0efollowingBytes\x88\x01\x01\x12)\n" +
 	"\x10dependency_count\x18\a \x01(\rR\x0fdependencyCount\x124\n" +
 	"\n" +

@@ -49,6 +49,12 @@ func (e *destinationError) Unwrap() error { return e.error }
 // WithDestination wraps err, which is not nil, so that BuildResult attributes it to a destination.
 func WithDestination(index int, err error) error { return &destinationError{err, index} }
 
+// HasDestination reports whether err wraps a result of WithDestination.
+func HasDestination(err error) bool {
+	_, isFound := errors.AsType[*destinationError](err)
+	return isFound
+}
+
 // ClassifyError returns the class of err. Stores retry transient errors themselves, so an unknown error is Unavailable.
 func ClassifyError(err error) wire.ErrorClass {
 	if classified, ok := errors.AsType[*classifiedError](err); ok {

@@ -138,6 +138,8 @@ func (t *tracker) computeUnaffectedMask() uint32 {
 	for index := range t.entries {
 		switch entry := &t.entries[index]; {
 		case entry.Failure == "" && t.failures[index].cause == nil:
+		case entry.Role == manifest.RoleRange && !t.failures[index].hasSourceCause():
+			affectedMask |= t.failures[index].mask
 		case entry.Role == manifest.RoleRange: // It has no OmitMask. Its completion segment fails too.
 			affectedMask |= t.demandMasks[index]
 		case entry.Failure == "" && t.failures[index].mask == entry.ConflictMask:

@@ -12,6 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 var errContentChanged = fmt.Errorf("%w: two reads of one version returned different content", store.ErrChanged)
@@ -61,6 +62,12 @@ func (f failure) addCause(mask uint32, cause error) failure {
 	return failure{f.mask | mask, cause, f.earlierCauses}
 }
 
+// hasSourceCause reports whether a cause is no destination's error, and so may concern every destination.
+func (f failure) hasSourceCause() bool {
+	return slices.ContainsFunc(append([]error{f.cause}, f.earlierCauses...),
+		func(cause error) bool { return !outcome.HasDestination(cause) })
+}
+
 func (f failure) formatCauses() string {
 	var texts []string
 	for _, cause := range append([]error{f.cause}, f.earlierCauses...) {
@@ -73,7 +80,7 @@ func (f failure) formatCauses() string {
 }
 
 // newTracker takes ownership of entries, each of which needs content or a receipt.
-func newTracker(entries []manifest.Entry, dependencyFailure string, abortTransfer func(error)) *tracker {
+func newTracker(entries []manifest.Entry, task *wire.SegmentTask, abortTransfer func(error)) *tracker {
 	t := &tracker{
 		abortTransfer: abortTransfer, entries: entries, countedKeys: map[string]bool{},
 		failures: map[int]failure{}, publishedCounts: map[int]int{}, oldestKeys: map[int]string{},
@@ -88,9 +95,10 @@ func newTracker(entries []manifest.Entry, dependencyFailure string, abortTransfe
 			t.failures[index] = failure{mask: mask, cause: errors.New(manifest.DescribeConflict(mask))}
 		}
 	}
-	if dependencyFailure != "" {
+	if cause := task.GetDependencyFailure(); cause != "" {
 		for index := range entries {
-			t.recordError(index, entries[index].NeedMask, outcome.WithClass(outcome.ObjectFailed, errors.New(dependencyFailure)))
+			t.recordError(index, entries[index].NeedMask&^task.GetDependencyUnaffectedMask(),
+				outcome.WithClass(outcome.ObjectFailed, errors.New(cause)))
 		}
 	}
 	return t

@@ -106,7 +106,7 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResul
 // initializeParts creates the parts that depend on the task's segment. aborted ends the open deliveries.
 func (t *Transfer) initializeParts(segment manifest.Segment, originals compare.Originals, aborted <-chan struct{}) {
 	s := t.source
-	t.tracker = newTracker(segment.Entries, t.task.GetDependencyFailure(), t.stopDispatch)
+	t.tracker = newTracker(segment.Entries, t.task, t.stopDispatch)
 	t.tracker.originals = originals
 	t.stage = segment.Stage
 	t.hashing = newInPlaceHashing(segment.Entries)

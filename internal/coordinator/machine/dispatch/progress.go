@@ -68,7 +68,7 @@ func countFinishedSegment(pass *wire.PassProgress, segment *wire.Segment, mask u
 		switch sentBytes := segment.SumVolumes(1<<index, (*wire.Demand).GetPayload).Bytes; {
 		case result.FailedObjects > 0 && segment.DependencyCount > 0:
 			discardDeliveredBytes(totals, segment.Listed.GetBytes()-verified.GetBytes())
-		case result.FailedObjects > 0 || result.RangeFailure != "":
+		case result.FailedObjects > 0 || result.RangeFailure != "" && result.UnaffectedMask&(1<<index) == 0:
 			totals.DeliveredBytes += min(sentBytes, verified.GetBytes())
 		default:
 			totals.DeliveredBytes += sentBytes + segment.SumVolumes(1<<index, (*wire.Demand).GetReused).Bytes

@@ -168,6 +168,10 @@ func (q *Queue) AssignSegment(index uint64, mask uint32) (task *wire.SegmentTask
 	}
 	if len(s.failedRanges) > 0 {
 		task.DependencyFailure = s.failedRanges[0].record.RangeFailure
+		task.DependencyUnaffectedMask = AllDestinations
+		for _, failed := range s.failedRanges {
+			task.DependencyUnaffectedMask &^= failed.computeFailedMask()
+		}
 	}
 	return task, units.Bytes(q.Ready.getOrder(s).sumPayloadBytes())
 }
