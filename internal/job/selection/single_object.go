@@ -58,7 +58,7 @@ func selectKey(spec *hopcopyv1.JobSpec, parentURL, key string) {
 	spec.Selection.Rules = append(spec.Selection.Rules, &hopcopyv1.FilterRule{Glob: formatObjectGlob(key)})
 }
 
-// ValidateObjectKey keeps a job that lists one key from taking all others for removed.
+// ValidateObjectKey keeps a job that lists one key from taking all others for removed, and from missing a sentinel.
 func ValidateObjectKey(spec *hopcopyv1.JobSpec) error {
 	key := spec.GetSource().GetObjectKey()
 	for _, destination := range spec.GetDestinations() {
@@ -70,6 +70,10 @@ func ValidateObjectKey(spec *hopcopyv1.JobSpec) error {
 	if key != "" && (len(rules) != 1 || rules[0].GetExclude() || rules[0].GetGlob() != formatObjectGlob(key) ||
 		spec.GetSelection().GetFileList() != nil) {
 		return fmt.Errorf("the source is the one object %q, so its only filter is to include %q", key, formatObjectGlob(key))
+	}
+	if key != "" && len(spec.GetSelection().GetPublishLast()) > 0 {
+		return fmt.Errorf("the source is the one object %q, so --publish-last cannot find the sentinel of its directory; "+
+			"use that directory as the source, with --include %q", key, formatObjectGlob(key))
 	}
 	return nil
 }
