@@ -28,11 +28,16 @@ const (
 	PathVariable = "HOPCOPY_CONFIG"
 	maxFileBytes = 1 << 20
 	dollarMask   = "\x00"
+	// spaceClass matches what godotenv skips within a line.
+	spaceClass = `[\t\v\f\x{85}\p{Z}]`
 )
 
 var (
-	sectionPattern       = regexp.MustCompile(`(?m)^[ \t]*\[`)
-	settingPattern       = regexp.MustCompile(`(?im)^[ \t]*(?:export[ \t]+)?(HOPCOPY_\w+)[ \t]*[=:]`)
+	sectionPattern = regexp.MustCompile(`(?m)^[ \t]*\[`)
+	settingPattern = regexp.MustCompile(
+		`(?im)^` + spaceClass + `*(?:export` + spaceClass + `+)?(HOPCOPY_\w+)` + spaceClass + `*[=:]`)
+	// loneReturnPattern matches a line end at which godotenv ends a value, but neither parser ends a comment.
+	loneReturnPattern    = regexp.MustCompile(`\r+([^\r\n])`)
 	inlineCommentPattern = regexp.MustCompile(`\s[#;]`)
 	quotedPattern        = regexp.MustCompile(`^("[^"]*"|'[^']*')$`)
 	// amountPattern matches a "$" that godotenv would expand to nothing, and dollarPattern every "$".
@@ -88,6 +93,7 @@ func readFile(path string, mayBeMissing bool) (*File, error) {
 
 func parseFile(path string, content []byte) (*File, error) {
 	content = bytes.TrimPrefix(content, []byte("\ufeff"))
+	content = loneReturnPattern.ReplaceAll(content, []byte("\n$1"))
 	end := len(content)
 	if match := sectionPattern.FindIndex(content); match != nil {
 		end = match[0]

@@ -96,6 +96,20 @@ func TestRepeatedSettingIsRejectedByName(t *testing.T) {
 	}
 }
 
+func TestRepeatedSettingIsRejectedAfterAnyLineEndOrIndentation(t *testing.T) {
+	for _, separator := range []string{"\r", "\n\r", "\r# comment\r", "\n\u00a0", "\n\f", "\nexport\u00a0"} {
+		_, err := parseFile("path", []byte("HOPCOPY_DENY_REGION=west"+separator+"HOPCOPY_DENY_REGION=east"))
+		require.ErrorContains(t, err, "HOPCOPY_DENY_REGION is set twice", "%q", separator)
+	}
+}
+
+func TestCarriageReturnEndsAComment(t *testing.T) {
+	file, err := parseFile("path", []byte("# comment\rHOPCOPY_DENY_REGION=west\r[boston]\rurl = s3://data\r"))
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"HOPCOPY_DENY_REGION": "west"}, file.Settings)
+	require.Equal(t, "s3://data", file.sections.Section("boston").Key("url").Value())
+}
+
 func TestUpdateKeepsAValueThatNeedsQuotes(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "hopcopy.conf")
 	require.NoError(t, os.WriteFile(path, []byte("[partner]\ntags = \"order=PO #42\"\nnote = '\"a\" ;b'\n"), 0o600))
