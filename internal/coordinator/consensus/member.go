@@ -136,6 +136,12 @@ func (m *Member) ReadLocalValue(ctx context.Context, key string) ([]byte, error)
 	return replica.readValue(ctx, stateKeyPrefix+key)
 }
 
+// HasLeader reports whether this member leads, or has heard from a leader within its election timeout.
+func (m *Member) HasLeader() bool {
+	replica := m.replica.Load()
+	return replica != nil && replica.hasLeader()
+}
+
 // IsFollower reports whether this member has caught up, votes, and knows another member to be the leader.
 func (m *Member) IsFollower() bool {
 	replica := m.replica.Load()

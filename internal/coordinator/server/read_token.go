@@ -31,7 +31,11 @@ func (s tokenService) readNewestSalt(ctx context.Context) (tokenSalt, error) {
 	if err != nil {
 		return "", err
 	}
-	saved, err := s.saved.readSalt(ctx)
+	readSalt := s.saved.readSalt
+	if !s.member.HasLeader() { // The others may have rotated the token without this coordinator.
+		readSalt = s.saved.refreshSalt
+	}
+	saved, err := readSalt(ctx)
 	if err != nil {
 		// The caller may be anonymous, so the store's error, which names its location, is left out.
 		return "", errors.New("this coordinator cannot check for a rotated read token, because the work store is unreadable")

@@ -1,13 +1,18 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,6 +27,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/provision/pool"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -32,6 +38,8 @@ type testServer struct {
 	address   string
 	authority *pki.Authority
 	token     string
+
+	stopServer func()
 }
 
 // A caller presents a certificate with role, a bearer token, or neither.
@@ -49,29 +57,53 @@ func startServer(t *testing.T) *testServer {
 }
 
 func startServerWithEmptyState(t *testing.T, authority *pki.Authority, workStoreURL string) *testServer {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	return startGroup(t, authority, workStoreURL, 1)[0]
+}
+
+// startGroup returns once each of its coordinators is ready.
+func startGroup(t *testing.T, authority *pki.Authority, workStoreURL string, size int) (servers []*testServer) {
+	token, err := authority.DeriveReadToken(nil)
 	require.NoError(t, err)
-	s := &testServer{t: t, address: listener.Addr().String(), authority: authority}
-	s.token, err = authority.DeriveReadToken(nil)
-	require.NoError(t, err)
-	logger := slog.New(slog.DiscardHandler)
-	config := Config{
-		Coordinator: coordinator.Config{
-			ID: "sole", Coordinators: []*wire.Peer{{Id: "sole", Address: s.address}}, Authority: authority,
-			Provisioner: pool.New(profile.Builtin(), logger), Logger: logger,
-			Machine: machine.Config{Profile: profile.Builtin(), WorkStoreURL: workStoreURL},
-		},
-		DataDirectory: t.TempDir(), Bootstrap: true, Listener: listener,
-		Routes: []Route{{Path: "/for-hosts", Handler: http.NotFoundHandler(), Role: pki.RoleHost}},
+	var listeners []net.Listener
+	var peers []*wire.Peer
+	for index := range size {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		listeners = append(listeners, listener)
+		peers = append(peers, &wire.Peer{Id: fmt.Sprint("coordinator-", index+1), Address: listener.Addr().String()})
 	}
-	result := make(chan error)
-	go func() { result <- Run(t.Context(), config) }()
-	t.Cleanup(func() { require.NoError(t, <-result) })
-	require.Eventually(t, func() bool {
-		statusCode, _ := s.sendRequest(caller{}, "GET /readyz", "", "")
-		return statusCode == http.StatusOK
-	}, time.Minute, 10*time.Millisecond)
-	return s
+	logger := slog.New(slog.DiscardHandler)
+	for index, peer := range peers {
+		config := Config{
+			Coordinator: coordinator.Config{
+				ID: peer.Id, Coordinators: peers, Authority: authority,
+				Provisioner: pool.New(profile.Builtin(), logger), Logger: logger,
+				Machine: machine.Config{Profile: profile.Builtin(), WorkStoreURL: workStoreURL},
+			},
+			DataDirectory: t.TempDir(), Bootstrap: true, Listener: listeners[index],
+			DialPeer: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return (&net.Dialer{}).DialContext(ctx, "tcp", address)
+			},
+			Routes: []Route{{Path: "/for-hosts", Handler: http.NotFoundHandler(), Role: pki.RoleHost}},
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		result := make(chan error)
+		go func() { result <- Run(ctx, config) }()
+		s := &testServer{t: t, address: peer.Address, authority: authority, token: token}
+		s.stopServer = sync.OnceFunc(func() {
+			cancel()
+			require.NoError(t, <-result)
+		})
+		t.Cleanup(s.stopServer)
+		servers = append(servers, s)
+	}
+	for _, s := range servers {
+		require.Eventually(t, func() bool {
+			statusCode, _ := s.sendRequest(caller{}, "GET /readyz", "", "")
+			return statusCode == http.StatusOK
+		}, time.Minute, 10*time.Millisecond)
+	}
+	return servers
 }
 
 func (s *testServer) sendRequest(sender caller, route, contentType, body string) (statusCode int, content string) {
@@ -157,6 +189,36 @@ func TestRotationSurvivesALossOfState(t *testing.T) {
 	s := startServerWithEmptyState(t, authority, workStoreURL)
 	require.False(t, s.isAdmitted(caller{token: s.token}, "GET /metrics"))
 	require.True(t, s.isAdmitted(caller{token: rotated.Token}, "GET /metrics"))
+}
+
+func TestCoordinatorWithoutALeaderRejectsARevokedToken(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	workStoreURL := t.TempDir()
+	saved := &savedSalt{workStoreURL: workStoreURL}
+	// rotateToken is a rotation by a leader that the coordinator cannot reach.
+	rotateToken := func(salt tokenSalt) caller {
+		require.NoError(t, saved.writeSalt(t.Context(), salt, store.Store.WriteMetadata))
+		token, err := authority.DeriveReadToken([]byte(salt))
+		require.NoError(t, err)
+		return caller{token: token}
+	}
+	revoked := rotateToken("1.first")
+	servers := startGroup(t, authority, workStoreURL, 3)
+	s := servers[0]
+	isServed := func(sender caller) bool {
+		statusCode, _ := s.sendRequest(sender, "GET /metrics", "", "")
+		return statusCode == http.StatusOK
+	}
+	require.Eventually(t, func() bool { return isServed(revoked) }, time.Minute, 10*time.Millisecond)
+	servers[1].stopServer()
+	servers[2].stopServer()
+	current := rotateToken("2.second")
+	require.Eventually(t, func() bool { return isServed(current) }, time.Minute, 10*time.Millisecond)
+	require.False(t, isServed(revoked))
+
+	require.NoError(t, os.Remove(filepath.Join(workStoreURL, store.MetadataDirectory, tokenSaltKey)))
+	require.False(t, isServed(caller{token: s.token}), "a lost file must not undo the rotations")
 }
 
 func TestUnknownRequestFieldsAreRejectedByName(t *testing.T) {

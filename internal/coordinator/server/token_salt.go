@@ -34,7 +34,7 @@ func (s tokenSalt) generateSuccessor() tokenSalt {
 // savedSalt is the work store's copy of the salt, which outlasts a loss or a rollback of the replicated state.
 type savedSalt struct {
 	workStoreURL string
-	// A salt in cached needs no refresh, because the replicated state has each rotation since this process started.
+	// A salt in cached needs no refresh while there is a leader, because the replicated state has each later rotation.
 	cached    atomic.Pointer[tokenSalt]
 	refreshes singleflight.Group
 }
@@ -49,14 +49,22 @@ func (s *savedSalt) readSalt(ctx context.Context) (tokenSalt, error) {
 	}
 	// A directory without a salt may be the mount point of a work store that has one.
 	if _, isDirectory := storeurl.GetDirectory(s.workStoreURL); isDirectory && *salt == "" {
-		select {
-		case <-s.refreshes.DoChan("", func() (any, error) { return s.loadSalt(context.WithoutCancel(ctx)) }):
-		case <-time.After(saltRefreshTimeout):
-		}
+		_, _ = s.refreshSalt(ctx) // After a failure, the cached salt applies.
 	}
 	return *s.cached.Load(), nil
 }
 
+// refreshSalt is loadSalt with one read for all concurrent callers, and with saltRefreshTimeout.
+func (s *savedSalt) refreshSalt(ctx context.Context) (tokenSalt, error) {
+	select {
+	case result := <-s.refreshes.DoChan("", func() (any, error) { return s.loadSalt(context.WithoutCancel(ctx)) }):
+		return result.Val.(tokenSalt), result.Err
+	case <-time.After(saltRefreshTimeout):
+		return "", context.DeadlineExceeded
+	}
+}
+
+// loadSalt keeps a newer salt in cached, so that an emptied work store undoes no rotation.
 func (s *savedSalt) loadSalt(ctx context.Context) (tokenSalt, error) {
 	work, err := backend.Open(ctx, s.workStoreURL, store.Options{})
 	if err != nil {
@@ -67,8 +75,15 @@ func (s *savedSalt) loadSalt(ctx context.Context) (tokenSalt, error) {
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
 		return "", err
 	}
-	s.cached.Store(new(tokenSalt(content)))
-	return tokenSalt(content), nil
+	for salt := tokenSalt(content); ; {
+		previous := s.cached.Load()
+		if previous != nil && !salt.isNewer(*previous) {
+			return *previous, nil
+		}
+		if s.cached.CompareAndSwap(previous, &salt) {
+			return salt, nil
+		}
+	}
 }
 
 // writeSalt stores salt with write, which is store.Store's WriteMetadata or CreateMetadata.
