@@ -23,6 +23,10 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus"
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
@@ -479,4 +483,35 @@ func TestTornDatabaseCountsAsLostState(t *testing.T) {
 	group.lastCount = 0
 	group.startMembers(0)
 	group.incrementOnLeader(0)
+}
+
+func TestDatabaseThatEtcdCannotStartFromCountsAsLostState(t *testing.T) {
+	// deleteAfterSnapshot leaves a log that etcd no longer replays from its first entry.
+	deleteAfterSnapshot := func(directory, path string) error {
+		log, err := wal.Open(zap.NewNop(), filepath.Join(directory, "member", "wal"), &walpb.Snapshot{})
+		if err != nil {
+			return err
+		}
+		_, state, _, err := log.ReadAll()
+		snapshot := &walpb.Snapshot{
+			Index: new(state.GetCommit()), Term: new(state.GetTerm()), ConfState: &raftpb.ConfState{},
+		}
+		return errors.Join(err, log.SaveSnapshot(snapshot), log.Close(), os.Remove(path))
+	}
+	for name, damageDatabase := range map[string]func(directory, path string) error{
+		"truncated":      func(_, path string) error { return os.Truncate(path, 5000) },
+		"no meta page":   func(_, path string) error { return os.WriteFile(path, make([]byte, 1<<20), 0o600) },
+		"behind its log": deleteAfterSnapshot,
+	} {
+		t.Run(name, func(t *testing.T) {
+			group := startGroup(t, 1, childConfig{Bootstrap: true})
+			group.incrementOnLeader(0)
+			group.killMembers(0)
+			directory := filepath.Join(group.getDirectory(0), "log-sole")
+			require.NoError(t, damageDatabase(directory, filepath.Join(directory, "member", "snap", "db")))
+			group.lastCount = 0
+			group.startMembers(0)
+			group.incrementOnLeader(0)
+		})
+	}
 }
