@@ -57,11 +57,8 @@ func (c *Coordinator) SubmitJob(
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	jobspec.AddOptionFees(request.Msg.Spec)
-	// A work store that has just been mounted may hold the job that this request continues.
-	if l := c.leader.Load(); l != nil {
-		if err := l.waitForMountProbe(); err != nil {
-			return nil, err
-		}
+	if err := c.checkMount(); err != nil {
+		return nil, err
 	}
 	for {
 		var jobID string
@@ -100,6 +97,9 @@ func (c *Coordinator) ResumeJob(
 		return nil, connect.NewError(connect.CodeInvalidArgument,
 			fmt.Errorf("the cap is %v, expected 0 to %v", maxCost, units.MaxMoney))
 	}
+	if err := c.checkMount(); err != nil {
+		return nil, err
+	}
 	return c.runCommand(ctx, func(commands *machine.Commands) (string, error) {
 		return request.Msg.Id, commands.ResumeJobOnce(request.Msg.Id, request.Msg.MaxCostNanodollars, request.Msg.RequestId)
 	})
@@ -109,6 +109,9 @@ func (c *Coordinator) ResumeJob(
 func (c *Coordinator) CancelJob(
 	ctx context.Context, request *connect.Request[hopcopyv1.JobReference],
 ) (*jobResponse, error) {
+	if err := c.checkMount(); err != nil {
+		return nil, err
+	}
 	return c.runCommand(ctx, func(commands *machine.Commands) (string, error) {
 		return request.Msg.Id, commands.CancelJob(request.Msg.Id)
 	})

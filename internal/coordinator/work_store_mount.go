@@ -8,7 +8,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
-// mountPollInterval is also how long a submit waits for a probe, so that a hung mount delays no reply for longer.
+// mountPollInterval is also how long a command waits for a probe, so that a hung mount delays no reply for longer.
 const mountPollInterval = time.Second
 
 func (l *leader) hasDirectoryWorkStore() bool {
@@ -40,6 +40,15 @@ func (l *leader) watchMount() {
 		l.probeMount()
 		close(done)
 	}
+}
+
+// checkMount precedes a command whose effect depends on the marks. A work store that has just been mounted may hold the
+// job that a submit continues, or the mark without which a resume or a cancel forfeits the cap.
+func (c *Coordinator) checkMount() error {
+	if l := c.leader.Load(); l != nil {
+		return l.waitForMountProbe()
+	}
+	return nil
 }
 
 // waitForMountProbe fails if a probe that starts now ends the term.
