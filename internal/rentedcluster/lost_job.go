@@ -38,7 +38,7 @@ func hasLostCleanup(job *hopcopyv1.Job) bool {
 // coordinator has saved it, or nil.
 func (c *Cluster) stopLostJob(ctx context.Context, mark *wire.Mark, saved *hopcopyv1.Job) {
 	job := mark.Job
-	forfeitMark(mark, cmp.Or(saved.GetBill(), &hopcopyv1.Bill{}))
+	c.forfeitMark(mark, cmp.Or(saved.GetBill(), &hopcopyv1.Bill{}))
 	job.NextStep = "Run the same cp, or 'hopcopy cleanup'."
 	switch mark.Outcome {
 	case hopcopyv1.JobState_JOB_STATE_CANCELED:
@@ -58,8 +58,8 @@ func (c *Cluster) stopLostJob(ctx context.Context, mark *wire.Mark, saved *hopco
 }
 
 // forfeitMark makes the amount of mark the spend of its job. What bill and the months do not hold yet counts as
-// forfeited in the month of the loss.
-func forfeitMark(mark *wire.Mark, bill *hopcopyv1.Bill) {
+// forfeited in the month of mark and, if a lease reaches into the next month, against that month's budget too.
+func (c *Cluster) forfeitMark(mark *wire.Mark, bill *hopcopyv1.Bill) {
 	job, markAmount := mark.Job, mark.Amount
 	job.SpentNanodollars = markAmount
 	job.CommittedNanodollars = markAmount
@@ -78,7 +78,22 @@ func forfeitMark(mark *wire.Mark, bill *hopcopyv1.Bill) {
 	for _, spent := range job.MonthlySpentNanodollars {
 		unattributed -= spent
 	}
-	job.MonthlySpentNanodollars[hopcopyv1.FormatMonth(machine.BoundSpendTime(mark, time.Now()))] += unattributed
+	markTime := time.Now()
+	if elapsed := units.ConvertSeconds(job.ElapsedSeconds); job.SubmitTime != nil &&
+		job.SubmitTime.AsTime().Add(elapsed).Before(markTime) {
+		markTime = job.SubmitTime.AsTime().Add(elapsed)
+	}
+	month := hopcopyv1.FormatMonth(markTime)
+	job.MonthlySpentNanodollars[month] += unattributed
+	terms := funding.Terms{Lease: c.Lease}
+	terms.Allowances.VM.IsLeaseFinal = true
+	nextMonth := hopcopyv1.FormatMonth(markTime.Add(terms.ComputeLongestLease()))
+	if nextMonth != month && unattributed > 0 {
+		if job.MonthlyCarriedNanodollars == nil {
+			job.MonthlyCarriedNanodollars = map[string]int64{}
+		}
+		job.MonthlyCarriedNanodollars[nextMonth] += unattributed
+	}
 }
 
 // computeRequiredCost returns a cap that finishes the lost job of mark, or zero if its profile is not available.

@@ -55,6 +55,19 @@ func TestForfeitOfALostJobStaysInTheMonthOfItsLoss(t *testing.T) {
 	require.Equal(t, map[string]int64{"2020-01": mark.Amount}, readOnlyJob(t, c).MonthlySpentNanodollars)
 }
 
+func TestForfeitOnAMonthsLastDayIsCarriedOnlyWithinOneLeaseOfItsEnd(t *testing.T) {
+	for hour, expectedCarried := range map[int]map[string]int64{6: nil, 23: {"2020-02": int64(4 * units.Dollar)}} {
+		c := newTestCluster(t)
+		mark := buildLostMark(0)
+		mark.Job.SubmitTime = timestamppb.New(time.Date(2020, time.January, 31, 0, 0, 0, 0, time.UTC))
+		mark.Job.ElapsedSeconds = float64(hour) * time.Hour.Seconds()
+		writeNextMark(t, c, mark)
+		job := readOnlyJob(t, c)
+		require.Equal(t, map[string]int64{"2020-01": mark.Amount}, job.MonthlySpentNanodollars, "hour %d", hour)
+		require.Equal(t, expectedCarried, job.MonthlyCarriedNanodollars, "hour %d", hour)
+	}
+}
+
 func TestLostJobKeepsItsFinalOutcome(t *testing.T) {
 	for _, outcome := range []hopcopyv1.JobState{
 		hopcopyv1.JobState_JOB_STATE_CANCELED, hopcopyv1.JobState_JOB_STATE_FAILED,
