@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/profile/profiletest"
@@ -100,6 +101,38 @@ func TestQueuedJobsLeaveTheReleasedVMToTheJobThatWaitsForItsRelay(t *testing.T) 
 		require.Nil(t, s.Jobs[id].AdmittedPlan, s.FormatEvents())
 	}
 	for _, id := range jobIDs[1:] {
+		require.Equal(t, done, s.WaitForJob(id).State, s.FormatEvents())
+	}
+}
+
+func TestJobKeepsItsVMsIfAnotherCannotGiveWayToTheSameUrgentJob(t *testing.T) {
+	t.Parallel()
+	s := newSimulator(t, 1, profiletest.Mesh{
+		Names:  []string{"a", "b", "c", "d"},
+		Region: profile.Region{MaxVMs: 1, VMEgress: 10, VMIngress: 16, VMPrice: 15, VMMinimumBilling: time.Minute},
+		Link:   profile.Link{RatePerVM: 5, Price: 0.09, RTT: 10 * time.Millisecond},
+	}.BuildProfile())
+	buildSpec := func(source, destination string, objectCount int, maxCost units.Money) *hopcopyv1.JobSpec {
+		data, spec := s.AddDataset(source, destination)
+		for range objectCount {
+			data.AddObject(250*units.MB, 1, 1)
+		}
+		spec.MaxCostNanodollars = new(int64(maxCost))
+		return spec
+	}
+	tightSpec := buildSpec("a", "b", 120, 2*units.Dollar)
+	tightSpec.MaxCostNanodollars = new(s.WaitForJob(s.submitJob(tightSpec)).RequiredCostNanodollars)
+	tightID := s.submitJob(tightSpec)
+	looseID := s.submitJob(buildSpec("c", "d", 20, 1000*units.Dollar))
+	s.RunFor(2 * time.Second)
+	urgentSpec := buildSpec("a", "d", 2, 1000*units.Dollar)
+	urgentSpec.HighPriority = true
+	urgentID := s.submitJob(urgentSpec)
+
+	require.Equal(t, done, s.WaitForJob(looseID).State, s.FormatEvents())
+	require.Zero(t, s.CountEvents("preempted"), s.FormatEvents())
+	require.True(t, s.Jobs[tightID].State.IsActive(), s.FormatEvents())
+	for _, id := range []string{tightID, urgentID} {
 		require.Equal(t, done, s.WaitForJob(id).State, s.FormatEvents())
 	}
 }

@@ -27,6 +27,7 @@ func describeVMDemand(j *job) sharing.Job {
 		ID: j.id, Spec: j.getSpec(), Targets: c.goal.Targets, CountHeld: c.scaler.CountHeld, IsUrgent: isUrgent(j),
 		LacksAccountQuota: lacksAccountQuota(j), KeepsTargets: hasAdmittedFloor || j.isCleaningUp(),
 		LacksEndpointQuota: c.lacksEndpointQuota, IsCleanup: j.isCleaningUp(),
+		KeepsLastVMs: func() bool { return j.isWorking() && !canRestart(j) },
 	}
 	switch {
 	case awaitsPredecessor(j):

@@ -38,6 +38,8 @@ type Job struct {
 	LacksEndpointQuota bool
 	// KeepsTargets is set for an admitted floor and for a cleanup. Any other job takes no VM from an admitted floor.
 	KeepsTargets bool
+	// KeepsLastVMs, which may be nil, reports whether the job is working and its cap pays for no restart.
+	KeepsLastVMs func() bool
 }
 
 func (j Job) getRank() rank {
@@ -139,12 +141,18 @@ func (s Share) countUnreservedVMs(region string) int {
 }
 
 // countObtainableVMs returns what remains of countVMsBesideFloors for urgent beside the VMs that other urgent jobs
-// hold and keep from it: all of them for a job with a floor, otherwise one.
+// hold and keep from it: all of them for a job with a floor, otherwise one. A preemptible job that cannot restart also
+// keeps one at each of its endpoints.
 func (s Share) countObtainableVMs(urgent Job, region string) int {
 	count := s.countVMsBesideFloors(region)
 	for _, other := range s.ActiveJobs {
 		switch {
-		case !other.IsUrgent || other.ID == urgent.ID || other.IsPreemptibleBy(urgent):
+		case other.IsPreemptibleBy(urgent):
+			if other.Spec.IsEndpointRegion(region) && other.CountHeld(region) > 0 &&
+				other.KeepsLastVMs != nil && other.KeepsLastVMs() {
+				count--
+			}
+		case !other.IsUrgent || other.ID == urgent.ID:
 		case other.Spec.HasFloor():
 			count -= other.CountHeld(region)
 		default:
