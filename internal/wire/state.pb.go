@@ -1460,6 +1460,8 @@ type DestinationTotals struct {
 	Reused *Volume `protobuf:"bytes,90,opt,name=reused,proto3" json:"reused,omitempty"`
 	// The part of verified that the destination lacked in the listing.
 	Written *v1.WrittenObjects `protobuf:"bytes,91,opt,name=written,proto3" json:"written,omitempty"`
+	// The sum of written over the passes whose counts this one has inherited. Only the status uses it.
+	EarlierWritten *v1.WrittenObjects `protobuf:"bytes,92,opt,name=earlier_written,json=earlierWritten,proto3" json:"earlier_written,omitempty"`
 	// Set only in ProgressRecord.previous_pass: that pass left a completion marker.
 	WasComplete   bool `protobuf:"varint,8,opt,name=was_complete,json=wasComplete,proto3" json:"was_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1562,6 +1564,13 @@ func (x *DestinationTotals) GetReused() *Volume {
 func (x *DestinationTotals) GetWritten() *v1.WrittenObjects {
 	if x != nil {
 		return x.Written
+	}
+	return nil
+}
+
+func (x *DestinationTotals) GetEarlierWritten() *v1.WrittenObjects {
+	if x != nil {
+		return x.EarlierWritten
 	}
 	return nil
 }
@@ -2395,7 +2404,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"failedMask\x12$\n" +
 	"\rhas_deletions\x18\x8a\x02 \x01(\bR\fhasDeletions\x12%\n" +
 	"\x0ehas_taken_name\x18\x8b\x02 \x01(\bR\fhasTakenName\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\rR\x06number\"\x81\x04\n" +
+	"\x06number\x18\x05 \x01(\rR\x06number\"\xc6\x04\n" +
 	"\x11DestinationTotals\x12*\n" +
 	"\x06needed\x18\x01 \x01(\v2\x12.hopcopy.v1.VolumeR\x06needed\x120\n" +
 	"\tunchanged\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12.\n" +
@@ -2407,7 +2416,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\tomissions\x18\x14 \x01(\v2\x15.hopcopy.v1.OmissionsR\tomissions\x12.\n" +
 	"\x13min_delivered_bytes\x18\a \x01(\x03R\x11minDeliveredBytes\x12*\n" +
 	"\x06reused\x18Z \x01(\v2\x12.hopcopy.v1.VolumeR\x06reused\x124\n" +
-	"\awritten\x18[ \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\x12!\n" +
+	"\awritten\x18[ \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\x12C\n" +
+	"\x0fearlier_written\x18\\ \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\x0eearlierWritten\x12!\n" +
 	"\fwas_complete\x18\b \x01(\bR\vwasComplete\"\xd5\x03\n" +
 	"\rGatewayRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.hopcopy.v1.PeerR\x04peer\x121\n" +
@@ -2598,24 +2608,25 @@ var file_wire_state_proto_depIdxs = []int32{
 	34, // 34: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
 	33, // 35: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
 	35, // 36: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	29, // 37: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	2,  // 38: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	15, // 39: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	36, // 40: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	37, // 41: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	38, // 42: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	16, // 43: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	39, // 44: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	26, // 45: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	27, // 46: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 47: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	25, // 48: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	29, // 49: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	35, // 37: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
+	29, // 38: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	2,  // 39: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	15, // 40: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	36, // 41: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	37, // 42: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	38, // 43: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	16, // 44: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	39, // 45: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	26, // 46: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	27, // 47: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 48: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
+	25, // 49: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	29, // 50: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }

@@ -6,14 +6,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
+type writtenCounts struct {
+	Reused   int `json:"objects_reused"`
+	Replaced int `json:"objects_replaced"`
+	New      int `json:"objects_new"`
+}
+
 func TestFailedObjectsCountNeitherAsReusedNorAsNew(t *testing.T) {
-	type counts struct {
-		Reused   int `json:"objects_reused"`
-		Replaced int `json:"objects_replaced"`
-		New      int `json:"objects_new"`
-	}
 	f := newFixture(t)
 	f.writeSourceFile("edited", []byte("old"))
 	f.runCopy(0, "--max-cost", "1")
@@ -24,6 +27,24 @@ func TestFailedObjectsCountNeitherAsReusedNorAsNew(t *testing.T) {
 		f.writeSourceFile(key, content)
 	}
 	require.NoError(t, os.MkdirAll(filepath.Join(f.destinations[0], "c", "notes"), 0o755))
-	job := fetchDocument[struct{ Destinations []counts }](f, 1, f.buildCopyArguments("--max-cost", "1")...)
-	require.Equal(t, []counts{{Reused: 1, Replaced: 1, New: 2}, {Reused: 2, Replaced: 1, New: 3}}, job.Destinations)
+	job := fetchDocument[struct{ Destinations []writtenCounts }](f, 1, f.buildCopyArguments("--max-cost", "1")...)
+	expected := []writtenCounts{{Reused: 1, Replaced: 1, New: 2}, {Reused: 2, Replaced: 1, New: 3}}
+	require.Equal(t, expected, job.Destinations)
+}
+
+func TestCountsOfReplacedAndReusedObjectsSurviveAnotherListing(t *testing.T) {
+	f := newSingleDestinationFixture(t)
+	f.writeSamples(30, 1_000_000)
+	require.NoError(t, os.MkdirAll(f.destinations[0], 0o755))
+	f.writeSourceFile("edited", []byte("newer"))
+	f.editCopy("edited", "old")
+	content := generateBytes(2 << 20)
+	f.writeSourceFile("a", content)
+	f.writeSourceFile("b", content)
+	f.startCluster()
+	process, started := f.startCopy("--max-cost", "1")
+	f.cli.RunCommand(f.ctx, "job", "pause", started.ID)
+	f.waitForJob(process, harness.ExitPaused)
+	job := fetchDocument[struct{ Destinations []writtenCounts }](f, 0, "job", "resume", started.ID)
+	require.Equal(t, []writtenCounts{{Reused: 1, Replaced: 1, New: 32}}, job.Destinations)
 }

@@ -62,7 +62,9 @@ func (p *Pass) Restart(now time.Time) {
 func (p *Pass) InheritCounts(previous *wire.PassProgress) {
 	p.progress.PreviousPass = previous
 	for index, totals := range p.progress.Pass.Destinations {
-		totals.Needed.Add(previous.Destinations[index].Needed)
+		earlier := previous.Destinations[index]
+		totals.Needed.Add(earlier.Needed)
+		totals.EarlierWritten = earlier.EarlierWritten.AddWritten(earlier.Written)
 	}
 }
 

@@ -103,21 +103,27 @@ func (j *Job) listDestinationProgress(pass *wire.PassProgress) []*hopcopyv1.Dest
 		if j.Record.Job.State.IsTerminal() {
 			deliveredBytes = verifiedBytes // Its staged parts are gone.
 		}
+		reusedCount := totals.Reused.GetObjects() + totals.EarlierWritten.GetObjectsReused()
+		reusedBytes := totals.Reused.GetBytes() + totals.EarlierWritten.GetBytesReused()
 		progress := &hopcopyv1.DestinationProgress{
 			Region:          j.Record.Job.Spec.Destinations[index].Region,
 			ObjectsVerified: totals.Unchanged.Objects + totals.Verified.Objects,
 			BytesVerified:   verifiedBytes,
 			BytesDelivered:  policy.Clamp(deliveredBytes, verifiedBytes, pass.Listed.Bytes),
-			ObjectsReused:   totals.Reused.GetObjects(),
-			BytesReused:     totals.Reused.GetBytes(),
-			ObjectsNeeded:   min(totals.Needed.Objects+totals.Reused.GetObjects(), pass.Listed.Objects),
-			BytesNeeded:     min(totals.Needed.Bytes+totals.Reused.GetBytes(), pass.Listed.Bytes),
+			ObjectsReused:   min(reusedCount, pass.Listed.Objects),
+			BytesReused:     min(reusedBytes, pass.Listed.Bytes),
+			ObjectsNeeded:   min(totals.Needed.Objects+reusedCount, pass.Listed.Objects),
+			BytesNeeded:     min(totals.Needed.Bytes+reusedBytes, pass.Listed.Bytes),
 			Omissions:       totals.Omissions,
 			IsComplete:      isComplete(j.Record, index, totals),
 			Separation:      formatSeparation(j.Record.Separation, index),
 		}
+		if replacedCount := totals.EarlierWritten.GetObjectsReplaced(); replacedCount > 0 {
+			progress.Omissions = totals.Omissions.AddOmissions(&hopcopyv1.Omissions{ObjectsExisting: replacedCount})
+			progress.Omissions.ObjectsExisting = min(progress.Omissions.ObjectsExisting, pass.Listed.Objects)
+		}
 		if hasEndedIncomplete(j.Record.Job) {
-			progress.Written = totals.Written.AddWritten(nil)
+			progress.Written = totals.Written.AddWritten(totals.EarlierWritten)
 			progress.ObjectsReused = progress.Written.ObjectsReused
 			progress.BytesReused = progress.Written.BytesReused
 		}
