@@ -111,7 +111,28 @@ func countAvailableVMs(j *job, region string) int {
 	if awaitsPredecessor(j) {
 		return 0
 	}
-	return newShare(j, j.cluster.listActiveJobs()).CountAvailableVMs(region)
+	activeJobs := j.cluster.listActiveJobs()
+	count := newShare(j, activeJobs).CountAvailableVMs(region)
+	if len(j.fleet.Gateways()) == 0 && !j.getSpec().HasFloor() && !j.isCleaningUp() {
+		for _, other := range activeJobs {
+			count -= countUnclaimedFloorVMs(other, region)
+		}
+	}
+	return max(count, 0)
+}
+
+// countUnclaimedFloorVMs returns the VMs of region that an admitted floor is about to claim, as after a restart of the
+// cluster. A job that started on one of them would keep it.
+func countUnclaimedFloorVMs(j *job, region string) int {
+	if !j.getSpec().HasFloor() || !j.record.IsAdmitted || !j.isWorking() || j.controller.lacksEndpointQuota ||
+		awaitsPredecessor(j) {
+		return 0
+	}
+	count := int(j.record.Job.AdmittedPlan.GetVms()[region])
+	if target := j.controller.planner.Target(); target != nil {
+		count = target.VMs[region]
+	}
+	return max(count-j.controller.scaler.CountHeld(region), 0)
 }
 
 // refuseIfNoVMIsFree refuses a job with a floor for which other jobs leave no VM at an endpoint.

@@ -102,6 +102,11 @@ func (s Share) CountFairShareVMs(region string) int {
 			count -= s.countReservedVMs(other, region, (limit+len(users)-1-index)/len(users))
 		}
 	}
+	// A resumed floor has not been admitted beside this one. Only a cleanup takes a VM that an admitted floor holds.
+	isCleanup := func(other Job) bool { return other.IsCleanup }
+	if s.Job.KeepsTargets && s.Job.Spec.HasFloor() && !slices.ContainsFunc(users, isCleanup) {
+		count = max(count, min(s.Job.CountHeld(region), limit))
+	}
 	return max(count, 0)
 }
 

@@ -1,0 +1,66 @@
+package machine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/plan/profile/profiletest"
+)
+
+const floorDeadlineSeconds = 64
+
+// startBesidePausedJob starts a job whose deadline needs both VMs of its source region. An older job with
+// pausedDeadlineSeconds is paused.
+func startBesidePausedJob(t *testing.T, pausedDeadlineSeconds float64) (s *simulator, id, pausedID string) {
+	t.Parallel()
+	s = newSimulator(t, 1, profiletest.Mesh{
+		Names:  []string{"source", "east"},
+		Region: profile.Region{MaxVMs: 2, VMEgress: 10, VMIngress: 16, VMPrice: 1.5},
+		Link:   profile.Link{RatePerVM: 5, Price: 0.09, RTT: 10 * time.Millisecond},
+	}.BuildProfile())
+	submitJob := func(deadlineSeconds float64) string {
+		data, spec := s.AddDataset("source", "east")
+		for range 240 {
+			data.AddObject(250*units.MB, 1, 1)
+		}
+		spec.MaxCostNanodollars = new(int64(100 * units.Dollar))
+		spec.DeadlineSeconds = deadlineSeconds
+		id := s.submitJob(spec)
+		s.RunFor(3 * time.Second)
+		return id
+	}
+	pausedID = submitJob(pausedDeadlineSeconds)
+	require.NoError(t, s.Machine.PauseJob(pausedID))
+	require.Equal(t, paused, s.WaitForJob(pausedID).State)
+	return s, submitJob(floorDeadlineSeconds), pausedID
+}
+
+func (s *simulator) requireDeadlineMet(id, otherID string) {
+	job := s.WaitForJob(id)
+	require.Equal(s.t, done, job.State, s.FormatEvents())
+	require.LessOrEqual(s.t, job.ElapsedSeconds, float64(floorDeadlineSeconds), s.FormatEvents())
+	require.Equal(s.t, done, s.WaitForJob(otherID).State, s.FormatEvents())
+}
+
+func TestResumedJobWithADeadlineTakesNoVMFromAnother(t *testing.T) {
+	s, id, pausedID := startBesidePausedJob(t, time.Hour.Seconds())
+	require.NoError(t, s.Machine.ResumeJob(pausedID, nil))
+	s.requireDeadlineMet(id, pausedID)
+}
+
+func TestJobWithADeadlineGetsItsVMsBackAfterAStateLoss(t *testing.T) {
+	s, id, pausedID := startBesidePausedJob(t, 0)
+	require.NoError(t, s.Machine.ResumeJob(pausedID, nil))
+	s.RunFor(time.Second)
+	for _, region := range []string{"source", "east"} {
+		for _, g := range s.Provider.ListRunning(region) {
+			g.Terminate()
+		}
+	}
+	s.RestoreBackup(map[string][]byte{})
+	s.requireDeadlineMet(id, pausedID)
+}
