@@ -53,3 +53,20 @@ func TestArchivedObjectWhoseChecksumIsNeededIsDeferred(t *testing.T) {
 	}
 	require.Equal(t, map[string]uint32{"listed": 3, "unchanged": 0, "without receipt": 3}, deferMasks)
 }
+
+func TestArchivedObjectFailsOnlyWhereItIsMissing(t *testing.T) {
+	f := newFixture(t)
+	f.source.PutObject("delivered", "x")
+	f.runJob()
+	f.source.PutObject("new", "x")
+	f.destinations[0].DeleteObject("delivered")
+	f.config.Source = archivedSource{f.source}
+
+	entries := f.listJob()
+	require.Equal(t, []string{"delivered", "new"}, getKeys(entries))
+	require.Empty(t, entries[0].Failure)
+	require.Contains(t, entries[0].ConflictCause, "archived")
+	require.EqualValues(t, 0b01, entries[0].ConflictMask)
+	require.Zero(t, entries[0].NeedMask)
+	require.Contains(t, entries[1].Failure, "archived")
+}

@@ -247,6 +247,7 @@ func (r *Reconciler) applyPolicies(entry *manifest.Entry) {
 	case r.selection.GetSkipArchived():
 		entry.DeferDelivery(entry.NeedMask)
 	default:
-		entry.SetFailureAfterComparison("the object is archived; restore it at the source, or use --archived skip")
+		entry.FailDestinations(entry.NeedMask, "the object is archived; restore it at the source, or use --archived skip",
+			len(r.destinations))
 	}
 }
