@@ -43,6 +43,9 @@ func (p *providerView) describeShortage(region string) string {
 	if limit := p.getVMLimit(region); limit > 0 {
 		return fmt.Sprintf("other jobs use all %d", limit)
 	}
+	if p.terms.GetRegion(region).MaxVMs == 0 {
+		return "the coordinator allows none, by its --allow-region, --deny-region or max_vms"
+	}
 	return "the provider has none"
 }
 

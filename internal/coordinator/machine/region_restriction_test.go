@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
 )
@@ -66,4 +67,13 @@ func TestJobPausesWhenTheCoordinatorDeniesAnEndpoint(t *testing.T) {
 	s.restartWithDeniedRegion("east")
 	s.requireNoGatewayIn("east")
 	require.Contains(t, s.requireEnd(paused).Reason, "no longer allows VMs in region east")
+}
+
+func TestJobWhoseEndpointTheCoordinatorDeniesNamesTheRestriction(t *testing.T) {
+	t.Parallel()
+	network, err := quote.RestrictRegions(buildProfile(nil), nil, []string{"east"})
+	require.NoError(t, err)
+	s := &scenario{simulator: newSimulator(t, 1, network)}
+	s.data, s.spec = s.addDataset(units.GB, 20, units.Dollar)
+	require.Contains(t, s.runJob(paused).Reason, "in east: the coordinator allows none")
 }
