@@ -4,8 +4,10 @@ package segments
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -167,11 +169,15 @@ func (q *Queue) AssignSegment(index uint64, mask uint32) (task *wire.SegmentTask
 		ReusesContent: s.reusesContent(), MaySendReused: s.record.MaySendReused,
 	}
 	if len(s.failedRanges) > 0 {
-		task.DependencyFailure = s.failedRanges[0].record.RangeFailure
+		var causes []string
 		task.DependencyUnaffectedMask = AllDestinations
 		for _, failed := range s.failedRanges {
-			task.DependencyUnaffectedMask &^= failed.computeFailedMask()
+			if failedMask := failed.computeFailedMask(); task.DependencyUnaffectedMask&failedMask != 0 {
+				task.DependencyUnaffectedMask &^= failedMask
+				causes = append(causes, strings.Split(failed.record.RangeFailure, manifest.CauseSeparator)...)
+			}
 		}
+		task.DependencyFailure = manifest.JoinCauses(causes)
 	}
 	return task, units.Bytes(q.Ready.getOrder(s).sumPayloadBytes())
 }

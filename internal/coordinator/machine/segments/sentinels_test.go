@@ -122,3 +122,20 @@ func TestWithdrawalWaitsForThoseOfLowerDepths(t *testing.T) {
 	q.FinishSegment(index, "", 0)
 	require.Equal(t, []uint64{2, 0}, assignAllSegments(q, math.MaxInt64))
 }
+
+func TestCompletionGetsTheFirstCauseAtEachDestination(t *testing.T) {
+	q := NewQueue()
+	causes := []string{"rejected", "rejected again", "changed"}
+	failedMasks := []uint32{0b001, 0b001, 0b011}
+	for index := range causes {
+		q.AddSegment(&wire.Segment{Index: uint64(index)})
+	}
+	q.AddSegment(&wire.Segment{Index: 3, DependencyCount: 3})
+	for index, cause := range causes {
+		q.AssignSegment(uint64(index), AllDestinations)
+		q.FinishSegment(uint64(index), cause, ^failedMasks[index])
+	}
+	task, _ := q.AssignSegment(3, AllDestinations)
+	require.Equal(t, "rejected; and changed", task.DependencyFailure)
+	require.Equal(t, AllDestinations&^0b011, task.DependencyUnaffectedMask)
+}
