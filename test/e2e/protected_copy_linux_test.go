@@ -69,3 +69,17 @@ func TestNestedCopyDoesNotChangeWhileItsMarkerCannotBeWithdrawn(t *testing.T) {
 		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "nested/second"))
 	})
 }
+
+func TestJobNamesASentinelThatStaysOverADeferredObject(t *testing.T) {
+	runInUserNamespace(t, 1000, func(f *fixture) {
+		f.writeSourceKeys("run/DONE", "run/first")
+		f.runCopy(0, "--max-cost", "1", "--publish-last", "DONE")
+		f.denyDirectoryWrites("run")
+		f.writeSourceKeys("run/late")
+
+		warnings := f.deleteAndListWarnings("--publish-last", "DONE", "--min-age", "1h")
+		require.Len(f.t, warnings, 1)
+		require.Contains(f.t, warnings[0], "sentinel")
+		require.Contains(f.t, warnings[0], `"run/DONE"`)
+	})
+}

@@ -58,6 +58,8 @@ type Destination struct {
 	lockedDirectories lockedDirectoryCache
 	// hasKeptCopy means that warnOfKeptCopy has warned.
 	hasKeptCopy atomic.Bool
+	// hasKeptSentinel is set once warnOfKeptSentinel has warned.
+	hasKeptSentinel atomic.Bool
 	// hasWithdrawnMarker means that this gateway has fenced the withdrawal of a nested copy's marker.
 	hasWithdrawnMarker atomic.Bool
 	// catalog is dropped when the transfer starts.

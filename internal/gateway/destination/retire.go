@@ -47,7 +47,8 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 		_, isDirectory := storeurl.GetDirectory(d.config.getLocation().GetUrl())
 		r := retirer{
 			policy: &d.policy, destinationMask: 1 << d.config.Index, target: store.FenceMetadata(target, writer),
-			writer: writer, warnOfKeptCopy: d.warnOfKeptCopy, isDirectory: isDirectory,
+			writer: writer, warnOfKeptCopy: d.warnOfKeptCopy, warnOfKeptSentinel: d.warnOfKeptSentinel,
+			isDirectory: isDirectory,
 		}
 		timeUpdates := listDirectoryTimes(segment.Entries) // protectDirectories may raise their KeptDepth.
 		if err := d.protectDirectories(ctx, target, pass, &r, segment); err != nil {
@@ -107,7 +108,9 @@ func (r retirer) deleteSentinels(ctx context.Context, id receipt.FileID, entries
 		canLock := manifest.GetParentPrefix(entries[i].Key) != ""
 		if canLock && store.IsObjectError(err) && !errors.Is(err, store.ErrChanged) {
 			// The store may have applied an attempt whose reply was an error or was lost.
+			refusal := err
 			if _, err = r.target.Stat(ctx, entries[i].Key); !errors.Is(err, store.ErrNotFound) {
+				r.warnOfKeptSentinel(refusal)
 				isRefused[i] = true
 				if receipts[i].State.IsTombstone() {
 					receipts[i].Flags &^= receipt.FlagDeleting // No later job may report the sentinel as deleted.
@@ -127,12 +130,12 @@ func dropEmptyReceipts(receipts []receipt.Receipt) []receipt.Receipt {
 
 // A retirer applies one RetireReceiptsRequest.
 type retirer struct {
-	policy          *compare.Policy
-	destinationMask uint32
-	target          store.Store
-	writer          store.Writer
-	warnOfKeptCopy  func(error)
-	isDirectory     bool
+	policy                             *compare.Policy
+	destinationMask                    uint32
+	target                             store.Store
+	writer                             store.Writer
+	warnOfKeptCopy, warnOfKeptSentinel func(error)
+	isDirectory                        bool
 	// lockedDirectories holds the prefixes below which nothing is deleted, because their sentinels could not be.
 	lockedDirectories lockedDirectories
 }
@@ -142,6 +145,15 @@ func (d *Destination) warnOfKeptCopy(err error) {
 	if d.config.Warn != nil && !d.hasKeptCopy.Swap(true) {
 		d.config.Warn(fmt.Sprintf("--delete kept the copies that could not be deleted, as removed_at_source; "+
 			"the first is at %v", d.annotateError(err)))
+	}
+}
+
+// warnOfKeptSentinel names the first sentinel that the store refuses to withdraw. No key fails if its directory has only
+// deferred objects.
+func (d *Destination) warnOfKeptSentinel(err error) {
+	if d.config.Warn != nil && !d.hasKeptSentinel.Swap(true) {
+		d.config.Warn(fmt.Sprintf("the sentinels that could not be removed stay visible, although their directories lack "+
+			"changes of the source; the first is at %v", d.annotateError(err)))
 	}
 }
 
