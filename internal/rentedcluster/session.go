@@ -76,6 +76,11 @@ func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(C
 			TokenServiceClient: wireconnect.UnimplementedTokenServiceHandler{},
 		}})
 	}
+	defer func() { // ensureCoordinator has attached this client, also if the coordinator cannot serve order.
+		if releaseErr := c.releaseCoordinator(ctx); ctx.Err() == nil {
+			c.warnOfRemainingVMs(releaseErr)
+		}
+	}()
 	if region := order.Spec.GetSource().GetRegion(); region != "" && region != record.Region {
 		return describeRegionConflict(record.Region, region)
 	}
@@ -105,9 +110,6 @@ func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(C
 		err = run(Connection{Client: remote, Address: record.Address, CACertificatePEM: c.authority.CertificatePEM()})
 	}
 	stopHeartbeats()
-	if releaseErr := c.releaseCoordinator(ctx); ctx.Err() == nil {
-		c.warnOfRemainingVMs(releaseErr)
-	}
 	return err
 }
 

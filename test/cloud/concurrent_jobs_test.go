@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -78,4 +79,19 @@ func TestCopyDoesNotPayForTheCoordinatorThatAnotherCopyHasRented(t *testing.T) {
 	result := renter.WaitForResult()
 	require.Zero(t, result.ExitCode, result.Stderr)
 	require.Equal(t, 1, f.countCoordinators())
+}
+
+func TestRejectedCopyDoesNotKeepAnIdleCoordinator(t *testing.T) {
+	t.Parallel()
+	f, _ := newThrottledFixture(t)
+	job := f.startJob()
+	f.runRclone("copy", f.joinPath("profile"), "gs:bucket/small")
+	result := f.cli.RunCommand(f.ctx, "cp", "gs://bucket/small", "s3://bucket/small", "--max-cost", "20")
+	require.Contains(t, result.Stderr, "the coordinator runs jobs from "+sourceRegion)
+	limited := f.cli
+	limited.Environment = slices.Concat(f.cli.Environment, []string{"HOPCOPY_MONTHLY_BUDGET=100"})
+	require.Contains(t, limited.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, "rented before the monthly budget")
+
+	require.Equal(t, "paused", fetchDocument[harness.Job](f, 0, "job", "pause", job.ID).State)
+	require.Empty(t, f.listExistingVMs())
 }
