@@ -3,6 +3,7 @@ package machine
 import (
 	"fmt"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/rollback"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
@@ -20,6 +21,26 @@ func recordMissingMark(j *job) {
 		maxCost := units.Money(max(view.MaxCostNanodollars, j.record.UnloweredMaxCost))
 		j.rollback.MissingMark = &rollback.MissingMark{MaxSpend: max(maxCost, j.ledger.Committed())}
 		j.checkpoint.Durable.MaxCost = units.Money(view.MaxCostNanodollars) // The status omits an unmarked derived cap.
+	}
+}
+
+// ListAccountedJobIDs returns the jobs whose mark is not missing, so that their records cover all of their spend.
+func (m *Machine) ListAccountedJobIDs() (ids []string) {
+	for _, j := range m.cluster.jobs {
+		if j.rollback.MissingMark == nil {
+			ids = append(ids, j.id)
+		}
+	}
+	return ids
+}
+
+// AcceptMissingMarks follows FinishRestore. ids are the result of ListAccountedJobIDs in the preceding term, whose
+// records no backup can have replaced.
+func (m *Machine) AcceptMissingMarks(ids []string) {
+	for _, id := range ids {
+		if j := m.cluster.jobsByID[id]; j != nil {
+			j.rollback.MissingMark = nil
+		}
 	}
 }
 
@@ -49,6 +70,15 @@ func describeMissingMark(j *job) string {
 	}
 	return fmt.Sprintf(cause+"; mount it, and then resume the job; if it is lost, "+
 		"run `hopcopy job resume` with a --max-cost above %v, which then counts as spent", j.rollback.MissingMark.MaxSpend)
+}
+
+// reportMissingMark replaces an earlier cause of a pause in view, whose next step could be to raise, and so forfeit,
+// the cap.
+func reportMissingMark(j *job, view *hopcopyv1.Job) {
+	if view.State == statePaused && rejectMissingMark(j) != nil {
+		view.Reason = describeMissingMark(j)
+		view.NextStep = fmt.Sprintf("Mount the work store, then run 'hopcopy job resume %s'.", j.id)
+	}
 }
 
 // rejectMissingMark fails if the job's mark is missing and its gateways have not confirmed the records.

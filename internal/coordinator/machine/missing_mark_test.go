@@ -80,6 +80,18 @@ func TestJobWithoutItsMarkSpendsNothingUntilTheMountAndKeepsItsCap(t *testing.T)
 	})
 }
 
+func TestStatusOfAPausedJobNamesItsMissingMark(t *testing.T) {
+	runForActiveAndPausedJob(t, func(t *testing.T, s *scenario) {
+		marks := s.restartWithoutMarks(s.Records)
+		job := s.requireEnd(paused)
+		require.Contains(t, job.Reason, "no spend mark")
+		require.Contains(t, job.NextStep, "Mount the work store")
+		require.NotContains(t, job.NextStep, "--max-cost")
+		s.mountWorkStore(marks)
+		require.NotContains(t, s.Jobs[s.id].NextStep, "Mount the work store")
+	})
+}
+
 func TestSubmitDuringTheWaitForGatewaysDoesNotContinueAJobWithoutItsMark(t *testing.T) {
 	s := newScenario(t, 100*units.GB, 2)
 	s.startJob(2 * time.Second)
