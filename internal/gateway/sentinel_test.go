@@ -369,3 +369,24 @@ func TestRepeatedFailureAtOneDestinationDoesNotAffectAnotherThatHasTheObject(t *
 	require.FileExists(t, j.locateCopy(1, "held/third"))
 	require.EqualValues(t, 0b10, result.GetUnaffectedMask()&0b11)
 }
+
+func TestNoRerunDeletesBelowASentinelThatCannotBeWithdrawn(t *testing.T) {
+	j := startSelectingJob(t, &hopcopyv1.Selection{PublishLast: []string{"DONE"}, DeleteRemoved: true})
+	for _, key := range []string{"run/DONE", "run/kept", "run/lane/DONE", "run/lane/reads", "run/removed"} {
+		j.writeSource(key, 10)
+	}
+	require.Empty(t, j.copyInOrder())
+	require.NoError(t, os.RemoveAll(filepath.Join(j.sourceDirectory, "run/lane")))
+	require.NoError(t, os.Remove(filepath.Join(j.sourceDirectory, "run/removed")))
+	j.refuseDeletions("run/DONE")
+	for range 3 {
+		failures := j.copyInOrder()
+		for _, key := range []string{"run/DONE", "run/lane/DONE", "run/lane/reads", "run/removed"} {
+			require.FileExists(t, j.locateCopy(0, key))
+		}
+		require.Contains(t, failures, "run/DONE")
+	}
+	j.refuseDeletions("")
+	require.Empty(t, j.copyInOrder())
+	j.requireReceipts(0, "run/DONE", "run/kept")
+}

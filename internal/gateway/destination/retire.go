@@ -234,7 +234,10 @@ func (r retirer) retireObject(ctx context.Context, absence manifest.Absence, sto
 	isDeleted := r.deletesObject(absence, stored)
 	stored.State = receipt.StateRemovedAtSource
 	if absence.RemovedMask&r.destinationMask != 0 && r.isLocked(stored.Key) {
-		stored.Flags |= receipt.FlagDeletionRefused
+		// A sentinel that the source still has locks this key again only if the retry counts as a change.
+		if _, isReadOnly := r.lockedDirectories.findLock(stored.Key); !isReadOnly {
+			stored.Flags |= receipt.FlagDeletionRefused
+		}
 		return nil
 	}
 	if stored.Kind == store.KindDirectory && r.isDirectory && r.policy.DeletesRemoved {
