@@ -91,6 +91,15 @@ func (f *finisher) checkObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if check.expected.lostKey.Load() != nil && !hasFileList {
+		// The job's total includes the unchanged keys with another source's receipt, which the second check covers.
+		for keys, err := range f.iterateExpectations(ctx, false) {
+			if err != nil {
+				return err
+			}
+			check.expected.intactCount.Add(int64(len(keys)))
+		}
+	}
 	for _, tally := range []*receiptTally{&check.expected, &check.all} {
 		if lostKey := tally.lostKey.Load(); lostKey != nil && !hasFileList &&
 			tally.intactCount.Load() < f.task.GetTotal().GetObjects() {
