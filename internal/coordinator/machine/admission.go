@@ -34,6 +34,11 @@ func (m *Machine) HandlePlanResult(result PlanResult) {
 	}
 	c.isStale = true
 	j.needsReconcile = true
+	if repeatsAdmission(j, result) {
+		c.repeatedAdmissionCount++
+		c.planner.DiscardRequest()
+		return
+	}
 	previous := c.planner.Target()
 	change, cause := c.planner.Apply(result)
 	j.storage.AddChanges(storage.ControlRecord)
@@ -56,6 +61,31 @@ func (m *Machine) HandlePlanResult(result PlanResult) {
 	} else if change == replan.Replanned {
 		j.AddEvent("replanned", "%s: now %s", cmp.Or(cause, "another fleet is better"), describePlan(j))
 	}
+}
+
+// maxRepeatedAdmissionCount allows for a request that precedes the other floor's claim of its VMs.
+const maxRepeatedAdmissionCount = 3
+
+// repeatsAdmission reports whether the first plan of a floor needs VMs that another floor was admitted on, as happens if
+// both were solved at the same time.
+func repeatsAdmission(j *job, result PlanResult) bool {
+	if j.record.Phase != phaseAdmit || j.record.IsAdmitted || !j.getSpec().HasFloor() || result.Err != nil ||
+		j.controller.repeatedAdmissionCount >= maxRepeatedAdmissionCount {
+		return false
+	}
+	for region, count := range result.Quote.Plan.CountVMsByRegion() {
+		reservedCount := 0
+		for _, other := range j.cluster.listActiveJobs() {
+			target := other.controller.planner.Target()
+			if other.getSpec().HasFloor() && other.record.Phase == phaseCopy && target != nil {
+				reservedCount += target.VMs[region]
+			}
+		}
+		if reservedCount > 0 && count+reservedCount > j.cluster.provider.getVMLimit(region) {
+			return true
+		}
+	}
+	return false
 }
 
 func describePlan(j *job) string {

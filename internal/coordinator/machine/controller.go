@@ -46,6 +46,8 @@ type controller struct {
 	spendRates  map[string]units.SpendRate
 	// isFleetMinimal limits a job whose leases have starved it to one VM per region.
 	isFleetMinimal bool
+	// repeatedAdmissionCount counts the results that repeatsAdmission has discarded.
+	repeatedAdmissionCount int
 	// lacksEndpointQuota caches the function of that name, because every other job's share depends on it.
 	lacksEndpointQuota bool
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/profile/profiletest"
@@ -63,4 +64,26 @@ func TestJobWithADeadlineGetsItsVMsBackAfterAStateLoss(t *testing.T) {
 	}
 	s.RestoreBackup(map[string][]byte{})
 	s.requireDeadlineMet(id, pausedID)
+}
+
+func TestOneOfTwoConcurrentDeadlinesThatNeedTheSameVMsIsRefused(t *testing.T) {
+	t.Parallel()
+	s := newSimulator(t, 1, profiletest.Mesh{
+		Names:  []string{"source", "east", "west"},
+		Region: profile.Region{MaxVMs: 3, VMEgress: 5, VMIngress: 16, VMPrice: 1.5},
+		Link:   profile.Link{RatePerVM: 5, Price: 0.09, RTT: 10 * time.Millisecond},
+	}.BuildProfile())
+	s.Conditions.SolveTime = 500 * time.Millisecond
+	var jobIDs []string
+	for _, destination := range []string{"east", "west"} {
+		data, spec := s.AddDataset("source", destination)
+		for range 240 {
+			data.AddObject(250*units.MB, 1, 1)
+		}
+		spec.DeadlineSeconds = floorDeadlineSeconds
+		jobIDs = append(jobIDs, s.submitJob(spec))
+	}
+	states := []hopcopyv1.JobState{s.WaitForJob(jobIDs[0]).State, s.WaitForJob(jobIDs[1]).State}
+	require.ElementsMatch(t, []hopcopyv1.JobState{done, refused}, states, s.FormatEvents())
+	require.Zero(t, s.CountEvents("floor_missed"), s.FormatEvents())
 }
