@@ -39,6 +39,9 @@ func (j *job) reconcile() {
 		j.storage.AddChanges(storage.Status)
 	}
 	j.rollback.BoundUnverifiedSpend(j.cluster.clock, j.timers.Replacement, areBootsMarked(j))
+	if j.cap.CoverForfeit() {
+		j.markRecordChanged()
+	}
 	for j.budget = assessBudget(j); !j.isIdle(); j.budget = assessBudget(j) {
 		phase := j.record.Phase
 		applyCoordinatorRental(j)

@@ -178,7 +178,9 @@ func adoptBill(j *job, view *hopcopyv1.Job) {
 // Each unfinished job may then have spent its whole cap, unless its gateways confirm the records.
 func (m *Machine) HandleWorkStoreRestore() {
 	for _, j := range m.cluster.jobs {
-		if maxCost := j.cap.GetAmount(); j.cap.IsSet() && !j.record.Job.State.IsTerminal() && maxCost > j.ledger.Committed() {
+		// A resume since the backup may have undone the monthly budget's lowering.
+		maxCost := max(j.cap.GetAmount(), units.Money(j.record.UnloweredMaxCost))
+		if j.cap.IsSet() && !j.record.Job.State.IsTerminal() && maxCost > j.ledger.Committed() {
 			j.ledger.WithholdUpTo(maxCost)
 			j.AddEvent("recovered", "the work store was restored or copied, so the job may have spent its cap of %v", maxCost)
 		}

@@ -84,6 +84,20 @@ func (c *Cap) Renew(requested *int64) {
 	}
 }
 
+// CoverForfeit raises a cap that the monthly budget has lowered to what the job counts as committed, which only the
+// forfeit of a restore can make higher. It reports whether it did.
+func (c *Cap) CoverForfeit() (isRaised bool) {
+	amount := min(int64(c.ledger.Committed()), c.record.UnloweredMaxCost)
+	if amount <= c.record.Job.MaxCostNanodollars || c.ledger.Unverified() > 0 { // Its gateways may yet release that.
+		return false
+	}
+	c.record.Job.MaxCostNanodollars = amount
+	if amount == c.record.UnloweredMaxCost {
+		c.record.UnloweredMaxCost = 0
+	}
+	return true
+}
+
 // HideUnmarkedAmount removes a derived cap from view until a mark records it, because a rollback would derive another.
 func (c *Cap) HideUnmarkedAmount(view *hopcopyv1.Job) *hopcopyv1.Job {
 	if c.record.Job.Spec.MaxCostNanodollars == nil && c.checkpoint.Durable.MaxCost == 0 {
