@@ -269,6 +269,10 @@ func (c *Commands) ResumeJob(id string, maxCost *int64) error {
 		}
 		return j.resume(spec)
 	}
+	if j.cap.ComputeBudgetLimit() < missing.MaxSpend { // A lowered cap would also lower the forfeit.
+		return fmt.Errorf("%w: job %s has no spend mark, so %v would count as spent, but %s; wait for other jobs to end, "+
+			"raise the budget, or cancel the job", ErrConflict, j.id, missing.MaxSpend, j.cap.DescribeBudgetLimit())
+	}
 	if err := j.resume(spec); err != nil {
 		return err
 	}

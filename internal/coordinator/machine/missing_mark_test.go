@@ -112,6 +112,22 @@ func TestHigherCapContinuesAJobWithoutItsMarkAndForfeitsTheEarlierCap(t *testing
 	})
 }
 
+func TestMonthlyBudgetDoesNotLowerTheForfeitOfAJobWithoutItsMark(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 2)
+	s.startJob(2 * time.Second)
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	s.requireEnd(paused)
+	maxCost := s.spec.GetMaxCostNanodollars()
+	s.MonthlyBudget = units.Money(maxCost / 2)
+	s.restartWithoutMarks(s.Records)
+	require.ErrorContains(t, s.Machine.ResumeJob(s.id, new(2*maxCost)), "monthly budget")
+
+	s.MonthlyBudget = units.Money(3 * maxCost)
+	s.restartWithoutMarks(s.Records)
+	require.NoError(t, s.Machine.ResumeJob(s.id, new(2*maxCost)))
+	require.Greater(t, s.requireEnd(done).SpentNanodollars, maxCost)
+}
+
 func TestJobWithoutItsMarkReportsItsDerivedCap(t *testing.T) {
 	s := newScenario(t, 100*units.GB, 2)
 	s.spec.MaxCostNanodollars = nil
