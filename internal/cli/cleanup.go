@@ -30,6 +30,7 @@ func newCleanupCommand(options *globalOptions) *cobra.Command {
 	providerNames := flags.StringSlice("provisioner", nil, "the `providers` of a cluster whose coordinators you run")
 	command.MarkFlagsMutuallyExclusive("provisioner", "work-bucket")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		var isBucketDeleted bool
 		switch {
 		case len(*providerNames) > 0:
 			err = options.cleanDeployedCluster(command, *providerNames)
@@ -38,24 +39,26 @@ func newCleanupCommand(options *globalOptions) *cobra.Command {
 				"'hopcopy init', but --state-dir, --server, --credentials or its HOPCOPY_ setting names another; "+
 				"stop a local cluster with 'hopcopy cluster down'"))
 		default:
-			err = options.cleanRentedCluster(command, *isForced, *deletesBucket)
+			isBucketDeleted, err = options.cleanRentedCluster(command, *isForced, *deletesBucket)
 		}
 		if err != nil {
 			return err
 		}
-		return options.printResult(command, map[string]any{"work_bucket_deleted": *deletesBucket}, func(output io.Writer) {
+		return options.printResult(command, map[string]any{"work_bucket_deleted": isBucketDeleted}, func(output io.Writer) {
 			fmt.Fprintln(output, "No VM or network resource of the cluster is left.")
 		})
 	}
 	return command
 }
 
-func (o *remoteOptions) cleanRentedCluster(command *cobra.Command, isForced, deletesBucket bool) error {
+// cleanRentedCluster reports whether it has deleted all work stores.
+func (o *remoteOptions) cleanRentedCluster(command *cobra.Command, isForced, deletesBucket bool) (bool, error) {
 	cluster, err := rentedcluster.Open(o.configPath, command.ErrOrStderr())
 	if err != nil {
-		return wrapExitCode(exitUsage, err)
+		return false, wrapExitCode(exitUsage, err)
 	}
-	return cluster.DeleteResources(command.Context(), isForced, deletesBucket)
+	err = cluster.DeleteResources(command.Context(), isForced, deletesBucket)
+	return deletesBucket && len(cluster.WorkStores) == 0, err
 }
 
 func (o *remoteOptions) cleanDeployedCluster(command *cobra.Command, providerNames []string) error {

@@ -17,11 +17,14 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
+// cleanupLockTimeout exceeds the time for which a command that only finds the coordinator holds the lock.
+const cleanupLockTimeout = 5 * time.Second
+
 // DeleteResources deletes the cluster's VMs, disks, addresses and network resources.
 // Unless isForced, it refuses while a job may be active, because that job would forfeit all that it has prepaid.
 // A provider that fails does not prevent the deletions at the others, but keeps the work buckets.
 func (c *Cluster) DeleteResources(ctx context.Context, isForced, deletesWorkBuckets bool) error {
-	record, unlock, err := c.lockRecord(ctx)
+	record, unlock, err := c.lockRecordForCleanup(ctx, isForced)
 	if err != nil {
 		return err
 	}
@@ -53,6 +56,25 @@ func (c *Cluster) DeleteResources(ctx context.Context, isForced, deletesWorkBuck
 		return fmt.Errorf("the work buckets are kept: %w", markerErr)
 	}
 	return c.deleteWorkBuckets(ctx, record)
+}
+
+// lockRecordForCleanup is lockRecord, except that it reports a long wait. If isForced, it then first deletes the VMs, as
+// a cleanup on another machine would, because the lock's holder may be waiting for one of them.
+func (c *Cluster) lockRecordForCleanup(ctx context.Context, isForced bool) (*rentalRecord, func(), error) {
+	lockCtx, cancel := context.WithTimeout(ctx, cleanupLockTimeout)
+	defer cancel()
+	record, unlock, err := c.lockRecord(lockCtx)
+	if !errors.Is(err, context.DeadlineExceeded) {
+		return record, unlock, err
+	}
+	if isForced {
+		// The deletions under the lock repeat these, and report their errors.
+		drivers, _ := c.connectProviders(ctx)
+		_ = cloud.DeleteVMs(ctx, drivers, func(vm cloud.VM) bool { return !cloud.IsGateway(vm) }, c.Log)
+		_ = cloud.DeleteVMs(ctx, drivers, cloud.IsGateway, c.Log)
+	}
+	fmt.Fprintln(c.Log, "Waiting for another hopcopy command of this machine; interrupt it to continue at once.")
+	return c.lockRecord(ctx)
 }
 
 // waitForNoCoordinator lets an idle coordinator save its state and delete itself. It fails if one stays in use.

@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/config"
+	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 	"github.com/hopcopy/hopcopy/internal/provision/providers"
@@ -32,6 +36,9 @@ func Initialize(
 		err = c.checkSoleConfiguration()
 	}
 	if err != nil {
+		return nil, err
+	}
+	if err := c.checkKeysNotLost(ctx); err != nil {
 		return nil, err
 	}
 	if _, err := pki.CreateFiles(c.directory); err != nil {
@@ -59,6 +66,20 @@ func Initialize(
 		values["prices"] = requested.Prices
 	}
 	return c, config.SetValues(configPath, Section, values)
+}
+
+// checkKeysNotLost fails if there is no authority, although a cluster may have claimed a configured work store.
+func (c *Cluster) checkKeysNotLost(ctx context.Context) error {
+	if _, err := os.Stat(filepath.Join(c.directory, pki.AuthorityFile)); !errors.Is(err, fs.ErrNotExist) {
+		return nil // readKeys reports any other error.
+	}
+	for _, url := range c.ListWorkStoreURLs() {
+		if err := coordinator.CheckWorkStoreOwner(ctx, url, ""); err != nil {
+			return fmt.Errorf("%s has no keys for %s; restore that directory or, to abandon its cluster, remove "+
+				"work_stores from %s: %w", c.directory, url, c.configPath, err)
+		}
+	}
+	return nil
 }
 
 // detectProviders requires each of requested or, if there is none, adds the usable providers to the stored ones.

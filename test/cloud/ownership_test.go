@@ -36,6 +36,29 @@ func TestWorkStoreOfAnotherClusterIsRefusedBeforeAnyWrite(t *testing.T) {
 	require.ElementsMatch(t, strings.Split(files, "\n"), strings.Split(f.runRclone("lsl", "s3:bucket/work"), "\n"))
 }
 
+func TestInitDoesNotReplaceTheMissingKeysOfAUsedWorkStore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fakecloud.Config{}, units.MB)
+	f.runInit("", "--work-store", "s3://bucket/work")
+	f.runRclone("touch", "s3:bucket/work/.hopcopy/claims/cluster-0123456789abcdef.1")
+	keys := f.joinPath(".config/hopcopy/cluster")
+	require.NoError(t, os.RemoveAll(keys))
+	result := f.cli.RunCommand(f.ctx, "init")
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stderr, "restore that directory")
+	require.NoDirExists(t, keys)
+}
+
+func TestCleanupReportsWhetherItHasDeletedTheWorkBucket(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fakecloud.Config{}, units.MB)
+	for _, flags := range [][]string{nil, {"--work-store", "s3://bucket/work"}} {
+		fetchDocument[any](f, 0, append([]string{"init", "--profile", f.joinPath("profile")}, flags...)...)
+		document := fetchDocument[map[string]any](f, 0, "cleanup", "--work-bucket")
+		require.Equal(t, flags == nil, document["work_bucket_deleted"], "%q", flags)
+	}
+}
+
 func TestSecondConfigurationFileCannotDeleteTheWorkBucketOfTheFirst(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{}, units.MB)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -80,6 +81,21 @@ func TestCleanupLetsAnIdleCoordinatorSaveItsState(t *testing.T) {
 	fetchDocument[any](f, 0, "cleanup")
 	require.Empty(t, f.listExistingVMs())
 	require.NotEmpty(t, f.getJob(job.ID).FindEvents("done"))
+}
+
+func TestForcedCleanupDeletesTheVMsWhileAnotherCommandHoldsTheLock(t *testing.T) {
+	t.Parallel()
+	f, _ := newThrottledFixture(t)
+	f.startJob()
+	lock := flock.New(f.joinPath(".config/hopcopy/cluster/rental.lock"))
+	require.NoError(t, lock.Lock())
+	defer lock.Close()
+	cleanup := f.cli.StartCommand(f.ctx, "cleanup", "--force")
+	f.waitUntil("no VM is left", func() bool { return len(f.listExistingVMs()) == 0 })
+	require.NoError(t, lock.Unlock())
+	result := cleanup.WaitForResult()
+	require.Zero(t, result.ExitCode, result.Stderr)
+	require.Contains(t, result.Stderr, "Waiting for another hopcopy command")
 }
 
 func TestCleanupRejectsTheFlagsOfAnotherCluster(t *testing.T) {
