@@ -83,8 +83,14 @@ func preserveCancel(j *job, mark *wire.Mark) *wire.Mark {
 // rebuildFromMark replaces records that are older than mark, or missing. The whole mark counts as spent,
 // and a new listing pass finds what the destinations hold.
 func rebuildFromMark(j *job, mark *wire.Mark) {
-	for _, g := range j.fleet.Gateways() {
-		g.Account.Cancel() // The mark covers the account, and the VM is stopped as an orphan.
+	// A stopped job's later mark has the final cost of these VMs, whereas a restored release counts its whole lease.
+	hasFinalCosts := !mark.Job.State.IsActive() && mark.Sequence > j.checkpoint.Sequence
+	for _, g := range j.fleet.Gateways() { // The mark covers each account, and the VM is stopped as an orphan.
+		if hasFinalCosts {
+			g.Account.Discard()
+		} else {
+			g.Account.Cancel()
+		}
 		fleetOwner{j}.FenceGateway(g)
 		j.fleet.RemoveGateway(g)
 	}

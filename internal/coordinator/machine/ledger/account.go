@@ -171,5 +171,11 @@ func (a *Account) Cancel() {
 	a.ledger.openCommitted -= a.committed
 }
 
+// Discard removes the account with its settled amount, for which the caller has a newer total.
+func (a *Account) Discard() {
+	a.ledger.openSettled -= a.settled
+	a.ledger.openCommitted -= a.committed
+}
+
 // Record returns the account's stored form, which the account updates in place.
 func (a *Account) Record() *wire.Account { return a.record }
