@@ -2072,8 +2072,10 @@ type Mark struct {
 	DestinationGateways []*Peer `protobuf:"bytes,80,rep,name=destination_gateways,json=destinationGateways,proto3" json:"destination_gateways,omitempty"`
 	// The source's fingerprint in JobRecord.store_identities, without which a cleanup opens no directory at its path.
 	SourceFingerprint *uint64 `protobuf:"fixed64,81,opt,name=source_fingerprint,json=sourceFingerprint,proto3,oneof" json:"source_fingerprint,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The term found no earlier mark of the job in its directory, which may be a mount point without the work store.
+	FollowsMissingMark bool `protobuf:"varint,82,opt,name=follows_missing_mark,json=followsMissingMark,proto3" json:"follows_missing_mark,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
@@ -2251,6 +2253,13 @@ func (x *Mark) GetSourceFingerprint() uint64 {
 		return *x.SourceFingerprint
 	}
 	return 0
+}
+
+func (x *Mark) GetFollowsMissingMark() bool {
+	if x != nil {
+		return x.FollowsMissingMark
+	}
+	return false
 }
 
 var File_wire_state_proto protoreflect.FileDescriptor
@@ -2461,7 +2470,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fmay_send_reused\x18Z \x01(\bR\rmaySendReused\x12\x1b\n" +
 	"\tdone_mask\x18x \x01(\rR\bdoneMask\x12%\n" +
 	"\x0efailed_objects\x18y \x01(\x03R\rfailedObjects\x12(\n" +
-	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\"\xf8\a\n" +
+	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\"\xaa\b\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
@@ -2488,7 +2497,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\rreported_pass\x18\x10 \x01(\rR\freportedPass\x12!\n" +
 	"\fstaged_bytes\x18\x11 \x01(\x03R\vstagedBytes\x12C\n" +
 	"\x14destination_gateways\x18P \x03(\v2\x10.hopcopy.v1.PeerR\x13destinationGateways\x122\n" +
-	"\x12source_fingerprint\x18Q \x01(\x06H\x00R\x11sourceFingerprint\x88\x01\x01\x1aD\n" +
+	"\x12source_fingerprint\x18Q \x01(\x06H\x00R\x11sourceFingerprint\x88\x01\x01\x120\n" +
+	"\x14follows_missing_mark\x18R \x01(\bR\x12followsMissingMark\x1aD\n" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x15\n" +

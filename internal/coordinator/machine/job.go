@@ -80,6 +80,8 @@ type job struct {
 	markedBootCount int
 	// hasIssuedMark is set once this term has issued a spend mark.
 	hasIssuedMark bool
+	// hasConfirmedMissingMark is set once the gateways have confirmed records whose mark this term did not find.
+	hasConfirmedMissingMark bool
 	// isPricingRefusal is set once a first admission with uncompared copies has found no plan in this term.
 	isPricingRefusal bool
 }

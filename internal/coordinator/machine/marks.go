@@ -60,6 +60,9 @@ func requireBootMark(j *job, g *fleet.Gateway, report *wire.Report) {
 
 // emitMark adds the job's next spend mark to the output, if one is due.
 func emitMark(j *job) {
+	if _, isConfirmed := j.rollback.GetConfirmation(); isConfirmed && j.rollback.MissingMark != nil {
+		j.hasConfirmedMissingMark = true
+	}
 	if !resolveMissingMark(j) {
 		return
 	}
@@ -95,6 +98,7 @@ func buildMark(j *job, sequence uint64, amount units.Money, view *hopcopyv1.Job)
 		StagedBytes:          int64(boundMarkedStagedBytes(j, amount)),
 		DestinationGateways:  listPossibleWriters(j),
 		SourceFingerprint:    getSourceFingerprint(j),
+		FollowsMissingMark:   j.hasConfirmedMissingMark,
 		ChunkBytes:           record.ChunkBytes,
 		MinPartBytes:         record.MinPartBytes,
 		IsAdmitted:           record.IsAdmitted,

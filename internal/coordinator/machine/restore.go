@@ -71,7 +71,7 @@ func (m *Machine) FinishRestore(marks []*wire.Mark) {
 		j.rollback.FinishRestore(j.progress.TopologyEpoch)
 		attributeRestoredSpend(j)
 		j.storage.AddChanges(storage.Status)
-		compareWithMark(j, stopAbandonedJob(j, marksByJobID[j.id]))
+		compareWithMark(j, stopAbandonedJob(j, restrictMountPointMark(j, marksByJobID[j.id])))
 		adoptPendingEvents(j)
 		if !j.isIdle() && !j.fleet.HasLease() {
 			j.pass.MarkStale()
