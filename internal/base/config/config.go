@@ -30,12 +30,19 @@ const (
 	dollarMask   = "\x00"
 	// spaceClass matches what godotenv skips within a line.
 	spaceClass = `[\t\v\f\x{85}\p{Z}]`
+	// assignmentSyntax matches a setting up to its value.
+	assignmentSyntax = `(?:export` + spaceClass + `+)?[\w.]+` + spaceClass + `*[=:]`
 )
 
 var (
 	sectionPattern = regexp.MustCompile(`(?m)^[ \t]*\[`)
 	settingPattern = regexp.MustCompile(
 		`(?im)^` + spaceClass + `*(?:export` + spaceClass + `+)?(HOPCOPY_\w+)` + spaceClass + `*[=:]`)
+	// secondSettingPattern matches a setting after a quoted value, which settingPattern misses, or after an unquoted
+	// one, of which godotenv makes it a part.
+	secondSettingPattern = regexp.MustCompile(`(?m)^` + spaceClass + `*` + assignmentSyntax + `(?:` +
+		spaceClass + `*(?:"(?:[^"\\]|\\+[^\\])*"|'(?:[^'\\]|\\+[^\\])*')` + spaceClass + `*` + assignmentSyntax + `|` +
+		`(?:` + spaceClass + `*[^\s"'#]\S*(?:` + spaceClass + `+[^\s#]\S*)*)?` + spaceClass + `+HOPCOPY_\w+=)`)
 	// loneReturnPattern matches a line end at which godotenv ends a value, but neither parser ends a comment.
 	loneReturnPattern    = regexp.MustCompile(`\r+([^\r\n])`)
 	inlineCommentPattern = regexp.MustCompile(`\s[#;]`)
@@ -138,8 +145,12 @@ func parseSettings(content []byte, literalPattern *regexp.Regexp) (map[string]st
 	return settings, err
 }
 
-// checkRepeatedSettings rejects a name of which godotenv would keep only the last value.
+// checkRepeatedSettings rejects a name of which godotenv would keep only the last value, and a line with several settings.
 func checkRepeatedSettings(content []byte) error {
+	if match := secondSettingPattern.FindIndex(content); match != nil {
+		return fmt.Errorf("line %d has several settings; put each on its own line, or quote the whole value",
+			1+bytes.Count(content[:match[1]], []byte("\n")))
+	}
 	names := map[string]bool{}
 	for _, match := range settingPattern.FindAllSubmatch(content, -1) {
 		name := string(match[1])

@@ -157,3 +157,27 @@ func TestDurationWithoutAUnitIsRejected(t *testing.T) {
 	require.NoError(t, file.DecodeSection("hours", &section))
 	require.Equal(t, 12*time.Hour, section.Lifetime)
 }
+
+func TestSecondSettingOnALineIsRejected(t *testing.T) {
+	for _, line := range []string{
+		`HOPCOPY_DENY_REGION="west" HOPCOPY_DENY_REGION="east"`,
+		`HOPCOPY_DENY_REGION='west'HOPCOPY_DENY_REGION: east`,
+		`HOPCOPY_LABEL="a\" #b" export HOPCOPY_MONTHLY_BUDGET=`,
+		`export HOPCOPY_STATE_DIR=/state#1 HOPCOPY_MONTHLY_BUDGET=5`,
+		`HOPCOPY_LABEL= HOPCOPY_MONTHLY_BUDGET=5`,
+	} {
+		_, err := parseFile("path", []byte("# comment\n"+line))
+		require.ErrorContains(t, err, "line 2 has several settings", line)
+	}
+}
+
+func TestCommentOrQuotedValueMayContainASetting(t *testing.T) {
+	for value, expected := range map[string]string{
+		`a # HOPCOPY_B=1`: "a", `"a" # HOPCOPY_B=1`: "a", `"env HOPCOPY_B=1"`: "env HOPCOPY_B=1",
+		`"a\" HOPCOPY_B=1"`: `a" HOPCOPY_B=1`, `'env HOPCOPY_B=1'`: "env HOPCOPY_B=1", `run --a b=c`: "run --a b=c",
+	} {
+		file, err := parseFile("path", []byte("HOPCOPY_A="+value+"\nHOPCOPY_C=2"))
+		require.NoError(t, err, value)
+		require.Equal(t, map[string]string{"HOPCOPY_A": expected, "HOPCOPY_C": "2"}, file.Settings)
+	}
+}
