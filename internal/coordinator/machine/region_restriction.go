@@ -31,3 +31,20 @@ func stopForbiddenGateways(j *job) {
 		}
 	}
 }
+
+// pauseIfLinkIsMissing pauses a copying job if a restart has removed a link of its plan from the profile, because the
+// link's price is then unknown. A resume makes a new plan.
+func pauseIfLinkIsMissing(j *job) {
+	plan := j.controller.planner.Plan()
+	if plan == nil || j.record.Phase != phaseCopy || j.getSpec().Probe != nil {
+		return
+	}
+	for _, route := range plan.Message.GetRoutes() {
+		for _, link := range route.Links {
+			if _, exists := j.cluster.config.Profile.LookupLink(link.Src, link.Dst); !exists && link.Src != link.Dst {
+				j.pause(causeOther, fmt.Sprintf("the coordinator's profile no longer has the link %s -> %s", link.Src, link.Dst))
+				return
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -76,4 +77,24 @@ func TestJobWhoseEndpointTheCoordinatorDeniesNamesTheRestriction(t *testing.T) {
 	s := &scenario{simulator: newSimulator(t, 1, network)}
 	s.data, s.spec = s.addDataset(units.GB, 20, units.Dollar)
 	require.Contains(t, s.runJob(paused).Reason, "in east: the coordinator allows none")
+}
+
+func TestJobPausesWhenTheProfileLosesALinkOfItsPlan(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 3)
+	s.startJob(20 * time.Second)
+	original := s.Profile
+	links := slices.DeleteFunc(slices.Clone(original.Links), func(link profile.Link) bool { return link.Src == "source" })
+	s.Profile = profile.New(original.Regions, links, original.Tariff)
+	s.ElectLeader()
+	require.Contains(t, s.WaitForJob(s.id).Reason, "the coordinator's profile no longer has the link source -> ")
+	require.GreaterOrEqual(t, s.Jobs[s.id].SpentNanodollars, s.Provider.ComputeBill(s.id))
+	s.submitJob(s.spec)
+	require.Equal(t, paused, s.WaitForJob(s.id).State)
+
+	// A resume plans without the links that are still missing.
+	restoredLink, _ := original.LookupLink("source", "cheap")
+	s.Profile = profile.New(original.Regions, append(links, restoredLink), original.Tariff)
+	s.ElectLeader()
+	s.submitJob(s.spec)
+	s.requireEnd(done)
 }

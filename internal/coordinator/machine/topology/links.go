@@ -27,13 +27,30 @@ const (
 	initialCreditShare = 0.125
 )
 
+// getMeteredPrice returns the link's price per GB. A planned link that a restart has removed from the profile costs at
+// least what the plan states, while the job drains.
+func getMeteredPrice(in *Input, key profile.LinkKey) float64 {
+	price := float64(in.Profile.CeilingPrice(key.Src, key.Dst))
+	if _, exists := in.Profile.LookupLink(key.Src, key.Dst); exists {
+		return price
+	}
+	for _, route := range in.Plan.Message.GetRoutes() {
+		for _, link := range route.Links {
+			if link.Src == key.Src && link.Dst == key.Dst {
+				price = max(price, link.UsdPerGb)
+			}
+		}
+	}
+	return price
+}
+
 func buildLink(in *Input, key profile.LinkKey, isDialed, isResendLink bool) *wire.OutgoingLink {
 	link, _ := in.lookupEitherDirection(key)
 	vms := in.Plan.Message.GetVms()
 	rate := in.Plan.LinkRates[key] / units.Gbps(max(vms[key.Src], 1))
 	outgoing := &wire.OutgoingLink{
 		Region:          key.Dst,
-		UsdPerGb:        float64(in.Profile.CeilingPrice(key.Src, key.Dst)),
+		UsdPerGb:        getMeteredPrice(in, key),
 		Gbps:            float64(rate),
 		RttMs:           link.RTT.Seconds() * 1000,
 		ConnectionCount: countMessageConnections(in, key, isResendLink),
