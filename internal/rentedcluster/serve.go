@@ -117,7 +117,7 @@ func runCoordinator(ctx context.Context, content handoff, authority *pki.Authori
 			Name: content.Name, Cost: content.PrepaidCost, PauseTime: content.Deadline.Add(-pauseLead),
 			ComputeNextCost: content.Settings.computeNextCost, ExternalSpend: content.ExternalSpend, StartTime: time.Now(),
 			ExternalEndedJobIDs: content.ExternalEndedJobIDs, PendingEvents: content.PendingEvents,
-			WorkStoreURLs: content.Settings.ListWorkStoreURLs(),
+			WorkStoreURLs: content.Settings.ListWorkStoreURLs(), EndTime: content.TerminationTime.Add(cloud.DefaultShutdownTime),
 		}},
 		Supervision: content.Supervision,
 		Routes:      []server.Route{{Path: statusPath, Handler: owner, Role: pki.RoleClient}},

@@ -1266,6 +1266,7 @@ type Job struct {
 	// spent_nanodollars by the UTC month in which it was settled, such as "2027-01".
 	MonthlySpentNanodollars map[string]int64 `protobuf:"bytes,132,rep,name=monthly_spent_nanodollars,json=monthlySpentNanodollars,proto3" json:"monthly_spent_nanodollars,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// By UTC month: money that was forfeited shortly before it, and that lost gateways may have spent in it.
+	// It includes the cost of a rented coordinator whose prepaid time reaches into it.
 	// It counts against the monthly budgets of both months.
 	MonthlyCarriedNanodollars map[string]int64 `protobuf:"bytes,134,rep,name=monthly_carried_nanodollars,json=monthlyCarriedNanodollars,proto3" json:"monthly_carried_nanodollars,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The job's manifest, events and history have expired. Its summary and its bill remain.

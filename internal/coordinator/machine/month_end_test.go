@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 )
 
 func TestGrantForfeitedBeforeAMonthsEndAlsoCountsAgainstTheNextBudget(t *testing.T) {
@@ -61,6 +62,37 @@ func TestSpendBeforeAnOutageThatSpansAMonthsEndCountsInTheEarlierMonth(t *testin
 			require.GreaterOrEqual(t, job.MonthlySpentNanodollars["2027-01"], januaryBill)
 			require.GreaterOrEqual(t, job.MonthlySpentNanodollars["2027-02"], s.Provider.ComputeBill(s.id)-januaryBill)
 			require.Equal(t, job.SpentNanodollars, job.MonthlySpentNanodollars["2027-01"]+job.MonthlySpentNanodollars["2027-02"])
+		})
+	}
+}
+
+func TestCoordinatorRentalThatSpansAMonthsEndAlsoCountsAgainstTheNextBudget(t *testing.T) {
+	const rentalCost = units.Dollar
+	monthStart := time.Date(2027, time.February, 1, 0, 0, 0, 0, time.UTC)
+	for endTime, expectedCap := range map[time.Time]units.Money{
+		monthStart.Add(-time.Minute): 10 * units.Dollar,
+		monthStart.Add(time.Minute):  10*units.Dollar - rentalCost,
+	} {
+		t.Run(endTime.Month().String(), func(t *testing.T) {
+			s := newScenario(t, units.GB, 3)
+			s.MonthlyBudget = 10 * units.Dollar
+			s.Now = monthStart.Add(-30 * time.Minute)
+			s.Rental.Coordinator = funding.CoordinatorRental{
+				Name: "coordinator", Cost: rentalCost, StartTime: s.Now,
+				PauseTime: endTime.Add(-10 * time.Minute), EndTime: endTime,
+				ComputeNextCost: func(units.Money) units.Money { return rentalCost },
+			}
+			s.ElectLeader()
+			s.spec.MaxCostNanodollars = new(int64(s.MonthlyBudget))
+			s.runJob(done)
+			s.RunFor(5 * time.Second)
+
+			s.Now = monthStart.Add(time.Hour)
+			s.Rental.Coordinator = funding.CoordinatorRental{}
+			s.RestoreBackup(map[string][]byte{})
+			s.RunFor(5 * time.Second)
+			s.data, s.spec = s.addDataset(units.GB, 10, s.MonthlyBudget)
+			require.EqualValues(t, expectedCap, s.runJob(done).MaxCostNanodollars)
 		})
 	}
 }

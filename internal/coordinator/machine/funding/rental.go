@@ -35,6 +35,8 @@ type CoordinatorRental struct {
 	StartTime time.Time
 	// PauseTime leaves the jobs enough time to release their gateways.
 	PauseTime time.Time
+	// EndTime is the latest time until which the VM is billed.
+	EndTime time.Time
 	// ComputeNextCost returns what the coordinator of a rerun adds to a cap.
 	ComputeNextCost func(maxCost units.Money) units.Money
 	// ExternalSpend is what the jobs of the cluster's other work stores have spent of the monthly budget, by month.

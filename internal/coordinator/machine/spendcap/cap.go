@@ -153,6 +153,18 @@ func (c *Cap) CarryForfeit(view *hopcopyv1.Job, longestLease time.Duration) (isR
 	return true
 }
 
+// CarryCost counts a settled cost against the month of billingEnd too, if that is after the job's latest month.
+func (c *Cap) CarryCost(cost units.Money, billingEnd time.Time) {
+	job, month := c.record.Job, hopcopyv1.FormatMonth(billingEnd)
+	if month <= c.getLatestMonth() {
+		return
+	}
+	if job.MonthlyCarriedNanodollars == nil {
+		job.MonthlyCarriedNanodollars = map[string]int64{}
+	}
+	job.MonthlyCarriedNanodollars[month] += int64(cost)
+}
+
 func (c *Cap) sumSpendOutside(excludedMonth string) (total units.Money) {
 	for month, spend := range c.record.Job.MonthlySpentNanodollars {
 		if month != excludedMonth {
