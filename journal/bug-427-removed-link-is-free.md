@@ -5,4 +5,4 @@
 - **Cause:** The stored plan stayed in force. A link that the profile lacks has the highest price of its region's other links, which is zero if there are none.
 - **Fix:** A copying job pauses if the profile lacks a link of its plan. While it drains, that link costs at least the plan's price. A resume makes a new plan.
 - **Cost:** The job also pauses if other routes remain. Messages from a region without any link in the profile are still priced at zero.
-- **Test:** `TestJobPausesWhenTheProfileLosesALinkOfItsPlan`.
+- **Tests:** `TestJobPausesWhenTheProfileLosesALinkOfItsPlan`, `TestPlannedLinkThatLeftTheProfileIsMeteredAtThePlannedPrice`.

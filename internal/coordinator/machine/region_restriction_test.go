@@ -87,7 +87,6 @@ func TestJobPausesWhenTheProfileLosesALinkOfItsPlan(t *testing.T) {
 	s.Profile = profile.New(original.Regions, links, original.Tariff)
 	s.ElectLeader()
 	require.Contains(t, s.WaitForJob(s.id).Reason, "the coordinator's profile no longer has the link source -> ")
-	require.GreaterOrEqual(t, s.Jobs[s.id].SpentNanodollars, s.Provider.ComputeBill(s.id))
 	s.submitJob(s.spec)
 	require.Equal(t, paused, s.WaitForJob(s.id).State)
 
