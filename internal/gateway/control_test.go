@@ -139,3 +139,34 @@ func TestDrainFinishesChunksInFlightAndCanBeReversed(t *testing.T) {
 	j.requireCompleteCopy(j.transferSegments(segments, true))
 	require.EqualValues(t, 2*8*chunkBytes, j.writtenBytes.Load())
 }
+
+func TestDrainWritesTheReceiptsOfPublishedObjects(t *testing.T) {
+	j := startJob(t)
+	j.writeSource("a-published", 100)
+	j.writeSource("b-unfinished", 8*chunkBytes)
+	resumed := make(chan struct{})
+	j.interceptCalls(func(_ context.Context, call storeCall) error {
+		if call.method == "ReadRange" && call.key == "b-unfinished" {
+			<-resumed
+		}
+		return nil
+	})
+	segments := j.listSegments()
+	require.Len(t, segments, 1)
+	g := j.live["source"]
+	taskID := j.startSegment(segments[0], false, "")
+	j.waitUntil(func() bool { return j.writtenBytes.Load() == 2*100 })
+	j.updateState(func() {
+		g.directive.Mode = wire.GatewayMode_GATEWAY_MODE_DRAIN
+		g.directive.Grant.Sequence = 2
+	})
+	j.waitUntil(func() bool { return g.report.GetGrant().GetSequence() == 2 })
+	close(resumed)
+
+	j.requireOutcome(outcomeInterrupted, j.awaitResult("source", taskID))
+	j.requireReceipts(0, "a-published")
+	j.requireReceipts(1, "a-published")
+
+	j.setMode(g, wire.GatewayMode_GATEWAY_MODE_RUN)
+	j.requireCompleteCopy(j.transferSegments(segments, true))
+}

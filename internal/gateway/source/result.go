@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -74,6 +75,25 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 	t.tracker.entries = nil
 	t.reservation.reduceEntrySlots(requestBytes.Load()/entryBytes + int64(len(failed)+len(t.hashing.entries)))
 	return result, group.Wait()
+}
+
+// writePartialReceipts writes the receipts of the objects that a drained transfer has verified. No operation may be
+// open. It has no timeout of its own, because a late write could replace the file of the segment's next task.
+func (t *Transfer) writePartialReceipts(ctx context.Context) error {
+	// Sentinels, in-place hashes and updates of a mode or time are complete only at the end of the segment.
+	if t.stage.PublishLast || !t.hashing.isEmpty() ||
+		slices.ContainsFunc(t.tracker.entries, func(entry manifest.Entry) bool { return entry.ModeTimeMask != 0 }) {
+		return nil
+	}
+	var group errgroup.Group
+	for index, destination := range t.source.destinations {
+		receipts := slices.DeleteFunc(t.receipts.listReceipts(index),
+			func(r receipt.Receipt) bool { return r.DestinationVersion == "" })
+		if len(receipts) > 0 {
+			group.Go(func() error { return destination.writeReceipts(ctx, t.receipts.buildRequest(index, receipts, 0)) })
+		}
+	}
+	return group.Wait()
 }
 
 func sumReceipts(receipts []receipt.Receipt) *wire.Volume {

@@ -128,8 +128,11 @@ func (t *Transfer) sendEntries(ctx, dispatchCtx context.Context) (*wire.TaskResu
 		return result, err
 	}
 	for round := 0; t.tracker.hasPendingEntries(); round++ {
-		if dispatchCtx.Err() != nil {
-			return nil, context.Cause(dispatchCtx)
+		if cause := context.Cause(dispatchCtx); cause != nil {
+			if round > 0 && errors.Is(cause, context.Canceled) && ctx.Err() == nil {
+				return nil, cmp.Or(t.writePartialReceipts(ctx), cause)
+			}
+			return nil, cause
 		}
 		if round == maxRoundCount {
 			return nil, fmt.Errorf("segment %d failed %d times: %w", t.task.GetIndex(), round, t.tracker.retryCause)
