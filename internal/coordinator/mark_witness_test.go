@@ -159,3 +159,20 @@ func TestFailedReplacementOfAWitnessIsRetried(t *testing.T) {
 		})
 	}
 }
+
+func TestMarkWitnessIsDeletedAfterARetryHasExhaustedTheAllowance(t *testing.T) {
+	f := newBucketFixture(t, "s3")
+	f.startTerm()
+	earlier := f.waitForPair(markWitnessDirectory, nil, func() {})
+	var hasFailed atomic.Bool
+	f.proxy.SetHandler(func(e *bucketserver.Exchange) {
+		if e.IsUpload() && strings.Contains(e.Request.URL.Path, "/"+markWitnessDirectory+"/") && !hasFailed.Swap(true) {
+			e.Status = http.StatusServiceUnavailable
+		} else {
+			e.ForwardRequest()
+		}
+	})
+	_, writeMarks := f.submitPausedJob()
+	f.waitForPair(markWitnessDirectory, earlier, writeMarks)
+	require.True(t, hasFailed.Load())
+}

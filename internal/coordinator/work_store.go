@@ -83,7 +83,9 @@ func (a *requestAllowance) addRemainder(other *requestAllowance) {
 
 func admitPrepaidUsage(ctx context.Context, usage store.Usage) error {
 	remaining, isLimited := ctx.Value(requestAllowanceKey{}).(*requestAllowance)
-	if isLimited && (remaining.writeCount.Add(-usage.Writes) < 0 || remaining.readCount.Add(-usage.Reads) < 0) {
+	// A refused write leaves writeCount negative, which must not refuse the reads that are still prepaid.
+	if isLimited && (usage.Writes > 0 && remaining.writeCount.Add(-usage.Writes) < 0 ||
+		remaining.readCount.Add(-usage.Reads) < 0) {
 		return errNotPrepaid
 	}
 	return nil
