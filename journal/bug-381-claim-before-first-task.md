@@ -8,5 +8,5 @@
 - **Fix:** The topology asks for the sample only once the listing is assigned.
   Recording each sample instead would have made such a cancel rent VMs.
 - **Cost:** A destination that boots before the last endpoint no longer prepares its first inventory page during that wait.
-  A job that 36b45491 paused during its boots still keeps its claim if it is canceled without a resume.
+- **Open, by reading and without a test:** A job that 36b45491 paused during its boots still keeps its claim if it is canceled without a resume.
 - **Test:** `TestJobThatIsPausedAndCanceledDuringBootLeavesNoOwnerRecord`, `TestDestinationIsSampledOnlyOnceTheListingIsAssigned`.

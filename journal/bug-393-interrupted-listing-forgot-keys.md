@@ -7,5 +7,6 @@
 - **Fix:** Each listing after the first records its start and its end in the work store. A listing merges the needed keys of the
   interrupted passes with those of the last complete one. The coordinator's records cannot say which that is after a loss of
   state, and a merge of all passes would fail a key whose copy and receipt `--delete` has since removed.
-- **Cost:** Two writes and a list request for each further pass. A listing that an earlier release left incomplete still counts as complete.
+- **Cost:** Two writes and a list request for each further pass.
+- **Open, by reading and without a test:** A listing that an earlier release left incomplete still counts as complete.
 - **Test:** `TestInterruptedListingDoesNotHideAKeyThatLeftTheSource`.

@@ -4,5 +4,6 @@
 - **Symptom:** The coordinator restarted with a profile that had no link from a running job's source. The job sent the rest of its data, and reported $0.0003 of an egress of $0.0054, so the cap did not bound it.
 - **Cause:** The stored plan stayed in force. A link that the profile lacks has the highest price of its region's other links, which is zero if there are none.
 - **Fix:** A copying job pauses if the profile lacks a link of its plan. While it drains, that link costs at least the plan's price. A resume makes a new plan.
-- **Cost:** The job also pauses if other routes remain. Messages from a region without any link in the profile are still priced at zero.
+- **Cost:** The job also pauses if other routes remain.
+- **Open, by reading and without a test:** Messages from a region without any link in the profile are still priced at zero.
 - **Tests:** `TestJobPausesWhenTheProfileLosesALinkOfItsPlan`, `TestPlannedLinkThatLeftTheProfileIsMeteredAtThePlannedPrice`.
