@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -70,16 +71,37 @@ func TestNestedCopyDoesNotChangeWhileItsMarkerCannotBeWithdrawn(t *testing.T) {
 	})
 }
 
-func TestJobNamesASentinelThatStaysOverADeferredObject(t *testing.T) {
+func TestSentinelThatStaysOverADeferredObjectFailsByName(t *testing.T) {
 	runInUserNamespace(t, 1000, func(f *fixture) {
+		flags := []string{"--max-cost", "1", "--publish-last", "DONE"}
 		f.writeSourceKeys("run/DONE", "run/first")
-		f.runCopy(0, "--max-cost", "1", "--publish-last", "DONE")
-		f.denyDirectoryWrites("run")
+		f.runCopy(0, flags...)
+		allowWrites := f.denyDirectoryWrites("run")
+		otherKeys := []string{"earlier/DONE", "earlier/data", "week2/DONE", "week2/data"}
+		f.writeSourceKeys(otherKeys...)
+		modTime := time.Now().Add(-2 * time.Hour)
+		for _, key := range otherKeys {
+			require.NoError(f.t, os.Chtimes(filepath.Join(f.source, key), modTime, modTime))
+		}
 		f.writeSourceKeys("run/late")
+		flags = append(flags, "--min-age", "1h")
 
-		warnings := f.deleteAndListWarnings("--publish-last", "DONE", "--min-age", "1h")
-		require.Len(f.t, warnings, 1)
-		require.Contains(f.t, warnings[0], "sentinel")
-		require.Contains(f.t, warnings[0], `"run/DONE"`)
+		for range 2 {
+			job := fetchDocument[struct {
+				State, Reason string
+				Warnings      []string
+			}](f, 1, f.buildCopyArguments(flags...)...)
+			require.Equal(f.t, "failed", job.State)
+			require.Contains(f.t, job.Reason, `"run/DONE"`)
+			require.Len(f.t, job.Warnings, 1)
+			require.Contains(f.t, job.Warnings[0], "sentinel")
+			require.Contains(f.t, job.Warnings[0], `"run/DONE"`)
+			f.requireCopiesExist(otherKeys...)
+			require.FileExists(f.t, filepath.Join(f.destinations[0], "run/DONE"))
+		}
+
+		allowWrites()
+		require.Equal(f.t, "done", f.runCopy(0, flags...).State)
+		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "run/DONE"))
 	})
 }

@@ -42,7 +42,9 @@ func (d *Destination) executeCall(
 	case *wire.DestinationRequest_ListRemoved:
 		reply.Removed, err = d.getInventoryServer(target).ListRemoved(ctx, kind.ListRemoved)
 	case *wire.DestinationRequest_RetireReceipts:
-		err = d.retireReceipts(ctx, target, pass, kind.RetireReceipts)
+		if err = d.retireReceipts(ctx, target, pass, kind.RetireReceipts); err == nil {
+			reply.ObjectErrors, err = d.findRefusedWithdrawals(ctx, target, pass, kind.RetireReceipts)
+		}
 	case *wire.DestinationRequest_RecordExpectations:
 		err = d.recordExpectations(ctx, target, pass, kind.RecordExpectations)
 	case *wire.DestinationRequest_InspectObjects:

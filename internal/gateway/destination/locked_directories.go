@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -23,6 +24,10 @@ const lockDepthFormat = "%d-"
 
 func formatLockDirectory(jobID string, pass *wire.Pass) string {
 	return formatExpectationDirectory(jobID, pass) + "-locks"
+}
+
+func formatLockName(jobID string, pass *wire.Pass, depth int, segmentIndex uint64) string {
+	return fmt.Sprintf("%s/"+lockDepthFormat+"%010d", formatLockDirectory(jobID, pass), depth, segmentIndex)
 }
 
 // lockedDirectories holds the directories whose sentinels the store has refused to delete in one pass. Nothing below
@@ -81,9 +86,44 @@ func (r retirer) recordLocks(
 	if len(kept) == 0 {
 		return nil
 	}
-	name := fmt.Sprintf("%s/"+lockDepthFormat+"%010d", formatLockDirectory(id.JobID, id.Pass), segment.Depth,
-		id.SegmentIndex)
+	name := formatLockName(id.JobID, id.Pass, segment.Depth, id.SegmentIndex)
 	return r.target.WriteMetadata(ctx, name, manifest.EncodeSegment(manifest.Segment{Entries: kept}))
+}
+
+var errSentinelOverDeferredObject = errors.New(
+	"the store has refused to remove this sentinel, so it stays visible although its directory has a deferred object")
+
+// findRefusedWithdrawals returns an error, by entry index, for each sentinel of the finished request that stays in place
+// at a destination of its IncompleteMask. It reads the stored locks, because another attempt may have finished request.
+func (d *Destination) findRefusedWithdrawals(ctx context.Context, target store.Metadata, pass *wire.Pass,
+	request *wire.RetireReceiptsRequest,
+) (map[uint32]*wire.DestinationError, error) {
+	objectErrors := map[uint32]*wire.DestinationError{}
+	if d.policy.MatchesSentinel == nil {
+		return objectErrors, nil
+	}
+	segment, err := manifest.DecodeSegment(request.GetSegment())
+	entryIndexes := map[string]uint32{}
+	for i := range segment.Entries {
+		if segment.Entries[i].IncompleteMask&(1<<d.config.Index) != 0 {
+			entryIndexes[segment.Entries[i].Key] = uint32(i)
+		}
+	}
+	if len(entryIndexes) == 0 {
+		return objectErrors, err
+	}
+	locks, err := readSegmentFile(ctx, target,
+		formatLockName(d.config.JobID, pass, segment.Depth, request.GetSegmentIndex()))
+	if errors.Is(err, store.ErrNotFound) {
+		return objectErrors, nil
+	}
+	for i := range locks.Entries {
+		key := locks.Entries[i].Key
+		if entryIndex, isIncomplete := entryIndexes[key]; isIncomplete {
+			objectErrors[entryIndex] = outcome.EncodeError(&store.ObjectError{Key: key, Err: errSentinelOverDeferredObject})
+		}
+	}
+	return objectErrors, err
 }
 
 // A lockedDirectoryCache holds the last result of getLockedDirectories.

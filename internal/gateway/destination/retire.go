@@ -148,8 +148,7 @@ func (d *Destination) warnOfKeptCopy(err error) {
 	}
 }
 
-// warnOfKeptSentinel names the first sentinel that the store refuses to withdraw. No key fails if its directory has only
-// deferred objects.
+// warnOfKeptSentinel names the first sentinel that the store refuses to withdraw, with the store's error.
 func (d *Destination) warnOfKeptSentinel(err error) {
 	if d.config.Warn != nil && !d.hasKeptSentinel.Swap(true) {
 		d.config.Warn(fmt.Sprintf("the sentinels that could not be removed stay visible, although their directories lack "+

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
@@ -49,7 +50,8 @@ func confirmAbsences(ctx context.Context, source store.Store, entries []manifest
 // It precedes the segment's objects, of which one may take the name of a deleted file or directory.
 func retireReceipts(
 	ctx context.Context, destinations []*destinationClient, segmentIndex uint64, segment manifest.Segment,
-) error {
+) (refusedWithdrawals, error) {
+	refusals := make(refusedWithdrawals, len(destinations))
 	shares := make([][]manifest.Entry, len(destinations))
 	for i := range segment.Entries {
 		for index := range bitmask.IterateIndexes(segment.Entries[i].RetireMask) {
@@ -64,11 +66,38 @@ func retireReceipts(
 		calls.Go(func() error {
 			encoded := manifest.EncodeSegment(manifest.Segment{Stage: segment.Stage, Entries: entries})
 			request := &wire.RetireReceiptsRequest{SegmentIndex: segmentIndex, Segment: encoded}
-			_, err := destinations[index].sendCall(ctx, segmentIndex, &wire.DestinationRequest{
+			reply, err := destinations[index].sendCall(ctx, segmentIndex, &wire.DestinationRequest{
 				Kind: &wire.DestinationRequest_RetireReceipts{RetireReceipts: request},
 			})
+			for i := range entries {
+				if cause := destinations[index].decodeError(reply.GetObjectErrors()[uint32(i)]); cause != nil {
+					refusals[index] = append(refusals[index],
+						&hopcopyv1.ObjectFailure{Key: []byte(entries[i].Key), Cause: cause.Error()})
+				}
+			}
 			return err
 		})
 	}
-	return calls.Wait()
+	return refusals, calls.Wait()
+}
+
+// refusedWithdrawals holds, by destination index, the sentinels that stay visible over a deferred object.
+type refusedWithdrawals [][]*hopcopyv1.ObjectFailure
+
+// addFailures counts each key once as a failed object of result.
+func (r refusedWithdrawals) addFailures(result *wire.TaskResult) {
+	countedKeys := map[string]bool{}
+	for destinationIndex, failures := range r {
+		for _, failure := range failures {
+			result.UnaffectedMask &^= 1 << destinationIndex
+			if countedKeys[string(failure.GetKey())] {
+				continue
+			}
+			countedKeys[string(failure.GetKey())] = true
+			result.FailedObjects++
+			if len(result.Failures) < maxReportedFailureCount {
+				result.Failures = append(result.Failures, failure)
+			}
+		}
+	}
 }

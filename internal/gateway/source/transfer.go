@@ -90,7 +90,8 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResul
 	if err := confirmAbsences(dispatchCtx, t.stores.source, segment.Entries); err != nil {
 		return nil, err
 	}
-	if err := retireReceipts(dispatchCtx, t.source.destinations, t.task.GetIndex(), segment); err != nil {
+	refusals, err := retireReceipts(dispatchCtx, t.source.destinations, t.task.GetIndex(), segment)
+	if err != nil {
 		return nil, err
 	}
 	t.initializeParts(segment, originals, ctx.Done())
@@ -100,7 +101,9 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResul
 	if err := updateAdoptedCopies(ctx, t.source.destinations, t.task.GetIndex(), t.tracker); err != nil {
 		return nil, err
 	}
-	return t.recordResult(ctx)
+	result, err = t.recordResult(ctx)
+	refusals.addFailures(result)
+	return result, err
 }
 
 // initializeParts creates the parts that depend on the task's segment. aborted ends the open deliveries.

@@ -51,6 +51,9 @@ func EncodeSegment(segment Segment) []byte {
 			writer.WriteUint(uint64(segment.Entries[i].ConflictMask))
 		}
 		writeReportFields(writer, &segment.Entries[i])
+		if segment.Entries[i].Role == RoleAbsent {
+			writer.WriteUint(uint64(segment.Entries[i].IncompleteMask))
+		}
 		previous = &segment.Entries[i]
 	}
 	return segmentFormat.Encode(writer, len(segment.Entries))
@@ -88,6 +91,9 @@ func DecodeSegment(content []byte) (Segment, error) {
 		}
 		if recordfile.GetVersion(content) > versionWithoutKeptCopies {
 			readReportFields(reader, &segment.Entries[i])
+			if segment.Entries[i].Role == RoleAbsent {
+				segment.Entries[i].IncompleteMask = readMask(reader)
+			}
 		}
 		previous = &segment.Entries[i]
 	}

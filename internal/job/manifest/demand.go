@@ -54,6 +54,8 @@ type maskDemand struct {
 	// replacingCount is the number of packed objects that need an intent.
 	replacingCount                                            int64
 	hasReceipts, hasRetirements, hasDeletions, hasWithdrawals bool
+	// readsLocks means that the demand includes the read of the segment's file of refused sentinels.
+	readsLocks bool
 }
 
 // demandSet holds one demand per mask, in order of first use.
@@ -361,6 +363,10 @@ func (d *maskDemand) addRetirement(layout Layout, entry *Entry, isWithdrawal boo
 		d.WriteRequests++ // The listing that resolves that lookup under a grant for a prefix.
 	}
 	d.hasRetirements = true
+	if entry.IncompleteMask != 0 && !d.readsLocks {
+		d.readsLocks = true
+		d.addDestinationUsage(store.Usage{Reads: 1})
+	}
 	d.hasWithdrawals = isWithdrawal
 	d.hasDeletions = d.hasDeletions || isWithdrawal || entry.DeletesCopies
 }

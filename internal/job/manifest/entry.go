@@ -117,6 +117,9 @@ type Absence struct {
 	// RepublishedMask holds the destinations to which the job sends a withdrawn sentinel again. There it is withdrawn even
 	// if it has no receipt. If the job keeps existing objects, it omits those that lacked the sentinel.
 	RepublishedMask uint32
+	// IncompleteMask holds the destinations at which a withdrawn sentinel's directory has a deferred object. There the
+	// sentinel's key fails if the store refuses to delete it.
+	IncompleteMask uint32
 	// RefusedMask holds the destinations of RemovedMask that have refused an earlier deletion. It is not stored.
 	RefusedMask uint32
 	// DeletesCopies means that the copies of RemovedMask are deleted. KeptDepth is as in store.Deletion.

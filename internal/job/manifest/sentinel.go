@@ -178,6 +178,7 @@ func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, directory 
 			conflictMask := sentinel.ConflictMask
 			republishedMask := withdrawnMask &^ (sentinel.OmitMask | conflictMask)
 			withdrawal.RepublishedMask = republishedMask
+			withdrawal.IncompleteMask = withdrawnMask & directory.deferredMask &^ conflictMask
 			withdrawal.Size, withdrawal.Kind, withdrawal.Checksum = sentinel.Size, sentinel.Kind, sentinel.Checksum
 			if t.keepsExisting {
 				withdrawal.RepublishedMask &^= sentinel.NeedMask // An object that appears there is another program's.
