@@ -61,20 +61,9 @@ type Coordinator struct {
 	leader atomic.Pointer[leader]
 	// startFailure is set while a term waits for the work store.
 	startFailure atomic.Pointer[error]
-	// lostClaim is set from a term that has lost its claim until the next one starts.
-	lostClaim   atomic.Pointer[lostClaim]
-	delegations delegationTable
-	searches    leaderSearches
-	endpoints   attachedEndpoints
-}
-
-// maxReclaimDelay bounds the time between a lost claim and a term that continues from the same records.
-const maxReclaimDelay = time.Minute
-
-// A lostClaim describes a term that ended because its work store was mounted, unmounted or emptied.
-type lostClaim struct {
-	endTime         time.Time
-	accountedJobIDs []string
+	delegations  delegationTable
+	searches     leaderSearches
+	endpoints    attachedEndpoints
 }
 
 // New returns a coordinator whose handlers answer connect.CodeUnavailable until Lead runs.
@@ -100,20 +89,13 @@ func (c *Coordinator) Lead(ctx context.Context, term replicated.Term) error {
 		return err
 	}
 	defer l.shutDown()
-	if previous := c.lostClaim.Swap(nil); previous != nil && time.Since(previous.endTime) < maxReclaimDelay {
-		l.machine.AcceptMissingMarks(previous.accountedJobIDs)
-	}
 	if err := l.commitEvents(l.handleTick); err != nil {
 		return err
 	}
 	go c.delegations.dropEndedJobs(l.ctx, l.status)
 	c.leader.Store(l)
 	defer c.leader.Store(nil)
-	err = l.runLoop()
-	if errors.Is(context.Cause(l.ctx), errClaimLost) {
-		c.lostClaim.Store(&lostClaim{endTime: time.Now(), accountedJobIDs: l.machine.ListAccountedJobIDs()})
-	}
-	return err
+	return l.runLoop()
 }
 
 // IsServing reports whether a term is running and its recent requests to the work store have succeeded.

@@ -46,12 +46,29 @@ func (f *fixture) requireDoneWithoutForfeit(jobID string) {
 	require.Less(f.t, job.SpentUSD, job.MaxCostUSD/2)
 }
 
-func TestJobThatStartedBeforeTheMountContinuesAfterIt(t *testing.T) {
+// requireMissingMark requires that a resume after a change of the work store leaves the job paused.
+func (f *fixture) requireMissingMark(jobID string) {
+	f.cli.RunCommand(f.ctx, "job", "resume", jobID)
+	require.Contains(f.t, fetchDocument[map[string]any](f, 1, "job", "resume", jobID)["error"], "no spend mark")
+}
+
+func TestPausedJobDoesNotContinueAfterAnUnmount(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
+	job, _ := f.startJobBeforeTheMount()
+	require.NoError(t, os.RemoveAll(f.joinPath("share")))
+	require.NoError(t, os.Mkdir(f.joinPath("share"), 0o755))
+	f.exchangeWorkStore()
+	f.requireMissingMark(job.ID)
+}
+
+// The test passes only while its bug exists. The expected outcome is that the job continues.
+func TestKnownBug410JobThatStartedBeforeTheMountStaysPausedAfterIt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	job, _ := f.startJobBeforeTheMount()
 	f.exchangeWorkStore()
-	f.requireDoneWithoutForfeit(job.ID)
+	f.requireMissingMark(job.ID)
 }
 
 // The test passes only while its bug exists. The expected outcome is that the job continues without the copy.

@@ -24,26 +24,6 @@ func recordMissingMark(j *job) {
 	}
 }
 
-// ListAccountedJobIDs returns the jobs whose mark is not missing, so that their records cover all of their spend.
-func (m *Machine) ListAccountedJobIDs() (ids []string) {
-	for _, j := range m.cluster.jobs {
-		if j.rollback.MissingMark == nil {
-			ids = append(ids, j.id)
-		}
-	}
-	return ids
-}
-
-// AcceptMissingMarks follows FinishRestore. ids are the result of ListAccountedJobIDs in the preceding term, whose
-// records no backup can have replaced.
-func (m *Machine) AcceptMissingMarks(ids []string) {
-	for _, id := range ids {
-		if j := m.cluster.jobsByID[id]; j != nil {
-			j.rollback.MissingMark = nil
-		}
-	}
-}
-
 // resolveMissingMark reports whether the job may write marks, and so spend. After recordMissingMark, that takes the
 // confirmation of its gateways or forfeitMissingMark. Without either, it pauses the job, and each later term finds
 // the mark missing again.
