@@ -4,7 +4,8 @@
 - **Symptom:** After `cluster down` or a loss of state, an older ordinary job rented one of the two VMs that a deadline needed, and kept it.
 - **Cause:** Jobs rent in submit order, and nothing reserved the VMs of an admitted floor that had yet to claim them again.
 - **Fix:** A job without gateways, floor or cleanup leaves a working floor the VMs of its target plan, or of its admitted plan until it has one.
+  An idle floor reserves at most one VM in each region, because it has released the others.
 - **Cost:** Such a job also waits while that floor lists, or waits for its provider.
 - **Open, without a test:** If the VMs from before a loss of state still fill the
   provider's quota, the floor may be planned on fewer VMs, and then reports `floor_missed`. That was seen only in the simulator, and is unchanged.
-- **Test:** `TestJobWithADeadlineGetsItsVMsBackAfterAStateLoss`.
+- **Test:** `TestJobWithADeadlineGetsItsVMsBackAfterAStateLoss`, `TestOrdinaryJobRentsTheVMThatAnIdleFloorReleased`.

@@ -87,3 +87,32 @@ func TestOneOfTwoConcurrentDeadlinesThatNeedTheSameVMsIsRefused(t *testing.T) {
 	require.ElementsMatch(t, []hopcopyv1.JobState{done, refused}, states, s.FormatEvents())
 	require.Zero(t, s.CountEvents("floor_missed"), s.FormatEvents())
 }
+
+func TestOrdinaryJobRentsTheVMThatAnIdleFloorReleased(t *testing.T) {
+	t.Parallel()
+	s := newSimulator(t, 1, profiletest.Mesh{
+		Names:  []string{"source", "east", "west"},
+		Region: profile.Region{MaxVMs: 2, VMEgress: 10, VMIngress: 16, VMPrice: 1.5},
+		Link:   profile.Link{RatePerVM: 5, Price: 0.09, RTT: 10 * time.Millisecond},
+	}.BuildProfile())
+	data, spec := s.AddDataset("source", "east")
+	for range 240 {
+		data.AddObject(250*units.MB, 1, 1)
+	}
+	spec.MaxCostNanodollars = new(int64(100 * units.Dollar))
+	spec.DeadlineSeconds = floorDeadlineSeconds
+	spec.RetryForSeconds = new((10 * time.Hour).Seconds())
+	floorID := s.submitJob(spec)
+	s.RunFor(10 * time.Second)
+	require.Len(t, s.Provider.ListRunning("source"), 2)
+	data.IsStalled = true
+	s.RunUntil(func() bool { return len(s.Provider.ListRunning("source")) == 1 })
+
+	data, spec = s.AddDataset("source", "west")
+	data.AddObject(units.MB, 1, 1)
+	spec.MaxCostNanodollars = new(int64(units.Dollar))
+	id := s.submitJob(spec)
+	s.RunFor(2 * time.Minute)
+	require.Equal(t, done, s.Jobs[id].State, s.Jobs[id].Reason)
+	require.True(t, s.Jobs[floorID].State.IsActive())
+}

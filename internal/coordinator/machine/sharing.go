@@ -132,6 +132,9 @@ func countUnclaimedFloorVMs(j *job, region string) int {
 	if target := j.controller.planner.Target(); target != nil {
 		count = target.VMs[region]
 	}
+	if j.controller.idleTime.After(j.dispatcher.LastProgress) { // releaseIdleVMs has lowered the goal, but not the plan.
+		count = min(count, 1)
+	}
 	return max(count-j.controller.scaler.CountHeld(region), 0)
 }
 
