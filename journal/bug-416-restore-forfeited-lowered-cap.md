@@ -6,5 +6,7 @@
 - **Cause:** The restore withheld the cap in force, although a resume since the backup could have undone the lowering.
 - **Fix:** It withholds the cap before the lowering. Once that amount is forfeited, the cap rises to cover it.
 - **Cost:** That larger amount counts against the monthly budget. Until a running job's gateways confirm or lose its records,
-  `committed_usd` can be above the lowered cap, but not above the user's.
+  `committed_usd` can be above the lowered cap, but not above the user's. The forfeit can exceed the budget: `--max-cost 1000` under a budget of $10
+  counts $1000, which blocks other jobs for that month unless the budget is raised above it. The budget is no safe bound for the forfeit, because it is
+  a coordinator setting that may have been higher or absent since the backup.
 - **Test:** `TestRestoredWorkStoreForfeitsTheCapThatTheMonthlyBudgetHadLowered`, `TestGatewaysThatConfirmARestoredWorkStoreKeepTheLoweredCap`.
