@@ -8,5 +8,7 @@
   interrupted passes with those of the last complete one. The coordinator's records cannot say which that is after a loss of
   state, and a merge of all passes would fail a key whose copy and receipt `--delete` has since removed.
 - **Cost:** Two writes and a list request for each further pass.
-- **Open, by reading and without a test:** A listing that an earlier release left incomplete still counts as complete.
+- **Open:** A listing that an earlier release left incomplete still counts as complete, so the next pass does not fail a key that left the
+  source before it was copied. `TestKnownBug393InterruptedListingOfAnEarlierReleaseHidesAKeyThatLeftTheSource` shows it with an
+  interrupted pass whose start record is deleted. No fix was tried. The upgrade steps say to let listings finish first.
 - **Test:** `TestInterruptedListingDoesNotHideAKeyThatLeftTheSource`.
