@@ -6,6 +6,7 @@
 - **Fix:** A job without gateways, floor or cleanup leaves a working floor the VMs of its target plan, or of its admitted plan until it has one.
   An idle floor reserves at most one VM in each region, because it has released the others.
 - **Cost:** Such a job also waits while that floor lists, or waits for its provider.
-- **Open, without a test:** If the VMs from before a loss of state still fill the
-  provider's quota, the floor may be planned on fewer VMs, and then reports `floor_missed`. That was seen only in the simulator, and is unchanged.
+- **Open:** If the VMs from before a loss of state still fill the provider's quota, the floor may be planned on fewer VMs, and then
+  reports `floor_missed`. In `TestKnownBug408DeadlineIsMissedIfOrphanedVMsFillTheQuotaAfterAStateLoss`, one start is refused, the waiting job
+  is planned on the other VM, and a deadline of 64 s takes 92 s. That was seen only in the simulator. No fix was tried.
 - **Test:** `TestJobWithADeadlineGetsItsVMsBackAfterAStateLoss`, `TestOrdinaryJobRentsTheVMThatAnIdleFloorReleased`.
