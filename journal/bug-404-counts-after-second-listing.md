@@ -5,5 +5,7 @@
 - **Cause:** A pass inherited only the needed count of the one before it.
 - **Fix:** It also inherits what earlier passes have written, and the status adds that to its own counts.
 - **Cost:** One more field in the progress record.
-- **Open, by reading and without a test:** A pass that follows lost state inherits nothing, and 36b45491 did not count what it wrote.
+- **Open:** A pass that follows lost state inherits nothing. `TestKnownBug404CountsOmitTheObjectsThatWereCopiedBeforeAStateLoss` shows it for
+  `objects_needed`, from which `objects_new` is derived. The simulator reports no replaced or reused objects, so those counts are known only
+  by reading, as is that 36b45491 did not count what it wrote. No fix was tried.
 - **Test:** `TestCountsOfReplacedAndReusedObjectsSurviveAnotherListing`.
