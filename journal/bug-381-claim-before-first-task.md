@@ -8,5 +8,7 @@
 - **Fix:** The topology asks for the sample only once the listing is assigned.
   Recording each sample instead would have made such a cancel rent VMs.
 - **Cost:** A destination that boots before the last endpoint no longer prepares its first inventory page during that wait.
-- **Open, by reading and without a test:** A job that 36b45491 paused during its boots still keeps its claim if it is canceled without a resume.
+- **Open:** A job that 36b45491 paused during its boots still keeps its claim if it is canceled without a resume.
+  `TestKnownBug381CancelKeepsTheClaimsOfAJobThatAnEarlierReleasePausedDuringBoot` loads the records that the simulator of that release stored:
+  the cancel runs no finish task and gives no warning, unless a resume has started the listing. The simulator has no `owner.json` itself. No fix was tried.
 - **Test:** `TestJobThatIsPausedAndCanceledDuringBootLeavesNoOwnerRecord`, `TestDestinationIsSampledOnlyOnceTheListingIsAssigned`.
