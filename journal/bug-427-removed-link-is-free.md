@@ -5,5 +5,7 @@
 - **Cause:** The stored plan stayed in force. A link that the profile lacks has the highest price of its region's other links, which is zero if there are none.
 - **Fix:** A copying job pauses if the profile lacks a link of its plan. While it drains, that link costs at least the plan's price. A resume makes a new plan.
 - **Cost:** The job also pauses if other routes remain.
-- **Open, by reading and without a test:** Messages from a region without any link in the profile are still priced at zero.
+- **Open:** Messages from a region without any link in the profile are still priced at zero. In
+  `TestKnownBug427MessagesAreMeteredAtZeroOnceTheProfileLosesAllLinksOfTheirRegion`, a restart removes the links from a destination, the plan uses
+  none of them, and the job finishes with a price of zero for its replies. The cap is promised only at the profile's prices. No fix was tried.
 - **Tests:** `TestJobPausesWhenTheProfileLosesALinkOfItsPlan`, `TestPlannedLinkThatLeftTheProfileIsMeteredAtThePlannedPrice`.
