@@ -86,11 +86,11 @@ func TestSentinelThatStaysOverADeferredObjectFailsByName(t *testing.T) {
 		f.writeSourceKeys("run/late")
 		flags = append(flags, "--min-age", "1h")
 
-		for range 2 {
+		for _, jobFlags := range [][]string{flags, append(flags, "--delete")} {
 			job := fetchDocument[struct {
 				State, Reason string
 				Warnings      []string
-			}](f, 1, f.buildCopyArguments(flags...)...)
+			}](f, 1, f.buildCopyArguments(jobFlags...)...)
 			require.Equal(f.t, "failed", job.State)
 			require.Contains(f.t, job.Reason, `"run/DONE"`)
 			require.Len(f.t, job.Warnings, 1)
