@@ -213,6 +213,7 @@ func (r *Reconciler) adoptEqualCopies(
 	if err == nil && slices.ContainsFunc(holdings, needsAttributes) {
 		attributes, err = r.hasher.objects.ReadRange(ctx, entry.Object, 0, nil)
 		attributes.RestoreModTime(&entry.Object)
+		err = ignoreMissingVersion(err, holdings, current)
 	}
 	if errors.Is(err, bucket.ErrArchived) && r.selection.GetSkipArchived() {
 		entry.DeferDelivery(entry.NeedMask)
@@ -241,6 +242,22 @@ func (r *Reconciler) adoptEqualCopies(
 				entry.ModeTimeMask |= 1 << held.destinationIndex
 			}
 		}
+	}
+	return nil
+}
+
+// ignoreMissingVersion returns err, the result of reading the source's attributes, unless the listed version has left the
+// source and each copy to compare has a receipt of it. Those copies then keep their modification time.
+func ignoreMissingVersion(err error, holdings []holding, current stage) error {
+	isMissing := errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged)
+	lacksReceipt := func(h holding) bool {
+		return h.AttributesHash != 0 || h.HasOtherModeOrTime && (!h.HasSourceVersion || h.NeedsReceipt)
+	}
+	if current != duringTransfer || !isMissing || slices.ContainsFunc(holdings, lacksReceipt) {
+		return err
+	}
+	for _, held := range holdings {
+		held.HasOtherModeOrTime = false
 	}
 	return nil
 }

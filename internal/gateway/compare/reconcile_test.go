@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"context"
 	"io/fs"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 func (f *fixture) reconcileEntries(entries []manifest.Entry) StagedParts {
@@ -127,4 +129,35 @@ func TestReconcileFailsAVersionWithTwoChecksums(t *testing.T) {
 	f.destinations[1].PutObject("key", "y")
 	f.reconcileEntries(entries)
 	require.Equal(t, store.ErrChanged.Error(), entries[0].Failure)
+}
+
+// restoredTimeDestination reports copies whose modification time came from their source's mtime attribute.
+type restoredTimeDestination struct{ Destination }
+
+func (d restoredTimeDestination) InspectObjects(
+	ctx context.Context, request *wire.InspectObjectsRequest,
+) (*wire.InspectObjectsResponse, error) {
+	response, err := d.Destination.InspectObjects(ctx, request)
+	for _, object := range response.GetObjects() {
+		object.HasOtherModeOrTime = true
+	}
+	return response, err
+}
+
+func TestReconcileKeepsTheReceiptOfACopyWithARestoredTimeAfterItLeavesTheSource(t *testing.T) {
+	f := newFixture(t)
+	f.source.PutObject("present", "content")
+	f.source.PutObject("removed", "content")
+	f.runJob()
+	f.source.DeleteObject("removed")
+	for i, destination := range f.config.Destinations {
+		f.config.Destinations[i] = restoredTimeDestination{destination}
+	}
+	entries := f.readEntries()
+	f.reconcileEntries(entries)
+	for i, expectedModeTimeMask := range []uint32{0b11, 0} {
+		require.Empty(t, entries[i].Failure)
+		require.EqualValues(t, 0b11, entries[i].VerifiedMask)
+		require.Equal(t, expectedModeTimeMask, entries[i].ModeTimeMask)
+	}
 }
