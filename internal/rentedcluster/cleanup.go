@@ -67,7 +67,7 @@ func (c *Cluster) lockRecordForCleanup(ctx context.Context, isForced bool) (*ren
 	if !errors.Is(err, context.DeadlineExceeded) {
 		return record, unlock, err
 	}
-	if isForced {
+	if isForced && !c.isHandoffPending() { // A handoff to a deleted VM holds the lock until its timeout.
 		// The deletions under the lock repeat these, and report their errors.
 		drivers, _ := c.connectProviders(ctx)
 		_ = cloud.DeleteVMs(ctx, drivers, func(vm cloud.VM) bool { return !cloud.IsGateway(vm) }, c.Log)

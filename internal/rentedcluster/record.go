@@ -72,7 +72,7 @@ type rentalRecord struct {
 
 // lockRecord excludes the other commands of this machine, and reads the work stores that they have added or deleted.
 func (c *Cluster) lockRecord(ctx context.Context) (_ *rentalRecord, unlock func(), _ error) {
-	record := &rentalRecord{Version: recordVersion, path: filepath.Join(c.directory, "rental.json")}
+	record := &rentalRecord{Version: recordVersion, path: c.getRecordPath()}
 	lock := flock.New(filepath.Join(c.directory, "rental.lock"))
 	if _, err := lock.TryLockContext(ctx, 100*time.Millisecond); err != nil {
 		return nil, nil, err
@@ -91,6 +91,15 @@ func (c *Cluster) lockRecord(ctx context.Context) (_ *rentalRecord, unlock func(
 		return nil, nil, errors.Join(err, lock.Close())
 	}
 	return record, func() { lock.Close() }, nil
+}
+
+func (c *Cluster) getRecordPath() string { return filepath.Join(c.directory, "rental.json") }
+
+// isHandoffPending reports whether the record, read without its lock, names a coordinator that has no address yet.
+func (c *Cluster) isHandoffPending() bool {
+	var record rentalRecord
+	content, err := os.ReadFile(c.getRecordPath())
+	return err == nil && json.Unmarshal(content, &record) == nil && record.Name != "" && record.Address == ""
 }
 
 // runUnlocked calls run without the lock of record, and returns the function that replaces unlock. If another command

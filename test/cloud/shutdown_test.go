@@ -1,9 +1,11 @@
 package cloud
 
 import (
+	"bufio"
 	"io"
 	"net/http"
 	"os"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -96,6 +98,36 @@ func TestForcedCleanupDeletesTheVMsWhileAnotherCommandHoldsTheLock(t *testing.T)
 	result := cleanup.WaitForResult()
 	require.Zero(t, result.ExitCode, result.Stderr)
 	require.Contains(t, result.Stderr, "Waiting for another hopcopy command")
+}
+
+func TestForcedCleanupWaitsForTheLockBeforeItDeletesABootingCoordinator(t *testing.T) {
+	t.Parallel()
+	f, _ := newThrottledFixture(t)
+	f.startJob()
+	lock := flock.New(f.joinPath(".config/hopcopy/cluster/rental.lock"))
+	require.NoError(t, lock.Lock())
+	defer lock.Close()
+	// A command that waits for a boot holds the lock of a record without an address.
+	recordPath := f.joinPath(".config/hopcopy/cluster/rental.json")
+	record, err := os.ReadFile(recordPath)
+	require.NoError(t, err)
+	record = regexp.MustCompile(`"address":"[^"]+"`).ReplaceAll(record, []byte(`"address":""`))
+	require.NoError(t, os.WriteFile(recordPath, record, 0o600))
+
+	cleanup := f.cli.BuildCommand(f.ctx, "cleanup", "--force")
+	stderr, err := cleanup.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, cleanup.Start())
+	lines := bufio.NewScanner(stderr)
+	for isWaiting := false; !isWaiting; isWaiting = strings.Contains(lines.Text(), "Waiting for another") {
+		require.True(t, lines.Scan(), "the cleanup has ended without the lock")
+	}
+	f.findVM(sourceRegion, "coordinator-")
+	require.NoError(t, lock.Unlock())
+	output, err := io.ReadAll(stderr)
+	require.NoError(t, err)
+	require.NoError(t, cleanup.Wait(), "%s", output)
+	require.Empty(t, f.listExistingVMs())
 }
 
 func TestCleanupRejectsTheFlagsOfAnotherCluster(t *testing.T) {
