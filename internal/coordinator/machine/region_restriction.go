@@ -39,8 +39,12 @@ func pauseIfLinkIsMissing(j *job) {
 	if plan == nil || j.record.Phase != phaseCopy || j.getSpec().Probe != nil {
 		return
 	}
+	isForbiddenRelay := func(name string) bool { return !j.getSpec().IsEndpointRegion(name) && !isRegionAllowed(j, name) }
 	for _, route := range plan.Message.GetRoutes() {
 		for _, link := range route.Links {
+			if isForbiddenRelay(link.Src) || isForbiddenRelay(link.Dst) {
+				continue // stopForbiddenGateways has removed the routes through it.
+			}
 			if _, exists := j.cluster.config.Profile.LookupLink(link.Src, link.Dst); !exists && link.Src != link.Dst {
 				j.pause(causeOther, fmt.Sprintf("the coordinator's profile no longer has the link %s -> %s", link.Src, link.Dst))
 				return

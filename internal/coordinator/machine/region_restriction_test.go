@@ -97,3 +97,33 @@ func TestJobPausesWhenTheProfileLosesALinkOfItsPlan(t *testing.T) {
 	s.submitJob(s.spec)
 	s.requireEnd(done)
 }
+
+// The test passes only while its bug exists. The expected outcome is a job that is done under its required cost.
+func TestKnownBug435RequiredCostUsesThePriceOfALinkThatLeftTheProfile(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 3)
+	s.startJob(20 * time.Second)
+	original := s.Profile
+	links := slices.DeleteFunc(slices.Clone(original.Links), func(link profile.Link) bool {
+		return link.Src == "source" && link.Dst != "spare"
+	})
+	s.Profile = profile.New(original.Regions, links, original.Tariff)
+	s.ElectLeader()
+	requiredCost := s.requireEnd(paused).RequiredCostNanodollars
+	require.NoError(t, s.Machine.ResumeJob(s.id, &requiredCost))
+	require.Greater(t, s.requireEnd(paused).RequiredCostNanodollars, requiredCost)
+}
+
+func TestJobContinuesWhenItsRelayRegionLeavesTheProfile(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 10)
+	s.spec.AllowRegions = []string{"cheap"}
+	s.startJob(20 * time.Second)
+	require.NotEmpty(t, s.Provider.ListRunning("cheap"))
+	original := s.Profile
+	regions := slices.DeleteFunc(slices.Clone(original.Regions), func(r profile.Region) bool { return r.Name == "cheap" })
+	links := slices.DeleteFunc(slices.Clone(original.Links), func(link profile.Link) bool {
+		return link.Src == "cheap" || link.Dst == "cheap"
+	})
+	s.Profile = profile.New(regions, links, original.Tariff)
+	s.ElectLeader()
+	s.requireEnd(done)
+}
