@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"io/fs"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/dataplane/meter"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -140,33 +143,55 @@ func TestDrainFinishesChunksInFlightAndCanBeReversed(t *testing.T) {
 	require.EqualValues(t, 2*8*chunkBytes, j.writtenBytes.Load())
 }
 
-func TestDrainWritesTheReceiptsOfPublishedObjects(t *testing.T) {
-	j := startJob(t)
-	j.writeSource("a-published", 100)
-	j.writeSource("b-unfinished", 8*chunkBytes)
+// unreadableKey names a source object whose reads fail during drainDuringRead.
+const unreadableKey = "b-unreadable"
+
+// drainDuringRead calls startTask, and drains the source gateway while its read of key is blocked and isReady is true.
+// It returns the result of the interrupted task.
+func (j *testJob) drainDuringRead(key string, startTask func() uint64, isReady func() bool) *wire.TaskResult {
 	resumed := make(chan struct{})
+	resumeRead := sync.OnceFunc(func() { close(resumed) })
+	defer resumeRead()
 	j.interceptCalls(func(_ context.Context, call storeCall) error {
-		if call.method == "ReadRange" && call.key == "b-unfinished" {
+		if call.method == "ReadRange" && call.key == key {
 			<-resumed
+		}
+		if call.method == "ReadRange" && call.key == unreadableKey {
+			return &store.ObjectError{Key: call.key, Err: fs.ErrPermission}
 		}
 		return nil
 	})
-	segments := j.listSegments()
-	require.Len(t, segments, 1)
 	g := j.live["source"]
-	taskID := j.startSegment(segments[0], false, "")
-	j.waitUntil(func() bool { return j.writtenBytes.Load() == 2*100 })
+	taskID := startTask()
+	j.waitUntil(isReady)
 	j.updateState(func() {
 		g.directive.Mode = wire.GatewayMode_GATEWAY_MODE_DRAIN
 		g.directive.Grant.Sequence = 2
 	})
 	j.waitUntil(func() bool { return g.report.GetGrant().GetSequence() == 2 })
-	close(resumed)
+	resumeRead()
+	return j.requireOutcome(outcomeInterrupted, j.awaitResult("source", taskID))
+}
 
-	j.requireOutcome(outcomeInterrupted, j.awaitResult("source", taskID))
+// drainAfterFirstObject drains a segment that has published only "a-published".
+func (j *testJob) drainAfterFirstObject() ([]*wire.Segment, *wire.TaskResult) {
+	j.writeSource("a-published", 100)
+	// This object overflows the first pack, which is thus dispatched before the blocked parts fill maxInFlightBytes.
+	j.writeSource(unreadableKey, chunkBytes)
+	j.writeSource("c-unfinished", 8*chunkBytes)
+	segments := j.listSegments()
+	require.Len(j.t, segments, 1)
+	return segments, j.drainDuringRead("c-unfinished", func() uint64 { return j.startSegment(segments[0], false, "") },
+		func() bool { return j.writtenBytes.Load() == 2*100 })
+}
+
+func TestDrainWritesTheReceiptsOfPublishedObjects(t *testing.T) {
+	j := startJob(t)
+	segments, _ := j.drainAfterFirstObject()
 	j.requireReceipts(0, "a-published")
 	j.requireReceipts(1, "a-published")
 
-	j.setMode(g, wire.GatewayMode_GATEWAY_MODE_RUN)
+	j.interceptCalls(func(context.Context, storeCall) error { return nil })
+	j.setMode(j.live["source"], wire.GatewayMode_GATEWAY_MODE_RUN)
 	j.requireCompleteCopy(j.transferSegments(segments, true))
 }
