@@ -128,3 +128,24 @@ func TestKnownBug425CanceledJobRunsFromTheMarkOfASecondTermOnAMountPoint(t *test
 	s, bill, _ := rebuildCanceledJobOnMountPoint(t, 2, `spend fell|the bill \d+ exceeds`)
 	require.Greater(t, s.Provider.ComputeBill(s.id), bill)
 }
+
+// The test passes only while its bug exists. The expected outcome is an accepted resume.
+func TestKnownBug434NewestMarkCountsAsMissingAfterATermThatCouldWriteNone(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 2)
+	s.startJob(2 * time.Second)
+	s.KillLeader(time.Second)
+	s.Marks = map[string]*wire.Mark{}
+	s.RunFor(4 * time.Second)
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	s.requireEnd(paused)
+	s.KillLeader(time.Second)
+	s.RunFor(30 * time.Second)
+	s.IsWorkStoreReadOnly = true
+	require.NoError(t, s.Machine.ResumeJob(s.id, nil))
+	s.requireEnd(paused)
+	s.KillLeader(time.Second)
+	s.IsWorkStoreReadOnly = false
+	s.RunFor(30 * time.Second)
+	require.NotNil(t, s.Marks[s.id])
+	require.ErrorContains(t, s.Machine.ResumeJob(s.id, nil), "no spend mark")
+}

@@ -136,3 +136,42 @@ func TestJobKeepsItsVMsIfAnotherCannotGiveWayToTheSameUrgentJob(t *testing.T) {
 		require.Equal(t, done, s.WaitForJob(id).State, s.FormatEvents())
 	}
 }
+
+// The test passes only while its bug exists. The expected outcome is that the earlier job gives way.
+func TestKnownBug440UrgentJobWaitsIfTheNewestHolderCannotRestart(t *testing.T) {
+	t.Parallel()
+	s := newSimulator(t, 1, profiletest.Mesh{
+		Names:  []string{"a", "b", "c", "d"},
+		Region: profile.Region{MaxVMs: 1, VMEgress: 10, VMIngress: 16, VMPrice: 15, VMMinimumBilling: time.Minute},
+		Link:   profile.Link{RatePerVM: 5, Price: 0.09, RTT: 10 * time.Millisecond},
+		EditRegion: func(region *profile.Region) {
+			if region.Name == "a" {
+				region.MaxVMs = 2
+			}
+		},
+	}.BuildProfile())
+	buildSpec := func(destination string, objectCount int, maxCost units.Money) *hopcopyv1.JobSpec {
+		data, spec := s.AddDataset("a", destination)
+		for range objectCount {
+			data.AddObject(250*units.MB, 1, 1)
+		}
+		spec.MaxCostNanodollars = new(int64(maxCost))
+		spec.Strategy = "direct"
+		return spec
+	}
+	tightSpec := buildSpec("c", 120, 2*units.Dollar)
+	tightSpec.MaxCostNanodollars = new(s.WaitForJob(s.submitJob(tightSpec)).RequiredCostNanodollars)
+	holderIDs := []string{s.submitJob(buildSpec("b", 240, 1000*units.Dollar)), s.submitJob(tightSpec)}
+	s.RunFor(5 * time.Second)
+	urgentSpec := buildSpec("d", 2, 1000*units.Dollar)
+	urgentSpec.HighPriority = true
+	urgentID := s.submitJob(urgentSpec)
+
+	s.RunFor(20 * time.Second)
+	for _, id := range holderIDs {
+		require.Equal(t, running, s.Jobs[id].State, s.FormatEvents())
+	}
+	require.Zero(t, s.CountEvents("preempted"), s.FormatEvents())
+	require.True(t, s.Jobs[urgentID].State.IsActive(), s.FormatEvents())
+	require.Equal(t, done, s.WaitForJob(urgentID).State, s.FormatEvents())
+}

@@ -70,3 +70,18 @@ func TestArchivedObjectFailsOnlyWhereItIsMissing(t *testing.T) {
 	require.Zero(t, entries[0].NeedMask)
 	require.Contains(t, entries[1].Failure, "archived")
 }
+
+// The test passes only while its bug exists. The expected outcome is a failure at the first destination alone.
+func TestKnownBug439ArchivedObjectFailsEverywhereIfOneCopyMustBeCompared(t *testing.T) {
+	f := newFixture(t)
+	f.source.PutObject("delivered", "x")
+	f.runJob()
+	f.destinations[0].PutObject("delivered", "y")
+	f.source.Intercept = failOperation("ReadRange", "", &store.ObjectError{Key: "delivered", Err: bucket.ErrArchived})
+	f.config.Source = archivedSource{f.source}
+
+	entries := f.listJob()
+	require.Equal(t, []string{"delivered"}, getKeys(entries))
+	require.Contains(t, entries[0].Failure, "archived")
+	require.Zero(t, entries[0].ConflictMask)
+}
