@@ -128,10 +128,12 @@ type WholeObject struct {
 	Checksum   checksum.Digest
 	Content    []byte
 	Guard      PublishGuard
-	// KeepsExisting makes the publication conditional on the absence of the key. An object under the key is never
-	// replaced: the result is its version if the Writer recognizes an equal copy, and otherwise an *ObjectError that
+	// KeepsExisting makes the publication conditional: the key must be absent or have ReplaceableVersion. Any other
+	// object stays: the result is its version if the Writer recognizes an equal copy, and otherwise an *ObjectError that
 	// wraps ErrExists. That error does not imply other content.
 	KeepsExisting bool
+	// ReplaceableVersion is the only version that a publication with KeepsExisting replaces. If it is empty, none is.
+	ReplaceableVersion Version
 }
 
 // A PublishGuard delays the publication of content with the given checksum until it returns. A Writer calls it as late
@@ -159,9 +161,10 @@ type Upload struct {
 	Attributes Attributes
 	// PartSize is a power of two. Only the last part is shorter.
 	PartSize units.Bytes
-	// Guard and KeepsExisting are as in WholeObject, and are set for CompleteUpload only.
-	Guard         PublishGuard
-	KeepsExisting bool
+	// Guard, KeepsExisting and ReplaceableVersion are as in WholeObject, and are set for CompleteUpload only.
+	Guard              PublishGuard
+	KeepsExisting      bool
+	ReplaceableVersion Version
 }
 
 // Part is an aligned range of an upload, with its BLAKE3 chaining value.
