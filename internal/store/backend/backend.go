@@ -23,6 +23,10 @@ var providers = map[string]bucket.Provider{
 	storeurl.SchemeAzure: azure.Provider,
 }
 
+// ReplaceProvider makes provider serve every URL of scheme in this process. It is for tests with in-memory buckets,
+// and must precede all other calls of this package.
+func ReplaceProvider(scheme string, provider bucket.Provider) { providers[scheme] = provider }
+
 // Open returns the store at location, which is a directory path or a URL. It writes nothing.
 func Open(ctx context.Context, location string, options store.Options) (store.Store, error) {
 	if err := storeurl.RejectSecret(location); err != nil {
