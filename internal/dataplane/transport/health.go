@@ -54,10 +54,12 @@ func (m *drainMeter) computeRate(tickCount int) float64 {
 }
 
 func (m *drainMeter) assessHealth(queuedBytes, inFlightBytes units.Bytes) Health {
-	// The shorter interval shows a recovery sooner.
-	rate := max(m.computeRate(healthTickCount), m.computeRate(healthTickCount/4))
+	rate := m.computeRate(healthTickCount)
+	// The shorter interval shows a recovery sooner. It cannot measure a low rate, because only whole fragments count,
+	// and those of several connections may complete together.
+	recoveryRate := max(rate, m.computeRate(healthTickCount/4))
 	switch {
-	case len(m.deliveredTotals) <= healthTickCount || rate > slowRateShare*m.usualBytesPerSecond:
+	case len(m.deliveredTotals) <= healthTickCount || recoveryRate > slowRateShare*m.usualBytesPerSecond:
 		return Flowing
 	case float64(inFlightBytes) > rate*stalledDrainTime.Seconds():
 		return Stalled

@@ -58,12 +58,28 @@ func TestHealthFollowsTheLinkRate(t *testing.T) {
 		after := sender.Stats().Links["b"]
 		require.Equal(t, Stalled, after.Health)
 		require.InDelta(t, 2, (after.NetworkLimitedTime - before.NetworkLimitedTime).Seconds(), 0.5)
-		require.Less(t, after.DeliveredBytes-before.DeliveredBytes, units.Bytes(testChunkBytes))
+		// DeliveredBytes counts whole fragments, of which each connection may have sent most before the interval.
+		time.Sleep(8 * time.Second)
+		require.LessOrEqual(t, sender.Stats().Links["b"].DeliveredBytes-before.DeliveredBytes,
+			units.Bytes(10*testLinkRate/100+testConnectionCount*efficientFragmentBytes))
 
 		forward.linkRate.Store(testLinkRate)
 		time.Sleep(5 * time.Second)
 		require.Equal(t, Flowing, sender.Stats().Links["b"].Health)
 	})
+}
+
+func TestStalledLinkStaysStalledWhenSeveralFragmentsCompleteTogether(t *testing.T) {
+	const inFlightBytes = 8 * testChunkBytes
+	drain := drainMeter{usualBytesPerSecond: testLinkRate}
+	for range healthTickCount + 1 {
+		drain.recordBusyTick(0)
+	}
+	drain.recordBusyTick(4 * efficientFragmentBytes)
+	require.Equal(t, Stalled, drain.assessHealth(0, inFlightBytes))
+
+	drain.recordBusyTick(testLinkRate / 6) // A third of the usual rate in the last 0.5 s, and a twelfth in the last 2 s.
+	require.Equal(t, Flowing, drain.assessHealth(0, inFlightBytes))
 }
 
 func TestCanceledChunkSendsNoFurtherFragmentAndReturnsItsCredit(t *testing.T) {
