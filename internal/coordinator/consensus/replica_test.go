@@ -1,10 +1,13 @@
 package consensus
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -33,4 +36,33 @@ func TestElectionWaitsForTheReplayOfALogThatIsCompacted(t *testing.T) {
 		}
 		started.close()
 	}
+}
+
+// interruptedKV fails its first read as etcd does if the read starts just before the notification of an election.
+type interruptedKV struct {
+	clientv3.KV
+	hasFailed bool
+}
+
+func (k *interruptedKV) Get(ctx context.Context, key string, options ...clientv3.OpOption,
+) (*clientv3.GetResponse, error) {
+	if !k.hasFailed {
+		k.hasFailed = true
+		return nil, rpctypes.ErrLeaderChanged
+	}
+	return k.KV.Get(ctx, key, options...)
+}
+
+func TestTermBeginsAlthoughItsOwnElectionInterruptsTheFirstRead(t *testing.T) {
+	member := NewMember(
+		Config{ID: "member", Directory: t.TempDir(), Bootstrap: true, Logger: slog.New(slog.DiscardHandler)},
+	)
+	started, err := member.startSoleReplica(t.Context())
+	require.NoError(t, err)
+	defer started.close()
+	started.client.KV = &interruptedKV{KV: started.client.KV}
+
+	term, err := beginTerm(t.Context(), started, func() {})
+	require.NoError(t, err)
+	require.NoError(t, term.CommitWrites(t.Context(), nil))
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
@@ -40,6 +41,11 @@ type etcdTerm struct {
 // beginTerm writes conditionally, because Raft forwards the delayed proposal of a deposed leader to its successor.
 func beginTerm(ctx context.Context, replica *replica, endTerm context.CancelFunc) (*etcdTerm, error) {
 	previous, err := replica.client.Get(ctx, leaderKey)
+	// etcd publishes a new leader before it fails the pending reads, so this member's own election can fail this one.
+	// The in-process client lacks the retry of the gRPC client.
+	for errors.Is(err, rpctypes.ErrLeaderChanged) {
+		previous, err = replica.client.Get(ctx, leaderKey)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("begin term: %w", err)
 	}
