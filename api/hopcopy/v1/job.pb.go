@@ -519,6 +519,9 @@ type JobSpec struct {
 	DisableCompression bool     `protobuf:"varint,10,opt,name=disable_compression,json=disableCompression,proto3" json:"disable_compression,omitempty"`
 	// Send the fewest bytes, whatever time that takes. It excludes disable_compression.
 	MaximizeCompression bool `protobuf:"varint,110,opt,name=maximize_compression,json=maximizeCompression,proto3" json:"maximize_compression,omitempty"`
+	// Admit the job, and spend on speed, as if its content compresses like the listing's sample. The job may then pause.
+	// Otherwise the uncompressed job must fit the cap and the floor. It excludes disable_compression.
+	AssumeCompression bool `protobuf:"varint,111,opt,name=assume_compression,json=assumeCompression,proto3" json:"assume_compression,omitempty"`
 	// How long the job waits out an outage without progress before it pauses. When absent, that is its planned
 	// duration, and at least one minute plus three VM boots.
 	RetryForSeconds *float64 `protobuf:"fixed64,12,opt,name=retry_for_seconds,json=retryForSeconds,proto3,oneof" json:"retry_for_seconds,omitempty"`
@@ -646,6 +649,13 @@ func (x *JobSpec) GetDisableCompression() bool {
 func (x *JobSpec) GetMaximizeCompression() bool {
 	if x != nil {
 		return x.MaximizeCompression
+	}
+	return false
+}
+
+func (x *JobSpec) GetAssumeCompression() bool {
+	if x != nil {
+		return x.AssumeCompression
 	}
 	return false
 }
@@ -3324,7 +3334,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0fdeclared_region\x18\x01 \x01(\tR\x0edeclaredRegion\x12-\n" +
 	"\x13download_usd_per_gb\x18\x02 \x01(\x01R\x10downloadUsdPerGb\x12<\n" +
 	"\x1aread_surcharge_nanodollars\x18\x03 \x01(\x03R\x18readSurchargeNanodollars\x12>\n" +
-	"\x1bwrite_surcharge_nanodollars\x18\x04 \x01(\x03R\x19writeSurchargeNanodollars\"\x99\a\n" +
+	"\x1bwrite_surcharge_nanodollars\x18\x04 \x01(\x03R\x19writeSurchargeNanodollars\"\xc8\a\n" +
 	"\aJobSpec\x12,\n" +
 	"\x06source\x18\x01 \x01(\v2\x14.hopcopy.v1.LocationR\x06source\x128\n" +
 	"\fdestinations\x18\x02 \x03(\v2\x14.hopcopy.v1.LocationR\fdestinations\x125\n" +
@@ -3338,7 +3348,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0frelay_providers\x18< \x03(\tR\x0erelayProviders\x12/\n" +
 	"\x13disable_compression\x18\n" +
 	" \x01(\bR\x12disableCompression\x121\n" +
-	"\x14maximize_compression\x18n \x01(\bR\x13maximizeCompression\x12/\n" +
+	"\x14maximize_compression\x18n \x01(\bR\x13maximizeCompression\x12-\n" +
+	"\x12assume_compression\x18o \x01(\bR\x11assumeCompression\x12/\n" +
 	"\x11retry_for_seconds\x18\f \x01(\x01H\x02R\x0fretryForSeconds\x88\x01\x01\x12#\n" +
 	"\rhigh_priority\x18\r \x01(\bR\fhighPriority\x12\x17\n" +
 	"\adry_run\x18\v \x01(\bR\x06dryRun\x12+\n" +
