@@ -28,7 +28,8 @@ func describeReceipt(jobID string, location *hopcopyv1.Location, stored *receipt
 		result.Status = earlierStatus
 	case stored.Flags&receipt.FlagReused != 0:
 		result.Status = StatusReused
-	case stored.Flags&receipt.FlagAdopted != 0:
+	// A receipt without a source ID has no flags, so only the manifest tells an adoption from a copy.
+	case stored.Flags&receipt.FlagAdopted != 0, stored.SourceID == "" && earlierStatus == StatusAdopted:
 		result.Status = StatusAdopted
 	}
 	result.version = stored.DestinationVersion

@@ -72,28 +72,21 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 	digest := checksum.CombineParts(digests)
 	var result store.PutResult
 	isConsumed := true
-	p := &publication{
-		key: upload.Source.Key, source: upload.Source, result: &result, guard: upload.Guard, digest: digest,
-		keepsExisting: upload.KeepsExisting, replaceableVersion: upload.ReplaceableVersion,
-	}
-	p.keepDuplicate = func(ctx context.Context, existing store.Object) error {
-		if mayBeDuplicate, err := w.mayBeDuplicate(ctx, p, existing, shared.Attributes); !mayBeDuplicate || err != nil {
-			return err
+	keepDuplicate := func(ctx context.Context, existing store.Object) {
+		if !w.mayBeDuplicate(ctx, existing, upload.Source) {
+			return
 		}
 		// Another completion either made a precondition fail, or has deleted the record. The caller inspects the object.
 		if _, err := w.uploads.readUpload(ctx, w.formatUploadDirectory(upload)); shared.Precondition != "" ||
 			errors.Is(err, store.ErrNotFound) {
 			result.Err = incompleteErr
-			return nil
-		}
-		isEqual, err := w.isEqualCopy(ctx, existing, upload.Source, digest, shared.Attributes)
-		if isEqual {
+		} else if (!upload.KeepsExisting || w.hasProvenance(ctx, existing, upload.Source)) &&
+			w.isEqualCopy(ctx, existing, upload.Source, digest, shared.Attributes) {
 			result.Version = existing.Version
 			isConsumed = false
 		}
-		return err
 	}
-	p.write = func(ctx context.Context, precondition store.Version) (store.Version, error) {
+	complete := func(ctx context.Context, precondition store.Version) (store.Version, error) {
 		if err := w.deletions.checkForm(upload.Source.Key, len(parts)); err != nil {
 			return "", err
 		}
@@ -104,7 +97,10 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 		}
 		return version, err
 	}
-	err = w.publishObjects(ctx, []*publication{p}, true)
+	err = w.publishObjects(ctx, []*publication{{
+		key: upload.Source.Key, result: &result, write: complete, guard: upload.Guard, digest: digest,
+		keepDuplicate: keepDuplicate, keepsExisting: upload.KeepsExisting,
+	}}, true)
 	if err = cmp.Or(err, result.Err); err != nil {
 		return "", checksum.Digest{}, err
 	}
