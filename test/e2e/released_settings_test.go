@@ -2,15 +2,40 @@ package e2e
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/coordinator/consensus"
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
 	"github.com/hopcopy/hopcopy/test/harness"
 )
+
+// memberMutex lets one member run in this process, because etcd reports the Raft status of only the latest.
+var memberMutex sync.Mutex
+
+// editReplicatedState runs edit as a term of the stopped cluster's only coordinator.
+func (f *fixture) editReplicatedState(edit consensus.LeadFunc) {
+	memberMutex.Lock()
+	defer memberMutex.Unlock()
+	const id = "coordinator-1"
+	member := consensus.NewMember(consensus.Config{
+		ID: id, Directory: filepath.Join(f.cli.StateDirectory, id),
+		// etcd ends the process after a fatal error.
+		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
+	})
+	ctx, cancel := context.WithCancelCause(f.ctx)
+	defer cancel(nil)
+	require.NoError(f.t, member.Run(ctx, func(ctx context.Context, term replicated.Term) error {
+		cancel(edit(ctx, term))
+		return nil
+	}))
+	require.Equal(f.t, context.Canceled, context.Cause(ctx))
+}
 
 func TestStoredPricesWithAnUnknownColumnStillStartTheCluster(t *testing.T) {
 	f := newFixture(t)

@@ -19,11 +19,15 @@ import (
 // runInUserNamespace runs test in a child process with a private mount table. There, userID 0 may mount a tmpfs,
 // and any other userID is subject to file permissions, whichever user runs the tests.
 func runInUserNamespace(t *testing.T, userID int, test func(*fixture)) {
-	runInNamespace(t, &syscall.SysProcAttr{
+	runInNamespace(t, buildUserNamespaceAttributes(userID), test)
+}
+
+func buildUserNamespaceAttributes(userID int) *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{
 		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
 		UidMappings: []syscall.SysProcIDMap{{ContainerID: userID, HostID: os.Getuid(), Size: 1}},
 		GidMappings: []syscall.SysProcIDMap{{ContainerID: userID, HostID: os.Getgid(), Size: 1}},
-	}, test)
+	}
 }
 
 // runInMountNamespace keeps the privileges of root, which loop devices require.

@@ -2,231 +2,46 @@ package e2e
 
 import (
 	"bytes"
-	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protopath"
-	"google.golang.org/protobuf/reflect/protorange"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/coordinator/consensus"
-	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
-	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/wire"
-	"github.com/hopcopy/hopcopy/test/bucketserver"
 	"github.com/hopcopy/hopcopy/test/harness"
 )
 
-// releasedFixture holds what a released binary stored for done and paused jobs. See testdata/released/generate.
-type releasedFixture struct {
-	*fixture
-	commit, root string
-}
-
-// releasedRoot is the directory in which the fixture was generated.
-var releasedRoot = "/srv/" + strings.Repeat("0", 195)
-
-// releasedEndpoint is that of the S3 server with which the fixture was generated.
-const releasedEndpoint = "http://127.0.0.1:17070"
-
-func runForEachRelease(t *testing.T, runTest func(*testing.T, releasedFixture)) {
-	t.Parallel()
-	for _, commit := range []string{"c4617ce", "36b45491"} {
-		t.Run(commit, func(t *testing.T) { runTest(t, extractReleasedFixture(t, commit)) })
-	}
-}
-
-// extractReleasedFixture extracts the archive to a path of the same length as releasedRoot.
-func extractReleasedFixture(t *testing.T, commit string) releasedFixture {
-	f := releasedFixture{fixture: newFixture(t), commit: commit}
-	parent := filepath.Dir(f.source) + "/"
-	f.root = parent + strings.Repeat("1", len(releasedRoot)-len(parent))
-	f.source = filepath.Join(f.root, "source")
-	f.destinations = []string{filepath.Join(f.root, "west"), filepath.Join(f.root, "east")}
-	f.cli.StateDirectory = filepath.Join(f.root, "state")
-	f.cli.Flags = nil
-	require.NoError(t, os.MkdirAll(filepath.Join(f.cli.StateDirectory, "run"), 0o700))
-	archivePath := "testdata/released/" + commit + ".tar.gz"
-	output, err := exec.CommandContext(f.ctx, "tar", "--xattrs", "-xzf", archivePath, "-C", f.root).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return f
-}
-
-// relocatePaths keeps the length of content, so a record stays in its released encoding.
-func (f releasedFixture) relocatePaths(content []byte) []byte {
-	for _, variable := range f.cli.Environment {
-		if endpoint, isEndpoint := strings.CutPrefix(variable, "AWS_ENDPOINT_URL="); isEndpoint {
-			require.Len(f.t, endpoint, len(releasedEndpoint))
-			content = bytes.ReplaceAll(content, []byte(releasedEndpoint), []byte(endpoint))
-		}
-	}
-	return bytes.ReplaceAll(content, []byte(releasedRoot), []byte(f.root))
-}
-
-// restoreCluster creates the credentials, which the archive omits, and relocates the spend marks and the Raft log.
-func (f releasedFixture) restoreCluster() { f.rewriteCluster(f.relocatePaths) }
-
-// restoreClusterWithoutJobs is restoreCluster with a Raft log that has lost its job records.
-func (f releasedFixture) restoreClusterWithoutJobs() {
-	f.rewriteCluster(func([]byte) []byte { return nil })
-}
-
-// memberMutex lets one member run in this process, because etcd reports the Raft status of only the latest.
-var memberMutex sync.Mutex
-
-func (f releasedFixture) rewriteCluster(rewriteJobRecord func(value []byte) []byte) {
-	_, err := pki.CreateFiles(f.cli.StateDirectory)
-	require.NoError(f.t, err)
-	require.NoError(
-		f.t,
-		os.RemoveAll(filepath.Join(f.cli.StateDirectory, "work/.hopcopy/claims")),
-	) // Of other credentials.
-	f.replaceAddresses()
-	markDirectory := filepath.Join(f.cli.StateDirectory, "work/.hopcopy/marks")
-	require.NoError(f.t, filepath.WalkDir(markDirectory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		content, err := os.ReadFile(path)
-		f.checkKnownFields(path, content)
-		return errors.Join(err, os.WriteFile(path, f.relocatePaths(content), 0))
-	}))
-	f.editReplicatedState(func(ctx context.Context, term replicated.Term) error {
-		var writes []replicated.Write
-		err := term.LoadState(ctx, "jobs/", func(key string, value []byte) error {
-			f.checkKnownFields(key, value)
-			writes = append(writes, replicated.Write{Key: key, Value: rewriteJobRecord(value)})
-			return nil
-		})
-		return errors.Join(err, term.CommitWrites(ctx, writes))
-	})
-}
-
-// editReplicatedState runs edit as a term of the stopped cluster's only coordinator.
-func (f *fixture) editReplicatedState(edit consensus.LeadFunc) {
-	memberMutex.Lock()
-	defer memberMutex.Unlock()
-	const id = "coordinator-1"
-	member := consensus.NewMember(consensus.Config{
-		ID: id, Directory: filepath.Join(f.cli.StateDirectory, id),
-		// etcd ends the process after a fatal error.
-		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
-	})
-	ctx, cancel := context.WithCancelCause(f.ctx)
-	defer cancel(nil)
-	require.NoError(f.t, member.Run(ctx, func(ctx context.Context, term replicated.Term) error {
-		cancel(edit(ctx, term))
-		return nil
-	}))
-	require.Equal(f.t, context.Canceled, context.Cause(ctx))
-}
-
-// replaceAddresses gives the cluster its own addresses. Every copy of the fixture would prefer the stored ones.
-func (f releasedFixture) replaceAddresses() {
-	settings := regexp.MustCompile(`127[.\d]+:\d+`).ReplaceAllFunc(f.readStateFile("cluster.json"),
-		func([]byte) []byte { return []byte(harness.ChooseAddresses(1)[0]) })
-	require.NoError(f.t, os.WriteFile(filepath.Join(f.cli.StateDirectory, "cluster.json"), settings, 0))
-}
-
-// checkKnownFields checks that every field of a released record is still defined, or is explicitly reserved.
-func (f releasedFixture) checkKnownFields(name string, encoded []byte) {
-	var record wire.Record
-	assert.NoError(f.t, proto.Unmarshal(encoded, &record), name)
-	assert.NoError(f.t, protorange.Range(record.ProtoReflect(), func(path protopath.Values) error {
-		message, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message)
-		if !isMessage {
-			return nil
-		}
-		for unknown := message.GetUnknown(); len(unknown) > 0; {
-			number, _, length := protowire.ConsumeField(unknown)
-			if !message.Descriptor().ReservedRanges().Has(number) {
-				return fmt.Errorf("%s has the unknown field %d", path.Path, number)
-			}
-			unknown = unknown[length:]
-		}
-		return nil
-	}), name)
-}
-
-func (f releasedFixture) startBucketServer() {
-	f.cli.Environment = bucketserver.StartInDirectory(f.t, "s3", "source", filepath.Join(f.root, "s3")).ListEnvironment()
-}
-
-// readReleasedOutput returns a document that the released binary printed.
-func readReleasedOutput[Document any](f releasedFixture, name string) Document {
-	content, err := os.ReadFile(filepath.Join(f.root, "expected", name+".json"))
-	require.NoError(f.t, err)
-	document, err := harness.DecodeResult[Document](harness.Result{Stdout: string(f.relocatePaths(content))}, 0)
-	require.NoError(f.t, err)
-	return document
-}
-
-// requireReleasedOutput requires that a command prints every value that the released binary printed. It may add fields.
-func (f releasedFixture) requireReleasedOutput(name string, arguments ...string) {
-	actual := map[string]any{}
-	visitLeaves(name, fetchDocument[any](f.fixture, 0, arguments...),
-		func(path string, value any) {
-			if text, isText := value.(string); isText {
-				value = string(f.relocatePaths([]byte(text))) // A destination's own files keep the released paths.
-			}
-			actual[path] = value
-		})
-	visitLeaves(name, readReleasedOutput[any](f, name), func(path string, expected any) {
-		require.Equal(f.t, expected, actual[path], path)
-	})
-}
-
-func visitLeaves(path string, value any, visit func(path string, value any)) {
-	switch value := value.(type) {
-	case map[string]any:
-		for name, field := range value {
-			visitLeaves(path+"."+name, field, visit)
-		}
-	case []any:
-		for index, element := range value {
-			visitLeaves(fmt.Sprint(path, ".", index), element, visit)
-		}
-	default:
-		visit(path, value)
-	}
-}
-
-// requireResumableWithLostEdit resumes a job that remembers the edit of m-failed, which left the source
+// requireResumableWithLostEdit resumes a job that remembers the edit of a key that left the source
 // before it was copied. The next job sends only the sentinel, which that failure has withheld.
 func (f releasedFixture) requireResumableWithLostEdit(paused harness.Job) {
+	absentKeys := []string{"m-failed"}
+	expectedReason := `^1 of 9 objects failed.*"m-failed".*disappeared`
+	if f.commit != "c4617ce" { // The later releases had copied m-failed before it left the source.
+		require.NoError(f.t, os.Remove(filepath.Join(f.source, "edited")))
+		absentKeys = append(absentKeys, "edited")
+		expectedReason = `^1 of 8 objects failed.*"edited".*disappeared`
+	}
 	job := fetchDocument[harness.Job](f.fixture, 1, "job", "resume", paused.ID)
-	require.Regexp(f.t, `^1 of 9 objects failed.*"m-failed".*disappeared`, job.Reason)
+	require.Regexp(f.t, expectedReason, job.Reason)
 	require.Greater(f.t, job.SpentUSD, paused.SpentUSD)
 	job = f.runCopy(0, "--max-cost", "1")
 	for _, destination := range job.Destinations {
 		require.EqualValues(f.t, 1, destination.ObjectsNeeded)
 	}
-	f.requireCompleteCopies(job)
-}
-
-func (f releasedFixture) requireCompleteCopies(job harness.Job) {
 	for _, destination := range f.destinations {
 		fetchDocument[verification](f.fixture, 0, "verify", destination)
-		require.NoError(f.t, os.Remove(filepath.Join(destination, "m-failed"))) // The source no longer has it.
+		for _, key := range absentKeys {
+			require.NoError(f.t, os.Remove(filepath.Join(destination, key)))
+		}
 	}
 	f.requireDone(job)
 }
@@ -305,7 +120,10 @@ func TestReleasedSegmentsNeedIntentsAndFindTheirStagedParts(t *testing.T) {
 				}
 			}
 		}
-		expectedCounts := map[string]map[string]int{"c4617ce": {"large": 88, "z-large": 384}, "36b45491": {"large": 92}}
+		expectedCounts := map[string]map[string]int{
+			"c4617ce": {"large": 88, "z-large": 384}, "36b45491": {"large": 92},
+			"b480bf6a": {"large": 91},
+		}
 		require.Equal(t, expectedCounts[f.commit], partCounts)
 	})
 }
@@ -321,8 +139,14 @@ func TestReleasedIntentCoversAReplacedObjectWithoutAReceipt(t *testing.T) {
 
 		require.NoError(t, os.RemoveAll(filepath.Join(metadataDirectory, "unconfirmed")))
 		expected := []objectStatus{{Key: "m-failed", Status: "altered"}, {Key: "n-replaced", Status: "altered"}}
-		if f.commit == "c4617ce" { // It had not replaced m-failed yet.
+		switch f.commit {
+		case "c4617ce": // It had not replaced m-failed yet.
 			expected = expected[1:]
+		case "b480bf6a": // The files' extended attribute also names their content.
+			require.Empty(t, fetchDocument[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+			for _, problem := range expected {
+				require.NoError(t, unix.Removexattr(filepath.Join(f.destinations[0], problem.Key), "user.hopcopy"))
+			}
 		}
 		require.Equal(t, expected, fetchDocument[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
 	})
@@ -338,7 +162,7 @@ func TestReleasedJobResendsOnlyItsLostRanges(t *testing.T) {
 			if record.GetSegment().GetSegment().GetLostRange() != nil {
 				lostRangeCount++
 			}
-			return f.relocatePaths(value)
+			return value
 		})
 		require.Positive(t, lostRangeCount, "the fixture holds no segment of a lost range")
 		paused := readReleasedOutput[harness.Job](f, "lost-parts-status")
