@@ -61,6 +61,7 @@ func TestRandomWeeksAgreeWithAModel(t *testing.T) {
 	}
 	w.writeFile(w.source.root, "constant", nil)
 	w.writeFile(c.root, "rules", []byte("- /"+filteredPrefix+"\n"))
+	w.writeFile(c.root, "all-keys", []byte("+ **\n"))
 	for week := range *weekCount {
 		options := weeklyOptions{
 			deletes: w.drawBool(2), excludes: w.drawBool(4), filtersSecond: w.drawBool(4), hasSentinels: w.drawBool(2),
@@ -152,9 +153,11 @@ func (w *weeklyRun) buildCopyCommand(options weeklyOptions) []string {
 	if options.excludes {
 		arguments = append(arguments, "--exclude", "/"+excludedPrefix)
 	}
+	filterName := "all-keys"
 	if options.filtersSecond {
-		arguments = append(arguments, "--destination-filter", "2="+filepath.Join(w.root, "rules"))
+		filterName = "rules"
 	}
+	arguments = append(arguments, "--destination-filter", "2="+filepath.Join(w.root, filterName))
 	if options.hasSentinels {
 		arguments = append(arguments, "--publish-last", modelSentinelName)
 	}

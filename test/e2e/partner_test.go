@@ -83,11 +83,14 @@ func TestDestinationFilterHidesOnePartnersKeysFromTheOther(t *testing.T) {
 	} {
 		f.readOutput(2, f.buildCopyArguments("--max-cost", "1", "--destination-filter", filter)...)
 	}
-	unmatched := f.buildCopyArguments("--max-cost", "1", "--destination-filter", "2="+f.writeList("+ /nothing"))
+	unmatched := f.buildCopyArguments("--max-cost", "1", "--destination-filter", filters[1],
+		"--destination-filter", "2="+f.writeList("+ /nothing"))
 	require.Contains(t, f.readOutput(0, unmatched...), "destination 2 selects no key")
-	prefixed := f.runCopy(2, "--max-cost", "1", "--destination-filter", "2="+f.writeList("- source/partner-a/*"))
+	prefixed := f.runCopy(2, "--max-cost", "1", "--destination-filter", filters[1],
+		"--destination-filter", "2="+f.writeList("- source/partner-a/*"))
 	require.Contains(t, prefixed.Reason, "filter of destination 2")
-	withoutSlash := f.runCopy(2, "--max-cost", "1", "--destination-filter", "1="+f.writeList("+ README\n+ partner-a"))
+	withoutSlash := f.runCopy(2, "--max-cost", "1", "--destination-filter", filters[3],
+		"--destination-filter", "1="+f.writeList("+ README\n+ partner-a"))
 	require.Contains(t, withoutSlash.Reason, "'partner-a' matches only directories")
 }
 

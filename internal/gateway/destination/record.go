@@ -22,6 +22,7 @@ func describeOrigin(config Config) receipt.Origin {
 		Source:      spec.GetSource().GetRegion() + "=" + spec.GetSource().GetUrl(),
 		SourceID:    receipt.ComputeSourceID(spec.GetSource()),
 		SelectionID: selection.ComputeID(spec.GetSelection(), config.getLocation()),
+		Filters:     selection.DescribeFilters(spec, config.Index),
 	}
 }
 

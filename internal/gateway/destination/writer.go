@@ -167,7 +167,7 @@ func (p *writerProvider) disableClaims() {
 // A listing accepts nothing in an empty destination, whose claim waits for the first write, so that a refused job
 // does not create it.
 func (p *writerProvider) prepareListing(ctx context.Context, target store.Store) (*scopedWriter, error) {
-	owner, err := p.readOwner(ctx, target, true)
+	owner, err := p.checkListingAccess(ctx, target)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -37,6 +38,8 @@ type Origin struct {
 	SourceID SourceID `json:"source_id,omitempty"`
 	// SelectionID is a hash of the rules and the file list that apply to the destination, or empty if there are none.
 	SelectionID string `json:"selection_id,omitempty"`
+	// Filters is nil in the documents of release b480bf6a and earlier ones.
+	Filters *selection.Filters `json:"filters,omitempty"`
 }
 
 // Delivery is the summary of a delivery record: a copy of the receipts that one job wrote, which no later job changes.

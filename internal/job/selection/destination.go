@@ -23,13 +23,17 @@ func ComputeID(selection *hopcopyv1.Selection, destination *hopcopyv1.Location) 
 	}
 	text := fmt.Appendf(nil, "%x", selection.GetFileList().GetId())
 	for _, rules := range [][]*hopcopyv1.FilterRule{selection.GetRules(), destination.GetRules()} {
-		text = append(text, '\n')
-		for _, rule := range rules {
-			text = fmt.Appendf(text, "%t %q", rule.GetExclude(), rule.GetGlob())
-		}
+		text = appendRules(append(text, '\n'), rules)
 	}
 	digest := checksum.HashObject(text)
 	return hex.EncodeToString(digest[:8])
+}
+
+func appendRules(text []byte, rules []*hopcopyv1.FilterRule) []byte {
+	for _, rule := range rules {
+		text = fmt.Appendf(text, "%t %q", rule.GetExclude(), rule.GetGlob())
+	}
+	return text
 }
 
 // CheckDestinationRules follows the last AddVerdict. It returns an error if a rule cannot be what the user

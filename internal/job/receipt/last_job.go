@@ -1,0 +1,53 @@
+package receipt
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hopcopy/hopcopy/internal/job/selection"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// A JobHistory holds the documents of ended jobs from which the last job of a destination follows.
+type JobHistory struct {
+	marker       *Marker
+	isUnreadable bool
+	unfinished   []Delivery
+}
+
+// ReadJobHistory reads the completion marker and the unfinished deliveries.
+func ReadJobHistory(ctx context.Context, destination store.Metadata) (history JobHistory, err error) {
+	var reads errgroup.Group
+	reads.Go(func() (err error) {
+		history.unfinished, err = ListUnfinished(ctx, destination)
+		return err
+	})
+	history.marker, err = ReadMarker(ctx, destination)
+	if listErr := reads.Wait(); err == nil && history.marker == nil {
+		err = listErr
+	}
+	if isUndecodable(err) || store.IsObjectError(err) {
+		history.isUnreadable = true
+		return history, nil
+	}
+	return history, err
+}
+
+// FindLastJob returns the last job that wrote to the destination, whose owner may be nil. A job deletes the marker
+// before its first write, and its owner record remains until it has a marker or an unfinished delivery.
+func (h JobHistory) FindLastJob(owner *Owner) selection.LastJob {
+	var origin Origin
+	switch {
+	case h.marker != nil:
+		origin = h.marker.Origin
+	case owner != nil:
+		origin = owner.Origin
+	case h.isUnreadable:
+		return selection.LastJob{IsUnreadable: true}
+	case len(h.unfinished) > 0:
+		origin = slices.MaxFunc(h.unfinished, func(a, b Delivery) int { return a.EndTime.Compare(b.EndTime) }).Origin
+	}
+	return selection.LastJob{Filters: origin.Filters, SelectionID: origin.SelectionID}
+}

@@ -1,0 +1,35 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestShiftedDestinationFiltersSendNoKey(t *testing.T) {
+	f := newFixture(t)
+	f.startCluster()
+	f.writeSourceKeys("a/secret", "b/secret")
+	buildFlags := func(filters ...string) []string {
+		flags := []string{"--max-cost", "1"}
+		for _, filter := range filters {
+			flags = append(flags, "--destination-filter", filter)
+		}
+		return flags
+	}
+	filterA, filterB := f.writeList("+ a/\n"), f.writeList("+ b/\n")
+	f.runCopy(0, buildFlags("1="+filterA, "2="+filterB)...)
+
+	require.Contains(t, f.runCopy(1, buildFlags("1="+filterA)...).Reason, "no --destination-filter 2=FILE")
+	require.Contains(t, f.runCopy(1, append(buildFlags("1="+filterA), "--dry-run")...).Reason, "had a filter")
+	require.Contains(t, f.runCopy(1, buildFlags("1="+filterB, "2="+filterA)...).Reason, "moves filters")
+	require.NoDirExists(t, filepath.Join(f.destinations[0], "b"))
+	require.NoDirExists(t, filepath.Join(f.destinations[1], "a"))
+
+	confirmedB := f.writeList("- /.hopcopy/\n+ b/\n")
+	f.runCopy(0, buildFlags("1="+confirmedB, "2="+f.writeList("+ **\n"))...)
+	require.FileExists(t, filepath.Join(f.destinations[0], "b", "secret"))
+	require.FileExists(t, filepath.Join(f.destinations[1], "a", "secret"))
+	f.runCopy(0, buildFlags("1="+filterB)...)
+}
