@@ -106,10 +106,7 @@ func (d *doctor) checkVersions(command *cobra.Command) {
 	if !d.isRemote() {
 		return
 	}
-	cluster, err := d.fetchRemoteCluster(command)
-	if err == nil && cluster.GetWireVersion() != wire.Version {
-		err = fmt.Errorf("the cluster does not have wire version %d; install the same release on both", wire.Version)
-	}
+	_, err := d.fetchRemoteCluster(command)
 	d.addDiagnosis(diagnosis{Subject: "cluster", Detail: fmt.Sprint("wire version ", wire.Version)}, err)
 }
 

@@ -85,9 +85,6 @@ func (o *globalOptions) fetchUnrestrictedProfile(command *cobra.Command) (*profi
 	if err != nil {
 		return nil, err
 	}
-	if remote.GetWireVersion() != wire.Version {
-		return nil, fmt.Errorf("the cluster does not have wire version %d; install the same release on both", wire.Version)
-	}
 	return profile.ParseFiles(remote.GetUnrestrictedProfileFiles())
 }
 

@@ -27,8 +27,7 @@ const (
 	maxRetryDelay = 15 * time.Millisecond
 )
 
-var errOtherRelease = errors.New("the cluster runs another release, which could ignore options of this job; " +
-	"install the same release on both, or restart a local cluster with 'hopcopy cluster down'")
+var errOtherRelease = errors.New("the cluster runs another release")
 
 // Client is a job API client that retries on the other coordinators. Every call of the API is idempotent.
 type Client struct {
@@ -69,17 +68,14 @@ func (c *Client) GetLeaderAddress() string {
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.URL.Host = c.GetLeaderAddress()
-	if path := request.URL.Path; path == hopcopyv1connect.JobServiceSubmitJobProcedure ||
-		path == hopcopyv1connect.JobServiceResumeJobProcedure {
-		if err := c.checkRelease(request.Context(), request.URL.Host); err != nil {
-			return nil, errors.Join(err, request.Body.Close())
-		}
+	if err := c.checkRelease(request.Context(), request.URL.Host); err != nil {
+		return nil, errors.Join(err, request.Body.Close())
 	}
 	return c.transport.RoundTrip(request)
 }
 
-// checkRelease returns errOtherRelease unless the coordinator at address has this wire version. The other calls skip it,
-// so that the jobs of an older cluster can be inspected and stopped before its upgrade.
+// checkRelease returns errOtherRelease unless the coordinator at address has this wire version. It precedes each call,
+// because another release could apply the call with another meaning.
 func (c *Client) checkRelease(ctx context.Context, address string) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/healthz", nil)
 	if err != nil {
@@ -90,8 +86,9 @@ func (c *Client) checkRelease(ctx context.Context, address string) error {
 		return err
 	}
 	defer response.Body.Close()
-	if wire.CheckVersionHeader(response.Header, "coordinator", "client") != nil {
-		return errOtherRelease
+	if err := wire.CheckVersionHeader(response.Header, "coordinator", "client"); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument,
+			fmt.Errorf("%w: %w, or restart a local cluster with 'hopcopy cluster down'", errOtherRelease, err))
 	}
 	return nil
 }
@@ -112,7 +109,7 @@ func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFu
 			response, err := next(ctx, request)
 			switch {
 			case errors.Is(err, errOtherRelease):
-				return nil, connect.NewError(connect.CodeInvalidArgument, errOtherRelease)
+				return nil, err
 			case pki.IsForeignCluster(err) && !c.hasAnswered.Load():
 				return nil, fmt.Errorf("the credentials are not of the cluster at %s: %w", c.GetLeaderAddress(), err)
 			case err == nil || ctx.Err() != nil || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable:

@@ -14,7 +14,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/pki"
 )
 
-func TestClusterOfAnotherReleaseStartsNoJobButCanPauseOne(t *testing.T) {
+func TestClusterOfAnotherReleaseGetsNoCall(t *testing.T) {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	serverCredentials, err := authority.IssueCredentials(pki.Identity{Role: pki.RoleCoordinator})
@@ -40,7 +40,8 @@ func TestClusterOfAnotherReleaseStartsNoJobButCanPauseOne(t *testing.T) {
 	require.ErrorContains(t, err, "runs another release")
 	_, err = client.ResumeJob(t.Context(), connect.NewRequest(&hopcopyv1.ResumeJobRequest{}))
 	require.ErrorContains(t, err, "runs another release")
-	require.Zero(t, callCount.Load())
 	_, err = client.PauseJob(t.Context(), connect.NewRequest(&hopcopyv1.JobReference{}))
-	require.NoError(t, err)
+	require.ErrorContains(t, err, "runs another release: the coordinator states no wire version")
+	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+	require.Zero(t, callCount.Load())
 }

@@ -424,8 +424,6 @@ type Deployment struct {
 	LeaseSeconds float64 `protobuf:"fixed64,4,opt,name=lease_seconds,json=leaseSeconds,proto3" json:"lease_seconds,omitempty"`
 	// Absent unless the cluster uses the pool provisioner.
 	Pool *Pool `protobuf:"bytes,6,opt,name=pool,proto3" json:"pool,omitempty"`
-	// Zero in release c4617ce.
-	WireVersion uint32 `protobuf:"varint,30,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
 	// As profile_files, before the coordinator's --allow-region, --deny-region and --network-class.
 	UnrestrictedProfileFiles map[string][]byte `protobuf:"bytes,31,rep,name=unrestricted_profile_files,json=unrestrictedProfileFiles,proto3" json:"unrestricted_profile_files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields            protoimpl.UnknownFields
@@ -495,13 +493,6 @@ func (x *Deployment) GetPool() *Pool {
 		return x.Pool
 	}
 	return nil
-}
-
-func (x *Deployment) GetWireVersion() uint32 {
-	if x != nil {
-		return x.WireVersion
-	}
-	return 0
 }
 
 func (x *Deployment) GetUnrestrictedProfileFiles() map[string][]byte {
@@ -651,22 +642,21 @@ const file_wire_deployment_proto_rawDesc = "" +
 	"\x16RotateReadTokenRequest\"!\n" +
 	"\tReadToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\x16\n" +
-	"\x14GetDeploymentRequest\"\x90\x04\n" +
+	"\x14GetDeploymentRequest\"\xf3\x03\n" +
 	"\n" +
 	"Deployment\x12M\n" +
 	"\rprofile_files\x18\x01 \x03(\v2(.hopcopy.v1.Deployment.ProfileFilesEntryR\fprofileFiles\x12\x14\n" +
 	"\x05scale\x18\x02 \x01(\x01R\x05scale\x12'\n" +
 	"\x0fpacket_overhead\x18\x03 \x01(\x01R\x0epacketOverhead\x12#\n" +
 	"\rlease_seconds\x18\x04 \x01(\x01R\fleaseSeconds\x12$\n" +
-	"\x04pool\x18\x06 \x01(\v2\x10.hopcopy.v1.PoolR\x04pool\x12!\n" +
-	"\fwire_version\x18\x1e \x01(\rR\vwireVersion\x12r\n" +
+	"\x04pool\x18\x06 \x01(\v2\x10.hopcopy.v1.PoolR\x04pool\x12r\n" +
 	"\x1aunrestricted_profile_files\x18\x1f \x03(\v24.hopcopy.v1.Deployment.UnrestrictedProfileFilesEntryR\x18unrestrictedProfileFiles\x1a?\n" +
 	"\x11ProfileFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aK\n" +
 	"\x1dUnrestrictedProfileFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x05\x10\x06\"2\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"2\n" +
 	"\x04Pool\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.hopcopy.v1.PoolHostR\x05hosts\"k\n" +
 	"\bPoolHost\x12\x0e\n" +

@@ -1,20 +1,17 @@
 package wire
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 	"strconv"
 )
 
 const (
-	// Version identifies the protocols between coordinators, pool hosts and gateways, the data plane's included.
+	// Version identifies the protocols between clients, coordinators, pool hosts and gateways, the data plane's included.
 	// Processes of different versions refuse each other.
 	Version = 9
 
 	versionHeader = "Hopcopy-Wire-Version"
-	// headerlessVersion is that of release c4617ce, which sends no versionHeader.
-	headerlessVersion = "5"
 )
 
 // SetVersionHeader states Version in the header of a request or response.
@@ -22,10 +19,14 @@ func SetVersionHeader(header http.Header) { header.Set(versionHeader, strconv.It
 
 // CheckVersionHeader returns an error that names both roles and their versions, unless header states Version.
 func CheckVersionHeader(header http.Header, peerRole, ownRole string) error {
-	peerVersion, _ := strconv.Atoi(cmp.Or(header.Get(versionHeader), headerlessVersion))
-	if peerVersion != Version {
-		return fmt.Errorf("the %s has wire version %d, but the %s has version %d; install the same release on both",
-			peerRole, peerVersion, ownRole, Version)
+	peerVersion := header.Get(versionHeader)
+	if peerVersion == strconv.Itoa(Version) {
+		return nil
 	}
-	return nil
+	statement := "has wire version " + peerVersion
+	if peerVersion == "" {
+		statement = "states no wire version"
+	}
+	return fmt.Errorf("the %s %s, but the %s has version %d; install the same release on both",
+		peerRole, statement, ownRole, Version)
 }

@@ -75,7 +75,7 @@ func (m monitor) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 	}
 }
 
-// serveLiveness also states the wire version, which a client checks before it starts a job.
+// serveLiveness also states the wire version, which a client checks before each call.
 func serveLiveness(writer http.ResponseWriter, _ *http.Request) {
 	wire.SetVersionHeader(writer.Header())
 	writer.WriteHeader(http.StatusOK)

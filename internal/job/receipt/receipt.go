@@ -165,10 +165,7 @@ func (r *Receipt) countTextBytes() int {
 func compareKeys(a, b Receipt) int { return strings.Compare(a.Key, b.Key) }
 
 // Encode serializes the receipts of one segment, which are in strictly ascending key order.
-// It writes versionWithoutRefusal, which the previous release reads, unless a receipt has FlagDeletionRefused.
 func Encode(receipts []Receipt) []byte {
-	format := fileFormat
-	format.Version = versionWithoutRefusal
 	writer := recordfile.NewWriter(len(receipts) * typicalReceiptBytes)
 	previous := &Receipt{}
 	for i := range receipts {
@@ -183,16 +180,13 @@ func Encode(receipts []Receipt) []byte {
 		writer.WriteInt(receipt.UnixSeconds - previous.UnixSeconds)
 		writer.WriteUint(uint64(receipt.State))
 		writer.WriteUint(uint64(receipt.Flags))
-		if receipt.Flags&FlagDeletionRefused != 0 {
-			format = fileFormat
-		}
 		previous = receipt
 	}
 	// Checksums are incompressible. In a column of their own, the compressor skips them quickly.
 	for i := range receipts {
 		writer.WriteFixed(receipts[i].Checksum[:])
 	}
-	return format.Encode(writer, len(receipts))
+	return fileFormat.Encode(writer, len(receipts))
 }
 
 // Decode is the inverse of Encode. It returns recordfile.ErrCorrupt for invalid content, including unsorted keys.

@@ -8,11 +8,11 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 )
 
-func TestOnlyARefusedDeletionRaisesTheFileVersion(t *testing.T) {
-	for flags, expectedVersion := range map[Flags]byte{FlagDeletionRefused - 1: 3, FlagDeletionRefused | FlagReused: 4} {
+func TestEveryFileHasTheCurrentVersion(t *testing.T) {
+	for _, flags := range []Flags{0, FlagDeletionRefused - 1, FlagDeletionRefused | FlagReused} {
 		receipts := []Receipt{{Key: "a", Flags: flags}, {Key: "b"}}
 		content := Encode(receipts)
-		require.Equal(t, expectedVersion, recordfile.GetVersion(content))
+		require.Equal(t, fileFormat.Version, recordfile.GetVersion(content))
 		decoded, err := Decode(content)
 		require.NoError(t, err)
 		require.Equal(t, receipts, decoded)

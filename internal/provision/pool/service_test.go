@@ -61,7 +61,7 @@ func TestHostOfAnotherWireVersionIsRejected(t *testing.T) {
 	err := sendFirstState(client.Join(t.Context()), 1)
 	require.True(t, isRejection(err))
 	require.ErrorContains(t, err,
-		fmt.Sprint("the host has wire version 5, but the coordinator has version ", wire.Version))
+		fmt.Sprint("the host states no wire version, but the coordinator has version ", wire.Version))
 	require.Empty(t, coordinator.ListHosts())
 }
 
