@@ -15,6 +15,8 @@ import (
 type attributeSetter struct {
 	isModeDenied bool
 	isTimeDenied bool
+	// isTimeIgnored means that files have their write time, whether setting another is denied or has no effect.
+	isTimeIgnored bool
 }
 
 func isAttributeDenied(err error) bool {
@@ -47,6 +49,7 @@ func (s *Store) probeAttributes(probePath string) (attributeSetter, error) {
 		s.Warn(fmt.Sprintf("%q does not store permission bits: the copies have the file system's own", s.root))
 	}
 	if !time.Unix(status.Mtim.Unix()).Equal(probeTime) {
+		setter.isTimeIgnored = true
 		s.Warn(fmt.Sprintf("%q does not store modification times: the copies have their write time", s.root))
 	}
 	return setter, nil

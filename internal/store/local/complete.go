@@ -208,17 +208,13 @@ func (t *directoryTree) isRemoved(data *os.File) bool {
 }
 
 // findEqualCopy returns the version of an equal file that an earlier upload has published, or "".
-func (c *completion) findEqualCopy(ctx context.Context, path confinedPath, staged unix.Stat_t) store.Version {
-	const ownerWrite = 0o200
-	if selectMode(c.upload.Source)&ownerWrite == 0 {
-		staged.Mode &^= ownerWrite
-	}
-	return c.writer.store.findEqualCopy(path, c.upload.Source, c.upload.KeepsExisting, &staged,
-		func(status *unix.Stat_t) (_ bool, err error) {
-			published := *c
-			*status, err = published.hashFile(ctx, c.writer.store.resolvePath(c.upload.Source.Key))
-			return slices.Equal(published.digests, c.digests), err
-		})
+func (c *completion) findEqualCopy(ctx context.Context, move publication) store.Version {
+	removedBits := uint32(stagingMode &^ selectMode(c.upload.Source))
+	return move.findEqualCopy(removedBits, func(status *unix.Stat_t) (_ bool, err error) {
+		published := *c
+		*status, err = published.hashFile(ctx, c.writer.store.resolvePath(c.upload.Source.Key))
+		return slices.Equal(published.digests, c.digests), err
+	})
 }
 
 func (c *completion) publishStaged(ctx context.Context, data *os.File, verified unix.Stat_t) error {
@@ -243,8 +239,12 @@ func (c *completion) publishStaged(ctx context.Context, data *os.File, verified 
 	}
 	var keptVersion store.Version
 	published := confinedPath{parentFD, name}
-	err = w.store.moveFile(stagedPath, published, c.upload.KeepsExisting, func() bool {
-		keptVersion = c.findEqualCopy(ctx, published, verified)
+	move := publication{
+		writer: w, source: source, staged: stagedPath, published: published, verified: &verified,
+		keepsExisting: c.upload.KeepsExisting, replaceableVersion: c.upload.ReplaceableVersion,
+	}
+	err = move.moveFile(func() bool {
+		keptVersion = c.findEqualCopy(ctx, move)
 		return keptVersion != "" || w.store.isRemoved(data) || ctx.Err() != nil
 	})
 	switch {
@@ -257,7 +257,6 @@ func (c *completion) publishStaged(ctx context.Context, data *os.File, verified 
 	if err := w.syncer.syncPaths(ctx, w.store.listAncestors(source.Key)...); err != nil {
 		return err
 	}
-	// A rename keeps its source if an interrupted completion had already published the same inode.
 	// Each unlink changes the ctime, so the version is read last.
 	if err := errors.Join(ignoreMissing(stagedPath.removeFile()), ignoreMissing(w.removeUpload(c.directory))); err != nil {
 		return err

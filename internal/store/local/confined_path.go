@@ -90,7 +90,10 @@ func (p confinedPath) removeEmptyDirectory() error {
 }
 
 // removeTree removes a file, or a directory and all below it. A missing name is not an error.
-func (p confinedPath) removeTree() error {
+func (p confinedPath) removeTree() error { return p.removeTreeWith(confinedPath.removeTree) }
+
+// removeTreeWith is removeTree that passes each entry of a directory to removeChild.
+func (p confinedPath) removeTreeWith(removeChild func(confinedPath) error) error {
 	unlinkErr := p.removeFile()
 	if !hasErrno(unlinkErr, unix.EISDIR, unix.EPERM, unix.EACCES) {
 		return ignoreMissing(unlinkErr)
@@ -100,7 +103,7 @@ func (p confinedPath) removeTree() error {
 		return unlinkErr
 	}
 	for attempt := 0; attempt < maxRemovalAttempts && hasErrno(err, unix.ENOTEMPTY, unix.EEXIST); attempt++ {
-		if err = p.visitChildren(confinedPath.removeTree); err == nil {
+		if err = p.visitChildren(removeChild); err == nil {
 			err = p.removeEmptyDirectory()
 		}
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
@@ -110,17 +109,6 @@ func TestCleanupFollowsNoLinkThatAppearsDuringIt(t *testing.T) {
 	swap.Wait()
 	require.NoError(t, err)
 	require.Equal(t, fileCount, len(listFiles(t, outside)))
-}
-
-func TestDeletionKeepsWhatReplacedTheComparedFile(t *testing.T) {
-	for key, expectedErr := range map[string]error{"name": store.ErrChanged, "name/verified": fs.ErrNotExist} {
-		s := openTestStore(t)
-		writeTestFile(t, s, key, "newer")
-		staged := confinedPath{unix.AT_FDCWD, s.resolvePath("staged")}
-		published := confinedPath{unix.AT_FDCWD, s.resolvePath("name")}
-		require.ErrorIs(t, removeComparedFile(published, staged, func(*unix.Stat_t) bool { return false }), expectedErr)
-		require.Equal(t, []string{s.resolvePath(key)}, listFiles(t, s.root))
-	}
 }
 
 func TestStoreBelowARootFollowsNoLinkToItself(t *testing.T) {

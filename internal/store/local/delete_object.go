@@ -47,11 +47,8 @@ func (w *Writer) removeVersion(deletion store.Deletion) error {
 	parents := parentCache{store: w.store}
 	defer parents.close()
 	object, err := statKey(&parents, deletion.Key)
-	switch {
-	case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrChanged):
-		return fs.ErrNotExist
-	case err != nil:
-		return err
+	if err != nil {
+		return convertAbsentKey(err)
 	}
 	prefix, name := splitKey(deletion.Key)
 	if object.Kind == store.KindDirectory {
@@ -65,12 +62,17 @@ func (w *Writer) removeVersion(deletion store.Deletion) error {
 	if w.store.computeVersion(deletion.Key, &compared) != deletion.Version {
 		return store.ErrChanged
 	}
-	err = w.store.usePath("move to", w.generateStagingPath(), func(staged confinedPath) error {
-		return removeComparedFile(published, staged, func(moved *unix.Stat_t) bool {
-			moved.Ctim = compared.Ctim // The rename has changed it.
-			return w.store.computeVersion(deletion.Key, moved) == deletion.Version
-		})
+	err = w.store.usePath("write", w.generateStagingPath(), func(placeholder confinedPath) error {
+		if err := placeholder.writeFile(nil, stagingMode); err != nil {
+			return err
+		}
+		defer func() { _ = placeholder.removeFile() }() // FinishJob removes what remains.
+		return displacement{w.store, deletion.Key, published, &compared, placeholder}.deleteFile(w.directory)
 	})
+	if errors.Is(err, store.ErrChanged) {
+		_, statErr := statKey(&parents, deletion.Key)
+		err = cmp.Or(convertAbsentKey(statErr), err)
+	}
 	return cmp.Or(w.store.syncPath(w.store.resolvePath(prefix)), err)
 }
 
@@ -88,33 +90,12 @@ func (w *Writer) removeEmptyDirectory(parentFD int, prefix, name string) error {
 	return ignoreMissing(w.store.syncPath(w.store.resolvePath(prefix)))
 }
 
-// removeComparedFile moves published to staged, which is in a writer's directory, and removes it there. No rename is
-// conditional, so it puts back a file that isCompared rejects, and returns store.ErrChanged.
-func removeComparedFile(published, staged confinedPath, isCompared func(*unix.Stat_t) bool) error {
-	// A directory cannot be renamed onto a file, so one that has taken the name never moves.
-	if err := staged.writeFile(nil, stagingMode); err != nil {
-		return err
+// convertAbsentKey returns fs.ErrNotExist for an error of statKey that means that the key has no object.
+func convertAbsentKey(err error) error {
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged) {
+		return fs.ErrNotExist
 	}
-	if err := published.renameTo(staged); err != nil {
-		_ = staged.removeFile() // FinishJob removes what remains.
-		if hasErrno(err, unix.ENOTDIR) {
-			return fs.ErrNotExist
-		}
-		return markDeniedRemoval(err) // The write of staged has shown that the store is writable.
-	}
-	var moved unix.Stat_t
-	statErr := staged.readStatus(&moved)
-	if statErr == nil && isCompared(&moved) {
-		return staged.removeFile()
-	}
-	// A link does not replace a still newer file, but a file of another owner may admit only a rename.
-	err := staged.linkTo(published)
-	if ignoreExisting(err) == nil {
-		err = staged.removeFile()
-	} else {
-		err = staged.renameTo(published)
-	}
-	return cmp.Or(err, statErr, store.ErrChanged)
+	return err
 }
 
 // removeEmptyParents removes the directories of key beyond keptDepth, up to the first that is not empty.

@@ -54,13 +54,13 @@ func (s *Store) OpenWriter(_ context.Context, jobID, gatewayID string) (store.Wr
 		return nil, classifyError(cmp.Or(s.fencer.enforceTombstones(jobID, gatewayID), err))
 	}
 	w := newWriter(s, handle, jobID, gatewayID)
-	if err := w.prepareStaging(jobID); err != nil {
+	if err := w.prepareStaging(directory); err != nil {
 		return nil, errors.Join(w.classifyError(err), w.Close())
 	}
 	return w, nil
 }
 
-func (w *Writer) prepareStaging(jobID string) (err error) {
+func (w *Writer) prepareStaging(relativeDirectory string) (err error) {
 	if w.attributes, err = w.store.probeAttributes(w.generateStagingPath()); err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (w *Writer) prepareStaging(jobID string) (err error) {
 	if err := w.setPathMode(w.jobDirectory, 0o700); err != nil {
 		return err
 	}
-	if err := w.store.ancestorSyncer.syncAncestors(locateJob(jobID)); err != nil {
+	if err := w.store.ancestorSyncer.syncAncestors(relativeDirectory); err != nil {
 		return err
 	}
 	return w.store.usePath("probe", w.generateStagingPath(), w.store.nameCollisions.probeFileSystem)
@@ -111,6 +111,8 @@ func (s *Store) ListOpenJobs(ctx context.Context) (jobIDs []string, _ error) {
 type fencer struct {
 	tree   *directoryTree
 	syncer *syncer
+	// removeStaged is Store.removeStaged.
+	removeStaged func(confinedPath) error
 }
 
 func (f *fencer) enforceTombstones(jobID, gatewayID string) error {
@@ -158,13 +160,14 @@ func (f *fencer) createTombstone(tombstone string) error {
 func (f *fencer) revokeDirectory(directory string) error {
 	parent, name := path.Split(directory)
 	revokedPath := f.tree.resolvePath(parent + "revoked-" + name)
-	if err := f.tree.removeTree(revokedPath); err != nil {
+	removeRevoked := func() error { return ignoreMissing(f.tree.usePath("remove", revokedPath, f.removeStaged)) }
+	if err := removeRevoked(); err != nil {
 		return err
 	}
 	if err := ignoreMissing(f.tree.renamePath(f.tree.resolvePath(directory), revokedPath)); err != nil {
 		return err
 	}
-	if err := f.tree.removeTree(revokedPath); err != nil {
+	if err := removeRevoked(); err != nil {
 		return err
 	}
 	return ignoreMissing(f.tree.syncPath(f.tree.resolvePath(parent)))

@@ -31,12 +31,16 @@ func (w *Writer) replaceByCopy(ctx context.Context, parentFD int, update store.M
 	if err := cmp.Or(err, w.store.readStatus(stagedPath, &status)); err != nil {
 		return "", err
 	}
-	if current, err := w.store.Stat(ctx, source.Key); err != nil || current.Version != update.Version {
+	_, name := splitKey(source.Key)
+	path := confinedPath{parentFD, name}
+	var compared unix.Stat_t
+	if err := path.readStatus(&compared); err != nil || w.store.computeVersion(source.Key, &compared) != update.Version {
 		return "", errors.Join(store.ErrChanged, err)
 	}
-	_, name := splitKey(source.Key)
-	err = w.store.usePath("rename", stagedPath,
-		func(staged confinedPath) error { return staged.renameTo(confinedPath{parentFD, name}) })
+	err = w.store.usePath("publish", stagedPath, func(staged confinedPath) error {
+		return cmp.Or(displacement{w.store, source.Key, path, &compared, staged}.replaceFile(w.directory),
+			staged.removeFile())
+	})
 	if err != nil {
 		return "", err
 	}

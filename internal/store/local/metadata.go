@@ -22,6 +22,7 @@ const (
 	stagingPrefix   = metadataPrefix + "staging/"
 	fencesPrefix    = metadataPrefix + "fences/"
 	temporaryPrefix = metadataPrefix + "tmp/"
+	displacedPrefix = metadataPrefix + "displaced/"
 	// maxTemporaryFileAge is the age from which a temporary file is assumed to belong to a crashed process.
 	maxTemporaryFileAge = time.Minute
 )
@@ -37,7 +38,7 @@ type metadataFiles struct {
 func isReservedPath(relativePath string) bool {
 	prefix := relativePath + "/"
 	return strings.HasPrefix(prefix, stagingPrefix) || strings.HasPrefix(prefix, fencesPrefix) ||
-		strings.HasPrefix(prefix, temporaryPrefix)
+		strings.HasPrefix(prefix, temporaryPrefix) || strings.HasPrefix(prefix, displacedPrefix)
 }
 
 // locateMetadata returns the path of a metadata file relative to the root.

@@ -55,6 +55,8 @@ type directoryTree struct {
 
 	// readDirent is unix.ReadDirent. Tests replace it.
 	readDirent func(fd int, buffer []byte) (int, error)
+	// renameFile moves files to and from slots. Tests replace it.
+	renameFile func(source, target confinedPath, mode renameMode) error
 	// reportStall is called while the read of the directory at prefix does not return.
 	reportStall func(prefix string)
 

@@ -2,7 +2,6 @@ package local
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -206,8 +205,12 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 		return err
 	}
 	published := confinedPath{parentFD, name}
-	err = b.writer.store.moveFile(path, published, object.KeepsExisting, func() bool {
-		b.results[index].Version = b.writer.store.findEqualCopy(published, object.Source, object.KeepsExisting, &status,
+	move := publication{
+		writer: b.writer, source: object.Source, staged: path, published: published, verified: &status,
+		keepsExisting: object.KeepsExisting, replaceableVersion: object.ReplaceableVersion,
+	}
+	err = move.moveFile(func() bool {
+		b.results[index].Version = move.findEqualCopy(0,
 			func(status *unix.Stat_t) (bool, error) { return verifyStaged(published, object, status) })
 		return b.results[index].Version != ""
 	})
@@ -218,73 +221,6 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 	}
 	b.results[index].Version = b.writer.store.readPublishedVersion(parentFD, object.Source.Key, status)
 	return nil
-}
-
-// findEqualCopy returns the version of published if it is durable and equals the staged file, and otherwise "".
-// With keepsExisting, a Writer must also have written it. compareContent stores the status of the file that it has read.
-func (s *Store) findEqualCopy(published confinedPath, source store.Object, keepsExisting bool, staged *unix.Stat_t,
-	compareContent func(*unix.Stat_t) (bool, error),
-) store.Version {
-	if keepsExisting && !s.hasWriterMark(source.Key) {
-		return ""
-	}
-	var status unix.Stat_t
-	// A second link may be the staging name of another writer, whose removal will change the version.
-	if published.readStatus(&status) != nil || status.Nlink != 1 ||
-		status.Size != staged.Size || status.Mode != staged.Mode || status.Mtim != staged.Mtim && !source.ModTime.IsZero() {
-		return ""
-	}
-	if isEqual, err := compareContent(&status); !isEqual || err != nil {
-		return ""
-	}
-	if source.Kind != store.KindSymlink && s.syncConfinedPath(s.resolvePath(source.Key)) != nil {
-		return ""
-	}
-	return s.computeVersion(source.Key, &status)
-}
-
-var errAlreadyPublished = errors.New("another write has published the object")
-
-// moveFile atomically gives a staged file its name. A new name is linked, because Linux serializes all renames
-// between directories of one file system. Only an existing name needs a rename. If isPublished accepts the existing
-// file, which may have a receipt, moveFile keeps it and returns errAlreadyPublished. With keepsExisting, it never
-// renames.
-func (t *directoryTree) moveFile(staged, published confinedPath, keepsExisting bool, isPublished func() bool) error {
-	err := staged.linkTo(published)
-	if hasErrno(err, unix.EEXIST) {
-		if err := t.nameCollisions.checkExisting(published.parentFD, published.name); err != nil {
-			return err
-		}
-		if isPublished() {
-			return errAlreadyPublished
-		}
-		if !keepsExisting {
-			return staged.renameTo(published)
-		}
-		err = checkLinked(staged, published)
-	}
-	if err != nil {
-		return err
-	}
-	return staged.removeFile()
-}
-
-// checkLinked returns nil if path is already a link to the staged file, as after an interrupted completion or a
-// retransmitted NFS request. It returns EISDIR for a directory and store.ErrExists for any other file.
-func checkLinked(stagedPath, path confinedPath) error {
-	var staged, existing unix.Stat_t
-	if err := stagedPath.readStatus(&staged); err != nil {
-		return err
-	}
-	switch err := path.readStatus(&existing); {
-	case err != nil:
-		return cmp.Or(ignoreMissing(err), store.ErrExists)
-	case existing.Dev == staged.Dev && existing.Ino == staged.Ino:
-		return nil
-	case existing.Mode&unix.S_IFMT == unix.S_IFDIR:
-		return unix.EISDIR
-	}
-	return store.ErrExists
 }
 
 // verifyStaged reads a staged file back, compares it with the content whose checksum stageObject verified,

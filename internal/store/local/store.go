@@ -2,19 +2,22 @@
 //
 // Below store.MetadataDirectory, the package reserves these paths:
 //
-//	staging/job-J/writer-G/W/N/I   files that writer W of gateway G is about to publish
-//	staging/job-J/fenced-G         tombstone of gateway G
-//	staging/job-J/upload-U/data    the parts of upload U, at their offsets
-//	staging/job-J/upload-U/log-G   the part log of gateway G
-//	fences/job-J                   tombstone of job J
-//	tmp/                           metadata files that are being written
+//	staging/job-J/writer-G/W/N/I     files that writer W of gateway G is about to publish
+//	staging/job-J/writer-G/W/slot-*  files that W displaces from their keys, and the records of those keys
+//	staging/job-J/fenced-G           tombstone of gateway G
+//	staging/job-J/upload-U/data      the parts of upload U, at their offsets
+//	staging/job-J/upload-U/log-G     the part log of gateway G
+//	displaced/                       displaced files of other programs that could not be restored
+//	fences/job-J                     tombstone of job J
+//	tmp/                             metadata files that are being written
 //
-// Four invariants determine the order of writes:
+// Five invariants determine the order of writes:
 //
 //  1. A file is moved to its key only after its content is synced and verified.
 //  2. A call returns only after all that it reports is synced.
 //  3. Every published file is moved out of the writer's directory, so removing that directory fences the writer.
 //  4. The parts of an upload are removed only after the published object is synced.
+//  5. A displaced file is removed only if it is the one that was compared.
 package local
 
 import (
@@ -62,7 +65,7 @@ func Open(root string, syncMode SyncMode) (*Store, error) {
 		Warn: func(string) {},
 		directoryTree: directoryTree{
 			root: absoluteRoot, nameCollisions: newNameCollisionChecker(), runLimitBytes: extsort.DefaultRunBytes,
-			syncMode: syncMode, syncFileSystem: syncFileSystem, readDirent: unix.ReadDirent,
+			syncMode: syncMode, syncFileSystem: syncFileSystem, readDirent: unix.ReadDirent, renameFile: renameFile,
 		},
 	}
 	tree := &s.directoryTree
@@ -71,7 +74,7 @@ func Open(root string, syncMode SyncMode) (*Store, error) {
 	s.ancestorSyncer = newSyncer(tree, nil)
 	s.versionReader = versionReader{tree: tree}
 	s.metadataFiles = metadataFiles{tree: tree, syncer: s.ancestorSyncer}
-	s.fencer = fencer{tree: tree, syncer: s.ancestorSyncer}
+	s.fencer = fencer{tree: tree, syncer: s.ancestorSyncer, removeStaged: s.removeStaged}
 	return s, nil
 }
 

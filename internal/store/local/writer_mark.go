@@ -54,6 +54,17 @@ func (s *Store) hasWriterMark(key string) bool {
 		bytes.HasPrefix(mark[1:], pathHash)
 }
 
+// hasAnyWriterMark is false if the staged file p cannot have a mark, like a symbolic link.
+func (p confinedPath) hasAnyWriterMark() bool {
+	fd, err := p.openDescriptor(unix.O_RDONLY, 0)
+	if err != nil {
+		return !hasErrno(err, unix.ELOOP)
+	}
+	defer unix.Close(fd)
+	_, err = unix.Fgetxattr(fd, writerMarkName, nil)
+	return err == nil
+}
+
 // RecognizeContent implements store.ContentRecognizer. It reads only a file that has a mark.
 func (s *Store) RecognizeContent(ctx context.Context, object store.Object, jobIDs []string,
 ) (content checksum.Digest, isRecognized bool) {

@@ -1,0 +1,288 @@
+package local
+
+// No rename or unlink is conditional on the file that it removes. A conditional replacement or deletion therefore
+// moves the file of the key to a slot in the writer's directory, compares it there, and restores it if it differs.
+// The slot's name lists the fingerprints of the files that may be removed from it, so the rename that displaces any
+// other file also protects it from the removal of staged data. Only the process that has named a slot acts on it.
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+const (
+	// A slot is named slotPrefix + "KEYHASH.RANDOM.PLACEHOLDER.COMPARED.OWNER", and its key record
+	// slotPrefix + "KEYHASH.RANDOM" + keyRecordSuffix.
+	slotPrefix      = "slot-"
+	keyRecordSuffix = ".key"
+)
+
+// renameMode selects what a rename does if its target exists.
+type renameMode uint8
+
+const (
+	renameReplace renameMode = iota
+	renameExchange
+	renameExclusive
+)
+
+// A slot is a name in a writer's directory that may hold a displaced file.
+type slot struct {
+	confinedPath
+	// key is empty if its record is lost.
+	key string
+	// id is "KEYHASH.RANDOM".
+	id string
+	// placeholder and compared are the fingerprints of the slot's initial file and of the file that it may displace.
+	placeholder, compared string
+}
+
+func formatHash(text string) string { return fmt.Sprintf("%016x", xxhash.Sum64String(text)) }
+
+// computeFingerprint covers the mode and all fields of a version but the ctime, which a rename changes.
+func (v *versionReader) computeFingerprint(status *unix.Stat_t) string {
+	return formatHash(fmt.Sprint(status.Size, status.Mtim.Nano(), status.Mode, v.getStableInode("", status)))
+}
+
+func (s slot) generateName() string {
+	return slotPrefix + strings.Join([]string{s.id, s.placeholder, s.compared, rand.Text()}, ".")
+}
+
+func (s slot) locateKeyRecord() confinedPath {
+	return confinedPath{s.parentFD, slotPrefix + s.id + keyRecordSuffix}
+}
+
+// readSlot returns false if path is not named like a slot. The key record is not synced, so it is checked by its hash.
+func readSlot(path confinedPath) (_ slot, isSlot bool) {
+	name, isSlot := strings.CutPrefix(path.name, slotPrefix)
+	fields := strings.Split(name, ".")
+	if !isSlot || len(fields) != 5 {
+		return slot{}, false
+	}
+	s := slot{confinedPath: path, id: fields[0] + "." + fields[1], placeholder: fields[2], compared: fields[3]}
+	if fd, err := s.locateKeyRecord().openDescriptor(unix.O_RDONLY, 0); err == nil {
+		record := os.NewFile(uintptr(fd), name)
+		defer record.Close()
+		if key, _ := io.ReadAll(io.LimitReader(record, unix.PathMax)); formatHash(string(key)) == fields[0] {
+			s.key = string(key)
+		}
+	}
+	return s, true
+}
+
+// A displacement replaces or deletes the file of key, if that still has the status compared.
+type displacement struct {
+	store     *Store
+	key       string
+	published confinedPath
+	compared  *unix.Stat_t
+	// staged is a file in the writer's directory, and keeps its name. It is the replacement or, for a deletion, empty.
+	staged confinedPath
+}
+
+// useSlot calls use with a new slot that is a link to the staged file. It then restores what the slot has displaced,
+// unless use has removed it.
+func (d displacement) useSlot(writerDirectory string, use func(slot) error) error {
+	var staged unix.Stat_t
+	if err := d.staged.readStatus(&staged); err != nil {
+		return err
+	}
+	s := slot{
+		key: d.key, id: formatHash(d.key) + "." + rand.Text(),
+		placeholder: d.store.computeFingerprint(&staged), compared: d.store.computeFingerprint(d.compared),
+	}
+	return d.store.usePath("displace to", writerDirectory+"/"+s.generateName(), func(path confinedPath) error {
+		s.confinedPath = path
+		if err := d.staged.linkTo(path); err != nil {
+			return err
+		}
+		err := s.locateKeyRecord().writeFile([]byte(d.key), stagingMode)
+		if err == nil {
+			err = use(s)
+		}
+		if err != nil {
+			if restoreErr := d.store.restoreFile(s); restoreErr != nil {
+				return restoreErr
+			}
+		}
+		return cmp.Or(ignoreMissing(s.locateKeyRecord().removeFile()), err)
+	})
+}
+
+// replaceFile links the staged file to the key. It returns store.ErrChanged if the key has another file, or none.
+func (d displacement) replaceFile(writerDirectory string) error {
+	return d.useSlot(writerDirectory, func(s slot) error {
+		err := d.displaceFile(s, renameExchange)
+		if isRenameModeUnsupported(err) {
+			// The key is absent between these two steps, and the link replaces nothing that appears there.
+			if err = d.displaceFile(s, renameReplace); err == nil {
+				err = d.staged.linkTo(d.published)
+			}
+			if hasErrno(err, unix.EEXIST) {
+				return cmp.Or(s.removeFile(), store.ErrChanged)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return ignoreMissing(s.removeFile())
+	})
+}
+
+// deleteFile returns store.ErrChanged if the key has another file, or none.
+func (d displacement) deleteFile(writerDirectory string) error {
+	return d.useSlot(writerDirectory, func(s slot) error {
+		if err := d.displaceFile(s, renameReplace); err != nil {
+			return err
+		}
+		return ignoreMissing(s.removeFile())
+	})
+}
+
+// displaceFile returns store.ErrChanged unless it has moved the compared file to the slot.
+func (d displacement) displaceFile(s slot, mode renameMode) error {
+	// Only an exchange moves a directory onto a file.
+	if err := d.store.renameFile(d.published, s.confinedPath, mode); hasErrno(err, unix.ENOENT, unix.ENOTDIR) {
+		return cmp.Or(s.readStatus(&unix.Stat_t{}), store.ErrChanged)
+	} else if err != nil {
+		return markDeniedRemoval(err) // The creation of the slot has shown that the store is writable.
+	}
+	if fingerprint, err := d.store.readFingerprint(s.confinedPath); err != nil || !s.hasCompared(fingerprint) {
+		return cmp.Or(err, store.ErrChanged)
+	}
+	return nil
+}
+
+// hasCompared reports whether the slot, whose file has fingerprint, holds the compared file, and no process can still
+// edit that through a descriptor.
+func (s slot) hasCompared(fingerprint string) bool {
+	return fingerprint == s.compared && !s.isOpenForWriting()
+}
+
+func (s *Store) readFingerprint(path confinedPath) (string, error) {
+	_, _, _ = path.refreshStatus() // readStatus reports any error.
+	var status unix.Stat_t
+	if err := path.readStatus(&status); err != nil {
+		return "", err
+	}
+	return s.computeFingerprint(&status), nil
+}
+
+func isRenameModeUnsupported(err error) bool {
+	return hasErrno(err, unix.EINVAL, unix.ENOSYS, unix.ENOTSUP, unix.EOPNOTSUPP)
+}
+
+// restoreFile empties the slot. It removes the placeholder, and moves any other file back to its key, or else below
+// displacedPrefix.
+func (s *Store) restoreFile(slot slot) error {
+	fingerprint, err := s.readFingerprint(slot.confinedPath)
+	if err == nil && fingerprint != slot.placeholder {
+		if err = s.moveToKey(slot); err == nil {
+			fingerprint, err = s.readFingerprint(slot.confinedPath)
+		}
+	}
+	switch {
+	case err != nil:
+		return ignoreMissing(err)
+	case fingerprint == slot.placeholder:
+		return ignoreMissing(slot.removeFile())
+	}
+	return s.preserveFile(slot)
+}
+
+// moveToKey durably moves the slot's file to its key, if that is absent or has the placeholder. Otherwise, or if the
+// file system refuses, it changes nothing.
+func (s *Store) moveToKey(slot slot) error {
+	parents := parentCache{store: s}
+	defer parents.close()
+	parentFD, name, err := parents.openParent(slot.key)
+	if err != nil || s.validateKey(slot.key) != nil {
+		return nil //nolint:nilerr // The caller preserves the file.
+	}
+	published := confinedPath{parentFD, name}
+	mode := renameExclusive
+	if fingerprint, _ := s.readFingerprint(published); fingerprint == slot.placeholder {
+		mode = renameExchange
+	}
+	err = s.renameFile(slot.confinedPath, published, mode)
+	needsLink := isRenameModeUnsupported(err)
+	if needsLink {
+		err = slot.linkTo(published)
+	}
+	if err != nil {
+		return nil //nolint:nilerr // The caller preserves the file.
+	}
+	if err := s.syncPath(s.resolvePath(parents.prefix)); err != nil || !needsLink {
+		return err
+	}
+	return slot.removeFile()
+}
+
+// preserveFile durably moves the slot's file below displacedPrefix, where no job removes it.
+func (s *Store) preserveFile(slot slot) error {
+	fd, err := s.openDirectory(displacedPrefix, true)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	// The file is not below the directories that restrict access to it.
+	if err := setDirectoryMode(fd, 0); err != nil {
+		return err
+	}
+	name := rand.Text()
+	if err := slot.renameTo(confinedPath{fd, name}); err != nil {
+		return ignoreMissing(err)
+	}
+	s.Warn(fmt.Sprintf("another program changed the key %q while it was being replaced or deleted, and its file "+
+		"could not be restored: it is now %q", slot.key, s.resolvePath(displacedPrefix+name)))
+	recordErr := confinedPath{fd, name + keyRecordSuffix}.writeFile([]byte(slot.key), stagingMode)
+	return errors.Join(recordErr, s.ancestorSyncer.syncAncestors(displacedPrefix+name))
+}
+
+// removeStaged removes a file or directory of a fenced writer, and restores the displaced files in it.
+func (s *Store) removeStaged(path confinedPath) error {
+	if !strings.HasPrefix(path.name, slotPrefix) {
+		return path.removeTreeWith(s.removeStaged)
+	}
+	slot, isSlot := readSlot(path)
+	if !isSlot {
+		return removeUnusedKeyRecord(path)
+	}
+	// The new name defeats each later system call of the writer, and of a concurrent fence.
+	slot.name = slot.generateName()
+	if err := path.renameTo(slot.confinedPath); err != nil {
+		return ignoreMissing(err)
+	}
+	fingerprint, err := s.readFingerprint(slot.confinedPath)
+	if err == nil && slot.hasCompared(fingerprint) {
+		err = slot.removeFile()
+	} else if err == nil {
+		err = s.restoreFile(slot)
+	}
+	if err == nil {
+		err = removeUnusedKeyRecord(slot.locateKeyRecord())
+	}
+	return ignoreMissing(err)
+}
+
+func removeUnusedKeyRecord(record confinedPath) error {
+	prefix := strings.TrimSuffix(record.name, keyRecordSuffix)
+	isUsed := false
+	err := scanDirectory(record.parentFD, func(name string) {
+		isUsed = isUsed || name != record.name && strings.HasPrefix(name, prefix)
+	})
+	if err == nil && !isUsed {
+		err = record.removeFile()
+	}
+	return ignoreMissing(err)
+}
