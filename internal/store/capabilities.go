@@ -56,9 +56,18 @@ type WriteRecognizer interface {
 
 // ContentRecognizer is implemented by a Store that records, with an object, its checksum and the job that wrote it.
 type ContentRecognizer interface {
-	// RecognizeContent returns the checksum of object if a Writer has published that content under its key, for one of
-	// jobIDs or an ID that extends it after a ".". Without evidence, or if object cannot be read, it recognizes nothing.
-	RecognizeContent(ctx context.Context, object Object, jobIDs []string) (content checksum.Digest, isRecognized bool)
+	// IsWrittenByJob reports whether a Writer has published the present content of object under its key, for one of
+	// jobIDs or an ID that extends it after a ".". It is false without evidence. It calls hashContent, which returns the
+	// checksum of object, only if the answer depends on it.
+	IsWrittenByJob(ctx context.Context, object Object, jobIDs []string, hashContent func() (checksum.Digest, error),
+	) (bool, error)
+}
+
+// ProvenanceKeeper is implemented by a Writer of which IsWrittenByJob does not recognize every publication.
+type ProvenanceKeeper interface {
+	// KeepsProvenance reports whether IsWrittenByJob recognizes the copy of source that PutObjects publishes or, with
+	// isUpload, CompleteUpload.
+	KeepsProvenance(source Object, isUpload bool) bool
 }
 
 // Period is an interval of a gateway's clock.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -130,7 +131,12 @@ func (r *rechecker) acceptUnfinishedWrite(ctx context.Context, mismatch *verific
 		}
 	}
 	found := mismatch.found
-	if content, isRecognized := recognizer.RecognizeContent(ctx, found, jobIDs); isRecognized {
+	hashContent := sync.OnceValues(func() (checksum.Digest, error) { return store.HashObject(ctx, r.destination, found) })
+	// After an error, the object remains altered.
+	if isWritten, _ := recognizer.IsWrittenByJob(ctx, found, jobIDs, hashContent); !isWritten {
+		return
+	}
+	if content, err := hashContent(); err == nil {
 		intent := Receipt{Key: found.Key, Size: found.Size, Kind: found.Kind, Checksum: content}
 		*mismatch = verification{Result: Result{Receipt: intent, Status: StatusVerified}}
 	}

@@ -275,10 +275,12 @@ func (s *retryingStore) IsWrittenDuring(
 	return isWritten, err
 }
 
-func (s *retryingStore) RecognizeContent(ctx context.Context, object store.Object, jobIDs []string,
-) (content checksum.Digest, isRecognized bool) {
+// IsWrittenByJob is not retried, because only hashContent can fail in a directory.
+func (s *retryingStore) IsWrittenByJob(
+	ctx context.Context, object store.Object, jobIDs []string, hashContent func() (checksum.Digest, error),
+) (bool, error) {
 	if inner, isSupported := s.inner.(store.ContentRecognizer); isSupported {
-		return inner.RecognizeContent(ctx, object, jobIDs)
+		return inner.IsWrittenByJob(ctx, object, jobIDs, hashContent)
 	}
-	return content, false
+	return false, nil
 }

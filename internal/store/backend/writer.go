@@ -54,6 +54,11 @@ func (w *retryingWriter) SyncObjects(ctx context.Context, keys []string) error {
 	return w.retryRequest(ctx, noUsage, func() error { return inner.SyncObjects(ctx, keys) })
 }
 
+func (w *retryingWriter) KeepsProvenance(source store.Object, isUpload bool) bool {
+	inner, isSupported := w.inner.(store.ProvenanceKeeper)
+	return !isSupported || inner.KeepsProvenance(source, isUpload)
+}
+
 func (w *retryingWriter) PutPart(
 	ctx context.Context, upload store.Upload, part store.Part, content store.Content,
 ) error {

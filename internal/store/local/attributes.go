@@ -17,6 +17,8 @@ type attributeSetter struct {
 	isTimeDenied bool
 	// isTimeIgnored means that files have their write time, whether setting another is denied or has no effect.
 	isTimeIgnored bool
+	// storesMarks means that files can have the extended attribute writerMarkName.
+	storesMarks bool
 }
 
 func isAttributeDenied(err error) bool {
@@ -37,6 +39,7 @@ func (s *Store) probeAttributes(probePath string) (attributeSetter, error) {
 	}
 	defer s.discardPath(probePath)
 	setter := attributeSetter{
+		storesMarks:  probe.canStoreMark(),
 		isModeDenied: isAttributeDenied(attributeSetter{}.setPathMode(probe, probeMode)),
 		isTimeDenied: isAttributeDenied(attributeSetter{}.setModTime(probe, store.Object{ModTime: probeTime})),
 	}

@@ -97,7 +97,7 @@ func (p publication) findEqualCopy(removedBits uint32, compareContent func(*unix
 		return ""
 	}
 	// Where files have marks, one without a mark is another program's.
-	if p.keepsExisting && !s.hasWriterMark(key) && p.staged.hasAnyWriterMark() {
+	if p.keepsExisting && p.writer.KeepsProvenance(p.source, false) && !s.hasWriterMark(key) {
 		return ""
 	}
 	if isEqual, err := compareContent(&status); !isEqual || err != nil {

@@ -36,6 +36,20 @@ func (w *Writer) setWriterMark(fd int, key string, content checksum.Digest) {
 	_ = unix.Fsetxattr(fd, writerMarkName, w.store.computeWriterMark(key, w.jobID, content), 0)
 }
 
+// canStoreMark sets an invalid mark on the temporary file p.
+func (p confinedPath) canStoreMark() bool {
+	fd, err := p.openDescriptor(unix.O_RDONLY, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	if unix.Fsetxattr(fd, writerMarkName, []byte{0}, 0) != nil {
+		return false
+	}
+	size, err := unix.Fgetxattr(fd, writerMarkName, make([]byte, 1))
+	return err == nil && size == 1
+}
+
 // readWriterMark returns nil for a symbolic link, and in a file system without extended attributes.
 func (s *Store) readWriterMark(key string) []byte {
 	mark := make([]byte, 1+pathHashBytes+contentHashBytes)
@@ -54,26 +68,21 @@ func (s *Store) hasWriterMark(key string) bool {
 		bytes.HasPrefix(mark[1:], pathHash)
 }
 
-// hasAnyWriterMark is false if the staged file p cannot have a mark, like a symbolic link.
-func (p confinedPath) hasAnyWriterMark() bool {
-	fd, err := p.openDescriptor(unix.O_RDONLY, 0)
-	if err != nil {
-		return !hasErrno(err, unix.ELOOP)
-	}
-	defer unix.Close(fd)
-	_, err = unix.Fgetxattr(fd, writerMarkName, nil)
-	return err == nil
+// KeepsProvenance implements store.ProvenanceKeeper.
+func (w *Writer) KeepsProvenance(source store.Object, _ bool) bool {
+	return w.attributes.storesMarks && source.Kind == store.KindFile && !strings.HasSuffix(source.Key, "/")
 }
 
-// RecognizeContent implements store.ContentRecognizer. It reads only a file that has a mark.
-func (s *Store) RecognizeContent(ctx context.Context, object store.Object, jobIDs []string,
-) (content checksum.Digest, isRecognized bool) {
+// IsWrittenByJob implements store.ContentRecognizer.
+func (s *Store) IsWrittenByJob(
+	_ context.Context, object store.Object, jobIDs []string, hashContent func() (checksum.Digest, error),
+) (bool, error) {
 	if len(jobIDs) == 0 || !s.hasWriterMark(object.Key) {
-		return content, false
+		return false, nil
 	}
 	mark := s.readWriterMark(object.Key)
-	content, err := store.HashObject(ctx, s, object)
-	return content, err == nil && slices.ContainsFunc(jobIDs, func(jobID string) bool {
+	content, err := hashContent()
+	return err == nil && slices.ContainsFunc(jobIDs, func(jobID string) bool {
 		return bytes.Equal(mark, s.computeWriterMark(object.Key, jobID, content))
-	})
+	}), err
 }

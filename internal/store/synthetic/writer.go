@@ -29,6 +29,9 @@ func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.
 	return &writer{Writer: directoryWriter.(*local.Writer), store: s}, nil
 }
 
+// KeepsProvenance implements store.ProvenanceKeeper. A key has only one content, so no copy needs an intent.
+func (*writer) KeepsProvenance(store.Object, bool) bool { return true }
+
 // verifyContent returns the object's index if content is intact and equals the dataset's bytes at offset.
 func (w *writer) verifyContent(source store.Object, offset units.Bytes, content []byte, isIntact bool) (uint64, error) {
 	dataset := w.store.dataset
