@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,22 +13,30 @@ import (
 	"github.com/hopcopy/hopcopy/internal/cli/render"
 	"github.com/hopcopy/hopcopy/internal/cli/report"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
-	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 )
 
 // verifyDocument holds the fields of a verification other than its problems.
 type verifyDocument struct {
+	// Complete also covers Nested, which the counts of Summary do not.
 	Complete bool `json:"complete"`
 	receipt.Summary
-	// Notices holds the first maxNoticeCount objects that are removed at the source, or excluded and removed.
+	Nested []nestedDocument `json:"nested_deliveries,omitempty"`
+	// Notices holds the first maxNoticeCount results that are neither problems nor plainly verified.
 	Notices []problemDocument `json:"notices,omitempty"`
+}
+
+// nestedDocument describes a subdirectory that was the destination of other jobs.
+type nestedDocument struct {
+	report.Key
+	Complete bool `json:"complete"`
+	receipt.NestedSummary
 }
 
 const maxNoticeCount = 10_000
 
 // verifyFunc verifies a copy, and passes each problem and notice to emit.
-type verifyFunc func(emit func(problemDocument) error) (receipt.Summary, error)
+type verifyFunc func(emit func(problemDocument) error) (verifyDocument, error)
 
 type problemDocument struct {
 	report.Key
@@ -41,6 +50,7 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 		Use:   "verify DESTINATION",
 		Short: "Read a copy again and check it against its receipts",
 		Long: "Read every object of a copy and check it against the receipts in the copy's .hopcopy directory.\n" +
+			"Subdirectories that were the destinations of other jobs are checked against their own receipts.\n" +
 			"DESTINATION is REGION=PATH, REGION=URL, a path, a URL or REMOTE:BUCKET/PREFIX.\n" +
 			"Neither a cluster nor the source is needed.\n" +
 			"The exit code is 1 if an object is missing, altered or unreadable, if metadata is corrupt,\n" +
@@ -55,21 +65,22 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 			}
 			defer target.Close()
 			backend.ProbeListingOrder(command.Context(), target, location.GetUrl(), location.GetEndpoint())
-			if err := options.prepareVerification(command, location, target); err != nil {
+			tree, err := options.prepareVerification(command, location, target)
+			if err != nil {
 				return fmt.Errorf("%s: %w", location.GetUrl(), err)
 			}
 			printVerification := printVerificationText
 			if options.json {
 				printVerification = printVerificationJSON
 			}
-			summary, err := printVerification(
+			document, err := printVerification(
 				command.OutOrStdout(),
-				func(emit func(problemDocument) error) (receipt.Summary, error) {
-					return findProblems(command.Context(), target, scope, backend.CountReaders(location.GetUrl()), emit)
+				func(emit func(problemDocument) error) (verifyDocument, error) {
+					return findProblems(command.Context(), tree, scope, backend.CountReaders(location.GetUrl()), emit)
 				},
 			)
 			if err == nil {
-				err = convertSummaryToError(summary)
+				err = document.convertToError()
 			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", location.GetUrl(), err)
@@ -82,21 +93,30 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 }
 
 func findProblems(
-	ctx context.Context, target store.Store, scope receipt.Scope, readerCount int, emit func(problemDocument) error,
-) (receipt.Summary, error) {
-	return receipt.Verify(ctx, target, scope, readerCount, func(result receipt.Result) error {
+	ctx context.Context, tree *receipt.Tree, scope receipt.Scope, readerCount int, emit func(problemDocument) error,
+) (verifyDocument, error) {
+	root, nested, err := tree.Verify(ctx, scope, readerCount, func(result receipt.Result) error {
 		switch result.Status {
-		case receipt.StatusVerified, receipt.StatusConsumed, receipt.StatusNotSampled:
+		case receipt.StatusVerified, receipt.StatusConsumed, receipt.StatusNotSampled, receipt.StatusSuperseded:
 			return nil
 		}
 		return emit(problemDocument{report.NewKey(result.Key), result.Status, result.Cause})
 	})
+	document := verifyDocument{Complete: root.IsComplete(), Summary: root}
+	for _, summary := range nested {
+		document.Complete = document.Complete && summary.IsComplete()
+		document.Nested = append(
+			document.Nested,
+			nestedDocument{report.NewKey(summary.Prefix), summary.IsComplete(), summary},
+		)
+	}
+	return document, err
 }
 
-func printVerificationJSON(output io.Writer, verify verifyFunc) (summary receipt.Summary, err error) {
+func printVerificationJSON(output io.Writer, verify verifyFunc) (document verifyDocument, err error) {
 	err = render.StreamDocument(output, "problems", func(emit func(any) error) (_ any, err error) {
 		var notices []problemDocument
-		summary, err = verify(func(problem problemDocument) error {
+		document, err = verify(func(problem problemDocument) error {
 			if problem.Status.IsProblem() {
 				return emit(problem)
 			}
@@ -105,13 +125,14 @@ func printVerificationJSON(output io.Writer, verify verifyFunc) (summary receipt
 			}
 			return nil
 		})
-		return verifyDocument{summary.IsComplete(), summary, notices}, err
+		document.Notices = notices
+		return document, err
 	})
-	return summary, err
+	return document, err
 }
 
-func printVerificationText(output io.Writer, verify verifyFunc) (receipt.Summary, error) {
-	summary, err := verify(func(problem problemDocument) error {
+func printVerificationText(output io.Writer, verify verifyFunc) (verifyDocument, error) {
+	document, err := verify(func(problem problemDocument) error {
 		line := fmt.Sprintf("%s: %q", problem.Status, problem.Text)
 		if problem.Cause != "" {
 			line += ": " + report.EscapeText(problem.Cause)
@@ -120,8 +141,17 @@ func printVerificationText(output io.Writer, verify verifyFunc) (receipt.Summary
 		return err
 	})
 	if err != nil {
-		return summary, err
+		return document, err
 	}
+	err = printSummary(output, document.Summary)
+	for _, nested := range document.Nested {
+		fmt.Fprintf(output, "\nNested delivery %q:\n", nested.Prefix)
+		err = cmp.Or(err, printSummary(output, nested.Summary))
+	}
+	return document, err
+}
+
+func printSummary(output io.Writer, summary receipt.Summary) error {
 	if marker := summary.Marker; marker != nil {
 		scope := "the whole source"
 		if marker.IsPartial {
@@ -157,12 +187,22 @@ func printVerificationText(output io.Writer, verify verifyFunc) (receipt.Summary
 	if summary.SkipsContent {
 		action = "Checked only the sizes and versions of"
 	}
-	_, err = fmt.Fprintf(output, "%s %s, %v.\n",
+	_, err := fmt.Fprintf(output, "%s %s, %v.\n",
 		action, render.FormatObjectCount(summary.ObjectsVerified), summary.BytesVerified)
-	return summary, err
+	return err
 }
 
-// convertSummaryToError returns nil if the copy is complete, and otherwise says what to do.
+// convertToError returns nil if all deliveries are complete, and otherwise says what to do.
+func (d *verifyDocument) convertToError() error {
+	errs := []error{convertSummaryToError(d.Summary)}
+	for _, nested := range d.Nested {
+		if !nested.Complete {
+			errs = append(errs, fmt.Errorf("nested delivery %q: %w", nested.Prefix, convertSummaryToError(nested.Summary)))
+		}
+	}
+	return errors.Join(errs...)
+}
+
 func convertSummaryToError(summary receipt.Summary) error {
 	var errs []error
 	if summary.Marker == nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/cli/render"
@@ -15,6 +17,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
@@ -31,13 +34,39 @@ func addScopeFlags(command *cobra.Command, scope *receipt.Scope) {
 	command.Flags().BoolVar(&scope.SkipsContent, "sizes-only", false, "compare sizes and versions, and read no content")
 }
 
-// prepareVerification checks that a directory exists, or prints what a full read of a bucket costs.
-func (o *profileOptions) prepareVerification(command *cobra.Command, location *hopcopyv1.Location, target store.Store,
-) error {
+// prepareVerification finds the deliveries in and below location, and prints what a full read of a bucket costs.
+func (o *globalOptions) prepareVerification(command *cobra.Command, location *hopcopyv1.Location, target store.Store,
+) (*receipt.Tree, error) {
 	if path, isDirectory := storeurl.GetDirectory(location.GetUrl()); isDirectory {
-		_, err := os.Stat(path)
-		return errors.Unwrap(err)
+		if _, err := os.Stat(path); err != nil {
+			return nil, errors.Unwrap(err)
+		}
+		return receipt.FindTree(command.Context(), target, func(_ context.Context, prefix string) (store.Store, error) {
+			return local.OpenBelow(path, strings.TrimSuffix(prefix, "/"), local.SyncFiles)
+		})
 	}
+	tree, err := receipt.FindTree(
+		command.Context(),
+		target,
+		func(ctx context.Context, prefix string) (store.Store, error) {
+			nested := proto.CloneOf(location)
+			nested.Url = strings.TrimSuffix(location.GetUrl(), "/") + "/" + strings.TrimSuffix(prefix, "/")
+			opened, err := o.getRemotes().OpenStore(ctx, nested, nested.GetRegion())
+			if err == nil {
+				backend.ProbeListingOrder(ctx, opened, nested.GetUrl(), nested.GetEndpoint())
+			}
+			return opened, err
+		},
+	)
+	if err != nil {
+		return nil, err
+	}
+	return tree, o.printReadCost(command, location, target, tree)
+}
+
+func (o *profileOptions) printReadCost(
+	command *cobra.Command, location *hopcopyv1.Location, target store.Store, tree *receipt.Tree,
+) error {
 	network, err := o.loadUnscaledProfile()
 	if err != nil {
 		return err
@@ -50,7 +79,7 @@ func (o *profileOptions) prepareVerification(command *cobra.Command, location *h
 			return err
 		}
 	}
-	volume, err := receipt.MeasureVolume(command.Context(), target)
+	volume, err := tree.MeasureVolume(command.Context())
 	if err != nil || volume.ObjectCount == 0 {
 		return err
 	}

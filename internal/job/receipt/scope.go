@@ -28,21 +28,21 @@ type Volume struct {
 	Largest     Receipt
 }
 
-// MeasureVolume reads the receipts of destination, and none of its objects.
-func MeasureVolume(ctx context.Context, destination store.Metadata) (volume Volume, err error) {
+// addReceipts adds the receipts of destination, with prefix before each key.
+func (v *Volume) addReceipts(ctx context.Context, destination store.Metadata, prefix string) error {
 	metadata, err := openMetadataCheck(ctx, destination)
 	if err != nil {
-		return volume, err
+		return err
 	}
-	err = streamLiveReceipts(metadata.table)(ctx, func(located locatedReceipt) error {
-		volume.ObjectCount++
-		volume.Bytes += located.Size
-		if located.Size >= volume.Largest.Size {
-			volume.Largest = *located.Receipt
+	return streamLiveReceipts(metadata.table)(ctx, func(located locatedReceipt) error {
+		v.ObjectCount++
+		v.Bytes += located.Size
+		if located.Size >= v.Largest.Size {
+			v.Largest = *located.Receipt
+			v.Largest.Key = prefix + located.Key
 		}
 		return nil
 	})
-	return volume, err
 }
 
 func streamLiveReceipts(table *Table) pipeline.Stream[locatedReceipt] {

@@ -18,6 +18,10 @@ const (
 	StatusConsumed Status = "consumed"
 	// StatusExcluded means that the object was removed from the destination, and a later job excluded it.
 	StatusExcluded Status = "excluded_and_removed"
+	// StatusSuperseded means that a later job of an enclosing or nested destination has replaced or deleted the object.
+	StatusSuperseded Status = "superseded"
+	// StatusNotSearched means that a directory could not be listed, so it may hold a delivery that was not checked.
+	StatusNotSearched Status = "not_searched"
 	// StatusAltered means that the object's kind, size or checksum differs from its receipt.
 	StatusAltered Status = "altered"
 	// StatusUnreadable means that the object exists but could not be read.
@@ -35,7 +39,7 @@ func (s Status) IsProblem() bool {
 type Result struct {
 	Receipt
 	Status Status
-	// Cause is set for StatusAltered, StatusUnreadable and StatusCorruptMetadata.
+	// Cause is set for StatusAltered, StatusUnreadable, StatusNotSearched and StatusCorruptMetadata.
 	Cause string
 }
 
@@ -65,9 +69,10 @@ type Summary struct {
 }
 
 // IsComplete reports whether a job completed the copy and all that was checked is intact.
-func (s *Summary) IsComplete() bool {
-	return s.Marker != nil &&
-		s.ObjectsMissing+s.ObjectsAltered+s.ObjectsUnreadable+s.ReceiptsMissing+s.CorruptMetadataFiles == 0
+func (s *Summary) IsComplete() bool { return s.Marker != nil && s.isIntact() }
+
+func (s *Summary) isIntact() bool {
+	return s.ObjectsMissing+s.ObjectsAltered+s.ObjectsUnreadable+s.ReceiptsMissing+s.CorruptMetadataFiles == 0
 }
 
 func (s *Summary) countResult(result Result) {

@@ -33,6 +33,15 @@ type verifier struct {
 	hasher      store.Hasher
 	objectSlots chan struct{}
 	scope       Scope
+	// findSuccessors is nil unless the destination is part of a Tree.
+	findSuccessors func(ctx context.Context, outdated []Receipt) ([][]Receipt, error)
+}
+
+func newVerifier(destination store.Store, scope Scope, readerCount int) verifier {
+	return verifier{
+		destination: destination, hasher: store.NewHasher(destination, readerCount),
+		objectSlots: make(chan struct{}, readerCount), scope: scope,
+	}
 }
 
 // Verify checks the objects and properties that scope selects against their receipts, with readerCount concurrent
@@ -44,7 +53,12 @@ type verifier struct {
 func Verify(
 	ctx context.Context, destination store.Store, scope Scope, readerCount int, report func(Result) error,
 ) (Summary, error) {
-	summary := Summary{Scope: scope}
+	return newVerifier(destination, scope, readerCount).verifyDestination(ctx, report)
+}
+
+func (v verifier) verifyDestination(ctx context.Context, report func(Result) error) (Summary, error) {
+	destination := v.destination
+	summary := Summary{Scope: v.scope}
 	metadata, err := openMetadataCheck(ctx, destination)
 	if err != nil {
 		return summary, err
@@ -53,13 +67,7 @@ func Verify(
 		summary.countResult(result)
 		return report(result)
 	}
-	v := verifier{
-		destination,
-		metadata.marker,
-		store.NewHasher(destination, readerCount),
-		make(chan struct{}, readerCount),
-		scope,
-	}
+	v.marker = metadata.marker
 	invalidator := newRewriter(destination)
 	var deliveredCount int64
 	var lacksRetiredCopy bool
@@ -111,6 +119,9 @@ func (v verifier) verifyObjects(table *Table) pipeline.Stream[verification] {
 		rechecker := rechecker{verifier: v}
 		return batches(ctx, func(batch []verification) error {
 			if err := rechecker.recheckBatch(ctx, batch); err != nil {
+				return err
+			}
+			if err := v.acceptSuccessors(ctx, batch); err != nil {
 				return err
 			}
 			return pipeline.StreamSlice(batch)(ctx, emit)
