@@ -224,6 +224,9 @@ type Options struct {
 	DeliversOnce bool
 	// IsUnchecked means that no client has tested the server of a destination bucket, or found its default class.
 	IsUnchecked bool
+	// RequiresConditions makes a server that ignores the precondition of a write ErrUnavailable, as DeliversOnce does.
+	// Otherwise the version is read just before each write.
+	RequiresConditions bool
 	// OutageTimeout is how long the job waits for a failing store. A bucket retries one failing key for that long too.
 	OutageTimeout time.Duration
 	// Admit may be nil.

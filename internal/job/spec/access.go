@@ -78,10 +78,11 @@ func CheckStore(ctx context.Context, spec *hopcopyv1.JobSpec, location *hopcopyv
 		return nil
 	}
 	fees, err := checkAccess(ctx, spec, location, target)
-	if err != nil {
+	// The gateways repeat the check of such a server, and warn.
+	isChecked := location != spec.GetSource() && !spec.GetDryRun() && err == nil
+	if err != nil && (!errors.Is(err, bucket.ErrIgnoresConditions) || RequiresConditions(spec)) {
 		return fmt.Errorf("%s: %w", location.GetUrl(), err)
 	}
-	isChecked := location != spec.GetSource() && !spec.GetDryRun()
 	if isChecked || fees != (store.RequestFees{}) {
 		location.Fees = &hopcopyv1.RequestFees{
 			ReadNanodollars: int64(fees.Read), WriteNanodollars: int64(fees.Write), KeyNanodollars: int64(fees.Key),
@@ -89,6 +90,11 @@ func CheckStore(ctx context.Context, spec *hopcopyv1.JobSpec, location *hopcopyv
 		}
 	}
 	return nil
+}
+
+// RequiresConditions reports whether spec refuses a destination that ignores the precondition of a write.
+func RequiresConditions(spec *hopcopyv1.JobSpec) bool {
+	return spec.GetSelection().GetExisting().KeepsExisting() || spec.GetSelection().GetDeliverOnce()
 }
 
 func checkAccess(ctx context.Context, spec *hopcopyv1.JobSpec, location *hopcopyv1.Location, target *bucket.Store,

@@ -31,6 +31,9 @@ const probeDirectory = "access-probes"
 // ErrInconclusive marks an access check that failed without a denial.
 var ErrInconclusive = errors.New("the access check is inconclusive")
 
+// ErrIgnoresConditions marks a server that passes the access check, except that it ignores a precondition of a write.
+var ErrIgnoresConditions = errors.New("a job could overwrite a concurrent edit")
+
 // permissionNames holds the provider's name of the permission that each operation needs.
 type permissionNames map[Operation]string
 
@@ -150,23 +153,24 @@ func (c *accessChecker) checkChecksums(ctx context.Context, target Target) error
 	return nil
 }
 
-// checkConditions refuses an S3-compatible server that applies a request to the existing target although its
-// precondition is false, because such a request could destroy another program's edit.
-func (c *accessChecker) checkConditions(ctx context.Context, target Target, deletesObjects bool) error {
+// checkConditions fails if an S3-compatible server applies a request to the existing target although its precondition
+// is false, because such a request could destroy another program's edit.
+func (c *accessChecker) checkConditions(ctx context.Context, target Target, deletesObjects bool) (ignoredErr error) {
 	if !c.root.isCompatible {
 		return nil
 	}
 	const otherVersion store.Version = "00000000000000000000000000000000"
 	for header, precondition := range map[string]store.Version{"If-None-Match": VersionAbsent, "If-Match": otherVersion} {
 		target.Precondition = precondition
-		if _, err := c.root.client.PutObject(ctx, target, nil); err == nil {
-			return fmt.Errorf("the server ignores %s on PUT, so a job could overwrite a concurrent edit", header)
+		if _, err := c.root.client.PutObject(withoutPreconditionCheck(ctx), target, nil); err == nil {
+			ignoredErr = fmt.Errorf("the server ignores %s on PUT, so %w", header, ErrIgnoresConditions)
+			break
 		} else if !isConditionRefusal(err) {
 			return fmt.Errorf("%w: %s on PUT: %w", ErrInconclusive, header, err)
 		}
 	}
 	if !deletesObjects {
-		return nil
+		return ignoredErr
 	}
 	if err := c.root.client.DeleteObject(ctx, target.Name, otherVersion); err == nil {
 		return errors.New("the server ignores If-Match on DELETE, so --delete and --publish-last could remove " +
@@ -174,12 +178,12 @@ func (c *accessChecker) checkConditions(ctx context.Context, target Target, dele
 	} else if !isConditionRefusal(err) {
 		return fmt.Errorf("%w: If-Match on DELETE: %w", ErrInconclusive, err)
 	}
-	return nil
+	return ignoredErr
 }
 
 // isConditionRefusal reports whether the server has answered a conditional request without applying it.
 func isConditionRefusal(err error) bool {
-	return errors.Is(err, store.ErrChanged) || errors.Is(err, store.ErrNotFound) || IsRefusal(err)
+	return isConflict(err) || IsRefusal(err)
 }
 
 // checkUploadAccess covers the providers whose uploads have permissions of their own.

@@ -31,9 +31,9 @@ type Client interface {
 	GetObject(ctx context.Context, request GetRequest, consume func(Download) error) error
 	// PutObject and PutPart send a checksum for the provider to verify.
 	PutObject(ctx context.Context, target Target, content []byte) (store.Version, error)
-	// ChangeVersion gives an object another version with the same content and attributes.
+	// ChangeVersion gives an object another version with the same content and attributes, and returns that.
 	// It returns store.ErrChanged if the object no longer has object.Version.
-	ChangeVersion(ctx context.Context, object store.Object) error
+	ChangeVersion(ctx context.Context, object store.Object) (store.Version, error)
 	// DeleteObject returns store.ErrChanged if precondition is not empty and the object has another version.
 	DeleteObject(ctx context.Context, name string, precondition store.Version) error
 

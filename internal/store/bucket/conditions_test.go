@@ -73,7 +73,7 @@ func TestListingOfMinIOStartsAfterAnyString(t *testing.T) {
 }
 
 func TestUncheckedServerThatIgnoresAConditionGetsNoChangeOfData(t *testing.T) {
-	b := openProxiedBucket(t, "s3", store.Options{IsUnchecked: true, DeletesObjects: true})
+	b := openProxiedBucket(t, "s3", store.Options{IsUnchecked: true, DeletesObjects: true, RequiresConditions: true})
 	require.NoError(t, b.direct.PutObject(t.Context(), "copy/existing", []byte("content"), nil))
 	existing, err := b.store.Stat(t.Context(), "existing")
 	require.NoError(t, err)

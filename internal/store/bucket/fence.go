@@ -19,6 +19,7 @@ import (
 //	replacements/JOB/GATEWAY/ID       a replacementRecord
 //	staging/JOB/UPLOAD/record    an uploadRecord
 //	staging/JOB/UPLOAD/...       the Client's objects
+//	staging/JOB/revocations/...  a revocationLog
 //
 // A writer may publish only while its file holds writerOpen, so one read checks both kinds of fence.
 const (
@@ -80,7 +81,8 @@ func (r *writerRegistry) FenceWriter(ctx context.Context, jobID, gatewayID strin
 	if err := r.uploads.discardUpload(ctx, locateMetadataUpload(jobID, gatewayID)); err != nil {
 		return err
 	}
-	return r.revokeReplacements(ctx, joinName(replacementsDirectory, jobID, gatewayID))
+	revocations := revocationLog{r.metadata, jobID}
+	return r.revokeReplacements(ctx, joinName(replacementsDirectory, jobID, gatewayID), revocations.changeVersion)
 }
 
 // FinishJob implements store.Store.
@@ -92,7 +94,9 @@ func (r *writerRegistry) FinishJob(ctx context.Context, jobID string) error {
 		return err
 	}
 	var cleanup errgroup.Group
-	cleanup.Go(func() error { return r.revokeReplacements(ctx, joinName(replacementsDirectory, jobID)) })
+	cleanup.Go(func() error {
+		return r.revokeReplacements(ctx, joinName(replacementsDirectory, jobID), r.root.client.ChangeVersion)
+	})
 	cleanup.Go(func() error { return r.uploads.abortOrphanedUploads(ctx, jobID) })
 	if err := cleanup.Wait(); err != nil {
 		return err

@@ -50,9 +50,12 @@ func (w *writer) recordReplacements(ctx context.Context, replacements []replacem
 	return name, w.metadata.WriteMetadata(ctx, name, encoded)
 }
 
+// A versionChanger has the contract of Client.ChangeVersion.
+type versionChanger func(context.Context, store.Object) (store.Version, error)
+
 // revokeReplacements makes every request that is recorded below directory fail.
 // The writers must be fenced. A record that cannot be decoded is only deleted.
-func (r *writerRegistry) revokeReplacements(ctx context.Context, directory string) error {
+func (r *writerRegistry) revokeReplacements(ctx context.Context, directory string, change versionChanger) error {
 	return r.metadata.streamMetadataNames(directory)(ctx, func(name string) error {
 		content, err := r.metadata.ReadMetadata(ctx, name)
 		if err != nil {
@@ -60,7 +63,7 @@ func (r *writerRegistry) revokeReplacements(ctx context.Context, directory strin
 		}
 		var record replacementRecord
 		if json.Unmarshal(content, &record) == nil && record.FormatVersion == replacementRecordVersion {
-			if err := r.revokeRecord(ctx, record); err != nil {
+			if err := r.revokeRecord(ctx, record, change); err != nil {
 				return err
 			}
 		}
@@ -68,20 +71,22 @@ func (r *writerRegistry) revokeReplacements(ctx context.Context, directory strin
 	})
 }
 
-func (r *writerRegistry) revokeRecord(ctx context.Context, record replacementRecord) error {
+func (r *writerRegistry) revokeRecord(ctx context.Context, record replacementRecord, change versionChanger) error {
 	if record.Staged != nil && strings.HasPrefix(record.Staged.Directory, stagingDirectory+"/") {
 		if err := r.uploads.discardBatch(ctx, record.Staged, runRequestOnce); err != nil {
 			return err
 		}
 	}
-	return VisitConcurrently(ctx, record.Replacements, r.revokeReplacement)
+	return VisitConcurrently(ctx, record.Replacements, func(ctx context.Context, recorded replacement) error {
+		return r.revokeReplacement(ctx, recorded, change)
+	})
 }
 
 // revokeReplacement skips an object that the provider refuses to rewrite, such as an archived one.
-func (r *writerRegistry) revokeReplacement(ctx context.Context, recorded replacement) error {
+func (r *writerRegistry) revokeReplacement(ctx context.Context, recorded replacement, change versionChanger) error {
 	object, err := r.root.client.StatObject(ctx, r.root.prefix+recorded.Key)
 	if err == nil && object.Version == recorded.Version {
-		err = r.root.client.ChangeVersion(ctx, object)
+		_, err = change(ctx, object)
 	}
 	if store.IsObjectError(err) || errors.Is(err, store.ErrChanged) {
 		return nil

@@ -59,6 +59,9 @@ type Requester struct {
 	defaultClass              defaultClassFees
 	clock                     serverClock
 	isKeyBilled, hasSucceeded atomic.Bool
+	// checksPreconditions is true unless the server is known to apply the precondition of a write.
+	checksPreconditions atomic.Bool
+	statObject          func(ctx context.Context, name string) (store.Object, error)
 }
 
 type attemptKey struct{}
@@ -68,6 +71,12 @@ type writeGuardKey struct{}
 // withWriteGuard makes each write or object deletion under the result call guard after all waiting, just before it is sent.
 func withWriteGuard(ctx context.Context, guard func(context.Context) error) context.Context {
 	return context.WithValue(ctx, writeGuardKey{}, guard)
+}
+
+// getWriteGuard returns nil if ctx has no guard.
+func getWriteGuard(ctx context.Context) func(context.Context) error {
+	guard, _ := ctx.Value(writeGuardKey{}).(func(context.Context) error)
+	return guard
 }
 
 // attempt connects one SDK call to the HTTP requests that it causes.
@@ -94,9 +103,9 @@ func newRequester(options store.Options) *Requester {
 
 func (r *Requester) admitRequest(request *http.Request, current *attempt) error {
 	current.admissionErr = r.admit.AdmitUsage(request.Context(), r.addFees(current))
-	guard, isGuarded := request.Context().Value(writeGuardKey{}).(func(context.Context) error)
+	guard := getWriteGuard(request.Context())
 	isDeletion := request.Method == http.MethodDelete && request.Context().Value(deletionKey{}) != nil
-	if current.admissionErr == nil && isGuarded && (current.request.Usage.Writes > 0 || isDeletion) {
+	if current.admissionErr == nil && guard != nil && (current.request.Usage.Writes > 0 || isDeletion) {
 		current.admissionErr = guard(current.ctx)
 	}
 	return current.admissionErr

@@ -16,13 +16,14 @@ import (
 // A serverCheck tests an S3-compatible server before the first change of a data key, if no client has done so.
 // It does not precede the writes of metadata, so that a job on a refused server can still be canceled.
 type serverCheck struct {
-	checker        *accessChecker
-	deletesObjects bool
-	isPending      atomic.Bool
-	checks         singleflight.Group
+	checker                            *accessChecker
+	deletesObjects, requiresConditions bool
+	isPending                          atomic.Bool
+	checks                             singleflight.Group
 }
 
-// requireSafeServer returns store.ErrUnavailable for a server that ignores a checksum or a precondition.
+// requireSafeServer returns store.ErrUnavailable for a server that ignores a checksum, or a precondition that
+// the job requires.
 func (c *serverCheck) requireSafeServer(ctx context.Context, jobID string) error {
 	if !c.isPending.Load() {
 		return nil
@@ -45,8 +46,47 @@ func (c *serverCheck) probeServer(ctx context.Context, jobID string) error {
 	}
 	target := Target{Name: c.checker.root.getMetadataPrefix() + name}
 	err := cmp.Or(c.checker.checkChecksums(ctx, target), c.checker.checkConditions(ctx, target, c.deletesObjects))
-	if err != nil && !errors.Is(err, ErrInconclusive) {
+	switch {
+	case err == nil:
+		c.checker.root.requester.checksPreconditions.Store(false)
+	case errors.Is(err, ErrIgnoresConditions) && !c.requiresConditions:
+		c.checker.root.addWarning(fmt.Sprintf("%v; each key is read just before its write, "+
+			"which misses an edit between the two requests, and a lost gateway's late write", err))
+		err = nil
+	case !errors.Is(err, ErrInconclusive):
 		err = fmt.Errorf("%w: %w", store.ErrUnavailable, err)
 	}
 	return cmp.Or(err, c.checker.metadata.deleteFile(ctx, name))
+}
+
+type uncheckedKey struct{}
+
+// withoutPreconditionCheck leaves the preconditions of the writes under the result to the server.
+func withoutPreconditionCheck(ctx context.Context) context.Context {
+	return context.WithValue(ctx, uncheckedKey{}, true)
+}
+
+// addPreconditionCheck extends the write guard of ctx by a read of name, if the server may ignore *precondition.
+func (r *Requester) addPreconditionCheck(ctx context.Context, name string, precondition *store.Version,
+) context.Context {
+	if *precondition == "" || !r.checksPreconditions.Load() || ctx.Value(uncheckedKey{}) != nil {
+		return ctx
+	}
+	guard := getWriteGuard(ctx)
+	return withWriteGuard(ctx, func(ctx context.Context) error {
+		ctx = withWriteGuard(ctx, nil)
+		if guard != nil {
+			if err := guard(ctx); err != nil {
+				return err
+			}
+		}
+		object, err := r.statObject(ctx, name)
+		if errors.Is(err, store.ErrNotFound) {
+			object.Version, err = VersionAbsent, nil
+		}
+		if err == nil && ExtractTag(object.Version) != ExtractTag(*precondition) {
+			return fmt.Errorf("%q: %w", name, store.ErrChanged)
+		}
+		return err
+	})
 }

@@ -100,8 +100,13 @@ func Open(ctx context.Context, path string, provider Provider, options store.Opt
 	if options.DeliversOnce {
 		s.isConsumable = func(string) bool { return true }
 	}
-	s.server = &serverCheck{checker: s.accessChecker, deletesObjects: options.DeletesObjects || options.IsSentinel != nil}
+	s.server = &serverCheck{
+		checker: s.accessChecker, deletesObjects: options.DeletesObjects || options.IsSentinel != nil,
+		requiresConditions: options.RequiresConditions || options.DeliversOnce,
+	}
 	s.server.isPending.Store(options.IsUnchecked && r.isCompatible)
+	requester.statObject = client.StatObject
+	requester.checksPreconditions.Store(s.server.isPending.Load())
 	mayOmitDefaultClass := options.IsUnchecked || options.Settings.StorageClass != ""
 	s.needsDefaultClass.Store(mayOmitDefaultClass && provider.Conventions.InfersClass)
 	s.deletions = &deletionRegistry{
@@ -158,6 +163,7 @@ func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.
 		permissions: s.permissions, fence: fence, jobID: jobID, gatewayID: gatewayID, openTime: time.Now(),
 		writeSlots: semaphore.NewWeighted(maxRequestCount), batches: map[string]*partBatch{}, deletions: s.deletions,
 		faults: keyFaultDetector{timeout: s.faults.timeout}, server: s.server,
+		revocations: revocationLog{s.metadataFiles, jobID},
 	}
 	w.staging = &stagedWriter{
 		root: s.root, uploads: s.uploads, deletions: s.deletions, jobID: jobID, isConsumable: s.isConsumable,

@@ -72,21 +72,28 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 	digest := checksum.CombineParts(digests)
 	var result store.PutResult
 	isConsumed := true
-	keepDuplicate := func(ctx context.Context, existing store.Object) {
-		if !w.mayBeDuplicate(ctx, existing, upload.Source) {
-			return
+	p := &publication{
+		key: upload.Source.Key, source: upload.Source, result: &result, guard: upload.Guard, digest: digest,
+		keepsExisting: upload.KeepsExisting, replaceableVersion: upload.ReplaceableVersion,
+	}
+	p.keepDuplicate = func(ctx context.Context, existing store.Object) error {
+		if mayBeDuplicate, err := w.mayBeDuplicate(ctx, p, existing, shared.Attributes); !mayBeDuplicate || err != nil {
+			return err
 		}
 		// Another completion either made a precondition fail, or has deleted the record. The caller inspects the object.
 		if _, err := w.uploads.readUpload(ctx, w.formatUploadDirectory(upload)); shared.Precondition != "" ||
 			errors.Is(err, store.ErrNotFound) {
 			result.Err = incompleteErr
-		} else if (!upload.KeepsExisting || w.hasProvenance(ctx, existing, upload.Source)) &&
-			w.isEqualCopy(ctx, existing, upload.Source, digest, shared.Attributes) {
+			return nil
+		}
+		isEqual, err := w.isEqualCopy(ctx, existing, upload.Source, digest, shared.Attributes)
+		if isEqual {
 			result.Version = existing.Version
 			isConsumed = false
 		}
+		return err
 	}
-	complete := func(ctx context.Context, precondition store.Version) (store.Version, error) {
+	p.write = func(ctx context.Context, precondition store.Version) (store.Version, error) {
 		if err := w.deletions.checkForm(upload.Source.Key, len(parts)); err != nil {
 			return "", err
 		}
@@ -97,10 +104,7 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 		}
 		return version, err
 	}
-	err = w.publishObjects(ctx, []*publication{{
-		key: upload.Source.Key, result: &result, write: complete, guard: upload.Guard, digest: digest,
-		keepDuplicate: keepDuplicate, keepsExisting: upload.KeepsExisting,
-	}}, true)
+	err = w.publishObjects(ctx, []*publication{p}, true)
 	if err = cmp.Or(err, result.Err); err != nil {
 		return "", checksum.Digest{}, err
 	}

@@ -231,6 +231,7 @@ func (v *validator) validateWrite(response WriteResponse) error {
 func (r *Requester) SendWrite(ctx context.Context, request Request, precondition store.Version,
 	send func(ctx context.Context, precondition store.Version) (WriteResponse, error),
 ) (store.Version, error) {
+	ctx = r.addPreconditionCheck(ctx, request.Name, &precondition)
 	return SendRequest(ctx, r, request, func(ctx context.Context) (store.Version, error) {
 		response, err := send(ctx, precondition)
 		if err != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,8 +24,6 @@ const (
 	statFirstCount = bucketusage.WritesPerWastedWrite * maxRequestCount
 	// maxConflictCount bounds the attempts on a key that other clients keep replacing.
 	maxConflictCount = 16
-	// clockTolerance covers the skew between the gateways' clocks, and a provider's rounding of modification times.
-	clockTolerance = 2 * time.Second
 )
 
 type writer struct {
@@ -41,6 +38,7 @@ type writer struct {
 	faults      keyFaultDetector
 	server      *serverCheck
 	staging     *stagedWriter
+	revocations revocationLog
 
 	jobID, gatewayID string
 	// claimTime is zero if it is unknown.
@@ -58,17 +56,19 @@ type writer struct {
 // A publication is one conditional write of a data key.
 type publication struct {
 	key    string
+	source store.Object
 	write  func(ctx context.Context, precondition store.Version) (store.Version, error)
 	guard  store.PublishGuard
 	digest checksum.Digest
 	// whole is nil for an upload of several parts. staged is set in a round that publishes whole by a staged write.
 	whole  *store.WholeObject
 	staged *stagedWrite
-	// keepsExisting allows no precondition other than VersionAbsent.
-	keepsExisting bool
+	// keepsExisting and replaceableVersion are those of store.WholeObject.
+	keepsExisting      bool
+	replaceableVersion store.Version
 	// keepDuplicate sets result if another gateway's write of the same content has created existing, which may have a
 	// receipt.
-	keepDuplicate func(ctx context.Context, existing store.Object)
+	keepDuplicate func(ctx context.Context, existing store.Object) error
 	// observed is the key's version in this round, or empty if it has not been read.
 	observed store.Version
 	// failedVersions holds the precondition of each write that has failed it.
@@ -112,24 +112,28 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 		}
 		p := &publication{
 			key: key, result: result, whole: &objects[index], guard: object.Guard, digest: object.Checksum,
-			keepsExisting: object.KeepsExisting,
+			source: object.Source, keepsExisting: object.KeepsExisting, replaceableVersion: object.ReplaceableVersion,
 		}
 		publications[index] = p
 		p.write = func(ctx context.Context, precondition store.Version) (store.Version, error) {
 			return w.writeObject(ctx, p, precondition)
 		}
-		p.keepDuplicate = func(ctx context.Context, existing store.Object) {
-			if w.mayBeDuplicate(ctx, existing, object.Source) &&
-				(!object.KeepsExisting || w.hasProvenance(ctx, existing, object.Source)) &&
-				w.isEqualCopy(ctx, existing, object.Source, object.Checksum, object.Attributes) {
+		p.keepDuplicate = func(ctx context.Context, existing store.Object) error {
+			attributes := w.root.convertAttributes(object.Source, object.Attributes)
+			isDuplicate, err := w.mayBeDuplicate(ctx, p, existing, attributes)
+			if isDuplicate && err == nil {
+				isDuplicate, err = w.isEqualCopy(ctx, existing, object.Source, object.Checksum, attributes)
+			}
+			if isDuplicate && err == nil {
 				result.Version = existing.Version
 			}
+			return err
 		}
 	}
-	// Quotes cover a read of each key, but few failed writes. An object has a Guard if it may replace another,
-	// and a staged write fails only after all of its requests.
+	// Quotes cover a read of each key, but few failed writes. Without KeepsExisting, an object has a Guard if it may
+	// replace another. A staged write fails only after all of its requests.
 	statFirst := slices.ContainsFunc(objects, func(o store.WholeObject) bool {
-		return o.Guard != nil || w.staging.prefersStaging(o.Source)
+		return o.ReplaceableVersion != "" || o.Guard != nil && !o.KeepsExisting || w.staging.prefersStaging(o.Source)
 	})
 	return results, w.publishObjects(ctx, publications, statFirst)
 }
@@ -141,41 +145,6 @@ func (w *writer) writeObject(ctx context.Context, p *publication, precondition s
 	target := w.root.buildObjectTarget(p.whole)
 	target.Precondition = precondition
 	return w.root.client.PutObject(ctx, target, p.whole.Content)
-}
-
-func (w *writer) isEqualCopy(
-	ctx context.Context, existing, source store.Object, digest checksum.Digest, attributes store.Attributes,
-) bool {
-	expected := store.Attributes{}
-	maps.Copy(expected, attributes)
-	delete(expected, userMetadataPrefix+ProvenanceName)
-	if actual, err := store.HashObject(ctx, w.reader, existing); err != nil || actual != digest {
-		return false
-	} else if len(expected) == 0 && (source.Mode != 0 || source.Kind == store.KindDirectory) {
-		return true // A file has no attributes to compare, and a server may give a directory marker its own.
-	}
-	actual, err := w.reader.ReadRange(ctx, existing, 0, nil)
-	return err == nil && actual.ComputeHash() == expected.ComputeHash()
-}
-
-// hasProvenance distinguishes a job's write from an equal object of another program, which must not count as its own.
-func (w *writer) hasProvenance(ctx context.Context, existing, source store.Object) bool {
-	isCopy, err := w.reader.IsOwnCopyOf(ctx, existing, source)
-	return isCopy && err == nil
-}
-
-// SetClaimTime implements store.ClaimTimeSetter.
-func (w *writer) SetClaimTime(claimTime time.Time) { w.claimTime = claimTime }
-
-// mayBeDuplicate is false for the objects of earlier jobs, so that replacing them needs no read of their content.
-func (w *writer) mayBeDuplicate(ctx context.Context, existing, source store.Object) bool {
-	startTime := w.claimTime
-	if startTime.IsZero() {
-		startTime = w.openTime
-	}
-	startTime = startTime.Add(-clockTolerance)
-	return existing.Size == source.Size && (existing.ModTime.After(startTime) ||
-		existing.ModTime.After(startTime.Add(-w.root.clockLag.measureLag(ctx, w.root.client))))
 }
 
 // publishObjects reads versions, then checks the fence, and then writes on the condition that the versions still hold.
@@ -266,25 +235,38 @@ func (w *writer) writeGroup(ctx context.Context, pending []*publication) error {
 	return cmp.Or(fenceErr, err)
 }
 
+// observeVersion sets p.observed, or the result of a publication that must not write.
 func (w *writer) observeVersion(ctx context.Context, p *publication) error {
-	object, err := w.root.client.StatObject(ctx, w.root.prefix+p.key)
-	if err == nil {
-		object.Key = p.key
-		p.observed = ""
-		p.keepDuplicate(ctx, object)
-		switch {
-		case p.isDone():
-		case p.keepsExisting:
-			p.result.Err = &store.ObjectError{Key: p.key, Err: store.ErrExists}
-		default:
-			p.observed = object.Version
+	for range maxConflictCount {
+		existing, err := w.root.client.StatObject(ctx, w.root.prefix+p.key)
+		if err != nil {
+			p.observed = VersionAbsent
+			w.statFirstRemaining.Add(-1)
+			return p.recordError(ignoreNotFound(err))
 		}
+		existing.Key = p.key
 		w.statFirstRemaining.Store(statFirstCount)
-	} else {
-		p.observed = VersionAbsent
-		w.statFirstRemaining.Add(-1)
+		if err := w.inspectExisting(ctx, p, existing); !isConflict(err) {
+			return p.recordError(err)
+		}
 	}
-	return p.recordError(ignoreNotFound(err))
+	return p.recordError(&store.ObjectError{Key: p.key, Err: fmt.Errorf(
+		"the destination object changed during each of %d reads", maxConflictCount)})
+}
+
+func (w *writer) inspectExisting(ctx context.Context, p *publication, existing store.Object) error {
+	p.observed = ""
+	if err := p.keepDuplicate(ctx, existing); err != nil || p.isDone() {
+		return err
+	}
+	if p.keepsExisting {
+		isReplaceable, err := w.revocations.matchesVersion(ctx, p.key, p.replaceableVersion, existing.Version)
+		if !isReplaceable {
+			return cmp.Or[error](err, &store.ObjectError{Key: p.key, Err: store.ErrExists})
+		}
+	}
+	p.observed = existing.Version
+	return nil
 }
 
 // writeConditionally leaves p pending if its precondition failed, or is likely to.

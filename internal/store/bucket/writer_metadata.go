@@ -146,8 +146,8 @@ func (w *writer) DeleteObject(ctx context.Context, deletion store.Deletion) erro
 	if err != nil {
 		return ignoreNotFound(err)
 	}
-	if object.Version != deletion.Version {
-		return fmt.Errorf("%q: %w", deletion.Key, store.ErrChanged)
+	if isMatch, err := w.revocations.matchesVersion(ctx, deletion.Key, deletion.Version, object.Version); !isMatch {
+		return cmp.Or(err, fmt.Errorf("%q: %w", deletion.Key, store.ErrChanged))
 	}
 	err = w.deleteRevocably(ctx, deletion.Key, object)
 	switch {

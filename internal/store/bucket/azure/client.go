@@ -165,7 +165,7 @@ func (c *client) PutObject(ctx context.Context, target bucket.Target, content []
 }
 
 // ChangeVersion sets the blob's properties to their current values.
-func (c *client) ChangeVersion(ctx context.Context, object store.Object) error {
+func (c *client) ChangeVersion(ctx context.Context, object store.Object) (store.Version, error) {
 	api := c.api.NewBlobClient(object.Key)
 	conditions := encodeConditions(object.Version)
 	properties, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(object.Key, 0),
@@ -173,12 +173,13 @@ func (c *client) ChangeVersion(ctx context.Context, object store.Object) error {
 			return api.GetProperties(ctx, &blob.GetPropertiesOptions{AccessConditions: conditions})
 		})
 	if err != nil {
-		return err
+		return "", err
 	}
-	return c.requester.RunRequest(ctx, bucket.DescribeWrite(object.Key), func(ctx context.Context) error {
-		_, err := api.SetHTTPHeaders(ctx, blob.ParseHTTPHeaders(properties),
+	request := bucket.DescribeWrite(object.Key)
+	return bucket.SendRequest(ctx, c.requester, request, func(ctx context.Context) (store.Version, error) {
+		response, err := api.SetHTTPHeaders(ctx, blob.ParseHTTPHeaders(properties),
 			&blob.SetHTTPHeadersOptions{AccessConditions: conditions})
-		return err
+		return store.Version(bucket.ParseETag(response.ETag)), err
 	})
 }
 

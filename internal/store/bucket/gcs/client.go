@@ -268,7 +268,7 @@ func (c *client) insertObject(ctx context.Context, target bucket.Target, content
 }
 
 // ChangeVersion rewrites the object onto itself.
-func (c *client) ChangeVersion(ctx context.Context, object store.Object) error {
+func (c *client) ChangeVersion(ctx context.Context, object store.Object) (store.Version, error) {
 	call := c.api.Objects.Rewrite(c.bucketName, object.Key, c.bucketName, object.Key,
 		&storage.Object{}).IfGenerationMatch(parseGeneration(object.Version))
 	if key := c.requester.GetSettings(bucket.Target{}).EncryptionKey; key != "" {
@@ -280,7 +280,7 @@ func (c *client) ChangeVersion(ctx context.Context, object store.Object) error {
 				return call.Context(ctx).Do()
 			})
 		if err != nil || response.Done {
-			return err
+			return store.Version(describeObject(bucket.Dereference(response).Resource).Tag), err
 		}
 		call.RewriteToken(response.RewriteToken)
 	}

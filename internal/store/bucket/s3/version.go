@@ -22,36 +22,36 @@ const (
 
 // ChangeVersion copies the object onto itself in another number of parts. An ETag depends only on the content and
 // its division, and that of a multipart object ends in "-PART_COUNT".
-func (c *client) ChangeVersion(ctx context.Context, object store.Object) error {
+func (c *client) ChangeVersion(ctx context.Context, object store.Object) (version store.Version, err error) {
 	properties, err := c.readProperties(ctx, object)
 	partCount := int(object.Size/maxCopyPartSize) + 1
 	switch {
 	case err != nil:
 	case !strings.HasSuffix(string(object.Version), fmt.Sprint("-", partCount)):
-		err = c.copyInParts(ctx, object, partCount, properties)
+		version, err = c.copyInParts(ctx, object, partCount, properties)
 	case object.Size >= 2*minPartSize:
-		err = c.copyInParts(ctx, object, partCount+1, properties)
+		version, err = c.copyInParts(ctx, object, partCount+1, properties)
 	default:
-		err = c.rewriteObject(ctx, object, properties)
+		version, err = c.rewriteObject(ctx, object, properties)
 	}
 	if errors.Is(err, bucket.ErrDenied) {
-		return &store.ObjectError{Key: object.Key, Err: err} // A copy without the tags or grants would be a loss.
+		return "", &store.ObjectError{Key: object.Key, Err: err} // A copy without the tags or grants would be a loss.
 	}
-	return err
+	return version, err
 }
 
 // rewriteObject downloads and uploads the object, because a CopyObject onto itself may keep the ETag.
-func (c *client) rewriteObject(ctx context.Context, object store.Object, properties func(*s3.Options)) error {
+func (c *client) rewriteObject(ctx context.Context, object store.Object, properties func(*s3.Options),
+) (store.Version, error) {
 	content, err := c.requester.ReadFile(ctx, c, object.Key, 2*minPartSize)
 	if err != nil {
-		return err
+		return "", err
 	}
 	if units.Bytes(len(content)) != object.Size {
-		return store.ErrChanged
+		return "", store.ErrChanged
 	}
 	target := bucket.Target{Name: object.Key, Precondition: object.Version}
-	_, err = c.putContent(ctx, target, bucket.HashContent(c, content), properties)
-	return err
+	return c.putContent(ctx, target, bucket.HashContent(c, content), properties)
 }
 
 func (c *client) formatCopySource(name string) *string {
@@ -59,11 +59,11 @@ func (c *client) formatCopySource(name string) *string {
 }
 
 func (c *client) copyInParts(ctx context.Context, object store.Object, partCount int, properties func(*s3.Options),
-) (err error) {
+) (version store.Version, err error) {
 	upload := bucket.Upload{Target: bucket.Target{Name: object.Key, Precondition: object.Version}}
 	upload.ID, _, err = c.startUpload(ctx, s3.CreateMultipartUploadInput{Key: &object.Key}, properties)
 	if err != nil {
-		return err
+		return "", err
 	}
 	parts := make([]bucket.StagedPart, partCount)
 	indexes := make([]int, partCount)
@@ -75,14 +75,14 @@ func (c *client) copyInParts(ctx context.Context, object store.Object, partCount
 		return err
 	})
 	if err == nil {
-		_, err = c.CompleteUpload(ctx, upload, parts)
+		version, err = c.CompleteUpload(ctx, upload, parts)
 	}
 	if err != nil {
 		if abortErr := c.AbortUpload(ctx, upload); !errors.Is(abortErr, store.ErrNotFound) {
-			return errors.Join(err, abortErr)
+			return "", errors.Join(err, abortErr)
 		}
 	}
-	return err
+	return version, err
 }
 
 // copyPart stages one of partCount equal ranges of the object that upload replaces.
