@@ -68,6 +68,8 @@ func RunSuite(t *testing.T, config Config) {
 		{"RepeatedUploadKeepsThePublishedVersion", testRepeatedUpload, true},
 		{"ConditionalWriteKeepsAnExistingObject", testConditionalWrite, true},
 		{"ConditionalCompletionKeepsAnExistingObject", testConditionalCompletion, true},
+		{"ConditionalWriteReplacesOnlyTheGivenVersion", testReplacingWrite, true},
+		{"ConditionalCompletionReplacesOnlyTheGivenVersion", testReplacingCompletion, true},
 		{"ReplacedObjectFailsPinnedRead", testReplacedObject, true},
 		{"UnusualKeysArePreserved", testUnusualKeys, true},
 		{"ListingIsInByteOrder", testByteOrder, true},
