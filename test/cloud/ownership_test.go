@@ -1,9 +1,11 @@
 package cloud
 
 import (
+	"net/http"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,6 +36,46 @@ func TestWorkStoreOfAnotherClusterIsRefusedBeforeAnyWrite(t *testing.T) {
 	requireRefused(initArguments...)
 	require.Equal(t, 1, f.countCoordinators())
 	require.ElementsMatch(t, strings.Split(files, "\n"), strings.Split(f.runRclone("lsl", "s3:bucket/work"), "\n"))
+}
+
+// The second cluster's cp finds the work store unclaimed, so only its coordinator can detect the owner.
+func TestCoordinatorThatBootsAfterAnotherClustersClaimKeepsItsHistory(t *testing.T) {
+	t.Parallel()
+	var isRentalHeld atomic.Bool
+	ownerDone := make(chan struct{})
+	f := newFixture(t, fakecloud.Config{InterceptRequest: func(request *http.Request) int {
+		if request.FormValue("Action") == "RunInstances" && isRentalHeld.CompareAndSwap(false, true) {
+			select {
+			case <-ownerDone:
+			case <-t.Context().Done():
+			}
+		}
+		return 0
+	}}, units.MB, "gs")
+	const workStoreURL = "s3://bucket/work"
+	f.runInit("", "--work-store", workStoreURL)
+	second := f.buildSecondCLI()
+	harness.RequireDocument[any](f.ctx, t, second, 0,
+		"init", "--profile", f.joinPath("profile"), "--work-store", workStoreURL)
+	secondCopy := second.StartCommand(f.ctx, "cp", "s3://bucket/run42", "gs://bucket/other", "--max-cost", "20")
+	f.waitUntil("the second cluster rents its coordinator", isRentalHeld.Load)
+
+	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
+	readBill := func() string { return f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--format", "bill").Stdout }
+	bill := readBill()
+	require.Contains(t, bill, "Rented coordinator-")
+	files := f.runRclone("lsl", "s3:bucket/work")
+	close(ownerDone)
+
+	f.waitUntil("the second coordinator has deleted itself", func() bool {
+		return f.countCoordinators() == 2 && len(f.listExistingVMs()) == 0
+	})
+	_ = secondCopy.Process.Signal(os.Interrupt) // It may have exited already.
+	require.NotZero(t, secondCopy.WaitForResult().ExitCode)
+	require.ElementsMatch(t, strings.Split(files, "\n"), strings.Split(f.runRclone("lsl", "s3:bucket/work"), "\n"))
+	require.Equal(t, bill, readBill())
+	fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
+	require.Equal(t, bill, readBill(), "after the owner's next coordinator")
 }
 
 func TestInitDoesNotReplaceTheMissingKeysOfAUsedWorkStore(t *testing.T) {
