@@ -188,3 +188,11 @@ func TestCallerThatDiesAtAnyRequestLeavesATerminationTimeExceptAsDocumented(t *t
 		}
 	})
 }
+
+func TestAkamaiVMHasNoTerminationTime(t *testing.T) {
+	testDriver(t, akamaiRegion, fakecloud.Config{}, func(t *testing.T, f driverFixture) {
+		_, err := cloud.RentVM(t.Context(), f, f.request)
+		require.NoError(t, err)
+		require.Zero(t, f.cloud.ListVMs()[0].TerminationTime)
+	})
+}

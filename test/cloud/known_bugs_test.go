@@ -2,41 +2,13 @@ package cloud
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/hopcopy/hopcopy/internal/provision/cloud"
-	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/backend"
-	"github.com/hopcopy/hopcopy/test/fakecloud"
 )
 
 // Each test of this file passes only while its bug exists.
-
-func TestKnownBug048DeclaredRegionIsTrustedIfTheGrantHidesIt(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		http.Error(writer, `{"error": {"code": 403, "message": "no storage.buckets.get"}}`, http.StatusForbidden)
-	}))
-	defer server.Close()
-	t.Setenv("STORAGE_EMULATOR_HOST", server.URL)
-	for _, region := range []string{gcpRegion, fullRegion} { // The bucket can be in only one of them.
-		options := store.Options{Region: region, Settings: store.Settings{IsAnonymous: true}}
-		opened, err := backend.Open(t.Context(), "gs://bucket", options)
-		require.NoError(t, err)
-		require.NoError(t, opened.Close())
-	}
-}
-
-func TestKnownBug125AkamaiVMHasNoTerminationTime(t *testing.T) {
-	testDriver(t, akamaiRegion, fakecloud.Config{}, func(t *testing.T, f driverFixture) {
-		_, err := cloud.RentVM(t.Context(), f, f.request)
-		require.NoError(t, err)
-		require.Zero(t, f.cloud.ListVMs()[0].TerminationTime)
-	})
-}
 
 func TestKnownBug136LossIsNotReportedUntilACommandRuns(t *testing.T) {
 	t.Parallel()

@@ -330,7 +330,7 @@ func TestJobThatIsResumedWithoutItsMountPauses(t *testing.T) {
 	})
 }
 
-func TestKnownBug316JobPausesAgainAfterItsFullDiskIsReplaced(t *testing.T) {
+func TestJobPausesOnceMoreAfterItsFullDiskIsReplaced(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
 		f.generateSource(4*units.MB, 20)
 		f.mountDestination(units.MB)

@@ -126,3 +126,13 @@ func TestLostObjectStaysMissingAfterAJobThatIncludesOtherKeys(t *testing.T) {
 	f.runCopy(0, "--max-cost", "1", "--include", "/week1/")
 	require.Contains(t, f.readOutput(1, "verify", f.destinations[0]), `missing: "week2/lost"`)
 }
+
+func TestDeleteKeepsACopyWhoseReceiptIsLost(t *testing.T) {
+	f := newSingleDestinationFixture(t)
+	f.writeSourceKeys("kept", "removed")
+	f.runCopy(0, "--max-cost", "1")
+	f.removeMatches(f.destinations[0], ".hopcopy")
+	f.removeMatches(f.source, "removed")
+	f.runCopy(0, "--max-cost", "1", "--delete")
+	require.FileExists(t, filepath.Join(f.destinations[0], "removed"))
+}

@@ -127,7 +127,7 @@ func TestLearnerRejoinsALeaderThatDoesNotKnowIt(t *testing.T) {
 	group.waitForLeaderAndFollowers()
 }
 
-func TestKnownBug231PairWaitsForTheThirdAfterACrashDuringItsRestart(t *testing.T) {
+func TestPairWaitsForTheThirdAfterACrashDuringItsRestart(t *testing.T) {
 	group, first, second, evicted := startPair(t)
 	group.killMembers(0, 1, 2)
 	group.createFile(exitOnPromotionFile, first, second)

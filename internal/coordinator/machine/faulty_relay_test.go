@@ -124,3 +124,8 @@ func requireOnlyLoss(t *testing.T, s *scenario, gatewayID string) {
 	require.Len(t, losses, 1)
 	require.Contains(t, losses[0], gatewayID)
 }
+
+func TestRelayThatReportsAPlausibleFalseSpendPausesTheJobWithinItsCap(t *testing.T) {
+	s, _ := runWithOverstatingRelay(t, true)
+	s.requireEnd(paused)
+}

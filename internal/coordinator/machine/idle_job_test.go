@@ -82,7 +82,7 @@ func TestRunningGatewaysFollowAChangeOfTheCompression(t *testing.T) {
 	s.requireEnd(done)
 }
 
-func TestKnownBug263PauseForfeitsTheAllowancesOfBootingVMs(t *testing.T) {
+func TestPauseForfeitsTheAllowancesOfBootingVMs(t *testing.T) {
 	s := newCloudScenario(t, looseCap, nil)
 	s.startJob(slowBoot / 2)
 	require.NoError(t, s.Machine.PauseJob(s.id))

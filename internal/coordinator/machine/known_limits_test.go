@@ -9,11 +9,6 @@ import (
 
 // Each test of this file passes only while its bug exists.
 
-func TestKnownBug133RelayThatReportsAPlausibleFalseSpendPausesTheJob(t *testing.T) {
-	s, _ := runWithOverstatingRelay(t, true)
-	s.requireEnd(paused)
-}
-
 func TestKnownBug135CancelWithoutAHostLeavesStagedData(t *testing.T) {
 	s := newScenario(t, mainJobBytes, 2)
 	s.startJob(5 * time.Second)

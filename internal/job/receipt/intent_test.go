@@ -165,3 +165,13 @@ func TestIntentsThatArriveDuringAWriteShareTheNextFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, buildIntents("data", "a", "b"), intents)
 }
+
+// The store has no writer marks, like a bucket.
+func TestReplacedObjectIsAlteredIfItsIntentIsLost(t *testing.T) {
+	destination := newCompleteCopy(t, "key")
+	writeIntents(t, destination, newFileID(2, 0), "second", "key")
+	destination.PutObject("key", "second")
+	require.NoError(t, destination.DeleteMetadata(t.Context(), unconfirmedDirectory))
+	_, outcomes := runVerify(t, destination)
+	require.Equal(t, []string{"key altered"}, outcomes)
+}

@@ -231,3 +231,23 @@ func TestVerifyKeepsTheReceiptAfterATransientReadError(t *testing.T) {
 	}
 	require.Equal(t, []string{"no descriptors unreadable", "once verified"}, outcomes)
 }
+
+func TestCorruptCopyKeepsItsReceiptIfVerifyCannotWrite(t *testing.T) {
+	destination := newCompleteCopy(t, "key")
+	destination.CorruptObject("key", "DATA")
+	destination.Intercept = func(method, _ string) error {
+		if method == "WriteMetadata" {
+			return store.ErrUnavailable
+		}
+		return nil
+	}
+	runVerify(t, destination)
+
+	table, err := OpenTable(t.Context(), destination)
+	require.NoError(t, err)
+	receipts, err := table.LookupKeys(t.Context(), []string{"key"})
+	require.NoError(t, err)
+	object, err := destination.Stat(t.Context(), "key")
+	require.NoError(t, err)
+	require.True(t, receipts[0].MatchesObject(object), "the next job counts the copy as unchanged")
+}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/plan/profile/profiletest"
 	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/wire"
 	"github.com/hopcopy/hopcopy/internal/wire/wireconnect"
@@ -180,4 +181,19 @@ func TestRemoteHostCannotAdvertiseLoopback(t *testing.T) {
 	state := &wire.HostState{Id: "host-1", Address: "127.0.0.1:7401"}
 	require.ErrorContains(t,
 		New(profile.Builtin(), discardLogger).addMember(&member{region: testRegion}, state, "192.0.2.1:5000"), "--listen")
+}
+
+// The fenced gateway runs beside max_vms others until its lease ends.
+func TestGatewayOfACutOffHostIsReplacedLikeACrashedOne(t *testing.T) {
+	partitioned, connected := startCluster(t, 2)
+	mesh := profiletest.Mesh{Names: []string{testRegion}, Region: profile.Region{MaxVMs: 1}}
+	partitioned.applyChange(func() { partitioned.network = mesh.BuildProfile() })
+	require.NoError(t, partitioned.StartGateway(t.Context(), buildLaunch("gw-1")))
+	partitioned.isPartitioned.Store(true) // The stream of the spare host stays open.
+	partitioned.applyChange(func() {
+		partitioned.findMember(func(m *member) bool { return m.getGatewayID() == "gw-1" }).endStream(errHostSilent)
+	})
+	partitioned.waitForGateways(t)
+	require.NoError(t, partitioned.StartGateway(t.Context(), buildLaunch("gw-2")))
+	connected.waitForGateways(t, "gw-1", "gw-2")
 }
