@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -31,6 +32,12 @@ type Bucket interface {
 	// PutObject writes key in one request, with user metadata that may be nil.
 	PutObject(ctx context.Context, key string, content []byte, metadata map[string]string) error
 	createBucket(ctx context.Context) error
+}
+
+// An Archiver is a Bucket whose server has an offline tier.
+type Archiver interface {
+	// ArchiveObject does what a lifecycle rule would.
+	ArchiveObject(ctx context.Context, key string) error
 }
 
 // OpenBucket returns a client for the named bucket, and sends no request.
@@ -188,5 +195,11 @@ func (b azureBucket) PutObject(ctx context.Context, key string, content []byte, 
 		options.Metadata[name] = &value
 	}
 	_, err := b.api.UploadBuffer(ctx, b.name, key, content, options)
+	return err
+}
+
+func (b azureBucket) ArchiveObject(ctx context.Context, key string) error {
+	api := b.api.ServiceClient().NewContainerClient(b.name).NewBlobClient(key)
+	_, err := api.SetTier(ctx, blob.AccessTierArchive, nil)
 	return err
 }

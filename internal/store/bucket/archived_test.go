@@ -1,6 +1,7 @@
 package bucket_test
 
 import (
+	"context"
 	"net/http"
 	"testing"
 
@@ -35,5 +36,27 @@ func TestArchivedCopyShowsItsAttributes(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, object.Attributes, attributes)
 		})
+	}
+}
+
+func TestArchivedMetadataFileIsWrittenAgain(t *testing.T) {
+	b := openProxiedBucket(t, "az", store.Options{})
+	writer := storetest.OpenWriter(t, b.store, "gateway")
+	for name, write := range map[string]func(context.Context, string, []byte) error{
+		"unfenced": b.store.WriteMetadata, "fenced": writer.WriteMetadata, "revocable": writer.WriteRevocableMetadata,
+	} {
+		for _, content := range []string{"", "new"} {
+			if content == "" && name == "revocable" {
+				continue // Azure has no empty block.
+			}
+			require.NoError(t, b.store.DeleteMetadata(t.Context(), name))
+			require.NoError(t, write(t.Context(), name, []byte("old")))
+			require.NoError(t, b.direct.(bucketserver.Archiver).ArchiveObject(t.Context(), "copy/.hopcopy/"+name))
+			require.ErrorIs(t, b.store.CreateMetadata(t.Context(), name, nil), store.ErrExists)
+			require.NoError(t, write(t.Context(), name, []byte(content)), "name=%s content=%q", name, content)
+			actual, err := b.store.ReadMetadata(t.Context(), name)
+			require.NoError(t, err)
+			require.Equal(t, content, string(actual))
+		}
 	}
 }

@@ -94,8 +94,38 @@ func (m *metadataFiles) putMetadata(
 	ctx context.Context, name string, content []byte, precondition store.Version,
 ) error {
 	name, err := m.resolveMetadata(name)
-	if err == nil {
-		_, err = m.root.client.PutObject(ctx, Target{Name: name, Precondition: precondition}, content)
+	if err != nil {
+		return err
+	}
+	target := Target{Name: name, Precondition: precondition}
+	_, err = m.root.client.PutObject(ctx, target, content)
+	switch {
+	case !errors.Is(err, ErrArchived):
+		return err
+	case precondition == VersionAbsent:
+		return fmt.Errorf("%q: %w", name, store.ErrChanged)
+	case len(content) == 0:
+		return nil // An archived file is read as an empty one.
+	}
+	if err := m.deleteArchived(ctx, name, precondition); err != nil {
+		return err
+	}
+	if precondition != "" {
+		target.Precondition = VersionAbsent
+	}
+	_, err = m.root.client.PutObject(ctx, target, content)
+	return err
+}
+
+// deleteArchived precedes the write of a name that Azure does not replace, because it is archived. It keeps an object
+// that has replaced the archived one. expected may be empty.
+func (m *metadataFiles) deleteArchived(ctx context.Context, name string, expected store.Version) error {
+	file, err := m.root.client.StatObject(ctx, name)
+	if err == nil && file.Class == store.ClassOffline {
+		err = m.root.client.DeleteObject(ctx, name, cmp.Or(expected, file.Version))
+	}
+	if isConflict(err) {
+		return nil
 	}
 	return err
 }

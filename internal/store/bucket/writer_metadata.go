@@ -69,8 +69,16 @@ func locateMetadataUpload(jobID, gatewayID string) string {
 // so the content is staged as an upload of one part, which a fence discards.
 func (w *writer) WriteRevocableMetadata(ctx context.Context, name string, content []byte) error {
 	file := store.Object{Key: joinName(store.MetadataDirectory, name), Size: units.Bytes(len(content))}
-	err := w.uploadSinglePart(ctx, locateMetadataUpload(w.jobID, w.gatewayID),
-		store.WholeObject{Source: file, Content: content})
+	upload := func() error {
+		return w.uploadSinglePart(ctx, locateMetadataUpload(w.jobID, w.gatewayID),
+			store.WholeObject{Source: file, Content: content})
+	}
+	err := upload()
+	if errors.Is(err, ErrArchived) {
+		if err = w.metadata.deleteArchived(ctx, w.root.prefix+file.Key, ""); err == nil {
+			err = upload()
+		}
+	}
 	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrIncomplete) {
 		// A completion whose reply was lost has consumed the part.
 		if stored, readErr := w.metadata.ReadMetadata(ctx, name); readErr == nil && bytes.Equal(stored, content) {
