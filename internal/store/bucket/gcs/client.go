@@ -34,8 +34,9 @@ type client struct {
 	endpoint, bucketName string
 	requester            *bucket.Requester
 	writeOptions         []googleapi.CallOption
-	// softDeleteRetention is set by LocateBucket.
+	// softDeleteRetention and hasUniformAccess, which means that objects have no ACL, are set by LocateBucket.
 	softDeleteRetention time.Duration
+	hasUniformAccess    bool
 }
 
 // isChecksumRejection uses the message, which alone distinguishes corrupt content from other invalid requests.
@@ -67,7 +68,7 @@ func classifyError(err error) error {
 func (c *client) LocateBucket(ctx context.Context) (string, error) {
 	described, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(c.bucketName, 0),
 		func(ctx context.Context) (*storage.Bucket, error) {
-			call := c.api.Buckets.Get(c.bucketName).Fields("location", "softDeletePolicy", "storageClass")
+			call := c.api.Buckets.Get(c.bucketName).Fields("location", "softDeletePolicy", "storageClass", "iamConfiguration")
 			described, err := call.Context(ctx).Do()
 			if err == nil {
 				c.requester.SetDefaultClass(storageClasses[described.StorageClass])
@@ -84,6 +85,8 @@ func (c *client) LocateBucket(ctx context.Context) (string, error) {
 	}
 	policy := bucket.Dereference(bucket.Dereference(described).SoftDeletePolicy)
 	c.softDeleteRetention = time.Duration(policy.RetentionDurationSeconds) * time.Second
+	access := bucket.Dereference(bucket.Dereference(described).IamConfiguration)
+	c.hasUniformAccess = bucket.Dereference(access.UniformBucketLevelAccess).Enabled
 	return bucket.Dereference(described).Location, err
 }
 
@@ -265,25 +268,6 @@ func (c *client) insertObject(ctx context.Context, target bucket.Target, content
 		return describeWrite(object, content.Checksum), err
 	}
 	return c.requester.SendWrite(ctx, content.DescribeWrite(target.Name), target.Precondition, insert)
-}
-
-// ChangeVersion rewrites the object onto itself.
-func (c *client) ChangeVersion(ctx context.Context, object store.Object) (store.Version, error) {
-	call := c.api.Objects.Rewrite(c.bucketName, object.Key, c.bucketName, object.Key,
-		&storage.Object{}).IfGenerationMatch(parseGeneration(object.Version))
-	if key := c.requester.GetSettings(bucket.Target{}).EncryptionKey; key != "" {
-		call.DestinationKmsKeyName(key)
-	}
-	for {
-		response, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeAssembly(object.Key),
-			func(ctx context.Context) (*storage.RewriteResponse, error) {
-				return call.Context(ctx).Do()
-			})
-		if err != nil || response.Done {
-			return store.Version(describeObject(bucket.Dereference(response).Resource).Tag), err
-		}
-		call.RewriteToken(response.RewriteToken)
-	}
 }
 
 func (c *client) DeleteObject(ctx context.Context, name string, precondition store.Version) error {
