@@ -26,6 +26,15 @@ type Features struct {
 	ReadConcurrency int
 }
 
+const (
+	// MaxPartBytes is the largest power of two that gateways can send as one chunk.
+	MaxPartBytes = units.GiB
+	// MaxS3PartCount is the limit of one multipart upload.
+	MaxS3PartCount = 10_000
+	// MaxAzurePartCount is the limit of one block list.
+	MaxAzurePartCount = 50_000
+)
+
 // MaxRequestConcurrency bounds the concurrent requests of one process to one bucket.
 const MaxRequestConcurrency = 1024
 

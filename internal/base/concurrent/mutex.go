@@ -15,6 +15,17 @@ func (m *IOMutex) Lock() {
 	m.token <- struct{}{}
 }
 
+// TryLock locks the mutex if it is unlocked, and reports whether it has.
+func (m *IOMutex) TryLock() bool {
+	m.initialize.Do(func() { m.token = make(chan struct{}, 1) })
+	select {
+	case m.token <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
 // Unlock panics unless the mutex is locked.
 func (m *IOMutex) Unlock() {
 	select {

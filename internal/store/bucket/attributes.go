@@ -11,17 +11,19 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // The names in store.Attributes. They are short because they cross every link with every object.
 const (
-	ContentType        = store.ContentTypeAttribute
-	ContentEncoding    = "e"
-	ContentLanguage    = "l"
-	ContentDisposition = store.DispositionAttribute
-	CacheControl       = store.CacheControlAttribute
-	userMetadataPrefix = "-"
+	ContentType         = store.ContentTypeAttribute
+	ContentEncoding     = "e"
+	ContentLanguage     = "l"
+	ContentDisposition  = store.DispositionAttribute
+	CacheControl        = store.CacheControlAttribute
+	userMetadataPrefix  = "-"
+	provenanceAttribute = userMetadataPrefix + ProvenanceName
 )
 
 var attributeByHeader = map[string]string{
@@ -40,7 +42,7 @@ func ParseAttributes(header http.Header, metadataPrefix string) store.Attributes
 			attributes[attribute] = strings.Join(values, ",")
 		}
 	}
-	delete(attributes, userMetadataPrefix+ProvenanceName)
+	delete(attributes, provenanceAttribute)
 	return attributes
 }
 
@@ -60,8 +62,12 @@ func (t Target) LookupAttribute(name string) *string { return OmitEmpty(t.Attrib
 
 // Conventions describes how a provider's usual tools store attributes.
 type Conventions struct {
+	// MaxObjectBytes, unless it is zero, is the lower of the provider's limit and that of hopcopy's parts.
+	MaxObjectBytes units.Bytes
 	// RejectsEmptyParts means that an empty object cannot be published by an upload.
 	RejectsEmptyParts bool
+	// SetsAttributesAtCompletion means that an upload gets its attributes when its checksum is known.
+	SetsAttributesAtCompletion bool
 	// InfersClass means that only the description of an object shows the bucket's default storage class.
 	InfersClass bool
 	// HasNumericModTime selects decimal seconds instead of RFC 3339.
@@ -82,21 +88,20 @@ func (c Conventions) formatModTime(modTime time.Time) string {
 	return strings.TrimSuffix(strings.TrimRight(seconds.FloatString(9), "0"), ".")
 }
 
-// maxMetadataBytes is S3's limit, less the provenance.
-const maxMetadataBytes = 2000
+// maxMetadataBytes is S3's limit.
+const maxMetadataBytes = 2048
 
-// convertAttributes returns the attributes of the copy of source. A file gets a content type and its modification time.
-func (r *root) convertAttributes(source store.Object, attributes store.Attributes) store.Attributes {
+// convertAttributes returns the attributes of the copy of source. A file gets a content type. The provenance, unless it
+// is empty, and the modification time are added as far as they fit.
+func (r *root) convertAttributes(source store.Object, attributes store.Attributes, provenance string) store.Attributes {
 	converted := store.Attributes{}
 	maps.Copy(converted, attributes)
-	modTime, hasModTime := attributes.ParseModTime()
 	if source.Mode != 0 && source.Kind == store.KindFile && len(attributes) == 0 {
-		modTime = source.ModTime
-		hasModTime = !modTime.IsZero()
 		if mediaType, _, _ := strings.Cut(mime.TypeByExtension(path.Ext(source.Key)), ";"); mediaType != "" {
 			converted[ContentType] = mediaType
 		}
 	}
+	modTime, hasModTime := attributes.ParseModTime()
 	text := attributes[store.ModTimeAttribute]
 	if hasModTime && (text == "" || strings.Contains(text, "T") == r.conventions.HasNumericModTime) {
 		converted[store.ModTimeAttribute] = r.conventions.formatModTime(modTime)
@@ -110,8 +115,18 @@ func (r *root) convertAttributes(source store.Object, attributes store.Attribute
 		}
 		totalBytes += len(name) + len(converted[name])
 	}
-	if _, canArchive := r.client.(ProvenanceReader); canArchive && source.Version != "" && totalBytes <= maxMetadataBytes {
-		converted[userMetadataPrefix+ProvenanceName] = r.formatProvenance(source)
+	addAttribute := func(name, value string) {
+		if size := len(name) + len(value); totalBytes+size <= maxMetadataBytes {
+			converted[name] = value
+			totalBytes += size
+		}
+	}
+	if _, hasProvenance := r.client.(ProvenanceReader); hasProvenance && provenance != "" {
+		addAttribute(provenanceAttribute, provenance)
+	}
+	_, isSet := converted[store.ModTimeAttribute]
+	if !isSet && source.Mode != 0 && source.Kind == store.KindFile && !source.ModTime.IsZero() {
+		addAttribute(store.ModTimeAttribute, r.conventions.formatModTime(source.ModTime))
 	}
 	return converted
 }

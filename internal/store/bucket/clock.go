@@ -3,7 +3,6 @@ package bucket
 import (
 	"context"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 
 // A clockLag measures how far the modification times of a bucket lag behind this process's clock.
 type clockLag struct {
-	mutex sync.Mutex
+	mutex concurrent.IOMutex
 	// referenceName is a name in the bucket that was written before referenceTime.
 	referenceName string
 	referenceTime time.Time

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/retry"
 )
@@ -133,7 +134,7 @@ type credentialCache struct {
 	load    store.CredentialLoader
 	current atomic.Pointer[cachedCredential]
 
-	mutex    sync.Mutex
+	mutex    concurrent.IOMutex
 	loadTime time.Time
 	loadErr  error
 }

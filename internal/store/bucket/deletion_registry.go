@@ -12,13 +12,13 @@ import (
 	"net/http"
 	"path"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/aws/smithy-go"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/retry"
@@ -50,7 +50,7 @@ type deletionRegistry struct {
 	isSentinel     func(key string) bool
 	deletesObjects bool
 
-	mutex sync.Mutex
+	mutex concurrent.IOMutex
 	// expiryByForm is the result of the listing that started at listingTime.
 	expiryByForm map[string]time.Time
 	listingTime  time.Time

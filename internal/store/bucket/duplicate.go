@@ -24,9 +24,7 @@ func (w *writer) mayBeDuplicate(ctx context.Context, p *publication, existing st
 	if existing.Size != p.source.Size {
 		return false, nil
 	}
-	// A server that keeps objects in a file system may drop the metadata of a directory.
-	hasProvenance := attributes[userMetadataPrefix+ProvenanceName] != "" &&
-		(p.source.Kind != store.KindDirectory || !w.root.isCompatible)
+	hasProvenance := attributes[provenanceAttribute] != "" && !w.root.mayDropAttributes(p.source)
 	if p.keepsExisting && hasProvenance && existing.Version != p.replaceableVersion {
 		return w.reader.IsOwnCopyOf(ctx, existing, p.source)
 	}
@@ -51,13 +49,16 @@ func (w *writer) isEqualCopy(
 	if actual, err := store.HashObject(ctx, w.reader, existing); err != nil || actual != digest {
 		return false, ignoreObjectError(err)
 	}
-	if source.Mode != 0 || source.Kind == store.KindDirectory && w.root.isCompatible {
-		return true, nil // A file has no attributes to compare, and a server may give a directory marker its own.
+	if source.Mode != 0 || w.root.mayDropAttributes(source) {
+		return true, nil // A file has no attributes to compare.
 	}
 	expected := store.Attributes{}
 	maps.Copy(expected, attributes)
-	delete(expected, userMetadataPrefix+ProvenanceName)
+	delete(expected, provenanceAttribute)
 	actual, err := w.reader.ReadRange(ctx, existing, 0, nil)
+	if _, hasModTime := expected[store.ModTimeAttribute]; !hasModTime {
+		delete(actual, store.ModTimeAttribute) // convertAttributes has added it.
+	}
 	return err == nil && actual.ComputeHash() == expected.ComputeHash(), ignoreObjectError(err)
 }
 

@@ -3,6 +3,8 @@ package bucket
 import (
 	"context"
 	"time"
+
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // SetMaxFenceCheckAge must be called before the store has a writer.
@@ -19,4 +21,9 @@ func (s *Store) ListUploads(ctx context.Context) ([]Upload, error) {
 // SetCreationGracePeriod replaces defaultCreationGracePeriod.
 func (s *Store) SetCreationGracePeriod(gracePeriod time.Duration) {
 	s.root.creationGracePeriod = gracePeriod
+}
+
+// ReadProvenance returns the value of ProvenanceName.
+func (s *Store) ReadProvenance(ctx context.Context, object store.Object) (string, error) {
+	return s.readProvenance(ctx, object)
 }

@@ -50,3 +50,36 @@ func TestProvenanceOfAnotherDestinationShowsNoOwnWrite(t *testing.T) {
 		require.NoError(t, opened.Close())
 	}
 }
+
+func TestProvenanceNamesTheJobOfTheUnmodifiedContent(t *testing.T) {
+	runForEachScheme(t, func(t *testing.T, scheme string, b proxiedBucket) {
+		isWrittenBy := func(key, jobID string) bool {
+			object, err := b.store.Stat(t.Context(), key)
+			require.NoError(t, err)
+			isWritten, err := b.store.(store.ContentRecognizer).IsWrittenByJob(t.Context(), object, []string{jobID},
+				func() (checksum.Digest, error) { return store.HashObject(t.Context(), b.store, object) })
+			require.NoError(t, err)
+			return isWritten
+		}
+		writer, err := b.store.OpenWriter(t.Context(), "job.2", "gateway")
+		require.NoError(t, err)
+		whole := storetest.NewObject("whole", []byte("content"))
+		version := storetest.PutObjects(t, writer, whole)[0].Version
+		require.True(t, isWrittenBy("whole", "job"))
+		require.False(t, isWrittenBy("whole", "other"))
+
+		upload := storetest.SplitObject(storetest.GenerateObject("upload", getMinPartSize(scheme)+1), getMinPartSize(scheme))
+		upload.PutParts(t, writer, 0, 1)
+		upload.CompleteUpload(t, writer)
+		require.Equal(t, scheme != "s3", writer.(store.ProvenanceKeeper).KeepsProvenance(upload.Upload.Source, true))
+		require.Equal(t, scheme != "s3", isWrittenBy("upload", "job"))
+
+		provenance, err := b.store.(*bucket.Store).ReadProvenance(t.Context(), store.Object{Key: "whole", Version: version})
+		require.NoError(t, err)
+		for key, content := range map[string]string{"renamed": "content", "whole": "altered"} {
+			metadata := map[string]string{bucket.ProvenanceName: provenance}
+			require.NoError(t, b.direct.PutObject(t.Context(), "copy/"+key, []byte(content), metadata))
+			require.False(t, isWrittenBy(key, "job"), key)
+		}
+	})
+}

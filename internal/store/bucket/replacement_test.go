@@ -61,7 +61,7 @@ func TestRepeatedConditionalWriteIsRecognized(t *testing.T) {
 		directory := buildUpdate("directory/", "", "")
 		directory.Source.Kind = store.KindDirectory
 		withoutProvenance := buildUpdate("labeled", "new", "")
-		withoutProvenance.Attributes = store.Attributes{"-label": strings.Repeat("x", 2000)}
+		withoutProvenance.Attributes = store.Attributes{"-label": strings.Repeat("x", 2040)}
 		for index, object := range []store.WholeObject{
 			buildUpdate("created.txt", "new", ""), buildUpdate("replaced", "new", previous), directory, withoutProvenance,
 		} {

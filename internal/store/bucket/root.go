@@ -72,14 +72,26 @@ func (r *root) CheckObject(source store.Object) error {
 		cause = fmt.Errorf("the key and the prefix exceed a bucket's limit of %d characters", maxNameLength)
 	case strings.Contains(enclosed, "/../") || strings.Contains(enclosed, "/./"):
 		cause = errors.New(`a server may resolve a "." or ".." component to another key`)
+	case r.conventions.MaxObjectBytes > 0 && source.Size > r.conventions.MaxObjectBytes:
+		cause = fmt.Errorf("the object has %v, but hopcopy can write at most %v to this kind of bucket",
+			source.Size, r.conventions.MaxObjectBytes)
 	case cause == nil:
 		return nil
 	}
 	return &store.ObjectError{Key: source.Key, Err: cause}
 }
 
-func (r *root) buildObjectTarget(object *store.WholeObject) Target {
-	return r.buildTarget(object.Source.Key, r.convertAttributes(object.Source, object.Attributes))
+// mayDropAttributes is true for a directory marker on a server that may keep objects in a file system.
+func (r *root) mayDropAttributes(source store.Object) bool {
+	return source.Kind == store.KindDirectory && r.isCompatible
+}
+
+func (r *root) buildObjectTarget(jobID string, object *store.WholeObject) Target {
+	provenance := r.formatProvenance(object.Source)
+	if provenance != "" {
+		provenance += r.formatJobSuffix(jobID, object.Source.Key, object.Checksum)
+	}
+	return r.buildTarget(object.Source.Key, r.convertAttributes(object.Source, object.Attributes, provenance))
 }
 
 func (r *root) buildTarget(key string, attributes store.Attributes) Target {

@@ -10,11 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 )
@@ -62,7 +62,7 @@ type stagedWriter struct {
 	runKeyRequest keyRequestRunner
 	uploadSlots   *semaphore.Weighted
 
-	mutex sync.Mutex
+	mutex concurrent.IOMutex
 	// abandoned holds the batches of failed rounds, whose completions may be in flight.
 	abandoned []*stagedBatch
 }
@@ -125,7 +125,7 @@ func (s *stagedWriter) createUploads(ctx context.Context, pending []*publication
 			return nil, err
 		} else if isStaged {
 			p.staged = &stagedWrite{upload: Upload{
-				Target:        s.root.buildObjectTarget(p.whole),
+				Target:        s.root.buildObjectTarget(s.jobID, p.whole),
 				StagingPrefix: fmt.Sprintf("%s%s/%d-", s.root.getMetadataPrefix(), directory, index),
 			}}
 		}

@@ -70,6 +70,9 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 		digests[index] = part.Digest
 	}
 	digest := checksum.CombineParts(digests)
+	if shared.Attributes[provenanceAttribute] != "" && w.KeepsProvenance(upload.Source, true) {
+		shared.Attributes[provenanceAttribute] += w.root.formatJobSuffix(w.jobID, upload.Source.Key, digest)
+	}
 	var result store.PutResult
 	isConsumed := true
 	p := &publication{

@@ -66,7 +66,7 @@ func (u *uploadRegistry) joinUpload(ctx context.Context, directory string, uploa
 	if shared, err := u.readUpload(ctx, directory); !errors.Is(err, store.ErrNotFound) {
 		return shared, err
 	}
-	upload.Attributes = u.root.convertAttributes(upload.Source, upload.Attributes)
+	upload.Attributes = u.root.convertAttributes(upload.Source, upload.Attributes, u.root.formatProvenance(upload.Source))
 	uploadID, err := u.root.client.CreateUpload(ctx, u.root.buildTarget(upload.Source.Key, upload.Attributes))
 	if err != nil {
 		return Upload{}, err

@@ -119,10 +119,10 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 			return w.writeObject(ctx, p, precondition)
 		}
 		p.keepDuplicate = func(ctx context.Context, existing store.Object) error {
-			attributes := w.root.convertAttributes(object.Source, object.Attributes)
+			attributes := w.root.buildObjectTarget(w.jobID, p.whole).Attributes
 			isDuplicate, err := w.mayBeDuplicate(ctx, p, existing, attributes)
 			if isDuplicate && err == nil {
-				isDuplicate, err = w.isEqualCopy(ctx, existing, object.Source, object.Checksum, attributes)
+				isDuplicate, err = w.isEqualCopy(ctx, existing, object.Source, object.Checksum, object.Attributes)
 			}
 			if isDuplicate && err == nil {
 				result.Version = existing.Version
@@ -142,7 +142,7 @@ func (w *writer) writeObject(ctx context.Context, p *publication, precondition s
 	if p.staged != nil {
 		return p.staged.completeUpload(ctx, w.root.client, precondition)
 	}
-	target := w.root.buildObjectTarget(p.whole)
+	target := w.root.buildObjectTarget(w.jobID, p.whole)
 	target.Precondition = precondition
 	return w.root.client.PutObject(ctx, target, p.whole.Content)
 }

@@ -33,11 +33,11 @@ func GetFeatures(location string) store.Features {
 	features := store.Features{BillsRequests: true, ReadConcurrency: store.MaxRequestConcurrency}
 	switch ParseScheme(location) {
 	case SchemeS3:
-		features.MaxPartCount = 10_000
+		features.MaxPartCount = store.MaxS3PartCount
 		features.HasPartRecords = true
 		features.HasObjectCRCs = true
 	case SchemeAzure:
-		features.MaxPartCount = 50_000
+		features.MaxPartCount = store.MaxAzurePartCount
 	case SchemeGCS:
 		features.MaxPartCount = 50_000 // Composition has no limit. This one bounds the time to list the parts.
 		features.HasObjectCRCs = true

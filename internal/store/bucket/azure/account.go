@@ -31,6 +31,7 @@ var Provider = bucket.Provider{
 	DescribeLeastGrant:    describeLeastGrant,
 	Conventions: bucket.Conventions{
 		HasHeaderMetadata: true, HasBareMarkers: true, RejectsEmptyParts: true, InfersClass: true,
+		MaxObjectBytes: store.MaxAzurePartCount * store.MaxPartBytes, SetsAttributesAtCompletion: true,
 	},
 	MaxPageBytes: bucketusage.MaxAzurePageBytes,
 	Classes: map[string]store.StorageClass{

@@ -36,7 +36,10 @@ var Provider = bucket.Provider{
 	TypicalRegion:      "us-east-1",
 	DescribeLeastGrant: describeLeastGrant,
 	DefaultEndpoint:    amazonEndpoint,
-	Conventions:        bucket.Conventions{HasNumericModTime: true, HasHeaderMetadata: true, HasContentTags: true},
+	Conventions: bucket.Conventions{
+		HasNumericModTime: true, HasHeaderMetadata: true, HasContentTags: true,
+		MaxObjectBytes: store.MaxS3PartCount * store.MaxPartBytes,
+	},
 	Classes: map[string]store.StorageClass{
 		"STANDARD": store.ClassStandard, "INTELLIGENT_TIERING": store.ClassStandard,
 		"REDUCED_REDUNDANCY": store.ClassStandard, "STANDARD_IA": store.ClassInfrequent,

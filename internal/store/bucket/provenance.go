@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 // ProvenanceName is the user metadata that identifies an object's source version, if its job was interrupted before
 // the receipt, or after a lifecycle rule has archived both.
 const ProvenanceName = "hopcopysource"
+
+const jobSuffixSeparator = "."
 
 // ErrArchived means that an object cannot be read until it is restored.
 var ErrArchived = errors.New("the object is archived")
@@ -41,9 +44,45 @@ func formatProvenancePrefix(source store.Object) string {
 }
 
 // formatProvenance ends in a hash of r.location, because another program may copy an object with its metadata.
+// It returns "" for one of hopcopy's own files.
 func (r *root) formatProvenance(source store.Object) string {
+	if source.Version == "" {
+		return ""
+	}
 	digest := checksum.HashObject([]byte(r.location))
 	return fmt.Sprintf("%s%x", formatProvenancePrefix(source), digest[:4])
+}
+
+// formatJobSuffix returns the end of a provenance, which no edit, copy or rename of the object keeps valid.
+// It ignores the part of jobID from the first ".", which distinguishes the scopes of one job.
+func (r *root) formatJobSuffix(jobID, key string, content checksum.Digest) string {
+	jobID, _, _ = strings.Cut(jobID, ".")
+	digest := checksum.HashObject(fmt.Appendf(nil, "%x %x %x %x", r.location, key, jobID, content[:]))
+	return fmt.Sprintf("%s%x", jobSuffixSeparator, digest[:8])
+}
+
+// KeepsProvenance implements store.ProvenanceKeeper. It assumes that the attributes of source leave room for it.
+func (w *writer) KeepsProvenance(source store.Object, isUpload bool) bool {
+	_, hasProvenance := w.root.client.(ProvenanceReader)
+	return hasProvenance && !w.root.mayDropAttributes(source) &&
+		(!isUpload || w.root.conventions.SetsAttributesAtCompletion)
+}
+
+// IsWrittenByJob implements store.ContentRecognizer.
+func (r *objectReader) IsWrittenByJob(
+	ctx context.Context, object store.Object, jobIDs []string, hashContent func() (checksum.Digest, error),
+) (bool, error) {
+	if len(jobIDs) == 0 {
+		return false, nil
+	}
+	provenance, err := r.readProvenance(ctx, object)
+	if err != nil || !strings.Contains(provenance, jobSuffixSeparator) {
+		return false, err
+	}
+	content, err := hashContent()
+	return err == nil && slices.ContainsFunc(jobIDs, func(jobID string) bool {
+		return strings.HasSuffix(provenance, r.root.formatJobSuffix(jobID, object.Key, content))
+	}), err
 }
 
 // readProvenance returns "" if copied has none.
@@ -67,7 +106,8 @@ func (r *objectReader) IsCopyOf(ctx context.Context, copied, source store.Object
 // IsOwnCopyOf implements store.CopyRecognizer.
 func (r *objectReader) IsOwnCopyOf(ctx context.Context, copied, source store.Object) (bool, error) {
 	provenance, err := r.readProvenance(ctx, copied)
-	return provenance == r.root.formatProvenance(source), err
+	provenance, _, _ = strings.Cut(provenance, jobSuffixSeparator)
+	return provenance != "" && provenance == r.root.formatProvenance(source), err
 }
 
 // IsWrittenDuring implements store.WriteRecognizer. It requires the provenance of source, and a server's time of the
