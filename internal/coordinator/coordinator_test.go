@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -48,6 +49,9 @@ func (m *memoryTerm) LoadState(_ context.Context, prefix string, visit func(stri
 func (m *memoryTerm) CommitWrites(_ context.Context, writes []replicated.Write) error {
 	if m.isDeposed.Load() {
 		return errDeposed
+	}
+	if size := sumWriteBytes(writes); size > maxCommitBytes {
+		return fmt.Errorf("the commit has %d bytes, expected at most %d", size, maxCommitBytes)
 	}
 	m.writeMutex.Lock()
 	defer m.writeMutex.Unlock()

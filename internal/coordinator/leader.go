@@ -160,7 +160,7 @@ func (l *leader) handleTick() {
 	l.machine.HandleTick()
 }
 
-// commitEvents applies first and the events queued behind it, commits their writes together and releases their output.
+// commitEvents applies first and the events queued behind it, commits their writes and then releases their output.
 func (l *leader) commitEvents(first func()) error {
 	// Every queued event happened before the time that the machine is given.
 	queuedCount := len(l.events)
@@ -171,8 +171,10 @@ func (l *leader) commitEvents(first func()) error {
 	}
 	output := l.machine.Flush()
 	if len(output.Writes) > 0 {
-		if err := l.term.CommitWrites(l.ctx, output.Writes); err != nil {
-			return fmt.Errorf("commit %d writes: %w", len(output.Writes), err)
+		for _, writes := range splitWrites(output.Writes, maxCommitBytes) {
+			if err := l.term.CommitWrites(l.ctx, writes); err != nil {
+				return fmt.Errorf("commit %d writes: %w", len(writes), err)
+			}
 		}
 	}
 	l.status.applyChanges(output.Snapshots, output.RemovedJobIDs)

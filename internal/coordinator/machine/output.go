@@ -12,7 +12,7 @@ import (
 
 // Output is the result of one Flush. The machine never modifies the messages in it.
 type Output struct {
-	// Writes must be committed atomically before any other field is acted on.
+	// Writes must be committed before any other field is acted on, and those of one job atomically.
 	Writes     []replicated.Write
 	Directives []Directive
 	// Launches lack coordinators and credentials. Each is answered by HandleStartResult.

@@ -102,7 +102,11 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	adoptMarkSequence(j, mark.Sequence)
 	j.checkpoint.Amount = units.Money(mark.Amount)
 	j.checkpoint.HasFinalMark = mark.HasFinalMark
-	j.checkpoint.RequireMark()
+	if mark.Job.State.IsTerminal() { // A finished job spends no more, so mark remains valid.
+		j.checkpoint.RestoreMark(mark.Sequence, units.Money(mark.Amount), summarizeForMark(mark))
+	} else {
+		j.checkpoint.RequireMark()
+	}
 
 	record := j.record
 	view := proto.CloneOf(mark.Job)
