@@ -68,6 +68,9 @@ func (c clusterSpec) startCluster(ctx context.Context, t *trial) (cli harness.CL
 		"--region", strings.Join(c.regions, ",")); err != nil {
 		return cli, nil, err
 	}
+	if _, err := harness.FetchDocument[any](ctx, cli, "work-store", "init", t.joinPath("work")); err != nil {
+		return cli, nil, err
+	}
 	err = t.startListeningServer(address, t.binary, "coordinator",
 		"--bootstrap", serverFlag, profileFlag, formatCredentialsFlag("authority"),
 		"--state-dir", t.joinPath("state"), "--work-store", t.joinPath("work"))

@@ -154,6 +154,7 @@ func newRootCommand(options *globalOptions) *cobra.Command {
 		newVerifyCommand(options),
 		newDoctorCommand(options),
 		newClusterCommand(options),
+		newWorkStoreCommand(options),
 		newCoordinatorCommand(options),
 		newGatewayCommand(options),
 		newVersionCommand(options),

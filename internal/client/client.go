@@ -22,6 +22,8 @@ import (
 const (
 	// leaderTimeout is how long a call looks for a leader after its first failure.
 	leaderTimeout = 45 * time.Second
+	// workStoreTimeout is how long it waits for a leader without the work store to find it, or to be replaced.
+	workStoreTimeout = 5 * time.Second
 	// The first retries are frequent, because a coordinator that a command has just started leads within milliseconds.
 	minRetryDelay = time.Millisecond / 2
 	maxRetryDelay = 15 * time.Millisecond
@@ -98,7 +100,7 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
 func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		var deadline time.Time
+		var deadline, workStoreDeadline time.Time
 		delays := backoff.ExponentialBackOff{InitialInterval: minRetryDelay, MaxInterval: maxRetryDelay, Multiplier: 1.2}
 		for {
 			if c.beforeAttempt != nil {
@@ -115,6 +117,10 @@ func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFu
 			case err == nil || ctx.Err() != nil || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable:
 				c.hasAnswered.Store(true)
 				return response, err
+			case lacksWorkStore(err) && workStoreDeadline.IsZero():
+				workStoreDeadline = time.Now().Add(workStoreTimeout)
+			case lacksWorkStore(err) && time.Now().After(workStoreDeadline):
+				return nil, err
 			case deadline.IsZero():
 				deadline = time.Now().Add(leaderTimeout)
 			case time.Now().After(deadline):
@@ -124,4 +130,9 @@ func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFu
 			time.Sleep(delays.NextBackOff())
 		}
 	}
+}
+
+func lacksWorkStore(err error) bool {
+	apiErr, isAPIError := errors.AsType[*connect.Error](err)
+	return isAPIError && apiErr.Meta().Get(wire.MissingWorkStoreHeader) != ""
 }

@@ -92,7 +92,7 @@ func (l *leader) postOnSuccess(err error, event func()) error {
 }
 
 func (l *leader) writeSpendMark(ctx context.Context, mark *wire.Mark) error {
-	ctx, allowance := withMarkAllowance(ctx)
+	ctx = withMarkAllowance(ctx)
 	previous, _ := l.soleMarkNames.LoadAndDelete(mark.Job.Id)
 	previousName, _ := previous.(string)
 	err := l.writeConfirmedMark(ctx, mark)
@@ -100,16 +100,14 @@ func (l *leader) writeSpendMark(ctx context.Context, mark *wire.Mark) error {
 	if err != nil {
 		return err
 	}
-	l.hasUnwitnessedMark.Store(true)
 	err = l.deleteEarlierMarks(ctx, mark, previousName)
-	l.spareRequests.addRemainder(allowance)
 	if errors.Is(err, errNotPrepaid) {
 		return nil // The next mark continues the deletion.
 	}
 	return err
 }
 
-// deleteEarlierMarks saves the listing of a bucket if previousName, from l.soleMarkNames, is not empty. It always lists
+// deleteEarlierMarks saves a listing if previousName, from l.soleMarkNames, is not empty. It always lists
 // for a job that has ended, because a delayed request may have written a deleted mark again.
 func (l *leader) deleteEarlierMarks(ctx context.Context, mark *wire.Mark, previousName string) (err error) {
 	name, hasEnded := formatMarkName(mark), mark.Job.State.IsTerminal()
@@ -118,7 +116,7 @@ func (l *leader) deleteEarlierMarks(ctx context.Context, mark *wire.Mark, previo
 	} else {
 		err = l.work.deleteMarksBefore(ctx, mark)
 	}
-	if err == nil && !hasEnded && !l.hasDirectoryWorkStore() {
+	if err == nil && !hasEnded {
 		l.soleMarkNames.Store(mark.Job.Id, name)
 	}
 	return err
@@ -126,14 +124,7 @@ func (l *leader) deleteEarlierMarks(ctx context.Context, mark *wire.Mark, previo
 
 func (l *leader) writeConfirmedMark(ctx context.Context, mark *wire.Mark) error {
 	defer time.AfterFunc(markStallTimeout, l.recordWorkStoreFault).Stop()
-	var err error
-	if l.hasDirectoryWorkStore() {
-		// A mark would supersede those of a directory that was mounted after this term had read it.
-		err = l.claim.probeClaim(ctx)
-	}
-	if err == nil {
-		err = l.work.writeMark(ctx, mark)
-	}
+	err := l.work.writeMark(ctx, mark)
 	if err == nil {
 		err = l.claim.confirmClaim(ctx)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
 	"github.com/hopcopy/hopcopy/internal/job/remote"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/provision"
@@ -43,11 +44,15 @@ type Config struct {
 	Provisioner  provision.Provisioner
 	// Machine configures the state machine of each term.
 	Machine machine.Config
+	// OwnsWorkStore is set if the work store is inside the state directory. One without an identity is then new or lost.
+	OwnsWorkStore bool
 	// Remotes has the credentials of the named remotes for which no client has delegated any.
 	Remotes remote.File
 	// SharesCredentials is for gateways without an environment of their own. They then get the coordinator's
 	// credentials for the work store and for locations without a remote.
 	SharesCredentials bool
+	// ReadLocalValue returns a key's value in this coordinator's replica, or nil. Only ProbeDependencies needs it.
+	ReadLocalValue func(ctx context.Context, key string) ([]byte, error)
 	// IsSuspended may be nil. While it returns true, jobs keep their state but have no gateways.
 	IsSuspended func() bool
 	// Logger defaults to slog.Default().
@@ -104,13 +109,16 @@ func (c *Coordinator) IsServing() bool {
 	return l != nil && time.Since(time.Unix(0, l.lastWorkStoreFault.Load())) > workStoreFaultDuration
 }
 
-// ProbeDependencies returns nil if this coordinator can list and write to the work store.
+// ProbeDependencies returns nil if this coordinator finds the work store, and can list and write to it.
 func (c *Coordinator) ProbeDependencies(ctx context.Context) error {
 	work, err := openWorkStore(ctx, c.config.Machine.WorkStoreURL)
 	if err != nil {
 		return err
 	}
 	defer work.Close()
+	if err := c.probeIdentity(ctx, work); err != nil {
+		return err
+	}
 	claim := workStoreClaim{work: work, clusterID: c.config.Authority.DeriveClusterID()}
 	if _, err := claim.listSequences(ctx); err != nil {
 		return err
@@ -130,6 +138,10 @@ func (c *Coordinator) getLeader() (*leader, error) {
 			"%w; choose another --work-store or, if that cluster no longer exists, delete %s/%s/%s",
 			*failure, c.config.Machine.WorkStoreURL, store.MetadataDirectory, claimDirectory))
 	default:
-		return nil, connect.NewError(connect.CodeUnavailable, *failure)
+		err := connect.NewError(connect.CodeUnavailable, *failure)
+		if errors.Is(*failure, workstore.ErrNoIdentity) || errors.Is(*failure, workstore.ErrOtherIdentity) {
+			err.Meta().Set(wire.MissingWorkStoreHeader, "true")
+		}
+		return nil, err
 	}
 }

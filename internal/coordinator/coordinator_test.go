@@ -20,6 +20,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
@@ -88,10 +89,18 @@ func newFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	f := &fixture{t: t, term: &memoryTerm{values: map[string][]byte{}}, launches: make(chan *wire.Launch, 1000)}
 	f.Coordinator = New(Config{
-		ID: "coordinator-2", Coordinators: []*wire.Peer{{Id: "coordinator-1"}, {Id: "coordinator-2"}},
-		Authority: authority, Provisioner: exhaustedProvisioner{launches: f.launches},
-		Machine: machine.Config{Profile: profile.Builtin().StripDelays(), WorkStoreURL: filepath.Join(t.TempDir(), "work")},
+		ID:           "coordinator-2",
+		Coordinators: []*wire.Peer{{Id: "coordinator-1"}, {Id: "coordinator-2"}},
+		Authority:    authority,
+		Provisioner:  exhaustedProvisioner{launches: f.launches},
+		Machine: machine.Config{
+			Profile:      profile.Builtin().StripDelays(),
+			WorkStoreURL: filepath.Join(t.TempDir(), "work"),
+		},
+		ReadLocalValue: func(_ context.Context, key string) ([]byte, error) { return f.term.values[key], nil },
 	})
+	_, err = workstore.Initialize(t.Context(), f.config.Machine.WorkStoreURL, false)
+	require.NoError(t, err)
 	return f
 }
 

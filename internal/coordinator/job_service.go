@@ -57,9 +57,6 @@ func (c *Coordinator) SubmitJob(
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	jobspec.AddOptionFees(request.Msg.Spec)
-	if err := c.checkMount(); err != nil {
-		return nil, err
-	}
 	for {
 		var jobID string
 		response, err := c.runCommand(ctx, func(commands *machine.Commands) (_ string, err error) {
@@ -97,9 +94,6 @@ func (c *Coordinator) ResumeJob(
 		return nil, connect.NewError(connect.CodeInvalidArgument,
 			fmt.Errorf("the cap is %v, expected 0 to %v", maxCost, units.MaxMoney))
 	}
-	if err := c.checkMount(); err != nil {
-		return nil, err
-	}
 	return c.runCommand(ctx, func(commands *machine.Commands) (string, error) {
 		return request.Msg.Id, commands.ResumeJobOnce(request.Msg.Id, request.Msg.MaxCostNanodollars, request.Msg.RequestId)
 	})
@@ -109,9 +103,6 @@ func (c *Coordinator) ResumeJob(
 func (c *Coordinator) CancelJob(
 	ctx context.Context, request *connect.Request[hopcopyv1.JobReference],
 ) (*jobResponse, error) {
-	if err := c.checkMount(); err != nil {
-		return nil, err
-	}
 	return c.runCommand(ctx, func(commands *machine.Commands) (string, error) {
 		return request.Msg.Id, commands.CancelJob(request.Msg.Id)
 	})

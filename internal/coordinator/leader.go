@@ -33,13 +33,8 @@ type leader struct {
 	status  *statusTable
 	events  chan func()
 	workers sync.WaitGroup
-	// probeRequests carries channels that watchMount closes after a probe.
-	probeRequests chan chan struct{}
 	// lastWorkStoreFault is in Unix nanoseconds.
 	lastWorkStoreFault atomic.Int64
-	hasUnwitnessedMark atomic.Bool
-	// spareRequests were prepaid for spend marks, which have not used them.
-	spareRequests requestAllowance
 	// soleMarkNames maps a job ID to the name of a mark, if all earlier marks of that job have been deleted.
 	soleMarkNames sync.Map
 
@@ -64,22 +59,20 @@ func startLeader(ctx context.Context, config Config, term replicated.Term) (*lea
 	ctx, cancel := context.WithCancelCause(ctx)
 	l := &leader{
 		ctx: ctx, cancel: cancel, config: config, term: term, work: work, status: newStatusTable(),
-		claim:  &workStoreClaim{work: work, term: term, clusterID: config.Authority.DeriveClusterID()},
 		events: make(chan func(), maxBatchEventCount), streams: map[uint64]*controlStream{},
-		probeRequests: make(chan chan struct{}),
 	}
-	if err = l.claimWorkStore(); err == nil {
-		err = l.loadMachine()
-	}
-	if err != nil {
-		l.shutDown()
-		return nil, err
+	for _, runStep := range []func() error{l.bindWorkStore, l.claimWorkStore, l.loadMachine} {
+		if err := runStep(); err != nil {
+			l.shutDown()
+			return nil, err
+		}
 	}
 	return l, nil
 }
 
 // claimWorkStore lets a term without write access serve requests. None of its spend marks is then confirmed.
 func (l *leader) claimWorkStore() error {
+	l.claim = &workStoreClaim{work: l.work, term: l.term, clusterID: l.config.Authority.DeriveClusterID()}
 	if err := l.claim.chooseSequence(l.ctx); err != nil {
 		return err
 	}
@@ -104,14 +97,7 @@ func (l *leader) loadMachine() error {
 	if err != nil {
 		return fmt.Errorf("read the spend marks in the work store: %w", err)
 	}
-	isRestored, err := l.checkWitnesses()
-	if err != nil {
-		return fmt.Errorf("read the witnesses in the work store: %w", err)
-	}
 	l.machine.FinishRestore(marks)
-	if isRestored {
-		l.machine.HandleWorkStoreRestore()
-	}
 	return nil
 }
 
@@ -123,7 +109,6 @@ func (l *leader) shutDown() {
 
 func (l *leader) runLoop() error {
 	l.workers.Go(l.pollGateways)
-	l.workers.Go(l.watchMount)
 	l.workers.Go(func() {
 		for l.waitForNextPoll(machine.TickInterval) == nil {
 			l.applyEvent(l.handleTick)

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
@@ -66,10 +67,11 @@ func WriteFinalMarks(ctx context.Context, workStoreURL string, jobs ...*hopcopyv
 	return nil
 }
 
-// ListWorkDirectories returns the metadata directories that a cluster writes to in its work store.
+// ListWorkDirectories returns the metadata directories and files that a cluster writes to in its work store.
 func ListWorkDirectories() []string {
 	return []string{
 		path.Dir(manifest.FormatJobDirectory("")), path.Dir(keylist.FormatDirectory(&hopcopyv1.ListReference{})),
-		markDirectory, probeDirectory, claimDirectory, witnessDirectory, markWitnessDirectory, identity.MountDirectory,
+		markDirectory, probeDirectory, claimDirectory, identity.MountDirectory, workstore.IdentityName,
+		"witnesses", "mark-witnesses", // Only earlier releases write these.
 	}
 }

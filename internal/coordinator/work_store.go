@@ -62,23 +62,12 @@ type requestAllowance struct{ writeCount, readCount atomic.Int64 }
 
 type requestAllowanceKey struct{}
 
-// withAllowance limits the bucket requests under the resulting context.
-func withAllowance(ctx context.Context, writeCount, readCount int64) (context.Context, *requestAllowance) {
+// withMarkAllowance limits the bucket requests under the resulting context to those that a job prepays for one mark.
+func withMarkAllowance(ctx context.Context) context.Context {
 	allowance := &requestAllowance{}
-	allowance.writeCount.Store(writeCount)
-	allowance.readCount.Store(readCount)
-	return context.WithValue(ctx, requestAllowanceKey{}, allowance), allowance
-}
-
-// withMarkAllowance is withAllowance for the requests that a job has prepaid for one mark.
-func withMarkAllowance(ctx context.Context) (context.Context, *requestAllowance) {
-	return withAllowance(ctx, prepayment.MarkWriteCount, prepayment.MarkReadCount)
-}
-
-// addRemainder adds the unused requests of other, which admits no further request.
-func (a *requestAllowance) addRemainder(other *requestAllowance) {
-	a.writeCount.Add(max(other.writeCount.Swap(0), 0))
-	a.readCount.Add(max(other.readCount.Swap(0), 0))
+	allowance.writeCount.Store(prepayment.MarkWriteCount)
+	allowance.readCount.Store(prepayment.MarkReadCount)
+	return context.WithValue(ctx, requestAllowanceKey{}, allowance)
 }
 
 func admitPrepaidUsage(ctx context.Context, usage store.Usage) error {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"time"
 
@@ -38,8 +37,6 @@ type workStoreClaim struct {
 	clusterID string
 	// sequence exceeds that of every earlier claim.
 	sequence uint64
-	// earlierSequences are those of the claims that the term found at its start.
-	earlierSequences []uint64
 	// isExclusive is set once all other claims are deleted.
 	isExclusive bool
 }
@@ -80,7 +77,6 @@ func (c *workStoreClaim) chooseSequence(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.earlierSequences = sequences
 	c.sequence = uint64(time.Now().UnixNano())
 	for _, sequence := range sequences {
 		if lostSequence != 0 && sequence > lostSequence {
@@ -125,29 +121,4 @@ func (c *workStoreClaim) confirmClaim(ctx context.Context) error {
 	}
 	write := replicated.Write{Key: lostClaimKey, Value: strconv.AppendUint(nil, c.sequence, 10)}
 	return errors.Join(errClaimLost, c.term.CommitWrites(ctx, []replicated.Write{write}))
-}
-
-// probeClaim is confirmClaim, except that a term that could not write its claim gets the error of another attempt,
-// and errClaimLost once the next term can claim the work store.
-func (c *workStoreClaim) probeClaim(ctx context.Context) error {
-	if c.isExclusive {
-		return c.confirmClaim(ctx)
-	}
-	if err := c.writeClaim(ctx); err != nil {
-		return err
-	}
-	return errors.Join(errClaimLost, c.work.DeleteMetadata(ctx, c.formatName(c.sequence)))
-}
-
-// checkOtherClaims returns errClaimLost if other claims have replaced the ones that the term knows. A work store
-// without claims passes, because an operator deletes them to give it to another cluster.
-func (c *workStoreClaim) checkOtherClaims(ctx context.Context) error {
-	sequences, err := c.listSequences(ctx)
-	isUnknown := func(sequence uint64) bool {
-		return sequence != c.sequence && (c.isExclusive || !slices.Contains(c.earlierSequences, sequence))
-	}
-	if errors.Is(err, errWorkStoreInUse) || slices.ContainsFunc(sequences, isUnknown) {
-		return c.confirmClaim(ctx)
-	}
-	return err
 }

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -48,65 +47,16 @@ func TestClusterWithTheSameCredentialsFencesItsPredecessor(t *testing.T) {
 	require.ErrorIs(t, err, errWorkStoreInUse)
 }
 
-func TestEmptiedWorkStoreIsClaimedAgain(t *testing.T) {
+func TestWorkStoreWithoutClaimsIsClaimedAgain(t *testing.T) {
 	f := newFixture(t)
 	endTerm := f.startTerm()
-	// A removal of each file would race with the writes of the term.
-	require.NoError(t, os.Rename(f.config.Machine.WorkStoreURL, f.config.Machine.WorkStoreURL+".removed"))
+	require.NoError(t, f.leader.Load().work.DeleteMetadata(t.Context(), claimDirectory))
 	f.loseClaim(endTerm)
 	require.ErrorIs(t, f.startTerm()(), context.Canceled)
 	f.startTerm()
-	// The job has no mark, so it pauses if the first term has committed money. The repeated submit continues it.
 	_, err := f.submitJob("/source")
 	require.NoError(t, err)
 	<-f.launches
-}
-
-func TestIdleLeaderFindsTheJobsOfAWorkStoreThatIsMountedLate(t *testing.T) {
-	f := newFixture(t)
-	directory := f.config.Machine.WorkStoreURL
-	endTerm := f.startTerm()
-	job, err := f.submitJob("/source")
-	require.NoError(t, err)
-	require.ErrorIs(t, endTerm(), context.Canceled)
-
-	f.term.values = map[string][]byte{}
-	require.NoError(t, os.Rename(directory, directory+".share"))
-	endTerm = f.startTerm()
-	termContext := f.leader.Load().ctx
-	require.Eventually(t, func() bool { // The term may create the directory again for its witnesses.
-		return os.RemoveAll(directory) == nil && os.Rename(directory+".share", directory) == nil
-	}, time.Minute, time.Millisecond)
-	select {
-	case <-termContext.Done():
-	case <-time.After(time.Minute):
-	}
-	require.ErrorIs(t, endTerm(), errClaimLost)
-	f.startTerm()
-	repeated, err := f.submitJob("/source")
-	require.NoError(t, err)
-	require.Equal(t, job.Msg.Id, repeated.Msg.Id)
-}
-
-func TestTermWritesNoMarkToADirectoryThatWasMountedAfterItsStart(t *testing.T) {
-	for name, hasClaim := range map[string]bool{"writable mount point": true, "read-only mount point": false} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			directory := f.config.Machine.WorkStoreURL
-			l, err := startLeader(t.Context(), f.config, f.term)
-			require.NoError(t, err)
-			defer l.shutDown()
-			l.claim.isExclusive = hasClaim
-			require.NoError(t, os.Rename(directory, directory+".hidden"))
-			require.NoError(t, os.Mkdir(directory, 0o700))
-
-			err = l.writeConfirmedMark(t.Context(), &wire.Mark{Sequence: 1, Job: &hopcopyv1.Job{Id: "job-1"}})
-			require.ErrorIs(t, err, errClaimLost)
-			marks, err := l.work.readMarks(t.Context(), lookupNoMark)
-			require.NoError(t, err)
-			require.Empty(t, marks)
-		})
-	}
 }
 
 type readCountingStore struct {

@@ -30,7 +30,7 @@ func TestRetriesOfAMarkEndWithItsPrepaidRequests(t *testing.T) {
 	work, err := openWorkStore(t.Context(), "gs://work")
 	require.NoError(t, err)
 	defer work.Close()
-	ctx, _ := withMarkAllowance(t.Context())
+	ctx := withMarkAllowance(t.Context())
 	err = work.writeMark(ctx, &wire.Mark{Job: &hopcopyv1.Job{Id: "job-1"}})
 	require.ErrorIs(t, err, errNotPrepaid)
 	require.ErrorContains(t, err, "502")

@@ -70,7 +70,7 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 	defer provider.Close()
 	config := coordinator.Config{
 		ID: id, Authority: authority, Provisioner: emulator.NewProvisioner(provider), IsSuspended: c.isSuspended,
-		Logger: logger,
+		Logger: logger, OwnsWorkStore: current.WorkStoreURL == "",
 		Machine: machine.Config{
 			Profile: network, WorkStoreURL: c.getWorkStoreURL(current),
 			BufferBytes: current.GatewayBufferBytes, Supervision: current.resolveSupervision(),

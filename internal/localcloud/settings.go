@@ -20,6 +20,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
 	"github.com/hopcopy/hopcopy/internal/localcloud/scenario"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
@@ -236,6 +237,11 @@ func (c Cluster) writeSettings(stored settings, options Options) error {
 	}
 	if stored.Version == 0 {
 		if _, err := pki.CreateFiles(c.Directory); err != nil {
+			return err
+		}
+	}
+	if stored.Version == 0 && updated.WorkStoreURL != "" {
+		if _, err := workstore.Initialize(context.Background(), updated.WorkStoreURL, false); err != nil {
 			return err
 		}
 	}

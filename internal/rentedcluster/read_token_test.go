@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
 )
 
 func TestWorkStoreGetsTheLastRotationOrANewSalt(t *testing.T) {
@@ -19,6 +21,10 @@ func TestWorkStoreGetsTheLastRotationOrANewSalt(t *testing.T) {
 		"rotated here":      {"3.own", "2.other", true, `^3\.own$`},
 	} {
 		c := newTestCluster(t)
+		for _, url := range c.ListWorkStoreURLs() {
+			_, err := workstore.Initialize(t.Context(), url, false)
+			require.NoError(t, err)
+		}
 		url := c.getWorkStoreURL(sourceRegion)
 		require.NoError(t, writeWorkFile(t.Context(), url, saltName, []byte(test.ownSalt)))
 		require.NoError(t, writeWorkFile(t.Context(), c.getWorkStoreURL(destinationRegion), saltName, []byte(test.otherSalt)))

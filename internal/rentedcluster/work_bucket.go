@@ -11,6 +11,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/config"
 	"github.com/hopcopy/hopcopy/internal/coordinator"
+	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 	"github.com/hopcopy/hopcopy/internal/provision/providers"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -147,6 +148,9 @@ func (c *Cluster) prepareWorkStore(ctx context.Context, work WorkStore) (string,
 		return "", err
 	}
 	err = cmp.Or(opened.Close(), coordinator.CheckWorkStoreOwner(ctx, work.URL, c.authority.DeriveClusterID()))
+	if err == nil {
+		_, err = workstore.Initialize(ctx, work.URL, false)
+	}
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", work.URL, err)
 	}

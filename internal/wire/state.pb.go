@@ -407,6 +407,8 @@ type JobRecord struct {
 	UnlistedCost int64 `protobuf:"varint,23,opt,name=unlisted_cost,json=unlistedCost,proto3" json:"unlisted_cost,omitempty"`
 	// The settled spend when the first listing was sealed.
 	FirstListingCost int64 `protobuf:"varint,50,opt,name=first_listing_cost,json=firstListingCost,proto3" json:"first_listing_cost,omitempty"`
+	// The rate of the job's listing, or zero if it has not been measured.
+	ListedKeysPerSecond float64 `protobuf:"fixed64,51,opt,name=listed_keys_per_second,json=listedKeysPerSecond,proto3" json:"listed_keys_per_second,omitempty"`
 	// The last pass in which another program deleted verified objects, or zero.
 	ObjectLossPass uint32 `protobuf:"varint,70,opt,name=object_loss_pass,json=objectLossPass,proto3" json:"object_loss_pass,omitempty"`
 	// A segment task has reported a differing_key, or the cap would not cover one. The listings then compare all copies.
@@ -422,8 +424,10 @@ type JobRecord struct {
 	CommandCount uint64 `protobuf:"varint,150,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
 	// The cap before the monthly budget lowered it, or zero. A resume restores it.
 	UnloweredMaxCost int64 `protobuf:"varint,151,opt,name=unlowered_max_cost,json=unloweredMaxCost,proto3" json:"unlowered_max_cost,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The active state that clients see until a durable mark records the state of a stopped job. Otherwise unspecified.
+	StateBeforeStop v1.JobState `protobuf:"varint,152,opt,name=state_before_stop,json=stateBeforeStop,proto3,enum=hopcopy.v1.JobState" json:"state_before_stop,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -652,6 +656,13 @@ func (x *JobRecord) GetFirstListingCost() int64 {
 	return 0
 }
 
+func (x *JobRecord) GetListedKeysPerSecond() float64 {
+	if x != nil {
+		return x.ListedKeysPerSecond
+	}
+	return 0
+}
+
 func (x *JobRecord) GetObjectLossPass() uint32 {
 	if x != nil {
 		return x.ObjectLossPass
@@ -706,6 +717,13 @@ func (x *JobRecord) GetUnloweredMaxCost() int64 {
 		return x.UnloweredMaxCost
 	}
 	return 0
+}
+
+func (x *JobRecord) GetStateBeforeStop() v1.JobState {
+	if x != nil {
+		return x.StateBeforeStop
+	}
+	return v1.JobState(0)
 }
 
 // The destinations that the others do not wait for. No destination is in both of the first two masks.
@@ -1022,9 +1040,9 @@ type ProgressRecord struct {
 	HasFinalMark bool `protobuf:"varint,13,opt,name=has_final_mark,json=hasFinalMark,proto3" json:"has_final_mark,omitempty"`
 	// As Mark.staged_bytes, at the start of this pass.
 	EarlierStagedBytes int64 `protobuf:"varint,14,opt,name=earlier_staged_bytes,json=earlierStagedBytes,proto3" json:"earlier_staged_bytes,omitempty"`
-	// Only for a work store in a directory.
-	SequenceGaps []*SequenceGap `protobuf:"bytes,16,rep,name=sequence_gaps,json=sequenceGaps,proto3" json:"sequence_gaps,omitempty"`
-	TierUsage    *TierUsage     `protobuf:"bytes,60,opt,name=tier_usage,json=tierUsage,proto3" json:"tier_usage,omitempty"`
+	// The newest declared loss of the work store that the spend accounts for, or zero.
+	WorkStoreLossUnixNanos int64      `protobuf:"varint,17,opt,name=work_store_loss_unix_nanos,json=workStoreLossUnixNanos,proto3" json:"work_store_loss_unix_nanos,omitempty"`
+	TierUsage              *TierUsage `protobuf:"bytes,60,opt,name=tier_usage,json=tierUsage,proto3" json:"tier_usage,omitempty"`
 	// What clients see while a job that was stopped lists again.
 	PreviousPass  *PassProgress `protobuf:"bytes,50,opt,name=previous_pass,json=previousPass,proto3" json:"previous_pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1166,11 +1184,11 @@ func (x *ProgressRecord) GetEarlierStagedBytes() int64 {
 	return 0
 }
 
-func (x *ProgressRecord) GetSequenceGaps() []*SequenceGap {
+func (x *ProgressRecord) GetWorkStoreLossUnixNanos() int64 {
 	if x != nil {
-		return x.SequenceGaps
+		return x.WorkStoreLossUnixNanos
 	}
-	return nil
+	return 0
 }
 
 func (x *ProgressRecord) GetTierUsage() *TierUsage {
@@ -1185,68 +1203,6 @@ func (x *ProgressRecord) GetPreviousPass() *PassProgress {
 		return x.PreviousPass
 	}
 	return nil
-}
-
-// SequenceGap is an open interval of mark sequences that a job skipped between two terms.
-type SequenceGap struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	After  uint64                 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
-	Before uint64                 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
-	// The job's committed amount that a mark in the interval also covers.
-	SharedAmount  int64 `protobuf:"varint,3,opt,name=shared_amount,json=sharedAmount,proto3" json:"shared_amount,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SequenceGap) Reset() {
-	*x = SequenceGap{}
-	mi := &file_wire_state_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SequenceGap) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SequenceGap) ProtoMessage() {}
-
-func (x *SequenceGap) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SequenceGap.ProtoReflect.Descriptor instead.
-func (*SequenceGap) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *SequenceGap) GetAfter() uint64 {
-	if x != nil {
-		return x.After
-	}
-	return 0
-}
-
-func (x *SequenceGap) GetBefore() uint64 {
-	if x != nil {
-		return x.Before
-	}
-	return 0
-}
-
-func (x *SequenceGap) GetSharedAmount() int64 {
-	if x != nil {
-		return x.SharedAmount
-	}
-	return 0
 }
 
 // TierUsage is a job's position in the volume tiers.
@@ -1266,7 +1222,7 @@ type TierUsage struct {
 
 func (x *TierUsage) Reset() {
 	*x = TierUsage{}
-	mi := &file_wire_state_proto_msgTypes[8]
+	mi := &file_wire_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1234,7 @@ func (x *TierUsage) String() string {
 func (*TierUsage) ProtoMessage() {}
 
 func (x *TierUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[8]
+	mi := &file_wire_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1247,7 @@ func (x *TierUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TierUsage.ProtoReflect.Descriptor instead.
 func (*TierUsage) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_wire_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TierUsage) GetPeriodStartUnixNanos() int64 {
@@ -1344,7 +1300,7 @@ type PassProgress struct {
 
 func (x *PassProgress) Reset() {
 	*x = PassProgress{}
-	mi := &file_wire_state_proto_msgTypes[9]
+	mi := &file_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1312,7 @@ func (x *PassProgress) String() string {
 func (*PassProgress) ProtoMessage() {}
 
 func (x *PassProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[9]
+	mi := &file_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1325,7 @@ func (x *PassProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassProgress.ProtoReflect.Descriptor instead.
 func (*PassProgress) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PassProgress) GetCheckpoint() *ListCheckpoint {
@@ -1470,7 +1426,7 @@ type DestinationTotals struct {
 
 func (x *DestinationTotals) Reset() {
 	*x = DestinationTotals{}
-	mi := &file_wire_state_proto_msgTypes[10]
+	mi := &file_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1438,7 @@ func (x *DestinationTotals) String() string {
 func (*DestinationTotals) ProtoMessage() {}
 
 func (x *DestinationTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[10]
+	mi := &file_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1451,7 @@ func (x *DestinationTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationTotals.ProtoReflect.Descriptor instead.
 func (*DestinationTotals) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DestinationTotals) GetNeeded() *Volume {
@@ -1605,7 +1561,7 @@ type GatewayRecord struct {
 
 func (x *GatewayRecord) Reset() {
 	*x = GatewayRecord{}
-	mi := &file_wire_state_proto_msgTypes[11]
+	mi := &file_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1573,7 @@ func (x *GatewayRecord) String() string {
 func (*GatewayRecord) ProtoMessage() {}
 
 func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[11]
+	mi := &file_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1586,7 @@ func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayRecord.ProtoReflect.Descriptor instead.
 func (*GatewayRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GatewayRecord) GetPeer() *Peer {
@@ -1736,7 +1692,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1704,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1717,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Account) GetStartUnixNanos() int64 {
@@ -1874,7 +1830,7 @@ type VMBilling struct {
 
 func (x *VMBilling) Reset() {
 	*x = VMBilling{}
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1842,7 @@ func (x *VMBilling) String() string {
 func (*VMBilling) ProtoMessage() {}
 
 func (x *VMBilling) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1855,7 @@ func (x *VMBilling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMBilling.ProtoReflect.Descriptor instead.
 func (*VMBilling) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VMBilling) GetUsdPerHour() float64 {
@@ -1948,7 +1904,7 @@ type SegmentRecord struct {
 
 func (x *SegmentRecord) Reset() {
 	*x = SegmentRecord{}
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +1916,7 @@ func (x *SegmentRecord) String() string {
 func (*SegmentRecord) ProtoMessage() {}
 
 func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +1929,7 @@ func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
 func (*SegmentRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SegmentRecord) GetSegment() *Segment {
@@ -2072,15 +2028,15 @@ type Mark struct {
 	DestinationGateways []*Peer `protobuf:"bytes,80,rep,name=destination_gateways,json=destinationGateways,proto3" json:"destination_gateways,omitempty"`
 	// The source's fingerprint in JobRecord.store_identities, without which a cleanup opens no directory at its path.
 	SourceFingerprint *uint64 `protobuf:"fixed64,81,opt,name=source_fingerprint,json=sourceFingerprint,proto3,oneof" json:"source_fingerprint,omitempty"`
-	// The term found no earlier mark of the job in its directory, which may be a mount point without the work store.
-	FollowsMissingMark bool `protobuf:"varint,82,opt,name=follows_missing_mark,json=followsMissingMark,proto3" json:"follows_missing_mark,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in ProgressRecord.
+	WorkStoreLossUnixNanos int64 `protobuf:"varint,83,opt,name=work_store_loss_unix_nanos,json=workStoreLossUnixNanos,proto3" json:"work_store_loss_unix_nanos,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_wire_state_proto_msgTypes[15]
+	mi := &file_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2048,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[15]
+	mi := &file_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2061,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mark) GetSequence() uint64 {
@@ -2255,11 +2211,11 @@ func (x *Mark) GetSourceFingerprint() uint64 {
 	return 0
 }
 
-func (x *Mark) GetFollowsMissingMark() bool {
+func (x *Mark) GetWorkStoreLossUnixNanos() int64 {
 	if x != nil {
-		return x.FollowsMissingMark
+		return x.WorkStoreLossUnixNanos
 	}
-	return false
+	return 0
 }
 
 var File_wire_state_proto protoreflect.FileDescriptor
@@ -2276,7 +2232,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04mark\x125\n" +
 	"\acontrol\x18\a \x01(\v2\x19.hopcopy.v1.ControlRecordH\x00R\acontrolB\x06\n" +
-	"\x04kind\"\xa0\x0e\n" +
+	"\x04kind\"\x98\x0f\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -2311,7 +2267,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0frequired_budget\x18\x14 \x01(\x03R\x0erequiredBudget\x123\n" +
 	"\ahistory\x18\x16 \x03(\v2\x19.hopcopy.v1.HistorySampleR\ahistory\x12#\n" +
 	"\runlisted_cost\x18\x17 \x01(\x03R\funlistedCost\x12,\n" +
-	"\x12first_listing_cost\x182 \x01(\x03R\x10firstListingCost\x12(\n" +
+	"\x12first_listing_cost\x182 \x01(\x03R\x10firstListingCost\x123\n" +
+	"\x16listed_keys_per_second\x183 \x01(\x01R\x13listedKeysPerSecond\x12(\n" +
 	"\x10object_loss_pass\x18F \x01(\rR\x0eobjectLossPass\x120\n" +
 	"\x14has_differing_copies\x18[ \x01(\bR\x12hasDifferingCopies\x126\n" +
 	"\n" +
@@ -2321,7 +2278,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0ecompleted_mask\x18y \x01(\rR\rcompletedMask\x124\n" +
 	"\x16lists_all_destinations\x18z \x01(\bR\x14listsAllDestinations\x12$\n" +
 	"\rcommand_count\x18\x96\x01 \x01(\x04R\fcommandCount\x12-\n" +
-	"\x12unlowered_max_cost\x18\x97\x01 \x01(\x03R\x10unloweredMaxCost\x1aD\n" +
+	"\x12unlowered_max_cost\x18\x97\x01 \x01(\x03R\x10unloweredMaxCost\x12A\n" +
+	"\x11state_before_stop\x18\x98\x01 \x01(\x0e2\x14.hopcopy.v1.JobStateR\x0fstateBeforeStop\x1aD\n" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aB\n" +
@@ -2354,7 +2312,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x04gbps\x18\x02 \x01(\x01R\x04gbps\"T\n" +
 	"\fLinkEstimate\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopcopy.v1.LinkR\x04link\x12\x1e\n" +
-	"\vgbps_per_vm\x18\x02 \x01(\x01R\tgbpsPerVm\"\x80\x06\n" +
+	"\vgbps_per_vm\x18\x02 \x01(\x01R\tgbpsPerVm\"\x84\x06\n" +
 	"\x0eProgressRecord\x12!\n" +
 	"\fclosed_spend\x18\x01 \x01(\x03R\vclosedSpend\x12)\n" +
 	"\x10unverified_spend\x18\x02 \x01(\x03R\x0funverifiedSpend\x12#\n" +
@@ -2376,15 +2334,11 @@ const file_wire_state_proto_rawDesc = "" +
 	"\vspend_floor\x18\f \x01(\x03R\n" +
 	"spendFloor\x12$\n" +
 	"\x0ehas_final_mark\x18\r \x01(\bR\fhasFinalMark\x120\n" +
-	"\x14earlier_staged_bytes\x18\x0e \x01(\x03R\x12earlierStagedBytes\x12<\n" +
-	"\rsequence_gaps\x18\x10 \x03(\v2\x17.hopcopy.v1.SequenceGapR\fsequenceGaps\x124\n" +
+	"\x14earlier_staged_bytes\x18\x0e \x01(\x03R\x12earlierStagedBytes\x12:\n" +
+	"\x1awork_store_loss_unix_nanos\x18\x11 \x01(\x03R\x16workStoreLossUnixNanos\x124\n" +
 	"\n" +
 	"tier_usage\x18< \x01(\v2\x15.hopcopy.v1.TierUsageR\ttierUsage\x12=\n" +
-	"\rprevious_pass\x182 \x01(\v2\x18.hopcopy.v1.PassProgressR\fpreviousPassJ\x04\b\x0f\x10\x10\"`\n" +
-	"\vSequenceGap\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x06R\x06before\x12#\n" +
-	"\rshared_amount\x18\x03 \x01(\x03R\fsharedAmount\"\xf0\x03\n" +
+	"\rprevious_pass\x182 \x01(\v2\x18.hopcopy.v1.PassProgressR\fpreviousPassJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\"\xf0\x03\n" +
 	"\tTierUsage\x125\n" +
 	"\x17period_start_unix_nanos\x18\x01 \x01(\x03R\x14periodStartUnixNanos\x12C\n" +
 	"\n" +
@@ -2470,7 +2424,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fmay_send_reused\x18Z \x01(\bR\rmaySendReused\x12\x1b\n" +
 	"\tdone_mask\x18x \x01(\rR\bdoneMask\x12%\n" +
 	"\x0efailed_objects\x18y \x01(\x03R\rfailedObjects\x12(\n" +
-	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\"\xaa\b\n" +
+	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\"\xba\b\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
@@ -2497,12 +2451,12 @@ const file_wire_state_proto_rawDesc = "" +
 	"\rreported_pass\x18\x10 \x01(\rR\freportedPass\x12!\n" +
 	"\fstaged_bytes\x18\x11 \x01(\x03R\vstagedBytes\x12C\n" +
 	"\x14destination_gateways\x18P \x03(\v2\x10.hopcopy.v1.PeerR\x13destinationGateways\x122\n" +
-	"\x12source_fingerprint\x18Q \x01(\x06H\x00R\x11sourceFingerprint\x88\x01\x01\x120\n" +
-	"\x14follows_missing_mark\x18R \x01(\bR\x12followsMissingMark\x1aD\n" +
+	"\x12source_fingerprint\x18Q \x01(\x06H\x00R\x11sourceFingerprint\x88\x01\x01\x12:\n" +
+	"\x1awork_store_loss_unix_nanos\x18S \x01(\x03R\x16workStoreLossUnixNanos\x1aD\n" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x15\n" +
-	"\x13_source_fingerprint*\x9d\x01\n" +
+	"\x13_source_fingerprintJ\x04\bR\x10S*\x9d\x01\n" +
 	"\bJobPhase\x12\x12\n" +
 	"\x0eJOB_PHASE_IDLE\x10\x00\x12\x12\n" +
 	"\x0eJOB_PHASE_LIST\x10\x01\x12\x13\n" +
@@ -2537,7 +2491,7 @@ func file_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_wire_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(StopCause)(0),            // 1: hopcopy.v1.StopCause
@@ -2549,89 +2503,88 @@ var file_wire_state_proto_goTypes = []any{
 	(*LinkRate)(nil),          // 7: hopcopy.v1.LinkRate
 	(*LinkEstimate)(nil),      // 8: hopcopy.v1.LinkEstimate
 	(*ProgressRecord)(nil),    // 9: hopcopy.v1.ProgressRecord
-	(*SequenceGap)(nil),       // 10: hopcopy.v1.SequenceGap
-	(*TierUsage)(nil),         // 11: hopcopy.v1.TierUsage
-	(*PassProgress)(nil),      // 12: hopcopy.v1.PassProgress
-	(*DestinationTotals)(nil), // 13: hopcopy.v1.DestinationTotals
-	(*GatewayRecord)(nil),     // 14: hopcopy.v1.GatewayRecord
-	(*Account)(nil),           // 15: hopcopy.v1.Account
-	(*VMBilling)(nil),         // 16: hopcopy.v1.VMBilling
-	(*SegmentRecord)(nil),     // 17: hopcopy.v1.SegmentRecord
-	(*Mark)(nil),              // 18: hopcopy.v1.Mark
-	nil,                       // 19: hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	nil,                       // 20: hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	nil,                       // 21: hopcopy.v1.ControlRecord.TargetVmsEntry
-	nil,                       // 22: hopcopy.v1.TierUsage.PoolBytesEntry
-	nil,                       // 23: hopcopy.v1.TierUsage.LinkDiscountsEntry
-	nil,                       // 24: hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	nil,                       // 25: hopcopy.v1.Mark.RequestSpecHashesEntry
-	(*v1.Job)(nil),            // 26: hopcopy.v1.Job
-	(v1.JobState)(0),          // 27: hopcopy.v1.JobState
-	(*Pass)(nil),              // 28: hopcopy.v1.Pass
-	(*Peer)(nil),              // 29: hopcopy.v1.Peer
-	(*v1.HistorySample)(nil),  // 30: hopcopy.v1.HistorySample
-	(*v1.Link)(nil),           // 31: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 32: hopcopy.v1.ListCheckpoint
-	(*Volume)(nil),            // 33: hopcopy.v1.Volume
-	(*v1.Omissions)(nil),      // 34: hopcopy.v1.Omissions
-	(*v1.WrittenObjects)(nil), // 35: hopcopy.v1.WrittenObjects
-	(*Task)(nil),              // 36: hopcopy.v1.Task
-	(*Report)(nil),            // 37: hopcopy.v1.Report
-	(*Grant)(nil),             // 38: hopcopy.v1.Grant
-	(*Segment)(nil),           // 39: hopcopy.v1.Segment
+	(*TierUsage)(nil),         // 10: hopcopy.v1.TierUsage
+	(*PassProgress)(nil),      // 11: hopcopy.v1.PassProgress
+	(*DestinationTotals)(nil), // 12: hopcopy.v1.DestinationTotals
+	(*GatewayRecord)(nil),     // 13: hopcopy.v1.GatewayRecord
+	(*Account)(nil),           // 14: hopcopy.v1.Account
+	(*VMBilling)(nil),         // 15: hopcopy.v1.VMBilling
+	(*SegmentRecord)(nil),     // 16: hopcopy.v1.SegmentRecord
+	(*Mark)(nil),              // 17: hopcopy.v1.Mark
+	nil,                       // 18: hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	nil,                       // 19: hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	nil,                       // 20: hopcopy.v1.ControlRecord.TargetVmsEntry
+	nil,                       // 21: hopcopy.v1.TierUsage.PoolBytesEntry
+	nil,                       // 22: hopcopy.v1.TierUsage.LinkDiscountsEntry
+	nil,                       // 23: hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	nil,                       // 24: hopcopy.v1.Mark.RequestSpecHashesEntry
+	(*v1.Job)(nil),            // 25: hopcopy.v1.Job
+	(v1.JobState)(0),          // 26: hopcopy.v1.JobState
+	(*Pass)(nil),              // 27: hopcopy.v1.Pass
+	(*Peer)(nil),              // 28: hopcopy.v1.Peer
+	(*v1.HistorySample)(nil),  // 29: hopcopy.v1.HistorySample
+	(*v1.Link)(nil),           // 30: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 31: hopcopy.v1.ListCheckpoint
+	(*Volume)(nil),            // 32: hopcopy.v1.Volume
+	(*v1.Omissions)(nil),      // 33: hopcopy.v1.Omissions
+	(*v1.WrittenObjects)(nil), // 34: hopcopy.v1.WrittenObjects
+	(*Task)(nil),              // 35: hopcopy.v1.Task
+	(*Report)(nil),            // 36: hopcopy.v1.Report
+	(*Grant)(nil),             // 37: hopcopy.v1.Grant
+	(*Segment)(nil),           // 38: hopcopy.v1.Segment
 }
 var file_wire_state_proto_depIdxs = []int32{
 	4,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
 	9,  // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
-	14, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
-	17, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
-	18, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
+	13, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
+	16, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
+	17, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
 	6,  // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
-	26, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	25, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
 	0,  // 7: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	27, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	26, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 9: hopcopy.v1.JobRecord.stop_cause:type_name -> hopcopy.v1.StopCause
-	19, // 10: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	28, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	29, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
-	20, // 13: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	30, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	18, // 10: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	27, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	28, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	19, // 13: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	29, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
 	5,  // 15: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
-	8,  // 16: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
-	21, // 17: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
-	7,  // 18: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
-	31, // 19: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	31, // 20: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
-	12, // 21: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
-	10, // 22: hopcopy.v1.ProgressRecord.sequence_gaps:type_name -> hopcopy.v1.SequenceGap
-	11, // 23: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
-	12, // 24: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
-	22, // 25: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
-	23, // 26: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
-	24, // 27: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	32, // 28: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	33, // 29: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
-	13, // 30: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	33, // 31: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	33, // 32: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	33, // 33: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	34, // 34: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	33, // 35: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	35, // 36: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	35, // 37: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
-	29, // 38: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	26, // 16: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
+	8,  // 17: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
+	20, // 18: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
+	7,  // 19: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
+	30, // 20: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	30, // 21: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
+	11, // 22: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
+	10, // 23: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
+	11, // 24: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
+	21, // 25: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
+	22, // 26: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
+	23, // 27: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	31, // 28: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	32, // 29: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	12, // 30: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
+	32, // 31: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	32, // 32: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	32, // 33: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	33, // 34: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	32, // 35: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	34, // 36: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	34, // 37: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
+	28, // 38: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
 	2,  // 39: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	15, // 40: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	36, // 41: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	37, // 42: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	38, // 43: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	16, // 44: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	39, // 45: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	26, // 46: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	27, // 47: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	14, // 40: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	35, // 41: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	36, // 42: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	37, // 43: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	15, // 44: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	38, // 45: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	25, // 46: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	26, // 47: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 48: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	25, // 49: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	29, // 50: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
+	24, // 49: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	28, // 50: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
 	51, // [51:51] is the sub-list for method output_type
 	51, // [51:51] is the sub-list for method input_type
 	51, // [51:51] is the sub-list for extension type_name
@@ -2653,14 +2606,14 @@ func file_wire_state_proto_init() {
 		(*Record_Mark)(nil),
 		(*Record_Control)(nil),
 	}
-	file_wire_state_proto_msgTypes[15].OneofWrappers = []any{}
+	file_wire_state_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_state_proto_rawDesc), len(file_wire_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

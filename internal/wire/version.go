@@ -30,3 +30,6 @@ func CheckVersionHeader(header http.Header, peerRole, ownRole string) error {
 	return fmt.Errorf("the %s %s, but the %s has version %d; install the same release on both",
 		peerRole, statement, ownRole, Version)
 }
+
+// MissingWorkStoreHeader marks the error of a coordinator that cannot lead because it does not find its work store.
+const MissingWorkStoreHeader = "Hopcopy-Missing-Work-Store"

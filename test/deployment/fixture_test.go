@@ -54,6 +54,7 @@ func newFixture(t *testing.T, gbpsPerVM float64, addresses ...string) *fixture {
 	require.NoError(t, buildProfile(gbpsPerVM).Save(f.joinPath("profile")))
 	fetchDocument[any](f, 0, "cluster", "credentials", f.joinPath("keys"), "--profile", f.joinPath("profile"),
 		"--region", strings.Join(regions, ","))
+	fetchDocument[any](f, 0, "work-store", "init", f.joinPath("work"))
 	f.cli.Flags = []string{"--config", f.writeFile("client.env",
 		fmt.Sprintf("HOPCOPY_SERVER=%s\nHOPCOPY_CREDENTIALS=%s\n",
 			strings.Join(addresses, ","), f.joinPath("keys/client.pem")))}

@@ -49,17 +49,16 @@ func TestLeadershipMovesToACoordinatorWithTheWorkStore(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, harness.ChooseAddresses(3)...)
 	work := f.joinPath("work")
-	unusable := f.writeFile("not-a-directory", "")
-	require.NoError(t, os.Mkdir(work, 0o755))
+	file := f.writeFile("not-a-directory", "")
 	// Coordinator 1 creates the group, and so is its first Raft leader.
-	for index, target := range []string{unusable, work, work} {
+	for index, target := range []string{t.TempDir(), work, work} {
 		f.startCoordinator(index, "--bootstrap", "--work-store", f.mountWorkStore(index, target))
 	}
 	leaderIndex := f.findLeaderIndex()
 	require.Positive(t, leaderIndex)
 
 	f.waitForVoters()
-	f.mountWorkStore(leaderIndex, unusable)
+	f.mountWorkStore(leaderIndex, file)
 	f.generateSource(units.MB)
 	f.startHosts("source", "west", "east")
 	f.requireDone(f.runCopy(0, "--max-cost", "1"))

@@ -12,7 +12,7 @@ import (
 
 // restoreWithoutWorkStore takes a backup of a coordinator with a paused job, and lets the job finish. It then starts
 // the coordinator from that backup, with the work store moved to "share". It returns the job as it finished.
-func (f *fixture) restoreWithoutWorkStore(copyArguments ...string) (harness.Job, machine) {
+func (f *fixture) restoreWithoutWorkStore(copyArguments ...string) harness.Job {
 	f.generateSource(units.MB)
 	coordinator := f.startCoordinator(0, "--bootstrap")
 	f.startHosts("source", "west")
@@ -33,9 +33,9 @@ func (f *fixture) restoreWithoutWorkStore(copyArguments ...string) (harness.Job,
 	require.NoError(f.t, os.Rename(f.joinPath("work"), f.joinPath("share")))
 	require.NoError(f.t, os.RemoveAll(f.joinPath("state")))
 	require.NoError(f.t, os.Rename(f.joinPath("backup"), f.joinPath("state")))
-	coordinator = f.startCoordinator(0)
-	f.waitForIdleHosts(2)
-	return job, coordinator
+	require.NoError(f.t, os.Mkdir(f.joinPath("work"), 0o755))
+	f.startCoordinator(0)
+	return job
 }
 
 func TestRestoredJobIsNotResumedUnderItsCapWithoutTheWorkStore(t *testing.T) {
@@ -51,11 +51,14 @@ func TestRestoredJobIsNotResumedUnderItsCapWithoutTheWorkStore(t *testing.T) {
 				"--max-cost",
 				"1",
 			}
-			finished, coordinator := f.restoreWithoutWorkStore(copyArguments...)
-			for _, arguments := range [][]string{copyArguments, {"job", "resume", finished.ID}} {
-				require.Contains(t, fetchDocument[map[string]any](f, 1, arguments...)["error"], "no spend mark")
+			finished := f.restoreWithoutWorkStore(copyArguments...)
+			for _, arguments := range [][]string{copyArguments, {"job", "status", finished.ID}} {
+				require.Contains(t, fetchDocument[map[string]any](f, 1, arguments...)["error"], "mount the work store")
 			}
 			if isLost {
+				fetchDocument[any](f, 0, "work-store", "init", f.joinPath("work"), "--lost")
+				f.waitForIdleHosts(2)
+				require.Equal(t, finished.MaxCostUSD, fetchDocument[harness.Job](f, 0, "job", "status", finished.ID).SpentUSD)
 				// The job's identity file is lost too, which pauses it once.
 				job := fetchDocument[harness.Job](f, harness.ExitPaused, "job", "resume", finished.ID, "--max-cost", "2")
 				require.Contains(t, job.Reason, "is not shared")
@@ -63,10 +66,8 @@ func TestRestoredJobIsNotResumedUnderItsCapWithoutTheWorkStore(t *testing.T) {
 				require.GreaterOrEqual(t, job.SpentUSD, finished.MaxCostUSD)
 				return
 			}
-			coordinator.killAndWait()
-			require.NoError(t, os.RemoveAll(f.joinPath("work")))
+			require.NoError(t, os.Remove(f.joinPath("work")), "the mount point must stay empty")
 			require.NoError(t, os.Rename(f.joinPath("share"), f.joinPath("work")))
-			f.startCoordinator(0)
 			f.waitForIdleHosts(2)
 			job := fetchDocument[harness.Job](f, 0, "job", "status", finished.ID)
 			require.GreaterOrEqual(t, job.SpentUSD, finished.SpentUSD)

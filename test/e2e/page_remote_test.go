@@ -58,6 +58,7 @@ func TestPageOfARemoteClusterShowsAJobThatIsWeeksOld(t *testing.T) {
 		return string(output)
 	}
 	runCommand("cluster", "credentials", "keys")
+	runCommand("work-store", "init", "work")
 	coordinator := buildCommand("coordinator", "--credentials", "keys/authority.pem", "--state-dir", "state",
 		"--work-store", filepath.Join(root, "work"), "--bootstrap")
 	require.NoError(t, coordinator.Start())

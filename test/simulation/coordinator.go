@@ -47,10 +47,8 @@ type Coordinator struct {
 	lastStreamID  uint64
 	lastTick      time.Time
 	wasRolledBack bool
-	// isWorkStoreRestored is what the next leader finds.
-	isWorkStoreRestored bool
-	highestCaps         map[string]int64
-	isProvisional       map[string]bool
+	highestCaps   map[string]int64
+	isProvisional map[string]bool
 }
 
 func newCoordinator(s *Simulator, config machine.Config) *Coordinator {
@@ -114,10 +112,6 @@ func (c *Coordinator) ElectLeader() {
 		marks = append(marks, c.Marks[id])
 	}
 	c.Machine.FinishRestore(marks)
-	if c.isWorkStoreRestored {
-		c.isWorkStoreRestored = false
-		c.Machine.HandleWorkStoreRestore()
-	}
 	c.Flush()
 }
 
@@ -136,10 +130,10 @@ func (c *Coordinator) RestoreBackup(records map[string][]byte) {
 	c.wasRolledBack = true
 }
 
-// RestoreWorkStore replaces the marks in a way that the next leader detects.
+// RestoreWorkStore replaces the marks and declares the work store lost to the next leader.
 func (c *Coordinator) RestoreWorkStore(marks map[string]*wire.Mark) {
 	c.Marks = marks
-	c.isWorkStoreRestored = true
+	c.WorkStoreLossUnixNanos = max(c.s.Now.UnixNano(), c.WorkStoreLossUnixNanos+1)
 }
 
 func (c *Coordinator) runEventLoop() {

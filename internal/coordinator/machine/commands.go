@@ -122,6 +122,7 @@ func (c *Commands) createJob(spec *hopcopyv1.JobSpec) *job {
 	j.record.ChunkBytes = int64(newSizer(j).ChooseChunkBytes())
 	j.record.HasSourceRevisions = true
 	j.record.MinPartBytes = int64(newSizer(j).ChooseMinPartBytes())
+	j.progress.WorkStoreLossUnixNanos = c.cluster.config.WorkStoreLossUnixNanos
 	inheritTierUsage(j)
 	c.cluster.addJob(j)
 	j.AddEvent("submitted", "job submitted")
@@ -140,9 +141,6 @@ func (j *job) attach(spec *hopcopyv1.JobSpec) error {
 	}
 	if j.record.Outcome.IsTerminal() {
 		return ErrJobEnding
-	}
-	if err := rejectMissingMark(j); err != nil { // A scheduled submit may repeat a cap that only lost records have.
-		return err
 	}
 	spec.Destinations = j.getSpec().Destinations // Destination masks depend on the order.
 	// An omitted flag must not route the rest of the data through a region that was forbidden.
@@ -262,22 +260,7 @@ func (c *Commands) ResumeJob(id string, maxCost *int64) error {
 	if maxCost != nil {
 		spec.MaxCostNanodollars = proto.Int64(*maxCost)
 	}
-	missing := j.rollback.MissingMark
-	if missing == nil || maxCost == nil || units.Money(*maxCost) <= missing.MaxSpend {
-		if err := rejectMissingMark(j); err != nil {
-			return err
-		}
-		return j.resume(spec)
-	}
-	if j.cap.ComputeBudgetLimit() < missing.MaxSpend { // A lowered cap would also lower the forfeit.
-		return fmt.Errorf("%w: job %s has no spend mark, so %v would count as spent, but %s; wait for other jobs to end, "+
-			"raise the budget, or cancel the job", ErrConflict, j.id, missing.MaxSpend, j.cap.DescribeBudgetLimit())
-	}
-	if err := j.resume(spec); err != nil {
-		return err
-	}
-	forfeitMissingMark(j)
-	return nil
+	return j.resume(spec)
 }
 
 // ResumeJobOnce is ResumeJob, except that a repeated requestID is not applied again, because it would undo the
@@ -338,7 +321,6 @@ func (c *Commands) CancelJob(id string) error {
 		j.resetObservations()
 		j.record.Job.State = stateRunning
 	}
-	forfeitMissingMark(j)
 	recordRequest(j, "cancel")
 	j.end(stateCanceled, causeRequest, "canceled on request")
 	j.checkpoint.RequireMark()

@@ -78,10 +78,6 @@ type job struct {
 	launchCount int
 	// markedBootCount counts the boots in this term that called for a mark.
 	markedBootCount int
-	// hasIssuedMark is set once this term has issued a spend mark.
-	hasIssuedMark bool
-	// hasConfirmedMissingMark is set once the gateways have confirmed records whose mark this term did not find.
-	hasConfirmedMissingMark bool
 	// isPricingRefusal is set once a first admission with uncompared copies has found no plan in this term.
 	isPricingRefusal bool
 }

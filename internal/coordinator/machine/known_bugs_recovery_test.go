@@ -1,7 +1,6 @@
 package machine_test
 
 import (
-	"maps"
 	"testing"
 	"time"
 
@@ -33,22 +32,6 @@ func TestKnownBug205JobRunsAgainIfStateIsLostBeforeTheWorkStoreReturns(t *testin
 	s.IsWorkStoreReadOnly = false
 	s.RunFor(2 * time.Second)
 	s.requireEnd(done)
-}
-
-// A snapshot of the file system keeps the identities of its files, so the leader does not detect the restore.
-func TestKnownBug126SpendIsForgottenIfASnapshotRollsBackTheWorkStoreWithTheState(t *testing.T) {
-	s := newViolatingScenario(t, `spend fell|the bill \d+ exceeds`)
-	s.data, s.spec = s.addDataset(100*units.GB, 200, computeCap(100*units.GB, 1.3))
-	s.startJob(2 * time.Second)
-	records, marks := maps.Clone(s.Records), maps.Clone(s.Marks)
-	s.RunUntil(func() bool { return units.Bytes(s.data.SentBytes) >= 80*units.GB })
-	reportedSpend := s.Jobs[s.id].SpentNanodollars
-	s.KillAllProcesses(time.Second)
-	s.RestoreBackup(records)
-	s.Marks = marks
-	job := s.requireEnd(done)
-	require.Less(t, job.SpentNanodollars, reportedSpend)
-	require.Greater(t, s.Provider.ComputeBill(s.id), job.SpentNanodollars)
 }
 
 func TestKnownBug061CancelBehindAJobThatIsNotPreemptedReleasesNoDestination(t *testing.T) {

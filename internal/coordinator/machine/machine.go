@@ -31,6 +31,8 @@ type Config struct {
 	WorkStoreURL string
 	// WorkStoreService distinguishes the buckets that WorkStoreURL names on different servers.
 	WorkStoreService string
+	// WorkStoreLossUnixNanos is when the work store was last declared lost or restored, or zero.
+	WorkStoreLossUnixNanos int64
 	// BufferBytes bounds a gateway's chunk memory. Zero derives it from the VM's rate.
 	BufferBytes units.Bytes
 	// LeaseDuration is the prepaid VM time. Zero derives it from the job's slack.

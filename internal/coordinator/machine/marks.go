@@ -60,20 +60,12 @@ func requireBootMark(j *job, g *fleet.Gateway, report *wire.Report) {
 
 // emitMark adds the job's next spend mark to the output, if one is due.
 func emitMark(j *job) {
-	if _, isConfirmed := j.rollback.GetConfirmation(); isConfirmed && j.rollback.MissingMark != nil {
-		j.hasConfirmedMissingMark = true
-	}
-	if !resolveMissingMark(j) {
-		return
-	}
 	summary := summarizeForMark(j.record)
 	summary.LaunchCount = j.launchCount
 	summary.BootCount = j.markedBootCount
-	previousSequence := j.checkpoint.Sequence
 	if !j.checkpoint.Update(j.budget, summary) {
 		return
 	}
-	recordSequenceGap(j, previousSequence)
 	j.storage.AddChanges(storage.Urgent)
 	view := buildView(j)
 	view.Events = nil
@@ -91,28 +83,28 @@ func emitMark(j *job) {
 func buildMark(j *job, sequence uint64, amount units.Money, view *hopcopyv1.Job) *wire.Mark {
 	record := j.record
 	return &wire.Mark{
-		Sequence:             sequence,
-		Amount:               int64(amount),
-		Job:                  view,
-		RemainingCost:        int64(describeRestart(j).ComputeRelistedWorkCost()),
-		StagedBytes:          int64(boundMarkedStagedBytes(j, amount)),
-		DestinationGateways:  listPossibleWriters(j),
-		SourceFingerprint:    getSourceFingerprint(j),
-		FollowsMissingMark:   j.hasConfirmedMissingMark,
-		ChunkBytes:           record.ChunkBytes,
-		MinPartBytes:         record.MinPartBytes,
-		IsAdmitted:           record.IsAdmitted,
-		HasSourceRevisions:   record.HasSourceRevisions,
-		Outcome:              record.Outcome,
-		HasFinalMark:         j.checkpoint.CoversFinalMark,
-		ReportedPass:         status.GetReportedPassNumber(record, j.progress),
-		FirstListingCost:     record.FirstListingCost,
-		StopCause:            status.ResolveStopCause(record, record.StopCause),
-		UnloweredMaxCost:     record.UnloweredMaxCost,
-		CommandCount:         record.CommandCount,
-		PendingNotifications: record.PendingNotifications, // The slice is never edited.
-		RequestIds:           slices.Clone(record.RequestIds),
-		RequestSpecHashes:    record.RequestSpecHashes, // The record's map is replaced, never edited.
+		Sequence:               sequence,
+		Amount:                 int64(amount),
+		Job:                    view,
+		RemainingCost:          int64(describeRestart(j).ComputeRelistedWorkCost()),
+		StagedBytes:            int64(boundMarkedStagedBytes(j, amount)),
+		DestinationGateways:    listPossibleWriters(j),
+		SourceFingerprint:      getSourceFingerprint(j),
+		WorkStoreLossUnixNanos: j.progress.WorkStoreLossUnixNanos,
+		ChunkBytes:             record.ChunkBytes,
+		MinPartBytes:           record.MinPartBytes,
+		IsAdmitted:             record.IsAdmitted,
+		HasSourceRevisions:     record.HasSourceRevisions,
+		Outcome:                record.Outcome,
+		HasFinalMark:           j.checkpoint.CoversFinalMark,
+		ReportedPass:           status.GetReportedPassNumber(record, j.progress),
+		FirstListingCost:       record.FirstListingCost,
+		StopCause:              status.ResolveStopCause(record, record.StopCause),
+		UnloweredMaxCost:       record.UnloweredMaxCost,
+		CommandCount:           record.CommandCount,
+		PendingNotifications:   record.PendingNotifications, // The slice is never edited.
+		RequestIds:             slices.Clone(record.RequestIds),
+		RequestSpecHashes:      record.RequestSpecHashes, // The record's map is replaced, never edited.
 	}
 }
 

@@ -20,7 +20,6 @@ import (
 func compareWithMark(j *job, mark *wire.Mark) {
 	switch {
 	case mark == nil:
-		recordMissingMark(j)
 	case mark.Job.Spec == nil:
 		mark = replaceCorruptMark(j, mark.Sequence)
 	default:
@@ -28,8 +27,8 @@ func compareWithMark(j *job, mark *wire.Mark) {
 		j.checkpoint.Durable.MaxCost = units.Money(mark.Job.MaxCostNanodollars)
 		j.checkpoint.Durable.CommandCount = mark.CommandCount
 	}
-	if isMarkUnrecorded(j, mark.GetSequence()) {
-		rebuildFromMark(j, preserveCancel(j, addLaterSpend(j, mark)))
+	if mark.GetSequence() > j.checkpoint.Sequence {
+		rebuildFromMark(j, mark)
 		return
 	}
 	bound := j.checkpoint.Amount
@@ -43,48 +42,17 @@ func compareWithMark(j *job, mark *wire.Mark) {
 // replaceCorruptMark returns nil if the records cover the mark. Otherwise it assumes the whole cap.
 func replaceCorruptMark(j *job, sequence uint64) *wire.Mark {
 	j.AddEvent("recovered", "spend mark %016x in the work store is corrupt", sequence)
-	if !isMarkUnrecorded(j, sequence) {
+	if sequence <= j.checkpoint.Sequence {
 		return nil
 	}
 	return buildMark(j, sequence, max(units.Money(j.record.Job.MaxCostNanodollars), j.checkpoint.Amount), buildView(j))
-}
-
-// addLaterSpend returns mark with what the job has committed from restored records before the work store was mounted.
-func addLaterSpend(j *job, mark *wire.Mark) *wire.Mark {
-	gap := findSequenceGap(j, mark.Sequence)
-	if gap == nil {
-		return mark
-	}
-	laterAmount := max(int64(j.ledger.Committed())-gap.SharedAmount, 0)
-	mark = proto.CloneOf(mark)
-	if int64(j.ledger.Committed()) > mark.Job.MaxCostNanodollars { // Only the job's present cap covers its ledger.
-		mark.Job.MaxCostNanodollars = j.record.Job.MaxCostNanodollars
-		mark.Job.Spec.MaxCostNanodollars = j.getSpec().MaxCostNanodollars
-		mark.UnloweredMaxCost = j.record.UnloweredMaxCost
-	}
-	mark.Amount = max(mark.Amount, min(mark.Amount+laterAmount, mark.Job.MaxCostNanodollars))
-	return mark
-}
-
-// preserveCancel returns mark with the cancel that the job may have acknowledged before the work store was mounted.
-func preserveCancel(j *job, mark *wire.Mark) *wire.Mark {
-	if j.record.Outcome != stateCanceled || mark.Outcome.IsTerminal() {
-		return mark
-	}
-	mark = proto.CloneOf(mark)
-	mark.Job.State = stateRunning // A paused job becomes active to remove its staged data.
-	mark.Outcome = stateCanceled
-	mark.CommandCount++
-	mark.StopCause = j.record.StopCause
-	mark.Job.Reason = j.record.Job.Reason
-	return mark
 }
 
 // rebuildFromMark replaces records that are older than mark, or missing. The whole mark counts as spent,
 // and a new listing pass finds what the destinations hold.
 func rebuildFromMark(j *job, mark *wire.Mark) {
 	// A stopped job's later mark has the final cost of these VMs, whereas a restored release counts its whole lease.
-	hasFinalCosts := !mark.Job.State.IsActive() && mark.Sequence > j.checkpoint.Sequence
+	hasFinalCosts := !mark.Job.State.IsActive()
 	for _, g := range j.fleet.Gateways() { // The mark covers each account, and the VM is stopped as an orphan.
 		if hasFinalCosts {
 			g.Account.Discard()
@@ -99,7 +67,8 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	j.ledger.ForfeitUnverified()
 	j.ledger.ForfeitFloor()
 	discardSegments(j)
-	adoptMarkSequence(j, mark.Sequence)
+	j.progress.WorkStoreLossUnixNanos = mark.WorkStoreLossUnixNanos
+	j.checkpoint.Sequence = mark.Sequence
 	j.checkpoint.Amount = units.Money(mark.Amount)
 	j.checkpoint.HasFinalMark = mark.HasFinalMark
 	if mark.Job.State.IsTerminal() { // A finished job spends no more, so mark remains valid.
@@ -184,15 +153,19 @@ func adoptBill(j *job, view *hopcopyv1.Job) {
 	}
 }
 
-// HandleWorkStoreRestore follows FinishRestore if the marks may be older than the ones that the jobs have spent from.
-// Each unfinished job may then have spent its whole cap, unless its gateways confirm the records.
-func (m *Machine) HandleWorkStoreRestore() {
-	for _, j := range m.cluster.jobs {
-		// A resume since the backup may have undone the monthly budget's lowering.
-		maxCost := max(j.cap.GetAmount(), units.Money(j.record.UnloweredMaxCost))
-		if j.cap.IsSet() && !j.record.Job.State.IsTerminal() && maxCost > j.ledger.Committed() {
-			j.ledger.WithholdUpTo(maxCost)
-			j.AddEvent("recovered", "the work store was restored or copied, so the job may have spent its cap of %v", maxCost)
-		}
+// applyWorkStoreLoss withholds the cap of an unfinished job, once for each declared loss of the work store. The marks
+// that the job last spent from may be gone. Gateways that confirm the records release the amount.
+func applyWorkStoreLoss(j *job) {
+	lossUnixNanos := j.cluster.config.WorkStoreLossUnixNanos
+	if j.progress.WorkStoreLossUnixNanos == lossUnixNanos || j.record.Job.State.IsTerminal() {
+		return
+	}
+	j.progress.WorkStoreLossUnixNanos = lossUnixNanos
+	j.checkpoint.RequireMark()
+	// A resume since the backup may have undone the monthly budget's lowering.
+	maxCost := max(j.cap.GetAmount(), units.Money(j.record.UnloweredMaxCost))
+	if j.cap.IsSet() && maxCost > j.ledger.Committed() {
+		j.ledger.WithholdUpTo(maxCost)
+		j.AddEvent("recovered", "the work store was lost or restored, so the job may have spent its cap of %v", maxCost)
 	}
 }

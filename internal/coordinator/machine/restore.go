@@ -71,7 +71,7 @@ func (m *Machine) FinishRestore(marks []*wire.Mark) {
 		j.rollback.FinishRestore(j.progress.TopologyEpoch)
 		attributeRestoredSpend(j)
 		j.storage.AddChanges(storage.Status)
-		compareWithMark(j, stopAbandonedJob(j, restrictMountPointMark(j, marksByJobID[j.id])))
+		compareWithMark(j, stopAbandonedJob(j, marksByJobID[j.id]))
 		adoptPendingEvents(j)
 		if !j.isIdle() && !j.fleet.HasLease() {
 			j.pass.MarkStale()
@@ -86,5 +86,8 @@ func (m *Machine) FinishRestore(marks []*wire.Mark) {
 	// The budget may be lower than it was, or a rollback may have restarted a job.
 	for _, j := range slices.Backward(m.cluster.listActiveJobs()) {
 		j.cap.ReserveBudget(j.AddEvent)
+	}
+	for _, j := range m.cluster.jobs {
+		applyWorkStoreLoss(j)
 	}
 }

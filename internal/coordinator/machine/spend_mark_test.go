@@ -1,10 +1,7 @@
 package machine_test
 
 import (
-	"errors"
 	"maps"
-	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -12,7 +9,6 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -151,118 +147,84 @@ func TestCopiedWorkStoreCostsNothingIfTheGatewaysConfirmTheRecords(t *testing.T)
 	require.InEpsilon(t, s.requireEnd(done).SpentNanodollars, s.Provider.ComputeBill(s.id), 0.01)
 }
 
-func TestMarkCountsOnceTheWorkStoreOfARestoredCoordinatorIsMounted(t *testing.T) {
-	for name, isReadOnly := range map[string]bool{"read-only mount point": true, "writable mount point": false} {
+func TestLostWorkStoreForfeitsTheCapOfAPausedJobOnce(t *testing.T) {
+	for name, losesStateAfterwards := range map[string]bool{"new leader": false, "state loss": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 100*units.GB, 2)
 			s.startJob(2 * time.Second)
-			backup := maps.Clone(s.Records)
-			s.RunFor(6 * time.Second)
-			require.NoError(t, s.Machine.CancelJob(s.id))
-			spent := s.requireEnd(canceled).SpentNanodollars
+			require.NoError(t, s.Machine.PauseJob(s.id))
+			maxCost := s.requireEnd(paused).MaxCostNanodollars
+			s.RestoreWorkStore(map[string]*wire.Mark{})
+			s.ElectLeader()
+			require.Equal(t, maxCost, s.requireEnd(paused).SpentNanodollars)
 
-			// The simulator's checks of the status would fail until the mount, so the machines run without it.
-			records, marks := backup, map[string]*wire.Mark{}
-			runTerm := func() *hopcopyv1.Job {
-				s.Now = s.Now.Add(time.Minute)
-				m := machine.New(s.Config, [32]byte{}, s.Now)
-				for _, key := range slices.Sorted(maps.Keys(records)) {
-					require.NoError(t, m.RestoreRecord(key, records[key]))
-				}
-				m.FinishRestore(slices.Collect(maps.Values(marks)))
-				m.SetTime(s.Now.Add(30 * time.Second)) // Without a mark, the job first waits for its gateways.
-				output := m.Flush()
-				for _, write := range output.Writes {
-					if records[write.Key] = write.Value; write.Value == nil {
-						delete(records, write.Key)
-					}
-				}
-				for _, mark := range output.Marks {
-					if !isReadOnly {
-						marks[s.id] = mark
-					}
-				}
-				return output.Snapshots[0].Job
+			require.NoError(t, s.Machine.ResumeJob(s.id, new(3*maxCost)))
+			s.RunFor(2 * time.Second)
+			s.KillAllProcesses(time.Second)
+			if losesStateAfterwards {
+				s.RestoreBackup(map[string][]byte{})
 			}
-			runTerm()
-			runTerm()
-			marks[s.id] = s.Marks[s.id] // A term writes no mark to a directory that lacks its claim.
-			job := runTerm()
-			require.Equal(t, canceled, job.State)
-			require.GreaterOrEqual(t, job.SpentNanodollars, spent)
+			require.Less(t, s.requireEnd(done).SpentNanodollars, 2*maxCost)
 		})
 	}
 }
 
-// restoreAfterLateMount mounts the work store late, takes a backup, and runs the command mounted. It then restores the
-// backup, runs termCount terms with the command unmounted, and returns the outcome in the job's mark after the mount.
-func restoreAfterLateMount(
-	t *testing.T, termCount int, isWritable bool, mounted, unmounted func(*machine.Machine, string) error,
-) hopcopyv1.JobState {
+func TestRestoredWorkStoreForfeitsTheCapOfAJobThatIsRebuiltFromItsMark(t *testing.T) {
 	s := newScenario(t, 100*units.GB, 2)
 	s.startJob(2 * time.Second)
-	records := maps.Clone(s.Records)
-	// runTerm starts from mark, which may be nil, and returns the newest mark.
-	runTerm := func(mark *wire.Mark, command func(*machine.Machine, string) error) (*wire.Mark, hopcopyv1.JobState) {
-		s.Now = s.Now.Add(time.Minute)
-		m := machine.New(s.Config, [32]byte{}, s.Now)
-		for _, key := range slices.Sorted(maps.Keys(records)) {
-			require.NoError(t, m.RestoreRecord(key, records[key]))
-		}
-		var marks []*wire.Mark
-		if mark != nil {
-			marks = append(marks, mark)
-		}
-		m.FinishRestore(marks)
-		m.SetTime(s.Now.Add(30 * time.Second)) // Without a mark, the job first waits for its gateways.
-		if command != nil {
-			require.NoError(t, command(m, s.id))
-		}
-		output := m.Flush()
-		for _, write := range output.Writes {
-			if records[write.Key] = write.Value; write.Value == nil {
-				delete(records, write.Key)
-			}
-		}
-		for _, issued := range output.Marks {
-			mark = issued
-		}
-		return mark, mark.GetOutcome()
-	}
-	runTerm(nil, nil)
-	mountedMark, _ := runTerm(s.Marks[s.id], nil)
-	backup := maps.Clone(records)
-	mountedMark, _ = runTerm(mountedMark, mounted)
-
-	records = backup
-	var unmountedMark *wire.Mark
-	for range termCount {
-		if issued, _ := runTerm(unmountedMark, unmounted); isWritable {
-			require.Greater(t, issued.Sequence, unmountedMark.GetSequence())
-			unmountedMark = issued
-		}
-	}
-	_, outcome := runTerm(mountedMark, nil)
-	return outcome
+	marks := maps.Clone(s.Marks)
+	s.RunUntil(func() bool { return units.Bytes(s.data.SentBytes) >= 80*units.GB })
+	s.KillAllProcesses(time.Minute)
+	s.RestoreBackup(map[string][]byte{})
+	s.RestoreWorkStore(marks)
+	job := s.requireEnd(paused)
+	require.Equal(t, job.MaxCostNanodollars, job.SpentNanodollars)
 }
 
-func TestMarkCountsAfterARestoreIfTheWorkStoreWasMountedLateBefore(t *testing.T) {
-	require.Equal(t, canceled, restoreAfterLateMount(t, 40, false, (*machine.Machine).CancelJob, nil))
+func TestJobThatIsSubmittedAfterALossOfTheWorkStoreKeepsItsCap(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 2)
+	s.RestoreWorkStore(map[string]*wire.Mark{})
+	s.ElectLeader()
+	s.startJob(2 * time.Second)
+	s.KillAllProcesses(time.Second)
+	s.RestoreBackup(map[string][]byte{})
+	s.requireEnd(done)
 }
 
-func TestMarkCountsAfterARestoreOnAWritableMountPointIfTheWorkStoreWasMountedLateBefore(t *testing.T) {
-	for _, termCount := range []int{1, 3, 200} {
-		t.Run(strconv.Itoa(termCount), func(t *testing.T) {
-			// Without its mark, a job writes another only after its cap is raised.
-			raiseCapAndPause := func(m *machine.Machine, id string) error {
-				return errors.Join(m.ResumeJob(id, new(int64(1000*units.Dollar))), m.PauseJob(id))
-			}
-			require.Equal(t, canceled, restoreAfterLateMount(t, termCount, true, (*machine.Machine).CancelJob, raiseCapAndPause))
-		})
+func TestJobWithoutItsMarkContinuesIfItsGatewaysConfirmTheRecords(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 2)
+	s.startJob(2 * time.Second)
+	s.KillLeader(time.Second)
+	s.RestoreWorkStore(map[string]*wire.Mark{})
+	s.requireEnd(done)
+}
+
+func TestJobWhoseFirstMarkWasNeverWrittenContinuesUnderItsCap(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 2)
+	s.IsWorkStoreReadOnly = true
+	s.startJob(0)
+	for range 2 {
+		s.RunFor(2 * time.Minute)
+		s.KillAllProcesses(time.Second)
+		s.RunFor(time.Minute)
+		s.submitJob(s.spec)
 	}
+	s.IsWorkStoreReadOnly = false
+	s.requireEnd(done)
 }
 
-func TestCancelOnAWritableMountPointSurvivesTheMount(t *testing.T) {
-	require.Equal(t, canceled,
-		restoreAfterLateMount(t, 1, true, (*machine.Machine).PauseJob, (*machine.Machine).CancelJob))
+// The leader's inputs equal those of a crash at the time of the backup.
+func TestUndeclaredRollbackOfTheWorkStoreAndTheStateForgetsTheLaterSpend(t *testing.T) {
+	s := newViolatingScenario(t, `spend fell|the bill \d+ exceeds`)
+	s.data, s.spec = s.addDataset(100*units.GB, 200, computeCap(100*units.GB, 1.3))
+	s.startJob(2 * time.Second)
+	records, marks := maps.Clone(s.Records), maps.Clone(s.Marks)
+	s.RunUntil(func() bool { return units.Bytes(s.data.SentBytes) >= 80*units.GB })
+	reportedSpend := s.Jobs[s.id].SpentNanodollars
+	s.KillAllProcesses(time.Second)
+	s.RestoreBackup(records)
+	s.Marks = marks
+	job := s.requireEnd(done)
+	require.Less(t, job.SpentNanodollars, reportedSpend)
+	require.Greater(t, s.Provider.ComputeBill(s.id), job.SpentNanodollars)
 }

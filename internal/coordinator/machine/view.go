@@ -53,7 +53,6 @@ func buildView(j *job) *hopcopyv1.Job {
 		SeparationRefusal:   sanitizeText(j.controller.separation.GetRefusal()),
 	}
 	view := described.BuildView()
-	reportMissingMark(j, view)
 	if isRaised := j.cap.CarryForfeit(view, j.terms.ComputeLongestLease()); isRaised {
 		j.storage.AddChanges(storage.JobRecord)
 	}

@@ -24,6 +24,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/provision/pool"
@@ -50,10 +51,17 @@ type caller struct {
 
 var operator = caller{role: pki.RoleClient}
 
+func createWorkStore(t *testing.T) (url string) {
+	url = t.TempDir()
+	_, err := workstore.Initialize(t.Context(), url, false)
+	require.NoError(t, err)
+	return url
+}
+
 func startServer(t *testing.T) *testServer {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	return startServerWithEmptyState(t, authority, t.TempDir())
+	return startServerWithEmptyState(t, authority, createWorkStore(t))
 }
 
 func startServerWithEmptyState(t *testing.T, authority *pki.Authority, workStoreURL string) *testServer {
@@ -179,7 +187,7 @@ func TestRotationInvalidatesTheReadToken(t *testing.T) {
 func TestRotationSurvivesALossOfState(t *testing.T) {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	workStoreURL := t.TempDir()
+	workStoreURL := createWorkStore(t)
 	rotated := &wire.ReadToken{}
 	t.Run("before the loss", func(t *testing.T) {
 		s := startServerWithEmptyState(t, authority, workStoreURL)
@@ -194,7 +202,7 @@ func TestRotationSurvivesALossOfState(t *testing.T) {
 func TestCoordinatorWithoutALeaderRejectsARevokedToken(t *testing.T) {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	workStoreURL := t.TempDir()
+	workStoreURL := createWorkStore(t)
 	saved := &savedSalt{workStoreURL: workStoreURL}
 	// rotateToken is a rotation by a leader that the coordinator cannot reach.
 	rotateToken := func(salt tokenSalt) caller {

@@ -52,9 +52,13 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	var member *consensus.Member
+	config.Coordinator.ReadLocalValue = func(ctx context.Context, key string) ([]byte, error) {
+		return member.ReadLocalValue(ctx, key)
+	}
 	service := coordinator.New(config.Coordinator)
 	peers := buildPeers(config, credentials)
-	member := consensus.NewMember(consensus.Config{
+	member = consensus.NewMember(consensus.Config{
 		ID:              config.Coordinator.ID,
 		Directory:       config.DataDirectory,
 		Peers:           peers,

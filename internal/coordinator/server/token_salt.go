@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
@@ -43,15 +44,21 @@ type savedSalt struct {
 const saltRefreshTimeout = 2 * time.Second
 
 func (s *savedSalt) readSalt(ctx context.Context) (tokenSalt, error) {
-	salt := s.cached.Load()
-	if salt == nil {
-		return s.loadSalt(ctx)
+	if salt := s.cached.Load(); salt != nil {
+		return *salt, nil
 	}
-	// A directory without a salt may be the mount point of a work store that has one.
-	if _, isDirectory := storeurl.GetDirectory(s.workStoreURL); isDirectory && *salt == "" {
-		_, _ = s.refreshSalt(ctx) // After a failure, the cached salt applies.
+	return s.loadSalt(ctx)
+}
+
+// openWorkStore fails for a directory without an identity, which may be the mount point of one that has a salt.
+func (s *savedSalt) openWorkStore(ctx context.Context) (store.Store, error) {
+	work, err := backend.Open(ctx, s.workStoreURL, store.Options{})
+	if _, isDirectory := storeurl.GetDirectory(s.workStoreURL); isDirectory && err == nil {
+		if _, err := workstore.ReadIdentity(ctx, work, s.workStoreURL); err != nil {
+			return nil, errors.Join(err, work.Close())
+		}
 	}
-	return *s.cached.Load(), nil
+	return work, err
 }
 
 // refreshSalt is loadSalt with one read for all concurrent callers, and with saltRefreshTimeout.
@@ -66,7 +73,7 @@ func (s *savedSalt) refreshSalt(ctx context.Context) (tokenSalt, error) {
 
 // loadSalt keeps a newer salt in cached, so that an emptied work store undoes no rotation.
 func (s *savedSalt) loadSalt(ctx context.Context) (tokenSalt, error) {
-	work, err := backend.Open(ctx, s.workStoreURL, store.Options{})
+	work, err := s.openWorkStore(ctx)
 	if err != nil {
 		return "", err
 	}
@@ -92,7 +99,7 @@ func (s *savedSalt) writeSalt(
 	salt tokenSalt,
 	write func(store.Store, context.Context, string, []byte) error,
 ) error {
-	work, err := backend.Open(ctx, s.workStoreURL, store.Options{})
+	work, err := s.openWorkStore(ctx)
 	if err != nil {
 		return err
 	}

@@ -16,9 +16,6 @@ import (
 // Detector compares a job's restored records with the first reports of its gateways, and then releases or forfeits
 // the money that the ledger withholds for lost commits.
 type Detector struct {
-	// MissingMark is set while a job whose mark was not found may write no other.
-	MissingMark *MissingMark
-
 	fleet      *fleet.Fleet
 	ledger     *ledger.Ledger
 	checkpoint *funding.Checkpoint
@@ -30,12 +27,6 @@ type Detector struct {
 	hasVerifiedGateway bool
 	// isSpendBounded is set once the reported spend covers all that lost records can have reported.
 	isSpendBounded bool
-}
-
-// MissingMark is the state of a job when its mark was not found.
-type MissingMark struct {
-	// MaxSpend bounds what lost records can have spent, unless they raised the cap.
-	MaxSpend units.Money
 }
 
 // NewDetector returns a detector that has verified no gateway.
@@ -127,11 +118,6 @@ func (d *Detector) BoundUnverifiedSpend(clock *policy.Clock, timeout time.Durati
 	d.ledger.RaiseFloor(bound)
 	d.checkpoint.RequireMark() // Another rollback must not remove the floor.
 	d.isSpendBounded = true
-}
-
-// GetConfirmation reports whether the wait for the gateways is over, and whether one has confirmed the records.
-func (d *Detector) GetConfirmation() (isDecided, isConfirmed bool) {
-	return !d.isAwaitingGateways(), d.hasVerifiedGateway
 }
 
 func (d *Detector) isAwaitingGateways() bool {
