@@ -97,7 +97,12 @@ var ErrDamaged = errors.New("the stored content does not match the provider's ch
 type ProviderChecker interface {
 	// ReadObject is ReadRange for a whole object. It also reports whether the provider had a checksum to compare.
 	ReadObject(ctx context.Context, object Object, buffer []byte) (_ Attributes, isChecked bool, _ error)
-	// ReadProviderCRC returns the provider's CRC of a whole object. Its Algorithm is nil if there is none.
+	CRCReporter
+}
+
+// CRCReporter is implemented by a Store that may know the CRC of an object without reading it.
+type CRCReporter interface {
+	// ReadProviderCRC returns the CRC of a whole object. Its Algorithm is nil if there is none.
 	ReadProviderCRC(ctx context.Context, object Object) (checksum.CRC, error)
 }
 

@@ -210,6 +210,7 @@ type Options struct {
 	// FollowsLinks makes a directory's symbolic links stand for their targets. Such a store is only read.
 	FollowsLinks bool
 	// IsSource makes the Version of a bucket's object change with its attributes and its modification time too.
+	// It makes a directory report the modes that its copies may have, and versions that cover those and, on tmpfs, content.
 	IsSource bool
 	// IsDestination makes a directory's listing fail by name, or omit, a missing mount, through which no job can write.
 	IsDestination bool

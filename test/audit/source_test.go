@@ -70,7 +70,7 @@ func (s *source) generateFiles(size units.Bytes) {
 			}
 		}
 		directory := filepath.Join(s.root, metadataPrefix)
-		require.NoError(s.t, os.MkdirAll(filepath.Join(directory, "nested", "empty"), 0o750))
+		require.NoError(s.t, os.MkdirAll(filepath.Join(directory, "nested", "empty"), 0o711))
 		require.NoError(s.t, os.WriteFile(filepath.Join(directory, "mode"), []byte("only the mode changes"), 0o600))
 		s.editMetadata()
 		s.writeFile(sentinelKey, 32)
@@ -83,7 +83,7 @@ func (s *source) editMetadata() {
 	for _, path := range []string{directory, filepath.Join(directory, "mode")} {
 		info, err := os.Stat(path)
 		require.NoError(s.t, err)
-		require.NoError(s.t, os.Chmod(path, info.Mode()^0o050))
+		require.NoError(s.t, os.Chmod(path, info.Mode()^0o044))
 	}
 	if !s.isForBuckets {
 		path := filepath.Join(directory, "link")

@@ -62,14 +62,14 @@ func TestKeysKindsAndMetadataArePreserved(t *testing.T) {
 	require.NoError(t, os.MkdirAll(filepath.Join(f.source, "empty/directory"), 0o755))
 	script := f.writeSourceFile("script", nil)
 	modificationTime := time.Unix(1700000000, 123456789)
-	require.NoError(t, os.Chmod(script, 0o750))
+	require.NoError(t, os.Chmod(script, 0o711))
 	require.NoError(t, os.Chtimes(script, modificationTime, modificationTime))
 
 	f.requireDone(f.runCopy(0, "--max-cost", "1"))
 	require.NoFileExists(t, filepath.Join(f.destinations[0], ".hopcopy/private"))
 	info, err := os.Stat(filepath.Join(f.destinations[1], "script"))
 	require.NoError(t, err)
-	require.EqualValues(t, 0o750, info.Mode())
+	require.EqualValues(t, 0o711, info.Mode())
 	require.True(t, modificationTime.Equal(info.ModTime()))
 }
 

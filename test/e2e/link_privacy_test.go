@@ -23,7 +23,7 @@ func TestFollowedLinkExposesNoFileOfAPrivateDirectory(t *testing.T) {
 	}
 	f.runCopy(0, "--max-cost", "1", "--copy-links")
 	for key, expected := range map[string]fs.FileMode{
-		"public/to-private": 0o600, "public/to-directory/file": 0o600, "public/to-team": 0o640,
+		"public/to-private": 0o600, "public/to-directory/file": 0o600, "public/to-team": 0o600,
 		"public/to-public": 0o644, "private/to-private": 0o644, "private/open/file": 0o644,
 	} {
 		requirePermissions(t, expected, f.destinations[0], key)

@@ -213,12 +213,12 @@ func TestChainRemovesPermissionsAndAddsThemOnlyWithRevert(t *testing.T) {
 	original, copied := f.copyOriginals()
 	third := sourceRegion + "=" + f.destinations[1]
 	f.copyLocations(0, copied, third)
-	require.NoError(t, os.Chmod(filepath.Join(f.source, "run/first"), 0o710))
+	require.NoError(t, os.Chmod(filepath.Join(f.source, "run/first"), 0o711))
 	f.copyLocations(0, original, copied)
 	f.copyLocations(0, copied, third)
 	requirePermissions(t, 0o700, f.destinations[1], "run/first")
 	f.copyLocations(0, copied, third, "--existing", "revert")
-	requirePermissions(t, 0o710, f.destinations[1], "run/first")
+	requirePermissions(t, 0o711, f.destinations[1], "run/first")
 }
 
 func TestRestoredSubdirectoryStaysAnOrdinarySource(t *testing.T) {

@@ -26,7 +26,7 @@ func TestDirectoriesKeepGroupAndOtherPermissions(t *testing.T) {
 	f.writeSourceFile("writable/small", nil)
 	require.NoError(t, os.MkdirAll(filepath.Join(f.source, "search/empty"), 0o755))
 	modes := map[string]fs.FileMode{
-		"": 0o750, "private": 0o700, "private/public": 0o755, "group": 0o750, "writable": 0o777, "search": 0o711,
+		"": 0o711, "private": 0o700, "private/public": 0o755, "group": 0o775, "writable": 0o777, "search": 0o711,
 	}
 	for key, mode := range modes {
 		require.NoError(t, os.Chmod(filepath.Join(f.source, key), mode))
@@ -42,8 +42,8 @@ func TestDirectoriesKeepGroupAndOtherPermissions(t *testing.T) {
 		requireMode(t, mode, filepath.Join(f.destinations[0], key))
 	}
 	requireMode(t, fs.ModeSticky|0o700, filepath.Join(existing, "private"))
-	requireMode(t, 0o750, existing)
-	require.Contains(t, result.Stdout+result.Stderr, "its mode is now 0750")
+	requireMode(t, 0o711, existing)
+	require.Contains(t, result.Stdout+result.Stderr, "its mode is now 0711")
 	requireMode(t, 0o700, filepath.Join(f.cli.StateDirectory, "work"))
 }
 
@@ -52,11 +52,11 @@ func TestRerunCopiesAChangeOfOnlyADirectoryMode(t *testing.T) {
 	f.writeSourceKeys("a/deleted", "a/first", "a/second", "b/inner/first", "b/second", "c/first", "c/inner/first",
 		"d/first", "e/first")
 	require.NoError(t, os.Chmod(filepath.Join(f.source, "d"), 0o700))
-	require.NoError(t, os.Chmod(filepath.Join(f.source, "e"), 0o710))
+	require.NoError(t, os.Chmod(filepath.Join(f.source, "e"), 0o711))
 	require.NoError(t, os.MkdirAll(filepath.Join(f.source, "f/empty"), 0o755))
 	f.runCopy(0, "--max-cost", "1")
 	require.NoError(t, os.Remove(filepath.Join(f.source, "a/deleted")))
-	modes := map[string]fs.FileMode{"a": 0o700, "b": 0o750, "c/inner": 0o711, "d": 0o755, "f": 0o700}
+	modes := map[string]fs.FileMode{"a": 0o700, "b": 0o775, "c/inner": 0o711, "d": 0o755, "f": 0o700}
 	for key, mode := range modes {
 		require.NoError(t, os.Chmod(filepath.Join(f.source, key), mode))
 	}
@@ -84,7 +84,7 @@ func TestRerunRemovesOnlyExposingBitsFromARootWhoseModeTheUserSet(t *testing.T) 
 	f.runCopy(0, "--max-cost", "1")
 	require.NoError(t, os.Chmod(f.destinations[1], 0o775))
 	steps := []struct{ source, expected, expectedForUser fs.FileMode }{
-		{0o755, 0o755, 0o775}, {0o770, 0o750, 0o770}, {0o700, 0o700, 0o700},
+		{0o755, 0o755, 0o775}, {0o731, 0o711, 0o731}, {0o770, 0o700, 0o700},
 	}
 	for _, step := range steps {
 		require.NoError(t, os.Chmod(f.source, step.source))

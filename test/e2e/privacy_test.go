@@ -27,7 +27,7 @@ func TestReceiptsAreReadableOnlyByUsersWhoCanReadAllObjects(t *testing.T) {
 	for key, mode := range modes {
 		require.NoError(t, os.Chmod(filepath.Join(f.source, key), mode))
 	}
-	for _, step := range []struct{ mode, deniedBits fs.FileMode }{{0o755, 0}, {0o751, 0o007}, {0o700, 0o077}} {
+	for _, step := range []struct{ mode, deniedBits fs.FileMode }{{0o755, 0}, {0o751, 0o077}, {0o700, 0o077}} {
 		require.NoError(t, os.Chmod(filepath.Join(f.source, "patients"), step.mode))
 		f.requireDone(f.runCopy(0, "--max-cost", "1"))
 		requireReceiptBits(t, f.destinations[0], step.deniedBits)

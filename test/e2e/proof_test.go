@@ -146,7 +146,7 @@ func TestModeAndTimeChangesAreCopiedWithoutPayload(t *testing.T) {
 	paths = append(paths, filepath.Join(f.source, "empty"))
 	for index, path := range paths {
 		if index%2 == 0 {
-			require.NoError(t, os.Chmod(path, 0o750))
+			require.NoError(t, os.Chmod(path, 0o711))
 		} else {
 			require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1e9, int64(index))))
 		}

@@ -141,6 +141,7 @@ func openDirectory(path string, syncMode local.SyncMode, options store.Options) 
 	}
 	directory.FollowsLinks = options.FollowsLinks
 	directory.RequiresParent = options.RequiresParent
+	directory.IsSource = options.IsSource
 	directory.IsDestination = options.IsDestination
 	directory.IsExcluded = options.IsExcluded
 	if options.Mount != (store.Mount{}) {

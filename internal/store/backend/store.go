@@ -139,6 +139,14 @@ func (s *retryingStore) CheckReadable(object store.Object) error {
 	return nil
 }
 
+// ReadProviderCRC is not retried, because a directory makes no request for it.
+func (s *retryingStore) ReadProviderCRC(ctx context.Context, object store.Object) (checksum.CRC, error) {
+	if inner, isSupported := s.inner.(store.CRCReporter); isSupported {
+		return inner.ReadProviderCRC(ctx, object)
+	}
+	return checksum.CRC{}, nil
+}
+
 func (s *retryingStore) ReadFreeBytes() (freeBytes units.Bytes, isKnown bool) {
 	if inner, isSupported := s.inner.(store.SpaceReporter); isSupported {
 		return inner.ReadFreeBytes()

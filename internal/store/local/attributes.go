@@ -3,6 +3,7 @@ package local
 import (
 	"fmt"
 	"io/fs"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +18,8 @@ type attributeSetter struct {
 	isTimeDenied bool
 	// isTimeIgnored means that files have their write time, whether setting another is denied or has no effect.
 	isTimeIgnored bool
+	// exposesFiles means that other users can enter the root and read every file, whichever mode it is given.
+	exposesFiles bool
 	// storesMarks means that files can have the extended attribute writerMarkName.
 	storesMarks bool
 }
@@ -49,6 +52,11 @@ func (s *Store) probeAttributes(probePath string) (attributeSetter, error) {
 	}
 	if status.Mode&0o7777 != probeMode {
 		s.ignoresModes.Store(true)
+		root, err := os.Stat(s.root)
+		if err != nil {
+			return setter, err
+		}
+		setter.exposesFiles = fs.FileMode(status.Mode)&readBits != 0 && root.Mode()&searchBits != 0
 		s.Warn(fmt.Sprintf("%q does not store permission bits: the copies have the file system's own", s.root))
 	}
 	if !time.Unix(status.Mtim.Unix()).Equal(probeTime) {

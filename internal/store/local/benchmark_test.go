@@ -13,6 +13,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/storetest"
 )
 
 func openBenchmarkWriter(b *testing.B, modeName string) (*Store, store.Writer) {
@@ -64,6 +65,39 @@ func BenchmarkPutObjects(b *testing.B) {
 					prefix := fmt.Sprintf("data/%d/%d-", index*batchSize/1024, index)
 					_, err := writer.PutObjects(b.Context(), buildBenchmarkBatch(prefix, batchSize, 4*units.KiB))
 					return err
+				})
+				b.ReportMetric(float64(b.N*batchSize)/b.Elapsed().Seconds(), "files/s")
+			})
+		}
+	}
+}
+
+// BenchmarkConditionalPut measures first copies and replacements, with and without a condition.
+func BenchmarkConditionalPut(b *testing.B) {
+	const batchSize = 256
+	for _, isReplacement := range []bool{false, true} {
+		for _, keepsExisting := range []bool{false, true} {
+			b.Run(fmt.Sprintf("isReplacement=%t/keepsExisting=%t", isReplacement, keepsExisting), func(b *testing.B) {
+				_, writer := openBenchmarkWriter(b, "hedged")
+				batches := make([][]store.WholeObject, b.N)
+				for index := range batches {
+					prefix := fmt.Sprintf("data/%d/%d-", index/4, index)
+					batches[index] = buildBenchmarkBatch(prefix, batchSize, 4*units.KiB)
+					for i := range batches[index] {
+						batches[index][i].KeepsExisting = keepsExisting
+					}
+					if isReplacement {
+						for i, result := range storetest.PutObjects(b, writer, buildBenchmarkBatch(prefix, batchSize, 1)...) {
+							batches[index][i].ReplaceableVersion = result.Version
+						}
+					}
+				}
+				measureCalls(b, 32, func(index int) error {
+					results, err := writer.PutObjects(b.Context(), batches[index])
+					if err != nil {
+						return err
+					}
+					return results[0].Err
 				})
 				b.ReportMetric(float64(b.N*batchSize)/b.Elapsed().Seconds(), "files/s")
 			})

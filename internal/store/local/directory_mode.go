@@ -3,6 +3,7 @@ package local
 import (
 	"cmp"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -22,7 +23,11 @@ func (t *directoryTree) openListedDirectory(relativePath string) (int, store.Dir
 	fd, err := t.traversePath(relativePath, false, func(_, fd int) error {
 		var status unix.Stat_t
 		err := unix.Fstat(fd, &status)
-		modes = append(modes, byte(status.Mode&groupAndOtherBits))
+		mode := fs.FileMode(status.Mode).Perm()
+		if t.IsSource {
+			mode = restrictMode(mode, newDescriptorACLReader(fd))
+		}
+		modes = append(modes, byte(mode&groupAndOtherBits))
 		return err
 	})
 	return fd, store.DirectoryModes(modes), err
@@ -31,14 +36,17 @@ func (t *directoryTree) openListedDirectory(relativePath string) (int, store.Dir
 // createPublishedDirectory creates and opens a directory. Each directory on its path gets its element of modes
 // before anything is created inside it, so no object is ever reachable through a more permissive directory.
 func (s *Store) createPublishedDirectory(relativePath string, modes store.DirectoryModes) (int, error) {
-	return s.traversePath(relativePath, true, func(depth, fd int) error {
+	var exposure exposureCheck
+	return s.traversePath(relativePath, true, func(depth, fd int) (err error) {
 		switch {
 		case depth >= len(modes):
 			return nil
 		case depth == 0:
-			return s.setRootMode(fd, modes[0])
+			err = s.setRootMode(fd, modes[0])
+		default:
+			err = setDirectoryMode(fd, modes[depth])
 		}
-		return setDirectoryMode(fd, modes[depth])
+		return cmp.Or(err, exposure.checkDirectory(fd, modes[depth]))
 	})
 }
 

@@ -38,8 +38,8 @@ func (t *directoryTree) readLinkPrivacy(prefix string) (*linkPrivacy, error) {
 	return privacy, err
 }
 
-// readDeniedBits returns the permission bits of each class that cannot search a directory above the resolved path.
-func (p *linkPrivacy) readDeniedBits(resolved string) (deniedBits fs.FileMode, _ error) {
+// readDeniedBits returns the group and other bits if any user cannot search a directory above the resolved path.
+func (p *linkPrivacy) readDeniedBits(resolved string) (fs.FileMode, error) {
 	for path := filepath.Dir(resolved); path != resolved; resolved, path = path, filepath.Dir(path) {
 		if p.exemptPaths[path] {
 			continue
@@ -48,14 +48,11 @@ func (p *linkPrivacy) readDeniedBits(resolved string) (deniedBits fs.FileMode, _
 		if err != nil {
 			return 0, err
 		}
-		if info.Mode()&unix.S_IXGRP == 0 {
-			deniedBits |= unix.S_IRWXG
-		}
-		if info.Mode()&unix.S_IXOTH == 0 {
-			deniedBits |= unix.S_IRWXO
+		if restrictMode(info.Mode().Perm(), newPathACLReader(path))&searchBits == 0 {
+			return groupAndOtherBits, nil
 		}
 	}
-	return deniedBits, nil
+	return 0, nil
 }
 
 // readDeniedBits returns the permission bits that the object of key must lack. It follows openParent for that key.

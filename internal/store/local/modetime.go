@@ -77,6 +77,9 @@ func (w *Writer) applyUpdate(ctx context.Context, parents *parentCache, update s
 	if update.OnlyRestricts {
 		return "", w.restrictDirectories(source)
 	}
+	if err := w.validateWrite(source); err != nil {
+		return "", err
+	}
 	// The later steps would create the directories of an object that another program has removed.
 	var status unix.Stat_t
 	if err := w.store.readStatus(w.store.resolvePath(strings.TrimSuffix(source.Key, "/")), &status); isMissing(err) {

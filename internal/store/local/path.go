@@ -41,8 +41,8 @@ func validatePath(relativePath string) error {
 // A directoryTree resolves keys to paths below root, and opens, creates and reads the directories on those paths.
 type directoryTree struct {
 	// The exported fields are those of store.Options. They may be set before the first call.
-	RequiresParent, FollowsLinks, IsDestination bool
-	IsExcluded                                  func(prefix string) bool
+	RequiresParent, FollowsLinks, IsSource, IsDestination bool
+	IsExcluded                                            func(prefix string) bool
 
 	root string
 	// rootPrefix is the end of root, with a final "/", in which no symbolic link is followed. OpenBelow sets it.

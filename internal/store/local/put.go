@@ -52,7 +52,7 @@ func (w *Writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 
 func (b *objectBatch) commitObjects(ctx context.Context) error {
 	for index, object := range b.objects {
-		b.results[index].Err = b.writer.store.validateObject(object.Source)
+		b.results[index].Err = b.writer.validateWrite(object.Source)
 	}
 	for attempt := 0; attempt < maxStagingAttempts && len(b.listPending()) > 0; attempt++ {
 		if err := b.attemptCommit(ctx); err != nil {

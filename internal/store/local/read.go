@@ -57,7 +57,10 @@ func statKey(parents *parentCache, key string) (store.Object, error) {
 	object.Mode = fs.FileMode(status.Mode).Perm()&^deniedBits | ownerRead
 	object.ModTime = time.Unix(status.Mtim.Unix())
 	object.ParentModes = parents.modes
-	return object, nil
+	if parents.store.IsSource {
+		err = parents.store.describeSource(&object, confinedPath{parentFD, name}, &status)
+	}
+	return object, err
 }
 
 // Stat implements store.Store. A key that ends in "/" describes a directory, even one that is not empty.
@@ -184,7 +187,7 @@ func (s *Store) readAndClose(fd int, object store.Object, read rangeRead) error 
 	waitForTimestampTick(&status)
 	waitForRunningWrite(fd, &status)
 	protectMappedPages(fd, &status, read)
-	readErr := read.readFile(fd)
+	readErr := read.readCheckedFile(fd, object)
 	if _, err := s.checkVersion(fd, object); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func (w *Writer) locateUpload(upload store.Upload) (string, error) {
 	digest := checksum.HashObject(fmt.Appendf(nil, "%q %q %d %d",
 		source.Key, source.Version, source.Size, upload.PartSize))
 	directory := fmt.Sprintf("%s/upload-%x", w.jobDirectory, digest[:16])
-	return directory, errors.Join(upload.Validate(), w.store.validateObject(source))
+	return directory, errors.Join(upload.Validate(), w.validateWrite(source))
 }
 
 // classifyUploadError returns ifRemoved if err is caused by an upload that was completed, aborted or never started.

@@ -23,17 +23,23 @@ const (
 // A versionReader derives the versions of the files of tree from their status.
 type versionReader struct {
 	tree *directoryTree
-	// stableDevices caches hasStableInodes by device number.
-	stableDevices sync.Map
+	// fileSystems caches describeFileSystem by device number.
+	fileSystems sync.Map
+}
+
+type fileSystemTraits struct{ hasStableInodes, isInMemory bool }
+
+// locateFileSystem returns a relative path on the file system of key.
+func (t *directoryTree) locateFileSystem(key string) string {
+	if !t.FollowsLinks { // The file is on its parent's file system, and may be a link or not have its name yet.
+		key, _ = splitKey(key)
+	}
+	return key
 }
 
 // computeVersion returns the version of a file that has, or will have, the name key.
 func (v *versionReader) computeVersion(key string, status *unix.Stat_t) store.Version {
-	relativePath := key
-	if !v.tree.FollowsLinks { // The file is on its parent's file system, and may be a link or not have its name yet.
-		relativePath, _ = splitKey(key)
-	}
-	inode := int64(v.getStableInode(relativePath, status))
+	inode := int64(v.getStableInode(v.tree.locateFileSystem(key), status))
 	var fields [32]byte
 	for i, field := range [...]int64{status.Size, status.Mtim.Nano(), status.Ctim.Nano(), inode} {
 		binary.LittleEndian.PutUint64(fields[8*i:], uint64(field))
@@ -44,19 +50,24 @@ func (v *versionReader) computeVersion(key string, status *unix.Stat_t) store.Ve
 
 // getStableInode returns the inode number of a file on the file system of relativePath, or unstableInode.
 func (v *versionReader) getStableInode(relativePath string, status *unix.Stat_t) uint64 {
-	isStable, isCached := v.stableDevices.Load(status.Dev)
-	if !isCached {
-		var fileSystem unix.Statfs_t
-		err := unix.Statfs(v.tree.resolvePath(relativePath), &fileSystem)
-		isStable = hasStableInodes(&fileSystem)
-		if err == nil {
-			v.stableDevices.Store(status.Dev, isStable)
-		}
-	}
-	if isStable.(bool) {
+	if v.describeFileSystem(relativePath, status).hasStableInodes {
 		return status.Ino
 	}
 	return unstableInode
+}
+
+// describeFileSystem requires that status is that of a file on the file system of relativePath.
+func (v *versionReader) describeFileSystem(relativePath string, status *unix.Stat_t) fileSystemTraits {
+	if cached, isCached := v.fileSystems.Load(status.Dev); isCached {
+		return cached.(fileSystemTraits)
+	}
+	var fileSystem unix.Statfs_t
+	err := unix.Statfs(v.tree.resolvePath(relativePath), &fileSystem)
+	traits := fileSystemTraits{hasStableInodes: hasStableInodes(&fileSystem), isInMemory: isInMemory(&fileSystem)}
+	if err == nil {
+		v.fileSystems.Store(status.Dev, traits)
+	}
+	return traits
 }
 
 // ReadRootInode returns a number that is equal on all machines on which the objects below root have equal versions.
@@ -71,7 +82,8 @@ func ReadRootInode(root string) (uint64, error) {
 
 // checkVersion returns the status of the open file, and store.ErrChanged unless it has the version of object.
 func (v *versionReader) checkVersion(fd int, object store.Object) (status unix.Stat_t, err error) {
-	if err = unix.Fstat(fd, &status); err == nil && v.computeVersion(object.Key, &status) != object.Version {
+	err = unix.Fstat(fd, &status)
+	if err == nil && v.computeVersion(object.Key, &status) != trimVersionSuffixes(object.Version) {
 		err = store.ErrChanged
 	}
 	return status, err

@@ -16,6 +16,15 @@ func hasStableInodes(fileSystem *unix.Statfs_t) bool {
 	return true
 }
 
+// isInMemory is true for the file systems that never write back a mapped page, and so never protect it again.
+func isInMemory(fileSystem *unix.Statfs_t) bool {
+	switch uint32(fileSystem.Type) {
+	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC:
+		return true
+	}
+	return false
+}
+
 // readBirthTime returns when the file at path was created, or the zero time if that is unknown.
 func readBirthTime(path string) time.Time {
 	var status unix.Statx_t

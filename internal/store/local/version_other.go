@@ -14,6 +14,8 @@ func hasStableInodes(fileSystem *unix.Statfs_t) bool {
 	return !strings.Contains(name, "fuse") && name != "smbfs" && name != "msdos" && name != "exfat"
 }
 
+func isInMemory(*unix.Statfs_t) bool { return false }
+
 func readBirthTime(path string) time.Time {
 	var status unix.Stat_t
 	if unix.Lstat(path, &status) != nil {
