@@ -24,7 +24,7 @@ import (
 )
 
 // Section is the section of the configuration file that holds the Settings.
-const Section = "cluster rented"
+const Section = config.ClusterSection
 
 // Settings are written by Initialize, and may be edited.
 type Settings struct {

@@ -1,5 +1,5 @@
 // Package config reads and updates the configuration file: HOPCOPY_NAME=value lines, and then INI sections.
-// A section [NAME] is a remote. Any other kind of section is named [KIND NAME].
+// A section [NAME] is a remote. The only other section is ClusterSection.
 package config
 
 import (
@@ -13,46 +13,26 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
-	"github.com/joho/godotenv"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 	"gopkg.in/ini.v1"
 )
 
 const (
 	// PathVariable names the file if no flag does.
 	PathVariable = "HOPCOPY_CONFIG"
-	maxFileBytes = 1 << 20
-	dollarMask   = "\x00"
-	// spaceClass matches what godotenv skips within a line.
-	spaceClass = `[\t\v\f\x{85}\p{Z}]`
-	// assignmentSyntax matches a setting up to its value.
-	assignmentSyntax = `(?:export` + spaceClass + `+)?[\w.]+` + spaceClass + `*[=:]`
+	// ClusterSection holds the settings of a rented cluster.
+	ClusterSection = "cluster rented"
+	maxFileBytes   = 1 << 20
 )
 
-var (
-	sectionPattern = regexp.MustCompile(`(?m)^[ \t]*\[`)
-	settingPattern = regexp.MustCompile(
-		`(?im)^` + spaceClass + `*(?:export` + spaceClass + `+)?(HOPCOPY_\w+)` + spaceClass + `*[=:]`)
-	// secondSettingPattern matches a setting after a quoted value, which settingPattern misses, or after an unquoted
-	// one, of which godotenv makes it a part.
-	secondSettingPattern = regexp.MustCompile(`(?m)^` + spaceClass + `*` + assignmentSyntax + `(?:` +
-		spaceClass + `*(?:"(?:[^"\\]|\\+[^\\])*"|'(?:[^'\\]|\\+[^\\])*')` + spaceClass + `*` + assignmentSyntax + `|` +
-		`(?:` + spaceClass + `*[^\s"'#]\S*(?:` + spaceClass + `+[^\s#]\S*)*)?` + spaceClass + `+HOPCOPY_\w+=)`)
-	// loneReturnPattern matches a line end at which godotenv ends a value, but neither parser ends a comment.
-	loneReturnPattern    = regexp.MustCompile(`\r+([^\r\n])`)
-	inlineCommentPattern = regexp.MustCompile(`\s[#;]`)
-	quotedPattern        = regexp.MustCompile(`^("[^"]*"|'[^']*')$`)
-	// amountPattern matches a "$" that godotenv would expand to nothing, and dollarPattern every "$".
-	amountPattern = regexp.MustCompile(`\\?\$(\d)`)
-	dollarPattern = regexp.MustCompile(`\\?\$()`)
-	// A secret may contain "#" or ";", or end in a backslash.
-	iniOptions = ini.LoadOptions{IgnoreInlineComment: true, IgnoreContinuation: true, KeyValueDelimiters: "="}
-)
+// A secret may contain "#" or ";", or end in a backslash.
+var iniOptions = ini.LoadOptions{IgnoreInlineComment: true, IgnoreContinuation: true, KeyValueDelimiters: "="}
 
 // File is a parsed configuration file.
 type File struct {
@@ -60,8 +40,12 @@ type File struct {
 	// Settings holds the lines before the first section.
 	Settings map[string]string
 
-	preamble, sectionText []byte
-	sections              *ini.File
+	// preamble holds the lines before the first section, and settingLineIndexes the index of each setting in it.
+	preamble           []string
+	settingLineIndexes map[string]int
+	sectionText        []byte
+	sections           *ini.File
+	unquotedValues     map[string]map[string]string
 }
 
 // ResolvePath returns path, or else $HOPCOPY_CONFIG, or else the default path, which is empty without a home directory.
@@ -99,98 +83,30 @@ func readFile(path string, mayBeMissing bool) (*File, error) {
 }
 
 func parseFile(path string, content []byte) (*File, error) {
-	content = bytes.TrimPrefix(content, []byte("\ufeff"))
-	content = loneReturnPattern.ReplaceAll(content, []byte("\n$1"))
-	end := len(content)
-	if match := sectionPattern.FindIndex(content); match != nil {
-		end = match[0]
-	}
-	settings, settingsErr := parseSettings(content[:end], amountPattern)
-	sections, sectionsErr := ini.LoadSources(iniOptions, content[end:])
-	if settingsErr != nil || sectionsErr != nil {
-		// The parsers' errors quote the file, which may hold secrets.
-		return nil, fmt.Errorf("%s is not a file of NAME=value lines and [SECTION] headers", path)
-	}
-	if match := settingPattern.FindSubmatch(content[end:]); match != nil {
-		return nil, fmt.Errorf("%s: %s is inside a section; move it above the first [SECTION] header", path, match[1])
-	}
-	if err := cmp.Or(checkRepeatedSettings(content[:end]), checkSections(content[end:])); err != nil {
+	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	unexpanded, _ := parseSettings(content[:end], dollarPattern) // Its syntax is that of settings.
-	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		if settings[name] != unexpanded[name] {
-			return nil, fmt.Errorf(
-				"%s: %s refers to a variable; write out its value, or enclose it in single quotes",
-				path,
-				name,
-			)
+	s := scanner{
+		settings: map[string]string{}, settingLineIndexes: map[string]int{}, unquotedValues: map[string]map[string]string{},
+	}
+	file := &File{
+		Path: path, Settings: s.settings, settingLineIndexes: s.settingLineIndexes, unquotedValues: s.unquotedValues,
+	}
+	for index, line := range lineEndPattern.Split(string(content), -1) {
+		if err := s.scanLine(index, line); err != nil {
+			return nil, fmt.Errorf("%s: line %d: %w", path, index+1, err)
+		}
+		if s.sectionName == "" {
+			file.preamble = append(file.preamble, line)
+		} else {
+			file.sectionText = fmt.Appendln(file.sectionText, line)
 		}
 	}
-	return &File{
-		Path:        path,
-		Settings:    settings,
-		preamble:    content[:end:end],
-		sectionText: content[end:],
-		sections:    sections,
-	}, nil
-}
-
-// parseSettings keeps each "$" that literalPattern matches, because godotenv cannot be told not to expand it.
-func parseSettings(content []byte, literalPattern *regexp.Regexp) (map[string]string, error) {
-	settings, err := godotenv.UnmarshalBytes(literalPattern.ReplaceAll(content, []byte(dollarMask+"$1")))
-	for name, value := range settings {
-		settings[name] = strings.ReplaceAll(value, dollarMask, "$")
+	if file.sections, err = ini.LoadSources(iniOptions, file.sectionText); err != nil {
+		return nil, fmt.Errorf("%s has an invalid section", path) // The parser's error may quote a secret.
 	}
-	return settings, err
-}
-
-// checkRepeatedSettings rejects a name of which godotenv would keep only the last value, and a line with several settings.
-func checkRepeatedSettings(content []byte) error {
-	if match := secondSettingPattern.FindIndex(content); match != nil {
-		return fmt.Errorf("line %d has several settings; put each on its own line, or quote the whole value",
-			1+bytes.Count(content[:match[1]], []byte("\n")))
-	}
-	names := map[string]bool{}
-	for _, match := range settingPattern.FindAllSubmatch(content, -1) {
-		name := string(match[1])
-		if names[name] {
-			return fmt.Errorf("%s is set twice; keep one line, with commas between the items of a list", name)
-		}
-		names[name] = true
-	}
-	return nil
-}
-
-// checkSections rejects what the INI parser would merge, drop or take for a part of a value.
-func checkSections(content []byte) error {
-	options := iniOptions
-	options.AllowNonUniqueSections = true
-	options.AllowShadows = true
-	options.PreserveSurroundedQuote = true
-	unmerged, err := ini.LoadSources(options, content)
-	if err != nil {
-		return errors.New("a section repeats a key")
-	}
-	names := map[string]bool{}
-	for _, section := range unmerged.Sections()[1:] {
-		if names[section.Name()] || section.Name() == ini.DefaultSection {
-			return fmt.Errorf("the section name %.64q is repeated or reserved; rename it", section.Name())
-		}
-		names[section.Name()] = true
-		for _, key := range section.Keys() {
-			if len(key.ValueWithShadows()) > 1 {
-				return fmt.Errorf("[%.64s] has several values of %.24q", section.Name(), key.Name())
-			}
-			// The parser always removes triple quotes, in which it writes a value with a backtick.
-			if value := key.Value(); inlineCommentPattern.MatchString(value) && !quotedPattern.MatchString(value) &&
-				!bytes.Contains(content, []byte(`"""`+value+`"""`)) {
-				return fmt.Errorf("[%.64s] has a comment after the value of %.24q; move it to its own line, or quote the value",
-					section.Name(), key.Name())
-			}
-		}
-	}
-	return nil
+	return file, nil
 }
 
 // ListSections returns the names of the sections in file order.
@@ -228,6 +144,10 @@ func (f *File) DecodeSection(name string, targets ...any) error {
 		if !slices.Contains(knownKeys, key) {
 			return fmt.Errorf("%s: [%s] has the unknown key %.24q, expected one of %v", f.Path, name, key, knownKeys)
 		}
+		if other := findEmbeddedKey(f.unquotedValues[name][key], knownKeys); other != "" {
+			return fmt.Errorf("%s: [%s] has %s on the line of %s; put each key on its own line, or quote the whole value",
+				f.Path, name, other, key)
+		}
 	}
 	return nil
 }
@@ -256,17 +176,16 @@ func SetValues(path, sectionName string, values map[string]string) error {
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		if sectionName != "" {
 			sections.Section(sectionName).Key(key).SetValue(quoteValue(values[key]))
-			continue
+		} else if index, exists := file.settingLineIndexes[key]; exists {
+			file.preamble[index] = formatSetting(key, values[key])
+		} else {
+			file.preamble = append(file.preamble, formatSetting(key, values[key]))
 		}
-		line, err := godotenv.Marshal(map[string]string{key: values[key]})
-		if err != nil {
-			return err
-		}
-		previousLine := regexp.MustCompile(`(?m)^(export )?` + regexp.QuoteMeta(key) + ` *=.*\n?`)
-		remainder := bytes.TrimSpace(previousLine.ReplaceAll(file.preamble, nil))
-		file.preamble = bytes.TrimLeft(fmt.Appendf(remainder, "\n%s\n\n", line), "\n")
 	}
-	content := bytes.NewBuffer(file.preamble)
+	content := &bytes.Buffer{}
+	if preamble := strings.TrimSpace(strings.Join(file.preamble, "\n")); preamble != "" {
+		content.WriteString(preamble + "\n\n")
+	}
 	if _, err := sections.WriteTo(content); err != nil {
 		return err
 	}
@@ -282,16 +201,4 @@ func SetValues(path, sectionName string, values map[string]string) error {
 		}
 	}
 	return renameio.WriteFile(path, content.Bytes(), 0o600)
-}
-
-// quoteValue adds the quotes that checkSections requires.
-func quoteValue(value string) string {
-	switch {
-	case !inlineCommentPattern.MatchString(value):
-		return value
-	case strings.Contains(value, `"`):
-		return "'" + value + "'"
-	default:
-		return `"` + value + `"`
-	}
 }

@@ -3,10 +3,12 @@ package config
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
 )
 
 const sample = "\ufeff# cluster\r\nHOPCOPY_SERVER=old:1\r\n\r\n[partner]\r\n# from them\r\nkey = a#b;$c=\r\n"
@@ -167,7 +169,13 @@ func TestSecondSettingOnALineIsRejected(t *testing.T) {
 		`HOPCOPY_LABEL= HOPCOPY_MONTHLY_BUDGET=5`,
 	} {
 		_, err := parseFile("path", []byte("# comment\n"+line))
-		require.ErrorContains(t, err, "line 2 has several settings", line)
+		require.Error(t, err, line)
+		require.Regexp(
+			t,
+			`line 2: HOPCOPY_\w+ (shares its line with HOPCOPY_|lacks its closing quote, or has text)`,
+			err,
+			line,
+		)
 	}
 }
 
@@ -180,4 +188,102 @@ func TestCommentOrQuotedValueMayContainASetting(t *testing.T) {
 		require.NoError(t, err, value)
 		require.Equal(t, map[string]string{"HOPCOPY_A": expected, "HOPCOPY_C": "2"}, file.Settings)
 	}
+}
+
+// Whatever precedes a setting, and whatever separates the two, the file has that setting or is rejected.
+func TestSettingIsNeverSwallowedByThePrecedingText(t *testing.T) {
+	prefixes := []string{
+		"HOPCOPY_A=http://host/path", "HOPCOPY_A=", `HOPCOPY_A="a"`, "HOPCOPY_A='a'", `HOPCOPY_A="a`, "HOPCOPY_A: a",
+		"[boston]", "[boston]\nurl = a", "[boston]\nurl = \"a\"", "[boston]\nurl = `a`", "[boston]\nurl = `a",
+		`[boston]` + "\n" + `url = """a`,
+	}
+	separators := []string{
+		"",
+		";",
+		"; ",
+		" ;",
+		",",
+		"&",
+		" && ",
+		"|",
+		"\t",
+		`\n`,
+		"\\\n",
+		"\u00a0",
+		"\u2028",
+		"\u200b",
+		"\n",
+	}
+	for _, prefix := range prefixes {
+		for _, separator := range separators {
+			for _, setting := range []string{"HOPCOPY_BUDGET=5", "HOPCOPY_BUDGET = 5", "export HOPCOPY_BUDGET: 5"} {
+				content := prefix + separator + setting + "\nHOPCOPY_Z=\"\n"
+				for _, content := range []string{content, strings.TrimSuffix(content, "HOPCOPY_Z=\"\n")} {
+					if file, err := parseFile("path", []byte(content)); err == nil {
+						require.Equal(t, "5", file.Settings["HOPCOPY_BUDGET"], "%q", content)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestSettingAfterASemicolonIsRejectedByName(t *testing.T) {
+	_, err := parseFile("path", []byte("\nHOPCOPY_WEBHOOK=https://host/SECRET;HOPCOPY_MONTHLY_BUDGET=5"))
+	require.ErrorContains(t, err, "line 2: HOPCOPY_WEBHOOK shares its line with HOPCOPY_MONTHLY_BUDGET")
+	require.NotContains(t, err.Error(), "SECRET")
+}
+
+func TestTextThatAParserWouldDropIsRejected(t *testing.T) {
+	for content, expectedError := range map[string]string{
+		"HOPCOPY_STATE_DIR=/state ; weekly": `line 1: HOPCOPY_STATE_DIR has a ";" after its value`,
+		"[boston] region = a":               "line 1: expected a [SECTION] header on a line of its own",
+		"[boston]\nregion = a\nregion =":    `line 3: [boston] has several values of "region"`,
+		"[boston]\nkey = `a\nregion = b`":   `line 2: [boston] has a value of "key" that lacks its closing quote`,
+		"[boston]\nkey = `a` region = b":    `line 2: [boston] has a value of "key" that lacks its closing quote`,
+		"[boston]\nkey = \"a\" url = \"b\"": `line 2: [boston] has a value of "key" that lacks its closing quote`,
+	} {
+		_, err := parseFile("path", []byte(content))
+		require.ErrorContains(t, err, expectedError, content)
+	}
+}
+
+func TestSecondKeyOnALineIsRejectedByName(t *testing.T) {
+	var section struct {
+		Tags   string `ini:"tags"`
+		Region string `ini:"region"`
+	}
+	for value, isRejected := range map[string]bool{
+		"a=b;region=c": true, "a=b; region = c": true, "a=b region=c": true,
+		"region=c": false, "a=b,region=c": false, "a=b, region=c": false, `"a=b;region=c"`: false,
+	} {
+		file, err := parseFile("path", []byte("[boston]\ntags = "+value))
+		require.NoError(t, err, value)
+		if err := file.DecodeSection("boston", &section); isRejected {
+			require.ErrorContains(t, err, "[boston] has region on the line of tags", value)
+		} else {
+			require.NoError(t, err, value)
+		}
+	}
+}
+
+func TestFileIsReadAsEditorsSaveIt(t *testing.T) {
+	const content = "# a # b\nHOPCOPY_A=x y # c # d\n; e\nHOPCOPY_B=\"5\"\n\n[boston] # f\nurl = s3://data\n"
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(content)
+	require.NoError(t, err)
+	for _, variant := range []string{
+		content, "\ufeff" + content, utf16, strings.TrimSpace(content), strings.ReplaceAll(content, "\n", "\r\n"),
+		strings.ReplaceAll(content, "\n", " \t\n  "), strings.ReplaceAll(content, "=", " = "),
+	} {
+		file, err := parseFile("path", []byte(variant))
+		require.NoError(t, err, "%q", variant)
+		require.Equal(t, map[string]string{"HOPCOPY_A": "x y", "HOPCOPY_B": "5"}, file.Settings, "%q", variant)
+		require.Equal(t, "s3://data", file.sections.Section("boston").Key("url").Value(), "%q", variant)
+	}
+}
+
+func TestSettingThatAnEarlierReleaseWroteIsDecoded(t *testing.T) {
+	file, err := parseFile("path", []byte("HOPCOPY_A=\"a\\!\\$B\\`\\\"\\\\\"\nHOPCOPY_B=5\n"))
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"HOPCOPY_A": "a!$B`\"\\", "HOPCOPY_B": "5"}, file.Settings)
 }

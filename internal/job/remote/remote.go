@@ -60,7 +60,7 @@ func (f File) ListRemotes() (remotes []Remote, _ error) {
 		return nil, err
 	}
 	for _, name := range file.ListSections() {
-		if strings.Contains(name, " ") {
+		if name == config.ClusterSection {
 			continue
 		}
 		remote := Remote{Name: name}

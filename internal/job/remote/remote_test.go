@@ -24,6 +24,7 @@ func TestInvalidRemoteIsRejectedWithoutItsSecret(t *testing.T) {
 		"type = gs\nrequester_pays = true":        "billing_project",
 		"sas_url = sig=SECRET":                    "sas_url is not",
 		"url = az://inbox?sig=SECRET":             "has a query",
+		"type = s3\n[ boston ]\nkey = SECRET":     "[ boston ]: expected a name",
 	} {
 		_, err := listRemotes(t, content)
 		require.ErrorContains(t, err, expected)
