@@ -51,6 +51,7 @@ func (c *Coordinator) GetOverview(
 			overview.Jobs = append(overview.Jobs, summarizeJob(snapshot.Job))
 		}
 	}
+	overview.OmittedJobCount = int32(len(snapshots) - len(overview.Jobs))
 	return connect.NewResponse(overview), nil
 }
 

@@ -72,8 +72,10 @@ type Overview struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The coordinators, and the gateways of the selected job.
 	Nodes []*Node `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// All retained jobs in submit order, without plans, bills, failures and events.
+	// The newest 200, the unfinished and the selected jobs in submit order, without plans, bills, failures and events.
 	Jobs []*Job `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// The retained jobs that are not in jobs.
+	OmittedJobCount int32 `protobuf:"varint,5,opt,name=omitted_job_count,json=omittedJobCount,proto3" json:"omitted_job_count,omitempty"`
 	// The selected job. Absent if there is no such job.
 	Job           *Job         `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
 	Activity      *JobActivity `protobuf:"bytes,4,opt,name=activity,proto3" json:"activity,omitempty"`
@@ -123,6 +125,13 @@ func (x *Overview) GetJobs() []*Job {
 		return x.Jobs
 	}
 	return nil
+}
+
+func (x *Overview) GetOmittedJobCount() int32 {
+	if x != nil {
+		return x.OmittedJobCount
+	}
+	return 0
 }
 
 func (x *Overview) GetJob() *Job {
@@ -384,10 +393,11 @@ const file_hopcopy_v1_monitor_proto_rawDesc = "" +
 	"\x18hopcopy/v1/monitor.proto\x12\n" +
 	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\"+\n" +
 	"\x12GetOverviewRequest\x12\x15\n" +
-	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"\xaf\x01\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"\xdb\x01\n" +
 	"\bOverview\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.hopcopy.v1.NodeR\x05nodes\x12#\n" +
-	"\x04jobs\x18\x02 \x03(\v2\x0f.hopcopy.v1.JobR\x04jobs\x12!\n" +
+	"\x04jobs\x18\x02 \x03(\v2\x0f.hopcopy.v1.JobR\x04jobs\x12*\n" +
+	"\x11omitted_job_count\x18\x05 \x01(\x05R\x0fomittedJobCount\x12!\n" +
 	"\x03job\x18\x03 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x123\n" +
 	"\bactivity\x18\x04 \x01(\v2\x17.hopcopy.v1.JobActivityR\bactivity\"\xbb\x01\n" +
 	"\vJobActivity\x12'\n" +

@@ -65,7 +65,7 @@ func sampleActivity(j *job, view *hopcopyv1.Job) {
 		return
 	}
 	var plannedRate units.Gbps
-	if plan := j.controller.getPlan(); plan != nil && j.controller.forecast.Plan() == nil {
+	if plan := j.controller.getPlan(); plan != nil && j.controller.forecast.Plan() == nil && !j.isIdle() {
 		plannedRate = units.Gbps(plan.Message.ThroughputGbps)
 	}
 	if history, isExtended := activity.ExtendHistory(j.record.History, j.meter.AddReading(view, plannedRate),

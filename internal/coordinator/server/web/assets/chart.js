@@ -57,10 +57,12 @@ function convertToSteps(points) {
 }
 
 export function drawThroughputChart(history, markers, width) {
-  const actual = listPoints(history, "remainingBytes").map(([seconds, bytes], index, points) => {
-    if (index === 0) return [seconds, 0];
+  // A rate is the average since the previous sample. A pause is one such interval.
+  const actual = listPoints(history, "remainingBytes").flatMap(([seconds, bytes], index, points) => {
+    if (index === 0) return [[seconds, 0]];
     const [previousSeconds, previousBytes] = points[index - 1];
-    return [seconds, (Math.max(previousBytes - bytes, 0) * 8e-9) / (seconds - previousSeconds)];
+    const gbps = (Math.max(previousBytes - bytes, 0) * 8e-9) / (seconds - previousSeconds);
+    return [[previousSeconds, gbps], [seconds, gbps]];
   });
   return drawChart("Throughput over time", { planned: convertToSteps(listPoints(history, "plannedGbps")), actual }, markers, width, formatRate);
 }

@@ -42,7 +42,8 @@ function describeSubmission(job) {
   return [formatTime(job.submitTime), ...labels].join(" · ");
 }
 
-function renderJobList(jobs, selectedId) {
+function renderJobList(jobs, selectedId, omittedCount) {
+  setContent("omitted-jobs", omittedCount ? `${formatCount(omittedCount)} older finished jobs are not shown; 'hopcopy job list' has all` : "");
   setContent("jobs", ...jobs.toReversed().map((job) => {
     const progress = findSlowestProgress(job);
     const totals = [`${formatBytes(progress.copied)} copied`, formatMoney(job.spentNanodollars), formatDuration(job.elapsedSeconds)];
@@ -120,7 +121,7 @@ export function renderOverview(overview) {
   const { job, jobs = [], nodes } = overview;
   document.title = job ? `${formatState(job)} · ${job.id} · hopcopy` : "hopcopy";
   setContent("cluster", `leader: ${nodes.find((node) => node.leader).id}`);
-  renderJobList(jobs, job?.id);
+  renderJobList(jobs, job?.id, overview.omittedJobCount);
   document.getElementById("job").hidden = !job;
   document.getElementById("placeholder").hidden = Boolean(job);
   if (!job) {
