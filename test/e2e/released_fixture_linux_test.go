@@ -103,10 +103,8 @@ func (f releasedFixture) restoreClusterWithoutJobs() {
 func (f releasedFixture) rewriteCluster(rewriteJobRecord func(value []byte) []byte) {
 	_, err := pki.CreateFiles(f.cli.StateDirectory)
 	require.NoError(f.t, err)
-	// The claims are of other credentials, and the witnesses would reveal the extraction as a restore.
-	for _, name := range []string{"claims", "witnesses", "mark-witnesses"} {
-		require.NoError(f.t, os.RemoveAll(filepath.Join(f.cli.StateDirectory, "work/.hopcopy", name)))
-	}
+	// The claims are of other credentials.
+	require.NoError(f.t, os.RemoveAll(filepath.Join(f.cli.StateDirectory, "work/.hopcopy/claims")))
 	markDirectory := filepath.Join(f.cli.StateDirectory, "work/.hopcopy/marks")
 	require.NoError(f.t, filepath.WalkDir(markDirectory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
