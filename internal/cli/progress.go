@@ -85,10 +85,15 @@ func (c clusterConnection) showProgress(ctx context.Context, stderr io.Writer, j
 		printedReason = job.GetReason()
 		display.showJob(job)
 		// A job that lacks descriptors can keep running for a long time, so the warning does not wait for its end.
-		isCheckDue := !job.GetState().IsActive() || time.Since(lastResourceCheck) >= progressLineInterval
+		isCheckDue := !job.GetState().IsActive() || job.GetIsStopOverdue() ||
+			time.Since(lastResourceCheck) >= progressLineInterval
 		if isCheckDue && !hasWarned && job.GetState() != hopcopyv1.JobState_JOB_STATE_DONE {
 			lastResourceCheck = time.Now()
 			hasWarned = c.printExhaustedResources(display)
+		}
+		if job.GetIsStopOverdue() {
+			return nil, fmt.Errorf("job %s: %s; repair the work store, then run 'hopcopy job status %[1]s'",
+				job.GetId(), job.GetReason())
 		}
 	}
 	return job, nil

@@ -29,7 +29,7 @@ func runJobCall(stderr io.Writer, awaitsOutcome bool, call func() (jobResponse, 
 		if isFirstAttempt {
 			fmt.Fprintln(stderr, "Warning:", report.EscapeText(formatError(err)))
 		}
-		if !job.GetState().IsActive() {
+		if !job.GetState().IsActive() || job.GetIsStopOverdue() {
 			return connect.NewResponse(job), nil
 		}
 	}

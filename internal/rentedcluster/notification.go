@@ -29,7 +29,7 @@ func (c *Cluster) encodeEvent(eventID string, job *hopcopyv1.Job) json.RawMessag
 		return nil
 	}
 	events := outbox.New(&wire.JobRecord{})
-	events.AddNotification(eventID, &hopcopyv1.Event{Kind: job.GetState().Name(), Time: timestamppb.Now()}, job)
+	events.AddNotification(eventID, &hopcopyv1.Event{Kind: job.GetState().Name(), Time: timestamppb.Now()}, job, 0)
 	return events.TakeBody(time.Now())
 }
 

@@ -1285,8 +1285,11 @@ type Job struct {
 	PendingNotificationCount int32 `protobuf:"varint,140,opt,name=pending_notification_count,json=pendingNotificationCount,proto3" json:"pending_notification_count,omitempty"`
 	// The job failed because its listing showed its selection to be invalid, so running it again does not help.
 	HasInvalidInput bool `protobuf:"varint,200,opt,name=has_invalid_input,json=hasInvalidInput,proto3" json:"has_invalid_input,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The job has stopped, but keeps its active state until the work store records that, which needs an operator or has
+	// failed for longer than a job waits out an outage.
+	IsStopOverdue bool `protobuf:"varint,210,opt,name=is_stop_overdue,json=isStopOverdue,proto3" json:"is_stop_overdue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1581,6 +1584,13 @@ func (x *Job) GetPendingNotificationCount() int32 {
 func (x *Job) GetHasInvalidInput() bool {
 	if x != nil {
 		return x.HasInvalidInput
+	}
+	return false
+}
+
+func (x *Job) GetIsStopOverdue() bool {
+	if x != nil {
+		return x.IsStopOverdue
 	}
 	return false
 }
@@ -3398,7 +3408,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"H\n" +
 	"\x0fLinkMeasurement\x12\x1e\n" +
 	"\vgbps_per_vm\x18\x01 \x01(\x01R\tgbpsPerVm\x12\x15\n" +
-	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\x97\x10\n" +
+	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xc0\x10\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12*\n" +
@@ -3441,7 +3451,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\vis_archived\x18\x85\x01 \x01(\bR\n" +
 	"isArchived\x12=\n" +
 	"\x1apending_notification_count\x18\x8c\x01 \x01(\x05R\x18pendingNotificationCount\x12+\n" +
-	"\x11has_invalid_input\x18\xc8\x01 \x01(\bR\x0fhasInvalidInput\x1aJ\n" +
+	"\x11has_invalid_input\x18\xc8\x01 \x01(\bR\x0fhasInvalidInput\x12'\n" +
+	"\x0fis_stop_overdue\x18\xd2\x01 \x01(\bR\risStopOverdue\x1aJ\n" +
 	"\x1cMonthlySpentNanodollarsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aL\n" +

@@ -148,7 +148,7 @@ func TestCancelIsMarkedAfterAnOutageOfABilledWorkStore(t *testing.T) {
 	s.startJob(time.Second)
 	s.IsWorkStoreReadOnly = true
 	require.NoError(t, s.Machine.CancelJob(s.id))
-	s.requireEnd(canceled)
+	s.RunUntil(func() bool { return s.CountEvents("canceled") > 0 })
 	markCount := s.MarkCount
 	s.RunFor(10 * time.Minute)
 	require.Less(t, s.MarkCount-markCount, int64(30), "the retries are paid for, so they back off")

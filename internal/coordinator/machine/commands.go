@@ -93,7 +93,7 @@ func (c *Commands) selectsWorkStore(spec *hopcopyv1.JobSpec) bool {
 // It fails if an unfinished job with other locations uses one of the destinations.
 func (c *Commands) findUnfinishedJob(spec *hopcopyv1.JobSpec) (*job, error) {
 	for _, j := range c.cluster.jobs {
-		if spec.DryRun || j.getSpec().DryRun || j.record.Job.State.IsTerminal() {
+		if spec.DryRun || j.getSpec().DryRun || j.record.Job.State.IsTerminal() && !j.isStopUnrecorded() {
 			continue
 		}
 		if aligned := selection.AlignSource(spec, j.getSpec()); j.getSpec().HasSameLocations(aligned) {
@@ -136,6 +136,9 @@ func (c *Commands) createJob(spec *hopcopyv1.JobSpec) *job {
 // attach applies the constraints of a repeated submit, and resumes the job if it is paused.
 // The job is then done only after a listing that began after this submit.
 func (j *job) attach(spec *hopcopyv1.JobSpec) error {
+	if j.record.Outcome.IsTerminal() && j.isStopOverdue {
+		return fmt.Errorf("%w: job %s has the same locations: %s", ErrConflict, j.id, describeUnrecordedStop(j, ""))
+	}
 	if j.record.Outcome == stateCanceled {
 		return fmt.Errorf("%w: job %s with the same locations is being canceled", ErrConflict, j.id)
 	}

@@ -21,7 +21,7 @@ func TestDerivedCapIsReportedAfterAStateLossWithoutANewMark(t *testing.T) {
 	s.IsWorkStoreReadOnly = true
 	s.RestoreBackup(map[string][]byte{})
 	s.RunUntil(func() bool { return s.CountEvents("recovered") > 0 })
-	require.Equal(t, maxCost, s.requireEnd(paused).MaxCostNanodollars)
+	require.Equal(t, maxCost, s.waitForOverdueStop().MaxCostNanodollars)
 }
 
 // rebuildJob returns the status of a running job that a leader without records finds in its mark, after delay.

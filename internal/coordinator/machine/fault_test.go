@@ -132,7 +132,10 @@ func TestOldOrWipedStateKeepsTheJobAndItsSpend(t *testing.T) {
 func TestUnwritableWorkStorePausesBeforeAnySpend(t *testing.T) {
 	s := newScenario(t, 10*units.GB, 2)
 	s.IsWorkStoreReadOnly = true
-	assert.Contains(t, s.runJob(paused).Reason, "read-only file system")
+	s.startJob(0)
+	assert.Contains(t, s.waitForOverdueStop().Reason, "read-only file system")
+	s.IsWorkStoreReadOnly = false
+	assert.Contains(t, s.requireEnd(paused).Reason, "read-only file system")
 	assert.Empty(t, s.Provider.UsedIDs)
 }
 

@@ -78,6 +78,8 @@ type job struct {
 	launchCount int
 	// markedBootCount counts the boots in this term that called for a mark.
 	markedBootCount int
+	// isStopOverdue is set once this term has reported that the work store does not record the job's stop.
+	isStopOverdue bool
 	// isPricingRefusal is set once a first admission with uncompared copies has found no plan in this term.
 	isPricingRefusal bool
 }

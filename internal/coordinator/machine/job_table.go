@@ -81,7 +81,9 @@ func (t *jobTable) lookupUnfinishedJob(id string) (*job, error) {
 	if err != nil {
 		return nil, err
 	}
-	if state := j.record.Job.State; state.IsTerminal() {
+	if state := j.record.Job.State; state.IsTerminal() && j.isStopUnrecorded() {
+		return nil, fmt.Errorf("%w: job %s has ended, which the work store has not recorded yet", ErrConflict, id)
+	} else if state.IsTerminal() {
 		return nil, fmt.Errorf("%w: job %s is already %s", ErrConflict, id, state.Name())
 	}
 	return j, nil

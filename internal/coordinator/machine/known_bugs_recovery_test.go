@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/test/simulation"
@@ -21,17 +20,6 @@ func newViolatingScenario(t *testing.T, expectedPattern string) *scenario {
 	return &scenario{simulator: &simulator{t: t, Simulator: simulation.New(
 		machine.Config{Profile: buildProfile(nil)}, simulation.Conditions{Step: stepDuration}, 1,
 		func(err error) { require.Regexp(t, expectedPattern, err.Error()) })}}
-}
-
-func TestKnownBug205JobRunsAgainIfStateIsLostBeforeTheWorkStoreReturns(t *testing.T) {
-	s := newScenario(t, 100*units.GB, 2)
-	s.startJob(time.Second)
-	s.IsWorkStoreReadOnly = true
-	s.requireEnd(paused)
-	s.RestoreBackup(map[string][]byte{})
-	s.IsWorkStoreReadOnly = false
-	s.RunFor(2 * time.Second)
-	s.requireEnd(done)
 }
 
 func TestKnownBug061CancelBehindAJobThatIsNotPreemptedReleasesNoDestination(t *testing.T) {

@@ -129,7 +129,7 @@ func (m *Machine) SetSuspended(isSuspended bool) {
 // HandleTick makes the next Flush check all timeouts.
 func (m *Machine) HandleTick() {
 	for _, j := range m.cluster.jobs {
-		if !j.isIdle() || !j.checkpoint.IsDurable() || j.storage.IsProvisional() {
+		if !j.isIdle() || j.isStopUnrecorded() || !j.checkpoint.IsDurable() || j.storage.IsProvisional() {
 			j.needsReconcile = true
 		} else {
 			collectIfExpired(j)

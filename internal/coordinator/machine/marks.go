@@ -114,7 +114,8 @@ func (m *Machine) HandleMarkResult(mark *wire.Mark, err error) {
 		markedCap := j.checkpoint.Durable.MaxCost
 		hadUnmarkedCommand := j.hasUnmarkedCommand()
 		j.checkpoint.ApplyResult(mark.Sequence, err)
-		if j.checkpoint.Durable.MaxCost != markedCap || hadUnmarkedCommand {
+		publishRecordedStop(j)
+		if j.checkpoint.Durable.MaxCost != markedCap || hadUnmarkedCommand || j.isStopUnrecorded() {
 			j.storage.AddChanges(storage.Status)
 		}
 		j.needsReconcile = true

@@ -16,8 +16,22 @@ type Notification struct {
 
 func queueNotification(j *job, event *hopcopyv1.Event) {
 	if j.cluster.config.WebhookURL != "" && !j.getSpec().DryRun && outbox.IsNotifiable(event.Kind) {
-		j.outbox.AddNotification(j.cluster.ids.generateID("event"), event, j.cap.HideUnmarkedAmount(buildView(j)))
+		view := j.cap.HideUnmarkedAmount(buildView(j))
+		heldCount := 0
+		if j.isStopOverdue {
+			hideUnrecordedStop(j, view)
+			heldCount = countHeldNotifications(j)
+		}
+		j.outbox.AddNotification(j.cluster.ids.generateID("event"), event, view, heldCount)
 	}
+}
+
+// countHeldNotifications returns how many notifications at the end of the queue announce an unrecorded stop.
+func countHeldNotifications(j *job) int {
+	if j.isStopUnrecorded() && outbox.IsNotifiable(j.record.Outcome.Name()) {
+		return min(1, len(j.record.PendingNotifications))
+	}
+	return 0
 }
 
 // checkNotificationBacklog fails if resuming j would let its undelivered notifications grow without bound.
@@ -31,7 +45,7 @@ func checkNotificationBacklog(j *job) error {
 }
 
 func emitNotification(j *job) {
-	if j.cluster.config.WebhookURL == "" {
+	if j.cluster.config.WebhookURL == "" || len(j.record.PendingNotifications) == countHeldNotifications(j) {
 		return
 	}
 	if body := j.outbox.TakeBody(j.cluster.clock.Now()); body != nil {

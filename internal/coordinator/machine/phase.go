@@ -68,6 +68,8 @@ func (j *job) reconcile() {
 	}
 	j.rollback.UpdateUnmarkedCharges(j.cluster.clock.Now())
 	emitMark(j)
+	publishRecordedStop(j)
+	reportOverdueStop(j)
 	updateOverlay(j)
 }
 
@@ -117,6 +119,10 @@ func (j *job) setPhase(phase wire.JobPhase) {
 	c.isStale = true
 	c.planner.DiscardRequest()
 	c.separation.Reset()
+	if phase != phaseIdle {
+		j.record.StateBeforeStop = stateUnspecified
+		j.isStopOverdue = false
+	}
 	if phase != phaseAdmit {
 		c.forecast = replan.Forecast{}
 		c.samples = forecast.Collector{}

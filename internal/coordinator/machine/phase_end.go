@@ -150,6 +150,7 @@ func (j *job) advanceRelease() {
 	j.ledger.ForfeitFloor()
 	if j.checkpoint.Sequence != 0 {
 		j.checkpoint.RequireMark() // After a loss of state, the previous mark would start the job again.
+		record.StateBeforeStop = record.Job.State
 	}
 	record.Job.State = record.Outcome
 	record.EndUnixNanos = j.cluster.clock.Now().UnixNano()

@@ -78,7 +78,8 @@ func TestUndeliveredWebhookEventSurvivesAStateLoss(t *testing.T) {
 func TestRestartDoesNotChargeAMarkThatWasNeverWritten(t *testing.T) {
 	s := newBucketScenario(t, computeCap(10*units.GB, 2))
 	s.IsWorkStoreReadOnly = true
-	s.runJob(paused)
+	s.startJob(0)
+	s.RunUntil(func() bool { return s.CountEvents("paused") > 0 })
 	s.RunFor(5 * time.Second)
 	s.IsWorkStoreReadOnly = false
 	s.KillLeader(time.Second)

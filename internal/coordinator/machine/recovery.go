@@ -102,6 +102,7 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 		record.PendingNotifications = mark.PendingNotifications
 	}
 	record.Phase = phaseIdle
+	record.StateBeforeStop = stateUnspecified
 	record.Outcome = view.State
 	stopCause := storage.MigrateStopCause(mark.StopCause, view.Reason)
 	record.StopCause = stopCause

@@ -19,7 +19,7 @@ func emitWrites(j *job) {
 	output := &j.cluster.output
 	isProvisional := j.rollback.IsProvisional(j.timers.Replacement)
 	interval := storage.ComputeCounterInterval(j.timers.Remaining, len(j.cluster.gatewaysByID))
-	if !j.isIdle() && j.storage.IsStatusStale(j.cluster.clock.Now()) {
+	if (!j.isIdle() || j.isStopUnrecorded()) && j.storage.IsStatusStale(j.cluster.clock.Now()) {
 		j.storage.AddChanges(storage.Status)
 	}
 	if !j.storage.StartCommit(j.cluster.clock.Now(), interval, isProvisional, j.fleet) {

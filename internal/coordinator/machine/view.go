@@ -23,6 +23,10 @@ func buildSnapshot(j *job, isProvisional bool) Snapshot {
 	if !j.isIdle() {
 		addDiagnosis(j, view, measured)
 	}
+	hideUnrecordedStop(j, view)
+	if j.hasUnmarkedCommand() { // A loss of the replicated state would undo a lower cap.
+		view.MaxCostNanodollars = max(view.MaxCostNanodollars, int64(j.checkpoint.Durable.MaxCost))
+	}
 	nodes := status.ListNodes(j.id, j.fleet.Gateways())
 	commands := CommandStatus{
 		Count: j.record.CommandCount, MarkedCount: j.checkpoint.Durable.CommandCount,

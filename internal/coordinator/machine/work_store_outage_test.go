@@ -15,7 +15,7 @@ func TestStopDuringAnOutageOfABilledWorkStoreIsMarkedAfterIt(t *testing.T) {
 	s := newBucketScenario(t, computeCap(10*units.GB, 2))
 	s.startJob(time.Second)
 	s.IsWorkStoreReadOnly = true
-	s.requireEnd(paused)
+	s.RunUntil(func() bool { return s.CountEvents("paused") > 0 })
 	markCount := s.MarkCount
 	s.RunFor(10 * time.Minute)
 	require.Less(t, s.MarkCount-markCount, int64(30), "the retries are billed, so they back off")
@@ -89,6 +89,8 @@ func TestPauseWithAnUnmarkedForfeitEndsWithTheLeaseOrTheMark(t *testing.T) {
 			s.PartitionedUntil = s.Now.Add(time.Hour)
 			require.NoError(t, s.Machine.PauseJob(s.id))
 			s.Timeout = min(outage, s.LeaseDuration) + 10*time.Second
+			s.RunUntil(func() bool { return s.CountEvents("paused") > 0 })
+			s.Timeout = outage
 			s.requireEnd(paused)
 		})
 	}
@@ -101,7 +103,7 @@ func TestHungWorkStoreIsNamedAndPausesTheJob(t *testing.T) {
 	s.RunFor(30 * time.Second)
 	require.Contains(t, s.Jobs[s.id].Reason, "the work store is not writable")
 	require.Contains(t, s.requireEnd(paused).Reason, "the work store is not writable")
-	s.RunUntil(func() bool { return s.Marks[s.id].Job.State == paused })
+	require.Equal(t, paused, s.Marks[s.id].Job.State)
 	require.NoError(t, s.Machine.ResumeJob(s.id, nil))
 	s.requireEnd(done)
 }

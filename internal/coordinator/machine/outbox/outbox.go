@@ -23,6 +23,7 @@ const (
 // eventNames maps the kinds of the events that are sent to their names in a request.
 var eventNames = map[string]string{
 	"done": "done", "paused": "paused", "failed": "failed", "refused": "refused", "floor_missed": "will_miss_deadline",
+	"stop_unrecorded": "stop_unrecorded",
 }
 
 // IsNotifiable reports whether events of the kind are sent.
@@ -53,8 +54,8 @@ type Outbox struct {
 // New returns the outbox that record stores. It updates record in place.
 func New(record *wire.JobRecord) *Outbox { return &Outbox{record: record} }
 
-// AddNotification queues event, after which the job has the status view.
-func (o *Outbox) AddNotification(id string, event *hopcopyv1.Event, view *hopcopyv1.Job) {
+// AddNotification queues event, after which the job has the status view, before the last heldCount notifications.
+func (o *Outbox) AddNotification(id string, event *hopcopyv1.Event, view *hopcopyv1.Job, heldCount int) {
 	name := eventNames[event.Kind]
 	spent := units.Money(view.SpentNanodollars)
 	body, _ := json.Marshal(requestBody{ // All numbers are finite.
@@ -64,7 +65,9 @@ func (o *Outbox) AddNotification(id string, event *hopcopyv1.Event, view *hopcop
 		Reason: view.Reason, NextStep: view.NextStep, ObjectsFailed: view.ObjectsFailed,
 		SpentUSD: spent.USD(), MaxCostUSD: units.Money(view.MaxCostNanodollars).USD(),
 	})
-	o.record.PendingNotifications = slices.Concat(o.record.PendingNotifications, [][]byte{body})
+	pending := o.record.PendingNotifications
+	index := len(pending) - heldCount
+	o.record.PendingNotifications = slices.Concat(pending[:index], [][]byte{body}, pending[index:])
 }
 
 // TakeBody returns the request body to send now, or nil. ApplyResult must follow.

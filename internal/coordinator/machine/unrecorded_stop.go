@@ -1,0 +1,73 @@
+package machine
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outage"
+)
+
+// isStopUnrecorded reports whether the job has stopped, but would run again after a loss of the replicated state.
+// Clients then still see its earlier state.
+func (j *job) isStopUnrecorded() bool { return j.record.StateBeforeStop != stateUnspecified }
+
+// publishRecordedStop lets clients see a stop once the newest mark has it. It also does if the cap pays for no further
+// mark, because the job then has nothing left to spend.
+func publishRecordedStop(j *job) {
+	isMarked := j.checkpoint.IsDurable() && j.checkpoint.Durable.State == j.record.Job.State
+	if j.isStopUnrecorded() &&
+		(isMarked || errors.Is(j.checkpoint.GetCurrentFailure(j.record.Outcome), funding.ErrMarkUnaffordable)) {
+		j.record.StateBeforeStop = stateUnspecified
+		j.isStopOverdue = false
+		j.markRecordChanged()
+	}
+}
+
+// reportOverdueStop adds an event once the work store has failed to record a stop for as long as an active job would wait.
+func reportOverdueStop(j *job) {
+	failure := j.checkpoint.GetCurrentFailure(j.record.Outcome)
+	if !j.isStopUnrecorded() || j.isStopOverdue || failure == nil {
+		return
+	}
+	decision := j.outages.Update(&outage.Observation{
+		Clock: j.cluster.clock, Timers: j.timers, MarkFailure: failure,
+		RetryForSeconds: j.getSpec().RetryForSeconds, IsCleaningUp: true,
+	})
+	if decision.Pause.Text != "" {
+		j.isStopOverdue = true
+		j.AddEvent("stop_unrecorded", "%s", describeUnrecordedStop(j, ""))
+	}
+}
+
+// hideUnrecordedStop removes from view what a loss of the replicated state would undo, and says why.
+func hideUnrecordedStop(j *job, view *hopcopyv1.Job) {
+	outcome := j.record.Outcome
+	isOutcomeBlocked := !j.isIdle() && (outcome.IsTerminal() || outcome == statePaused) &&
+		j.checkpoint.Durable.Outcome != outcome && j.checkpoint.GetCurrentFailure(outcome) != nil
+	if isOutcomeBlocked || j.isStopUnrecorded() {
+		view.Reason = describeUnrecordedStop(j, view.Reason)
+	}
+	if !j.isStopUnrecorded() {
+		return
+	}
+	isStopEvent := func(event *hopcopyv1.Event) bool {
+		return event.Kind == outcome.Name() && event.Time.AsTime().UnixNano() == j.record.EndUnixNanos
+	}
+	view.Events = slices.DeleteFunc(view.Events, isStopEvent)
+	view.State = j.record.StateBeforeStop
+	view.IsStopOverdue = j.isStopOverdue
+	view.NextStep = ""
+}
+
+// describeUnrecordedStop extends reason, which may be empty.
+func describeUnrecordedStop(j *job, reason string) string {
+	text := "the job sends nothing, and its state changes once the work store has recorded that it has stopped"
+	if failure := j.checkpoint.GetCurrentFailure(j.record.Outcome); failure != nil &&
+		!strings.Contains(reason, failure.Error()) {
+		text += ": " + failure.Error()
+	}
+	return sanitizeText(strings.TrimPrefix(reason+"; "+text, "; "))
+}
