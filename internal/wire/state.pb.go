@@ -426,8 +426,10 @@ type JobRecord struct {
 	UnloweredMaxCost int64 `protobuf:"varint,151,opt,name=unlowered_max_cost,json=unloweredMaxCost,proto3" json:"unlowered_max_cost,omitempty"`
 	// The active state that clients see until a durable mark records the state of a stopped job. Otherwise unspecified.
 	StateBeforeStop v1.JobState `protobuf:"varint,152,opt,name=state_before_stop,json=stateBeforeStop,proto3,enum=hopcopy.v1.JobState" json:"state_before_stop,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// No gateway claims a destination before the job's first task. Unset for a job that an earlier release created.
+	DefersClaims  bool `protobuf:"varint,153,opt,name=defers_claims,json=defersClaims,proto3" json:"defers_claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -724,6 +726,13 @@ func (x *JobRecord) GetStateBeforeStop() v1.JobState {
 		return x.StateBeforeStop
 	}
 	return v1.JobState(0)
+}
+
+func (x *JobRecord) GetDefersClaims() bool {
+	if x != nil {
+		return x.DefersClaims
+	}
+	return false
 }
 
 // The destinations that the others do not wait for. No destination is in both of the first two masks.
@@ -1898,8 +1907,10 @@ type SegmentRecord struct {
 	FailedObjects int64 `protobuf:"varint,121,opt,name=failed_objects,json=failedObjects,proto3" json:"failed_objects,omitempty"`
 	// With range_failure: the destinations that none of those failures concerns.
 	UnaffectedMask uint32 `protobuf:"varint,134,opt,name=unaffected_mask,json=unaffectedMask,proto3" json:"unaffected_mask,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By destination: the payload that interrupted tasks have reported as delivered.
+	RetainedBytes []int64 `protobuf:"varint,140,rep,packed,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentRecord) Reset() {
@@ -1993,6 +2004,13 @@ func (x *SegmentRecord) GetUnaffectedMask() uint32 {
 		return x.UnaffectedMask
 	}
 	return 0
+}
+
+func (x *SegmentRecord) GetRetainedBytes() []int64 {
+	if x != nil {
+		return x.RetainedBytes
+	}
+	return nil
 }
 
 // Mark is a job's high-water mark, written to the work store. It suffices to rebuild the job.
@@ -2232,7 +2250,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04mark\x125\n" +
 	"\acontrol\x18\a \x01(\v2\x19.hopcopy.v1.ControlRecordH\x00R\acontrolB\x06\n" +
-	"\x04kind\"\x98\x0f\n" +
+	"\x04kind\"\xbe\x0f\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -2279,7 +2297,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x16lists_all_destinations\x18z \x01(\bR\x14listsAllDestinations\x12$\n" +
 	"\rcommand_count\x18\x96\x01 \x01(\x04R\fcommandCount\x12-\n" +
 	"\x12unlowered_max_cost\x18\x97\x01 \x01(\x03R\x10unloweredMaxCost\x12A\n" +
-	"\x11state_before_stop\x18\x98\x01 \x01(\x0e2\x14.hopcopy.v1.JobStateR\x0fstateBeforeStop\x1aD\n" +
+	"\x11state_before_stop\x18\x98\x01 \x01(\x0e2\x14.hopcopy.v1.JobStateR\x0fstateBeforeStop\x12$\n" +
+	"\rdefers_claims\x18\x99\x01 \x01(\bR\fdefersClaims\x1aD\n" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aB\n" +
@@ -2414,7 +2433,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\fusd_per_hour\x18\x01 \x01(\x01R\n" +
 	"usdPerHour\x12#\n" +
 	"\rminimum_nanos\x18\x02 \x01(\x03R\fminimumNanos\x12'\n" +
-	"\x0fincrement_nanos\x18\x03 \x01(\x03R\x0eincrementNanos\"\xf5\x02\n" +
+	"\x0fincrement_nanos\x18\x03 \x01(\x03R\x0eincrementNanos\"\x9d\x03\n" +
 	"\rSegmentRecord\x12-\n" +
 	"\asegment\x18\x01 \x01(\v2\x13.hopcopy.v1.SegmentR\asegment\x12#\n" +
 	"\rinspect_first\x18\x02 \x01(\bR\finspectFirst\x12-\n" +
@@ -2424,7 +2443,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fmay_send_reused\x18Z \x01(\bR\rmaySendReused\x12\x1b\n" +
 	"\tdone_mask\x18x \x01(\rR\bdoneMask\x12%\n" +
 	"\x0efailed_objects\x18y \x01(\x03R\rfailedObjects\x12(\n" +
-	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\"\xba\b\n" +
+	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\x12&\n" +
+	"\x0eretained_bytes\x18\x8c\x01 \x03(\x03R\rretainedBytes\"\xba\b\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
