@@ -5,20 +5,12 @@ import "sync/atomic"
 // CacheResult is sync.OnceValues for a function that does I/O; see IOMutex.
 func CacheResult[T any](compute func() (T, error)) func() (T, error) {
 	var (
-		mutex  IOMutex
-		isDone atomic.Bool
-		value  T
-		err    error
+		once  IOOnce
+		value T
+		err   error
 	)
 	return func() (T, error) {
-		if !isDone.Load() {
-			mutex.Lock()
-			defer mutex.Unlock()
-			if !isDone.Load() {
-				value, err = compute()
-				isDone.Store(true)
-			}
-		}
+		once.Do(func() { value, err = compute() })
 		return value, err
 	}
 }
@@ -35,5 +27,24 @@ func CacheSuccess[T any](compute func() (T, error)) func() (T, error) {
 			current.CompareAndSwap(run, new(CacheResult(compute)))
 		}
 		return value, err
+	}
+}
+
+// An IOOnce is a sync.Once for a function that does I/O; see IOMutex.
+type IOOnce struct {
+	mutex  IOMutex
+	isDone atomic.Bool
+}
+
+// Do calls run unless an earlier call has, and returns after that call.
+func (o *IOOnce) Do(run func()) {
+	if o.isDone.Load() {
+		return
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if !o.isDone.Load() {
+		defer o.isDone.Store(true)
+		run()
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -31,13 +32,13 @@ type InventoryServer struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 
-	scanMutex sync.Mutex
+	scanMutex concurrent.IOMutex
 	scan      *inventoryScan
 
 	// rootMarkers caches, by name, whether a root marker exists.
 	rootMarkers sync.Map
 
-	tableMutex sync.Mutex
+	tableMutex concurrent.IOMutex
 	table      *receipt.Table
 	// lookupPass is the pass of the last LookupReceipts call.
 	lookupPass uint32

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -38,7 +39,7 @@ type knownMounts struct {
 	// quotedNames has a key for each write that addRecordWrites has counted.
 	quotedNames sync.Map
 
-	mutex sync.Mutex
+	mutex concurrent.IOMutex
 	// names holds the recorded results of formatName. It is nil until the work store has been read.
 	names map[string]bool
 }

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"iter"
 	"strings"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -25,7 +25,7 @@ type NestedRoots struct {
 	work      store.Metadata
 	directory string
 
-	mutex sync.Mutex
+	mutex concurrent.IOMutex
 	// names holds the result of formatRootName for each subdirectory. It is nil until the work store has been read.
 	names map[string]bool
 }

@@ -8,9 +8,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -25,7 +25,7 @@ type OriginalFinder struct {
 	getAncestorStore func(url string) (store.Store, error)
 	destinations     []Destination
 
-	mutex    sync.Mutex
+	mutex    concurrent.IOMutex
 	hasRoots bool
 	roots    []*copyRoot
 }

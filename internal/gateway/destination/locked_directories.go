@@ -7,8 +7,8 @@ import (
 	"math"
 	"path"
 	"strings"
-	"sync"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -128,7 +128,7 @@ func (d *Destination) findRefusedWithdrawals(ctx context.Context, target store.M
 
 // A lockedDirectoryCache holds the last result of getLockedDirectories.
 type lockedDirectoryCache struct {
-	mutex sync.Mutex
+	mutex concurrent.IOMutex
 	// pass and depthLimit are those of prefixes, or zero before the first read.
 	pass       uint32
 	depthLimit int

@@ -3,8 +3,8 @@ package destination
 import (
 	"context"
 	"math"
-	"sync"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -17,7 +17,7 @@ type periodCache struct {
 	// keepsExisting means that a transfer must also recognize the writes of the first pass.
 	keepsExisting bool
 
-	mutex sync.Mutex
+	mutex concurrent.IOMutex
 	// pass is that of periods, or zero before the first read.
 	pass    uint32
 	periods []store.Period

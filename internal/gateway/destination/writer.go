@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 	"sync/atomic"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -28,7 +28,7 @@ type writerProvider struct {
 	// heldPass is the last pass in which this gateway has used the claim, and lostPass the last that has replaced it.
 	heldPass, lostPass atomic.Uint32
 
-	mutex sync.Mutex
+	mutex concurrent.IOMutex
 	// current is nil before the first use, and after the writer reported store.ErrFenced.
 	current *scopedWriter
 	// opened includes replaced writers, which concurrent writes may still be using.

@@ -4,11 +4,11 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -25,7 +25,7 @@ type Catalog struct {
 	target store.Store
 	index  *index[checksum.Digest]
 
-	fileMutex sync.Mutex
+	fileMutex concurrent.IOMutex
 	// unreadNames holds the receipt files that loadFiles has listed and not read, oldest first.
 	unreadNames []string
 	isListed    bool

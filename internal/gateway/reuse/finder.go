@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -66,7 +66,7 @@ type Config struct {
 type content struct {
 	// isHashClaimed belongs to the stage that admits hashes.
 	isHashClaimed bool
-	hashOnce      sync.Once
+	hashOnce      concurrent.IOOnce
 	// checksum stays zero if the object cannot be read.
 	checksum checksum.Digest
 	hashErr  error

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
@@ -60,7 +61,7 @@ type member[State any] struct {
 	group *sizeGroup[State]
 	// isClaimed, which the index's mutex guards, means that a lookup has selected the member for sampling.
 	isClaimed  bool
-	sampleOnce sync.Once
+	sampleOnce concurrent.IOOnce
 	sample     uint64
 	sampleErr  error
 }

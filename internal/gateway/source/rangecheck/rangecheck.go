@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -62,8 +63,10 @@ func New(ctx context.Context, source Source, upload store.Upload, work store.Met
 		source: source, upload: upload, work: work, directory: fmt.Sprintf("%s/%x", parentDirectory, identity[:16]),
 		records: map[units.Bytes]partRecord{},
 	}
-	c.getExpected = sync.OnceValues(func() (checksum.CRC, error) { return source.ReadProviderCRC(ctx, upload.Source) })
-	c.verifyOnce = sync.OnceValues(func() (checksum.Digest, error) { return c.verifyObject(ctx) })
+	c.getExpected = concurrent.CacheResult(
+		func() (checksum.CRC, error) { return source.ReadProviderCRC(ctx, upload.Source) },
+	)
+	c.verifyOnce = concurrent.CacheResult(func() (checksum.Digest, error) { return c.verifyObject(ctx) })
 	return c
 }
 
