@@ -1,0 +1,259 @@
+package model
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
+	"github.com/hopcopy/hopcopy/test/model/cluster"
+	"github.com/hopcopy/hopcopy/test/model/history"
+	"github.com/hopcopy/hopcopy/test/model/membucket"
+)
+
+const (
+	maxLatency = 30 * time.Millisecond
+	// requestLifetime is how long S3 accepts a signed request.
+	requestLifetime = 15 * time.Minute
+)
+
+var errConnectionReset = errors.New("connection reset")
+
+// A faultInjector runs the events of the current job when the requests of the cluster trigger them.
+type faultInjector struct {
+	world *world
+
+	mutex sync.Mutex
+	// job is nil between jobs.
+	job             *jobRun
+	countsByTrigger map[history.Trigger]int
+	held            []heldRequest
+	// latencySeed and countsByName determine the latencies.
+	latencySeed  int
+	countsByName map[string]int
+	outageEnds   map[*membucket.Bucket]time.Time
+	// unansweredDeletionTime is that of the last deletion of a data object that got no reply.
+	unansweredDeletionTime time.Time
+}
+
+// A heldRequest has been sent, and has not reached the server.
+type heldRequest struct {
+	apply    func() error
+	sendTime time.Time
+}
+
+func newFaultInjector(w *world) *faultInjector {
+	return &faultInjector{world: w, countsByName: map[string]int{}, outageEnds: map[*membucket.Bucket]time.Time{}}
+}
+
+func (f *faultInjector) setJob(job *jobRun) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.job, f.countsByTrigger = job, map[history.Trigger]int{}
+}
+
+func (f *faultInjector) setLatencySeed(seed int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.latencySeed = seed
+}
+
+// drawLatency depends neither on the IDs of jobs and gateways, nor on the order of requests for different names.
+// Most runs of a history therefore order their requests alike.
+func (f *faultInjector) drawLatency(request *membucket.Request) time.Duration {
+	name := request.Name
+	if _, metadataName, isInMetadata := strings.Cut(name, store.MetadataDirectory+"/"); isInMetadata {
+		name, _, _ = strings.Cut(metadataName, "/")
+	}
+	name = request.Bucket.Name + "/" + name
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.countsByName[name]++
+	return time.Duration(xxhash.Sum64String(fmt.Sprint(f.latencySeed, name, f.countsByName[name])) % uint64(maxLatency))
+}
+
+// fireTrigger returns the current job, and its actions for this occurrence of trigger.
+func (f *faultInjector) fireTrigger(trigger history.Trigger) (_ *jobRun, actions []history.Step) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.job == nil {
+		return nil, nil
+	}
+	f.countsByTrigger[trigger]++
+	for _, event := range f.job.spec.Events {
+		if event.Trigger == trigger && event.Ordinal == f.countsByTrigger[trigger] {
+			f.world.logger.Info("event", "trigger", trigger, "action", event.Action.Text)
+			f.world.coverage.addCase("trigger " + string(trigger))
+			f.world.coverage.addCase("action " + string(event.Action.Verb))
+			actions = append(actions, event.Action)
+		}
+	}
+	return f.job, actions
+}
+
+// classifyRequest returns the triggers before and after the server applies request. Either may be empty.
+func classifyRequest(request *membucket.Request) (before, after history.Trigger) {
+	isChange := request.Operation >= membucket.OperationPublish
+	switch {
+	case request.Bucket.Name == workBucket && isChange:
+		return history.TriggerWork, ""
+	case isMetadata(request.Name) && isChange:
+		return history.TriggerRecord, history.TriggerRecorded
+	case isMetadata(request.Name) || !strings.HasPrefix(request.Name, dataPrefix):
+		return "", ""
+	case request.Operation == membucket.OperationDelete:
+		return history.TriggerDelete, history.TriggerDeleted
+	case isChange:
+		return history.TriggerWrite, history.TriggerWritten
+	}
+	return [...]history.Trigger{
+		membucket.OperationStat: history.TriggerStat, membucket.OperationList: history.TriggerList,
+		membucket.OperationRead: history.TriggerRead, membucket.OperationUpload: history.TriggerUpload,
+	}[request.Operation], ""
+}
+
+// interceptRequest implements membucket.Interceptor. The requests of the test's own commands have no faults.
+func (f *faultInjector) interceptRequest(ctx context.Context, request *membucket.Request, apply func() error) error {
+	caller, isProcess := request.Caller.(*cluster.Process)
+	switch {
+	case !isProcess:
+		return apply()
+	case caller.HasCrashed() || ctx.Err() != nil:
+		return errConnectionReset
+	case caller.Launch != nil:
+		f.world.cluster.BillRequest(caller, request.Bucket.Region, request.Usage)
+	}
+	before, after := classifyRequest(request)
+	if f.hasOutage(request.Bucket) {
+		return membucket.StatusError(http.StatusServiceUnavailable)
+	}
+	exchange := exchange{ctx: ctx, injector: f, caller: caller, request: request, apply: apply}
+	if err := exchange.runActions(before); err != nil {
+		return err
+	}
+	err := apply()
+	exchange.apply = nil
+	if replyErr := exchange.runActions(after); replyErr != nil {
+		return replyErr
+	}
+	return err
+}
+
+// An exchange is one request of a process. apply is nil once the server has applied it.
+type exchange struct {
+	ctx      context.Context
+	injector *faultInjector
+	caller   *cluster.Process
+	request  *membucket.Request
+	apply    func() error
+}
+
+// runActions also adds the latency of one direction. It returns an error if the request or the reply is lost.
+func (e *exchange) runActions(trigger history.Trigger) (err error) {
+	if trigger == "" {
+		return nil
+	}
+	f := e.injector
+	delay := f.drawLatency(e.request)
+	job, actions := f.fireTrigger(trigger)
+	for _, action := range actions {
+		switch action.Verb {
+		case history.VerbStall:
+			delay += action.Duration
+		case history.VerbReject:
+			err = membucket.StatusError(http.StatusInternalServerError)
+		case history.VerbHold:
+			f.holdRequest(e.request, e.apply)
+			err = errConnectionReset
+		case history.VerbOutage:
+			f.startOutage(e.request.Bucket, action.Duration)
+		case history.VerbIsolate:
+			e.caller.Host.Isolate(action.Duration)
+		case history.VerbCrash:
+			if e.caller.Launch != nil {
+				e.caller.Crash()
+			} else {
+				f.world.cluster.RestartCoordinator(time.Second, false)
+			}
+		default:
+			job.runAction(action)
+		}
+	}
+	if concurrent.Sleep(e.ctx, delay) != nil || e.caller.HasCrashed() {
+		err = errConnectionReset
+	}
+	if err != nil && (trigger == history.TriggerDelete || trigger == history.TriggerDeleted) {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.unansweredDeletionTime = time.Now()
+	}
+	return err
+}
+
+// getRemainingDeletionWait returns how long a job may still wait for an unanswered deletion to expire.
+func (f *faultInjector) getRemainingDeletionWait() time.Duration {
+	const deletionLifetime = 21 * time.Minute
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return max(0, time.Until(f.unansweredDeletionTime.Add(deletionLifetime)))
+}
+
+// runAction runs an action that does not concern a request.
+func (j *jobRun) runAction(action history.Step) {
+	switch w := j.world; action.Verb {
+	case history.VerbPause, history.VerbCancel:
+		j.commands.Go(func() { j.stopJob(action.Verb) })
+	case history.VerbCrashAll:
+		w.cluster.CrashGateways(func(*wire.Launch) bool { return true })
+	case history.VerbCrashRelays:
+		w.cluster.CrashGateways(func(launch *wire.Launch) bool { return !launch.GetNeedsStoreAccess() })
+	case history.VerbRestart:
+		w.cluster.RestartCoordinator(action.Duration, false)
+	case history.VerbLoseState:
+		w.cluster.RestartCoordinator(time.Second, true)
+	default:
+		w.runStep(action)
+	}
+}
+
+func (f *faultInjector) startOutage(bucket *membucket.Bucket, duration time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.outageEnds[bucket] = time.Now().Add(duration)
+}
+
+func (f *faultInjector) hasOutage(bucket *membucket.Bucket) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return time.Now().Before(f.outageEnds[bucket])
+}
+
+// holdRequest does nothing if apply is nil.
+func (f *faultInjector) holdRequest(request *membucket.Request, apply func() error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if apply != nil && !request.IsLate {
+		request.IsLate = true
+		f.held = append(f.held, heldRequest{apply, time.Now()})
+	}
+}
+
+func (f *faultInjector) releaseRequests() {
+	f.mutex.Lock()
+	held := f.held
+	f.held = nil
+	f.mutex.Unlock()
+	for _, request := range held {
+		if time.Since(request.sendTime) < requestLifetime {
+			f.world.logger.Info("late request", "error", request.apply())
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+)
+
+// Policy is the value of --existing.
+type Policy string
+
+// The policies.
+const (
+	PolicyUpdate  Policy = "update"
+	PolicyReplace Policy = "replace"
+	PolicySkip    Policy = "skip"
+	PolicyFail    Policy = "fail"
+)
+
+// Sentinels holds the base names that --publish-last selects.
+var Sentinels = []string{"DONE", "OK"}
+
+// A Rule has the glob "**", "/DIRECTORY/" or a base name.
+type Rule struct {
+	Glob      string
+	IsExclude bool
+}
+
+// A Copy is one job.
+type Copy struct {
+	Source       Path
+	Destinations []Path
+	Existing     Policy
+	Rules        []Rule
+	// Filters holds the rules of each destination that has any.
+	Filters                                             map[Path][]Rule
+	Deletes, DeliversOnce, PublishesLast, SkipsArchived bool
+	MinAge                                              time.Duration
+	// MaxCostUSD is the first cap. A job that pauses is resumed with the cap that it requires.
+	MaxCostUSD float64
+	Events     []Event
+}
+
+// GenerousCostUSD is a cap that no history reaches.
+const GenerousCostUSD = 100
+
+func parseCopy(arguments []string) (*Copy, error) {
+	c := &Copy{Filters: map[Path][]Rule{}}
+	flags := pflag.NewFlagSet(string(VerbCopy), pflag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	flags.StringVar((*string)(&c.Existing), "existing", string(PolicyUpdate), "")
+	flags.BoolVar(&c.Deletes, "delete", false, "")
+	flags.BoolVar(&c.DeliversOnce, "deliver-once", false, "")
+	flags.BoolVar(&c.PublishesLast, "publish-last", false, "")
+	flags.BoolVar(&c.SkipsArchived, "skip-archived", false, "")
+	flags.DurationVar(&c.MinAge, "min-age", 0, "")
+	flags.Float64Var(&c.MaxCostUSD, "max-cost", GenerousCostUSD, "")
+	flags.Func("rule", "", c.addRule)
+	if err := flags.Parse(arguments); err != nil {
+		return nil, err
+	}
+	if !slices.Contains([]Policy{PolicyUpdate, PolicyReplace, PolicySkip, PolicyFail}, c.Existing) {
+		return nil, fmt.Errorf("--existing is %q, which is no policy", c.Existing)
+	}
+	var roots []Path
+	for _, argument := range flags.Args() {
+		root, err := parsePath(argument)
+		if err != nil || !strings.HasSuffix(argument, "/") {
+			return nil, fmt.Errorf("the root is %q, expected BUCKET/ or BUCKET/DIRECTORY/", argument)
+		}
+		roots = append(roots, root)
+	}
+	if len(roots) < 2 {
+		return nil, errors.New("expected a source and at least one destination")
+	}
+	c.Source, c.Destinations = roots[0], roots[1:]
+	return c, nil
+}
+
+// addRule parses +GLOB or -GLOB, after an optional destination and a colon.
+func (c *Copy) addRule(text string) error {
+	root, ruleText, isFilter := strings.Cut(text, ":")
+	if !isFilter {
+		ruleText = text
+	}
+	if len(ruleText) < 2 || ruleText[0] != '+' && ruleText[0] != '-' {
+		return fmt.Errorf("the rule is %q, expected [DESTINATION:]+GLOB or [DESTINATION:]-GLOB", text)
+	}
+	rule := Rule{Glob: ruleText[1:], IsExclude: ruleText[0] == '-'}
+	if isFilter {
+		c.Filters[Path(root)] = append(c.Filters[Path(root)], rule)
+	} else {
+		c.Rules = append(c.Rules, rule)
+	}
+	return nil
+}

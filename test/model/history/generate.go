@@ -1,0 +1,246 @@
+package history
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+// keys is small, so that the steps of a history meet.
+var keys = []string{
+	"DONE", "a", "run1/DONE", "run1/a", "run1/b", "run1/lane/DONE", "run1/lane/a", "run2/DONE", "run2/OK", "run2/a", "z",
+}
+
+// A flagChoice is an option of cp that a history uses with a probability.
+type flagChoice struct {
+	probability float64
+	// alternatives may name one of the job's destinations as DESTINATION.
+	alternatives []string
+}
+
+var flagChoices = []flagChoice{
+	{1, []string{"--existing=replace", "--existing=replace", "--existing=skip", "--existing=fail"}},
+	{0.45, []string{"--delete"}},
+	{0.3, []string{"--deliver-once"}},
+	{0.5, []string{"--publish-last"}},
+	{0.2, []string{"--skip-archived"}},
+	{0.12, []string{"--min-age=10m"}},
+	{0.2, []string{"--rule=-/run1/", "--rule=-a", "--rule=-DONE", "--rule=+/run1/", "--rule=+a"}},
+	{0.2, []string{"--rule=DESTINATION:-/run2/", "--rule=DESTINATION:-DONE", "--rule=DESTINATION:+/run1/"}},
+	{0.08, []string{"--max-cost=0.005", "--max-cost=0.01", "--max-cost=0.02"}},
+}
+
+// faults holds the actions that share one event's trigger.
+var faults = [][]string{
+	{"crash"}, {"crash"}, {"crash-all"}, {"crash-relays"}, {"reject"},
+	{"hold"}, {"hold", "crash"}, {"hold", "crash-all"},
+	{"stall 3s"}, {"outage 10s"},
+	{"isolate 6s"}, {"isolate 30s"}, {"isolate 30s", "stall 20s"}, {"restart 1s"}, {"restart 15s"}, {"lose-state"},
+	{"pause"}, {"pause", "stall 1s"}, {"pause", "crash"}, {"pause", "hold"},
+	{"cancel"}, {"cancel", "stall 1s"}, {"cancel", "crash"}, {"cancel", "hold"}, {"cancel", "hold", "crash"},
+}
+
+// A generator draws the properties of a history first, so that each history exercises a few features in depth.
+type generator struct {
+	*rand.Rand
+	lines []string
+	// buckets starts with the usual source, which its destinations follow.
+	buckets          []string
+	destinationCount int
+	keys             []string
+	flags            []string
+	contentSuffixes  []string
+	faultProbability float64
+	// contents holds every content of the history so far.
+	contents       []string
+	contentsByPath map[string]string
+}
+
+// Generate returns the history of seed.
+func Generate(seed uint64) string {
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), contentsByPath: map[string]string{}}
+	g.buckets = drawSubset(g, Buckets, len(Buckets))
+	g.destinationCount = drawElement(g, 1, 1, 2, 2, 3)
+	g.keys = drawSubset(g, keys, drawElement(g, 2, 2, 3, 3, 4, 6, 8))
+	g.contentSuffixes = []string{"", "", drawElement(g, "", "", "", "", "", "", duplicateSuffix, multipartSuffix)}
+	g.faultProbability = drawElement(g, 0, 0.4, 0.8)
+	for _, choice := range flagChoices {
+		g.flags = append(g.flags, g.drawFlag(choice))
+	}
+	g.addLine("latency", fmt.Sprint(g.IntN(1000)))
+	for _, key := range g.keys {
+		g.addLine(g.drawPut(g.buckets[0] + "/" + key))
+	}
+	for jobIndex := range 2 + g.IntN(4) {
+		if jobIndex > 0 && slices.Contains(g.flags, "--delete") && g.drawBool(0.5) {
+			g.addLine("remove", g.buckets[0]+"/"+drawElement(g, g.keys...))
+		}
+		for range g.IntN(min(2+3*jobIndex, 6)) {
+			g.addStep()
+		}
+		g.addCopy()
+	}
+	return strings.Join(g.lines, "\n") + "\n"
+}
+
+func drawElement[T any](g *generator, choices ...T) T { return choices[g.IntN(len(choices))] }
+
+func drawSubset(g *generator, choices []string, count int) []string {
+	shuffled := slices.Clone(choices)
+	g.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	return shuffled[:count]
+}
+
+func (g *generator) drawBool(probability float64) bool { return g.Float64() < probability }
+
+func (g *generator) addLine(words ...string) {
+	g.lines = append(g.lines, strings.Join(slices.DeleteFunc(words, func(word string) bool { return word == "" }), " "))
+}
+
+func (g *generator) drawFlag(choice flagChoice) string {
+	if !g.drawBool(choice.probability) {
+		return ""
+	}
+	return drawElement(g, choice.alternatives...)
+}
+
+func (g *generator) drawDestination() string { return g.buckets[1+g.IntN(g.destinationCount)] }
+
+// drawPath may also return a key that no step has written yet.
+func (g *generator) drawPath() string {
+	key := drawElement(g, g.keys...)
+	if g.drawBool(0.1) {
+		key = drawElement(g, keys...)
+	}
+	return drawElement(g, g.buckets[0], g.drawDestination()) + "/" + key
+}
+
+// drawContent returns a new content, an earlier one, or that of the same key in the usual source.
+func (g *generator) drawContent(path string) string {
+	_, key, _ := strings.Cut(path, "/")
+	content := fmt.Sprint(len(g.contents)+1, drawElement(g, g.contentSuffixes...))
+	switch sourceContent := g.contentsByPath[g.buckets[0]+"/"+key]; {
+	case sourceContent != "" && g.drawBool(0.2):
+		content = sourceContent
+	case len(g.contents) > 0 && g.drawBool(0.25):
+		content = drawElement(g, g.contents...)
+	case g.drawBool(0.05):
+		content = string(EmptyContent)
+	}
+	g.contents = append(g.contents, content)
+	g.contentsByPath[path] = content
+	return content
+}
+
+func (g *generator) drawPut(path string) string { return "put " + path + " " + g.drawContent(path) }
+
+// drawEdit returns a step that is also an action.
+func (g *generator) drawEdit() string {
+	switch path, draw := g.drawPath(), g.IntN(100); {
+	case draw < 38:
+		return g.drawPut(path)
+	case draw < 48:
+		return "edit " + path + " " + g.drawContent(path)
+	case draw < 60:
+		return "touch " + path
+	case draw < 82:
+		return "remove " + path
+	case draw < 85:
+		return "remove " + path[:strings.LastIndex(path, "/")+1]
+	case draw < 93:
+		return "consume " + g.drawDestination() + "/" + drawElement(g, "", "run1/", "run2/")
+	default:
+		return "archive " + path
+	}
+}
+
+func (g *generator) addStep() {
+	switch draw := g.IntN(100); {
+	case draw < 80:
+		g.addLine(g.drawEdit())
+	case draw < 85:
+		g.addLine(g.drawPut(g.drawPath()), drawElement(g, "red", "blue"))
+	case draw < 88:
+		g.addLine("corrupt", g.drawDestination()+"/"+drawElement(g, g.keys...))
+	case draw < 93:
+		g.addLine("verify", g.drawDestination()+"/")
+	default:
+		g.addLine("release")
+	}
+}
+
+func (g *generator) addCopy() {
+	buckets := slices.Clone(g.buckets[:1+g.destinationCount])
+	if g.destinationCount > 1 && g.drawBool(0.2) {
+		buckets = append(buckets[:1], drawSubset(g, buckets[1:], 1+g.IntN(g.destinationCount))...)
+	}
+	words := []string{"cp"}
+	for _, bucket := range buckets {
+		words = append(words, bucket+"/")
+	}
+	for index, flag := range g.flags {
+		if g.drawBool(0.2) {
+			flag = g.drawFlag(flagChoices[index])
+		}
+		if strings.HasPrefix(flag, "--min-age") && g.drawBool(0.7) {
+			g.addLine("sleep 11m")
+			g.addLine(g.drawEdit())
+		}
+		words = append(words, strings.ReplaceAll(flag, "DESTINATION", buckets[len(buckets)-1]+"/"))
+	}
+	for _, bucket := range buckets[1:] {
+		// A destination refuses a job that has lost its filter.
+		filter := "--rule=" + bucket + "/:"
+		hasFilter := func(text string) bool { return strings.Contains(text, filter) }
+		if slices.ContainsFunc(g.lines, hasFilter) && !slices.ContainsFunc(words, hasFilter) && g.drawBool(0.9) {
+			words = append(words, filter+"+**")
+		}
+	}
+	g.addLine(words...)
+	if slices.ContainsFunc(g.lines, func(line string) bool { return strings.HasSuffix(line, "hold") }) && g.drawBool(0.3) {
+		g.addLine(g.drawMoment(TriggerList, TriggerWrite, TriggerWritten, TriggerDeleted, TriggerRecorded), "release")
+	}
+	for eventCount := 0; eventCount < 3 && g.drawBool(g.faultProbability); eventCount++ {
+		g.addEvents()
+	}
+}
+
+// drawMoment returns one of choices, with an ordinal that a small job is likely to reach.
+func (g *generator) drawMoment(choices ...Trigger) string {
+	trigger := drawElement(g, choices...)
+	maxOrdinal := min(len(g.keys)*g.destinationCount, 6)
+	switch trigger {
+	case TriggerRecord, TriggerRecorded:
+		maxOrdinal = 28 * g.destinationCount
+	case TriggerWork:
+		maxOrdinal = 8
+	case TriggerDelete, TriggerDeleted:
+		maxOrdinal = 2
+	}
+	return fmt.Sprint("  at ", trigger, " ", 1+g.IntN(1+g.IntN(maxOrdinal)))
+}
+
+func (g *generator) addEvents() {
+	changes := []Trigger{TriggerWrite, TriggerWrite, TriggerDelete, TriggerRecord}
+	all := slices.Concat(changes, triggers[:len(triggers)-1], []Trigger{TriggerWritten})
+	if g.drawBool(0.25) {
+		g.addLine(g.drawMoment(all...), g.drawEdit())
+		return
+	}
+	actions, moment := drawElement(g, faults...), g.drawMoment(all...)
+	if slices.Contains(actions, "hold") {
+		moment = g.drawMoment(changes...)
+	}
+	for _, action := range actions {
+		g.addLine(moment, action)
+	}
+	if slices.Contains(actions, "pause") {
+		for range g.IntN(3) {
+			g.addLine("  at paused 1", g.drawEdit())
+		}
+	}
+	if slices.Contains(actions, "hold") && g.drawBool(0.5) {
+		g.addLine(g.drawMoment(all...), "release")
+	}
+}

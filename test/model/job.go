@@ -1,0 +1,211 @@
+package model
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator"
+	"github.com/hopcopy/hopcopy/internal/job/remote"
+	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/test/model/cluster"
+	"github.com/hopcopy/hopcopy/test/model/history"
+	"github.com/hopcopy/hopcopy/test/model/oracle"
+)
+
+const (
+	// jobTimeout exceeds the 20 minutes for which a job may wait for an unanswered deletion.
+	jobTimeout     = 45 * time.Minute
+	maxResumeCount = 8
+)
+
+var policies = map[history.Policy]hopcopyv1.ExistingPolicy{
+	history.PolicyReplace: hopcopyv1.ExistingPolicy_EXISTING_POLICY_REPLACE,
+	history.PolicySkip:    hopcopyv1.ExistingPolicy_EXISTING_POLICY_SKIP,
+	history.PolicyFail:    hopcopyv1.ExistingPolicy_EXISTING_POLICY_FAIL,
+}
+
+// noRemotes names no configuration file.
+const noRemotes remote.File = ""
+
+func buildSpec(copied *history.Copy) *hopcopyv1.JobSpec {
+	spec := &hopcopyv1.JobSpec{
+		Source: buildLocation(copied.Source), MaxCostNanodollars: new(int64(units.RoundUpUSD(copied.MaxCostUSD))),
+		Selection: &hopcopyv1.Selection{
+			Rules: convertRules(copied.Rules), Existing: policies[copied.Existing], DeleteRemoved: copied.Deletes,
+			DeliverOnce: copied.DeliversOnce, SkipArchived: copied.SkipsArchived, MinAgeSeconds: copied.MinAge.Seconds(),
+		},
+	}
+	if copied.PublishesLast {
+		spec.Selection.PublishLast = history.Sentinels
+	}
+	for _, root := range copied.Destinations {
+		location := buildLocation(root)
+		location.Rules = convertRules(copied.Filters[root])
+		spec.Destinations = append(spec.Destinations, location)
+	}
+	return spec
+}
+
+func convertRules(rules []history.Rule) (converted []*hopcopyv1.FilterRule) {
+	for _, rule := range rules {
+		converted = append(converted, &hopcopyv1.FilterRule{Glob: rule.Glob, Exclude: rule.IsExclude})
+	}
+	return converted
+}
+
+// A jobRun is the user's side of one cp.
+type jobRun struct {
+	world *world
+	ctx   context.Context
+	spec  *history.Copy
+	// id is set before submitted is closed.
+	id        string
+	submitted chan struct{}
+	// commands counts the pauses and cancels in progress.
+	commands                            sync.WaitGroup
+	isPauseRequested, isCancelRequested atomic.Bool
+}
+
+// runJob submits a job, resumes it whenever it pauses, and checks its end.
+func (w *world) runJob(copied *history.Copy) {
+	ctx, cancel := context.WithTimeout(w.ctx, jobTimeout)
+	defer cancel()
+	run := &jobRun{world: w, ctx: ctx, spec: copied, submitted: make(chan struct{})}
+	var expected *oracle.Job
+	w.buckets.RunLocked(func() {
+		expected = w.model.StartJob(copied, w.isCopy(copied.Source), time.Now())
+		w.jobsByID[""] = expected
+	})
+	w.faults.setJob(run)
+	job, err := run.submitJob()
+	w.buckets.RunLocked(func() { w.jobsByID[run.id] = expected })
+	if err == nil {
+		job, err = run.waitForEnd(job)
+	}
+	w.faults.setJob(nil)
+	run.commands.Wait()
+	if err != nil {
+		w.addViolation("job error", "%v; the job is %s: %s", err, job.GetState().Name(), job.GetReason())
+		return
+	}
+	result := w.readResult(job, copied)
+	result.IsCancelRequested = run.isCancelRequested.Load()
+	w.buckets.RunLocked(func() { expected.CheckResult(result) })
+}
+
+// isCopy reports whether there is a .hopcopy directory in or above root.
+func (w *world) isCopy(root history.Path) bool {
+	bucket, prefix := w.locatePath(root)
+	for index, character := range prefix {
+		if character == '/' && len(bucket.ListNames(prefix[:index+1]+store.MetadataDirectory+"/")) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (j *jobRun) submitJob() (*hopcopyv1.Job, error) {
+	defer close(j.submitted)
+	spec := buildSpec(j.spec)
+	// As in cp, an empty source is not an error of the check.
+	isDestination := func(location *hopcopyv1.Location) bool { return location != spec.GetSource() }
+	if err := jobspec.CheckStores(j.ctx, spec, noRemotes, isDestination); err != nil {
+		return nil, err
+	}
+	job, err := cluster.CallJobAPI(j.ctx, j.world.cluster, (*coordinator.Coordinator).SubmitJob,
+		&hopcopyv1.SubmitJobRequest{Spec: spec, RequestId: rand.Text()})
+	j.id = job.GetId()
+	return job, err
+}
+
+// stopJob ignores the error of a command that comes too late.
+func (j *jobRun) stopJob(verb history.Verb) {
+	<-j.submitted
+	method, isRequested := (*coordinator.Coordinator).PauseJob, &j.isPauseRequested
+	if verb == history.VerbCancel {
+		method, isRequested = (*coordinator.Coordinator).CancelJob, &j.isCancelRequested
+	}
+	isRequested.Store(true)
+	_, err := cluster.CallJobAPI(j.ctx, j.world.cluster, method, &hopcopyv1.JobReference{Id: j.id})
+	j.world.logger.Info("command", "verb", verb, "error", err)
+}
+
+// waitForEnd returns the last status that it has seen, also with an error.
+func (j *jobRun) waitForEnd(job *hopcopyv1.Job) (*hopcopyv1.Job, error) {
+	for resumeCount := 0; ; {
+		next, err := cluster.CallJobAPI(j.ctx, j.world.cluster, (*coordinator.Coordinator).GetJob,
+			&hopcopyv1.GetJobRequest{Id: j.id, WaitSeconds: 1})
+		if err != nil || j.ctx.Err() != nil {
+			return job, cmp.Or(err, j.ctx.Err())
+		}
+		j.checkSpend(job, next)
+		if job = next; job.GetState().IsTerminal() {
+			return job, nil
+		} else if job.GetState().IsActive() {
+			continue
+		}
+		if resumeCount++; resumeCount > maxResumeCount {
+			return job, errors.New("the job keeps pausing")
+		}
+		j.resumeJob(job)
+	}
+}
+
+// resumeJob ignores errors, because a cancel may precede it. A job that stays paused exhausts maxResumeCount.
+func (j *jobRun) resumeJob(paused *hopcopyv1.Job) {
+	w := j.world
+	w.logger.Info("paused", "reason", paused.GetReason())
+	w.coverage.addCase("job paused")
+	switch wait := w.faults.getRemainingDeletionWait(); {
+	case wait > 0 && strings.Contains(paused.GetReason(), "got no reply"):
+		time.Sleep(wait)
+	case !j.isPauseRequested.Load() && j.spec.MaxCostUSD == history.GenerousCostUSD && !j.mayPause():
+		w.addViolation("unexpected pause", "%s", paused.GetReason())
+	}
+	_, actions := w.faults.fireTrigger(history.TriggerPaused)
+	for _, action := range actions {
+		j.runAction(action)
+	}
+	time.Sleep(stepInterval)
+	maxCost := max(paused.GetMaxCostNanodollars(), paused.GetRequiredCostNanodollars())
+	_, err := cluster.CallJobAPI(j.ctx, w.cluster, (*coordinator.Coordinator).ResumeJob,
+		&hopcopyv1.ResumeJobRequest{Id: j.id, MaxCostNanodollars: &maxCost, RequestId: rand.Text()})
+	w.logger.Info("command", "verb", "resume", "error", err)
+}
+
+// mayPause reports whether the job may meet a long outage, or a second loss at its destinations.
+func (j *jobRun) mayPause() bool {
+	lossCount := 0
+	for _, event := range j.spec.Events {
+		switch action := event.Action; {
+		case action.Verb == history.VerbOutage && action.Duration >= time.Minute:
+			return true
+		case action.Verb == history.VerbRelease, action.Path != "" && action.Path.GetBucket() != j.spec.Source.GetBucket():
+			lossCount++
+		}
+	}
+	return lossCount > 1
+}
+
+// checkSpend compares two consecutive statuses with the cap, and that of a stopped job with the invoice.
+func (j *jobRun) checkSpend(previous, job *hopcopyv1.Job) {
+	spent, maxCost := units.Money(job.GetSpentNanodollars()), units.Money(job.GetMaxCostNanodollars())
+	switch invoiceUSD := j.world.cluster.ComputeInvoiceUSD(j.id); {
+	case max(spent, units.Money(job.GetCommittedNanodollars())) > maxCost || invoiceUSD > maxCost.USD():
+		j.world.addViolation("cap exceeded", "the cap is %v, the spend %v, the commitment %v and the invoice $%f",
+			maxCost, spent, units.Money(job.GetCommittedNanodollars()), invoiceUSD)
+	case job.GetSpentNanodollars() < previous.GetSpentNanodollars():
+		j.world.addViolation("spend decreased", "from %v to %v", units.Money(previous.GetSpentNanodollars()), spent)
+	case !job.GetState().IsActive() && invoiceUSD > spent.USD():
+		j.world.addViolation("spend below the invoice", "the spend is $%.9f and the invoice $%.9f", spent.USD(), invoiceUSD)
+	}
+}

@@ -1,0 +1,200 @@
+package oracle
+
+import (
+	"strings"
+	"time"
+
+	"github.com/hopcopy/hopcopy/test/model/history"
+)
+
+// An outcomeSet holds the results that the specification permits for one key at one destination.
+type outcomeSet uint16
+
+const (
+	// outcomeIgnored has no row in the report.
+	outcomeIgnored outcomeSet = 1 << iota
+	outcomeSent
+	// outcomePresent is an equal copy that the job did not write.
+	outcomePresent
+	// outcomeConsumed counts as delivered, although the copy is gone.
+	outcomeConsumed
+	outcomeFailed
+	outcomeDeferred
+	// outcomeKept is a copy that stays after its source object has gone.
+	outcomeKept
+	outcomeDeleted
+	outcomePending
+
+	outcomesDelivered = outcomeSent | outcomePresent | outcomeConsumed
+	outcomesBlocked   = outcomeFailed | outcomeDeferred
+)
+
+var outcomeNames = []string{
+	"ignored",
+	"sent",
+	"present",
+	"consumed",
+	"failed",
+	"deferred",
+	"kept",
+	"deleted",
+	"pending",
+}
+
+func (s outcomeSet) String() string {
+	var names []string
+	for index, name := range outcomeNames {
+		if s&(1<<index) != 0 {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, " or ")
+}
+
+// predictOutcomes applies to a job that runs to its end while nobody else changes the key.
+// It ignores the other keys of a sentinel's directory.
+func (t *target) predictOutcomes() outcomeSet {
+	source := t.source.object
+	switch {
+	case !t.isSelected():
+		return outcomeIgnored
+	case source == nil:
+		return t.predictRemoval()
+	}
+	outcomes := t.predictDelivery()
+	if source.IsArchived && !t.isSettled() {
+		// Only provenance can show that a copy equals an object that cannot be read.
+		outcomes = outcomes&^outcomeSent | convertToCertainty(
+			t.job.SkipsArchived,
+		).chooseOutcomes(outcomeDeferred, outcomeFailed)
+	}
+	return outcomes
+}
+
+// isRecent reports whether --min-age defers the source object in a job that has ended at endTime.
+func (t *target) isRecent(endTime time.Time) certainty {
+	const timePrecision = time.Second
+	if t.job.MinAge == 0 || t.source.object == nil || !t.isSelected() {
+		return no
+	}
+	// A version that a job has already delivered need not be deferred.
+	mayBeDelivered := t.expected&(outcomePresent|outcomeConsumed) != 0
+	switch matureTime := t.source.object.ModTime.Add(t.job.MinAge); {
+	case matureTime.Before(t.job.startTime.Add(-timePrecision)):
+		return no
+	case matureTime.After(endTime.Add(timePrecision)) && !mayBeDelivered:
+		return yes
+	}
+	return maybe
+}
+
+// predictDelivery is the table of docs/selection.md for a readable source object.
+func (t *target) predictDelivery() outcomeSet {
+	source, copied := t.source.object, t.copy.object
+	switch {
+	case copied == nil:
+		return t.isConsumed(source.Value).chooseOutcomes(outcomeConsumed, outcomeSent)
+	case copied.Content != source.Content:
+		return t.predictConflict()
+	case t.isSettled():
+		return outcomePresent
+	case copied.Label != source.Label:
+		// A change of the copy's metadata alone need not change its version, and update may adopt on content alone.
+		hasStaleReceipt := t.findReceipt(source.Content, hasLabel(source.Label)) != no
+		if hasStaleReceipt || t.job.Existing == history.PolicyUpdate && t.isReplaceable() != yes {
+			return t.predictConflict() | outcomePresent
+		}
+		return t.predictConflict()
+	case copied.IsArchived:
+		return t.predictConflict() | outcomePresent
+	}
+	return outcomePresent
+}
+
+func hasLabel(label string) func(*receipt) certainty {
+	return func(r *receipt) certainty { return convertToCertainty(r.Label == label) }
+}
+
+// predictConflict applies to a copy that is not known to equal the source.
+func (t *target) predictConflict() outcomeSet {
+	if t.job.Existing == history.PolicySkip {
+		return outcomeDeferred
+	}
+	return t.isReplaceable().chooseOutcomes(outcomeSent, outcomeFailed)
+}
+
+// isConsumed reports whether an absent copy counts as a delivery of value.
+func (t *target) isConsumed(value Value) certainty {
+	if !t.job.DeliversOnce || t.copy.isDeletedByJob {
+		return no
+	}
+	consumed := t.findReceipt(value.Content, func(r *receipt) certainty {
+		return min(convertToCertainty(!r.isIntent), max(maybe, hasLabel(value.Label)(r)))
+	})
+	if t.hasOtherReceipt(value.Content) {
+		return max(maybe, consumed)
+	}
+	return consumed
+}
+
+// isReplaceable reports whether the job replaces the existing copy if that differs from the source.
+func (t *target) isReplaceable() certainty {
+	copied := t.copy.object
+	switch {
+	case t.job.Existing != history.PolicyUpdate:
+		return convertToCertainty(t.job.Existing == history.PolicyReplace)
+	case copied.IsCorrupt && t.job.isFromCopy:
+		return maybe
+	case copied.IsCorrupt:
+		return yes
+	case t.job.isFromCopy:
+		return t.isOwnCopy(isWritten)
+	}
+	return t.isOwnCopy(isAny)
+}
+
+// isOwnCopy reports whether the job finds the copy unchanged since a receipt from its source that satisfies condition,
+// or finds other evidence that a job from its source wrote the copy.
+func (t *target) isOwnCopy(condition func(*receipt) certainty) certainty {
+	copied := t.copy.object
+	if copied.writtenFrom == t.sourcePath && !t.hasOtherReceipt(copied.Content) && !copied.IsCorrupt {
+		return yes
+	}
+	return t.findReceipt(copied.Content, func(r *receipt) certainty {
+		isUnreadable := copied.IsArchived && r.copyGeneration != copied.Generation
+		if isUnreadable || r.Label != copied.Label {
+			return min(maybe, condition(r))
+		}
+		return condition(r)
+	})
+}
+
+// isDeletable reports whether the job deletes the existing copy of a key that the source lacks.
+func (t *target) isDeletable() certainty {
+	copied := t.copy.object
+	switch {
+	case !t.job.Deletes || !t.isSelected() || t.job.isFromCopy && t.job.Existing != history.PolicyReplace:
+		return no
+	case copied.IsCorrupt:
+		return maybe
+	}
+	// A copy without a receipt may stay.
+	return min(t.isOwnCopy(isWritten), max(maybe, t.findReceipt(copied.Content, isWritten)))
+}
+
+func (t *target) predictRemoval() outcomeSet {
+	copied := t.copy.object
+	if copied == nil {
+		return outcomeIgnored
+	}
+	kept := outcomeIgnored
+	for _, r := range t.copy.receipts {
+		if r.source == t.sourcePath {
+			kept |= outcomeKept
+		}
+	}
+	if t.findReceipt(copied.Content, isAny) == yes {
+		kept = outcomeKept
+	}
+	return t.isDeletable().chooseOutcomes(outcomeDeleted, kept)
+}

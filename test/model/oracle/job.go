@@ -1,0 +1,176 @@
+package oracle
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hopcopy/hopcopy/test/model/history"
+)
+
+// A Job is the model's view of one cp, across its pauses.
+type Job struct {
+	*history.Copy
+	model     *Model
+	startTime time.Time
+	// isFromCopy means that the source has a .hopcopy directory in or above its root.
+	isFromCopy bool
+	// isRefused means that the job fails before any change, for its options.
+	isRefused certainty
+	// hasMarker holds the roots that the job has completed.
+	hasMarker     map[history.Path]bool
+	targetsByPath map[history.Path]*target
+	// sourceVersions holds, by key, each state of the source during the job. Nil stands for an absent key.
+	sourceVersions map[string][]*Object
+}
+
+// A target is one key at one destination of a job.
+type target struct {
+	job                    *Job
+	root, path, sourcePath history.Path
+	key                    string
+	source, copy           *keyState
+	// expected and wasSettled describe the start of the job.
+	expected   outcomeSet
+	wasSettled bool
+	// isCopyContended means that another writer has changed the copy during the job.
+	isCopyContended bool
+	// isWritten and isDeleted mean that the job has done so at least once.
+	isWritten, isDeleted bool
+}
+
+// StartJob must precede the job's first request.
+func (m *Model) StartJob(spec *history.Copy, isFromCopy bool, now time.Time) *Job {
+	job := &Job{
+		Copy: spec, model: m, startTime: now, isFromCopy: isFromCopy,
+		hasMarker: map[history.Path]bool{}, targetsByPath: map[history.Path]*target{}, sourceVersions: map[string][]*Object{},
+	}
+	m.jobs, m.runningJob = append(m.jobs, job), job
+	for _, key := range m.listKeys(append([]history.Path{spec.Source}, spec.Destinations...)...) {
+		job.sourceVersions[key] = []*Object{m.getState(spec.Source + history.Path(key)).object}
+	}
+	for _, root := range spec.Destinations {
+		job.isRefused = max(job.isRefused, job.isFilterRefused(root))
+		for _, t := range job.listTargets(root) {
+			t.expected, t.wasSettled = t.predictOutcomes(), t.isSettled()
+			t.recordPossibleListing()
+		}
+	}
+	return job
+}
+
+func (j *Job) getTarget(root history.Path, key string) *target {
+	copyPath, sourcePath := root+history.Path(key), j.Source+history.Path(key)
+	if j.targetsByPath[copyPath] == nil {
+		j.targetsByPath[copyPath] = &target{
+			job: j, root: root, key: key, path: copyPath, sourcePath: sourcePath, expected: outcomeIgnored,
+			source: j.model.getState(sourcePath), copy: j.model.getState(copyPath),
+		}
+	}
+	return j.targetsByPath[copyPath]
+}
+
+// findTarget returns nil unless copyPath is in one of the job's destinations.
+func (j *Job) findTarget(copyPath history.Path) *target {
+	for _, root := range j.Destinations {
+		if key, isInside := copyPath.CutPrefix(root); isInside {
+			return j.getTarget(root, key)
+		}
+	}
+	return nil
+}
+
+func (j *Job) listTargets(root history.Path) (targets []*target) {
+	for _, key := range j.model.listKeys(j.Source, root) {
+		targets = append(targets, j.getTarget(root, key))
+	}
+	return targets
+}
+
+// recordContention records another writer's change of changedPath. j may be nil.
+func (j *Job) recordContention(changedPath history.Path) {
+	if j == nil {
+		return
+	}
+	if t := j.findTarget(changedPath); t != nil {
+		t.isCopyContended = true
+		t.recordPossibleListing()
+	} else if key, isInSource := changedPath.CutPrefix(j.Source); isInSource {
+		j.sourceVersions[key] = append(j.listSourceVersions(key), j.model.getState(changedPath).object)
+		for _, root := range j.Destinations {
+			j.getTarget(root, key).recordPossibleListing()
+		}
+	}
+}
+
+// mayBeEmpty reports whether a listing may find no key that a destination selects, which lets the job fail.
+func (j *Job) mayBeEmpty() bool {
+	return !slices.ContainsFunc(j.Destinations, func(root history.Path) bool {
+		return slices.ContainsFunc(
+			j.listTargets(root),
+			func(t *target) bool { return t.isSelected() && !t.wasAbsentAtSource() },
+		)
+	})
+}
+
+func (j *Job) listSourceVersions(key string) []*Object {
+	if versions := j.sourceVersions[key]; versions != nil {
+		return versions
+	}
+	return []*Object{nil}
+}
+
+// hasSourceVersion reports whether the source had an object that satisfies condition at some time of the job.
+func (t *target) hasSourceVersion(condition func(*Object) bool) bool {
+	return slices.ContainsFunc(t.job.listSourceVersions(t.key), func(version *Object) bool {
+		return version != nil && condition(version)
+	})
+}
+
+func (t *target) hasSourceContent(content history.Content) bool {
+	return t.hasSourceVersion(func(version *Object) bool { return version.Content == content })
+}
+
+func (t *target) wasAbsentAtSource() bool {
+	return slices.Contains(t.job.listSourceVersions(t.key), nil)
+}
+
+func (t *target) isContended() bool {
+	return t.isCopyContended || len(t.job.listSourceVersions(t.key)) > 1
+}
+
+// recordPossibleListing records what the job may do to the receipts if it lists the key in its present state.
+func (t *target) recordPossibleListing() {
+	t.copy.doubtReceipts(func(r *receipt) bool { return t.copy.object != nil && r.Content != t.copy.object.Content })
+	for _, version := range t.job.listSourceVersions(t.key) {
+		switch copied := t.copy.object; {
+		case !t.isSelected() || version == nil:
+		case copied == nil:
+			if len(t.copy.receipts) > 0 || t.job.DeliversOnce {
+				t.addPossibleIntent(version.Value)
+			}
+		case version.Content == copied.Content:
+			added := t.addPossibleReceipt(version.Value)
+			if t.isCopyContended && t.job.Existing == history.PolicyReplace {
+				added.isWritten = max(maybe, added.isWritten) // The job was free to overwrite it.
+			}
+		case t.isReplaceable() != no:
+			t.addPossibleIntent(version.Value)
+		}
+	}
+}
+
+func (t *target) isSelected() bool {
+	return matchRules(t.job.Rules, t.key) && matchRules(t.job.Filters[t.root], t.key)
+}
+
+// matchRules applies the first rule that matches. Any other key is selected, unless the last rule is an include.
+func matchRules(rules []history.Rule, key string) bool {
+	for _, rule := range rules {
+		if rule.Glob == "**" || rule.Glob == path.Base(key) || strings.HasPrefix("/"+key, rule.Glob) {
+			return !rule.IsExclude
+		}
+	}
+	return len(rules) == 0 || rules[len(rules)-1].IsExclude
+}

@@ -1,0 +1,122 @@
+// Package oracle states what jobs may and must do to buckets. It is written from the documentation, and imports no
+// product code. It sees every change of a data object, but none of hopcopy's records except the completion marker.
+package oracle
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hopcopy/hopcopy/test/model/history"
+)
+
+// A Value is what a job copies: the content, and one user metadata value.
+type Value struct {
+	Content history.Content
+	Label   string
+}
+
+// An Object is one version of a key.
+type Object struct {
+	Value
+	// Generation differs between any two writes. Archiving and corruption keep it.
+	Generation            int64
+	ModTime               time.Time
+	IsArchived, IsCorrupt bool
+	// writtenFrom is the source object's path if a job has written this version.
+	writtenFrom history.Path
+}
+
+// A keyState is all that the model knows about one path.
+type keyState struct {
+	// object is nil if the key is absent.
+	object   *Object
+	receipts []*receipt
+	// isDeletedByJob means that the key's last change was a job's deletion.
+	isDeletedByJob bool
+}
+
+// A Violation is a broken promise. Rule names the promise, so that shrinking keeps to one failure.
+type Violation struct{ Rule, Detail string }
+
+func (v *Violation) Error() string { return v.Rule + ": " + v.Detail }
+
+// A Model is not safe for concurrent use.
+type Model struct {
+	statesByPath map[history.Path]*keyState
+	// markerJobs holds, by root, the job whose completion marker exists.
+	markerJobs map[history.Path]*Job
+	jobs       []*Job
+	// runningJob is nil between jobs.
+	runningJob *Job
+	violation  *Violation
+}
+
+// NewModel returns a model of empty buckets.
+func NewModel() *Model {
+	return &Model{statesByPath: map[history.Path]*keyState{}, markerJobs: map[history.Path]*Job{}}
+}
+
+// GetViolation returns the first violation, or nil.
+func (m *Model) GetViolation() *Violation { return m.violation }
+
+// AddViolation keeps only the first violation, because later ones may follow from it.
+func (m *Model) AddViolation(rule, format string, arguments ...any) {
+	if m.violation == nil {
+		m.violation = &Violation{rule, fmt.Sprintf(format, arguments...)}
+	}
+}
+
+func (m *Model) getState(path history.Path) *keyState {
+	if m.statesByPath[path] == nil {
+		m.statesByPath[path] = &keyState{}
+	}
+	return m.statesByPath[path]
+}
+
+// listKeys returns, in order, every key that has ever existed below one of roots.
+func (m *Model) listKeys(roots ...history.Path) []string {
+	keys := map[string]bool{}
+	for path := range m.statesByPath {
+		for _, root := range roots {
+			if key, isInside := path.CutPrefix(root); isInside {
+				keys[key] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(keys))
+}
+
+// RecordEdit records a change by another program. object is nil for a deletion.
+func (m *Model) RecordEdit(path history.Path, object *Object) {
+	state := m.getState(path)
+	if object != nil && state.object != nil && object.Generation == state.object.Generation {
+		object.writtenFrom = state.object.writtenFrom
+	}
+	// verify has invalidated the receipt of a corrupt copy, and that of a key that both sides lacked describes no copy.
+	state.doubtReceipts(func(r *receipt) bool {
+		return state.object != nil && state.object.IsCorrupt || state.object == nil && r.isSourceGone
+	})
+	state.object, state.isDeletedByJob = object, false
+	m.runningJob.recordContention(path)
+}
+
+// RecordVersionChange records that a fence has rewritten an object.
+func (m *Model) RecordVersionChange(path history.Path, generation int64, modTime time.Time) {
+	state := m.getState(path)
+	rewritten := *state.object
+	rewritten.Generation, rewritten.ModTime = generation, modTime
+	state.object = &rewritten
+}
+
+// CanCorrupt reports whether path is an intact copy whose corruption verify must find, and that no job has read as
+// a source. Jobs assume that a source's content changes only with its version.
+func (m *Model) CanCorrupt(path, root history.Path) bool {
+	state := m.getState(path)
+	isSource := func(job *Job) bool { return job.Source.GetBucket() == path.GetBucket() }
+	return state.object != nil && !state.object.IsArchived && !state.object.IsCorrupt &&
+		!slices.ContainsFunc(m.jobs, isSource) && slices.ContainsFunc(state.receipts, func(r *receipt) bool {
+		return r.exists == yes && r.root == root && r.copyGeneration == state.object.Generation
+	})
+}

@@ -1,0 +1,120 @@
+package oracle
+
+import (
+	"github.com/hopcopy/hopcopy/test/model/history"
+)
+
+// A Write is a job's change of one data object.
+type Write struct {
+	Path history.Path
+	// Object is nil for a deletion.
+	Object *Object
+	// IsLate means that the client had given up on the request, and IsRetry that it had sent the request before.
+	IsLate, IsRetry bool
+	// HasReusedTag means that the precondition holds only because a later write of the key has the same ETag.
+	HasReusedTag bool
+}
+
+// CheckWrite checks and records a change by j, which may have ended.
+func (j *Job) CheckWrite(write Write) {
+	m := j.model
+	t := j.findTarget(write.Path)
+	if t == nil {
+		m.AddViolation("write outside the destinations", "%s", write.Path)
+		return
+	}
+	switch {
+	case write.Object != nil && !t.hasSourceVersion(func(version *Object) bool { return version.Value == write.Object.Value }):
+		m.AddViolation("partial or wrong object", "%s gets %v, which %s never had", t.path, write.Object.Value, t.sourcePath)
+	case write.IsLate && t.isPermittedLateWrite(write):
+	case j != m.runningJob:
+		m.AddViolation("write after the end of its job", "%s", t.path)
+	case write.Object == nil:
+		t.checkDeletion()
+		t.checkDirectoryOpen()
+	default:
+		t.checkPublication(write)
+		t.checkDirectoryOpen()
+	}
+	t.recordWrite(write)
+}
+
+// isPermittedLateWrite is the assumption of docs/guarantees.md about a request that was sent.
+func (t *target) isPermittedLateWrite(write Write) bool {
+	switch {
+	case t.copy.object == nil:
+		return !t.job.DeliversOnce && !t.isSentinel()
+	case write.Object == nil:
+		return write.HasReusedTag && t.copy.object.writtenFrom == ""
+	}
+	return write.HasReusedTag
+}
+
+func (t *target) checkDirectoryOpen() {
+	if t.job.model.markerJobs[t.root] != nil {
+		t.job.model.AddViolation("change under the marker", "%s", t.path)
+	}
+	t.checkSentinelsWithdrawn()
+}
+
+func (t *target) checkDeletion() {
+	switch {
+	case t.wasAbsentAtSource() && t.isDeletable() != no:
+	case !t.isSentinel() || t.isWithdrawable() == no:
+		t.job.model.AddViolation("forbidden deletion", "%s, which has %v", t.path, t.copy.object.Value)
+	case !t.hasUnsettledDirectory():
+		t.job.model.AddViolation("needless withdrawal", "%s", t.path)
+	}
+}
+
+func (t *target) checkPublication(write Write) {
+	m, replaced := t.job.model, t.copy.object
+	switch {
+	case !t.isSelected():
+		m.AddViolation("unselected key", "%s", t.path)
+	case replaced == nil:
+		if !t.isSentinel() && t.isConsumed(write.Object.Value) == yes {
+			m.AddViolation("second delivery", "%s", t.path)
+		}
+	case t.isReplaceable() == no:
+		m.AddViolation("forbidden replacement", "%s, which has %v", t.path, replaced.Value)
+	case replaced.Value == write.Object.Value && !replaced.IsArchived && !t.isCopyContended && !write.IsRetry:
+		m.AddViolation("recopied object", "%s", t.path)
+	}
+	if t.isSentinel() {
+		t.checkDirectoryComplete()
+	}
+}
+
+func (t *target) recordWrite(write Write) {
+	m := t.job.model
+	t.copy.object, t.copy.isDeletedByJob = write.Object, write.Object == nil
+	if write.Object == nil {
+		t.isDeleted = true
+		t.copy.doubtReceipts(func(*receipt) bool { return true })
+	} else {
+		t.isWritten = true
+		write.Object.writtenFrom = t.sourcePath
+		added := t.addPossibleReceipt(write.Object.Value)
+		added.isWritten = max(maybe, added.isWritten)
+		if t.isSentinel() {
+			t.confirmCoveredReceipts()
+		}
+	}
+	if write.IsLate {
+		m.runningJob.recordContention(t.path)
+	}
+}
+
+// CheckMarker checks and records that j has written or deleted the completion marker of root.
+func (j *Job) CheckMarker(root history.Path, isPresent bool) {
+	m := j.model
+	if !isPresent {
+		delete(m.markerJobs, root)
+		return
+	}
+	m.markerJobs[root], j.hasMarker[root] = j, true
+	if j != m.runningJob {
+		m.AddViolation("marker after the end of its job", "%s", root)
+	}
+}

@@ -1,0 +1,126 @@
+package model
+
+import (
+	"encoding/json"
+	"slices"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/cli/report"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/test/model/history"
+	"github.com/hopcopy/hopcopy/test/model/oracle"
+)
+
+// readResult runs job report for a job that has ended, and compares it with the job's status.
+func (w *world) readResult(job *hopcopyv1.Job, copied *history.Copy) oracle.Result {
+	result := oracle.Result{
+		State: job.GetState().Name(), Reason: job.GetReason(), EndTime: time.Now(),
+		RowsByPath: map[history.Path]oracle.Row{}, IsPartialByRoot: map[history.Path]bool{},
+	}
+	w.logger.Info("ended", "state", result.State, "reason", result.Reason)
+	w.coverage.addCase("job " + result.State)
+	indexes := make([]int, len(copied.Destinations))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	var rows []report.Result
+	err := report.StreamResults(job, indexes, noRemotes)(w.ctx, func(results []report.Result) error {
+		rows = append(rows, results...)
+		return nil
+	})
+	if err != nil {
+		w.addViolation("report error", "%v", err)
+	}
+	w.buckets.RunLocked(func() {
+		for _, row := range rows {
+			path := copied.Destinations[row.ReportedIndex] + history.Path(row.Text)
+			w.logger.Info("row", "path", path, "status", row.Status, "cause", row.Cause)
+			w.coverage.addCase("row " + string(row.Status))
+			if _, isRepeated := result.RowsByPath[path]; isRepeated {
+				w.model.AddViolation("repeated row", "%s", path)
+			}
+			result.RowsByPath[path] = oracle.Row{
+				Status: string(row.Status), Content: w.contentsByChecksum[row.Checksum], Cause: row.Cause,
+			}
+		}
+		for _, root := range copied.Destinations {
+			w.readMarker(root, job.GetId(), result.IsPartialByRoot)
+		}
+		w.compareCounts(job, rows)
+	})
+	return result
+}
+
+// readMarker adds an element to isPartialByRoot if root has the marker of jobID.
+func (w *world) readMarker(root history.Path, jobID string, isPartialByRoot map[history.Path]bool) {
+	bucket, prefix := w.locatePath(root)
+	object := bucket.GetObject(prefix + markerName)
+	if object == nil {
+		return
+	}
+	var marker struct {
+		JobID     string `json:"job_id"`
+		IsPartial bool   `json:"partial"`
+	}
+	if err := json.Unmarshal(object.Content, &marker); err != nil {
+		w.model.AddViolation("invalid marker", "%s: %v", root, err)
+	} else if marker.JobID == jobID {
+		isPartialByRoot[root] = marker.IsPartial
+	}
+}
+
+// compareCounts checks the counts and the named failures of the status against the rows of the report.
+func (w *world) compareCounts(job *hopcopyv1.Job, rows []report.Result) {
+	failedKeys := map[string]bool{}
+	for _, row := range rows {
+		if row.Status == report.StatusFailed {
+			failedKeys[row.Text] = true
+		}
+	}
+	if job.GetObjectsFailed() != int64(len(failedKeys)) {
+		w.model.AddViolation("status differs from report", "objects_failed is %d, but these keys have failed rows: %v",
+			job.GetObjectsFailed(), failedKeys)
+	}
+	for key := range failedKeys {
+		if !slices.ContainsFunc(job.GetFailures(), func(f *hopcopyv1.ObjectFailure) bool { return string(f.Key) == key }) {
+			w.model.AddViolation("status differs from report", "the status does not name the failed key %q", key)
+		}
+	}
+	for index, progress := range job.GetDestinations() {
+		counts := map[report.Status]int64{}
+		for _, row := range rows {
+			if row.ReportedIndex == index {
+				counts[row.Status]++
+			}
+		}
+		verifiedCount := counts[report.StatusCopied] + counts[report.StatusReused] + counts[report.StatusAdopted] +
+			counts[report.StatusUnchanged]
+		if job.GetState() == hopcopyv1.JobState_JOB_STATE_DONE && (progress.GetObjectsVerified() != verifiedCount ||
+			progress.GetOmissions().GetObjectsDeferred() != counts[report.StatusDeferred]) {
+			w.model.AddViolation("status differs from report", "destination %d has %v, but the rows are %v",
+				index+1, progress, counts)
+		}
+	}
+}
+
+func (w *world) checkVerification(root history.Path) {
+	statusesByKey := map[string]string{}
+	var summary receipt.Summary
+	opened, err := noRemotes.OpenStore(w.ctx, buildLocation(root), "")
+	if err == nil {
+		defer opened.Close()
+		summary, err = receipt.Verify(w.ctx, opened, receipt.Scope{}, 4, func(result receipt.Result) error {
+			w.logger.Info("verified", "key", result.Key, "status", result.Status, "cause", result.Cause)
+			w.coverage.addCase("verify " + string(result.Status))
+			statusesByKey[result.Key] = string(result.Status)
+			return nil
+		})
+	}
+	w.buckets.RunLocked(func() {
+		if err != nil {
+			w.model.AddViolation("verify error", "%s: %v", root, err)
+		}
+		w.model.CheckVerification(root, statusesByKey, summary.IsComplete())
+	})
+}
