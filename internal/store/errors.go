@@ -20,6 +20,8 @@ var (
 	ErrIncomplete = errors.New("staged parts do not cover the object")
 	// ErrCorrupt means that content does not match its checksum. The caller writes it again.
 	ErrCorrupt = errors.New("checksum mismatch")
+	// ErrUnresolved is the cause of an *ObjectError whose object must not be published twice.
+	ErrUnresolved = errors.New("a write got no reply, so the object may have been taken, or may still appear")
 	// ErrFenced means that the writer may no longer publish. The gateway stops.
 	ErrFenced = errors.New("writer is fenced")
 	// ErrUnavailable means that the store is full, read-only or denies access. The job pauses.

@@ -221,7 +221,8 @@ type Options struct {
 	IsSentinel func(key string) bool
 	// DeletesObjects means that the job may delete any key, which a later pass may publish again.
 	DeletesObjects bool
-	// DeliversOnce means that a consumer removes published objects, so a delayed write must not create them again.
+	// DeliversOnce means that a consumer removes published objects, so no write may create them again.
+	// See VersionConsumed.
 	DeliversOnce bool
 	// IsUnchecked means that no client has tested the server of a destination bucket, or found its default class.
 	IsUnchecked bool
