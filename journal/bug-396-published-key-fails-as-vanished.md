@@ -23,4 +23,4 @@ Such a copy is complete, but without its source no job can give it a receipt. Th
 
 Counting a present key as copied was not built: the job would be `done` with an object that no checksum covers, and that another program may have written.
 
-`TestKnownBug396PublishedKeyWithoutAReceiptFailsOnceItLeavesTheSource` shows it.
+`TestPublishedKeyWithoutAReceiptFailsOnceItLeavesTheSource` shows it.

@@ -35,8 +35,12 @@ func addDeliveryFlags(command *cobra.Command) *deliveryFlags {
 	flags.StringArrayVar(&f.filters, "destination-filter", nil,
 		"`INDEX=FILE`: restrict destination INDEX (from 1) by the '+ GLOB' and '- GLOB' lines of FILE (repeatable)")
 	flags.BoolVarP(&f.copiesLinks, "copy-links", "L", false, "copy what symbolic links refer to, instead of the links")
-	flags.StringVar(&f.existing, "existing", "replace",
-		"`replace|skip|fail` a key that a destination holds with other content; revert also replaces a newer original")
+	flags.StringVar(
+		&f.existing,
+		"existing",
+		"update",
+		"`update|replace|skip|fail` a key that a destination holds with other content; update replaces only this source's unmodified deliveries",
+	)
 	flags.StringVar(&f.archived, "archived", "fail", "`fail|skip` a source object that is archived")
 	return f
 }
@@ -54,7 +58,7 @@ func (f *deliveryFlags) applyFlags(ctx context.Context, spec *hopcopyv1.JobSpec)
 	policy, isValid := hopcopyv1.ExistingPolicy_value["EXISTING_POLICY_"+strings.ToUpper(f.existing)]
 	spec.Selection.Existing = hopcopyv1.ExistingPolicy(policy)
 	if !isValid {
-		return fmt.Errorf("--existing is %q, expected replace, skip, fail or revert", f.existing)
+		return fmt.Errorf("--existing is %q, expected update, replace, skip or fail", f.existing)
 	}
 	for _, filter := range f.filters {
 		if err := applyDestinationFilter(ctx, spec.Destinations, filter); err != nil {

@@ -23,16 +23,15 @@ func TestChainCountsTheWriteOfALostTaskAsItsOwn(t *testing.T) {
 	j.assignment.Spec.Source.Url = j.sourceDirectory
 	j.startGateways()
 	segments := j.listSegments()
-	// The lost task has published the object, so its retry finds it by inspection.
+	// The lost task has published the object without a receipt, so its retry finds it by inspection.
+	j.transferSegments(segments, false)
 	for _, directory := range j.destinationDirectories {
-		require.NoError(t, os.MkdirAll(directory, 0o755))
-		require.NoError(t, os.WriteFile(filepath.Join(directory, "object"), j.contents["object"], 0o640))
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, ".hopcopy/receipts")))
 	}
 	j.requireCompleteCopy(j.transferSegments(segments, true))
 	table, err := receipt.OpenTable(t.Context(), j.openDirectory(j.destinationDirectories[0]))
 	require.NoError(t, err)
 	receipts, err := table.LookupKeys(t.Context(), []string{"object"})
 	require.NoError(t, err)
-	require.NotZero(t, receipts[0].Flags&receipt.FlagFromCopy)
 	require.True(t, receipts[0].IsWrittenByJob())
 }

@@ -53,7 +53,7 @@ func TestObjectCreatedAfterTheListingIsKeptAndFailsByName(t *testing.T) {
 			totals := j.transferSegments(segments, false)
 			require.Equal(t, []string{"fifo", "multipart", "ranges", "small"}, slices.Sorted(maps.Keys(totals.failures)))
 			for key, expected := range existing {
-				require.Contains(t, totals.failures[key], directory+": other content appeared")
+				require.Contains(t, totals.failures[key], "destination 2 has other content")
 				content, err := os.ReadFile(filepath.Join(directory, key))
 				require.NoError(t, err)
 				require.True(t, bytes.Equal(expected, content), key)

@@ -138,3 +138,9 @@ func (w faultyWriter) DeleteObject(ctx context.Context, deletion store.Deletion)
 	}
 	return w.Writer.DeleteObject(ctx, deletion)
 }
+
+func (s faultyStore) IsWrittenByJob(
+	ctx context.Context, object store.Object, jobIDs []string, hashContent func() (checksum.Digest, error),
+) (bool, error) {
+	return s.Store.(store.ContentRecognizer).IsWrittenByJob(ctx, object, jobIDs, hashContent)
+}

@@ -4,13 +4,11 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // The test passes only while its bug exists. The expected outcome is that a.done is withheld.
@@ -30,17 +28,4 @@ func TestKnownBug064SentinelIsPublishedIfItsSiblingFailsAfterTheirCheck(t *testi
 	})
 	require.Len(t, j.transferSegments(segments, false).failures, 1)
 	require.FileExists(t, filepath.Join(j.destinationDirectories[0], "a.done"))
-}
-
-// The test passes only while its bug exists. The expected outcome is that the keys fail by name.
-func TestKnownBug258RefusedSentinelOfTheRootPausesTheJob(t *testing.T) {
-	j := startSelectingJob(t, &hopcopyv1.Selection{PublishLast: []string{"DONE"}})
-	j.writeSource("DONE", 10)
-	require.Empty(t, j.copyInOrder())
-	j.writeSource("reads", 10)
-	j.refuseDeletions("DONE")
-	j.startPass(j.pass.GetNumber() + 1)
-	segments := j.listSegments()
-	withdrawal := segments[slices.IndexFunc(segments, (*wire.Segment).GetWithdrawsSentinels)]
-	j.requireOutcome(outcomeUnavailable, j.awaitResult("source", j.startSegment(withdrawal, false, "")))
 }

@@ -51,10 +51,22 @@ func (j *testJob) uploadList(list *keylist.List, err error) *hopcopyv1.ListRefer
 	return list.Reference
 }
 
+// removeSourceIDs makes the receipts of the job's first segment decode like those of format version 1.
+func (j *testJob) removeSourceIDs(destinationIndex int) {
+	target := j.openDirectory(j.destinationDirectories[destinationIndex])
+	id := receipt.FileID{JobID: j.id, Pass: j.pass}
+	receipts, err := receipt.ReadFile(j.t.Context(), target, id)
+	require.NoError(j.t, err)
+	for i := range receipts {
+		receipts[i].SourceID = ""
+	}
+	require.NoError(j.t, receipt.WriteFile(j.t.Context(), target, id, receipts))
+}
+
 // In each job, "lost" and "sample" are unchanged, and the copies of "outside" and "outside-edited" do not count.
 // Both destinations have an edit of the latter, and the first also loses "lost" after the listing.
 func TestLossOfAnUnchangedCopyIsFoundDespiteCopiesOutsideTheJob(t *testing.T) {
-	for _, name := range []string{"file list", "deferred keys", "other source"} {
+	for _, name := range []string{"file list", "deferred keys", "no source ID"} {
 		for lossName, applyLoss := range map[string]func(string) error{
 			"deletion": os.Remove,
 			"edit":     func(path string) error { return os.WriteFile(path, []byte("0123456789"), 0o644) },
@@ -78,12 +90,10 @@ func TestLossOfAnUnchangedCopyIsFoundDespiteCopiesOutsideTheJob(t *testing.T) {
 				if name == "file list" {
 					selected.FileList = first.uploadFileList("lost", "sample")
 				}
-				j := first.startNextJob(selected, func(spec *hopcopyv1.JobSpec) {
-					if name == "other source" {
-						spec.Source.Url = filepath.Join(t.TempDir(), "link")
-						require.NoError(t, os.Symlink(first.sourceDirectory, spec.Source.Url))
-					}
-				})
+				for index := 0; name == "no source ID" && index < len(destinationRegions); index++ {
+					first.removeSourceIDs(index)
+				}
+				j := first.startNextJob(selected, func(*hopcopyv1.JobSpec) {})
 				totals := j.transferSegments(j.listSegments(), false)
 				require.Zero(t, totals.verifiedCounts)
 				require.NoError(t, applyLoss(j.locateCopy(0, "lost")))
@@ -146,7 +156,8 @@ func checkFailedPass(t *testing.T, editedContent []byte, keys ...string) wire.Ta
 	if editedContent != nil {
 		require.NoError(t, os.WriteFile(first.locateCopy(0, "failed"), editedContent, 0o644))
 	}
-	j := first.startNextJob(nil, func(*hopcopyv1.JobSpec) {})
+	selected := &hopcopyv1.Selection{Existing: hopcopyv1.ExistingPolicy_EXISTING_POLICY_REPLACE}
+	j := first.startNextJob(selected, func(*hopcopyv1.JobSpec) {})
 	for _, key := range []string{"added", "added-later", "failed"} {
 		j.writeSource(key, 20)
 	}

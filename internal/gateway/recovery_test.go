@@ -16,7 +16,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/migration"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -87,11 +88,11 @@ func TestSourceFaultsFailOnlyTheirObjects(t *testing.T) {
 	require.Contains(t, totals.failures["rewritten-ranges"], store.ErrChanged.Error())
 	require.Contains(t, totals.failures["unreadable"], syscall.EIO.Error())
 	var recordedKeys []string
-	for segment, err := range manifest.StreamPass(j.openDirectory(j.assignment.GetWorkStoreUrl()), j.id,
-		1).Iterate(t.Context()) {
+	passes := migration.OpenManifest(j.openDirectory(j.assignment.GetWorkStoreUrl()), j.id, 2)
+	for segment, err := range passes.StreamPass(1).Iterate(t.Context()) {
 		require.NoError(t, err)
 		for _, entry := range segment.Entries {
-			if entry.Failure != "" {
+			if entry.GetMask(decision.Fail) != 0 {
 				recordedKeys = append(recordedKeys, entry.Key)
 				require.NoFileExists(t, filepath.Join(j.destinationDirectories[0], entry.Key))
 			}

@@ -309,7 +309,9 @@ func TestRefusedSentinelWithoutAReceiptInForceFailsOnlyTheChangesOfItsDirectory(
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			j := startSelectingJob(t, &hopcopyv1.Selection{PublishLast: []string{"DONE"}})
+			j := startSelectingJob(t, &hopcopyv1.Selection{
+				PublishLast: []string{"DONE"}, Existing: hopcopyv1.ExistingPolicy_EXISTING_POLICY_REPLACE,
+			})
 			j.writeSource("held/DONE", 10)
 			j.writeSource("held/first", 10)
 			require.Empty(t, j.copyInOrder())
@@ -328,6 +330,23 @@ func TestRefusedSentinelWithoutAReceiptInForceFailsOnlyTheChangesOfItsDirectory(
 			j.requireReceipts(0, "held/DONE", "held/first", "held/second", "other")
 		})
 	}
+}
+
+func TestEditedSentinelFailsTheChangesOfItsDirectory(t *testing.T) {
+	j := startSelectingJob(t, &hopcopyv1.Selection{PublishLast: []string{"DONE"}})
+	j.writeSource("held/DONE", 10)
+	require.Empty(t, j.copyInOrder())
+	require.NoError(t, os.WriteFile(j.locateCopy(0, "held/DONE"), []byte("partner"), 0o644))
+	j.writeSource("held/added", 10)
+	j.writeSource("other", 10)
+
+	require.Contains(t, j.copyInOrder()["held/added"], "not an unmodified delivery")
+	require.NoFileExists(t, j.locateCopy(0, "held/added"))
+	require.FileExists(t, j.locateCopy(0, "other"))
+	content, err := os.ReadFile(j.locateCopy(0, "held/DONE"))
+	require.NoError(t, err)
+	require.Equal(t, "partner", string(content))
+	j.requireReceipts(1, "held/DONE", "held/added", "other")
 }
 
 func TestInnerSentinelsStayBelowARefusedSentinel(t *testing.T) {
@@ -389,4 +408,16 @@ func TestNoRerunDeletesBelowASentinelThatCannotBeWithdrawn(t *testing.T) {
 	j.refuseDeletions("")
 	require.Empty(t, j.copyInOrder())
 	j.requireReceipts(0, "run/DONE", "run/kept")
+}
+
+func TestRefusedSentinelOfTheRootPausesTheJob(t *testing.T) {
+	j := startSelectingJob(t, &hopcopyv1.Selection{PublishLast: []string{"DONE"}})
+	j.writeSource("DONE", 10)
+	require.Empty(t, j.copyInOrder())
+	j.writeSource("reads", 10)
+	j.refuseDeletions("DONE")
+	j.startPass(j.pass.GetNumber() + 1)
+	segments := j.listSegments()
+	withdrawal := segments[slices.IndexFunc(segments, (*wire.Segment).GetWithdrawsSentinels)]
+	j.requireOutcome(outcomeUnavailable, j.awaitResult("source", j.startSegment(withdrawal, false, "")))
 }

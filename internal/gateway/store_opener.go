@@ -181,6 +181,7 @@ func (o *storeOpener) buildStoreOptions(location *hopcopyv1.Location) store.Opti
 	options.IsDestination = slices.Contains(spec.GetDestinations(), location)
 	options.IsUnchecked = options.IsDestination && !location.GetFees().GetChecked()
 	options.DeliversOnce = spec.GetSelection().GetDeliverOnce()
+	options.RequiresConditions = jobspec.RequiresConditions(spec)
 	if patterns := spec.GetSelection().GetPublishLast(); len(patterns) > 0 {
 		if matcher, err := selection.Compile(&hopcopyv1.Selection{PublishLast: patterns}); err == nil {
 			options.IsSentinel = matcher.IsPublishedLast // The listing reports an invalid pattern.

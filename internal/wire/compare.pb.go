@@ -103,14 +103,10 @@ type ListInventoryResponse struct {
 	NewestRunStart int64 `protobuf:"varint,5,opt,name=newest_run_start,json=newestRunStart,proto3" json:"newest_run_start,omitempty"`
 	// A lower bound on the keys after last_key whose receipts a job may retire. It is empty if there are none.
 	NextReceiptKey []byte `protobuf:"bytes,6,opt,name=next_receipt_key,json=nextReceiptKey,proto3" json:"next_receipt_key,omitempty"`
-	// Bit i%8 of byte i/8 means that the job cannot update the modes of fingerprint i: the recipient has taken that object,
-	// or it is another program's. Trailing zero bytes are omitted.
-	ImmutableBitmap []byte `protobuf:"bytes,7,opt,name=immutable_bitmap,json=immutableBitmap,proto3" json:"immutable_bitmap,omitempty"`
-	// Like immutable_bitmap, for the objects whose receipt is not of a copy from the job's source.
-	OtherSourceBitmap []byte `protobuf:"bytes,63,opt,name=other_source_bitmap,json=otherSourceBitmap,proto3" json:"other_source_bitmap,omitempty"`
+	// Element i holds the compare.receiptFlags of the receipt that matches fingerprint i. Trailing zeros are omitted.
+	FingerprintFlags []uint32 `protobuf:"varint,7,rep,packed,name=fingerprint_flags,json=fingerprintFlags,proto3" json:"fingerprint_flags,omitempty"`
 	// The keys in the page's range that have a receipt but no object, if the job may retire that receipt.
-	// Each element has the format of a manifest segment, with the source versions of the receipts.
-	MissingObjects [][]byte `protobuf:"bytes,20,rep,name=missing_objects,json=missingObjects,proto3" json:"missing_objects,omitempty"`
+	MissingObjects []*ReceiptedKeys `protobuf:"bytes,20,rep,name=missing_objects,json=missingObjects,proto3" json:"missing_objects,omitempty"`
 	// The subdirectories that other jobs of the cluster own, as key prefixes.
 	CededPrefixes [][]byte `protobuf:"bytes,21,rep,name=ceded_prefixes,json=cededPrefixes,proto3" json:"ceded_prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -189,21 +185,14 @@ func (x *ListInventoryResponse) GetNextReceiptKey() []byte {
 	return nil
 }
 
-func (x *ListInventoryResponse) GetImmutableBitmap() []byte {
+func (x *ListInventoryResponse) GetFingerprintFlags() []uint32 {
 	if x != nil {
-		return x.ImmutableBitmap
+		return x.FingerprintFlags
 	}
 	return nil
 }
 
-func (x *ListInventoryResponse) GetOtherSourceBitmap() []byte {
-	if x != nil {
-		return x.OtherSourceBitmap
-	}
-	return nil
-}
-
-func (x *ListInventoryResponse) GetMissingObjects() [][]byte {
+func (x *ListInventoryResponse) GetMissingObjects() []*ReceiptedKeys {
 	if x != nil {
 		return x.MissingObjects
 	}
@@ -309,15 +298,12 @@ func (x *ListRemovedRequest) GetDeletingJobId() string {
 
 type ListRemovedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each has the format of a manifest segment, and is not empty.
-	Segments [][]byte `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	Keys  []*ReceiptedKeys       `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// More objects may follow the last one.
 	IsTruncated bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	// With deleting_job_id.
 	Deleted *v1.Omissions `protobuf:"bytes,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// The job would delete one of the objects, if it did not count as an original.
-	HasKeptOriginals bool `protobuf:"varint,3,opt,name=has_kept_originals,json=hasKeptOriginals,proto3" json:"has_kept_originals,omitempty"`
-	// With segments, for a job that deletes: the mount_names of all earlier receipts from its source.
+	// With keys, for a job that deletes: the mount_names of all earlier receipts from its source.
 	MountNames    []string `protobuf:"bytes,10,rep,name=mount_names,json=mountNames,proto3" json:"mount_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -353,9 +339,9 @@ func (*ListRemovedResponse) Descriptor() ([]byte, []int) {
 	return file_wire_compare_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *ListRemovedResponse) GetSegments() [][]byte {
+func (x *ListRemovedResponse) GetKeys() []*ReceiptedKeys {
 	if x != nil {
-		return x.Segments
+		return x.Keys
 	}
 	return nil
 }
@@ -374,13 +360,6 @@ func (x *ListRemovedResponse) GetDeleted() *v1.Omissions {
 	return nil
 }
 
-func (x *ListRemovedResponse) GetHasKeptOriginals() bool {
-	if x != nil {
-		return x.HasKeptOriginals
-	}
-	return false
-}
-
 func (x *ListRemovedResponse) GetMountNames() []string {
 	if x != nil {
 		return x.MountNames
@@ -388,23 +367,78 @@ func (x *ListRemovedResponse) GetMountNames() []string {
 	return nil
 }
 
+// ReceiptedKeys describes at least one receipt.
+type ReceiptedKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys, with any source versions, in the format of a manifest segment.
+	Segment []byte `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	// The compare.receiptFlags of each.
+	Flags         []uint32 `protobuf:"varint,2,rep,packed,name=flags,proto3" json:"flags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiptedKeys) Reset() {
+	*x = ReceiptedKeys{}
+	mi := &file_wire_compare_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiptedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiptedKeys) ProtoMessage() {}
+
+func (x *ReceiptedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_compare_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiptedKeys.ProtoReflect.Descriptor instead.
+func (*ReceiptedKeys) Descriptor() ([]byte, []int) {
+	return file_wire_compare_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReceiptedKeys) GetSegment() []byte {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
+func (x *ReceiptedKeys) GetFlags() []uint32 {
+	if x != nil {
+		return x.Flags
+	}
+	return nil
+}
+
 type InspectObjectsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The source objects in key order, in the format of a manifest segment.
+	// The source objects in key order, each with this destination's decision, in the format of a manifest segment.
 	Segment []byte `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	// If set, the transfer may have started, and the response includes the staged parts of this layout.
 	Layout *PartLayout `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
 	// If set, the response holds only the entries that the destination could not publish, each with its failure.
 	CheckOnly bool `protobuf:"varint,3,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
-	// If set, the response holds each entry's history, and the version of an object that this source has not delivered.
-	HistoryOnly   bool `protobuf:"varint,4,opt,name=history_only,json=historyOnly,proto3" json:"history_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, the receipts in the directories above and below the destination's root count too.
+	SearchesOtherRoots bool `protobuf:"varint,4,opt,name=searches_other_roots,json=searchesOtherRoots,proto3" json:"searches_other_roots,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InspectObjectsRequest) Reset() {
 	*x = InspectObjectsRequest{}
-	mi := &file_wire_compare_proto_msgTypes[4]
+	mi := &file_wire_compare_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +450,7 @@ func (x *InspectObjectsRequest) String() string {
 func (*InspectObjectsRequest) ProtoMessage() {}
 
 func (x *InspectObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_compare_proto_msgTypes[4]
+	mi := &file_wire_compare_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +463,7 @@ func (x *InspectObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectObjectsRequest.ProtoReflect.Descriptor instead.
 func (*InspectObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_compare_proto_rawDescGZIP(), []int{4}
+	return file_wire_compare_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InspectObjectsRequest) GetSegment() []byte {
@@ -453,9 +487,9 @@ func (x *InspectObjectsRequest) GetCheckOnly() bool {
 	return false
 }
 
-func (x *InspectObjectsRequest) GetHistoryOnly() bool {
+func (x *InspectObjectsRequest) GetSearchesOtherRoots() bool {
 	if x != nil {
-		return x.HistoryOnly
+		return x.SearchesOtherRoots
 	}
 	return false
 }
@@ -472,7 +506,7 @@ type PartLayout struct {
 
 func (x *PartLayout) Reset() {
 	*x = PartLayout{}
-	mi := &file_wire_compare_proto_msgTypes[5]
+	mi := &file_wire_compare_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +518,7 @@ func (x *PartLayout) String() string {
 func (*PartLayout) ProtoMessage() {}
 
 func (x *PartLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_compare_proto_msgTypes[5]
+	mi := &file_wire_compare_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +531,7 @@ func (x *PartLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartLayout.ProtoReflect.Descriptor instead.
 func (*PartLayout) Descriptor() ([]byte, []int) {
-	return file_wire_compare_proto_rawDescGZIP(), []int{5}
+	return file_wire_compare_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartLayout) GetChunkBytes() int64 {
@@ -540,7 +574,7 @@ type InspectObjectsResponse struct {
 
 func (x *InspectObjectsResponse) Reset() {
 	*x = InspectObjectsResponse{}
-	mi := &file_wire_compare_proto_msgTypes[6]
+	mi := &file_wire_compare_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +586,7 @@ func (x *InspectObjectsResponse) String() string {
 func (*InspectObjectsResponse) ProtoMessage() {}
 
 func (x *InspectObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_compare_proto_msgTypes[6]
+	mi := &file_wire_compare_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +599,7 @@ func (x *InspectObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectObjectsResponse.ProtoReflect.Descriptor instead.
 func (*InspectObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_wire_compare_proto_rawDescGZIP(), []int{6}
+	return file_wire_compare_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InspectObjectsResponse) GetObjects() []*InspectedObject {
@@ -586,40 +620,37 @@ type InspectedObject struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the entry in the request.
 	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// The BLAKE3 hash and version of the published object. Empty unless it has the size and kind of the source object.
+	// A decision.Copy and a decision.Provenance. With a layout, CopyUnknown means that the entry's decision still holds.
+	Copy       uint32 `protobuf:"varint,10,opt,name=copy,proto3" json:"copy,omitempty"`
+	Provenance uint32 `protobuf:"varint,11,opt,name=provenance,proto3" json:"provenance,omitempty"`
+	Version    []byte `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The BLAKE3 hash of the object. Empty unless it has the size and kind of the source object.
 	Checksum []byte `protobuf:"bytes,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Version  []byte `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
-	// A receipt states that the published object is a copy of the requested source version.
+	// A receipt states that the object is a copy of the requested source version.
 	HasSourceVersion bool `protobuf:"varint,4,opt,name=has_source_version,json=hasSourceVersion,proto3" json:"has_source_version,omitempty"`
+	// With has_source_version: the job replaces that receipt nevertheless.
+	NeedsReceipt bool `protobuf:"varint,8,opt,name=needs_receipt,json=needsReceipt,proto3" json:"needs_receipt,omitempty"`
 	// The staged parts, merged, in offset order.
 	StagedExtents []*StagedExtent `protobuf:"bytes,5,rep,name=staged_extents,json=stagedExtents,proto3" json:"staged_extents,omitempty"`
-	// The permission bits or modification time of the published object, or the modes of its directories, differ from the source's.
-	HasOtherModeOrTime bool `protobuf:"varint,6,opt,name=has_other_mode_or_time,json=hasOtherModeOrTime,proto3" json:"has_other_mode_or_time,omitempty"`
+	// As in decision.Facts.
+	HasOtherMode bool `protobuf:"varint,6,opt,name=has_other_mode,json=hasOtherMode,proto3" json:"has_other_mode,omitempty"`
 	// Set only for a check_only request.
 	Failure string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
-	// With has_source_version: the receipt is of release c4617ce and lacks the version's revision, or has
-	// receipt.FlagKeptMode, which this job clears.
-	NeedsReceipt bool `protobuf:"varint,8,opt,name=needs_receipt,json=needsReceipt,proto3" json:"needs_receipt,omitempty"`
 	// Set if a bucket's object has no receipt of the source version: its store.Attributes.ComputeHash.
 	AttributesHash uint64 `protobuf:"fixed64,9,opt,name=attributes_hash,json=attributesHash,proto3" json:"attributes_hash,omitempty"`
-	// For a key without any receipt: those of its attributes that the source may lack although the copy is right.
-	OptionalAttributes map[string][]byte `protobuf:"bytes,34,rep,name=optional_attributes,json=optionalAttributes,proto3" json:"optional_attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The key has an object, of any content. Set only without a layout.
-	Exists bool `protobuf:"varint,30,opt,name=exists,proto3" json:"exists,omitempty"`
-	// That object is archived and has no receipt, but its metadata says that it is a copy of the source version.
-	IsArchivedCopy bool `protobuf:"varint,31,opt,name=is_archived_copy,json=isArchivedCopy,proto3" json:"is_archived_copy,omitempty"`
-	// Set only for a history_only request.
-	History *KeyHistory `protobuf:"bytes,32,opt,name=history,proto3" json:"history,omitempty"`
-	// With a checksum: a job from this source has written the published object.
-	// With a layout, it is set only if the job keeps existing objects.
-	IsOwnCopy     bool `protobuf:"varint,33,opt,name=is_own_copy,json=isOwnCopy,proto3" json:"is_own_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Those of its attributes that the source may lack although the copy is right.
+	OptionalAttributes map[string][]byte `protobuf:"bytes,12,rep,name=optional_attributes,json=optionalAttributes,proto3" json:"optional_attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The object is archived and has no receipt, but its metadata says that it is a copy of the source version.
+	IsArchivedCopy bool `protobuf:"varint,13,opt,name=is_archived_copy,json=isArchivedCopy,proto3" json:"is_archived_copy,omitempty"`
+	// If the object has the source's content, a job from this source wrote it.
+	IsWrittenIfEqual bool `protobuf:"varint,14,opt,name=is_written_if_equal,json=isWrittenIfEqual,proto3" json:"is_written_if_equal,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InspectedObject) Reset() {
 	*x = InspectedObject{}
-	mi := &file_wire_compare_proto_msgTypes[7]
+	mi := &file_wire_compare_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +662,7 @@ func (x *InspectedObject) String() string {
 func (*InspectedObject) ProtoMessage() {}
 
 func (x *InspectedObject) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_compare_proto_msgTypes[7]
+	mi := &file_wire_compare_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +675,7 @@ func (x *InspectedObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedObject.ProtoReflect.Descriptor instead.
 func (*InspectedObject) Descriptor() ([]byte, []int) {
-	return file_wire_compare_proto_rawDescGZIP(), []int{7}
+	return file_wire_compare_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InspectedObject) GetIndex() uint32 {
@@ -654,16 +685,30 @@ func (x *InspectedObject) GetIndex() uint32 {
 	return 0
 }
 
-func (x *InspectedObject) GetChecksum() []byte {
+func (x *InspectedObject) GetCopy() uint32 {
 	if x != nil {
-		return x.Checksum
+		return x.Copy
 	}
-	return nil
+	return 0
+}
+
+func (x *InspectedObject) GetProvenance() uint32 {
+	if x != nil {
+		return x.Provenance
+	}
+	return 0
 }
 
 func (x *InspectedObject) GetVersion() []byte {
 	if x != nil {
 		return x.Version
+	}
+	return nil
+}
+
+func (x *InspectedObject) GetChecksum() []byte {
+	if x != nil {
+		return x.Checksum
 	}
 	return nil
 }
@@ -675,6 +720,13 @@ func (x *InspectedObject) GetHasSourceVersion() bool {
 	return false
 }
 
+func (x *InspectedObject) GetNeedsReceipt() bool {
+	if x != nil {
+		return x.NeedsReceipt
+	}
+	return false
+}
+
 func (x *InspectedObject) GetStagedExtents() []*StagedExtent {
 	if x != nil {
 		return x.StagedExtents
@@ -682,9 +734,9 @@ func (x *InspectedObject) GetStagedExtents() []*StagedExtent {
 	return nil
 }
 
-func (x *InspectedObject) GetHasOtherModeOrTime() bool {
+func (x *InspectedObject) GetHasOtherMode() bool {
 	if x != nil {
-		return x.HasOtherModeOrTime
+		return x.HasOtherMode
 	}
 	return false
 }
@@ -694,13 +746,6 @@ func (x *InspectedObject) GetFailure() string {
 		return x.Failure
 	}
 	return ""
-}
-
-func (x *InspectedObject) GetNeedsReceipt() bool {
-	if x != nil {
-		return x.NeedsReceipt
-	}
-	return false
 }
 
 func (x *InspectedObject) GetAttributesHash() uint64 {
@@ -717,13 +762,6 @@ func (x *InspectedObject) GetOptionalAttributes() map[string][]byte {
 	return nil
 }
 
-func (x *InspectedObject) GetExists() bool {
-	if x != nil {
-		return x.Exists
-	}
-	return false
-}
-
 func (x *InspectedObject) GetIsArchivedCopy() bool {
 	if x != nil {
 		return x.IsArchivedCopy
@@ -731,207 +769,38 @@ func (x *InspectedObject) GetIsArchivedCopy() bool {
 	return false
 }
 
-func (x *InspectedObject) GetHistory() *KeyHistory {
+func (x *InspectedObject) GetIsWrittenIfEqual() bool {
 	if x != nil {
-		return x.History
-	}
-	return nil
-}
-
-func (x *InspectedObject) GetIsOwnCopy() bool {
-	if x != nil {
-		return x.IsOwnCopy
+		return x.IsWrittenIfEqual
 	}
 	return false
 }
 
-// What a destination's receipt of a key says about its object.
-type KeyHistory struct {
+// A PublishCondition accompanies the publication of a key. Without one, a conditional write requires an absent key.
+type PublishCondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The receipt is of an ordinary delivery. With is_from_source, no other field is set.
-	IsDelivered bool `protobuf:"varint,1,opt,name=is_delivered,json=isDelivered,proto3" json:"is_delivered,omitempty"`
-	// A job from this source copied the key back.
-	IsCopiedBack bool `protobuf:"varint,2,opt,name=is_copied_back,json=isCopiedBack,proto3" json:"is_copied_back,omitempty"`
-	// The receipt describes the current version of the object.
-	MatchesReceipt bool `protobuf:"varint,3,opt,name=matches_receipt,json=matchesReceipt,proto3" json:"matches_receipt,omitempty"`
-	// The modification time of the object is after that of the entry.
-	IsNewer bool `protobuf:"varint,4,opt,name=is_newer,json=isNewer,proto3" json:"is_newer,omitempty"`
-	// The receipt is of a job from this source.
-	IsFromSource bool `protobuf:"varint,5,opt,name=is_from_source,json=isFromSource,proto3" json:"is_from_source,omitempty"`
-	// The object has the content that a job from this source, or of release c4617ce, has written.
-	IsUneditedWrite bool `protobuf:"varint,6,opt,name=is_unedited_write,json=isUneditedWrite,proto3" json:"is_unedited_write,omitempty"`
-	// The receipt describes a copy from another source, or an object that may be one.
-	HoldsCopy bool `protobuf:"varint,7,opt,name=holds_copy,json=holdsCopy,proto3" json:"holds_copy,omitempty"`
-	// The receipt's source version.
-	SourceVersion []byte `protobuf:"bytes,8,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
-	// The checksum and time of a receipt from this source.
-	Checksum    []byte `protobuf:"bytes,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	UnixSeconds int64  `protobuf:"varint,10,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
-	// The permission bits of the object, and the group and other bits of each directory from the root to its parent.
-	Mode        uint32 `protobuf:"varint,11,opt,name=mode,proto3" json:"mode,omitempty"`
-	ParentModes []byte `protobuf:"bytes,12,opt,name=parent_modes,json=parentModes,proto3" json:"parent_modes,omitempty"`
-	// The modification time of the object is before that of the entry.
-	IsOlder bool `protobuf:"varint,13,opt,name=is_older,json=isOlder,proto3" json:"is_older,omitempty"`
-	// Without is_older: the key has no receipt, but an unfinished job from this source has written the object.
-	IsUnrecordedWrite bool `protobuf:"varint,14,opt,name=is_unrecorded_write,json=isUnrecordedWrite,proto3" json:"is_unrecorded_write,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// By destination index, the version that may be replaced.
+	ReplaceableVersions map[uint32][]byte `protobuf:"bytes,1,rep,name=replaceable_versions,json=replaceableVersions,proto3" json:"replaceable_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in decision.Facts. The publication then adds no group or other permission to what exists.
+	IsFromCopy    bool `protobuf:"varint,2,opt,name=is_from_copy,json=isFromCopy,proto3" json:"is_from_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *KeyHistory) Reset() {
-	*x = KeyHistory{}
-	mi := &file_wire_compare_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeyHistory) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeyHistory) ProtoMessage() {}
-
-func (x *KeyHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_compare_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeyHistory.ProtoReflect.Descriptor instead.
-func (*KeyHistory) Descriptor() ([]byte, []int) {
-	return file_wire_compare_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *KeyHistory) GetIsDelivered() bool {
-	if x != nil {
-		return x.IsDelivered
-	}
-	return false
-}
-
-func (x *KeyHistory) GetIsCopiedBack() bool {
-	if x != nil {
-		return x.IsCopiedBack
-	}
-	return false
-}
-
-func (x *KeyHistory) GetMatchesReceipt() bool {
-	if x != nil {
-		return x.MatchesReceipt
-	}
-	return false
-}
-
-func (x *KeyHistory) GetIsNewer() bool {
-	if x != nil {
-		return x.IsNewer
-	}
-	return false
-}
-
-func (x *KeyHistory) GetIsFromSource() bool {
-	if x != nil {
-		return x.IsFromSource
-	}
-	return false
-}
-
-func (x *KeyHistory) GetIsUneditedWrite() bool {
-	if x != nil {
-		return x.IsUneditedWrite
-	}
-	return false
-}
-
-func (x *KeyHistory) GetHoldsCopy() bool {
-	if x != nil {
-		return x.HoldsCopy
-	}
-	return false
-}
-
-func (x *KeyHistory) GetSourceVersion() []byte {
-	if x != nil {
-		return x.SourceVersion
-	}
-	return nil
-}
-
-func (x *KeyHistory) GetChecksum() []byte {
-	if x != nil {
-		return x.Checksum
-	}
-	return nil
-}
-
-func (x *KeyHistory) GetUnixSeconds() int64 {
-	if x != nil {
-		return x.UnixSeconds
-	}
-	return 0
-}
-
-func (x *KeyHistory) GetMode() uint32 {
-	if x != nil {
-		return x.Mode
-	}
-	return 0
-}
-
-func (x *KeyHistory) GetParentModes() []byte {
-	if x != nil {
-		return x.ParentModes
-	}
-	return nil
-}
-
-func (x *KeyHistory) GetIsOlder() bool {
-	if x != nil {
-		return x.IsOlder
-	}
-	return false
-}
-
-func (x *KeyHistory) GetIsUnrecordedWrite() bool {
-	if x != nil {
-		return x.IsUnrecordedWrite
-	}
-	return false
-}
-
-// An OriginalGuard accompanies the publication of a key that a destination may hold the original of.
-type OriginalGuard struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The destinations whose receipt gets receipt.FlagCopiedBack, and receipt.FlagFromCopy.
-	CopiedBackMask uint32 `protobuf:"varint,1,opt,name=copied_back_mask,json=copiedBackMask,proto3" json:"copied_back_mask,omitempty"`
-	FromCopyMask   uint32 `protobuf:"varint,2,opt,name=from_copy_mask,json=fromCopyMask,proto3" json:"from_copy_mask,omitempty"`
-	// By destination index, the version that may be replaced. At the others of those destinations, the key must be absent.
-	ReplacedVersions map[uint32][]byte `protobuf:"bytes,3,rep,name=replaced_versions,json=replacedVersions,proto3" json:"replaced_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *OriginalGuard) Reset() {
-	*x = OriginalGuard{}
+func (x *PublishCondition) Reset() {
+	*x = PublishCondition{}
 	mi := &file_wire_compare_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OriginalGuard) String() string {
+func (x *PublishCondition) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OriginalGuard) ProtoMessage() {}
+func (*PublishCondition) ProtoMessage() {}
 
-func (x *OriginalGuard) ProtoReflect() protoreflect.Message {
+func (x *PublishCondition) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_compare_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -943,30 +812,23 @@ func (x *OriginalGuard) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OriginalGuard.ProtoReflect.Descriptor instead.
-func (*OriginalGuard) Descriptor() ([]byte, []int) {
+// Deprecated: Use PublishCondition.ProtoReflect.Descriptor instead.
+func (*PublishCondition) Descriptor() ([]byte, []int) {
 	return file_wire_compare_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *OriginalGuard) GetCopiedBackMask() uint32 {
+func (x *PublishCondition) GetReplaceableVersions() map[uint32][]byte {
 	if x != nil {
-		return x.CopiedBackMask
-	}
-	return 0
-}
-
-func (x *OriginalGuard) GetFromCopyMask() uint32 {
-	if x != nil {
-		return x.FromCopyMask
-	}
-	return 0
-}
-
-func (x *OriginalGuard) GetReplacedVersions() map[uint32][]byte {
-	if x != nil {
-		return x.ReplacedVersions
+		return x.ReplaceableVersions
 	}
 	return nil
+}
+
+func (x *PublishCondition) GetIsFromCopy() bool {
+	if x != nil {
+		return x.IsFromCopy
+	}
+	return false
 }
 
 type StagedExtent struct {
@@ -1031,17 +893,16 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\vstart_after\x18\x01 \x01(\fR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04salt\x18\x03 \x01(\x06R\x04salt\"\xa8\x04\n" +
+	"\x04salt\x18\x03 \x01(\x06R\x04salt\"\x95\x04\n" +
 	"\x15ListInventoryResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x01(\fR\ffingerprints\x12\x19\n" +
 	"\blast_key\x18\x02 \x01(\fR\alastKey\x12.\n" +
 	"\x13has_orphan_receipts\x18\x03 \x01(\bR\x11hasOrphanReceipts\x12^\n" +
 	"\x0fdirectory_modes\x18\x04 \x03(\v25.hopcopy.v1.ListInventoryResponse.DirectoryModesEntryR\x0edirectoryModes\x12(\n" +
 	"\x10newest_run_start\x18\x05 \x01(\x03R\x0enewestRunStart\x12(\n" +
-	"\x10next_receipt_key\x18\x06 \x01(\fR\x0enextReceiptKey\x12)\n" +
-	"\x10immutable_bitmap\x18\a \x01(\fR\x0fimmutableBitmap\x12.\n" +
-	"\x13other_source_bitmap\x18? \x01(\fR\x11otherSourceBitmap\x12'\n" +
-	"\x0fmissing_objects\x18\x14 \x03(\fR\x0emissingObjects\x12%\n" +
+	"\x10next_receipt_key\x18\x06 \x01(\fR\x0enextReceiptKey\x12+\n" +
+	"\x11fingerprint_flags\x18\a \x03(\rR\x10fingerprintFlags\x12B\n" +
+	"\x0fmissing_objects\x18\x14 \x03(\v2\x19.hopcopy.v1.ReceiptedKeysR\x0emissingObjects\x12%\n" +
 	"\x0eceded_prefixes\x18\x15 \x03(\fR\rcededPrefixes\x1aA\n" +
 	"\x13DirectoryModesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
@@ -1054,21 +915,23 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\n" +
 	"key_hashes\x18\x04 \x03(\x06R\tkeyHashes\x123\n" +
 	"\x15includes_unattributed\x18\x05 \x01(\bR\x14includesUnattributed\x12&\n" +
-	"\x0fdeleting_job_id\x18\x06 \x01(\tR\rdeletingJobId\"\xd4\x01\n" +
-	"\x13ListRemovedResponse\x12\x1a\n" +
-	"\bsegments\x18\x01 \x03(\fR\bsegments\x12!\n" +
+	"\x0fdeleting_job_id\x18\x06 \x01(\tR\rdeletingJobId\"\xb9\x01\n" +
+	"\x13ListRemovedResponse\x12-\n" +
+	"\x04keys\x18\x01 \x03(\v2\x19.hopcopy.v1.ReceiptedKeysR\x04keys\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +
-	"\adeleted\x18\x04 \x01(\v2\x15.hopcopy.v1.OmissionsR\adeleted\x12,\n" +
-	"\x12has_kept_originals\x18\x03 \x01(\bR\x10hasKeptOriginals\x12\x1f\n" +
+	"\adeleted\x18\x04 \x01(\v2\x15.hopcopy.v1.OmissionsR\adeleted\x12\x1f\n" +
 	"\vmount_names\x18\n" +
 	" \x03(\tR\n" +
-	"mountNames\"\xa3\x01\n" +
+	"mountNames\"?\n" +
+	"\rReceiptedKeys\x12\x18\n" +
+	"\asegment\x18\x01 \x01(\fR\asegment\x12\x14\n" +
+	"\x05flags\x18\x02 \x03(\rR\x05flags\"\xb2\x01\n" +
 	"\x15InspectObjectsRequest\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12.\n" +
 	"\x06layout\x18\x02 \x01(\v2\x16.hopcopy.v1.PartLayoutR\x06layout\x12\x1d\n" +
 	"\n" +
-	"check_only\x18\x03 \x01(\bR\tcheckOnly\x12!\n" +
-	"\fhistory_only\x18\x04 \x01(\bR\vhistoryOnly\"\x98\x01\n" +
+	"check_only\x18\x03 \x01(\bR\tcheckOnly\x120\n" +
+	"\x14searches_other_roots\x18\x04 \x01(\bR\x12searchesOtherRoots\"\x98\x01\n" +
 	"\n" +
 	"PartLayout\x12\x1f\n" +
 	"\vchunk_bytes\x18\x01 \x01(\x03R\n" +
@@ -1081,48 +944,33 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.hopcopy.v1.InspectedObjectR\aobjects\x12\"\n" +
 	"\n" +
 	"free_bytes\x18\x0f \x01(\x03H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
-	"\v_free_bytes\"\xa9\x05\n" +
+	"\v_free_bytes\"\x94\x05\n" +
 	"\x0fInspectedObject\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\fR\aversion\x12,\n" +
-	"\x12has_source_version\x18\x04 \x01(\bR\x10hasSourceVersion\x12?\n" +
-	"\x0estaged_extents\x18\x05 \x03(\v2\x18.hopcopy.v1.StagedExtentR\rstagedExtents\x122\n" +
-	"\x16has_other_mode_or_time\x18\x06 \x01(\bR\x12hasOtherModeOrTime\x12\x18\n" +
-	"\afailure\x18\a \x01(\tR\afailure\x12#\n" +
-	"\rneeds_receipt\x18\b \x01(\bR\fneedsReceipt\x12'\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04copy\x18\n" +
+	" \x01(\rR\x04copy\x12\x1e\n" +
+	"\n" +
+	"provenance\x18\v \x01(\rR\n" +
+	"provenance\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\fR\aversion\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12,\n" +
+	"\x12has_source_version\x18\x04 \x01(\bR\x10hasSourceVersion\x12#\n" +
+	"\rneeds_receipt\x18\b \x01(\bR\fneedsReceipt\x12?\n" +
+	"\x0estaged_extents\x18\x05 \x03(\v2\x18.hopcopy.v1.StagedExtentR\rstagedExtents\x12$\n" +
+	"\x0ehas_other_mode\x18\x06 \x01(\bR\fhasOtherMode\x12\x18\n" +
+	"\afailure\x18\a \x01(\tR\afailure\x12'\n" +
 	"\x0fattributes_hash\x18\t \x01(\x06R\x0eattributesHash\x12d\n" +
-	"\x13optional_attributes\x18\" \x03(\v23.hopcopy.v1.InspectedObject.OptionalAttributesEntryR\x12optionalAttributes\x12\x16\n" +
-	"\x06exists\x18\x1e \x01(\bR\x06exists\x12(\n" +
-	"\x10is_archived_copy\x18\x1f \x01(\bR\x0eisArchivedCopy\x120\n" +
-	"\ahistory\x18  \x01(\v2\x16.hopcopy.v1.KeyHistoryR\ahistory\x12\x1e\n" +
-	"\vis_own_copy\x18! \x01(\bR\tisOwnCopy\x1aE\n" +
+	"\x13optional_attributes\x18\f \x03(\v23.hopcopy.v1.InspectedObject.OptionalAttributesEntryR\x12optionalAttributes\x12(\n" +
+	"\x10is_archived_copy\x18\r \x01(\bR\x0eisArchivedCopy\x12-\n" +
+	"\x13is_written_if_equal\x18\x0e \x01(\bR\x10isWrittenIfEqual\x1aE\n" +
 	"\x17OptionalAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xf2\x03\n" +
-	"\n" +
-	"KeyHistory\x12!\n" +
-	"\fis_delivered\x18\x01 \x01(\bR\visDelivered\x12$\n" +
-	"\x0eis_copied_back\x18\x02 \x01(\bR\fisCopiedBack\x12'\n" +
-	"\x0fmatches_receipt\x18\x03 \x01(\bR\x0ematchesReceipt\x12\x19\n" +
-	"\bis_newer\x18\x04 \x01(\bR\aisNewer\x12$\n" +
-	"\x0eis_from_source\x18\x05 \x01(\bR\fisFromSource\x12*\n" +
-	"\x11is_unedited_write\x18\x06 \x01(\bR\x0fisUneditedWrite\x12\x1d\n" +
-	"\n" +
-	"holds_copy\x18\a \x01(\bR\tholdsCopy\x12%\n" +
-	"\x0esource_version\x18\b \x01(\fR\rsourceVersion\x12\x1a\n" +
-	"\bchecksum\x18\t \x01(\fR\bchecksum\x12!\n" +
-	"\funix_seconds\x18\n" +
-	" \x01(\x03R\vunixSeconds\x12\x12\n" +
-	"\x04mode\x18\v \x01(\rR\x04mode\x12!\n" +
-	"\fparent_modes\x18\f \x01(\fR\vparentModes\x12\x19\n" +
-	"\bis_older\x18\r \x01(\bR\aisOlder\x12.\n" +
-	"\x13is_unrecorded_write\x18\x0e \x01(\bR\x11isUnrecordedWrite\"\x82\x02\n" +
-	"\rOriginalGuard\x12(\n" +
-	"\x10copied_back_mask\x18\x01 \x01(\rR\x0ecopiedBackMask\x12$\n" +
-	"\x0efrom_copy_mask\x18\x02 \x01(\rR\ffromCopyMask\x12\\\n" +
-	"\x11replaced_versions\x18\x03 \x03(\v2/.hopcopy.v1.OriginalGuard.ReplacedVersionsEntryR\x10replacedVersions\x1aC\n" +
-	"\x15ReplacedVersionsEntry\x12\x10\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe6\x01\n" +
+	"\x10PublishCondition\x12h\n" +
+	"\x14replaceable_versions\x18\x01 \x03(\v25.hopcopy.v1.PublishCondition.ReplaceableVersionsEntryR\x13replaceableVersions\x12 \n" +
+	"\fis_from_copy\x18\x02 \x01(\bR\n" +
+	"isFromCopy\x1aF\n" +
+	"\x18ReplaceableVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\">\n" +
 	"\fStagedExtent\x12\x16\n" +
@@ -1147,32 +995,33 @@ var file_wire_compare_proto_goTypes = []any{
 	(*ListInventoryResponse)(nil),  // 1: hopcopy.v1.ListInventoryResponse
 	(*ListRemovedRequest)(nil),     // 2: hopcopy.v1.ListRemovedRequest
 	(*ListRemovedResponse)(nil),    // 3: hopcopy.v1.ListRemovedResponse
-	(*InspectObjectsRequest)(nil),  // 4: hopcopy.v1.InspectObjectsRequest
-	(*PartLayout)(nil),             // 5: hopcopy.v1.PartLayout
-	(*InspectObjectsResponse)(nil), // 6: hopcopy.v1.InspectObjectsResponse
-	(*InspectedObject)(nil),        // 7: hopcopy.v1.InspectedObject
-	(*KeyHistory)(nil),             // 8: hopcopy.v1.KeyHistory
-	(*OriginalGuard)(nil),          // 9: hopcopy.v1.OriginalGuard
+	(*ReceiptedKeys)(nil),          // 4: hopcopy.v1.ReceiptedKeys
+	(*InspectObjectsRequest)(nil),  // 5: hopcopy.v1.InspectObjectsRequest
+	(*PartLayout)(nil),             // 6: hopcopy.v1.PartLayout
+	(*InspectObjectsResponse)(nil), // 7: hopcopy.v1.InspectObjectsResponse
+	(*InspectedObject)(nil),        // 8: hopcopy.v1.InspectedObject
+	(*PublishCondition)(nil),       // 9: hopcopy.v1.PublishCondition
 	(*StagedExtent)(nil),           // 10: hopcopy.v1.StagedExtent
 	nil,                            // 11: hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
 	nil,                            // 12: hopcopy.v1.InspectedObject.OptionalAttributesEntry
-	nil,                            // 13: hopcopy.v1.OriginalGuard.ReplacedVersionsEntry
+	nil,                            // 13: hopcopy.v1.PublishCondition.ReplaceableVersionsEntry
 	(*v1.Omissions)(nil),           // 14: hopcopy.v1.Omissions
 }
 var file_wire_compare_proto_depIdxs = []int32{
 	11, // 0: hopcopy.v1.ListInventoryResponse.directory_modes:type_name -> hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
-	14, // 1: hopcopy.v1.ListRemovedResponse.deleted:type_name -> hopcopy.v1.Omissions
-	5,  // 2: hopcopy.v1.InspectObjectsRequest.layout:type_name -> hopcopy.v1.PartLayout
-	7,  // 3: hopcopy.v1.InspectObjectsResponse.objects:type_name -> hopcopy.v1.InspectedObject
-	10, // 4: hopcopy.v1.InspectedObject.staged_extents:type_name -> hopcopy.v1.StagedExtent
-	12, // 5: hopcopy.v1.InspectedObject.optional_attributes:type_name -> hopcopy.v1.InspectedObject.OptionalAttributesEntry
-	8,  // 6: hopcopy.v1.InspectedObject.history:type_name -> hopcopy.v1.KeyHistory
-	13, // 7: hopcopy.v1.OriginalGuard.replaced_versions:type_name -> hopcopy.v1.OriginalGuard.ReplacedVersionsEntry
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 1: hopcopy.v1.ListInventoryResponse.missing_objects:type_name -> hopcopy.v1.ReceiptedKeys
+	4,  // 2: hopcopy.v1.ListRemovedResponse.keys:type_name -> hopcopy.v1.ReceiptedKeys
+	14, // 3: hopcopy.v1.ListRemovedResponse.deleted:type_name -> hopcopy.v1.Omissions
+	6,  // 4: hopcopy.v1.InspectObjectsRequest.layout:type_name -> hopcopy.v1.PartLayout
+	8,  // 5: hopcopy.v1.InspectObjectsResponse.objects:type_name -> hopcopy.v1.InspectedObject
+	10, // 6: hopcopy.v1.InspectedObject.staged_extents:type_name -> hopcopy.v1.StagedExtent
+	12, // 7: hopcopy.v1.InspectedObject.optional_attributes:type_name -> hopcopy.v1.InspectedObject.OptionalAttributesEntry
+	13, // 8: hopcopy.v1.PublishCondition.replaceable_versions:type_name -> hopcopy.v1.PublishCondition.ReplaceableVersionsEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_wire_compare_proto_init() }
@@ -1180,7 +1029,7 @@ func file_wire_compare_proto_init() {
 	if File_wire_compare_proto != nil {
 		return
 	}
-	file_wire_compare_proto_msgTypes[6].OneofWrappers = []any{}
+	file_wire_compare_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1639,9 +1639,13 @@ type ListCheckpoint struct {
 	SelectionCounts []int64 `protobuf:"varint,7,rep,packed,name=selection_counts,json=selectionCounts,proto3" json:"selection_counts,omitempty"`
 	// The sentinels whose directories extend beyond last_key, in the format of a manifest segment.
 	OpenSentinels []byte `protobuf:"bytes,20,opt,name=open_sentinels,json=openSentinels,proto3" json:"open_sentinels,omitempty"`
-	// A manifest.FailedPrefixes, and a manifest.subtreeState for each directory above last_key.
-	SubtreeStates []byte        `protobuf:"bytes,21,opt,name=subtree_states,json=subtreeStates,proto3" json:"subtree_states,omitempty"`
-	PrivateMasks  *PrivateMasks `protobuf:"bytes,90,opt,name=private_masks,json=privateMasks,proto3" json:"private_masks,omitempty"`
+	// The directories above last_key, outermost first.
+	OpenDirectories []*OpenDirectory `protobuf:"bytes,22,rep,name=open_directories,json=openDirectories,proto3" json:"open_directories,omitempty"`
+	// A manifest.FailedPrefixes.
+	FailedPrefixes [][]byte `protobuf:"bytes,23,rep,name=failed_prefixes,json=failedPrefixes,proto3" json:"failed_prefixes,omitempty"`
+	// The format version of the segments. No listing resumes from a checkpoint with another.
+	SegmentVersion uint32        `protobuf:"varint,24,opt,name=segment_version,json=segmentVersion,proto3" json:"segment_version,omitempty"`
+	PrivateMasks   *PrivateMasks `protobuf:"bytes,90,opt,name=private_masks,json=privateMasks,proto3" json:"private_masks,omitempty"`
 	// The total of Demand.hashed.
 	Hashed *Volume `protobuf:"bytes,91,opt,name=hashed,proto3" json:"hashed,omitempty"`
 	// needed_bytes by the mask of the destinations that they are sent to.
@@ -1736,11 +1740,25 @@ func (x *ListCheckpoint) GetOpenSentinels() []byte {
 	return nil
 }
 
-func (x *ListCheckpoint) GetSubtreeStates() []byte {
+func (x *ListCheckpoint) GetOpenDirectories() []*OpenDirectory {
 	if x != nil {
-		return x.SubtreeStates
+		return x.OpenDirectories
 	}
 	return nil
+}
+
+func (x *ListCheckpoint) GetFailedPrefixes() [][]byte {
+	if x != nil {
+		return x.FailedPrefixes
+	}
+	return nil
+}
+
+func (x *ListCheckpoint) GetSegmentVersion() uint32 {
+	if x != nil {
+		return x.SegmentVersion
+	}
+	return 0
 }
 
 func (x *ListCheckpoint) GetPrivateMasks() *PrivateMasks {
@@ -1764,6 +1782,60 @@ func (x *ListCheckpoint) GetDemandBytes() map[uint32]int64 {
 	return nil
 }
 
+type OpenDirectory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest index of a segment that may hold a key below the directory.
+	FirstSegment uint64 `protobuf:"varint,1,opt,name=first_segment,json=firstSegment,proto3" json:"first_segment,omitempty"`
+	// One decision.Directory for each destination. Trailing zeros are omitted.
+	States        []byte `protobuf:"bytes,2,opt,name=states,proto3" json:"states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenDirectory) Reset() {
+	*x = OpenDirectory{}
+	mi := &file_wire_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenDirectory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenDirectory) ProtoMessage() {}
+
+func (x *OpenDirectory) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenDirectory.ProtoReflect.Descriptor instead.
+func (*OpenDirectory) Descriptor() ([]byte, []int) {
+	return file_wire_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *OpenDirectory) GetFirstSegment() uint64 {
+	if x != nil {
+		return x.FirstSegment
+	}
+	return 0
+}
+
+func (x *OpenDirectory) GetStates() []byte {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
 // A ListBatch is committed atomically. Its segments end at index checkpoint.segment_count - 1.
 type ListBatch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1778,7 +1850,7 @@ type ListBatch struct {
 
 func (x *ListBatch) Reset() {
 	*x = ListBatch{}
-	mi := &file_wire_control_proto_msgTypes[16]
+	mi := &file_wire_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1862,7 @@ func (x *ListBatch) String() string {
 func (*ListBatch) ProtoMessage() {}
 
 func (x *ListBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[16]
+	mi := &file_wire_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1875,7 @@ func (x *ListBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatch.ProtoReflect.Descriptor instead.
 func (*ListBatch) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{16}
+	return file_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListBatch) GetTaskId() uint64 {
@@ -1880,7 +1952,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_wire_control_proto_msgTypes[17]
+	mi := &file_wire_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1964,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[17]
+	mi := &file_wire_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1977,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{17}
+	return file_wire_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Segment) GetIndex() uint64 {
@@ -2048,7 +2120,7 @@ type LostRange struct {
 
 func (x *LostRange) Reset() {
 	*x = LostRange{}
-	mi := &file_wire_control_proto_msgTypes[18]
+	mi := &file_wire_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2132,7 @@ func (x *LostRange) String() string {
 func (*LostRange) ProtoMessage() {}
 
 func (x *LostRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[18]
+	mi := &file_wire_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2145,7 @@ func (x *LostRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
 func (*LostRange) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{18}
+	return file_wire_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LostRange) GetCompletionIndex() uint64 {
@@ -2114,7 +2186,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_wire_control_proto_msgTypes[19]
+	mi := &file_wire_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2198,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[19]
+	mi := &file_wire_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2211,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{19}
+	return file_wire_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Volume) GetObjects() int64 {
@@ -2181,7 +2253,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_wire_control_proto_msgTypes[20]
+	mi := &file_wire_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2265,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[20]
+	mi := &file_wire_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2278,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{20}
+	return file_wire_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Demand) GetDestinationMask() uint32 {
@@ -2314,7 +2386,7 @@ type SegmentTask struct {
 
 func (x *SegmentTask) Reset() {
 	*x = SegmentTask{}
-	mi := &file_wire_control_proto_msgTypes[21]
+	mi := &file_wire_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2398,7 @@ func (x *SegmentTask) String() string {
 func (*SegmentTask) ProtoMessage() {}
 
 func (x *SegmentTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[21]
+	mi := &file_wire_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2411,7 @@ func (x *SegmentTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentTask.ProtoReflect.Descriptor instead.
 func (*SegmentTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{21}
+	return file_wire_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SegmentTask) GetIndex() uint64 {
@@ -2475,7 +2547,7 @@ type FinishTask struct {
 
 func (x *FinishTask) Reset() {
 	*x = FinishTask{}
-	mi := &file_wire_control_proto_msgTypes[22]
+	mi := &file_wire_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2559,7 @@ func (x *FinishTask) String() string {
 func (*FinishTask) ProtoMessage() {}
 
 func (x *FinishTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[22]
+	mi := &file_wire_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2572,7 @@ func (x *FinishTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishTask.ProtoReflect.Descriptor instead.
 func (*FinishTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{22}
+	return file_wire_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FinishTask) GetDestinationIndex() uint32 {
@@ -2583,7 +2655,7 @@ type ProbeTask struct {
 
 func (x *ProbeTask) Reset() {
 	*x = ProbeTask{}
-	mi := &file_wire_control_proto_msgTypes[23]
+	mi := &file_wire_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2667,7 @@ func (x *ProbeTask) String() string {
 func (*ProbeTask) ProtoMessage() {}
 
 func (x *ProbeTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[23]
+	mi := &file_wire_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2680,7 @@ func (x *ProbeTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeTask.ProtoReflect.Descriptor instead.
 func (*ProbeTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{23}
+	return file_wire_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProbeTask) GetLimits() *v1.LinkProbe {
@@ -2674,7 +2746,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_wire_control_proto_msgTypes[24]
+	mi := &file_wire_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2758,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[24]
+	mi := &file_wire_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2771,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{24}
+	return file_wire_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TaskResult) GetTaskId() uint64 {
@@ -2947,7 +3019,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_wire_control_proto_msgTypes[25]
+	mi := &file_wire_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3031,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[25]
+	mi := &file_wire_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3044,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{25}
+	return file_wire_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Report) GetAddress() string {
@@ -3243,7 +3315,7 @@ type WaitTimes struct {
 
 func (x *WaitTimes) Reset() {
 	*x = WaitTimes{}
-	mi := &file_wire_control_proto_msgTypes[26]
+	mi := &file_wire_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3255,7 +3327,7 @@ func (x *WaitTimes) String() string {
 func (*WaitTimes) ProtoMessage() {}
 
 func (x *WaitTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[26]
+	mi := &file_wire_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3340,7 @@ func (x *WaitTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTimes.ProtoReflect.Descriptor instead.
 func (*WaitTimes) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{26}
+	return file_wire_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WaitTimes) GetLinkNanos() int64 {
@@ -3322,7 +3394,7 @@ type StoreSample struct {
 
 func (x *StoreSample) Reset() {
 	*x = StoreSample{}
-	mi := &file_wire_control_proto_msgTypes[27]
+	mi := &file_wire_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3406,7 @@ func (x *StoreSample) String() string {
 func (*StoreSample) ProtoMessage() {}
 
 func (x *StoreSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[27]
+	mi := &file_wire_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3419,7 @@ func (x *StoreSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSample.ProtoReflect.Descriptor instead.
 func (*StoreSample) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{27}
+	return file_wire_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoreSample) GetSalt() uint64 {
@@ -3397,7 +3469,7 @@ type SampledObject struct {
 
 func (x *SampledObject) Reset() {
 	*x = SampledObject{}
-	mi := &file_wire_control_proto_msgTypes[28]
+	mi := &file_wire_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3481,7 @@ func (x *SampledObject) String() string {
 func (*SampledObject) ProtoMessage() {}
 
 func (x *SampledObject) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[28]
+	mi := &file_wire_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3494,7 @@ func (x *SampledObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledObject.ProtoReflect.Descriptor instead.
 func (*SampledObject) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{28}
+	return file_wire_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SampledObject) GetIdentity() uint32 {
@@ -3471,7 +3543,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_wire_control_proto_msgTypes[29]
+	mi := &file_wire_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3555,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[29]
+	mi := &file_wire_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3568,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{29}
+	return file_wire_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LinkReport) GetRegion() string {
@@ -3713,7 +3785,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\runlisted_mask\x18x \x01(\rR\funlistedMask\x121\n" +
 	"\n" +
 	"hash_limit\x18[ \x01(\v2\x12.hopcopy.v1.VolumeR\thashLimit\x12.\n" +
-	"\x13compares_all_copies\x18\\ \x01(\bR\x11comparesAllCopies\"\xe0\x04\n" +
+	"\x13compares_all_copies\x18\\ \x01(\bR\x11comparesAllCopies\"\xd7\x05\n" +
 	"\x0eListCheckpoint\x12\x19\n" +
 	"\blast_key\x18\x01 \x01(\fR\alastKey\x12#\n" +
 	"\rsegment_count\x18\x02 \x01(\x04R\fsegmentCount\x12%\n" +
@@ -3722,14 +3794,19 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0fmax_chunk_bytes\x18\x05 \x01(\x03R\rmaxChunkBytes\x12(\n" +
 	"\x10newest_run_start\x18\x06 \x01(\x03R\x0enewestRunStart\x12)\n" +
 	"\x10selection_counts\x18\a \x03(\x03R\x0fselectionCounts\x12%\n" +
-	"\x0eopen_sentinels\x18\x14 \x01(\fR\ropenSentinels\x12%\n" +
-	"\x0esubtree_states\x18\x15 \x01(\fR\rsubtreeStates\x12=\n" +
+	"\x0eopen_sentinels\x18\x14 \x01(\fR\ropenSentinels\x12D\n" +
+	"\x10open_directories\x18\x16 \x03(\v2\x19.hopcopy.v1.OpenDirectoryR\x0fopenDirectories\x12'\n" +
+	"\x0ffailed_prefixes\x18\x17 \x03(\fR\x0efailedPrefixes\x12'\n" +
+	"\x0fsegment_version\x18\x18 \x01(\rR\x0esegmentVersion\x12=\n" +
 	"\rprivate_masks\x18Z \x01(\v2\x18.hopcopy.v1.PrivateMasksR\fprivateMasks\x12*\n" +
 	"\x06hashed\x18[ \x01(\v2\x12.hopcopy.v1.VolumeR\x06hashed\x12N\n" +
 	"\fdemand_bytes\x18\b \x03(\v2+.hopcopy.v1.ListCheckpoint.DemandBytesEntryR\vdemandBytes\x1a>\n" +
 	"\x10DemandBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc8\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x15\x10\x16\"L\n" +
+	"\rOpenDirectory\x12#\n" +
+	"\rfirst_segment\x18\x01 \x01(\x04R\ffirstSegment\x12\x16\n" +
+	"\x06states\x18\x02 \x01(\fR\x06states\"\xc8\x01\n" +
 	"\tListBatch\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12/\n" +
 	"\bsegments\x18\x02 \x03(\v2\x13.hopcopy.v1.SegmentR\bsegments\x12:\n" +
@@ -3951,7 +4028,7 @@ func file_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_wire_control_proto_goTypes = []any{
 	(GatewayMode)(0),           // 0: hopcopy.v1.GatewayMode
 	(TaskOutcome)(0),           // 1: hopcopy.v1.TaskOutcome
@@ -3971,35 +4048,36 @@ var file_wire_control_proto_goTypes = []any{
 	(*FencingToken)(nil),       // 15: hopcopy.v1.FencingToken
 	(*ListTask)(nil),           // 16: hopcopy.v1.ListTask
 	(*ListCheckpoint)(nil),     // 17: hopcopy.v1.ListCheckpoint
-	(*ListBatch)(nil),          // 18: hopcopy.v1.ListBatch
-	(*Segment)(nil),            // 19: hopcopy.v1.Segment
-	(*LostRange)(nil),          // 20: hopcopy.v1.LostRange
-	(*Volume)(nil),             // 21: hopcopy.v1.Volume
-	(*Demand)(nil),             // 22: hopcopy.v1.Demand
-	(*SegmentTask)(nil),        // 23: hopcopy.v1.SegmentTask
-	(*FinishTask)(nil),         // 24: hopcopy.v1.FinishTask
-	(*ProbeTask)(nil),          // 25: hopcopy.v1.ProbeTask
-	(*TaskResult)(nil),         // 26: hopcopy.v1.TaskResult
-	(*Report)(nil),             // 27: hopcopy.v1.Report
-	(*WaitTimes)(nil),          // 28: hopcopy.v1.WaitTimes
-	(*StoreSample)(nil),        // 29: hopcopy.v1.StoreSample
-	(*SampledObject)(nil),      // 30: hopcopy.v1.SampledObject
-	(*LinkReport)(nil),         // 31: hopcopy.v1.LinkReport
-	nil,                        // 32: hopcopy.v1.Topology.StoreIdentitiesEntry
-	nil,                        // 33: hopcopy.v1.ListCheckpoint.DemandBytesEntry
-	nil,                        // 34: hopcopy.v1.Report.StoreIdentitiesEntry
-	(*v1.JobSpec)(nil),         // 35: hopcopy.v1.JobSpec
-	(*v1.Route)(nil),           // 36: hopcopy.v1.Route
-	(*v1.Link)(nil),            // 37: hopcopy.v1.Link
-	(*ReuseTerms)(nil),         // 38: hopcopy.v1.ReuseTerms
-	(*v1.ObjectFailure)(nil),   // 39: hopcopy.v1.ObjectFailure
-	(*v1.Omissions)(nil),       // 40: hopcopy.v1.Omissions
-	(*v1.LinkProbe)(nil),       // 41: hopcopy.v1.LinkProbe
-	(*v1.WrittenObjects)(nil),  // 42: hopcopy.v1.WrittenObjects
-	(*v1.ContentSample)(nil),   // 43: hopcopy.v1.ContentSample
-	(*v1.LinkMeasurement)(nil), // 44: hopcopy.v1.LinkMeasurement
-	(*v1.SelectionReport)(nil), // 45: hopcopy.v1.SelectionReport
-	(*emptypb.Empty)(nil),      // 46: google.protobuf.Empty
+	(*OpenDirectory)(nil),      // 18: hopcopy.v1.OpenDirectory
+	(*ListBatch)(nil),          // 19: hopcopy.v1.ListBatch
+	(*Segment)(nil),            // 20: hopcopy.v1.Segment
+	(*LostRange)(nil),          // 21: hopcopy.v1.LostRange
+	(*Volume)(nil),             // 22: hopcopy.v1.Volume
+	(*Demand)(nil),             // 23: hopcopy.v1.Demand
+	(*SegmentTask)(nil),        // 24: hopcopy.v1.SegmentTask
+	(*FinishTask)(nil),         // 25: hopcopy.v1.FinishTask
+	(*ProbeTask)(nil),          // 26: hopcopy.v1.ProbeTask
+	(*TaskResult)(nil),         // 27: hopcopy.v1.TaskResult
+	(*Report)(nil),             // 28: hopcopy.v1.Report
+	(*WaitTimes)(nil),          // 29: hopcopy.v1.WaitTimes
+	(*StoreSample)(nil),        // 30: hopcopy.v1.StoreSample
+	(*SampledObject)(nil),      // 31: hopcopy.v1.SampledObject
+	(*LinkReport)(nil),         // 32: hopcopy.v1.LinkReport
+	nil,                        // 33: hopcopy.v1.Topology.StoreIdentitiesEntry
+	nil,                        // 34: hopcopy.v1.ListCheckpoint.DemandBytesEntry
+	nil,                        // 35: hopcopy.v1.Report.StoreIdentitiesEntry
+	(*v1.JobSpec)(nil),         // 36: hopcopy.v1.JobSpec
+	(*v1.Route)(nil),           // 37: hopcopy.v1.Route
+	(*v1.Link)(nil),            // 38: hopcopy.v1.Link
+	(*ReuseTerms)(nil),         // 39: hopcopy.v1.ReuseTerms
+	(*v1.ObjectFailure)(nil),   // 40: hopcopy.v1.ObjectFailure
+	(*v1.Omissions)(nil),       // 41: hopcopy.v1.Omissions
+	(*v1.LinkProbe)(nil),       // 42: hopcopy.v1.LinkProbe
+	(*v1.WrittenObjects)(nil),  // 43: hopcopy.v1.WrittenObjects
+	(*v1.ContentSample)(nil),   // 44: hopcopy.v1.ContentSample
+	(*v1.LinkMeasurement)(nil), // 45: hopcopy.v1.LinkMeasurement
+	(*v1.SelectionReport)(nil), // 46: hopcopy.v1.SelectionReport
+	(*emptypb.Empty)(nil),      // 47: google.protobuf.Empty
 }
 var file_wire_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -4008,71 +4086,72 @@ var file_wire_control_proto_depIdxs = []int32{
 	6,  // 3: hopcopy.v1.Directive.assignment:type_name -> hopcopy.v1.Assignment
 	9,  // 4: hopcopy.v1.Directive.topology:type_name -> hopcopy.v1.Topology
 	12, // 5: hopcopy.v1.Directive.tasks:type_name -> hopcopy.v1.Task
-	35, // 6: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
+	36, // 6: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
 	8,  // 7: hopcopy.v1.Assignment.enclosing_jobs:type_name -> hopcopy.v1.EnclosingJob
 	7,  // 8: hopcopy.v1.Assignment.root_histories:type_name -> hopcopy.v1.RootHistory
 	3,  // 9: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
-	36, // 10: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
-	37, // 11: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
+	37, // 10: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
+	38, // 11: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
 	10, // 12: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
 	11, // 13: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
-	32, // 14: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
+	33, // 14: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
 	13, // 15: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
 	16, // 16: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
-	23, // 17: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
-	24, // 18: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
-	25, // 19: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
+	24, // 17: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
+	25, // 18: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
+	26, // 19: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
 	14, // 20: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
 	13, // 21: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
 	17, // 22: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	38, // 23: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
-	21, // 24: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
-	14, // 25: hopcopy.v1.ListCheckpoint.private_masks:type_name -> hopcopy.v1.PrivateMasks
-	21, // 26: hopcopy.v1.ListCheckpoint.hashed:type_name -> hopcopy.v1.Volume
-	33, // 27: hopcopy.v1.ListCheckpoint.demand_bytes:type_name -> hopcopy.v1.ListCheckpoint.DemandBytesEntry
-	19, // 28: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
-	17, // 29: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	39, // 30: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
-	21, // 31: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
-	21, // 32: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
-	21, // 33: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
-	22, // 34: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
-	20, // 35: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
-	40, // 36: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
-	21, // 37: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
-	21, // 38: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
-	21, // 39: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
-	20, // 40: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
-	21, // 41: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	41, // 42: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
-	1,  // 43: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	21, // 44: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	42, // 45: hopcopy.v1.TaskResult.written:type_name -> hopcopy.v1.WrittenObjects
-	39, // 46: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	43, // 47: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
-	19, // 48: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
-	44, // 49: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	45, // 50: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
-	22, // 51: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
-	21, // 52: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
-	5,  // 53: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	31, // 54: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	26, // 55: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	18, // 56: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	34, // 57: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	29, // 58: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	28, // 59: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
-	22, // 60: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	30, // 61: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	27, // 62: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	46, // 63: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 64: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	46, // 65: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	64, // [64:66] is the sub-list for method output_type
-	62, // [62:64] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	39, // 23: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
+	22, // 24: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
+	18, // 25: hopcopy.v1.ListCheckpoint.open_directories:type_name -> hopcopy.v1.OpenDirectory
+	14, // 26: hopcopy.v1.ListCheckpoint.private_masks:type_name -> hopcopy.v1.PrivateMasks
+	22, // 27: hopcopy.v1.ListCheckpoint.hashed:type_name -> hopcopy.v1.Volume
+	34, // 28: hopcopy.v1.ListCheckpoint.demand_bytes:type_name -> hopcopy.v1.ListCheckpoint.DemandBytesEntry
+	20, // 29: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
+	17, // 30: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	40, // 31: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
+	22, // 32: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
+	22, // 33: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
+	22, // 34: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
+	23, // 35: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
+	21, // 36: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
+	41, // 37: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
+	22, // 38: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
+	22, // 39: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
+	22, // 40: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
+	21, // 41: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
+	22, // 42: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	42, // 43: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 44: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	22, // 45: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	43, // 46: hopcopy.v1.TaskResult.written:type_name -> hopcopy.v1.WrittenObjects
+	40, // 47: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	44, // 48: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
+	20, // 49: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	45, // 50: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	46, // 51: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
+	23, // 52: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
+	22, // 53: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
+	5,  // 54: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	32, // 55: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	27, // 56: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	19, // 57: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	35, // 58: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	30, // 59: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	29, // 60: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
+	23, // 61: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	31, // 62: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	28, // 63: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	47, // 64: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 65: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	47, // 66: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	65, // [65:67] is the sub-list for method output_type
+	63, // [63:65] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_wire_control_proto_init() }
@@ -4087,15 +4166,15 @@ func file_wire_control_proto_init() {
 		(*Task_Finish)(nil),
 		(*Task_Probe)(nil),
 	}
-	file_wire_control_proto_msgTypes[17].OneofWrappers = []any{}
-	file_wire_control_proto_msgTypes[21].OneofWrappers = []any{}
+	file_wire_control_proto_msgTypes[18].OneofWrappers = []any{}
+	file_wire_control_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_control_proto_rawDesc), len(file_wire_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,7 +46,7 @@ const (
 	ErrorClass_ERROR_CLASS_OUTAGE ErrorClass = 7
 	// Another program has deleted verified objects; start another pass, once.
 	ErrorClass_ERROR_CLASS_OBJECTS_DELETED ErrorClass = 20
-	// The key has an object that the job may not replace; adopt it if it is equal, and otherwise fail the key by name.
+	// The key has an object that the write may not replace; inspect it, and decide again.
 	ErrorClass_ERROR_CLASS_CONFLICT ErrorClass = 21
 )
 
@@ -556,10 +556,9 @@ func (x *MountSample) GetMtimeSeconds() int64 {
 type RecordExpectationsRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SegmentIndex uint64                 `protobuf:"varint,1,opt,name=segment_index,json=segmentIndex,proto3" json:"segment_index,omitempty"`
-	// In the format of a manifest segment. A key with a defer mask is deferred, and any other is unchanged.
+	// The deferred and the unchanged keys with their decisions, in the format of a manifest segment.
 	Segment []byte `protobuf:"bytes,2,opt,name=segment,proto3" json:"segment,omitempty"`
-	// The keys have failed at this destination instead. One with a failure text also covers the keys below it.
-	// One with a need mask has failed because its name was taken.
+	// The keys have failed at this destination instead.
 	HasFailedKeys bool `protobuf:"varint,3,opt,name=has_failed_keys,json=hasFailedKeys,proto3" json:"has_failed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -745,8 +744,8 @@ type UploadReference struct {
 	// The group and other permission bits of each directory from the root to the key's parent.
 	ParentModes []byte `protobuf:"bytes,8,opt,name=parent_modes,json=parentModes,proto3" json:"parent_modes,omitempty"`
 	// If set, an upload whose parts combine to another checksum is discarded instead of published.
-	Checksum      []byte         `protobuf:"bytes,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	OriginalGuard *OriginalGuard `protobuf:"bytes,16,opt,name=original_guard,json=originalGuard,proto3" json:"original_guard,omitempty"`
+	Checksum      []byte            `protobuf:"bytes,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Condition     *PublishCondition `protobuf:"bytes,16,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,9 +843,9 @@ func (x *UploadReference) GetChecksum() []byte {
 	return nil
 }
 
-func (x *UploadReference) GetOriginalGuard() *OriginalGuard {
+func (x *UploadReference) GetCondition() *PublishCondition {
 	if x != nil {
-		return x.OriginalGuard
+		return x.Condition
 	}
 	return nil
 }
@@ -1188,7 +1187,7 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\auploads\x18\x01 \x03(\v2\x1b.hopcopy.v1.UploadReferenceR\auploads\x12\x1f\n" +
 	"\vmay_replace\x18\x02 \x01(\bR\n" +
 	"mayReplace\x12<\n" +
-	"\breceipts\x18\x03 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestR\breceipts\"\xc9\x02\n" +
+	"\breceipts\x18\x03 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestR\breceipts\"\xc3\x02\n" +
 	"\x0fUploadReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x18\n" +
@@ -1199,8 +1198,8 @@ const file_wire_destination_proto_rawDesc = "" +
 	"mtimeNanos\x12\x1b\n" +
 	"\tpart_size\x18\a \x01(\x03R\bpartSize\x12!\n" +
 	"\fparent_modes\x18\b \x01(\fR\vparentModes\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\fR\bchecksum\x12@\n" +
-	"\x0eoriginal_guard\x18\x10 \x01(\v2\x19.hopcopy.v1.OriginalGuardR\roriginalGuard\"\xec\x01\n" +
+	"\bchecksum\x18\x0f \x01(\fR\bchecksum\x12:\n" +
+	"\tcondition\x18\x10 \x01(\v2\x1c.hopcopy.v1.PublishConditionR\tcondition\"\xec\x01\n" +
 	"\x14WriteReceiptsRequest\x12#\n" +
 	"\rsegment_index\x18\x02 \x01(\x04R\fsegmentIndex\x12\x1d\n" +
 	"\n" +
@@ -1282,7 +1281,7 @@ var file_wire_destination_proto_goTypes = []any{
 	(*MatchSampleRequest)(nil),        // 16: hopcopy.v1.MatchSampleRequest
 	(*CopyObjectRequest)(nil),         // 17: hopcopy.v1.CopyObjectRequest
 	(*FencingToken)(nil),              // 18: hopcopy.v1.FencingToken
-	(*OriginalGuard)(nil),             // 19: hopcopy.v1.OriginalGuard
+	(*PublishCondition)(nil),          // 19: hopcopy.v1.PublishCondition
 	(*ListInventoryResponse)(nil),     // 20: hopcopy.v1.ListInventoryResponse
 	(*InspectObjectsResponse)(nil),    // 21: hopcopy.v1.InspectObjectsResponse
 	(*ListRemovedResponse)(nil),       // 22: hopcopy.v1.ListRemovedResponse
@@ -1305,7 +1304,7 @@ var file_wire_destination_proto_depIdxs = []int32{
 	3,  // 13: hopcopy.v1.ProbeDirectoriesRequest.samples:type_name -> hopcopy.v1.MountSample
 	7,  // 14: hopcopy.v1.CompleteUploadsRequest.uploads:type_name -> hopcopy.v1.UploadReference
 	8,  // 15: hopcopy.v1.CompleteUploadsRequest.receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
-	19, // 16: hopcopy.v1.UploadReference.original_guard:type_name -> hopcopy.v1.OriginalGuard
+	19, // 16: hopcopy.v1.UploadReference.condition:type_name -> hopcopy.v1.PublishCondition
 	10, // 17: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
 	11, // 18: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
 	20, // 19: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse

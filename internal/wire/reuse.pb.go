@@ -257,11 +257,10 @@ func (x *VerifiedObject) GetChecksum() []byte {
 // A CopyObjectRequest publishes a source object with the content of another key of the destination.
 type CopyObjectRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One entry with its checksum and origin, in the format of a manifest segment.
+	// One entry with its checksum, decision and origin, in the format of a manifest segment.
 	Segment []byte `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	// Alternating names and values.
-	Attributes    [][]byte       `protobuf:"bytes,2,rep,name=attributes,proto3" json:"attributes,omitempty"`
-	OriginalGuard *OriginalGuard `protobuf:"bytes,3,opt,name=original_guard,json=originalGuard,proto3" json:"original_guard,omitempty"`
+	Attributes    [][]byte `protobuf:"bytes,2,rep,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,19 +309,12 @@ func (x *CopyObjectRequest) GetAttributes() [][]byte {
 	return nil
 }
 
-func (x *CopyObjectRequest) GetOriginalGuard() *OriginalGuard {
-	if x != nil {
-		return x.OriginalGuard
-	}
-	return nil
-}
-
 var File_wire_reuse_proto protoreflect.FileDescriptor
 
 const file_wire_reuse_proto_rawDesc = "" +
 	"\n" +
 	"\x10wire/reuse.proto\x12\n" +
-	"hopcopy.v1\x1a\x12wire/compare.proto\"\x8b\x01\n" +
+	"hopcopy.v1\"\x8b\x01\n" +
 	"\n" +
 	"ReuseTerms\x12)\n" +
 	"\x11saving_usd_per_gb\x18\x01 \x03(\x01R\x0esavingUsdPerGb\x12$\n" +
@@ -337,13 +329,12 @@ const file_wire_reuse_proto_rawDesc = "" +
 	"\x06sample\x18\x03 \x01(\x06R\x06sample\">\n" +
 	"\x0eVerifiedObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\fR\bchecksum\"\x8f\x01\n" +
+	"\bchecksum\x18\x02 \x01(\fR\bchecksum\"M\n" +
 	"\x11CopyObjectRequest\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x02 \x03(\fR\n" +
-	"attributes\x12@\n" +
-	"\x0eoriginal_guard\x18\x03 \x01(\v2\x19.hopcopy.v1.OriginalGuardR\roriginalGuardB*Z(github.com/hopcopy/hopcopy/internal/wireb\x06proto3"
+	"attributesB*Z(github.com/hopcopy/hopcopy/internal/wireb\x06proto3"
 
 var (
 	file_wire_reuse_proto_rawDescOnce sync.Once
@@ -364,15 +355,13 @@ var file_wire_reuse_proto_goTypes = []any{
 	(*MatchSampleRequest)(nil), // 2: hopcopy.v1.MatchSampleRequest
 	(*VerifiedObject)(nil),     // 3: hopcopy.v1.VerifiedObject
 	(*CopyObjectRequest)(nil),  // 4: hopcopy.v1.CopyObjectRequest
-	(*OriginalGuard)(nil),      // 5: hopcopy.v1.OriginalGuard
 }
 var file_wire_reuse_proto_depIdxs = []int32{
-	5, // 0: hopcopy.v1.CopyObjectRequest.original_guard:type_name -> hopcopy.v1.OriginalGuard
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0, // [0:0] is the sub-list for method output_type
+	0, // [0:0] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_wire_reuse_proto_init() }
@@ -380,7 +369,6 @@ func file_wire_reuse_proto_init() {
 	if File_wire_reuse_proto != nil {
 		return
 	}
-	file_wire_compare_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -9,7 +9,7 @@ import (
 const (
 	// Version identifies the protocols between clients, coordinators, pool hosts and gateways, the data plane's included.
 	// Processes of different versions refuse each other.
-	Version = 9
+	Version = 10
 
 	versionHeader = "Hopcopy-Wire-Version"
 )

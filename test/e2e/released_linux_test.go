@@ -14,6 +14,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/migration"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -108,11 +109,11 @@ func TestReleasedSegmentsNeedIntentsAndFindTheirStagedParts(t *testing.T) {
 		require.NoError(t, err)
 		defer writer.Close()
 		partCounts := map[string]int{}
-		for segment, err := range manifest.StreamPass(openStore("state/work"), jobID, 1).Iterate(f.ctx) {
+		for segment, err := range migration.OpenManifest(openStore("state/work"), jobID, 2).StreamPass(1).Iterate(f.ctx) {
 			require.NoError(t, err)
 			for _, entry := range segment.Entries {
 				isKnownNew := strings.HasSuffix(entry.Key, "large")
-				require.Equal(t, entry.NeedMask != 0 && !isKnownNew, entry.MayReplace, entry.Key)
+				require.Equal(t, entry.GetNeedMask() != 0 && !isKnownNew, entry.MayReplace(), entry.Key)
 				if entry.Role == manifest.RoleCompletion {
 					parts, err := writer.ListParts(f.ctx, store.Upload{Source: entry.Object, PartSize: 64 * units.KiB})
 					require.NoError(t, err)

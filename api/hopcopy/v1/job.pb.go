@@ -28,29 +28,29 @@ const (
 type ExistingPolicy int32
 
 const (
-	// The key fails by name only if the source is a copy, and the destination's object may be an edited original,
-	// whether or not the copy has changed too.
-	ExistingPolicy_EXISTING_POLICY_REPLACE ExistingPolicy = 0
-	ExistingPolicy_EXISTING_POLICY_SKIP    ExistingPolicy = 1
+	// Replace only what this source delivered or verified, and nobody has changed since. Any other key fails by name.
+	ExistingPolicy_EXISTING_POLICY_UPDATE ExistingPolicy = 0
+	// The key is deferred.
+	ExistingPolicy_EXISTING_POLICY_SKIP ExistingPolicy = 1
 	// The key fails by name.
 	ExistingPolicy_EXISTING_POLICY_FAIL ExistingPolicy = 2
-	// Replace without that exception. With delete_removed, a job from a copy also deletes, except in its known origin.
-	ExistingPolicy_EXISTING_POLICY_REVERT ExistingPolicy = 3
+	// Replace any object. With delete_removed, a job whose source is itself a copy also deletes.
+	ExistingPolicy_EXISTING_POLICY_REPLACE ExistingPolicy = 3
 )
 
 // Enum value maps for ExistingPolicy.
 var (
 	ExistingPolicy_name = map[int32]string{
-		0: "EXISTING_POLICY_REPLACE",
+		0: "EXISTING_POLICY_UPDATE",
 		1: "EXISTING_POLICY_SKIP",
 		2: "EXISTING_POLICY_FAIL",
-		3: "EXISTING_POLICY_REVERT",
+		3: "EXISTING_POLICY_REPLACE",
 	}
 	ExistingPolicy_value = map[string]int32{
-		"EXISTING_POLICY_REPLACE": 0,
+		"EXISTING_POLICY_UPDATE":  0,
 		"EXISTING_POLICY_SKIP":    1,
 		"EXISTING_POLICY_FAIL":    2,
-		"EXISTING_POLICY_REVERT":  3,
+		"EXISTING_POLICY_REPLACE": 3,
 	}
 )
 
@@ -833,7 +833,7 @@ func (x *Selection) GetExisting() ExistingPolicy {
 	if x != nil {
 		return x.Existing
 	}
-	return ExistingPolicy_EXISTING_POLICY_REPLACE
+	return ExistingPolicy_EXISTING_POLICY_UPDATE
 }
 
 // A SelectionReport describes how a Selection applied to a complete listing.
@@ -3607,11 +3607,11 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0ebuffered_bytes\x18\a \x01(\x03R\rbufferedBytes\x12\x15\n" +
 	"\x06job_id\x18\b \x01(\tR\x05jobId\x12\x18\n" +
 	"\aaddress\x18\t \x01(\tR\aaddress*}\n" +
-	"\x0eExistingPolicy\x12\x1b\n" +
-	"\x17EXISTING_POLICY_REPLACE\x10\x00\x12\x18\n" +
+	"\x0eExistingPolicy\x12\x1a\n" +
+	"\x16EXISTING_POLICY_UPDATE\x10\x00\x12\x18\n" +
 	"\x14EXISTING_POLICY_SKIP\x10\x01\x12\x18\n" +
-	"\x14EXISTING_POLICY_FAIL\x10\x02\x12\x1a\n" +
-	"\x16EXISTING_POLICY_REVERT\x10\x03*\xc2\x01\n" +
+	"\x14EXISTING_POLICY_FAIL\x10\x02\x12\x1b\n" +
+	"\x17EXISTING_POLICY_REPLACE\x10\x03*\xc2\x01\n" +
 	"\bJobState\x12\x19\n" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_LISTING\x10\x01\x12\x15\n" +

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -44,14 +45,15 @@ func TestDeletedKeyThatReturnsHasOneRow(t *testing.T) {
 		receipts = append(receipts, receipt.Receipt{Key: key, DestinationVersion: "v1", State: receipt.StateDeleted})
 	}
 	rows := reportSecondPass(t, &hopcopyv1.Selection{DeleteRemoved: true}, receipt.RunRetired, receipts,
-		manifest.Entry{Object: store.Object{Key: "deferred"}, OmitMask: 1, DeferMask: 1},
-		manifest.Entry{Object: store.Object{Key: "failed"}, Failure: "unreadable"})
+		manifest.BuildKeyEntry("deferred", manifest.RoleWhole, decision.Decision{Action: decision.Defer}),
+		manifest.BuildKeyEntry("failed", manifest.RoleWhole, decision.Decision{Action: decision.Fail, Cause: "unreadable"}))
 	require.Equal(t, []string{"deferred deferred", "failed failed", "gone deleted"}, rows)
 }
 
 func TestSentinelThatWasDeletedWithoutDeleteHasARow(t *testing.T) {
 	rows := reportSecondPass(t, &hopcopyv1.Selection{PublishLast: []string{"DONE"}}, receipt.RunRetired,
 		[]receipt.Receipt{{Key: "DONE", DestinationVersion: "v1", State: receipt.StateDeleted}},
-		manifest.Absence{RetireMask: 1}.BuildEntry("DONE"))
+		manifest.BuildKeyEntry("DONE", manifest.RoleAbsent,
+			decision.Decision{Action: decision.Retire, Reason: decision.MissingCopy}))
 	require.Equal(t, []string{"DONE deleted"}, rows)
 }

@@ -15,7 +15,9 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/migration"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/remote"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -138,9 +140,10 @@ func StreamResults(job *hopcopyv1.Job, destinationIndexes []int, remotes remote.
 func joinReceipts(
 	ctx context.Context, job *hopcopyv1.Job, work store.Metadata, destinations []destination, emit func([]Result) error,
 ) error {
-	segments := manifest.StreamPass(work, job.GetId(), job.GetPass())
+	passes := migration.OpenManifest(work, job.GetId(), len(job.GetSpec().GetDestinations()))
+	segments := passes.StreamPass(job.GetPass())
 	if job.GetState() != hopcopyv1.JobState_JOB_STATE_DONE {
-		segments = manifest.StreamUntilGap(work, job.GetId(), job.GetPass())
+		segments = passes.StreamUntilGap(job.GetPass())
 	}
 	var objectCount atomic.Int64
 	err := pipeline.Map(
@@ -151,7 +154,7 @@ func joinReceipts(
 				return nil, nil
 			}
 			for i := range segment.Entries {
-				if segment.Entries[i].IsListed(len(job.GetSpec().GetDestinations())) {
+				if segment.Entries[i].IsListed() {
 					objectCount.Add(1)
 				}
 			}
@@ -202,7 +205,8 @@ func (d destination) appendResults(ctx context.Context, entries []manifest.Entry
 		if receipts[i].State == receipt.StateDeleted && d.reportsDeletionsLast() {
 			continue
 		}
-		wasDeliveredEarlier := entries[i].MissingMask&(1<<d.index) != 0 && receipts[i].JobID == d.job.GetId()
+		wasDeliveredEarlier := entries[i].Decisions[d.index].Reason == decision.MissingCopy &&
+			receipts[i].JobID == d.job.GetId()
 		if status := d.getPlannedStatus(&entries[i]); status != "" || wasDeliveredEarlier {
 			result := d.buildResult(&entries[i], status, &receipts[i])
 			result.ReportedIndex = d.reportedIndex
@@ -307,19 +311,18 @@ func (d destination) hasWrittenAllReceipts() bool {
 
 // getPlannedStatus returns "" if the entry does not concern this destination.
 func (d destination) getPlannedStatus(entry *manifest.Entry) Status {
-	switch bit := uint32(1) << d.index; {
-	case (entry.RemovedMask|entry.KeptMask)&bit != 0:
+	switch planned := entry.Decisions[d.index]; {
+	case planned.IsRemovedCopy():
 		return StatusRemovedAtSource
-	case entry.DeferMask&bit != 0:
-		return StatusDeferred
-	case entry.Role == manifest.RoleAbsent || entry.OmitMask&bit != 0:
+	case entry.Role == manifest.RoleAbsent || planned.Action == decision.Omit:
 		return ""
-	case entry.NeedMask&bit != 0:
-		return StatusCopied
-	case (entry.VerifiedMask|entry.CompareMask)&bit != 0:
+	case planned.Action == decision.Defer:
+		return StatusDeferred
+	case decision.Publishing.Contains(planned.Action), planned.Reason == decision.TransferFailure:
+		return StatusCopied // A receipt overrides the failure of an earlier task.
+	case decision.Recording.Contains(planned.Action), planned.Action == decision.Inspect:
 		return StatusAdopted
-	case entry.ConflictMask&bit != 0, entry.Failure != "" &&
-		(entry.NeedMask|entry.VerifiedMask|entry.CompareMask|entry.ConflictMask == 0 || entry.CheckMask != 0):
+	case planned.Action == decision.Fail:
 		return StatusFailed
 	}
 	return StatusUnchanged
@@ -336,11 +339,9 @@ func (d destination) buildResult(entry *manifest.Entry, planned Status, stored *
 	}
 	switch {
 	case planned == StatusDeferred || planned == StatusRemovedAtSource:
-	case planned == StatusFailed && entry.ConflictCause != "":
-		result.Cause = entry.ConflictCause
-	case planned != StatusUnchanged && entry.Failure != "":
+	case entry.Decisions[d.index].Action == decision.Fail:
 		result.Status = StatusFailed
-		result.Cause = entry.Failure
+		result.Cause = entry.Decisions[d.index].DescribeFailure(d.index)
 	case planned != StatusUnchanged && !d.hasWrittenAllReceipts():
 		result.Status = StatusPending
 	default:

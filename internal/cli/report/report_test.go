@@ -6,15 +6,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
-	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
 )
 
 func TestGapAfterTheCountedSegmentsOfAnInterruptedListingIsNoLoss(t *testing.T) {
 	work := fakestore.New()
 	for index, key := range map[uint64]string{0: "committed", 2: "uncommitted"} {
-		segment := manifest.Segment{Entries: []manifest.Entry{{Object: store.Object{Key: key}}}}
+		entry := manifest.BuildKeyEntry(key, manifest.RoleWhole, decision.Decision{Action: decision.Keep})
+		segment := manifest.Segment{Entries: []manifest.Entry{entry}}
 		_, err := manifest.WriteSegment(t.Context(), work, "job", 1, index, 1, segment)
 		require.NoError(t, err)
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -18,7 +19,7 @@ import (
 
 func TestKeyThatTheLastListingDefersIsNotProvenByAnEarlierPass(t *testing.T) {
 	rows := reportSecondPass(t, nil, "", []receipt.Receipt{{Key: "edited", JobID: "job", DestinationVersion: "v1"}},
-		manifest.Entry{Object: store.Object{Key: "edited"}, OmitMask: 1, DeferMask: 1})
+		manifest.BuildKeyEntry("edited", manifest.RoleWhole, decision.Decision{Action: decision.Defer}))
 	require.Equal(t, []string{"edited deferred"}, rows)
 }
 
@@ -79,7 +80,7 @@ func findEarlierReceipts(t *testing.T, target store.Metadata, keys ...string) []
 	d := destination{job: job, history: history, current: current, metadata: target, laterJobs: &sync.Map{}}
 	entries := make([]manifest.Entry, len(keys))
 	for i, key := range keys {
-		entries[i].Key = key
+		entries[i] = manifest.BuildKeyEntry(key, manifest.RoleWhole, decision.Decision{Action: decision.Keep})
 	}
 	receipts := make([]receipt.Receipt, len(entries))
 	require.NoError(t, d.addEarlierReceipts(t.Context(), entries, receipts))

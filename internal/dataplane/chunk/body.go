@@ -11,6 +11,7 @@ package chunk
 //	        1 | part size | offset | record     one part
 //	        2 | the fields of kind 0            packed objects that may replace keys with receipts
 //	        3 | the fields of kind 1 | CRC32C (4)
+//	        The records of packed objects may be followed by one wire.PublishCondition (string) for each.
 //	record: length of the prefix shared with the previous key | key suffix | size | version | kind | mode |
 //	        parent modes, encoded like the key | mtime seconds | mtime nanoseconds |
 //	        attribute count | (name | value)... | digest (32)
@@ -56,8 +57,8 @@ type Body struct {
 	Token   *wire.FencingToken
 	// MayReplace means that any of Objects may replace a key that has a receipt.
 	MayReplace bool
-	// OriginalGuards is nil, or indexed like Objects.
-	OriginalGuards []*wire.OriginalGuard
+	// Conditions is nil, or indexed like Objects.
+	Conditions []*wire.PublishCondition
 }
 
 // Part is one part of an upload.
@@ -102,8 +103,8 @@ func appendIndex(output []byte, body Body) []byte {
 			output = appendRecord(output, &body.Objects[i], previous)
 			previous = &body.Objects[i].Source
 		}
-		for _, guard := range body.OriginalGuards {
-			encoded, _ := proto.Marshal(guard) // It has no string field, which could be invalid.
+		for _, condition := range body.Conditions {
+			encoded, _ := proto.Marshal(condition) // It has no string field, which could be invalid.
 			output = varfield.AppendString(output, string(encoded))
 		}
 	}
@@ -151,7 +152,7 @@ func decodeBody(encoded []byte, omittedSize units.Bytes) (Body, error) {
 		fallthrough
 	default:
 		body.Objects = decodeObjects(index, content)
-		body.OriginalGuards = decodeOriginalGuards(index, len(body.Objects))
+		body.Conditions = decodeConditions(index, len(body.Objects))
 	}
 	if !index.IsConsumed() || !content.IsConsumed() {
 		return Body{}, fmt.Errorf("%w: the index does not describe %d bytes of content", ErrInvalid, indexStart)
@@ -171,19 +172,19 @@ func decodeToken(index *varfield.Decoder) *wire.FencingToken {
 	return token
 }
 
-// decodeOriginalGuards reads the optional end of an index.
-func decodeOriginalGuards(index *varfield.Decoder, objectCount int) []*wire.OriginalGuard {
+// decodeConditions reads the optional end of an index.
+func decodeConditions(index *varfield.Decoder, objectCount int) []*wire.PublishCondition {
 	if index.IsConsumed() {
 		return nil
 	}
-	guards := make([]*wire.OriginalGuard, objectCount)
-	for i := range guards {
-		guards[i] = &wire.OriginalGuard{}
-		if proto.Unmarshal([]byte(index.ReadString()), guards[i]) != nil {
+	conditions := make([]*wire.PublishCondition, objectCount)
+	for i := range conditions {
+		conditions[i] = &wire.PublishCondition{}
+		if proto.Unmarshal([]byte(index.ReadString()), conditions[i]) != nil {
 			index.RejectInput()
 		}
 	}
-	return guards
+	return conditions
 }
 
 func decodeObjects(index, content *varfield.Decoder) []store.WholeObject {

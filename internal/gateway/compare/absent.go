@@ -1,18 +1,19 @@
 package compare
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 // An absentMerger inserts the keys that the listing lacks, but that a destination or the previous pass has.
@@ -20,17 +21,19 @@ type absentMerger struct {
 	*Config
 	emit   func([]manifest.Entry) error
 	output []manifest.Entry
+	// matched is the current range.
+	matched *keyRange
 	// previousKey is the last key of the listing.
 	previousKey string
 	// keptDirectory is the last directory that the source has, although the listing omits it.
 	keptDirectory  string
 	failedPrefixes manifest.FailedPrefixes
-	// emptyDirectory caches the result of readDirectoryTime.
+	// emptyDirectory is the last directory whose time describeKeptDirectories has read.
 	emptyDirectory store.Object
 	// needed is the next entry that the previous pass had to copy. Its key is empty after the last one.
 	needed     manifest.Entry
 	nextNeeded func() (manifest.Entry, error, bool)
-	// hasWarned means that reportKeptOriginals has done so.
+	// hasWarned means that reportKeptOriginal has done so.
 	hasWarned bool
 	// lastMount caches findFormerMount within one range. missingMountPoints holds those that a warning has named.
 	lastMount          *formerMount
@@ -38,63 +41,45 @@ type absentMerger struct {
 }
 
 func (c *Config) addAbsentKeys(ranges pipeline.Stream[*keyRange]) pipeline.Stream[[]manifest.Entry] {
-	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
+	return func(ctx context.Context, emit func([]manifest.Entry) error) (err error) {
 		nextNeeded, stop := iter.Pull2(pipeline.Stream[manifest.Entry](c.listPreviouslyNeeded).Iterate(ctx))
 		defer stop()
 		m := &absentMerger{
-			Config:      c,
-			emit:        emit,
-			nextNeeded:  nextNeeded,
-			previousKey: string(c.Checkpoint.GetLastKey()),
+			Config: c, emit: emit, nextNeeded: nextNeeded, previousKey: string(c.Checkpoint.GetLastKey()),
+			failedPrefixes: manifest.ReadFailedPrefixes(c.Checkpoint),
 		}
-		if err := m.advanceNeeded(); err != nil {
+		if m.needed, err, _ = nextNeeded(); err != nil {
 			return err
 		}
-		m.failedPrefixes = manifest.ReadFailedPrefixes(c.Checkpoint)
-		return ranges(ctx, func(matched *keyRange) error {
-			defer m.reportKeptOriginals(matched)
-			return m.mergeRange(ctx, matched)
-		})
+		return ranges(ctx, func(matched *keyRange) error { return m.mergeRange(ctx, matched) })
 	}
-}
-
-func (m *absentMerger) reportKeptOriginals(matched *keyRange) {
-	index := slices.IndexFunc(matched.surpluses, func(s surplus) bool { return s.hasKeptOriginals })
-	if index >= 0 && !m.hasWarned && m.Warn != nil {
-		m.hasWarned = true
-		m.Warn(fmt.Sprintf("--delete keeps objects at destination %d that may be originals, because they came from a copy; "+
-			"if they are not, add --existing revert", index+1))
-	}
-}
-
-func (m *absentMerger) advanceNeeded() (err error) {
-	m.needed, err, _ = m.nextNeeded()
-	return err
 }
 
 func (m *absentMerger) mergeRange(ctx context.Context, matched *keyRange) error {
-	key, err := m.peekKey(ctx, matched, matched.lastKey)
+	m.matched, m.lastMount = matched, nil
+	key, err := m.peekKey(ctx, matched.lastKey)
 	if err != nil {
 		return err
 	}
-	if key == "" { // The range has no key to insert, so its entries need no copy.
+	if key == "" && len(matched.exposedMasks) == 0 { // The range has no entry to insert, so its entries need no copy.
 		for i := range matched.entries {
 			m.recordListed(&matched.entries[i])
 		}
 		return m.emit(slices.Clip(matched.entries))
 	}
 	m.output = make([]manifest.Entry, 0, len(matched.entries))
-	m.lastMount = nil
 	for i := range matched.entries {
 		entry := &matched.entries[i]
-		if err := m.mergeThrough(ctx, matched, entry.Key, entry); err != nil {
+		if err := m.mergeThrough(ctx, entry.Key, entry); err != nil {
 			return err
+		}
+		if mask := matched.findRestrictedMask(i); mask != 0 {
+			m.appendEntry(entry.Key, mask, decision.Decision{Action: decision.Restrict}).ParentModes = entry.ParentModes
 		}
 		m.output = append(m.output, *entry)
 		m.recordListed(entry)
 	}
-	next := &manifest.Entry{Object: store.Object{Key: matched.nextKey}}
-	if err := m.mergeThrough(ctx, matched, matched.lastKey, next); err != nil {
+	if err := m.mergeThrough(ctx, matched.lastKey, new(manifest.BuildKeyEntry(matched.nextKey, 0))); err != nil {
 		return err
 	}
 	return m.emit(m.output)
@@ -105,15 +90,27 @@ func (m *absentMerger) recordListed(entry *manifest.Entry) {
 	m.failedPrefixes.AddEntry(entry)
 }
 
+func (m *absentMerger) buildEntry(key string) manifest.Entry {
+	return manifest.BuildKeyEntry(key, manifest.RoleAbsent, make([]decision.Decision, len(m.Destinations))...)
+}
+
+// appendEntry outputs an entry with manifest.RoleAbsent that has decided at the destinations of mask.
+func (m *absentMerger) appendEntry(key string, mask uint32, decided decision.Decision) *manifest.Entry {
+	m.output = append(m.output, m.buildEntry(key))
+	entry := &m.output[len(m.output)-1]
+	entry.SetDecisions(mask, decided)
+	return entry
+}
+
 // peekKey returns the lowest key that mergeThrough would take for lastKey, or "" if there is none.
-func (m *absentMerger) peekKey(ctx context.Context, matched *keyRange, lastKey string) (string, error) {
+func (m *absentMerger) peekKey(ctx context.Context, lastKey string) (string, error) {
 	key := m.needed.Key
-	for i := range matched.surpluses {
-		surplusKey, err := matched.surpluses[i].peekKey(ctx)
+	for i := range m.matched.receiptedKeys {
+		receiptedKey, err := m.matched.receiptedKeys[i].peekKey(ctx)
 		if err != nil {
 			return "", err
 		}
-		key = selectLowerKey(key, surplusKey)
+		key = selectLowerKey(key, receiptedKey)
 	}
 	if lastKey != "" && key > lastKey {
 		return "", nil
@@ -122,125 +119,145 @@ func (m *absentMerger) peekKey(ctx context.Context, matched *keyRange, lastKey s
 }
 
 // mergeThrough takes the keys up to lastKey, or all if that is "". next is the next entry of the listing.
-func (m *absentMerger) mergeThrough(
-	ctx context.Context, matched *keyRange, lastKey string, next *manifest.Entry,
-) error {
+func (m *absentMerger) mergeThrough(ctx context.Context, lastKey string, next *manifest.Entry) error {
 	for {
-		key, err := m.peekKey(ctx, matched, lastKey)
+		key, err := m.peekKey(ctx, lastKey)
 		if key == "" {
 			return err
 		}
-		if err := m.mergeKey(ctx, matched, key, next); err != nil {
+		if err = m.mergeKey(ctx, key, next); err == nil && key == m.needed.Key {
+			m.needed, err, _ = m.nextNeeded()
+		}
+		if err == nil && len(m.output) >= 2*batchEntryCount {
+			err, m.output = m.emit(m.output), nil
+		}
+		if err != nil {
 			return err
 		}
 	}
 }
 
-func (m *absentMerger) mergeKey(ctx context.Context, matched *keyRange, key string, next *manifest.Entry) error {
-	var absence manifest.Absence
-	// receiptMask holds the destinations with a receipt of the source version that the previous pass had to copy.
-	var receiptMask uint32
-	for i := range matched.surpluses {
-		if isSameVersion(m.needed.Version, matched.surpluses[i].takeKey(key, &absence)) {
-			receiptMask |= matched.surpluses[i].mask
+func (m *absentMerger) mergeKey(ctx context.Context, key string, next *manifest.Entry) error {
+	records := make([]keyRecord, len(m.Destinations))
+	var missingMask, withdrawnMask uint32
+	for index := range m.matched.receiptedKeys {
+		records[index] = m.matched.receiptedKeys[index].takeKey(key)
+		if facts := records[index].facts; facts.Copy == decision.CopyAbsent {
+			missingMask |= 1 << index
+		} else if facts.Provenance.IsWritten() && (!facts.IsRetired || m.options.DeletesRemoved) {
+			withdrawnMask |= 1 << index
 		}
 	}
-	// A listed key is absent for a destination whose own rules exclude it.
-	if excludedMask := absence.MissingMask & next.OmitMask &^ next.DeferMask; key == next.Key && excludedMask != 0 {
-		m.output = append(m.output, manifest.Absence{MissingMask: excludedMask, RetireMask: excludedMask}.BuildEntry(key))
-	} else if key != next.Key && !m.failedPrefixes.CoverKey(key) {
-		if err := m.keepUnmountedCopies(ctx, matched, key, &absence); err != nil {
-			return err
+	switch {
+	case key == next.Key: // A listed key is absent for a destination whose own rules exclude it.
+		if mask := missingMask & next.GetMask(decision.Omit); mask != 0 {
+			m.appendEntry(key, mask,
+				decision.Decide(decision.Facts{Source: decision.SourceAbsent, Copy: decision.CopyAbsent}, m.options))
 		}
-		m.appendAbsent(ctx, key, next.Key, absence, receiptMask)
-	} else if mask := absence.RemovedMask & absence.RetireMask; key != next.Key && mask != 0 && m.isMatchedSentinel(key) {
-		m.output = append(m.output, manifest.BuildUnlistedWithdrawal(key, mask))
-	}
-	if len(m.output) >= 2*batchEntryCount {
-		if err := m.emit(m.output); err != nil {
-			return err
-		}
-		m.output = nil
-	}
-	if key == m.needed.Key {
-		return m.advanceNeeded()
+	case !m.failedPrefixes.CoverKey(key):
+		return m.appendAbsent(ctx, key, next.Key, records)
+	case withdrawnMask != 0 && m.isMatchedSentinel(key): // Its directory could not be listed.
+		m.appendEntry(key, withdrawnMask, decision.Decision{Action: decision.Withdraw, Reason: decision.Unselected})
 	}
 	return nil
+}
+
+// appendAbsent outputs the removal of key, and then its failure at the destinations where it has vanished.
+func (m *absentMerger) appendAbsent(ctx context.Context, key, nextKey string, records []keyRecord) error {
+	vanishedMask := m.applyPreviousPass(key, nextKey, records)
+	entry := m.buildEntry(key)
+	decideRemoval := func(source decision.Source) {
+		for index := range bitmask.IterateIndexes((1<<len(records) - 1) &^ vanishedMask) {
+			facts := records[index].facts
+			facts.Source, facts.IsFromCopy = source, entry.IsFromCopy
+			if facts.Copy == decision.CopyAbsent {
+				facts.Source = decision.SourceAbsent
+			}
+			entry.Decisions[index] = decision.Decide(facts, m.options)
+		}
+	}
+	decideRemoval(decision.SourceAbsent)
+	if strings.HasSuffix(key, "/") && (strings.HasPrefix(nextKey, key) || m.mayHaveDirectory(ctx, key)) {
+		decideRemoval(decision.SourceUnknown) // A listing omits a directory that has entries.
+		m.keptDirectory = key
+	}
+	if entry.GetMask(decision.Delete) != 0 { // Only a deletion justifies the lookups of the remaining facts.
+		source, err := m.classifyMount(ctx, key)
+		if err = cmp.Or(err, m.matched.copies.markEntry(ctx, &entry)); err != nil {
+			return err
+		}
+		decideRemoval(source)
+		m.reportKeptOriginal(&entry)
+	}
+	if entry.IsSelected() {
+		m.describeKeptDirectories(ctx, &entry, nextKey)
+		m.output = append(m.output, entry)
+	}
+	if vanishedMask != 0 {
+		vanished := m.appendEntry(
+			key,
+			vanishedMask,
+			decision.Decide(decision.Facts{Source: decision.SourceVanished}, m.options),
+		)
+		vanished.Object, vanished.Role = m.needed.Object, manifest.RoleWhole
+	}
+	return nil
+}
+
+// applyPreviousPass returns the destinations at which key fails, because the previous pass had to copy it there.
+// A key that was copied counts as removed at the source, unless its transfer failed and the whole source is gone.
+func (m *absentMerger) applyPreviousPass(key, nextKey string, records []keyRecord) (vanishedMask uint32) {
+	if key != m.needed.Key {
+		return 0
+	}
+	isSourceLost := m.previousKey == "" && nextKey == "" && m.needed.HasReason(decision.TransferFailure)
+	for index, previous := range m.needed.Decisions {
+		switch record := &records[index]; {
+		case previous.Action == decision.Defer && m.isMatchedSentinel(key) && record.facts == decision.Facts{}:
+			record.facts.Copy = decision.CopyAbsent // The withdrawal of a deferred sentinel has become its deletion.
+		case isSourceLost && !decision.Omitting.Contains(previous.Action),
+			wasNeeded(previous) && !isSameVersion(m.needed.Version, record.sourceVersion):
+			vanishedMask |= 1 << index
+		}
+	}
+	return vanishedMask
+}
+
+func (m *absentMerger) reportKeptOriginal(entry *manifest.Entry) {
+	index := slices.IndexFunc(
+		entry.Decisions,
+		func(d decision.Decision) bool { return d.Reason == decision.PossibleOriginal },
+	)
+	if index >= 0 && !m.hasWarned && m.Warn != nil {
+		m.hasWarned = true
+		m.Warn(fmt.Sprintf("--delete keeps objects at destination %d, such as %q, because the source has a %s directory "+
+			"in or above theirs, and so is itself a copy; if they are no originals, add --existing replace",
+			index+1, entry.Key, store.MetadataDirectory))
+	}
 }
 
 // mayHaveDirectory reports whether the source may have a directory at key that holds only unselected entries.
 // A bucket lists its markers in any case.
 func (m *absentMerger) mayHaveDirectory(ctx context.Context, key string) bool {
-	if _, isDirectory := storeurl.GetDirectory(m.spec.GetSource().GetUrl()); !isDirectory {
+	if m.knownMounts == nil {
 		return false
 	}
 	_, err := m.Source.Stat(ctx, key)
 	return !errors.Is(err, store.ErrNotFound)
 }
 
-func (m *absentMerger) appendAbsent(
-	ctx context.Context, key, nextKey string, absence manifest.Absence, receiptMask uint32,
-) {
-	failedMask := m.findVanishedMask(key, nextKey, receiptMask)
-	if key == m.needed.Key && m.isMatchedSentinel(key) {
-		absence.RetireMask |= m.needed.DeferMask // The withdrawal of a deferred sentinel has become its deletion.
+// describeKeptDirectories sets the KeptDepth of a removed key, and the time of an empty directory above it.
+func (m *absentMerger) describeKeptDirectories(ctx context.Context, entry *manifest.Entry, nextKey string) {
+	for _, sourceKey := range [...]string{m.previousKey, m.keptDirectory, nextKey} {
+		entry.KeptDepth = max(entry.KeptDepth, uint16(manifest.CountSharedDirectories(sourceKey, entry.Key)))
 	}
-	absence.RemovedMask &^= failedMask
-	absence.KeptMask &^= failedMask
-	absence.MissingMask &^= failedMask
-	absence.RetireMask &^= failedMask
-	absence.RefusedMask &^= failedMask
-	m.appendRemoved(ctx, key, nextKey, absence)
-	if failedMask != 0 {
-		omitMask := (1<<len(m.Destinations) - 1) &^ failedMask
-		m.output = append(
-			m.output,
-			manifest.Entry{Object: m.needed.Object, OmitMask: omitMask, Failure: manifest.VanishedFailure},
-		)
-	}
-}
-
-// findVanishedMask returns the destinations at which key fails, because the previous pass had to copy it there.
-// A key that was copied counts as removed at the source, unless its transfer failed and the whole source is gone.
-func (m *absentMerger) findVanishedMask(key, nextKey string, receiptMask uint32) uint32 {
-	switch needed := &m.needed; {
-	case key != needed.Key:
-		return 0
-	case needed.Failure == manifest.VanishedFailure: // The previous pass may not have listed the receipt's destination.
-		return (1<<len(m.Destinations) - 1) &^ (needed.OmitMask | receiptMask)
-	case needed.Failure != "" && m.previousKey == "" && nextKey == "":
-		return (1<<len(m.Destinations) - 1) &^ needed.OmitMask
-	default:
-		return needed.NeedMask &^ receiptMask
-	}
-}
-
-func (m *absentMerger) appendRemoved(ctx context.Context, key, nextKey string, absence manifest.Absence) {
-	if strings.HasSuffix(key, "/") && (strings.HasPrefix(nextKey, key) || m.mayHaveDirectory(ctx, key)) {
-		// A listing omits a directory that has entries.
-		absence = manifest.Absence{MissingMask: absence.MissingMask, RetireMask: absence.MissingMask}
-		m.keptDirectory = key
-	}
-	if absence == (manifest.Absence{}) {
+	if !m.options.DeletesRemoved || m.knownMounts == nil || !strings.HasSuffix(m.previousKey, "/") ||
+		!strings.HasPrefix(entry.Key, m.previousKey) {
 		return
 	}
-	absence.DeletesCopies = m.DeletesRemoved && absence != manifest.Absence{KeptMask: absence.KeptMask}
-	for _, sourceKey := range [...]string{m.previousKey, m.keptDirectory, nextKey} {
-		absence.KeptDepth = max(absence.KeptDepth, uint16(manifest.CountSharedDirectories(sourceKey, key)))
+	if m.emptyDirectory.Key != m.previousKey { // It may precede the checkpoint. The time stays zero if the lookup fails.
+		object, _ := m.Source.Stat(ctx, m.previousKey)
+		m.emptyDirectory = store.Object{Key: m.previousKey, ModTime: object.ModTime}
 	}
-	entry := absence.BuildEntry(key)
-	if absence.DeletesCopies && strings.HasSuffix(m.previousKey, "/") && strings.HasPrefix(key, m.previousKey) {
-		entry.ModTime = m.readDirectoryTime(ctx, m.previousKey)
-	}
-	m.output = append(m.output, entry)
-}
-
-// readDirectoryTime returns the modification time of a listed directory, which may precede the checkpoint. It returns
-// zero for a bucket's marker, and if the lookup fails.
-func (m *absentMerger) readDirectoryTime(ctx context.Context, key string) time.Time {
-	if _, isDirectory := storeurl.GetDirectory(m.spec.GetSource().GetUrl()); isDirectory && m.emptyDirectory.Key != key {
-		object, _ := m.Source.Stat(ctx, key)
-		m.emptyDirectory = store.Object{Key: key, ModTime: object.ModTime}
-	}
-	return m.emptyDirectory.ModTime
+	entry.ModTime = m.emptyDirectory.ModTime
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
@@ -48,8 +49,8 @@ func TestArchivedObjectWhoseChecksumIsNeededIsDeferred(t *testing.T) {
 
 	deferMasks := map[string]uint32{}
 	for _, entry := range f.listJob() {
-		require.Empty(t, entry.Failure, entry.Key)
-		deferMasks[entry.Key] = entry.DeferMask
+		require.Zero(t, entry.GetMask(decision.Fail), entry.Key)
+		deferMasks[entry.Key] = entry.GetMask(decision.Defer)
 	}
 	require.Equal(t, map[string]uint32{"listed": 3, "unchanged": 0, "without receipt": 3}, deferMasks)
 }
@@ -64,15 +65,14 @@ func TestArchivedObjectFailsOnlyWhereItIsMissing(t *testing.T) {
 
 	entries := f.listJob()
 	require.Equal(t, []string{"delivered", "new"}, getKeys(entries))
-	require.Empty(t, entries[0].Failure)
-	require.Contains(t, entries[0].ConflictCause, "archived")
-	require.EqualValues(t, 0b01, entries[0].ConflictMask)
-	require.Zero(t, entries[0].NeedMask)
-	require.Contains(t, entries[1].Failure, "archived")
+	require.Contains(t, entries[0].DescribeFailures(0b01), "archived")
+	require.EqualValues(t, 0b01, entries[0].GetMask(decision.Fail))
+	require.EqualValues(t, 0b10, entries[0].GetMask(decision.Keep))
+	require.EqualValues(t, 0b11, entries[1].GetMask(decision.Fail))
+	require.Contains(t, entries[1].DescribeFailures(0b11), "archived")
 }
 
-// The test passes only while its bug exists. The expected outcome is a failure at the first destination alone.
-func TestKnownBug439ArchivedObjectFailsEverywhereIfOneCopyMustBeCompared(t *testing.T) {
+func TestArchivedObjectFailsOnlyWhereItsCopyMustBeCompared(t *testing.T) {
 	f := newFixture(t)
 	f.source.PutObject("delivered", "x")
 	f.runJob()
@@ -82,6 +82,7 @@ func TestKnownBug439ArchivedObjectFailsEverywhereIfOneCopyMustBeCompared(t *test
 
 	entries := f.listJob()
 	require.Equal(t, []string{"delivered"}, getKeys(entries))
-	require.Contains(t, entries[0].Failure, "archived")
-	require.Zero(t, entries[0].ConflictMask)
+	require.EqualValues(t, 0b01, entries[0].GetMask(decision.Fail))
+	require.EqualValues(t, 0b10, entries[0].GetMask(decision.Keep))
+	require.Contains(t, entries[0].DescribeFailures(0b01), "archived")
 }

@@ -1,34 +1,50 @@
 package compare
 
 import (
+	"context"
 	"maps"
+	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // optionalAttributeNames holds the metadata that rclone adds to a copy, and the header that a source may not report.
 var optionalAttributeNames = []string{store.ModTimeAttribute, "-md5chksum", store.CacheControlAttribute}
 
-func selectOptionalAttributes(attributes store.Attributes) map[string][]byte {
-	selected := map[string][]byte{}
+// hashAttributes describes a copy without a receipt of the source version, unless either is a file, which has none.
+func (i *inspection) hashAttributes(ctx context.Context) error {
+	_, hasProvider := i.destination.(store.ProviderChecker)
+	// Some servers do not keep the attributes of a directory marker, so a difference is no sign of another writer.
+	isUnrecordedMarker := i.stored.Key == "" && strings.HasSuffix(i.entry.Key, "/")
+	if !hasProvider || i.entry.Mode != 0 || i.result.HasSourceVersion || i.copy == decision.CopyConsumed ||
+		isUnrecordedMarker {
+		return nil
+	}
+	attributes, err := i.destination.ReadRange(ctx, i.object, 0, nil)
+	i.result.AttributesHash = attributes.ComputeHash()
+	i.result.OptionalAttributes = map[string][]byte{}
 	for _, name := range optionalAttributeNames {
-		if value, isSet := attributes[name]; isSet {
-			selected[name] = []byte(value)
+		// A job gives a copy the time of a source object that has no such attribute.
+		isOptional := i.stored.Key == "" || name == store.ModTimeAttribute && i.stored.SourceVersion == i.entry.Version
+		if value, isSet := attributes[name]; isSet && isOptional {
+			i.result.OptionalAttributes[name] = []byte(value)
 		}
 	}
-	return selected
+	return err
 }
 
-// hasEqualAttributes reports whether held has the attributes of an object of source, and otherwise only optional ones.
-func hasEqualAttributes(held holding, source store.Store, attributes store.Attributes) bool {
+// hasEqualAttributes reports whether inspected has the attributes of an object of source, and otherwise only optional ones.
+func hasEqualAttributes(inspected *wire.InspectedObject, source store.Store, attributes store.Attributes) bool {
 	omitter, _ := source.(store.CacheControlOmitter)
 	omitsCacheControl := omitter != nil && omitter.OmitsCacheControl()
 	expected := store.Attributes{}
-	for name, value := range held.OptionalAttributes {
+	for name, value := range inspected.OptionalAttributes {
 		if name != store.CacheControlAttribute || omitsCacheControl {
 			expected[name] = string(value)
 		}
 	}
 	maps.Copy(expected, attributes)
-	return held.AttributesHash == expected.ComputeHash()
+	return inspected.AttributesHash == expected.ComputeHash()
 }

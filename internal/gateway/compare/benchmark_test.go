@@ -30,6 +30,10 @@ type generatedStore struct {
 	generateObject func(index int) store.Object
 }
 
+func (generatedStore) ListMetadata(context.Context, string) iter.Seq2[string, error] {
+	return func(func(string, error) bool) {}
+}
+
 func (s generatedStore) List(_ context.Context, startAfter string) iter.Seq2[store.Object, error] {
 	return func(yield func(store.Object, error) bool) {
 		for index := range s.objectCount {

@@ -10,29 +10,16 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// checkEntries fails the entries whose content differs from the user's checksum list, except those that are left to a
-// segment task. Such an object is neither sent nor counted as unchanged. The bytes sent must have the BLAKE3 of those
-// checked.
-func (h *hasher) checkEntries(ctx context.Context, entries []manifest.Entry) error {
-	return h.hashEntries(ctx, entries, func(entry *manifest.Entry) bool {
-		return len(entry.ListedDigests) > 0 && entry.CheckMask == 0 && entry.Failure == ""
-	})
-}
-
-// hashEntries sets either the Checksum or the Failure of the entries that isSelected accepts.
-func (h *hasher) hashEntries(ctx context.Context, entries []manifest.Entry, isSelected func(*manifest.Entry) bool,
-) error {
-	var selected []*manifest.Entry
-	for i := range entries {
-		if isSelected(&entries[i]) {
-			selected = append(selected, &entries[i])
-		}
-	}
-	return h.visitObjects(ctx, len(selected), func(ctx context.Context, i int) error {
-		if err := h.hashEntry(ctx, selected[i]); isObjectFailure(err) {
-			selected[i].SetFailure(describeFailure(err))
+// hashEntries sets the Checksum of each of entries, and clears its ListedDigests. An entry that cannot be read, or that
+// differs from the user's checksum list, fails at every destination that selects it.
+func (h *hasher) hashEntries(ctx context.Context, entries []*manifest.Entry) error {
+	return h.visitObjects(ctx, len(entries), func(ctx context.Context, i int) error {
+		err := h.hashEntry(ctx, entries[i])
+		entries[i].ListedDigests = nil
+		if isObjectFailure(err) {
+			failSource(entries[i], describeFailure(err))
 		} else if err != nil {
-			return fmt.Errorf("hash source object %q: %w", selected[i].Key, err)
+			return fmt.Errorf("hash source object %q: %w", entries[i].Key, err)
 		}
 		return nil
 	})

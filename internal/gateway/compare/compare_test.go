@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	_ "github.com/hopcopy/hopcopy/internal/base/rapidseed"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -21,11 +22,12 @@ var errInjected = errors.New("injected failure")
 // unusualKeys are in byte order, which differs from the order of a directory walk.
 var unusualKeys = []string{"%+\n", "a-b", "a.b", "a/b", "a0", "e\u0301", "\u00e9", "\xff\x01"}
 
-func TestEachJobSendsExactlyTheObjectsThatDiffer(t *testing.T) {
+func TestEachReplacingJobSendsExactlyTheObjectsThatDiffer(t *testing.T) {
 	keys := rapid.SampledFrom(unusualKeys)
 	contents := rapid.SampledFrom([]string{"", "a", "b", "ab", strings.Repeat("a", 20_000), strings.Repeat("b", 20_000)})
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t)
+		f.setExisting(decision.ReplaceExisting)
 		drawDestination := func(t *rapid.T) *testDestination {
 			return f.destinations[rapid.IntRange(0, 1).Draw(t, "destination")]
 		}
@@ -46,11 +48,34 @@ func TestEachJobSendsExactlyTheObjectsThatDiffer(t *testing.T) {
 				require.Equal(t, f.findDifferingKeys(), f.runJob())
 				require.Zero(t, f.findDifferingKeys())
 				for _, entry := range f.listJob() {
-					require.Zero(t, entry.NeedMask|entry.VerifiedMask)
+					require.Zero(t, entry.SelectMask(decision.Working|1<<decision.Fail))
 				}
 			},
 		})
 	})
+}
+
+func TestDefaultReplacesOnlyUnmodifiedCopiesFromItsSource(t *testing.T) {
+	f := newFixture(t)
+	partner := f.destinations[0]
+	for _, key := range []string{"modified", "outdated", "touched"} {
+		f.source.PutObject(key, "old")
+	}
+	f.runJob()
+	partner.PutObject("foreign", "own")
+	partner.PutObject("modified", "own")
+	partner.PutObject("touched", "old")
+	keys := []string{"foreign", "modified", "outdated", "touched"}
+	for _, key := range keys {
+		f.source.PutObject(key, "new")
+	}
+	require.Equal(t, [2][]string{{"outdated", "touched"}, keys}, f.runJob())
+	entries := f.readEntries()
+	for i, reason := range []decision.Reason{decision.ForeignObject, decision.ModifiedCopy} {
+		require.EqualValues(t, 0b01, entries[i].GetMask(decision.Fail))
+		require.Equal(t, reason, entries[i].Decisions[0].Reason)
+		require.Contains(t, entries[i].DescribeFailures(0b01), "--existing replace")
+	}
 }
 
 func (f *fixture) findDifferingKeys() (keys [2][]string) {
@@ -68,7 +93,7 @@ func (f *fixture) findDifferingKeys() (keys [2][]string) {
 func TestOnlyKeysThatADestinationKnowsNeedAnIntent(t *testing.T) {
 	f := newFixture(t)
 	listReplacingKeys := func() []string {
-		return getKeys(slices.DeleteFunc(f.listJob(), func(entry manifest.Entry) bool { return !entry.MayReplace }))
+		return getKeys(slices.DeleteFunc(f.listJob(), func(entry manifest.Entry) bool { return !entry.MayReplace() }))
 	}
 	for _, key := range []string{"edited", "lost", "resized"} {
 		f.source.PutObject(key, "old")
@@ -138,7 +163,7 @@ func TestInventoryPagesDoNotDependOnInventoryServerState(t *testing.T) {
 	inventoryServer := f.destinations[0].inventoryServer
 	objectCount := 0
 	for request := (&wire.ListInventoryRequest{Limit: 2, Salt: 1}); request != nil; {
-		restarted := NewInventoryServer(f.destinations[0].Store, Policy{}, 0, nil)
+		restarted := NewInventoryServer(f.destinations[0].Store, inventoryServer.policy, 0, nil)
 		expected, err := restarted.ListInventory(t.Context(), request)
 		require.NoError(t, err)
 		restarted.Close()

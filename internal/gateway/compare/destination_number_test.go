@@ -32,6 +32,6 @@ func TestErrorsNumberDestinationsFromOne(t *testing.T) {
 
 	f.startJob()
 	require.ErrorContains(t, Run(t.Context(), f.config), "read the inventory of destination 2:")
-	_, err := NewReconciler(f.source, f.config.Destinations, f.config.Layout, 0).Reconcile(t.Context(), entries)
+	_, err := f.newReconciler().Reconcile(t.Context(), entries)
 	require.ErrorContains(t, err, "inspect objects at destination 2:")
 }

@@ -8,6 +8,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 )
@@ -38,7 +39,7 @@ func (c *Config) compileDestinationRules(spec *hopcopyv1.JobSpec) error {
 	return nil
 }
 
-// applyDestinationRules sets the OmitMask of each entry, and drops the entries that no destination gets, except
+// applyDestinationRules omits each entry at the destinations whose rules exclude it, and drops the entries that no destination gets, except
 // for sentinels.
 func (c *Config) applyDestinationRules(batches pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry] {
 	if len(c.filters) == 0 {
@@ -49,14 +50,13 @@ func (c *Config) applyDestinationRules(batches pipeline.Stream[[]manifest.Entry]
 	) (classifiedBatch, error) {
 		verdicts := make([]selection.Verdict, 0, len(entries)*len(c.filters))
 		for i := range entries {
-			isUnselected := entries[i].IsUnselected(len(c.Destinations))
 			for _, filter := range c.filters {
 				var verdict selection.Verdict
-				if !isUnselected {
+				if entries[i].Decisions[filter.destinationIndex].Action != decision.Omit {
 					verdict = classifyEntry(filter.counter, &entries[i], false)
 				}
 				if !verdict.IsIncluded {
-					entries[i].OmitMask |= 1 << filter.destinationIndex
+					entries[i].Decisions[filter.destinationIndex] = decision.Decision{Action: decision.Omit}
 				}
 				verdicts = append(verdicts, verdict)
 			}
@@ -79,10 +79,7 @@ func (c *Config) countDestinationVerdicts(batch classifiedBatch) []manifest.Entr
 	kept := batch.entries[:0]
 	for i := range batch.entries {
 		entry := &batch.entries[i]
-		isListed := entry.IsListed(len(c.Destinations))
-		if !isListed && c.isMatchedSentinel(entry.Key) {
-			*entry, isListed = manifest.BuildUnselectedSentinel(entry.Key, len(c.Destinations)), true
-		}
+		isListed := entry.IsSelected() || c.isMatchedSentinel(entry.Key)
 		for j, filter := range c.filters {
 			filter.counter.AddVerdict(entry.Key, batch.verdicts[i*len(c.filters)+j], isListed)
 		}

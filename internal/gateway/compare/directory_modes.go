@@ -12,6 +12,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -116,17 +118,6 @@ func matchesAnyDirectory(
 	return false
 }
 
-// addRestriction precedes entry with one that restricts its directories where no write or update of entry does so.
-func addRestriction(segmenter *manifest.Segmenter, entry *manifest.Entry) error {
-	mask := entry.ExposedMask &^ (entry.NeedMask | entry.ModeTimeMask)
-	if mask == 0 {
-		return nil
-	}
-	restriction := manifest.Absence{RetireMask: mask}.BuildEntry(entry.Key)
-	restriction.ParentModes, restriction.OmitMask = entry.ParentModes, entry.OmitMask&^entry.DeferMask
-	return segmenter.AddEntry(restriction, false)
-}
-
 // needsDirectoryUpdate reports whether a store.ModeTimeUpdate would change the directories of a published object.
 func (r *InventoryServer) needsDirectoryUpdate(
 	ctx context.Context, published, source store.DirectoryModes,
@@ -149,4 +140,17 @@ func (r *InventoryServer) needsDirectoryUpdate(
 	}
 	r.rootMarkers.Store(name, err == nil)
 	return err == nil, nil
+}
+
+// findRestrictedMask returns the exposed destinations of an entry at which no write, update or inspection of that entry
+// has dealt with the modes of its directories.
+func (r *keyRange) findRestrictedMask(entryIndex int) (mask uint32) {
+	for index := range bitmask.IterateIndexes(r.exposedMasks[entryIndex]) {
+		decided := r.entries[entryIndex].Decisions[index]
+		hasRightModes := decided.Action == decision.Keep && !decided.KeepsMode && r.inspectMasks[entryIndex]&(1<<index) != 0
+		if !hasRightModes && decided.Action != decision.SetMode && !decision.Publishing.Contains(decided.Action) {
+			mask |= 1 << index
+		}
+	}
+	return mask
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
@@ -45,7 +46,7 @@ func (f *fixture) copyWithWriter(destination store.Store) {
 		require.NoError(t, results[i].Err)
 		receipts[i] = receipt.Receipt{
 			Key: object.Source.Key, Size: object.Source.Size, Kind: object.Source.Kind, Checksum: object.Checksum,
-			SourceVersion: object.Source.Version, DestinationVersion: results[i].Version,
+			SourceVersion: object.Source.Version, DestinationVersion: results[i].Version, SourceID: testSourceID,
 		}
 	}
 	require.NoError(t, receipt.WriteFile(ctx, destination, receipt.FileID{JobID: f.config.JobID, Pass: &wire.Pass{}},
@@ -79,7 +80,7 @@ func TestRerunBetweenDirectoriesFindsOnlyChanges(t *testing.T) {
 
 	f := newFixture(t)
 	destination := openDirectory(t, destinationPath)
-	inventoryServer := NewInventoryServer(destination, Policy{}, 0, nil)
+	inventoryServer := NewInventoryServer(destination, Policy{SourceID: testSourceID}, 0, nil)
 	defer inventoryServer.Close()
 	f.config.Source = openDirectory(t, sourcePath)
 	f.config.Destinations = []Destination{inventoryServer}
@@ -94,14 +95,15 @@ func TestRerunBetweenDirectoriesFindsOnlyChanges(t *testing.T) {
 	writeFile(sourcePath, "touched", "old")
 	writeFile(destinationPath, "altered", "new")
 	require.NoError(t, os.Remove(filepath.Join(destinationPath, "deleted")))
-	var neededKeys, adoptedKeys []string
+	keys := map[decision.Action][]string{}
 	for _, entry := range f.listJob() {
-		if entry.NeedMask != 0 {
-			neededKeys = append(neededKeys, entry.Key)
-		} else if entry.VerifiedMask != 0 {
-			adoptedKeys = append(adoptedKeys, entry.Key)
-		}
+		keys[entry.Decisions[0].Action] = append(keys[entry.Decisions[0].Action], entry.Key)
 	}
-	require.Equal(t, []string{"altered", "deleted", "edited"}, neededKeys)
-	require.Equal(t, []string{"empty/", "touched"}, adoptedKeys, "the older object changed the time of its directory")
+	require.Equal(t, map[decision.Action][]string{
+		decision.Keep:    {"a-b", "a.b", "a/b", "a0", "link"},
+		decision.Send:    {"deleted", "edited"},
+		decision.Fail:    {"altered"},
+		decision.Adopt:   {"touched"},
+		decision.SetMode: {"empty/"}, // The older object changed the time of its directory.
+	}, keys)
 }

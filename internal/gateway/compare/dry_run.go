@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -24,21 +26,25 @@ func (r *Reconciler) failRejectedKeys(batches pipeline.Stream[[]manifest.Entry],
 		entries := slices.Concat(group...)
 		// Versions, times and exact sizes do not affect the check, and would be most of the billed bytes.
 		reduced := make([]manifest.Entry, len(entries))
+		omitted := make([]decision.Decision, len(r.destinations))
+		masks := make([]uint32, len(entries))
+		freedNames := listFreedNames(entries)
 		for i := range entries {
-			if source != nil && entries[i].NeedMask != 0 {
-				if err := source.CheckReadable(entries[i].Object); err != nil {
-					entries[i].SetFailure(describeFailure(err))
+			entry := &entries[i]
+			if mask := entry.GetNeedMask(); source != nil && mask != 0 {
+				if err := source.CheckReadable(entry.Object); err != nil {
+					entry.FailDestinations(mask, decision.SourceFailure, describeFailure(err))
 				}
 			}
-			reduced[i].Object = store.Object{Key: entries[i].Key, Kind: entries[i].Kind, Size: min(entries[i].Size, 1)}
+			reduced[i].Object = store.Object{Key: entry.Key, Kind: entry.Kind, Size: min(entry.Size, 1)}
+			reduced[i].Decisions = omitted
+			masks[i] = entry.GetNeedMask() &^ freedNames.getMask(entry.Key)
 		}
-		freedNames := listFreedNames(entries)
-		getMask := func(i int) uint32 { return entries[i].NeedMask &^ freedNames.getMask(entries[i].Key) }
-		replies, err := r.inspectDestinations(ctx, reduced, getMask, &wire.InspectObjectsRequest{CheckOnly: true})
+		replies, err := r.inspectDestinations(ctx, reduced, masks, &wire.InspectObjectsRequest{CheckOnly: true})
 		for destinationIndex, reply := range replies {
 			for entryIndex, object := range reply {
 				if object.Failure != "" {
-					entries[entryIndex].FailDestinations(1<<destinationIndex, object.Failure, len(r.destinations))
+					entries[entryIndex].FailDestinations(1<<destinationIndex, decision.Rejected, object.Failure)
 				}
 			}
 		}
@@ -54,9 +60,10 @@ func listFreedNames(entries []manifest.Entry) freedNames {
 	names := freedNames{}
 	for i := range entries {
 		entry := &entries[i]
-		for end := 1; entry.DeletesCopies && end <= len(entry.Key); end++ {
+		mask := entry.GetMask(decision.Delete)
+		for end := 1; mask != 0 && end <= len(entry.Key); end++ {
 			if end == len(entry.Key) || entry.Key[end-1] == '/' {
-				names[entry.Key[:end]] |= entry.RemovedMask
+				names[entry.Key[:end]] |= mask
 			}
 		}
 	}
@@ -80,7 +87,7 @@ func (r *Reconciler) failOverflowingKeys(batches pipeline.Stream[[]manifest.Entr
 	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
 		budgets := make([]spaceBudget, len(r.destinations))
 		err := pipeline.VisitIndexes(ctx, len(budgets), objectConcurrency, func(ctx context.Context, index int) error {
-			request := &wire.InspectObjectsRequest{Segment: manifest.EncodeSegment(manifest.Segment{}), CheckOnly: true}
+			request := &wire.InspectObjectsRequest{Segment: manifest.EncodeEntries(nil), CheckOnly: true}
 			response, err := r.destinations[index].InspectObjects(ctx, request)
 			if err == nil && response.FreeBytes != nil {
 				budgets[index] = spaceBudget{isLimited: true, freeBytes: units.Bytes(*response.FreeBytes)}
@@ -92,8 +99,8 @@ func (r *Reconciler) failOverflowingKeys(batches pipeline.Stream[[]manifest.Entr
 		}
 		return batches(ctx, func(entries []manifest.Entry) error {
 			for i := range entries {
-				for destinationIndex := range bitmask.IterateIndexes(entries[i].NeedMask) {
-					budgets[destinationIndex].addEntry(&entries[i], destinationIndex, len(budgets))
+				for destinationIndex := range bitmask.IterateIndexes(entries[i].GetNeedMask()) {
+					budgets[destinationIndex].addEntry(&entries[i], destinationIndex)
 				}
 			}
 			return emit(entries)
@@ -108,16 +115,16 @@ type spaceBudget struct {
 	newBytes units.Bytes
 }
 
-func (b *spaceBudget) addEntry(entry *manifest.Entry, destinationIndex, destinationCount int) {
+func (b *spaceBudget) addEntry(entry *manifest.Entry, destinationIndex int) {
 	neededBytes := b.newBytes + entry.Size
-	if !entry.MayReplace {
+	if entry.Decisions[destinationIndex].IsNew {
 		b.newBytes = neededBytes
 	}
 	if b.isLimited && neededBytes > b.freeBytes {
 		b.isLimited = false
 		cause := fmt.Sprintf("the copy cannot fit: destination %d has %v free, and needs %v up to this key",
 			destinationIndex+1, b.freeBytes, neededBytes)
-		entry.FailDestinations(1<<destinationIndex, cause, destinationCount)
+		entry.FailDestinations(1<<destinationIndex, decision.Rejected, cause)
 	}
 }
 
@@ -133,8 +140,8 @@ func (r *InventoryServer) checkObjects(
 	}
 	for i := 0; i < len(entries) && ctx.Err() == nil; i++ {
 		if err := r.destination.CheckObject(entries[i].Object); err != nil {
-			entries[i].SetFailure(describeFailure(err))
-			response.Objects = append(response.Objects, &wire.InspectedObject{Index: uint32(i), Failure: entries[i].Failure})
+			cause := strings.ToValidUTF8(describeFailure(err), "?")
+			response.Objects = append(response.Objects, &wire.InspectedObject{Index: uint32(i), Failure: cause})
 		}
 	}
 	return response, ctx.Err()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -27,11 +28,11 @@ func containsFile(ctx context.Context, source store.Store) (bool, error) {
 
 // refuseEmptySource fails a listing with DeletesRemoved that selects no file, or whose source has none when it ends.
 func (c *Config) refuseEmptySource(batches pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry] {
-	if !c.DeletesRemoved {
+	if !c.options.DeletesRemoved {
 		return batches
 	}
 	isFile := func(entry manifest.Entry) bool {
-		return entry.Failure == "" && entry.Kind != store.KindDirectory && !entry.IsUnselected(len(c.Destinations))
+		return entry.Kind != store.KindDirectory && entry.GetMask(decision.Inspect) != 0
 	}
 	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
 		hasFile := c.Checkpoint.GetSegmentCount() > 0
@@ -52,7 +53,7 @@ func (c *Config) refuseEmptySource(batches pipeline.Stream[[]manifest.Entry]) pi
 // protectReceipts returns a configuration in which an empty source does not erase the proof of what was delivered once.
 func (c *Config) protectReceipts(ctx context.Context) (_ *Config, err error) {
 	protected := *c
-	if c.DeliversOnce && c.RetiresReceipts {
+	if c.options.DeliversOnce && c.RetiresReceipts {
 		protected.RetiresReceipts, err = containsFile(ctx, c.Source)
 	}
 	return &protected, err

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 
+	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -25,10 +27,15 @@ func isLookupFailure(err error) bool {
 	return errors.Is(err, store.ErrLookupFailed) || errors.Is(err, fs.ErrPermission) || errors.Is(err, store.ErrChanged)
 }
 
-// ignoreObjectFailure treats a destination object that is missing, changing or unreadable as absent.
+// ignoreObjectFailure drops the error of a destination object that is missing, changing or unreadable.
 func ignoreObjectFailure(err error) error {
 	if isObjectFailure(err) {
 		return nil
 	}
 	return err
+}
+
+// failSource fails entry at every destination that selects it.
+func failSource(entry *manifest.Entry, cause string) {
+	entry.FailDestinations(entry.SelectMask(decision.Selecting), decision.SourceFailure, cause)
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 const (
@@ -51,16 +50,4 @@ func appendFingerprint(encoded []byte, value fingerprint) []byte {
 
 func decodeFingerprint(encoded []byte) fingerprint {
 	return fingerprint{binary.LittleEndian.Uint32(encoded), binary.LittleEndian.Uint64(encoded[4:])}
-}
-
-// setNextBit returns bitmap with the bit of the next fingerprint of page.
-func setNextBit(bitmap []byte, page *wire.ListInventoryResponse) []byte {
-	index := len(page.Fingerprints) / fingerprintSize
-	bitmap = append(bitmap, make([]byte, index/8+1-len(bitmap))...)
-	bitmap[index/8] |= 1 << (index % 8)
-	return bitmap
-}
-
-func hasBit(bitmap []byte, fingerprintIndex int) bool {
-	return fingerprintIndex/8 < len(bitmap) && bitmap[fingerprintIndex/8]&(1<<(fingerprintIndex%8)) != 0
 }

@@ -10,13 +10,18 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
+
+const testSourceID receipt.SourceID = "source"
 
 // testingT is the part of testing.T, testing.B and rapid.T that the fixture uses.
 type testingT interface {
@@ -81,13 +86,14 @@ func newFixture(t testingT) *fixture {
 	f.config = Config{
 		Source: f.source, Work: fakestore.New(), JobID: "job-0", Pass: 1, Layout: manifest.Layout{ChunkBytes: 1024},
 	}
+	f.config.GetAncestorStore = func(string) (store.Store, error) { return fakestore.New(), nil }
 	f.config.Emit = func(batch *wire.ListBatch) error {
 		f.batches = append(f.batches, batch)
 		return nil
 	}
 	for i := range f.destinations {
 		destination := &testDestination{Store: fakestore.New()}
-		destination.inventoryServer = NewInventoryServer(destination.Store, Policy{}, 0,
+		destination.inventoryServer = NewInventoryServer(destination.Store, Policy{SourceID: testSourceID}, 0,
 			func(context.Context, store.Upload) ([]store.Part, error) {
 				return destination.stagedParts, nil
 			})
@@ -96,6 +102,23 @@ func newFixture(t testingT) *fixture {
 		f.config.Destinations = append(f.config.Destinations, destination)
 	}
 	return f
+}
+
+// setExisting gives the source and the destinations the value of --existing.
+func (f *fixture) setExisting(existing hopcopyv1.ExistingPolicy) {
+	f.config.spec = &hopcopyv1.JobSpec{Selection: &hopcopyv1.Selection{Existing: existing}}
+	f.config.options.Existing = existing
+	for _, destination := range f.destinations {
+		destination.inventoryServer.policy.Existing = existing
+	}
+}
+
+func (f *fixture) newReconciler() *Reconciler {
+	return NewReconciler(f.config.spec, f.source, f.config.Destinations, f.config.Layout, 0)
+}
+
+func (f *fixture) streamPass(pass uint32) pipeline.Stream[manifest.Segment] {
+	return manifest.Reader{Work: f.config.Work, JobID: f.config.JobID, Decode: manifest.DecodeSegment}.StreamPass(pass)
 }
 
 // formatKey returns keys that ascend with index. It avoids fmt, which would dominate the benchmark.
@@ -174,13 +197,17 @@ func (f *fixture) copySegment(id receipt.FileID, segment manifest.Segment, desti
 	destination := f.destinations[destinationIndex]
 	var receipts []receipt.Receipt
 	for _, entry := range segment.Entries {
-		if entry.Role == manifest.RoleRange || (entry.NeedMask|entry.VerifiedMask)&(1<<destinationIndex) == 0 {
+		decided := entry.Decisions[destinationIndex]
+		if entry.Role == manifest.RoleRange || !(decision.Publishing | decision.Recording).Contains(decided.Action) {
 			continue
 		}
-		written := receipt.Receipt{Key: entry.Key, Size: entry.Size, Kind: entry.Kind, SourceVersion: entry.Version}
-		if entry.VerifiedMask&(1<<destinationIndex) != 0 {
+		written := receipt.Receipt{
+			Key: entry.Key, Size: entry.Size, Kind: entry.Kind, SourceVersion: entry.Version, SourceID: testSourceID,
+			Flags: receipt.SelectFlags(decided, decided, entry.IsFromCopy, f.config.options),
+		}
+		if decision.Recording.Contains(decided.Action) {
 			written.Checksum = entry.Checksum
-			written.DestinationVersion = entry.VerifiedVersions[destinationIndex]
+			written.DestinationVersion = decided.Version
 		} else {
 			content, _ := f.source.GetContent(entry.Key)
 			written.Checksum = checksum.HashObject([]byte(content))

@@ -32,11 +32,10 @@ func (c *Config) refuseLinksIntoDestinations(ranges pipeline.Stream[*keyRange]) 
 			jobID:        c.JobID,
 			followsLinks: c.selection.GetCopyLinks(),
 			visited:      map[string]bool{},
-			copies:       c.newLinkedCopyFinder(root),
 		}
 		var selected []string
 		for i := range matched.entries {
-			if matched.entries[i].IsUnselected(len(c.Destinations)) {
+			if !matched.entries[i].IsSelected() {
 				continue
 			}
 			selected = append(selected, matched.entries[i].Key)
@@ -56,7 +55,6 @@ type linkChecker struct {
 	lastParent string
 	// visited holds the resolved paths that have no such record.
 	visited map[string]bool
-	copies  *linkedCopyFinder
 }
 
 // resolveKey returns the path to check for key, or "" if that is checked or cannot be resolved. The listing or the
@@ -82,8 +80,7 @@ func (c *linkChecker) isOrdinaryFile(key string) bool {
 }
 
 func (c *linkChecker) checkKey(ctx context.Context, key string) error {
-	target := c.resolveKey(key)
-	for resolved := target; resolved != "" && !c.visited[resolved]; resolved = filepath.Dir(resolved) {
+	for resolved := c.resolveKey(key); resolved != "" && !c.visited[resolved]; resolved = filepath.Dir(resolved) {
 		c.visited[resolved] = true
 		if c.isOwnDestination(ctx, resolved) {
 			return outcome.WithClass(outcome.Fatal, fmt.Errorf("source key %q is reached through a mount or a symbolic "+
@@ -94,10 +91,7 @@ func (c *linkChecker) checkKey(ctx context.Context, key string) error {
 				fmt.Errorf("source key %q is among the files of the work store; exclude it with --exclude", key))
 		}
 	}
-	if target == "" || !c.followsLinks {
-		return ctx.Err()
-	}
-	return c.copies.addKey(ctx, key, target)
+	return ctx.Err()
 }
 
 // hasOwnSpendMarks recognizes the metadata directory of the work store, which holds the keys of other jobs' objects.

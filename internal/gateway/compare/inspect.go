@@ -1,7 +1,6 @@
 package compare
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -17,18 +17,25 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// inspection collects what the destination holds of one source entry.
+// An inspection collects the facts of one key at the destination.
 type inspection struct {
-	entry *manifest.Entry
-	// published is zero unless the destination has an object of the entry's key, size and kind.
-	published store.Object
-	// otherSentinel is a sentinel of another size or kind, which a job that keeps existing objects may still withdraw.
-	otherSentinel store.Object
-	isMissing     bool
-	result        *wire.InspectedObject
+	*InventoryServer
+	entry  *manifest.Entry
+	result *wire.InspectedObject
+	// object is the object in place, or the one that was consumed. stored is the receipt of its key, or zero.
+	object store.Object
+	stored receipt.Receipt
+	copy   decision.Copy
+	// provenance is that of stored, or of other evidence of who wrote object.
+	provenance decision.Provenance
+	// digest is zero until a record or a read has shown the checksum of object. readErr is the error of that read.
+	digest  checksum.Digest
+	readErr error
+	// needsEvidence means that the receipt leaves open whether a job from this source wrote object.
+	needsEvidence bool
 }
 
-// InspectObjects returns the checksums of published objects, from valid receipts or by hashing them in place.
+// InspectObjects describes the objects under the requested keys, from their receipts or by hashing them in place.
 // If the request has a layout, it also returns the staged parts.
 func (r *InventoryServer) InspectObjects(
 	ctx context.Context, request *wire.InspectObjectsRequest,
@@ -40,51 +47,89 @@ func (r *InventoryServer) InspectObjects(
 	if request.GetCheckOnly() {
 		return r.checkObjects(ctx, segment.Entries)
 	}
-	if request.GetHistoryOnly() {
-		return r.inspectHistories(ctx, segment.Entries)
-	}
-	results := make([]*wire.InspectedObject, len(segment.Entries))
-	inspections := make([]inspection, len(segment.Entries))
-	err = r.hasher.visitObjects(ctx, len(inspections), func(ctx context.Context, i int) error {
+	results, err := r.InspectEntries(ctx, segment.Entries, request)
+	return &wire.InspectObjectsResponse{Objects: slices.DeleteFunc(results, func(o *wire.InspectedObject) bool {
+		return decision.Copy(o.Copy) == decision.CopyAbsent && len(o.StagedExtents) == 0
+	})}, err
+}
+
+// InspectEntries is InspectObjects for decoded entries. It returns one result for each.
+func (r *InventoryServer) InspectEntries(ctx context.Context, entries []manifest.Entry,
+	request *wire.InspectObjectsRequest,
+) ([]*wire.InspectedObject, error) {
+	results := make([]*wire.InspectedObject, len(entries))
+	all := make([]*inspection, len(entries))
+	for i := range entries {
 		results[i] = &wire.InspectedObject{Index: uint32(i)}
-		inspections[i] = inspection{entry: &segment.Entries[i], result: results[i]}
-		return ignoreObjectFailure(r.locateContent(ctx, &inspections[i], request.Layout))
+		all[i] = &inspection{InventoryServer: r, entry: &entries[i], result: results[i]}
+	}
+	err := r.visitInspections(ctx, all,
+		func(i *inspection, ctx context.Context) error { return i.locateContent(ctx, request.GetLayout()) })
+	if request.GetLayout() != nil {
+		r.discardTable() // The job has written receipts since the table was opened.
+	}
+	found := slices.DeleteFunc(slices.Clone(all), func(i *inspection) bool {
+		return i.copy == decision.CopyUnknown || i.copy == decision.CopyAbsent && !r.policy.DeliversOnce
 	})
+	if err == nil {
+		err = r.applyReceipts(ctx, found)
+	}
+	if err == nil {
+		err = r.applyEvidence(ctx, found, request)
+	}
+	if err == nil {
+		err = r.visitInspections(ctx, found, (*inspection).describeContent)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if request.Layout != nil {
-		r.discardTable() // The job has written receipts since the table was opened.
+	for _, i := range all {
+		i.result.Copy, i.result.Provenance = uint32(i.copy), uint32(i.provenance)
+		i.result.Version = []byte(i.object.Version)
 	}
-	published := slices.DeleteFunc(inspections, func(i inspection) bool {
-		return i.published.Key == "" && i.otherSentinel.Key == "" && (!i.isMissing || !r.policy.DeliversOnce)
+	return results, nil
+}
+
+// visitInspections ignores an error that concerns only one object, whose facts then stay as they were.
+func (r *InventoryServer) visitInspections(ctx context.Context, inspections []*inspection,
+	visit func(*inspection, context.Context) error,
+) error {
+	return r.hasher.visitObjects(ctx, len(inspections), func(ctx context.Context, index int) error {
+		return ignoreObjectFailure(visit(inspections[index], ctx))
 	})
-	if err := r.resolveChecksums(ctx, published, request.Layout != nil); err != nil {
-		return nil, err
+}
+
+func listKeys(inspections []*inspection) []string {
+	keys := make([]string, len(inspections))
+	for index, i := range inspections {
+		keys[index] = i.entry.Key
 	}
-	return &wire.InspectObjectsResponse{Objects: slices.DeleteFunc(results, func(o *wire.InspectedObject) bool {
-		return !o.Exists && len(o.Checksum) == 0 && len(o.StagedExtents) == 0
-	})}, nil
+	return keys
 }
 
 // locateContent lists parts before it stats the key, so an upload that completes in between is seen at least once.
-func (r *InventoryServer) locateContent(ctx context.Context, inspected *inspection, partLayout *wire.PartLayout) error {
-	source := inspected.entry.Object
+// A key whose lookup fails counts as absent, so that its write is conditional on that, or fails by name.
+func (i *inspection) locateContent(ctx context.Context, partLayout *wire.PartLayout) error {
+	i.copy = decision.CopyAbsent
+	source := i.entry.Object
 	layout := manifest.DecodeLayout(partLayout)
 	if partLayout != nil && layout.IsMultipart(source.Size) {
-		parts, err := r.listParts(ctx, store.Upload{Source: source, PartSize: layout.PartSize(source.Size)})
+		parts, err := i.listParts(ctx, store.Upload{Source: source, PartSize: layout.PartSize(source.Size)})
 		if err != nil {
 			return fmt.Errorf("list the staged parts of %q: %w", source.Key, err)
 		}
-		inspected.result.StagedExtents = mergeParts(parts, inspected.entry)
+		i.result.StagedExtents = mergeParts(parts, i.entry)
 	}
-	object, err := r.destination.Stat(ctx, source.Key)
-	inspected.result.Exists = err == nil && partLayout == nil
-	inspected.isMissing = errors.Is(err, store.ErrNotFound)
-	if err == nil && object.Size == source.Size && object.Kind == source.Kind {
-		inspected.published = object
-	} else if inspected.result.Exists && r.policy.KeepsExisting && r.policy.isSentinel(source.Key) {
-		inspected.otherSentinel = object
+	object, err := i.destination.Stat(ctx, source.Key)
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+	case err != nil && partLayout != nil:
+		i.copy = decision.CopyUnknown
+	case err != nil:
+	case partLayout != nil && object.Version == i.entry.Decisions[0].Version:
+		i.copy = decision.CopyUnknown // The decision still holds, and another comparison would read both objects again.
+	default:
+		i.object, i.copy = object, decision.CopyUnrecorded
 	}
 	return err
 }
@@ -106,52 +151,83 @@ func mergeParts(parts []store.Part, entry *manifest.Entry) []*wire.StagedExtent 
 	return extents
 }
 
-func (r *InventoryServer) resolveChecksums(ctx context.Context, inspections []inspection, isTransfer bool) error {
+func (r *InventoryServer) applyReceipts(ctx context.Context, inspections []*inspection) error {
 	if len(inspections) == 0 {
 		return nil
 	}
-	table, err := r.getTable(ctx)
+	receipts, err := r.LookupReceipts(ctx, listKeys(inspections))
 	if err != nil {
 		return err
 	}
-	keys := make([]string, len(inspections))
-	for i := range inspections {
-		keys[i] = inspections[i].entry.Key
+	for index, i := range inspections {
+		i.stored = receipts[index]
 	}
-	receipts, err := table.LookupKeys(ctx, keys)
-	if err != nil {
-		return err
+	return r.visitInspections(ctx, inspections, (*inspection).applyReceipt)
+}
+
+func (i *inspection) applyReceipt(ctx context.Context) error {
+	if i.copy == decision.CopyAbsent {
+		return i.applyConsumption(ctx)
 	}
-	return r.hasher.visitObjects(ctx, len(inspections), func(ctx context.Context, i int) error {
-		err := r.resolveChecksum(ctx, &inspections[i], &receipts[i], isTransfer)
-		if isObjectFailure(err) && !inspections[i].isMissing {
-			err = r.resolveIfMissing(ctx, &inspections[i], &receipts[i], isTransfer)
+	i.provenance = decision.ProvenanceNone
+	if !i.stored.State.IsTombstone() {
+		i.provenance = i.stored.GetProvenance(i.policy.SourceID)
+	}
+	if i.stored.MatchesObject(i.object) {
+		i.copy, i.digest = decision.CopyUnmodified, i.stored.Checksum
+		i.needsEvidence = i.stored.State.IsTombstone()
+		i.compareSourceVersion()
+		return nil
+	}
+	// While a range is open, the object in place is an older version. Each range would hash all of it again.
+	isOwnerRelevant := i.policy.Existing == decision.UpdateExisting || i.policy.isSentinel(i.entry.Key)
+	if i.entry.Role == manifest.RoleRange || !i.hasSizeOfSource() && !isOwnerRelevant {
+		return nil
+	}
+	if i.hasSizeOfSource() {
+		_, _ = i.hashObject(ctx) // It sets readErr.
+	}
+	isRecorded := i.hasContentOf(ctx, &i.stored)
+	switch {
+	case ignoreObjectFailure(i.readErr) != nil:
+		return i.readErr
+	case isRecorded:
+		i.copy = decision.CopyUnmodified
+	case i.stored.CorruptVersion == i.object.Version:
+		i.copy = decision.CopyCorrupt
+	case i.readErr != nil:
+		i.copy = decision.CopyUnreadable
+		if _, err := i.destination.Stat(ctx, i.entry.Key); errors.Is(err, store.ErrNotFound) {
+			i.object, i.copy, i.readErr = store.Object{}, decision.CopyAbsent, nil
+			return i.applyConsumption(ctx)
 		}
-		return ignoreObjectFailure(err)
-	})
+	}
+	i.needsEvidence = i.copy != decision.CopyCorrupt && (!isRecorded || !i.provenance.IsWritten())
+	return nil
 }
 
-// resolveIfMissing repeats the inspection of an object whose read has failed, if it was removed after its lookup.
-func (r *InventoryServer) resolveIfMissing(
-	ctx context.Context, inspected *inspection, stored *receipt.Receipt, isTransfer bool,
-) error {
-	if _, err := r.destination.Stat(ctx, inspected.entry.Key); !errors.Is(err, store.ErrNotFound) {
+// applyConsumption decides whether the receipt of an absent object proves its delivery.
+func (i *inspection) applyConsumption(ctx context.Context) error {
+	if !i.policy.countsWithoutObject(&i.stored) {
+		return nil
+	}
+	if isAwaited, err := i.isSentinelAwaited(ctx); isAwaited || err != nil {
 		return err
 	}
-	inspected.isMissing = true
-	inspected.result.Exists = false
-	return r.resolveChecksum(ctx, inspected, stored, isTransfer)
+	i.object, i.copy, i.digest = describeCopy(&i.stored), decision.CopyConsumed, i.stored.Checksum
+	i.provenance = i.stored.GetProvenance(i.policy.SourceID)
+	i.compareSourceVersion()
+	return nil
 }
 
-// isSentinelAwaited reports whether the consumed object of stored is a sentinel of which source is a new version, and
-// whose directory has files. A job may have delivered those while the source lacked the sentinel.
-func (r *InventoryServer) isSentinelAwaited(ctx context.Context, stored *receipt.Receipt, source *store.Object,
-) (bool, error) {
-	if !r.policy.isSentinel(stored.Key) || getCurrentSourceVersion(stored) == source.Version {
+// isSentinelAwaited reports whether the consumed object is a sentinel of which the source has a new version, and whose
+// directory has files. A job may have delivered those while the source lacked the sentinel.
+func (i *inspection) isSentinelAwaited(ctx context.Context) (bool, error) {
+	if !i.policy.isSentinel(i.entry.Key) || getCurrentSourceVersion(&i.stored) == i.entry.Version {
 		return false, nil
 	}
-	prefix := manifest.GetParentPrefix(stored.Key)
-	for object, err := range r.destination.List(ctx, prefix) {
+	prefix := manifest.GetParentPrefix(i.entry.Key)
+	for object, err := range i.destination.List(ctx, prefix) {
 		switch {
 		case isObjectFailure(err):
 		case err != nil || !strings.HasPrefix(object.Key, prefix):
@@ -163,134 +239,92 @@ func (r *InventoryServer) isSentinelAwaited(ctx context.Context, stored *receipt
 	return false, ctx.Err()
 }
 
-func (r *InventoryServer) resolveChecksum(
-	ctx context.Context, inspected *inspection, stored *receipt.Receipt, isTransfer bool,
-) (err error) {
-	if inspected.otherSentinel.Key != "" {
-		inspected.result.IsOwnCopy = stored.MatchesObject(inspected.otherSentinel) &&
-			stored.IsCopyFrom(r.policy.SourceID) && stored.IsWrittenByJob()
-		return nil
+// compareSourceVersion requires that stored describes object.
+func (i *inspection) compareSourceVersion() {
+	recorded := getCurrentSourceVersion(&i.stored)
+	i.result.HasSourceVersion = i.hasSizeOfSource() && isSameVersion(i.entry.Version, recorded)
+	i.result.NeedsReceipt = recorded != i.entry.Version || i.policy.needsModeCheck(&i.stored)
+}
+
+// isSameVersion reports whether recorded, which may lack the revision, names the source version listed.
+func isSameVersion(listed, recorded store.Version) bool {
+	return recorded != "" && listed == recorded || listed.Extends(recorded)
+}
+
+func (i *inspection) hasSizeOfSource() bool {
+	return i.object.Size == i.entry.Size && i.object.Kind == i.entry.Kind
+}
+
+// hasContentOf reads the object only if record, which may be zero, has its size and kind.
+func (i *inspection) hasContentOf(ctx context.Context, record *receipt.Receipt) bool {
+	if record.Key == "" || record.Size != i.object.Size || record.Kind != i.object.Kind {
+		return false
 	}
-	if inspected.isMissing {
-		if !r.policy.countsWithoutObject(stored) || stored.Size != inspected.entry.Size ||
-			stored.Kind != inspected.entry.Kind {
-			return nil
+	digest, err := i.hashObject(ctx)
+	return err == nil && digest == record.Checksum
+}
+
+// hashObject reads the object at most once, and updates it to the version that it has read. An object that is visible
+// may still change its version, as its writer removes its staging names.
+func (i *inspection) hashObject(ctx context.Context) (checksum.Digest, error) {
+	const maxAttemptCount = 6
+	for attemptCount := 1; i.digest == (checksum.Digest{}) && i.readErr == nil; attemptCount++ {
+		i.digest, i.readErr = i.hasher.hashObject(ctx, i.object)
+		if errors.Is(i.readErr, store.ErrChanged) && attemptCount < maxAttemptCount {
+			current, err := i.destination.Stat(ctx, i.entry.Key)
+			if err == nil && current.Size == i.object.Size && current.Kind == i.object.Kind {
+				i.object, i.readErr = current, nil
+			}
 		}
-		if isAwaited, err := r.isSentinelAwaited(ctx, stored, &inspected.entry.Object); isAwaited || err != nil {
-			return err
-		}
-		inspected.published = describeCopy(stored)
 	}
-	digest := stored.Checksum
+	return i.digest, i.readErr
+}
+
+// describeContent gives the source what it needs to compare an object of its own size and kind.
+func (i *inspection) describeContent(ctx context.Context) (err error) {
 	switch {
-	case stored.MatchesObject(inspected.published):
-		recorded := getCurrentSourceVersion(stored)
-		inspected.result.NeedsReceipt = inspected.entry.Version.Extends(recorded)
-		inspected.result.HasSourceVersion = inspected.result.NeedsReceipt || recorded == inspected.entry.Version
-		inspected.result.NeedsReceipt = inspected.result.NeedsReceipt || r.policy.needsModeCheck(stored)
-		if isTransfer && !inspected.result.HasSourceVersion {
-			return nil // The listing has compared this copy. Its checksum would make the source hash the whole object again.
-		}
-	case inspected.entry.Role == manifest.RoleRange:
-		// While a range is open, the published object is an older version. Each range would hash all of it again.
+	case i.copy == decision.CopyAbsent || !i.hasSizeOfSource():
 		return nil
-	default:
-		if digest, err = r.hashPublished(ctx, inspected); errors.Is(err, bucket.ErrArchived) {
-			return r.recognizeCopy(ctx, inspected, stored)
-		} else if err != nil {
-			return err
-		}
+	case errors.Is(i.readErr, bucket.ErrArchived):
+		return i.recognizeArchivedCopy(ctx)
+	case i.digest == checksum.Digest{}:
+		return nil
 	}
-	if err := r.hashAttributes(ctx, inspected, stored); err != nil {
+	if err := i.hashAttributes(ctx); err != nil {
 		return err
 	}
-	needsDirectoryUpdate, err := r.needsDirectoryUpdate(ctx, inspected.published.ParentModes, inspected.entry.ParentModes)
+	source := i.entry.Object
+	if i.entry.IsFromCopy {
+		RestrictModes(&source, i.object)
+	}
+	needsUpdate, err := i.needsDirectoryUpdate(ctx, i.object.ParentModes, source.ParentModes)
 	if err != nil {
 		return err
 	}
-	inspected.result.HasOtherModeOrTime = !inspected.published.HasModeAndTimeOf(inspected.entry.Object) ||
-		needsDirectoryUpdate
-	if !isTransfer || r.policy.KeepsExisting {
-		if inspected.result.IsOwnCopy, err = r.isOwnCopy(ctx, inspected, stored, digest); err != nil {
-			return err
-		}
-	}
-	if r.policy.KeepsExisting && !inspected.result.IsOwnCopy {
-		inspected.result.HasOtherModeOrTime = false // Another program's object keeps its mode and time too.
-	}
-	inspected.result.Checksum = digest[:]
-	inspected.result.Version = []byte(inspected.published.Version)
+	i.result.HasOtherMode = needsUpdate || !i.object.HasModeAndTimeOf(source)
+	i.result.Checksum = i.digest[:]
 	return nil
 }
 
-// recognizeCopy describes an archived object.
-func (r *InventoryServer) recognizeCopy(ctx context.Context, inspected *inspection, stored *receipt.Receipt,
-) (err error) {
-	recognizer, canArchive := r.destination.(store.CopyRecognizer)
-	if !canArchive {
-		return nil
-	}
-	result := inspected.result
-	result.Version = []byte(inspected.published.Version)
-	result.IsArchivedCopy, err = recognizer.IsCopyOf(ctx, inspected.published, inspected.entry.Object)
-	if err != nil || !result.IsArchivedCopy {
-		return err
-	}
-	result.IsOwnCopy = stored.Key != "" && !stored.State.IsTombstone() && stored.IsCopyFrom(r.policy.SourceID) &&
-		stored.IsWrittenByJob() && getCurrentSourceVersion(stored) == inspected.entry.Version
-	if !result.IsOwnCopy {
-		result.IsOwnCopy, err = recognizer.IsOwnCopyOf(ctx, inspected.published, inspected.entry.Object)
-	}
-	return err
+// HasUndeliveredVersion reports whether destination has the key of object, a source object, with the same version and
+// without a delivery from the job's source.
+func HasUndeliveredVersion(ctx context.Context, destination Destination, object store.Object) (bool, error) {
+	entries := []manifest.Entry{manifest.BuildKeyEntry(object.Key, manifest.RoleWhole, decision.Decision{})}
+	response, err := destination.InspectObjects(ctx, &wire.InspectObjectsRequest{Segment: manifest.EncodeEntries(entries)})
+	return slices.ContainsFunc(response.GetObjects(), func(inspected *wire.InspectedObject) bool {
+		facts := DecodeFacts(inspected)
+		isDelivered := facts.Provenance == decision.ProvenanceAdopted || facts.Provenance.IsWritten()
+		return isSameVersion(object.Version, facts.Version) && !isDelivered
+	}), err
 }
 
-// hashAttributes describes a copy without a receipt of the source version, unless either is a file, which has none.
-func (r *InventoryServer) hashAttributes(ctx context.Context, inspected *inspection, stored *receipt.Receipt) error {
-	_, hasProvider := r.destination.(store.ProviderChecker)
-	if !hasProvider || inspected.entry.Mode != 0 || inspected.result.HasSourceVersion || inspected.isMissing {
-		return nil
+// DecodeFacts returns the destination's facts of an inspected key. A key that the reply omits is absent.
+func DecodeFacts(inspected *wire.InspectedObject) decision.Facts {
+	if inspected == nil {
+		return decision.Facts{Copy: decision.CopyAbsent}
 	}
-	// Some servers do not keep the attributes of a directory marker, so a difference is no sign of another writer.
-	if stored.Key == "" && strings.HasSuffix(inspected.entry.Key, "/") {
-		return nil
+	return decision.Facts{
+		Copy: decision.Copy(inspected.Copy), Provenance: decision.Provenance(inspected.Provenance),
+		Version: store.Version(inspected.Version), HasOtherMode: inspected.HasOtherMode,
 	}
-	attributes, err := r.destination.ReadRange(ctx, inspected.published, 0, nil)
-	inspected.result.AttributesHash = attributes.ComputeHash()
-	if stored.Key == "" {
-		inspected.result.OptionalAttributes = selectOptionalAttributes(attributes)
-	}
-	return err
-}
-
-// hashPublished updates inspected.published to the version that it hashes. An object that is visible may still
-// change its version, as its writer removes its staging names. Reporting it as absent would copy it again.
-func (r *InventoryServer) hashPublished(ctx context.Context, inspected *inspection) (checksum.Digest, error) {
-	const maxAttemptCount = 6
-	for attemptCount := 1; ; attemptCount++ {
-		digest, err := r.hasher.hashObject(ctx, inspected.published)
-		if !errors.Is(err, store.ErrChanged) || attemptCount == maxAttemptCount {
-			return digest, err
-		}
-		current, statErr := r.destination.Stat(ctx, inspected.entry.Key)
-		if statErr != nil || current.Size != inspected.published.Size || current.Kind != inspected.published.Kind {
-			return digest, cmp.Or(statErr, err)
-		}
-		inspected.published = current
-	}
-}
-
-// getTable returns the cached receipt table. A stale table is safe: a missing receipt only causes a hash in place.
-func (r *InventoryServer) getTable(ctx context.Context) (table *receipt.Table, err error) {
-	r.tableMutex.Lock()
-	defer r.tableMutex.Unlock()
-	if r.table == nil {
-		r.table, err = receipt.OpenTable(ctx, r.destination)
-	}
-	return r.table, err
-}
-
-func (r *InventoryServer) discardTable() {
-	r.tableMutex.Lock()
-	defer r.tableMutex.Unlock()
-	r.table = nil
 }

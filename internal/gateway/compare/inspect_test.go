@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
@@ -30,7 +31,9 @@ func (s *changingStore) Stat(ctx context.Context, key string) (store.Object, err
 
 func TestInspectionFindsAnObjectWhoseVersionIsStillChanging(t *testing.T) {
 	destination := &changingStore{Store: fakestore.New(), changeCount: 3}
-	entry := manifest.Entry{Object: destination.PutObject("key", "content"), NeedMask: 1}
+	entry := manifest.Entry{
+		Object: destination.PutObject("key", "content"), Decisions: []decision.Decision{{Action: decision.Inspect}},
+	}
 	request := &wire.InspectObjectsRequest{
 		Segment: manifest.EncodeSegment(manifest.Segment{Entries: []manifest.Entry{entry}}),
 	}

@@ -5,26 +5,10 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
-)
-
-// match is what a destination's inventory says about a source object.
-type match uint8
-
-const (
-	// matchNone means that the destination has neither an object nor a receipt of the key.
-	matchNone match = iota
-	// matchKey means that it has no object of the key, but may have a receipt.
-	matchKey
-	// matchIdentity means that it may have an object, and only an inspection can tell whether the content is equal.
-	matchIdentity
-	// matchUnrecorded means that it probably has an object of the same key and size, without a valid receipt.
-	matchUnrecorded
-	// matchProvenance means that it has a copy of this source version, with a valid receipt.
-	matchProvenance
 )
 
 type pageResult struct {
@@ -73,7 +57,7 @@ type inventoryReader struct {
 	hasSkipped, endsAtMatch bool
 	// missing holds the decoded keys of page.MissingObjects that no range has taken, and nextMissingIndex the next to
 	// decode.
-	missing          []manifest.Entry
+	missing          []keyRecord
 	nextMissingIndex int
 }
 
@@ -107,10 +91,10 @@ func (r *inventoryReader) finishRange(lastKey string) bool {
 }
 
 // takeMissing returns the page's missing objects up to lastKey, or all if that is "".
-func (r *inventoryReader) takeMissing(lastKey string) (taken []manifest.Entry, err error) {
+func (r *inventoryReader) takeMissing(lastKey string) (taken []keyRecord, err error) {
 	for {
 		for ; len(r.missing) > 0; r.missing = r.missing[1:] {
-			if lastKey != "" && r.missing[0].Key > lastKey {
+			if lastKey != "" && r.missing[0].key > lastKey {
 				return taken, nil
 			}
 			taken = append(taken, r.missing[0])
@@ -118,60 +102,54 @@ func (r *inventoryReader) takeMissing(lastKey string) (taken []manifest.Entry, e
 		if r.nextMissingIndex >= len(r.page.MissingObjects) {
 			return taken, nil
 		}
-		segment, err := manifest.DecodeSegment(r.page.MissingObjects[r.nextMissingIndex])
-		if err != nil {
-			return nil, fmt.Errorf("decode the missing objects: %w", err)
+		if r.missing, err = decodeRecords(r.page.MissingObjects[r.nextMissingIndex], decision.CopyAbsent); err != nil {
+			return nil, err
 		}
-		r.missing = segment.Entries
 		r.nextMissingIndex++
 	}
 }
 
-// matchObject looks up a source object that the page covers. The keys of successive calls ascend.
-// isTooRecent means that the job would defer any work on the object.
-func (r *inventoryReader) matchObject(object *store.Object, source fingerprint, isTooRecent bool) (match, error) {
+// matchObject returns the destination's facts of a source object that the page covers. The keys of successive calls
+// ascend. isUnrecorded means that it probably has an object of the same key and size, without a valid receipt.
+func (r *inventoryReader) matchObject(object *store.Object, source fingerprint,
+) (facts decision.Facts, isUnrecorded bool, _ error) {
 	r.previousKey = object.Key
 	for _, prefix := range r.page.CededPrefixes {
 		if strings.HasPrefix(object.Key, string(prefix)) {
-			return matchNone, fmt.Errorf("%w: it writes to %q, where the source has %q", receipt.ErrOwned, prefix, object.Key)
+			return facts, false, fmt.Errorf("%w: it writes to %q, where the source has %q", receipt.ErrOwned, prefix, object.Key)
 		}
 	}
-	r.endsAtMatch = r.seekIdentity(source.identity)
-	if !r.endsAtMatch {
-		if object.Kind == store.KindDirectory && len(r.page.Fingerprints) > 0 {
-			return matchIdentity, nil // The destination does not list a directory that still holds older objects.
+	if r.endsAtMatch = r.seekIdentity(source.identity); !r.endsAtMatch {
+		// The destination does not list a directory that still holds older objects.
+		mayBeUnlisted := object.Kind == store.KindDirectory && len(r.page.Fingerprints) > 0
+		if !mayBeUnlisted && !r.mayHaveKey(source.identity) {
+			facts.Copy = decision.CopyAbsent
 		}
-		if r.mayHaveKey(source.identity) {
-			return matchIdentity, nil
+		if !r.page.HasOrphanReceipts {
+			facts.Provenance = decision.ProvenanceNone
 		}
-		if r.page.HasOrphanReceipts {
-			return matchKey, nil
-		}
-		return matchNone, nil
+		return facts, false, nil
 	}
 	stored := decodeFingerprint(r.page.Fingerprints[r.offset:])
+	flags := getFlags(r.page.FingerprintFlags, r.offset/fingerprintSize)
 	r.offset += fingerprintSize
-	if stored == (fingerprint{identity: source.identity}) {
-		return matchUnrecorded, nil
-	}
 	// A directory's version covers neither its mode nor its time, which only an inspection compares.
-	if stored.provenance == 0 || stored != source || object.Kind == store.KindDirectory {
-		return matchIdentity, nil
+	if stored == source && stored.provenance != 0 && object.Kind != store.KindDirectory && flags&flagNeedsReceipt == 0 {
+		// Another source's receipt needs a successor, with the checksum that an inspection returns.
+		if recorded := flags.decodeFacts(); recorded.Provenance != decision.ProvenanceForeign {
+			facts = recorded
+			facts.Content = decision.ContentRecorded
+		}
 	}
-	if isTooRecent || hasBit(r.page.ImmutableBitmap, r.offset/fingerprintSize-1) {
-		return matchProvenance, nil
-	}
-	previousKey := r.lastUpdatableKey
-	r.lastUpdatableKey = object.Key
-	if hasOtherDirectoryMode(r.page, r.salt, object, previousKey) {
-		return matchIdentity, nil
-	}
-	return matchProvenance, nil
+	return facts, stored == fingerprint{identity: source.identity}, nil
 }
 
-// isFromOtherSource reports whether the last object of matchObject has a receipt that is of no copy from this source.
-func (r *inventoryReader) isFromOtherSource() bool {
-	return r.endsAtMatch && hasBit(r.page.OtherSourceBitmap, r.offset/fingerprintSize-1)
+// needsModeInspection reports whether object, which is unchanged and whose mode the job may set, is the first such
+// object below a directory that has another mode at the destination.
+func (r *inventoryReader) needsModeInspection(object *store.Object) bool {
+	previousKey := r.lastUpdatableKey
+	r.lastUpdatableKey = object.Key
+	return hasOtherDirectoryMode(r.page, r.salt, object, previousKey)
 }
 
 // seekIdentity moves offset to a fingerprint with the given identity, unless the next one has the same key hash.

@@ -27,6 +27,7 @@ type InventoryServer struct {
 	policy      Policy
 	listParts   ListPartsFunc
 	hasher      *hasher
+	intents     *receipt.IntentIndex
 
 	// lifetime ends at Close. A scan outlives the request that started it, because it prepares the next page.
 	lifetime    context.Context
@@ -40,8 +41,11 @@ type InventoryServer struct {
 
 	tableMutex concurrent.IOMutex
 	table      *receipt.Table
-	// lookupPass is the pass of the last LookupReceipts call.
-	lookupPass uint32
+	// pass is the job's pass for which table and writers were read.
+	pass uint32
+	// writers caches the result of receipt.ListUnfinishedWriters if hasWriters is set.
+	writers    []receipt.Delivery
+	hasWriters bool
 	// mountNames is nil until ListSourceMounts has read it.
 	mountNames map[string]bool
 }
@@ -66,6 +70,7 @@ func NewInventoryServer(
 ) *InventoryServer {
 	inventoryServer := &InventoryServer{destination: destination, policy: policy, listParts: listParts}
 	inventoryServer.hasher = newHasher(destination, hashMemory)
+	inventoryServer.intents = receipt.NewIntentIndex(destination)
 	inventoryServer.lifetime, inventoryServer.endLifetime = context.WithCancel(context.Background())
 	return inventoryServer
 }
@@ -178,7 +183,7 @@ func (r *InventoryServer) scanPages(
 }
 
 // listObjects streams the destination's objects. A key that cannot be listed counts as absent,
-// so a source object of that key is sent, and fails by name if it cannot be written.
+// so a source object of that key is sent as a new one, and fails by name if it cannot be written as such.
 func (r *InventoryServer) listObjects(startAfter string) pipeline.Stream[store.Object] {
 	return func(ctx context.Context, emit func(store.Object) error) error {
 		for object, err := range r.destination.List(ctx, startAfter) {
@@ -193,4 +198,37 @@ func (r *InventoryServer) listObjects(startAfter string) pipeline.Stream[store.O
 		}
 		return ctx.Err()
 	}
+}
+
+// SetPass discards what was cached for another pass of the job, whose receipts it may lack.
+func (r *InventoryServer) SetPass(pass uint32) {
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	if r.pass != pass {
+		r.pass, r.table, r.hasWriters = pass, nil, false
+	}
+}
+
+// LookupReceipts returns, for each of keys, the receipt that the pass's listing saw or a newer one, or a zero Receipt.
+func (r *InventoryServer) LookupReceipts(ctx context.Context, keys []string) ([]receipt.Receipt, error) {
+	table, err := r.getTable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return table.LookupKeys(ctx, keys)
+}
+
+func (r *InventoryServer) getTable(ctx context.Context) (table *receipt.Table, err error) {
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	if r.table == nil {
+		r.table, err = receipt.OpenTable(ctx, r.destination)
+	}
+	return r.table, err
+}
+
+func (r *InventoryServer) discardTable() {
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	r.table, r.hasWriters = nil, false
 }

@@ -6,11 +6,11 @@ import (
 	"sort"
 	"sync"
 
-	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -23,10 +23,16 @@ type keyRange struct {
 	// nextKey is the source's first key after the range, if the range does not end at an entry.
 	nextKey string
 	entries []manifest.Entry
-	// undecidedMasks holds, by entry index, the destinations of NeedMask that may have the content.
-	undecidedMasks map[int]uint32
-	// surpluses is indexed by destination.
-	surpluses []surplus
+	// inspectMasks holds, by entry index, the destinations that the listing inspects.
+	inspectMasks []uint32
+	// checked holds the entries whose ListedDigests the listing checks.
+	checked []*manifest.Entry
+	// exposedMasks holds, by entry index, the destinations at which that is the first key below a directory that grants
+	// more than its source, if the job may not update that key.
+	exposedMasks map[int]uint32
+	// receiptedKeys is indexed by destination.
+	receiptedKeys []receiptedKeys
+	copies        *copyDetector
 }
 
 // A rangeMatcher compares the listing with the inventories.
@@ -39,7 +45,7 @@ type rangeMatcher struct {
 	hashed wire.Volume
 }
 
-// matchInventories sets the NeedMask of each entry from the destinations' inventories.
+// matchInventories decides on each entry from the destinations' inventories.
 func (c *Config) matchInventories(batches pipeline.Stream[[]manifest.Entry]) pipeline.Stream[*keyRange] {
 	return func(ctx context.Context, emit func(*keyRange) error) error {
 		var fetchers sync.WaitGroup
@@ -77,7 +83,7 @@ func (c *Config) matchInventories(batches pipeline.Stream[[]manifest.Entry]) pip
 // emitRemainder covers the keys after the source's last one, for as long as a destination may have receipts to retire.
 func (m *rangeMatcher) emitRemainder(ctx context.Context) error {
 	if !m.RetiresReceipts {
-		return m.emit(&keyRange{startAfter: m.startAfter})
+		return m.emit(&keyRange{startAfter: m.startAfter, copies: m.newCopyDetector("")})
 	}
 	for {
 		for _, inventory := range m.inventories {
@@ -109,10 +115,12 @@ func (m *rangeMatcher) emitRange(
 	}
 	count := sort.Search(len(entries), func(i int) bool { return entries[i].Key > lastKey })
 	matched := &keyRange{
-		startAfter:     m.startAfter,
-		lastKey:        lastKey,
-		entries:        entries[:count],
-		undecidedMasks: map[int]uint32{},
+		startAfter:   m.startAfter,
+		lastKey:      lastKey,
+		entries:      entries[:count],
+		inspectMasks: make([]uint32, count),
+		exposedMasks: map[int]uint32{},
+		copies:       m.newCopyDetector(lastKey),
 	}
 	if count < len(entries) {
 		matched.nextKey = entries[count].Key
@@ -125,67 +133,62 @@ func (m *rangeMatcher) emitRange(
 }
 
 func (m *rangeMatcher) matchEntries(matched *keyRange) error {
-	// newMasks holds, by entry index, the destinations that have neither an object nor a receipt of the key.
-	newMasks := make([]uint32, len(matched.entries))
 	for entryIndex := range matched.entries {
 		entry := &matched.entries[entryIndex]
-		if entry.Failure != "" {
-			continue
-		}
 		source := computeFingerprint(m.Salt, &entry.Object, entry.Version)
-		isTooRecent := m.isTooRecent(&entry.Object)
-		var masks [matchProvenance + 1]uint32
-		for destinationIndex, inventory := range m.inventories {
-			if entry.OmitMask&(1<<destinationIndex) != 0 {
-				continue
-			}
-			result, err := inventory.matchObject(&entry.Object, source, isTooRecent)
+		state := m.classifySource(entry)
+		var unrecordedMask uint32
+		for index := range bitmask.IterateIndexes(entry.GetMask(decision.Inspect)) {
+			inventory := m.inventories[index]
+			facts, isUnrecorded, err := inventory.matchObject(&entry.Object, source)
 			if err != nil {
 				return err
 			}
-			masks[result] |= 1 << destinationIndex
-			if inventory.isFromOtherSource() {
-				entry.OtherSourceMask |= 1 << destinationIndex
+			facts.Source = state
+			if isUnrecorded {
+				unrecordedMask |= 1 << index
 			}
-			mayGetNoUpdate := isTooRecent || m.DeliversOnce || m.selection.GetExisting().KeepsExisting()
-			if mayGetNoUpdate && result != matchNone && inventory.isFirstExposed(&entry.Object) {
-				entry.ExposedMask |= 1 << destinationIndex
+			setsMode := facts.Copy == decision.CopyUnmodified && state != decision.SourceRecent &&
+				decision.MaySetMode(facts, m.options)
+			if setsMode && inventory.needsModeInspection(&entry.Object) {
+				facts = decision.Facts{Source: state}
 			}
+			if !setsMode && facts.Copy != decision.CopyAbsent && inventory.isFirstExposed(&entry.Object) {
+				matched.exposedMasks[entryIndex] |= 1 << index
+			}
+			entry.Decisions[index] = decision.Decide(facts, m.options)
 		}
-		newMasks[entryIndex] = masks[matchNone]
-		entry.NeedMask = masks[matchNone] | masks[matchKey] | masks[matchIdentity] | masks[matchUnrecorded]
-		entry.MayReplace = entry.NeedMask != masks[matchNone]
-		if isTooRecent {
-			entry.DeferDelivery(entry.NeedMask)
-		}
-		if entry.Class == store.ClassOffline && m.selection.GetSkipArchived() && len(entry.ListedDigests) > 0 {
+		if state == decision.SourceArchived && m.options.SkipsArchived && len(entry.ListedDigests) > 0 {
 			// No destination counts an object whose listed checksum cannot be checked.
 			entry.ListedDigests = nil
-			entry.NeedMask = (1<<len(m.inventories) - 1) &^ entry.OmitMask
-			entry.MayReplace = entry.MayReplace || masks[matchProvenance] != 0
-			entry.DeferDelivery(entry.NeedMask)
+			entry.SetDecisions(entry.SelectMask(^decision.Omitting),
+				decision.Decision{Action: decision.Defer, Reason: decision.Archived})
 		}
-		m.scheduleHashing(entry, entry.NeedMask&masks[matchUnrecorded])
-		undecidedMask := masks[matchIdentity] | masks[matchUnrecorded]
-		// The content that the listing checks must also be that of the receipts.
-		if len(entry.ListedDigests) > 0 && entry.CheckMask == 0 && !isTooRecent && masks[matchProvenance] != 0 {
-			undecidedMask |= masks[matchProvenance]
-			entry.NeedMask |= masks[matchProvenance]
-			entry.MayReplace = true
-		}
-		if mask := entry.NeedMask & undecidedMask; mask != 0 {
-			matched.undecidedMasks[entryIndex] = mask
+		inspectMask, isChecked := m.scheduleHashing(entry, unrecordedMask)
+		matched.inspectMasks[entryIndex] = inspectMask
+		if isChecked && !entry.HasReason(decision.SourceFailure) {
+			matched.checked = append(matched.checked, entry)
 		}
 	}
-	return m.findSurpluses(matched, newMasks)
+	return m.findReceiptedKeys(matched)
 }
 
-func (m *rangeMatcher) findSurpluses(matched *keyRange, newMasks []uint32) (err error) {
+func (m *rangeMatcher) classifySource(entry *manifest.Entry) decision.Source {
+	switch {
+	case entry.GetMask(decision.Inspect) != 0 && m.isTooRecent(&entry.Object):
+		return decision.SourceRecent
+	case entry.Class == store.ClassOffline:
+		return decision.SourceArchived
+	}
+	return decision.SourcePresent
+}
+
+func (m *rangeMatcher) findReceiptedKeys(matched *keyRange) (err error) {
 	if !m.RetiresReceipts {
 		return nil
 	}
 	for index, inventory := range m.inventories {
-		found := surplus{destination: m.Destinations[index], mask: 1 << index}
+		found := receiptedKeys{destination: m.Destinations[index]}
 		if found.missing, err = inventory.takeMissing(matched.lastKey); err != nil {
 			return err
 		}
@@ -195,59 +198,37 @@ func (m *rangeMatcher) findSurpluses(matched *keyRange, newMasks []uint32) (err 
 				Salt: m.Salt, IncludesUnattributed: m.Pass > 1,
 			}
 			for i := range matched.entries {
-				if (newMasks[i]|matched.entries[i].OmitMask)&found.mask == 0 {
+				if decided := &matched.entries[i].Decisions[index]; !decided.IsNew && decided.Action != decision.Omit {
 					found.request.KeyHashes = append(found.request.KeyHashes, hashKey(m.Salt, matched.entries[i].Key))
 				}
 			}
 		}
-		matched.surpluses = append(matched.surpluses, found)
+		matched.receiptedKeys = append(matched.receiptedKeys, found)
 	}
 	return nil
 }
 
 // reconcileRange makes the calls that the inventories leave necessary.
-func (r *Reconciler) reconcileRange(ctx context.Context, matched *keyRange) (*keyRange, error) {
+func (c *Config) reconcileRange(ctx context.Context, reconciler *Reconciler, matched *keyRange) error {
 	calls, ctx := errgroup.WithContext(ctx)
-	for i := range matched.surpluses {
-		calls.Go(func() error { return matched.surpluses[i].fetchRemoved(ctx) })
+	for i := range matched.receiptedKeys {
+		calls.Go(func() error { return matched.receiptedKeys[i].fetchRemoved(ctx) })
 	}
 	calls.Go(func() error {
-		if err := r.hasher.checkEntries(ctx, matched.entries); err != nil || len(matched.undecidedMasks) == 0 {
+		if err := reconciler.hasher.hashEntries(ctx, matched.checked); err != nil {
 			return err
 		}
-		getMask := func(i int) uint32 { return matched.undecidedMasks[i] & matched.entries[i].NeedMask }
-		if _, err := r.reconcileMasks(ctx, matched.entries, getMask, nil); err != nil || r.originals == nil {
-			return err
+		for i := range matched.entries {
+			entry := &matched.entries[i]
+			matched.inspectMasks[i] &= entry.GetMask(decision.Inspect)
+			if entry.SelectMask(decision.Working) != 0 || c.isSentinel(entry.Key) {
+				if err := matched.copies.markEntry(ctx, entry); err != nil {
+					return err
+				}
+			}
 		}
-		return r.originals.protectOriginals(ctx, r.nestedRoots, matched.entries)
+		_, err := reconciler.reconcileEntries(ctx, matched.entries, matched.inspectMasks, duringListing)
+		return err
 	})
-	err := calls.Wait()
-	for i := range matched.entries {
-		r.applyPolicies(&matched.entries[i])
-	}
-	return matched, err
-}
-
-// applyPolicies decides on an entry that is archived, or that would replace other content.
-func (r *Reconciler) applyPolicies(entry *manifest.Entry) {
-	switch existingMask := entry.ExistingMask & entry.NeedMask; {
-	case existingMask == 0:
-	case r.selection.GetExisting() == hopcopyv1.ExistingPolicy_EXISTING_POLICY_SKIP:
-		entry.DeferDelivery(existingMask)
-	case r.selection.GetExisting() != hopcopyv1.ExistingPolicy_EXISTING_POLICY_FAIL:
-	case !r.isDryRun && existingMask|entry.OmitMask != 1<<len(r.destinations)-1:
-		entry.NeedMask &^= existingMask
-		entry.ConflictMask = existingMask
-	default:
-		entry.FailDestinations(existingMask, manifest.DescribeConflict(existingMask), len(r.destinations))
-		entry.ExistingMask |= existingMask
-	}
-	switch {
-	case entry.NeedMask == 0 || entry.Class != store.ClassOffline:
-	case r.selection.GetSkipArchived():
-		entry.DeferDelivery(entry.NeedMask)
-	default:
-		entry.FailDestinations(entry.NeedMask, "the object is archived; restore it at the source, or use --archived skip",
-			len(r.destinations))
-	}
+	return calls.Wait()
 }

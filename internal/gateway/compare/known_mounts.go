@@ -13,6 +13,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -179,45 +180,40 @@ func (k *knownMounts) findFormerMount(ctx context.Context, prefix string, destin
 	return &formerMount{prefix: prefix}, nil
 }
 
-// keepUnmountedCopies cancels the deletions of absence if key is below a recorded mount that the listing has not seen.
-func (m *absentMerger) keepUnmountedCopies(
-	ctx context.Context, matched *keyRange, key string, absence *manifest.Absence,
-) (err error) {
-	if m.knownMounts == nil || !m.DeletesRemoved || absence.RemovedMask == 0 {
-		return nil
+// classifyMount returns decision.SourceAbsent unless key is below a recorded mount that the listing has not seen.
+func (m *absentMerger) classifyMount(ctx context.Context, key string) (_ decision.Source, err error) {
+	if m.knownMounts == nil {
+		return decision.SourceAbsent, nil
 	}
 	prefix := key[:strings.LastIndexByte(key, '/')+1]
 	if m.lastMount == nil || m.lastMount.prefix != prefix {
 		var destinationNames []string
-		for i := range matched.surpluses {
-			destinationNames = append(destinationNames, matched.surpluses[i].mountNames...)
+		for i := range m.matched.receiptedKeys {
+			destinationNames = append(destinationNames, m.matched.receiptedKeys[i].mountNames...)
 		}
 		if m.lastMount, err = m.knownMounts.findFormerMount(ctx, prefix, destinationNames); err != nil {
-			return err
+			return decision.SourceUnknown, err
 		}
 	}
 	mount := m.lastMount
 	if mount.point == "" || mount.isPresent && m.knownMounts.isMounted[mount.point] {
-		return nil
+		return decision.SourceAbsent, nil
 	}
 	if mount.isPresent { // It was mounted during the listing, which may have read the directory that it hides.
 		if _, err := m.Source.Stat(ctx, key); errors.Is(err, store.ErrNotFound) {
-			return nil
+			return decision.SourceAbsent, nil
 		}
 	}
-	if strings.HasSuffix(key, "/") { // With --delete, the retirement of a directory drops its receipt.
-		absence.RetireMask &= absence.MissingMask
-	} else {
-		absence.KeptMask |= absence.RemovedMask
-	}
-	absence.RemovedMask, absence.RefusedMask = 0, 0
 	if !slices.Contains(m.missingMountPoints, mount.point) && m.Warn != nil {
 		m.missingMountPoints = append(m.missingMountPoints, mount.point)
 		m.Warn(fmt.Sprintf("--delete keeps %q and the other copies from %q, which was a mount point and was none during "+
 			"the listing; mount it again or, if it is gone for good, remove %s/%s/%s from the work store and the destinations",
 			key, mount.point, store.MetadataDirectory, m.knownMounts.directory, m.knownMounts.formatName(mount.point)))
 	}
-	return nil
+	if strings.HasSuffix(key, "/") { // With --delete, the retirement of a directory drops its receipt.
+		return decision.SourceUnknown, nil
+	}
+	return decision.SourceUnmounted, nil
 }
 
 // ListSourceMounts returns the names of the mounts from which the job's source has delivered objects.

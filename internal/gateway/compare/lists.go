@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
@@ -35,17 +37,20 @@ func (o listedObject) countTextBytes() int {
 	return total
 }
 
-// buildEntries releases objects to buffers.
-func buildEntries(objects []listedObject, buffers bufferPool[listedObject]) []manifest.Entry {
+// buildEntries releases objects to buffers. Until the inventories are read, each decision is decision.Inspect.
+func (c *Config) buildEntries(objects []listedObject, buffers bufferPool[listedObject]) []manifest.Entry {
 	defer buffers.releaseBuffer(objects)
 	entries := make([]manifest.Entry, len(objects))
+	count := len(c.Destinations)
+	decisions := slices.Repeat([]decision.Decision{{Action: decision.Inspect}}, count*len(objects))
 	for i := range objects {
 		entries[i].Object = objects[i].Object
+		entries[i].Decisions, decisions = decisions[:count:count], decisions[count:]
+		entries[i].ListedDigests = objects[i].digests
 		if objects[i].failure != "" {
-			entries[i].SetFailure(objects[i].failure)
+			failSource(&entries[i], objects[i].failure)
 			entries[i].HasUnknownKind = objects[i].hasUnknownKind
 		}
-		entries[i].ListedDigests = objects[i].digests
 	}
 	return entries
 }
@@ -71,7 +76,7 @@ func (c *Config) selectEntries() pipeline.Stream[[]manifest.Entry] {
 	}
 	return pipeline.Map(batches, prefetchedBatchCount, func(_ context.Context, batch []listedObject,
 	) ([]manifest.Entry, error) {
-		return buildEntries(batch, buffers), nil
+		return c.buildEntries(batch, buffers), nil
 	})
 }
 
@@ -89,14 +94,15 @@ func (c *Config) applyGlobs(batches pipeline.Stream[[]listedObject], buffers buf
 		for i := range batch {
 			isUnlisted[i] = batch[i].isUnlisted
 		}
-		entries := buildEntries(batch, buffers)
+		entries := c.buildEntries(batch, buffers)
 		verdicts := make([]selection.Verdict, len(entries))
 		for i := range entries {
 			if !isUnlisted[i] {
 				verdicts[i] = classifyEntry(c.MatchCounter, &entries[i], len(entries[i].ListedDigests) > 0)
 			}
-			if !verdicts[i].IsIncluded && c.isMatchedSentinel(entries[i].Key) {
-				entries[i] = manifest.BuildUnselectedSentinel(entries[i].Key, len(c.Destinations))
+			if !verdicts[i].IsIncluded {
+				clear(entries[i].Decisions)
+				entries[i].ListedDigests = nil
 			}
 		}
 		return classifiedBatch{entries, verdicts}, nil
@@ -105,7 +111,7 @@ func (c *Config) applyGlobs(batches pipeline.Stream[[]listedObject], buffers buf
 		return classified(ctx, func(batch classifiedBatch) error {
 			selected := batch.entries[:0]
 			for i, verdict := range batch.verdicts {
-				isKept := verdict.IsIncluded || batch.entries[i].IsUnselected(len(c.Destinations))
+				isKept := verdict.IsIncluded || c.isMatchedSentinel(batch.entries[i].Key)
 				c.MatchCounter.AddVerdict(batch.entries[i].Key, verdict, isKept)
 				if isKept {
 					selected = append(selected, batch.entries[i])
@@ -119,6 +125,8 @@ func (c *Config) applyGlobs(batches pipeline.Stream[[]listedObject], buffers buf
 // hasSentinelGlobs means that the listing must reach every key, because it withdraws unselected sentinels too.
 func (c *Config) hasSentinelGlobs() bool { return len(c.selection.GetPublishLast()) > 0 }
 
+func (c *Config) isSentinel(key string) bool { return c.PublishLast != nil && c.PublishLast(key) }
+
 func (c *Config) isMatchedSentinel(key string) bool {
 	return c.hasSentinelGlobs() && !strings.HasSuffix(key, "/") && c.matcher.IsPublishedLast(key)
 }
@@ -126,7 +134,7 @@ func (c *Config) isMatchedSentinel(key string) bool {
 // classifyEntry includes a failed entry that may be a directory if the rules may include a key below it.
 // Those keys would otherwise count as removed.
 func classifyEntry(counter *selection.MatchCounter, entry *manifest.Entry, isChecked bool) selection.Verdict {
-	isFailedDirectory := entry.Failure != "" && strings.HasSuffix(entry.Key, "/")
+	isFailedDirectory := entry.HasReason(decision.SourceFailure) && strings.HasSuffix(entry.Key, "/")
 	verdict := counter.ClassifyKey(entry.Key, isFailedDirectory, isChecked)
 	if entry.HasUnknownKind && !isFailedDirectory && !verdict.IsIncluded {
 		if subtreeVerdict := counter.ClassifyKey(entry.Key+"/", true, isChecked); subtreeVerdict.IsIncluded {

@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -51,7 +52,7 @@ func TestFileListSelectsTheSameKeysFromEveryCheckpoint(t *testing.T) {
 			entries := f.listJob()
 			require.Equal(t, expected, append([]string{expected[0]}, getKeys(entries)...))
 			for _, entry := range entries {
-				require.Equal(t, strings.HasSuffix(entry.Key, "gone"), entry.Failure != "", entry.Key)
+				require.Equal(t, strings.HasSuffix(entry.Key, "gone"), entry.GetMask(decision.Fail) == 0b11, entry.Key)
 			}
 		}
 	})
@@ -93,7 +94,7 @@ func TestListedDirectoryOfABucketNeedsNoMarker(t *testing.T) {
 	isFailed := map[string]bool{}
 	for _, segment := range f.readSegments() {
 		for _, entry := range segment.Entries {
-			isFailed[entry.Key] = entry.Failure != ""
+			isFailed[entry.Key] = entry.GetMask(decision.Fail) == 0b11
 		}
 	}
 	require.Equal(t, map[string]bool{"run1/a.bam": false, "run2/lane/b.bam": false, "run3": true}, isFailed)

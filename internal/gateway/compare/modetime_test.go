@@ -15,8 +15,11 @@ func TestRepeatedUpdateTakesANewVersionOnlyIfTheContentIsEqual(t *testing.T) {
 	destination := f.destinations[1]
 	updated := destination.PutObject(formatKey(0), "x")
 	destination.PutObject(formatKey(1), "y")
-	updates, err := destination.inventoryServer.PrepareUpdates(t.Context(), entries, 1)
+	for i := range entries {
+		entries[i] = entries[i].SelectDestination(1)
+	}
+	updates, err := destination.inventoryServer.PrepareUpdates(t.Context(), entries)
 	require.NoError(t, err)
 	require.Equal(t, updated.Version, updates[0].Version)
-	require.Equal(t, entries[1].VerifiedVersions[1], updates[1].Version)
+	require.Equal(t, entries[1].Decisions[0].Version, updates[1].Version)
 }

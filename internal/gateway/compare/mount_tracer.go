@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -86,4 +87,16 @@ func (t *mountTracer) listNames(keys []string) []string {
 		}
 	}
 	return slices.Sorted(maps.Keys(names))
+}
+
+// resolveRoot returns root without symbolic links, or unchanged after an error, which the listing reports.
+func resolveRoot(root string) string {
+	resolved, _ := filepath.EvalSymlinks(root)
+	return cmp.Or(resolved, root)
+}
+
+// ListSelectedMounts is MountTable.ListMountPrefixes without the mounts that the globs exclude, which may not answer.
+func (c *Config) ListSelectedMounts(mounts identity.MountTable, root string) []string {
+	return slices.DeleteFunc(mounts.ListMountPrefixes(root),
+		func(prefix string) bool { return prefix != "" && !c.matcher.IsIncluded(prefix, true) })
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/local"
@@ -28,4 +30,15 @@ func (c *Config) reportUnfinishedCopy(key string) {
 	if directory, isOwnerRecord := strings.CutSuffix(key, "/"+receipt.OwnerPath); isOwnerRecord && c.Warn != nil {
 		c.Warn(fmt.Sprintf("%q in the source is the destination of an unfinished job, so it may be incomplete", directory))
 	}
+}
+
+// refuseOwnIdentity fails the listing if key is the identity file of one of the job's destinations, unless the globs
+// exclude all of that directory.
+func (c *Config) refuseOwnIdentity(key string) error {
+	directory, isOwn := strings.CutSuffix(key, "/"+store.MetadataDirectory+"/"+identity.FormatDestinationName(c.JobID))
+	if !isOwn || !c.matcher.IsIncluded(directory+"/", true) {
+		return nil
+	}
+	return outcome.WithClass(outcome.Fatal, fmt.Errorf("the source reaches %q, which is a destination of this job, "+
+		"through a mount or a symbolic link; exclude it, or choose another destination", directory))
 }

@@ -9,6 +9,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -36,20 +37,17 @@ func (c *Config) buildSegments(batches pipeline.Stream[[]manifest.Entry], buffer
 	return func(ctx context.Context, emit func(manifest.Output) error) error {
 		segmenter := manifest.NewSegmenter(c.Layout, emit)
 		segmenter.AllocateEntries = buffers.takeBuffer
-		segmenter.SetJobOptions(len(c.Destinations), c.selection)
+		segmenter.SetOptions(c.options)
 		if err := segmenter.RestoreCheckpoint(c.Checkpoint); err != nil {
 			return err
 		}
 		err := batches(ctx, func(entries []manifest.Entry) error {
 			for i := range entries {
 				entry := &entries[i]
-				if entry.GetSendMask() != 0 && c.ObserveNeeded != nil {
+				if entry.GetMask(decision.Send) != 0 && c.ObserveNeeded != nil {
 					c.ObserveNeeded(entry.Object)
 				}
-				if err := addRestriction(segmenter, entry); err != nil {
-					return err
-				}
-				if err := segmenter.AddEntry(*entry, c.PublishLast != nil && c.PublishLast(entry.Key)); err != nil {
+				if err := segmenter.AddEntry(*entry, c.isSentinel(entry.Key)); err != nil {
 					return err
 				}
 			}
@@ -80,12 +78,13 @@ func (c *Config) writeSegments(outputs pipeline.Stream[manifest.Output], buffers
 		func(ctx context.Context, output manifest.Output) (stored storedSegment, err error) {
 			defer entrySlots.Release(countSlots(output))
 			defer buffers.releaseBuffer(output.Entries)
-			stored = storedSegment{summary: output.Summarize(c.Layout, len(c.Destinations)), checkpoint: output.Checkpoint}
+			stored = storedSegment{summary: output.Summarize(c.Layout), checkpoint: output.Checkpoint}
 			c.knownMounts.addRecordWrites(stored.summary.Demands, output.Entries)
 			failureCount := min(int(stored.summary.Failed.Objects), maxReportedFailures)
 			for i := 0; len(stored.failures) < failureCount; i++ {
-				if entry := &output.Entries[i]; entry.GetCause() != "" {
-					failure := &hopcopyv1.ObjectFailure{Key: []byte(entry.Key), Cause: entry.GetCause()}
+				entry := &output.Entries[i]
+				if mask := entry.GetMask(decision.Fail); mask != 0 {
+					failure := &hopcopyv1.ObjectFailure{Key: []byte(entry.Key), Cause: entry.DescribeFailures(mask)}
 					stored.failures = append(stored.failures, failure)
 				}
 			}

@@ -5,7 +5,8 @@ import (
 	"context"
 	"strings"
 
-	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -33,7 +34,7 @@ type pageBuilder struct {
 	page        *wire.ListInventoryResponse
 	keyCount    uint32
 	previousKey string
-	missing     []manifest.Entry
+	missing     recordList
 	// missingBytes is the text in missing, and listBytes the size of the page's MissingObjects and CededPrefixes.
 	missingBytes, listBytes int
 }
@@ -53,25 +54,16 @@ func (b *pageBuilder) addObject(ctx context.Context, object *store.Object) error
 	if err := b.checkNestedOwner(ctx, object); err != nil {
 		return err
 	}
-	var sourceVersion store.Version
 	if b.current.MatchesObject(*object) {
-		sourceVersion = getCurrentSourceVersion(&b.current)
-		if sourceVersion != "" && b.policy.needsModeCheck(&b.current) {
-			sourceVersion += " with another mode" // No source object has this version, so the listing inspects the key.
-		}
-		if !b.current.IsCopyFrom(b.policy.SourceID) {
-			b.page.OtherSourceBitmap = setNextBit(b.page.OtherSourceBitmap, b.page)
-		}
-		if b.policy.KeepsExisting && (!b.current.IsCopyFrom(b.policy.SourceID) || !b.current.IsWrittenByJob()) {
-			b.page.ImmutableBitmap = setNextBit(b.page.ImmutableBitmap, b.page)
-		}
+		b.addFingerprint(object, getCurrentSourceVersion(&b.current), b.policy.encodeFlags(&b.current))
+	} else {
+		b.addFingerprint(object, "", 0)
 	}
 	if b.current.Key == object.Key {
 		if err := b.advanceReceipt(); err != nil {
 			return err
 		}
 	}
-	b.addFingerprint(object, sourceVersion)
 	addDirectoryModes(b.page, b.request.Salt, object, b.previousKey)
 	b.previousKey = strings.TrimSuffix(object.Key, "/") // The ParentModes of a directory lack its own mode.
 	b.keyCount++
@@ -150,26 +142,27 @@ func (b *pageBuilder) addOrphans(ctx context.Context, next *store.Object) error 
 func (b *pageBuilder) addOrphan(orphan *receipt.Receipt) bool {
 	isDelivered := b.policy.countsWithoutObject(orphan)
 	if isDelivered {
-		b.page.ImmutableBitmap = setNextBit(b.page.ImmutableBitmap, b.page)
-		b.addFingerprint(new(describeCopy(orphan)), getCurrentSourceVersion(orphan))
+		flags := b.policy.encodeFlags(orphan)&^flagNeedsReceipt | flagConsumed
+		b.addFingerprint(new(describeCopy(orphan)), getCurrentSourceVersion(orphan), flags)
 	} else {
 		b.page.HasOrphanReceipts = true
 	}
 	if b.policy.SelectMissingState(orphan) == orphan.State {
 		return isDelivered
 	}
-	missing := store.Object{
-		Key: strings.Clone(orphan.Key), Version: store.Version(strings.Clone(string(orphan.SourceVersion))),
-	}
-	b.missing = append(b.missing, manifest.Entry{Object: missing})
-	b.missingBytes += len(missing.Key) + len(missing.Version)
-	if len(b.missing) == maxAbsentCount {
+	b.missing.addReceipt(orphan, 0, true)
+	b.missingBytes += len(orphan.Key) + len(orphan.SourceVersion)
+	if len(b.missing.entries) == maxAbsentCount {
 		b.flushMissing()
 	}
 	return true
 }
 
-func (b *pageBuilder) addFingerprint(object *store.Object, sourceVersion store.Version) {
+func (b *pageBuilder) addFingerprint(object *store.Object, sourceVersion store.Version, flags receiptFlags) {
+	if flags != 0 {
+		omittedCount := len(b.page.Fingerprints)/fingerprintSize - len(b.page.FingerprintFlags)
+		b.page.FingerprintFlags = append(append(b.page.FingerprintFlags, make([]uint32, omittedCount)...), uint32(flags))
+	}
 	b.page.Fingerprints = appendFingerprint(b.page.Fingerprints, computeFingerprint(b.request.Salt, object, sourceVersion))
 	if len(b.scan.firstSizes) < firstPageLimit {
 		b.scan.firstSizes = append(b.scan.firstSizes, object.Size)
@@ -177,11 +170,9 @@ func (b *pageBuilder) addFingerprint(object *store.Object, sourceVersion store.V
 }
 
 func (b *pageBuilder) flushMissing() {
-	if len(b.missing) > 0 {
-		encoded := manifest.EncodeSegment(manifest.Segment{Entries: b.missing})
-		b.page.MissingObjects = append(b.page.MissingObjects, encoded)
-		b.listBytes += len(encoded)
-		b.missing = b.missing[:0]
+	if len(b.missing.entries) > 0 {
+		b.page.MissingObjects = b.missing.flushInto(b.page.MissingObjects)
+		b.listBytes += proto.Size(b.page.MissingObjects[len(b.page.MissingObjects)-1])
 		b.missingBytes = 0
 	}
 }

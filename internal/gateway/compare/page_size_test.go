@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hopcopy/hopcopy/internal/dataplane/overlay"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
@@ -35,7 +36,7 @@ func TestInventoryPagesOfLongMissingKeysFitInAReply(t *testing.T) {
 		require.NoError(t, receipt.WriteFile(t.Context(), destination, id, receipts))
 		id.SegmentIndex++
 	}
-	policy := Policy{DeliversOnce: true, IsSelected: func(string) bool { return true }}
+	policy := Policy{Options: decision.Options{DeliversOnce: true}, IsSelected: func(string) bool { return true }}
 	server := NewInventoryServer(destination, policy, 0, nil)
 	defer server.Close()
 
@@ -45,7 +46,7 @@ func TestInventoryPagesOfLongMissingKeysFitInAReply(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, proto.Size(page), int(overlay.MaxMessageBytes))
 		for _, encoded := range page.MissingObjects {
-			segment, err := manifest.DecodeSegment(encoded)
+			segment, err := manifest.DecodeSegment(encoded.GetSegment())
 			require.NoError(t, err)
 			missingKeys = append(missingKeys, getKeys(segment.Entries)...)
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -14,16 +15,13 @@ import (
 
 // Policy is how one job treats the receipts of one destination. The zero value retires no receipt.
 type Policy struct {
-	SourceID                     receipt.SourceID
-	DeliversOnce, DeletesRemoved bool
-	// KeepsExisting makes every publication conditional on the absence of its key.
-	KeepsExisting bool
+	decision.Options
+	JobID    string
+	SourceID receipt.SourceID
 	// HasDirectoryModes means that the destination is a directory.
 	HasDirectoryModes bool
 	// HasDirectorySource means that the source is a directory, whose mounts the destination records.
 	HasDirectorySource bool
-	// Reverts means that the job treats an object with receipt.FlagFromCopy as an ordinary delivery.
-	Reverts bool
 	// IsSelected applies the globs. It is nil with a file list, because the job then does not show what its source
 	// lacks.
 	IsSelected func(key string) bool
@@ -38,19 +36,15 @@ type Policy struct {
 	CheckNestedOwner func(ctx context.Context, owner *receipt.Owner, recordKey string) (isCeded bool, err error)
 	// ObserveReceipt, if set, receives each receipt that the inventory reads.
 	ObserveReceipt func(*receipt.Receipt)
-	// ListUnfinishedPeriods, if set, returns when jobs from this source may have written objects without receipts.
-	ListUnfinishedPeriods func(ctx context.Context) ([]store.Period, error)
+	// FindOtherReceipts, if set, returns the receipts of each of keys that jobs from this source have left in the
+	// directories above and below the destination's root, as if they were its own.
+	FindOtherReceipts func(ctx context.Context, keys []string) ([][]receipt.Receipt, error)
 }
 
 // NewPolicy returns the policy of spec at one destination.
 func NewPolicy(spec *hopcopyv1.JobSpec, destinationIndex int) (Policy, error) {
 	selected := spec.GetSelection()
-	policy := Policy{
-		SourceID:     receipt.ComputeSourceID(spec.GetSource()),
-		DeliversOnce: selected.GetDeliverOnce(), DeletesRemoved: selected.GetDeleteRemoved(),
-		KeepsExisting: selected.GetExisting().KeepsExisting(),
-		Reverts:       selected.GetExisting() == hopcopyv1.ExistingPolicy_EXISTING_POLICY_REVERT,
-	}
+	policy := Policy{Options: decision.NewOptions(selected), SourceID: receipt.ComputeSourceID(spec.GetSource())}
 	_, policy.HasDirectoryModes = storeurl.GetDirectory(spec.GetDestinations()[destinationIndex].GetUrl())
 	_, policy.HasDirectorySource = storeurl.GetDirectory(spec.GetSource().GetUrl())
 	jobMatcher, jobErr := selection.Compile(selected)
@@ -90,15 +84,9 @@ func (p *Policy) IsDeliveredOnce(stored *receipt.Receipt) bool {
 	return p.DeliversOnce || stored.Flags&receipt.FlagDeliverOnce != 0
 }
 
-// MayBeOriginal reports whether the job must not delete the object of stored, or withdraw it once it is edited.
-func (p *Policy) MayBeOriginal(stored *receipt.Receipt) bool {
-	return stored.Flags&receipt.FlagCopiedBack != 0 || stored.Flags&receipt.FlagFromCopy != 0 && !p.Reverts
-}
-
 // needsModeCheck reports whether this job may set the mode and time that the job of stored had to keep.
 func (p *Policy) needsModeCheck(stored *receipt.Receipt) bool {
-	return stored.Flags&receipt.FlagKeptMode != 0 && !p.KeepsExisting &&
-		(p.Reverts || stored.Flags&receipt.OriginalFlags == 0)
+	return stored.Flags&receipt.FlagKeptMode != 0 && !p.IsConditional()
 }
 
 // listSkippedRanges returns the key ranges in which the job has no receipt to retire, and no copy to delete.

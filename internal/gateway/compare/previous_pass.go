@@ -14,7 +14,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/base/varfield"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/migration"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -80,14 +82,23 @@ func mergeByKey(preferred, fallback pipeline.Stream[manifest.Entry]) pipeline.St
 	}
 }
 
+// wasNeeded reports whether a pass with this decision had to copy the object.
+func wasNeeded(previous decision.Decision) bool {
+	return decision.Publishing.Contains(previous.Action) || previous.Reason == decision.TransferFailure ||
+		previous.Reason == decision.Vanished
+}
+
 // visitPreviousPass calls visit with each segment of pass, reduced to its needed objects. A lost segment ends the pass.
 func (c *Config) visitPreviousPass(ctx context.Context, pass uint32, visit func(manifest.Segment) error) error {
 	startAfter := string(c.Checkpoint.GetLastKey())
-	err := manifest.StreamUntilGap(c.Work, c.JobID, pass)(ctx, func(segment manifest.Segment) error {
+	segments := migration.OpenManifest(c.Work, c.JobID, len(c.Destinations)).StreamUntilGap(pass)
+	err := segments(ctx, func(segment manifest.Segment) error {
+		isRelevant := func(previous decision.Decision) bool {
+			return wasNeeded(previous) || segment.PublishLast && previous.Action == decision.Defer && !previous.IsNew
+		}
 		segment.Entries = slices.DeleteFunc(segment.Entries, func(entry manifest.Entry) bool {
-			mayBeWithdrawn := segment.PublishLast && entry.DeferMask != 0 && entry.MayReplace
 			return entry.Key <= startAfter || entry.Role == manifest.RoleRange || entry.Kind == store.KindDirectory ||
-				entry.NeedMask == 0 && entry.Failure != manifest.VanishedFailure && !mayBeWithdrawn
+				!slices.ContainsFunc(entry.Decisions, isRelevant)
 		})
 		return visit(segment)
 	})
@@ -152,10 +163,9 @@ const (
 // encodeSortable returns the fields of a needed entry that an absentMerger uses, in a form that sorts by key.
 func encodeSortable(entry *manifest.Entry) string {
 	encoded := []byte(strings.ReplaceAll(entry.Key, "\x00", escapedNUL) + keyTerminator)
-	encoded = varfield.AppendString(varfield.AppendString(encoded, string(entry.Version)), entry.Failure)
-	for _, value := range []uint64{uint64(entry.Size), uint64(entry.NeedMask), uint64(entry.OmitMask),
-		uint64(entry.DeferMask)} {
-		encoded = binary.AppendUvarint(encoded, value)
+	encoded = binary.AppendUvarint(varfield.AppendString(encoded, string(entry.Version)), uint64(entry.Size))
+	for _, decided := range entry.Decisions {
+		encoded = append(encoded, byte(decided.Action), byte(decided.Reason))
 	}
 	return string(encoded)
 }
@@ -165,10 +175,10 @@ func decodeSortable(value string) (entry manifest.Entry) {
 	decoder := varfield.NewDecoder([]byte(fields))
 	entry.Key = strings.ReplaceAll(key, escapedNUL, "\x00")
 	entry.Version = store.Version(decoder.ReadString())
-	entry.Failure = decoder.ReadString()
 	entry.Size = units.Bytes(decoder.ReadInteger(math.MaxInt64))
-	entry.NeedMask = uint32(decoder.ReadInteger(math.MaxUint32))
-	entry.OmitMask = uint32(decoder.ReadInteger(math.MaxUint32))
-	entry.DeferMask = uint32(decoder.ReadInteger(math.MaxUint32))
+	for pair := range slices.Chunk(decoder.ReadBytes(uint64(decoder.CountUnreadBytes())), 2) {
+		entry.Decisions = append(entry.Decisions,
+			decision.Decision{Action: decision.Action(pair[0]), Reason: decision.Reason(pair[1])})
+	}
 	return entry
 }

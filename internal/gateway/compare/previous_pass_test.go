@@ -8,9 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
+
+var sendingDecisions = []decision.Decision{{Action: decision.Send}, {Action: decision.Send}}
 
 func TestKeyThatLeftTheSourceFailsUnlessItsListedVersionWasCopied(t *testing.T) {
 	f := newFixture(t)
@@ -31,7 +34,7 @@ func TestKeyThatLeftTheSourceFailsUnlessItsListedVersionWasCopied(t *testing.T) 
 	}
 	f.source.PutObject("late", "new")
 	f.listJob()
-	late := manifest.Segment{Entries: []manifest.Entry{{NeedMask: 3}}}
+	late := manifest.Segment{Entries: []manifest.Entry{{Decisions: sendingDecisions}}}
 	var err error
 	late.Entries[0].Object, err = f.source.Stat(t.Context(), "late")
 	require.NoError(t, err)
@@ -42,18 +45,8 @@ func TestKeyThatLeftTheSourceFailsUnlessItsListedVersionWasCopied(t *testing.T) 
 		f.source.DeleteObject(key)
 	}
 
-	for _, f.config.Pass = range []uint32{2, 3, 9} { // A loss of coordinator state skips five numbers.
-		require.NoError(t, Run(t.Context(), f.config))
-		var failedKeys []string
-		for segment, err := range manifest.StreamPass(f.config.Work, f.config.JobID, f.config.Pass).Iterate(t.Context()) {
-			require.NoError(t, err)
-			for _, entry := range segment.Entries {
-				if entry.Failure == manifest.VanishedFailure {
-					failedKeys = append(failedKeys, entry.Key)
-				}
-			}
-		}
-		require.ElementsMatch(t, vanishedKeys, failedKeys)
+	for _, pass := range []uint32{2, 3, 9} { // A loss of coordinator state skips five numbers.
+		require.ElementsMatch(t, vanishedKeys, f.listVanishedKeys(t, pass))
 	}
 }
 
@@ -61,15 +54,30 @@ func TestKeyThatLeftTheSourceFailsUnlessItsListedVersionWasCopied(t *testing.T) 
 func (f *fixture) listVanishedKeys(t *testing.T, pass uint32) (keys []string) {
 	f.config.Pass = pass
 	require.NoError(t, Run(t.Context(), f.config))
-	for segment, err := range manifest.StreamPass(f.config.Work, f.config.JobID, pass).Iterate(t.Context()) {
+	for segment, err := range f.streamPass(pass).Iterate(t.Context()) {
 		require.NoError(t, err)
 		for _, entry := range segment.Entries {
-			if entry.Failure == manifest.VanishedFailure {
+			if entry.HasReason(decision.Vanished) {
 				keys = append(keys, entry.Key)
 			}
 		}
 	}
 	return keys
+}
+
+// interruptListing leaves only the first segment of pass, as the concurrent writes of an interrupted listing can.
+func (f *fixture) interruptListing(t *testing.T, pass uint32) {
+	interrupted := f.config
+	interrupted.Pass = pass
+	interrupted.Emit = func(*wire.ListBatch) error { return context.Canceled }
+	require.ErrorIs(t, Run(t.Context(), interrupted), context.Canceled)
+	directory := manifest.FormatPassDirectory(f.config.JobID, pass)
+	for name, err := range f.config.Work.ListMetadata(t.Context(), directory) {
+		require.NoError(t, err)
+		if !strings.HasPrefix(name, directory+"/0000000000-") {
+			require.NoError(t, f.config.Work.DeleteMetadata(t.Context(), name))
+		}
+	}
 }
 
 func TestInterruptedListingDoesNotHideAKeyThatLeftTheSource(t *testing.T) {
@@ -89,18 +97,7 @@ func TestInterruptedListingDoesNotHideAKeyThatLeftTheSource(t *testing.T) {
 	}
 	f.source.PutObject("added", "x")
 	for _, pass := range []uint32{2, 8} {
-		interrupted := f.config
-		interrupted.Pass = pass
-		interrupted.Emit = func(*wire.ListBatch) error { return context.Canceled }
-		require.ErrorIs(t, Run(t.Context(), interrupted), context.Canceled)
-		// Segments are written concurrently. Only the first remains.
-		directory := manifest.FormatPassDirectory(f.config.JobID, pass)
-		for name, err := range f.config.Work.ListMetadata(t.Context(), directory) {
-			require.NoError(t, err)
-			if !strings.HasPrefix(name, directory+"/0000000000-") {
-				require.NoError(t, f.config.Work.DeleteMetadata(t.Context(), name))
-			}
-		}
+		f.interruptListing(t, pass)
 	}
 	f.source.DeleteObject("added")
 	for _, pass := range []uint32{14, 15} {
@@ -108,11 +105,27 @@ func TestInterruptedListingDoesNotHideAKeyThatLeftTheSource(t *testing.T) {
 	}
 }
 
+// Release 36b45491 records neither the start nor the end of a listing.
+func TestPassWithoutListingRecordsDoesNotHideAKeyThatLeftTheSource(t *testing.T) {
+	f := newFixture(t)
+	f.enableRetirement()
+	f.addObjects(1000)
+	f.source.PutObject("z/reads", "x")
+	f.listJob()
+	f.source.DeleteObject("z/reads")
+	f.interruptListing(t, 2)
+	for name, err := range f.config.Work.ListMetadata(t.Context(), manifest.FormatJobDirectory(f.config.JobID)+"/listings") {
+		require.NoError(t, err)
+		require.NoError(t, f.config.Work.DeleteMetadata(t.Context(), name))
+	}
+	require.Equal(t, []string{"z/reads"}, f.listVanishedKeys(t, 8)) // A loss of coordinator state skips five numbers.
+}
+
 // A pass that does not list a destination sees none of its receipts.
 func TestKeyThatLeftTheSourceStopsFailingOnceItsReceiptIsListed(t *testing.T) {
 	f := newFixture(t)
 	f.enableRetirement()
-	copied := manifest.Segment{Entries: []manifest.Entry{{NeedMask: 3}}}
+	copied := manifest.Segment{Entries: []manifest.Entry{{Decisions: sendingDecisions}}}
 	for _, key := range []string{"copied", "kept", "uncopied"} {
 		f.source.PutObject(key, "x")
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -49,7 +50,7 @@ func TestSentinelThatABucketGetsDuringItsListingIsDeferred(t *testing.T) {
 		require.NoError(t, f.config.DeferLaterSentinels(t.Context(), time.Now()))
 		deferMasks := map[string]uint32{}
 		for _, entry := range f.listJob() {
-			deferMasks[entry.Key] = entry.DeferMask
+			deferMasks[entry.Key] = entry.GetMask(decision.Defer)
 		}
 		require.Equal(t, map[string]uint32{"early/done": 0, "late/data": 0, "late/done": 3}, deferMasks)
 	})

@@ -12,13 +12,14 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 func (f *fixture) reconcileEntries(entries []manifest.Entry) StagedParts {
-	staged, err := NewReconciler(f.source, f.config.Destinations, f.config.Layout, 0).Reconcile(f.t.Context(), entries)
+	staged, err := f.newReconciler().Reconcile(f.t.Context(), entries)
 	require.NoError(f.t, err)
 	return staged
 }
@@ -26,6 +27,7 @@ func (f *fixture) reconcileEntries(entries []manifest.Entry) StagedParts {
 func TestReconcileLeavesOnlyMissingParts(t *testing.T) {
 	const partCount = 100
 	f := newFixture(t)
+	f.setExisting(decision.ReplaceExisting)
 	partSize := f.config.Layout.ChunkBytes
 	f.source.PutObject("large", strings.Repeat("n", int(partCount*partSize)))
 	f.destinations[0].PutObject("large", strings.Repeat("o", int(partCount*partSize)))
@@ -45,7 +47,7 @@ func TestReconcileLeavesOnlyMissingParts(t *testing.T) {
 		staged := f.reconcileEntries(segment.Entries)
 		entry := segment.Entries[0]
 		for offset := entry.Offset; offset < entry.Offset+entry.Length; offset += partSize {
-			if mask := entry.NeedMask &^ staged.GetMask(0, offset); mask != 0 {
+			if mask := entry.GetNeedMask() &^ staged.GetMask(0, offset); mask != 0 {
 				missingMasks[offset/partSize] = mask
 			}
 		}
@@ -60,13 +62,15 @@ func TestReconcileAdoptsObjectsPublishedWithoutReceipt(t *testing.T) {
 		preexisting := f.destinations[1].PutObject("key", content)
 		entries := f.listJob()
 		entries = entries[len(entries)-1:]
-		require.Equal(t, []uint32{0b01, 0b10}, []uint32{entries[0].NeedMask, entries[0].VerifiedMask})
+		require.Equal(t, []uint32{0b01, 0b10}, []uint32{entries[0].GetNeedMask(), entries[0].SelectMask(decision.Recording)})
 
 		f.destinations[0].PutObject("unrelated", "")
 		published := f.destinations[0].PutObject("key", content)
 		f.reconcileEntries(entries)
-		require.Zero(t, entries[0].NeedMask)
-		require.Equal(t, []store.Version{published.Version, preexisting.Version}, entries[0].VerifiedVersions)
+		require.Zero(t, entries[0].GetNeedMask())
+		require.EqualValues(t, 0b11, entries[0].SelectMask(decision.Recording))
+		require.Equal(t, published.Version, entries[0].Decisions[0].Version)
+		require.Equal(t, preexisting.Version, entries[0].Decisions[1].Version)
 		require.Equal(t, checksum.HashObject([]byte(content)), entries[0].Checksum)
 	}
 }
@@ -81,8 +85,8 @@ func TestReconcileReadsNoContentOfVerifiedObjects(t *testing.T) {
 	for _, segment := range f.readSegments() {
 		f.reconcileEntries(segment.Entries)
 		entry := segment.Entries[0]
-		require.Zero(t, entry.NeedMask)
-		require.Equal(t, entry.Role == manifest.RoleRange, entry.VerifiedMask == 0)
+		require.Zero(t, entry.GetNeedMask())
+		require.Equal(t, entry.Role == manifest.RoleRange, entry.SelectMask(decision.Recording) == 0)
 	}
 }
 
@@ -99,7 +103,7 @@ func TestReconcileDoesNotHashAnObjectThatWasEditedInPlace(t *testing.T) {
 	}
 	for _, segment := range f.readSegments() {
 		f.reconcileEntries(segment.Entries)
-		require.EqualValues(t, 0b11, segment.Entries[0].NeedMask)
+		require.EqualValues(t, 0b11, segment.Entries[0].GetNeedMask())
 	}
 	require.Zero(t, readCount.Load())
 }
@@ -115,9 +119,18 @@ func TestReadErrorDuringHashingNeverAdoptsAnObject(t *testing.T) {
 	f.destinations[0].Intercept = failOperation("ReadRange", keys[1],
 		&store.ObjectError{Key: keys[1], Err: fs.ErrPermission})
 	entries := f.listJob()
-	require.Equal(t, store.ErrChanged.Error(), entries[0].Failure)
-	require.Zero(t, entries[0].NeedMask|entries[0].VerifiedMask|entries[1].VerifiedMask)
-	require.EqualValues(t, 0b11, entries[1].NeedMask)
+	require.EqualValues(t, 0b01, entries[0].GetMask(decision.Fail))
+	require.Equal(t, store.ErrChanged.Error(), entries[0].DescribeFailures(0b01))
+	require.EqualValues(t, 0b01, entries[1].GetMask(decision.Fail))
+	require.Equal(t, decision.UnreadableCopy, entries[1].Decisions[0].Reason)
+	for _, entry := range entries {
+		require.EqualValues(t, 0b10, entry.GetNeedMask(), entry.Key)
+	}
+
+	f.setExisting(decision.ReplaceExisting)
+	entries = f.listJob()
+	require.EqualValues(t, 0b01, entries[0].GetMask(decision.Fail))
+	require.EqualValues(t, 0b11, entries[1].GetNeedMask())
 }
 
 func TestReconcileFailsAVersionWithTwoChecksums(t *testing.T) {
@@ -128,7 +141,9 @@ func TestReconcileFailsAVersionWithTwoChecksums(t *testing.T) {
 	f.source.CorruptObject("key", "y")
 	f.destinations[1].PutObject("key", "y")
 	f.reconcileEntries(entries)
-	require.Equal(t, store.ErrChanged.Error(), entries[0].Failure)
+	require.EqualValues(t, 0b10, entries[0].GetMask(decision.Fail))
+	require.Equal(t, store.ErrChanged.Error(), entries[0].DescribeFailures(0b10))
+	require.Equal(t, checksum.HashObject([]byte("x")), entries[0].Checksum, "the checksum of the adopted copy")
 }
 
 // restoredTimeDestination reports copies whose modification time came from their source's mtime attribute.
@@ -139,7 +154,7 @@ func (d restoredTimeDestination) InspectObjects(
 ) (*wire.InspectObjectsResponse, error) {
 	response, err := d.Destination.InspectObjects(ctx, request)
 	for _, object := range response.GetObjects() {
-		object.HasOtherModeOrTime = true
+		object.HasOtherMode = true
 	}
 	return response, err
 }
@@ -156,8 +171,7 @@ func TestReconcileKeepsTheReceiptOfACopyWithARestoredTimeAfterItLeavesTheSource(
 	entries := f.readEntries()
 	f.reconcileEntries(entries)
 	for i, expectedModeTimeMask := range []uint32{0b11, 0} {
-		require.Empty(t, entries[i].Failure)
-		require.EqualValues(t, 0b11, entries[i].VerifiedMask)
-		require.Equal(t, expectedModeTimeMask, entries[i].ModeTimeMask)
+		require.EqualValues(t, 0b11, entries[i].SelectMask(decision.Recording))
+		require.Equal(t, expectedModeTimeMask, entries[i].GetMask(decision.SetMode))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -24,7 +25,51 @@ const maxAbsentCount = 4000
 // maxRemovedBytes ends a ListRemovedResponse. Most inventory pages need only one.
 const maxRemovedBytes = 2 << 20
 
-// ListRemoved implements Destination. The masks of its entries are 0 or 1, and DeferMask marks a refused deletion.
+// A keyRecord is what one destination's receipt says about a key that the listing may lack. It is zero without one.
+type keyRecord struct {
+	key           string
+	sourceVersion store.Version
+	facts         decision.Facts
+}
+
+// A recordList collects the elements of one wire.ReceiptedKeys.
+type recordList struct {
+	entries []manifest.Entry
+	flags   []uint32
+}
+
+func (l *recordList) addReceipt(stored *receipt.Receipt, flags receiptFlags, includesVersion bool) {
+	entry := manifest.BuildKeyEntry(strings.Clone(stored.Key), manifest.RoleAbsent)
+	if includesVersion {
+		entry.Version = store.Version(strings.Clone(string(stored.SourceVersion)))
+	}
+	l.entries, l.flags = append(l.entries, entry), append(l.flags, uint32(flags))
+}
+
+// flushInto appends the list to encoded unless it is empty, and empties it.
+func (l *recordList) flushInto(encoded []*wire.ReceiptedKeys) []*wire.ReceiptedKeys {
+	if len(l.entries) > 0 {
+		encoded = append(encoded, &wire.ReceiptedKeys{Segment: manifest.EncodeEntries(l.entries), Flags: l.flags})
+		*l = recordList{}
+	}
+	return encoded
+}
+
+// decodeRecords gives each key the facts of its flags, and state.
+func decodeRecords(encoded *wire.ReceiptedKeys, state decision.Copy) ([]keyRecord, error) {
+	segment, err := manifest.DecodeSegment(encoded.GetSegment())
+	if err != nil {
+		return nil, fmt.Errorf("decode the keys that have receipts: %w", err)
+	}
+	records := make([]keyRecord, len(segment.Entries))
+	for i := range records {
+		records[i] = keyRecord{segment.Entries[i].Key, segment.Entries[i].Version, getFlags(encoded.Flags, i).decodeFacts()}
+		records[i].facts.Copy = state
+	}
+	return records, nil
+}
+
+// ListRemoved implements Destination.
 func (r *InventoryServer) ListRemoved(
 	ctx context.Context, request *wire.ListRemovedRequest,
 ) (*wire.ListRemovedResponse, error) {
@@ -38,60 +83,31 @@ func (r *InventoryServer) ListRemoved(
 	sourceHashes := slices.Sorted(slices.Values(request.GetKeyHashes()))
 	retired := r.policy.listSkippedRanges(table)
 	response := &wire.ListRemovedResponse{}
-	var removed []manifest.Entry
-	flushRemoved := func() {
-		if len(removed) > 0 {
-			response.Segments = append(response.Segments, manifest.EncodeSegment(manifest.Segment{Entries: removed}))
-			removed = removed[:0]
-		}
-	}
+	var removed recordList
 	for stored, err := range table.Iterate(ctx, string(request.GetStartAfter()), string(request.GetLastKey())) {
 		if err != nil {
 			return nil, err
 		}
 		_, isListed := slices.BinarySearch(sourceHashes, hashKey(request.GetSalt(), stored.Key))
-		isOwn := stored.IsCopyFrom(r.policy.SourceID)
-		isRequested := isOwn || stored.SourceID == "" && request.GetIncludesUnattributed()
+		isRequested := stored.IsCopyFrom(r.policy.SourceID) || stored.SourceID == "" && request.GetIncludesUnattributed()
 		if isListed || !isRequested || !r.policy.coversObject(&stored) || retired.ContainsKey(stored.Key) {
 			continue
 		}
-		entry := buildRemovedEntry(&stored, request.GetIncludesUnattributed())
-		isDeleted := r.policy.DeletesRemoved && stored.IsWrittenByJob()
-		if isDeleted && isOwn && r.policy.MayBeOriginal(&stored) {
-			response.HasKeptOriginals = true
-			isDeleted = false
-		}
-		if isOwn {
-			entry.Absence = r.policy.describeRemovedCopy(&stored, isDeleted)
-		}
-		removed = append(removed, entry)
-		if len(removed) < maxAbsentCount {
+		removed.addReceipt(&stored, r.policy.encodeFlags(&stored), request.GetIncludesUnattributed())
+		if len(removed.entries) < maxAbsentCount {
 			continue
 		}
-		flushRemoved()
+		response.Keys = removed.flushInto(response.Keys)
 		if proto.Size(response) >= maxRemovedBytes {
 			response.IsTruncated = true
 			break
 		}
 	}
-	flushRemoved()
-	if r.policy.DeletesRemoved && r.policy.HasDirectorySource && len(response.Segments) > 0 {
+	response.Keys = removed.flushInto(response.Keys)
+	if r.policy.DeletesRemoved && r.policy.HasDirectorySource && len(response.Keys) > 0 {
 		response.MountNames, err = r.ListSourceMounts(ctx)
 	}
 	return response, err
-}
-
-// describeRemovedCopy returns the masks, 0 or 1, of a copy from this source that the listing lacks.
-func (p *Policy) describeRemovedCopy(stored *receipt.Receipt, isDeleted bool) (absence manifest.Absence) {
-	if isDeleted || !p.DeletesRemoved {
-		absence.RemovedMask = 1
-	} else {
-		absence.KeptMask = 1
-	}
-	if isDeleted || stored.State != receipt.StateRemovedAtSource || stored.Flags&receipt.FlagDeleting != 0 {
-		absence.RetireMask = 1
-	}
-	return absence
 }
 
 func countDeletions(ctx context.Context, retirements *receipt.Table) (*wire.ListRemovedResponse, error) {
@@ -107,91 +123,64 @@ func countDeletions(ctx context.Context, retirements *receipt.Table) (*wire.List
 	return &wire.ListRemovedResponse{Deleted: deleted}, nil
 }
 
-func buildRemovedEntry(stored *receipt.Receipt, includesVersion bool) manifest.Entry {
-	entry := manifest.Absence{}.BuildEntry(strings.Clone(stored.Key))
-	if includesVersion {
-		entry.Version = store.Version(strings.Clone(string(stored.SourceVersion)))
-	}
-	if stored.Flags&(receipt.FlagDeleting|receipt.FlagDeletionRefused) != 0 && !stored.IsBeingWithdrawn() {
-		entry.OmitMask, entry.DeferMask = 1, 1
-	}
-	return entry
-}
-
-// A surplus is the keys of one range that have a receipt at one destination, and that the listing may lack.
-type surplus struct {
+// receiptedKeys is the keys of one range that have a receipt at one destination, and that the listing may lack.
+type receiptedKeys struct {
 	destination Destination
-	mask        uint32
-	// The Version of an element of missing or removed is the source version of its receipt.
-	missing, removed []manifest.Entry
-	// segments holds the encoded keys that follow removed, and request, unless it is nil, asks for the keys after those.
-	segments [][]byte
-	request  *wire.ListRemovedRequest
-	// hasKeptOriginals is the union of that field in the responses.
-	hasKeptOriginals bool
+	// missing holds those without an object, and removed the others.
+	missing, removed []keyRecord
+	// encoded holds the keys that follow removed, and request, unless it is nil, asks for the keys after those.
+	encoded []*wire.ReceiptedKeys
+	request *wire.ListRemovedRequest
 	// mountNames is that field of the last response that had keys.
 	mountNames []string
 }
 
 // fetchRemoved refills removed if it is empty.
-func (s *surplus) fetchRemoved(ctx context.Context) error {
-	if len(s.removed) == 0 && len(s.segments) == 0 && s.request != nil {
-		response, err := s.destination.ListRemoved(ctx, s.request)
+func (k *receiptedKeys) fetchRemoved(ctx context.Context) (err error) {
+	if len(k.removed) == 0 && len(k.encoded) == 0 && k.request != nil {
+		response, err := k.destination.ListRemoved(ctx, k.request)
 		if err != nil {
 			return fmt.Errorf("list the objects that the source no longer has: %w", err)
 		}
-		s.segments = response.GetSegments()
-		s.hasKeptOriginals = s.hasKeptOriginals || response.GetHasKeptOriginals()
-		if len(s.segments) > 0 {
-			s.mountNames = response.GetMountNames()
+		if k.encoded = response.GetKeys(); len(k.encoded) > 0 {
+			k.mountNames = response.GetMountNames()
 		}
-		if !response.GetIsTruncated() || len(s.segments) == 0 {
-			s.request = nil
+		if !response.GetIsTruncated() || len(k.encoded) == 0 {
+			k.request = nil
 		}
 	}
-	if len(s.removed) > 0 || len(s.segments) == 0 {
+	if len(k.removed) > 0 || len(k.encoded) == 0 {
 		return nil
 	}
-	segment, err := manifest.DecodeSegment(s.segments[0])
-	if err != nil {
-		return fmt.Errorf("decode the objects that the source no longer has: %w", err)
+	// A deletion is conditional on the content of its receipt, so the listing need not look at the object.
+	k.removed, err = decodeRecords(k.encoded[0], decision.CopyUnmodified)
+	k.encoded = k.encoded[1:]
+	if k.request != nil && len(k.removed) > 0 {
+		k.request.StartAfter = []byte(k.removed[len(k.removed)-1].key)
 	}
-	s.segments = s.segments[1:]
-	s.removed = segment.Entries
-	if s.request != nil && len(s.removed) > 0 {
-		s.request.StartAfter = []byte(s.removed[len(s.removed)-1].Key)
-	}
-	return nil
+	return err
 }
 
-func (s *surplus) peekKey(ctx context.Context) (key string, err error) {
-	err = s.fetchRemoved(ctx)
-	if len(s.missing) > 0 {
-		key = s.missing[0].Key
+func (k *receiptedKeys) peekKey(ctx context.Context) (key string, err error) {
+	err = k.fetchRemoved(ctx)
+	if len(k.missing) > 0 {
+		key = k.missing[0].key
 	}
-	if len(s.removed) > 0 {
-		key = selectLowerKey(key, s.removed[0].Key)
+	if len(k.removed) > 0 {
+		key = selectLowerKey(key, k.removed[0].key)
 	}
 	return key, err
 }
 
-// takeKey advances past key, and records what the destination has of it. It returns the source version of its receipt.
-func (s *surplus) takeKey(key string, absence *manifest.Absence) (sourceVersion store.Version) {
-	if len(s.missing) > 0 && s.missing[0].Key == key {
-		absence.MissingMask |= s.mask
-		absence.RetireMask |= s.mask
-		sourceVersion = s.missing[0].Version
-		s.missing = s.missing[1:]
+// takeKey advances past key.
+func (k *receiptedKeys) takeKey(key string) (record keyRecord) {
+	if len(k.removed) > 0 && k.removed[0].key == key {
+		record, k.removed = k.removed[0], k.removed[1:]
 	}
-	if len(s.removed) > 0 && s.removed[0].Key == key {
-		absence.RemovedMask |= s.mask * s.removed[0].RemovedMask &^ absence.MissingMask
-		absence.KeptMask |= s.mask * s.removed[0].KeptMask &^ absence.MissingMask
-		absence.RetireMask |= s.mask * s.removed[0].RetireMask
-		absence.RefusedMask |= s.mask * s.removed[0].DeferMask
-		sourceVersion = s.removed[0].Version
-		s.removed = s.removed[1:]
+	if len(k.missing) > 0 && k.missing[0].key == key {
+		record, k.missing = k.missing[0], k.missing[1:]
 	}
-	return sourceVersion
+	return record
 }
 
 // selectLowerKey treats "" as the highest key.
@@ -200,26 +189,4 @@ func selectLowerKey(first, second string) string {
 		return first + second
 	}
 	return min(first, second)
-}
-
-// LookupReceipts returns, for each of entries, the receipt that the listing of pass saw or a newer one, or a zero
-// Receipt.
-func (r *InventoryServer) LookupReceipts(
-	ctx context.Context, pass uint32, entries []manifest.Entry,
-) ([]receipt.Receipt, error) {
-	r.tableMutex.Lock()
-	if r.lookupPass != pass {
-		r.lookupPass = pass
-		r.table = nil
-	}
-	r.tableMutex.Unlock()
-	table, err := r.getTable(ctx)
-	if err != nil {
-		return nil, err
-	}
-	keys := make([]string, len(entries))
-	for i := range entries {
-		keys[i] = entries[i].Key
-	}
-	return table.LookupKeys(ctx, keys)
 }

@@ -3,7 +3,6 @@ package compare
 import (
 	"context"
 	"crypto/rand"
-	"encoding/hex"
 	"io/fs"
 	"slices"
 	"testing"
@@ -12,7 +11,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -24,6 +25,15 @@ func (f *fixture) enableRetirement() {
 	for _, destination := range f.destinations {
 		destination.inventoryServer.policy.IsSelected = acceptKey
 	}
+}
+
+// buildRetirements returns the decisions on a removed key whose copy the destinations of missingMask lack.
+func buildRetirements(missingMask uint32) []decision.Decision {
+	decisions := slices.Repeat([]decision.Decision{{Action: decision.Retire, Reason: decision.RemovedAtSource}}, 2)
+	for index := range bitmask.IterateIndexes(missingMask) {
+		decisions[index].Reason = decision.MissingCopy
+	}
+	return decisions
 }
 
 // smallPageDestination answers with pages of pageLimit keys.
@@ -47,7 +57,7 @@ func TestListingFindsExactlyTheDeliveredKeysThatTheSourceLacks(t *testing.T) {
 			f.source.PutObject(key, "x")
 		}
 		f.runJob()
-		expected := map[string]manifest.Absence{}
+		expected := map[string][]decision.Decision{}
 		for _, key := range keys {
 			missingMask := rapid.Uint32Max(3).Draw(t, "missingMask")
 			for index := range bitmask.IterateIndexes(missingMask) {
@@ -56,7 +66,7 @@ func TestListingFindsExactlyTheDeliveredKeysThatTheSourceLacks(t *testing.T) {
 			switch rapid.IntRange(0, 4).Draw(t, "change") {
 			case 0:
 				f.source.DeleteObject(key)
-				expected[key] = manifest.Absence{RemovedMask: 3 &^ missingMask, MissingMask: missingMask, RetireMask: 3}
+				expected[key] = buildRetirements(missingMask)
 			case 1:
 				f.source.PutObject(key, "longer")
 			case 2:
@@ -69,15 +79,29 @@ func TestListingFindsExactlyTheDeliveredKeysThatTheSourceLacks(t *testing.T) {
 			f.config.Destinations[i] = smallPageDestination{destination, rapid.Uint32Range(1, 20).Draw(t, "pageLimit")}
 		}
 		entries := f.listJob()
-		actual := map[string]manifest.Absence{}
+		actual := map[string][]decision.Decision{}
 		for _, entry := range entries {
 			if entry.Role == manifest.RoleAbsent {
-				actual[entry.Key] = entry.Absence
+				actual[entry.Key] = entry.Decisions
 			}
 		}
 		require.Equal(t, expected, actual)
 		require.IsIncreasing(t, getKeys(entries))
 	})
+}
+
+func TestRetiredReceiptIsRewrittenOnlyAfterACanceledDeletion(t *testing.T) {
+	for flags, action := range map[receipt.Flags]decision.Action{0: decision.Keep, receipt.FlagDeleting: decision.Retire} {
+		f := newFixture(t)
+		f.enableRetirement()
+		f.startJob()
+		destination := f.destinations[0]
+		require.NoError(t, receipt.WriteFile(t.Context(), destination.Store, f.buildFileID(0), []receipt.Receipt{{
+			Key: "key", DestinationVersion: destination.PutObject("key", "").Version, SourceID: testSourceID,
+			State: receipt.StateRemovedAtSource, Flags: flags,
+		}}))
+		require.Equal(t, decision.Decision{Action: action, Reason: decision.RemovedAtSource}, f.listJob()[0].Decisions[0])
+	}
 }
 
 func TestOnlyARangeWithAnUnmatchedFingerprintCostsACall(t *testing.T) {
@@ -104,7 +128,7 @@ func TestTruncatedListOfRemovedKeysIsContinued(t *testing.T) {
 	random := make([]byte, maxRemovedBytes/maxAbsentCount*2/3)
 	for index := range keys {
 		_, _ = rand.Read(random)
-		keys[index] = f.source.PutObject(hex.EncodeToString(random), "x").Key
+		keys[index] = f.source.PutObject(string(random)+".bam", "x").Key // Incompressible, so two lists fill a response.
 	}
 	f.runJob()
 	for _, key := range keys {
@@ -152,12 +176,15 @@ func TestListingReachesReceiptsFarBeyondTheLastSourceKey(t *testing.T) {
 	for index := 1; index < objectCount; index++ {
 		destination.PutObject(formatKey(index), "x")
 	}
-	require.Equal(t, manifest.Absence{MissingMask: 1, RemovedMask: 2, RetireMask: 3}, f.listJob()[1].Absence)
+	require.Equal(t, buildRetirements(0b01), f.listJob()[1].Decisions)
 }
 
 func TestDeletionRefusesASourceThatIsEmptyWhenTheListingResumes(t *testing.T) {
 	f := newFixture(t)
-	f.config.DeletesRemoved = true
-	f.config.Checkpoint = &wire.ListCheckpoint{LastKey: []byte("listed"), SegmentCount: 1}
+	f.source.PutObject("listed", "x")
+	f.listJob()
+	f.source.DeleteObject("listed")
+	f.config.options.DeletesRemoved = true
+	f.config.Checkpoint = f.batches[0].Checkpoint
 	require.ErrorIs(t, Run(t.Context(), f.config), errEmptySource)
 }

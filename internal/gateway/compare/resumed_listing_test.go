@@ -9,6 +9,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -35,6 +36,14 @@ func TestListingThatResumesInAMissingMountOrADanglingLinkAsksForANewPass(t *test
 		f.config.Checkpoint = &wire.ListCheckpoint{LastKey: []byte(lastKey)}
 		require.NoError(t, Run(t.Context(), f.config), lastKey)
 	}
+}
+
+func TestListingThatAnEarlierReleaseBeganAsksForANewPass(t *testing.T) {
+	f := newFixture(t)
+	f.addObjects(1)
+	f.config.Checkpoint = &wire.ListCheckpoint{LastKey: []byte("listed"), SegmentCount: 1}
+	require.ErrorIs(t, Run(t.Context(), f.config), manifest.ErrSegmentLost)
+	require.Empty(t, f.batches)
 }
 
 func TestListingResumesInAFormerMountPointThatHasEntries(t *testing.T) {

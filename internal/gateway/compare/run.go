@@ -8,8 +8,10 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -32,7 +34,7 @@ const (
 type Config struct {
 	Source store.Store
 	Work   store.Metadata
-	// GetAncestorStore is as in NewOriginalFinder.
+	// GetAncestorStore returns a directory above Source. Its owner closes that.
 	GetAncestorStore func(url string) (store.Store, error)
 	// Destinations is indexed like the bits of a mask.
 	Destinations []Destination
@@ -61,8 +63,6 @@ type Config struct {
 	DeferAfter time.Time
 	// DeferSentinelsFrom, unless it is zero, is the earliest write time of a sentinel that is deferred.
 	DeferSentinelsFrom time.Time
-	// DeliversOnce and DeletesRemoved are as in Policy.
-	DeliversOnce, DeletesRemoved bool
 	// FindOrigins, if set, marks the entries whose content a destination can copy from another key.
 	FindOrigins func(pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry]
 	// CheckEntries, if set, may fail the listing before it writes the entries of a range. Calls are concurrent.
@@ -86,12 +86,13 @@ type Config struct {
 	// matcher holds the job's globs.
 	matcher   selection.Matcher
 	selection *hopcopyv1.Selection
+	options   decision.Options
 	spec      *hopcopyv1.JobSpec
 	filters   []destinationFilter
-	// nestedRoots, mounts and knownMounts are set by Run.
-	nestedRoots *NestedRoots
-	mounts      identity.MountTable
-	knownMounts *knownMounts
+	// Run sets the other fields. knownMounts is nil unless the source is a directory.
+	bucketCopies *bucketCopies
+	mounts       identity.MountTable
+	knownMounts  *knownMounts
 }
 
 // ApplySelection sets the lists, MatchCounter and PublishLast from a job's selection. It requires Checkpoint.
@@ -114,8 +115,7 @@ func (c *Config) ApplySelection(spec *hopcopyv1.JobSpec) error {
 	c.PublishLast = func(key string) bool {
 		return strings.HasSuffix(key, "/"+receipt.MarkerPath) || matcher.IsPublishedLast(key)
 	}
-	c.DeliversOnce = selected.GetDeliverOnce()
-	c.DeletesRemoved = selected.GetDeleteRemoved()
+	c.options = decision.NewOptions(selected)
 	if seconds := selected.GetMinAgeSeconds(); seconds > 0 {
 		c.DeferAfter = time.Now().Add(-time.Duration(seconds * float64(time.Second)))
 	}
@@ -134,14 +134,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	config.Salt = cmp.Or(config.Salt, rand.Uint64())
-	config.nestedRoots = NewNestedRoots(config.Work, config.JobID, config.Pass)
+	config.bucketCopies = &bucketCopies{
+		isRootInCopy: concurrent.CacheResult(func() (bool, error) { return config.findBucketCopyAtRoot(ctx) }),
+	}
 	config.mounts = identity.ReadMountTable()
-	if err := manifest.RecordListingStart(ctx, config.Work, config.JobID, config.Pass); err != nil {
-		return err
-	}
-	if err := config.addMountedRoots(ctx); err != nil {
-		return err
-	}
 	if config.knownMounts, err = config.recordMounts(ctx); err != nil {
 		return err
 	}
@@ -153,17 +149,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.EmitSample != nil && config.Checkpoint.GetSegmentCount() == 0 && config.ChecksumList == nil {
 		batches = config.sampleBatches(batches)
 	}
-	reconciler := NewReconciler(config.Source, config.Destinations, config.Layout, config.HashMemory)
-	reconciler.selection = config.selection
-	reconciler.isDryRun = config.IsDryRun
-	if config.selection.GetExisting() == hopcopyv1.ExistingPolicy_EXISTING_POLICY_REPLACE {
-		reconciler.originals = NewOriginalFinder(config.spec, config.Source, config.GetAncestorStore, config.Destinations)
-		reconciler.nestedRoots = config.nestedRoots
-	}
+	reconciler := NewReconciler(config.spec, config.Source, config.Destinations, config.Layout, config.HashMemory)
 	matched := config.refuseLinksIntoDestinations(config.matchInventories(batches))
 	ranges := pipeline.Map(matched, maxPendingRangeCount,
 		func(ctx context.Context, matched *keyRange) (_ *keyRange, err error) {
-			if matched, err = reconciler.reconcileRange(ctx, matched); err == nil && config.CheckEntries != nil {
+			if err = config.reconcileRange(ctx, reconciler, matched); err == nil && config.CheckEntries != nil {
 				err = config.CheckEntries(ctx, matched.entries)
 			}
 			return matched, err

@@ -14,6 +14,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -51,7 +52,8 @@ func TestListingResumesFromTheCommittedCheckpoint(t *testing.T) {
 	// Only three batches were committed, and the source changes before the listing resumes.
 	f.batches = f.batches[:3]
 	f.config.Checkpoint = f.batches[2].Checkpoint
-	f.source.Intercept = failOperation("List", formatKey(0), errInjected)
+	// The search for a metadata directory beside the checkpoint reads the first key of that directory, and no other.
+	f.source.Intercept = failOperation("List", formatKey(1), errInjected)
 	f.source.DeleteObject(formatKey(1000))
 	require.NoError(t, Run(t.Context(), f.config))
 
@@ -59,7 +61,7 @@ func TestListingResumesFromTheCommittedCheckpoint(t *testing.T) {
 	require.Len(t, keys, 2*batchEntryCount-1)
 	require.IsIncreasing(t, keys)
 	var storedKeys []string
-	for segment, err := range manifest.StreamPass(f.config.Work, f.config.JobID, 1).Iterate(t.Context()) {
+	for segment, err := range f.streamPass(1).Iterate(t.Context()) {
 		require.NoError(t, err)
 		storedKeys = append(storedKeys, getKeys(segment.Entries)...)
 	}
@@ -83,7 +85,8 @@ func TestFailedKeysAreAllStoredButFewAreReported(t *testing.T) {
 		return &store.ObjectError{Key: key, Err: &fs.PathError{Op: "open", Path: "\xff", Err: fs.ErrPermission}}
 	}
 	for _, entry := range f.listJob() {
-		require.Contains(t, entry.Failure, "permission denied")
+		require.EqualValues(t, 0b11, entry.GetMask(decision.Fail))
+		require.Contains(t, entry.DescribeFailures(0b11), "permission denied")
 	}
 	var failedCount, reportedCount int64
 	for _, batch := range f.batches {
@@ -141,9 +144,20 @@ func TestHooksSelectHoldBackAndObserveObjects(t *testing.T) {
 	require.True(t, f.batches[0].Segments[1].PublishLast)
 	require.Equal(t, "denied/", string(f.batches[0].Failures[0].Key))
 
-	// The failure withdraws the sentinel, which only the fixture has published.
-	require.Equal(t, [2][]string{{"b.done.bam"}, {"b.done.bam"}}, f.runJob())
+	withheld := decision.Decision{Action: decision.Defer, Reason: decision.Withheld, IsNew: true}
+	require.Equal(t, []decision.Decision{withheld, withheld}, segments[1].Entries[0].Decisions)
 	require.Equal(t, []string{"a.bam", "b.done.bam", "c.bam"}, observedKeys)
+
+	f.source.DeleteObject("denied/")
+	require.Equal(t, [2][]string{{"b.done.bam"}, {"b.done.bam"}}, f.runJob())
+
+	// A failure withdraws the published sentinel.
+	f.source.PutObject("denied/", "x")
+	actions := map[string][]decision.Action{}
+	for _, entry := range f.listJob() {
+		actions[entry.Key] = append(actions[entry.Key], entry.Decisions[0].Action)
+	}
+	require.Equal(t, []decision.Action{decision.Withdraw, decision.Defer}, actions["b.done.bam"])
 }
 
 func TestOverheadOfOneByteObjectsCoversRecordsAndReceipts(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/plan/forecast"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -27,7 +28,7 @@ func (c *Config) sampleBatches(batches pipeline.Stream[[]manifest.Entry]) pipeli
 		err := batches(ctx, func(entries []manifest.Entry) error {
 			batchCount++
 			for i := 0; i < len(entries) && batchCount <= maxSampledBatchCount; i++ {
-				if entry := &entries[i]; entry.Failure == "" && !entry.IsUnselected(len(c.Destinations)) {
+				if entry := &entries[i]; entry.GetMask(decision.Inspect) != 0 {
 					objects = append(objects, buildSampledObject(entry.Size, computeFingerprint(c.Salt, &entry.Object, entry.Version)))
 					counter.AddObject(entry.Object)
 				}

@@ -67,8 +67,6 @@ type sourceLister struct {
 	// candidate is the lower bound on the next selected key, as of the last look for a gap.
 	candidate string
 	policy    seekPolicy
-	// lastNestedRoot is the last subdirectory that had a metadata directory.
-	lastNestedRoot string
 }
 
 // listObjects streams the keys of the source, including those that failed.
@@ -114,9 +112,7 @@ func (l *sourceLister) listUntilGap(ctx context.Context, lastKey string, emit fu
 }
 
 func (l *sourceLister) emitObject(ctx context.Context, listed listedObject, emit func(listedObject) error) error {
-	if err := l.addNestedRoot(ctx, listed.Key); err != nil {
-		return err
-	}
+	l.bucketCopies.observeKey(listed.Key)
 	if isTransientKey(listed.Key) {
 		l.reportUnfinishedCopy(listed.Key)
 		return l.refuseOwnIdentity(listed.Key)

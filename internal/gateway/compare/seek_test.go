@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -170,7 +171,7 @@ func TestComparisonSkipsRetiredWeeksUnlessTheyAreDeletedOrListed(t *testing.T) {
 	entries := f.listJob()
 	require.Len(t, entries, 2*keysPerWeek)
 	require.Equal(t, formatWeekKey(50, 50*keysPerWeek), entries[0].Key)
-	require.EqualValues(t, 0b11, entries[0].RetireMask)
+	require.EqualValues(t, 0b11, entries[0].GetMask(decision.Retire))
 	require.Equal(t, newKeys, getKeys(entries[keysPerWeek:]))
 	require.Less(t, f.destinations[0].wireBytes.Load(), int64(2*keysPerWeek*fingerprintSize))
 
@@ -178,7 +179,7 @@ func TestComparisonSkipsRetiredWeeksUnlessTheyAreDeletedOrListed(t *testing.T) {
 	entries = f.listJob()
 	require.Len(t, entries, 2*keysPerWeek+1)
 	require.Equal(t, restored.Key, entries[0].Key)
-	require.EqualValues(t, 0b11, entries[0].VerifiedMask)
+	require.EqualValues(t, 0b11, entries[0].SelectMask(decision.Recording))
 
 	for _, destination := range f.destinations {
 		destination.inventoryServer.policy.DeletesRemoved = true
@@ -190,6 +191,8 @@ func TestComparisonSkipsConsumedWeeksUnlessTheyAreListed(t *testing.T) {
 	f, newKeys := newYearFixture(t, 51)
 	f.enableRetirement()
 	f.retireWeeks(51, receipt.StateConsumed)
+	f.config.spec = &hopcopyv1.JobSpec{Selection: &hopcopyv1.Selection{DeliverOnce: true, DeleteRemoved: true}}
+	f.config.options = decision.NewOptions(f.config.spec.Selection)
 	for _, destination := range f.destinations {
 		destination.inventoryServer.policy.DeliversOnce = true
 		destination.inventoryServer.policy.DeletesRemoved = true
@@ -199,8 +202,8 @@ func TestComparisonSkipsConsumedWeeksUnlessTheyAreListed(t *testing.T) {
 
 	f.source.PutObject(formatWeekKey(20, 20*keysPerWeek), "x")
 	restored := f.listJob()[0]
-	require.Zero(t, restored.NeedMask)
-	require.EqualValues(t, 0b11, restored.VerifiedMask)
+	require.Zero(t, restored.GetNeedMask())
+	require.EqualValues(t, 0b11, restored.SelectMask(decision.Recording))
 }
 
 // The test passes only while its bug exists. The listing is expected to name each kept copy, and each missing one.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -20,11 +21,13 @@ type SentinelFailure struct {
 func (r *Reconciler) CheckSiblings(ctx context.Context, segment manifest.Segment) ([]SentinelFailure, error) {
 	var failures []SentinelFailure
 	var checked []manifest.Entry
+	var masks []uint32
 	siblingIndexes := segment.GroupSiblings()
 	var entryIndexes []int
 	for i := range segment.Entries {
-		if entry := &segment.Entries[i]; entry.NeedMask != 0 && siblingIndexes[manifest.GetParentPrefix(entry.Key)] != nil {
-			checked = append(checked, manifest.Entry{Object: entry.Object, NeedMask: entry.NeedMask})
+		entry := &segment.Entries[i]
+		if mask := entry.GetNeedMask(); mask != 0 && siblingIndexes[manifest.GetParentPrefix(entry.Key)] != nil {
+			checked, masks = append(checked, entry.Clone()), append(masks, mask)
 			entryIndexes = append(entryIndexes, i)
 		}
 	}
@@ -38,17 +41,20 @@ func (r *Reconciler) CheckSiblings(ctx context.Context, segment manifest.Segment
 			failures = append(failures, failure)
 		}
 	}
-	getMask := func(i int) uint32 { return checked[i].NeedMask }
-	replies, err := r.inspectDestinations(ctx, checked, getMask, &wire.InspectObjectsRequest{CheckOnly: true})
+	var unhashed []*manifest.Entry
+	for i := range checked {
+		unhashed = append(unhashed, &checked[i])
+	}
+	replies, err := r.inspectDestinations(ctx, checked, masks, &wire.InspectObjectsRequest{CheckOnly: true})
 	if err == nil {
-		err = r.hasher.hashEntries(ctx, checked, func(*manifest.Entry) bool { return true })
+		err = r.hasher.hashEntries(ctx, unhashed)
 	}
 	if err != nil {
 		return nil, err
 	}
 	for i := range checked {
-		if checked[i].Failure != "" {
-			addFailures(i, segment.Entries[entryIndexes[i]].NeedMask, checked[i].Failure)
+		if mask := masks[i] & checked[i].GetMask(decision.Fail); mask != 0 {
+			addFailures(i, mask, checked[i].DescribeFailures(mask))
 		}
 		for destinationIndex, reply := range replies {
 			if cause := reply[i].GetFailure(); cause != "" {

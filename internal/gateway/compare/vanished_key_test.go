@@ -5,11 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 )
 
-// The test passes only while its bug exists. A key that the job has published is expected to count as copied.
-func TestKnownBug396PublishedKeyWithoutAReceiptFailsOnceItLeavesTheSource(t *testing.T) {
+func TestPublishedKeyWithoutAReceiptFailsOnceItLeavesTheSource(t *testing.T) {
 	f := newFixture(t)
 	f.enableRetirement()
 	f.source.PutObject("published", "content")
@@ -21,12 +20,13 @@ func TestKnownBug396PublishedKeyWithoutAReceiptFailsOnceItLeavesTheSource(t *tes
 
 	f.config.Pass = 2
 	require.NoError(t, Run(t.Context(), f.config))
-	var failures []string
-	for segment, err := range manifest.StreamPass(f.config.Work, f.config.JobID, f.config.Pass).Iterate(t.Context()) {
+	var decisions []decision.Decision
+	for segment, err := range f.streamPass(f.config.Pass).Iterate(t.Context()) {
 		require.NoError(t, err)
 		for _, entry := range segment.Entries {
-			failures = append(failures, entry.Failure)
+			decisions = append(decisions, entry.Decisions...)
 		}
 	}
-	require.Equal(t, []string{manifest.VanishedFailure}, failures)
+	vanished := decision.Decision{Action: decision.Fail, Reason: decision.Vanished}
+	require.Equal(t, []decision.Decision{vanished, vanished}, decisions)
 }

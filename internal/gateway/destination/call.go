@@ -114,12 +114,9 @@ func (d *Destination) getInventoryServer(target store.Store) *compare.InventoryS
 	if d.inventoryServer == nil {
 		policy := d.policy
 		policy.ObserveReceipt = func(stored *receipt.Receipt) { d.getCatalog(target).AddReceipt(stored) }
-		periods := &periodCache{target: target, origin: d.writers.origin, keepsExisting: policy.KeepsExisting}
-		policy.ListUnfinishedPeriods = func(ctx context.Context) ([]store.Period, error) {
-			return periods.getPeriods(ctx, d.tokens.getTopology().GetPass())
-		}
 		d.inventoryServer = compare.NewInventoryServer(target, policy, d.config.MemoryLimit, d.listParts)
 	}
+	d.inventoryServer.SetPass(d.tokens.getTopology().GetPass())
 	return d.inventoryServer
 }
 

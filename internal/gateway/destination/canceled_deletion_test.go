@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -13,7 +14,7 @@ import (
 
 func TestCopyThatOutlastsACanceledDeletionCountsAsConsumedLater(t *testing.T) {
 	g := startGateway(t, t.TempDir(), "cluster-1", "gateway")
-	g.policy = compare.Policy{DeliversOnce: true, IsSelected: func(string) bool { return true }}
+	g.policy = compare.Policy{Options: decision.Options{DeliversOnce: true}, IsSelected: func(string) bool { return true }}
 	ctx := t.Context()
 	g.writeObject("key")
 	object, err := g.target.Stat(ctx, "key")
@@ -26,12 +27,12 @@ func TestCopyThatOutlastsACanceledDeletionCountsAsConsumedLater(t *testing.T) {
 
 	removed, err := g.getInventoryServer(g.target).ListRemoved(ctx, &wire.ListRemovedRequest{})
 	require.NoError(t, err)
-	require.Len(t, removed.GetSegments(), 1)
-	segment, err := manifest.DecodeSegment(removed.GetSegments()[0])
+	require.Len(t, removed.GetKeys(), 1)
+	segment, err := manifest.DecodeSegment(removed.GetKeys()[0].GetSegment())
 	require.NoError(t, err)
-	require.EqualValues(t, 1, segment.Entries[0].RetireMask)
+	require.Equal(t, "key", segment.Entries[0].Key)
 
-	entry := manifest.Absence{RemovedMask: 1, RetireMask: 1}.BuildEntry("key")
+	entry := buildAbsentEntry("key", decision.Retire, decision.RemovedAtSource)
 	pass := &wire.Pass{Number: 1, StartUnixNanos: 1}
 	require.NoError(t, g.retireReceipts(ctx, g.target, pass, &wire.RetireReceiptsRequest{
 		Segment: manifest.EncodeSegment(manifest.Segment{Entries: []manifest.Entry{entry}}),

@@ -41,17 +41,13 @@ func (d *Destination) completeUploads(ctx context.Context, target store.Store, p
 	var group sync.WaitGroup
 	for i, reference := range uploads {
 		upload := chunk.DecodeUpload(reference)
-		upload.KeepsExisting = d.policy.KeepsExisting
-		if request.GetMayReplace() {
-			upload.Guard = d.buildUploadGuard(upload.Source, reference.GetOriginalGuard(), pass.GetStartUnixNanos())
-		}
 		group.Go(func() {
 			if errs[i] = d.checkPublication(ctx, pass, upload.Source.Key); errs[i] != nil {
 				return
 			}
-			published := publication{&upload.Source, &upload.KeepsExisting, &upload.Guard}
-			if errs[i] = d.protectOriginal(ctx, reference.GetOriginalGuard(), published); errs[i] == nil {
-				errs[i] = d.completeUpload(ctx, upload, reference.GetChecksum(), results[i])
+			published := publication{&upload.Source, &upload.KeepsExisting, &upload.ReplaceableVersion}
+			if errs[i] = d.applyCondition(ctx, reference.GetCondition(), published); errs[i] == nil {
+				errs[i] = d.completeUpload(ctx, pass, upload, reference.GetChecksum(), request.GetMayReplace(), results[i])
 			}
 		})
 	}
@@ -77,18 +73,22 @@ func (d *Destination) completeUploads(ctx context.Context, target store.Store, p
 
 // completeUpload sets the version and checksum of result. It discards parts that do not combine to expected, if that is
 // set.
-func (d *Destination) completeUpload(ctx context.Context, upload store.Upload, expected []byte, result *receipt.Receipt,
+func (d *Destination) completeUpload(ctx context.Context, pass *wire.Pass, upload store.Upload, expected []byte,
+	mayReplace bool, result *receipt.Receipt,
 ) error {
-	awaitIntent := upload.Guard
-	upload.Guard = func(ctx context.Context, digest checksum.Digest) error {
-		if len(expected) > 0 && !slices.Equal(expected, digest[:]) {
-			return fmt.Errorf("%q: %w: %x, expected %x", upload.Source.Key, errOtherChecksum, digest[:], expected)
-		}
-		return awaitIntent.Wait(ctx, digest)
-	}
 	return d.writers.useWriter(ctx, func(writer store.Writer) (err error) {
 		if err := d.checkSentinelAfterLoss(upload.Source.Key); err != nil {
 			return err
+		}
+		var intentGuard store.PublishGuard
+		if needsIntent(writer, upload.Source, mayReplace, true) {
+			intentGuard = d.buildUploadGuard(upload.Source, pass.GetStartUnixNanos())
+		}
+		upload.Guard = func(ctx context.Context, digest checksum.Digest) error {
+			if len(expected) > 0 && !slices.Equal(expected, digest[:]) {
+				return fmt.Errorf("%q: %w: %x, expected %x", upload.Source.Key, errOtherChecksum, digest[:], expected)
+			}
+			return intentGuard.Wait(ctx, digest)
 		}
 		result.DestinationVersion, result.Checksum, err = writer.CompleteUpload(ctx, upload)
 		if errors.Is(err, errOtherChecksum) {

@@ -19,12 +19,13 @@ func TestUploadWithAnotherChecksumIsDiscardedUnpublished(t *testing.T) {
 	multipart.PutParts(t, writer, 0, 1)
 	otherDigest := checksum.HashObject([]byte("other content"))
 
-	err := g.completeUpload(t.Context(), multipart.Upload, otherDigest[:], &receipt.Receipt{})
+	err := g.completeUpload(t.Context(), firstPass, multipart.Upload, otherDigest[:], false, &receipt.Receipt{})
 	require.ErrorIs(t, err, store.ErrIncomplete)
 	storetest.RequireMissing(t, g.target, "key")
 	require.Empty(t, multipart.ListPartIndexes(t, writer))
 
 	multipart.PutParts(t, writer, 0, 1)
-	require.NoError(t, g.completeUpload(t.Context(), multipart.Upload, multipart.Object.Checksum[:], &receipt.Receipt{}))
+	require.NoError(t,
+		g.completeUpload(t.Context(), firstPass, multipart.Upload, multipart.Object.Checksum[:], false, &receipt.Receipt{}))
 	storetest.RequireObject(t, g.target, multipart.Object)
 }

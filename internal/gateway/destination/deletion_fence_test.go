@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
@@ -36,7 +38,8 @@ func startSentinelGateway(t *testing.T, root, gatewayID string, publishLast []st
 
 // withdrawSentinel runs the call that deletes sentinelKey in pass 1.
 func (g *testGateway) withdrawSentinel() error {
-	entry := manifest.Absence{RetireMask: 1, RepublishedMask: 1}.BuildEntry(sentinelKey)
+	entry := buildAbsentEntry(sentinelKey, decision.Withdraw, decision.Republished)
+	entry.Checksum = checksum.HashObject(nil)
 	segment := manifest.Segment{Stage: manifest.Stage{IsWithdrawal: true, Depth: 1}, Entries: []manifest.Entry{entry}}
 	return g.retireReceipts(g.t.Context(), g.target, &wire.Pass{Number: 1, StartUnixNanos: 1},
 		&wire.RetireReceiptsRequest{Segment: manifest.EncodeSegment(segment)})

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/dataplane/codec"
@@ -75,7 +76,7 @@ type Destination struct {
 	// hasRestrictedReceipts means that this gateway has applied the restriction of earlier jobs.
 	hasRestrictedReceipts atomic.Bool
 
-	inventoryServerMutex sync.Mutex
+	inventoryServerMutex concurrent.IOMutex
 	inventoryServer      *compare.InventoryServer
 }
 
@@ -99,7 +100,9 @@ func New(config Config) (*Destination, error) {
 		return d.writers.useWriter(ctx, func(writer store.Writer) error { return writer.WriteMetadata(ctx, name, content) })
 	})
 	d.copier = reuse.NewCopier(manifest.NewLayout(config.Assignment), config.MemoryLimit, d.reserveMemory)
+	d.policy.JobID = config.JobID
 	d.policy.CheckNestedOwner = d.resolveNestedOwner
+	d.policy.FindOtherReceipts = d.findOtherReceipts
 	return d, nil
 }
 
@@ -164,13 +167,8 @@ func (d *Destination) HandleChunk(ctx context.Context, sealed []byte) ([]byte, e
 	} else {
 		err = d.runRequest(ctx, opened.Token, func(ctx context.Context) error {
 			return d.writers.useWriter(ctx, func(writer store.Writer) error {
-				for i := range opened.Objects {
-					opened.Objects[i].KeepsExisting = d.policy.KeepsExisting
-				}
-				if opened.MayReplace {
-					d.guardObjects(opened.Objects, opened.OriginalGuards, opened.Token.GetPass().GetStartUnixNanos())
-				}
-				if err := d.protectChunkOriginals(ctx, opened.Objects, opened.OriginalGuards); err != nil {
+				d.guardObjects(writer, opened.Objects, opened.MayReplace, opened.Token.GetPass().GetStartUnixNanos())
+				if err := d.applyChunkConditions(ctx, opened.Objects, opened.Conditions); err != nil {
 					return err
 				}
 				return d.putObjects(ctx, writer, opened.Token.GetPass(), opened.Objects, reply)

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -56,13 +57,14 @@ func (f *finisher) iterateExpectations(ctx context.Context, isDeferred bool) ite
 	}
 }
 
-// readSegmentFile returns manifest.ErrSegmentLost for a file that is missing or corrupt.
+// readSegmentFile returns manifest.ErrSegmentLost for a file that is missing, corrupt or of another release.
 func readSegmentFile(ctx context.Context, target store.Metadata, name string) (segment manifest.Segment, _ error) {
 	content, err := target.ReadMetadata(ctx, name)
 	if err == nil {
 		segment, err = manifest.DecodeSegment(content)
 	}
-	if errors.Is(err, store.ErrNotFound) || errors.Is(err, recordfile.ErrCorrupt) {
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, recordfile.ErrCorrupt) ||
+		errors.Is(err, recordfile.ErrVersion) {
 		err = fmt.Errorf("%w: %s: %w", manifest.ErrSegmentLost, name, err)
 	}
 	return segment, err
@@ -72,7 +74,7 @@ func readExpectations(ctx context.Context, target store.Metadata, name string, i
 ) (keys []string, _ error) {
 	segment, err := readSegmentFile(ctx, target, name)
 	for i := range segment.Entries {
-		if entry := &segment.Entries[i]; (entry.DeferMask != 0) == isDeferred {
+		if entry := &segment.Entries[i]; (entry.GetMask(decision.Defer) != 0) == isDeferred {
 			keys = append(keys, entry.Key)
 		}
 	}
@@ -134,7 +136,7 @@ func (f *finisher) readFailedKeys(ctx context.Context) (isFailed func(key string
 	seed := maphash.MakeSeed()
 	err := visitFailedKeys(ctx, f.target, f.config.JobID, f.pass, func(entry *manifest.Entry) {
 		keyHashes = append(keyHashes, maphash.String(seed, entry.Key))
-		if entry.Failure != "" {
+		if entry.HasReason(decision.SourceFailure) {
 			directoryHashes = append(directoryHashes, maphash.String(seed, strings.TrimSuffix(entry.Key, "/")))
 		}
 	})
@@ -159,7 +161,8 @@ func (d *Destination) HasFreedName(ctx context.Context, pass *wire.Pass) (hasFre
 	target, err := d.config.GetStore()
 	if err == nil {
 		err = visitFailedKeys(ctx, target, d.config.JobID, pass, func(entry *manifest.Entry) {
-			hasFreedName = hasFreedName || entry.NeedMask != 0 && !store.IsNameTaken(target.CheckObject(entry.Object))
+			hasFreedName = hasFreedName ||
+				entry.HasReason(decision.NameTaken) && !store.IsNameTaken(target.CheckObject(entry.Object))
 		})
 	}
 	if err != nil {

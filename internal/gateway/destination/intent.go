@@ -4,39 +4,47 @@ import (
 	"context"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
-	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// guardObjects starts to write the intents of objects, and makes their publication wait for that write, which
-// overlaps with their staging. originals is nil, or indexed like objects.
-func (d *Destination) guardObjects(objects []store.WholeObject, originals []*wire.OriginalGuard, passStart int64) {
-	intents := make([]receipt.Receipt, len(objects))
-	for i := range objects {
-		intents[i] = buildIntent(objects[i].Source, objects[i].Checksum)
-	}
-	for i, original := range originals {
-		intents[i].Flags = compare.GetOriginalFlags(original, d.config.Index)
-	}
-	receipt.SetJobFields(intents, d.config.JobID, d.config.Assignment.GetSpec())
-	waitUntilDurable := d.intents.AppendIntents(passStart, intents...)
+// needsIntent reports whether the publication of source must follow an intent: it may replace a key with a receipt, or
+// nothing else would show a later job that this one wrote the object.
+func needsIntent(writer store.Writer, source store.Object, mayReplace, isUpload bool) bool {
+	keeper, isKeeper := writer.(store.ProvenanceKeeper)
+	return mayReplace || isKeeper && !keeper.KeepsProvenance(source, isUpload)
+}
+
+// guardObjects starts to write the intents that objects need, and makes their publication wait for that write, which
+// overlaps with their staging.
+func (d *Destination) guardObjects(writer store.Writer, objects []store.WholeObject, mayReplace bool, passStart int64) {
+	var intents []receipt.Receipt
+	var waitUntilDurable func(context.Context) error
 	guard := func(ctx context.Context, _ checksum.Digest) error { return waitUntilDurable(ctx) }
 	for i := range objects {
-		objects[i].Guard = guard
+		if needsIntent(writer, objects[i].Source, mayReplace, false) {
+			intents = append(intents, buildIntent(objects[i].Source, objects[i].Checksum))
+			objects[i].Guard = guard
+		}
+	}
+	if len(intents) > 0 {
+		waitUntilDurable = d.appendIntents(passStart, intents...)
 	}
 }
 
 // buildUploadGuard returns a guard that writes the intent of source once the store has computed the checksum.
-func (d *Destination) buildUploadGuard(source store.Object, original *wire.OriginalGuard, passStart int64,
-) store.PublishGuard {
+func (d *Destination) buildUploadGuard(source store.Object, passStart int64) store.PublishGuard {
 	return func(ctx context.Context, digest checksum.Digest) error {
-		intents := []receipt.Receipt{buildIntent(source, digest)}
-		intents[0].Flags = compare.GetOriginalFlags(original, d.config.Index)
-		receipt.SetJobFields(intents, d.config.JobID, d.config.Assignment.GetSpec())
-		return d.intents.AppendIntents(passStart, intents...)(ctx)
+		return d.appendIntents(passStart, buildIntent(source, digest))(ctx)
 	}
+}
+
+func (d *Destination) appendIntents(
+	passStart int64,
+	intents ...receipt.Receipt,
+) (waitUntilDurable func(context.Context) error) {
+	receipt.SetJobFields(intents, d.config.JobID, d.config.Assignment.GetSpec())
+	return d.intents.AppendIntents(passStart, intents...)
 }
 
 func buildIntent(source store.Object, digest checksum.Digest) receipt.Receipt {

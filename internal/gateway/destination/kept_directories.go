@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -15,7 +16,10 @@ import (
 func (d *Destination) protectDirectories(
 	ctx context.Context, target store.Store, pass *wire.Pass, r *retirer, segment manifest.Segment,
 ) (err error) {
-	deletesCopies := slices.ContainsFunc(segment.Entries, func(entry manifest.Entry) bool { return entry.DeletesCopies })
+	deletesCopies := slices.ContainsFunc(
+		segment.Entries,
+		func(entry manifest.Entry) bool { return entry.GetMask(decision.Delete) != 0 },
+	)
 	if segment.IsWithdrawal {
 		r.lockedDirectories, err = d.getLockedDirectories(ctx, target, pass, segment.Depth)
 	} else if deletesCopies {
@@ -24,13 +28,15 @@ func (d *Destination) protectDirectories(
 	if err != nil || !deletesCopies || !r.isDirectory {
 		return err
 	}
-	return d.keepDeliveredDirectories(ctx, target, pass, segment.Entries)
+	return d.keepDeliveredDirectories(ctx, target, segment.Entries)
 }
 
 // keepDeliveredDirectories raises the KeptDepth of entries, so that no deletion removes an emptied directory whose own
 // receipt stays in force: one from another source, or one that the job does not select.
 func (d *Destination) keepDeliveredDirectories(
-	ctx context.Context, target store.Store, pass *wire.Pass, entries []manifest.Entry,
+	ctx context.Context,
+	target store.Store,
+	entries []manifest.Entry,
 ) error {
 	isKept := map[string]bool{}
 	for i := range entries {
@@ -38,11 +44,7 @@ func (d *Destination) keepDeliveredDirectories(
 			isKept[prefix] = false
 		}
 	}
-	var directories []manifest.Entry
-	for _, prefix := range slices.Sorted(maps.Keys(isKept)) {
-		directories = append(directories, manifest.Entry{Object: store.Object{Key: prefix}})
-	}
-	receipts, err := d.getInventoryServer(target).LookupReceipts(ctx, pass.GetNumber(), directories)
+	receipts, err := d.getInventoryServer(target).LookupReceipts(ctx, slices.Sorted(maps.Keys(isKept)))
 	for _, stored := range receipts {
 		isKept[stored.Key] = stored.Key != "" && !stored.State.IsTombstone() &&
 			(!stored.IsCopyFrom(d.policy.SourceID) || !d.policy.IsSelected(stored.Key))
@@ -61,7 +63,7 @@ func (d *Destination) keepDeliveredDirectories(
 func listDirectoryTimes(entries []manifest.Entry) (updates []store.ModeTimeUpdate) {
 	for i := range entries {
 		entry := &entries[i]
-		if !entry.DeletesCopies || entry.ModTime.IsZero() {
+		if entry.GetMask(decision.Withdraw) != 0 || entry.ModTime.IsZero() {
 			continue
 		}
 		prefix := entry.Key

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -30,7 +31,7 @@ func formatLockName(jobID string, pass *wire.Pass, depth int, segmentIndex uint6
 	return fmt.Sprintf("%s/"+lockDepthFormat+"%010d", formatLockDirectory(jobID, pass), depth, segmentIndex)
 }
 
-// lockedDirectories holds the directories whose sentinels the store has refused to delete in one pass. Nothing below
+// lockedDirectories holds the directories whose sentinels one pass could not remove. Nothing below
 // them is deleted. A value is true if the source still has that sentinel, so nothing below it is published either.
 type lockedDirectories map[string]bool
 
@@ -45,8 +46,8 @@ func (l lockedDirectories) findLock(key string) (isLocked, isReadOnly bool) {
 	return isLocked, isReadOnly
 }
 
-var errSentinelKept = errors.New(
-	"the store has refused to remove the sentinel of a directory that holds this key, so that directory cannot change")
+var errSentinelKept = errors.New("a directory that holds this key cannot change, because the store has refused to " +
+	"remove its sentinel, or that is not an unmodified delivery from this source")
 
 // checkPublication returns a *store.ObjectError if key is below a sentinel that the pass could not withdraw.
 func (d *Destination) checkPublication(ctx context.Context, pass *wire.Pass, key string) error {
@@ -79,22 +80,22 @@ func (r retirer) recordLocks(
 	for i := range segment.Entries {
 		entry := &segment.Entries[i]
 		hasRefusal := receipts[i].Flags&receipt.FlagDeletionRefused != 0 && !receipts[i].State.IsTombstone()
-		if isRefused[i] || entry.DeletesCopies && hasRefusal {
-			kept = append(kept, manifest.Absence{DeletesCopies: entry.DeletesCopies}.BuildEntry(entry.Key))
+		if isRefused[i] || entry.GetMask(decision.Withdraw) == 0 && hasRefusal {
+			kept = append(kept, manifest.BuildKeyEntry(entry.Key, manifest.RoleAbsent, entry.Decisions...))
 		}
 	}
 	if len(kept) == 0 {
 		return nil
 	}
 	name := formatLockName(id.JobID, id.Pass, segment.Depth, id.SegmentIndex)
-	return r.target.WriteMetadata(ctx, name, manifest.EncodeSegment(manifest.Segment{Entries: kept}))
+	return r.target.WriteMetadata(ctx, name, manifest.EncodeEntries(kept))
 }
 
 var errSentinelOverDeferredObject = errors.New(
 	"the store has refused to remove this sentinel, so it stays visible although its directory has a deferred object")
 
 // findRefusedWithdrawals returns an error, by entry index, for each sentinel of the finished request that stays in place
-// at a destination of its IncompleteMask. It reads the stored locks, because another attempt may have finished request.
+// over a deferred object. It reads the stored locks, because another attempt may have finished request.
 func (d *Destination) findRefusedWithdrawals(ctx context.Context, target store.Metadata, pass *wire.Pass,
 	request *wire.RetireReceiptsRequest,
 ) (map[uint32]*wire.DestinationError, error) {
@@ -105,7 +106,7 @@ func (d *Destination) findRefusedWithdrawals(ctx context.Context, target store.M
 	segment, err := manifest.DecodeSegment(request.GetSegment())
 	entryIndexes := map[string]uint32{}
 	for i := range segment.Entries {
-		if segment.Entries[i].IncompleteMask&(1<<d.config.Index) != 0 {
+		if segment.Entries[i].HasReason(decision.DeferredDirectory) {
 			entryIndexes[segment.Entries[i].Key] = uint32(i)
 		}
 	}
@@ -172,7 +173,7 @@ func readLocks(ctx context.Context, target store.Metadata, directory string, dep
 		}
 		for i := range segment.Entries {
 			prefix := strings.Clone(manifest.GetParentPrefix(segment.Entries[i].Key))
-			prefixes[prefix] = prefixes[prefix] || !segment.Entries[i].DeletesCopies
+			prefixes[prefix] = prefixes[prefix] || segment.Entries[i].GetMask(decision.Withdraw) != 0
 		}
 	}
 	return prefixes, nil

@@ -3,7 +3,6 @@ package destination
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -19,19 +18,13 @@ func (d *Destination) setModeAndTime(
 	if err != nil {
 		return outcome.WithClass(outcome.Fatal, err)
 	}
-	for i := range segment.Entries {
-		if entry := &segment.Entries[i]; entry.VerifiedMask != 1<<d.config.Index {
-			return outcome.WithClass(outcome.Fatal,
-				fmt.Errorf("%q has verified mask %b, expected bit %d", entry.Key, entry.VerifiedMask, d.config.Index))
-		}
-	}
 	return d.writers.useWriter(ctx, func(writer store.Writer) error {
 		updater, isSupported := writer.(store.ModeTimeWriter)
 		if !isSupported {
 			return outcome.WithClass(outcome.Fatal, errors.New("the store reports file modes but cannot set them"))
 		}
 		applyUpdates := func(entries []manifest.Entry) ([]store.PutResult, error) {
-			updates, err := d.getInventoryServer(target).PrepareUpdates(ctx, entries, d.config.Index)
+			updates, err := d.getInventoryServer(target).PrepareUpdates(ctx, entries)
 			if err != nil {
 				return nil, err
 			}
@@ -72,6 +65,6 @@ func (d *Destination) resolveMissingCopy(
 	if !d.policy.DeliversOnce {
 		return describeLoss(entry.Key)
 	}
-	*result = store.PutResult{Version: entry.VerifiedVersions[d.config.Index]}
+	*result = store.PutResult{Version: entry.Decisions[0].Version}
 	return nil
 }

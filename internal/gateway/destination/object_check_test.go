@@ -12,6 +12,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -70,7 +71,7 @@ func TestMarkerRequiresEveryObjectOfThePass(t *testing.T) {
 				require.NoError(t, os.WriteFile(filepath.Join(root, fmt.Sprint("bb", index)), nil, 0o644))
 			}
 			if test.deferredCount > 0 {
-				deferred := manifest.Entry{Object: store.Object{Key: test.key}, OmitMask: 1, DeferMask: 1}
+				deferred := manifest.BuildKeyEntry(test.key, manifest.RoleWhole, decision.Decision{Action: decision.Defer})
 				require.NoError(t, g.recordExpectations(t.Context(), g.target, firstPass, &wire.RecordExpectationsRequest{
 					Segment: manifest.EncodeSegment(manifest.Segment{Entries: []manifest.Entry{deferred}}),
 				}))

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -30,7 +30,11 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 	if err != nil {
 		return outcome.WithClass(outcome.Fatal, err)
 	}
-	receipts, err := d.getInventoryServer(target).LookupReceipts(ctx, pass.GetNumber(), segment.Entries)
+	keys := make([]string, len(segment.Entries))
+	for i := range keys {
+		keys[i] = segment.Entries[i].Key
+	}
+	receipts, err := d.getInventoryServer(target).LookupReceipts(ctx, keys)
 	if err != nil {
 		return err
 	}
@@ -46,7 +50,7 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 	return d.useDeletionWriter(ctx, target, pass, id.SegmentIndex, segment.IsWithdrawal, func(writer store.Writer) error {
 		_, isDirectory := storeurl.GetDirectory(d.config.getLocation().GetUrl())
 		r := retirer{
-			policy: &d.policy, destinationMask: 1 << d.config.Index, target: store.FenceMetadata(target, writer),
+			policy: &d.policy, target: store.FenceMetadata(target, writer),
 			writer: writer, warnOfKeptCopy: d.warnOfKeptCopy, warnOfKeptSentinel: d.warnOfKeptSentinel,
 			isDirectory: isDirectory,
 		}
@@ -57,23 +61,26 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 		if err := r.recordDeletions(ctx, id, segment.Entries, receipts); err != nil {
 			return err
 		}
-		withdrawnVersions := make([]store.Version, len(receipts))
-		err := pipeline.VisitIndexes(ctx, len(receipts), retireConcurrency, func(ctx context.Context, i int) (err error) {
-			entry := &segment.Entries[i]
-			if entry.ParentModes != "" {
+		sentinels, err := d.inspectSentinels(ctx, target, segment.Entries)
+		if err != nil {
+			return err
+		}
+		withdrawnVersions, isLocking := make([]store.Version, len(receipts)), make([]bool, len(receipts))
+		err = pipeline.VisitIndexes(ctx, len(receipts), retireConcurrency, func(ctx context.Context, i int) (err error) {
+			switch entry := &segment.Entries[i]; entry.Decisions[0].Action {
+			case decision.Restrict:
 				receipts[i] = receipt.Receipt{} // The receipt stays as it is.
 				return r.restrictDirectories(ctx, entry)
-			}
-			if segment.IsWithdrawal && !entry.DeletesCopies {
-				withdrawnVersions[i], err = r.retireSentinel(ctx, entry, &receipts[i])
+			case decision.Withdraw:
+				withdrawnVersions[i], isLocking[i], err = r.retireSentinel(entry, sentinels[entry.Key], &receipts[i])
 				return err
+			default:
+				return r.retireObject(ctx, entry, &receipts[i])
 			}
-			return r.retireObject(ctx, entry.Absence, &receipts[i])
 		})
 		if err == nil && segment.IsWithdrawal {
-			var isRefused []bool
-			if isRefused, err = r.deleteSentinels(ctx, id, segment.Entries, receipts, withdrawnVersions); err == nil {
-				err = r.recordLocks(ctx, id, segment, receipts, isRefused)
+			if err = r.deleteSentinels(ctx, id, segment.Entries, receipts, withdrawnVersions, isLocking); err == nil {
+				err = r.recordLocks(ctx, id, segment, receipts, isLocking)
 			}
 		}
 		if err == nil {
@@ -86,44 +93,6 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 	})
 }
 
-// deleteSentinels deletes each of entries that has an element of versions, and makes its receipt a tombstone.
-// It first stores the receipts, so that a missing sentinel never counts as delivered once, and so that later jobs still
-// have the receipt of one that an interruption has left in place.
-func (r retirer) deleteSentinels(ctx context.Context, id receipt.FileID, entries []manifest.Entry,
-	receipts []receipt.Receipt, versions []store.Version,
-) (isRefused []bool, err error) {
-	isRefused = make([]bool, len(entries))
-	if !slices.ContainsFunc(versions, func(version store.Version) bool { return version != "" }) {
-		return isRefused, nil
-	}
-	if err := receipt.WriteFile(ctx, r.target, id, dropEmptyReceipts(receipts)); err != nil {
-		return nil, err
-	}
-	return isRefused, pipeline.VisitIndexes(ctx, len(receipts), retireConcurrency, func(ctx context.Context, i int) error {
-		if versions[i] == "" {
-			return nil
-		}
-		err := r.writer.DeleteObject(ctx, store.Deletion{Key: entries[i].Key, Version: versions[i], KeptDepth: math.MaxInt})
-		// The root's sentinel would lock every key, so the job pauses instead of sending them.
-		canLock := manifest.GetParentPrefix(entries[i].Key) != ""
-		if canLock && store.IsObjectError(err) && !errors.Is(err, store.ErrChanged) {
-			// The store may have applied an attempt whose reply was an error or was lost.
-			refusal := err
-			if _, err = r.target.Stat(ctx, entries[i].Key); !errors.Is(err, store.ErrNotFound) {
-				r.warnOfKeptSentinel(refusal)
-				isRefused[i] = true
-				if receipts[i].State.IsTombstone() {
-					receipts[i].Flags &^= receipt.FlagDeleting // No later job may report the sentinel as deleted.
-				}
-				return err
-			}
-			err = nil
-		}
-		receipts[i].State = receipt.StateForgotten
-		return err
-	})
-}
-
 func dropEmptyReceipts(receipts []receipt.Receipt) []receipt.Receipt {
 	return slices.DeleteFunc(slices.Clone(receipts), func(r receipt.Receipt) bool { return r.Key == "" })
 }
@@ -131,7 +100,6 @@ func dropEmptyReceipts(receipts []receipt.Receipt) []receipt.Receipt {
 // A retirer applies one RetireReceiptsRequest.
 type retirer struct {
 	policy                             *compare.Policy
-	destinationMask                    uint32
 	target                             store.Store
 	writer                             store.Writer
 	warnOfKeptCopy, warnOfKeptSentinel func(error)
@@ -164,7 +132,7 @@ func (r retirer) recordDeletions(
 ) error {
 	candidates := map[string]*receipt.Receipt{}
 	for i := range receipts {
-		if r.deletesObject(entries[i].Absence, &receipts[i]) && r.policy.IsDeliveredOnce(&receipts[i]) {
+		if r.deletesObject(entries[i].Decisions[0], &receipts[i]) && r.policy.IsDeliveredOnce(&receipts[i]) {
 			candidates[receipts[i].Key] = &receipts[i]
 		}
 	}
@@ -206,13 +174,13 @@ func (r retirer) recordDeletions(
 	return receipt.WriteFile(ctx, r.target, id, marked)
 }
 
-func (r retirer) deletesObject(absence manifest.Absence, stored *receipt.Receipt) bool {
-	return r.policy.DeletesRemoved && absence.RemovedMask&r.destinationMask != 0 &&
-		stored.Key != "" && !stored.State.IsTombstone() && !r.isLocked(stored.Key)
+func (r retirer) deletesObject(planned decision.Decision, stored *receipt.Receipt) bool {
+	return planned.Action == decision.Delete && stored.Key != "" && !stored.State.IsTombstone() && !r.isLocked(stored.Key)
 }
 
 // retireObject sets the state of stored, after any deletion that the state records.
-func (r retirer) retireObject(ctx context.Context, absence manifest.Absence, stored *receipt.Receipt) error {
+func (r retirer) retireObject(ctx context.Context, entry *manifest.Entry, stored *receipt.Receipt) error {
+	planned := entry.Decisions[0]
 	if stored.State == receipt.StateForgotten && stored.Flags&receipt.FlagDeleting != 0 {
 		stored.State = receipt.StateDeleted // The source has lost a sentinel that an earlier pass withdrew.
 		stored.UnixSeconds = time.Now().Unix()
@@ -220,7 +188,7 @@ func (r retirer) retireObject(ctx context.Context, absence manifest.Absence, sto
 	if stored.Key == "" || stored.State.IsTombstone() {
 		return nil
 	}
-	if absence.MissingMask&r.destinationMask != 0 {
+	if planned.Reason == decision.MissingCopy {
 		isMissing, err := r.confirmMissing(ctx, stored.Key)
 		if isMissing {
 			stored.State = r.policy.SelectMissingState(stored)
@@ -230,9 +198,9 @@ func (r retirer) retireObject(ctx context.Context, absence manifest.Absence, sto
 	if !stored.IsCopyFrom(r.policy.SourceID) {
 		return nil
 	}
-	isDeleted := r.deletesObject(absence, stored)
+	isDeleted := r.deletesObject(planned, stored)
 	stored.State = receipt.StateRemovedAtSource
-	if absence.RemovedMask&r.destinationMask != 0 && r.isLocked(stored.Key) {
+	if planned.Action == decision.Delete && r.isLocked(stored.Key) {
 		// A sentinel that the source still has locks this key again only if the retry counts as a change.
 		if _, isReadOnly := r.lockedDirectories.findLock(stored.Key); !isReadOnly {
 			stored.Flags |= receipt.FlagDeletionRefused
@@ -246,7 +214,7 @@ func (r retirer) retireObject(ctx context.Context, absence manifest.Absence, sto
 		return r.clearCanceledDeletion(ctx, stored)
 	}
 	stored.Flags &^= receipt.FlagDeleting | receipt.FlagDeletionRefused
-	if err := r.deleteCopy(ctx, stored, int(absence.KeptDepth)); errors.Is(err, store.ErrChanged) {
+	if err := r.deleteCopy(ctx, stored, int(entry.KeptDepth)); errors.Is(err, store.ErrChanged) {
 		// No later job counts the modified copy as a change of its directory.
 		stored.Flags = stored.Flags&^receipt.FlagOwnCopy | receipt.FlagAdopted
 		return nil
@@ -326,50 +294,6 @@ func (r retirer) confirmMissing(ctx context.Context, key string) (bool, error) {
 		return errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged), nil
 	}
 	return false, err
-}
-
-// retireSentinel returns the version to delete, and sets receipt.FlagDeleting in stored. If there is none, it returns ""
-// and makes stored a tombstone.
-// It clears stored instead if the sentinel is an edited original, or another program's that the job keeps, or if it is
-// below a sentinel that could not be withdrawn.
-// A sentinel that the job does not select is retired only if a job from this source wrote it, and it is unedited.
-func (r retirer) retireSentinel(ctx context.Context, entry *manifest.Entry, stored *receipt.Receipt,
-) (store.Version, error) {
-	isRepublished := entry.RepublishedMask&r.destinationMask != 0
-	if _, isReadOnly := r.lockedDirectories.findLock(entry.Key); isReadOnly || stored.Key == "" && !isRepublished {
-		*stored = receipt.Receipt{}
-		return "", nil
-	}
-	isUnselected := entry.OmitMask&r.destinationMask != 0
-	if isUnselected && stored.State == receipt.StateForgotten {
-		return "", nil // The tombstone may be that of an earlier attempt, whose file this one replaces.
-	}
-	if isUnselected && (stored.State.IsTombstone() || !stored.IsCopyFrom(r.policy.SourceID) || !stored.IsWrittenByJob()) {
-		*stored = receipt.Receipt{}
-		return "", nil
-	}
-	object, err := r.target.Stat(ctx, entry.Key)
-	if err == nil && (isUnselected || r.policy.KeepsExisting || r.policy.MayBeOriginal(stored)) {
-		isOwn := false
-		if stored.Key != "" {
-			isOwn, err = r.hasRecordedContent(ctx, object, stored)
-		}
-		if err == nil && !isOwn && isRepublished && !r.policy.MayBeOriginal(stored) {
-			// The listing has found a sentinel without a valid receipt equal to its source.
-			compared := &receipt.Receipt{Size: entry.Size, Kind: entry.Kind, Checksum: entry.Checksum}
-			isOwn, err = r.hasRecordedContent(ctx, object, compared)
-		}
-		if err == nil && !isOwn {
-			*stored = receipt.Receipt{}
-			return "", nil
-		}
-	}
-	if errors.Is(err, store.ErrNotFound) {
-		stored.State = receipt.StateForgotten
-		return "", nil
-	}
-	stored.Flags = stored.Flags&^receipt.FlagDeletionRefused | receipt.FlagDeleting
-	return object.Version, err
 }
 
 // hasRecordedContent reads object only if it has the size and kind of stored, but another version.

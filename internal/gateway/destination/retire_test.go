@@ -11,6 +11,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -18,6 +19,10 @@ import (
 )
 
 var errLostReply = errors.New("the reply to the deletion was lost")
+
+func buildAbsentEntry(key string, action decision.Action, reason decision.Reason) manifest.Entry {
+	return manifest.BuildKeyEntry(key, manifest.RoleAbsent, decision.Decision{Action: action, Reason: reason})
+}
 
 type interruptedStore struct{ store.Store }
 
@@ -35,7 +40,9 @@ func (w interruptedDeleter) DeleteObject(ctx context.Context, deletion store.Del
 func TestInterruptedDeletionDistinguishesConsumedObjects(t *testing.T) {
 	root := t.TempDir()
 	g := startGateway(t, root, "cluster-1", "gateway")
-	g.policy = compare.Policy{DeliversOnce: true, DeletesRemoved: true, IsSelected: func(string) bool { return true }}
+	g.policy = compare.Policy{
+		Options: decision.Options{DeliversOnce: true, DeletesRemoved: true}, IsSelected: func(string) bool { return true },
+	}
 	ctx := t.Context()
 	var receipts []receipt.Receipt
 	var segment manifest.Segment
@@ -44,8 +51,7 @@ func TestInterruptedDeletionDistinguishesConsumedObjects(t *testing.T) {
 		object, err := g.target.Stat(ctx, key)
 		require.NoError(t, err)
 		receipts = append(receipts, receipt.Receipt{Key: key, DestinationVersion: object.Version})
-		segment.Entries = append(segment.Entries,
-			manifest.Absence{RemovedMask: 1, RetireMask: 1, DeletesCopies: true}.BuildEntry(key))
+		segment.Entries = append(segment.Entries, buildAbsentEntry(key, decision.Delete, decision.RemovedAtSource))
 	}
 	require.NoError(t, receipt.WriteFile(ctx, g.target, receipt.FileID{JobID: "earlier", Pass: &wire.Pass{}}, receipts))
 	require.NoError(t, os.Remove(filepath.Join(root, "consumed")))
@@ -73,11 +79,11 @@ func TestInterruptedDeletionDistinguishesConsumedObjects(t *testing.T) {
 func TestKeptSentinelWithoutAReceiptIsWithdrawnOnlyWithItsComparedContent(t *testing.T) {
 	root := t.TempDir()
 	g := startGateway(t, root, "cluster-1", "gateway")
-	g.policy.KeepsExisting = true
+	g.policy.Existing = decision.SkipExisting
 	segment := manifest.Segment{Stage: manifest.Stage{PublishLast: true, IsWithdrawal: true}}
 	for _, file := range [][2]string{{"edited", "edit"}, {"equal", "done"}} {
 		require.NoError(t, os.WriteFile(filepath.Join(root, file[0]), []byte(file[1]), 0o644))
-		entry := manifest.Absence{RetireMask: 1, RepublishedMask: 1}.BuildEntry(file[0])
+		entry := buildAbsentEntry(file[0], decision.Withdraw, decision.Republished)
 		entry.Size = 4
 		entry.Checksum = checksum.HashObject([]byte("done"))
 		segment.Entries = append(segment.Entries, entry)
@@ -90,13 +96,13 @@ func TestKeptSentinelWithoutAReceiptIsWithdrawnOnlyWithItsComparedContent(t *tes
 
 func TestObjectThatTheInventoryMissedIsNotConsumed(t *testing.T) {
 	g := startGateway(t, t.TempDir(), "cluster-1", "gateway")
-	g.policy = compare.Policy{DeliversOnce: true, IsSelected: func(string) bool { return true }}
+	g.policy = compare.Policy{Options: decision.Options{DeliversOnce: true}, IsSelected: func(string) bool { return true }}
 	g.writeObject("present")
 	id := receipt.FileID{JobID: "earlier", Pass: &wire.Pass{}}
 	stored := []receipt.Receipt{{Key: "present", DestinationVersion: "version"}}
 	require.NoError(t, receipt.WriteFile(t.Context(), g.target, id, stored))
 	segment := manifest.Segment{
-		Entries: []manifest.Entry{manifest.Absence{MissingMask: 1, RetireMask: 1}.BuildEntry("present")},
+		Entries: []manifest.Entry{buildAbsentEntry("present", decision.Retire, decision.MissingCopy)},
 	}
 	id = receipt.FileID{JobID: "cluster-1", Pass: &wire.Pass{Number: 1, StartUnixNanos: 1}, Run: receipt.RunRetired}
 	request := &wire.RetireReceiptsRequest{Segment: manifest.EncodeSegment(segment)}
@@ -122,14 +128,16 @@ func (refusingDeleter) DeleteObject(_ context.Context, deletion store.Deletion) 
 func TestObjectThatDisappearsAfterARefusedDeletionIsConsumed(t *testing.T) {
 	root := t.TempDir()
 	g := startGateway(t, root, "cluster-1", "gateway")
-	g.policy = compare.Policy{DeliversOnce: true, DeletesRemoved: true, IsSelected: func(string) bool { return true }}
+	g.policy = compare.Policy{
+		Options: decision.Options{DeliversOnce: true, DeletesRemoved: true}, IsSelected: func(string) bool { return true },
+	}
 	ctx := t.Context()
 	g.writeObject("key")
 	object, err := g.target.Stat(ctx, "key")
 	require.NoError(t, err)
 	require.NoError(t, receipt.WriteFile(ctx, g.target, receipt.FileID{JobID: "earlier", Pass: &wire.Pass{}},
 		[]receipt.Receipt{{Key: "key", DestinationVersion: object.Version}}))
-	entry := manifest.Absence{RemovedMask: 1, RetireMask: 1, DeletesCopies: true}.BuildEntry("key")
+	entry := buildAbsentEntry("key", decision.Delete, decision.RemovedAtSource)
 	request := &wire.RetireReceiptsRequest{
 		Segment: manifest.EncodeSegment(manifest.Segment{Entries: []manifest.Entry{entry}}),
 	}
@@ -168,14 +176,16 @@ func (d misreportingDeleter) DeleteObject(ctx context.Context, deletion store.De
 
 func TestAppliedDeletionThatIsReportedAsFailedCountsAsDeleted(t *testing.T) {
 	g := startGateway(t, t.TempDir(), "cluster-1", "gateway")
-	g.policy = compare.Policy{DeliversOnce: true, DeletesRemoved: true, IsSelected: func(string) bool { return true }}
+	g.policy = compare.Policy{
+		Options: decision.Options{DeliversOnce: true, DeletesRemoved: true}, IsSelected: func(string) bool { return true },
+	}
 	ctx := t.Context()
 	g.writeObject("key")
 	object, err := g.target.Stat(ctx, "key")
 	require.NoError(t, err)
 	require.NoError(t, receipt.WriteFile(ctx, g.target, receipt.FileID{JobID: "earlier", Pass: &wire.Pass{}},
 		[]receipt.Receipt{{Key: "key", DestinationVersion: object.Version}}))
-	entry := manifest.Absence{RemovedMask: 1, RetireMask: 1, DeletesCopies: true}.BuildEntry("key")
+	entry := buildAbsentEntry("key", decision.Delete, decision.RemovedAtSource)
 	pass := &wire.Pass{Number: 1, StartUnixNanos: 1}
 
 	require.NoError(t, g.retireReceipts(ctx, misreportingStore{g.target}, pass, &wire.RetireReceiptsRequest{

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/gateway/reuse"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -27,7 +28,7 @@ func (d *Destination) getCatalog(target store.Store) *reuse.Catalog {
 func (d *Destination) copyObject(ctx context.Context, target store.Store, pass *wire.Pass,
 	encoded *wire.CopyObjectRequest, reply *wire.DestinationReply,
 ) error {
-	request, err := d.decodeCopyRequest(pass, encoded)
+	request, entry, err := decodeCopyRequest(encoded)
 	if err != nil {
 		return outcome.WithClass(outcome.Fatal, err)
 	}
@@ -39,8 +40,15 @@ func (d *Destination) copyObject(ctx context.Context, target store.Store, pass *
 			return err
 		}
 		request := request
-		published := publication{&request.Source, &request.KeepsExisting, &request.Guard}
-		if err := d.protectOriginal(ctx, encoded.GetOriginalGuard(), published); err != nil {
+		if needsIntent(writer, entry.Object, entry.MayReplace(), false) || needsIntent(writer, entry.Object, false, true) {
+			request.Guard = d.buildUploadGuard(entry.Object, pass.GetStartUnixNanos())
+		}
+		condition := &wire.PublishCondition{
+			IsFromCopy:          entry.IsFromCopy,
+			ReplaceableVersions: map[uint32][]byte{uint32(d.config.Index): []byte(entry.Decisions[0].Version)},
+		}
+		published := publication{&request.Source, &request.KeepsExisting, &request.ReplaceableVersion}
+		if err := d.applyCondition(ctx, condition, published); err != nil {
 			return err
 		}
 		version, err := d.copier.CopyObject(ctx, target, writer, request)
@@ -57,26 +65,21 @@ func (d *Destination) copyObject(ctx context.Context, target store.Store, pass *
 	})
 }
 
-func (d *Destination) decodeCopyRequest(pass *wire.Pass, encoded *wire.CopyObjectRequest) (reuse.Request, error) {
+func decodeCopyRequest(encoded *wire.CopyObjectRequest) (reuse.Request, *manifest.Entry, error) {
 	segment, err := manifest.DecodeSegment(encoded.GetSegment())
 	if err != nil {
-		return reuse.Request{}, err
+		return reuse.Request{}, nil, err
 	}
-	if len(segment.Entries) != 1 || segment.Entries[0].ReuseMask != 1<<d.config.Index ||
-		len(encoded.Attributes)%2 != 0 {
-		return reuse.Request{}, fmt.Errorf("a copy request has %d entries and %d attribute strings, expected "+
-			"one entry for destination index %d and pairs", len(segment.Entries), len(encoded.Attributes), d.config.Index)
+	if len(segment.Entries) != 1 || segment.Entries[0].GetMask(decision.Reuse) != 1 || len(encoded.Attributes)%2 != 0 {
+		return reuse.Request{}, nil, fmt.Errorf("a copy request has %d entries and %d attribute strings, expected "+
+			"one entry with an origin, and pairs", len(segment.Entries), len(encoded.Attributes))
 	}
 	entry := &segment.Entries[0]
 	request := reuse.Request{
-		Source: entry.Object, Attributes: store.Attributes{}, Checksum: entry.Checksum,
-		OriginKey: entry.Origins[d.config.Index].Key, KeepsExisting: d.policy.KeepsExisting,
+		Source: entry.Object, Attributes: store.Attributes{}, Checksum: entry.Checksum, OriginKey: entry.Origins[0].Key,
 	}
 	for pair := range slices.Chunk(encoded.Attributes, 2) {
 		request.Attributes[string(pair[0])] = string(pair[1])
 	}
-	if entry.MayReplace {
-		request.Guard = d.buildUploadGuard(entry.Object, encoded.GetOriginalGuard(), pass.GetStartUnixNanos())
-	}
-	return request, nil
+	return request, entry, nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -24,8 +25,7 @@ func TestRetryKeepsTheWithdrawalOfAnUnselectedSentinel(t *testing.T) {
 			first := startGateway(t, root, "a-2", "first")
 			first.recordFiles(root, "a-1", &wire.Pass{Number: 1}, "DONE")
 			require.NoError(t, first.startListing())
-			entry := manifest.Absence{RetireMask: 1}.BuildEntry("DONE")
-			entry.OmitMask = 1
+			entry := buildAbsentEntry("DONE", decision.Withdraw, decision.Unselected)
 			request := &wire.RetireReceiptsRequest{Segment: manifest.EncodeSegment(manifest.Segment{
 				Stage: manifest.Stage{PublishLast: true, IsWithdrawal: true}, Entries: []manifest.Entry{entry},
 			})}
@@ -55,8 +55,9 @@ func TestCopyThatIsTakenBeforeTheUpdateOfItsTimeDoesNotFail(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.RemoveAll(filepath.Join(root, "run")))
 
-		entry := manifest.Entry{Object: object}
-		entry.MarkVerified(0, object.Version, entry.Checksum)
+		entry := manifest.Entry{
+			Object: object, Decisions: []decision.Decision{{Action: decision.SetMode, Version: object.Version}},
+		}
 		reply := &wire.DestinationReply{}
 		err = g.setModeAndTime(t.Context(), g.target,
 			manifest.EncodeSegment(manifest.Segment{Entries: []manifest.Entry{entry}}), reply)

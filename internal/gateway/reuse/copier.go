@@ -33,9 +33,10 @@ type Request struct {
 	// Checksum was computed from the source object.
 	Checksum  checksum.Digest
 	OriginKey string
-	// Guard and KeepsExisting are as in store.WholeObject.
-	Guard         store.PublishGuard
-	KeepsExisting bool
+	// The other fields are as in store.WholeObject.
+	Guard              store.PublishGuard
+	KeepsExisting      bool
+	ReplaceableVersion store.Version
 }
 
 // ReserveFunc blocks until size bytes of memory are available, and holds them until release is called.
@@ -181,7 +182,7 @@ func (o *objectCopy) copyWhole(ctx context.Context, origin store.Object) (versio
 		}
 		results, err := o.writer.PutObjects(ctx, []store.WholeObject{{
 			Source: o.Source, Attributes: o.Attributes, Checksum: o.Checksum, Content: content,
-			Guard: o.Guard, KeepsExisting: o.KeepsExisting,
+			Guard: o.Guard, KeepsExisting: o.KeepsExisting, ReplaceableVersion: o.ReplaceableVersion,
 		}})
 		if err != nil {
 			return err
@@ -197,7 +198,7 @@ func (o *objectCopy) copyParts(ctx context.Context, origin store.Object) (versio
 	// The parts are unverified until all are read, so they must not share their upload with those of a transfer.
 	upload.Source.Version = upload.Source.Version.AppendOrigin(origin)
 	if err = o.stageParts(ctx, upload, origin); err == nil {
-		upload.KeepsExisting = o.KeepsExisting
+		upload.KeepsExisting, upload.ReplaceableVersion = o.KeepsExisting, o.ReplaceableVersion
 		upload.Guard = func(ctx context.Context, digest checksum.Digest) error {
 			if digest != o.Checksum {
 				return &store.ObjectError{Key: o.Source.Key, Err: ErrOriginUnusable}

@@ -13,6 +13,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -132,7 +133,7 @@ func NewFinder(config Config) *Finder {
 	return f
 }
 
-// FindOrigins streams the entries of batches in order, with the ReuseMask and Origins that it has found.
+// FindOrigins streams the entries of batches in order, with the Origins that it has found.
 func (f *Finder) FindOrigins(batches pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry] {
 	admitted := f.admitSamples(pipeline.Map(batches, sizeMatchConcurrency, f.splitBatch))
 	sampled := pipeline.Map(admitted, trialConcurrency, f.matchSample)
@@ -155,7 +156,7 @@ func (f *Finder) isCandidate(entry *manifest.Entry) bool {
 	}
 	var saving units.Money
 	for index, price := range f.Terms.GetSavingUsdPerGb() {
-		if (entry.NeedMask|entry.VerifiedMask)&(1<<index) != 0 {
+		if entry.SelectMask(decision.Publishing|decision.Recording)&(1<<index) != 0 {
 			saving = max(saving, units.USDPerGB(price).ComputeCost(entry.Size))
 		}
 	}
@@ -173,7 +174,7 @@ func (f *Finder) splitBatch(ctx context.Context, entries []manifest.Entry) ([]*t
 			trials = append(trials, &trial{entries: entries[start : i+1]})
 			start = i + 1
 		}
-		if entries[i].NeedMask != 0 {
+		if entries[i].GetNeedMask() != 0 {
 			f.neededBytes.Add(int64(entries[i].Size))
 		}
 	}
@@ -183,7 +184,7 @@ func (f *Finder) splitBatch(ctx context.Context, entries []manifest.Entry) ([]*t
 		return err
 	})
 	for _, t := range trials {
-		for index := range bitmask.IterateIndexes(t.getEntry().NeedMask) {
+		for index := range bitmask.IterateIndexes(t.getEntry().GetNeedMask()) {
 			if _, isFound := slices.BinarySearch(sizes[index], int64(t.getEntry().Size)); isFound {
 				t.sizeMask |= 1 << index
 			}
@@ -202,7 +203,7 @@ func (f *Finder) matchSizes(ctx context.Context, destinationIndex int, trials []
 		ReceiptFileLimit: int64(min(neededBytes/units.MiB, initialReceiptFileCount) + neededBytes/bytesPerReceiptFile),
 	}
 	for _, t := range trials {
-		if t.getEntry().NeedMask&(1<<destinationIndex) != 0 {
+		if t.getEntry().GetNeedMask()&(1<<destinationIndex) != 0 {
 			request.Sizes = append(request.Sizes, int64(t.getEntry().Size))
 		}
 	}
@@ -236,7 +237,7 @@ func (f *Finder) indexSubject(ctx context.Context, t *trial) {
 	if f.index.hasBaseName(entry.Key, entry.Size) {
 		selected = &f.baseNameBudget
 	}
-	if entry.NeedMask != 0 {
+	if entry.GetNeedMask() != 0 {
 		selected.addBytes(entry.Size)
 		f.hashBudget.addBytes(entry.Size)
 		if (t.sizeMask != 0 || f.index.hasSize(entry.Size)) && selected.openTrial(ctx, sampleCost) {
@@ -338,11 +339,12 @@ func (f *Finder) hashMatches(ctx context.Context, t *trial) (*trial, error) {
 func (f *Finder) selectOrigins(t *trial) {
 	entry := t.getEntry()
 	origins := make([]manifest.Origin, len(f.Destinations))
-	for index := range bitmask.IterateIndexes(entry.NeedMask | entry.VerifiedMask) {
-		origins[index] = manifest.Origin{Key: t.subject.Key, IsSent: entry.NeedMask&(1<<index) != 0}
+	for index := range bitmask.IterateIndexes(entry.SelectMask(decision.Publishing | decision.Recording)) {
+		origins[index] = manifest.Origin{Key: t.subject.Key, IsSent: entry.GetNeedMask()&(1<<index) != 0}
 		if origin := t.findOrigin(index); origin.Key != "" && origins[index].IsSent {
 			origins[index] = origin
-			entry.Reuse(index, origin, t.subject.state.checksum)
+			entry.Reuse(index, origin)
+			entry.Checksum = t.subject.state.checksum
 		}
 	}
 	t.subject.state.origins = origins
@@ -365,7 +367,7 @@ func (t *trial) shareOrigins() {
 
 func (f *Finder) closeHashTrial(t *trial) {
 	switch entry := t.getEntry(); {
-	case entry.ReuseMask != 0:
+	case entry.Origins != nil:
 		f.hashBudget.closeTrial(matchCreditFactor * t.hashCost)
 	case f.mismatchCount < freeMismatchCount:
 		f.mismatchCount++

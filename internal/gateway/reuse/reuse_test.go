@@ -19,6 +19,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
@@ -53,7 +54,8 @@ func (emptyDestination) MatchSizes(context.Context, *wire.MatchSizesRequest) ([]
 func buildEntries(directoryCount, fileCount int, size units.Bytes, getContentID func(entryIndex int) int,
 ) (entries []manifest.Entry) {
 	for i := range directoryCount * fileCount {
-		entries = append(entries, manifest.Entry{NeedMask: 1, Object: store.Object{
+		decisions := []decision.Decision{{Action: decision.Send}, {Action: decision.Keep}}
+		entries = append(entries, manifest.Entry{Decisions: decisions, Object: store.Object{
 			Key: fmt.Sprintf("%05d/%05d", i/fileCount, i%fileCount), Size: size,
 			Version: store.Version(fmt.Sprint(getContentID(i))),
 		}})
@@ -69,15 +71,19 @@ func countReused(t *testing.T, source store.Store, terms *wire.ReuseTerms, entri
 		ReadRequestPrice: 400, IsSentinel: func(string) bool { return false }, MemoryLimit: 256 * units.MiB,
 	})
 	byKey := map[string]manifest.Entry{}
-	batches := pipeline.StreamSlice(slices.Collect(slices.Chunk(slices.Clone(entries), 100)))
+	clones := make([]manifest.Entry, len(entries))
+	for i := range entries {
+		clones[i] = entries[i].Clone()
+	}
+	batches := pipeline.StreamSlice(slices.Collect(slices.Chunk(clones, 100)))
 	for batch, err := range finder.FindOrigins(batches).Iterate(t.Context()) {
 		require.NoError(t, err)
 		for _, entry := range batch {
 			require.Equal(t, entries[len(byKey)].Key, entry.Key)
 			for index, origin := range entry.Origins {
-				if sent := byKey[origin.Key]; entry.ReuseMask&(1<<index) != 0 {
+				if sent := byKey[origin.Key]; entry.GetMask(decision.Reuse)&(1<<index) != 0 {
 					require.Equal(t, entry.Version, sent.Version)
-					require.NotZero(t, sent.GetSendMask()&entry.NeedMask&(1<<index))
+					require.NotZero(t, sent.GetMask(decision.Send)&(1<<index))
 					count++
 				}
 			}
@@ -94,9 +100,10 @@ func TestEachContentIsSentOnceToEachDestination(t *testing.T) {
 	isSent := map[string]bool{}
 	expectedCount := 0
 	for i := range entries {
-		entries[i].NeedMask = random.Uint32N(4)
+		entries[i].SetDecisions(0b11, decision.Decision{Action: decision.Keep})
+		entries[i].SetDecisions(random.Uint32N(4), decision.Decision{Action: decision.Send})
 		for index := range 2 {
-			if id := fmt.Sprint(index, "/", entries[i].Version); entries[i].NeedMask&(1<<index) == 0 {
+			if id := fmt.Sprint(index, "/", entries[i].Version); entries[i].GetNeedMask()&(1<<index) == 0 {
 				continue
 			} else if !isSent[id] {
 				isSent[id] = true

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -55,7 +56,6 @@ func (u *upload) encodeReference() *wire.UploadReference {
 	}
 	reference := chunk.EncodeUpload(published)
 	tracker := u.sender.tracker
-	reference.OriginalGuard = tracker.originals.Guards[u.entryIndex]
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	if pinned := tracker.entries[u.entryIndex].Checksum; pinned != (checksum.Digest{}) {
@@ -123,8 +123,7 @@ func (c *completer) completeDeferredUploads(ctx context.Context, mayWriteReceipt
 func (c *completer) lacksOnlyDeferredUploads() bool {
 	remainingCount := 0
 	for i := range c.tracker.entries {
-		remainingCount += bits.OnesCount32(c.tracker.entries[i].NeedMask) +
-			bits.OnesCount32(c.tracker.entries[i].ModeTimeMask)
+		remainingCount += bits.OnesCount32(c.tracker.entries[i].SelectMask(decision.Publishing | 1<<decision.SetMode))
 	}
 	for index, uploads := range c.deferredUploads {
 		for _, u := range uploads {
@@ -145,11 +144,16 @@ func (c *completer) completeUploads(
 	destination := c.destinations[destinationIndex]
 	request := &wire.CompleteUploadsRequest{}
 	for _, u := range uploads {
-		request.Uploads = append(request.Uploads, u.encodeReference())
-		request.MayReplace = request.MayReplace || c.tracker.mayReplace(u.entryIndex)
+		reference := u.encodeReference()
+		mayReplace, conditions := c.tracker.describeConditions(u.entryIndex)
+		if conditions != nil {
+			reference.Condition = conditions[0]
+		}
+		request.Uploads = append(request.Uploads, reference)
+		request.MayReplace = request.MayReplace || mayReplace
 	}
 	if includesReceipts {
-		request.Receipts = c.receipts.buildRequest(destinationIndex, c.receipts.listReceipts(destinationIndex), len(uploads))
+		request.Receipts = c.receipts.buildRequest(destinationIndex, c.receipts.listReceipts(destinationIndex))
 	}
 	isWritten := includesReceipts
 	isAccepted := true

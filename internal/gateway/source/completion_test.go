@@ -57,14 +57,16 @@ func TestReceiptIsRevokedWhenDestinationsDisagreeOnAChecksum(t *testing.T) {
 	f.deliver = f.deliverEverywhere
 	object := f.objects.PutObject("a", strings.Repeat("x", 2*testChunkBytes))
 	for index, nextLetter := range []string{"y", "z"} {
-		entry := manifest.Entry{Object: object, Role: manifest.RoleRange, Length: object.Size, NeedMask: 1 << index}
+		entry := manifest.Entry{
+			Object: object, Role: manifest.RoleRange, Length: object.Size, Decisions: buildDecisions(1 << index),
+		}
 		_, err := f.acceptEntries(uint64(index), entry).Run(t.Context(), t.Context())
 		require.NoError(t, err)
 		f.objects.CorruptObject("a", strings.Repeat(nextLetter, 2*testChunkBytes))
 	}
 	f.deliver = func(overlay.Delivery) {}
-	result, err := f.acceptEntries(2, manifest.Entry{Object: object, Role: manifest.RoleCompletion, NeedMask: 3}).
-		Run(t.Context(), t.Context())
+	completion := manifest.Entry{Object: object, Role: manifest.RoleCompletion, Decisions: buildDecisions(3)}
+	result, err := f.acceptEntries(2, completion).Run(t.Context(), t.Context())
 	require.True(t, err != nil || result.GetFailedObjects() == 1)
 	verifiedCount := 0
 	for _, target := range f.stores {

@@ -10,6 +10,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/dataplane/overlay"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -66,7 +67,7 @@ func (s *chunkSender) startDelivery(dispatchCtx context.Context, d *delivery) er
 	err := s.source.config.Network.StartDelivery(dispatchCtx, overlay.Delivery{
 		Aborted:        s.aborted,
 		Mask:           d.mask,
-		DemandMask:     s.tracker.demandMasks[d.entryIndexes[0]],
+		DemandMask:     s.tracker.getPlannedMask(d.entryIndexes[0], decision.Send),
 		Size:           d.computeSealedSize(),
 		Load:           d.loadChunk,
 		OnAcknowledge:  d.handleAcknowledgement,
@@ -88,7 +89,7 @@ func (d *delivery) loadChunk(ctx context.Context) (*buffer.Buffer, error) {
 		defer source.loadingBytes.Add(-int64(d.contentSize))
 	}
 	builder := chunk.NewBuilder(source.config.Key, source.compressor, d.contentSize, d.recordsSize)
-	if !d.sender.tracker.hasRejection() { // The cause may be a destination that restored other bytes.
+	if !d.sender.tracker.hasRejectedContent() { // The cause may be a destination that restored other bytes.
 		builder.OfferTranscoding(source.config.Network)
 	}
 	body, entryIndexes := d.readBody(ctx, builder)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/migration"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -17,8 +18,9 @@ func (s *Source) checkEnclosingJobs(ctx context.Context, work store.Metadata) er
 		if err != nil {
 			return err
 		}
+		passes := migration.OpenManifest(work, enclosing.GetJobId(), manifest.MaxDestinationCount)
 		for _, pass := range []uint32{listedPass, enclosing.GetPass() + 1} {
-			key, err := manifest.FindKeyBelow(ctx, work, enclosing.GetJobId(), pass, enclosing.GetPrefix())
+			key, err := passes.FindKeyBelow(ctx, pass, enclosing.GetPrefix())
 			if key != "" {
 				return fmt.Errorf("%w: job %s delivers %q; choose a subdirectory that it does not use",
 					receipt.ErrOwned, enclosing.GetJobId(), key)

@@ -1,30 +1,31 @@
 package source
 
 import (
+	"cmp"
 	"context"
-	"errors"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// An inPlaceHashing hashes the entries of a segment that have a hash mask, while the transfer sends the others.
+// An inPlaceHashing hashes the entries of a segment that have a decision.Hashing action, while the transfer sends the
+// others.
 type inPlaceHashing struct {
-	// entries are copies of the tracker's entries at entryIndexes. Their NeedMask starts as the hash mask.
+	// entries are copies of the tracker's entries at entryIndexes.
 	entries      []manifest.Entry
 	entryIndexes []int
 }
 
 func newInPlaceHashing(entries []manifest.Entry) (h inPlaceHashing) {
 	for index := range entries {
-		if entry := &entries[index]; entry.GetHashMask() != 0 {
+		if entry := &entries[index]; entry.SelectMask(decision.Hashing) != 0 {
 			h.entryIndexes = append(h.entryIndexes, index)
-			h.entries = append(h.entries, manifest.Entry{
-				Object: entry.Object, NeedMask: entry.GetHashMask(), Checksum: entry.Checksum, ListedDigests: entry.ListedDigests,
-			})
+			h.entries = append(h.entries, entry.Clone())
 		}
 	}
 	return h
@@ -32,47 +33,45 @@ func newInPlaceHashing(entries []manifest.Entry) (h inPlaceHashing) {
 
 func (h *inPlaceHashing) isEmpty() bool { return len(h.entries) == 0 }
 
-// applyResults records the equal copies and the failures in t, on which no operation may be open.
-func (h *inPlaceHashing) applyResults(t *tracker) {
+// applyResults records the equal copies and the failures in t, on which no operation may be open. A copy that differs
+// needs another listing. With hasSentinels so does a failure, because only a listing withdraws the sentinels above it.
+func (h *inPlaceHashing) applyResults(t *tracker, hasSentinels bool) {
 	for i, entryIndex := range h.entryIndexes {
-		hashed := &h.entries[i]
-		entry := &t.entries[entryIndex]
-		var err error
-		if hashed.Failure != "" {
-			err = errors.New(hashed.Failure)
-		} else {
-			err = t.pinDigest(&entry.Checksum, hashed.Checksum)
-		}
-		if err != nil {
-			t.failures[entryIndex] = t.failures[entryIndex].addCause(entry.GetHashMask(), err)
-			continue
+		hashed, entry := &h.entries[i], &t.entries[entryIndex]
+		hashMask := entry.SelectMask(decision.Hashing)
+		if hashed.Checksum != (checksum.Digest{}) {
+			if err := t.pinDigest(&entry.Checksum, hashed.Checksum); err != nil {
+				hashed.FailDestinations(hashMask, decision.SourceFailure, err.Error())
+			}
 		}
 		entry.ModTime = hashed.ModTime // A bucket object's attributes may have replaced it.
-		// The other destinations of the hash mask keep their receipts.
-		entry.ModeTimeMask |= hashed.ModeTimeMask & entry.CompareMask
-		entry.OwnCopyMask |= hashed.OwnCopyMask & entry.CompareMask
-		for index := range bitmask.IterateIndexes(hashed.VerifiedMask & entry.CompareMask) {
-			entry.MarkVerified(index, hashed.VerifiedVersions[index], hashed.Checksum)
+		for index := range bitmask.IterateIndexes(hashMask) {
+			result := hashed.Decisions[index]
+			isEqual, isFailed := decision.Recording.Contains(result.Action), result.Reason == decision.SourceFailure
+			if isEqual && entry.Decisions[index].Action == decision.Check {
+				entry.Decisions[index] = decision.Decision{Action: decision.Keep}
+			} else if isEqual || isFailed {
+				entry.Decisions[index] = result
+			}
+			if !isEqual && (!isFailed || hasSentinels) {
+				t.differingKey = cmp.Or(t.differingKey, entry.Key)
+			}
 		}
 	}
 }
 
-// fillResult reports the checked objects that need no receipt, and a copy that differs. With hasSentinels, a failed
-// object counts as differing, because only another listing withdraws the sentinels above it.
-func (h *inPlaceHashing) fillResult(result *wire.TaskResult, t *tracker, hasSentinels bool) {
-	for i, entryIndex := range h.entryIndexes {
+// countUnchanged returns, by destination index, the checked objects that need no receipt.
+func (h *inPlaceHashing) countUnchanged(t *tracker) (unchanged []*wire.Volume) {
+	for _, entryIndex := range h.entryIndexes {
 		entry := &t.entries[entryIndex]
-		isDiffering := h.entries[i].NeedMask != 0 || hasSentinels && t.failures[entryIndex].cause != nil
-		if isDiffering && result.DifferingKey == nil {
-			result.DifferingKey = []byte(entry.Key)
-		}
-		for index := range bitmask.IterateIndexes(entry.CheckMask &^ (entry.CompareMask | t.failures[entryIndex].mask)) {
-			for len(result.Unchanged) <= index {
-				result.Unchanged = append(result.Unchanged, &wire.Volume{})
+		for index := range bitmask.IterateIndexes(t.getPlannedMask(entryIndex, decision.Check) & entry.GetMask(decision.Keep)) {
+			for len(unchanged) <= index {
+				unchanged = append(unchanged, &wire.Volume{})
 			}
-			result.Unchanged[index].Add(&wire.Volume{Objects: 1, Bytes: int64(entry.Size)})
+			unchanged[index].Add(&wire.Volume{Objects: 1, Bytes: int64(entry.Size)})
 		}
 	}
+	return unchanged
 }
 
 // sendAndHashEntries is sendEntries with the in-place hashing beside it.
@@ -97,6 +96,6 @@ func (t *Transfer) sendAndHashEntries(ctx, dispatchCtx context.Context) (*wire.T
 		return nil, err
 	}
 	t.reservation.releaseBacklogSlot()
-	t.hashing.applyResults(t.tracker)
+	t.hashing.applyResults(t.tracker, len(t.source.config.Assignment.GetSpec().GetSelection().GetPublishLast()) > 0)
 	return nil, nil
 }

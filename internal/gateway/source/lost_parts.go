@@ -22,7 +22,7 @@ func (t *Transfer) reportLostParts(staged compare.StagedParts) *wire.TaskResult 
 		return nil
 	}
 	ranges := manifest.SplitLostParts(t.source.layout, t.task, entry,
-		func(offset units.Bytes) uint32 { return entry.NeedMask &^ staged.GetMask(0, offset) })
+		func(offset units.Bytes) uint32 { return entry.GetNeedMask() &^ staged.GetMask(0, offset) })
 	if len(ranges) == 0 {
 		return nil
 	}

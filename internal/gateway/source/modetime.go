@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -21,14 +22,8 @@ func updateAdoptedCopies(
 	entryIndexes := make([][]int, len(requests))
 	for entryIndex := range t.entries {
 		entry := &t.entries[entryIndex]
-		for index := range bitmask.IterateIndexes(entry.ModeTimeMask) {
-			update := t.originals.GetModeUpdate(entryIndex, index, &entry.Object)
-			if update == nil {
-				continue
-			}
-			adopted := manifest.Entry{Object: *update}
-			adopted.MarkVerified(index, entry.VerifiedVersions[index], entry.Checksum)
-			requests[index].Entries = append(requests[index].Entries, adopted)
+		for index := range bitmask.IterateIndexes(entry.GetMask(decision.SetMode)) {
+			requests[index].Entries = append(requests[index].Entries, entry.SelectDestination(index))
 			entryIndexes[index] = append(entryIndexes[index], entryIndex)
 		}
 	}
@@ -59,7 +54,7 @@ func (c *destinationClient) updateCopies(
 	}
 	for i, entryIndex := range entryIndexes {
 		if err := c.decodeError(reply.GetObjectErrors()[uint32(i)]); err != nil {
-			t.revokeVerification(entryIndex, c.index, err)
+			t.recordFailure(entryIndex, 1<<c.index, err)
 		} else {
 			t.recordPublished(entryIndex, c.index, store.Version(reply.GetVersions()[i]))
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
@@ -118,7 +119,7 @@ func listWrittenDirectories(entries []manifest.Entry, mask uint32) (directories 
 	previous := ""
 	for i := range entries {
 		prefix, _ := path.Split(entries[i].Key)
-		if (entries[i].NeedMask|entries[i].VerifiedMask|entries[i].CompareMask)&mask != 0 &&
+		if entries[i].SelectMask(decision.Publishing|decision.Recording|1<<decision.Inspect)&mask != 0 &&
 			!strings.HasPrefix(previous, prefix) {
 			directories = append(directories, []byte(prefix))
 			previous = prefix

@@ -3,7 +3,6 @@ package source
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -117,11 +116,9 @@ func (s *chunkSender) readPack(ctx context.Context, plan chunkPlan, content []by
 		objects[len(entryIndexes)] = objects[i]
 		entryIndexes = append(entryIndexes, entryIndex)
 	}
-	return chunk.Body{
-		Objects:        objects[:len(entryIndexes)],
-		MayReplace:     slices.ContainsFunc(entryIndexes, s.tracker.mayReplace),
-		OriginalGuards: s.tracker.listOriginalGuards(entryIndexes),
-	}, entryIndexes
+	body := chunk.Body{Objects: objects[:len(entryIndexes)]}
+	body.MayReplace, body.Conditions = s.tracker.describeConditions(entryIndexes...)
+	return body, entryIndexes
 }
 
 func (s *chunkSender) readObject(ctx context.Context, entryIndex int, object *store.WholeObject) (err error) {

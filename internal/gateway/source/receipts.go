@@ -2,9 +2,11 @@ package source
 
 import (
 	"cmp"
+	"slices"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -16,20 +18,14 @@ type receiptBuilder struct {
 	segmentIndex uint64
 	tracker      *tracker
 	run          receipt.RunSuffix
-	// listedVerifiedMasks holds, by entry index, the destinations at which the listing found a copy to adopt.
-	listedVerifiedMasks []uint32
 }
 
-// newReceiptBuilder must be called before any entry of segment is published.
-func newReceiptBuilder(config *Config, segmentIndex uint64, segment manifest.Segment, t *tracker) *receiptBuilder {
+func newReceiptBuilder(config *Config, segmentIndex uint64, stage manifest.Stage, t *tracker) *receiptBuilder {
 	b := &receiptBuilder{config: config, segmentIndex: segmentIndex, tracker: t}
-	if segment.PublishLast {
-		b.run = receipt.FormatSentinelRun(segment.Depth, false)
-	} else if segment.IsReuse {
+	if stage.PublishLast {
+		b.run = receipt.FormatSentinelRun(stage.Depth, false)
+	} else if stage.IsReuse {
 		b.run = receipt.RunReused
-	}
-	for i := range segment.Entries {
-		b.listedVerifiedMasks = append(b.listedVerifiedMasks, segment.Entries[i].VerifiedMask|segment.Entries[i].CompareMask)
 	}
 	return b
 }
@@ -39,6 +35,7 @@ func newReceiptBuilder(config *Config, segmentIndex uint64, segment manifest.Seg
 func (b *receiptBuilder) listReceipts(destinationIndex int) []receipt.Receipt {
 	b.tracker.mutex.Lock()
 	defer b.tracker.mutex.Unlock()
+	options := decision.NewOptions(b.config.Assignment.GetSpec().GetSelection())
 	receipts := make([]receipt.Receipt, 0, len(b.tracker.entries))
 	for i := range b.tracker.entries {
 		entry := &b.tracker.entries[i]
@@ -49,42 +46,16 @@ func (b *receiptBuilder) listReceipts(destinationIndex int) []receipt.Receipt {
 			Checksum:      entry.Checksum,
 			SourceVersion: entry.Version,
 		}
-		if entry.VerifiedMask&(1<<destinationIndex) != 0 {
-			r.DestinationVersion = entry.VerifiedVersions[destinationIndex]
-		} else if entry.NeedMask&(1<<destinationIndex) == 0 {
+		decided := entry.Decisions[destinationIndex]
+		if decision.Recording.Contains(decided.Action) {
+			r.DestinationVersion = decided.Version
+		} else if !decision.Publishing.Contains(decided.Action) {
 			continue
 		}
-		r.Flags = b.computeFlags(i, destinationIndex)
+		r.Flags = receipt.SelectFlags(b.tracker.planned[i][destinationIndex], decided, entry.IsFromCopy, options)
 		receipts = append(receipts, r)
 	}
 	return receipts
-}
-
-// computeFlags requires the tracker's mutex.
-func (b *receiptBuilder) computeFlags(entryIndex, destinationIndex int) (flags receipt.Flags) {
-	entry := &b.tracker.entries[entryIndex]
-	mask := uint32(1) << destinationIndex
-	existing := b.config.Assignment.GetSpec().GetSelection().GetExisting()
-	adoptedMask := b.listedVerifiedMasks[entryIndex]
-	// Another program may have written an equal object after the listing. Other jobs would have replaced it.
-	if existing.KeepsExisting() || b.tracker.equalConflictMasks[entryIndex]&mask != 0 {
-		adoptedMask |= entry.VerifiedMask &^ entry.OwnCopyMask
-	}
-	if adoptedMask&mask != 0 {
-		flags = receipt.FlagAdopted
-		if entry.OwnCopyMask&mask != 0 {
-			flags |= receipt.FlagOwnCopy
-		}
-	} else if entry.ReuseMask&mask != 0 {
-		flags = receipt.FlagReused
-	}
-	originalFlags := compare.GetOriginalFlags(b.tracker.originals.Guards[entryIndex], destinationIndex)
-	isProtected := originalFlags != 0 && existing != hopcopyv1.ExistingPolicy_EXISTING_POLICY_REVERT
-	if isProtected && (adoptedMask&mask != 0 || entry.MayReplace) ||
-		existing.KeepsExisting() && flags == receipt.FlagAdopted {
-		flags |= receipt.FlagKeptMode
-	}
-	return flags | originalFlags
 }
 
 // countWritten counts the objects that a destination lacked in the listing, and now holds.
@@ -92,18 +63,19 @@ func (b *receiptBuilder) countWritten(destinationIndex int) *hopcopyv1.WrittenOb
 	b.tracker.mutex.Lock()
 	defer b.tracker.mutex.Unlock()
 	written := &hopcopyv1.WrittenObjects{}
-	mask := uint32(1) << destinationIndex
 	for i := range b.tracker.entries {
 		entry := &b.tracker.entries[i]
-		if entry.VerifiedMask&^b.listedVerifiedMasks[i]&mask == 0 {
+		planned := b.tracker.planned[i][destinationIndex]
+		if !decision.Publishing.Contains(planned.Action) ||
+			!decision.Recording.Contains(entry.Decisions[destinationIndex].Action) {
 			continue
 		}
-		if entry.ExistingMask&mask != 0 {
+		if planned.HasOtherContent() {
 			written.ObjectsReplaced++
 		} else {
 			written.ObjectsNew++
 		}
-		if entry.ReuseMask&mask != 0 {
+		if planned.Action == decision.Reuse {
 			written.ObjectsReused++
 			written.BytesReused += int64(entry.Size)
 		}
@@ -111,9 +83,9 @@ func (b *receiptBuilder) countWritten(destinationIndex int) *hopcopyv1.WrittenOb
 	return written
 }
 
-// buildRequest requires at least one receipt. uploadCount of them are for pending uploads.
+// buildRequest requires at least one receipt.
 func (b *receiptBuilder) buildRequest(
-	destinationIndex int, receipts []receipt.Receipt, uploadCount int,
+	destinationIndex int, receipts []receipt.Receipt,
 ) *wire.WriteReceiptsRequest {
 	receipt.SetJobFields(receipts, b.config.JobID, b.config.Assignment.GetSpec())
 	encoded := receipt.Encode(receipts)
@@ -122,7 +94,10 @@ func (b *receiptBuilder) buildRequest(
 	defer b.tracker.mutex.Unlock()
 	return &wire.WriteReceiptsRequest{
 		SegmentIndex: b.segmentIndex, RunSuffix: string(b.run), Receipts: encoded, MountNames: mountNames,
-		OldestKey:         []byte(cmp.Or(b.tracker.oldestKeys[destinationIndex], receipts[0].Key)),
-		HasAdoptedObjects: len(receipts) > b.tracker.publishedCounts[destinationIndex]+uploadCount,
+		OldestKey: []byte(cmp.Or(b.tracker.oldestKeys[destinationIndex], receipts[0].Key)),
+		HasAdoptedObjects: slices.ContainsFunc(b.tracker.entries, func(entry manifest.Entry) bool {
+			decided := entry.Decisions[destinationIndex]
+			return decision.Recording.Contains(decided.Action) && decided.Reason != decision.Published
+		}),
 	}
 }

@@ -40,7 +40,8 @@ func (s *Source) newReservation(task *wire.SegmentTask) *reservation {
 	}
 	// A completion must not wait for the chunks of earlier tasks, nor a later task for copies inside a destination.
 	if task.GetDependencyCount() == 0 && !task.GetReusesContent() && task.GetObjectsPerSecond() <= 0 {
-		r.dispatchTicket = s.dispatchOrders[task.GetDemandMask()].takeTicket()
+		order, _ := s.dispatchOrders.LoadOrStore(task.GetDemandMask(), &ticketQueue{})
+		r.dispatchTicket = order.(*ticketQueue).takeTicket()
 	}
 	r.undispatchedBytes.Store(task.GetPayloadBytes())
 	if r.isInBacklog {

@@ -2,7 +2,6 @@ package source
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,14 +11,12 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
-
-// maxReportedFailureCount bounds the failures in a task's result. The work store holds all of them.
-const maxReportedFailureCount = 8
 
 // recordResult makes the receipts and failures of a segment without pending entries durable.
 func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
@@ -37,7 +34,7 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 			result.Verified[index] = sumReceipts(receipts)
 			result.Written[index] = t.receipts.countWritten(index)
 			if len(receipts) > 0 && !t.completer.hasWrittenReceipts(index) {
-				request := t.receipts.buildRequest(index, receipts, 0)
+				request := t.receipts.buildRequest(index, receipts)
 				requestBytes.Add(int64(cap(request.Receipts) + len(request.Receipts))) // The call seals a copy.
 				group.Go(func() error { return destination.writeReceipts(ctx, request) })
 			}
@@ -45,25 +42,8 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 	}
 	encoders.Wait()
 	result.ObjectsWithoutProviderChecksum = t.sender.countUncheckedObjects()
-	t.hashing.fillResult(result, t.tracker, len(t.source.config.Assignment.GetSpec().GetSelection().GetPublishLast()) > 0)
-	if result.DifferingKey == nil {
-		result.DifferingKey = t.findSkippableKey()
-	}
-	result.UnaffectedMask = t.tracker.computeUnaffectedMask()
-	result.HasTakenName = len(t.tracker.takenNameMasks) > 0
-	failed := t.tracker.collectFailures()
-	if len(failed) > 0 && failed[0].Role == manifest.RoleRange {
-		result.RangeFailure = failed[0].Failure
-		failed = nil // The object's completion segment records it.
-	}
-	result.FailedObjects = int64(len(failed))
-	for _, entry := range failed {
-		if t.tracker.countedKeys[entry.Key] {
-			result.RecountedObjects++
-		} else if len(result.Failures) < maxReportedFailureCount {
-			result.Failures = append(result.Failures, &hopcopyv1.ObjectFailure{Key: []byte(entry.Key), Cause: entry.Failure})
-		}
-	}
+	result.Unchanged = t.hashing.countUnchanged(t.tracker)
+	failed := t.tracker.reportFailures(result)
 	if len(failed) > 0 || t.task.GetInspectFirst() {
 		group.Go(func() error {
 			return manifest.WriteFailures(ctx, t.stores.work, t.source.config.JobID, t.token.GetPass().GetNumber(), t.task,
@@ -82,7 +62,10 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 func (t *Transfer) writePartialReceipts(ctx context.Context) error {
 	// Sentinels, in-place hashes and updates of a mode or time are complete only at the end of the segment.
 	if t.stage.PublishLast || !t.hashing.isEmpty() ||
-		slices.ContainsFunc(t.tracker.entries, func(entry manifest.Entry) bool { return entry.ModeTimeMask != 0 }) {
+		slices.ContainsFunc(
+			t.tracker.entries,
+			func(entry manifest.Entry) bool { return entry.GetMask(decision.SetMode) != 0 },
+		) {
 		return nil
 	}
 	var group errgroup.Group
@@ -90,7 +73,7 @@ func (t *Transfer) writePartialReceipts(ctx context.Context) error {
 		receipts := slices.DeleteFunc(t.receipts.listReceipts(index),
 			func(r receipt.Receipt) bool { return r.DestinationVersion == "" })
 		if len(receipts) > 0 {
-			group.Go(func() error { return destination.writeReceipts(ctx, t.receipts.buildRequest(index, receipts, 0)) })
+			group.Go(func() error { return destination.writeReceipts(ctx, t.receipts.buildRequest(index, receipts)) })
 		}
 	}
 	return group.Wait()
@@ -107,70 +90,23 @@ func sumReceipts(receipts []receipt.Receipt) *wire.Volume {
 // abortFailedUploads frees the staged parts of failed objects, which might otherwise fill a destination.
 func (t *Transfer) abortFailedUploads(ctx context.Context) {
 	var calls sync.WaitGroup
-	for entryIndex, failed := range t.tracker.failures {
+	for entryIndex := range t.tracker.entries {
 		entry := &t.tracker.entries[entryIndex]
 		if entry.Role == manifest.RoleRange || !t.source.layout.IsMultipart(entry.Size) {
 			continue
 		}
+		hashedMask := t.tracker.getPlannedMask(
+			entryIndex,
+			decision.Inspect,
+		) | t.tracker.getPlannedMask(
+			entryIndex,
+			decision.Check,
+		)
 		upload := store.Upload{Source: entry.Object, PartSize: t.source.layout.PartSize(entry.Size)}
-		for destinationIndex := range bitmask.IterateIndexes(failed.mask &^ entry.GetHashMask()) {
+		for destinationIndex := range bitmask.IterateIndexes(t.tracker.getFailedMask(entryIndex) &^ hashedMask) {
 			// After an error the parts remain until the job finishes.
 			calls.Go(func() { _ = t.source.destinations[destinationIndex].abortUpload(ctx, upload) })
 		}
 	}
 	calls.Wait()
-}
-
-// findSkippableKey returns a key under which other content has appeared, and which the next listing will defer, or nil.
-func (t *Transfer) findSkippableKey() []byte {
-	if t.source.config.Assignment.GetSpec().GetSelection().GetExisting() != hopcopyv1.ExistingPolicy_EXISTING_POLICY_SKIP {
-		return nil
-	}
-	for entryIndex := range t.tracker.entries {
-		if errors.Is(t.tracker.failures[entryIndex].cause, errOtherContent) {
-			return []byte(t.tracker.entries[entryIndex].Key)
-		}
-	}
-	return nil
-}
-
-// selectFailedKeys returns the keys that have failed at a destination that may have an earlier receipt of them,
-// and with a NeedMask those whose name was taken. The listing has recorded those of ConflictMask.
-func (t *tracker) selectFailedKeys(destinationIndex int) (selected []manifest.Entry) {
-	for index := range t.entries {
-		entry := &t.entries[index]
-		failedMask := t.failures[index].mask &^ (entry.ConflictMask | entry.VerifiedMask)
-		switch {
-		case failedMask&(1<<destinationIndex) == 0:
-		case t.takenNameMasks[index]&(1<<destinationIndex) != 0:
-			object := store.Object{Key: entry.Key, Kind: entry.Kind, Size: min(entry.Size, 1)}
-			selected = append(selected, manifest.Entry{Object: object, NeedMask: 1})
-		case entry.Role != manifest.RoleRange && (entry.MayReplace || entry.GetHashMask() != 0):
-			selected = append(selected, manifest.Entry{Object: store.Object{Key: entry.Key}})
-		}
-	}
-	return selected
-}
-
-// computeUnaffectedMask returns the destinations whose directories no failed entry leaves incomplete.
-func (t *tracker) computeUnaffectedMask() uint32 {
-	var affectedMask uint32
-	for index := range t.entries {
-		switch entry := &t.entries[index]; {
-		case entry.Failure == "" && t.failures[index].cause == nil:
-		case entry.Role == manifest.RoleRange && !t.failures[index].hasSourceCause():
-			affectedMask |= t.failures[index].mask
-		case entry.Role == manifest.RoleRange: // It has no OmitMask. Its completion segment fails too.
-			affectedMask |= t.demandMasks[index]
-		case entry.Failure == "" && t.failures[index].mask == entry.ConflictMask:
-			affectedMask |= entry.ConflictMask
-		case entry.Failure != "":
-			affectedMask |= ^entry.OmitMask | entry.DeferMask
-		case errors.Is(t.failures[index].cause, store.ErrChanged): // A copy of the listed version may be outdated.
-			affectedMask |= ^(entry.OmitMask | entry.VerifiedMask) | entry.DeferMask | t.failures[index].mask
-		default:
-			affectedMask |= entry.GetHashMask()&^entry.VerifiedMask | entry.DeferMask | t.failures[index].mask
-		}
-	}
-	return ^affectedMask
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -29,7 +30,7 @@ func confirmAbsences(ctx context.Context, source store.Store, entries []manifest
 	var keys []string
 	for i := range entries {
 		// A server on a file system also finds a directory that has no marker.
-		if e := &entries[i]; e.DeletesCopies && e.RemovedMask&e.RetireMask != 0 && !strings.HasSuffix(e.Key, "/") {
+		if e := &entries[i]; e.GetMask(decision.Delete) != 0 && !strings.HasSuffix(e.Key, "/") {
 			keys = append(keys, e.Key)
 		}
 	}
@@ -54,8 +55,8 @@ func retireReceipts(
 	refusals := make(refusedWithdrawals, len(destinations))
 	shares := make([][]manifest.Entry, len(destinations))
 	for i := range segment.Entries {
-		for index := range bitmask.IterateIndexes(segment.Entries[i].RetireMask) {
-			shares[index] = append(shares[index], segment.Entries[i])
+		for index := range bitmask.IterateIndexes(segment.Entries[i].SelectMask(decision.Retiring)) {
+			shares[index] = append(shares[index], segment.Entries[i].SelectDestination(index))
 		}
 	}
 	calls, ctx := errgroup.WithContext(ctx)

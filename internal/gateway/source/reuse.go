@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/gateway/reuse"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -48,14 +50,8 @@ func (c *destinationClient) MatchSample(ctx context.Context, request *wire.Match
 
 // copyObject returns the version of the published object, or "" if its origin lacks the content.
 func (c *destinationClient) copyObject(ctx context.Context, entry *manifest.Entry, attributes store.Attributes,
-	original *wire.OriginalGuard,
 ) (store.Version, error) {
-	reduced := manifest.Entry{Object: entry.Object, NeedMask: 1 << c.index, MayReplace: entry.MayReplace}
-	reduced.Reuse(c.index, entry.Origins[c.index], entry.Checksum)
-	request := &wire.CopyObjectRequest{
-		Segment:       manifest.EncodeSegment(manifest.Segment{Entries: []manifest.Entry{reduced}}),
-		OriginalGuard: original,
-	}
+	request := &wire.CopyObjectRequest{Segment: manifest.EncodeEntries([]manifest.Entry{entry.SelectDestination(c.index)})}
 	for name, value := range attributes {
 		request.Attributes = append(request.Attributes, []byte(name), []byte(value))
 	}
@@ -67,75 +63,70 @@ func (c *destinationClient) copyObject(ctx context.Context, entry *manifest.Entr
 	return store.Version(reply.GetVersions()[0]), nil
 }
 
-// A segmentCopier has the destinations copy a segment's reused entries from their origins.
-type segmentCopier struct {
-	*Transfer
-	// planned holds the entries as listed. A destination whose origin is unusable leaves their ReuseMask.
-	planned []manifest.Entry
-}
-
-// copyFromOrigins returns a result if the coordinator must first plan and pay for sending what was not copied.
-// A completion segment reports that as lost parts instead.
+// copyFromOrigins has the destinations copy a segment's reused entries from their origins. It returns a result if the
+// coordinator must first plan and pay for sending what was not copied. A completion segment reports that as lost parts.
 func (t *Transfer) copyFromOrigins(ctx context.Context) (*wire.TaskResult, error) {
 	if !t.task.GetReusesContent() {
 		return nil, nil
 	}
-	c := segmentCopier{t, slices.Clone(t.tracker.entries)}
-	if err := pipeline.VisitIndexes(ctx, len(c.planned), copyConcurrency, c.copyEntry); err != nil {
+	planned := slices.Clone(t.tracker.entries)
+	for i := range planned {
+		planned[i] = planned[i].Clone()
+	}
+	err := pipeline.VisitIndexes(ctx, len(planned), copyConcurrency,
+		func(ctx context.Context, i int) error { return t.copyEntry(ctx, i, &planned[i]) })
+	if err == nil && len(t.tracker.conflictCounts) > 0 {
+		_, err = t.reconcileEntries(ctx)
+	}
+	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	if err := t.resolveConflicts(ctx); err != nil {
-		return nil, err
-	}
 	var cause string
-	for i := range c.planned {
-		if entry := &t.tracker.entries[i]; entry.ReuseMask != c.planned[i].ReuseMask {
-			entry.ReuseMask = c.planned[i].ReuseMask
-			cause = fmt.Sprintf("sending %q, because the object with its content is changed or unreadable", entry.Key)
+	for i := range planned {
+		for index := range bitmask.IterateIndexes(planned[i].GetMask(decision.Reuse) & t.tracker.getPendingMask(i)) {
+			planned[i].Decisions[index].Action, t.tracker.planned[i][index].Action = decision.Send, decision.Send
+			cause = fmt.Sprintf("sending %q, because the object with its content is changed or unreadable", planned[i].Key)
 		}
 	}
 	if cause == "" || t.task.GetMaySendReused() || t.task.GetDependencyCount() > 0 {
 		return nil, nil
 	}
-	summary := manifest.Output{Segment: manifest.Segment{Entries: c.planned}}.Summarize(t.source.layout,
-		len(t.source.destinations))
+	summary := manifest.Output{Segment: manifest.Segment{Entries: planned}}.Summarize(t.source.layout)
 	return &wire.TaskResult{
 		Outcome: wire.TaskOutcome_TASK_OUTCOME_RETURNED, Cause: cause, FallbackDemands: summary.Demands,
 	}, nil
 }
 
-func (c segmentCopier) copyEntry(ctx context.Context, entryIndex int) error {
-	entry := &c.planned[entryIndex]
-	mask := entry.NeedMask & entry.ReuseMask
+// copyEntry takes a copy of the entry at entryIndex, as it was listed.
+func (t *Transfer) copyEntry(ctx context.Context, entryIndex int, entry *manifest.Entry) error {
+	mask := entry.GetMask(decision.Reuse)
 	if mask == 0 {
 		return nil
 	}
 	// The read also confirms that the source still has the version that the listing hashed.
-	attributes, err := c.stores.source.ReadRange(ctx, entry.Object, 0, make([]byte, 1))
+	attributes, err := t.stores.source.ReadRange(ctx, entry.Object, 0, make([]byte, 1))
 	if err != nil {
-		return c.recordFailure(entryIndex, entry.NeedMask, err)
+		return t.recordCopyError(entryIndex, entry.GetNeedMask(), err)
 	}
 	attributes.RestoreModTime(&entry.Object)
-	destinations := c.source.destinations
-	err = pipeline.VisitIndexes(ctx, len(destinations), len(destinations), func(ctx context.Context, index int) error {
+	destinations := t.source.destinations
+	return pipeline.VisitIndexes(ctx, len(destinations), len(destinations), func(ctx context.Context, index int) error {
 		if mask&(1<<index) == 0 {
 			return nil
 		}
-		version, err := destinations[index].copyObject(ctx, entry, attributes, c.tracker.originals.Guards[entryIndex])
+		version, err := destinations[index].copyObject(ctx, entry, attributes)
 		if version != "" {
-			c.tracker.recordPublished(entryIndex, index, version)
+			t.tracker.recordPublished(entryIndex, index, version)
 		}
-		return c.recordFailure(entryIndex, 1<<index, err)
+		return t.recordCopyError(entryIndex, 1<<index, err)
 	})
-	entry.ReuseMask &^= c.tracker.getPendingMask(entryIndex) &^ c.tracker.getConflictMask(entryIndex)
-	return err
 }
 
-// recordFailure returns err unless it concerns only the entry.
-func (c segmentCopier) recordFailure(entryIndex int, mask uint32, err error) error {
+// recordCopyError returns err unless it concerns only the entry.
+func (t *Transfer) recordCopyError(entryIndex int, mask uint32, err error) error {
 	if class := outcome.ClassifyError(err); err == nil || class != outcome.ObjectFailed && class != outcome.Conflict {
 		return err
 	}
-	c.tracker.recordError(entryIndex, mask, err)
+	t.tracker.recordError(entryIndex, mask, err)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -17,7 +18,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/dataplane/overlay"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
-	"github.com/hopcopy/hopcopy/internal/plan/solver"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
@@ -69,9 +69,9 @@ type Source struct {
 	readers    *readerPool
 	entrySlots *semaphore.Weighted
 	// Transfers reserve entry slots in task order. Those with the same demand mask also start their chunks in that
-	// order.
+	// order, for which dispatchOrders maps that mask to a *ticketQueue.
 	reservationOrder        ticketQueue
-	dispatchOrders          [1 << solver.MaxDestinations]ticketQueue
+	dispatchOrders          sync.Map
 	streams                 *streamPool
 	backlog                 *backlog
 	revocations             revocations
@@ -80,13 +80,11 @@ type Source struct {
 	transcodedBytes         atomic.Int64
 	loadingBytes            atomic.Int64
 	topologyEpoch           atomic.Uint64
-	nestedRoots             nestedRootCache
 }
 
 type stores struct {
 	source, work store.Store
 	reconciler   *compare.Reconciler
-	originals    *compare.OriginalFinder
 }
 
 // New returns a Source. It does not access a store.
@@ -119,10 +117,9 @@ func (s *Source) openStores() (*stores, error) {
 	if err := errors.Join(sourceErr, workErr); err != nil {
 		return nil, err
 	}
-	destinations := s.getListingDestinations()
-	reconciler := compare.NewReconciler(source, destinations, s.layout, s.config.MemoryLimit)
-	originals := compare.NewOriginalFinder(s.config.Assignment.GetSpec(), source, s.config.GetAncestorStore, destinations)
-	return &stores{source, work, reconciler, originals}, nil
+	reconciler := compare.NewReconciler(s.config.Assignment.GetSpec(), source, s.getListingDestinations(), s.layout,
+		s.config.MemoryLimit)
+	return &stores{source, work, reconciler}, nil
 }
 
 func (s *Source) getListingDestinations() []compare.Destination {

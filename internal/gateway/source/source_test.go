@@ -17,10 +17,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/dataplane/overlay"
 	"github.com/hopcopy/hopcopy/internal/gateway/destination"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -104,10 +106,20 @@ func (f *fixture) commitChunk(delivery overlay.Delivery, destinationIndex int) [
 	return reply
 }
 
+// buildDecisions returns the decisions of two destinations. Those of needMask lack the key, and the others have it.
+func buildDecisions(needMask uint32) []decision.Decision {
+	decisions := []decision.Decision{{Action: decision.Keep}, {Action: decision.Keep}}
+	for index := range bitmask.IterateIndexes(needMask) {
+		decisions[index] = decision.Decision{Action: decision.Send, IsNew: true}
+	}
+	return decisions
+}
+
 func (f *fixture) acceptSegment(index uint64, objects ...store.Object) *Transfer {
 	var segment manifest.Segment
 	for _, object := range objects {
-		segment.Entries = append(segment.Entries, manifest.Entry{Object: object, Length: object.Size, NeedMask: 3})
+		segment.Entries = append(segment.Entries,
+			manifest.Entry{Object: object, Length: object.Size, Decisions: buildDecisions(3)})
 	}
 	return f.acceptEntries(index, segment.Entries...)
 }
@@ -315,7 +327,7 @@ func TestCompletionDoesNotWaitForTheChunksOfEarlierTasks(t *testing.T) {
 	f := createFixture(t)
 	f.deliver = func(delivery overlay.Delivery) { delivery.OnAcknowledge(0, f.commitChunk(delivery, 0)) }
 	acceptEntry := func(index uint64, entry manifest.Entry) *Transfer {
-		entry.NeedMask = 1
+		entry.Decisions = buildDecisions(1)
 		return f.acceptEntries(index, entry)
 	}
 	large := f.objects.PutObject("large", strings.Repeat("x", 2*testChunkBytes))

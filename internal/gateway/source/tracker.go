@@ -7,120 +7,108 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
-	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-var errContentChanged = fmt.Errorf("%w: two reads of one version returned different content", store.ErrChanged)
+// maxConflictCount bounds the conditional writes of one key that find another object. The last one fails the key.
+const maxConflictCount = 3
 
-// A tracker records what became of each entry of a segment at each destination. A destination leaves an
-// entry's NeedMask either for its VerifiedMask, once it has published the object, or for the mask of a failure.
+var (
+	errContentChanged = fmt.Errorf("%w: two reads of one version returned different content", store.ErrChanged)
+	errKeepsChanging  = errors.New(
+		"the key has an object that is not a regular one, is open for writing or keeps changing",
+	)
+)
+
+// A tracker records what became of each entry of a segment at each destination. It replaces a decision to publish by
+// decision.Adopt once the destination has the object, or by decision.Fail.
 // The methods that operations call are safe for concurrent use. An entry's Object and range are immutable.
 type tracker struct {
 	abortTransfer func(error)
-	// demandMasks holds, by entry index, the destinations for which the plan counts the entry.
-	demandMasks []uint32
-	// countedKeys holds the keys whose failure at some destination the listing has counted.
-	countedKeys map[string]bool
-	// originals changes only while no operation is open.
-	originals compare.Originals
+	// planned holds, by entry index, the decisions of the listing.
+	planned [][]decision.Decision
 
 	mutex   sync.Mutex
 	entries []manifest.Entry
-	// failures is keyed by entry index.
-	failures map[int]failure
-	// conflictMasks holds, by entry index, the destinations that have reported an unresolved outcome.Conflict.
-	conflictMasks map[int]uint32
-	// equalConflictMasks holds those that resolveConflicts has found equal to the source.
-	equalConflictMasks map[int]uint32
-	// publishedCounts holds, by destination index, the number of objects that this transfer has written.
-	publishedCounts map[int]int
-	// takenNameMasks holds, by entry index, the destinations that have reported a store.NameTakenError.
-	takenNameMasks map[int]uint32
-	// retryCause is the last error that left an entry pending.
-	retryCause error
+	// sourceErrors holds, by entry index, a failure that is no destination's error, and so may concern all of them.
+	sourceErrors map[int]error
+	// conflictCounts is keyed by entry index and destination index.
+	conflictCounts map[[2]int]int
+	// retryCause is the last error that left an entry pending, and hasRejection means that one was no conflict.
+	retryCause   error
+	hasRejection bool
 	// oldestKeys holds, by destination index, the key that a destination verified first.
 	oldestKeys map[int]string
+	// differingKey, unless it is empty, is a key on which only another listing can decide.
+	differingKey string
 }
 
-type failure struct {
-	mask  uint32
-	cause error
-	// earlierCauses holds the causes at the other destinations of mask.
-	earlierCauses []error
-}
-
-// addCause returns f after a failure at the destinations of mask.
-func (f failure) addCause(mask uint32, cause error) failure {
-	if f.cause != nil {
-		f.earlierCauses = append(f.earlierCauses, f.cause)
-	}
-	return failure{f.mask | mask, cause, f.earlierCauses}
-}
-
-// hasSourceCause reports whether a cause is no destination's error, and so may concern every destination.
-func (f failure) hasSourceCause() bool {
-	return slices.ContainsFunc(append([]error{f.cause}, f.earlierCauses...),
-		func(cause error) bool { return !outcome.HasDestination(cause) })
-}
-
-func (f failure) formatCauses() string {
-	var texts []string
-	for _, cause := range append([]error{f.cause}, f.earlierCauses...) {
-		if objectErr, ok := errors.AsType[*store.ObjectError](cause); ok {
-			cause = objectErr.Err // The key is reported separately.
-		}
-		texts = append(texts, cause.Error())
-	}
-	return manifest.JoinCauses(texts)
-}
-
-// newTracker takes ownership of entries, each of which needs content or a receipt.
+// newTracker takes ownership of entries, each of which has work.
 func newTracker(entries []manifest.Entry, task *wire.SegmentTask, abortTransfer func(error)) *tracker {
 	t := &tracker{
-		abortTransfer: abortTransfer, entries: entries, countedKeys: map[string]bool{},
-		failures: map[int]failure{}, publishedCounts: map[int]int{}, oldestKeys: map[int]string{},
-		conflictMasks: map[int]uint32{}, equalConflictMasks: map[int]uint32{}, takenNameMasks: map[int]uint32{},
+		abortTransfer: abortTransfer, entries: entries, planned: make([][]decision.Decision, len(entries)),
+		sourceErrors: map[int]error{}, conflictCounts: map[[2]int]int{}, oldestKeys: map[int]string{},
+	}
+	var planned []decision.Decision
+	for index := range entries {
+		planned = append(planned, entries[index].Decisions...)
 	}
 	for index := range entries {
-		t.demandMasks = append(t.demandMasks, entries[index].GetSendMask())
-		if entries[index].ConflictCause != "" {
-			t.countedKeys[entries[index].Key] = true
-		}
-		if mask := entries[index].GetUncountedConflictMask(); mask != 0 {
-			t.failures[index] = failure{mask: mask, cause: errors.New(manifest.DescribeConflict(mask))}
-		}
-	}
-	if cause := task.GetDependencyFailure(); cause != "" {
-		for index := range entries {
-			t.recordError(index, entries[index].NeedMask&^task.GetDependencyUnaffectedMask(),
-				outcome.WithClass(outcome.ObjectFailed, errors.New(cause)))
+		count := len(entries[index].Decisions)
+		t.planned[index], planned = planned[:count], planned[count:]
+		if cause := task.GetDependencyFailure(); cause != "" {
+			t.recordError(index, ^task.GetDependencyUnaffectedMask(), outcome.WithClass(outcome.ObjectFailed, errors.New(cause)))
 		}
 	}
 	return t
 }
 
-func (t *tracker) hasPendingEntries() bool {
-	return slices.ContainsFunc(t.entries, func(entry manifest.Entry) bool { return entry.NeedMask != 0 })
+// getPlannedMask returns the destinations at which the listing has chosen action for the entry.
+func (t *tracker) getPlannedMask(entryIndex int, action decision.Action) uint32 {
+	return (&manifest.Entry{Decisions: t.planned[entryIndex]}).GetMask(action)
 }
 
-func (t *tracker) mayReplace(entryIndex int) bool { return t.entries[entryIndex].MayReplace }
+func (t *tracker) hasPendingEntries() bool {
+	return slices.ContainsFunc(t.entries, func(entry manifest.Entry) bool { return entry.GetNeedMask() != 0 })
+}
 
 func (t *tracker) getPendingMask(entryIndex int) uint32 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.entries[entryIndex].NeedMask
+	return t.entries[entryIndex].GetNeedMask()
 }
 
-// getConflictMask returns the pending destinations at which the entry has a conflict.
-func (t *tracker) getConflictMask(entryIndex int) uint32 {
+// describeConditions returns whether one of the entries at entryIndexes may replace a key with a receipt, and their
+// conditions. Those are nil if each entry requires an absent key.
+func (t *tracker) describeConditions(entryIndexes ...int) (mayReplace bool, conditions []*wire.PublishCondition) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.conflictMasks[entryIndex] & t.entries[entryIndex].NeedMask
+	for i, entryIndex := range entryIndexes {
+		entry := &t.entries[entryIndex]
+		mayReplace = mayReplace || entry.MayReplace()
+		var versions map[uint32][]byte
+		for index := range bitmask.IterateIndexes(entry.GetNeedMask()) {
+			if version := entry.Decisions[index].Version; version != "" {
+				if versions == nil {
+					versions = map[uint32][]byte{}
+				}
+				versions[uint32(index)] = []byte(version)
+			}
+		}
+		if versions != nil || entry.IsFromCopy {
+			if conditions == nil {
+				conditions = make([]*wire.PublishCondition, len(entryIndexes))
+			}
+			conditions[i] = &wire.PublishCondition{ReplaceableVersions: versions, IsFromCopy: entry.IsFromCopy}
+		}
+	}
+	return mayReplace, conditions
 }
 
 // pinDigest sets *pinned on first use, and afterwards fails unless digest equals it.
@@ -144,20 +132,17 @@ func (t *tracker) recordPublished(entryIndex, destinationIndex int, version stor
 	if t.oldestKeys[destinationIndex] == "" {
 		t.oldestKeys[destinationIndex] = cmp.Or(t.findVerifiedKey(destinationIndex), entry.Key)
 	}
-	if entry.NeedMask&(1<<destinationIndex) != 0 {
-		t.publishedCounts[destinationIndex]++
+	decided := &entry.Decisions[destinationIndex]
+	if !decision.Recording.Contains(decided.Action) {
+		*decided = decision.Decision{Reason: decision.Published}
 	}
-	entry.OwnCopyMask |= 1 << destinationIndex &^ entry.VerifiedMask
-	entry.MarkVerified(destinationIndex, version, entry.Checksum)
-	if failed, ok := t.failures[entryIndex]; ok && failed.mask&^entry.VerifiedMask == 0 {
-		delete(t.failures, entryIndex)
-	}
+	decided.Action, decided.Version = decision.Adopt, version
 }
 
 // findVerifiedKey returns the first key that a destination holds, or "". It requires mutex.
 func (t *tracker) findVerifiedKey(destinationIndex int) string {
 	for index := range t.entries {
-		if entry := &t.entries[index]; entry.VerifiedMask&(1<<destinationIndex) != 0 {
+		if entry := &t.entries[index]; decision.Recording.Contains(entry.Decisions[destinationIndex].Action) {
 			return entry.Key
 		}
 	}
@@ -168,58 +153,75 @@ func (t *tracker) findVerifiedKey(destinationIndex int) string {
 func (t *tracker) recordStaged(entryIndex, destinationIndex int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.entries[entryIndex].NeedMask &^= 1 << destinationIndex
+	entry := &t.entries[entryIndex]
+	entry.SetDecisions(entry.GetNeedMask()&(1<<destinationIndex), decision.Decision{Action: decision.Omit})
 }
 
-// recordError fails the entry at the destinations of mask, leaves it to resolveConflicts or the next round, or
-// aborts the transfer, according to the class of err.
+// recordError fails the entry at the pending destinations of mask, leaves it to the next round, or aborts the transfer,
+// according to the class of err.
 func (t *tracker) recordError(entryIndex int, mask uint32, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	mask &= t.entries[entryIndex].GetNeedMask()
 	switch outcome.ClassifyError(err) {
 	case outcome.ObjectFailed:
-		entry := &t.entries[entryIndex]
-		mask &= entry.NeedMask
-		if mask != 0 {
-			entry.NeedMask &^= mask
-			t.failures[entryIndex] = t.failures[entryIndex].addCause(mask, err)
-			if store.IsNameTaken(err) {
-				t.takenNameMasks[entryIndex] |= mask
+		t.failEntry(entryIndex, mask, err)
+	case outcome.Conflict:
+		t.retryCause = err
+		for index := range bitmask.IterateIndexes(mask) {
+			position := [2]int{entryIndex, index}
+			if t.conflictCounts[position]++; t.conflictCounts[position] == maxConflictCount {
+				t.failEntry(entryIndex, 1<<index, fmt.Errorf("%w: %w", err, errKeepsChanging))
 			}
 		}
-	case outcome.Conflict:
-		t.conflictMasks[entryIndex] |= mask
 	case outcome.Rejected, outcome.Incomplete:
-		t.retryCause = err
+		t.retryCause, t.hasRejection = err, true
 	default:
 		t.abortTransfer(err)
 	}
 }
 
-// revokeVerification fails an entry at a destination of its VerifiedMask.
-func (t *tracker) revokeVerification(entryIndex, destinationIndex int, cause error) {
+// recordFailure fails the entry at the destinations of mask, whatever they hold.
+func (t *tracker) recordFailure(entryIndex int, mask uint32, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.entries[entryIndex].VerifiedMask &^= 1 << destinationIndex
-	t.failures[entryIndex] = t.failures[entryIndex].addCause(1<<destinationIndex, cause)
+	t.failEntry(entryIndex, mask, err)
 }
 
-func (t *tracker) hasRejection() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.retryCause != nil
+// failEntry requires mutex.
+func (t *tracker) failEntry(entryIndex int, mask uint32, err error) {
+	if mask != 0 && !outcome.HasDestination(err) {
+		t.sourceErrors[entryIndex] = err
+	}
+	reason := decision.TransferFailure
+	if store.IsNameTaken(err) {
+		reason = decision.NameTaken
+	}
+	if objectErr, isObjectError := errors.AsType[*store.ObjectError](err); isObjectError {
+		err = objectErr.Err // The key is reported separately.
+	}
+	t.entries[entryIndex].FailDestinations(mask, reason, err.Error())
 }
 
-// collectFailures returns the entries that at least one destination could not get, in key order.
-func (t *tracker) collectFailures() []manifest.Entry {
-	var failed []manifest.Entry
-	for index, entry := range t.entries {
-		if t.failures[index].cause != nil {
-			entry.SetFailure(t.failures[index].formatCauses())
-		}
-		if entry.Failure != "" {
-			failed = append(failed, entry)
+// failLateDeferrals fails each key that an inspection has deferred since the listing, which has counted it as needed.
+// No operation may be open.
+func (t *tracker) failLateDeferrals() {
+	for entryIndex := range t.entries {
+		entry := &t.entries[entryIndex]
+		for index := range bitmask.IterateIndexes(entry.GetMask(decision.Defer) &^ t.getPlannedMask(entryIndex, decision.Defer)) {
+			entry.Decisions[index].Action = decision.Fail
+			t.differingKey = cmp.Or(t.differingKey, entry.Key)
 		}
 	}
-	return failed
+}
+
+func (t *tracker) hasRejectedContent() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.hasRejection
+}
+
+// getFailedMask returns the destinations at which the entry has failed since the listing. No operation may be open.
+func (t *tracker) getFailedMask(entryIndex int) uint32 {
+	return t.entries[entryIndex].GetMask(decision.Fail) &^ t.getPlannedMask(entryIndex, decision.Fail)
 }

@@ -21,7 +21,7 @@ import (
 const maxRoundCount = 4
 
 // A Transfer is one task of a segment. It works in rounds. The first sends what the segment needs,
-// and each later one inspects the destinations and sends what they rejected or lost.
+// and each later one inspects the destinations, decides again, and sends what they rejected or lost.
 type Transfer struct {
 	source      *Source
 	token       *wire.FencingToken
@@ -80,13 +80,6 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResul
 	}
 	dispatchCtx, t.stopDispatch = context.WithCancelCause(dispatchCtx)
 	defer t.stopDispatch(nil)
-	originals, err := t.findOriginals(dispatchCtx, segment)
-	if err != nil {
-		return nil, err
-	}
-	for entryIndex, keptMask := range originals.KeptMasks {
-		segment.Entries[entryIndex].RetireMask &^= keptMask
-	}
 	if err := confirmAbsences(dispatchCtx, t.stores.source, segment.Entries); err != nil {
 		return nil, err
 	}
@@ -94,7 +87,7 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResul
 	if err != nil {
 		return nil, err
 	}
-	t.initializeParts(segment, originals, ctx.Done())
+	t.initializeParts(segment, ctx.Done())
 	if result, err := t.sendAndHashEntries(ctx, dispatchCtx); result != nil || err != nil {
 		return result, err
 	}
@@ -107,13 +100,12 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResul
 }
 
 // initializeParts creates the parts that depend on the task's segment. aborted ends the open deliveries.
-func (t *Transfer) initializeParts(segment manifest.Segment, originals compare.Originals, aborted <-chan struct{}) {
+func (t *Transfer) initializeParts(segment manifest.Segment, aborted <-chan struct{}) {
 	s := t.source
 	t.tracker = newTracker(segment.Entries, t.task, t.stopDispatch)
-	t.tracker.originals = originals
 	t.stage = segment.Stage
 	t.hashing = newInPlaceHashing(segment.Entries)
-	t.receipts = newReceiptBuilder(&s.config, t.task.GetIndex(), segment, t.tracker)
+	t.receipts = newReceiptBuilder(&s.config, t.task.GetIndex(), segment.Stage, t.tracker)
 	t.completer = newCompleter(s.destinations, t.tracker, t.receipts,
 		units.Bytes(t.task.GetPayloadBytes()) <= maxDeferringChunkCount*s.layout.ChunkBytes)
 	t.sender = &chunkSender{
@@ -160,9 +152,6 @@ func (t *Transfer) sendEntries(ctx, dispatchCtx context.Context) (*wire.TaskResu
 		t.finishDispatch()
 		t.sender.waitForOperations()
 		t.completer.completeDeferredUploads(ctx, t.hashing.isEmpty())
-		if err := t.resolveConflicts(dispatchCtx); err != nil {
-			return nil, err
-		}
 	}
 	t.finishDispatch()
 	return nil, nil
@@ -215,7 +204,7 @@ func (t *Transfer) inspectDestinations(ctx context.Context, isRetry bool) (stage
 	// Staged parts outlive a pass, and a listing does not look for them.
 	if isRetry || t.task.GetInspectFirst() ||
 		t.token.GetPass().GetNumber() > 1 && slices.ContainsFunc(t.tracker.entries, t.needsParts) {
-		staged, err = t.stores.reconciler.Reconcile(ctx, t.tracker.entries)
+		staged, err = t.reconcileEntries(ctx)
 	}
 	if !isRetry {
 		t.source.backlog.setInspectLatency(time.Since(startTime))
@@ -224,5 +213,11 @@ func (t *Transfer) inspectDestinations(ctx context.Context, isRetry bool) (stage
 }
 
 func (t *Transfer) needsParts(entry manifest.Entry) bool {
-	return entry.NeedMask != 0 && t.source.layout.IsMultipart(entry.Size)
+	return entry.GetNeedMask() != 0 && t.source.layout.IsMultipart(entry.Size)
+}
+
+// reconcileEntries decides again on the pending entries. No operation may be open.
+func (t *Transfer) reconcileEntries(ctx context.Context) (compare.StagedParts, error) {
+	defer t.tracker.failLateDeferrals()
+	return t.stores.reconciler.Reconcile(ctx, t.tracker.entries)
 }

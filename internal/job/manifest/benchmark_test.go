@@ -35,13 +35,13 @@ func BenchmarkSegmentSize(b *testing.B) {
 
 func generateSegmentSizes(b *testing.B, layout Layout, objectCount int) (sizes []units.Bytes) {
 	segmenter := NewSegmenter(layout, func(output Output) error {
-		sizes = append(sizes, units.Bytes(output.Summarize(layout, 1).Demands[0].Payload.Bytes))
+		sizes = append(sizes, units.Bytes(output.Summarize(layout).Demands[0].Payload.Bytes))
 		return nil
 	})
 	random := rand.New(rand.NewPCG(1, 1))
 	for range objectCount {
 		object := store.Object{Size: units.Bytes(30e3 * math.Exp(2.68*random.NormFloat64()))}
-		if err := segmenter.AddEntry(Entry{Object: object, NeedMask: 1}, false); err != nil {
+		if err := segmenter.AddEntry(Entry{Object: object, Decisions: buildDecisions(1)}, false); err != nil {
 			b.Fatal(err)
 		}
 	}

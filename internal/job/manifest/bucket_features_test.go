@@ -7,7 +7,6 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -29,10 +28,10 @@ func TestStagedWritesAreQuoted(t *testing.T) {
 				Destinations: []*hopcopyv1.Location{{Url: url}}, Selection: &hopcopyv1.Selection{DeliverOnce: deliversOnce},
 			}
 			segment := Segment{
-				Stage: Stage{PublishLast: isSentinel}, Entries: []Entry{{Object: store.Object{Key: "key"}, NeedMask: 1}},
+				Stage: Stage{PublishLast: isSentinel}, Entries: []Entry{BuildKeyEntry("key", RoleWhole, buildDecisions(1)[0])},
 			}
 			layout := NewLayout(&wire.Assignment{Spec: spec, ChunkBytes: int64(units.MiB)})
-			return Output{Segment: segment}.Summarize(layout, 1).Demands[0].WriteRequests
+			return Output{Segment: segment}.Summarize(layout).Demands[0].WriteRequests
 		}
 		expected := countWrites(false, false) + bucketusage.EstimateStagingUsage(1, 1, needsCreation).Writes
 		require.Equal(t, expected, countWrites(true, false), url)

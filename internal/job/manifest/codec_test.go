@@ -16,6 +16,8 @@ import (
 	_ "github.com/hopcopy/hopcopy/internal/base/rapidseed"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -29,9 +31,11 @@ func drawEntry(t *rapid.T) Entry {
 			Kind:    store.Kind(rapid.IntRange(0, 2).Draw(t, "kind")),
 			Mode:    fs.FileMode(rapid.Uint32().Draw(t, "mode")),
 		},
-		Role:     Role(rapid.IntRange(0, 2).Draw(t, "role")),
-		NeedMask: rapid.Uint32().Draw(t, "needMask"),
+		Role:       Role(rapid.IntRange(0, int(RoleAbsent)).Draw(t, "role")),
+		IsFromCopy: rapid.Bool().Draw(t, "isFromCopy"),
 	}
+	entry.Class = store.StorageClass(rapid.IntRange(0, int(store.ClassOffline)).Draw(t, "class"))
+	entry.ParentModes = store.DirectoryModes(text.Draw(t, "parentModes"))
 	if rapid.Bool().Draw(t, "hasModTime") {
 		entry.ModTime = time.Unix(rapid.Int64Range(-1e10, 1e11).Draw(t, "seconds"),
 			rapid.Int64Range(0, 1e9-1).Draw(t, "nanoseconds"))
@@ -42,19 +46,28 @@ func drawEntry(t *rapid.T) Entry {
 	case RoleRange:
 		entry.Offset = entry.Size / 2
 		entry.Length = entry.Size / 3
+	case RoleAbsent:
+		entry.KeptDepth = rapid.Uint16().Draw(t, "keptDepth")
 	}
-	for destinationIndex := range bitmask.IterateIndexes(rapid.Uint32Max(255).Draw(t, "verifiedMask")) {
-		entry.MarkVerified(destinationIndex, store.Version(text.Draw(t, "verifiedVersion")),
-			checksum.HashObject([]byte(entry.Key)))
+	for range rapid.IntRange(0, MaxDestinationCount).Draw(t, "destinationCount") {
+		entry.Decisions = append(entry.Decisions, decision.Decision{
+			Action:    decision.Action(rapid.IntRange(0, int(decision.MaxAction)).Draw(t, "action")),
+			Reason:    decision.Reason(rapid.IntRange(0, int(decision.MaxReason)).Draw(t, "reason")),
+			IsNew:     rapid.Bool().Draw(t, "isNew"),
+			KeepsMode: rapid.Bool().Draw(t, "keepsMode"),
+			Version:   store.Version(text.Draw(t, "copyVersion")),
+			Cause:     string(text.Draw(t, "cause")),
+		})
 	}
-	entry.OwnCopyMask = rapid.Uint32().Draw(t, "ownCopyMask") & entry.VerifiedMask
-	if rapid.Bool().Draw(t, "hasFailure") {
-		entry.SetFailure("denied" + string(text.Draw(t, "cause")))
+	for index := range bitmask.IterateIndexes(entry.GetMask(decision.Reuse)) {
+		entry.Reuse(index, Origin{Key: string(text.Draw(t, "origin")), IsSent: rapid.Bool().Draw(t, "isSent")})
 	}
-	if entry.NeedMask&1 != 0 && rapid.Bool().Draw(t, "failsFirstDestination") {
-		entry.FailDestinations(1, "rejected", 2)
+	if rapid.Bool().Draw(t, "hasChecksum") {
+		entry.Checksum = checksum.HashObject([]byte(entry.Key))
 	}
-	entry.MayReplace = entry.NeedMask != 0 && rapid.Bool().Draw(t, "mayReplace")
+	for range rapid.IntRange(0, 2).Draw(t, "listedDigestCount") {
+		entry.ListedDigests = append(entry.ListedDigests, keylist.Digest(text.Draw(t, "listedDigest")))
+	}
 	return entry
 }
 
@@ -70,30 +83,11 @@ func TestSegmentRoundTrips(t *testing.T) {
 	})
 }
 
-func TestSegmentOfVersion8IsRead(t *testing.T) {
-	entries := []Entry{
-		Absence{RemovedMask: 2, RetireMask: 3}.BuildEntry("absent"),
-		{Object: store.Object{Key: "existing"}, ExistingMask: 1, ConflictMask: 1},
-	}
-	writer := recordfile.NewWriter(0)
-	writer.WriteFixed([]byte{0, 0, 0, 0}) // The stage.
-	previous := newBaseEntry()
-	for i, existingFields := range [][]byte{{0}, {1, 0, 1}} {
-		writeEntry(writer, previous, &entries[i])
-		writeAddedFields(writer, &entries[i])
-		writer.WriteFixed(existingFields)
-		previous = &entries[i]
-	}
-	format := recordfile.Format{Magic: segmentFormat.Magic, Version: versionWithoutKeptCopies}
-	segment, err := DecodeSegment(format.Encode(writer, len(entries)))
-	require.NoError(t, err)
-	require.Equal(t, entries, segment.Entries)
-}
-
 // FuzzDecodeSegment wraps its input in a valid container, so that mutations pass the checksum.
 func FuzzDecodeSegment(f *testing.F) {
-	f.Add([]byte("\x00\x00\x01k\x00\x00\x00\x03\x00\x00\x02\x05\x01v\x09"), uint8(1))
-	f.Add([]byte("\x01\x00\x01k\x00\x00\x01\x03\x00\x00\x02\x05\x01v\x09\x02\x03"), uint8(1))
+	// Each seed has a stage and one entry: a whole object to send, and a range to send.
+	f.Add([]byte("\x00\x00\x00\x00\x01\x00\x01k\x00\x00\x00\x00\x00\x00\x00\x04\x01\x02\x05\x01v\x09"), uint8(1))
+	f.Add([]byte("\x01\x00\x00\x00\x01\x00\x01k\x00\x00\x00\x00\x00\x01\x00\x04\x01\x02\x05\x01v\x09\x02\x03"), uint8(1))
 	f.Fuzz(func(t *testing.T, body []byte, entryCount uint8) {
 		writer := recordfile.NewWriter(0)
 		writer.WriteFixed(body)
@@ -115,7 +109,7 @@ func BenchmarkSegmentCodec(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 1))
 	segment := Segment{Entries: make([]Entry, recordfile.MaxRecords)}
 	for i := range segment.Entries {
-		segment.Entries[i] = Entry{NeedMask: 3, Object: store.Object{
+		segment.Entries[i] = Entry{Decisions: buildDecisions(3), Object: store.Object{
 			Key:  fmt.Sprintf("runs/run42/sample-%05d/lane-%d/tile-%06d.bcl.gz", i/512, i/64%8, i),
 			Size: units.Bytes(random.Int64N(1 << 17)),
 			Version: store.Version(

@@ -1,9 +1,9 @@
 package manifest
 
 import (
-	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -23,6 +23,8 @@ const (
 	ChunkFramingBytes = 512
 	// CallFramingBytes covers the envelopes of a call and its reply.
 	CallFramingBytes = 512
+	// conditionFramingBytes covers the field tags of one version that a publication may replace.
+	conditionFramingBytes = 8
 )
 
 // uploadRequestCount is the number of requests that create an upload, list its parts and complete it.
@@ -62,7 +64,7 @@ type maskDemand struct {
 type demandSet []*maskDemand
 
 // Summarize returns the coordinator's description of the segment, without its digest.
-func (o Output) Summarize(layout Layout, destinationCount int) *wire.Segment {
+func (o Output) Summarize(layout Layout) *wire.Segment {
 	summary := &wire.Segment{
 		Index:           o.Index,
 		DependencyCount: o.DependencyCount,
@@ -71,50 +73,18 @@ func (o Output) Summarize(layout Layout, destinationCount int) *wire.Segment {
 		PublishLast:        o.PublishLast && !o.IsWithdrawal && !o.hasRole(RoleRange),
 		WithdrawsSentinels: o.IsWithdrawal,
 		SentinelDepth:      uint32(o.Depth),
-		Listed:             &wire.Volume{},
-		Failed:             &wire.Volume{},
 		OriginIndexes:      o.OriginIndexes,
 	}
-	for destinationIndex := range destinationCount {
-		summary.Unchanged = append(summary.Unchanged, &wire.Volume{})
-		if !o.PublishLast && len(o.Entries) > 0 {
-			summary.SampleKeys = append(summary.SampleKeys, []byte(o.selectSampleKey(destinationIndex)))
-		}
-	}
+	o.countEntries(summary)
 	layout.StagesWholeObjects = layout.StagesWholeObjects || o.PublishLast
 	var demands demandSet
 	for i := range o.Entries {
-		entry := &o.Entries[i]
-		if entry.Role != RoleRange {
-			countListed(summary, entry)
-			countOmissions(summary, entry)
-		}
-		if entry.RetireMask != 0 {
-			demands.getDemand(entry.RetireMask).addRetirement(layout, entry, o.IsWithdrawal)
-		}
-		summary.DeletesObjects = summary.DeletesObjects || entry.DeletesCopies && !o.IsWithdrawal
-		if mask := entry.GetSendMask(); mask != 0 {
-			demands.getDemand(mask).addTransfer(layout, entry)
-		}
-		for index := range bitmask.IterateIndexes(entry.ReuseMask) { // Each destination gets its own call.
-			demands.getDemand(1<<index).addReuse(layout, entry, entry.Origins[index])
-		}
-		if mask := entry.GetUncountedConflictMask(); mask != 0 {
-			demands.getDemand(mask).WriteRequests++ // The task stores the failure.
-		}
-		if entry.VerifiedMask != 0 {
-			demands.getDemand(entry.VerifiedMask).addReceipt(entry)
-		}
-		if entry.GetHashMask() != 0 {
-			demands.addHashing(entry)
-		}
-		if entry.ModeTimeMask != 0 {
-			demands.getDemand(entry.ModeTimeMask).addModeTimeUpdate(entry)
-		}
+		demands.addEntry(layout, &o.Entries[i], o.IsWithdrawal)
+		summary.DeletesObjects = summary.DeletesObjects || o.Entries[i].GetMask(decision.Delete) != 0 && !o.IsWithdrawal
 	}
 	for _, indexes := range o.GroupSiblings() {
 		for _, index := range indexes {
-			demands.getDemand(o.Entries[index].NeedMask).addSiblingCheck(&o.Entries[index])
+			demands.getDemand(o.Entries[index].GetNeedMask()).addSiblingCheck(&o.Entries[index])
 		}
 	}
 	for _, demand := range demands {
@@ -128,86 +98,28 @@ func (o Output) Summarize(layout Layout, destinationCount int) *wire.Segment {
 	return summary
 }
 
-// selectSampleKey prefers an unchanged object. It returns no directory, which may outlast the removal of all files.
-func (o Output) selectSampleKey(destinationIndex int) (key string) {
-	for i := len(o.Entries) - 1; i >= 0; i-- {
-		switch entry := &o.Entries[i]; {
-		case entry.Kind == store.KindDirectory:
-		case entry.isUnchanged(destinationIndex):
-			return entry.Key
-		case key == "" && (entry.NeedMask|entry.VerifiedMask|entry.GetHashMask())&(1<<destinationIndex) != 0:
-			key = entry.Key
-		}
-	}
-	return key
-}
-
-// isUnchanged is false for a range, which has no OmitMask.
-func (e *Entry) isUnchanged(destinationIndex int) bool {
-	return e.ReliesOnReceipt(destinationIndex) && e.CheckMask&(1<<destinationIndex) == 0
-}
-
-// IsListed reports whether the entry counts in the totals of a job with destinationCount destinations.
-func (e *Entry) IsListed(destinationCount int) bool {
-	return e.Role != RoleAbsent && (e.OmitMask == 0 || e.OmitMask != 1<<destinationCount-1)
-}
-
-// computeFailedMask returns the destinations at which the listing has failed the entry.
-func (e *Entry) computeFailedMask(destinationCount int) uint32 {
-	switch {
-	case e.Failure != "":
-		return (1<<destinationCount - 1) &^ e.OmitMask
-	case e.ConflictCause != "":
-		return e.ConflictMask
-	}
-	return 0
-}
-
-func countOmissions(summary *wire.Segment, entry *Entry) {
-	var failedMask uint32
-	if entry.IsListed(len(summary.Unchanged)) {
-		failedMask = entry.computeFailedMask(len(summary.Unchanged)) &^ (entry.NeedMask | entry.VerifiedMask)
-	}
-	countedMask := entry.OmitMask | entry.ExistingMask | failedMask
-	if entry.Role == RoleAbsent {
-		countedMask = entry.RemovedMask | entry.KeptMask
-	}
-	for index := range bitmask.IterateIndexes(countedMask) {
-		for len(summary.Omissions) < len(summary.Unchanged) {
-			summary.Omissions = append(summary.Omissions, &hopcopyv1.Omissions{})
-		}
-		omissions := summary.Omissions[index]
-		omissions.BytesFailed += int64(failedMask>>index&1) * int64(entry.Size)
-		omissions.ObjectsExisting += int64(entry.ExistingMask >> index & 1)
-		omissions.ObjectsDeferred += int64(entry.DeferMask >> index & 1)
-		if entry.Role == RoleAbsent {
-			omissions.AddRemovedKey(entry.Key)
-		} else if entry.OmitMask&(1<<index) != 0 && entry.IsListed(len(summary.Unchanged)) {
-			omissions.ObjectsOmitted++
-			omissions.BytesOmitted += int64(entry.Size)
-		}
-	}
-}
-
-func countListed(summary *wire.Segment, entry *Entry) {
-	if !entry.IsListed(len(summary.Unchanged)) {
+func (s *demandSet) addEntry(layout Layout, entry *Entry, isWithdrawal bool) {
+	if entry.SelectMask(decision.Working) == 0 {
 		return
 	}
-	addObject(summary.Listed, entry.Size)
-	if entry.GetCause() != "" {
-		addObject(summary.Failed, entry.Size)
-		summary.FailedMask |= entry.computeFailedMask(len(summary.Unchanged))
+	if mask := entry.SelectMask(decision.Retiring); mask != 0 {
+		s.getDemand(mask).addRetirement(layout, entry, isWithdrawal)
 	}
-	for destinationIndex, unchanged := range summary.Unchanged {
-		if entry.isUnchanged(destinationIndex) {
-			addObject(unchanged, entry.Size)
-		}
+	if mask := entry.GetMask(decision.Send); mask != 0 {
+		s.getDemand(mask).addTransfer(layout, entry)
 	}
-}
-
-func addObject(volume *wire.Volume, size units.Bytes) {
-	volume.Objects++
-	volume.Bytes += int64(size)
+	for index := range bitmask.IterateIndexes(entry.GetMask(decision.Reuse)) { // Each destination gets its own call.
+		s.getDemand(1<<index).addReuse(layout, entry, entry.Origins[index])
+	}
+	if mask := entry.SelectMask(decision.Recording); mask != 0 {
+		s.getDemand(mask).addReceipt(entry)
+	}
+	if entry.SelectMask(decision.Hashing) != 0 {
+		s.addHashing(entry)
+	}
+	if mask := entry.GetMask(decision.SetMode); mask != 0 {
+		s.getDemand(mask).addModeTimeUpdate(entry)
+	}
 }
 
 func (s *demandSet) getDemand(mask uint32) *maskDemand {
@@ -247,13 +159,18 @@ func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
 	if isMultipart {
 		d.OverheadBytes += CallFramingBytes
 	}
-	if entry.MayReplace && isMultipart {
+	if entry.MayReplace() && isMultipart {
 		d.WriteRequests++ // The intent file.
-	} else if entry.MayReplace {
+	} else if entry.MayReplace() {
 		d.replacingCount++
 	}
 	d.Payload.Objects++
 	d.OverheadBytes += headerBytes + AcknowledgementBytes
+	for index := range entry.Decisions {
+		if version := entry.Decisions[index].Version; version != "" {
+			d.OverheadBytes += int64(len(version) + conditionFramingBytes)
+		}
+	}
 	d.addReceipt(entry)
 }
 
@@ -277,7 +194,7 @@ func (d *maskDemand) addReuse(layout Layout, entry *Entry, origin Origin) {
 	d.RetrievalFee += int64(entry.Class.ComputeRetrievalFee(1, 1))
 	partCount := int64(divideRoundingUp(entry.Size, layout.PartSize(entry.Size)))
 	d.DestinationReadRequests += partCount + 2 // The stats of both keys.
-	if entry.MayReplace {
+	if entry.MayReplace() {
 		d.addDestinationUsage(store.Usage{Writes: 1, Reads: partCount + 2}) // The intent and a hash of the old object.
 	}
 	switch {
@@ -345,30 +262,31 @@ func (d *maskDemand) addModeTimeUpdate(entry *Entry) {
 
 func (d *maskDemand) addRetirement(layout Layout, entry *Entry, isWithdrawal bool) {
 	d.OverheadBytes += int64(len(entry.Key) + ObjectHeaderBytes)
-	if isWithdrawal || entry.DeletesCopies || entry.MissingMask|entry.RefusedMask != 0 {
+	isDeletion := entry.GetMask(decision.Delete) != 0
+	if isWithdrawal || isDeletion || entry.HasReason(decision.MissingCopy) {
 		d.DestinationReadRequests += deletionReadCount
 	}
-	if layout.HasBucket && (isWithdrawal || entry.DeletesCopies) {
+	if layout.HasBucket && (isWithdrawal || isDeletion) {
 		d.addDestinationUsage(store.Usage{Writes: 1, Reads: 1}) // The replacement record and its deletion.
 	}
 	if layout.HasPartRecords && isWithdrawal {
 		d.WriteRequests += 2 // S3 needs a record of the deletion, and a listing of those before the next publication.
-	} else if layout.HasPartRecords && entry.DeletesCopies {
+	} else if layout.HasPartRecords && isDeletion {
 		d.WriteRequests++
 	}
-	if entry.DeletesCopies {
+	if isDeletion {
 		d.ReadRequests++ // The lookup in a source bucket.
 	}
-	if entry.DeletesCopies && layout.HasSourceCRCs {
+	if isDeletion && layout.HasSourceCRCs {
 		d.WriteRequests++ // The listing that resolves that lookup under a grant for a prefix.
 	}
 	d.hasRetirements = true
-	if entry.IncompleteMask != 0 && !d.readsLocks {
+	if entry.HasReason(decision.DeferredDirectory) && !d.readsLocks {
 		d.readsLocks = true
 		d.addDestinationUsage(store.Usage{Reads: 1})
 	}
 	d.hasWithdrawals = isWithdrawal
-	d.hasDeletions = d.hasDeletions || isWithdrawal || entry.DeletesCopies
+	d.hasDeletions = d.hasDeletions || isWithdrawal || isDeletion
 }
 
 // addFraming adds the costs that entries share: packed chunks, their intent files and the receipt file.

@@ -1,6 +1,10 @@
 package manifest
 
 import (
+	"math/bits"
+	"slices"
+
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -15,7 +19,7 @@ type DemandCounter struct {
 func NewDemandCounter(layout Layout, destinationCount int) DemandCounter {
 	total := &wire.Demand{DestinationMask: 1<<destinationCount - 1, Payload: &wire.Volume{}}
 	return DemandCounter{total: total, segmenter: NewSegmenter(layout, func(output Output) error {
-		for _, demand := range output.Summarize(layout, destinationCount).Demands {
+		for _, demand := range output.Summarize(layout).Demands {
 			total.AddScaled(demand, 1)
 		}
 		return nil
@@ -23,15 +27,14 @@ func NewDemandCounter(layout Layout, destinationCount int) DemandCounter {
 }
 
 // AddObject adds the next object in key order.
-func (c DemandCounter) AddObject(object store.Object) {
-	// Only the callback can fail.
-	_ = c.segmenter.AddEntry(Entry{Object: object, NeedMask: c.total.DestinationMask, MayReplace: true}, false)
-}
+func (c DemandCounter) AddObject(object store.Object) { c.addEntry(object, decision.Send) }
 
 // AddComparison adds the next object in key order as one that every destination compares with a copy in place.
-func (c DemandCounter) AddComparison(object store.Object) {
-	// Only the callback can fail.
-	_ = c.segmenter.AddEntry(Entry{Object: object, CompareMask: c.total.DestinationMask}, false)
+func (c DemandCounter) AddComparison(object store.Object) { c.addEntry(object, decision.Inspect) }
+
+func (c DemandCounter) addEntry(object store.Object, action decision.Action) {
+	decisions := slices.Repeat([]decision.Decision{{Action: action}}, bits.Len32(c.total.DestinationMask))
+	_ = c.segmenter.AddEntry(Entry{Object: object, Decisions: decisions}, false) // Only the callback can fail.
 }
 
 // ComputeTotal returns the demand after the last object.

@@ -1,10 +1,9 @@
 package manifest
 
 import (
-	"encoding/binary"
 	"strings"
 
-	"github.com/hopcopy/hopcopy/internal/base/varfield"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -14,7 +13,7 @@ type FailedPrefixes []string
 
 // AddEntry records the next entry in key order.
 func (p *FailedPrefixes) AddEntry(entry *Entry) {
-	if !p.CoverKey(entry.Key) && entry.Failure != "" {
+	if !p.CoverKey(entry.Key) && entry.HasReason(decision.SourceFailure) {
 		*p = append(*p, strings.TrimSuffix(entry.Key, "/")+"/")
 	}
 }
@@ -30,22 +29,16 @@ func (p *FailedPrefixes) CoverKey(key string) bool {
 	return false
 }
 
-// ReadFailedPrefixes returns the prefixes at the last key of checkpoint, whose subtree states start with them.
-func ReadFailedPrefixes(checkpoint *wire.ListCheckpoint) FailedPrefixes {
-	return decodePrefixes(varfield.NewDecoder(checkpoint.GetSubtreeStates()))
-}
-
-func (p *FailedPrefixes) encodePrefixes() []byte {
-	encoded := binary.AppendUvarint(nil, uint64(len(*p)))
-	for _, prefix := range *p {
-		encoded = varfield.AppendString(encoded, prefix)
-	}
-	return encoded
-}
-
-func decodePrefixes(decoder *varfield.Decoder) (prefixes FailedPrefixes) {
-	for range decoder.ReadCount() {
-		prefixes = append(prefixes, decoder.ReadString())
+// ReadFailedPrefixes returns the prefixes at the last key of checkpoint.
+func ReadFailedPrefixes(checkpoint *wire.ListCheckpoint) (prefixes FailedPrefixes) {
+	for _, prefix := range checkpoint.GetFailedPrefixes() {
+		prefixes = append(prefixes, string(prefix))
 	}
 	return prefixes
+}
+
+func (p *FailedPrefixes) saveCheckpoint(checkpoint *wire.ListCheckpoint) {
+	for _, prefix := range *p {
+		checkpoint.FailedPrefixes = append(checkpoint.FailedPrefixes, []byte(prefix))
+	}
 }

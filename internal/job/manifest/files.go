@@ -49,21 +49,25 @@ func WriteSegment(ctx context.Context, work store.Metadata, jobID string, pass u
 	return digest, nil
 }
 
-// ReadSegment reads a segment and checks it against digest. A missing or corrupt file is ErrSegmentLost.
+// ReadSegment reads a segment and checks it against digest. A missing or corrupt file is ErrSegmentLost, and so is one
+// of an earlier release, whose decisions do not bind this one.
 func ReadSegment(ctx context.Context, work store.Metadata, jobID string, pass uint32, index uint64,
 	digest []byte,
 ) (Segment, error) {
-	name := formatSegmentName(jobID, pass, index, digest)
-	segment, fileChecksum, err := readFile(ctx, work, name)
+	return Reader{work, jobID, DecodeSegment}.readSegment(ctx, pass, index, digest)
+}
+
+func (r Reader) readSegment(ctx context.Context, pass uint32, index uint64, digest []byte) (Segment, error) {
+	name := formatSegmentName(r.JobID, pass, index, digest)
+	segment, fileChecksum, err := r.readFile(ctx, name)
 	if err == nil && !bytes.HasSuffix(digest, fileChecksum) {
 		return Segment{}, fmt.Errorf("%w: %s has checksum %x", ErrSegmentLost, name, fileChecksum)
 	}
 	return segment, err
 }
 
-// WriteFailures stores the entries that failed in task. Their Key and Failure are required.
-// It replaces the failures of an earlier task with the same
-// destinations, so a segment that is assigned again calls it even without failures.
+// WriteFailures stores the keys and the decisions of the entries that failed in task. It replaces the failures of an
+// earlier task with the same destinations, so a segment that is assigned again calls it even without failures.
 func WriteFailures(ctx context.Context, work store.Metadata, jobID string, pass uint32, task *wire.SegmentTask,
 	failed []Entry,
 ) error {
@@ -71,23 +75,18 @@ func WriteFailures(ctx context.Context, work store.Metadata, jobID string, pass 
 	if len(failed) == 0 {
 		return work.DeleteMetadata(ctx, name)
 	}
-	entries := make([]Entry, len(failed))
-	for i := range failed {
-		entries[i].Key = failed[i].Key
-		entries[i].SetFailure(failed[i].Failure)
-	}
-	return work.WriteMetadata(ctx, name, EncodeSegment(Segment{Entries: entries}))
+	return work.WriteMetadata(ctx, name, EncodeEntries(failed))
 }
 
-func readFile(ctx context.Context, work store.Metadata, name string) (segment Segment, fileChecksum []byte, err error) {
-	content, err := work.ReadMetadata(ctx, name)
+func (r Reader) readFile(ctx context.Context, name string) (segment Segment, fileChecksum []byte, err error) {
+	content, err := r.Work.ReadMetadata(ctx, name)
 	if errors.Is(err, store.ErrNotFound) {
 		return Segment{}, nil, fmt.Errorf("%w: %s does not exist", ErrSegmentLost, name)
 	}
 	if err != nil {
 		return Segment{}, nil, fmt.Errorf("read %s from the work store: %w", name, err)
 	}
-	if segment, err = DecodeSegment(content); err != nil {
+	if segment, err = r.Decode(content); err != nil {
 		return Segment{}, nil, fmt.Errorf("%w: %s: %w", ErrSegmentLost, name, err)
 	}
 	return segment, recordfile.GetChecksum(content), nil

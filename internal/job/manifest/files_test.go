@@ -1,19 +1,22 @@
 package manifest
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 func newSegment(key string) Segment {
-	return Segment{Entries: []Entry{{Object: store.Object{Key: key}}}}
+	return Segment{Entries: []Entry{BuildKeyEntry(key, RoleWhole, buildDecisions(3)...)}}
 }
 
 func writeTestSegment(t *testing.T, work store.Metadata, index, attempt uint64, key string) []byte {
@@ -22,14 +25,22 @@ func writeTestSegment(t *testing.T, work store.Metadata, index, attempt uint64, 
 	return digest
 }
 
-// describePass returns the key and failure of each entry.
+func newReader(work store.Metadata) Reader {
+	return Reader{Work: work, JobID: "job", Decode: DecodeSegment}
+}
+
+// describePass returns the key of each entry, and its failures by destination.
 func describePass(t *testing.T, work store.Metadata) (descriptions []string, err error) {
-	for segment, err := range StreamPass(work, "job", 1).Iterate(t.Context()) {
+	for segment, err := range newReader(work).StreamPass(1).Iterate(t.Context()) {
 		if err != nil {
 			return nil, err
 		}
 		for _, entry := range segment.Entries {
-			descriptions = append(descriptions, strings.TrimSpace(entry.Key+" "+entry.Failure))
+			description := entry.Key
+			for index := range bitmask.IterateIndexes(entry.GetMask(decision.Fail)) {
+				description += fmt.Sprintf(" %d:%s", index, entry.Decisions[index].Cause)
+			}
+			descriptions = append(descriptions, description)
 		}
 	}
 	return descriptions, nil
@@ -76,11 +87,13 @@ func TestStreamPassSkipsUncommittedSegmentsOfEarlierAttempts(t *testing.T) {
 func TestStreamPassMergesTheFailuresOfTheLastTask(t *testing.T) {
 	work := fakestore.New()
 	writeTestSegment(t, work, 0, 1, "a")
+	failure := decision.Decision{Action: decision.Fail, Cause: "vanished"}
 	for _, segmentTask := range []struct {
 		failed   []Entry
 		expected string
 	}{
-		{[]Entry{{Object: store.Object{Key: "a"}, Failure: "vanished"}}, "a vanished"},
+		{[]Entry{BuildKeyEntry("a", RoleWhole, failure, failure)}, "a 0:vanished 1:vanished"},
+		{[]Entry{BuildKeyEntry("a", RoleWhole, decision.Decision{}, failure)}, "a 1:vanished"},
 		{nil, "a"},
 	} {
 		require.NoError(t, WriteFailures(t.Context(), work, "job", 1, &wire.SegmentTask{}, segmentTask.failed))
@@ -90,10 +103,12 @@ func TestStreamPassMergesTheFailuresOfTheLastTask(t *testing.T) {
 	}
 }
 
-func TestSetFailureBoundsTheCauseAndKeepsItsEnd(t *testing.T) {
-	var entry Entry
-	entry.SetFailure("open \xff" + strings.Repeat("é", 4000) + ": permission denied")
-	require.True(t, utf8.ValidString(entry.Failure))
-	require.LessOrEqual(t, len(entry.Failure), maxFailureBytes+len("..."))
-	require.True(t, strings.HasSuffix(entry.Failure, "permission denied"))
+func TestFailDestinationsBoundsTheCauseAndKeepsItsEnd(t *testing.T) {
+	entry := newEntry(0, 0, 3)
+	entry.FailDestinations(1, decision.SourceFailure, "open \xff"+strings.Repeat("é", 4000)+": permission denied")
+	cause := entry.Decisions[0].Cause
+	require.True(t, utf8.ValidString(cause))
+	require.LessOrEqual(t, len(cause), maxCauseBytes+len("..."))
+	require.True(t, strings.HasSuffix(cause, "permission denied"))
+	require.EqualValues(t, 0b10, entry.GetNeedMask())
 }

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 )
 
 // freedNames maps the name of each deleted file, with a final "/", to the index of the segment that deletes it.
@@ -14,14 +16,14 @@ type freedNames map[string]uint64
 func (n freedNames) addSegment(output *Output) {
 	for i := 0; i < len(output.Entries) && len(n) > 0; i++ {
 		entry := &output.Entries[i]
-		for prefix := entry.Key; prefix != "" && entry.NeedMask != 0; prefix = GetParentPrefix(prefix) {
+		for prefix := entry.Key; prefix != "" && entry.GetNeedMask() != 0; prefix = GetParentPrefix(prefix) {
 			if index, isFreed := n[prefix]; isFreed && !slices.Contains(output.OriginIndexes, index) {
 				output.OriginIndexes = append(output.OriginIndexes, index)
 			}
 		}
 	}
 	for i := 0; i < len(output.Entries) && !output.IsWithdrawal; i++ {
-		if entry := &output.Entries[i]; entry.DeletesCopies && entry.RemovedMask&entry.RetireMask != 0 {
+		if entry := &output.Entries[i]; entry.GetMask(decision.Delete) != 0 {
 			n[entry.Key+"/"] = output.Index
 		}
 	}

@@ -6,18 +6,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 )
 
 func buildDeletion(key string) Entry {
-	return Absence{RemovedMask: 1, RetireMask: 1, DeletesCopies: true}.BuildEntry(key)
+	return BuildKeyEntry(key, RoleAbsent,
+		decision.Decision{Action: decision.Delete, Reason: decision.RemovedAtSource}, decision.Decision{})
 }
 
 func TestFilesOfANewDirectoryWaitForTheDeletionOfItsName(t *testing.T) {
 	entries := []Entry{buildDeletion("run")}
 	for _, directory := range []string{"run-other", "run", "run2"} {
 		for index := range 4000 {
-			entries = append(entries, Entry{Object: store.Object{Key: fmt.Sprintf("%s/%04d", directory, index)}, NeedMask: 1})
+			entries = append(entries, BuildKeyEntry(fmt.Sprintf("%s/%04d", directory, index), RoleWhole, buildDecisions(1)...))
 		}
 	}
 	waitingCount := 0

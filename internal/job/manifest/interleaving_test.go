@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
 )
 
@@ -35,7 +35,8 @@ func TestCheckpointNeverSeparatesTwoEntriesOfOneKey(t *testing.T) {
 			entries := []Entry{newEntry(0, 0, 0)}
 			for index := 1; index <= listing.keyCount; index++ {
 				object := newEntry(index, listing.size, uint32(min(listing.size, 1)))
-				entries = append(entries, Absence{MissingMask: 2, RetireMask: 2}.BuildEntry(object.Key), object)
+				missing := decision.Decision{Action: decision.Retire, Reason: decision.MissingCopy}
+				entries = append(entries, BuildKeyEntry(object.Key, RoleAbsent, decision.Decision{}, missing), object)
 			}
 			outputs := buildOutputs(t, directoryLayout, nil, entries)
 			require.NotNil(t, outputs[len(outputs)-1].Checkpoint)
@@ -58,9 +59,10 @@ func TestSearchFindsKeysAmongReusedAndAbsentEntries(t *testing.T) {
 			entry.Key = fmt.Sprintf("%d/%s", rapid.IntRange(1, directoryCount).Draw(t, "directory"), entry.Key)
 			switch rapid.SampledFrom([]string{"sent", "reused", "absent"}).Draw(t, "kind") {
 			case "reused":
-				entry.Reuse(0, Origin{Key: "0", IsSent: rapid.Bool().Draw(t, "isSent")}, checksum.Digest{1})
+				entry.Reuse(0, Origin{Key: "0", IsSent: rapid.Bool().Draw(t, "isSent")})
 			case "absent":
-				entry = Absence{RemovedMask: 1}.BuildEntry(entry.Key)
+				entry = BuildKeyEntry(entry.Key, RoleAbsent,
+					decision.Decision{Action: decision.Keep, Reason: decision.RemovedAtSource}, decision.Decision{})
 			}
 			entries = append(entries, entry)
 		}
@@ -72,7 +74,7 @@ func TestSearchFindsKeysAmongReusedAndAbsentEntries(t *testing.T) {
 		}
 		for directory := range directoryCount + 2 {
 			prefix := fmt.Sprintf("%d/", directory)
-			key, err := FindKeyBelow(t.Context(), work, "job", 1, prefix)
+			key, err := newReader(work).FindKeyBelow(t.Context(), 1, prefix)
 			require.NoError(t, err)
 			isDelivered := func(entry Entry) bool { return strings.HasPrefix(entry.Key, prefix) && entry.Role != RoleAbsent }
 			require.Equal(t, slices.ContainsFunc(entries, isDelivered), key != "", prefix)

@@ -3,52 +3,38 @@ package manifest
 import (
 	"context"
 	"fmt"
-	"path"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// Each listing after a job's first records its start and its end in empty files. A pass without them counts as
-// completely listed: it is the first, or that of an earlier release.
-const (
-	listingStarted = "started"
-	listingEnded   = "ended"
-)
+// Each listing after a job's first records its end in an empty file. A pass without that record is incomplete.
 
 func formatListingDirectory(jobID string) string { return FormatJobDirectory(jobID) + "/listings" }
 
-func formatListingName(pass uint32, event string) string { return fmt.Sprintf("v1-%d-%s", pass, event) }
-
-// RecordListingStart precedes the first file of pass.
-func RecordListingStart(ctx context.Context, work store.Metadata, jobID string, pass uint32) error {
-	return recordListingEvent(ctx, work, jobID, pass, listingStarted)
+func formatListingName(jobID string, pass uint32) string {
+	return fmt.Sprintf("%s/v1-%d-ended", formatListingDirectory(jobID), pass)
 }
 
 // RecordListingEnd follows the last segment of pass.
 func RecordListingEnd(ctx context.Context, work store.Metadata, jobID string, pass uint32) error {
-	return recordListingEvent(ctx, work, jobID, pass, listingEnded)
-}
-
-func recordListingEvent(ctx context.Context, work store.Metadata, jobID string, pass uint32, event string) error {
 	if pass <= 1 {
-		return nil
+		return nil // No pass precedes it, so no reader depends on its end.
 	}
-	if err := work.WriteMetadata(ctx, formatListingDirectory(jobID)+"/"+formatListingName(pass, event), nil); err != nil {
-		return fmt.Errorf("record in the work store that the listing of pass %d has %s: %w", pass, event, err)
+	if err := work.WriteMetadata(ctx, formatListingName(jobID, pass), nil); err != nil {
+		return fmt.Errorf("record in the work store that the listing of pass %d has ended: %w", pass, err)
 	}
 	return nil
 }
 
-// ListRecentPasses returns, from maxPass downward, the passes whose listing was interrupted, and then the newest
-// other one that has a file.
+// ListRecentPasses returns, from maxPass downward, the passes that have a file, up to the first that is complete.
 func ListRecentPasses(ctx context.Context, work store.Metadata, jobID string, maxPass uint32) ([]uint32, error) {
-	names := map[string]bool{}
+	isEnded := map[string]bool{}
 	if maxPass > 1 {
 		for name, err := range work.ListMetadata(ctx, formatListingDirectory(jobID)) {
 			if err != nil {
 				return nil, fmt.Errorf("list the listings of job %s in the work store: %w", jobID, err)
 			}
-			names[path.Base(name)] = true
+			isEnded[name] = true
 		}
 	}
 	var passes []uint32
@@ -58,7 +44,7 @@ func ListRecentPasses(ctx context.Context, work store.Metadata, jobID string, ma
 			return passes, err
 		}
 		passes = append(passes, pass)
-		if !names[formatListingName(pass, listingStarted)] || names[formatListingName(pass, listingEnded)] {
+		if isEnded[formatListingName(jobID, pass)] {
 			return passes, nil
 		}
 		maxPass = pass - 1

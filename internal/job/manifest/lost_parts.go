@@ -3,7 +3,9 @@ package manifest
 import (
 	"slices"
 
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -33,12 +35,12 @@ func SplitLostParts(
 			part := entry.BuildRange(offset, min(partSize, entry.Size-offset), getLostMask(offset))
 			output.Entries = append(output.Entries, part)
 			lost.Length = int64(offset+part.Length) - lost.Offset
-			lost.DestinationMask |= part.NeedMask
+			lost.DestinationMask |= part.GetNeedMask()
 		}
 		segments = append(segments, &wire.Segment{
 			Index:     output.Index,
 			Digest:    completion.GetDigest(),
-			Demands:   output.Summarize(layout, 0).Demands,
+			Demands:   output.Summarize(layout).Demands,
 			HasWork:   true,
 			LostRange: lost,
 		})
@@ -48,5 +50,9 @@ func SplitLostParts(
 
 // BuildRange returns the entry that sends a range of the object to the destinations of needMask.
 func (e *Entry) BuildRange(offset, length units.Bytes, needMask uint32) Entry {
-	return Entry{Object: e.Object, Role: RoleRange, Offset: offset, Length: length, NeedMask: needMask}
+	decisions := make([]decision.Decision, len(e.Decisions))
+	for index := range bitmask.IterateIndexes(needMask) {
+		decisions[index] = decision.Decision{Action: decision.Send, IsNew: true}
+	}
+	return Entry{Object: e.Object, Role: RoleRange, Offset: offset, Length: length, Decisions: decisions}
 }

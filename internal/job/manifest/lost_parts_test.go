@@ -12,7 +12,7 @@ import (
 
 func TestLostRangesCoverEachLostPartOnce(t *testing.T) {
 	layout := Layout{ChunkBytes: units.KiB}
-	entry := &Entry{Object: store.Object{Size: 1000*units.KiB - 1}}
+	entry := &Entry{Object: store.Object{Size: 1000*units.KiB - 1}, Decisions: buildDecisions(3)}
 	getLostMask := func(offset units.Bytes) uint32 { return uint32(offset / units.KiB % 4) }
 	addLostBytes := func(totals map[uint32]int64, lost *wire.LostRange) {
 		for offset := lost.Offset; offset < lost.Offset+lost.Length; offset += int64(units.KiB) {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 )
 
 // maxOpenSentinelCount bounds the sentinels that a checkpoint carries. A listing with more cannot resume until it has
@@ -14,38 +14,19 @@ const maxOpenSentinelCount = 64
 // A sentinelBatch holds up to maxOpenSentinelCount sentinels of one directory in little memory.
 type sentinelBatch []byte
 
-// A siblingState summarizes the sentinels of one directory.
-type siblingState struct {
-	// once holds what applies to at least one of them, and twice what applies to at least two.
-	once, twice subtreeState
-}
+// siblingStates summarizes the sentinels of one directory. It is indexed by destination.
+type siblingStates [MaxDestinationCount]decision.Siblings
 
-func (s *siblingState) addSentinel(sentinel *Entry) {
-	var own subtreeState
-	own.addEntry(sentinel)
-	s.twice.addChild(subtreeState{
-		changedMask: s.once.changedMask & own.changedMask, deferredMask: s.once.deferredMask & own.deferredMask,
-		failedMask: s.once.failedMask & own.failedMask,
-	})
-	s.once.addChild(own)
-}
-
-// summarizeOthers returns the state of all sentinels except one of them.
-func (s *siblingState) summarizeOthers(sentinel *Entry) subtreeState {
-	var own subtreeState
-	own.addEntry(sentinel)
-	others := s.twice
-	others.addChild(subtreeState{
-		changedMask: s.once.changedMask &^ own.changedMask, deferredMask: s.once.deferredMask &^ own.deferredMask,
-		failedMask: s.once.failedMask &^ own.failedMask,
-	})
-	return others
+func (s *siblingStates) addSentinel(sentinel *Entry) {
+	for index, own := range sentinel.Decisions {
+		s[index].AddSentinel(own)
+	}
 }
 
 // overflowedSentinels holds the sentinels of one directory that no checkpoint carries, in key order.
 type overflowedSentinels struct {
 	batches  []sentinelBatch
-	siblings siblingState
+	siblings siblingStates
 }
 
 // openSentinels holds the sentinels whose directories a listing has not left.
@@ -72,7 +53,7 @@ func (o *openSentinels) moveToOverflow(depth int) {
 	}
 	directory := o.overflowed[depth]
 	moved := o.takeRecent(depth)
-	batch := sentinelBatch(EncodeSegment(Segment{Entries: moved}))
+	batch := sentinelBatch(EncodeEntries(moved))
 	for i := range moved {
 		directory.siblings.addSentinel(&moved[i])
 	}
@@ -90,23 +71,12 @@ func (o *openSentinels) takeRecent(depth int) (taken []Entry) {
 	return taken
 }
 
-// resumeWithdrawable ends the deferral of each sentinel of depth whose own older copy is withdrawn at a destination of
-// changedMask, because that key is then absent.
-func (o *openSentinels) resumeWithdrawable(depth int, changedMask uint32) {
-	for i := range o.recent {
-		sentinel := &o.recent[i]
-		if computeSentinelDepth(sentinel.Key) == depth && sentinel.Class != store.ClassOffline {
-			mask := sentinel.DeferMask & sentinel.WithdrawableMask & changedMask
-			sentinel.DeferMask &^= mask
-			sentinel.OmitMask &^= mask
-			sentinel.NeedMask |= mask
-		}
-	}
-}
-
 // closeDirectory passes each sentinel of depth to release, in key order, with the state of its siblings.
 // It calls endBatch after each overflowed batch, while the directory still counts as overflowed.
-func (o *openSentinels) closeDirectory(depth int, release func(*Entry, subtreeState), endBatch func() error) error {
+func (o *openSentinels) closeDirectory(depth int, release func(*Entry, *siblingStates), endBatch func() error) error {
+	if len(o.recent)+len(o.overflowed) == 0 {
+		return nil
+	}
 	var directory overflowedSentinels
 	if overflowed := o.overflowed[depth]; overflowed != nil {
 		directory = *overflowed
@@ -121,8 +91,7 @@ func (o *openSentinels) closeDirectory(depth int, release func(*Entry, subtreeSt
 			return fmt.Errorf("decode the open sentinels of depth %d: %w", depth, err)
 		}
 		for i := range segment.Entries {
-			sentinel := &segment.Entries[i]
-			release(sentinel, directory.siblings.summarizeOthers(sentinel))
+			release(&segment.Entries[i], &directory.siblings)
 		}
 		if err := endBatch(); err != nil {
 			return err
@@ -130,7 +99,7 @@ func (o *openSentinels) closeDirectory(depth int, release func(*Entry, subtreeSt
 	}
 	delete(o.overflowed, depth)
 	for i := range recent {
-		release(&recent[i], directory.siblings.summarizeOthers(&recent[i]))
+		release(&recent[i], &directory.siblings)
 	}
 	return nil
 }
@@ -143,7 +112,7 @@ func (o *openSentinels) encodeCheckpoint() []byte {
 	case len(o.overflowed) > 0:
 		return []byte(overflowMarker)
 	case len(o.recent) > 0:
-		return EncodeSegment(Segment{Entries: o.recent})
+		return EncodeEntries(o.recent)
 	}
 	return nil
 }

@@ -10,8 +10,10 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -28,17 +30,24 @@ type segmentFiles struct {
 	failureNames []string
 }
 
-// StreamPass streams the segments of a pass in index order, using only the work store.
-// An entry that failed in transfer has its Failure set and keeps its masks.
+// A Reader reads the passes of one job, using only the work store.
+type Reader struct {
+	Work  store.Metadata
+	JobID string
+	// Decode is DecodeSegment, or a function that also reads the segments of earlier releases.
+	Decode func(content []byte) (Segment, error)
+}
+
+// StreamPass streams the segments of a pass in index order, with the failures of their tasks.
 // A gap in the indexes is ErrSegmentLost. The caller detects missing final segments by the job's totals.
-func StreamPass(work store.Metadata, jobID string, pass uint32) pipeline.Stream[Segment] {
-	return streamSegments(work, jobID, pass, false)
+func (r Reader) StreamPass(pass uint32) pipeline.Stream[Segment] {
+	return r.streamSegments(pass, false)
 }
 
 // StreamUntilGap is StreamPass for a listing that may have been interrupted. A listing writes its segments
 // concurrently, so a gap may follow the committed ones.
-func StreamUntilGap(work store.Metadata, jobID string, pass uint32) pipeline.Stream[Segment] {
-	return streamSegments(work, jobID, pass, true)
+func (r Reader) StreamUntilGap(pass uint32) pipeline.Stream[Segment] {
+	return r.streamSegments(pass, true)
 }
 
 // FindNewestPass returns the highest pass up to maxPass that has a file, or zero.
@@ -55,19 +64,19 @@ func FindNewestPass(ctx context.Context, work store.Metadata, jobID string, maxP
 	return 0, nil
 }
 
-func streamSegments(work store.Metadata, jobID string, pass uint32, endsAtGap bool) pipeline.Stream[Segment] {
+func (r Reader) streamSegments(pass uint32, endsAtGap bool) pipeline.Stream[Segment] {
 	list := func(ctx context.Context, emit func(segmentFiles) error) error {
-		files, err := listSegmentFiles(ctx, work, FormatPassDirectory(jobID, pass))
+		files, err := listSegmentFiles(ctx, r.Work, FormatPassDirectory(r.JobID, pass))
 		if err != nil && (!endsAtGap || !errors.Is(err, ErrSegmentLost)) {
 			return err
 		}
 		return pipeline.StreamSlice(files)(ctx, emit)
 	}
 	return pipeline.Map(list, readConcurrency, func(ctx context.Context, files segmentFiles) (Segment, error) {
-		segment, err := ReadSegment(ctx, work, jobID, pass, files.index, files.digest)
+		segment, err := r.readSegment(ctx, pass, files.index, files.digest)
 		for i := 0; i < len(files.failureNames) && err == nil; i++ {
 			var failures Segment
-			failures, _, err = readFile(ctx, work, files.failureNames[i])
+			failures, _, err = r.readFile(ctx, files.failureNames[i])
 			mergeFailures(segment.Entries, failures.Entries)
 		}
 		return segment, err
@@ -115,14 +124,14 @@ func parseFileName(name string) (file segmentFiles, isValid bool) {
 	return segmentFiles{index: index, digest: digest}, indexErr == nil && digestErr == nil && isSegment
 }
 
+// mergeFailures fails the work of entries where failed says so. Both are in key order.
 func mergeFailures(entries, failed []Entry) {
-	causes := make(map[string]string, len(failed))
-	for i := range failed {
-		causes[failed[i].Key] = failed[i].Failure
-	}
-	for i := range entries {
-		if cause, found := causes[entries[i].Key]; found {
-			entries[i].Failure = cause
+	for i := 0; i < len(entries) && len(failed) > 0; i++ {
+		if entry := &entries[i]; entry.Key == failed[0].Key && entry.Role != RoleAbsent {
+			for index := range bitmask.IterateIndexes(failed[0].GetMask(decision.Fail) & entry.SelectMask(decision.Working)) {
+				entry.FailDestinations(1<<index, decision.TransferFailure, failed[0].Decisions[index].DescribeFailure(index))
+			}
+			failed = failed[1:]
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -10,14 +11,11 @@ type privateMasks struct{ group, other uint32 }
 
 func (m *privateMasks) addEntry(entry *Entry) {
 	deniedBits := entry.ComputeDeniedBits()
-	if entry.Failure != "" {
-		return
-	}
 	if deniedBits&store.GroupBits != 0 {
-		m.group |= ^entry.OmitMask
+		m.group |= entry.SelectMask(^decision.Omitting)
 	}
 	if deniedBits&store.OtherBits != 0 {
-		m.other |= ^entry.OmitMask
+		m.other |= entry.SelectMask(^decision.Omitting)
 	}
 }
 

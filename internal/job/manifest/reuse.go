@@ -1,12 +1,11 @@
 package manifest
 
 import (
-	"math/bits"
 	"slices"
 	"strings"
 
-	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 )
 
 // MinReusedSize is the size of the smallest object that a destination copies from another of its keys.
@@ -19,18 +18,14 @@ type Origin struct {
 	IsSent bool
 }
 
-// Reuse records that a destination of NeedMask can copy the content, whose checksum is digest, from origin.
-func (e *Entry) Reuse(destinationIndex int, origin Origin, digest checksum.Digest) {
-	e.ReuseMask |= 1 << destinationIndex
-	origins := make([]Origin, bits.Len32(e.ReuseMask))
-	copy(origins, e.Origins)
-	origins[destinationIndex] = origin
-	e.Origins = origins
-	e.Checksum = digest
+// Reuse records that a destination that needs the content can copy it from origin.
+func (e *Entry) Reuse(destinationIndex int, origin Origin) {
+	if e.Origins == nil {
+		e.Origins = make([]Origin, len(e.Decisions))
+	}
+	e.Decisions[destinationIndex].Action = decision.Reuse
+	e.Origins[destinationIndex] = origin
 }
-
-// GetSendMask returns the destinations that get the content over the network.
-func (e *Entry) GetSendMask() uint32 { return e.NeedMask &^ e.ReuseMask }
 
 func (e *Entry) hasSentOrigin() bool {
 	return slices.ContainsFunc(e.Origins, func(origin Origin) bool { return origin.IsSent })
@@ -69,7 +64,7 @@ func (l originLocator) addSegment(output *Output) {
 				output.OriginIndexes = l.appendIndexes(output.OriginIndexes, origin.Key)
 			}
 		}
-		if entry.Size >= MinReusedSize && entry.GetSendMask() != 0 && entry.Role != RoleRange {
+		if entry.Size >= MinReusedSize && entry.GetMask(decision.Send) != 0 && entry.Role != RoleRange {
 			if span.firstKey == "" {
 				span.firstKey = strings.Clone(entry.Key)
 			}

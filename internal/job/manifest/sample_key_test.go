@@ -11,8 +11,9 @@ import (
 func TestSampleKeyIsNoDirectory(t *testing.T) {
 	for _, needMask := range []uint32{0, 1} {
 		file := newEntry(0, 1, needMask)
-		directory := Entry{Object: store.Object{Key: "later/", Kind: store.KindDirectory}, NeedMask: needMask}
+		directory := BuildKeyEntry("later/", RoleWhole, buildDecisions(needMask)...)
+		directory.Kind = store.KindDirectory
 		output := Output{Segment: Segment{Entries: []Entry{file, directory}}}
-		require.Equal(t, [][]byte{[]byte(file.Key)}, output.Summarize(directoryLayout, 1).SampleKeys)
+		require.Equal(t, [][]byte{[]byte(file.Key), []byte(file.Key)}, output.Summarize(directoryLayout).SampleKeys)
 	}
 }

@@ -6,19 +6,19 @@ import (
 	"sort"
 	"strings"
 
-	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 )
 
 // FindKeyBelow returns a key of a pass that starts with prefix, or "" if there is none.
 // It reads a logarithmic number of segments, and those below prefix that hold only keys without work.
-func FindKeyBelow(ctx context.Context, work store.Metadata, jobID string, pass uint32, prefix string) (string, error) {
-	files, err := listSegmentFiles(ctx, work, FormatPassDirectory(jobID, pass))
+func (r Reader) FindKeyBelow(ctx context.Context, pass uint32, prefix string) (string, error) {
+	files, err := listSegmentFiles(ctx, r.Work, FormatPassDirectory(r.JobID, pass))
 	// listFrom ends at the first error, which it stores in err.
 	listFrom := func(start int) iter.Seq[Segment] {
 		return func(yield func(Segment) bool) {
 			for index := start; index < len(files) && err == nil; index++ {
 				var segment Segment
-				if segment, err = ReadSegment(ctx, work, jobID, pass, files[index].index, files[index].digest); err != nil ||
+				if segment, err = r.readSegment(ctx, pass, files[index].index, files[index].digest); err != nil ||
 					!yield(segment) {
 					return
 				}
@@ -38,7 +38,7 @@ func FindKeyBelow(ctx context.Context, work store.Metadata, jobID string, pass u
 	for segment := range listFrom(start) {
 		for i := range segment.Entries {
 			if entry := &segment.Entries[i]; strings.HasPrefix(entry.Key, prefix) &&
-				(entry.Role != RoleAbsent || entry.RetireMask != 0) {
+				(entry.Role != RoleAbsent || entry.SelectMask(decision.Retiring) != 0) {
 				return entry.Key, nil
 			}
 		}

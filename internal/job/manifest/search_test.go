@@ -20,7 +20,7 @@ func TestSearchFindsAKeyBelowExactlyTheListedDirectories(t *testing.T) {
 			require.NoError(t, err)
 		}
 		for _, prefix := range []string{"b/", "x/", "b/b/", "b/x/", "x/b/", "x/x/", "b/x/b/", "x/b/x/"} {
-			key, err := FindKeyBelow(t.Context(), work, "job", 1, prefix)
+			key, err := newReader(work).FindKeyBelow(t.Context(), 1, prefix)
 			require.NoError(t, err)
 			isListed := slices.ContainsFunc(entries, func(entry Entry) bool { return strings.HasPrefix(entry.Key, prefix) })
 			require.Equal(t, isListed, key != "", prefix)

@@ -1,12 +1,13 @@
 package manifest
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
-	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -25,7 +26,7 @@ const (
 	maxRangeCount = 4096
 	// maxDemandDivisor bounds the factor by which many different demands increase the number of segments.
 	maxDemandDivisor = 8
-	// maxStagedSegmentCount bounds the open segments of sentinels while failed and intact directories alternate.
+	// maxStagedSegmentCount bounds the open segments of sentinels, of which each split one starts another.
 	maxStagedSegmentCount = 256
 )
 
@@ -76,6 +77,7 @@ type Segmenter struct {
 	staged    []*openSegment
 	sentinels sentinelTracker
 	private   privateMasks
+	failed    FailedPrefixes
 
 	// endsWithAbsence means that the last entry has RoleAbsent, so the next one may have the same key.
 	endsWithAbsence bool
@@ -87,7 +89,7 @@ type Segmenter struct {
 	// demandBytes divides neededBytes by send mask.
 	demandBytes   map[uint32]int64
 	maxChunkBytes units.Bytes
-	// hashed counts the entries with a hash mask.
+	// hashed counts the entries with a decision.Hashing action.
 	hashed wire.Volume
 }
 
@@ -102,16 +104,15 @@ func NewSegmenter(layout Layout, emit func(Output) error) *Segmenter {
 	return s
 }
 
-// SetJobOptions states the job's number of destinations and its selection, which may be nil. It must precede the first
-// sentinel.
-func (s *Segmenter) SetJobOptions(destinationCount int, selected *hopcopyv1.Selection) {
-	s.sentinels.destinationMask = 1<<destinationCount - 1
-	s.sentinels.keepsExisting = selected.GetExisting().KeepsExisting()
-	s.sentinels.skipsArchived = selected.GetSkipArchived()
-}
+// SetOptions must precede the first sentinel.
+func (s *Segmenter) SetOptions(options decision.Options) { s.sentinels.options = options }
 
 // RestoreCheckpoint makes a new segmenter continue from checkpoint, which may be nil.
 func (s *Segmenter) RestoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
+	if version := checkpoint.GetSegmentVersion(); checkpoint.GetSegmentCount() > 0 &&
+		version != uint32(segmentFormat.Version) {
+		return fmt.Errorf("%w: another release began the listing", ErrSegmentLost)
+	}
 	s.lastKey = string(checkpoint.GetLastKey())
 	s.segmentCount = checkpoint.GetSegmentCount()
 	s.neededObjects = checkpoint.GetNeededObjects()
@@ -120,6 +121,7 @@ func (s *Segmenter) RestoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
 	s.maxChunkBytes = max(s.maxChunkBytes, units.Bytes(checkpoint.GetMaxChunkBytes()))
 	s.hashed.Add(checkpoint.GetHashed())
 	s.private.restoreCheckpoint(checkpoint)
+	s.failed = ReadFailedPrefixes(checkpoint)
 	return s.sentinels.restoreCheckpoint(checkpoint)
 }
 
@@ -134,20 +136,21 @@ func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
 		}
 	}
 	s.endsWithAbsence = entry.Role == RoleAbsent
-	isSentinel = isSentinel && (entry.Role != RoleAbsent || entry.removesSentinel())
+	isSentinel = isSentinel &&
+		(entry.Role != RoleAbsent || entry.GetMask(decision.Delete)|entry.GetMask(decision.Withdraw) != 0)
 	if err := s.sentinels.leaveDirectories(CountSharedDirectories(s.lastKey, entry.Key) + 1); err != nil {
 		return err
 	}
 	isSplit := !isSentinel && s.spansSegments(&entry)
-	isHashedAlone := entry.GetHashMask() != 0 && entry.Size > s.computeTargetBytes()
-	if isSplit || isHashedAlone || entry.ReuseMask != 0 && !s.reused.acceptsReuse(&entry) {
+	isHashedAlone := entry.SelectMask(decision.Hashing) != 0 && entry.Size > s.computeTargetBytes()
+	if isSplit || isHashedAlone || entry.Origins != nil && !s.reused.acceptsReuse(&entry) {
 		if err := s.emitOpenSegments(isResumable); err != nil {
 			return err
 		}
 	}
 	s.lastKey = max(s.lastKey, entry.Key)
 	s.private.addEntry(&entry)
-	s.sentinels.failedPrefixes.AddEntry(&entry)
+	s.failed.AddEntry(&entry)
 	s.sentinels.enterDirectories(entry.Key, s.segmentCount)
 	if !isSentinel {
 		s.sentinels.subtrees[len(s.sentinels.subtrees)-1].addEntry(&entry)
@@ -157,7 +160,7 @@ func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
 		return s.emitSegments([]Output{{Segment: Segment{Entries: []Entry{buildCompletion(entry)}}}}, true)
 	case isSentinel:
 		s.sentinels.open.addSentinel(entry)
-	case entry.ReuseMask != 0:
+	case entry.Origins != nil:
 		s.reused.IsReuse = true
 		s.reusedBytes += entry.Size
 		s.appendEntry(&s.reused, &entry)
@@ -183,7 +186,8 @@ func (s *Segmenter) hasFullSegment() bool {
 }
 
 func (s *Segmenter) spansSegments(entry *Entry) bool {
-	return entry.GetSendMask() != 0 && entry.Size > s.computeDemandTargetBytes(entry) && s.layout.IsMultipart(entry.Size)
+	return entry.GetMask(decision.Send) != 0 && entry.Size > s.computeDemandTargetBytes(entry) &&
+		s.layout.IsMultipart(entry.Size)
 }
 
 func buildCompletion(entry Entry) Entry {
@@ -204,7 +208,7 @@ func (s *Segmenter) addStagedEntry(entry Entry, stage Stage, firstSegment *uint6
 		}
 	}
 	isSplit := s.spansSegments(&entry)
-	if last == nil || isSplit || last.hasRole(RoleCompletion) || (last.SubtreeStart == nil) != (firstSegment == nil) {
+	if last == nil || isSplit || last.hasRole(RoleCompletion) {
 		last = &openSegment{Output: Output{Segment: Segment{Stage: stage}, SubtreeStart: firstSegment}}
 		s.staged = append(s.staged, last)
 	}
@@ -223,11 +227,11 @@ func (s *Segmenter) appendEntry(open *openSegment, entry *Entry) {
 	open.textBytes += entry.CountTextBytes()
 	open.hasLargeEntry = open.hasLargeEntry || entry.Size >= MinReusedSize
 	s.countObject(entry)
-	if entry.NeedMask|entry.GetHashMask() != 0 {
+	if entry.SelectMask(decision.Publishing|decision.Hashing) != 0 {
 		open.neededObjects++
 		open.neededBytes += entry.Size
 	}
-	if entry.GetSendMask() != 0 {
+	if entry.GetMask(decision.Send) != 0 {
 		open.demandLoad += float64(entry.Size) / float64(s.computeDemandTargetBytes(entry))
 		s.countSentBytes(entry, entry.Size)
 	}
@@ -235,7 +239,7 @@ func (s *Segmenter) appendEntry(open *openSegment, entry *Entry) {
 
 func (s *Segmenter) countSentBytes(entry *Entry, size units.Bytes) {
 	s.neededBytes += size
-	s.demandBytes[entry.GetSendMask()] += int64(size)
+	s.demandBytes[entry.GetMask(decision.Send)] += int64(size)
 }
 
 func (s *Segmenter) isFull(open *openSegment) bool {
@@ -322,7 +326,9 @@ func (s *Segmenter) computeDemandTargetBytes(entry *Entry) units.Bytes {
 	if len(s.demandBytes) < 2 {
 		return s.computeTargetBytes()
 	}
-	return s.computeSegmentBytes(max(units.Bytes(s.demandBytes[entry.GetSendMask()]), s.neededBytes/maxDemandDivisor))
+	return s.computeSegmentBytes(
+		max(units.Bytes(s.demandBytes[entry.GetMask(decision.Send)]), s.neededBytes/maxDemandDivisor),
+	)
 }
 
 // computeSegmentBytes returns the size of a segment that follows workBytes.
@@ -332,10 +338,10 @@ func (s *Segmenter) computeSegmentBytes(workBytes units.Bytes) units.Bytes {
 }
 
 func (s *Segmenter) countObject(entry *Entry) {
-	if entry.GetHashMask() != 0 {
+	if entry.SelectMask(decision.Hashing) != 0 {
 		addObject(&s.hashed, entry.Size)
 	}
-	if entry.NeedMask != 0 {
+	if entry.GetNeedMask() != 0 {
 		s.neededObjects++
 		s.maxChunkBytes = max(s.maxChunkBytes, min(entry.Size, s.layout.PartSize(entry.Size)))
 	}
@@ -348,7 +354,7 @@ func (s *Segmenter) emitRanges(completion Segment, maxCount int) (rangeCount uin
 	for offset := units.Bytes(0); offset < entry.Size; rangeCount++ {
 		target := max(s.computeDemandTargetBytes(&entry), divideRoundingUp(entry.Size, units.Bytes(maxCount)))
 		length := min(divideRoundingUp(target, partSize)*partSize, entry.Size-offset)
-		segment := Segment{Stage: completion.Stage, Entries: []Entry{entry.BuildRange(offset, length, entry.NeedMask)}}
+		segment := Segment{Stage: completion.Stage, Entries: []Entry{entry.BuildRange(offset, length, entry.GetNeedMask())}}
 		if err := s.emitSegment(Output{Segment: segment}, false); err != nil {
 			return 0, err
 		}
@@ -368,18 +374,20 @@ func (s *Segmenter) emitSegment(output Output, isResumable bool) error {
 	s.freed.addSegment(&output)
 	if isResumable {
 		output.Checkpoint = &wire.ListCheckpoint{
-			LastKey:       []byte(s.lastKey),
-			SegmentCount:  s.segmentCount,
-			NeededObjects: s.neededObjects,
-			NeededBytes:   int64(s.neededBytes),
-			DemandBytes:   maps.Clone(s.demandBytes),
-			MaxChunkBytes: int64(s.maxChunkBytes),
+			LastKey:        []byte(s.lastKey),
+			SegmentCount:   s.segmentCount,
+			SegmentVersion: uint32(segmentFormat.Version),
+			NeededObjects:  s.neededObjects,
+			NeededBytes:    int64(s.neededBytes),
+			DemandBytes:    maps.Clone(s.demandBytes),
+			MaxChunkBytes:  int64(s.maxChunkBytes),
 		}
 		if s.hashed.Objects > 0 {
 			output.Checkpoint.Hashed = &wire.Volume{Objects: s.hashed.Objects, Bytes: s.hashed.Bytes}
 		}
 		s.sentinels.saveCheckpoint(output.Checkpoint)
 		s.private.saveCheckpoint(output.Checkpoint)
+		s.failed.saveCheckpoint(output.Checkpoint)
 	}
 	return s.emit(output)
 }

@@ -7,19 +7,30 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 var directoryLayout = Layout{ChunkBytes: 64 * units.KiB}
 
+// buildDecisions returns the decisions of two destinations. Those of needMask lack the key, and the others have it.
+func buildDecisions(needMask uint32) []decision.Decision {
+	decisions := []decision.Decision{{Action: decision.Keep}, {Action: decision.Keep}}
+	for index := range bitmask.IterateIndexes(needMask) {
+		decisions[index] = decision.Decision{Action: decision.Send, IsNew: true}
+	}
+	return decisions
+}
+
 func newEntry(index int, size units.Bytes, needMask uint32) Entry {
 	return Entry{
-		Object:   store.Object{Key: fmt.Sprintf("key-%08d", index), Size: size, Version: "v1"},
-		NeedMask: needMask,
+		Object:    store.Object{Key: fmt.Sprintf("key-%08d", index), Size: size, Version: "v1"},
+		Decisions: buildDecisions(needMask),
 	}
 }
 
@@ -34,7 +45,7 @@ func buildOutputs(t require.TestingT, layout Layout, checkpoint *wire.ListCheckp
 	require.NoError(t, segmenter.RestoreCheckpoint(checkpoint))
 	for _, entry := range entries {
 		if entry.Key > string(checkpoint.GetLastKey()) {
-			require.NoError(t, segmenter.AddEntry(entry, isSentinel(entry)))
+			require.NoError(t, segmenter.AddEntry(entry.Clone(), isSentinel(entry)))
 		}
 	}
 	require.NoError(t, segmenter.Flush())
@@ -51,7 +62,7 @@ func drawListing(t *rapid.T) (Layout, []Entry) {
 		size := units.Bytes(rapid.Int64Range(0, 1<<27).Draw(t, "size"))
 		entries[i] = newEntry(i, size, rapid.Uint32Max(3).Draw(t, "needMask"))
 		if isSentinel(entries[i]) {
-			entries[i].NeedMask = 3 // sentinel_test.go covers the withdrawal of existing sentinels.
+			entries[i].Decisions = buildDecisions(3) // sentinel_test.go covers the withdrawal of existing sentinels.
 		}
 	}
 	return layout, entries
@@ -113,15 +124,15 @@ func TestSummariesAddUpToTheListing(t *testing.T) {
 		}
 		for _, entry := range entries {
 			addVolume(expected, "listed", 1, int64(entry.Size))
-			if entry.NeedMask&2 == 0 {
+			if entry.GetNeedMask()&2 == 0 {
 				addVolume(expected, "unchanged", 1, int64(entry.Size))
 			}
-			if entry.NeedMask != 0 {
-				addVolume(expected, fmt.Sprint(entry.NeedMask), 1, int64(entry.Size))
+			if entry.GetNeedMask() != 0 {
+				addVolume(expected, fmt.Sprint(entry.GetNeedMask()), 1, int64(entry.Size))
 			}
 		}
 		for _, output := range buildOutputs(t, layout, nil, entries) {
-			summary := output.Summarize(layout, 2)
+			summary := output.Summarize(layout)
 			addVolume(actual, "listed", summary.Listed.Objects, summary.Listed.Bytes)
 			addVolume(actual, "unchanged", summary.Unchanged[1].Objects, summary.Unchanged[1].Bytes)
 			for _, demand := range summary.Demands {
@@ -138,11 +149,12 @@ func TestSampleKeyIsNeverOmittedAtItsDestination(t *testing.T) {
 		layout, entries := drawListing(t)
 		omitMasks := map[string]uint32{}
 		for i := range entries {
-			entries[i].OmitMask = rapid.Uint32Max(3).Draw(t, "omitMask") &^ entries[i].NeedMask
-			omitMasks[entries[i].Key] = entries[i].OmitMask
+			omitMask := rapid.Uint32Max(3).Draw(t, "omitMask") &^ entries[i].GetNeedMask()
+			entries[i].SetDecisions(omitMask, decision.Decision{Action: decision.Omit})
+			omitMasks[entries[i].Key] = omitMask
 		}
 		for _, output := range buildOutputs(t, layout, nil, entries) {
-			for index, key := range output.Summarize(layout, 2).SampleKeys {
+			for index, key := range output.Summarize(layout).SampleKeys {
 				require.Zero(t, omitMasks[string(key)]&(1<<index), "key %q", key)
 			}
 		}
@@ -152,12 +164,13 @@ func TestSampleKeyIsNeverOmittedAtItsDestination(t *testing.T) {
 func TestAdoptedObjectDemandsAReceiptButNoPayload(t *testing.T) {
 	adopted := newEntry(0, units.GiB, 2)
 	failed := newEntry(1, 5, 3)
-	adopted.MarkVerified(1, "v9", checksum.Digest{1})
-	failed.SetFailure("permission denied")
+	adopted.Decisions[1] = decision.Decision{Action: decision.Adopt, Reason: decision.FoundInPlace, Version: "v9"}
+	adopted.Checksum = checksum.Digest{1}
+	failed.FailDestinations(3, decision.SourceFailure, "permission denied")
 	outputs := buildOutputs(t, directoryLayout, nil, []Entry{adopted, failed})
 	require.Len(t, outputs, 1)
 
-	summary := outputs[0].Summarize(directoryLayout, 2)
+	summary := outputs[0].Summarize(directoryLayout)
 	require.True(t, summary.HasWork)
 	require.Equal(
 		t,
@@ -192,7 +205,7 @@ func TestSegmentsOfALaterDemandStartSmall(t *testing.T) {
 	}
 	var entryCounts []int
 	for _, output := range buildOutputs(t, directoryLayout, nil, entries) {
-		if output.Entries[0].NeedMask == 0b10 {
+		if output.Entries[0].GetNeedMask() == 0b10 {
 			entryCounts = append(entryCounts, len(output.Entries))
 		}
 	}
@@ -209,12 +222,12 @@ func TestSegmentsWithoutWorkStayWithinFileLimits(t *testing.T) {
 	for _, keyLength := range []int{10, 4000} {
 		entries := make([]Entry, recordfile.MaxRecords+1)
 		for i := range entries {
-			entries[i].Key = fmt.Sprintf("%0*d", keyLength, i)
+			entries[i] = BuildKeyEntry(fmt.Sprintf("%0*d", keyLength, i), RoleWhole, buildDecisions(0)...)
 		}
 		for _, output := range buildOutputs(t, directoryLayout, nil, entries) {
 			_, err := DecodeSegment(EncodeSegment(output.Segment))
 			require.NoError(t, err)
-			require.False(t, output.Summarize(directoryLayout, 1).HasWork)
+			require.False(t, output.Summarize(directoryLayout).HasWork)
 		}
 	}
 }
@@ -239,7 +252,7 @@ func TestReusedEntryNamesOnlyTheSegmentOfItsOrigin(t *testing.T) {
 	origin := &entries[2*minSegmentObjects+1]
 	origin.Size = MinReusedSize
 	reused := newEntry(len(entries), MinReusedSize, 1)
-	reused.Reuse(0, Origin{Key: origin.Key, IsSent: true}, checksum.Digest{1})
+	reused.Reuse(0, Origin{Key: origin.Key, IsSent: true})
 
 	outputs := buildOutputs(t, Layout{ChunkBytes: units.MiB}, nil, append(entries, reused))
 	require.Len(t, outputs, 5)

@@ -9,23 +9,27 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
+
+func buildSizedEntry(key string, size units.Bytes, needMask uint32) Entry {
+	return Entry{Object: store.Object{Key: key, Size: size}, Decisions: buildDecisions(needMask)}
+}
 
 // drawTree returns the entries of a tree. Those named "m" have the size that isSentinel selects.
 func drawTree(t *rapid.T) (entries []Entry) {
 	keys := rapid.SliceOfNDistinct(rapid.StringMatching(`([bx]/){0,3}[amz]`), 0, 30, rapid.ID).Draw(t, "keys")
 	for _, key := range slices.Sorted(slices.Values(keys)) {
-		entry := Entry{Object: store.Object{Key: key, Size: 3}, NeedMask: rapid.Uint32Max(3).Draw(t, "needMask")}
+		entry := buildSizedEntry(key, 3, rapid.Uint32Max(3).Draw(t, "needMask"))
 		if strings.HasSuffix(key, "m") {
 			entry.Size += 7 * rapid.SampledFrom([]units.Bytes{0, units.MiB}).Draw(t, "sentinelSize")
 		} else {
 			entry.Size = 7 * units.Bytes(rapid.IntRange(0, 100_000).Draw(t, "size"))
 			if rapid.IntRange(0, 9).Draw(t, "isYoung") == 9 {
-				entry.DeferDelivery(3)
+				entry.SetDecisions(entry.GetNeedMask(), decision.Decision{Action: decision.Defer, Reason: decision.TooRecent})
 			}
 		}
 		entries = append(entries, entry)
@@ -44,7 +48,7 @@ func TestSentinelFollowsExactlyTheChangesBelowItsDirectory(t *testing.T) {
 			for _, entry := range output.Entries {
 				require.GreaterOrEqual(t, entry.Key, lastKeys[output.Stage])
 				lastKeys[output.Stage] = entry.Key
-				withdrawnMasks[entry.Key] |= entry.RetireMask
+				withdrawnMasks[entry.Key] |= entry.GetMask(decision.Withdraw)
 				if !output.IsWithdrawal {
 					outputs[entry.Key] = output
 					results[entry.Key] = entry
@@ -61,12 +65,13 @@ func TestSentinelFollowsExactlyTheChangesBelowItsDirectory(t *testing.T) {
 				if key != sentinel.Key && strings.HasPrefix(key, directory) {
 					require.Less(t, outputs[key].Index, own.Index)
 					require.True(t, own.SubtreeStart == nil || *own.SubtreeStart <= outputs[key].Index)
-					changedMask |= other.NeedMask
-					deferredMask |= other.DeferMask
+					changedMask |= other.GetNeedMask()
+					deferredMask |= other.GetMask(decision.Defer)
 				}
 			}
-			require.Equal(t, (changedMask|deferredMask)&^sentinel.NeedMask, withdrawnMasks[sentinel.Key])
-			require.Equal(t, (sentinel.NeedMask|changedMask)&^deferredMask, results[sentinel.Key].NeedMask)
+			require.Equal(t, (changedMask|deferredMask)&^sentinel.GetNeedMask(), withdrawnMasks[sentinel.Key])
+			result := results[sentinel.Key]
+			require.Equal(t, (sentinel.GetNeedMask()|changedMask)&^deferredMask, result.GetNeedMask())
 		}
 	})
 }
@@ -88,16 +93,16 @@ func TestAllOfManySentinelsFollowAChangeAfterThem(t *testing.T) {
 	for changedMask := range uint32(2) {
 		var entries []Entry
 		for index := range sentinelCount {
-			entries = append(entries, Entry{Object: store.Object{Key: fmt.Sprintf("run/%05d", index), Size: 3}})
+			entries = append(entries, buildSizedEntry(fmt.Sprintf("run/%05d", index), 3, 0))
 		}
-		entries = append(entries, Entry{Object: store.Object{Key: "run/reads"}, NeedMask: changedMask})
+		entries = append(entries, buildSizedEntry("run/reads", 0, changedMask))
 		counts := map[string]uint32{}
 		outputs := buildOutputs(t, directoryLayout, nil, entries)
 		for _, output := range outputs {
 			require.LessOrEqual(t, len(output.Entries), recordfile.MaxRecords)
 			for i := 0; output.PublishLast && i < len(output.Entries); i++ {
-				counts["withdrawn"] += output.Entries[i].RetireMask
-				counts["sent"] += output.Entries[i].NeedMask
+				counts["withdrawn"] += output.Entries[i].GetMask(decision.Withdraw)
+				counts["sent"] += output.Entries[i].GetNeedMask()
 			}
 		}
 		expectedCount := changedMask * sentinelCount
@@ -115,24 +120,28 @@ func TestSkippedArchivedSentinelIsWithdrawnAndDeferred(t *testing.T) {
 		entries = append(entries, output.Entries...)
 		return nil
 	})
-	segmenter.SetJobOptions(2, &hopcopyv1.Selection{SkipArchived: true})
-	require.NoError(t, segmenter.AddEntry(Entry{Object: store.Object{Key: "DONE", Class: store.ClassOffline}}, true))
-	require.NoError(t, segmenter.AddEntry(Entry{Object: store.Object{Key: "report"}, NeedMask: 1}, false))
+	segmenter.SetOptions(decision.Options{SkipsArchived: true})
+	sentinel := buildSizedEntry("DONE", 0, 0)
+	sentinel.Class = store.ClassOffline
+	require.NoError(t, segmenter.AddEntry(sentinel, true))
+	require.NoError(t, segmenter.AddEntry(buildSizedEntry("report", 0, 1), false))
 	require.NoError(t, segmenter.Flush())
 	var masks [3]uint32
 	for _, entry := range entries {
 		if entry.Key == "DONE" {
-			masks = [3]uint32{masks[0] | entry.RetireMask, masks[1] | entry.DeferMask, masks[2] | entry.NeedMask}
+			for i, action := range []decision.Action{decision.Withdraw, decision.Defer, decision.Send} {
+				masks[i] |= entry.GetMask(action)
+			}
 		}
 	}
-	require.Equal(t, [3]uint32{1, 1, 0}, masks, "RetireMask, DeferMask and NeedMask")
+	require.Equal(t, [3]uint32{1, 1, 0}, masks, "the masks of Withdraw, Defer and Send")
 }
 
 // The test passes only while its bug exists. One task is expected to check both sentinels.
 func TestKnownBug064LargeSentinelIsNotCheckedWithItsSibling(t *testing.T) {
 	outputs := buildOutputs(t, directoryLayout, nil, []Entry{
-		{Object: store.Object{Key: "run/a", Size: 3}, NeedMask: 1},
-		{Object: store.Object{Key: "run/b", Size: 7*units.GiB + 3}, NeedMask: 1},
+		buildSizedEntry("run/a", 3, 1),
+		buildSizedEntry("run/b", 7*units.GiB+3, 1),
 	})
 	require.Greater(t, len(outputs), 1)
 	for _, output := range outputs {
@@ -145,17 +154,22 @@ func TestSentinelsOfFailedAndIntactDirectoriesAscendInTheirStage(t *testing.T) {
 	var entries []Entry
 	var expectedKeys, sentinelKeys []string
 	for index := range 3 * maxStagedSegmentCount {
-		data := Entry{Object: store.Object{Key: fmt.Sprintf("%05d/data", index), Size: 7}}
+		data := buildSizedEntry(fmt.Sprintf("%05d/data", index), 7, 0)
 		if index%2 == 0 {
-			data.SetFailure("unreadable")
+			data.FailDestinations(3, decision.SourceFailure, "unreadable")
 		}
-		sentinel := Entry{Object: store.Object{Key: fmt.Sprintf("%05d/done", index), Size: 3}, NeedMask: 1}
+		sentinel := buildSizedEntry(fmt.Sprintf("%05d/done", index), 3, 3)
 		entries = append(entries, data, sentinel)
 		expectedKeys = append(expectedKeys, sentinel.Key)
 	}
 	for _, output := range buildOutputs(t, directoryLayout, nil, entries) {
 		for i := 0; output.PublishLast && !output.IsWithdrawal && i < len(output.Entries); i++ {
-			require.Equal(t, len(sentinelKeys)%2 == 0, output.SubtreeStart == nil, output.Entries[i].Key)
+			expected := decision.Decision{Action: decision.Send, IsNew: true}
+			if len(sentinelKeys)%2 == 0 {
+				expected.Action, expected.Reason = decision.Defer, decision.Withheld
+			}
+			require.Equal(t, []decision.Decision{expected, expected}, output.Entries[i].Decisions, output.Entries[i].Key)
+			require.NotNil(t, output.SubtreeStart)
 			sentinelKeys = append(sentinelKeys, output.Entries[i].Key)
 		}
 	}

@@ -1,8 +1,10 @@
 package receipt
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"path"
 	"regexp"
@@ -202,4 +204,17 @@ func ResolveUnfinished(
 		}
 	}
 	return remaining, err
+}
+
+// ListUnfinishedWriters returns the jobs that have ended unfinished, and the one that owns the destination, whose EndTime
+// is zero. They may have written objects without receipts.
+func ListUnfinishedWriters(ctx context.Context, destination store.Metadata) ([]Delivery, error) {
+	writers, err := ListUnfinished(ctx, destination)
+	owner, ownerErr := readDocument[Owner](ctx, destination, ownerName)
+	if owner != nil {
+		writers = append(writers, Delivery{Origin: owner.Origin, StartTime: owner.ClaimTime})
+	} else if errors.Is(ownerErr, store.ErrOutage) {
+		return nil, ownerErr
+	}
+	return writers, cmp.Or(err, ctx.Err())
 }

@@ -6,6 +6,7 @@
 package receipt
 
 import (
+	"cmp"
 	"encoding/hex"
 	"math"
 	"strings"
@@ -15,20 +16,22 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 var fileFormat = recordfile.Format{
-	Magic: "HCRC", Version: 4,
-	OlderVersions: []byte{versionWithoutState, versionWithoutConsumed, versionWithoutRefusal},
+	Magic: "HCRC", Version: 5,
+	OlderVersions: []byte{versionWithoutState, versionWithoutConsumed, versionWithoutRefusal, versionWithoutCorruption},
 }
 
 const (
-	versionWithoutState    = 1
-	versionWithoutConsumed = 2
-	versionWithoutRefusal  = 3
-	typicalReceiptBytes    = 96
+	versionWithoutState      = 1
+	versionWithoutConsumed   = 2
+	versionWithoutRefusal    = 3
+	versionWithoutCorruption = 4
+	typicalReceiptBytes      = 96
 )
 
 // State is what has become of a delivered object. A job changes it by writing another receipt of the key.
@@ -65,22 +68,21 @@ const (
 	FlagDeliverOnce
 	// FlagReused means that the content was copied from another key of the destination.
 	FlagReused
-	// FlagCopiedBack means that the object is an original, and that the job's source holds its copy.
+	// FlagCopiedBack means that the object is an original, so it counts as another source's. No job sets it.
 	FlagCopiedBack
 	// FlagDeleting means that a job has begun to delete the object, so its absence does not show that it was consumed.
 	FlagDeleting
 	// FlagOwnCopy means that an adopted object was written by a job from the same source.
 	FlagOwnCopy
-	// FlagFromCopy means that the job's source is itself a copy, so the object may be an original.
+	// FlagFromCopy means that the object may be an original, so it is never deleted. No job sets it.
 	FlagFromCopy
 	// FlagKeptMode means that the job was not allowed to give the object the mode and time of its source.
 	FlagKeptMode
 	// FlagDeletionRefused means that the store has refused to delete the object. A retry is no change of its directory.
 	FlagDeletionRefused
+	// flagCorrupt is stored with a CorruptVersion, which takes the position of the destination version.
+	flagCorrupt
 )
-
-// OriginalFlags marks an object that counts as an original.
-const OriginalFlags = FlagCopiedBack | FlagFromCopy
 
 // SourceID identifies the location of a source. It is empty in a receipt of format version 1.
 type SourceID string
@@ -100,8 +102,8 @@ type Receipt struct {
 	Kind          store.Kind
 	Checksum      checksum.Digest
 	SourceVersion store.Version
-	// DestinationVersion is empty after Verify has found that version corrupt.
-	DestinationVersion store.Version
+	// DestinationVersion is empty after Verify has found that version corrupt, and has moved it to CorruptVersion.
+	DestinationVersion, CorruptVersion store.Version
 	// JobID and SourceID identify the job that delivered the object, and its source.
 	JobID    string
 	SourceID SourceID
@@ -130,8 +132,22 @@ func (r *Receipt) IsCopyFrom(sourceID SourceID) bool {
 	return r.SourceID == sourceID && r.Flags&FlagCopiedBack == 0
 }
 
-// IsOrdinaryDelivery reports whether the receipt describes an object that is known to be no original.
-func (r *Receipt) IsOrdinaryDelivery() bool { return r.Key != "" && r.Flags&OriginalFlags == 0 }
+// GetProvenance classifies the receipt, which may be zero, for a job from the source with sourceID.
+func (r *Receipt) GetProvenance(sourceID SourceID) decision.Provenance {
+	switch {
+	case r.Key == "":
+		return decision.ProvenanceNone
+	case r.SourceID == "":
+		return decision.ProvenanceUnattributed
+	case !r.IsCopyFrom(sourceID):
+		return decision.ProvenanceForeign
+	case !r.IsWrittenByJob():
+		return decision.ProvenanceAdopted
+	case r.Flags&FlagFromCopy != 0:
+		return decision.ProvenanceProtected
+	}
+	return decision.ProvenanceWritten
+}
 
 // IsWrittenByJob reports whether a job from the receipt's source is known to have written the object.
 func (r *Receipt) IsWrittenByJob() bool { return r.Flags&FlagAdopted == 0 || r.Flags&FlagOwnCopy != 0 }
@@ -155,6 +171,7 @@ func (r *Receipt) cloneStrings() Receipt {
 	clone.SourceID = SourceID(strings.Clone(string(r.SourceID)))
 	clone.SourceVersion = store.Version(strings.Clone(string(r.SourceVersion)))
 	clone.DestinationVersion = store.Version(strings.Clone(string(r.DestinationVersion)))
+	clone.CorruptVersion = store.Version(strings.Clone(string(r.CorruptVersion)))
 	return clone
 }
 
@@ -174,12 +191,16 @@ func Encode(receipts []Receipt) []byte {
 		writer.WriteDelta(previous.JobID, receipt.JobID)
 		writer.WriteUint(uint64(receipt.Kind))
 		writer.WriteText(string(receipt.SourceVersion))
-		writer.WriteText(string(receipt.DestinationVersion))
+		writer.WriteText(string(cmp.Or(receipt.CorruptVersion, receipt.DestinationVersion)))
 		writer.WriteUint(uint64(receipt.Size))
 		writer.WriteDelta(string(previous.SourceID), string(receipt.SourceID))
 		writer.WriteInt(receipt.UnixSeconds - previous.UnixSeconds)
 		writer.WriteUint(uint64(receipt.State))
-		writer.WriteUint(uint64(receipt.Flags))
+		flags := receipt.Flags
+		if receipt.CorruptVersion != "" {
+			flags |= flagCorrupt
+		}
+		writer.WriteUint(uint64(flags))
 		previous = receipt
 	}
 	// Checksums are incompressible. In a column of their own, the compressor skips them quickly.
@@ -212,7 +233,11 @@ func Decode(content []byte) ([]Receipt, error) {
 			receipt.SourceID = SourceID(reader.ReadDelta(string(previous.SourceID)))
 			receipt.UnixSeconds = previous.UnixSeconds + reader.ReadInt()
 			receipt.State = State(reader.ReadUint(uint64(StateConsumed)))
-			receipt.Flags = Flags(reader.ReadUint(uint64(FlagDeletionRefused<<1 - 1)))
+			receipt.Flags = Flags(reader.ReadUint(uint64(flagCorrupt<<1 - 1)))
+		}
+		if receipt.Flags&flagCorrupt != 0 {
+			receipt.Flags &^= flagCorrupt
+			receipt.CorruptVersion, receipt.DestinationVersion = receipt.DestinationVersion, ""
 		}
 		previous = receipt
 	}
@@ -223,4 +248,26 @@ func Decode(content []byte) ([]Receipt, error) {
 		return nil, err
 	}
 	return receipts, nil
+}
+
+// SelectFlags returns the flags of the receipt of a key for which the listing planned one decision, and whose task has
+// ended with final. isFromCopy is as in decision.Facts.
+func SelectFlags(planned, final decision.Decision, isFromCopy bool, options decision.Options) (flags Flags) {
+	// An equal object that appears after the listing is the job's own write, unless another program may have written it
+	// and the job would have kept it.
+	isWritten := decision.Publishing.Contains(planned.Action) &&
+		(final.Reason != decision.FoundInPlace || !options.IsConditional())
+	switch {
+	case isWritten && planned.Action == decision.Reuse:
+		flags = FlagReused
+	case isWritten:
+	case final.Reason == decision.OwnCopy:
+		flags = FlagAdopted | FlagOwnCopy
+	default:
+		flags = FlagAdopted
+	}
+	if final.KeepsMode || isFromCopy && !planned.IsNew {
+		flags |= FlagKeptMode
+	}
+	return flags
 }

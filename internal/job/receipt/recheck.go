@@ -3,7 +3,6 @@ package receipt
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
@@ -15,8 +14,7 @@ import (
 // metadata after the objects, so it also covers a job that runs during the verification.
 type rechecker struct {
 	verifier
-	// keyRanges maps the name of each intent file that has been read to its KeyRange. The files are immutable.
-	keyRanges sync.Map
+	intents *IntentIndex
 	// records holds the delivery records, once an object has differed.
 	records *Table
 }
@@ -35,7 +33,7 @@ func (r *rechecker) recheckBatch(ctx context.Context, batch []verification) erro
 		return nil
 	}
 	// Intents are read first, because a job writes the receipt before it deletes the intent.
-	intents, err := r.findIntents(ctx, keys)
+	intents, err := r.intents.findIntents(ctx, keys)
 	if err != nil {
 		return err
 	}
@@ -103,17 +101,13 @@ func (r *rechecker) recheckObject(ctx context.Context, mismatch *verification, c
 	return nil
 }
 
-// listUnfinishedWriters returns the job that owns the destination, whose EndTime is zero, and those that have ended
-// unfinished. It returns none if the destination has a completion marker, which must not cover content without a receipt.
+// listUnfinishedWriters returns none if the destination has a completion marker, which must not cover content without
+// a receipt.
 func (r *rechecker) listUnfinishedWriters(ctx context.Context) ([]Delivery, error) {
 	if r.marker != nil || r.scope.SkipsContent {
 		return nil, nil
 	}
-	unfinished, err := ListUnfinished(ctx, r.destination)
-	if owner, _ := readDocument[Owner](ctx, r.destination, ownerName); owner != nil {
-		unfinished = append(unfinished, Delivery{Origin: owner.Origin})
-	}
-	return unfinished, err
+	return ListUnfinishedWriters(ctx, r.destination)
 }
 
 // acceptUnfinishedWrite stands in for a lost intent. It verifies an altered object if the store shows that one of
@@ -140,27 +134,4 @@ func (r *rechecker) acceptUnfinishedWrite(ctx context.Context, mismatch *verific
 		intent := Receipt{Key: found.Key, Size: found.Size, Kind: found.Kind, Checksum: content}
 		*mismatch = verification{Result: Result{Receipt: intent, Status: StatusVerified}}
 	}
-}
-
-// findIntents returns the intents of each of keys, which ascend.
-func (r *rechecker) findIntents(ctx context.Context, keys []string) ([][]locatedReceipt, error) {
-	files := readUnconfirmed(r.destination, func(name string) bool {
-		if cached, isCached := r.keyRanges.Load(name); isCached {
-			return cached.(KeyRange).containsAny(keys)
-		}
-		return intentNamePattern.MatchString(name)
-	})
-	intents := make([][]locatedReceipt, len(keys))
-	return intents, files(ctx, func(file fileContent) error {
-		if count := len(file.receipts); count > 0 {
-			r.keyRanges.Store(file.name,
-				KeyRange{strings.Clone(file.receipts[0].Key), strings.Clone(file.receipts[count-1].Key)})
-		}
-		for _, intent := range file.receipts {
-			if index, found := slices.BinarySearch(keys, intent.Key); found {
-				intents[index] = append(intents[index], locatedReceipt{new(intent.cloneStrings()), file.name})
-			}
-		}
-		return nil
-	})
 }

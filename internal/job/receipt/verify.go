@@ -82,7 +82,7 @@ func (v verifier) verifyDestination(ctx context.Context, report func(Result) err
 		if verified.isSilent {
 			// Without a destination version, the receipt matches no object but still states the expected checksum.
 			invalid := verified.Receipt
-			invalid.DestinationVersion = ""
+			invalid.CorruptVersion, invalid.DestinationVersion = invalid.DestinationVersion, ""
 			invalidator.addReplacement(ctx, replacement{locatedReceipt{new(verified.Receipt), verified.fileName}, invalid})
 		}
 		return recordResult(verified.Result)
@@ -116,7 +116,7 @@ func (v verifier) verifyObjects(table *Table) pipeline.Stream[verification] {
 	batches := pipeline.Batch(pipeline.Map(receipts, verifyConcurrency, v.verifyIfSampled),
 		recordfile.MaxRecords, recordfile.TargetTextBytes, func(verified verification) int { return len(verified.Key) })
 	return func(ctx context.Context, emit func(verification) error) error {
-		rechecker := rechecker{verifier: v}
+		rechecker := rechecker{verifier: v, intents: NewIntentIndex(v.destination)}
 		return batches(ctx, func(batch []verification) error {
 			if err := rechecker.recheckBatch(ctx, batch); err != nil {
 				return err

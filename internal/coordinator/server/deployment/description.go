@@ -25,7 +25,7 @@ func newDescriptionService(config CoordinatorConfig) (*descriptionService, error
 	unrestrictedFiles, unrestrictedErr := cmp.Or(config.UnrestrictedProfile, config.Profile).FormatFiles()
 	return &descriptionService{settings: &wire.Deployment{
 		ProfileFiles: files, Scale: config.Scale, PacketOverhead: config.PacketOverhead,
-		LeaseSeconds: (config.Lease + config.Rental.ShutdownTime).Seconds(),
+		LeaseSeconds:             (config.Lease + config.Rental.ShutdownTime).Seconds(),
 		UnrestrictedProfileFiles: unrestrictedFiles,
 	}}, cmp.Or(err, unrestrictedErr)
 }

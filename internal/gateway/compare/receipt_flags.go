@@ -1,0 +1,54 @@
+package compare
+
+import (
+	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
+)
+
+// receiptFlags holds the facts of one receipt that a listing needs. Its low bits are the distance of the provenance from
+// decision.ProvenanceWritten, so it is zero for an ordinary copy.
+type receiptFlags uint32
+
+const (
+	flagConsumed receiptFlags = 8 << iota
+	// flagNeedsReceipt means that the job writes another receipt even if this one has the source's version.
+	flagNeedsReceipt
+	flagRetired
+	flagDeletionRefused
+
+	provenanceBits = flagConsumed - 1
+)
+
+func (p *Policy) encodeFlags(stored *receipt.Receipt) receiptFlags {
+	flags := receiptFlags(decision.ProvenanceWritten - stored.GetProvenance(p.SourceID))
+	if p.needsModeCheck(stored) {
+		flags |= flagNeedsReceipt
+	}
+	if stored.State == receipt.StateRemovedAtSource && stored.Flags&receipt.FlagDeleting == 0 {
+		flags |= flagRetired
+	}
+	if stored.Flags&(receipt.FlagDeleting|receipt.FlagDeletionRefused) != 0 && !stored.IsBeingWithdrawn() {
+		flags |= flagDeletionRefused
+	}
+	return flags
+}
+
+// decodeFacts describes a copy that matches the receipt.
+func (f receiptFlags) decodeFacts() decision.Facts {
+	facts := decision.Facts{
+		Copy: decision.CopyUnmodified, Provenance: decision.ProvenanceWritten - decision.Provenance(f&provenanceBits),
+		IsRetired: f&flagRetired != 0, IsDeletionRefused: f&flagDeletionRefused != 0,
+	}
+	if f&flagConsumed != 0 {
+		facts.Copy = decision.CopyConsumed
+	}
+	return facts
+}
+
+// getFlags reads a list whose trailing zeros may be omitted.
+func getFlags(list []uint32, index int) receiptFlags {
+	if index >= len(list) {
+		return 0
+	}
+	return receiptFlags(list[index])
+}

@@ -1,0 +1,105 @@
+package destination
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/gateway/compare"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+// inspectSentinels returns the facts of the entries to withdraw, by key.
+func (d *Destination) inspectSentinels(ctx context.Context, target store.Store, entries []manifest.Entry,
+) (map[string]decision.Facts, error) {
+	entries = slices.DeleteFunc(slices.Clone(entries),
+		func(entry manifest.Entry) bool { return entry.GetMask(decision.Withdraw) == 0 })
+	inspected, err := d.getInventoryServer(target).InspectEntries(ctx, entries,
+		&wire.InspectObjectsRequest{SearchesOtherRoots: true})
+	sentinels := map[string]decision.Facts{}
+	for i := range inspected {
+		facts := compare.DecodeFacts(inspected[i])
+		facts.IsFromCopy = entries[i].IsFromCopy
+		if inspected[i].GetHasSourceVersion() || slices.Equal(inspected[i].GetChecksum(), entries[i].Checksum[:]) {
+			facts.Content = decision.ContentEqual
+		}
+		sentinels[entries[i].Key] = facts
+	}
+	return sentinels, err
+}
+
+// retireSentinel returns the version to delete, and sets receipt.FlagDeleting in stored. If the sentinel is absent, it
+// makes stored a tombstone. It clears stored if the sentinel stays, or is not the job's to retire.
+func (r retirer) retireSentinel(entry *manifest.Entry, facts decision.Facts, stored *receipt.Receipt,
+) (_ store.Version, locksDirectory bool, _ error) {
+	reason := entry.Decisions[0].Reason
+	_, isReadOnly := r.lockedDirectories.findLock(entry.Key)
+	switch {
+	case isReadOnly:
+	case facts.Copy.Exists():
+		withdrawal := decision.DecideWithdrawal(reason, facts, r.policy.Options)
+		if withdrawal == decision.RemoveSentinel {
+			stored.Flags = stored.Flags&^receipt.FlagDeletionRefused | receipt.FlagDeleting
+			return facts.Version, false, nil
+		}
+		// The root's sentinel would lock every key, so the job fails instead of sending them.
+		if locksDirectory = withdrawal == decision.LockDirectory; locksDirectory &&
+			manifest.GetParentPrefix(entry.Key) == "" {
+			return "", false, outcome.WithClass(outcome.Fatal, fmt.Errorf("the sentinel %q is not an unmodified delivery from "+
+				"this source, and nothing may change below it; remove it, or use --existing replace", entry.Key))
+		}
+	// The tombstone may be that of an earlier attempt, whose file this one replaces.
+	case reason != decision.Unselected || stored.State == receipt.StateForgotten ||
+		!stored.State.IsTombstone() && stored.GetProvenance(r.policy.SourceID).IsWritten():
+		stored.State = receipt.StateForgotten
+		return "", false, nil
+	}
+	*stored = receipt.Receipt{}
+	return "", locksDirectory, nil
+}
+
+// deleteSentinels deletes each of entries that has an element of versions, and makes its receipt a tombstone,
+// or sets its element of isRefused.
+// It first stores the receipts, so that a missing sentinel never counts as delivered once, and so that later jobs still
+// have the receipt of one that an interruption has left in place.
+func (r retirer) deleteSentinels(ctx context.Context, id receipt.FileID, entries []manifest.Entry,
+	receipts []receipt.Receipt, versions []store.Version, isRefused []bool,
+) error {
+	if !slices.ContainsFunc(versions, func(version store.Version) bool { return version != "" }) {
+		return nil
+	}
+	if err := receipt.WriteFile(ctx, r.target, id, dropEmptyReceipts(receipts)); err != nil {
+		return err
+	}
+	return pipeline.VisitIndexes(ctx, len(receipts), retireConcurrency, func(ctx context.Context, i int) error {
+		if versions[i] == "" {
+			return nil
+		}
+		err := r.writer.DeleteObject(ctx, store.Deletion{Key: entries[i].Key, Version: versions[i], KeptDepth: math.MaxInt})
+		// The root's sentinel would lock every key, so the job pauses instead of sending them.
+		canLock := manifest.GetParentPrefix(entries[i].Key) != ""
+		if canLock && store.IsObjectError(err) && !errors.Is(err, store.ErrChanged) {
+			// The store may have applied an attempt whose reply was an error or was lost.
+			refusal := err
+			if _, err = r.target.Stat(ctx, entries[i].Key); !errors.Is(err, store.ErrNotFound) {
+				r.warnOfKeptSentinel(refusal)
+				isRefused[i] = true
+				if receipts[i].State.IsTombstone() {
+					receipts[i].Flags &^= receipt.FlagDeleting // No later job may report the sentinel as deleted.
+				}
+				return err
+			}
+			err = nil
+		}
+		receipts[i].State = receipt.StateForgotten
+		return err
+	})
+}

@@ -1,0 +1,50 @@
+package manifest
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
+)
+
+const (
+	// maxCauseBytes keeps the failures of a full segment within the size limit of a file.
+	maxCauseBytes = 1024
+	// CauseSeparator separates the causes of one key at several destinations.
+	CauseSeparator = "; and "
+)
+
+// FailDestinations fails the entry at the destinations of mask. Their other facts, and the others' decisions, stay.
+func (e *Entry) FailDestinations(mask uint32, reason decision.Reason, cause string) {
+	if len(cause) > maxCauseBytes {
+		cause = cause[:maxCauseBytes/2] + "..." + cause[len(cause)-maxCauseBytes/2:]
+	}
+	cause = strings.ToValidUTF8(cause, "?")
+	for index := range bitmask.IterateIndexes(mask) {
+		e.Decisions[index] = decision.Decision{
+			Action: decision.Fail, Reason: reason, Cause: cause, IsNew: e.Decisions[index].IsNew,
+		}
+	}
+}
+
+// DescribeFailures returns why the entry has failed at the destinations of mask, which is not empty.
+func (e *Entry) DescribeFailures(mask uint32) string {
+	var causes []string
+	for index := range bitmask.IterateIndexes(mask) {
+		causes = append(causes, e.Decisions[index].DescribeFailure(index))
+	}
+	return JoinCauses(causes)
+}
+
+// JoinCauses returns the first of causes, and each other one that is distinct and fits in maxCauseBytes.
+func JoinCauses(causes []string) string {
+	joined := causes[0]
+	for index, cause := range causes {
+		isDistinct := slices.Index(causes, cause) == index
+		if index > 0 && isDistinct && len(joined)+len(CauseSeparator)+len(cause) <= maxCauseBytes {
+			joined += CauseSeparator + cause
+		}
+	}
+	return joined
+}
