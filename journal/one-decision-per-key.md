@@ -1,0 +1,73 @@
+# One decision per key
+
+## Problem
+
+A key's outcome was spread over 22 masks of `manifest.Entry` and seven functions on two machines, none of which saw all inputs. Of the
+bugs filed so far, 118 came from that code. The default also destroyed data: it replaced a partner's own file, a partner's edit and
+another source's delivery, and ended `done` (bug 443). To protect originals from swapped arguments all the same, it inferred the
+direction of a job from receipts, regions, mounts and modification times. Each fix added a case, and bug 18 was proved unfixable in that design.
+
+## Decision
+
+`decision.Decide(Facts, Options)` is the only function that chooses an action. The listing, the hashing task and the retry after a failed
+condition all call it. An entry stores one `Decision` per destination, and masks are derived from those only to route chunks.
+
+| Fact | Values | Who finds it |
+|---|---|---|
+| `Source` | present, recent, archived, unreadable, unselected, absent, vanished, unmounted, unknown | The listing |
+| `Copy` | unknown, absent, consumed, unmodified, corrupt, unrecorded, unreadable | The destination's gateway |
+| `Provenance` | unknown, none, foreign, adopted, unattributed, protected, written | The same, from a receipt or other evidence |
+| `Content` | unknown, different, equal, recorded | The source's gateway |
+| Four booleans | other mode, from a copy, retired, deletion refused | |
+
+That is 28,224 values of `Facts` and 32 of `Options`. The tests enumerate all 903,168 pairs against 26 invariants in a quarter of a second.
+
+`DecideSentinel` revises a sentinel's own decision by the union of the effects in its directory: change, deferral, failure. `Siblings` counts each
+effect up to two, so each sentinel sees the others' without seeing its own. `DecideWithdrawal` chooses, at the destination, between removing a sentinel,
+ignoring it and locking its directory.
+
+## Options
+
+### Whose object may the default replace
+
+| Option | Result |
+|---|---|
+| Anything, except what looks like an original (b480bf6a) | Bugs 18, 123, 439 and 443 |
+| Only what has a receipt from this source | A canceled job writes objects without receipts. Its successor would fail those keys once the source changed them |
+| Also write an intent for every first copy | Closes that gap with one rule, but adds a durable write before every chunk of the main job, in which everything is new. Not built |
+| **A receipt, then the store's provenance, then pending intents, then the receipts of roots above and below** | Chosen. A first copy gets an intent only where the store keeps no provenance, as for a symbolic link or without extended attributes |
+
+The order is by cost. Other roots are searched always in a directory, where that is one `lstat` per directory, and in a bucket only before a key
+would fail. So in a bucket, an equal object that a nested job delivered is adopted, and `--delete` keeps it.
+
+### When is a source itself a copy
+
+| Option | Result |
+|---|---|
+| Its receipts name the destination (b480bf6a) | Fails when the origin has another path, region or endpoint, and needed a second, weaker level of protection |
+| A flag in each receipt that a job from a copy writes (64) | Stays after the user removes `.hopcopy/` to make the source an ordinary one, and a retry lost it. Now only read |
+| A `.hopcopy/` in or above the source's root | Loses originals that b480bf6a protects: those of a copy in a subdirectory of the source, behind a followed link, or behind a bind mount |
+| **A `.hopcopy/` in or above the key's directory, with links and bind mounts resolved** | Chosen. A directory costs one `stat`. In a bucket the listing sees those prefixes anyway |
+
+A work store's `.hopcopy/` does not count, because a source below the default state directory's parent would otherwise be a copy.
+What remains: if a nested copy is removed from the source together with its `.hopcopy/`, its keys are ordinary absent keys. `--delete` then
+removes those that this source wrote, and never an adopted original.
+
+### Smaller choices
+
+| Case | Choice | Reason |
+|---|---|---|
+| Another source's receipt names the same source version | Adopt, with a new receipt | Keeping it needed a second list of expected keys for the final check |
+| A receipt of c4617ce, which names no source | Keep and replace, never delete. From a copy, do not replace | It may be an original's |
+| `verify` finds a version corrupt | The receipt keeps that version (format 5) | Earlier releases cleared it, so a later edit could not be told from the corruption. Such old receipts need `replace` |
+| Headers differ between buckets | That is other content | One rule. An object of another program with equal bytes and other headers fails by name |
+| A conditional write finds another object | The next round inspects the key and decides again, at most three times | Before, `skip` listed again and `fail` failed, and equal content had a third path |
+| An edited sentinel in a changing directory | Its directory is locked, and the changes fail by name | Removing it loses an edit, and leaving it announces an incomplete directory |
+| A failure | Belongs to one destination | A shared cause failed keys at destinations that had them (bug 439) |
+| A dry run with the default | Hashes only up to the listing's limit | It would otherwise read a whole preseeded destination on one gateway. It may therefore omit failures that the job finds |
+
+## What failed
+
+- The first version kept `mayReplace` beside the decision. It could contradict it, like the masks. `Decision.Version` now is the condition of the write.
+- `dispatchOrders` was a table of 2^destinations entries, which no other code needed. It is a map now.
+- A gateway test wrapped the store without its optional interfaces, so the evidence of a lost task's write was missing there. That looked like a bug of the order of evidence for a while.
