@@ -140,6 +140,7 @@ func BenchmarkList(b *testing.B) {
 			}
 			_, err := writer.PutObjects(b.Context(), objects)
 			require.NoError(b, err)
+			source.IsSource = true
 			for b.Loop() {
 				for _, err := range source.List(b.Context(), "") {
 					if err != nil {
