@@ -62,13 +62,7 @@ func (w *Writer) removeVersion(deletion store.Deletion) error {
 	if w.store.computeVersion(deletion.Key, &compared) != deletion.Version {
 		return store.ErrChanged
 	}
-	err = w.store.usePath("write", w.generateStagingPath(), func(placeholder confinedPath) error {
-		if err := placeholder.writeFile(nil, stagingMode); err != nil {
-			return err
-		}
-		defer func() { _ = placeholder.removeFile() }() // FinishJob removes what remains.
-		return displacement{w.store, deletion.Key, published, &compared, placeholder}.deleteFile(w.directory)
-	})
+	err = displacement{w, deletion.Key, published, &compared}.deleteFile()
 	if errors.Is(err, store.ErrChanged) {
 		_, statErr := statKey(&parents, deletion.Key)
 		err = cmp.Or(convertAbsentKey(statErr), err)

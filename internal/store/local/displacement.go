@@ -1,7 +1,7 @@
 package local
 
 // No rename or unlink is conditional on the file that it removes. A conditional replacement or deletion therefore
-// moves the file of the key to a slot in the writer's directory, compares it there, and restores it if it differs.
+// moves the file of the key to a slot in a staging directory, compares it there, and restores it if it differs.
 // The slot's name lists the fingerprints of the files that may be removed from it, so the rename that displaces any
 // other file also protects it from the removal of staged data. Only the process that has named a slot acts on it.
 
@@ -21,10 +21,14 @@ import (
 )
 
 const (
-	// A slot is named slotPrefix + "KEYHASH.RANDOM.PLACEHOLDER.COMPARED.OWNER", and its key record
-	// slotPrefix + "KEYHASH.RANDOM" + keyRecordSuffix.
-	slotPrefix      = "slot-"
-	keyRecordSuffix = ".key"
+	// A slot is named slotPrefix + "KEYHASH.PLACEHOLDER.COMPARED.RANDOM".
+	slotPrefix = "slot-"
+	// keyRecordName is the file that starts with the key of the only slot in its directory, and a NUL byte.
+	keyRecordName = "key"
+	// emptyFileName is the placeholder of all deletions in one directory.
+	emptyFileName = "empty"
+	// keyFileSuffix ends the name of the file that holds the key of a preserved file.
+	keyFileSuffix = ".key"
 )
 
 // renameMode selects what a rename does if its target exists.
@@ -36,13 +40,12 @@ const (
 	renameExclusive
 )
 
-// A slot is a name in a writer's directory that may hold a displaced file.
+// A slot is a name in a staging directory that may hold a displaced file.
 type slot struct {
 	confinedPath
 	// key is empty if its record is lost.
-	key string
-	// id is "KEYHASH.RANDOM".
-	id string
+	key     string
+	keyHash string
 	// placeholder and compared are the fingerprints of the slot's initial file and of the file that it may displace.
 	placeholder, compared string
 }
@@ -55,26 +58,32 @@ func (v *versionReader) computeFingerprint(status *unix.Stat_t) string {
 }
 
 func (s slot) generateName() string {
-	return slotPrefix + strings.Join([]string{s.id, s.placeholder, s.compared, rand.Text()}, ".")
+	return slotPrefix + strings.Join([]string{s.keyHash, s.placeholder, s.compared, rand.Text()}, ".")
 }
 
-func (s slot) locateKeyRecord() confinedPath {
-	return confinedPath{s.parentFD, slotPrefix + s.id + keyRecordSuffix}
+// writeKeyRecord does not truncate the record, which would make ext4 flush it.
+func (s slot) writeKeyRecord() error {
+	fd, err := confinedPath{s.parentFD, keyRecordName}.openDescriptor(unix.O_WRONLY|unix.O_CREAT, stagingMode)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeFull(fd, append([]byte(s.key), 0), 0), unix.Close(fd))
 }
 
 // readSlot returns false if path is not named like a slot. The key record is not synced, so it is checked by its hash.
 func readSlot(path confinedPath) (_ slot, isSlot bool) {
 	name, isSlot := strings.CutPrefix(path.name, slotPrefix)
 	fields := strings.Split(name, ".")
-	if !isSlot || len(fields) != 5 {
+	if !isSlot || len(fields) != 4 {
 		return slot{}, false
 	}
-	s := slot{confinedPath: path, id: fields[0] + "." + fields[1], placeholder: fields[2], compared: fields[3]}
-	if fd, err := s.locateKeyRecord().openDescriptor(unix.O_RDONLY, 0); err == nil {
-		record := os.NewFile(uintptr(fd), name)
+	s := slot{confinedPath: path, keyHash: fields[0], placeholder: fields[1], compared: fields[2]}
+	if fd, err := (confinedPath{path.parentFD, keyRecordName}).openDescriptor(unix.O_RDONLY, 0); err == nil {
+		record := os.NewFile(uintptr(fd), keyRecordName)
 		defer record.Close()
-		if key, _ := io.ReadAll(io.LimitReader(record, unix.PathMax)); formatHash(string(key)) == fields[0] {
-			s.key = string(key)
+		content, _ := io.ReadAll(io.LimitReader(record, unix.PathMax))
+		if key, _, _ := strings.Cut(string(content), "\x00"); formatHash(key) == s.keyHash {
+			s.key = key
 		}
 	}
 	return s, true
@@ -82,82 +91,83 @@ func readSlot(path confinedPath) (_ slot, isSlot bool) {
 
 // A displacement replaces or deletes the file of key, if that still has the status compared.
 type displacement struct {
-	store     *Store
+	writer    *Writer
 	key       string
 	published confinedPath
 	compared  *unix.Stat_t
-	// staged is a file in the writer's directory, and keeps its name. It is the replacement or, for a deletion, empty.
-	staged confinedPath
 }
 
-// useSlot calls use with a new slot that is a link to the staged file. It then restores what the slot has displaced,
-// unless use has removed it.
-func (d displacement) useSlot(writerDirectory string, use func(slot) error) error {
-	var staged unix.Stat_t
-	if err := d.staged.readStatus(&staged); err != nil {
-		return err
-	}
-	s := slot{
-		key: d.key, id: formatHash(d.key) + "." + rand.Text(),
-		placeholder: d.store.computeFingerprint(&staged), compared: d.store.computeFingerprint(d.compared),
-	}
-	return d.store.usePath("displace to", writerDirectory+"/"+s.generateName(), func(path confinedPath) error {
-		s.confinedPath = path
-		if err := d.staged.linkTo(path); err != nil {
-			return err
-		}
-		err := s.locateKeyRecord().writeFile([]byte(d.key), stagingMode)
-		if err == nil {
-			err = use(s)
-		}
-		if err != nil {
-			if restoreErr := d.store.restoreFile(s); restoreErr != nil {
-				return restoreErr
+// useSlot calls use with a new slot that is a link to placeholder or, if that is nil, to an empty file. It removes the
+// file that use has displaced, or restores it if use fails.
+func (d displacement) useSlot(placeholder *confinedPath, use func(slot) error) error {
+	w := d.writer
+	return w.useStagingDirectory(w.idleSlotDirectories, func(directory string) error {
+		return w.store.usePath("use the slot of", directory+"/"+keyRecordName, func(record confinedPath) error {
+			s, err := d.createSlot(record, placeholder)
+			if err != nil {
+				return err
 			}
-		}
-		return cmp.Or(ignoreMissing(s.locateKeyRecord().removeFile()), err)
+			if err := use(s); err != nil {
+				return cmp.Or(w.store.restoreFile(s), err)
+			}
+			return ignoreMissing(s.removeFile())
+		})
 	})
 }
 
-// replaceFile links the staged file to the key. It returns store.ErrChanged if the key has another file, or none.
-func (d displacement) replaceFile(writerDirectory string) error {
-	return d.useSlot(writerDirectory, func(s slot) error {
-		err := d.displaceFile(s, renameExchange)
-		if isRenameModeUnsupported(err) {
-			// The key is absent between these two steps, and the link replaces nothing that appears there.
-			if err = d.displaceFile(s, renameReplace); err == nil {
-				err = d.staged.linkTo(d.published)
-			}
-			if hasErrno(err, unix.EEXIST) {
-				return cmp.Or(s.removeFile(), store.ErrChanged)
-			}
-		}
+// createSlot checks the key record after the link, because a fence removes a record that has no slot.
+func (d displacement) createSlot(record confinedPath, placeholder *confinedPath) (slot, error) {
+	if placeholder == nil {
+		placeholder = &confinedPath{record.parentFD, emptyFileName}
+		fd, err := placeholder.openDescriptor(unix.O_RDONLY|unix.O_CREAT, stagingMode)
 		if err != nil {
+			return slot{}, err
+		}
+		unix.Close(fd)
+	}
+	s := slot{confinedPath: record, key: d.key, keyHash: formatHash(d.key)}
+	var status unix.Stat_t
+	if err := cmp.Or(s.writeKeyRecord(), placeholder.readStatus(&status)); err != nil {
+		return s, err
+	}
+	s.placeholder, s.compared = d.writer.store.computeFingerprint(&status), d.writer.store.computeFingerprint(d.compared)
+	s.name = s.generateName()
+	return s, cmp.Or(placeholder.linkTo(s.confinedPath), record.readStatus(&status))
+}
+
+// replaceFile links staged, which keeps its name, to the key.
+// It returns store.ErrChanged if the key has another file, or none.
+func (d displacement) replaceFile(staged confinedPath) error {
+	return d.useSlot(&staged, func(s slot) error {
+		err := d.displaceFile(s, renameExchange)
+		if !isRenameModeUnsupported(err) {
 			return err
 		}
-		return ignoreMissing(s.removeFile())
+		// The key is absent between these two steps, and the link replaces nothing that appears there.
+		if err = d.displaceFile(s, renameReplace); err == nil {
+			err = staged.linkTo(d.published)
+		}
+		if hasErrno(err, unix.EEXIST) {
+			return cmp.Or(s.removeFile(), store.ErrChanged)
+		}
+		return err
 	})
 }
 
 // deleteFile returns store.ErrChanged if the key has another file, or none.
-func (d displacement) deleteFile(writerDirectory string) error {
-	return d.useSlot(writerDirectory, func(s slot) error {
-		if err := d.displaceFile(s, renameReplace); err != nil {
-			return err
-		}
-		return ignoreMissing(s.removeFile())
-	})
+func (d displacement) deleteFile() error {
+	return d.useSlot(nil, func(s slot) error { return d.displaceFile(s, renameReplace) })
 }
 
 // displaceFile returns store.ErrChanged unless it has moved the compared file to the slot.
 func (d displacement) displaceFile(s slot, mode renameMode) error {
 	// Only an exchange moves a directory onto a file.
-	if err := d.store.renameFile(d.published, s.confinedPath, mode); hasErrno(err, unix.ENOENT, unix.ENOTDIR) {
+	if err := d.writer.store.renameFile(d.published, s.confinedPath, mode); hasErrno(err, unix.ENOENT, unix.ENOTDIR) {
 		return cmp.Or(s.readStatus(&unix.Stat_t{}), store.ErrChanged)
 	} else if err != nil {
 		return markDeniedRemoval(err) // The creation of the slot has shown that the store is writable.
 	}
-	if fingerprint, err := d.store.readFingerprint(s.confinedPath); err != nil || !s.hasCompared(fingerprint) {
+	if fingerprint, err := d.writer.store.readFingerprint(s.confinedPath); err != nil || !s.hasCompared(fingerprint) {
 		return cmp.Or(err, store.ErrChanged)
 	}
 	return nil
@@ -245,18 +255,18 @@ func (s *Store) preserveFile(slot slot) error {
 	}
 	s.Warn(fmt.Sprintf("another program changed the key %q while it was being replaced or deleted, and its file "+
 		"could not be restored: it is now %q", slot.key, s.resolvePath(displacedPrefix+name)))
-	recordErr := confinedPath{fd, name + keyRecordSuffix}.writeFile([]byte(slot.key), stagingMode)
+	recordErr := confinedPath{fd, name + keyFileSuffix}.writeFile([]byte(slot.key), stagingMode)
 	return errors.Join(recordErr, s.ancestorSyncer.syncAncestors(displacedPrefix+name))
 }
 
-// removeStaged removes a file or directory of a fenced writer, and restores the displaced files in it.
+// removeStaged removes a writer's file or directory, and restores the displaced files in it.
 func (s *Store) removeStaged(path confinedPath) error {
-	if !strings.HasPrefix(path.name, slotPrefix) {
-		return path.removeTreeWith(s.removeStaged)
+	if path.name == keyRecordName {
+		return removeUnusedKeyRecord(path.parentFD)
 	}
 	slot, isSlot := readSlot(path)
 	if !isSlot {
-		return removeUnusedKeyRecord(path)
+		return path.removeTreeWith(s.removeStaged)
 	}
 	// The new name defeats each later system call of the writer, and of a concurrent fence.
 	slot.name = slot.generateName()
@@ -270,19 +280,16 @@ func (s *Store) removeStaged(path confinedPath) error {
 		err = s.restoreFile(slot)
 	}
 	if err == nil {
-		err = removeUnusedKeyRecord(slot.locateKeyRecord())
+		err = removeUnusedKeyRecord(slot.parentFD)
 	}
 	return ignoreMissing(err)
 }
 
-func removeUnusedKeyRecord(record confinedPath) error {
-	prefix := strings.TrimSuffix(record.name, keyRecordSuffix)
+func removeUnusedKeyRecord(directoryFD int) error {
 	isUsed := false
-	err := scanDirectory(record.parentFD, func(name string) {
-		isUsed = isUsed || name != record.name && strings.HasPrefix(name, prefix)
-	})
+	err := scanDirectory(directoryFD, func(name string) { isUsed = isUsed || strings.HasPrefix(name, slotPrefix) })
 	if err == nil && !isUsed {
-		err = record.removeFile()
+		err = confinedPath{directoryFD, keyRecordName}.removeFile()
 	}
 	return ignoreMissing(err)
 }

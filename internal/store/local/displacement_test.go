@@ -140,7 +140,9 @@ func TestDisplacementOfAnUnchangedFileLeavesNoSlot(t *testing.T) {
 		require.NoError(t, call(t, f.store, f.writer, f.version))
 		current, _ := f.store.Stat(t.Context(), displacedKey)
 		require.NotEqual(t, f.version, current.Version)
-		require.Empty(t, listFiles(t, f.store.resolvePath(stagingPrefix)))
+		for _, path := range listFiles(t, f.store.resolvePath(stagingPrefix)) {
+			require.Contains(t, []string{keyRecordName, emptyFileName}, filepath.Base(path))
+		}
 		require.NoDirExists(t, f.store.resolvePath(displacedPrefix))
 	})
 }
@@ -206,10 +208,10 @@ func TestBothOfTwoEditsAroundTheDisplacementSurvive(t *testing.T) {
 		}
 		require.Error(t, call(t, f.store, f.writer, f.version))
 		require.NoError(t, f.fencer.FinishJob(t.Context(), storetest.JobID))
-		records, err := filepath.Glob(f.store.resolvePath(displacedPrefix + "*" + keyRecordSuffix))
+		records, err := filepath.Glob(f.store.resolvePath(displacedPrefix + "*" + keyFileSuffix))
 		require.NoError(t, err)
 		require.Len(t, records, 1)
-		preservedPath := strings.TrimSuffix(records[0], keyRecordSuffix)
+		preservedPath := strings.TrimSuffix(records[0], keyFileSuffix)
 		require.Equal(t, map[string]string{path: "edit 1", preservedPath: "edit 0", records[0]: displacedKey},
 			f.readDataFiles(t))
 		require.Len(t, f.warnings, 1)
@@ -226,7 +228,7 @@ func TestDisplacedEditSurvivesTheLossOfItsKeyRecord(t *testing.T) {
 			return
 		}
 		for _, path := range listFiles(t, f.store.resolvePath(stagingPrefix)) {
-			if strings.HasSuffix(path, keyRecordSuffix) {
+			if filepath.Base(path) == keyRecordName {
 				assert.NoError(t, os.Truncate(path, int64(len(displacedKey)-1)))
 			}
 		}
@@ -237,7 +239,7 @@ func TestDisplacedEditSurvivesTheLossOfItsKeyRecord(t *testing.T) {
 	require.Len(t, contents, 2)
 	for path, content := range contents {
 		require.Contains(t, path, displacedPrefix)
-		require.Equal(t, strings.HasSuffix(path, keyRecordSuffix), content != "edit")
+		require.Equal(t, strings.HasSuffix(path, keyFileSuffix), content != "edit")
 	}
 }
 

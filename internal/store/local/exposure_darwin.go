@@ -9,4 +9,6 @@ func readNoACL([]byte) (int, error) { return 0, errNoAttribute }
 
 func newPathACLReader(string) aclReader { return readNoACL }
 
+func (*directoryTree) newKeyACLReader(confinedPath, string) aclReader { return readNoACL }
+
 func newDescriptorACLReader(int) aclReader { return readNoACL }

@@ -1,6 +1,10 @@
 package local
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 const (
 	accessACLName  = "system.posix_acl_access"
@@ -10,6 +14,30 @@ const (
 // newPathACLReader follows symbolic links.
 func newPathACLReader(path string) aclReader {
 	return func(buffer []byte) (int, error) { return unix.Getxattr(path, accessACLName, buffer) }
+}
+
+// newKeyACLReader is newPathACLReader for key, whose file is path. From Linux 6.13 on, a file without an ACL needs a
+// lookup of only its last name.
+func (t *directoryTree) newKeyACLReader(path confinedPath, key string) aclReader {
+	return func(buffer []byte) (int, error) {
+		if path.lacksACL() {
+			return 0, errNoAttribute
+		}
+		return unix.Getxattr(t.root+"/"+key, accessACLName, buffer)
+	}
+}
+
+// lacksACL is false if getxattrat finds an ACL or fails.
+func (p confinedPath) lacksACL() bool {
+	name, err := unix.BytePtrFromString(p.name)
+	if err != nil {
+		return false
+	}
+	var arguments [2]uint64 // A struct xattr_args without a buffer.
+	_, _, errno := unix.Syscall6(unix.SYS_GETXATTRAT, uintptr(p.parentFD), uintptr(unsafe.Pointer(name)), 0,
+		uintptr(unsafe.Pointer(unsafe.StringData(accessACLName+"\x00"))), uintptr(unsafe.Pointer(&arguments)),
+		unsafe.Sizeof(arguments))
+	return errno == errNoAttribute
 }
 
 func newDescriptorACLReader(fd int) aclReader {

@@ -38,8 +38,7 @@ func (w *Writer) replaceByCopy(ctx context.Context, parentFD int, update store.M
 		return "", errors.Join(store.ErrChanged, err)
 	}
 	err = w.store.usePath("publish", stagedPath, func(staged confinedPath) error {
-		return cmp.Or(displacement{w.store, source.Key, path, &compared, staged}.replaceFile(w.directory),
-			staged.removeFile())
+		return cmp.Or(displacement{w, source.Key, path, &compared}.replaceFile(staged), staged.removeFile())
 	})
 	if err != nil {
 		return "", err

@@ -71,7 +71,7 @@ func (p publication) attemptMove(isPublished func() bool) error {
 	case s.computeVersion(p.source.Key, &existing) != p.replaceableVersion:
 		return store.ErrExists
 	default:
-		err = displacement{s, p.source.Key, p.published, &existing, p.staged}.replaceFile(p.writer.directory)
+		err = displacement{p.writer, p.source.Key, p.published, &existing}.replaceFile(p.staged)
 	}
 	if err != nil {
 		return err

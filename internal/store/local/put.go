@@ -30,22 +30,12 @@ type objectBatch struct {
 // PutObjects stages, syncs, verifies, publishes and syncs again.
 func (w *Writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([]store.PutResult, error) {
 	batch := objectBatch{writer: w, objects: objects, results: make([]store.PutResult, len(objects))}
-	select {
-	case batch.directory = <-w.idleDirectories:
-	default:
-		batch.directory = w.generateStagingPath()
-		if err := w.store.makeDirectory(batch.directory); err != nil {
-			return nil, w.classifyError(err)
-		}
-	}
-	if err := batch.commitObjects(ctx); err != nil {
-		w.store.discardPath(batch.directory)
+	err := w.useStagingDirectory(w.idleDirectories, func(directory string) error {
+		batch.directory = directory
+		return batch.commitObjects(ctx)
+	})
+	if err != nil {
 		return nil, w.classifyError(err)
-	}
-	select {
-	case w.idleDirectories <- batch.directory:
-	default:
-		w.store.discardPath(batch.directory)
 	}
 	return batch.results, nil
 }

@@ -41,7 +41,7 @@ func (s *Store) describeSource(object *store.Object, path confinedPath, status *
 	if object.Kind == store.KindSymlink {
 		return nil
 	}
-	object.Mode = restrictMode(object.Mode, newPathACLReader(s.root+"/"+object.Key))
+	object.Mode = restrictMode(object.Mode, s.newKeyACLReader(path, object.Key))
 	if object.Kind != store.KindFile {
 		return nil
 	}

@@ -2,14 +2,14 @@
 //
 // Below store.MetadataDirectory, the package reserves these paths:
 //
-//	staging/job-J/writer-G/W/N/I     files that writer W of gateway G is about to publish
-//	staging/job-J/writer-G/W/slot-*  files that W displaces from their keys, and the records of those keys
-//	staging/job-J/fenced-G           tombstone of gateway G
-//	staging/job-J/upload-U/data      the parts of upload U, at their offsets
-//	staging/job-J/upload-U/log-G     the part log of gateway G
-//	displaced/                       displaced files of other programs that could not be restored
-//	fences/job-J                     tombstone of job J
-//	tmp/                             metadata files that are being written
+//	staging/job-J/writer-G/W/N/I       files that writer W of gateway G is about to publish
+//	staging/job-J/writer-G/W/N/slot-*  a file that W displaces from the key that N/key records
+//	staging/job-J/fenced-G             tombstone of gateway G
+//	staging/job-J/upload-U/data        the parts of upload U, at their offsets
+//	staging/job-J/upload-U/log-G       the part log of gateway G
+//	displaced/                         displaced files of other programs that could not be restored
+//	fences/job-J                       tombstone of job J
+//	tmp/                               metadata files that are being written
 //
 // Five invariants determine the order of writes:
 //

@@ -40,21 +40,23 @@ type Writer struct {
 	openPartSlots   *semaphore.Weighted
 	completionSlots *semaphore.Weighted
 	uploadShards    [uploadShardCount]uploadShard
-	idleDirectories chan string
+	// idleDirectories holds empty directories for batches, and idleSlotDirectories those without a slot.
+	idleDirectories, idleSlotDirectories chan string
 }
 
 func newWriter(s *Store, directory *os.File, jobID, gatewayID string) *Writer {
 	w := &Writer{
-		store:           s,
-		syncer:          newSyncer(&s.directoryTree, directory),
-		directory:       directory.Name(),
-		jobID:           jobID,
-		jobDirectory:    s.resolvePath(locateJob(jobID)),
-		logSuffix:       "/" + logNamePrefix + url.PathEscape(gatewayID),
-		ioSlots:         semaphore.NewWeighted(ioConcurrency),
-		openPartSlots:   semaphore.NewWeighted(maxOpenPartCount),
-		completionSlots: semaphore.NewWeighted(completionConcurrency),
-		idleDirectories: make(chan string, maxIdleDirectories),
+		store:               s,
+		syncer:              newSyncer(&s.directoryTree, directory),
+		directory:           directory.Name(),
+		jobID:               jobID,
+		jobDirectory:        s.resolvePath(locateJob(jobID)),
+		logSuffix:           "/" + logNamePrefix + url.PathEscape(gatewayID),
+		ioSlots:             semaphore.NewWeighted(ioConcurrency),
+		openPartSlots:       semaphore.NewWeighted(maxOpenPartCount),
+		completionSlots:     semaphore.NewWeighted(completionConcurrency),
+		idleDirectories:     make(chan string, maxIdleDirectories),
+		idleSlotDirectories: make(chan string, maxIdleDirectories),
 	}
 	for index := range w.uploadShards {
 		w.uploadShards[index].partSlots = semaphore.NewWeighted(partConcurrency)
@@ -76,6 +78,28 @@ func runWithSlot(ctx context.Context, slots *semaphore.Weighted, operation func(
 
 // generateStagingPath returns an unused path in the writer's directory.
 func (w *Writer) generateStagingPath() string { return w.directory + "/" + rand.Text() }
+
+// useStagingDirectory lends use a directory to itself. It returns it to idleDirectories only if use succeeds.
+func (w *Writer) useStagingDirectory(idleDirectories chan string, use func(directory string) error) (err error) {
+	var directory string
+	select {
+	case directory = <-idleDirectories:
+	default:
+		directory = w.generateStagingPath()
+		if err := w.store.makeDirectory(directory); err != nil {
+			return err
+		}
+	}
+	if err = use(directory); err == nil {
+		select {
+		case idleDirectories <- directory:
+			return nil
+		default:
+		}
+	}
+	_ = w.store.usePath("remove", directory, w.store.removeStaged) // FinishJob removes what remains.
+	return err
+}
 
 // CheckFence returns store.ErrFenced if the root exists and the writer's directory does not.
 func (w *Writer) CheckFence() error {
