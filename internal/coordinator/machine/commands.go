@@ -121,6 +121,7 @@ func (c *Commands) createJob(spec *hopcopyv1.JobSpec) *job {
 	})
 	j.record.ChunkBytes = int64(newSizer(j).ChooseChunkBytes())
 	j.record.HasSourceRevisions = true
+	j.record.DefersClaims = true
 	j.record.MinPartBytes = int64(newSizer(j).ChooseMinPartBytes())
 	j.progress.WorkStoreLossUnixNanos = c.cluster.config.WorkStoreLossUnixNanos
 	inheritTierUsage(j)

@@ -123,11 +123,11 @@ func (j *job) isCleaningUp() bool {
 	return j.record.Outcome.IsTerminal() && j.record.Outcome != stateDone
 }
 
-// mayHaveClaimed reports whether a listing of the job may have claimed its destinations.
+// mayHaveClaimed reports whether a gateway of the job may have claimed its destinations.
 // A job that is rebuilt from its mark has forgotten its tasks, and is past its first pass.
 func (j *job) mayHaveClaimed() bool {
 	mayHaveListed := j.progress.LastTaskId > 0 || j.record.Job.Pass > 1
-	return mayHaveListed && !j.getSpec().DryRun
+	return (mayHaveListed || !j.record.DefersClaims) && !j.getSpec().DryRun
 }
 
 func (j *job) isInFirstListing() bool { return j.record.Phase == phaseList && !j.record.IsAdmitted }

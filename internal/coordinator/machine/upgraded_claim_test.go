@@ -42,16 +42,16 @@ func restoreJobPausedDuringBoot(t *testing.T) *scenario {
 	return s
 }
 
-// This test passes only while its bug exists. A finish task removes the owner record, and sets FinishedMask.
-func TestKnownBug381CancelKeepsTheClaimsOfAJobThatAnEarlierReleasePausedDuringBoot(t *testing.T) {
+// A finish task removes the owner record, and sets FinishedMask.
+func TestCancelReleasesTheClaimsOfAJobThatAnEarlierReleasePausedDuringBoot(t *testing.T) {
 	t.Parallel()
 	t.Run("without a resume", func(t *testing.T) {
 		s := restoreJobPausedDuringBoot(t)
 		require.NoError(t, s.Machine.CancelJob(s.id))
 		require.NotContains(t, s.requireEnd(canceled).Reason, "may remain")
-		require.Zero(t, s.data.FinishedMask)
+		require.EqualValues(t, allDestinations, s.data.FinishedMask)
 	})
-	t.Run("control with a resume", func(t *testing.T) {
+	t.Run("after a resume", func(t *testing.T) {
 		s := restoreJobPausedDuringBoot(t)
 		require.NoError(t, s.Machine.ResumeJob(s.id, nil))
 		s.RunFor(time.Second)
