@@ -33,7 +33,7 @@ func (j *job) reconcile() {
 	settleEarlierMonths(j)
 	fleet.ApplyTimeouts(j.fleet)
 	stopForbiddenGateways(j)
-	pauseIfLinkIsMissing(j)
+	restartIfLinkIsMissing(j)
 	forgetPredecessor(j)
 	j.fleet.Provider.ExpireStops(j.chooseStopTimeout())
 	if isReleased := j.rollback.ResolveUnverifiedSpend(); isReleased {

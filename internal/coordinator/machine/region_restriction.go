@@ -3,6 +3,7 @@ package machine
 import (
 	"fmt"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
 	"github.com/hopcopy/hopcopy/internal/plan/solver"
@@ -32,12 +33,24 @@ func stopForbiddenGateways(j *job) {
 	}
 }
 
-// pauseIfLinkIsMissing pauses a copying job if a restart has removed a link of its plan from the profile, because the
-// link's price is then unknown. A resume makes a new plan.
-func pauseIfLinkIsMissing(j *job) {
-	plan := j.controller.planner.Plan()
-	if plan == nil || j.record.Phase != phaseCopy || j.getSpec().Probe != nil {
+// restartIfLinkIsMissing makes a copying job release its gateways and pass admission again if its plan has a link
+// whose price is unknown.
+func restartIfLinkIsMissing(j *job) {
+	if j.record.Phase != phaseCopy {
 		return
+	}
+	if link := findMissingLink(j); link != nil {
+		j.AddEvent("replanned", "replacing all gateways, because the coordinator's profile no longer has the link %s -> %s",
+			link.Src, link.Dst)
+		j.end(stateRunning, causeNone, "")
+	}
+}
+
+// findMissingLink returns a link of the job's plan that a restart has removed from the profile, or nil.
+func findMissingLink(j *job) *hopcopyv1.Link {
+	plan := j.controller.planner.Plan()
+	if plan == nil || j.getSpec().Probe != nil {
+		return nil
 	}
 	isForbiddenRelay := func(name string) bool { return !j.getSpec().IsEndpointRegion(name) && !isRegionAllowed(j, name) }
 	for _, route := range plan.Message.GetRoutes() {
@@ -46,9 +59,9 @@ func pauseIfLinkIsMissing(j *job) {
 				continue // stopForbiddenGateways has removed the routes through it.
 			}
 			if _, exists := j.cluster.config.Profile.LookupLink(link.Src, link.Dst); !exists && link.Src != link.Dst {
-				j.pause(causeOther, fmt.Sprintf("the coordinator's profile no longer has the link %s -> %s", link.Src, link.Dst))
-				return
+				return link
 			}
 		}
 	}
+	return nil
 }

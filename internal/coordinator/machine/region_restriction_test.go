@@ -79,14 +79,15 @@ func TestJobWhoseEndpointTheCoordinatorDeniesNamesTheRestriction(t *testing.T) {
 	require.Contains(t, s.runJob(paused).Reason, "in east: the coordinator allows none")
 }
 
-func TestJobPausesWhenTheProfileLosesALinkOfItsPlan(t *testing.T) {
+func TestJobPausesWhenTheProfileLosesAllLinksFromItsSource(t *testing.T) {
 	s := newScenario(t, mainJobBytes, 3)
 	s.startJob(20 * time.Second)
 	original := s.Profile
 	links := slices.DeleteFunc(slices.Clone(original.Links), func(link profile.Link) bool { return link.Src == "source" })
 	s.Profile = profile.New(original.Regions, links, original.Tariff)
 	s.ElectLeader()
-	require.Contains(t, s.WaitForJob(s.id).Reason, "the coordinator's profile no longer has the link source -> ")
+	require.Contains(t, s.requireEnd(paused).Reason, "no multicast route")
+	require.Contains(t, s.FormatEvents(), "the coordinator's profile no longer has the link source -> ")
 	s.submitJob(s.spec)
 	require.Equal(t, paused, s.WaitForJob(s.id).State)
 
@@ -98,19 +99,29 @@ func TestJobPausesWhenTheProfileLosesALinkOfItsPlan(t *testing.T) {
 	s.requireEnd(done)
 }
 
-// The test passes only while its bug exists. The expected outcome is a job that is done under its required cost.
-func TestKnownBug435RequiredCostUsesThePriceOfALinkThatLeftTheProfile(t *testing.T) {
-	s := newScenario(t, mainJobBytes, 3)
-	s.startJob(20 * time.Second)
-	original := s.Profile
-	links := slices.DeleteFunc(slices.Clone(original.Links), func(link profile.Link) bool {
+// restartWithOnlyExpensiveLinks leaves the source one link, which no cheap route uses.
+func (s *scenario) restartWithOnlyExpensiveLinks() {
+	links := slices.DeleteFunc(slices.Clone(s.Profile.Links), func(link profile.Link) bool {
 		return link.Src == "source" && link.Dst != "spare"
 	})
-	s.Profile = profile.New(original.Regions, links, original.Tariff)
+	s.Profile = profile.New(s.Profile.Regions, links, s.Profile.Tariff)
 	s.ElectLeader()
+}
+
+func TestRequiredCostSufficesAfterALinkOfThePlanHasLeftTheProfile(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 1.3)
+	s.startJob(20 * time.Second)
+	s.restartWithOnlyExpensiveLinks()
 	requiredCost := s.requireEnd(paused).RequiredCostNanodollars
 	require.NoError(t, s.Machine.ResumeJob(s.id, &requiredCost))
-	require.Greater(t, s.requireEnd(paused).RequiredCostNanodollars, requiredCost)
+	s.requireEnd(done)
+}
+
+func TestJobContinuesOnTheRemainingLinksIfItsCapAllows(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 3)
+	s.startJob(20 * time.Second)
+	s.restartWithOnlyExpensiveLinks()
+	s.requireEnd(done)
 }
 
 func TestJobContinuesWhenItsRelayRegionLeavesTheProfile(t *testing.T) {
