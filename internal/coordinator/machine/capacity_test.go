@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -25,4 +26,20 @@ func TestPlanAvoidsReportedVMsOnlyIfTheyStayUnavailable(t *testing.T) {
 			require.NotContains(t, s.requireEnd(done).AdmittedPlan.Vms, "fast")
 		})
 	}
+}
+
+func TestRegionIsUsedFullyOnceAVMStartsThereAgain(t *testing.T) {
+	s := newScenario(t, 10*mainJobBytes, looseCap)
+	s.startJob(5 * time.Second)
+	vmCount := len(s.Provider.ListRunning("source"))
+	require.Greater(t, vmCount, 1)
+	s.Provider.StartErrors["source"] = errors.New("the region is unreachable")
+	for _, g := range s.Provider.ListRunning("source") {
+		g.Terminate()
+	}
+	s.RunFor(12 * time.Second)
+	clear(s.Provider.StartErrors)
+	s.RunUntil(func() bool { return len(s.Provider.ListRunning("source")) > 0 })
+	s.RunFor(5 * time.Second)
+	require.Len(t, s.Provider.ListRunning("source"), vmCount)
 }

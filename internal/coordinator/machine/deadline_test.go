@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/provision"
 )
 
 func TestJobAtTwoThirdsOfItsFloorWarnsEarly(t *testing.T) {
@@ -54,4 +56,20 @@ func TestDeadlineIsNotMissedByWaitingForGrantsOnSlowLinks(t *testing.T) {
 	s.data, s.spec = s.addDataset(300*units.MB, 200, computeCap(100*units.GB, looseCap))
 	s.spec.DeadlineSeconds = deadlineSeconds
 	assert.Less(t, s.runJob(done).ElapsedSeconds, float64(deadlineSeconds))
+}
+
+func TestFeasibleDeadlineIsAdmittedAfterAnOutageOfItsSourceRegion(t *testing.T) {
+	const deadlineSeconds = 200
+	for name, startError := range map[string]error{
+		"failed starts": errors.New("the region is unreachable"), "no capacity": provision.ErrNoCapacity,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, mainJobBytes, looseCap)
+			s.spec.DeadlineSeconds = deadlineSeconds
+			s.Provider.StartErrors["source"] = startError
+			s.startJob(7 * time.Second)
+			clear(s.Provider.StartErrors)
+			assert.Less(t, s.requireEnd(done).ElapsedSeconds, float64(deadlineSeconds))
+		})
+	}
 }

@@ -77,7 +77,10 @@ func computeVMLimits(j *job, activeJobs []*job) map[string]int {
 	limits := make(map[string]int, len(regions))
 	for index := range regions {
 		name := regions[index].Name
-		limit := j.fleet.Regions.LimitVMs(name, share.CountFairShareVMs(name))
+		limit := share.CountFairShareVMs(name)
+		if j.record.IsAdmitted || j.record.Phase != phaseAdmit { // A refusal is final, and a region's failures are not.
+			limit = j.fleet.Regions.LimitVMs(name, limit)
+		}
 		if j.controller.isFleetMinimal {
 			limit = min(limit, 1)
 		}

@@ -92,6 +92,9 @@ func (r *Regions) recordStart(region string) { r.getHealth(region).shortageCause
 
 func (r *Regions) recordBoot(g *Gateway) {
 	health := r.getHealth(g.Region)
+	if health.startFailureCount >= maxLossCount && health.shortageCause == "" {
+		health.limitExpiry = time.Time{} // The limit assumed that no VM starts.
+	}
 	health.startFailureCount = 0
 	health.startDelay.Reset()
 	r.bootTimes = append(r.bootTimes, r.clock.Since(g.vm.startTime))
