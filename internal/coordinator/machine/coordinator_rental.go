@@ -74,7 +74,7 @@ func applyCoordinatorRental(j *job) {
 	if hasPaid(j) || slices.ContainsFunc(j.cluster.jobs, hasPaid) || !j.budget.ChargeCost(rental.Cost) {
 		return
 	}
-	j.cap.CarryCost(rental.Cost, rental.EndTime)
+	j.cap.CarryCost(rental.Cost, j.cluster.clock.Now(), rental.EndTime)
 	bill := j.record.Job.Bill
 	bill.Vms = append(bill.Vms, &hopcopyv1.VMCharge{Region: rental.Name, Nanodollars: int64(rental.Cost)})
 	slices.SortFunc(bill.Vms, func(a, b *hopcopyv1.VMCharge) int { return strings.Compare(a.Region, b.Region) })

@@ -38,24 +38,11 @@ func settleEarlierMonths(j *job) {
 // maxMarkLifetime exceeds the longest lease, and the lifetime of a rented coordinator.
 const maxMarkLifetime = 24 * time.Hour
 
-// BoundSpendTime returns the time, at most now, by which a job that has no later mark has spent the amount of mark.
-func BoundSpendTime(mark *wire.Mark, now time.Time) time.Time {
-	job := mark.GetJob()
-	end := job.GetSubmitTime().AsTime().Add(units.ConvertSeconds(job.GetElapsedSeconds())).Add(maxMarkLifetime)
-	if job.GetSubmitTime() == nil || end.After(now) {
-		return now
-	}
-	return end
-}
-
-// attributeMarkedSpend assigns the forfeit of a job that is rebuilt from mark to the month of its loss, if that is over.
+// attributeMarkedSpend assigns the forfeit of a job that is rebuilt from an active mark to the month of that mark, if
+// that is over.
 func attributeMarkedSpend(j *job, mark *wire.Mark) {
-	now := j.cluster.clock.Now()
-	if end := BoundSpendTime(
-		mark,
-		now,
-	); mark.Job.State.IsActive() &&
-		hopcopyv1.FormatMonth(end) != hopcopyv1.FormatMonth(now) {
-		j.cap.AttributeEarlierSpend(end)
+	markTime := mark.Job.SubmitTime.AsTime().Add(units.ConvertSeconds(mark.Job.ElapsedSeconds))
+	if mark.Job.State.IsActive() && hopcopyv1.FormatMonth(markTime) < hopcopyv1.FormatMonth(j.cluster.clock.Now()) {
+		j.cap.CarryCost(j.cap.AttributeEarlierSpend(markTime), markTime, markTime.Add(maxMarkLifetime))
 	}
 }

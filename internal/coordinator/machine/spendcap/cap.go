@@ -126,12 +126,14 @@ func (c *Cap) attributeSpendTo(month string) (isNewMonth bool) {
 }
 
 // AttributeEarlierSpend assigns the spend since the last attribution to the month of end, unless a later one has spend.
-func (c *Cap) AttributeEarlierSpend(end time.Time) {
+// It returns that amount.
+func (c *Cap) AttributeEarlierSpend(end time.Time) units.Money {
 	month := hopcopyv1.FormatMonth(end)
 	for other := range c.record.Job.MonthlySpentNanodollars {
 		month = max(month, other)
 	}
 	c.attributeSpendTo(month)
+	return units.Money(c.lastAttributed)
 }
 
 // CarryForfeit follows each AttributeSpend. If a lease of longestLease would reach into the next month, it counts
@@ -153,10 +155,10 @@ func (c *Cap) CarryForfeit(view *hopcopyv1.Job, longestLease time.Duration) (isR
 	return true
 }
 
-// CarryCost counts a settled cost against the month of billingEnd too, if that is after the job's latest month.
-func (c *Cap) CarryCost(cost units.Money, billingEnd time.Time) {
+// CarryCost counts a settled cost against the month of billingEnd too, if that is after the month of start.
+func (c *Cap) CarryCost(cost units.Money, start, billingEnd time.Time) {
 	job, month := c.record.Job, hopcopyv1.FormatMonth(billingEnd)
-	if month <= c.getLatestMonth() {
+	if month <= hopcopyv1.FormatMonth(start) {
 		return
 	}
 	if job.MonthlyCarriedNanodollars == nil {
