@@ -46,14 +46,3 @@ func TestKnownBug061CancelBehindAJobThatIsNotPreemptedReleasesNoDestination(t *t
 		})
 	}
 }
-
-func TestKnownBug091HealthyLinksAreMarkedSlowBehindSlowSourceVMs(t *testing.T) {
-	s := newCloudScenario(t, looseCap, nil)
-	s.startSteadyJob()
-	require.Zero(t, s.CountEvents("link_slow"))
-	for _, g := range s.Provider.ListRunning("source") {
-		g.Region.VMEgress /= 10
-	}
-	s.RunFor(30 * time.Second)
-	require.Positive(t, s.CountEvents("link_slow"))
-}

@@ -83,3 +83,19 @@ func TestReturnedSegmentsAreAssignedAgainWithoutInspection(t *testing.T) {
 	s.Network.HostRate = 0
 	s.requireEnd(done)
 }
+
+func TestSlowdownBehindSlowSourceVMsNamesThoseVMs(t *testing.T) {
+	s := newCloudScenario(t, looseCap, nil)
+	s.startSteadyJob()
+	require.Zero(t, s.CountEvents("link_slow"))
+	for _, g := range s.Provider.ListRunning("source") {
+		g.Region.VMEgress /= 10
+	}
+	s.RunFor(30 * time.Second)
+	require.Positive(t, s.CountEvents("link_slow"))
+	for _, event := range s.Events {
+		if event.Kind == "link_slow" {
+			require.Contains(t, event.Message, "its senders in source")
+		}
+	}
+}

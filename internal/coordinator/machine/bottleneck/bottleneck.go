@@ -137,7 +137,11 @@ func (o *Observation) describeLinkFault() string {
 		case link.Unreachable && estimates.Present.OutageCount > estimates.Persistent.OutageCount:
 			return fmt.Sprintf("link %v is unreachable", key)
 		case link.Slow && link.PlannedGbps > 0:
-			return fmt.Sprintf("link %v delivers only %v", key, units.Gbps(link.ActualGbps))
+			return fmt.Sprintf(
+				"link %v delivers only %v; the link is slow, or its senders are",
+				key,
+				units.Gbps(link.ActualGbps),
+			)
 		}
 	}
 	return ""

@@ -132,7 +132,11 @@ func (e *Estimator) Observe(o *Observation) (findings Findings) {
 		findings.addEvent("link_unreachable", "link %v is unreachable", key)
 	}
 	for _, key := range healed {
-		findings.addEvent("link_recovered", "link %v is used again", key)
+		if l := e.links[key]; l != nil && l.recoveryRate > 0 {
+			findings.addEvent("link_retried", "testing whether link %v is still slow", key)
+		} else {
+			findings.addEvent("link_recovered", "link %v is used again", key)
+		}
 	}
 	ports := e.observePorts(o, w)
 	e.observeLinks(o, w, ports, &findings)
@@ -230,12 +234,12 @@ func (e *Estimator) observeLinks(o *Observation, w *timeWindow, ports map[Port]p
 func reportSlowdown(key profile.LinkKey, l *link, wasSlow bool, findings *Findings) {
 	switch isSlow := l.slowdown != nil; {
 	case isSlow && !wasSlow:
-		l.trialWindowCount = 0
-		l.isRecoveryUnproven = true
-		findings.addEvent("link_slow", "link %v delivers only %v per VM", key, l.slowdown.rate)
-	case isSlow || !l.isRecoveryUnproven:
-	case l.hasProvedRecovery():
-		l.isRecoveryUnproven = false
+		// The counters of a slow link equal those of slow senders.
+		findings.addEvent("link_slow", "link %v delivers only %v per VM; the link is slow, or its senders in %s are",
+			key, l.slowdown.rate, key.Src)
+	case isSlow || l.recoveryRate == 0:
+	case l.fastWindowCount >= recoveryWindowCount:
+		l.recoveryRate = 0
 		findings.addEvent("link_recovered", "link %v is used again", key)
 	case wasSlow:
 		findings.addEvent("link_retried", "testing whether link %v is still slow", key)
@@ -281,7 +285,7 @@ func (e *Estimator) advanceTrials(o *Observation, w *timeWindow, ports map[Port]
 			p.recordLimit(trial.initialRate / units.Gbps(trial.initialVMCount))
 			for key, l := range e.links {
 				if key.Dst == region {
-					*l = link{capacity: newCapacity(l.bestRate, initialHeadroom)}
+					*l = link{capacity: newCapacity(l.bestRate, initialHeadroom), maxPlannedRate: l.maxPlannedRate}
 				}
 			}
 			findings.addEvent("vm_slow", "each VM in %s receives only %v", region, p.rate)
@@ -318,7 +322,7 @@ func (e *Estimator) IsSlow(key profile.LinkKey) bool {
 
 // IsReportedSlow is IsSlow for clients. It also holds while a link is tested for the end of its slowdown.
 func (e *Estimator) IsReportedSlow(key profile.LinkKey) bool {
-	return e.IsSlow(key) || e.links[key] != nil && e.links[key].isRecoveryUnproven
+	return e.IsSlow(key) || e.links[key] != nil && e.links[key].recoveryRate > 0
 }
 
 // EstimateLinkRate returns a link's long-term rate per sending VM.

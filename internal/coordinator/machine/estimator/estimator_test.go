@@ -256,7 +256,34 @@ func TestLinkIsReportedAsRecoveredOnlyOnceItDeliversAgain(t *testing.T) {
 	runAt(3, profileRate, slow)
 	assert.Equal(t, []string{"link_slow", "link_retried", "link_slow"}, f.eventKinds)
 
-	runAt(1, profileRate, traffic{rate: profileRate})
+	runAt(recoveryWindowCount, profileRate, traffic{rate: profileRate})
 	assert.False(t, f.IsReportedSlow(firstHop))
-	assert.Equal(t, []string{"link_recovered"}, f.eventKinds[3:])
+	assert.Equal(t, []string{"link_retried", "link_recovered"}, f.eventKinds[3:])
+}
+
+func TestLinkThatStaysSlowIsNeverReportedAsRecovered(t *testing.T) {
+	const slowRate = profileRate / 10
+	runAt := func(f *fixture, count int, plannedRate units.Gbps, sample traffic) {
+		f.observation.PlannedRates = map[profile.LinkKey]units.Gbps{firstHop: plannedRate, secondHop: plannedRate}
+		f.runWindows(count, sample, traffic{rate: sample.rate})
+	}
+	for name, continueSlowdown := range map[string]func(*fixture){
+		"meets its lowered plan": func(f *fixture) { runAt(f, 30, slowRate, traffic{rate: slowRate}) },
+		"confirms in bursts": func(f *fixture) {
+			runAt(f, 9, slowRate, traffic{isLimited: true})
+			runAt(f, 1, slowRate, traffic{rate: profileRate})
+		},
+		"is cut and healed": func(f *fixture) {
+			runAt(f, 5, slowRate, traffic{isUnreachable: true})
+			runAt(f, 30, slowRate, traffic{rate: slowRate})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			runAt(f, 2, profileRate, traffic{rate: slowRate, isLimited: true})
+			continueSlowdown(f)
+			assert.NotContains(t, f.eventKinds, "link_recovered")
+			assert.True(t, f.IsReportedSlow(firstHop))
+		})
+	}
 }

@@ -20,8 +20,8 @@ const (
 	unprovenDivisor = 8
 	// rampWindowCount is the number of windows in which a newly loaded link may still be in TCP's slow start.
 	rampWindowCount = 1
-	// A link that carries a small planned rate for recoveryWindowCount windows without a new slowdown has recovered.
-	recoveryWindowCount = 10
+	// recoveryWindowCount consecutive windows prove a recovery. Delayed confirmations can make fewer look fast.
+	recoveryWindowCount = 3
 	// minOutageMemory is the least time for which an outage that can no longer be observed is assumed to last.
 	minOutageMemory = 10 * time.Second
 )
@@ -45,15 +45,14 @@ type link struct {
 	// failingSince is the start of the first slowdown since the link last proved healthy.
 	failingSince time.Time
 	wasHealthy   bool
-	// isRecoveryUnproven is set from the start of a slowdown until hasProvedRecovery.
-	isRecoveryUnproven bool
-	// trialWindowCount counts the windows since the last slowdown in which the link was loaded. lastRate is that of the
-	// last loaded window.
-	trialWindowCount int
-	lastRate         units.Gbps
+	// recoveryRate is positive from the start of a slowdown until the link has proved its recovery by delivering that.
+	// It stems from the time before the fault, because the slowdown lowers the plan and can lower the estimate.
+	recoveryRate units.Gbps
+	// fastWindowCount counts the consecutive loaded windows at recoveryRate or above.
+	fastWindowCount int
 	// loadedWindowCount counts the consecutive windows in which the plan used the link.
-	loadedWindowCount   int
-	previousPlannedRate units.Gbps
+	loadedWindowCount                   int
+	previousPlannedRate, maxPlannedRate units.Gbps
 	// unexplainedWindowCount counts the consecutive windows in which it was saturated while its VMs were below their peaks.
 	unexplainedWindowCount int
 	// unconfirmedRate is a drop that only the previous window has shown.
@@ -97,15 +96,16 @@ func (l *link) applyEvidence(now time.Time, e linkEvidence) {
 	}
 	l.unconfirmedRate = nil
 	l.loadedWindowCount++
-	l.lastRate = e.rate
-	if l.slowdown == nil {
-		l.trialWindowCount++
+	l.fastWindowCount++
+	if e.rate < l.recoveryRate {
+		l.fastWindowCount = 0
 	}
 	plannedRate := e.plannedRate
 	if l.loadedWindowCount > 1 && l.slowdown == nil {
 		e.plannedRate = min(plannedRate, l.previousPlannedRate) // The window may have begun under the previous plan.
 	}
 	l.previousPlannedRate = plannedRate
+	l.maxPlannedRate = max(l.maxPlannedRate, plannedRate)
 	l.unexplainedWindowCount++
 	if e.hasVMAtPeak || e.isStarved || !e.isSettled || e.limitedShare < saturatedShare || l.slowdown != nil {
 		l.unexplainedWindowCount = 0
@@ -150,6 +150,10 @@ func (l *link) applyDrop(now time.Time, first, second units.Gbps) {
 			l.failingSince = now
 		}
 		l.slowdown = &outage{start: l.failingSince, lastSeen: now, rate: second}
+		l.fastWindowCount = 0
+		if l.recoveryRate == 0 {
+			l.recoveryRate = min(outageShare*l.rate, onPlanShare*l.maxPlannedRate)
+		}
 	case min(first, second) >= outageShare*l.rate, computeDeviation(first, second) <= 2*stepChange:
 		l.recordLimit((first + second) / 2)
 	}
@@ -159,11 +163,6 @@ func (l *link) recordHealth() {
 	l.slowdown = nil
 	l.failingSince = time.Time{}
 	l.wasHealthy = true
-}
-
-// hasProvedRecovery reports whether a link without a slowdown has delivered enough to rule out the last one.
-func (l *link) hasProvedRecovery() bool {
-	return l.lastRate >= outageShare*l.rate || l.trialWindowCount >= recoveryWindowCount
 }
 
 // isPersistentlySlow reports whether the slowdown may change the fleet.
