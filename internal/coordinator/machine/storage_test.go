@@ -19,7 +19,7 @@ import (
 )
 
 func TestUnknownFormatVersionIsRejected(t *testing.T) {
-	encoded, err := proto.Marshal(&wire.Record{FormatVersion: 3})
+	encoded, err := proto.Marshal(&wire.Record{FormatVersion: 127})
 	require.NoError(t, err)
 	m := machine.New(machine.Config{Profile: buildProfile(nil)}, [32]byte{}, time.Now())
 	require.EqualError(t, m.RestoreRecord("jobs/a/1-job", encoded),
