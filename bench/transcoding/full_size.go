@@ -40,6 +40,7 @@ func buildFullSizeProfile() *profile.Profile {
 
 func quoteJob(request quote.Request, disablesCompression bool) (*hopcopyv1.Plan, error) {
 	request.Spec.DisableCompression = disablesCompression
+	request.Spec.AssumeCompression = !disablesCompression && *assumesCompression
 	types := quote.ChooseVMTypes(request)
 	request.SelectVMTypes(types)
 	request.SetTranscodedShare(quote.ChooseTranscodedShare(request))

@@ -18,10 +18,11 @@ import (
 )
 
 var (
-	shapedSizeGB = flag.Float64("gb", 0.7, "shaped: dataset size; under a tight cap, chunks of 1 MiB need 0.6")
-	coreCount    = flag.Int("cores", 2, "shaped: transcoding cores per gateway, up to 7; the network has one more")
-	vCPUCount    = flag.Float64("vcpus", 192, "vCPUs of the large VM type")
-	constraints  = flag.String("constraints", "loose,tight,floor", "shaped: the comparisons to run")
+	shapedSizeGB       = flag.Float64("gb", 0.7, "shaped: dataset size; under a tight cap, chunks of 1 MiB need 0.6")
+	coreCount          = flag.Int("cores", 2, "shaped: transcoding cores per gateway, up to 7; the network has one more")
+	assumesCompression = flag.Bool("assume-compression", true, "run the compressed jobs with --assume-compression")
+	vCPUCount          = flag.Float64("vcpus", 192, "vCPUs of the large VM type")
+	constraints        = flag.String("constraints", "loose,tight,floor", "shaped: the comparisons to run")
 )
 
 // At full size a region has regionVMCount VMs. vCPUPrice is that of c6a.48xlarge.
@@ -98,7 +99,9 @@ func compareShapedJobs(ctx context.Context, bed *testbed.Testbed, files []file) 
 		}
 		runs := map[string]*testbed.Run{}
 		for _, mode := range []string{"auto", "off"} {
-			if runs[mode], err = runConfinedJob(ctx, bed, job.WithCopyFlags(constraint, "--compress="+mode)); err != nil {
+			assumption := fmt.Sprint("--assume-compression=", mode == "auto" && *assumesCompression)
+			runs[mode], err = runConfinedJob(ctx, bed, job.WithCopyFlags(constraint, "--compress="+mode, assumption))
+			if err != nil {
 				return err
 			}
 			fmt.Printf("%s, %s: %v\n", name, mode, runs[mode])

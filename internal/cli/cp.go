@@ -49,6 +49,8 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 	detach := command.Flags().Bool("detach", false, "submit the job to a running cluster and return")
 	command.Flags().BoolP("yes", "y", false, "rent VMs without asking first")
 	dryRun := command.Flags().Bool("dry-run", false, "list, compare and quote without copying")
+	assumeCompression := command.Flags().Bool("assume-compression", false,
+		"admit a job that fits its cap only if it compresses as its sample does; it may pause")
 	access := addSourceFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		spec, err := constraints.buildSpec(command)
@@ -57,6 +59,7 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 		}
 		proto.Merge(spec, scheduling)
 		spec.DryRun = *dryRun
+		spec.AssumeCompression = *assumeCompression
 		spec.Selection = &selected.selection
 		if err := options.resolveLocations(command.Context(), spec, arguments, access); err != nil {
 			return wrapExitCode(exitUsage, err)

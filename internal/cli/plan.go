@@ -131,6 +131,8 @@ func (o *planOptions) completeRequest(
 
 // assumeDataset makes request, which has its spec, describe a dataset that has not been listed.
 func assumeDataset(request *quote.Request, objectCount int64, size units.Bytes) {
+	request.UnlistedObjects = objectCount
+	request.TotalObjects = objectCount
 	requestCount := objectCount + int64(size/assumedPartSize)
 	demand := &wire.Demand{
 		DestinationMask: request.Spec.ComputeFullMask(), Payload: &wire.Volume{Objects: objectCount, Bytes: int64(size)},
@@ -139,9 +141,11 @@ func assumeDataset(request *quote.Request, objectCount int64, size units.Bytes) 
 	if !request.IsBareModel() {
 		demand.OverheadBytes = objectCount * (2*assumedIdentityBytes +
 			manifest.ObjectHeaderBytes + manifest.AcknowledgementBytes + manifest.ReceiptBytes)
+		readCount, writeCount := request.CountFinishRequests()
+		demand.DestinationReadRequests += readCount
+		demand.WriteRequests += writeCount
 	}
 	request.Now = time.Now()
-	request.UnlistedObjects = objectCount
 	request.Demands = []*wire.Demand{demand}
 }
 

@@ -13,10 +13,13 @@ import (
 // describePriceBasis returns sentences on where the prices of chosen come from, and what they leave out.
 func (o *planOptions) describePriceBasis(request quote.Request, chosen *quote.Quote) []string {
 	origin := "the built-in profile: list prices that may be dated, and modelled link rates"
-	if o.isRemote() {
+	switch {
+	case o.isRemote():
 		origin = "the cluster's profile"
-	} else if o.profileDirectory != "" {
+	case o.profileDirectory != "":
 		origin = "the profile in " + report.EscapeText(o.profileDirectory)
+	case o.quotesLocalCloud():
+		origin = "the local cloud's profile: the one that its cluster was started with, or else the built-in one"
 	}
 	sentences := []string{fmt.Sprintf("Prices are from %s.", origin)}
 	addList := func(label string, items []string) {
@@ -30,6 +33,10 @@ func (o *planOptions) describePriceBasis(request quote.Request, chosen *quote.Qu
 	included, omitted := listPricedItems(request, used)
 	addList("Included", included)
 	addList("Not included", omitted)
+	if o.quotesLocalCloud() && o.profileDirectory == "" && !slices.ContainsFunc(used.Regions, hasStoreLimits) {
+		sentences = append(sentences, "--state-dir, HOPCOPY_STATE_DIR and --scale select the local cloud, "+
+			"which has the built-in delays and store limits only with --realistic.")
+	}
 	addList("VM types", listVMTypes(used))
 	if slices.ContainsFunc(used.Regions, func(region profile.Region) bool { return region.IsRelayOnly }) {
 		sentences = append(sentences,
@@ -53,12 +60,20 @@ func listPricedItems(request quote.Request, used *profile.Profile) (included, om
 	addRegionItem("request fees", func(r profile.Region) bool { return r.ComputeStoreCost(1, 1, 0) > 0 })
 	addRegionItem("boot time", func(r profile.Region) bool { return r.VMBootTime > 0 })
 	addRegionItem("minimum billing", func(r profile.Region) bool { return r.ComputeBilledTime(1) > 1 })
+	addRegionItem("store limits", hasStoreLimits)
+	addItem("the time of the listing and the final check", request.EstimateCheckTime() > 0)
 	addItem(fmt.Sprintf("%.1f%% of packet overhead in the reserve", 100*request.GetPacketOverhead()),
 		request.Spec.ReserveFraction == nil)
 	if request.UnlistedObjects == 0 {
 		addItem("one request per object (pass --objects)", false)
 	}
+	addItem("the cost of the listing (see 'cp --dry-run')", false)
 	return included, omitted
+}
+
+func hasStoreLimits(region profile.Region) bool {
+	return max(region.StoreRead.Bandwidth, region.StoreWrite.Bandwidth) > 0 ||
+		max(region.StoreRead.RequestsPerSecond, region.StoreWrite.RequestsPerSecond) > 0
 }
 
 func listVMTypes(used *profile.Profile) (types []string) {

@@ -9,8 +9,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/plan/quote"
 )
 
 func runPlanCommand(t *testing.T, expectedExitCode int, arguments ...string) (stdout, stderr string) {
@@ -32,7 +37,8 @@ func runPlanCommandAsJSON(t *testing.T, expectedExitCode int, arguments ...strin
 func TestPlanAcceptsCapStatedInRefusal(t *testing.T) {
 	refusal := runPlanCommandAsJSON(t, exitRefused, "--max-cost", "100")
 	require.Equal(t, false, refusal["feasible"])
-	require.InEpsilon(t, 60, refusal["max_throughput_gbps"], 0.01, "the Azure account's limit, less two boots")
+	require.InEpsilon(t, 0.95*60, refusal["max_throughput_gbps"], 0.01,
+		"the Azure account's limit, less the headroom and two boots")
 
 	plan := runPlanCommandAsJSON(t, exitDone, "--max-cost", fmt.Sprint(refusal["min_cost_usd"]))
 	require.Equal(t, true, plan["feasible"])
@@ -62,6 +68,26 @@ func TestPlanWritesFrontierImageAndModel(t *testing.T) {
 	content, err = os.ReadFile(lpPath)
 	require.NoError(t, err)
 	require.Contains(t, string(content), "cost_cap:")
+}
+
+func TestPlanSaysWhetherItIncludesStoreLimits(t *testing.T) {
+	stdout, _ := runPlanCommand(t, exitDone, "--max-cost", "20000", "--objects", "90M")
+	require.Regexp(t, `\nIncluded: .*store limits, the time of the listing and the final check`, stdout)
+	require.NotContains(t, stdout, "--realistic")
+
+	t.Setenv("HOPCOPY_STATE_DIR", t.TempDir())
+	stdout, _ = runPlanCommand(t, exitDone, "--max-cost", "20000", "--objects", "90M")
+	require.Regexp(t, `\nNot included: .*store limits, the time of the listing and the final check`, stdout)
+	require.Contains(t, stdout, "HOPCOPY_STATE_DIR and --scale select the local cloud")
+}
+
+func TestPlanIncludesTheTimeAndTheRequestsOfTheFinalCheck(t *testing.T) {
+	const objectCount = 1_000_000
+	request := quote.Request{Profile: profile.Builtin(), Spec: &hopcopyv1.JobSpec{}}
+	request.Spec.SetRegions("aws:us-east-1", "gcp:europe-west1")
+	assumeDataset(&request, objectCount, 0)
+	require.Equal(t, 2*time.Second, request.EstimateCheckTime())
+	require.Greater(t, request.Demands[0].WriteRequests, int64(objectCount+objectCount/1000))
 }
 
 func TestPlanRejectsInvalidInput(t *testing.T) {

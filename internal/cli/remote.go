@@ -88,12 +88,17 @@ func (o *globalOptions) fetchUnrestrictedProfile(command *cobra.Command) (*profi
 	return profile.ParseFiles(remote.GetUnrestrictedProfileFiles())
 }
 
+// quotesLocalCloud reports whether a flag or a setting that refers to the local cloud is set.
+func (o *globalOptions) quotesLocalCloud() bool {
+	return !o.isRemote() && (o.stateDirectory != "" || o.scale != 1)
+}
+
 // buildClusterRequest returns the fields of a quote request that depend on the cluster and not on the job.
 func (o *globalOptions) buildClusterRequest(command *cobra.Command) (quote.Request, error) {
 	if !o.isRemote() {
 		network, err := o.loadProfile()
-		if err == nil && (o.stateDirectory != "" || o.scale != 1) {
-			network, _, err = o.loadClusterProfile(command) // Both flags refer to the local cloud.
+		if err == nil && o.quotesLocalCloud() {
+			network, _, err = o.loadClusterProfile(command)
 		}
 		return quote.Request{Profile: network}, err
 	}

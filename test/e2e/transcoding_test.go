@@ -75,7 +75,7 @@ func TestCapBelowTheUncompressedCostRentsLargerVMsAndTranscodes(t *testing.T) {
 	stored := compressReads(codectest.GenerateFASTQ(1, 20_000, 100))
 	stored = bytes.Repeat(stored, minSampledSize/len(stored)+1)
 	f.writeSourceFile("reads.fastq.gz", stored)
-	job := f.runCopy(0, "--max-cost", fmt.Sprint(0.9*byteCostUSD*float64(len(stored))))
+	job := f.runCopy(0, "--max-cost", fmt.Sprint(0.9*byteCostUSD*float64(len(stored))), "--assume-compression")
 	f.requireDone(job)
 	status := fetchDocument[struct {
 		AdmittedPlan struct {
@@ -92,13 +92,13 @@ func TestReadsFollowedByNoiseAreNotAdmittedOnTheirFirstMembers(t *testing.T) {
 	stored = append(stored, codectest.GenerateNoise(1, minSampledSize)...)
 	f.writeSourceFile("reads.fastq.gz", stored)
 	maxCost := fmt.Sprint(0.9 * byteCostUSD * float64(len(stored)))
-	job := f.runCopy(harness.ExitRefused, "--max-cost", maxCost, "--compress", "max")
+	job := f.runCopy(harness.ExitRefused, "--max-cost", maxCost, "--compress", "max", "--assume-compression")
 	f.requireWithinCap(job)
-	f.requireDone(f.runCopy(0, "--max-cost", fmt.Sprint(job.RequiredCostUSD), "--compress", "max"))
+	f.requireDone(f.runCopy(0, "--max-cost", fmt.Sprint(job.RequiredCostUSD), "--compress", "max", "--assume-compression"))
 }
 
 // The sample codes each object alone. A chunk of 128 KiB holds two here, and the first makes the scanner skip the second.
-func TestKnownBug128MisleadingSamplePausesAnAdmittedJob(t *testing.T) {
+func TestMisleadingSamplePausesOnlyAJobThatAssumesCompression(t *testing.T) {
 	f := newFixture(t)
 	byteCostUSD := f.useFastMesh(profile.VMType{Name: "large", MaxVMs: 1, Cores: 8, Price: 0.01})
 	var oversizedMember bytes.Buffer
@@ -113,7 +113,12 @@ func TestKnownBug128MisleadingSamplePausesAnAdmittedJob(t *testing.T) {
 		f.writeSourceFile(fmt.Sprint(index, "-b.fastq.gz"), fmt.Append(reads, index))
 		size += oversizedMember.Len() + len(reads)
 	}
-	job := f.runCopy(harness.ExitPaused, "--max-cost", fmt.Sprint(0.95*byteCostUSD*float64(size)))
+	maxCost := fmt.Sprint(0.95 * byteCostUSD * float64(size))
+	refused := f.runCopy(harness.ExitRefused, "--max-cost", maxCost)
+	require.Contains(t, refused.Reason, "--assume-compression")
+	require.Greater(t, refused.RequiredCostUSD, byteCostUSD*float64(size))
+
+	job := f.runCopy(harness.ExitPaused, "--max-cost", maxCost, "--assume-compression")
 	require.Positive(t, job.Destinations[0].BytesDelivered)
 	f.requireWithinCap(job)
 	require.Greater(t, job.RequiredCostUSD, job.MaxCostUSD)

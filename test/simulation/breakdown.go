@@ -25,6 +25,7 @@ type TimeBreakdown struct {
 	Stalls     float64    `json:"stall_seconds"`
 	Faults     float64    `json:"fault_seconds"`
 	Tail       float64    `json:"tail_seconds"`
+	Check      float64    `json:"check_seconds"`
 }
 
 type phaseTotal struct {
@@ -39,9 +40,9 @@ type timeRecorder struct {
 	data  *Dataset
 	size  units.Bytes
 
-	steady, boot, listing, stalls, faults, tail phaseTotal
-	sentBytes                                   units.Bytes
-	rampTime                                    time.Duration
+	steady, boot, listing, stalls, faults, tail, check phaseTotal
+	sentBytes                                          units.Bytes
+	rampTime                                           time.Duration
 }
 
 func (r *timeRecorder) recordStep(job *hopcopyv1.Job) {
@@ -53,6 +54,7 @@ func (r *timeRecorder) recordStep(job *hopcopyv1.Job) {
 
 func (r *timeRecorder) selectPhase(job *hopcopyv1.Job) *phaseTotal {
 	running := r.s.Provider.Running
+	isTail := float64(r.sentBytes) > (1-tailByteShare)*float64(r.size)
 	if r.sentBytes > 0 && r.rampTime < maxRampTime {
 		r.rampTime += r.s.Conditions.Step
 		if !slices.ContainsFunc(running, (*Gateway).IsBooting) {
@@ -63,11 +65,13 @@ func (r *timeRecorder) selectPhase(job *hopcopyv1.Job) *phaseTotal {
 	case job.State == hopcopyv1.JobState_JOB_STATE_LISTING &&
 		slices.ContainsFunc(running, func(g *Gateway) bool { return len(g.Tasks) > 0 }):
 		return &r.listing
+	case isTail && slices.ContainsFunc(running, (*Gateway).isChecking):
+		return &r.check
 	case r.rampTime < maxRampTime:
 		return &r.boot
 	case r.cloud.isStalled():
 		return &r.stalls
-	case float64(r.sentBytes) > (1-tailByteShare)*float64(r.size):
+	case isTail:
 		return &r.tail
 	case r.cloud.hasFault():
 		return &r.faults
@@ -91,5 +95,6 @@ func (r *timeRecorder) summarize() TimeBreakdown {
 	breakdown.Stalls = splitPhase(r.stalls)
 	breakdown.Faults = splitPhase(r.faults)
 	breakdown.Tail = splitPhase(r.tail)
+	breakdown.Check = splitPhase(r.check)
 	return breakdown
 }

@@ -48,6 +48,8 @@ type Dataset struct {
 	Objects []*Object
 	// SegmentsPerStep is the listing rate.
 	SegmentsPerStep float64
+	// CheckedKeysPerSecond is the rate at which the final check lists a destination. Zero is unlimited.
+	CheckedKeysPerSecond float64
 	// CompressionBound is what the listing estimates, and CompressionRatio what the chunks achieve.
 	CompressionBound, CompressionRatio float64
 	Transcoding                        Transcoding

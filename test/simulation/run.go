@@ -79,6 +79,7 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 	if len(events.Stores) > 0 && events.Stores[0].ListedKeysPerSecond > 0 {
 		listingSeconds := float64(data.countKeys()) / events.Stores[0].ListedKeysPerSecond
 		data.SegmentsPerStep = float64(data.CountSegments()) * conditions.Step.Seconds() / listingSeconds
+		data.CheckedKeysPerSecond = events.Stores[0].ListedKeysPerSecond
 	}
 	spec.MinGbps = float64(options.Floor)
 	if options.Floor == 0 {

@@ -22,7 +22,7 @@ func TestScenarioRunIsDeterministicAndAccountsForItsTime(t *testing.T) {
 		result, err := simulation.RunScenario(events, profile.Builtin(), options)
 		require.NoError(t, err)
 		times := result.Times
-		total := times.Transfer + times.Boot + times.Listing + times.Stalls + times.Faults + times.Tail
+		total := times.Transfer + times.Boot + times.Listing + times.Stalls + times.Faults + times.Tail + times.Check
 		require.InEpsilon(t, result.Elapsed.Seconds(), total, 1e-6)
 		return result.Invoice, timeline.String()
 	}

@@ -35,6 +35,8 @@ type Task struct {
 	// listedCount and checkpoint are the progress of a list task.
 	listedCount float64
 	checkpoint  *wire.ListCheckpoint
+	// uncheckedCount is the number of keys that the final check of a finish task has yet to list.
+	uncheckedCount float64
 
 	segment segment
 	// mask holds the destinations that a segment task serves.
@@ -100,6 +102,10 @@ func (g *Gateway) acceptTask(message *wire.Task) {
 	task := &Task{Task: message, checkpoint: checkpoint, listedCount: float64(checkpoint.GetSegmentCount())}
 	if list := message.GetList(); list != nil {
 		task.mask = g.data.fullMask &^ list.UnlistedMask
+	}
+	if finish := message.GetFinish(); (finish.GetHasFailures() || finish.GetComplete() && !finish.GetCheckOnly()) &&
+		g.data.CheckedKeysPerSecond > 0 && !g.Assignment.Spec.GetSelection().GetDeliverOnce() {
+		task.uncheckedCount = float64(g.data.countKeys())
 	}
 	if segmentTask := message.GetSegment(); segmentTask != nil {
 		task.segment = g.data.segments[segmentTask.Index]
@@ -279,6 +285,11 @@ func (g *Gateway) isFenced(task *Task) (isFenced bool) {
 // advanceTask returns the task's result, or nil while it runs.
 func (g *Gateway) advanceTask(task *Task) *wire.TaskResult {
 	switch {
+	case task.uncheckedCount > 0:
+		if !g.data.IsStalled {
+			task.uncheckedCount -= g.data.CheckedKeysPerSecond * g.s.Conditions.Step.Seconds()
+		}
+		return nil
 	case task.GetFinish() != nil:
 		if !g.payForRequests(g.data.FinishCost) {
 			return nil
@@ -315,6 +326,10 @@ func (g *Gateway) advanceTask(task *Task) *wire.TaskResult {
 		return g.data.completeSegment(g.s, task)
 	}
 	return nil
+}
+
+func (g *Gateway) isChecking() bool {
+	return slices.ContainsFunc(g.Tasks, func(task *Task) bool { return task.uncheckedCount > 0 })
 }
 
 // payForRequests spends cost and returns true, or reports the gateway as blocked if its balance is below cost.

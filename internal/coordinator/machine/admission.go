@@ -291,7 +291,7 @@ func checkFloor(j *job) {
 	if !j.getSpec().HasFloor() {
 		return
 	}
-	remaining := min(j.budget.RemainingTime, projectRemainingTime(j))
+	remaining := min(j.budget.RemainingTime, projectRemainingTime(j)) + describeRestart(j).EstimateCheckTime()
 	lateness := j.cluster.clock.Since(j.record.Job.SubmitTime.AsTime()) - computeAllowedTime(j) + remaining
 	switch {
 	case lateness > floorTolerance+remaining/5:

@@ -3,6 +3,7 @@ package machine_test
 import (
 	"errors"
 	"fmt"
+	"sort"
 	"testing"
 	"time"
 
@@ -10,7 +11,9 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/provision"
+	"github.com/hopcopy/hopcopy/test/simulation"
 )
 
 func TestJobAtTwoThirdsOfItsFloorWarnsEarly(t *testing.T) {
@@ -23,7 +26,7 @@ func TestJobAtTwoThirdsOfItsFloorWarnsEarly(t *testing.T) {
 
 // The fastest plan takes 149 s: two boots, the listing, and 56 s of transfer.
 func TestAdmittedDeadlineHoldsWithSlowBoots(t *testing.T) {
-	for deadlineSeconds, expected := range map[float64]hopcopyv1.JobState{150: refused, 156: done, 165: done} {
+	for deadlineSeconds, expected := range map[float64]hopcopyv1.JobState{150: refused, 156: refused, 163: done, 165: done} {
 		t.Run(fmt.Sprint(deadlineSeconds), func(t *testing.T) {
 			s := newCloudScenario(t, looseCap, nil)
 			s.data, s.spec = s.addDataset(mainJobBytes, 2000, computeCap(mainJobBytes, looseCap))
@@ -49,7 +52,7 @@ func TestDeadlineAllowsForTheLastSegmentOfASourceVM(t *testing.T) {
 }
 
 func TestDeadlineIsNotMissedByWaitingForGrantsOnSlowLinks(t *testing.T) {
-	const deadlineSeconds = 162
+	const deadlineSeconds = 164 // The shortest that is admitted.
 	s := newCloudScenario(t, looseCap, nil)
 	s.Profile = s.Profile.Scale(0.001)
 	s.ElectLeader()
@@ -72,4 +75,64 @@ func TestFeasibleDeadlineIsAdmittedAfterAnOutageOfItsSourceRegion(t *testing.T) 
 			assert.Less(t, s.requireEnd(done).ElapsedSeconds, float64(deadlineSeconds))
 		})
 	}
+}
+func TestShortestAdmittedDeadlineIsMet(t *testing.T) {
+	for _, bootTime := range []time.Duration{0, slowBoot} {
+		for _, test := range []struct {
+			size        units.Bytes
+			objectCount int
+		}{{30 * units.MB, 200}, {300 * units.MB, 8}, {300 * units.MB, 200}, {1500 * units.MB, 20}} {
+			t.Run(fmt.Sprint(bootTime, test), func(t *testing.T) {
+				t.Parallel()
+				network := buildProfile(func(region *profile.Region) { region.VMBootTime = bootTime }).Scale(0.001)
+				startJob := func(deadlineSeconds int) *scenario {
+					s := &scenario{simulator: newSimulator(t, 1, network)}
+					s.Conditions = simulation.NewRealisticConditions("source")
+					s.data, s.spec = s.addDataset(test.size, test.objectCount, 100*units.Dollar)
+					s.spec.DeadlineSeconds = float64(deadlineSeconds)
+					s.startJob(0)
+					s.RunUntil(func() bool { return s.Jobs[s.id].State == refused || s.Jobs[s.id].AdmittedPlan != nil })
+					return s
+				}
+				shortest := 1 + sort.Search(1000, func(index int) bool {
+					s := startJob(1 + index)
+					return s.Jobs[s.id].State != refused
+				})
+				assert.Less(t, startJob(shortest).requireEnd(done).ElapsedSeconds, float64(shortest))
+			})
+		}
+	}
+}
+
+// newSlowListingScenario returns a job of 100 GB whose listing takes 20 s, and its final check twice as long.
+func newSlowListingScenario(t *testing.T, minGbps float64) *scenario {
+	const objectCount, keysPerObject, listingSeconds = 100, 1000, 20.0
+	t.Parallel()
+	s := &scenario{simulator: newSimulator(t, 1, buildProfile(nil))}
+	s.data, s.spec = s.AddDataset("source", "east", "west")
+	for range objectCount {
+		s.data.AddObject(units.GB, keysPerObject, 1)
+	}
+	s.data.SegmentsPerStep = objectCount * stepDuration.Seconds() / listingSeconds
+	s.data.CheckedKeysPerSecond = objectCount * keysPerObject / (2 * listingSeconds)
+	s.spec.MinGbps = minGbps
+	return s
+}
+
+func TestFloorIsMetAlthoughTheFinalCheckIsSlow(t *testing.T) {
+	job := newSlowListingScenario(t, 5).runJob(done)
+	assert.Less(t, job.ElapsedSeconds, 160.0)
+	assert.InEpsilon(t, job.ElapsedSeconds, job.AdmittedPlan.DurationSeconds, 0.1)
+}
+
+func TestFloorThatTheFinalCheckDefeatsIsRefused(t *testing.T) {
+	// The stated floor allows twice the listing, the check, and 21 s of transfer with 8 s to spare.
+	assert.InDelta(t, 800.0/110, newSlowListingScenario(t, 12).runJob(refused).MaxThroughputGbps, 0.1)
+}
+
+func TestRemainingTimeIncludesTheFinalCheck(t *testing.T) {
+	s := newSlowListingScenario(t, 5)
+	s.startJob(70 * time.Second)
+	expectedEnd := s.Jobs[s.id].ElapsedSeconds + s.Jobs[s.id].Diagnosis.GetRemainingSeconds()
+	assert.InEpsilon(t, s.requireEnd(done).ElapsedSeconds, expectedEnd, 0.1)
 }

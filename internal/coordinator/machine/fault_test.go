@@ -250,6 +250,7 @@ func TestRealizedSavingsBuySpeed(t *testing.T) {
 
 func TestWorseCompressionIsReplannedToFit(t *testing.T) {
 	s := newScenario(t, 200*units.GB, 0.68)
+	s.spec.AssumeCompression = true
 	s.data.CompressionBound = 0.5
 	s.data.CompressionRatio = 0.6
 	job := s.runJob(done)

@@ -98,7 +98,7 @@ func TestLaterJobsTakeNoVMFromAnAdmittedDeadline(t *testing.T) {
 	for name, isHigh := range map[string]bool{"ordinary": false, "high priority": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 170*units.GB, 10)
-			s.spec.DeadlineSeconds = 42
+			s.spec.DeadlineSeconds = 46
 			s.startJob(5 * time.Second)
 			require.Len(t, s.Provider.ListRunning("source"), 4)
 			var otherIDs []string

@@ -16,24 +16,24 @@ import (
 func describeJob(j *job) replan.Job {
 	content := j.pass.DescribeContent()
 	request := quote.Request{
-		Profile:          openTiers(j).BuildProfile(j.cluster.clock.Now()),
-		Now:              j.cluster.clock.Now(),
-		PaidTime:         listPaidTimes(j),
-		ProviderVMLimits: computeProviderVMLimits(j),
-		Spec:             j.getSpec(),
-		Spent:            j.ledger.Settled(),
-		Elapsed:          j.cluster.clock.Since(j.record.Job.SubmitTime.AsTime()),
-		TotalPayload:     content.NeededBytes,
-		IsAdmitted:       j.record.IsAdmitted,
-		PacketOverhead:   cmp.Or(j.cluster.config.PacketOverhead, j.cluster.config.Profile.PacketOverhead()),
-		Lease:            j.cluster.terms.ComputeQuotedLease(),
-		BootCost:         j.cluster.terms.Allowances.VM.BootCost,
+		Profile:             openTiers(j).BuildProfile(j.cluster.clock.Now()),
+		Now:                 j.cluster.clock.Now(),
+		PaidTime:            listPaidTimes(j),
+		ProviderVMLimits:    computeProviderVMLimits(j),
+		Spec:                j.getSpec(),
+		Spent:               j.ledger.Settled(),
+		Elapsed:             j.cluster.clock.Since(j.record.Job.SubmitTime.AsTime()),
+		TotalPayload:        content.NeededBytes,
+		TotalObjects:        countListedObjects(j),
+		ListedKeysPerSecond: j.record.ListedKeysPerSecond,
+		SegmentBytes:        j.dispatcher.Queue.MaxPayloadBytes,
+		IsAdmitted:          j.record.IsAdmitted,
+		PacketOverhead:      cmp.Or(j.cluster.config.PacketOverhead, j.cluster.config.Profile.PacketOverhead()),
+		Lease:               j.cluster.terms.ComputeQuotedLease(),
+		BootCost:            j.cluster.terms.Allowances.VM.BootCost,
 	}
 	if j.record.IsAdmitted {
 		request.WorkLimit = solver.ControlWorkLimit
-	}
-	if count := j.progress.Pass.GetCheckpoint().GetSegmentCount(); count > 0 {
-		request.SegmentBytes = content.NeededBytes / units.Bytes(count)
 	}
 	if j.cap.IsSet() {
 		request.MaxCost = new(j.cap.GetAmount())
@@ -152,8 +152,12 @@ func describeRestart(j *job) funding.Restart {
 		Price:             j.controller.planner.Prices().Restart,
 		Settled:           j.ledger.Settled(),
 		UnpaidCost:        j.checkpoint.EstimateUnpaidCost(),
-		ListedObjectCount: status.GetReportedPass(j.record, j.progress).GetListed().GetObjects(),
+		ListedObjectCount: countListedObjects(j),
 	}
+}
+
+func countListedObjects(j *job) int64 {
+	return status.GetReportedPass(j.record, j.progress).GetListed().GetObjects()
 }
 
 // computeRequiredBudget returns what a paused job needs beyond its spend. It exceeds the budget that was too small.

@@ -77,10 +77,10 @@ func (s *Scenario) describeStores(regions []profile.Region) {
 		}
 		if index == 0 || store.LimitsReads {
 			region.StoreRead = access
-			region.StoreKeysPerSecond = store.ListedKeysPerSecond
 		} else {
 			region.StoreWrite = access
 		}
+		region.StoreKeysPerSecond = s.Stores[0].ListedKeysPerSecond
 		region.StoreDoublingTime = SplitTime
 		region.VMRequestsPerSecond = vmRequestsPerSecond
 		if store.UsesVMEgress {

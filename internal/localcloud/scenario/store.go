@@ -27,7 +27,7 @@ type Store struct {
 	Bandwidth         units.Gbps `json:"gbps"`
 	// UsesVMEgress makes writes count against the VM's egress limit.
 	UsesVMEgress bool `json:"uses_vm_egress"`
-	// ListedKeysPerSecond is the rate of the source's parallel listing.
+	// ListedKeysPerSecond is set for the source. It is the rate of its parallel listing, and of the final check.
 	ListedKeysPerSecond float64 `json:"listed_keys_per_second"`
 	// LimitsReads makes the limits of a destination apply to its reads.
 	LimitsReads bool `json:"limits_reads,omitempty"`

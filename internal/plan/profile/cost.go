@@ -6,8 +6,14 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 )
 
-// HighestPrice returns the highest price of a link that leaves region, or of any link for ControlRegion.
-func (p *Profile) HighestPrice(region string) units.USDPerGB { return p.highestPrices[region] }
+// HighestPrice returns the highest price of a link that leaves region. If no link does, as for ControlRegion or a
+// region that has left the profile, it returns the highest price of any link.
+func (p *Profile) HighestPrice(region string) units.USDPerGB {
+	if price, hasLink := p.highestPrices[region]; hasLink {
+		return price
+	}
+	return p.highestPrices[ControlRegion]
+}
 
 // CeilingPrice returns a price that no byte from src to dst exceeds, in any month. Gateways meter at this price.
 // Control traffic and a direction without a link are billed at the sender's HighestPrice.

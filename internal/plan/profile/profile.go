@@ -121,7 +121,7 @@ type Profile struct {
 
 	regionIndex map[string]int
 	linkIndex   map[LinkKey]int
-	// highestPrices maps each region, and ControlRegion, to its highest outgoing price.
+	// highestPrices maps each region that has a link, and ControlRegion, to its highest outgoing price.
 	highestPrices map[string]units.USDPerGB
 }
 

@@ -133,7 +133,7 @@ func TestFloorThatTheBootDefeatsIsRefused(t *testing.T) {
 	request := newBuiltinRequest(units.GB)
 	request.Spec.MinGbps = 1
 	refusal := requireRefusal(t, request)
-	require.InEpsilon(t, 8.0/63, float64(refusal.MaxThroughput), 0.05)
+	require.InEpsilon(t, 8.0/67, float64(refusal.MaxThroughput), 0.05)
 	request.Spec.MinGbps = float64(refusal.MaxThroughput)
 	requireQuote(t, request)
 }

@@ -25,8 +25,10 @@ type calculator struct {
 	timeModel
 	solver *solver.Solver
 	// cheapest is the cheapest plan at any rate.
-	cheapest  *solver.Plan
-	startTime time.Time
+	cheapest *solver.Plan
+	// uncompressedCeiling is the ceiling cost of that plan without compression, or zero if no saving is uncertain.
+	uncompressedCeiling units.Money
+	startTime           time.Time
 }
 
 func newCalculator(request Request) (*calculator, error) {

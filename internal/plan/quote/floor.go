@@ -16,6 +16,8 @@ const (
 	// the planned rate, and that start-up, ramp and the final commits take rampTime.
 	deliveredFraction = 0.95
 	rampTime          = 4 * time.Second
+	// deadlineMargin is an upper bound of that time.
+	deadlineMargin = 2 * rampTime
 
 	rateTolerance = 1e-9
 )
@@ -40,7 +42,7 @@ func (c *calculator) chooseCheapestPlan() (*solver.Plan, error) {
 	return plan, nil
 }
 
-// findPlanForTargetRate gives up headroom before it refuses the job.
+// findPlanForTargetRate falls back on the required rate before it refuses the job.
 func (c *calculator) findPlanForTargetRate() (*solver.Plan, error) {
 	requiredRate := c.computeRequiredRate()
 	targetRate := c.computeTargetRate(requiredRate)
@@ -126,10 +128,10 @@ func (c *calculator) findCheapestAffordable(minRate units.Gbps) (*solver.Plan, e
 	return plan, err
 }
 
-// getRemainingSeconds returns the time left until the deadline, and until the floor's mean rate is missed.
+// getRemainingSeconds returns the time for the transfer that the deadline leaves, and that the floor's mean rate does.
 // Each is infinite if the job has no such constraint.
 func (m *timeModel) getRemainingSeconds() (untilDeadline, untilFloor float64) {
-	used := (m.Elapsed + m.computeInitialBootTime() + m.computeListingTime()).Seconds()
+	used := (m.Elapsed + m.computeInitialBootTime() + m.computeListingTime()).Seconds() + m.EstimateCheckTime().Seconds()
 	untilDeadline = math.Inf(1)
 	untilFloor = math.Inf(1)
 	if deadline := m.Spec.GetDeadlineSeconds(); deadline > 0 {
@@ -151,11 +153,12 @@ func (m *timeModel) computeFloorRate() units.Gbps {
 	return min(floor/m.convertToThroughput(1), max(floor, m.computeUsefulRate()))
 }
 
-// countsBootAgainstFloor reports whether a job is refused if it misses its floor from submit to done.
-// With VMs that start at once, a job of a few seconds only has to transfer at the floor.
-func (m *timeModel) countsBootAgainstFloor() bool {
+// countsDelaysAgainstFloor reports whether a job is refused if it misses its floor from submit to done.
+// With VMs that start at once and a short final check, a job of a few seconds only has to transfer at the floor.
+func (m *timeModel) countsDelaysAgainstFloor() bool {
 	hasBootTime := func(name string) bool { return m.getBootTime(name) > 0 }
-	return m.sumPayload() > 0 && slices.ContainsFunc(m.problem.ListEndpoints(), hasBootTime)
+	return m.sumPayload() > 0 &&
+		(slices.ContainsFunc(m.problem.ListEndpoints(), hasBootTime) || m.EstimateCheckTime() > rampTime)
 }
 
 // computeRequiredRate returns the wire rate below which the job is refused.
@@ -164,16 +167,26 @@ func (m *timeModel) computeRequiredRate() units.Gbps {
 		return 0
 	}
 	untilDeadline, untilFloor := m.getRemainingSeconds()
-	if m.countsBootAgainstFloor() {
-		untilDeadline = min(untilDeadline, untilFloor) - rampTime.Seconds()
+	if m.countsDelaysAgainstFloor() {
+		untilDeadline = min(untilDeadline, untilFloor)
 	}
-	return max(m.computeFloorRate(), m.computeDeadlineRate(untilDeadline))
+	fraction, delay := m.getAdmissionHeadroom()
+	return max(m.computeFloorRate(), m.computeDeadlineRate(untilDeadline-delay.Seconds())/fraction)
+}
+
+// getAdmissionHeadroom returns the part of the planned rate that an admission counts on, and the time that it allows
+// beyond the transfer. See journal/unknown-costs.md.
+func (m *timeModel) getAdmissionHeadroom() (fraction units.Gbps, delay time.Duration) {
+	if m.IsBareModel() {
+		return 1, 0
+	}
+	return deliveredFraction, deadlineMargin
 }
 
 // computeDeadlineRate returns the wire rate that finishes in seconds,
-// with the boot of more VMs and the forwarding of parts.
+// with the boot of more VMs, the forwarding of parts and the last segment.
 func (m *timeModel) computeDeadlineRate(seconds float64) units.Gbps {
-	return m.computeRateForSeconds(seconds - (m.computeLongestBootWait() + m.forwardingTime).Seconds())
+	return m.computeRateForSeconds(seconds-(m.computeLongestBootWait()+m.forwardingTime).Seconds()) * m.computeTailFactor()
 }
 
 // computeLongestBootWait returns how long after the listing any VM that a plan may add can still be booting.
@@ -220,15 +233,17 @@ func (m *timeModel) listBootLimits() []time.Duration {
 // so that a job that is too short to meet its floor from submit to done does not rent every VM.
 func (m *timeModel) computeTargetRate(requiredRate units.Gbps) units.Gbps {
 	untilDeadline, untilFloor := m.getRemainingSeconds()
-	bareRate := max(requiredRate, m.computeFloorRate(), min(m.computeUsefulRate(), m.computeDeadlineRate(untilDeadline)))
+	usefulRate := m.computeUsefulRate() * m.computeTailFactor()
+	bareRate := max(requiredRate, m.computeFloorRate(), min(usefulRate, m.computeDeadlineRate(untilDeadline)))
 	if m.IsBareModel() {
 		return bareRate
 	}
-	catchUpRate := min(m.computeDeadlineRate(min(untilDeadline, untilFloor)-rampTime.Seconds()), 2*bareRate)
+	seconds := min(untilDeadline-deadlineMargin.Seconds(), untilFloor-rampTime.Seconds())
+	catchUpRate := min(m.computeDeadlineRate(seconds), 2*bareRate)
 	if m.IsAdmitted {
 		bareRate = min(bareRate, catchUpRate/deliveredFraction) // A floor is a mean, so a job that is ahead may slow down.
 	}
-	return max(bareRate, min(catchUpRate/deliveredFraction, m.computeUsefulRate()))
+	return max(bareRate, min(catchUpRate/deliveredFraction, usefulRate))
 }
 
 func (m *timeModel) missesFloor(plan *solver.Plan) bool {
@@ -249,10 +264,9 @@ func (m *timeModel) computeMinDeadline(plan *solver.Plan) time.Duration {
 		}
 		fixedTime += max(0, bootLimit-m.computeListingTime())
 	}
-	if m.countsBootAgainstFloor() {
-		fixedTime += rampTime
-	}
-	return units.ConvertSeconds(math.Ceil(fixedTime.Seconds() + plan.TransferTime.Seconds()))
+	fraction, delay := m.getAdmissionHeadroom()
+	seconds := (fixedTime + delay).Seconds() + plan.TransferTime.Seconds()/float64(fraction)
+	return units.ConvertSeconds(math.Ceil(seconds + m.EstimateCheckTime().Seconds()))
 }
 
 func (m *timeModel) describeFloor() string {

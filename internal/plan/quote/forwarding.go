@@ -37,6 +37,17 @@ func (c *calculator) estimateImbalanceTime() time.Duration {
 	if vmCount <= 1 || c.IsBareModel() {
 		return 0
 	}
-	size := float64(min(c.SegmentBytes, c.sumPayload())) * cmp.Or(c.CompressionRatio, 1)
+	size := float64(min(c.SegmentBytes, c.sumPayload())) * c.getCompressionRatio()
 	return units.ConvertSeconds(size * (1 - 1/float64(vmCount)) / source.VMEgress.BytesPerSecond())
+}
+
+// computeTailFactor returns how much faster a running job must be planned, because the VM with its last segment sends
+// only its own share of the planned rate.
+func (m *timeModel) computeTailFactor() units.Gbps {
+	idleCount := m.LiveVMs[m.problem.Source] - 1
+	if !m.IsAdmitted || idleCount <= 0 {
+		return 1
+	}
+	payload := max(m.sumPayload(), 1)
+	return 1 + units.Gbps(float64(idleCount)*float64(min(m.SegmentBytes, payload))/float64(payload))
 }

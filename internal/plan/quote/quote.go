@@ -62,13 +62,16 @@ type RefusalError struct {
 func (e *RefusalError) Error() string { return e.Reason }
 
 // Compute returns the quote for request, or a *RefusalError.
-func Compute(request Request) (*Quote, error) { return computeQuote(request, (*calculator).choosePlan) }
+func Compute(request Request) (*Quote, error) {
+	result, err := computeQuote(request, (*calculator).choosePlan)
+	return result, request.suggestAssumedCompression(err)
+}
 
 // ComputeCheapest returns the cheapest plan at any rate, even if it exceeds the cap. Its RequiredCost is the cap
 // that a paused job needs. The error is a *RefusalError if a destination is unreachable.
-func ComputeCheapest(request Request) (*Quote, error) {
-	return computeQuote(request, func(c *calculator) (*solver.Plan, error) { return c.cheapest, nil })
-}
+func ComputeCheapest(request Request) (*Quote, error) { return computeQuote(request, getCheapestPlan) }
+
+func getCheapestPlan(c *calculator) (*solver.Plan, error) { return c.cheapest, nil }
 
 // ComputeMostProfitable returns the plan that uses every route and VM that is worth its cost at price, whatever
 // the cap. The plan has no routes and no VMs if no route costs less than price.
@@ -91,11 +94,21 @@ func computeQuote(request Request, choosePlan planChooser) (*Quote, error) {
 	if err != nil {
 		return nil, err
 	}
+	var uncompressed *Quote
+	if c.hasUncertainSaving() {
+		if uncompressed, err = c.quoteUncompressed(choosePlan); err != nil {
+			return nil, err
+		}
+	}
 	plan, err := c.chooseAcrossPeriods(choosePlan)
 	if err != nil {
 		return nil, err
 	}
-	return c.buildQuote(plan), nil
+	result := c.buildQuote(plan)
+	if uncompressed != nil {
+		result.coverUncompressed(uncompressed)
+	}
+	return result, nil
 }
 
 func (c *calculator) buildQuote(plan *solver.Plan) *Quote {

@@ -170,7 +170,7 @@ func TestDeadlineIncludesBootTime(t *testing.T) {
 	request.Spec.DeadlineSeconds = 250
 	require.Less(t, requireQuote(t, request).Plan.GetDurationSeconds(), 250.0)
 	request.Spec.DeadlineSeconds = 170
-	require.Contains(t, requireRefusal(t, request).Reason, "a deadline of 3m4s")
+	require.Contains(t, requireRefusal(t, request).Reason, "a deadline of 3m14s")
 
 	request.Demands = []*wire.Demand{newDemand(3, units.GB)}
 	request.Spec.DeadlineSeconds = 50
@@ -179,7 +179,7 @@ func TestDeadlineIncludesBootTime(t *testing.T) {
 
 func TestDeadlineIncludesTheForwardingOfParts(t *testing.T) {
 	request := newRequest(units.TB)
-	request.Spec.DeadlineSeconds = 105
+	request.Spec.DeadlineSeconds = 114
 	requireQuote(t, request)
 	request.PartBytes = 4 * units.GiB
 	_, stated, _ := strings.Cut(requireRefusal(t, request).Reason, " or a deadline of ")
@@ -192,6 +192,7 @@ func TestDeadlineIncludesTheForwardingOfParts(t *testing.T) {
 func TestCompressionRaisesThroughputButNotRouteRates(t *testing.T) {
 	request := newRequest(100 * units.TB)
 	request.CompressionRatio = 0.25
+	request.Spec.AssumeCompression = true
 	request.Spec.MinGbps = 320
 	result := requireQuote(t, request)
 	wireRate := 0.0

@@ -19,7 +19,7 @@ func (c *calculator) buildRefusal(requiredRate units.Gbps) error {
 		return err
 	}
 	refusal := &RefusalError{MaxThroughput: c.convertToThroughput(fastest.Rate)}
-	if c.countsBootAgainstFloor() {
+	if c.countsDelaysAgainstFloor() {
 		meanRate := units.ComputeRate(max(c.TotalPayload, c.sumPayload()), c.computeMinDeadline(fastest))
 		refusal.MaxThroughput = min(refusal.MaxThroughput, meanRate)
 	}
@@ -61,7 +61,7 @@ func (c *calculator) buildRefusal(requiredRate units.Gbps) error {
 
 // findHighestFloorPlan returns the plan within maxCeiling that meets the highest floor.
 func (c *calculator) findHighestFloorPlan(maxCeiling units.Money) (*solver.Plan, error) {
-	if c.countsBootAgainstFloor() {
+	if c.countsDelaysAgainstFloor() {
 		return c.findEarliestFinish(maxCeiling, func(*calculator) units.Gbps { return unlimitedRate })
 	}
 	return c.solver.FindFastest(maxCeiling, unlimitedRate)

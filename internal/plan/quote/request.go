@@ -50,13 +50,13 @@ type Request struct {
 	Spec    *hopcopyv1.JobSpec
 	// Demands is what remains to be sent.
 	Demands []*wire.Demand
-	// CompressionRatio bounds wire bytes per payload byte. Zero means 1.
+	// CompressionRatio is the sample's bound on wire bytes per payload byte. Zero means 1.
 	CompressionRatio float64
 	// Transcoding is included in CompressionRatio.
 	Transcoding Transcoding
 	// PartBytes is the largest bucket part, or zero if the job has only chunks, whose size follows the VM rate.
 	PartBytes units.Bytes
-	// SegmentBytes is the mean payload of the job's segments, or zero if they are not known.
+	// SegmentBytes is the largest payload of the job's segments, or zero if they are not known.
 	SegmentBytes units.Bytes
 
 	// MaxCost, if not nil, replaces the cap of Spec.
@@ -71,6 +71,10 @@ type Request struct {
 	Now time.Time
 	// UnlistedObjects must be listed before the transfer starts.
 	UnlistedObjects int64
+	// TotalObjects counts all selected objects, unchanged ones included. The final check lists them at each destination.
+	TotalObjects int64
+	// ListedKeysPerSecond is the rate of the job's own listing, or zero if it is not known.
+	ListedKeysPerSecond float64
 	// TotalPayload is the size of the whole source, over which a floor is averaged. Zero means the size of Demands.
 	TotalPayload units.Bytes
 	// IsAdmitted marks a replan, which needs no reserve for retries and is not refused for missing the floor.
@@ -186,10 +190,7 @@ func (r *Request) buildProblem() *solver.Problem {
 			problem.VMLimits[region.Name] = 0
 		}
 	}
-	ratio := cmp.Or(r.CompressionRatio, 1)
-	if r.Spec.GetDisableCompression() {
-		ratio = 1
-	}
+	ratio := r.getCompressionRatio()
 	for _, demand := range r.Demands {
 		payload := demand.GetPayload().GetBytes()
 		storeSize := units.Bytes(payload + demand.GetReused().GetBytes())

@@ -72,7 +72,7 @@ func (r Request) SelectLargerReserve() Request {
 func (c *calculator) computeMaxCeiling() units.Money {
 	maxCost, _ := c.getCap()
 	if c.IsAdmitted {
-		return maxCost - c.Spent
+		return c.withholdUncertainSaving(maxCost - c.Spent)
 	}
 	return removeFraction(maxCost-c.Spent, c.chooseReserveFraction(unplannedFraction))
 }
@@ -84,7 +84,7 @@ func (c *calculator) computePlanBudget() units.Money {
 	if c.hasAutomaticReserve() {
 		budget -= c.computeFaultCost()
 	}
-	return min(max(budget, c.cheapest.Cost.Ceiling), c.computeMaxCeiling())
+	return min(max(c.withholdUncertainSaving(budget), c.cheapest.Cost.Ceiling), c.computeMaxCeiling())
 }
 
 // computeFaultCost returns the cost of losing one gateway so late that slowing down cannot pay for it.
@@ -169,7 +169,7 @@ func (c *calculator) computeDefaultCap(plan *solver.Plan) units.Money {
 
 // computeSafeCap returns the lowest cap that leaves DriftFraction above the cheapest plan.
 func (c *calculator) computeSafeCap() units.Money {
-	return c.Spent + addFraction(c.cheapest.Cost.Ceiling, DriftFraction)
+	return c.Spent + addFraction(max(c.cheapest.Cost.Ceiling, c.uncompressedCeiling), DriftFraction)
 }
 
 func (c *calculator) isCapTight() bool {

@@ -31,6 +31,9 @@ func ValidateSpec(spec *hopcopyv1.JobSpec, network *profile.Profile) error {
 	if spec.GetDisableCompression() && spec.GetMaximizeCompression() {
 		return errors.New("disable_compression and maximize_compression are both set, expected at most one")
 	}
+	if spec.GetDisableCompression() && spec.GetAssumeCompression() {
+		return errors.New("disable_compression and assume_compression are both set, expected at most one")
+	}
 	for _, field := range []struct {
 		name           string
 		value, maximum float64

@@ -72,10 +72,7 @@ func (m *timeModel) computeBootTime(plan *solver.Plan) time.Duration {
 
 func (m *timeModel) computeListingTime() time.Duration {
 	source, _ := m.Profile.LookupRegion(m.problem.Source)
-	if source.StoreKeysPerSecond == 0 {
-		return 0
-	}
-	return units.ConvertSeconds(float64(m.UnlistedObjects) / source.StoreKeysPerSecond)
+	return computeListingTime(m.UnlistedObjects, source.StoreKeysPerSecond)
 }
 
 // computeFleetWait returns the time from the end of the listing, during which they boot, until plan has all its VMs.
@@ -93,7 +90,7 @@ func (m *timeModel) computeStartDelay(plan *solver.Plan) time.Duration {
 
 // computeDurationSeconds returns the time until plan is done: from submit, or from now for an admitted job.
 func (m *timeModel) computeDurationSeconds(plan *solver.Plan) float64 {
-	seconds := m.computeStartDelay(plan).Seconds() + plan.TransferTime.Seconds()
+	seconds := m.computeStartDelay(plan).Seconds() + plan.TransferTime.Seconds() + m.EstimateCheckTime().Seconds()
 	if m.IsAdmitted {
 		return seconds
 	}

@@ -54,6 +54,7 @@ func TestChosenShareIsNearTheBestAndNeverWorseThanNone(t *testing.T) {
 
 func TestUnknownCoresTranscodeOnlyToAvoidARefusal(t *testing.T) {
 	request := newTranscodingRequest(0)
+	request.Spec.AssumeCompression = true
 	require.Zero(t, ChooseTranscodedShare(request))
 	request.MaxCost = new(findMinCost(t, request).Scale(0.8))
 	require.Equal(t, 1.0, ChooseTranscodedShare(request))

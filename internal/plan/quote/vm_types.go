@@ -3,10 +3,13 @@ package quote
 import (
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // ChooseVMTypes returns the endpoint regions that should not use their default VM type, with the type of each.
-// Every choice is evaluated at its best transcoded share.
+// Every choice is evaluated at its best transcoded share. A type holds for the whole job, which spends the savings of
+// compression as it realizes them, so the comparison assumes them. The job must still be accepted as it is.
 func ChooseVMTypes(request Request) (chosen map[string]string) {
 	typeNames := map[string][]string{} // The empty name is the default type.
 	sizeCount := 0
@@ -21,15 +24,22 @@ func ChooseVMTypes(request Request) (chosen map[string]string) {
 	if sizeCount == 0 {
 		return nil
 	}
-	best := findBestShare(request)
+	optimistic := request
+	optimistic.Spec = proto.CloneOf(request.Spec)
+	optimistic.Spec.AssumeCompression = true
+	isAccepted := func(next trial) bool {
+		next.Spec = request.Spec
+		return !next.hasUncertainSaving() || runTrial(next.Request, next.Transcoding.Share).quote != nil
+	}
+	best := findBestShare(optimistic)
 	tryTypes := func(types map[string]string) {
 		maps.DeleteFunc(types, func(_, typeName string) bool { return typeName == "" })
 		if maps.Equal(types, chosen) {
 			return
 		}
-		changed := request
+		changed := optimistic
 		changed.SelectVMTypes(types)
-		if next := findBestShare(changed); next.isBetterThan(best) || next.isFasterThan(best) {
+		if next := findBestShare(changed); (next.isBetterThan(best) || next.isFasterThan(best)) && isAccepted(next) {
 			best = next
 			chosen = types
 		}

@@ -45,6 +45,7 @@ func AssignInitialTask(d *Dispatcher, sampleSalt uint64, network *profile.Profil
 		task.Kind = &wire.Task_Probe{Probe: &wire.ProbeTask{Limits: spec.Probe}}
 	}
 	addTask(d, d.fleet.FindActive(spec.Source.Region), task)
+	d.listing.startTask(task.Id, d.clock.Now())
 }
 
 // FinishKind is what a FinishTask does.

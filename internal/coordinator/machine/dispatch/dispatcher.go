@@ -47,6 +47,7 @@ type Dispatcher struct {
 	clock    *policy.Clock
 	owner    Owner
 	ramp     ramp
+	listing  listingMeter
 	// sentBytes estimates, for each source gateway, the payload already sent for tasks that have no result.
 	sentBytes map[*fleet.Gateway]units.Bytes
 }
@@ -198,6 +199,7 @@ func (d *Dispatcher) ApplyListBatch(g *fleet.Gateway, batch *wire.ListBatch) err
 		return fmt.Errorf("a listing batch of %d segments ends at count %d, but only %d are committed",
 			len(batch.Segments), count, pass.Checkpoint.SegmentCount)
 	}
+	previousKeyCount := pass.Listed.Objects
 	for _, listed := range batch.Segments[len(batch.Segments)-int(newCount):] {
 		countListedSegment(pass, listed)
 		if listed.HasWork {
@@ -205,6 +207,10 @@ func (d *Dispatcher) ApplyListBatch(g *fleet.Gateway, batch *wire.ListBatch) err
 		}
 	}
 	pass.Checkpoint = batch.Checkpoint
+	rate, isKnown := d.listing.recordBatch(batch.TaskId, pass.Listed.Objects-previousKeyCount, d.clock.Now())
+	if isKnown && !d.record.HasDifferingCopies { // Such a listing waits for the hashing of all copies.
+		d.record.ListedKeysPerSecond = rate // The end of the listing stores it.
+	}
 	d.owner.AddFailures(batch.Failures)
 	d.RecordProgress()
 	markTasksChanged(g)

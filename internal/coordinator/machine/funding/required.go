@@ -19,14 +19,6 @@ const (
 	requiredMargin = 1.1
 	// inventoryBytesPerObject bounds what a destination sends for an unchanged object, framing included.
 	inventoryBytesPerObject = 16
-	// These bound the requests of one destination's claim, last check, delivery record and completion marker.
-	finishReadCount  = 48
-	finishWriteCount = 16
-	// The last check lists each destination. A parallel listing needs up to twice the pages of a sequential one, and is
-	// assumed to take checkTimePerObject. It also reads the receipts, in files of at least objectsPerReceiptFile.
-	objectsPerListRequest = 500
-	objectsPerReceiptFile = 256
-	checkTimePerObject    = 5 * time.Microsecond
 )
 
 // ComputeWorkCost returns the cost of the store requests of work, and of its wire bytes at price.
@@ -70,6 +62,9 @@ func (r Restart) getPrice() units.USDPerGB {
 // ComputeMaxWorkCost returns an upper bound on the cheapest transfer of what the destinations lack.
 func (r Restart) ComputeMaxWorkCost() units.Money {
 	work := r.Content.EstimateWork(r.Backlog.ListAllDemands())
+	if !r.Record.Job.Spec.GetAssumeCompression() {
+		work.CompressionRatio = 1
+	}
 	return ComputeWorkCost(r.Terms, r.Record.Job.Spec, work, r.getPrice()) + units.Money(r.Record.UnlistedCost)
 }
 
@@ -93,22 +88,20 @@ func (r Restart) EstimateListingCost() units.Money {
 	return cost
 }
 
+func (r Restart) describeFinalCheck() *quote.Request {
+	return &quote.Request{
+		Profile: r.Terms.network, Spec: r.Record.Job.Spec,
+		TotalObjects: r.ListedObjectCount, ListedKeysPerSecond: r.Record.ListedKeysPerSecond,
+	}
+}
+
+// EstimateCheckTime returns the duration of the final check.
+func (r Restart) EstimateCheckTime() time.Duration { return r.describeFinalCheck().EstimateCheckTime() }
+
 // EstimateFinishCost returns the cost of ending a pass at all destinations, which no demand includes.
-func (r Restart) EstimateFinishCost() (cost units.Money) {
+func (r Restart) EstimateFinishCost() units.Money {
 	spec := r.Record.Job.Spec
-	checkedCount := r.ListedObjectCount
-	if spec.GetSelection().GetDeliverOnce() {
-		checkedCount = 0
-	}
-	for _, name := range spec.ListDestinationRegions() {
-		region := r.Terms.GetRegion(name)
-		cost += region.ComputeStoreCost(
-			finishReadCount+checkedCount/objectsPerReceiptFile, finishWriteCount+checkedCount/objectsPerListRequest, 0)
-		if spec.GetSelection().GetFileList() != nil { // Among many other keys, the check looks up each listed one.
-			cost += region.ComputeStoreCost(checkedCount, 0, 0)
-		}
-		cost += region.VMPrice.ComputeCost(time.Duration(checkedCount) * checkTimePerObject)
-	}
+	cost := r.describeFinalCheck().EstimateFinishCost()
 	// A gateway reserves the price of a full page before each listing request to a bucket outside its region.
 	for _, location := range spec.ListLocations() {
 		cost += units.Money(location.GetInternetAccess().ComputeSurcharge(0, 0, int64(bucketusage.MaxAzurePageBytes)))

@@ -90,7 +90,7 @@ func (t *Terms) computeCleanupCost(spec *hopcopyv1.JobSpec) units.Money {
 // It is part of Restart.EstimateFinishCost, which each stated cap includes.
 func (t *Terms) computeReleaseCost(spec *hopcopyv1.JobSpec) (cost units.Money) {
 	for _, region := range spec.ListDestinationRegions() {
-		cost += t.GetRegion(region).ComputeStoreCost(finishReadCount, finishWriteCount, 0)
+		cost += t.GetRegion(region).ComputeStoreCost(quote.FinishReadCount, quote.FinishWriteCount, 0)
 	}
 	return cost
 }

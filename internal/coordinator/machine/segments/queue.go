@@ -24,6 +24,8 @@ type Queue struct {
 	Table   Table
 	Backlog Backlog
 	Ready   Ready
+	// MaxPayloadBytes is the payload of the largest segment that has been added.
+	MaxPayloadBytes units.Bytes
 
 	// Ready and the gates hold only the work of the destinations outside separatedMask.
 	separatedMask uint32
@@ -72,6 +74,7 @@ func (q *Queue) RestoreSegment(record *wire.SegmentRecord) {
 	}
 	s.servedMask = s.computePendingMask() &^ q.separatedMask
 	q.Backlog.adjustDemands(s, 1)
+	q.MaxPayloadBytes = max(q.MaxPayloadBytes, units.Bytes(s.sumPayloadBytes(AllDestinations)))
 	q.subtrees.hasSentinel = q.subtrees.hasSentinel || record.Segment.SubtreeStart != nil
 	if s.servedMask != 0 || record.RangeFailure != "" {
 		q.subtrees.addSegment(s)

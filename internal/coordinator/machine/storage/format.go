@@ -24,7 +24,7 @@ const (
 	// Version 1 kept the controller's state in the job record, in fields that are now reserved.
 	minFormatVersion = 1
 	// Version 3 can hold an unrecorded stop, and changed the default of Selection.existing from replace to update.
-	formatVersion    = 3
+	formatVersion = 3
 )
 
 // ErrUnsupportedVersion means that a later release wrote the record.

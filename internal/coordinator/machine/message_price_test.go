@@ -12,8 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// This test passes only while its bug exists.
-func TestKnownBug427MessagesAreMeteredAtZeroOnceTheProfileLosesAllLinksOfTheirRegion(t *testing.T) {
+func TestMessagesFromARegionWithoutLinksAreMeteredAtTheHighestPrice(t *testing.T) {
 	t.Parallel()
 	s := &scenario{simulator: newSimulator(t, 1, buildProfile(nil))}
 	s.data, s.spec = s.AddDataset("source", "east")
@@ -33,6 +32,7 @@ func TestKnownBug427MessagesAreMeteredAtZeroOnceTheProfileLosesAllLinksOfTheirRe
 	s.ElectLeader()
 	s.RunFor(5 * time.Second)
 	require.Equal(t, running, s.Jobs[s.id].State)
-	require.Zero(t, getReplyPrice())
+	require.Equal(t, float64(s.Profile.HighestPrice(profile.ControlRegion)), getReplyPrice())
+	require.Positive(t, getReplyPrice())
 	s.requireEnd(done)
 }

@@ -1,0 +1,74 @@
+package quote
+
+import (
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+)
+
+// These bound the requests of one destination's claim, delivery record and completion marker, and those of its
+// final check that do not depend on the number of objects.
+const (
+	FinishReadCount  = 48
+	FinishWriteCount = 16
+)
+
+const (
+	// The final check lists each destination. A parallel listing needs up to twice the pages of a sequential one.
+	// The check also reads the receipts, in files of at least objectsPerReceiptFile.
+	objectsPerListRequest = 500
+	objectsPerReceiptFile = 256
+	// maxCheckToListingRatio bounds the duration of the check against that of the job's listing.
+	maxCheckToListingRatio = 2
+	// minCheckTimePerObject is what the cap pays for if the listing rate is higher or unknown.
+	minCheckTimePerObject = 5 * time.Microsecond
+)
+
+func (r *Request) countCheckedObjects() int64 {
+	if r.Spec.GetSelection().GetDeliverOnce() {
+		return 0
+	}
+	return r.TotalObjects
+}
+
+// EstimateCheckTime returns the duration of the final check, which lists all destinations at once after the transfer.
+// It is the longest that ListedKeysPerSecond and the destinations' rates in the profile give, and zero without any.
+func (r *Request) EstimateCheckTime() time.Duration {
+	longest := computeListingTime(r.countCheckedObjects(), r.ListedKeysPerSecond/maxCheckToListingRatio)
+	for _, name := range r.Spec.ListDestinationRegions() {
+		region, _ := r.Profile.LookupRegion(name)
+		longest = max(longest, computeListingTime(r.countCheckedObjects(), region.StoreKeysPerSecond))
+	}
+	return longest
+}
+
+// computeListingTime returns zero if keysPerSecond is zero.
+func computeListingTime(objectCount int64, keysPerSecond float64) time.Duration {
+	if keysPerSecond == 0 {
+		return 0
+	}
+	return units.ConvertSeconds(float64(objectCount) / keysPerSecond)
+}
+
+// CountFinishRequests returns a bound on the requests that end a pass at one destination, its final check included.
+// Providers price a listing page as a write.
+func (r *Request) CountFinishRequests() (readCount, writeCount int64) {
+	checkedCount := r.countCheckedObjects()
+	readCount = FinishReadCount + checkedCount/objectsPerReceiptFile
+	if r.Spec.GetSelection().GetFileList() != nil { // Among many other keys, the check looks up each listed one.
+		readCount += checkedCount
+	}
+	return readCount, FinishWriteCount + checkedCount/objectsPerListRequest
+}
+
+// EstimateFinishCost returns the price of those requests at all destinations, and of one VM for each during the check.
+// Compute does not add it.
+func (r *Request) EstimateFinishCost() (cost units.Money) {
+	readCount, writeCount := r.CountFinishRequests()
+	checkTime := max(r.EstimateCheckTime(), time.Duration(r.countCheckedObjects())*minCheckTimePerObject)
+	for _, name := range r.Spec.ListDestinationRegions() {
+		region, _ := r.Profile.LookupRegion(name)
+		cost += region.ComputeStoreCost(readCount, writeCount, 0) + region.VMPrice.ComputeCost(checkTime)
+	}
+	return cost
+}
