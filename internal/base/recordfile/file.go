@@ -79,8 +79,10 @@ func (f Format) Check(content []byte) (int, error) {
 	if !bytes.Equal(GetChecksum(content), computeChecksum(content[:len(content)-ChecksumSize])) {
 		return 0, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
 	}
-	if version := content[magicSize]; version != f.Version && !slices.Contains(f.OlderVersions, version) {
+	if version := content[magicSize]; version > f.Version {
 		return 0, fmt.Errorf("%w %d, expected %d: upgrade hopcopy", ErrVersion, version, f.Version)
+	} else if version != f.Version && !slices.Contains(f.OlderVersions, version) {
+		return 0, fmt.Errorf("%w %d of an earlier release, expected %d", ErrVersion, version, f.Version)
 	}
 	recordCount := binary.LittleEndian.Uint32(content[magicSize+1:])
 	if recordCount > MaxRecords {

@@ -1,7 +1,8 @@
 package decision
 
 import (
-	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -151,10 +152,18 @@ type Decision struct {
 // HasOtherContent reports whether the destination holds an object that differs from the source's.
 func (d Decision) HasOtherContent() bool { return d.Version != "" && !Recording.Contains(d.Action) }
 
-// DescribeFailure returns why the key fails at the destination with destinationIndex.
-func (d Decision) DescribeFailure(destinationIndex int) string {
+// DescribeFailure returns why the key fails at the destinations with destinationIndexes.
+func (d Decision) DescribeFailure(destinationIndexes ...int) string {
 	if d.Cause != "" {
 		return d.Cause
+	}
+	numbers := make([]string, len(destinationIndexes))
+	for i, index := range destinationIndexes {
+		numbers[i] = strconv.Itoa(index + 1)
+	}
+	subject := "destinations " + strings.Join(numbers, ", ") + " have "
+	if len(numbers) == 1 {
+		subject = "destination " + numbers[0] + " has "
 	}
 	object := "an object that no job from this source wrote or verified"
 	switch d.Reason {
@@ -163,7 +172,7 @@ func (d Decision) DescribeFailure(destinationIndex int) string {
 	case Vanished:
 		return "the object disappeared from the source after it was listed, and before a copy had a receipt"
 	case OutdatedCopy, OtherContent:
-		return fmt.Sprintf("destination %d has other content under this key", destinationIndex+1)
+		return subject + "other content under this key"
 	case ModifiedCopy:
 		object = "a copy that was changed after its delivery"
 	case UnreadableCopy:
@@ -171,7 +180,7 @@ func (d Decision) DescribeFailure(destinationIndex int) string {
 	case PossibleOriginal:
 		object = "other content, which may be the original of the source's copy"
 	}
-	return fmt.Sprintf("destination %d has %s; to overwrite it, use --existing replace", destinationIndex+1, object)
+	return subject + object + "; to overwrite it, use --existing replace"
 }
 
 // IsRemovedCopy reports whether the destination has a copy from this source of a key that the source lacks.

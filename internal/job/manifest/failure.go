@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -31,8 +32,15 @@ func (e *Entry) FailDestinations(mask uint32, reason decision.Reason, cause stri
 // DescribeFailures returns why the entry has failed at the destinations of mask, which is not empty.
 func (e *Entry) DescribeFailures(mask uint32) string {
 	var causes []string
-	for index := range bitmask.IterateIndexes(mask) {
-		causes = append(causes, e.Decisions[index].DescribeFailure(index))
+	for mask != 0 {
+		first := e.Decisions[bits.TrailingZeros32(mask)]
+		var indexes []int
+		for index := range bitmask.IterateIndexes(mask) {
+			if other := &e.Decisions[index]; other.Reason == first.Reason && other.Cause == first.Cause {
+				indexes, mask = append(indexes, index), mask&^(1<<index)
+			}
+		}
+		causes = append(causes, first.DescribeFailure(indexes...))
 	}
 	return JoinCauses(causes)
 }
