@@ -18,8 +18,12 @@ func TestCopyWithoutAReceiptIsAdoptedOnlyWithEqualMetadata(t *testing.T) {
 		require.NoError(t, source.direct.PutObject(f.ctx, "run/"+key, content, map[string]string{"consent": "withdrawn"}))
 		require.NoError(t, b.direct.PutObject(f.ctx, "copy/"+key, content, metadata))
 	}
-	job := f.copyLocations(0, source.formatLocation("run"), b.formatLocation("copy"))
+	job := f.copyLocations(1, source.formatLocation("run"), b.formatLocation("copy"))
 	require.Equal(t, map[string]string{
-		"equal": "adopted", "rclone": "adopted", "other": "copied", "missing": "copied", "extra": "copied",
+		"equal": "adopted", "rclone": "adopted", "other": "failed", "missing": "failed", "extra": "failed",
+	}, f.getStatuses(job, 1))
+	job = f.copyLocations(0, source.formatLocation("run"), b.formatLocation("copy"), "--existing", "replace")
+	require.Equal(t, map[string]string{
+		"equal": "unchanged", "rclone": "unchanged", "other": "copied", "missing": "copied", "extra": "copied",
 	}, f.getStatuses(job, 1))
 }

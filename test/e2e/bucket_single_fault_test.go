@@ -175,7 +175,7 @@ func TestCanceledReplacementKeepsTheTagsOfTheObject(t *testing.T) {
 	})
 	f.writeSourceFile("key", []byte("next version"))
 	f.startCluster()
-	job := f.copyLocations(0, "gcp:west="+f.source, destination.formatLocation("run"), "--detach")
+	job := f.copyLocations(0, "gcp:west="+f.source, destination.formatLocation("run"), "--detach", "--existing", "replace")
 	f.waitUntil("the replacement is in flight", isInFlight.Load)
 	f.killNodes(func(node harness.Node) bool { return node.Region == destination.region })
 	require.Equal(t, "canceled", fetchDocument[harness.Job](f, 0, "job", "cancel", job.ID).State)

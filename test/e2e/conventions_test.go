@@ -174,8 +174,10 @@ func TestReplacedObjectsAreCountedSkippedOrRefused(t *testing.T) {
 	} {
 		f.writeSourceFile(key, []byte(content))
 	}
-	requireCounts(counts{Existing: 2, Replaced: 2, New: 1}, "old", 0, "--dry-run")
+	requireCounts(counts{Existing: 2, Replaced: 2, New: 1}, "old", 0, "--dry-run", "--existing", "replace")
+	requireCounts(counts{Existing: 2, New: 1}, "old", 1, "--dry-run")
 	requireCounts(counts{Existing: 2, New: 1}, "old", 0, "--existing", "skip")
 	requireCounts(counts{Existing: 2}, "old", 1, "--existing", "fail")
-	requireCounts(counts{Existing: 2, Replaced: 2}, "new", 0)
+	requireCounts(counts{Existing: 2}, "old", 1)
+	requireCounts(counts{Existing: 2, Replaced: 2}, "new", 0, "--existing", "replace")
 }

@@ -21,15 +21,18 @@ func TestCopyThatFailsItsProviderChecksumIsSentAgain(t *testing.T) {
 	f.writeSourceFile("key", []byte("ACGT"))
 	f.runCopy(0, "--max-cost", "1")
 	copyPath := filepath.Join(directory, "data/copy/key")
-	for _, discardReceipt := range []func(){
-		func() { require.Contains(t, f.cli.RunCommand(f.ctx, "verify", f.destinations[0]).Stdout, "altered") },
-		func() { require.NoError(t, os.RemoveAll(filepath.Join(directory, "data/copy/.hopcopy/receipts"))) },
-	} {
-		require.NoError(t, os.WriteFile(copyPath, []byte("TCGT"), 0o600))
-		discardReceipt()
-		require.Equal(t, map[string]string{"key": "copied"}, f.getStatuses(f.runCopy(0, "--max-cost", "1"), 0))
-		content, err := os.ReadFile(copyPath)
-		require.NoError(t, err)
-		require.Equal(t, "ACGT", string(content))
+	requireOutcome := func(expectedExitCode int, expectedStatus, expectedContent, existing string) {
+		job := f.runCopy(expectedExitCode, "--max-cost", "1", "--existing", existing)
+		require.Equal(t, map[string]string{"key": expectedStatus}, f.getStatuses(job, 0))
+		requireContent(t, expectedContent, filepath.Dir(copyPath), "key")
 	}
+	require.NoError(t, os.WriteFile(copyPath, []byte("TCGT"), 0o600))
+	require.Contains(t, f.cli.RunCommand(f.ctx, "verify", f.destinations[0]).Stdout, "altered")
+	requireOutcome(0, "copied", "ACGT", "update")
+
+	// Without a receipt, nothing shows that the object is this source's.
+	require.NoError(t, os.WriteFile(copyPath, []byte("TCGT"), 0o600))
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "data/copy/.hopcopy/receipts")))
+	requireOutcome(1, "failed", "TCGT", "update")
+	requireOutcome(0, "copied", "ACGT", "replace")
 }

@@ -53,7 +53,7 @@ func TestSegmentTasksAdoptCopiesWhileAnotherDestinationIsSentTo(t *testing.T) {
 	dryRun := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1", "--dry-run")...)
 	require.Contains(t, dryRun.Stdout, "include hashing 38")
 
-	job := f.runCopy(0, "--max-cost", "1")
+	job := f.runCopy(0, "--max-cost", "1", "--existing", "replace")
 	f.requireDone(job)
 	require.Empty(t, job.FindEvents("relisting"))
 	require.Zero(t, job.Destinations[0].ObjectsNeeded)
@@ -76,7 +76,7 @@ func TestCopyThatDiffersInSegmentTaskIsReplacedAfterItsSentinelIsWithdrawn(t *te
 	otherContent := make([]byte, inPlaceFileBytes+33)
 	require.NoError(t, os.WriteFile(filepath.Join(f.destinations[1], key), otherContent, 0o644))
 
-	job := f.runCopy(0, "--max-cost", "1", "--publish-last", "done")
+	job := f.runCopy(0, "--max-cost", "1", "--publish-last", "done", "--existing", "replace")
 	f.requireDone(job)
 	require.Len(t, job.FindEvents("copy_differs"), 1)
 	require.EqualValues(t, len(otherContent), job.Destinations[1].BytesNeeded)
@@ -156,7 +156,7 @@ func TestSentinelOfAnotherToolIsWithdrawnBeforeItsDirectoryChanges(t *testing.T)
 		require.NoError(t, os.Chtimes(filepath.Join(f.source, key), oldTime, oldTime))
 	}
 	f.writeSourceKeys("sample/recent") // It keeps the sentinel from being published again.
-	f.runCopy(0, "--max-cost", "1", "--publish-last", "done", "--min-age", "1h")
+	f.runCopy(0, "--max-cost", "1", "--publish-last", "done", "--min-age", "1h", "--existing", "replace")
 	require.NoFileExists(t, filepath.Join(f.destinations[0], "sample/done"))
 	f.requireDone(f.runCopy(0, "--max-cost", "1", "--publish-last", "done"))
 }
@@ -196,7 +196,7 @@ func TestJobIsRefusedIfItsCapDoesNotCoverTheCopiesThatDiffer(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, make([]byte, inPlaceFileBytes+index), 0o600))
 		}
 	}
-	job := f.runCopy(harness.ExitRefused, "--max-cost", "0.002", "--compress", "off")
+	job := f.runCopy(harness.ExitRefused, "--max-cost", "0.002", "--compress", "off", "--existing", "replace")
 	require.False(t, job.IsCostPartial)
 	f.requireWithinCap(job)
 	require.Greater(t, job.RequiredCostUSD, job.MaxCostUSD)
@@ -205,7 +205,7 @@ func TestJobIsRefusedIfItsCapDoesNotCoverTheCopiesThatDiffer(t *testing.T) {
 func TestEqualCopiesAreAdoptedUnderACapBelowTheirReplacement(t *testing.T) {
 	f := newFixture(t)
 	f.writeInPlaceFiles(f.destinations...)
-	job := f.runCopy(0, "--max-cost", "0.002", "--compress", "off")
+	job := f.runCopy(0, "--max-cost", "0.002", "--compress", "off", "--existing", "replace")
 	f.requireDone(job)
 	require.Len(t, job.FindEvents("relisting"), 1)
 	require.Zero(t, job.Destinations[0].ObjectsNeeded+job.Destinations[1].ObjectsNeeded)

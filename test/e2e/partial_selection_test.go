@@ -28,7 +28,7 @@ func TestUnselectedSentinelIsWithdrawnWhereItsDirectoryChanges(t *testing.T) {
 			}
 			f.runCopy(0, append(buildFlags(f), common...)...)
 			f.requirePublishedFiles("other/a.done", "run/new", "shared/edited.done", "shared/foreign.done", "shared/new")
-			f.runCopy(0, common...)
+			f.runCopy(0, append(common, "--existing", "replace")...)
 			for _, destination := range f.destinations {
 				requireContent(t, "run/z.done", destination, "run/z.done")
 				fetchDocument[verification](f, 0, "verify", destination)

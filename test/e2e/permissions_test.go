@@ -115,6 +115,10 @@ func TestHardLinkedCopiesGetTheirOwnModes(t *testing.T) {
 	require.NoError(t, os.WriteFile(private, []byte("content"), 0o600))
 	require.NoError(t, os.Link(private, filepath.Join(f.destinations[0], "public")))
 	f.runCopy(0, "--max-cost", "1")
+	for key := range modes {
+		requireMode(t, 0o600, filepath.Join(f.destinations[0], key))
+	}
+	f.runCopy(0, "--max-cost", "1", "--existing", "replace")
 	for key, mode := range modes {
 		requireMode(t, mode, filepath.Join(f.destinations[0], key))
 	}

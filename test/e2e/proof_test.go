@@ -71,10 +71,13 @@ func TestNextCopyRepairsExactlyWhatVerifyFound(t *testing.T) {
 	require.Equal(t, []objectStatus{{Key: "flipped", Status: "altered"}, {Key: "lane/missing", Status: "missing"}},
 		fetchDocument[verification](f, 1, "verify", f.destinations[1]).Problems)
 
-	repair := f.runCopy(0, "--max-cost", "1")
+	// The file has another version, so it may be the recipient's edit.
+	require.Equal(t, map[string]string{"flipped": "failed", "intact": "unchanged", "lane/missing": "copied"},
+		f.getStatuses(f.runCopy(1, "--max-cost", "1"), 1))
+	repair := f.runCopy(0, "--max-cost", "1", "--existing", "replace")
 	f.requireDone(repair)
 	require.Zero(t, repair.Destinations[0].ObjectsNeeded)
-	require.Equal(t, map[string]string{"flipped": "copied", "intact": "unchanged", "lane/missing": "copied"},
+	require.Equal(t, map[string]string{"flipped": "copied", "intact": "unchanged", "lane/missing": "unchanged"},
 		f.getStatuses(repair, 1))
 	require.Equal(t, map[string]string{"flipped": "copied", "intact": "copied", "lane/missing": "copied"},
 		f.getStatuses(first, 1))

@@ -25,11 +25,11 @@ import (
 // before it was copied. The next job sends only the sentinel, which that failure has withheld.
 func (f releasedFixture) requireResumableWithLostEdit(paused harness.Job) {
 	absentKeys := []string{"m-failed"}
-	expectedReason := `^1 of 9 objects failed.*"m-failed".*disappeared`
+	expectedReason := `^1 of 8 objects failed.*"m-failed".*disappeared`
 	if f.commit != "c4617ce" { // The later releases had copied m-failed before it left the source.
 		require.NoError(f.t, os.Remove(filepath.Join(f.source, "edited")))
 		absentKeys = append(absentKeys, "edited")
-		expectedReason = `^1 of 8 objects failed.*"edited".*disappeared`
+		expectedReason = `^1 of 7 objects failed.*"edited".*disappeared`
 	}
 	job := fetchDocument[harness.Job](f.fixture, 1, "job", "resume", paused.ID)
 	require.Regexp(f.t, expectedReason, job.Reason)

@@ -89,7 +89,7 @@ func TestReportDoesNotProveASentinelThatTheJobWithdrew(t *testing.T) {
 		require.NoError(t, syscall.Mkfifo(filepath.Join(f.source, "z/pipe"), 0o644))
 	}, 1, "--max-cost", "1", "--publish-last", "DONE")
 	require.False(t, f.isPublished("z/DONE"))
-	require.Equal(t, "pending", f.getStatuses(job, 0)["z/DONE"])
+	require.Equal(t, "deferred", f.getStatuses(job, 0)["z/DONE"])
 }
 
 func TestReportOfAFinishedJobIgnoresLaterDeliveries(t *testing.T) {

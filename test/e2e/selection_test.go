@@ -99,7 +99,7 @@ func TestChecksumListFailsMismatchesWithoutPublishingThem(t *testing.T) {
 	job := f.runCopy(1, "--max-cost", "1", "--checksums", f.writeList(list), "--exclude", "excluded",
 		"--publish-last", "CopyComplete.txt")
 	require.Equal(t, map[string]string{
-		"good": "copied", "large-good": "copied", "unlisted": "copied", "CopyComplete.txt": "pending",
+		"good": "copied", "large-good": "copied", "unlisted": "copied", "CopyComplete.txt": "deferred",
 		"bad": "failed", "large-bad": "failed", "unchanged": "failed", "missing": "failed",
 	}, f.getStatuses(job, 1))
 	require.Equal(t, job.Destinations[0].BytesVerified, job.Destinations[0].BytesDelivered)

@@ -42,7 +42,7 @@ func TestCountsOfReplacedAndReusedObjectsSurviveAnotherListing(t *testing.T) {
 	f.writeSourceFile("a", content)
 	f.writeSourceFile("b", content)
 	f.startCluster()
-	process, started := f.startCopy("--max-cost", "1")
+	process, started := f.startCopy("--max-cost", "1", "--existing", "replace")
 	f.cli.RunCommand(f.ctx, "job", "pause", started.ID)
 	f.waitForJob(process, harness.ExitPaused)
 	job := fetchDocument[struct{ Destinations []writtenCounts }](f, 0, "job", "resume", started.ID)
