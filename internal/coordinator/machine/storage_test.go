@@ -23,7 +23,7 @@ func TestUnknownFormatVersionIsRejected(t *testing.T) {
 	require.NoError(t, err)
 	m := machine.New(machine.Config{Profile: buildProfile(nil)}, [32]byte{}, time.Now())
 	require.EqualError(t, m.RestoreRecord("jobs/a/1-job", encoded),
-		`restore "jobs/a/1-job": unsupported format version 3: expected 1 to 2`)
+		`restore "jobs/a/1-job": unsupported format version 127: expected 1 to 3`)
 }
 
 func FuzzDecodeRecord(f *testing.F) {
