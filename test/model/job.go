@@ -28,6 +28,7 @@ const (
 )
 
 var policies = map[history.Policy]hopcopyv1.ExistingPolicy{
+	history.PolicyUpdate:  hopcopyv1.ExistingPolicy_EXISTING_POLICY_UPDATE,
 	history.PolicyReplace: hopcopyv1.ExistingPolicy_EXISTING_POLICY_REPLACE,
 	history.PolicySkip:    hopcopyv1.ExistingPolicy_EXISTING_POLICY_SKIP,
 	history.PolicyFail:    hopcopyv1.ExistingPolicy_EXISTING_POLICY_FAIL,

@@ -14,14 +14,16 @@ import (
 
 const (
 	violationPrefix = "# violation: "
+	historyPrefix   = "# history: "
 	// maxReproductionCount bounds the runs of a history whose bug depends on the order of goroutines.
 	maxReproductionCount = 100
 )
 
-// A knownBug is a history whose first line has a regular expression for its violation.
+// A knownBug is a history whose comments have regular expressions for its violation, and for the histories that
+// can reach it.
 type knownBug struct {
-	name, text string
-	pattern    *regexp.Regexp
+	name, text                       string
+	violationPattern, historyPattern *regexp.Regexp
 }
 
 func readKnownBugs(t *testing.T) (bugs []knownBug) {
@@ -30,18 +32,25 @@ func readKnownBugs(t *testing.T) (bugs []knownBug) {
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		firstLine, _, _ := strings.Cut(string(content), "\n")
-		expression, hasPrefix := strings.CutPrefix(firstLine, violationPrefix)
-		require.True(t, hasPrefix, "%s must start with %q", path, violationPrefix)
-		bugs = append(bugs, knownBug{filepath.Base(path), string(content), regexp.MustCompile(expression)})
+		text := string(content)
+		require.Contains(t, text, violationPrefix, path)
+		bugs = append(bugs,
+			knownBug{filepath.Base(path), text, compileComment(text, violationPrefix), compileComment(text, historyPrefix)})
 	}
 	return bugs
 }
 
+// compileComment returns a pattern that matches anything if text lacks prefix.
+func compileComment(text, prefix string) *regexp.Regexp {
+	_, suffix, _ := strings.Cut(text, prefix)
+	expression, _, _ := strings.Cut(suffix, "\n")
+	return regexp.MustCompile(expression)
+}
+
 // findKnownBug returns "" if violation is new.
-func findKnownBug(bugs []knownBug, violation *oracle.Violation) (name string) {
+func findKnownBug(bugs []knownBug, text string, violation *oracle.Violation) (name string) {
 	for _, bug := range bugs {
-		if bug.pattern.MatchString(violation.Error()) {
+		if bug.violationPattern.MatchString(violation.Error()) && bug.historyPattern.MatchString(text) {
 			return bug.name
 		}
 	}
@@ -54,11 +63,11 @@ func TestKnownBugsStillOccur(t *testing.T) {
 			t.Parallel()
 			for range maxReproductionCount {
 				if violation := runText(t, bug.text, &Coverage{}); violation != nil {
-					require.Regexp(t, bug.pattern, violation.Error())
+					require.Regexp(t, bug.violationPattern, violation.Error())
 					return
 				}
 			}
-			t.Error("the history passes; remove its first line, and move it to testdata")
+			t.Error("the history passes; remove its patterns, and move it to testdata")
 		})
 	}
 }

@@ -72,7 +72,7 @@ func shrinkFailure(t *testing.T, text string, violation *oracle.Violation, known
 	shrunk := history.Shrink(text, func(candidate string) bool {
 		for range attemptCount {
 			found := runText(t, candidate, &Coverage{})
-			if found != nil && found.Rule == violation.Rule && findKnownBug(knownBugs, found) == "" {
+			if found != nil && found.Rule == violation.Rule && findKnownBug(knownBugs, candidate, found) == "" {
 				violation = found
 				return true
 			}
@@ -102,7 +102,7 @@ func TestGeneratedHistories(t *testing.T) {
 				if violation == nil {
 					continue
 				}
-				if name := findKnownBug(knownBugs, violation); name != "" {
+				if name := findKnownBug(knownBugs, text, violation); name != "" {
 					t.Logf("seed %d has the known bug %s", seeds[index], name)
 					continue
 				}

@@ -20,7 +20,7 @@ type flagChoice struct {
 }
 
 var flagChoices = []flagChoice{
-	{1, []string{"--existing=replace", "--existing=replace", "--existing=skip", "--existing=fail"}},
+	{0.45, []string{"--existing=replace", "--existing=replace", "--existing=skip", "--existing=fail"}},
 	{0.45, []string{"--delete"}},
 	{0.3, []string{"--deliver-once"}},
 	{0.5, []string{"--publish-last"}},
@@ -41,6 +41,19 @@ var faults = [][]string{
 	{"cancel"}, {"cancel", "stall 1s"}, {"cancel", "crash"}, {"cancel", "hold"}, {"cancel", "hold", "crash"},
 }
 
+type layout int
+
+const (
+	// layoutFixed has one source.
+	layoutFixed layout = iota
+	// layoutTwoSources alternates between two sources, neither of which is a copy.
+	layoutTwoSources
+	// layoutExchanged also has swapped and chained jobs.
+	layoutExchanged
+	// layoutNested also has jobs of the subdirectory run1 alone.
+	layoutNested
+)
+
 // A generator draws the properties of a history first, so that each history exercises a few features in depth.
 type generator struct {
 	*rand.Rand
@@ -52,6 +65,8 @@ type generator struct {
 	flags            []string
 	contentSuffixes  []string
 	faultProbability float64
+	// layout is how the locations of the jobs differ.
+	layout layout
 	// contents holds every content of the history so far.
 	contents       []string
 	contentsByPath map[string]string
@@ -64,6 +79,7 @@ func Generate(seed uint64) string {
 	g.destinationCount = drawElement(g, 1, 1, 2, 2, 3)
 	g.keys = drawSubset(g, keys, drawElement(g, 2, 2, 3, 3, 4, 6, 8))
 	g.contentSuffixes = []string{"", "", drawElement(g, "", "", "", "", "", "", duplicateSuffix, multipartSuffix)}
+	g.layout = drawElement(g, layoutFixed, layoutFixed, layoutFixed, layoutTwoSources, layoutExchanged, layoutNested)
 	g.faultProbability = drawElement(g, 0, 0.4, 0.8)
 	for _, choice := range flagChoices {
 		g.flags = append(g.flags, g.drawFlag(choice))
@@ -71,6 +87,9 @@ func Generate(seed uint64) string {
 	g.addLine("latency", fmt.Sprint(g.IntN(1000)))
 	for _, key := range g.keys {
 		g.addLine(g.drawPut(g.buckets[0] + "/" + key))
+		if source := g.drawSource(); source != g.buckets[0] {
+			g.addLine(g.drawPut(source + "/" + key))
+		}
 	}
 	for jobIndex := range 2 + g.IntN(4) {
 		if jobIndex > 0 && slices.Contains(g.flags, "--delete") && g.drawBool(0.5) {
@@ -113,7 +132,37 @@ func (g *generator) drawPath() string {
 	if g.drawBool(0.1) {
 		key = drawElement(g, keys...)
 	}
-	return drawElement(g, g.buckets[0], g.drawDestination()) + "/" + key
+	return drawElement(g, g.drawSource(), g.drawDestination()) + "/" + key
+}
+
+func (g *generator) drawSource() string {
+	if g.layout == layoutTwoSources && g.drawBool(0.4) {
+		return g.buckets[len(g.buckets)-1]
+	}
+	return g.buckets[0]
+}
+
+// drawRoots returns the source and the destinations of a job.
+func (g *generator) drawRoots() (roots []string) {
+	buckets := append([]string{g.drawSource()}, g.buckets[1:1+g.destinationCount]...)
+	if g.destinationCount > 1 && g.drawBool(0.2) {
+		buckets = append(buckets[:1], drawSubset(g, buckets[1:], 1+g.IntN(g.destinationCount))...)
+	}
+	if g.layout == layoutExchanged && g.hasLine("cp ") && g.drawBool(0.5) {
+		buckets = drawSubset(g, g.buckets[:1+g.destinationCount], 2+g.IntN(g.destinationCount))
+	}
+	directory := "/"
+	if g.layout == layoutNested && g.drawBool(0.4) {
+		directory = "/run1/"
+	}
+	for _, bucket := range buckets {
+		roots = append(roots, bucket+directory)
+	}
+	return roots
+}
+
+func (g *generator) hasLine(substring string) bool {
+	return slices.ContainsFunc(g.lines, func(line string) bool { return strings.Contains(line, substring) })
 }
 
 // drawContent returns a new content, an earlier one, or that of the same key in the usual source.
@@ -171,14 +220,8 @@ func (g *generator) addStep() {
 }
 
 func (g *generator) addCopy() {
-	buckets := slices.Clone(g.buckets[:1+g.destinationCount])
-	if g.destinationCount > 1 && g.drawBool(0.2) {
-		buckets = append(buckets[:1], drawSubset(g, buckets[1:], 1+g.IntN(g.destinationCount))...)
-	}
-	words := []string{"cp"}
-	for _, bucket := range buckets {
-		words = append(words, bucket+"/")
-	}
+	roots := g.drawRoots()
+	words := append([]string{"cp"}, roots...)
 	for index, flag := range g.flags {
 		if g.drawBool(0.2) {
 			flag = g.drawFlag(flagChoices[index])
@@ -187,18 +230,22 @@ func (g *generator) addCopy() {
 			g.addLine("sleep 11m")
 			g.addLine(g.drawEdit())
 		}
-		words = append(words, strings.ReplaceAll(flag, "DESTINATION", buckets[len(buckets)-1]+"/"))
+		if strings.HasSuffix(roots[0], "/run1/") {
+			flag = strings.ReplaceAll(flag, "+/run1/", "+/lane/") // A glob must not repeat the source's path.
+			flag = strings.ReplaceAll(flag, "-/run1/", "-/lane/")
+		}
+		words = append(words, strings.ReplaceAll(flag, "DESTINATION", roots[len(roots)-1]))
 	}
-	for _, bucket := range buckets[1:] {
+	for _, root := range roots[1:] {
 		// A destination refuses a job that has lost its filter.
-		filter := "--rule=" + bucket + "/:"
+		filter := "--rule=" + root + ":"
 		hasFilter := func(text string) bool { return strings.Contains(text, filter) }
-		if slices.ContainsFunc(g.lines, hasFilter) && !slices.ContainsFunc(words, hasFilter) && g.drawBool(0.9) {
+		if g.hasLine(filter) && !slices.ContainsFunc(words, hasFilter) && g.drawBool(0.9) {
 			words = append(words, filter+"+**")
 		}
 	}
 	g.addLine(words...)
-	if slices.ContainsFunc(g.lines, func(line string) bool { return strings.HasSuffix(line, "hold") }) && g.drawBool(0.3) {
+	if g.hasLine(" hold") && g.drawBool(0.3) {
 		g.addLine(g.drawMoment(TriggerList, TriggerWrite, TriggerWritten, TriggerDeleted, TriggerRecorded), "release")
 	}
 	for eventCount := 0; eventCount < 3 && g.drawBool(g.faultProbability); eventCount++ {

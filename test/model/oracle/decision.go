@@ -68,6 +68,9 @@ func (t *target) predictOutcomes() outcomeSet {
 			t.job.SkipsArchived,
 		).chooseOutcomes(outcomeDeferred, outcomeFailed)
 	}
+	if source.IsCorrupt {
+		outcomes = outcomes&^outcomeSent | outcomeFailed // It contradicts the provider's checksum.
+	}
 	return outcomes
 }
 
@@ -143,10 +146,10 @@ func (t *target) isReplaceable() certainty {
 	switch {
 	case t.job.Existing != history.PolicyUpdate:
 		return convertToCertainty(t.job.Existing == history.PolicyReplace)
-	case copied.IsCorrupt && t.job.isFromCopy:
-		return maybe
 	case copied.IsCorrupt:
-		return yes
+		// Another source, or one that is a copy, need not repair it. A fence may change the version that verify has recorded.
+		isOwn := copied.writtenFrom == t.sourcePath && !t.job.isFromCopy && !t.hasOtherSource()
+		return max(maybe, convertToCertainty(isOwn && !copied.isRewritten))
 	case t.job.isFromCopy:
 		return t.isOwnCopy(isWritten)
 	}

@@ -34,6 +34,8 @@ type target struct {
 	// expected and wasSettled describe the start of the job.
 	expected   outcomeSet
 	wasSettled bool
+	// wasForeign means that the copy existed, and that the job need not have recognized it as its own.
+	wasForeign bool
 	// isCopyContended means that another writer has changed the copy during the job.
 	isCopyContended bool
 	// isWritten and isDeleted mean that the job has done so at least once.
@@ -54,6 +56,7 @@ func (m *Model) StartJob(spec *history.Copy, isFromCopy bool, now time.Time) *Jo
 		job.isRefused = max(job.isRefused, job.isFilterRefused(root))
 		for _, t := range job.listTargets(root) {
 			t.expected, t.wasSettled = t.predictOutcomes(), t.isSettled()
+			t.wasForeign = t.copy.object != nil && t.isReplaceable() != yes
 			t.recordPossibleListing()
 		}
 	}
@@ -101,6 +104,16 @@ func (j *Job) recordContention(changedPath history.Path) {
 		for _, root := range j.Destinations {
 			j.getTarget(root, key).recordPossibleListing()
 		}
+	}
+}
+
+// recordRewrite records that a fence has changed the version of changedPath. j may be nil.
+func (j *Job) recordRewrite(changedPath history.Path) {
+	if j == nil {
+		return
+	}
+	if t := j.findTarget(changedPath); t != nil && t.copy.object.IsCorrupt {
+		t.expected |= outcomeFailed
 	}
 }
 

@@ -26,6 +26,8 @@ type Object struct {
 	IsArchived, IsCorrupt bool
 	// writtenFrom is the source object's path if a job has written this version.
 	writtenFrom history.Path
+	// isRewritten means that a fence has changed the version.
+	isRewritten bool
 }
 
 // A keyState is all that the model knows about one path.
@@ -106,7 +108,8 @@ func (m *Model) RecordEdit(path history.Path, object *Object) {
 func (m *Model) RecordVersionChange(path history.Path, generation int64, modTime time.Time) {
 	state := m.getState(path)
 	rewritten := *state.object
-	rewritten.Generation, rewritten.ModTime = generation, modTime
+	rewritten.Generation, rewritten.ModTime, rewritten.isRewritten = generation, modTime, true
+	m.runningJob.recordRewrite(path)
 	state.object = &rewritten
 }
 

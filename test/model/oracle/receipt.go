@@ -112,6 +112,10 @@ func (t *target) hasOtherReceipt(content history.Content) bool {
 	})
 }
 
+func (t *target) hasOtherSource() bool {
+	return slices.ContainsFunc(t.copy.receipts, func(r *receipt) bool { return r.source != t.sourcePath })
+}
+
 // isSettled reports whether neither side has changed since a job from this source verified the copy.
 func (t *target) isSettled() bool {
 	source, copied := t.source.object, t.copy.object

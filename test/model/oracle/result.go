@@ -41,7 +41,8 @@ func (j *Job) CheckResult(result Result) {
 	for _, row := range result.RowsByPath {
 		hasFailedKey = hasFailedKey || row.Status == "failed"
 	}
-	isComplete := result.State == StateDone || result.State == StateFailed && hasFailedKey
+	isComplete := result.State == StateDone ||
+		result.State == StateFailed && (hasFailedKey || j.namesObstacle(result.Reason))
 	switch {
 	case result.State == StateDone && hasFailedKey:
 		m.AddViolation("done with a failed key", "%v", result.RowsByPath)
@@ -141,7 +142,11 @@ func (t *target) checkOutcome(actual map[*target]outcomeSet, result Result) {
 	if t.isSentinel() {
 		expected = t.predictSentinel(expected, actual)
 	}
-	if expected&outcomeDeleted != 0 && t.job.mayBeEmpty() {
+	if t.isBelowObstacle() {
+		expected |= convertToCertainty(expected&outcomeSent != 0).chooseOutcomes(outcomeFailed, 0)
+		expected |= convertToCertainty(expected&outcomeDeleted != 0).chooseOutcomes(outcomeKept, 0)
+	}
+	if expected&(outcomeDeleted|outcomeKept) != 0 && t.job.mayBeEmpty() {
 		expected |= outcomeKept | outcomeIgnored // Nothing is deleted if the source has no file.
 	}
 	switch outcome := actual[t]; {

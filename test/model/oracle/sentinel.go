@@ -3,6 +3,7 @@ package oracle
 import (
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/test/model/history"
@@ -46,6 +47,9 @@ func (t *target) isWithdrawable() certainty {
 	if !t.hasSourceVersion(func(*Object) bool { return true }) {
 		return no
 	}
+	if copied.IsCorrupt {
+		return maybe
+	}
 	own := t.isOwnCopy(isWritten)
 	hasReceipt := t.findReceipt(copied.Content, isAny)
 	isReplaced := t.isSelected() && t.expected == outcomeSent
@@ -57,6 +61,28 @@ func (t *target) isWithdrawable() certainty {
 		return max(maybe, own)
 	}
 	return own
+}
+
+// isObstacle reports whether update may have to keep the sentinel t, so that the changes of its directory fail.
+func (t *target) isObstacle() bool {
+	return t.isSentinel() && t.job.Existing == history.PolicyUpdate && (t.isContended() || t.wasForeign)
+}
+
+// namesObstacle reports whether reason names a sentinel that the job may have been unable to withdraw.
+func (j *Job) namesObstacle(reason string) bool {
+	for _, t := range j.targetsByPath {
+		if t.isObstacle() && strings.Contains(reason, strconv.Quote(t.key)) {
+			return true
+		}
+	}
+	return false
+}
+
+// isBelowObstacle reports whether a sentinel of another writer may cover t.
+func (t *target) isBelowObstacle() bool {
+	return slices.ContainsFunc(t.job.listTargets(t.root), func(sentinel *target) bool {
+		return sentinel.coversKey(t) && sentinel.isObstacle()
+	})
 }
 
 // checkSentinelsWithdrawn runs when the job changes t.

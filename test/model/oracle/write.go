@@ -88,10 +88,12 @@ func (t *target) checkPublication(write Write) {
 
 func (t *target) recordWrite(write Write) {
 	m := t.job.model
+	if t.copy.object == nil || write.Object == nil {
+		t.copy.doubtReceipts(func(*receipt) bool { return true })
+	}
 	t.copy.object, t.copy.isDeletedByJob = write.Object, write.Object == nil
 	if write.Object == nil {
 		t.isDeleted = true
-		t.copy.doubtReceipts(func(*receipt) bool { return true })
 	} else {
 		t.isWritten = true
 		write.Object.writtenFrom = t.sourcePath
