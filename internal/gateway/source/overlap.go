@@ -114,13 +114,14 @@ func (c *overlapChecker) checkEntries(ctx context.Context, entries []manifest.En
 	})
 }
 
-// listWrittenDirectories returns the prefix of each entry that is sent to, or adopted at, a destination of mask.
+// listWrittenDirectories returns the prefix of each entry that is sent to, or adopted at, a destination of mask, or that
+// fails there. The object that a key conflicts with may be the source's own.
 func listWrittenDirectories(entries []manifest.Entry, mask uint32) (directories [][]byte) {
+	const actions = decision.Publishing | decision.Recording | 1<<decision.Inspect | 1<<decision.Fail
 	previous := ""
 	for i := range entries {
 		prefix, _ := path.Split(entries[i].Key)
-		if entries[i].SelectMask(decision.Publishing|decision.Recording|1<<decision.Inspect)&mask != 0 &&
-			!strings.HasPrefix(previous, prefix) {
+		if entries[i].SelectMask(actions)&mask != 0 && !strings.HasPrefix(previous, prefix) {
 			directories = append(directories, []byte(prefix))
 			previous = prefix
 		}
