@@ -70,6 +70,19 @@ func TestCopyBackThatKeepsExistingObjectsRestrictsNoDirectoryOfTheOrigin(t *test
 	f := newFixture(t)
 	original, copied := f.copyOriginals()
 	require.NoError(t, os.Chmod(filepath.Join(f.destinations[0], "run"), 0o700))
-	f.copyLocations(0, copied, original, "--existing", "skip")
-	requirePermissions(t, 0o755, f.source, "run")
+	for range 2 { // The second job finds the receipts of the first.
+		f.copyLocations(0, copied, original, "--existing", "skip")
+		requirePermissions(t, 0o755, f.source, "run")
+	}
+}
+
+func TestPrivateDirectoryReachesTheEndOfAChainIfAllItsKeysAreSkipped(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("lane/only")
+	_, copied := f.copyOriginals()
+	f.copyLocations(0, copied, formatLocation(f.destinations[1]))
+	f.editCopy("lane/only", "deferred")
+	require.NoError(t, os.Chmod(filepath.Join(f.destinations[0], "lane"), 0o700))
+	f.copyLocations(0, copied, formatLocation(f.destinations[1]), "--existing", "skip")
+	requirePermissions(t, 0o700, f.destinations[1], "lane")
 }

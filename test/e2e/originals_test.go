@@ -1,14 +1,13 @@
 package e2e
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func requirePermissions(t *testing.T, expected fs.FileMode, elements ...string) {
@@ -18,75 +17,61 @@ func requirePermissions(t *testing.T, expected fs.FileMode, elements ...string) 
 	require.Equal(t, expected, info.Mode().Perm(), info.Name())
 }
 
-func TestSwappedJobsKeepTheOriginalsOfAnUnrecognizedOrigin(t *testing.T) {
-	for name, hideOrigin := range map[string]func(f *fixture){
-		"renamed origin": func(f *fixture) {
-			require.NoError(f.t, os.Rename(f.source, f.source+"-renamed"))
-			f.source += "-renamed"
+func TestSourceThatIsACopyUpdatesByDefaultAndDeletesOnlyWithReplace(t *testing.T) {
+	// Each function returns the source and the destination of a job that has delivered the files of copyOriginals.
+	swapOnce := func(f *fixture, root string) (source, destination string) {
+		require.NoError(f.t, os.Remove(f.source+"/run/second"))
+		f.copyLocations(0, formatLocation(f.destinations[0]+root), formatLocation(f.source+root))
+		return f.source, f.destinations[0]
+	}
+	extendChain := func(f *fixture) (source, destination string) {
+		f.copyLocations(0, formatLocation(f.destinations[0]), formatLocation(f.destinations[1]))
+		return f.destinations[0], f.destinations[1]
+	}
+	for name, prepare := range map[string]func(f *fixture) (source, destination string){
+		"middle of a chain": extendChain,
+		"middle with receipts of c4617ce": func(f *fixture) (string, string) {
+			f.removeSourceIDs(f.destinations[0])
+			return extendChain(f)
 		},
-		"lost receipts": func(f *fixture) {
-			require.NoError(f.t, os.RemoveAll(filepath.Join(f.destinations[0], ".hopcopy/receipts")))
-		},
-		"corrupt receipts": func(f *fixture) {
-			paths, err := filepath.Glob(filepath.Join(f.destinations[0], ".hopcopy/receipts/*/*"))
-			require.NoError(f.t, err)
-			require.NoError(f.t, os.Truncate(paths[0], 20))
-		},
+		"origin after a restore":                   func(f *fixture) (string, string) { return swapOnce(f, "") },
+		"origin after a restore of a subdirectory": func(f *fixture) (string, string) { return swapOnce(f, "/run") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			_, copied := f.copyOriginals()
-			hideOrigin(f)
-			original := sourceRegion + "=" + f.source
-			f.writeSourceFile("run/first", []byte("new"))
-			require.NoError(t, os.Remove(filepath.Join(f.source, "run/second")))
-			require.Regexp(t, "^1 of 3 objects failed.*--existing revert", f.copyLocations(1, copied, original).Reason)
-			requireContent(t, "new", f.source, "run/first")
-			requireContent(t, "old", f.source, "run/second")
+			f.copyOriginals()
+			source, destination := prepare(f)
+			arguments := []string{formatLocation(source), formatLocation(destination), "--delete"}
+			require.NoError(t, os.WriteFile(destination+"/run/first", []byte("damaged"), 0))
+			require.NoError(t, os.WriteFile(source+"/run/second", []byte("new"), 0))
+			require.NoError(t, os.Remove(source+"/run/third"))
+			refused := f.copyLocations(1, arguments...)
+			require.Regexp(t, `^1 of \d+ objects failed.*"run/first".*--existing replace`, refused.Reason)
+			requireContent(t, "damaged", destination, "run/first")
+			requireContent(t, "new", destination, "run/second")
+			require.FileExists(t, destination+"/run/third")
+			status := fetchDocument[struct{ Warnings any }](f, 0, "job", "status", refused.ID)
+			require.Regexp(t, "--delete keeps.*--existing replace", fmt.Sprint(status.Warnings))
 
-			require.NoError(t, os.Remove(filepath.Join(f.destinations[0], "run/second")))
-			f.writeSourceFile("run/third", []byte("new"))
-			require.Regexp(t, "^2 of 2 objects failed", f.copyLocations(1, copied, original, "--delete").Reason)
-			requireContent(t, "old", f.source, "run/second")
-			requireContent(t, "new", f.source, "run/third")
+			f.copyLocations(0, append(arguments, "--existing", "replace")...)
+			requireContent(t, "old", destination, "run/first")
+			require.NoFileExists(t, destination+"/run/third")
 		})
 	}
 }
 
-func TestForwardJobRepairsAndDeletesAfterASwapWithAnUnrecognizedOrigin(t *testing.T) {
+func TestOriginDeletesAgainOnceItsMetadataDirectoryIsRemoved(t *testing.T) {
 	f := newFixture(t)
-	_, copied := f.copyOriginals()
-	require.NoError(t, os.Rename(f.source, f.source+"-renamed"))
-	f.source += "-renamed"
-	original := sourceRegion + "=" + f.source
+	original, copied := f.copyOriginals()
 	f.copyLocations(0, copied, original)
-	f.writeSourceKeys("added/repaired", "added/deleted")
+	f.writeSourceKeys("run/added")
 	f.copyLocations(0, original, copied)
-
-	f.editCopy("run/first", "damaged")
-	f.editCopy("added/repaired", "damaged")
-	require.NoError(t, os.Remove(filepath.Join(f.source, "added/deleted")))
+	for _, name := range []string{".hopcopy", "run/added", "run/first"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.source, name)))
+	}
 	f.copyLocations(0, original, copied, "--delete")
-	requireContent(t, "old", f.destinations[0], "run/first")
-	require.NoFileExists(t, filepath.Join(f.destinations[0], "added/deleted"))
-}
-
-func TestJobFromTheParentOfCopiesKeepsTheOriginals(t *testing.T) {
-	f := newFixture(t)
-	f.writeSourceFile("week/edited", []byte("old"))
-	f.writeSourceFile("week/-lost", []byte("old")) // The listing reaches it before ".hopcopy".
-	original := sourceRegion + "=" + f.source
-	copied := sourceRegion + "=" + f.destinations[0]
-	require.NoError(t, os.MkdirAll(f.destinations[0], 0o755))
-	f.startCluster()
-	f.copyLocations(0, original+"/week", copied+"/week")
-	f.writeSourceFile("week/edited", []byte("new"))
-	require.NoError(t, os.Remove(filepath.Join(f.source, "week/-lost")))
-	f.copyLocations(1, copied, original)
-	require.NoError(t, os.Remove(filepath.Join(f.destinations[0], "week/-lost")))
-	f.copyLocations(1, copied, original, "--delete")
-	requireContent(t, "new", f.source, "week/edited")
-	requireContent(t, "old", f.source, "week/-lost")
+	require.NoFileExists(t, f.destinations[0]+"/run/added")
+	require.NoFileExists(t, f.destinations[0]+"/run/first")
 }
 
 func TestCopyOfACopyFollowsUpdatesSentinelsAndRestrictedModes(t *testing.T) {
@@ -118,155 +103,77 @@ func TestCopyOfACopyFollowsUpdatesSentinelsAndRestrictedModes(t *testing.T) {
 	require.False(t, os.SameFile(earlier, republished))
 }
 
-func TestSwappedJobWithdrawsNoSentinelOfTheOrigin(t *testing.T) {
-	f := newFixture(t)
-	f.writeSourceFile("run/DONE", []byte("old"))
-	original, copied := f.copyOriginals()
-	for _, existing := range []string{"replace", "skip"} {
-		f.writeSourceFile("run/first", []byte("new"))
-		require.NoError(t, os.Remove(filepath.Join(f.source, "run/second")))
-		expectedExitCode := map[string]int{"replace": 1}[existing]
-		f.copyLocations(expectedExitCode, copied, original, "--publish-last", "DONE", "--existing", existing)
-		requireContent(t, "old", f.source, "run/DONE")
-	}
-	require.NoError(t, os.Remove(filepath.Join(f.source, "run/first")))
-	f.copyLocations(0, copied, original, "--publish-last", "DONE")
-	requireContent(t, "old", f.source, "run/DONE")
-
-	f.writeSourceFile("run/DONE", []byte("edited"))
-	require.NoError(t, os.Remove(filepath.Join(f.source, "run/first")))
-	f.copyLocations(1, copied, original, "--publish-last", "DONE")
-	requireContent(t, "edited", f.source, "run/DONE")
-}
-
-func TestSwappedJobKeepsTheModesOfTheOriginals(t *testing.T) {
+func TestChainUpdatesOnlyTheDestinationWhoseFileItWrote(t *testing.T) {
 	f := newFixture(t)
 	original, copied := f.copyOriginals()
-	require.NoError(t, os.Chmod(filepath.Join(f.source, "run/first"), 0o600))
-	require.NoError(t, os.Chmod(filepath.Join(f.source, "run"), 0o700))
-	require.NoError(t, os.Remove(filepath.Join(f.source, "run/second")))
-	require.NoError(t, os.Chmod(filepath.Join(f.source, "run/third"), 0o600))
-	f.editCopy("run/third", "edited")
-	for range 2 {
-		f.copyLocations(0, copied, original)
-		requirePermissions(t, 0o600, f.source, "run/first")
-		requirePermissions(t, 0o600, f.source, "run/third")
-		requirePermissions(t, 0o700, f.source, "run")
-	}
-	requireContent(t, "edited", f.source, "run/third")
-}
-
-func TestContinuedRestoreKeepsOriginalsWrittenDuringItsPause(t *testing.T) {
-	f := newFixture(t)
-	f.destinations = f.destinations[:1]
-	f.writeSamples(30, 1_000_000)
-	f.writeSourceFile("z-large", generateObjects()["large"])
-	f.runCopy(0, "--max-cost", "1")
-	require.NoError(t, os.RemoveAll(f.cli.StateDirectory)) // startCopy expects a cluster without jobs.
-	origin := f.source
-	f.source, f.destinations = f.destinations[0], []string{origin}
-	require.NoError(t, os.RemoveAll(origin))
-	f.startCluster()
-	process, job := f.startCopy("--max-cost", "1")
-	f.cli.RunCommand(f.ctx, "job", "pause", job.ID)
-	f.waitForJob(process, harness.ExitPaused)
-	statuses := f.getStatuses(job, 0)
-	for key := range statuses {
-		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(origin, key)), 0o755))
-		f.editCopy(key, "new work")
-	}
-	fetchDocument[harness.Job](f, 1, "job", "resume", job.ID)
-	for key := range statuses {
-		requireContent(t, "new work", origin, key)
-	}
-}
-
-func TestCopyingBackKeepsAnOriginalThatWasRestoredToItsFirstContent(t *testing.T) {
-	f := newFixture(t)
-	original, copied := f.copyOriginals()
-	f.editCopy("run/first", "rejected")
-	f.copyLocations(0, copied, original)
-	f.writeSourceFile("run/first", []byte("old"))
-	f.copyLocations(1, copied, original)
-	f.editCopy("run/first", "edited again")
-	f.copyLocations(1, copied, original)
-	requireContent(t, "old", f.source, "run/first")
-}
-
-func TestChainUpdatesAnAdoptedFileBesideAConflictAtAnotherDestination(t *testing.T) {
-	f := newFixture(t)
-	original, copied := f.copyOriginals()
-	seeded, edited := f.destinations[1], filepath.Join(t.TempDir(), "edited")
+	seeded, edited, written := f.destinations[1], t.TempDir()+"/edited", t.TempDir()+"/written"
 	require.NoError(t, os.CopyFS(seeded, os.DirFS(f.source)))
-	chain := []string{copied, sourceRegion + "=" + seeded, destinationRegions[0] + "=" + edited}
+	chain := []string{
+		copied,
+		formatLocation(seeded),
+		destinationRegions[0] + "=" + edited,
+		destinationRegions[1] + "=" + written,
+	}
 	f.copyLocations(0, chain...)
 	require.NoError(t, os.WriteFile(filepath.Join(edited, "run/first"), []byte("partner"), 0))
 	f.writeSourceFile("run/first", []byte("new"))
 	f.copyLocations(0, original, copied)
-	require.Contains(t, f.copyLocations(1, chain...).Reason, "--existing revert")
-	requireContent(t, "new", seeded, "run/first")
+	require.Regexp(t, "destination 1 .*may be the original.*destination 2 .*changed after its delivery",
+		f.copyLocations(1, chain...).Reason)
+	requireContent(t, "old", seeded, "run/first")
 	requireContent(t, "partner", edited, "run/first")
+	requireContent(t, "new", written, "run/first")
 }
 
-func TestChainRemovesPermissionsAndAddsThemOnlyWithRevert(t *testing.T) {
+func TestChainRemovesPermissionsAndAddsThemOnlyWithReplace(t *testing.T) {
 	f := newFixture(t)
 	original, copied := f.copyOriginals()
-	third := sourceRegion + "=" + f.destinations[1]
+	third := formatLocation(f.destinations[1])
 	f.copyLocations(0, copied, third)
 	require.NoError(t, os.Chmod(filepath.Join(f.source, "run/first"), 0o711))
 	f.copyLocations(0, original, copied)
 	f.copyLocations(0, copied, third)
 	requirePermissions(t, 0o700, f.destinations[1], "run/first")
-	f.copyLocations(0, copied, third, "--existing", "revert")
+	f.copyLocations(0, copied, third, "--existing", "replace")
 	requirePermissions(t, 0o711, f.destinations[1], "run/first")
 }
 
-func TestRestoredSubdirectoryStaysAnOrdinarySource(t *testing.T) {
-	f := newFixture(t)
-	original, copied := f.copyOriginals()
-	require.NoError(t, os.Remove(filepath.Join(f.source, "run/first")))
-	f.copyLocations(0, copied+"/run", original+"/run")
-	f.writeSourceKeys("run/added")
-	f.copyLocations(0, original, copied)
-	require.NoError(t, os.Remove(filepath.Join(f.source, "run/added")))
-	f.copyLocations(0, original, copied, "--delete")
-	require.NoFileExists(t, filepath.Join(f.destinations[0], "run/added"))
-}
-
-func TestRestoredCopyStaysACopy(t *testing.T) {
-	f := newFixture(t)
-	_, copied := f.copyOriginals()
-	backup := sourceRegion + "=" + f.destinations[1]
-	f.copyLocations(0, copied, backup)
-	require.NoError(t, os.Remove(filepath.Join(f.destinations[0], "run/third")))
-	f.copyLocations(0, backup, copied)
-	require.NoError(t, os.Rename(f.source, f.source+"-renamed"))
-	f.source += "-renamed"
-	f.writeSourceFile("run/first", []byte("new"))
-	f.copyLocations(1, copied, sourceRegion+"="+f.source)
-	requireContent(t, "new", f.source, "run/first")
-}
-
-func TestLinkIntoACopyKeepsTheOriginals(t *testing.T) {
-	f := newFixture(t)
-	original, _ := f.copyOriginals()
-	project := t.TempDir()
-	require.NoError(t, os.Symlink(filepath.Join(f.destinations[0], "run"), filepath.Join(project, "run")))
-	f.writeSourceFile("run/first", []byte("new"))
-	f.copyLocations(1, sourceRegion+"="+project, original, "--copy-links")
-	requireContent(t, "new", f.source, "run/first")
-}
-
-func TestExistingSkipKeepsTheModeOfAnotherProgramsEqualFile(t *testing.T) {
-	f := newFixture(t)
-	f.destinations = f.destinations[:1]
+func TestOnlyReplaceSetsTheModeOfAnotherProgramsEqualFile(t *testing.T) {
+	f := newSingleDestinationFixture(t)
 	f.writeSourceFile("forms/consent", []byte("equal"))
 	require.NoError(t, os.MkdirAll(filepath.Join(f.destinations[0], "forms"), 0o700))
 	require.NoError(t, os.WriteFile(filepath.Join(f.destinations[0], "forms/consent"), []byte("equal"), 0o600))
-	f.runCopy(0, "--max-cost", "1", "--existing", "skip")
-	requirePermissions(t, 0o600, f.destinations[0], "forms/consent")
-	requirePermissions(t, 0o700, f.destinations[0], "forms")
+	for _, existing := range []string{"skip", "update"} {
+		f.runCopy(0, "--max-cost", "1", "--existing", existing)
+		requirePermissions(t, 0o600, f.destinations[0], "forms/consent")
+		requirePermissions(t, 0o700, f.destinations[0], "forms")
+	}
 	require.NoError(t, os.Chmod(filepath.Join(f.destinations[0], "forms"), 0o755))
-	f.runCopy(0, "--max-cost", "1")
+	f.runCopy(0, "--max-cost", "1", "--existing", "replace")
 	requirePermissions(t, 0o644, f.destinations[0], "forms/consent")
+}
+
+func TestForeignObjectFailsAKeyOnlyAtItsDestination(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("key")
+	require.NoError(t, os.MkdirAll(f.destinations[0], 0o755))
+	f.editCopy("key", "foreign")
+	job := f.runCopy(1, "--max-cost", "1")
+	require.Contains(t, job.Reason, "--existing replace")
+	require.Equal(t, map[string]string{"key": "failed"}, f.getStatuses(job, 0))
+	require.Equal(t, map[string]string{"key": "copied"}, f.getStatuses(job, 1))
+	requireContent(t, "foreign", f.destinations[0], "key")
+}
+
+func TestKeyThatFailsInTheListingAndInItsTaskIsCountedOnce(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("key")
+	require.NoError(t, os.MkdirAll(f.destinations[0], 0o755))
+	f.editCopy("key", "foreign")
+	require.NoError(t, os.MkdirAll(f.destinations[1]+"/key/child", 0o755))
+	job := f.runCopy(1, "--max-cost", "1")
+	require.EqualValues(t, 1, job.ObjectsFailed)
+	for index, expected := range []string{"--existing replace", "the key is a directory"} {
+		require.Contains(t, f.readOutput(0, "job", "report", job.ID, "--destination", destinationRegions[index]), expected)
+	}
 }

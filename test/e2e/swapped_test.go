@@ -2,128 +2,54 @@ package e2e
 
 import (
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
-func TestSwappedLocationsKeepTheNewerOriginals(t *testing.T) {
-	for name, prepareCopy := range map[string]func(*fixture) string{
-		"directory": func(f *fixture) string { return sourceRegion + "=" + f.destinations[0] },
-		"bucket": func(f *fixture) string {
-			server, _ := f.startBucketServer("s3", "source")
-			f.writeRemotes(server.FormatRemoteSection("partner"))
-			return "partner:data/copy"
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			original := sourceRegion + "=" + f.source
-			copied := prepareCopy(f)
-			for _, key := range []string{"equal", "lost", "same-size", "other-size"} {
-				f.writeSourceFile(key, []byte("old"))
-			}
-			f.startCluster()
-			f.copyLocations(0, original, copied)
-			f.writeSourceFile("same-size", []byte("new"))
-			f.writeSourceFile("other-size", []byte("newer"))
-			require.NoError(t, os.Remove(filepath.Join(f.source, "lost")))
-
-			swapped := f.copyLocations(1, copied, original)
-			require.Regexp(t, "^2 of 4 objects failed.*older copy.*--existing revert", swapped.Reason)
-			requireContent(t, "new", f.source, "same-size")
-			requireContent(t, "newer", f.source, "other-size")
-			requireContent(t, "old", f.source, "lost")
-
-			f.copyLocations(0, original, copied)
-			f.writeSourceFile("same-size", []byte("bad"))
-			f.copyLocations(0, copied, original, "--existing", "revert")
-			requireContent(t, "new", f.source, "same-size")
-		})
-	}
-}
-
-func TestEditedCopyReplacesItsOriginal(t *testing.T) {
-	f := newFixture(t)
-	original := sourceRegion + "=" + f.source
-	copied := sourceRegion + "=" + f.destinations[0]
-	f.writeSourceFile("key", []byte("old"))
-	f.startCluster()
-	f.copyLocations(0, original, copied)
-	require.NoError(t, os.WriteFile(filepath.Join(f.destinations[0], "key"), []byte("edited"), 0))
-	f.copyLocations(0, copied, original)
-	requireContent(t, "edited", f.source, "key")
-}
+// formatLocation returns the argument for a directory in the source's region.
+func formatLocation(directory string) string { return sourceRegion + "=" + directory }
 
 // copyOriginals copies three files with the content "old", and returns both locations.
 func (f *fixture) copyOriginals() (original, copied string) {
 	for _, key := range []string{"run/first", "run/second", "run/third"} {
 		f.writeSourceFile(key, []byte("old"))
 	}
-	original = sourceRegion + "=" + f.source
-	copied = sourceRegion + "=" + f.destinations[0]
+	original, copied = formatLocation(f.source), formatLocation(f.destinations[0])
 	f.startCluster()
 	f.copyLocations(0, original, copied)
 	return original, copied
-}
-
-func TestCopyingBackDoesNotTurnTheOriginIntoACopy(t *testing.T) {
-	f := newFixture(t)
-	original, copied := f.copyOriginals()
-	require.NoError(t, os.Remove(filepath.Join(f.source, "run/second")))
-	f.copyLocations(0, copied, original)
-
-	for _, key := range []string{"run/first", "run/second"} {
-		require.NoError(t, os.WriteFile(filepath.Join(f.destinations[0], key), []byte("bad"), 0))
-		f.copyLocations(0, original, copied)
-		requireContent(t, "old", f.destinations[0], key)
-	}
-	require.NoError(t, os.Remove(filepath.Join(f.destinations[0], "run/third")))
-	f.copyLocations(0, copied, original, "--delete")
-	requireContent(t, "old", f.source, "run/third")
-
-	f.writeSourceFile("run/first", []byte("new"))
-	f.copyLocations(1, copied, original)
-	requireContent(t, "new", f.source, "run/first")
-}
-
-func TestOlderCopyIsRecognizedInASubdirectoryAndAfterAChmod(t *testing.T) {
-	f := newFixture(t)
-	original, copied := f.copyOriginals()
-	f.writeSourceFile("run/first", []byte("new"))
-	require.Contains(t, f.copyLocations(1, copied+"/run", original+"/run").Reason, "older copy")
-	require.NoError(t, os.Remove(filepath.Join(f.destinations[0], "run/third")))
-	f.copyLocations(1, copied+"/run", original+"/run", "--delete")
-	requireContent(t, "old", f.source, "run/third")
-	require.NoError(t, os.Chmod(filepath.Join(f.destinations[0], "run/first"), 0o664))
-	require.Contains(t, f.copyLocations(1, copied, original).Reason, "older copy")
-	requireContent(t, "new", f.source, "run/first")
-}
-
-func TestSwappingOnlyThePathsKeepsTheNewerOriginal(t *testing.T) {
-	f := newFixture(t)
-	f.destinations = f.destinations[:1]
-	f.writeSourceFile("key", []byte("old"))
-	f.runCopy(0, "--max-cost", "1")
-	f.writeSourceFile("key", []byte("new"))
-	f.copyLocations(1, sourceRegion+"="+f.destinations[0], destinationRegions[0]+"="+f.source)
-	requireContent(t, "new", f.source, "key")
 }
 
 func (f *fixture) editCopy(key, content string) {
 	require.NoError(f.t, os.WriteFile(filepath.Join(f.destinations[0], key), []byte(content), 0o644))
 }
 
-// removeSourceIDs makes the receipts in directory decode like those of release c4617ce.
-func (f *fixture) removeSourceIDs(directory string) {
+func (f *fixture) renameSource() {
+	require.NoError(f.t, os.Rename(f.source, f.source+"-renamed"))
+	f.source += "-renamed"
+}
+
+func (f *fixture) listReceiptFiles(directory string) []string {
 	paths, err := filepath.Glob(filepath.Join(directory, ".hopcopy/receipts/*/*"))
 	require.NoError(f.t, err)
 	require.NotEmpty(f.t, paths)
-	for _, path := range paths {
+	return paths
+}
+
+// removeSourceIDs makes the receipts in directory decode like those of release c4617ce.
+func (f *fixture) removeSourceIDs(directory string) {
+	for _, path := range f.listReceiptFiles(directory) {
 		content, err := os.ReadFile(path)
 		require.NoError(f.t, err)
 		receipts, err := receipt.Decode(content)
@@ -137,61 +63,189 @@ func (f *fixture) removeSourceIDs(directory string) {
 	}
 }
 
-func TestSwappedJobsKeepTheOriginalsOfACopyThatNamesNoOrigin(t *testing.T) {
-	f := newFixture(t)
-	f.writeSourceFile("lost", []byte("old"))
-	original, copied := f.copyOriginals()
-	f.removeSourceIDs(f.destinations[0])
-	f.writeSourceFile("run/first", []byte("newer"))
-	require.NoError(t, os.Remove(filepath.Join(f.source, "lost")))
-	require.Regexp(t, "^1 of 4 objects failed.*does not name its origin", f.copyLocations(1, copied, original).Reason)
-	requireContent(t, "newer", f.source, "run/first")
-	requireContent(t, "old", f.source, "lost")
-
-	f.writeSourceFile("lost", []byte("newer"))
-	f.writeSourceFile("run/second", []byte("newer"))
-	require.NoError(t, os.Remove(filepath.Join(f.destinations[0], "run/third")))
-	require.Regexp(t, "^3 of 3 objects failed", f.copyLocations(1, copied, original, "--delete").Reason)
-	requireContent(t, "old", f.source, "run/third")
-	f.copyLocations(0, original, copied)
-	requireContent(t, "newer", f.destinations[0], "run/second")
+// describeEntries returns the mode and inode of directory and of its entries, and the time and content of each file.
+func (f *fixture) describeEntries(directory string) map[string]string {
+	descriptions := map[string]string{}
+	require.NoError(f.t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		if err != nil {
+			return err
+		} else if info.Name() == store.MetadataDirectory {
+			return filepath.SkipDir
+		}
+		descriptions[path] = fmt.Sprint(info.Mode(), info.Sys().(*syscall.Stat_t).Ino)
+		if info.IsDir() {
+			return nil
+		}
+		content, err := os.ReadFile(path)
+		descriptions[path] += fmt.Sprintf(" %v %s", info.ModTime(), content)
+		return err
+	}))
+	return descriptions
 }
 
-func TestCopyOfACopyIsRepairedAndDeletedOnlyWithRevert(t *testing.T) {
-	for name, namesOrigin := range map[string]bool{"with origin": true, "without origin": false} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			_, copied := f.copyOriginals()
-			if !namesOrigin {
-				f.removeSourceIDs(f.destinations[0])
-			}
-			third := sourceRegion + "=" + f.destinations[1]
-			f.copyLocations(0, copied, third)
-			require.NoError(t, os.WriteFile(filepath.Join(f.destinations[1], "run/first"), []byte("damaged"), 0))
-			require.NoError(t, os.Remove(filepath.Join(f.destinations[0], "run/third")))
-			refused := f.copyLocations(1, copied, third, "--delete")
-			require.Regexp(t, `^1 of 2 objects failed.*--existing revert`, refused.Reason)
-			requireContent(t, "damaged", f.destinations[1], "run/first")
-			require.FileExists(t, filepath.Join(f.destinations[1], "run/third"))
-			status := fetchDocument[struct{ Warnings any }](f, 0, "job", "status", refused.ID)
-			require.Contains(t, fmt.Sprint(status.Warnings), "--delete keeps objects at destination 1")
-			f.copyLocations(0, copied, third, "--delete", "--existing", "revert")
-			requireContent(t, "old", f.destinations[1], "run/first")
-			require.NoFileExists(t, filepath.Join(f.destinations[1], "run/third"))
-		})
+// A swap is one way to give the copy of the directory "run" as a job's source, and its origin as the destination.
+type swap struct {
+	// prepare follows the forward job and all edits. It returns the arguments of the swapped job.
+	prepare func(f *fixture) []string
+	// forwardRoot is "/run" if only that directory is copied, and otherwise empty.
+	forwardRoot string
+	// isMoved means that prepare calls moveCopy, so that no metadata directory is above the source.
+	isMoved bool
+}
+
+func (f *fixture) swapRoots() []string {
+	return []string{formatLocation(f.destinations[0]), formatLocation(f.source)}
+}
+
+func (f *fixture) getExportPath() string {
+	return filepath.Join(filepath.Dir(f.source), "exported/run")
+}
+
+// moveCopy moves the copy of "run" to getExportPath.
+func (f *fixture) moveCopy() {
+	require.NoError(f.t, os.Mkdir(filepath.Dir(f.getExportPath()), 0o755))
+	require.NoError(f.t, os.Rename(f.destinations[0]+"/run", f.getExportPath()))
+}
+
+// linkDirectory returns a new directory whose entry "run" is a symbolic link to target.
+func (f *fixture) linkDirectory(target string) string {
+	parent := f.t.TempDir()
+	require.NoError(f.t, os.Symlink(target, parent+"/run"))
+	return parent
+}
+
+// checkSwappedJobs requires that swapped jobs restore the lost files of the origin, and change nothing else in it.
+func (f *fixture) checkSwappedJobs(s swap) {
+	t := f.t
+	// A listing reaches "-lost" before ".hopcopy".
+	for _, name := range []string{"-lost", "DONE", "equal", "private", "same-size", "other-size", "edited-copy",
+		"both-edited", "removed-copy"} {
+		f.writeSourceFile("run/"+name, []byte("old"))
+	}
+	require.NoError(t, os.MkdirAll(f.destinations[0], 0o755))
+	f.startCluster()
+	f.copyLocations(0, formatLocation(f.source+s.forwardRoot), formatLocation(f.destinations[0]+s.forwardRoot))
+
+	f.writeSourceFile("run/same-size", []byte("new"))
+	f.writeSourceFile("run/other-size", []byte("newer"))
+	f.writeSourceFile("run/both-edited", []byte("new"))
+	f.editCopy("run/both-edited", "a later edit")
+	f.editCopy("run/edited-copy", "edited")
+	require.NoError(t, os.Chmod(f.destinations[0]+"/run/same-size", 0o664))
+	require.NoError(t, os.Chmod(f.source+"/run/private", 0o600))
+	require.NoError(t, os.Remove(f.source+"/run/-lost"))
+	require.NoError(t, os.Remove(f.destinations[0]+"/run/removed-copy"))
+	arguments := s.prepare(f)
+	copyPath := f.destinations[0] + "/run"
+	if s.isMoved {
+		copyPath = f.getExportPath()
+	} else {
+		require.NoError(t, os.Chmod(f.source+"/run", 0o700))
+		arguments = append(arguments, "--publish-last", "DONE")
+	}
+
+	originals := f.describeEntries(f.source + "/run")
+	job := f.copyLocations(1, arguments...)
+	require.Regexp(t, `^4 of \d+ objects failed.*--existing replace`, job.Reason)
+	requireContent(t, "old", f.source, "run/-lost")
+	restored := f.describeEntries(f.source + "/run")
+	maps.Copy(originals, f.describeEntries(f.source+"/run/-lost"))
+	require.Equal(t, originals, restored)
+
+	expectedReason := "^4 of "
+	require.NoError(t, os.Remove(copyPath+"/equal"))
+	if !s.isMoved { // Otherwise the source is an ordinary one, which updates and deletes what it has delivered.
+		require.NoError(t, os.Remove(copyPath+"/-lost"))
+		require.NoError(t, os.WriteFile(copyPath+"/private", []byte("bad"), 0))
+		expectedReason = "^5 of "
+	}
+	require.Regexp(t, expectedReason, f.copyLocations(1, slices.Concat(arguments, []string{"--delete"})...).Reason)
+	require.Equal(t, originals, f.describeEntries(f.source+"/run"))
+
+	f.copyLocations(0, append(arguments, "--existing", "replace")...)
+	requireContent(t, "old", f.source, "run/same-size")
+	requireContent(t, "edited", f.source, "run/edited-copy")
+}
+
+func TestSwappedJobsKeepTheOriginals(t *testing.T) {
+	swapAfter := func(change func(f *fixture)) swap {
+		return swap{prepare: func(f *fixture) []string {
+			change(f)
+			return f.swapRoots()
+		}}
+	}
+	for name, s := range map[string]swap{
+		"same locations":      {prepare: (*fixture).swapRoots},
+		"parent of the copy":  {prepare: (*fixture).swapRoots, forwardRoot: "/run"},
+		"renamed origin":      swapAfter((*fixture).renameSource),
+		"receipts of c4617ce": swapAfter(func(f *fixture) { f.removeSourceIDs(f.destinations[0]) }),
+		"lost receipts": swapAfter(func(f *fixture) {
+			require.NoError(f.t, os.RemoveAll(f.destinations[0]+"/.hopcopy/receipts"))
+		}),
+		"corrupt receipts": swapAfter(func(f *fixture) {
+			require.NoError(f.t, os.Truncate(f.listReceiptFiles(f.destinations[0])[0], 20))
+		}),
+		"copy restored from its backup": swapAfter(func(f *fixture) {
+			f.copyLocations(0, formatLocation(f.destinations[0]), formatLocation(f.destinations[1]))
+			require.NoError(f.t, os.Remove(f.destinations[0]+"/run/equal"))
+			f.copyLocations(0, formatLocation(f.destinations[1]), formatLocation(f.destinations[0]))
+			f.renameSource()
+		}),
+		"other region": {prepare: func(f *fixture) []string {
+			return []string{formatLocation(f.destinations[0]), destinationRegions[0] + "=" + f.source}
+		}},
+		"subdirectory": {prepare: func(f *fixture) []string {
+			return []string{formatLocation(f.destinations[0] + "/run"), formatLocation(f.source + "/run")}
+		}},
+		"followed link": {prepare: func(f *fixture) []string {
+			return []string{formatLocation(f.linkDirectory(f.destinations[0] + "/run")), formatLocation(f.source), "--copy-links"}
+		}},
+		"without the metadata directory": {isMoved: true, prepare: func(f *fixture) []string {
+			f.moveCopy()
+			return []string{formatLocation(f.getExportPath()), formatLocation(f.source + "/run")}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) { newFixture(t).checkSwappedJobs(s) })
 	}
 }
 
-func TestSwappedJobsKeepTheOriginalsOfASecondSource(t *testing.T) {
+func TestSwappedJobsFromABucketKeepTheOriginals(t *testing.T) {
+	f := newFixture(t)
+	server, _ := f.startBucketServer("s3", "source")
+	f.writeRemotes(server.FormatRemoteSection("partner"))
+	original, copied := formatLocation(f.source), "partner:data/copy"
+	for _, key := range []string{"equal", "lost", "same-size", "other-size"} {
+		f.writeSourceFile(key, []byte("old"))
+	}
+	f.startCluster()
+	f.copyLocations(0, original, copied)
+	f.writeSourceFile("same-size", []byte("new"))
+	f.writeSourceFile("other-size", []byte("newer"))
+	require.NoError(t, os.Remove(filepath.Join(f.source, "lost")))
+
+	require.Regexp(t, "^2 of 4 objects failed.*--existing replace", f.copyLocations(1, copied, original).Reason)
+	requireContent(t, "new", f.source, "same-size")
+	requireContent(t, "newer", f.source, "other-size")
+	requireContent(t, "old", f.source, "lost")
+
+	f.copyLocations(0, original, copied)
+	f.writeSourceFile("same-size", []byte("bad"))
+	f.copyLocations(0, copied, original, "--existing", "replace")
+	requireContent(t, "new", f.source, "same-size")
+}
+
+func TestSwappedJobsKeepTheOriginalsOfBothSourcesOfACopy(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceFile("shared", []byte("first source"))
 	first, merged := f.copyOriginals()
 	firstDirectory := f.source
 	f.source = f.destinations[1]
-	second := sourceRegion + "=" + f.source
-	f.writeSourceKeys("second/kept", "second/repaired")
+	second := formatLocation(f.source)
+	f.writeSourceKeys("second/kept")
 	f.writeSourceFile("shared", []byte("second source"))
-	f.copyLocations(0, second, merged)
+	f.copyLocations(1, second, merged)
+	requireContent(t, "first source", f.destinations[0], "shared")
+	f.copyLocations(0, second, merged, "--existing", "replace")
 	f.copyLocations(1, merged, first)
 	requireContent(t, "first source", firstDirectory, "shared")
 
@@ -199,36 +253,57 @@ func TestSwappedJobsKeepTheOriginalsOfASecondSource(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(f.destinations[0], "second/kept")))
 	f.copyLocations(0, merged, second, "--delete")
 	require.FileExists(t, filepath.Join(f.source, "second/kept"))
-
-	f.editCopy("second/repaired", "damaged")
-	f.copyLocations(0, second, merged)
-	require.NoError(t, os.Remove(filepath.Join(f.source, "second/kept")))
-	f.copyLocations(0, second, merged, "--delete")
-	require.NoFileExists(t, filepath.Join(f.destinations[0], "second/kept"))
 }
 
-func TestCopyingBackReplacesOnlyUnchangedOriginals(t *testing.T) {
+func TestSwappedJobKeepsAnOriginalThatHasItsFirstContentAgain(t *testing.T) {
 	f := newFixture(t)
 	original, copied := f.copyOriginals()
-	require.NoError(t, os.Chmod(filepath.Join(f.source, "run/first"), 0o664))
-	for _, content := range []string{"edited", "edited again"} {
-		f.editCopy("run/first", content)
-		f.editCopy("created", content)
-		f.copyLocations(0, copied, original)
-		requireContent(t, content, f.source, "run/first")
-		requireContent(t, content, f.source, "created")
-	}
+	f.editCopy("run/first", "rejected")
+	f.copyLocations(0, copied, original, "--existing", "replace")
+	f.writeSourceFile("run/first", []byte("old"))
+	f.copyLocations(1, copied, original)
+	f.editCopy("run/first", "edited again")
+	f.copyLocations(1, copied, original)
+	requireContent(t, "old", f.source, "run/first")
+}
 
-	f.editCopy("run/second", "conflicting")
-	keys := []string{"created", "run/first", "run/second"}
-	for _, key := range keys {
-		f.writeSourceFile(key, []byte("newest"))
+func TestSwappedJobUpdatesWhatItWroteWithoutWideningItsMode(t *testing.T) {
+	f := newFixture(t)
+	original, copied := f.copyOriginals()
+	f.editCopy("run/created", "created")
+	f.copyLocations(0, copied, original)
+	require.NoError(t, os.Chmod(f.source+"/run/created", 0o600))
+	require.NoError(t, os.Chmod(f.source+"/run", 0o700))
+	for _, content := range []string{"created", "edited"} {
+		f.editCopy("run/created", content)
+		f.copyLocations(0, copied, original)
+		requireContent(t, content, f.source, "run/created")
+		requirePermissions(t, 0o600, f.source, "run/created")
+		requirePermissions(t, 0o700, f.source, "run")
 	}
-	require.Regexp(t, "^3 of 4 objects failed", f.copyLocations(1, copied, original).Reason)
-	f.copyLocations(0, original, copied)
-	for _, key := range keys {
-		requireContent(t, "newest", f.destinations[0], key)
+	f.writeSourceFile("run/created", []byte("newest"))
+	require.Regexp(t, "^1 of 4 objects failed", f.copyLocations(1, copied, original).Reason)
+	requireContent(t, "newest", f.source, "run/created")
+}
+
+func TestSwappedJobWithdrawsNoSentinelOfTheOrigin(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceFile("run/DONE", []byte("old"))
+	original, copied := f.copyOriginals()
+	for existing, expectedExitCode := range map[string]int{"update": 1, "skip": 0, "fail": 1} {
+		f.writeSourceFile("run/first", []byte("new"))
+		require.NoError(t, os.RemoveAll(filepath.Join(f.source, "run/second")))
+		f.copyLocations(expectedExitCode, copied, original, "--publish-last", "DONE", "--existing", existing)
+		requireContent(t, "old", f.source, "run/DONE")
 	}
+	require.NoError(t, os.Remove(filepath.Join(f.source, "run/first")))
+	f.copyLocations(0, copied, original, "--publish-last", "DONE")
+	requireContent(t, "old", f.source, "run/DONE")
+
+	f.writeSourceFile("run/DONE", []byte("edited"))
+	require.NoError(t, os.Remove(filepath.Join(f.source, "run/first")))
+	f.copyLocations(1, copied, original, "--publish-last", "DONE")
+	requireContent(t, "edited", f.source, "run/DONE")
 }
 
 func TestRestoredMultipartObjectIsNotDeleted(t *testing.T) {
@@ -240,4 +315,29 @@ func TestRestoredMultipartObjectIsNotDeleted(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(f.destinations[0], "large")))
 	f.copyLocations(0, copied, original, "--delete")
 	require.FileExists(t, path)
+}
+
+func TestContinuedRestoreKeepsOriginalsWrittenDuringItsPause(t *testing.T) {
+	f := newFixture(t)
+	f.destinations = f.destinations[:1]
+	f.writeSamples(30, 1_000_000)
+	f.writeSourceFile("z-large", generateObjects()["large"])
+	f.runCopy(0, "--max-cost", "1")
+	require.NoError(t, os.RemoveAll(f.cli.StateDirectory)) // startCopy expects a cluster without jobs.
+	origin := f.source
+	f.source, f.destinations = f.destinations[0], []string{origin}
+	require.NoError(t, os.RemoveAll(origin))
+	f.startCluster()
+	process, job := f.startCopy("--max-cost", "1")
+	f.cli.RunCommand(f.ctx, "job", "pause", job.ID)
+	f.waitForJob(process, harness.ExitPaused)
+	statuses := f.getStatuses(job, 0)
+	for key := range statuses {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(origin, key)), 0o755))
+		f.editCopy(key, "new work")
+	}
+	fetchDocument[harness.Job](f, 1, "job", "resume", job.ID)
+	for key := range statuses {
+		requireContent(t, "new work", origin, key)
+	}
 }

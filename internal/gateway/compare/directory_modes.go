@@ -148,7 +148,8 @@ func (r *keyRange) findRestrictedMask(entryIndex int) (mask uint32) {
 	for index := range bitmask.IterateIndexes(r.exposedMasks[entryIndex]) {
 		decided := r.entries[entryIndex].Decisions[index]
 		hasRightModes := decided.Action == decision.Keep && !decided.KeepsMode && r.inspectMasks[entryIndex]&(1<<index) != 0
-		if !hasRightModes && decided.Action != decision.SetMode && !decision.Publishing.Contains(decided.Action) {
+		if !hasRightModes && decided.Action != decision.SetMode && !decision.Publishing.Contains(decided.Action) &&
+			decision.MayRestrict(decided, r.entries[entryIndex].IsFromCopy, r.copies.options) {
 			mask |= 1 << index
 		}
 	}

@@ -221,7 +221,7 @@ func (c *Config) reconcileRange(ctx context.Context, reconciler *Reconciler, mat
 		for i := range matched.entries {
 			entry := &matched.entries[i]
 			matched.inspectMasks[i] &= entry.GetMask(decision.Inspect)
-			if entry.SelectMask(decision.Working) != 0 || c.isSentinel(entry.Key) {
+			if entry.SelectMask(decision.Working) != 0 || c.isSentinel(entry.Key) || matched.exposedMasks[i] != 0 {
 				if err := matched.copies.markEntry(ctx, entry); err != nil {
 					return err
 				}
