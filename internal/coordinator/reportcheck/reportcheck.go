@@ -19,6 +19,8 @@ import (
 const (
 	// maxCounter keeps sums over a job's gateways from overflowing. In nanoseconds it is 417 days.
 	maxCounter = 1 << 55
+	// maxLinkCount does not depend on the profile, because a gateway keeps its links to regions that have left it.
+	maxLinkCount = profile.MaxRegions + 1
 	// maxAddressBytes fits a DNS name and a port.
 	maxAddressBytes = 260
 	// minOverdraftBytes covers handshakes and retransmissions, which a meter charges whatever its balance.
@@ -81,7 +83,7 @@ func (s Sender) sanitizeRelayReport(report *wire.Report) error {
 		}
 	}
 	err := cmp.Or(
-		checkAtMost("the link count", len(report.Links), len(s.Profile.Regions)+1),
+		checkAtMost("the link count", len(report.Links), maxLinkCount),
 		checkAtMost("the address length", len(report.Address), maxAddressBytes),
 		checkAtMost("the grant sequence", report.Grant.GetSequence(), s.Record.Account.Grant.GetSequence()),
 		checkAtMost("the topology epoch", report.TopologyEpoch, s.MaxTopologyEpoch),

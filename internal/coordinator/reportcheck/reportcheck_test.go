@@ -1,6 +1,7 @@
 package reportcheck
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,10 +41,24 @@ func TestInvalidRelayReportIsRejectedWithItsCause(t *testing.T) {
 		"resent_bytes is":     {Spent: cent, ResentBytes: 1 << 62},
 		"grant sequence is 4": {Spent: cent, Grant: &wire.Grant{Sequence: 4}},
 		"topology epoch is 8": {Spent: cent, TopologyEpoch: 8},
+		"link count":          {Spent: cent, Links: slices.Repeat([]*wire.LinkReport{{}}, maxLinkCount+1)},
 		"address length":      {Spent: cent, Address: strings.Repeat("a", 1000)},
 	} {
 		require.ErrorContains(t, newSender(true).SanitizeReport(report), expectedError)
 	}
+}
+
+func TestFinalReportOfARelayWhoseRegionLeftTheProfileIsAccepted(t *testing.T) {
+	sender := newSender(true)
+	sender.Profile = sender.Profile.FilterRegions(func(region profile.Region) bool { return region.Name == otherRegion })
+	known := []*wire.LinkReport{{Region: otherRegion, Spent: cent}, {Region: profile.ControlRegion}}
+	report := &wire.Report{
+		Spent: cent,
+		Final: true,
+		Links: append(slices.Clone(known), &wire.LinkReport{Region: ownRegion}),
+	}
+	require.NoError(t, sender.SanitizeReport(report))
+	require.Equal(t, known, report.Links)
 }
 
 func TestRelayReportsOnlyItsOwnTraffic(t *testing.T) {
