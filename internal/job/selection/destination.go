@@ -1,10 +1,12 @@
 package selection
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -69,12 +71,18 @@ func ValidateDelivery(spec *hopcopyv1.JobSpec) error {
 	case selected.GetDeleteRemoved() && selected.GetFileList() != nil:
 		return errors.New("--delete needs a complete listing, and cannot be combined with --files-from")
 	}
+	// A filter of the largest size takes about half a second of CPU time.
+	filterErrors := make([]error, len(spec.GetDestinations()))
+	var validations sync.WaitGroup
 	for index, destination := range spec.GetDestinations() {
-		if err := validateFilter(destination.GetRules()); err != nil {
-			return fmt.Errorf("the filter of destination %d: %w", index+1, err)
-		}
+		validations.Go(func() {
+			if err := validateFilter(destination.GetRules()); err != nil {
+				filterErrors[index] = fmt.Errorf("the filter of destination %d: %w", index+1, err)
+			}
+		})
 	}
-	return nil
+	validations.Wait()
+	return cmp.Or(filterErrors...)
 }
 
 // validateFilter checks the size of rules, as that of their shortest file, before it compiles them.
