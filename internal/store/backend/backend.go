@@ -142,6 +142,8 @@ func openDirectory(path string, syncMode local.SyncMode, options store.Options) 
 	directory.FollowsLinks = options.FollowsLinks
 	directory.RequiresParent = options.RequiresParent
 	directory.IsSource = options.IsSource
+	directory.DeliversOnce = options.DeliversOnce
+	directory.IsSentinel = options.IsSentinel
 	directory.IsDestination = options.IsDestination
 	directory.IsExcluded = options.IsExcluded
 	if options.Mount != (store.Mount{}) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -32,6 +33,7 @@ type completion struct {
 	stagedPath string
 	version    store.Version
 	digests    []checksum.Digest
+	delivery   *delivery
 }
 
 // CompleteUpload implements store.Writer.
@@ -40,8 +42,13 @@ func (w *Writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 	if err != nil {
 		return "", checksum.Digest{}, err
 	}
-	c := completion{writer: w, upload: upload, directory: directory, stagedPath: w.generateStagingPath()}
-	if err := runWithSlot(ctx, w.completionSlots, func() error { return c.commitUpload(ctx) }); err != nil {
+	c := completion{writer: w, upload: upload, directory: directory}
+	if c.delivery, err = w.prepareDelivery(ctx, upload.Source, checksum.Digest{}, outcomeCache{}); err == nil {
+		err = runWithSlot(ctx, w.completionSlots, func() error { return c.commitInStaging(ctx) })
+	}
+	if errors.Is(err, errConsumed) {
+		return store.VersionConsumed, c.delivery.digest, w.AbortUpload(ctx, upload)
+	} else if err != nil {
 		return "", checksum.Digest{}, w.classifyUploadError(upload, err, c.newIncompleteError(0))
 	}
 	return c.version, checksum.CombineParts(c.digests), nil
@@ -57,6 +64,33 @@ func (c *completion) checkCoverage(records []partRecord) error {
 		return c.newIncompleteError(partCount)
 	}
 	return nil
+}
+
+// commitInStaging gives a delivery a directory of its own, whose removal records the outcome.
+func (c *completion) commitInStaging(ctx context.Context) error {
+	if c.delivery == nil {
+		c.stagedPath = c.writer.generateStagingPath()
+		defer c.writer.store.discardPath(c.stagedPath)
+		return c.commitUpload(ctx)
+	}
+	return c.writer.useStagingDirectory(nil, func(directory string) error {
+		c.stagedPath = directory + dataSuffix
+		return c.commitUpload(ctx)
+	})
+}
+
+// claimDelivery returns errClaimed, which is transient, if another completion has just claimed the object.
+func (c *completion) claimDelivery(ctx context.Context) error {
+	d := c.delivery
+	if d == nil {
+		return nil
+	}
+	directory, name := path.Split(c.stagedPath)
+	d.stagedName, d.digest = name, checksum.CombineParts(c.digests)
+	if err := c.writer.claimDeliveries(ctx, path.Clean(directory), []*delivery{d}); err != nil || d.isClaimed {
+		return err
+	}
+	return errClaimed
 }
 
 func (c *completion) commitUpload(ctx context.Context) error {
@@ -79,7 +113,6 @@ func (c *completion) commitUpload(ctx context.Context) error {
 		}
 		return c.discardCorruptParts(records)
 	}
-	defer c.writer.store.discardPath(c.stagedPath)
 	if err := c.stageData(ctx, data); err != nil {
 		return err
 	}
@@ -102,6 +135,9 @@ func (c *completion) commitUpload(ctx context.Context) error {
 		return err
 	}
 	if err := c.upload.Guard.Wait(ctx, checksum.CombineParts(c.digests)); err != nil {
+		return err
+	}
+	if err := c.claimDelivery(ctx); err != nil {
 		return err
 	}
 	return c.publishStaged(ctx, data, status)
@@ -241,7 +277,7 @@ func (c *completion) publishStaged(ctx context.Context, data *os.File, verified 
 	published := confinedPath{parentFD, name}
 	move := publication{
 		writer: w, source: source, staged: stagedPath, published: published, verified: &verified,
-		keepsExisting: c.upload.KeepsExisting, replaceableVersion: c.upload.ReplaceableVersion,
+		keepsExisting: c.upload.KeepsExisting, replaceableVersion: c.upload.ReplaceableVersion, delivery: c.delivery,
 	}
 	err = move.moveFile(func() bool {
 		keptVersion = c.findEqualCopy(ctx, move)

@@ -259,13 +259,16 @@ func (s *Store) preserveFile(slot slot) error {
 	return errors.Join(recordErr, s.ancestorSyncer.syncAncestors(displacedPrefix+name))
 }
 
-// removeStaged removes a writer's file or directory, and restores the displaced files in it.
+// removeStaged removes a writer's file or directory, after it has settled the batches and slots in it.
 func (s *Store) removeStaged(path confinedPath) error {
 	if path.name == keyRecordName {
 		return removeUnusedKeyRecord(path.parentFD)
 	}
 	slot, isSlot := readSlot(path)
 	if !isSlot {
+		if err := s.settleDirectory(path); err != nil {
+			return err
+		}
 		return path.removeTreeWith(s.removeStaged)
 	}
 	// The new name defeats each later system call of the writer, and of a concurrent fence.

@@ -47,7 +47,8 @@ func convertKeyError(key string, err error) error {
 	case hasErrno(err, unix.EISDIR, unix.ENOTEMPTY):
 		return &store.ObjectError{Key: key, Err: store.NameTakenError("the key is a directory at the destination")}
 	case hasErrno(err, unix.ENAMETOOLONG, unix.EILSEQ, unix.EINVAL, unix.EXDEV, unix.EFBIG, unix.EMLINK),
-		errors.Is(err, errNameCollision), errors.Is(err, store.ErrExists), errors.Is(err, errExposed):
+		errors.Is(err, errNameCollision), errors.Is(err, store.ErrExists), errors.Is(err, errExposed),
+		errors.Is(err, store.ErrUnresolved):
 		return &store.ObjectError{Key: key, Err: err}
 	}
 	return nil

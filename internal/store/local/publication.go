@@ -24,6 +24,7 @@ type publication struct {
 	// keepsExisting and replaceableVersion are as in store.WholeObject.
 	keepsExisting      bool
 	replaceableVersion store.Version
+	delivery           *delivery
 }
 
 // moveFile publishes the staged file. If isPublished accepts an existing file, which may have a receipt, moveFile
@@ -42,13 +43,30 @@ func (p publication) moveFile(isPublished func() bool) error {
 	return store.ErrExists
 }
 
-// attemptMove returns store.ErrChanged if the key changes during the call. A new name is linked, because Linux
-// serializes all renames between directories of one file system.
+// createKey returns EEXIST if the key exists. It links a name, because Linux serializes all renames between
+// directories of one file system. Only a delivery needs the atomic removal of the staged name.
+func (p publication) createKey() error {
+	if p.delivery != nil && p.delivery.absenceErr != nil {
+		if err := p.published.readStatus(&unix.Stat_t{}); err != nil {
+			return cmp.Or(ignoreMissing(err), p.delivery.absenceErr)
+		}
+		return unix.EEXIST
+	}
+	if p.delivery != nil {
+		if err := p.writer.store.renameFile(p.staged, p.published, renameExclusive); !isRenameModeUnsupported(err) {
+			return err
+		}
+	}
+	if err := p.staged.linkTo(p.published); err != nil {
+		return err
+	}
+	return p.staged.removeFile()
+}
+
+// attemptMove returns store.ErrChanged if the key changes during the call.
 func (p publication) attemptMove(isPublished func() bool) error {
-	err := p.staged.linkTo(p.published)
-	if err == nil {
-		return p.staged.removeFile()
-	} else if !hasErrno(err, unix.EEXIST) {
+	err := p.createKey()
+	if !hasErrno(err, unix.EEXIST) {
 		return err
 	}
 	s := p.writer.store

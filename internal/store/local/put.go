@@ -25,16 +25,14 @@ type objectBatch struct {
 	directory string
 	objects   []store.WholeObject
 	results   []store.PutResult
+	// deliveries is indexed like objects, and describes the current attempt.
+	deliveries []*delivery
 }
 
 // PutObjects stages, syncs, verifies, publishes and syncs again.
 func (w *Writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([]store.PutResult, error) {
 	batch := objectBatch{writer: w, objects: objects, results: make([]store.PutResult, len(objects))}
-	err := w.useStagingDirectory(w.idleDirectories, func(directory string) error {
-		batch.directory = directory
-		return batch.commitObjects(ctx)
-	})
-	if err != nil {
+	if err := batch.commitObjects(ctx); err != nil {
 		return nil, w.classifyError(err)
 	}
 	return batch.results, nil
@@ -45,7 +43,18 @@ func (b *objectBatch) commitObjects(ctx context.Context) error {
 		b.results[index].Err = b.writer.validateWrite(object.Source)
 	}
 	for attempt := 0; attempt < maxStagingAttempts && len(b.listPending()) > 0; attempt++ {
-		if err := b.attemptCommit(ctx); err != nil {
+		if err := b.prepareDeliveries(ctx); err != nil {
+			return err
+		}
+		idleDirectories := b.writer.idleDirectories
+		if b.writer.store.DeliversOnce {
+			idleDirectories = nil // The removal of the directory records the outcome.
+		}
+		err := b.writer.useStagingDirectory(idleDirectories, func(directory string) error {
+			b.directory = directory
+			return b.attemptCommit(ctx)
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -53,16 +62,32 @@ func (b *objectBatch) commitObjects(ctx context.Context) error {
 		b.results[index].Err = fmt.Errorf("%q after %d writes: %w",
 			b.objects[index].Source.Key, maxStagingAttempts, store.ErrCorrupt)
 	}
-	publishedKeys := make([]string, 0, len(b.objects))
-	for index, result := range b.results {
-		if result.Err == nil {
-			publishedKeys = append(publishedKeys, b.objects[index].Source.Key)
-		}
-	}
-	return b.writer.syncer.syncPaths(ctx, b.writer.store.listAncestors(publishedKeys...)...)
+	return nil
 }
 
-// attemptCommit publishes the pending objects, except for those that read back corrupt.
+// prepareDeliveries sets the result of each pending object that must not be published again.
+func (b *objectBatch) prepareDeliveries(ctx context.Context) error {
+	b.deliveries = make([]*delivery, len(b.objects))
+	outcomes := outcomeCache{}
+	for _, index := range b.listPending() {
+		object := &b.objects[index]
+		d, err := b.writer.prepareDelivery(ctx, object.Source, object.Checksum, outcomes)
+		switch {
+		case errors.Is(err, errConsumed):
+			b.results[index].Version = store.VersionConsumed
+		case errors.Is(err, store.ErrUnresolved):
+			b.results[index].Err = convertKeyError(object.Source.Key, err)
+		case err != nil:
+			return err
+		case d != nil:
+			d.stagedName = strconv.Itoa(index)
+			b.deliveries[index] = d
+		}
+	}
+	return nil
+}
+
+// attemptCommit publishes the pending objects, except for those that read back corrupt or are claimed elsewhere.
 func (b *objectBatch) attemptCommit(ctx context.Context) error {
 	if err := b.processPending(ctx, b.stageObject); err != nil {
 		return err
@@ -82,12 +107,29 @@ func (b *objectBatch) attemptCommit(ctx context.Context) error {
 	if err := b.writer.syncer.syncPaths(ctx, paths...); err != nil {
 		return err
 	}
-	for _, index := range b.listPending() {
+	pendingIndexes := b.listPending()
+	var deliveries []*delivery
+	for _, index := range pendingIndexes {
 		if err := b.objects[index].Guard.Wait(ctx, b.objects[index].Checksum); err != nil {
 			return err
 		}
+		if d := b.deliveries[index]; d != nil {
+			deliveries = append(deliveries, d)
+		}
 	}
-	return b.processPending(ctx, b.publishObject)
+	if err := b.writer.claimDeliveries(ctx, b.directory, deliveries); err != nil {
+		return err
+	}
+	if err := b.processPending(ctx, b.publishObject); err != nil {
+		return err
+	}
+	publishedKeys := make([]string, 0, len(pendingIndexes))
+	for _, index := range pendingIndexes {
+		if version := b.results[index].Version; version != "" && version != store.VersionConsumed {
+			publishedKeys = append(publishedKeys, b.objects[index].Source.Key)
+		}
+	}
+	return b.writer.syncer.syncPaths(ctx, b.writer.store.listAncestors(publishedKeys...)...)
 }
 
 // listPending returns the indexes of the objects that have neither been published nor failed.
@@ -125,10 +167,17 @@ func (b *objectBatch) processPending(ctx context.Context, step func(parents *par
 			} else {
 				return wrapPathError("write", b.writer.store.resolvePath(key), err)
 			}
-			b.writer.store.discardPath(b.locateStaged(index))
+			b.discardStaged(index)
 		}
 		return nil
 	})
+}
+
+// discardStaged keeps the file of a delivery, whose absence would mean that it was published.
+func (b *objectBatch) discardStaged(index int) {
+	if b.deliveries[index] == nil {
+		b.writer.store.discardPath(b.locateStaged(index))
+	}
 }
 
 func (b *objectBatch) locateStaged(index int) string { return b.directory + "/" + strconv.Itoa(index) }
@@ -138,8 +187,10 @@ func (b *objectBatch) stageObject(_ *parentCache, index int) error {
 	switch {
 	case len(object.Content) != int(object.Source.Size) || checksum.HashObject(object.Content) != object.Checksum:
 		return store.ErrCorrupt
-	case strings.HasSuffix(object.Source.Key, "/"):
+	case strings.HasSuffix(object.Source.Key, "/") && b.deliveries[index] == nil:
 		return nil
+	case strings.HasSuffix(object.Source.Key, "/"):
+		return b.writer.store.writeFile(b.locateStaged(index), nil, stagingMode) // It stands for the directory.
 	}
 	path, err := b.writer.store.confinePath(b.locateStaged(index))
 	if err != nil {
@@ -172,12 +223,19 @@ func (b *objectBatch) createFile(path confinedPath, object *store.WholeObject) e
 
 func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 	object := &b.objects[index]
+	delivery := b.deliveries[index]
+	if delivery != nil && !delivery.isClaimed {
+		return nil // The next attempt waits for the other claim.
+	}
 	if strings.HasSuffix(object.Source.Key, "/") {
-		err := b.writer.publishDirectory(object.Source)
-		if err == nil {
-			b.results[index].Version = directoryVersion
+		if err := b.writer.publishDirectory(object.Source); err != nil {
+			return err
 		}
-		return err
+		b.results[index].Version = directoryVersion
+		if delivery != nil {
+			return b.writer.store.removeTree(b.locateStaged(index))
+		}
+		return nil
 	}
 	path, err := b.writer.store.confinePath(b.locateStaged(index))
 	if err != nil {
@@ -188,7 +246,8 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 	if isIntact, err := verifyStaged(path, object, &status); err != nil {
 		return err
 	} else if !isIntact {
-		return path.removeFile() // The object stays pending, so the next attempt writes it again.
+		b.discardStaged(index)
+		return nil // The object stays pending, so the next attempt writes it again.
 	}
 	parentFD, name, err := parents.createParent(object.Source)
 	if err != nil {
@@ -197,16 +256,20 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 	published := confinedPath{parentFD, name}
 	move := publication{
 		writer: b.writer, source: object.Source, staged: path, published: published, verified: &status,
-		keepsExisting: object.KeepsExisting, replaceableVersion: object.ReplaceableVersion,
+		keepsExisting: object.KeepsExisting, replaceableVersion: object.ReplaceableVersion, delivery: delivery,
 	}
 	err = move.moveFile(func() bool {
 		b.results[index].Version = move.findEqualCopy(0,
 			func(status *unix.Stat_t) (bool, error) { return verifyStaged(published, object, status) })
 		return b.results[index].Version != ""
 	})
-	if errors.Is(err, errAlreadyPublished) {
+	switch {
+	case errors.Is(err, errAlreadyPublished):
 		return path.removeFile()
-	} else if err != nil {
+	case errors.Is(err, errConsumed):
+		b.results[index].Version = store.VersionConsumed
+		return nil
+	case err != nil:
 		return err
 	}
 	b.results[index].Version = b.writer.store.readPublishedVersion(parentFD, object.Source.Key, status)

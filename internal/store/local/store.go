@@ -25,6 +25,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -40,6 +41,12 @@ type Store struct {
 	metadataFiles
 	// Warn is that of store.Options. It may be set before the first call.
 	Warn func(message string)
+	// DeliversOnce and IsSentinel are those of store.Options too.
+	DeliversOnce bool
+	IsSentinel   func(key string) bool
+
+	// outcomeTimeout is defaultOutcomeTimeout. Tests replace it.
+	outcomeTimeout time.Duration
 
 	fencer fencer
 	// ignoresModes is set once a writer has found that the file system stores no permission bits.
@@ -62,7 +69,7 @@ func Open(root string, syncMode SyncMode) (*Store, error) {
 		return nil, fmt.Errorf("resolve directory %q: %w", root, err)
 	}
 	s := &Store{
-		Warn: func(string) {},
+		Warn: func(string) {}, outcomeTimeout: defaultOutcomeTimeout,
 		directoryTree: directoryTree{
 			root: absoluteRoot, nameCollisions: newNameCollisionChecker(), runLimitBytes: extsort.DefaultRunBytes,
 			syncMode: syncMode, syncFileSystem: syncFileSystem, readDirent: unix.ReadDirent, renameFile: renameFile,

@@ -24,9 +24,8 @@ const (
 // computeWriterMark hashes the path of key, so that a copy or a rename that keeps extended attributes has no valid mark.
 // It ignores the part of jobID from the first ".", which distinguishes the scopes of one job.
 func (s *Store) computeWriterMark(key, jobID string, content checksum.Digest) []byte {
-	jobID, _, _ = strings.Cut(jobID, ".")
 	pathHash := checksum.HashObject([]byte(s.resolvePath(key)))
-	contentHash := checksum.HashObject(append([]byte(jobID), content[:]...))
+	contentHash := checksum.HashObject(append([]byte(trimJobScope(jobID)), content[:]...))
 	return slices.Concat([]byte{contentMarkVersion}, pathHash[:pathHashBytes], contentHash[:contentHashBytes])
 }
 
