@@ -28,10 +28,10 @@ const (
 	fileSuffix = ".crc1"
 )
 
-// Source is a store whose provider computes CRCs.
+// Source is a store that may know the CRCs of its objects.
 type Source interface {
 	store.BlockReader
-	store.ProviderChecker
+	store.CRCReporter
 }
 
 // A partRecord ties the BLAKE3 digest of a part to the CRC of the same bytes.

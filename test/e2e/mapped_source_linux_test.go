@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"context"
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+)
+
+// mapTmpfsSource moves the source to tmpfs, and returns a mapping of its file "mapped" whose pages are all writable.
+func (f *fixture) mapTmpfsSource(size int) []byte {
+	var fileSystem unix.Statfs_t
+	if unix.Statfs("/dev/shm", &fileSystem) != nil || fileSystem.Type != unix.TMPFS_MAGIC {
+		f.t.Skip("/dev/shm is no tmpfs")
+	}
+	directory, err := os.MkdirTemp("/dev/shm", "hopcopy-test-")
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { require.NoError(f.t, os.RemoveAll(directory)) })
+	f.source = filepath.Join(directory, "source")
+	file, err := os.OpenFile(f.writeSourceFile("mapped", make([]byte, size)), os.O_RDWR, 0)
+	require.NoError(f.t, err)
+	defer file.Close()
+	mapping, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { require.NoError(f.t, unix.Munmap(mapping)) })
+	copy(mapping, generateBytes(size))
+	return mapping
+}
+
+func TestEditThroughAMappingOnTmpfsIsCopiedByTheNextJob(t *testing.T) {
+	f := newSingleDestinationFixture(t)
+	mapping := f.mapTmpfsSource(5e6)
+	for range 2 {
+		mapping[len(mapping)/2]++
+		f.requireDone(f.runCopy(0, "--max-cost", "1"))
+	}
+	require.Zero(t, f.runCopy(0, "--max-cost", "1").Destinations[0].BytesNeeded)
+}
+
+func TestFileOnTmpfsThatIsEditedThroughAMappingDuringTheJobFailsByName(t *testing.T) {
+	for name, size := range map[string]int{"whole": 100, "parts": 10e6} {
+		t.Run(name, func(t *testing.T) {
+			f := newSingleDestinationFixture(t)
+			mapping := f.mapTmpfsSource(size)
+			ctx, cancel := context.WithCancel(f.ctx)
+			var editor sync.WaitGroup
+			defer editor.Wait()
+			defer cancel()
+			editor.Go(func() {
+				for editCount := uint64(0); concurrent.Sleep(ctx, 100*time.Microsecond) == nil; editCount++ {
+					binary.LittleEndian.PutUint64(mapping, editCount)
+				}
+			})
+			require.EqualValues(t, 1, f.runCopy(1, "--max-cost", "1").ObjectsFailed)
+			require.NoFileExists(t, filepath.Join(f.destinations[0], "mapped"))
+		})
+	}
+}
