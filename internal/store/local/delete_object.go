@@ -62,6 +62,9 @@ func (w *Writer) removeVersion(deletion store.Deletion) error {
 	if w.store.computeVersion(deletion.Key, &compared) != deletion.Version {
 		return store.ErrChanged
 	}
+	if err := w.removeClaims(deletion.Key); err != nil {
+		return err
+	}
 	err = displacement{w, deletion.Key, published, &compared}.deleteFile()
 	if errors.Is(err, store.ErrChanged) {
 		_, statErr := statKey(&parents, deletion.Key)

@@ -5,7 +5,7 @@ package local
 // A publication removes the staged name, so the names that remain determine the outcome. Below
 // store.PublicationDirectory:
 //
-//	claims/XX/HASH.N   a link to the claimRecord of attempt N at the source version that HASH identifies
+//	claims/XX/HASH.N   a link to the claimRecord of attempt N at the key that HASH identifies
 //	outcomes/ID        the batchOutcome of the batch ID
 
 import (
@@ -65,9 +65,10 @@ type claimRecord struct {
 }
 
 type claimedFile struct {
-	StagedName  string `json:"staged_name"`
-	ChangeNanos int64  `json:"ctime_ns"`
-	Checksum    []byte `json:"checksum"`
+	StagedName    string `json:"staged_name"`
+	ChangeNanos   int64  `json:"ctime_ns"`
+	SourceVersion []byte `json:"source_version"`
+	Checksum      []byte `json:"checksum"`
 }
 
 type batchOutcome struct {
@@ -78,14 +79,20 @@ type batchOutcome struct {
 
 // A delivery is one attempt to publish an object at most once. It is nil for any other publication.
 type delivery struct {
-	hash         string
-	attemptIndex int
+	hash          string
+	attemptIndex  int
+	sourceVersion store.Version
 	// digest and stagedName describe the staged file. Before an upload is staged, digest is that of a published attempt.
 	digest     checksum.Digest
 	stagedName string
 	// absenceErr is errConsumed or store.ErrUnresolved if an earlier attempt forbids the creation of the key.
 	absenceErr error
 	isClaimed  bool
+}
+
+func hashKey(key string) string {
+	digest := checksum.HashObject([]byte(key))
+	return fmt.Sprintf("%x", digest[:16])
 }
 
 func (d *delivery) locateClaim() string {
@@ -114,8 +121,7 @@ func (w *Writer) prepareDelivery(
 	if !s.DeliversOnce || s.IsSentinel != nil && s.IsSentinel(source.Key) {
 		return nil, nil
 	}
-	identity := checksum.HashObject(fmt.Appendf(nil, "%q %q %d", source.Key, source.Version.TrimOrigin(), source.Size))
-	d := &delivery{hash: fmt.Sprintf("%x", identity[:16]), digest: digest}
+	d := &delivery{hash: hashKey(source.Key), sourceVersion: source.Version.TrimOrigin(), digest: digest}
 	for ; ; d.attemptIndex++ {
 		var record claimRecord
 		err := s.usePath("read", s.resolvePath(d.locateClaim()), record.readFile)
@@ -137,7 +143,8 @@ func (w *Writer) prepareDelivery(
 func (w *Writer) applyEarlierClaim(ctx context.Context, d *delivery, record *claimRecord, outcomes outcomeCache,
 ) (err error) {
 	claimed := record.Files[d.hash].Checksum
-	if len(claimed) != len(d.digest) || d.digest != (checksum.Digest{}) && d.digest != checksum.Digest(claimed) {
+	if store.Version(record.Files[d.hash].SourceVersion) != d.sourceVersion || len(claimed) != len(d.digest) ||
+		d.digest != (checksum.Digest{}) && d.digest != checksum.Digest(claimed) {
 		return nil
 	}
 	outcome, isCached := outcomes[record.Directory]
@@ -152,6 +159,21 @@ func (w *Writer) applyEarlierClaim(ctx context.Context, d *delivery, record *cla
 		d.absenceErr, d.digest = errConsumed, checksum.Digest(claimed)
 	case state != stateUnpublished && d.absenceErr == nil && record.JobID == trimJobScope(w.jobID):
 		d.absenceErr = fmt.Errorf("%w; the next job sends it again", store.ErrUnresolved)
+	}
+	return nil
+}
+
+// removeClaims precedes the deletion of key, whose absence would otherwise mean that a consumer has taken it.
+func (w *Writer) removeClaims(key string) error {
+	d := delivery{hash: hashKey(key)}
+	for w.store.readStatus(w.store.resolvePath(d.locateClaim()), &unix.Stat_t{}) == nil {
+		d.attemptIndex++
+	}
+	for d.attemptIndex > 0 {
+		d.attemptIndex--
+		if err := ignoreMissing(w.removePath(d.locateClaim())); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -233,7 +255,7 @@ func (w *Writer) writeClaimRecord(directory string, deliveries []*delivery) erro
 			}
 			waitForTimestampTick(&unix.Stat_t{Ctim: changeTime}) // Each later link then changes the ctime.
 			if _, isDuplicate := record.Files[d.hash]; !isDuplicate {
-				record.Files[d.hash] = claimedFile{d.stagedName, changeTime.Nano(), d.digest[:]}
+				record.Files[d.hash] = claimedFile{d.stagedName, changeTime.Nano(), []byte(d.sourceVersion), d.digest[:]}
 			}
 		}
 		encoded, err := json.Marshal(record)

@@ -198,3 +198,21 @@ func TestClaimWhoseStagingDirectoryIsLostIsNotCountedAsConsumed(t *testing.T) {
 	_, err = deliverObject(storetest.OpenWriter(t, s, "second"), false, "")
 	require.ErrorIs(t, err, store.ErrUnresolved)
 }
+
+func TestDeletedObjectIsNotCountedAsConsumed(t *testing.T) {
+	s := openDeliveringStore(t, t.TempDir())
+	writer := storetest.OpenWriter(t, s, "gateway")
+	for range 2 {
+		version, err := deliverObject(writer, false, "")
+		require.NoError(t, err)
+		require.Equal(t, version, statTestKey(t, s, "key").Version)
+		require.NoError(t, writer.DeleteObject(t.Context(), store.Deletion{Key: "key", Version: version}))
+	}
+	version, err := deliverObject(writer, false, "")
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(s.resolvePath("key")))
+	require.NoError(t, writer.DeleteObject(t.Context(), store.Deletion{Key: "key", Version: version}))
+	version, err = deliverObject(writer, false, "")
+	require.NoError(t, err)
+	require.Equal(t, store.VersionConsumed, version, "the consumer, not the deletion, has removed it")
+}
