@@ -107,9 +107,18 @@ func (o *globalOptions) checkStoresWithinCap(command *cobra.Command, spec *hopco
 			coversChecks = prepayment.Pricer{Terms: funding.NewTerms(network, 0)}.PriceSubmission(spec).Cost <= maxCost
 		}
 	}
-	return jobspec.CheckStores(command.Context(), spec, o.getRemotes(), func(location *hopcopyv1.Location) bool {
+	isChecked := func(location *hopcopyv1.Location) bool {
 		return o.isReachable(location) && (coversChecks || !storeurl.GetFeatures(location.GetUrl()).BillsRequests)
-	})
+	}
+	unconfirmed, err := jobspec.CheckStores(command.Context(), spec, o.getRemotes(), isChecked)
+	if err != nil {
+		return err
+	}
+	for _, location := range unconfirmed {
+		fmt.Fprintf(command.ErrOrStderr(), "Note: the quote and the cap assume that %s is in %s, "+
+			"which its credentials cannot confirm.\n", report.EscapeText(location.GetUrl()), location.GetRegion())
+	}
+	return nil
 }
 
 // validateLocalJob rejects bad input before a local cluster is started for it.

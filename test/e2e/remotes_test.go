@@ -134,6 +134,17 @@ func TestInsufficientGrantIsRefusedWithTheMissingPermission(t *testing.T) {
 	f.requireCopyError(`unknown remote "partnr"`, source, "azure:east=partnr:data")
 }
 
+func TestQuoteNamesABucketWhoseRegionIsUnconfirmed(t *testing.T) {
+	f := newFixture(t)
+	f.startProxiedBucket("s3").putObjects(map[string][]byte{"key": []byte("content")})
+	container, _ := f.startBucketServer("az", "east")
+	f.writeRemotes("[partner]\nregion = east\nsas_url = " + container.IssueSASURL(t, "data", "rwdl"))
+	result := f.cli.RunCommand(f.ctx, "cp", "s3://data/run", "partner:data/run", "--max-cost", "1", "--dry-run")
+	require.Zero(t, result.ExitCode, result.Stderr)
+	require.Regexp(t, `assume that az://\S+ is in azure:east, which its credentials cannot confirm`, result.Stderr)
+	require.NotContains(t, result.Stderr, "assume that s3://")
+}
+
 func TestRegionOfABucketIsOptional(t *testing.T) {
 	f := newFixture(t)
 	objects := map[string][]byte{"key": []byte("content")}

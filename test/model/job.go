@@ -119,7 +119,7 @@ func (j *jobRun) submitJob() (*hopcopyv1.Job, error) {
 	spec := buildSpec(j.spec)
 	// As in cp, an empty source is not an error of the check.
 	isDestination := func(location *hopcopyv1.Location) bool { return location != spec.GetSource() }
-	if err := jobspec.CheckStores(j.ctx, spec, noRemotes, isDestination); err != nil {
+	if _, err := jobspec.CheckStores(j.ctx, spec, noRemotes, isDestination); err != nil {
 		return nil, err
 	}
 	job, err := cluster.CallJobAPI(j.ctx, j.world.cluster, (*coordinator.Coordinator).SubmitJob,

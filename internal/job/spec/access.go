@@ -26,15 +26,18 @@ const accessCheckTimeout = 10 * time.Second
 
 // CheckStores checks on this machine the locations of a valid spec that isReachable accepts, and records their fees.
 // A source must be readable, a destination directory readable or absent, and a destination bucket writable.
+// It returns the buckets whose declared region the credentials cannot confirm.
 func CheckStores(ctx context.Context, spec *hopcopyv1.JobSpec, remotes remote.File,
 	isReachable func(*hopcopyv1.Location) bool,
-) error {
+) (unconfirmed []*hopcopyv1.Location, _ error) {
 	locations := slices.DeleteFunc(spec.ListLocations(), func(l *hopcopyv1.Location) bool { return !isReachable(l) })
 	errs := make([]error, len(locations))
+	isUnconfirmed := make([]bool, len(locations))
 	var checks sync.WaitGroup
 	for index, location := range locations {
 		checks.Go(func() {
-			switch err := CheckStore(ctx, spec, location, remotes); {
+			var err error
+			switch isUnconfirmed[index], err = inspectStore(ctx, spec, location, remotes); {
 			case err == nil, errors.Is(err, bucket.ErrInconclusive):
 			case location == spec.GetSource():
 				errs[index] = fmt.Errorf("source: %w", SuggestSourceOptions(location, err))
@@ -44,7 +47,12 @@ func CheckStores(ctx context.Context, spec *hopcopyv1.JobSpec, remotes remote.Fi
 		})
 	}
 	checks.Wait()
-	return cmp.Or(errs...)
+	for index, location := range locations {
+		if isUnconfirmed[index] {
+			unconfirmed = append(unconfirmed, location)
+		}
+	}
+	return unconfirmed, cmp.Or(errs...)
 }
 
 // SuggestSourceOptions adds to the denial of a source the flags that public datasets need.
@@ -58,25 +66,40 @@ func SuggestSourceOptions(source *hopcopyv1.Location, err error) error {
 
 // CheckStore is CheckStores for one location of spec. It may also return bucket.ErrInconclusive.
 func CheckStore(ctx context.Context, spec *hopcopyv1.JobSpec, location *hopcopyv1.Location, remotes remote.File) error {
+	_, err := inspectStore(ctx, spec, location, remotes)
+	return err
+}
+
+func inspectStore(ctx context.Context, spec *hopcopyv1.JobSpec, location *hopcopyv1.Location, remotes remote.File,
+) (isRegionUnconfirmed bool, _ error) {
 	if path, isDirectory := storeurl.GetDirectory(location.GetUrl()); isDirectory {
 		// The trailing separator makes the open fail on anything else, instead of blocking on a FIFO.
 		directory, err := os.Open(path + "/")
 		if errors.Is(err, fs.ErrNotExist) && location != spec.GetSource() {
-			return nil
+			return false, nil
 		} else if err != nil {
-			return err
+			return false, err
 		}
-		return directory.Close()
+		return false, directory.Close()
 	}
 	opened, err := remotes.OpenStore(ctx, location, location.GetRegion())
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer opened.Close()
 	target, isBucket := opened.(*bucket.Store)
 	if !isBucket {
-		return nil
+		return false, nil
 	}
+	return !target.IsRegionConfirmed(), checkBucket(ctx, spec, location, target)
+}
+
+func checkBucket(
+	ctx context.Context,
+	spec *hopcopyv1.JobSpec,
+	location *hopcopyv1.Location,
+	target *bucket.Store,
+) error {
 	fees, err := checkAccess(ctx, spec, location, target)
 	// The gateways repeat the check of such a server, and warn.
 	isChecked := location != spec.GetSource() && !spec.GetDryRun() && err == nil
