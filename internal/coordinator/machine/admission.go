@@ -270,11 +270,14 @@ func computeAllowedTime(j *job) time.Duration {
 	return units.ConvertSeconds(seconds)
 }
 
-// checkDeadline reports a deadline that has passed in a phase for which checkFloor has no estimate.
-func checkDeadline(j *job) {
-	deadline := units.ConvertSeconds(j.getSpec().DeadlineSeconds)
-	if deadline > 0 && j.record.IsAdmitted && !j.isCleaningUp() && j.record.Phase != phaseCopy &&
-		j.cluster.clock.Since(j.record.Job.SubmitTime.AsTime()) > deadline+floorTolerance {
+// checkElapsedTime reports a floor or deadline whose time has passed, in any phase.
+func checkElapsedTime(j *job) {
+	allowedTime := units.ConvertSeconds(j.getSpec().DeadlineSeconds)
+	if j.record.IsListingSealed { // A floor's time depends on the listed bytes.
+		allowedTime = computeAllowedTime(j)
+	}
+	if allowedTime > 0 && j.record.IsAdmitted && !j.isCleaningUp() && j.record.Outcome != statePaused &&
+		j.cluster.clock.Since(j.record.Job.SubmitTime.AsTime()) > allowedTime+floorTolerance {
 		reportMissedFloor(j)
 	}
 }

@@ -136,3 +136,13 @@ func TestRemainingTimeIncludesTheFinalCheck(t *testing.T) {
 	expectedEnd := s.Jobs[s.id].ElapsedSeconds + s.Jobs[s.id].Diagnosis.GetRemainingSeconds()
 	assert.InEpsilon(t, s.requireEnd(done).ElapsedSeconds, expectedEnd, 0.1)
 }
+
+func TestFloorThatIsMissedDuringTheFinalCheckIsReported(t *testing.T) {
+	s := newSlowListingScenario(t, 5)
+	s.data.CheckedKeysPerSecond /= 4
+	s.startJob(0)
+	s.RunUntil(func() bool { return s.CountEvents("floor_missed") > 0 || !s.Jobs[s.id].State.IsActive() })
+	assert.True(t, s.Jobs[s.id].State.IsActive(), "the miss is reported before the job ends")
+	assert.Greater(t, s.requireEnd(done).ElapsedSeconds, 160.0)
+	assert.Equal(t, 1, s.CountEvents("floor_missed"))
+}

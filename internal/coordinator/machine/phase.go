@@ -45,6 +45,7 @@ func (j *job) reconcile() {
 	}
 	for j.budget = assessBudget(j); !j.isIdle(); j.budget = assessBudget(j) {
 		phase := j.record.Phase
+		checkElapsedTime(j)
 		applyCoordinatorRental(j)
 		funding.RenewLeases(j.budget, j.cluster.clock.Now())
 		j.budget.ChargeUnmeteredBytes()
@@ -57,7 +58,6 @@ func (j *job) reconcile() {
 			j.budget.IsStarved = true
 		}
 		if j.record.Phase == phase && j.needsGateways() && !j.cluster.isSuspended {
-			checkDeadline(j)
 			j.stopIfBlocked()
 			yieldToUrgentJob(j)
 			releaseBlockedFleet(j)
