@@ -295,3 +295,30 @@ func TestFailingDestinationRegionPauses(t *testing.T) {
 		})
 	}
 }
+
+func TestDeliveredBytesFollowTheDataWhileInterruptedSegmentsWaitForAGateway(t *testing.T) {
+	s := newScenario(t, mainJobBytes, 3)
+	s.Conditions.BacklogTime = 300 * time.Millisecond
+	s.data, s.spec = s.addDataset(mainJobBytes, 12, computeCap(mainJobBytes, 3))
+	s.startJob(8 * time.Second)
+	s.Provider.StartErrors["source"] = provision.ErrNoCapacity
+	for _, g := range s.Provider.ListRunning("source")[1:] {
+		g.Terminate()
+	}
+	s.RunFor(3 * time.Second)
+	for s.Jobs[s.id].State.IsActive() {
+		previousBytes := s.Jobs[s.id].Destinations[0].BytesDelivered
+		s.RunFor(2 * time.Second)
+		deliveredBytes := s.Jobs[s.id].Destinations[0].BytesDelivered
+		require.True(t, deliveredBytes > previousBytes || deliveredBytes == s.Jobs[s.id].BytesTotal,
+			"%d bytes count as delivered for 2 s", deliveredBytes)
+		var trueBytes int64
+		for _, object := range s.data.Objects {
+			for _, rangeBytes := range object.DeliveredBytes {
+				trueBytes += rangeBytes[0]
+			}
+		}
+		require.LessOrEqual(t, deliveredBytes, trueBytes)
+	}
+	s.requireEnd(done)
+}

@@ -83,9 +83,7 @@ func applyReport(j *job, g *fleet.Gateway, report *wire.Report) error {
 		addedCount := int64(j.progress.Pass.Checkpoint.SegmentCount) - previousCount
 		j.checkpoint.AddCharge(j.cluster.requestPricer.PriceCollection(j.getSpec(), previousCount, addedCount))
 	}
-	for _, result := range results {
-		j.dispatcher.ApplyResult(g, result, previous)
-	}
+	j.dispatcher.ApplyResults(g, results, previous)
 	return nil
 }
 

@@ -146,15 +146,6 @@ func (d *Dispatcher) sumDeliveredBytes() (deliveredBytes units.Bytes) {
 	return deliveredBytes
 }
 
-// CountDeliveredBytes returns the payload of this pass that is durable at the destination with the given totals.
-func (d *Dispatcher) CountDeliveredBytes(index int, totals *wire.DestinationTotals) int64 {
-	size := totals.DeliveredBytes
-	for g := range d.sentBytes {
-		size += GetElement(g.Record.Counters.OpenDeliveredBytes, index)
-	}
-	return max(size, totals.MinDeliveredBytes)
-}
-
 // ApplyCounters adds the increase of a gateway's counters since previous to the job's.
 func (d *Dispatcher) ApplyCounters(g *fleet.Gateway, previous *wire.Report) {
 	current := g.Record.Counters
@@ -172,7 +163,7 @@ func (d *Dispatcher) ApplyCounters(g *fleet.Gateway, previous *wire.Report) {
 	d.sentBytes[g] += units.Bytes(current.PayloadBytes - previous.PayloadBytes)
 	for index, totals := range d.progress.Pass.Destinations {
 		hasIncreased := GetElement(current.OpenDeliveredBytes, index) > GetElement(previous.OpenDeliveredBytes, index)
-		// A retried segment first reports what its earlier tasks delivered.
+		// A retried segment may first send again what its failed tasks delivered.
 		if hasIncreased && (d.Retry.Cause == "" || d.CountDeliveredBytes(index, totals) > totals.MinDeliveredBytes) {
 			d.RecordProgress()
 		}
@@ -217,9 +208,8 @@ func (d *Dispatcher) ApplyListBatch(g *fleet.Gateway, batch *wire.ListBatch) err
 	return nil
 }
 
-// ApplyResult settles a task. A result for a task that g no longer holds is a repeat.
-// previous is the report of g before the one with the result.
-func (d *Dispatcher) ApplyResult(g *fleet.Gateway, result *wire.TaskResult, previous *wire.Report) {
+// applyResult settles a task. A result for a task that g no longer holds is a repeat.
+func (d *Dispatcher) applyResult(g *fleet.Gateway, result *wire.TaskResult) {
 	g.Stream.SettleTask(result.TaskId)
 	taskIndex := findTask(g, result.TaskId)
 	if taskIndex < 0 {
@@ -246,7 +236,6 @@ func (d *Dispatcher) ApplyResult(g *fleet.Gateway, result *wire.TaskResult, prev
 		d.applyStateLoss(segmentTask, result)
 		d.limitRepairs(result)
 	default:
-		d.keepDeliveredBytes(g, previous)
 		d.requeueTask(g, task)
 		applyFailure(d, g, result)
 	}
@@ -317,21 +306,9 @@ func (d *Dispatcher) AbandonTasks(g *fleet.Gateway) {
 		d.ramp.recordEnd(task.Id, false, d.clock.Now())
 		d.requeueTask(g, task)
 	}
+	d.retainBytes(g.Record.Tasks, g.Record.Counters.GetOpenDeliveredBytes())
 	g.Record.Tasks = nil
 	delete(d.sentBytes, g)
-}
-
-// keepDeliveredBytes keeps counting what g had delivered by report, until the next tasks have found it again.
-func (d *Dispatcher) keepDeliveredBytes(g *fleet.Gateway, report *wire.Report) {
-	for index, totals := range d.progress.Pass.Destinations {
-		size := totals.DeliveredBytes + GetElement(report.OpenDeliveredBytes, index)
-		for other := range d.sentBytes {
-			if other != g {
-				size += GetElement(other.Record.Counters.OpenDeliveredBytes, index)
-			}
-		}
-		totals.MinDeliveredBytes = min(max(totals.MinDeliveredBytes, size), totals.Needed.Bytes)
-	}
 }
 
 // requeueTask acts only on a segment, because other tasks are derived from the job's state.

@@ -32,6 +32,7 @@ type Queue struct {
 	subtrees      subtreeGate
 	origins       originGate
 	assignedCount int
+	retained      retainedTotals
 }
 
 // NewQueue returns an empty queue that serves all destinations.
@@ -68,6 +69,7 @@ func (q *Queue) RestoreSegment(record *wire.SegmentRecord) {
 	s := &segment{record: record}
 	index := record.Segment.Index
 	q.Table.byIndex[index] = s
+	q.retained.addSegment(s)
 	q.Ready.indexLimit = max(q.Ready.indexLimit, index+1)
 	if record.RangeFailure != "" && record.DoneMask == 0 {
 		record.DoneMask = AllDestinations // Format version 1 has no masks.
@@ -217,6 +219,7 @@ func (q *Queue) FinishSegment(index uint64, failure string, unaffectedMask uint3
 	s.record.DoneMask |= s.assignedMask
 	s.record.RangeFailure = cmp.Or(s.record.RangeFailure, failure)
 	s.record.DeliveredFraction = 0
+	q.retained.clearSegment(s, s.assignedMask)
 	q.Backlog.adjustDemands(s, 1)
 	q.Table.markChanged(index)
 	wasServed := s.servedMask != 0

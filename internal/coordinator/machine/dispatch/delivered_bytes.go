@@ -1,0 +1,86 @@
+package dispatch
+
+import (
+	"slices"
+
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+// CountDeliveredBytes returns the payload of this pass that is durable at the destination with the given totals.
+func (d *Dispatcher) CountDeliveredBytes(index int, totals *wire.DestinationTotals) int64 {
+	return max(d.sumKnownBytes(index, totals, nil, nil), totals.MinDeliveredBytes)
+}
+
+// sumKnownBytes returns what a destination has from finished, interrupted and open tasks.
+// report replaces the counters of g, which may be nil.
+func (d *Dispatcher) sumKnownBytes(
+	index int, totals *wire.DestinationTotals, g *fleet.Gateway, report *wire.Report,
+) int64 {
+	size := totals.DeliveredBytes + d.Queue.SumRetainedBytes(index) + GetElement(report.GetOpenDeliveredBytes(), index)
+	for other := range d.sentBytes {
+		if other != g {
+			size += GetElement(other.Record.Counters.OpenDeliveredBytes, index)
+		}
+	}
+	return size
+}
+
+// keepDeliveredBytes keeps CountDeliveredBytes from falling below its value at report, when tasks of g end.
+func (d *Dispatcher) keepDeliveredBytes(g *fleet.Gateway, report *wire.Report) {
+	for index, totals := range d.progress.Pass.Destinations {
+		size := d.sumKnownBytes(index, totals, g, report)
+		totals.MinDeliveredBytes = min(max(totals.MinDeliveredBytes, size), totals.Needed.Bytes)
+	}
+}
+
+// ApplyResults settles the tasks of a report. previous is the report of g before it.
+func (d *Dispatcher) ApplyResults(g *fleet.Gateway, results []*wire.TaskResult, previous *wire.Report) {
+	isRequeued := func(result *wire.TaskResult) bool {
+		return result.Outcome != wire.TaskOutcome_TASK_OUTCOME_DONE &&
+			result.Outcome != wire.TaskOutcome_TASK_OUTCOME_RETURNED
+	}
+	if len(results) == 0 || !slices.ContainsFunc(results, isRequeued) && !d.Queue.HasRetainedBytes() {
+		for _, result := range results {
+			d.applyResult(g, result)
+		}
+		return
+	}
+	// A failed task may have to send its bytes again, so only an interrupted one retains them.
+	interrupted := listInterruptedTasks(g, results)
+	destinations := d.progress.Pass.Destinations
+	interruptedBytes := make([]int64, len(destinations))
+	for index, totals := range destinations {
+		interruptedBytes[index] = d.sumKnownBytes(index, totals, g, previous)
+	}
+	d.keepDeliveredBytes(g, previous)
+	for _, result := range results {
+		d.applyResult(g, result)
+	}
+	for index, totals := range destinations {
+		interruptedBytes[index] -= d.sumKnownBytes(index, totals, g, g.Record.Counters)
+	}
+	d.retainBytes(interrupted, interruptedBytes)
+}
+
+// listInterruptedTasks returns the tasks of g, in dispatch order, that results report as interrupted.
+func listInterruptedTasks(g *fleet.Gateway, results []*wire.TaskResult) []*wire.Task {
+	return slices.DeleteFunc(slices.Clone(g.Record.Tasks), func(task *wire.Task) bool {
+		return !slices.ContainsFunc(results, func(result *wire.TaskResult) bool {
+			return result.TaskId == task.Id && result.Outcome == wire.TaskOutcome_TASK_OUTCOME_INTERRUPTED
+		})
+	})
+}
+
+// retainBytes divides what the requeued tasks of one gateway have delivered to each destination among their segments,
+// on the estimate that it sends them in order.
+func (d *Dispatcher) retainBytes(tasks []*wire.Task, deliveredBytes []int64) {
+	for index := range d.progress.Pass.Destinations {
+		size := GetElement(deliveredBytes, index)
+		for _, task := range tasks {
+			if segmentTask := task.GetSegment(); segmentTask != nil && getTaskMask(segmentTask)&(1<<index) != 0 {
+				size -= d.Queue.RetainBytes(segmentTask.Index, index, size)
+			}
+		}
+	}
+}
