@@ -100,7 +100,10 @@ func (w *world) runJob(copied *history.Copy) {
 	}
 	result := w.readResult(job, copied)
 	result.IsCancelRequested = run.isCancelRequested.Load()
-	w.buckets.RunLocked(func() { expected.CheckResult(result) })
+	w.buckets.RunLocked(func() {
+		expected.CheckResult(result)
+		w.lastRows = result.RowsByPath
+	})
 }
 
 // isCopy reports whether there is a .hopcopy directory in or above root.

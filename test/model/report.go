@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"time"
@@ -102,6 +103,21 @@ func (w *world) compareCounts(job *hopcopyv1.Job, rows []report.Result) {
 				index+1, progress, counts)
 		}
 	}
+}
+
+// checkExpectation pins one outcome of a saved history, which also tests the model.
+func (w *world) checkExpectation(step history.Step) {
+	w.buckets.RunLocked(func() {
+		bucket, name := w.locatePath(step.Path)
+		content := "none"
+		if object := w.convertObject(bucket.GetObject(name)); object != nil {
+			content = string(object.Content)
+		}
+		actual := []string{cmp.Or(w.lastRows[step.Path].Status, "none"), content}
+		if !slices.Equal(actual, step.Expectation) {
+			w.model.AddViolation("expectation", "the status and the content are %v", actual)
+		}
+	})
 }
 
 func (w *world) checkVerification(root history.Path) {

@@ -39,7 +39,9 @@ type world struct {
 	coverage *Coverage
 	buckets  *membucket.Service
 	cluster  *cluster.Cluster
-	faults   *faultInjector
+	// isSourceBucket covers all jobs of the history.
+	isSourceBucket map[string]bool
+	faults         *faultInjector
 
 	// The lock of buckets guards the remaining fields.
 	model *oracle.Model
@@ -48,6 +50,8 @@ type world struct {
 	contentsByHash     map[uint64]history.Content
 	contentsByChecksum map[string]history.Content
 	bytesByContent     map[history.Content][]byte
+	// lastRows is the report of the last job.
+	lastRows map[history.Path]oracle.Row
 }
 
 // runHistory must run in a synctest bubble. It writes the product's log and each change of a bucket to log.
@@ -61,7 +65,12 @@ func runHistory(
 	w := &world{
 		logger: newLogger(log), coverage: coverage, model: oracle.NewModel(), jobsByID: map[string]*oracle.Job{},
 		contentsByHash: map[uint64]history.Content{}, contentsByChecksum: map[string]history.Content{},
-		bytesByContent: map[history.Content][]byte{},
+		bytesByContent: map[history.Content][]byte{}, isSourceBucket: map[string]bool{},
+	}
+	for _, step := range steps {
+		if step.Copy != nil {
+			w.isSourceBucket[step.Copy.Source.GetBucket()] = true
+		}
 	}
 	w.faults = newFaultInjector(w)
 	w.buckets = &membucket.Service{Intercept: w.faults.interceptRequest, Observe: w.observeChange}
@@ -141,6 +150,8 @@ func (w *world) runStep(step history.Step) {
 		w.checkVerification(step.Path)
 	case history.VerbLatency:
 		w.faults.setLatencySeed(step.Seed)
+	case history.VerbExpect:
+		w.checkExpectation(step)
 	case history.VerbSleep:
 		time.Sleep(step.Duration)
 	case history.VerbRelease:
@@ -188,11 +199,12 @@ func (w *world) applyEdit(step history.Step) {
 }
 
 // corruptCopy runs verify at once, because no job promises to notice a corruption before that.
+// It spares the sources, whose content is assumed to change only with their version.
 func (w *world) corruptCopy(path history.Path) {
 	root := history.Path(path.GetBucket() + "/")
 	w.buckets.RunLocked(func() {
 		bucket, name := w.locatePath(path)
-		if w.model.CanCorrupt(path, root) && len(bucket.GetObject(name).Content) > 0 {
+		if !w.isSourceBucket[path.GetBucket()] && w.model.CanCorrupt(path, root) && len(bucket.GetObject(name).Content) > 0 {
 			bucket.CorruptObject(name)
 		}
 	})

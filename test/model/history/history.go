@@ -44,6 +44,7 @@ const (
 	VerbRelease Verb = "release"
 	VerbCorrupt Verb = "corrupt"
 	VerbLatency Verb = "latency"
+	VerbExpect  Verb = "expect"
 	VerbSleep   Verb = "sleep"
 	VerbVerify  Verb = "verify"
 	VerbCopy    Verb = "cp"
@@ -65,31 +66,12 @@ const (
 	VerbHold        Verb = "hold"
 )
 
-// argumentsByVerb has one letter for each argument: a path, a content, a duration, a seed, or an optional label.
+// argumentsByVerb has one letter for each argument: a path, a content, a duration, a seed, a word, or an optional label.
 var argumentsByVerb = map[Verb]string{
-	VerbPut:         "pcl",
-	VerbEdit:        "pc",
-	VerbTouch:       "p",
-	VerbRemove:      "p",
-	VerbConsume:     "p",
-	VerbArchive:     "p",
-	VerbRelease:     "",
-	VerbCorrupt:     "p",
-	VerbLatency:     "s",
-	VerbSleep:       "d",
-	VerbVerify:      "p",
-	VerbPause:       "",
-	VerbCancel:      "",
-	VerbCrash:       "",
-	VerbCrashAll:    "",
-	VerbCrashRelays: "",
-	VerbIsolate:     "d",
-	VerbRestart:     "d",
-	VerbLoseState:   "",
-	VerbStall:       "d",
-	VerbReject:      "",
-	VerbOutage:      "d",
-	VerbHold:        "",
+	VerbPut: "pcl", VerbEdit: "pc", VerbTouch: "p", VerbRemove: "p", VerbConsume: "p", VerbArchive: "p", VerbRelease: "",
+	VerbCorrupt: "p", VerbLatency: "s", VerbExpect: "pww", VerbSleep: "d", VerbVerify: "p",
+	VerbPause: "", VerbCancel: "", VerbCrash: "", VerbCrashAll: "", VerbCrashRelays: "", VerbIsolate: "d",
+	VerbRestart: "d", VerbLoseState: "", VerbStall: "d", VerbReject: "", VerbOutage: "d", VerbHold: "",
 }
 
 // A Step is one line, or the action of an event. Only the fields of its verb are set.
@@ -101,7 +83,9 @@ type Step struct {
 	Label    string
 	Duration time.Duration
 	Seed     int
-	Copy     *Copy
+	// Expectation holds the status in the last report, and the content.
+	Expectation []string
+	Copy        *Copy
 }
 
 // A Trigger is a kind of moment in a job.
@@ -190,6 +174,8 @@ func parseStep(words []string) (step Step, err error) {
 			step.Duration, err = time.ParseDuration(argument)
 		case 's':
 			step.Seed, err = strconv.Atoi(argument)
+		case 'w':
+			step.Expectation = append(step.Expectation, argument)
 		case 'l':
 			step.Label = argument
 		}

@@ -68,9 +68,6 @@ func (t *target) predictOutcomes() outcomeSet {
 			t.job.SkipsArchived,
 		).chooseOutcomes(outcomeDeferred, outcomeFailed)
 	}
-	if source.IsCorrupt {
-		outcomes = outcomes&^outcomeSent | outcomeFailed // It contradicts the provider's checksum.
-	}
 	return outcomes
 }
 

@@ -113,13 +113,11 @@ func (m *Model) RecordVersionChange(path history.Path, generation int64, modTime
 	state.object = &rewritten
 }
 
-// CanCorrupt reports whether path is an intact copy whose corruption verify must find, and that no job has read as
-// a source. Jobs assume that a source's content changes only with its version.
+// CanCorrupt reports whether path is an intact copy whose corruption verify must find.
 func (m *Model) CanCorrupt(path, root history.Path) bool {
 	state := m.getState(path)
-	isSource := func(job *Job) bool { return job.Source.GetBucket() == path.GetBucket() }
 	return state.object != nil && !state.object.IsArchived && !state.object.IsCorrupt &&
-		!slices.ContainsFunc(m.jobs, isSource) && slices.ContainsFunc(state.receipts, func(r *receipt) bool {
-		return r.exists == yes && r.root == root && r.copyGeneration == state.object.Generation
-	})
+		slices.ContainsFunc(state.receipts, func(r *receipt) bool {
+			return r.exists == yes && r.root == root && r.copyGeneration == state.object.Generation
+		})
 }

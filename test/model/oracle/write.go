@@ -44,6 +44,8 @@ func (t *target) isPermittedLateWrite(write Write) bool {
 	switch {
 	case t.copy.object == nil:
 		return !t.job.DeliversOnce && !t.isSentinel()
+	case t.copy.object.IsArchived && !write.HasReusedTag:
+		return true // No fence can change the version that the job had decided to replace.
 	case write.Object == nil:
 		return write.HasReusedTag && t.copy.object.writtenFrom == ""
 	}
