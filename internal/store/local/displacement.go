@@ -167,16 +167,19 @@ func (d displacement) displaceFile(s slot, mode renameMode) error {
 	} else if err != nil {
 		return markDeniedRemoval(err) // The creation of the slot has shown that the store is writable.
 	}
-	if fingerprint, err := d.writer.store.readFingerprint(s.confinedPath); err != nil || !s.hasCompared(fingerprint) {
+	if isCompared, err := d.writer.store.hasComparedFile(s); !isCompared {
 		return cmp.Or(err, store.ErrChanged)
 	}
 	return nil
 }
 
-// hasCompared reports whether the slot, whose file has fingerprint, holds the compared file, and no process can still
-// edit that through a descriptor.
-func (s slot) hasCompared(fingerprint string) bool {
-	return fingerprint == s.compared && !s.isOpenForWriting()
+// hasComparedFile reports whether the slot holds the compared file, and no process can still edit that through a
+// descriptor. The status is read last, so it shows the edit of a process that has just closed the file.
+func (s *Store) hasComparedFile(slot slot) (bool, error) {
+	release, hasWriter := slot.excludeWriters()
+	defer release()
+	fingerprint, err := s.readFingerprint(slot.confinedPath)
+	return err == nil && !hasWriter && fingerprint == slot.compared, err
 }
 
 func (s *Store) readFingerprint(path confinedPath) (string, error) {
@@ -276,8 +279,8 @@ func (s *Store) removeStaged(path confinedPath) error {
 	if err := path.renameTo(slot.confinedPath); err != nil {
 		return ignoreMissing(err)
 	}
-	fingerprint, err := s.readFingerprint(slot.confinedPath)
-	if err == nil && slot.hasCompared(fingerprint) {
+	isCompared, err := s.hasComparedFile(slot)
+	if isCompared {
 		err = slot.removeFile()
 	} else if err == nil {
 		err = s.restoreFile(slot)

@@ -7,4 +7,4 @@ func renameFile(source, target confinedPath, mode renameMode) error {
 	return unix.RenameatxNp(source.parentFD, source.name, target.parentFD, target.name, flags)
 }
 
-func (confinedPath) isOpenForWriting() bool { return false }
+func (confinedPath) excludeWriters() (release func(), hasWriter bool) { return func() {}, false }

@@ -296,3 +296,21 @@ func TestRepeatedConditionalWriteSucceedsWithoutAMarkOrBesideAStagingName(t *tes
 		require.Equal(t, expected, statTestKey(t, s, object.Source.Key).Version)
 	}
 }
+
+// The update would restore the time of an edit, and its version would then count as that of an unmodified copy.
+func TestFileThatIsOpenForWritingKeepsItsModeAndTime(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has leases")
+	}
+	f := newDisplacementFixture(t, true)
+	file, err := os.OpenFile(f.store.resolvePath(displacedKey), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	source := statTestKey(t, f.store, displacedKey)
+	source.ModTime = time.Unix(2e9, 0)
+	results, err := f.writer.(*Writer).SetModeAndTime(t.Context(),
+		[]store.ModeTimeUpdate{{Source: source, Version: f.version}})
+	require.NoError(t, err)
+	require.ErrorIs(t, results[0].Err, store.ErrChanged)
+	require.Equal(t, time.Unix(1e9, 0), statTestKey(t, f.store, displacedKey).ModTime)
+}

@@ -133,12 +133,16 @@ func (w *Writer) setDirectoryTime(source store.Object, status *unix.Stat_t) erro
 // updateLinkedFile requires that the file at linkPath has status, apart from the ctime that linking has changed.
 // It replaces status with the result.
 func (w *Writer) updateLinkedFile(linkPath confinedPath, source store.Object, status *unix.Stat_t) error {
+	// An edit between the check and the update would get the source's time, and count as an unmodified copy.
+	release, hasWriter := linkPath.excludeWriters()
+	defer release()
 	expected := *status
 	if err := linkPath.readStatus(status); err != nil {
 		return err
 	}
 	expected.Ctim = status.Ctim
-	if status.Nlink > 2 || w.store.computeVersion(source.Key, &expected) != w.store.computeVersion(source.Key, status) {
+	if hasWriter || status.Nlink > 2 ||
+		w.store.computeVersion(source.Key, &expected) != w.store.computeVersion(source.Key, status) {
 		return store.ErrChanged
 	}
 	if source.Kind == store.KindFile && source.Mode != 0 {
