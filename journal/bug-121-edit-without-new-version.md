@@ -1,4 +1,6 @@
-# Bug 121: an edit that keeps the version is missed (open)
+# Bug 121: an edit that keeps the version is missed
+
+[tmpfs-sources.md](tmpfs-sources.md) closes the case of tmpfs. The others are an assumption of `docs/guarantees.md`.
 
 - **Found by** a model, in the limits that the manual and the journal record.
 - **Symptom.** An edit through a memory mapping, by a write that was already running, or under a constant ETag is not copied.
