@@ -2540,7 +2540,9 @@ type FinishTask struct {
 	// The job continues for other destinations, so the owner record remains until a later FinishTask.
 	KeepsClaim bool `protobuf:"varint,22,opt,name=keeps_claim,json=keepsClaim,proto3" json:"keeps_claim,omitempty"`
 	// With check_only: the pass ends with failed objects. The task also compares the others with their receipts.
-	HasFailures   bool `protobuf:"varint,361,opt,name=has_failures,json=hasFailures,proto3" json:"has_failures,omitempty"`
+	HasFailures bool `protobuf:"varint,361,opt,name=has_failures,json=hasFailures,proto3" json:"has_failures,omitempty"`
+	// The listing deferred objects at this destination.
+	HasDeferrals  bool `protobuf:"varint,362,opt,name=has_deferrals,json=hasDeferrals,proto3" json:"has_deferrals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2641,6 +2643,13 @@ func (x *FinishTask) GetKeepsClaim() bool {
 func (x *FinishTask) GetHasFailures() bool {
 	if x != nil {
 		return x.HasFailures
+	}
+	return false
+}
+
+func (x *FinishTask) GetHasDeferrals() bool {
+	if x != nil {
+		return x.HasDeferrals
 	}
 	return false
 }
@@ -3875,7 +3884,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0fmay_send_reused\x18[ \x01(\bR\rmaySendReused\x12#\n" +
 	"\ris_background\x18x \x01(\bR\fisBackground\x12,\n" +
 	"\x12objects_per_second\x18y \x01(\x01R\x10objectsPerSecondB\x12\n" +
-	"\x10_following_bytes\"\xf8\x02\n" +
+	"\x10_following_bytes\"\x9e\x03\n" +
 	"\n" +
 	"FinishTask\x12+\n" +
 	"\x11destination_index\x18\x01 \x01(\rR\x10destinationIndex\x12\x1a\n" +
@@ -3890,7 +3899,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\rhas_omissions\x18\x15 \x01(\bR\fhasOmissions\x12\x1f\n" +
 	"\vkeeps_claim\x18\x16 \x01(\bR\n" +
 	"keepsClaim\x12\"\n" +
-	"\fhas_failures\x18\xe9\x02 \x01(\bR\vhasFailures\":\n" +
+	"\fhas_failures\x18\xe9\x02 \x01(\bR\vhasFailures\x12$\n" +
+	"\rhas_deferrals\x18\xea\x02 \x01(\bR\fhasDeferrals\":\n" +
 	"\tProbeTask\x12-\n" +
 	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xd5\t\n" +
 	"\n" +

@@ -175,7 +175,8 @@ func (i *inspection) applyReceipt(ctx context.Context) error {
 	}
 	if i.stored.MatchesObject(i.object) {
 		i.copy, i.digest = decision.CopyUnmodified, i.stored.Checksum
-		i.needsEvidence = i.stored.State.IsTombstone()
+		// The job that adopted a sentinel has not searched other roots in a bucket.
+		i.needsEvidence = i.stored.State.IsTombstone() || !i.provenance.IsWritten() && i.policy.isSentinel(i.entry.Key)
 		i.compareSourceVersion()
 		return nil
 	}

@@ -75,14 +75,16 @@ func (c *claimant) readOwner(ctx context.Context, target store.Metadata, isListi
 	if isListing && c.config.Assignment.GetSpec().GetDryRun() && c.isOfCluster(owner) {
 		return nil, nil // A dry run claims nothing, and may quote what that job has left to do.
 	}
-	if isListing {
-		if isEnded, err := isReleased(ctx, target, owner); err != nil {
-			return nil, err
-		} else if isEnded {
-			return owner, nil
-		}
+	switch isEnded, err := isReleased(ctx, target, owner); {
+	case err != nil:
+		return nil, err
+	case !isEnded:
+		return nil, owner.DescribeConflict(receipt.OwnerPath + " in the destination")
+	case !isListing:
+		return nil, outcome.WithClass(outcome.StateLost,
+			fmt.Errorf("a delayed request of job %s has created %s since the listing", owner.JobID, receipt.OwnerPath))
 	}
-	return nil, owner.DescribeConflict(receipt.OwnerPath + " in the destination")
+	return owner, nil
 }
 
 // openWriter returns a writer in the scope of the job's claim, which it makes in pass if there is none, and its record.

@@ -218,7 +218,7 @@ func (f *finisher) completeDelivery(ctx context.Context) error {
 	steps.Go(func() error { return f.revokeScopes(ctx, scope.formatDataID) })
 	steps.Go(func() (err error) {
 		if err = receipt.DeleteMarker(ctx, f.writer); err == nil {
-			unfinished, err = receipt.ResolveUnfinished(ctx, f.target, f.writers.origin)
+			unfinished, err = receipt.ResolveUnfinished(ctx, f.target, f.writers.origin, f.task.GetHasDeferrals())
 		}
 		return err
 	})

@@ -84,9 +84,11 @@ func (r retirer) deleteSentinels(ctx context.Context, id receipt.FileID, entries
 			return nil
 		}
 		err := r.writer.DeleteObject(ctx, store.Deletion{Key: entries[i].Key, Version: versions[i], KeptDepth: math.MaxInt})
+		if errors.Is(err, store.ErrChanged) {
+			return outcome.WithClass(outcome.StateLost, err) // The next pass decides on the new object.
+		}
 		// The root's sentinel would lock every key, so the job pauses instead of sending them.
-		canLock := manifest.GetParentPrefix(entries[i].Key) != ""
-		if canLock && store.IsObjectError(err) && !errors.Is(err, store.ErrChanged) {
+		if manifest.GetParentPrefix(entries[i].Key) != "" && store.IsObjectError(err) {
 			// The store may have applied an attempt whose reply was an error or was lost.
 			refusal := err
 			if _, err = r.target.Stat(ctx, entries[i].Key); !errors.Is(err, store.ErrNotFound) {

@@ -190,14 +190,15 @@ func ListUnfinished(ctx context.Context, destination store.Metadata) (deliveries
 	return deliveries, err
 }
 
-// ResolveUnfinished clears the unfinished deliveries that the completed job covers, and returns the others.
+// ResolveUnfinished clears the unfinished deliveries that the completed job covers, and returns the others. A job with
+// hasDeferrals covers none, because a deferred key may hold a write of theirs that has no receipt.
 func ResolveUnfinished(
-	ctx context.Context, destination store.Metadata, completed Origin,
+	ctx context.Context, destination store.Metadata, completed Origin, hasDeferrals bool,
 ) (remaining []Origin, err error) {
 	deliveries, err := ListUnfinished(ctx, destination)
 	for _, delivery := range deliveries {
 		coversSelection := completed.SelectionID == "" || completed.SelectionID == delivery.SelectionID
-		if delivery.SourceID != completed.SourceID || !coversSelection {
+		if delivery.SourceID != completed.SourceID || !coversSelection || hasDeferrals {
 			remaining = append(remaining, delivery.Origin)
 		} else if err := destination.DeleteMetadata(ctx, unfinishedDirectory+"/"+delivery.JobID); err != nil {
 			return nil, err

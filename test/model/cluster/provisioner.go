@@ -11,7 +11,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/gateway"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/wire"
+	"github.com/hopcopy/hopcopy/test/model/membucket"
 	"github.com/hopcopy/hopcopy/test/model/memnet"
 )
 
@@ -45,6 +47,10 @@ func (c *Cluster) startGateway(launch *wire.Launch) *Process {
 		}
 		err := gateway.Run(process.ctx, gateway.Config{
 			Launch: process.Launch, Listener: process.Host, Dial: process.Host.Dial, Logger: c.config.Logger,
+			// The context of a peer's request does not derive from that of the process.
+			OpenStore: func(ctx context.Context, url string, options store.Options) (store.Store, error) {
+				return backend.Open(membucket.WithService(ctx, c.config.Buckets, process), url, options)
+			},
 		})
 		c.config.Logger.Info("the gateway has exited", "gateway", launch.GetGatewayId(), "error", err)
 	}()

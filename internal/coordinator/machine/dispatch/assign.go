@@ -92,6 +92,7 @@ func AssignFinishTasks(d *Dispatcher, doneMask uint32, kind FinishKind) {
 			KeepsClaim:   kind == CompleteEarly,
 			ReleaseOnly:  kind == CleanUp && (!d.record.IsAdmitted || d.record.CompletedMask&(1<<index) != 0),
 			HasOmissions: totals.Omissions.GetObjectsOmitted()+totals.Omissions.GetObjectsDeferred() > 0,
+			HasDeferrals: totals.Omissions.GetObjectsDeferred() > 0,
 		}}})
 	}
 }
