@@ -14,3 +14,6 @@
 - **Tests:** `TestEachDestinationAcceptsAFilterOfTheDocumentedSize`, `TestStatedCapPaysForLargeDestinationFilters`,
   `TestLeaderChangesDoNotSendDestinationFiltersAgain`, `TestLargestFilterEvaluatesOneRuleForEachKeyAndRule` and
   `TestCandidatesIncludeEveryRuleThatMatchesInAnyLetterCase`.
+- **Time to submit.** Eight filters of 16,384 rules were each compiled three times, one after another, at 0.46 s each. Reading a file no longer compiles it,
+  and the filters are validated concurrently. On four cores of a loaded machine, `cp --detach` took 12.4, 12.0 and 12.2 s before, and 6.6, 6.8 and 13.0 s after, run alternately.
+  Its CPU time fell from about 10 s to 5.4 s. Compiling each rule only when a key needs it was not tried.

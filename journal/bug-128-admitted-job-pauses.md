@@ -11,3 +11,4 @@
   No sample can do better, because two sources can differ only in the bytes that it skips. Compressing every byte first spends the cap on a job that may then be refused.
 - **Tests:** `TestJobIsRefusedIfItsCapDoesNotCoverTheCopiesThatDiffer`, `TestEqualCopiesAreAdoptedUnderACapBelowTheirReplacement` and
   `TestKnownBug128MisleadingSamplePausesAnAdmittedJob`.
+- **Later:** the second part was [fixed with an upper bound](unknown-costs.md), and its test inverted.

@@ -13,3 +13,4 @@
   (`TestAdmittedDeadlineHoldsWithSlowBoots`). Spend marks that run 3 s ahead did not shorten the job either.
 - **Unequal demands:** the false refusal was [fixed earlier](branch-and-price.md), and `TestSolverAgreesWithExhaustiveSearchOnUnequalDemands` covers it.
 - **Tests:** `TestDeadlineAllowsForTheLastSegmentOfASourceVM`, `TestDeadlineIsNotMissedByWaitingForGrantsOnSlowLinks` and `TestKnownBug130AdmittedDeadlineIsMissedWithoutAFault`.
+- **Later:** the rest was [fixed with an upper bound](unknown-costs.md), and its test inverted.

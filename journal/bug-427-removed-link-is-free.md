@@ -9,3 +9,4 @@
   `TestKnownBug427MessagesAreMeteredAtZeroOnceTheProfileLosesAllLinksOfTheirRegion`, a restart removes the links from a destination, the plan uses
   none of them, and the job finishes with a price of zero for its replies. The cap is promised only at the profile's prices. No fix was tried.
 - **Tests:** `TestJobPausesWhenTheProfileLosesALinkOfItsPlan`, `TestPlannedLinkThatLeftTheProfileIsMeteredAtThePlannedPrice`.
+- **Later:** the open part was [fixed with an upper bound](unknown-costs.md), and its test inverted.

@@ -6,4 +6,5 @@
 - **Fix.** It skips the links of a relay region that is not allowed, so the job makes a new plan.
 - **Cost.** None.
 - **Test.** `TestJobContinuesWhenItsRelayRegionLeavesTheProfile`.
-- **Lead.** The last report of that region's gateway is rejected for its link count, so the gateway counts as lost and forfeits about $0.05. That is older than this bug, and has no test or fix.
+- **A second fault.** The last report of that region's gateway was rejected for its link count, so the gateway counted as lost and forfeited about $0.05.
+  That bound no longer depends on the profile (`TestFinalReportOfARelayWhoseRegionLeftTheProfileIsAccepted`). The simulator's gateways did not show the fault.

@@ -57,7 +57,15 @@ The check lists every destination, so it takes at least as long as a listing. No
 | Twice that time. **Chosen**, if it is longer than the profile's | The check also reads the receipts and makes sequential requests. A wait counts for at most 30 s, so that an outage does not refuse a deadline. A listing that hashes all copies is not measured |
 
 A narrow selection from a large source makes the estimate too long. That only makes a floor job faster than it had to be, or refuses it with a floor that works.
-The simulator's finish tasks now take that time too.
+With the last rule, that job is refused after its listing.
+
+The simulator's finish tasks now take as long as the listing. `bench/fullsize` on `measured-40`, before and after all of these changes:
+
+| Flags and seeds | Before | After |
+|---|---|---|
+| `--store-limits`, 9501-9508 | Median 96.6% | 95.9%. Each job took the same time plus the check's 180 s, and its quote rose by 360 s |
+| `--cap floor`, 12001-12008 | All met; the median invoice is 100.147% of the ideal's | All met; 100.162% |
+| `--store-limits --true-profile --cap floor`, 9601-9604 | 57 to 119 s early without a check, which would have made all four late; 100.33% | All met with the check; 100.43%, and 100.99% at worst instead of 100.59% |
 
 ## A region without links (427)
 

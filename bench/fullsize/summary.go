@@ -72,13 +72,13 @@ func summarizeReports(reports []*report) summary {
 func printTable(s summary) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 1, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table,
-		"seed\tstate\tefficiency\t| ideal s\tquoted\telapsed\ttransfer\tboot\tlisting\tstalls\tfaults\ttail\t"+
+		"seed\tstate\tefficiency\t| ideal s\tquoted\telapsed\ttransfer\tboot\tlisting\tstalls\tfaults\ttail\tcheck\t"+
 			"| cap $\tegress\tVMs\tidle\tresends\tcontrol\tforfeits\tunspent\t| VMs\tdeaths\tplans\twrites/s\trun s\t")
 	for _, r := range s.Runs {
 		fmt.Fprintf(table, "%d\t%s\t%.1f%%\t", r.Seed, r.State, 100*r.Efficiency)
 		for _, value := range []float64{
 			r.IdealSeconds, r.QuotedSeconds, r.ElapsedSeconds,
-			r.Transfer, r.Boot, r.Listing, r.Stalls, r.Faults, r.Tail,
+			r.Transfer, r.Boot, r.Listing, r.Stalls, r.Faults, r.Tail, r.Check,
 			r.CapUSD, r.EgressUSD, r.VMUSD,
 		} {
 			fmt.Fprintf(table, "%.0f\t", value)
