@@ -13,3 +13,4 @@
   false events at 40%, 20% and 10%. But links that were really slow together were then no longer reported, and `TestSlowRelayRegionIsNotTriedLinkByLink`
   failed. Telling the two apart needs traffic on a link that the plan does not use.
 - **Test.** `TestLinkIsReportedAsRecoveredOnlyOnceItDeliversAgain`.
+- **Superseded** by [reports of a slow link](slow-link-reports.md).

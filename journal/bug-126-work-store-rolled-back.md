@@ -20,3 +20,4 @@
 - **Tests.** `TestLeaderForfeitsTheCapOnlyOnceAfterTheWorkStoreIsRestored`, `TestRestoredWorkStoreForfeitsTheCapOfAnUnfinishedJob`,
   `TestSynchronizationOfABucketIsDetectedWithinOneTerm`, `TestMarkWitnessesOfABucketUseOnlyPrepaidRequests`, `TestFailedReplacementOfAWitnessIsRetried`,
   `TestIdentityOfAMetadataFileChangesOnlyWhenItIsWrittenAgain`, `TestKnownBug126SpendIsForgottenIfASnapshotRollsBackTheWorkStoreWithTheState`.
+- **Superseded** by [the identity of the work store](work-store-identity.md).

@@ -12,3 +12,4 @@
   just before it would. If no store accepts a write, both leave the same mark and nothing else, so a new leader must treat them alike. The manual promises that the second
   continues unattended. Withholding the first one's stop instead would break the promise that a job pauses if its work store is not writable.
 - **Tests.** `TestStopDuringAnOutageOfABilledWorkStoreIsMarkedAfterIt`, `TestReportedEndSurvivesAnImmediateStateLoss`.
+- **Superseded** by [a stop is shown only once it is recorded](recorded-stops.md).

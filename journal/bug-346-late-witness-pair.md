@@ -10,3 +10,4 @@
   No rule over the present files can fix it: an intact witness beside an older one with another identity is also what the restore above leaves, and ignoring that would pass the cap.
   Each witness would have to record the one that its term has checked. That takes a new file or a read that jobs prepay in a bucket, and was not built for lack of time.
 - **Tests.** `TestDelayedWritesOfADeletedWitnessAreNoRestore` and `TestKnownBug346DelayedWitnessWritesCountAsARestoreWithoutState`.
+- **Superseded** by [the identity of the work store](work-store-identity.md).

@@ -17,3 +17,4 @@
   A job that had rented no VM in the backup equals one whose work store was read-only at its submit, and continues under its cap.
 - **Tests.** `TestRestoredJobIsNotResumedUnderItsCapWithoutTheWorkStore` on real processes, and those of `missing_mark_test.go`, with
   `TestKnownBug356RestoredJobReportsTheSpendOfTheBackupUntilTheMount` and `TestKnownBug356CapThatIsRaisedAgainBeforeTheMountIsExceeded`.
+- **Superseded** by [the identity of the work store](work-store-identity.md).

@@ -12,3 +12,4 @@
   `TestKnownBug381CancelKeepsTheClaimsOfAJobThatAnEarlierReleasePausedDuringBoot` loads the records that the simulator of that release stored:
   the cancel runs no finish task and gives no warning, unless a resume has started the listing. The simulator has no `owner.json` itself. No fix was tried.
 - **Test:** `TestJobThatIsPausedAndCanceledDuringBootLeavesNoOwnerRecord`, `TestDestinationIsSampledOnlyOnceTheListingIsAssigned`.
+- **Superseded** by [unknown costs, times and claims in the coordinator](coordinator-upper-bounds.md).

@@ -9,3 +9,4 @@
   spend can be below its bill. `TestKnownBug400ForfeitOfAMonthsLastDayCountsInTheMonthInWhichTheJobContinues` shows it for a job that continues,
   not for a cancel. The job's total is right. No fix was tried.
 - **Test.** `TestForfeitOnAMonthsLastDayIsCarriedOnlyWithinOneLeaseOfItsEnd`.
+- **Superseded** by [unknown costs, times and claims in the coordinator](coordinator-upper-bounds.md).

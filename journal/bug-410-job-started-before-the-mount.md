@@ -9,3 +9,4 @@
 - **Open, with a proof.** The inputs of a term are records with spend, and a directory that has an older claim and no mark of the job. A restored coordinator
   on a mount point that an earlier term has used sees the same, and must not continue. Copying the job's marks into the work store continues it without a forfeit.
 - **Tests.** `TestPausedJobDoesNotContinueAfterAnUnmount`, `TestKnownBug410JobThatStartedBeforeTheMountStaysPausedAfterIt` and `TestKnownBug410JobThatStartedBeforeTheMountNeedsItsMarksCopiedAfterARestart`.
+- **Superseded** by [the identity of the work store](work-store-identity.md).

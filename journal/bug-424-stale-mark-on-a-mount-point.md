@@ -13,3 +13,4 @@
   A backup from before the late mount has no later term, so its job is rebuilt from the stale mark as in [bug 425](bug-425-canceled-job-on-a-mount-point.md).
   Deleting the marks from the bare mount point after a late mount avoids all of these.
 - **Tests.** `TestStaleMarkOnAMountPointCountsAsMissing`, `TestSecondLateMountKeepsTheCap` and `TestKnownBug424RestoredJobIsResumedFromTheMarkOfASecondTermOnAMountPoint`.
+- **Superseded** by [the identity of the work store](work-store-identity.md).

@@ -8,3 +8,4 @@
 - **Open.** The marks that bug 424 leaves without the flag still run the job. A `cp` or `job resume` before the mount continues the paused job from the stale mark's spend.
 - **Tests.** `TestCanceledJobDoesNotRunFromAStaleMarkOnAMountPoint`, `TestJobContinuesInAReplacedWorkStoreAfterARestartOrALossOfState` and
   `TestKnownBug425CanceledJobRunsFromTheMarkOfASecondTermOnAMountPoint`.
+- **Superseded** by [the identity of the work store](work-store-identity.md).

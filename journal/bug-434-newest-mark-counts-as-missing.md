@@ -7,3 +7,4 @@
 - **Cause.** The marks after that mount have `follows_missing_mark`. `recordSequenceGap` records a later term when it issues a mark, not when the mark is written, so `restrictMountPointMark` discards the newest one.
 - **Not tried.** Counting only a term whose mark was acknowledged, which would cover only the failed write. A revert would again let a restored job pass its cap.
 - **Test.** `TestKnownBug434NewestMarkCountsAsMissingAfterATermThatCouldWriteNone` shows the failed write.
+- **Superseded** by [the identity of the work store](work-store-identity.md).

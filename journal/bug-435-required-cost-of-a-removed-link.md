@@ -5,3 +5,4 @@
 - **Cause,** from reading the code. The pause makes no new plan, so `computeRequiredBudget` prices the remaining work from the stored one.
 - **Workaround.** Resume with the amount that the second pause states.
 - **Test.** `TestKnownBug435RequiredCostUsesThePriceOfALinkThatLeftTheProfile`.
+- **Superseded** by [unknown costs, times and claims in the coordinator](coordinator-upper-bounds.md).

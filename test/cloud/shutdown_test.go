@@ -19,22 +19,28 @@ import (
 	"github.com/hopcopy/hopcopy/test/harness"
 )
 
-func TestJobStaysDoneIfItsLastMarkFailsUntilTheCoordinatorStops(t *testing.T) {
+func TestJobIsDoneOnlyOnceItsLastMarkIsWrittenAndStaysDone(t *testing.T) {
 	t.Parallel()
-	// Marks fail from the release of the destination until the next listing of the claims, which follows the last term.
-	var isFailing atomic.Bool
+	// Marks fail from the first release of the destination.
+	var isFailing, hasRecovered atomic.Bool
 	f := newFixture(t, fakecloud.Config{ObserveStoreRequest: func(request *http.Request) {
 		switch path := request.URL.Path; {
 		case request.Method == http.MethodDelete && strings.HasSuffix(path, "run42/.hopcopy/owner.json"):
-			isFailing.Store(true)
-		case strings.Contains(request.URL.Query().Get("prefix"), "/claims"):
-			isFailing.Store(false)
+			isFailing.Store(!hasRecovered.Load())
 		case isFailing.Load() && request.Method == http.MethodPut && strings.Contains(path, "/marks/"):
 			panic(http.ErrAbortHandler)
 		}
 	}}, units.MB, "gs")
 	f.runInit("")
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
+	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach")...)
+	f.waitUntil("the job waits for its last mark", func() bool {
+		job = f.getJob(job.ID)
+		require.Contains(t, []string{"listing", "running"}, job.State, job.Reason)
+		return strings.Contains(job.Reason, "once the work store has recorded that it has stopped")
+	})
+	hasRecovered.Store(true)
+	isFailing.Store(false)
+	job = fetchDocument[harness.Job](f, 0, "job", "wait", job.ID)
 	f.requireDone(job)
 	requireUnchanged := func() {
 		later := f.getJob(job.ID)
@@ -48,12 +54,16 @@ func TestJobStaysDoneIfItsLastMarkFailsUntilTheCoordinatorStops(t *testing.T) {
 
 func TestCommandKeepsACoordinatorThatWaitsOutAWriteOutage(t *testing.T) {
 	t.Parallel()
-	var isFailing, hasLastTermEnded atomic.Bool
+	// Writes fail from the listing of the claims that follows the last term.
+	var hasReleasedDestination, isFailing, hasLastTermEnded atomic.Bool
 	f := newFixture(t, fakecloud.Config{ObserveStoreRequest: func(request *http.Request) {
 		switch path := request.URL.Path; {
 		case request.Method == http.MethodDelete && strings.HasSuffix(path, "run42/.hopcopy/owner.json"):
-			isFailing.Store(true)
-		case isFailing.Load() && strings.Contains(request.URL.Query().Get("prefix"), "/claims"):
+			hasReleasedDestination.Store(true)
+		case hasReleasedDestination.Load() && strings.Contains(request.URL.Query().Get("prefix"), "/claims"):
+			if !hasLastTermEnded.Load() {
+				isFailing.Store(true)
+			}
 			hasLastTermEnded.Store(true)
 		case isFailing.Load() && request.Method == http.MethodPut && strings.HasPrefix(path, "/hopcopy-cluster-"):
 			panic(http.ErrAbortHandler)

@@ -7,20 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
-	"github.com/hopcopy/hopcopy/test/simulation"
 )
 
 // Each test of this file passes only while its bug exists.
-
-// newViolatingScenario returns a scenario that fails the test on any violation that does not match expectedPattern.
-func newViolatingScenario(t *testing.T, expectedPattern string) *scenario {
-	t.Parallel()
-	return &scenario{simulator: &simulator{t: t, Simulator: simulation.New(
-		machine.Config{Profile: buildProfile(nil)}, simulation.Conditions{Step: stepDuration}, 1,
-		func(err error) { require.Regexp(t, expectedPattern, err.Error()) })}}
-}
 
 func TestKnownBug061CancelBehindAJobThatIsNotPreemptedReleasesNoDestination(t *testing.T) {
 	for name, editSpec := range map[string]func(*hopcopyv1.JobSpec){

@@ -9,8 +9,10 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/wire"
+	"github.com/hopcopy/hopcopy/test/simulation"
 )
 
 func TestReportedCancelSurvivesARollback(t *testing.T) {
@@ -227,4 +229,12 @@ func TestUndeclaredRollbackOfTheWorkStoreAndTheStateForgetsTheLaterSpend(t *test
 	job := s.requireEnd(done)
 	require.Less(t, job.SpentNanodollars, reportedSpend)
 	require.Greater(t, s.Provider.ComputeBill(s.id), job.SpentNanodollars)
+}
+
+// newViolatingScenario returns a scenario that fails the test on any violation that does not match expectedPattern.
+func newViolatingScenario(t *testing.T, expectedPattern string) *scenario {
+	t.Parallel()
+	return &scenario{simulator: &simulator{t: t, Simulator: simulation.New(
+		machine.Config{Profile: buildProfile(nil)}, simulation.Conditions{Step: stepDuration}, 1,
+		func(err error) { require.Regexp(t, expectedPattern, err.Error()) })}}
 }
