@@ -154,7 +154,7 @@ func TestCommandsFollowTheContract(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(copyPath, keys[1]), []byte("altered"), 0o644))
 	assert.Len(t, c.queryDocument(1, "complete marker", "verify", westRegion+"="+copyPath)["problems"], 2)
 	repair, err := harness.FetchDocument[harness.Job](c.ctx, c.cli, "cp", copyCommand[1], copyCommand[2],
-		"--deadline", "1m")
+		"--deadline", "1m", "--existing", "replace")
 	require.NoError(t, err)
 	assert.NotEqual(t, id, repair.ID)
 	assert.EqualValues(t, 2, repair.Destinations[0].ObjectsNeeded)

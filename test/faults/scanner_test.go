@@ -111,9 +111,9 @@ func (s *scanner) scanReceipts() (keys []string, err error) {
 
 // decodeReceiptKeys returns the keys in the state "delivered". It is written from docs/formats.md.
 func decodeReceiptKeys(content []byte) ([]string, error) {
-	const magic, headerSize, trailerSize, checksumSize = "HCRC\x03", 9, 16, 32
+	const magic, headerSize, trailerSize, checksumSize = "HCRC\x05", 9, 16, 32
 	if len(content) < headerSize+trailerSize || !bytes.HasPrefix(content, []byte(magic)) {
-		return nil, errors.New("the header is not that of format version 3")
+		return nil, errors.New("the header is not that of format version 5")
 	}
 	decoded, err := zstd.DecodeTo(nil, content[headerSize:len(content)-trailerSize])
 	if err != nil {
