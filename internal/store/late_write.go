@@ -21,6 +21,12 @@ type MetadataReplacer interface {
 	ReplaceMetadata(ctx context.Context, name string, isExpected func(current []byte) bool, content []byte) error
 }
 
+// LateRequestChecker is implemented by a Writer of a store whose fence may fail to revoke a request.
+type LateRequestChecker interface {
+	// CheckLateRequests returns ErrOutage while a request of a fenced writer can still replace or delete an object.
+	CheckLateRequests(ctx context.Context) error
+}
+
 // ClaimTimeSetter is implemented by a Writer that recognizes another gateway's write of an object by its time.
 type ClaimTimeSetter interface {
 	// SetClaimTime states a time that precedes all writes of the job. It must precede the writer's first write.

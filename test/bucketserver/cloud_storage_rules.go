@@ -3,9 +3,11 @@ package bucketserver
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"regexp"
 	"strings"
 	"sync"
@@ -20,6 +22,8 @@ var listedChecksumPattern = regexp.MustCompile(`"(crc32c|md5Hash)":"[^"]*",`)
 type cloudStorageRules struct {
 	// hasManagedKey is set by the first write with a customer-managed key.
 	hasManagedKey atomic.Bool
+	// deletesSources is set by Proxy.EnableSourceDeletion.
+	deletesSources atomic.Bool
 	// classByName holds the storage class of each object that was written through the proxy.
 	classByName sync.Map
 }
@@ -57,5 +61,29 @@ func (r *cloudStorageRules) rejectRequest(e *Exchange) (isRejected bool) {
 func (r *cloudStorageRules) reviseResponse(e *Exchange) {
 	if e.IsListing() && r.hasManagedKey.Load() {
 		e.Body = listedChecksumPattern.ReplaceAll(e.Body, nil)
+	}
+}
+
+// EnableSourceDeletion makes each composition apply its deleteSourceObjects, even if its CRC32C is wrong.
+func (p *Proxy) EnableSourceDeletion() { p.gcsRules.deletesSources.Store(true) }
+
+func deleteComposedSources(e *Exchange) {
+	var request storage.ComposeRequest
+	if !strings.HasSuffix(e.Request.URL.Path, "/compose") || json.Unmarshal(e.RequestBody, &request) != nil {
+		return
+	}
+	if e.Status == http.StatusInternalServerError { // That is the answer of fake-gcs-server to a missing source.
+		e.Status, e.Body = http.StatusNotFound, []byte(`{"error": {"code": 404}}`)
+		e.Header.Del("Content-Length")
+	}
+	if e.Status != http.StatusOK || !request.DeleteSourceObjects {
+		return
+	}
+	bucketPath, _, _ := strings.Cut(e.Request.URL.Path, "/o/")
+	for _, source := range request.SourceObjects {
+		deletion := Exchange{proxy: e.proxy, Request: e.Request.Clone(context.WithoutCancel(e.Request.Context()))}
+		deletion.Request.Method = http.MethodDelete
+		deletion.Request.URL = &url.URL{Path: bucketPath + "/o/" + source.Name}
+		deletion.ForwardRequest()
 	}
 }

@@ -100,6 +100,9 @@ func (e *Exchange) ForwardRequest() {
 	e.Status = response.StatusCode
 	e.Header = response.Header
 	e.proxy.gcsRules.reviseResponse(e)
+	if e.proxy.gcsRules.deletesSources.Load() {
+		deleteComposedSources(e)
+	}
 }
 
 func (p *Proxy) sendSigned(request *http.Request) (*http.Response, error) {

@@ -68,6 +68,8 @@ type Conventions struct {
 	RejectsEmptyParts bool
 	// SetsAttributesAtCompletion means that an upload gets its attributes when its checksum is known.
 	SetsAttributesAtCompletion bool
+	// HoldsPartsInObject means that a write or a deletion of an object discards the parts of all its uploads.
+	HoldsPartsInObject bool
 	// InfersClass means that only the description of an object shows the bucket's default storage class.
 	InfersClass bool
 	// HasNumericModTime selects decimal seconds instead of RFC 3339.

@@ -44,6 +44,7 @@ type Client interface {
 	PutPart(ctx context.Context, upload Upload, label PartLabel, content CheckedContent) error
 	// PutOnlyPart stages the whole content of an upload that no other writer shares, so the part needs no label.
 	// A delayed request does not restore the returned part after a completion has consumed it.
+	// Unless the Client is an UploadLister, ListParts returns the part.
 	PutOnlyPart(ctx context.Context, upload Upload, content CheckedContent) (StagedPart, error)
 	// ListParts returns the staged parts in any order.
 	ListParts(ctx context.Context, upload Upload) ([]StagedPart, error)

@@ -63,7 +63,7 @@ func (t watchedTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	defer w.endWait()
 	response, err := t.Transport.RoundTrip(request)
 	if err == nil {
-		current.status = response.StatusCode
+		current.status, current.azureCode = response.StatusCode, response.Header.Get("X-Ms-Error-Code")
 		t.clock.recordResponse(response.Header)
 		current.hasUsedKey = request.Method != http.MethodHead && usesBilledKey(response.Header)
 		response.Body = watchedBody{ReadCloser: response.Body, beforeRead: w.startWait, afterRead: w.endWait}

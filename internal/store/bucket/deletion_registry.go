@@ -7,40 +7,20 @@ package bucket
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"net/http"
 	"path"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/aws/smithy-go"
-
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/retry"
 )
 
-const (
-	// unansweredDirectory holds an empty file KEY_HASH-PART_COUNT.ID for each deletion. A plain write has 0 parts.
-	unansweredDirectory = "unanswered-deletions"
-	// deletionLifetime covers the 15 minutes for which S3 accepts a signed request, and a deletion's retries.
-	deletionLifetime = 20 * time.Minute
-)
-
-// deletionKey holds, in the context of an object's deletion, the flag that an attempt without a final reply sets.
-type deletionKey struct{}
-
-// mayTakeEffect reports whether a request that has failed with err and status may still be applied. S3's own throttling
-// is final, unlike a bare status 5xx, which a proxy may send for a request that it has forwarded.
-func mayTakeEffect(status int, err error) bool {
-	apiErr, hasCode := errors.AsType[smithy.APIError](err)
-	isThrottled := status == http.StatusTooManyRequests || hasCode && apiErr.ErrorCode() == "SlowDown"
-	return retry.IsTransient(err) && !isThrottled
-}
+// unansweredDirectory holds an empty file KEY_HASH-PART_COUNT.ID for each deletion. A plain write has 0 parts.
+const unansweredDirectory = "unanswered-deletions"
 
 // A deletionRegistry keeps the records of the deletions that may still take effect.
 type deletionRegistry struct {
@@ -66,7 +46,7 @@ func (d *deletionRegistry) runDeletion(
 	ctx context.Context, key string, version store.Version, send func(context.Context) error,
 ) (isInFlight bool, err error) {
 	var isUnanswered atomic.Bool
-	sendCtx := context.WithValue(ctx, deletionKey{}, &isUnanswered)
+	sendCtx := withReplyTracking(ctx, &isUnanswered)
 	if !d.root.conventions.HasContentTags {
 		err = send(sendCtx)
 		return isUnanswered.Load(), err
@@ -110,7 +90,7 @@ func (d *deletionRegistry) refreshRecords(ctx context.Context, minTime time.Time
 	records := d.root.streamObjects(ListRequest{Prefix: d.root.getMetadataPrefix() + unansweredDirectory + "/"})
 	err := records(ctx, func(record store.Object) error {
 		form, _, _ := strings.Cut(path.Base(record.Key), ".")
-		if expiry := record.ModTime.Add(deletionLifetime); expiry.Before(startTime) {
+		if expiry := record.ModTime.Add(requestLifetime); expiry.Before(startTime) {
 			expiredNames = append(expiredNames, strings.TrimPrefix(record.Key, d.root.getMetadataPrefix()))
 		} else if expiry.After(expiryByForm[form]) {
 			expiryByForm[form] = expiry

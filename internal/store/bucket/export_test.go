@@ -27,3 +27,6 @@ func (s *Store) SetCreationGracePeriod(gracePeriod time.Duration) {
 func (s *Store) ReadProvenance(ctx context.Context, object store.Object) (string, error) {
 	return s.readProvenance(ctx, object)
 }
+
+// SetOutcomeTimeout replaces defaultOutcomeTimeout.
+func (s *Store) SetOutcomeTimeout(timeout time.Duration) { s.root.outcomeTimeout = timeout }

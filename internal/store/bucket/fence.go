@@ -17,6 +17,7 @@ import (
 //	writers/JOB/GATEWAY          writerOpen, or writerFenced
 //	finished/JOB                 empty; the job admits no writer
 //	replacements/JOB/GATEWAY/ID       a replacementRecord
+//	unrevoked/ID                 the part of such a record that a fence could not revoke
 //	staging/JOB/UPLOAD/record    an uploadRecord
 //	staging/JOB/UPLOAD/...       the Client's objects
 //	staging/JOB/revocations/...  a revocationLog

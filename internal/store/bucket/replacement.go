@@ -5,7 +5,10 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"path"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -19,6 +22,8 @@ type replacementRecord struct {
 	FormatVersion int           `json:"format_version"`
 	Replacements  []replacement `json:"replacements"`
 	Staged        *stagedBatch  `json:"staged,omitempty"`
+	// Expiry is set below unrevokedDirectory.
+	Expiry time.Time `json:"expiry,omitzero"`
 }
 
 type replacement struct {
@@ -46,50 +51,63 @@ func (w *writer) recordReplacements(ctx context.Context, replacements []replacem
 	if err != nil {
 		return "", err
 	}
-	name := joinName(replacementsDirectory, w.jobID, w.gatewayID, rand.Text())
+	recordID := rand.Text()
+	if staged != nil {
+		recordID = path.Base(staged.Directory)
+	}
+	name := joinName(replacementsDirectory, w.jobID, w.gatewayID, recordID)
 	return name, w.metadata.WriteMetadata(ctx, name, encoded)
 }
 
 // A versionChanger has the contract of Client.ChangeVersion.
 type versionChanger func(context.Context, store.Object) (store.Version, error)
 
-// revokeReplacements makes every request that is recorded below directory fail.
-// The writers must be fenced. A record that cannot be decoded is only deleted.
+// revokeReplacements makes every request that is recorded below directory fail. The writers must be fenced.
 func (r *writerRegistry) revokeReplacements(ctx context.Context, directory string, change versionChanger) error {
 	return r.metadata.streamMetadataNames(directory)(ctx, func(name string) error {
-		content, err := r.metadata.ReadMetadata(ctx, name)
-		if err != nil {
-			return ignoreNotFound(err)
-		}
-		var record replacementRecord
-		if json.Unmarshal(content, &record) == nil && record.FormatVersion == replacementRecordVersion {
-			if err := r.revokeRecord(ctx, record, change); err != nil {
-				return err
-			}
-		}
-		return r.metadata.deleteFile(ctx, name)
+		return r.revokeNamedRecord(ctx, name, change)
 	})
 }
 
-func (r *writerRegistry) revokeRecord(ctx context.Context, record replacementRecord, change versionChanger) error {
+// readRecord returns an empty record for a file that it cannot decode.
+func (r *writerRegistry) readRecord(ctx context.Context, name string) (record replacementRecord, err error) {
+	content, err := r.metadata.ReadMetadata(ctx, name)
+	if err != nil || json.Unmarshal(content, &record) != nil || record.FormatVersion != replacementRecordVersion {
+		return replacementRecord{}, err
+	}
+	return record, nil
+}
+
+func (r *writerRegistry) revokeNamedRecord(ctx context.Context, name string, change versionChanger) error {
+	record, err := r.readRecord(ctx, name)
+	if err != nil {
+		return ignoreNotFound(err)
+	}
 	if record.Staged != nil && strings.HasPrefix(record.Staged.Directory, stagingDirectory+"/") {
 		if err := r.uploads.discardBatch(ctx, record.Staged, runRequestOnce); err != nil {
 			return err
 		}
 	}
-	return VisitConcurrently(ctx, record.Replacements, func(ctx context.Context, recorded replacement) error {
-		return r.revokeReplacement(ctx, recorded, change)
-	})
-}
-
-// revokeReplacement skips an object that the provider refuses to rewrite, such as an archived one.
-func (r *writerRegistry) revokeReplacement(ctx context.Context, recorded replacement, change versionChanger) error {
-	object, err := r.root.client.StatObject(ctx, r.root.prefix+recorded.Key)
-	if err == nil && object.Version == recorded.Version {
-		_, err = change(ctx, object)
-	}
-	if store.IsObjectError(err) || errors.Is(err, store.ErrChanged) {
+	var mutex sync.Mutex
+	var unrevoked []replacement
+	err = VisitConcurrently(ctx, record.Replacements, func(ctx context.Context, recorded replacement) error {
+		object, err := r.root.client.StatObject(ctx, r.root.prefix+recorded.Key)
+		if err == nil && object.Version == recorded.Version {
+			_, err = change(ctx, object)
+		}
+		if !store.IsObjectError(err) && !errors.Is(err, store.ErrChanged) {
+			return ignoreNotFound(err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		unrevoked = append(unrevoked, recorded)
 		return nil
+	})
+	if err == nil {
+		err = r.recordUnrevoked(ctx, name, unrevoked)
 	}
-	return ignoreNotFound(err)
+	if err != nil {
+		return err
+	}
+	return r.metadata.deleteFile(ctx, name)
 }

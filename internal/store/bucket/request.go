@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/aws/smithy-go"
 	"github.com/cenkalti/backoff/v5"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -79,6 +80,23 @@ func getWriteGuard(ctx context.Context) func(context.Context) error {
 	return guard
 }
 
+type unansweredKey struct{}
+
+// withReplyTracking makes each write or deletion under the result that gets no final reply set isUnanswered.
+func withReplyTracking(ctx context.Context, isUnanswered *atomic.Bool) context.Context {
+	return context.WithValue(ctx, unansweredKey{}, isUnanswered)
+}
+
+// mayTakeEffect reports whether an attempt that has failed with err may have changed the bucket, or may still do so.
+// The provider's own throttling is final, unlike a bare status 5xx, which a proxy may send for a forwarded request.
+func (a *attempt) mayTakeEffect(err error) bool {
+	apiErr, hasCode := errors.AsType[smithy.APIError](err)
+	isThrottled := a.status == http.StatusTooManyRequests || a.azureCode == "ServerBusy" ||
+		hasCode && apiErr.ErrorCode() == "SlowDown"
+	return retry.IsTransient(err) && !isThrottled && a.method != "" && a.method != http.MethodGet &&
+		a.method != http.MethodHead
+}
+
 // attempt connects one SDK call to the HTTP requests that it causes.
 type attempt struct {
 	// ctx lacks the values that the SDK adds for its own call.
@@ -87,9 +105,11 @@ type attempt struct {
 	credential                *store.Credential
 	hasUsedKey, hasPaidKeyFee bool
 	// status is that of the response, or zero without one.
-	status       int
-	admissionErr error
-	watchdog     watchdog
+	status int
+	// method is that of the last HTTP request that was admitted, and azureCode is the error code of its response.
+	method, azureCode string
+	admissionErr      error
+	watchdog          watchdog
 }
 
 func newRequester(options store.Options) *Requester {
@@ -104,9 +124,12 @@ func newRequester(options store.Options) *Requester {
 func (r *Requester) admitRequest(request *http.Request, current *attempt) error {
 	current.admissionErr = r.admit.AdmitUsage(request.Context(), r.addFees(current))
 	guard := getWriteGuard(request.Context())
-	isDeletion := request.Method == http.MethodDelete && request.Context().Value(deletionKey{}) != nil
+	isDeletion := request.Method == http.MethodDelete && request.Context().Value(unansweredKey{}) != nil
 	if current.admissionErr == nil && guard != nil && (current.request.Usage.Writes > 0 || isDeletion) {
 		current.admissionErr = guard(current.ctx)
+	}
+	if current.admissionErr == nil {
+		current.method = request.Method
 	}
 	return current.admissionErr
 }
@@ -180,8 +203,7 @@ func (r *Requester) runAttempt(
 		}
 		err = convertError(request.Name, class, err)
 	}
-	if isUnanswered, isDeletion := ctx.Value(deletionKey{}).(*atomic.Bool); isDeletion &&
-		mayTakeEffect(current.status, err) {
+	if isUnanswered, isTracked := ctx.Value(unansweredKey{}).(*atomic.Bool); isTracked && current.mayTakeEffect(err) {
 		isUnanswered.Store(true)
 	}
 	release(errors.Is(err, ErrThrottled))

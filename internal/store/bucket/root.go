@@ -28,7 +28,9 @@ type root struct {
 	maxFenceCheckAge time.Duration
 	// creationGracePeriod is how long writer.recordGroup outlives its context.
 	creationGracePeriod time.Duration
-	clockLag            clockLag
+	// outcomeTimeout bounds writer.awaitOutcome.
+	outcomeTimeout time.Duration
+	clockLag       clockLag
 	// warn may be nil.
 	warn func(message string)
 }

@@ -2,7 +2,7 @@ package bucket
 
 // No fence can falsify the precondition that a key is absent, and a consumer that removes the object makes it true
 // again. A staged write publishes a whole object as an upload of one part instead, which completes at most once, and
-// not after it has been discarded. See journal/bug-184-late-put-delivers-twice.md.
+// not after it has been discarded. See journal/unanswered-writes.md.
 
 import (
 	"context"
@@ -39,6 +39,9 @@ type stagedBatch struct {
 	// Directory holds the Client's objects of all Uploads.
 	Directory string         `json:"directory"`
 	Uploads   []stagedUpload `json:"uploads"`
+	// Deliveries holds the publications that need a claim, with or without an element of Uploads.
+	Deliveries   []delivery `json:"deliveries,omitempty"`
+	CreationTime time.Time  `json:"creation_time"`
 }
 
 type stagedUpload struct {
@@ -111,10 +114,10 @@ func (s *stagedWriter) needsStaging(p *publication) (bool, error) {
 	if s.deletions.checkForm(p.key, 0) != nil {
 		return true, uploadErr
 	}
-	return uploadErr == nil && !p.isReplacement() && s.prefersStaging(p.whole.Source), nil
+	return uploadErr == nil && (p.needsClaim || !p.isReplacement()) && s.prefersStaging(p.whole.Source), nil
 }
 
-// createUploads sets publication.staged where it is needed, and returns nil if that is nowhere.
+// createUploads sets publication.staged where it is needed, and returns nil if no publication needs that or a claim.
 func (s *stagedWriter) createUploads(ctx context.Context, pending []*publication) (*stagedBatch, error) {
 	directory := joinName(stagingDirectory, s.jobID, rand.Text())
 	for index, p := range pending {
@@ -134,13 +137,16 @@ func (s *stagedWriter) createUploads(ctx context.Context, pending []*publication
 		p.staged.upload.ID, err = s.root.client.CreateUpload(ctx, p.staged.upload.Target)
 		return err
 	})
-	batch := &stagedBatch{Directory: directory}
+	batch := &stagedBatch{Directory: directory, CreationTime: time.Now()}
 	for _, p := range pending {
+		if p.isUnanswered.Store(false); p.needsClaim && !p.isDone() {
+			batch.Deliveries = append(batch.Deliveries, p.describeDelivery(s.root.conventions))
+		}
 		if p.staged != nil && p.staged.upload.ID != "" {
 			batch.Uploads = append(batch.Uploads, stagedUpload{p.key, p.staged.upload.ID})
 		}
 	}
-	if len(batch.Uploads) == 0 {
+	if len(batch.Uploads) == 0 && len(batch.Deliveries) == 0 {
 		return nil, err
 	}
 	return batch, err
@@ -187,11 +193,18 @@ func (s *stagedWriter) discardUnpublished(
 	if batch == nil {
 		return roundErr
 	}
-	isPublished := map[string]bool{}
+	answers := map[string]deliveryState{}
 	for _, p := range pending {
-		isPublished[p.key] = p.result.Version != ""
+		if p.result.Version != "" {
+			answers[p.key] = statePublished
+		} else if !p.isUnanswered.Load() {
+			answers[p.key] = stateUnpublished
+		}
 	}
-	batch.Uploads = slices.DeleteFunc(batch.Uploads, func(upload stagedUpload) bool { return isPublished[upload.Key] })
+	for index := range batch.Deliveries {
+		batch.Deliveries[index].answer = answers[batch.Deliveries[index].Key]
+	}
+	batch.Uploads = slices.DeleteFunc(batch.Uploads, func(u stagedUpload) bool { return answers[u.Key] == statePublished })
 	if roundErr == nil {
 		roundErr = s.uploads.discardBatch(ctx, batch, s.runKeyRequest)
 	}
@@ -220,17 +233,23 @@ func (s *stagedWriter) abortUnrecorded(ctx context.Context, batch *stagedBatch) 
 	if _, hasEmptyUploads := s.root.client.(UploadLister); hasEmptyUploads && batch != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unrecordedAbortTimeout)
 		defer cancel()
+		batch.Deliveries = nil                                 // A claim follows the record.
 		_ = s.uploads.discardBatch(ctx, batch, runRequestOnce) // An upload without a part is not billed.
 	}
 }
 
 // discardBatch makes each completion of batch that is still in flight fail.
 func (u *uploadRegistry) discardBatch(ctx context.Context, batch *stagedBatch, runRequest keyRequestRunner) error {
+	if err := u.recordOutcome(ctx, batch); err != nil {
+		return err
+	}
 	if uploader, isImplicit := u.root.client.(ImplicitUploader); isImplicit {
 		return u.deleteBilledParts(ctx, batch.Directory, uploader)
 	}
 	return VisitConcurrently(ctx, batch.Uploads, func(ctx context.Context, staged stagedUpload) error {
-		upload := Upload{Target: u.root.buildTarget(staged.Key, nil), ID: staged.UploadID, MustAbort: true}
+		// The parts of another writer's delivery are the evidence that it has not been published.
+		isDelivery := slices.ContainsFunc(batch.Deliveries, func(d delivery) bool { return d.Key == staged.Key })
+		upload := Upload{Target: u.root.buildTarget(staged.Key, nil), ID: staged.UploadID, MustAbort: !isDelivery}
 		abort := func() error { return u.root.client.AbortUpload(ctx, upload) }
 		if err := runRequest(ctx, staged.Key, abort); !store.IsObjectError(err) {
 			return ignoreNotFound(err)

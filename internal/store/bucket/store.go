@@ -39,7 +39,9 @@ type Store struct {
 	region    string
 	// isConsumable is stagedWriter.isConsumable.
 	isConsumable func(key string) bool
-	server       *serverCheck
+	// needsClaim is writer.needsClaim.
+	needsClaim func(key string) bool
+	server     *serverCheck
 	// needsDefaultClass is true until a writer has shown the default class of a destination whose fees may omit it.
 	needsDefaultClass atomic.Bool
 }
@@ -87,6 +89,7 @@ func Open(ctx context.Context, path string, provider Provider, options store.Opt
 		location:            strings.Join([]string{provider.RegionPrefix, initial.Endpoint, unscopedName, prefix}, " "),
 		maxFenceCheckAge:    defaultMaxFenceCheckAge,
 		creationGracePeriod: defaultCreationGracePeriod,
+		outcomeTimeout:      defaultOutcomeTimeout,
 		client:              client, requester: requester, prefix: prefix, warn: options.Warn,
 		conventions: provider.Conventions, sortedLister: sortedLister{client: client},
 	}
@@ -97,6 +100,9 @@ func Open(ctx context.Context, path string, provider Provider, options store.Opt
 	s := newStore(r, provider.Permissions)
 	s.faults.timeout = options.OutageTimeout
 	s.isConsumable = options.IsSentinel
+	s.needsClaim = func(key string) bool {
+		return options.DeliversOnce && (options.IsSentinel == nil || !options.IsSentinel(key))
+	}
 	if options.DeliversOnce {
 		s.isConsumable = func(string) bool { return true }
 	}
@@ -163,7 +169,7 @@ func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.
 		permissions: s.permissions, fence: fence, jobID: jobID, gatewayID: gatewayID, openTime: time.Now(),
 		writeSlots: semaphore.NewWeighted(maxRequestCount), batches: map[string]*partBatch{}, deletions: s.deletions,
 		faults: keyFaultDetector{timeout: s.faults.timeout}, server: s.server,
-		revocations: revocationLog{s.metadataFiles, jobID},
+		revocations: revocationLog{s.metadataFiles, jobID}, needsClaim: s.needsClaim,
 	}
 	w.staging = &stagedWriter{
 		root: s.root, uploads: s.uploads, deletions: s.deletions, jobID: jobID, isConsumable: s.isConsumable,

@@ -57,6 +57,29 @@ func (w *writer) ListParts(ctx context.Context, upload store.Upload) (parts []st
 }
 
 func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store.Version, checksum.Digest, error) {
+	key := upload.Source.Key
+	version, digest, incompleteErr := w.completeParts(ctx, upload)
+	if !errors.Is(incompleteErr, store.ErrIncomplete) || !w.needsClaim(key) {
+		return version, digest, incompleteErr
+	}
+	// An earlier completion may have consumed the parts, and a consumer its object.
+	previous, err := w.readDelivery(ctx, upload.Source)
+	if err != nil || previous.state == "" || previous.state == stateUnpublished {
+		return "", checksum.Digest{}, cmp.Or(err, incompleteErr)
+	}
+	if _, err := w.root.client.StatObject(ctx, w.root.prefix+key); !errors.Is(err, store.ErrNotFound) {
+		return "", checksum.Digest{}, cmp.Or(err, incompleteErr)
+	}
+	if previous.state == stateUnknown {
+		return "", checksum.Digest{}, cmp.Or(previous.checkExpired(key), incompleteErr)
+	}
+	if err := upload.Guard.Wait(ctx, previous.digest); err != nil {
+		return "", checksum.Digest{}, err
+	}
+	return store.VersionConsumed, previous.digest, nil
+}
+
+func (w *writer) completeParts(ctx context.Context, upload store.Upload) (store.Version, checksum.Digest, error) {
 	shared, parts, err := w.findParts(ctx, upload)
 	incompleteErr := fmt.Errorf("%q: %w", upload.Source.Key, store.ErrIncomplete)
 	if err == nil && len(parts) != upload.CountParts() {
@@ -78,6 +101,7 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 	p := &publication{
 		key: upload.Source.Key, source: upload.Source, result: &result, guard: upload.Guard, digest: digest,
 		keepsExisting: upload.KeepsExisting, replaceableVersion: upload.ReplaceableVersion,
+		shared: &shared, needsClaim: w.needsClaim(upload.Source.Key),
 	}
 	p.keepDuplicate = func(ctx context.Context, existing store.Object) error {
 		if mayBeDuplicate, err := w.mayBeDuplicate(ctx, p, existing, shared.Attributes); !mayBeDuplicate || err != nil {
@@ -111,7 +135,7 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 	if err = cmp.Or(err, result.Err); err != nil {
 		return "", checksum.Digest{}, err
 	}
-	if !isConsumed {
+	if !isConsumed || result.Version == store.VersionConsumed {
 		return result.Version, digest, w.AbortUpload(ctx, upload)
 	}
 	return result.Version, digest, w.uploads.deleteOwnFiles(ctx, w.formatUploadDirectory(upload), shared)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -39,6 +40,9 @@ type writer struct {
 	server      *serverCheck
 	staging     *stagedWriter
 	revocations revocationLog
+	// needsClaim reports whether key is published at most once for each source version.
+	needsClaim       func(key string) bool
+	batchRevocations singleflight.Group
 
 	jobID, gatewayID string
 	// claimTime is zero if it is unknown.
@@ -63,6 +67,13 @@ type publication struct {
 	// whole is nil for an upload of several parts. staged is set in a round that publishes whole by a staged write.
 	whole  *store.WholeObject
 	staged *stagedWrite
+	// shared is nil for a whole object.
+	shared *Upload
+	// needsClaim is the result of writer.needsClaim. previous is read in each round that follows a failed write.
+	needsClaim bool
+	previous   claimedDelivery
+	// isUnanswered is set if a write of this round got no reply.
+	isUnanswered atomic.Bool
 	// keepsExisting and replaceableVersion are those of store.WholeObject.
 	keepsExisting      bool
 	replaceableVersion store.Version
@@ -84,6 +95,15 @@ func (p *publication) describeConflicts() error {
 			"it must accept If-None-Match: * and a quoted ETag in If-Match")
 	}
 	return fmt.Errorf("%d conditional writes failed because the destination object changed", maxConflictCount)
+}
+
+func (p *publication) describeDelivery(conventions Conventions) delivery {
+	upload := Dereference(p.shared)
+	if p.staged != nil {
+		upload = p.staged.upload
+	}
+	isShared := p.shared != nil || p.isReplacement() && conventions.HoldsPartsInObject
+	return delivery{Key: p.key, UploadID: upload.ID, StagingPrefix: upload.StagingPrefix, IsShared: isShared}
 }
 
 func (p *publication) isReplacement() bool { return p.observed != "" && p.observed != VersionAbsent }
@@ -113,6 +133,7 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 		p := &publication{
 			key: key, result: result, whole: &objects[index], guard: object.Guard, digest: object.Checksum,
 			source: object.Source, keepsExisting: object.KeepsExisting, replaceableVersion: object.ReplaceableVersion,
+			needsClaim: w.needsClaim(key),
 		}
 		publications[index] = p
 		p.write = func(ctx context.Context, precondition store.Version) (store.Version, error) {
@@ -144,6 +165,15 @@ func (w *writer) writeObject(ctx context.Context, p *publication, precondition s
 	}
 	target := w.root.buildObjectTarget(w.jobID, p.whole)
 	target.Precondition = precondition
+	if p.needsClaim {
+		// A plain write cannot be revoked, so a second one could deliver the object twice.
+		ctx = withWriteGuard(ctx, func(ctx context.Context) error {
+			if p.isUnanswered.Load() {
+				return store.ErrChanged // The key is read again.
+			}
+			return w.fence.refreshCheck(ctx)
+		})
+	}
 	return w.root.client.PutObject(ctx, target, p.whole.Content)
 }
 
@@ -227,7 +257,8 @@ func (w *writer) writeGroup(ctx context.Context, pending []*publication) error {
 	}
 	fenceErr := w.fence.checkOpen(ctx)
 	if fenceErr == nil {
-		err = VisitConcurrently(withWriteGuard(ctx, w.fence.refreshCheck), pending, w.writeConditionally)
+		err = VisitConcurrently(withWriteGuard(ctx, w.fence.refreshCheck), pending,
+			func(ctx context.Context, p *publication) error { return w.writeConditionally(ctx, p, replacementName) })
 	}
 	if err = w.staging.discardUnpublished(ctx, batch, pending, err); err == nil && replacementName != "" {
 		err = w.metadata.deleteFile(ctx, replacementName)
@@ -236,13 +267,19 @@ func (w *writer) writeGroup(ctx context.Context, pending []*publication) error {
 }
 
 // observeVersion sets p.observed, or the result of a publication that must not write.
-func (w *writer) observeVersion(ctx context.Context, p *publication) error {
+func (w *writer) observeVersion(ctx context.Context, p *publication) (err error) {
+	if p.needsClaim && len(p.failedVersions) > 0 {
+		if p.previous, err = w.readDelivery(ctx, p.source); err != nil {
+			return err
+		}
+	}
 	for range maxConflictCount {
 		existing, err := w.root.client.StatObject(ctx, w.root.prefix+p.key)
-		if err != nil {
-			p.observed = VersionAbsent
+		if errors.Is(err, store.ErrNotFound) {
 			w.statFirstRemaining.Add(-1)
-			return p.recordError(ignoreNotFound(err))
+			return p.recordError(p.observeAbsence())
+		} else if err != nil {
+			return p.recordError(err)
 		}
 		existing.Key = p.key
 		w.statFirstRemaining.Store(statFirstCount)
@@ -252,6 +289,17 @@ func (w *writer) observeVersion(ctx context.Context, p *publication) error {
 	}
 	return p.recordError(&store.ObjectError{Key: p.key, Err: fmt.Errorf(
 		"the destination object changed during each of %d reads", maxConflictCount)})
+}
+
+func (p *publication) observeAbsence() error {
+	p.observed = VersionAbsent
+	if p.previous.state == stateUnknown {
+		return p.previous.checkExpired(p.key)
+	}
+	if p.previous.state == statePublished && p.previous.digest == p.digest {
+		p.result.Version = store.VersionConsumed
+	}
+	return nil
 }
 
 func (w *writer) inspectExisting(ctx context.Context, p *publication, existing store.Object) error {
@@ -270,7 +318,7 @@ func (w *writer) inspectExisting(ctx context.Context, p *publication, existing s
 }
 
 // writeConditionally leaves p pending if its precondition failed, or is likely to.
-func (w *writer) writeConditionally(ctx context.Context, p *publication) error {
+func (w *writer) writeConditionally(ctx context.Context, p *publication, replacementName string) error {
 	if err := w.writeSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -280,10 +328,22 @@ func (w *writer) writeConditionally(ctx context.Context, p *publication) error {
 	}
 	precondition := cmp.Or(p.observed, VersionAbsent)
 	var version store.Version
+	if p.needsClaim {
+		if err := w.claimDelivery(ctx, p, replacementName); isConflict(err) {
+			p.failedVersions = append(p.failedVersions, precondition)
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 	err := w.runKeyRequest(ctx, p.key, func() (err error) {
-		version, err = p.write(ctx, precondition)
+		version, err = p.write(withReplyTracking(ctx, &p.isUnanswered), precondition)
 		return err
 	})
+	if p.needsClaim && errors.Is(err, store.ErrIncomplete) {
+		p.result.Err = err // The batch gets its outcome before the caller stages parts again.
+		return nil
+	}
 	if errors.Is(err, store.ErrChanged) || errors.Is(err, store.ErrNotFound) && precondition != VersionAbsent {
 		w.statFirstRemaining.Store(statFirstCount)
 		p.failedVersions = append(p.failedVersions, precondition)

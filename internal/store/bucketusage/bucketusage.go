@@ -46,14 +46,15 @@ func EstimatePutUsage(objectCount, batchCount int64) store.Usage {
 const StagedGroupSize = 64
 
 // EstimateStagingUsage covers what the staged writes of objectCount objects in batchCount calls need beyond
-// EstimatePutUsage. It includes their discarding, so the cost of the remaining objects covers the cleanup of a pause.
+// EstimatePutUsage: for each, a part, a claim and its deletion. It includes the listing of their parts and their
+// discarding, so the cost of the remaining objects covers the cleanup of a pause.
 // needsCreation means that an upload starts with a request of its own.
 func EstimateStagingUsage(objectCount, batchCount int64, needsCreation bool) store.Usage {
-	usage := store.Usage{Writes: objectCount + 2*batchCount, Reads: 3*objectCount + 2*batchCount}
-	// Each further group of a call has its own record and fence check.
+	usage := store.Usage{Writes: 3*objectCount + 4*batchCount, Reads: 5*objectCount + 4*batchCount}
+	// Each further group of a call has its own record, outcome and fence check.
 	extraGroupCount := objectCount / StagedGroupSize
-	usage.Writes += 3 * extraGroupCount
-	usage.Reads += 4 * extraGroupCount
+	usage.Writes += 6 * extraGroupCount
+	usage.Reads += 6 * extraGroupCount
 	if needsCreation {
 		usage.Writes += objectCount
 	}

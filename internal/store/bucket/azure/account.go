@@ -32,6 +32,7 @@ var Provider = bucket.Provider{
 	Conventions: bucket.Conventions{
 		HasHeaderMetadata: true, HasBareMarkers: true, RejectsEmptyParts: true, InfersClass: true,
 		MaxObjectBytes: store.MaxAzurePartCount * store.MaxPartBytes, SetsAttributesAtCompletion: true,
+		HoldsPartsInObject: true,
 	},
 	MaxPageBytes: bucketusage.MaxAzurePageBytes,
 	Classes: map[string]store.StorageClass{

@@ -58,10 +58,14 @@ func (c *client) CreateUpload(context.Context, bucket.Target) (string, error) { 
 
 func (c *client) AbortUpload(context.Context, bucket.Upload) error { return nil }
 
+func formatPartName(upload bucket.Upload, label bucket.PartLabel, content bucket.CheckedContent) string {
+	return fmt.Sprintf("%s%s.%x", upload.StagingPrefix, label, content.Checksum)
+}
+
 func (c *client) PutPart(
 	ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content bucket.CheckedContent,
 ) error {
-	name := fmt.Sprintf("%s%s.%x", upload.StagingPrefix, label, content.Checksum)
+	name := formatPartName(upload, label, content)
 	target := bucket.Target{Name: name, IsData: upload.IsData, Precondition: bucket.VersionAbsent}
 	_, err := c.insertObject(ctx, target, content)
 	if errors.Is(err, store.ErrChanged) {
@@ -73,7 +77,8 @@ func (c *client) PutPart(
 // PutOnlyPart relies on the generation, which a delayed request cannot create again.
 func (c *client) PutOnlyPart(ctx context.Context, upload bucket.Upload, content bucket.CheckedContent,
 ) (part bucket.StagedPart, err error) {
-	part = bucket.StagedPart{Size: content.Length, ID: upload.StagingPrefix + "part", Checksum: content.FormatChecksum()}
+	part = bucket.StagedPart{Size: content.Length, Checksum: content.FormatChecksum()}
+	part.ID = formatPartName(upload, part.PartLabel, content)
 	target := bucket.Target{Name: part.ID, IsData: upload.IsData, Precondition: bucket.VersionAbsent}
 	if part.Version, err = c.insertObject(ctx, target, content); errors.Is(err, store.ErrChanged) {
 		var existing store.Object // An attempt without a reply has stored it. The composition checks its CRC32C.

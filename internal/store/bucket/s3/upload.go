@@ -93,11 +93,15 @@ func (c *client) uploadPart(ctx context.Context, upload bucket.Upload, partNumbe
 	return string(etag), err
 }
 
-// ListParts returns the parts that S3 holds and that have a part record.
+// ListParts returns the parts that S3 holds and that have a part record, of which an upload without a
+// StagingPrefix has none.
 func (c *client) ListParts(ctx context.Context, upload bucket.Upload) (parts []bucket.StagedPart, err error) {
 	labelByIdentity := map[string]bucket.PartLabel{}
 	var listing errgroup.Group
 	listing.Go(func() error {
+		if upload.StagingPrefix == "" {
+			return nil
+		}
 		return bucket.StreamObjects(c, bucket.ListRequest{Prefix: upload.StagingPrefix})(ctx,
 			func(record store.Object) error {
 				text, identity, _ := strings.Cut(strings.TrimPrefix(record.Key, upload.StagingPrefix), ".")

@@ -1,6 +1,6 @@
 package bucket_test
 
-// Each test passes only while its bug exists. The README lists them as known issues.
+// These tests pin what happens where an assumption of docs/guarantees.md does not hold.
 
 import (
 	"regexp"
@@ -19,7 +19,7 @@ func isKeyUpload(e *bucketserver.Exchange) bool {
 	return e.IsUpload() && strings.HasSuffix(e.Request.URL.Path, "/key")
 }
 
-func TestKnownBug118LateWriteCreatesAKeyAfterItsJobHasEnded(t *testing.T) {
+func TestLateCreationAfterTheEndOfItsJobLeavesACompleteObject(t *testing.T) {
 	b := openProxiedBucket(t, "s3", store.Options{})
 	writer := storetest.OpenWriter(t, b.store, "gateway")
 	forwarded := make(chan struct{})
@@ -35,7 +35,7 @@ func TestKnownBug118LateWriteCreatesAKeyAfterItsJobHasEnded(t *testing.T) {
 	storetest.RequireObject(t, b.store, object)
 }
 
-func TestKnownBug119AzureBlockThatIsReplacedUnderItsIDIsPublished(t *testing.T) {
+func TestAzureBlockThatIsForgedUnderItsIDIsPublished(t *testing.T) {
 	b := openProxiedBucket(t, "az", store.Options{})
 	writer := storetest.OpenWriter(t, b.store, "gateway")
 	isBlock := func(e *bucketserver.Exchange) bool { return e.Request.URL.Query().Get("comp") == "block" }
@@ -55,7 +55,7 @@ func TestKnownBug119AzureBlockThatIsReplacedUnderItsIDIsPublished(t *testing.T) 
 	require.NotEqual(t, object.Checksum, digest)
 }
 
-func TestKnownBug120KeyThatAWellFormedListingOmitsIsMissed(t *testing.T) {
+func TestWellFormedListingIsTrustedToBeComplete(t *testing.T) {
 	b := openProxiedBucket(t, "az", store.Options{IsSource: true})
 	for _, key := range []string{"first", "second"} {
 		require.NoError(t, b.direct.PutObject(t.Context(), "copy/"+key, []byte("content"), nil))
@@ -68,30 +68,7 @@ func TestKnownBug120KeyThatAWellFormedListingOmitsIsMissed(t *testing.T) {
 	require.Equal(t, []string{"second"}, storetest.ListKeys(t, b.store, ""))
 }
 
-func TestKnownBug122ObjectThatIsTakenBeforeItsReceiptIsPublishedAgain(t *testing.T) {
-	b := openProxiedBucket(t, "s3", store.Options{DeliversOnce: true})
-	object := storetest.GenerateObject("key", 10)
-	lost := storetest.OpenWriter(t, b.store, "lost")
-	version := storetest.PutObjects(t, lost, object)[0].Version
-	require.NoError(t, lost.DeleteObject(t.Context(), store.Deletion{Key: "key", Version: version}))
-	require.NoError(t, b.store.FenceWriter(t.Context(), storetest.JobID, "lost"))
-	storetest.PutObjects(t, storetest.OpenWriter(t, b.store, "successor"), object)
-	storetest.RequireObject(t, b.store, object)
-}
-
-func TestKnownBug184EmptyObjectReturnsAfterItsConsumption(t *testing.T) {
-	directory := storetest.NewObject("empty/", nil)
-	directory.Source.Kind = store.KindDirectory
-	for scheme, object := range map[string]store.WholeObject{"az": storetest.NewObject("key", nil), "s3": directory} {
-		t.Run(scheme, func(t *testing.T) {
-			b := openProxiedBucket(t, scheme, store.Options{DeliversOnce: true})
-			b.replayWritesAfterConsumption(t, object)
-			require.Equal(t, []string{object.Source.Key}, storetest.ListKeys(t, b.store, ""))
-		})
-	}
-}
-
-func TestKnownBug247LostReplyLeavesAnEmptyUploadOfADataKey(t *testing.T) {
+func TestLostReplyToACreationLeavesAnUploadWithoutParts(t *testing.T) {
 	b := openProxiedBucket(t, "s3", store.Options{DeliversOnce: true})
 	b.interceptOnce(isUploadCreation, loseReply)
 	storetest.PutObjects(t, storetest.OpenWriter(t, b.store, "gateway"), storetest.GenerateObject("key", 10))
