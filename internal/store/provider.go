@@ -29,6 +29,8 @@ type Features struct {
 const (
 	// MaxPartBytes is the largest power of two that gateways can send as one chunk.
 	MaxPartBytes = units.GiB
+	// PortableObjectBytes is the largest size that every store holds. It is the limit of Cloud Storage.
+	PortableObjectBytes = 5 * units.TiB
 	// MaxS3PartCount is the limit of one multipart upload.
 	MaxS3PartCount = 10_000
 	// MaxAzurePartCount is the limit of one block list.

@@ -27,7 +27,7 @@ func (i *inspection) hashAttributes(ctx context.Context) error {
 	i.result.OptionalAttributes = map[string][]byte{}
 	for _, name := range optionalAttributeNames {
 		// A job gives a copy the time of a source object that has no such attribute.
-		isOptional := i.stored.Key == "" || name == store.ModTimeAttribute && i.stored.SourceVersion == i.entry.Version
+		isOptional := i.stored.Key == "" || name == store.ModTimeAttribute
 		if value, isSet := attributes[name]; isSet && isOptional {
 			i.result.OptionalAttributes[name] = []byte(value)
 		}

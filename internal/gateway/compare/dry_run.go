@@ -41,13 +41,7 @@ func (r *Reconciler) failRejectedKeys(batches pipeline.Stream[[]manifest.Entry],
 			masks[i] = entry.GetNeedMask() &^ freedNames.getMask(entry.Key)
 		}
 		replies, err := r.inspectDestinations(ctx, reduced, masks, &wire.InspectObjectsRequest{CheckOnly: true})
-		for destinationIndex, reply := range replies {
-			for entryIndex, object := range reply {
-				if object.Failure != "" {
-					entries[entryIndex].FailDestinations(1<<destinationIndex, decision.Rejected, object.Failure)
-				}
-			}
-		}
+		replies.applyRejections(entries)
 		return entries, err
 	})
 	return r.failOverflowingKeys(checked)

@@ -153,7 +153,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	matched := config.refuseLinksIntoDestinations(config.matchInventories(batches))
 	ranges := pipeline.Map(matched, maxPendingRangeCount,
 		func(ctx context.Context, matched *keyRange) (_ *keyRange, err error) {
-			if err = config.reconcileRange(ctx, reconciler, matched); err == nil && config.CheckEntries != nil {
+			if err = config.reconcileRange(ctx, reconciler, matched); err == nil {
+				err = reconciler.failOversizeObjects(ctx, matched.entries)
+			}
+			if err == nil && config.CheckEntries != nil {
 				err = config.CheckEntries(ctx, matched.entries)
 			}
 			return matched, err

@@ -46,3 +46,13 @@ func TestClaimFencesAnEnclosingJobWhoseOwnerRecordWasDeleted(t *testing.T) {
 	outer.writeObject("sub/after")
 	require.NoFileExists(t, filepath.Join(root, "sub/after"))
 }
+
+// A grant for one prefix denies every ancestor. Conditional writes protect the objects of a job that is not seen.
+func TestUnreadableAncestorInABucketDoesNotBlockAClaim(t *testing.T) {
+	root := t.TempDir()
+	startGateway(t, root, "a-1", "outer").writeObject("sub/key")
+	inner := startGateway(t, filepath.Join(root, "sub"), "b-1", "inner")
+	inner.config.getLocation().Url = "s3://bucket/sub"
+	inner.denyAncestors()
+	require.NoError(t, inner.startListing())
+}

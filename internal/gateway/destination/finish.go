@@ -207,6 +207,12 @@ func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
 
 // completeDelivery overlaps its independent steps, because their latency adds to the job's.
 func (f *finisher) completeDelivery(ctx context.Context) error {
+	// The checks that follow find the effect of a late request, once there can be no further one.
+	if checker, isChecker := f.writer.Writer.(store.LateRequestChecker); isChecker {
+		if err := checker.CheckLateRequests(ctx); err != nil {
+			return err
+		}
+	}
 	if err := f.checkCopy(ctx); err != nil {
 		return err
 	}
@@ -227,6 +233,12 @@ func (f *finisher) completeDelivery(ctx context.Context) error {
 	}
 	if err := receipt.ResolveIntents(ctx, f.target, f.config.JobID, f.pass); err != nil {
 		f.config.Logger.Warn("resolving intents failed; the next job repeats it", "error", f.annotateError(err))
+	}
+	// Each publication has a receipt now, unless an unfinished job has made it.
+	if f.policy.DeliversOnce && len(unfinished) == 0 {
+		if err := f.target.DeleteMetadata(ctx, store.PublicationDirectory); err != nil {
+			return err
+		}
 	}
 	return f.recordCompletion(ctx, unfinished)
 }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -74,7 +75,8 @@ func (l Layout) PartSize(size units.Bytes) units.Bytes {
 	}
 	maxPartCount := units.Bytes(max(l.MaxPartCount, lowestMaxPartCount))
 	lowerBound := max(MinBucketPartSize, l.MinPartBytes, divideRoundingUp(size, maxPartCount))
-	return 1 << bits.Len64(uint64(lowerBound-1))
+	// An object that then has too many parts for one destination fails there, and can still reach the others.
+	return min(1<<bits.Len64(uint64(lowerBound-1)), store.MaxPartBytes)
 }
 
 // IsMultipart reports whether an object of the given size is sent as an upload of at least two parts.

@@ -3,6 +3,7 @@ package bucket_test
 import (
 	"context"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,7 +41,7 @@ func TestArchivedCopyShowsItsAttributes(t *testing.T) {
 }
 
 func TestArchivedMetadataFileIsWrittenAgain(t *testing.T) {
-	b := openProxiedBucket(t, "az", store.Options{})
+	b := openProxiedBucket(t, "az", store.Options{IsDestination: true})
 	writer := storetest.OpenWriter(t, b.store, "gateway")
 	for name, write := range map[string]func(context.Context, string, []byte) error{
 		"unfenced": b.store.WriteMetadata, "fenced": writer.WriteMetadata, "revocable": writer.WriteRevocableMetadata,
@@ -58,5 +59,16 @@ func TestArchivedMetadataFileIsWrittenAgain(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, content, string(actual))
 		}
+	}
+}
+
+func TestSmallMetadataFileIsReadableAfterItIsArchived(t *testing.T) {
+	b := openProxiedBucket(t, "az", store.Options{IsDestination: true})
+	for content, expected := range map[string]string{"small\n\xff": "small\n\xff", strings.Repeat("x", 2000): ""} {
+		require.NoError(t, b.store.WriteMetadata(t.Context(), "name", []byte(content)))
+		require.NoError(t, b.direct.(bucketserver.Archiver).ArchiveObject(t.Context(), "copy/.hopcopy/name"))
+		actual, err := b.store.ReadMetadata(t.Context(), "name")
+		require.NoError(t, err)
+		require.Equal(t, expected, string(actual))
 	}
 }

@@ -127,7 +127,7 @@ func (r *root) convertAttributes(source store.Object, attributes store.Attribute
 		addAttribute(provenanceAttribute, provenance)
 	}
 	_, isSet := converted[store.ModTimeAttribute]
-	if !isSet && source.Mode != 0 && source.Kind == store.KindFile && !source.ModTime.IsZero() {
+	if !isSet && source.Kind == store.KindFile && !source.ModTime.IsZero() {
 		addAttribute(store.ModTimeAttribute, r.conventions.formatModTime(source.ModTime))
 	}
 	return converted

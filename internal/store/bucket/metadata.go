@@ -18,7 +18,11 @@ import (
 )
 
 // metadataFiles implements store.Metadata.
-type metadataFiles struct{ root *root }
+type metadataFiles struct {
+	root *root
+	// mayBeArchived is true for a destination, whose owner may have lifecycle rules.
+	mayBeArchived bool
+}
 
 // resolveMetadata returns the name in the bucket of a metadata file or directory.
 func (m *metadataFiles) resolveMetadata(name string) (string, error) {
@@ -38,7 +42,10 @@ func (m *metadataFiles) ReadMetadata(ctx context.Context, name string) (content 
 	if errors.Is(err, store.ErrDamaged) {
 		return content, nil // The caller's decoder handles damage.
 	}
-	return content, m.ignoreArchived(err)
+	if errors.Is(err, ErrArchived) {
+		return m.readArchived(ctx, resolved)
+	}
+	return content, err
 }
 
 // ReadFile reads one of hopcopy's own files, and meters its bytes as soon as the response reveals their number.
@@ -97,35 +104,9 @@ func (m *metadataFiles) putMetadata(
 	if err != nil {
 		return err
 	}
-	target := Target{Name: name, Precondition: precondition}
-	_, err = m.root.client.PutObject(ctx, target, content)
-	switch {
-	case !errors.Is(err, ErrArchived):
-		return err
-	case precondition == VersionAbsent:
-		return fmt.Errorf("%q: %w", name, store.ErrChanged)
-	case len(content) == 0:
-		return nil // An archived file is read as an empty one.
-	}
-	if err := m.deleteArchived(ctx, name, precondition); err != nil {
-		return err
-	}
-	if precondition != "" {
-		target.Precondition = VersionAbsent
-	}
-	_, err = m.root.client.PutObject(ctx, target, content)
-	return err
-}
-
-// deleteArchived precedes the write of a name that Azure does not replace, because it is archived. It keeps an object
-// that has replaced the archived one. expected may be empty.
-func (m *metadataFiles) deleteArchived(ctx context.Context, name string, expected store.Version) error {
-	file, err := m.root.client.StatObject(ctx, name)
-	if err == nil && file.Class == store.ClassOffline {
-		err = m.root.client.DeleteObject(ctx, name, cmp.Or(expected, file.Version))
-	}
-	if isConflict(err) {
-		return nil
+	target := Target{Name: name, Precondition: precondition, Attributes: m.mirrorContent(content)}
+	if _, err = m.root.client.PutObject(ctx, target, content); errors.Is(err, ErrArchived) {
+		return m.replaceArchived(ctx, target, content)
 	}
 	return err
 }
@@ -171,14 +152,4 @@ func (m *metadataFiles) deleteFile(ctx context.Context, name string) error {
 
 func (m *metadataFiles) deleteDirectory(ctx context.Context, directory string) error {
 	return pipeline.RunEach(ctx, m.streamMetadataNames(directory), callConcurrency, m.deleteFile)
-}
-
-// ignoreArchived lets the caller treat an archived metadata file as an empty, and therefore corrupt, one.
-func (m *metadataFiles) ignoreArchived(err error) error {
-	if !errors.Is(err, ErrArchived) {
-		return err
-	}
-	m.root.addWarning(fmt.Sprintf("files below %q are archived, so receipts are rebuilt by reading the source again; "+
-		"exempt that prefix from lifecycle rules", m.root.getMetadataPrefix()))
-	return nil
 }

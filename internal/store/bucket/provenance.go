@@ -2,7 +2,6 @@ package bucket
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,19 +17,10 @@ const ProvenanceName = "hopcopysource"
 
 const jobSuffixSeparator = "."
 
-// ErrArchived means that an object cannot be read until it is restored.
-var ErrArchived = errors.New("the object is archived")
-
 // ProvenanceReader is implemented by a Client whose objects have provenance.
 type ProvenanceReader interface {
 	// ReadProvenance returns the value of ProvenanceName in object.Version, without reading the content.
 	ReadProvenance(ctx context.Context, object store.Object) (string, error)
-}
-
-// AttributeReader is implemented by a Client whose objects can be archived.
-type AttributeReader interface {
-	// ReadAttributes returns those of object.Version as a download has them, without reading the content.
-	ReadAttributes(ctx context.Context, object store.Object) (store.Attributes, error)
 }
 
 func hashSourceVersion(source store.Object) checksum.Digest {

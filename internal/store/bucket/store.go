@@ -98,6 +98,7 @@ func Open(ctx context.Context, path string, provider Provider, options store.Opt
 		r.orderProbe = &orderProbe{Client: client, children: children}
 	}
 	s := newStore(r, provider.Permissions)
+	s.mayBeArchived = options.IsDestination
 	s.faults.timeout = options.OutageTimeout
 	s.isConsumable = options.IsSentinel
 	s.needsClaim = func(key string) bool {

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/api/option"
 	"google.golang.org/api/storage/v1"
 
-	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
 )
@@ -24,7 +23,7 @@ import (
 var Provider = bucket.Provider{
 	RegionPrefix: "gcp:", TypicalRegion: "us-central1", DefaultEndpoint: defaultEndpoint, Classes: storageClasses,
 	DescribeLeastGrant: describeLeastGrant,
-	Conventions:        bucket.Conventions{MaxObjectBytes: 5 * units.TiB, SetsAttributesAtCompletion: true},
+	Conventions:        bucket.Conventions{MaxObjectBytes: store.PortableObjectBytes, SetsAttributesAtCompletion: true},
 	Permissions: map[bucket.Operation]string{
 		bucket.OperationList:           "storage.objects.list",
 		bucket.OperationRead:           "storage.objects.get",
