@@ -13,4 +13,6 @@
 - **Given up: an object that cannot be rewritten.** A late replacement or deletion fails only if the object's version has changed, and only a write of the object changes it.
   If the provider refuses that write, no request can stop the late one. If it hides the tags or grants, the write would remove them from an object that the job has not replaced.
 - **Cost.** A sentinel takes 2 writes, or 3 on S3. S3 and Cloud Storage have no MD5 of it.
-- **Tests.** `TestFenceRevokesTheWriteOfASentinel`, `TestEndOfTheJobRevokesTheUploadOfAWholeObject`, `TestGrantForAmazonS3LetsAFenceRewriteObjects`, `TestKnownBug118LateWriteCreatesAKeyAfterItsJobHasEnded`.
+- **Tests.** `TestFenceRevokesTheWriteOfASentinel`, `TestEndOfTheJobRevokesTheUploadOfAWholeObject`, `TestGrantForAmazonS3LetsAFenceRewriteObjects`, `TestLateCreationAfterTheEndOfItsJobLeavesACompleteObject`.
+
+Continued in [unanswered-writes.md](unanswered-writes.md).

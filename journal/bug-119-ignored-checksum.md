@@ -8,4 +8,4 @@
 - **Tried and not kept.** A read-back of each committed blob, which deleted it on a mismatch. It detected the replaced block, but only after the wrong blob had been visible and the previous version was gone.
   It also downloads every large object again, through the one gateway that completes it. A job of 100 MB to the Cold tier then paused at its stated cap, on the retrieval fee. Neither quotes nor deadlines model that traffic.
 - **Cost.** A second MD5 of each whole object, on such servers only. One more write is charged for the access check of each bucket.
-- **Tests.** `TestServerThatIgnoresTheCRCNeverShowsADamagedWrite`, `TestServerThatIgnoresAllChecksumsIsRefused`, `TestKnownBug119AzureBlockThatIsReplacedUnderItsIDIsPublished`.
+- **Tests.** `TestServerThatIgnoresTheCRCNeverShowsADamagedWrite`, `TestServerThatIgnoresAllChecksumsIsRefused`, `TestAzureBlockThatIsForgedUnderItsIDIsPublished`.

@@ -8,4 +8,4 @@
 - **Tests.** `TestKeyThatOneListingOmitsIsNotDeleted`.
 - **Lost tokens.** A full Cloud Storage or Azure page without a token is requested again (`TestFullPageThatLostItsTokenIsRequestedAgain`), at one more request if a range ends exactly with a page.
 - **Short pages.** After the last page of a Cloud Storage or Azure source, one more listing starts after its last key, and the listing continues if that has keys (`TestListingContinuesAfterShortPagesThatLostTheirTokens`). It costs one request for each key range that reaches the end.
-- **Given up.** A server that consistently omits a key answers every request that does not name it as a bucket without the key does, so no client can tell. An empty first page of a range that lost its token is such a case. `TestKnownBug120KeyThatAWellFormedListingOmitsIsMissed` shows it.
+- **Given up.** A server that consistently omits a key answers every request that does not name it as a bucket without the key does, so no client can tell. An empty first page of a range that lost its token is such a case. `TestWellFormedListingIsTrustedToBeComplete` shows it.

@@ -11,3 +11,5 @@
 - **Given up: receipts.** With `--deliver-once`, a file that the partner takes between its publication and its receipt. After a crash, the destination looks the same as if the crash had preceded the publication, and no store publishes an object and a receipt atomically. The upload of a staged write would show whether it was completed, but only if its record outlived the receipt; that was not built. One of the two cases must lose or repeat the file, and hopcopy repeats it.
 - **Cost.** A read of each object that a job replaces by one of the same size after it has written that key itself. One read for each gateway that meets an older object of the same size.
 - **Tests.** `TestLaterWriterKeepsAnEqualObjectOfItsJob`, `TestEqualObjectIsKeptIfTheProviderClockLags`, `TestLaterWriterComparesTheCopyOfAnObjectWithoutAttributes`, `TestKnownBug122ObjectThatIsTakenBeforeItsReceiptIsPublishedAgain`.
+
+Continued in [unanswered-writes.md](unanswered-writes.md).

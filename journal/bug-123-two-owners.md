@@ -22,3 +22,5 @@
 In a bucket, credentials that are limited to the destination's prefix get the same denial whether or not a record exists above it. Everything that such a job can read is then the
 same with and without an outer job, unless that job has put a file of its own into the prefix, which would be an extra object in each delivered directory. Refusing the denial
 refuses every grant that the manual tells a partner to give. `TestKnownBug123OwnerOfAnUnreadableAncestorInABucketIsMissed` shows it.
+
+Continued in [conditional-bucket-writes.md](conditional-bucket-writes.md).

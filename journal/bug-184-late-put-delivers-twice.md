@@ -17,3 +17,5 @@
   A crash between the creation of an S3 upload and its record leaves an empty upload, which is not billed.
 - **Tests.** `TestDelayedWritesDoNotRestoreAConsumedObject`, `TestCompletionOfAFailedCallDoesNotRestoreAConsumedObject`,
   `TestEstimateOfRemainingObjectsCoversTheCleanupOfAPause`, `TestStagedWritesAreQuoted`, `TestKnownBug184EmptyObjectReturnsAfterItsConsumption`.
+
+Continued in [unanswered-writes.md](unanswered-writes.md).

@@ -9,4 +9,4 @@
 - **Given up.** An abort needs the upload's ID, and only the lost reply or a listing has it, so nothing can be done without that permission. A listing shows an upload's key, time, initiator, class and checksum
   algorithm, and no value that its creator can choose freely. Another program under the same role can match all of them, and aborting its upload is [bug 15](bug-015-foreign-upload-aborted.md), which loses data.
 - **Cost.** One listing after such a retry.
-- **Tests.** `TestLostReplyLeavesNoUploadOfAMarkerOrAProbe`, `TestKnownBug247LostReplyLeavesAnEmptyUploadOfADataKey`.
+- **Tests.** `TestLostReplyLeavesNoUploadOfAMarkerOrAProbe`, `TestLostReplyToACreationLeavesAnUploadWithoutParts`.
