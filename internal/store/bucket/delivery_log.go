@@ -4,12 +4,13 @@ package bucket
 // claims each publication before its request, and the staged batch of the claim gets an outcome before any of its
 // uploads is discarded. Below store.PublicationDirectory:
 //
-//	claims/HASH   a deliveryClaim of the key and source version that HASH identifies
+//	claims/HASH   the newest deliveryClaim of the key that HASH identifies
 //	outcomes/ID   the batchOutcome of a stagedBatch
 //
 // See journal/unanswered-writes.md.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -60,7 +61,9 @@ type deliveryClaim struct {
 	FormatVersion int `json:"format_version"`
 	// RecordName is the replacement record of the batch. Its last component is the batch's ID.
 	RecordName string `json:"record"`
-	Checksum   []byte `json:"checksum"`
+	// Source is the result of hashSourceVersion.
+	Source   []byte `json:"source"`
+	Checksum []byte `json:"checksum"`
 }
 
 type batchOutcome struct {
@@ -87,8 +90,8 @@ func (c claimedDelivery) checkExpired(key string) error {
 		store.ErrUnresolved, c.expiry.UTC().Format(time.RFC3339))}
 }
 
-func formatClaimName(source store.Object) string {
-	digest := hashSourceVersion(source)
+func formatClaimName(key string) string {
+	digest := checksum.HashObject([]byte(key))
 	return joinName(store.PublicationDirectory, "claims", fmt.Sprintf("%x", digest[:16]))
 }
 
@@ -98,18 +101,48 @@ func formatOutcomeName(batchID string) string {
 
 // claimDelivery returns store.ErrChanged unless the claim still has the version that p has read, or is absent.
 func (w *writer) claimDelivery(ctx context.Context, p *publication, recordName string) error {
-	encoded, err := json.Marshal(deliveryClaim{deliveryFormatVersion, recordName, p.digest[:]})
+	source := hashSourceVersion(p.source)
+	encoded, err := json.Marshal(deliveryClaim{deliveryFormatVersion, recordName, source[:], p.digest[:]})
 	if err != nil {
 		return err
 	}
 	precondition := cmp.Or(p.previous.claimVersion, VersionAbsent)
-	return w.metadata.putMetadata(ctx, formatClaimName(p.source), encoded, precondition)
+	return w.metadata.putMetadata(ctx, formatClaimName(p.key), encoded, precondition)
+}
+
+// deleteClaim precedes the deletion of a copy, after which the same source version may be delivered again.
+// The claim may be that of an earlier job, whatever the options of this one.
+func (w *writer) deleteClaim(ctx context.Context, key string) error {
+	if !w.needsClaim(key) {
+		if hasClaims, err := w.findClaims(ctx); !hasClaims {
+			return err
+		}
+	}
+	if err := w.fence.refreshCheck(ctx); err != nil {
+		return err
+	}
+	return w.metadata.deleteFile(ctx, formatClaimName(key))
+}
+
+// findClaims sends one request for the lifetime of w.
+func (w *writer) findClaims(ctx context.Context) (bool, error) {
+	w.claimSearch.Lock()
+	defer w.claimSearch.Unlock()
+	if w.hasClaims == nil {
+		page, err := w.root.client.ListPage(ctx,
+			ListRequest{Prefix: w.root.getMetadataPrefix() + store.PublicationDirectory + "/"})
+		if err != nil {
+			return false, err
+		}
+		w.hasClaims = new(len(page.Objects) > 0 || page.NextToken != "")
+	}
+	return *w.hasClaims, nil
 }
 
 // readDelivery returns the earlier attempt to publish source, once that has an outcome.
 // A claim or an outcome that cannot be decoded, such as an archived one, shows nothing.
 func (w *writer) readDelivery(ctx context.Context, source store.Object) (claimedDelivery, error) {
-	name := formatClaimName(source)
+	name, sourceHash := formatClaimName(source.Key), hashSourceVersion(source)
 	file, err := w.root.client.StatObject(ctx, w.root.getMetadataPrefix()+name)
 	if err != nil {
 		return claimedDelivery{}, ignoreNotFound(err)
@@ -118,7 +151,7 @@ func (w *writer) readDelivery(ctx context.Context, source store.Object) (claimed
 	content, err := w.metadata.ReadMetadata(ctx, name)
 	var claim deliveryClaim
 	if err != nil || json.Unmarshal(content, &claim) != nil || claim.FormatVersion != deliveryFormatVersion ||
-		!strings.HasPrefix(claim.RecordName, replacementsDirectory+"/") {
+		!strings.HasPrefix(claim.RecordName, replacementsDirectory+"/") || !bytes.Equal(claim.Source, sourceHash[:]) {
 		return claimed, ignoreNotFound(err)
 	}
 	outcome, err := w.awaitOutcome(ctx, claim.RecordName)

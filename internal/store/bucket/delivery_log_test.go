@@ -25,19 +25,13 @@ import (
 // An inbox is a bucket with DeliversOnce, and its consumer.
 type inbox struct {
 	proxiedBucket
-	consumer store.Writer
 }
 
 func openInbox(t *testing.T, scheme string) inbox {
 	b := openProxiedBucket(t, scheme, store.Options{DeliversOnce: true})
 	b.store.(*bucket.Store).SetOutcomeTimeout(time.Second)
 	b.EnableSourceDeletion()
-	consumed, err := backend.Open(t.Context(), scheme+"://data/copy", store.Options{})
-	require.NoError(t, err)
-	t.Cleanup(func() { consumed.Close() })
-	consumer, err := consumed.OpenWriter(t.Context(), "consumer", "consumer")
-	require.NoError(t, err)
-	return inbox{b, consumer}
+	return inbox{b}
 }
 
 func runForEachInbox(t *testing.T, run func(t *testing.T, scheme string, b inbox)) {
@@ -50,7 +44,7 @@ func runForEachInbox(t *testing.T, run func(t *testing.T, scheme string, b inbox
 func (b inbox) consumeObject(t *testing.T, key string) {
 	object, err := b.store.Stat(t.Context(), key)
 	assert.NoError(t, err)
-	assert.NoError(t, b.consumer.DeleteObject(t.Context(), store.Deletion{Key: key, Version: object.Version}))
+	assert.NoError(t, b.store.(*bucket.Store).DeleteAsConsumer(t.Context(), object.Key))
 }
 
 func (b inbox) requireAbsent(t *testing.T, key string) {
@@ -132,6 +126,19 @@ func TestSuccessorPublishesOnlyWhatALostWriterHasNot(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestCopyThatAJobWithoutDeliversOnceHasDeletedIsDeliveredAgain(t *testing.T) {
+	b := openInbox(t, "s3")
+	writer, object := storetest.OpenWriter(t, b.store, "gateway"), buildUpdate("key", "new", "")
+	version := storetest.PutObjects(t, writer, object)[0].Version
+	plain, err := backend.Open(t.Context(), "s3://data/copy", store.Options{})
+	require.NoError(t, err)
+	defer plain.Close()
+	deleter := storetest.OpenWriter(t, plain, "deleter")
+	require.NoError(t, deleter.DeleteObject(t.Context(), store.Deletion{Key: "key", Version: version}))
+	storetest.PutObjects(t, writer, object)
+	storetest.RequireObject(t, b.store, object)
 }
 
 func TestClaimThatArrivesAfterItsFenceSuppressesNoDelivery(t *testing.T) {

@@ -30,3 +30,8 @@ func (s *Store) ReadProvenance(ctx context.Context, object store.Object) (string
 
 // SetOutcomeTimeout replaces defaultOutcomeTimeout.
 func (s *Store) SetOutcomeTimeout(timeout time.Duration) { s.root.outcomeTimeout = timeout }
+
+// DeleteAsConsumer deletes key without any record, as another program does.
+func (s *Store) DeleteAsConsumer(ctx context.Context, key string) error {
+	return s.root.client.DeleteObject(ctx, s.root.prefix+key, "")
+}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
@@ -43,6 +44,9 @@ type writer struct {
 	// needsClaim reports whether key is published at most once for each source version.
 	needsClaim       func(key string) bool
 	batchRevocations singleflight.Group
+	// claimSearch guards hasClaims, which is nil until findClaims has succeeded.
+	claimSearch concurrent.IOMutex
+	hasClaims   *bool
 
 	jobID, gatewayID string
 	// claimTime is zero if it is unknown.

@@ -157,6 +157,9 @@ func (w *writer) DeleteObject(ctx context.Context, deletion store.Deletion) erro
 	if isMatch, err := w.revocations.matchesVersion(ctx, deletion.Key, deletion.Version, object.Version); !isMatch {
 		return cmp.Or(err, fmt.Errorf("%q: %w", deletion.Key, store.ErrChanged))
 	}
+	if err := w.deleteClaim(ctx, deletion.Key); err != nil {
+		return err
+	}
 	err = w.deleteRevocably(ctx, deletion.Key, object)
 	switch {
 	case errors.Is(err, ErrDenied):

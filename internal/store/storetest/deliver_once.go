@@ -61,6 +61,7 @@ func RunDeliverOnce(t *testing.T, config Config, removeObject func(t *testing.T,
 			requireConsumed(next)
 
 			object.Source.Version = "third-version"
+			require.NoError(t, next.DeleteObject(t.Context(), store.Deletion{Key: name, Version: publishObject(next)}))
 			publishObject(next)
 			RequireObject(t, target, object)
 			removeObject(t, name)
