@@ -13,6 +13,9 @@ const (
 	// ModTimeAttribute is the user metadata "mtime", in which rclone and s3fs keep a file's modification time.
 	ModTimeAttribute       = "-mtime"
 	gsutilModTimeAttribute = "-goog-reserved-file-mtime"
+	// UploadTimeAttribute replaces a ModTimeAttribute that a job has added: the time at which an original without one was
+	// uploaded. It is no difference between two objects.
+	UploadTimeAttribute = "u"
 	// ContentTypeAttribute is Content-Type.
 	ContentTypeAttribute = "t"
 	// DispositionAttribute is Content-Disposition.
@@ -23,7 +26,10 @@ const (
 
 // ParseModTime reads decimal seconds or RFC 3339, whichever convention the object's writer had.
 func (a Attributes) ParseModTime() (_ time.Time, isValid bool) {
-	text := cmp.Or(a[ModTimeAttribute], a[gsutilModTimeAttribute])
+	return parseTime(cmp.Or(a[ModTimeAttribute], a[gsutilModTimeAttribute]))
+}
+
+func parseTime(text string) (_ time.Time, isValid bool) {
 	if text == "" {
 		return time.Time{}, false
 	}
@@ -34,10 +40,13 @@ func (a Attributes) ParseModTime() (_ time.Time, isValid bool) {
 	return modTime.UTC(), err == nil
 }
 
-// RestoreModTime replaces the time of an object's upload with that of its file, if the attributes have it.
+// RestoreModTime replaces the time of an object's upload with that of its file or its original, if the attributes
+// have it.
 func (a Attributes) RestoreModTime(object *Object) {
 	if modTime, isValid := a.ParseModTime(); isValid {
 		object.ModTime = modTime
+	} else if uploadTime, isValid := parseTime(a[UploadTimeAttribute]); isValid {
+		object.ModTime = uploadTime
 	}
 }
 
@@ -72,7 +81,7 @@ func (a Attributes) ComputeHash() uint64 {
 	}
 	for name, value := range a {
 		isDefault := name == ContentTypeAttribute && (value == "application/octet-stream" || value == "binary/octet-stream")
-		if !isDefault && (name != ModTimeAttribute || !hasModTime) {
+		if !isDefault && name != UploadTimeAttribute && (name != ModTimeAttribute || !hasModTime) {
 			sum += xxhash.Sum64String(name + "\x00" + EncodeHeaderValue(name, value))
 		}
 	}

@@ -26,9 +26,7 @@ func (i *inspection) hashAttributes(ctx context.Context) error {
 	i.result.AttributesHash = attributes.ComputeHash()
 	i.result.OptionalAttributes = map[string][]byte{}
 	for _, name := range optionalAttributeNames {
-		// A job gives a copy the time of a source object that has no such attribute.
-		isOptional := i.stored.Key == "" || name == store.ModTimeAttribute
-		if value, isSet := attributes[name]; isSet && isOptional {
+		if value, isSet := attributes[name]; isSet && i.stored.Key == "" {
 			i.result.OptionalAttributes[name] = []byte(value)
 		}
 	}

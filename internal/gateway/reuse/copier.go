@@ -106,9 +106,6 @@ func (o *objectCopy) findPublished(ctx context.Context) (store.Version, error) {
 		return "", err
 	}
 	attributes, err := o.target.ReadRange(ctx, published, 0, nil)
-	if _, hasModTime := o.Attributes[store.ModTimeAttribute]; !hasModTime {
-		delete(attributes, store.ModTimeAttribute) // A bucket's writer adds it.
-	}
 	if err != nil || attributes != nil && o.Source.Mode == 0 && attributes.ComputeHash() != o.Attributes.ComputeHash()|1 {
 		return "", err
 	}

@@ -24,6 +24,8 @@ const (
 	CacheControl        = store.CacheControlAttribute
 	userMetadataPrefix  = "-"
 	provenanceAttribute = userMetadataPrefix + ProvenanceName
+	// addedTimeAttribute marks a store.ModTimeAttribute that stands for a store.UploadTimeAttribute.
+	addedTimeAttribute = userMetadataPrefix + "hopcopymtime"
 )
 
 var attributeByHeader = map[string]string{
@@ -42,6 +44,16 @@ func ParseAttributes(header http.Header, metadataPrefix string) store.Attributes
 			attributes[attribute] = strings.Join(values, ",")
 		}
 	}
+	return HideAddedAttributes(attributes)
+}
+
+// HideAddedAttributes modifies the attributes of a copy so that they have the hash of its source's, and returns them.
+func HideAddedAttributes(attributes store.Attributes) store.Attributes {
+	if modTime, isSet := attributes[store.ModTimeAttribute]; isSet && attributes[addedTimeAttribute] != "" {
+		attributes[store.UploadTimeAttribute] = modTime
+		delete(attributes, store.ModTimeAttribute)
+	}
+	delete(attributes, addedTimeAttribute)
 	delete(attributes, provenanceAttribute)
 	return attributes
 }
@@ -98,6 +110,7 @@ const maxMetadataBytes = 2048
 func (r *root) convertAttributes(source store.Object, attributes store.Attributes, provenance string) store.Attributes {
 	converted := store.Attributes{}
 	maps.Copy(converted, attributes)
+	delete(converted, store.UploadTimeAttribute)
 	if source.Mode != 0 && source.Kind == store.KindFile && len(attributes) == 0 {
 		if mediaType, _, _ := strings.Cut(mime.TypeByExtension(path.Ext(source.Key)), ";"); mediaType != "" {
 			converted[ContentType] = mediaType
@@ -117,18 +130,27 @@ func (r *root) convertAttributes(source store.Object, attributes store.Attribute
 		}
 		totalBytes += len(name) + len(converted[name])
 	}
-	addAttribute := func(name, value string) {
-		if size := len(name) + len(value); totalBytes+size <= maxMetadataBytes {
-			converted[name] = value
+	addAttributes := func(added store.Attributes) {
+		size := 0
+		for name, value := range added {
+			size += len(name) + len(value)
+		}
+		if totalBytes+size <= maxMetadataBytes {
+			maps.Copy(converted, added)
 			totalBytes += size
 		}
 	}
 	if _, hasProvenance := r.client.(ProvenanceReader); hasProvenance && provenance != "" {
-		addAttribute(provenanceAttribute, provenance)
+		addAttributes(store.Attributes{provenanceAttribute: provenance})
 	}
+	attributes.RestoreModTime(&source)
 	_, isSet := converted[store.ModTimeAttribute]
 	if !isSet && source.Kind == store.KindFile && !source.ModTime.IsZero() {
-		addAttribute(store.ModTimeAttribute, r.conventions.formatModTime(source.ModTime))
+		added := store.Attributes{store.ModTimeAttribute: r.conventions.formatModTime(source.ModTime)}
+		if source.Mode == 0 {
+			added[addedTimeAttribute] = "upload"
+		}
+		addAttributes(added)
 	}
 	return converted
 }

@@ -54,12 +54,8 @@ func (w *writer) isEqualCopy(
 	}
 	expected := store.Attributes{}
 	maps.Copy(expected, attributes)
-	delete(expected, provenanceAttribute)
 	actual, err := w.reader.ReadRange(ctx, existing, 0, nil)
-	if _, hasModTime := expected[store.ModTimeAttribute]; !hasModTime {
-		delete(actual, store.ModTimeAttribute) // convertAttributes has added it.
-	}
-	return err == nil && actual.ComputeHash() == expected.ComputeHash(), ignoreObjectError(err)
+	return err == nil && actual.ComputeHash() == HideAddedAttributes(expected).ComputeHash(), ignoreObjectError(err)
 }
 
 func ignoreObjectError(err error) error {

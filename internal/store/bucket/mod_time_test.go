@@ -23,6 +23,7 @@ func TestCopyOfAnObjectKeepsItsModificationTime(t *testing.T) {
 			"whole":       {store.Attributes{"-lane": "3"}, false, uploadTime},
 			"upload":      {store.Attributes{}, true, uploadTime},
 			"with-mtime":  {store.Attributes{store.ModTimeAttribute: "1000000000"}, false, fileTime},
+			"of-a-copy":   {store.Attributes{store.UploadTimeAttribute: "1000000000"}, true, fileTime},
 			"at-s3-limit": {store.Attributes{"-label": strings.Repeat("x", 2040)}, false, time.Time{}},
 		} {
 			object := storetest.GenerateObject(key, getMinPartSize(scheme)+1)
@@ -35,8 +36,10 @@ func TestCopyOfAnObjectKeepsItsModificationTime(t *testing.T) {
 			}
 			attributes, err := b.store.ReadRange(t.Context(), storetest.RequireObject(t, b.store, object), 0, nil)
 			require.NoError(t, err)
-			actual, _ := attributes.ParseModTime()
-			require.Equal(t, test.expected, actual, key)
+			var restored store.Object
+			attributes.RestoreModTime(&restored)
+			require.Equal(t, test.expected, restored.ModTime, key)
+			require.Equal(t, test.attributes.ComputeHash(), attributes.ComputeHash(), key)
 		}
 	})
 }

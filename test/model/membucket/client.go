@@ -100,9 +100,7 @@ func (o *Object) encodeCRC() []byte { return binary.BigEndian.AppendUint32(nil, 
 
 // listVisibleAttributes returns what bucket.ParseAttributes finds in a response.
 func (o *Object) listVisibleAttributes() store.Attributes {
-	attributes := maps.Clone(o.Attributes)
-	delete(attributes, provenanceAttribute)
-	return attributes
+	return bucket.HideAddedAttributes(maps.Clone(o.Attributes))
 }
 
 func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consume func(bucket.Download) error) error {
