@@ -73,3 +73,16 @@ func TestStatedCapCoversTheRequestsThatFinishEachDestination(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, getStatedCap(1)-getStatedCap(0), int64(destinationCount*minFinishReadCount*readPrice))
 }
+
+func TestCrashBeforeTheFirstMarkForfeitsOnlyItsRequests(t *testing.T) {
+	const maxCost = 2000 * markPrice // The least step of a mark.
+	s := newBucketScenario(t, maxCost)
+	s.IsWorkStoreReadOnly = true
+	s.startJob(10 * time.Second)
+	attemptCount := s.MarkCount
+	s.KillLeader(time.Second)
+	s.RunFor(10 * time.Second)
+	spend := s.Jobs[s.id].SpentNanodollars
+	require.GreaterOrEqual(t, spend, attemptCount*markPrice)
+	require.Less(t, spend, 2*attemptCount*markPrice)
+}

@@ -19,6 +19,11 @@ import (
 // mark is nil if the work store has none.
 func compareWithMark(j *job, mark *wire.Mark) {
 	switch {
+	case mark == nil && j.ledger.SumCommitments() == 0: // Without a durable mark, the job could commit nothing.
+		submissionCost := j.cluster.requestPricer.PriceSubmission(j.getSpec()).Cost
+		attemptCost := j.checkpoint.BoundAttemptCost(j.record.Job.SubmitTime.AsTime())
+		j.ledger.WithholdUpTo(min(j.checkpoint.Amount, submissionCost+attemptCost))
+		return
 	case mark == nil:
 	case mark.Job.Spec == nil:
 		mark = replaceCorruptMark(j, mark.Sequence)

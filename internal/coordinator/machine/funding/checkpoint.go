@@ -175,6 +175,12 @@ func (c *Checkpoint) EstimateUnpaidCost() units.Money {
 	return c.unpaid.Cost + prepaidBatchCount*markBatchCount*c.markCharge.Cost
 }
 
+// BoundAttemptCost returns the most that the failing writes of marks from start to the last one issued have cost.
+func (c *Checkpoint) BoundAttemptCost(start time.Time) units.Money {
+	duration := max(time.Unix(0, int64(c.Sequence)).Sub(start), 0) // Sequences follow the clock.
+	return units.Money(1+duration/markRetryInterval) * c.markCharge.Cost
+}
+
 // ComputeMinCap returns the lowest cap that pays for the requests made so far, and for markCount further marks.
 func (c *Checkpoint) ComputeMinCap(markCount int) units.Money {
 	if c.HasFinalMark {
