@@ -41,3 +41,9 @@ store that reappears after `--lost` is refused.
 After a loss of state, the first commit held the records of every job in the work store, and exceeded etcd's 64 MiB. Raising the
 limit only moves the failure, so commits are split between jobs at 4 MiB, and the output is released after the last. A finished job
 also no longer writes its final mark again. With 50,000 finished jobs, a new job was done 14 s after `cluster up` (one run, on a loaded machine).
+
+## A first mark that was never written
+
+A new leader forfeited the amount of a job's last issued mark even if the work store had none. In a bucket that amount is at least the price of 2,000 marks,
+which was the whole cap of a $0.02 job. A store with its identity cannot be hiding the mark, so such a job now forfeits only the requests
+that it can have attempted. A crash without gateways after the first mark still forfeits that step.

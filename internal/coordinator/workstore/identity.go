@@ -53,7 +53,8 @@ func (i Identity) CheckAgainst(recorded Identity, url string) error {
 	if recorded == (Identity{}) || i == recorded || i.LossUnixNanos > recorded.LossUnixNanos {
 		return nil
 	}
-	return fmt.Errorf("%q has %w, %s, expected %s; %s", url, ErrOtherIdentity, i.ID, recorded.ID, describeRemedy(url))
+	return fmt.Errorf("%q has %w, %s, expected %s; %s or, if it is lost or restored, run "+
+		"'hopcopy work-store init %[1]s --lost'", url, ErrOtherIdentity, i.ID, recorded.ID, describeRemedy(url))
 }
 
 // Encode returns the content of the identity file.
@@ -78,12 +79,8 @@ func DecodeIdentity(encoded []byte) (decoded Identity, _ error) {
 func ReadIdentity(ctx context.Context, work store.Metadata, url string) (Identity, error) {
 	encoded, err := work.ReadMetadata(ctx, IdentityName)
 	if errors.Is(err, store.ErrNotFound) {
-		return Identity{}, fmt.Errorf(
-			"%q has %w; %s; if it is new or from an earlier release, run that command without --lost",
-			url,
-			ErrNoIdentity,
-			describeRemedy(url),
-		)
+		return Identity{}, fmt.Errorf("%q has %w; %s; if it is new or from an earlier release, run "+
+			"'hopcopy work-store init %[1]s'; add --lost only if it is lost or restored", url, ErrNoIdentity, describeRemedy(url))
 	} else if err != nil {
 		return Identity{}, fmt.Errorf("read the identity of the work store %q: %w", url, err)
 	}
@@ -95,11 +92,10 @@ func ReadIdentity(ctx context.Context, work store.Metadata, url string) (Identit
 }
 
 func describeRemedy(url string) string {
-	remedy := "check the work store's URL"
 	if _, isDirectory := storeurl.GetDirectory(url); isDirectory {
-		remedy = "mount the work store there"
+		return "mount the work store there"
 	}
-	return fmt.Sprintf("%s or, if it is lost or restored, run 'hopcopy work-store init %s --lost'", remedy, url)
+	return "check the work store's URL"
 }
 
 // CreateIdentity gives work the identity proposed unless it has one, and returns the one that it then has.
