@@ -29,4 +29,6 @@ An index that is uploaded again with identical content keeps its earlier time in
 Azure refuses to replace an archived blob. Handling that in the one function that writes metadata fixed the script.
 A test that archived every file of a paused job then failed: its `owner.json` was read as corrupt, which fails that job and blocks all later ones. A writer's archived file would also have counted as a fence.
 Treating an unreadable owner record as absent would admit a second job. A small file therefore repeats its content in its metadata, which a HEAD request returns from any tier.
+The first version did so for every small file. The script then got `unchanged` instead of `adopted`, because the receipts of its two keys were small enough to stay readable.
+That answer was right, but only for tiny datasets, so binary files are left out, and archived receipts behave alike at every size.
 Owner records that earlier releases wrote lack that, and still need deleting once they are archived.

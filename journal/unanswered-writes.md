@@ -48,6 +48,11 @@ A job that restores the old content on S3 restores its ETag, and so waits too.
 
 The quote also covers one listing of parts for each object, so that a resumed job can pay for the cleanup of its pause. One gateway deletes the claims before the marker; that was not timed at scale.
 
+## On real processes
+
+A proxy delayed each completion by up to 0.3 s, deleted its object at once, and on S3 replaced 3% of the replies by status 502. Four gateways were killed during a job of 1,200 objects.
+In two runs on MinIO and one on Azurite, the job was done, no key failed, and each object appeared exactly once.
+
 ## What remains
 
 - A job that runs after an unknown outcome has expired sends the object, which the partner may have taken. The failed job has named it.

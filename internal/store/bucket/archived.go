@@ -1,7 +1,8 @@
 package bucket
 
-// A lifecycle rule may archive any metadata file. A small one, such as an owner record, therefore repeats its content
-// in an attribute, which stays readable. Any other is then read as an empty, and therefore corrupt, file.
+// A lifecycle rule may archive any metadata file. A small text file, such as an owner record, therefore repeats its
+// content in an attribute, which stays readable. Any other, such as receipts, which a job can rebuild, is then read as
+// an empty, and therefore corrupt, file.
 
 import (
 	"bytes"
@@ -10,6 +11,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"unicode/utf8"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -29,7 +31,7 @@ type AttributeReader interface {
 func (m *metadataFiles) mirrorContent(content []byte) store.Attributes {
 	_, canArchive := m.root.client.(AttributeReader)
 	size := len(contentAttribute) + base64.RawURLEncoding.EncodedLen(len(content))
-	if !canArchive || !m.mayBeArchived || len(content) == 0 || size > maxMetadataBytes {
+	if !canArchive || !m.mayBeArchived || len(content) == 0 || size > maxMetadataBytes || !utf8.Valid(content) {
 		return nil
 	}
 	return store.Attributes{contentAttribute: base64.RawURLEncoding.EncodeToString(content)}

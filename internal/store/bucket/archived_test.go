@@ -64,7 +64,7 @@ func TestArchivedMetadataFileIsWrittenAgain(t *testing.T) {
 
 func TestSmallMetadataFileIsReadableAfterItIsArchived(t *testing.T) {
 	b := openProxiedBucket(t, "az", store.Options{IsDestination: true})
-	for content, expected := range map[string]string{"small\n\xff": "small\n\xff", strings.Repeat("x", 2000): ""} {
+	for content, expected := range map[string]string{"text\n": "text\n", "\xff": "", strings.Repeat("x", 2000): ""} {
 		require.NoError(t, b.store.WriteMetadata(t.Context(), "name", []byte(content)))
 		require.NoError(t, b.direct.(bucketserver.Archiver).ArchiveObject(t.Context(), "copy/.hopcopy/name"))
 		actual, err := b.store.ReadMetadata(t.Context(), "name")
