@@ -136,7 +136,9 @@ func (g *gateway) startTask(task *wire.Task) {
 			err = outcome.WithClass(outcome.Interrupted, err) // Stopping causes errors of any class.
 		}
 		if err != nil {
+			counts := result.GetCounts()
 			result = outcome.BuildResult(err)
+			result.Counts = counts
 			g.config.Logger.Info("task not finished", "task", task.GetId(), "outcome", result.GetOutcome(), "error", err)
 		} else if result.GetOutcome() == wire.TaskOutcome_TASK_OUTCOME_RETURNED {
 			g.config.Logger.Info("unstarted segment returned", "task", task.GetId())
@@ -192,6 +194,9 @@ func (g *gateway) prepareTask(task *wire.Task) (func() (*wire.TaskResult, error)
 			}
 			result := &wire.TaskResult{}
 			err := finisher.FinishJob(g.ctx, task.GetPass(), task.GetFinish())
+			if err == nil {
+				result.Counts = finisher.CountInterruptedSegments(g.ctx, task.GetPass(), task.GetFinish())
+			}
 			if err == nil && task.GetFinish().GetHasFailures() && spec.GetSelection().GetDeleteRemoved() {
 				result.HasFreedName, err = finisher.HasFreedName(g.ctx, task.GetPass())
 			}

@@ -120,8 +120,8 @@ func TestKeyThatLeftTheSourceFailsOnlyWhereItWasNeeded(t *testing.T) {
 		j.startPass(j.pass.GetNumber() + 1)
 		segment := j.listSegments()[0]
 		require.EqualValues(t, 1, segment.GetFailed().GetObjects())
-		require.EqualValues(t, 10, segment.GetOmissions()[0].GetBytesFailed())
-		require.Zero(t, segment.GetOmissions()[1].GetBytesFailed())
+		require.EqualValues(t, 1, segment.GetCounts()[0].GetFailed())
+		require.Zero(t, segment.GetCounts()[1].GetFailed())
 		require.EqualValues(t, 1, segment.GetOmissions()[1].GetObjectsRemovedAtSource())
 	}
 }

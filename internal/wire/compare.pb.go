@@ -9,7 +9,6 @@
 package wire
 
 import (
-	v1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -218,10 +217,8 @@ type ListRemovedRequest struct {
 	KeyHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
 	// Also return the objects whose receipts name no source, and the source version of each receipt.
 	IncludesUnattributed bool `protobuf:"varint,5,opt,name=includes_unattributed,json=includesUnattributed,proto3" json:"includes_unattributed,omitempty"`
-	// If set, the other fields are ignored, and the response holds only the copies that this job has deleted.
-	DeletingJobId string `protobuf:"bytes,6,opt,name=deleting_job_id,json=deletingJobId,proto3" json:"deleting_job_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ListRemovedRequest) Reset() {
@@ -289,20 +286,11 @@ func (x *ListRemovedRequest) GetIncludesUnattributed() bool {
 	return false
 }
 
-func (x *ListRemovedRequest) GetDeletingJobId() string {
-	if x != nil {
-		return x.DeletingJobId
-	}
-	return ""
-}
-
 type ListRemovedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []*ReceiptedKeys       `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// More objects may follow the last one.
 	IsTruncated bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	// With deleting_job_id.
-	Deleted *v1.Omissions `protobuf:"bytes,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// With keys, for a job that deletes: the mount_names of all earlier receipts from its source.
 	MountNames    []string `protobuf:"bytes,10,rep,name=mount_names,json=mountNames,proto3" json:"mount_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -351,13 +339,6 @@ func (x *ListRemovedResponse) GetIsTruncated() bool {
 		return x.IsTruncated
 	}
 	return false
-}
-
-func (x *ListRemovedResponse) GetDeleted() *v1.Omissions {
-	if x != nil {
-		return x.Deleted
-	}
-	return nil
 }
 
 func (x *ListRemovedResponse) GetMountNames() []string {
@@ -630,6 +611,8 @@ type InspectedObject struct {
 	HasSourceVersion bool `protobuf:"varint,4,opt,name=has_source_version,json=hasSourceVersion,proto3" json:"has_source_version,omitempty"`
 	// With has_source_version: the job replaces that receipt nevertheless.
 	NeedsReceipt bool `protobuf:"varint,8,opt,name=needs_receipt,json=needsReceipt,proto3" json:"needs_receipt,omitempty"`
+	// With has_source_version: the decision.Delivery of that receipt.
+	Delivery uint32 `protobuf:"varint,15,opt,name=delivery,proto3" json:"delivery,omitempty"`
 	// The staged parts, merged, in offset order.
 	StagedExtents []*StagedExtent `protobuf:"bytes,5,rep,name=staged_extents,json=stagedExtents,proto3" json:"staged_extents,omitempty"`
 	// As in decision.Facts.
@@ -725,6 +708,13 @@ func (x *InspectedObject) GetNeedsReceipt() bool {
 		return x.NeedsReceipt
 	}
 	return false
+}
+
+func (x *InspectedObject) GetDelivery() uint32 {
+	if x != nil {
+		return x.Delivery
+	}
+	return 0
 }
 
 func (x *InspectedObject) GetStagedExtents() []*StagedExtent {
@@ -888,7 +878,7 @@ var File_wire_compare_proto protoreflect.FileDescriptor
 const file_wire_compare_proto_rawDesc = "" +
 	"\n" +
 	"\x12wire/compare.proto\x12\n" +
-	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\"a\n" +
+	"hopcopy.v1\"a\n" +
 	"\x14ListInventoryRequest\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\fR\n" +
 	"startAfter\x12\x14\n" +
@@ -906,7 +896,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x0eceded_prefixes\x18\x15 \x03(\fR\rcededPrefixes\x1aA\n" +
 	"\x13DirectoryModesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe0\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb8\x01\n" +
 	"\x12ListRemovedRequest\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\fR\n" +
 	"startAfter\x12\x19\n" +
@@ -914,12 +904,10 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x04salt\x18\x03 \x01(\x06R\x04salt\x12\x1d\n" +
 	"\n" +
 	"key_hashes\x18\x04 \x03(\x06R\tkeyHashes\x123\n" +
-	"\x15includes_unattributed\x18\x05 \x01(\bR\x14includesUnattributed\x12&\n" +
-	"\x0fdeleting_job_id\x18\x06 \x01(\tR\rdeletingJobId\"\xb9\x01\n" +
+	"\x15includes_unattributed\x18\x05 \x01(\bR\x14includesUnattributed\"\x88\x01\n" +
 	"\x13ListRemovedResponse\x12-\n" +
 	"\x04keys\x18\x01 \x03(\v2\x19.hopcopy.v1.ReceiptedKeysR\x04keys\x12!\n" +
-	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +
-	"\adeleted\x18\x04 \x01(\v2\x15.hopcopy.v1.OmissionsR\adeleted\x12\x1f\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12\x1f\n" +
 	"\vmount_names\x18\n" +
 	" \x03(\tR\n" +
 	"mountNames\"?\n" +
@@ -944,7 +932,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.hopcopy.v1.InspectedObjectR\aobjects\x12\"\n" +
 	"\n" +
 	"free_bytes\x18\x0f \x01(\x03H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
-	"\v_free_bytes\"\x94\x05\n" +
+	"\v_free_bytes\"\xb0\x05\n" +
 	"\x0fInspectedObject\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04copy\x18\n" +
@@ -955,7 +943,8 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\fR\aversion\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12,\n" +
 	"\x12has_source_version\x18\x04 \x01(\bR\x10hasSourceVersion\x12#\n" +
-	"\rneeds_receipt\x18\b \x01(\bR\fneedsReceipt\x12?\n" +
+	"\rneeds_receipt\x18\b \x01(\bR\fneedsReceipt\x12\x1a\n" +
+	"\bdelivery\x18\x0f \x01(\rR\bdelivery\x12?\n" +
 	"\x0estaged_extents\x18\x05 \x03(\v2\x18.hopcopy.v1.StagedExtentR\rstagedExtents\x12$\n" +
 	"\x0ehas_other_mode\x18\x06 \x01(\bR\fhasOtherMode\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\x12'\n" +
@@ -1005,23 +994,21 @@ var file_wire_compare_proto_goTypes = []any{
 	nil,                            // 11: hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
 	nil,                            // 12: hopcopy.v1.InspectedObject.OptionalAttributesEntry
 	nil,                            // 13: hopcopy.v1.PublishCondition.ReplaceableVersionsEntry
-	(*v1.Omissions)(nil),           // 14: hopcopy.v1.Omissions
 }
 var file_wire_compare_proto_depIdxs = []int32{
 	11, // 0: hopcopy.v1.ListInventoryResponse.directory_modes:type_name -> hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
 	4,  // 1: hopcopy.v1.ListInventoryResponse.missing_objects:type_name -> hopcopy.v1.ReceiptedKeys
 	4,  // 2: hopcopy.v1.ListRemovedResponse.keys:type_name -> hopcopy.v1.ReceiptedKeys
-	14, // 3: hopcopy.v1.ListRemovedResponse.deleted:type_name -> hopcopy.v1.Omissions
-	6,  // 4: hopcopy.v1.InspectObjectsRequest.layout:type_name -> hopcopy.v1.PartLayout
-	8,  // 5: hopcopy.v1.InspectObjectsResponse.objects:type_name -> hopcopy.v1.InspectedObject
-	10, // 6: hopcopy.v1.InspectedObject.staged_extents:type_name -> hopcopy.v1.StagedExtent
-	12, // 7: hopcopy.v1.InspectedObject.optional_attributes:type_name -> hopcopy.v1.InspectedObject.OptionalAttributesEntry
-	13, // 8: hopcopy.v1.PublishCondition.replaceable_versions:type_name -> hopcopy.v1.PublishCondition.ReplaceableVersionsEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 3: hopcopy.v1.InspectObjectsRequest.layout:type_name -> hopcopy.v1.PartLayout
+	8,  // 4: hopcopy.v1.InspectObjectsResponse.objects:type_name -> hopcopy.v1.InspectedObject
+	10, // 5: hopcopy.v1.InspectedObject.staged_extents:type_name -> hopcopy.v1.StagedExtent
+	12, // 6: hopcopy.v1.InspectedObject.optional_attributes:type_name -> hopcopy.v1.InspectedObject.OptionalAttributesEntry
+	13, // 7: hopcopy.v1.PublishCondition.replaceable_versions:type_name -> hopcopy.v1.PublishCondition.ReplaceableVersionsEntry
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_wire_compare_proto_init() }

@@ -1932,6 +1932,8 @@ type Segment struct {
 	SampleKeys [][]byte `protobuf:"bytes,11,rep,name=sample_keys,json=sampleKeys,proto3" json:"sample_keys,omitempty"`
 	// Per destination. Empty if no destination has any.
 	Omissions []*v1.Omissions `protobuf:"bytes,20,rep,name=omissions,proto3" json:"omissions,omitempty"`
+	// Per destination: the outcomes before any task.
+	Counts []*v1.ObjectCounts `protobuf:"bytes,12,rep,name=counts,proto3" json:"counts,omitempty"`
 	// If set, a segment with publish_last waits, at each destination, only for the segments from this index up to its own,
 	// except sentinels that are not deeper. It is never assigned if one of them has a failed object.
 	SubtreeStart *uint64 `protobuf:"varint,21,opt,name=subtree_start,json=subtreeStart,proto3,oneof" json:"subtree_start,omitempty"`
@@ -2060,6 +2062,13 @@ func (x *Segment) GetSampleKeys() [][]byte {
 func (x *Segment) GetOmissions() []*v1.Omissions {
 	if x != nil {
 		return x.Omissions
+	}
+	return nil
+}
+
+func (x *Segment) GetCounts() []*v1.ObjectCounts {
+	if x != nil {
+		return x.Counts
 	}
 	return nil
 }
@@ -2542,9 +2551,11 @@ type FinishTask struct {
 	// With check_only: the pass ends with failed objects. The task also compares the others with their receipts.
 	HasFailures bool `protobuf:"varint,361,opt,name=has_failures,json=hasFailures,proto3" json:"has_failures,omitempty"`
 	// The listing deferred objects at this destination.
-	HasDeferrals  bool `protobuf:"varint,362,opt,name=has_deferrals,json=hasDeferrals,proto3" json:"has_deferrals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasDeferrals bool `protobuf:"varint,362,opt,name=has_deferrals,json=hasDeferrals,proto3" json:"has_deferrals,omitempty"`
+	// Without complete: the segments whose receipts the task counts, because no finished task has.
+	InterruptedSegmentIndexes []uint64 `protobuf:"varint,23,rep,packed,name=interrupted_segment_indexes,json=interruptedSegmentIndexes,proto3" json:"interrupted_segment_indexes,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *FinishTask) Reset() {
@@ -2654,6 +2665,13 @@ func (x *FinishTask) GetHasDeferrals() bool {
 	return false
 }
 
+func (x *FinishTask) GetInterruptedSegmentIndexes() []uint64 {
+	if x != nil {
+		return x.InterruptedSegmentIndexes
+	}
+	return nil
+}
+
 // ProbeTask makes the source gateway of a link probe measure the link to the destination's region.
 type ProbeTask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2707,8 +2725,9 @@ type TaskResult struct {
 	// Per destination: objects for which the segment has durable receipts.
 	// The segment has one receipt file in each destination with a non-zero object count.
 	Verified []*Volume `protobuf:"bytes,4,rep,name=verified,proto3" json:"verified,omitempty"`
-	// Per destination: the part of verified that it lacked in the listing.
-	Written []*v1.WrittenObjects `protobuf:"bytes,93,rep,name=written,proto3" json:"written,omitempty"`
+	// Per destination: the outcomes that replace pending and removed ones. Unless outcome is DONE, they are those of the
+	// receipts that the task has written. A FinishTask has one element, for its interrupted_segment_indexes.
+	Counts []*v1.ObjectCounts `protobuf:"bytes,94,rep,name=counts,proto3" json:"counts,omitempty"`
 	// Excludes listing failures. A failed range of a multi-segment object is not counted; it sets range_failure.
 	FailedObjects int64 `protobuf:"varint,5,opt,name=failed_objects,json=failedObjects,proto3" json:"failed_objects,omitempty"`
 	// The first few failures.
@@ -2811,9 +2830,9 @@ func (x *TaskResult) GetVerified() []*Volume {
 	return nil
 }
 
-func (x *TaskResult) GetWritten() []*v1.WrittenObjects {
+func (x *TaskResult) GetCounts() []*v1.ObjectCounts {
 	if x != nil {
-		return x.Written
+		return x.Counts
 	}
 	return nil
 }
@@ -3822,7 +3841,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
 	"checkpoint\x125\n" +
-	"\bfailures\x18\x04 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\"\xea\x05\n" +
+	"\bfailures\x18\x04 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\"\x9c\x06\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12*\n" +
@@ -3838,7 +3857,8 @@ const file_wire_control_proto_rawDesc = "" +
 	" \x01(\v2\x15.hopcopy.v1.LostRangeR\tlostRange\x12\x1f\n" +
 	"\vsample_keys\x18\v \x03(\fR\n" +
 	"sampleKeys\x123\n" +
-	"\tomissions\x18\x14 \x03(\v2\x15.hopcopy.v1.OmissionsR\tomissions\x12(\n" +
+	"\tomissions\x18\x14 \x03(\v2\x15.hopcopy.v1.OmissionsR\tomissions\x120\n" +
+	"\x06counts\x18\f \x03(\v2\x18.hopcopy.v1.ObjectCountsR\x06counts\x12(\n" +
 	"\rsubtree_start\x18\x15 \x01(\x04H\x00R\fsubtreeStart\x88\x01\x01\x12%\n" +
 	"\x0esentinel_depth\x18\x1d \x01(\rR\rsentinelDepth\x12/\n" +
 	"\x13withdraws_sentinels\x18\x16 \x01(\bR\x12withdrawsSentinels\x12%\n" +
@@ -3884,7 +3904,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0fmay_send_reused\x18[ \x01(\bR\rmaySendReused\x12#\n" +
 	"\ris_background\x18x \x01(\bR\fisBackground\x12,\n" +
 	"\x12objects_per_second\x18y \x01(\x01R\x10objectsPerSecondB\x12\n" +
-	"\x10_following_bytes\"\x9e\x03\n" +
+	"\x10_following_bytes\"\xde\x03\n" +
 	"\n" +
 	"FinishTask\x12+\n" +
 	"\x11destination_index\x18\x01 \x01(\rR\x10destinationIndex\x12\x1a\n" +
@@ -3900,16 +3920,17 @@ const file_wire_control_proto_rawDesc = "" +
 	"\vkeeps_claim\x18\x16 \x01(\bR\n" +
 	"keepsClaim\x12\"\n" +
 	"\fhas_failures\x18\xe9\x02 \x01(\bR\vhasFailures\x12$\n" +
-	"\rhas_deferrals\x18\xea\x02 \x01(\bR\fhasDeferrals\":\n" +
+	"\rhas_deferrals\x18\xea\x02 \x01(\bR\fhasDeferrals\x12>\n" +
+	"\x1binterrupted_segment_indexes\x18\x17 \x03(\x04R\x19interruptedSegmentIndexes\":\n" +
 	"\tProbeTask\x12-\n" +
-	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xd5\t\n" +
+	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xd7\t\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x121\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x17.hopcopy.v1.TaskOutcomeR\aoutcome\x12\x14\n" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12.\n" +
-	"\bverified\x18\x04 \x03(\v2\x12.hopcopy.v1.VolumeR\bverified\x124\n" +
-	"\awritten\x18] \x03(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\x12%\n" +
+	"\bverified\x18\x04 \x03(\v2\x12.hopcopy.v1.VolumeR\bverified\x120\n" +
+	"\x06counts\x18^ \x03(\v2\x18.hopcopy.v1.ObjectCountsR\x06counts\x12%\n" +
 	"\x0efailed_objects\x18\x05 \x01(\x03R\rfailedObjects\x125\n" +
 	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\x12#\n" +
 	"\rrange_failure\x18\a \x01(\tR\frangeFailure\x126\n" +
@@ -3930,7 +3951,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\x12%\n" +
 	"\x0ehas_taken_name\x18\x8a\x02 \x01(\bR\fhasTakenName\x12%\n" +
 	"\x0ehas_freed_name\x18\x83\x03 \x01(\bR\fhasFreedName\x12,\n" +
-	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjects\"\xdb\v\n" +
+	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjectsJ\x04\b]\x10^\"\xdb\v\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -4082,8 +4103,8 @@ var file_wire_control_proto_goTypes = []any{
 	(*ReuseTerms)(nil),         // 39: hopcopy.v1.ReuseTerms
 	(*v1.ObjectFailure)(nil),   // 40: hopcopy.v1.ObjectFailure
 	(*v1.Omissions)(nil),       // 41: hopcopy.v1.Omissions
-	(*v1.LinkProbe)(nil),       // 42: hopcopy.v1.LinkProbe
-	(*v1.WrittenObjects)(nil),  // 43: hopcopy.v1.WrittenObjects
+	(*v1.ObjectCounts)(nil),    // 42: hopcopy.v1.ObjectCounts
+	(*v1.LinkProbe)(nil),       // 43: hopcopy.v1.LinkProbe
 	(*v1.ContentSample)(nil),   // 44: hopcopy.v1.ContentSample
 	(*v1.LinkMeasurement)(nil), // 45: hopcopy.v1.LinkMeasurement
 	(*v1.SelectionReport)(nil), // 46: hopcopy.v1.SelectionReport
@@ -4128,40 +4149,41 @@ var file_wire_control_proto_depIdxs = []int32{
 	23, // 35: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
 	21, // 36: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
 	41, // 37: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
-	22, // 38: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
-	22, // 39: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
-	22, // 40: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
-	21, // 41: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
-	22, // 42: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	42, // 43: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
-	1,  // 44: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	22, // 45: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	43, // 46: hopcopy.v1.TaskResult.written:type_name -> hopcopy.v1.WrittenObjects
-	40, // 47: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	44, // 48: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
-	20, // 49: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
-	45, // 50: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	46, // 51: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
-	23, // 52: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
-	22, // 53: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
-	5,  // 54: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	32, // 55: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	27, // 56: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	19, // 57: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	35, // 58: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	30, // 59: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	29, // 60: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
-	23, // 61: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	31, // 62: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	28, // 63: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	47, // 64: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 65: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	47, // 66: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	65, // [65:67] is the sub-list for method output_type
-	63, // [63:65] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	42, // 38: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
+	22, // 39: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
+	22, // 40: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
+	22, // 41: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
+	21, // 42: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
+	22, // 43: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	43, // 44: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 45: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	22, // 46: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	42, // 47: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
+	40, // 48: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	44, // 49: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
+	20, // 50: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	45, // 51: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	46, // 52: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
+	23, // 53: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
+	22, // 54: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
+	5,  // 55: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	32, // 56: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	27, // 57: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	19, // 58: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	35, // 59: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	30, // 60: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	29, // 61: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
+	23, // 62: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	31, // 63: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	28, // 64: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	47, // 65: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 66: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	47, // 67: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	66, // [66:68] is the sub-list for method output_type
+	64, // [64:66] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_wire_control_proto_init() }

@@ -10,6 +10,7 @@
 package wire
 
 import (
+	v1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -862,7 +863,9 @@ type WriteReceiptsRequest struct {
 	// Set if an object was found at the destination, so that no writer has confirmed its durability.
 	HasAdoptedObjects bool `protobuf:"varint,6,opt,name=has_adopted_objects,json=hasAdoptedObjects,proto3" json:"has_adopted_objects,omitempty"`
 	// Identifies the mounts that hold the source objects. The destination stores each name as an empty metadata file.
-	MountNames    []string `protobuf:"bytes,10,rep,name=mount_names,json=mountNames,proto3" json:"mount_names,omitempty"`
+	MountNames []string `protobuf:"bytes,10,rep,name=mount_names,json=mountNames,proto3" json:"mount_names,omitempty"`
+	// The task ends unfinished. The file keeps the other keys of an earlier task, and the reply has its counts.
+	IsPartial     bool `protobuf:"varint,11,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +942,13 @@ func (x *WriteReceiptsRequest) GetMountNames() []string {
 	return nil
 }
 
+func (x *WriteReceiptsRequest) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
 // A DestinationReply answers a call, or acknowledges a chunk. What it reports as written is durable.
 type DestinationReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -961,8 +971,10 @@ type DestinationReply struct {
 	CommitMillis uint32 `protobuf:"varint,120,opt,name=commit_millis,json=commitMillis,proto3" json:"commit_millis,omitempty"`
 	// For a ProbeDirectoriesRequest: the prefixes that have got the file.
 	ProbedDirectories [][]byte `protobuf:"bytes,40,rep,name=probed_directories,json=probedDirectories,proto3" json:"probed_directories,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a RetireReceiptsRequest or a partial WriteReceiptsRequest: the outcomes that its receipt file proves.
+	Counts        *v1.ObjectCounts `protobuf:"bytes,21,opt,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DestinationReply) Reset() {
@@ -1079,6 +1091,13 @@ func (x *DestinationReply) GetProbedDirectories() [][]byte {
 	return nil
 }
 
+func (x *DestinationReply) GetCounts() *v1.ObjectCounts {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
 type DestinationError struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ErrorClass ErrorClass             `protobuf:"varint,1,opt,name=error_class,json=errorClass,proto3,enum=hopcopy.v1.ErrorClass" json:"error_class,omitempty"`
@@ -1145,7 +1164,7 @@ var File_wire_destination_proto protoreflect.FileDescriptor
 const file_wire_destination_proto_rawDesc = "" +
 	"\n" +
 	"\x16wire/destination.proto\x12\n" +
-	"hopcopy.v1\x1a\x12wire/compare.proto\x1a\x12wire/control.proto\x1a\x10wire/reuse.proto\"\xdc\b\n" +
+	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\x1a\x12wire/compare.proto\x1a\x12wire/control.proto\x1a\x10wire/reuse.proto\"\xdc\b\n" +
 	"\x12DestinationRequest\x12I\n" +
 	"\x0elist_inventory\x18\x01 \x01(\v2 .hopcopy.v1.ListInventoryRequestH\x00R\rlistInventory\x12L\n" +
 	"\x0finspect_objects\x18\x02 \x01(\v2!.hopcopy.v1.InspectObjectsRequestH\x00R\x0einspectObjects\x12O\n" +
@@ -1199,7 +1218,7 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\tpart_size\x18\a \x01(\x03R\bpartSize\x12!\n" +
 	"\fparent_modes\x18\b \x01(\fR\vparentModes\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\fR\bchecksum\x12:\n" +
-	"\tcondition\x18\x10 \x01(\v2\x1c.hopcopy.v1.PublishConditionR\tcondition\"\xec\x01\n" +
+	"\tcondition\x18\x10 \x01(\v2\x1c.hopcopy.v1.PublishConditionR\tcondition\"\x8b\x02\n" +
 	"\x14WriteReceiptsRequest\x12#\n" +
 	"\rsegment_index\x18\x02 \x01(\x04R\fsegmentIndex\x12\x1d\n" +
 	"\n" +
@@ -1210,7 +1229,9 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\x13has_adopted_objects\x18\x06 \x01(\bR\x11hasAdoptedObjects\x12\x1f\n" +
 	"\vmount_names\x18\n" +
 	" \x03(\tR\n" +
-	"mountNamesJ\x04\b\a\x10\b\"\xee\x05\n" +
+	"mountNames\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\v \x01(\bR\tisPartialJ\x04\b\a\x10\b\"\xa0\x06\n" +
 	"\x10DestinationReply\x122\n" +
 	"\x05error\x18\x01 \x01(\v2\x1c.hopcopy.v1.DestinationErrorR\x05error\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\fR\bversions\x12S\n" +
@@ -1225,7 +1246,8 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\x10matching_objects\x18[ \x03(\v2\x1a.hopcopy.v1.VerifiedObjectR\x0fmatchingObjects\x128\n" +
 	"\x18is_transcoder_backlogged\x18\x0f \x01(\bR\x16isTranscoderBacklogged\x12#\n" +
 	"\rcommit_millis\x18x \x01(\rR\fcommitMillis\x12-\n" +
-	"\x12probed_directories\x18( \x03(\fR\x11probedDirectories\x1a]\n" +
+	"\x12probed_directories\x18( \x03(\fR\x11probedDirectories\x120\n" +
+	"\x06counts\x18\x15 \x01(\v2\x18.hopcopy.v1.ObjectCountsR\x06counts\x1a]\n" +
 	"\x11ObjectErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.hopcopy.v1.DestinationErrorR\x05value:\x028\x01\"\x85\x01\n" +
@@ -1286,6 +1308,7 @@ var file_wire_destination_proto_goTypes = []any{
 	(*InspectObjectsResponse)(nil),    // 21: hopcopy.v1.InspectObjectsResponse
 	(*ListRemovedResponse)(nil),       // 22: hopcopy.v1.ListRemovedResponse
 	(*VerifiedObject)(nil),            // 23: hopcopy.v1.VerifiedObject
+	(*v1.ObjectCounts)(nil),           // 24: hopcopy.v1.ObjectCounts
 }
 var file_wire_destination_proto_depIdxs = []int32{
 	12, // 0: hopcopy.v1.DestinationRequest.list_inventory:type_name -> hopcopy.v1.ListInventoryRequest
@@ -1311,13 +1334,14 @@ var file_wire_destination_proto_depIdxs = []int32{
 	21, // 20: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
 	22, // 21: hopcopy.v1.DestinationReply.removed:type_name -> hopcopy.v1.ListRemovedResponse
 	23, // 22: hopcopy.v1.DestinationReply.matching_objects:type_name -> hopcopy.v1.VerifiedObject
-	0,  // 23: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
-	10, // 24: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	24, // 23: hopcopy.v1.DestinationReply.counts:type_name -> hopcopy.v1.ObjectCounts
+	0,  // 24: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
+	10, // 25: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_wire_destination_proto_init() }

@@ -1302,7 +1302,9 @@ type PassProgress struct {
 	HasDeletions bool `protobuf:"varint,266,opt,name=has_deletions,json=hasDeletions,proto3" json:"has_deletions,omitempty"`
 	HasTakenName bool `protobuf:"varint,267,opt,name=has_taken_name,json=hasTakenName,proto3" json:"has_taken_name,omitempty"`
 	// Set only in ProgressRecord.previous_pass, except by earlier releases.
-	Number        uint32 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint32 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	// Set only in ProgressRecord.previous_pass: the failures that Job named for that pass.
+	Failures      []*v1.ObjectFailure `protobuf:"bytes,6,rep,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1407,6 +1409,13 @@ func (x *PassProgress) GetNumber() uint32 {
 	return 0
 }
 
+func (x *PassProgress) GetFailures() []*v1.ObjectFailure {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
 type DestinationTotals struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Needed    *Volume                `protobuf:"bytes,1,opt,name=needed,proto3" json:"needed,omitempty"`
@@ -1423,9 +1432,13 @@ type DestinationTotals struct {
 	MinDeliveredBytes int64 `protobuf:"varint,7,opt,name=min_delivered_bytes,json=minDeliveredBytes,proto3" json:"min_delivered_bytes,omitempty"`
 	// What the destination lacks beyond needed, and copies from its own objects.
 	Reused *Volume `protobuf:"bytes,90,opt,name=reused,proto3" json:"reused,omitempty"`
-	// The part of verified that the destination lacked in the listing.
-	Written *v1.WrittenObjects `protobuf:"bytes,91,opt,name=written,proto3" json:"written,omitempty"`
-	// The sum of written over the passes whose counts this one has inherited. Only the status uses it.
+	// The sum of Segment.counts, and that sum with the results of the finished segments. Only the status uses them.
+	ListedCounts *v1.ObjectCounts `protobuf:"bytes,9,opt,name=listed_counts,json=listedCounts,proto3" json:"listed_counts,omitempty"`
+	Counts       *v1.ObjectCounts `protobuf:"bytes,10,opt,name=counts,proto3" json:"counts,omitempty"`
+	// By segment index: what the interrupted tasks of a segment have reported, until one finishes it.
+	InterruptedCounts map[uint64]*v1.ObjectCounts `protobuf:"bytes,11,rep,name=interrupted_counts,json=interruptedCounts,proto3" json:"interrupted_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Instead of counts, in the passes of release b480bf6a: what this pass and the earlier ones have written.
+	Written        *v1.WrittenObjects `protobuf:"bytes,91,opt,name=written,proto3" json:"written,omitempty"`
 	EarlierWritten *v1.WrittenObjects `protobuf:"bytes,92,opt,name=earlier_written,json=earlierWritten,proto3" json:"earlier_written,omitempty"`
 	// Set only in ProgressRecord.previous_pass: that pass left a completion marker.
 	WasComplete   bool `protobuf:"varint,8,opt,name=was_complete,json=wasComplete,proto3" json:"was_complete,omitempty"`
@@ -1522,6 +1535,27 @@ func (x *DestinationTotals) GetMinDeliveredBytes() int64 {
 func (x *DestinationTotals) GetReused() *Volume {
 	if x != nil {
 		return x.Reused
+	}
+	return nil
+}
+
+func (x *DestinationTotals) GetListedCounts() *v1.ObjectCounts {
+	if x != nil {
+		return x.ListedCounts
+	}
+	return nil
+}
+
+func (x *DestinationTotals) GetCounts() *v1.ObjectCounts {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *DestinationTotals) GetInterruptedCounts() map[uint64]*v1.ObjectCounts {
+	if x != nil {
+		return x.InterruptedCounts
 	}
 	return nil
 }
@@ -2372,7 +2406,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +
 	"\x13PriorPoolBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe4\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9b\x04\n" +
 	"\fPassProgress\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
@@ -2386,7 +2420,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"failedMask\x12$\n" +
 	"\rhas_deletions\x18\x8a\x02 \x01(\bR\fhasDeletions\x12%\n" +
 	"\x0ehas_taken_name\x18\x8b\x02 \x01(\bR\fhasTakenName\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\rR\x06number\"\xc6\x04\n" +
+	"\x06number\x18\x05 \x01(\rR\x06number\x125\n" +
+	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\"\xfc\x06\n" +
 	"\x11DestinationTotals\x12*\n" +
 	"\x06needed\x18\x01 \x01(\v2\x12.hopcopy.v1.VolumeR\x06needed\x120\n" +
 	"\tunchanged\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12.\n" +
@@ -2397,10 +2432,17 @@ const file_wire_state_proto_rawDesc = "" +
 	"sample_key\x18\x06 \x01(\fR\tsampleKey\x123\n" +
 	"\tomissions\x18\x14 \x01(\v2\x15.hopcopy.v1.OmissionsR\tomissions\x12.\n" +
 	"\x13min_delivered_bytes\x18\a \x01(\x03R\x11minDeliveredBytes\x12*\n" +
-	"\x06reused\x18Z \x01(\v2\x12.hopcopy.v1.VolumeR\x06reused\x124\n" +
+	"\x06reused\x18Z \x01(\v2\x12.hopcopy.v1.VolumeR\x06reused\x12=\n" +
+	"\rlisted_counts\x18\t \x01(\v2\x18.hopcopy.v1.ObjectCountsR\flistedCounts\x120\n" +
+	"\x06counts\x18\n" +
+	" \x01(\v2\x18.hopcopy.v1.ObjectCountsR\x06counts\x12c\n" +
+	"\x12interrupted_counts\x18\v \x03(\v24.hopcopy.v1.DestinationTotals.InterruptedCountsEntryR\x11interruptedCounts\x124\n" +
 	"\awritten\x18[ \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\x12C\n" +
 	"\x0fearlier_written\x18\\ \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\x0eearlierWritten\x12!\n" +
-	"\fwas_complete\x18\b \x01(\bR\vwasComplete\"\xd5\x03\n" +
+	"\fwas_complete\x18\b \x01(\bR\vwasComplete\x1a^\n" +
+	"\x16InterruptedCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.hopcopy.v1.ObjectCountsR\x05value:\x028\x01\"\xd5\x03\n" +
 	"\rGatewayRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.hopcopy.v1.PeerR\x04peer\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.hopcopy.v1.GatewayStatusR\x06status\x12-\n" +
@@ -2511,7 +2553,7 @@ func file_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_wire_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(StopCause)(0),            // 1: hopcopy.v1.StopCause
@@ -2537,21 +2579,24 @@ var file_wire_state_proto_goTypes = []any{
 	nil,                       // 21: hopcopy.v1.TierUsage.PoolBytesEntry
 	nil,                       // 22: hopcopy.v1.TierUsage.LinkDiscountsEntry
 	nil,                       // 23: hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	nil,                       // 24: hopcopy.v1.Mark.RequestSpecHashesEntry
-	(*v1.Job)(nil),            // 25: hopcopy.v1.Job
-	(v1.JobState)(0),          // 26: hopcopy.v1.JobState
-	(*Pass)(nil),              // 27: hopcopy.v1.Pass
-	(*Peer)(nil),              // 28: hopcopy.v1.Peer
-	(*v1.HistorySample)(nil),  // 29: hopcopy.v1.HistorySample
-	(*v1.Link)(nil),           // 30: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 31: hopcopy.v1.ListCheckpoint
-	(*Volume)(nil),            // 32: hopcopy.v1.Volume
-	(*v1.Omissions)(nil),      // 33: hopcopy.v1.Omissions
-	(*v1.WrittenObjects)(nil), // 34: hopcopy.v1.WrittenObjects
-	(*Task)(nil),              // 35: hopcopy.v1.Task
-	(*Report)(nil),            // 36: hopcopy.v1.Report
-	(*Grant)(nil),             // 37: hopcopy.v1.Grant
-	(*Segment)(nil),           // 38: hopcopy.v1.Segment
+	nil,                       // 24: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	nil,                       // 25: hopcopy.v1.Mark.RequestSpecHashesEntry
+	(*v1.Job)(nil),            // 26: hopcopy.v1.Job
+	(v1.JobState)(0),          // 27: hopcopy.v1.JobState
+	(*Pass)(nil),              // 28: hopcopy.v1.Pass
+	(*Peer)(nil),              // 29: hopcopy.v1.Peer
+	(*v1.HistorySample)(nil),  // 30: hopcopy.v1.HistorySample
+	(*v1.Link)(nil),           // 31: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 32: hopcopy.v1.ListCheckpoint
+	(*Volume)(nil),            // 33: hopcopy.v1.Volume
+	(*v1.ObjectFailure)(nil),  // 34: hopcopy.v1.ObjectFailure
+	(*v1.Omissions)(nil),      // 35: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),   // 36: hopcopy.v1.ObjectCounts
+	(*v1.WrittenObjects)(nil), // 37: hopcopy.v1.WrittenObjects
+	(*Task)(nil),              // 38: hopcopy.v1.Task
+	(*Report)(nil),            // 39: hopcopy.v1.Report
+	(*Grant)(nil),             // 40: hopcopy.v1.Grant
+	(*Segment)(nil),           // 41: hopcopy.v1.Segment
 }
 var file_wire_state_proto_depIdxs = []int32{
 	4,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
@@ -2560,56 +2605,61 @@ var file_wire_state_proto_depIdxs = []int32{
 	16, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
 	17, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
 	6,  // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
-	25, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	26, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
 	0,  // 7: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	26, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	27, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 9: hopcopy.v1.JobRecord.stop_cause:type_name -> hopcopy.v1.StopCause
 	18, // 10: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	27, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	28, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	28, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	29, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
 	19, // 13: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	29, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	30, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
 	5,  // 15: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
-	26, // 16: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
+	27, // 16: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
 	8,  // 17: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
 	20, // 18: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
 	7,  // 19: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
-	30, // 20: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	30, // 21: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
+	31, // 20: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	31, // 21: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
 	11, // 22: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
 	10, // 23: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
 	11, // 24: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
 	21, // 25: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
 	22, // 26: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
 	23, // 27: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	31, // 28: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	32, // 29: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	32, // 28: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	33, // 29: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
 	12, // 30: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	32, // 31: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	32, // 32: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	32, // 33: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	33, // 34: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	32, // 35: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	34, // 36: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	34, // 37: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
-	28, // 38: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	2,  // 39: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	14, // 40: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	35, // 41: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	36, // 42: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	37, // 43: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	15, // 44: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	38, // 45: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	25, // 46: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	26, // 47: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 48: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	24, // 49: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	28, // 50: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	34, // 31: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
+	33, // 32: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	33, // 33: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	33, // 34: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	35, // 35: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	33, // 36: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	36, // 37: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
+	36, // 38: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
+	24, // 39: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	37, // 40: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	37, // 41: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
+	29, // 42: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	2,  // 43: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	14, // 44: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	38, // 45: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	39, // 46: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	40, // 47: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	15, // 48: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	41, // 49: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	26, // 50: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	27, // 51: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 52: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
+	25, // 53: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	29, // 54: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
+	36, // 55: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }
@@ -2633,7 +2683,7 @@ func file_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_state_proto_rawDesc), len(file_wire_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

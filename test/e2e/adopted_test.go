@@ -132,5 +132,5 @@ func TestDeletionReportsAKeptAdoptedCopyInEachJob(t *testing.T) {
 		require.Equal(t, map[string]string{"kept": "unchanged", "removed": "removed_at_source"}, f.getStatuses(job, 0))
 		require.FileExists(t, filepath.Join(f.destinations[0], "removed"))
 	}
-	require.Equal(t, "removed_at_source", f.getStatuses(f.runCopy(0, "--max-cost", "1"), 0)["removed"])
+	require.NotContains(t, f.getStatuses(f.runCopy(0, "--max-cost", "1"), 0), "removed")
 }

@@ -141,11 +141,12 @@ func TestReportKeepsAnObjectThatTheSourceLostDuringAPause(t *testing.T) {
 	f.removeMatches(f.source, filepath.Dir(key))
 
 	job = fetchDocument[harness.Job](f, 0, "job", "resume", job.ID)
-	require.Equal(t, "copied", f.getStatuses(job, 0)[key])
+	require.Equal(t, "removed_at_source", f.getStatuses(job, 0)[key])
+	require.Equal(t, map[string]int{"copied": 29, "removed_at_source": 1}, f.getCheckedCounts(job)[0].Counts)
 	require.Equal(t, 30, strings.Count(f.readOutput(0, "job", "report", job.ID, "--format", "b3sum"), "\n"))
 }
 
-func TestObjectsRemovedAtTheSourceAreNamedUntilTheyAreDeleted(t *testing.T) {
+func TestObjectsRemovedAtTheSourceAreNamedAndThenDeleted(t *testing.T) {
 	f := newFixture(t)
 	f.startCluster()
 	f.writeSourceKeys("calls.zarr/0", "calls.zarr/1", "calls.zarr/2", "edited", "old/deep/x", "skipped")
@@ -159,11 +160,11 @@ func TestObjectsRemovedAtTheSourceAreNamedUntilTheyAreDeleted(t *testing.T) {
 		f.removeMatches(f.source, pattern)
 	}
 
-	for _, flags := range [][]string{{"--dry-run"}, {"--dry-run", "--delete"}, nil, nil} {
+	for _, flags := range [][]string{{"--dry-run"}, {"--dry-run", "--delete"}, nil, {"--dry-run", "--delete"}} {
 		output := f.readOutput(0, f.buildCopyArguments(append(flags, "--max-cost", "1", "--json=false")...)...)
 		require.Regexp(t, `no longer has 4 delivered objects.*\s+"calls.zarr/1"`, output)
 	}
-	require.Equal(t, "removed_at_source", f.getStatuses(f.runCopy(0, "--max-cost", "1"), 0)["calls.zarr/1"])
+	require.NotContains(t, f.getStatuses(f.runCopy(0, "--max-cost", "1"), 0), "calls.zarr/1")
 	require.Regexp(t, `(?s)removed_at_source: "calls.zarr/1".*4 objects are no longer`,
 		f.readOutput(0, "verify", f.destinations[0]))
 

@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -62,4 +65,45 @@ func TestPageSaysHowManyJobsItsListOmits(t *testing.T) {
 	evaluateScript[string](b, `location.hash = "job-unknown"`)
 	b.waitForText("#omitted-jobs", "^3 older finished jobs are not shown")
 	require.Len(t, b.listTexts("#jobs a"), 200)
+}
+
+func TestPageOfAFailedJobShowsTheFiguresOfItsReport(t *testing.T) {
+	f := newFixture(t)
+	b := f.startBrowser()
+	f.startCluster()
+	f.writeNumberedFiles(4, units.MB)
+	for index := range 6 {
+		require.NoError(t, syscall.Mkfifo(filepath.Join(f.source, fmt.Sprint("pipe-", index)), 0o644))
+	}
+	f.getCheckedCounts(f.runCopy(1, "--max-cost", "1"))
+	b.openURL(f.getPageURL())
+	b.waitForText("#figures", `^Delivered40%4 MB copied, 0 B unchanged`)
+	b.waitForText("#destinations", `4 copied · 6 failed.*4 copied · 6 failed`)
+}
+
+func TestPageCountsNewCopiesBesideKeysThatFailAtOneDestination(t *testing.T) {
+	f := newFixture(t)
+	b := f.startBrowser()
+	f.startCluster()
+	f.writeNumberedFiles(4, units.MB)
+	require.NoError(t, os.MkdirAll(f.destinations[1], 0o755))
+	for _, key := range []string{"file-000", "file-001", "file-002"} {
+		require.NoError(t, os.WriteFile(filepath.Join(f.destinations[1], key), []byte("partner's"), 0o644))
+	}
+	f.getCheckedCounts(f.runCopy(1, "--max-cost", "1", "--existing", "fail"))
+	b.openURL(f.getPageURL())
+	b.waitForText("#figures", `^Delivered25%1 MB copied, 0 B unchanged`)
+	b.waitForText("#destinations > :first-child", `4 MB copied, 0 B unchanged.*4 copied$`)
+	b.waitForText("#destinations > :last-child", `1 MB copied, 0 B unchanged.*1 copied · 3 failed$`)
+}
+
+func TestPageShowsDeletedAndKeptCopies(t *testing.T) {
+	f := newFixture(t)
+	b := f.startBrowser()
+	f.startCluster()
+	f.deleteWithKeptCopies()
+	b.openURL(f.getPageURL())
+	b.waitForText("#figures", `0 failed, 2 deleted`)
+	b.waitForText("#destinations > :first-child", `1 unchanged · 2 deleted$`)
+	b.waitForText("#destinations > :last-child", `1 unchanged · 2 removed at source · 1 kept: .+ · 1 kept: no job`)
 }

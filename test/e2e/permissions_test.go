@@ -68,7 +68,7 @@ func TestRerunCopiesAChangeOfOnlyADirectoryMode(t *testing.T) {
 				requireMode(t, mode, filepath.Join(destination, key))
 			}
 			statuses := f.getStatuses(job, index)
-			require.Equal(t, "removed_at_source", statuses["a/deleted"])
+			require.Equal(t, expectedKeys != nil, statuses["a/deleted"] == "removed_at_source")
 			delete(statuses, "a/deleted")
 			maps.DeleteFunc(statuses, func(_, status string) bool { return status == "unchanged" })
 			require.Equal(t, expectedKeys, slices.Sorted(maps.Keys(statuses)))

@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
@@ -73,6 +74,11 @@ func (w *world) readMarker(root history.Path, jobID string, isPartialByRoot map[
 
 // compareCounts checks the counts and the named failures of the status against the rows of the report.
 func (w *world) compareCounts(job *hopcopyv1.Job, rows []report.Result) {
+	// The status of such a job may be that of its last spend mark, as docs/jobs.md says.
+	if job.GetState() == hopcopyv1.JobState_JOB_STATE_CANCELED &&
+		slices.ContainsFunc(job.GetEvents(), func(event *hopcopyv1.Event) bool { return event.GetKind() == "recovered" }) {
+		return
+	}
 	failedKeys := map[string]bool{}
 	for _, row := range rows {
 		if row.Status == report.StatusFailed {
@@ -95,10 +101,10 @@ func (w *world) compareCounts(job *hopcopyv1.Job, rows []report.Result) {
 				counts[row.Status]++
 			}
 		}
-		verifiedCount := counts[report.StatusCopied] + counts[report.StatusReused] + counts[report.StatusAdopted] +
-			counts[report.StatusUnchanged]
-		if job.GetState() == hopcopyv1.JobState_JOB_STATE_DONE && (progress.GetObjectsVerified() != verifiedCount ||
-			progress.GetOmissions().GetObjectsDeferred() != counts[report.StatusDeferred]) {
+		statusCounts := report.ListStatusCounts(progress.GetCounts())
+		maps.DeleteFunc(statusCounts, func(_ report.Status, count int64) bool { return count == 0 })
+		// The status cannot know that a receipt was lost or invalidated after its task.
+		if !maps.Equal(counts, statusCounts) && counts[report.StatusUnproven] == 0 {
 			w.model.AddViolation("status differs from report", "destination %d has %v, but the rows are %v",
 				index+1, progress, counts)
 		}

@@ -35,6 +35,9 @@ type Object struct {
 	lostRangePass uint32
 	// neededMask holds the destinations that lacked the object when it was last listed.
 	neededMask uint32
+	// copiedMask holds the destinations at which the job copyingJobID has copied the object.
+	copiedMask   uint32
+	copyingJobID string
 }
 
 // segment is one range of an object, its completion (rangeIndex -1), or the whole of a one-range object.
@@ -174,12 +177,30 @@ func (d *Dataset) listVolumes(object *Object, mask uint32) []*wire.Volume {
 	return volumes
 }
 
+// countOutcomes returns the present outcome of object at each destination of mask.
+func (d *Dataset) countOutcomes(object *Object, mask uint32) []*hopcopyv1.ObjectCounts {
+	counts := make([]*hopcopyv1.ObjectCounts, d.countDestinations())
+	for index := range counts {
+		switch bit := uint32(1) << index; {
+		case mask&bit == 0:
+			counts[index] = &hopcopyv1.ObjectCounts{}
+		case object.VerifiedMask&bit == 0:
+			counts[index] = &hopcopyv1.ObjectCounts{Pending: object.KeyCount}
+		case object.copiedMask&bit != 0:
+			counts[index] = &hopcopyv1.ObjectCounts{Copied: object.KeyCount, BytesCopied: object.Size}
+		default:
+			counts[index] = &hopcopyv1.ObjectCounts{Unchanged: object.KeyCount, BytesInPlace: object.Size}
+		}
+	}
+	return counts
+}
+
 // countRequests returns the reads at the source, which equal the writes at each destination.
 func (s segment) countRequests() int64 {
 	return max(s.object.KeyCount, int64(math.Ceil(float64(s.getSize())/float64(scenario.PartSize))))
 }
 
-func (d *Dataset) listSegment(index uint64) *wire.Segment {
+func (d *Dataset) listSegment(jobID string, index uint64) *wire.Segment {
 	s := d.segments[index]
 	object := s.object
 	object.neededMask = d.fullMask &^ object.VerifiedMask
@@ -187,7 +208,11 @@ func (d *Dataset) listSegment(index uint64) *wire.Segment {
 		Index: index, Digest: make([]byte, 32), HasWork: object.neededMask != 0, PublishLast: object.IsSentinel,
 		WithdrawsSentinels: object.IsWithdrawal,
 	}
+	if object.copyingJobID != jobID {
+		object.copyingJobID, object.copiedMask = jobID, 0
+	}
 	if s.isFinal() {
+		listed.Counts = d.countOutcomes(object, d.fullMask)
 		listed.Listed = &wire.Volume{Objects: object.KeyCount, Bytes: object.Size}
 		listed.Unchanged = d.listVolumes(object, object.VerifiedMask)
 	}
@@ -246,7 +271,10 @@ func (d *Dataset) completeSegment(s *Simulator, task *Task) *wire.TaskResult {
 		isKnown := segmentTask.DependencyFailure != "" || object.lostRangePass == task.Pass.GetNumber()
 		s.Check(task.segment.rangeIndex == 0 || isKnown, "segment %d lacks the failure of its ranges", segmentTask.Index)
 		failure := &hopcopyv1.ObjectFailure{Key: []byte("bad\xff"), Cause: cause}
-		return &wire.TaskResult{FailedObjects: object.KeyCount, Failures: []*hopcopyv1.ObjectFailure{failure}}
+		return &wire.TaskResult{
+			FailedObjects: object.KeyCount, Failures: []*hopcopyv1.ObjectFailure{failure},
+			Counts: slices.Repeat([]*hopcopyv1.ObjectCounts{{Failed: object.KeyCount}}, d.countDestinations()),
+		}
 	case !task.segment.isFinal():
 		return &wire.TaskResult{}
 	}
@@ -271,10 +299,13 @@ func (d *Dataset) completeSegment(s *Simulator, task *Task) *wire.TaskResult {
 	s.Check(task.mask&d.CompletedMask == 0 || d.completionPass != task.Pass.GetStartUnixNanos(),
 		"segment %d is published after a completion marker of its pass", segmentTask.Index)
 	object.VerifiedMask |= task.mask
+	if object.Placement == Absent {
+		object.copiedMask |= task.mask
+	}
 	if object.IsSentinel {
 		s.Check(d.hasReceipts(task.mask, true), "the sentinel is published before another object")
 	}
-	return &wire.TaskResult{Verified: d.listVolumes(object, task.mask)}
+	return &wire.TaskResult{Verified: d.listVolumes(object, task.mask), Counts: d.countOutcomes(object, task.mask)}
 }
 
 func (d *Dataset) hasReceipts(mask uint32, includesSentinels bool) bool {

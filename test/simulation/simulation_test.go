@@ -47,7 +47,7 @@ func newDataPath(t *testing.T, conditions Conditions, routes ...*hopcopyv1.Route
 	s.Machine = nil
 	data, spec := s.AddDataset("source", "destination")
 	data.AddObject(100*units.TB, 1, 1)
-	data.listSegment(0)
+	data.listSegment("job", 0)
 	deadline := s.Now.Add(24 * time.Hour).UnixNano()
 	for index, name := range names {
 		require.NoError(t,

@@ -361,7 +361,7 @@ func (g *Gateway) advanceListing(task *Task) *wire.TaskResult {
 	checkpoint.Hashed.Add(task.checkpoint.GetHashed())
 	batch := &wire.ListBatch{TaskId: task.Id, Checkpoint: checkpoint}
 	for index := task.checkpoint.GetSegmentCount(); index < checkpoint.SegmentCount; index++ {
-		listed := data.listSegment(index)
+		listed := data.listSegment(g.Launch.JobId, index)
 		batch.Segments = append(batch.Segments, listed)
 		for _, demand := range listed.Demands {
 			demand.OverheadBytes = g.boundFramingBytes(&wire.Volume{

@@ -1844,8 +1844,11 @@ type DestinationProgress struct {
 	// With written, they are its values.
 	ObjectsReused int64 `protobuf:"varint,21,opt,name=objects_reused,json=objectsReused,proto3" json:"objects_reused,omitempty"`
 	BytesReused   int64 `protobuf:"varint,22,opt,name=bytes_reused,json=bytesReused,proto3" json:"bytes_reused,omitempty"`
-	// Set if the job has failed or was canceled, and is no dry run: the part of objects_needed that it has verified.
+	// Set if the job has ended, and is no dry run: the part of objects_needed that it has sent or reused. Without counts,
+	// it is absent if the job is done.
 	Written *WrittenObjects `protobuf:"bytes,23,opt,name=written,proto3" json:"written,omitempty"`
+	// Absent for a job that release b480bf6a or an earlier one listed.
+	Counts *ObjectCounts `protobuf:"bytes,24,opt,name=counts,proto3" json:"counts,omitempty"`
 	// The destination has its completion marker.
 	IsComplete bool `protobuf:"varint,30,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// "down" or "trailing" while the other destinations do not wait for this one. Otherwise empty.
@@ -1957,6 +1960,13 @@ func (x *DestinationProgress) GetWritten() *WrittenObjects {
 	return nil
 }
 
+func (x *DestinationProgress) GetCounts() *ObjectCounts {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
 func (x *DestinationProgress) GetIsComplete() bool {
 	if x != nil {
 		return x.IsComplete
@@ -2055,6 +2065,158 @@ func (x *WrittenObjects) GetBytesReused() int64 {
 	return 0
 }
 
+// ObjectCounts counts the keys of a job's newest listing at one destination, by their status in the job's report.
+type ObjectCounts struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Copied          int64                  `protobuf:"varint,1,opt,name=copied,proto3" json:"copied,omitempty"`
+	Reused          int64                  `protobuf:"varint,2,opt,name=reused,proto3" json:"reused,omitempty"`
+	Adopted         int64                  `protobuf:"varint,3,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	Unchanged       int64                  `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Pending         int64                  `protobuf:"varint,5,opt,name=pending,proto3" json:"pending,omitempty"`
+	Failed          int64                  `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`
+	Deferred        int64                  `protobuf:"varint,7,opt,name=deferred,proto3" json:"deferred,omitempty"`
+	RemovedAtSource int64                  `protobuf:"varint,8,opt,name=removed_at_source,json=removedAtSource,proto3" json:"removed_at_source,omitempty"`
+	Deleted         int64                  `protobuf:"varint,9,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The part of copied and reused that replaced other content.
+	Replaced    int64 `protobuf:"varint,10,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	BytesCopied int64 `protobuf:"varint,11,opt,name=bytes_copied,json=bytesCopied,proto3" json:"bytes_copied,omitempty"`
+	BytesReused int64 `protobuf:"varint,12,opt,name=bytes_reused,json=bytesReused,proto3" json:"bytes_reused,omitempty"`
+	// The size of adopted and unchanged.
+	BytesInPlace int64 `protobuf:"varint,13,opt,name=bytes_in_place,json=bytesInPlace,proto3" json:"bytes_in_place,omitempty"`
+	// The part of removed_at_source that Selection.delete_removed has kept, by the text of the reason.
+	Kept          map[string]int64 `protobuf:"bytes,14,rep,name=kept,proto3" json:"kept,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectCounts) Reset() {
+	*x = ObjectCounts{}
+	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectCounts) ProtoMessage() {}
+
+func (x *ObjectCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectCounts.ProtoReflect.Descriptor instead.
+func (*ObjectCounts) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ObjectCounts) GetCopied() int64 {
+	if x != nil {
+		return x.Copied
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetReused() int64 {
+	if x != nil {
+		return x.Reused
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetAdopted() int64 {
+	if x != nil {
+		return x.Adopted
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetUnchanged() int64 {
+	if x != nil {
+		return x.Unchanged
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetPending() int64 {
+	if x != nil {
+		return x.Pending
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetFailed() int64 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetDeferred() int64 {
+	if x != nil {
+		return x.Deferred
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetRemovedAtSource() int64 {
+	if x != nil {
+		return x.RemovedAtSource
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetDeleted() int64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetReplaced() int64 {
+	if x != nil {
+		return x.Replaced
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetBytesCopied() int64 {
+	if x != nil {
+		return x.BytesCopied
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetBytesReused() int64 {
+	if x != nil {
+		return x.BytesReused
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetBytesInPlace() int64 {
+	if x != nil {
+		return x.BytesInPlace
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetKept() map[string]int64 {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 // Omissions describes the keys of a listing that a job does not deliver to one destination.
 type Omissions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2070,7 +2232,9 @@ type Omissions struct {
 	RemovedKeys [][]byte `protobuf:"bytes,5,rep,name=removed_keys,json=removedKeys,proto3" json:"removed_keys,omitempty"`
 	// Keys that the destination held with other content. Selection.existing decides whether they are replaced.
 	ObjectsExisting int64 `protobuf:"varint,30,opt,name=objects_existing,json=objectsExisting,proto3" json:"objects_existing,omitempty"`
-	// The size of the objects that failed in the listing. They are neither needed nor unchanged.
+	// The part of objects_existing that the job replaces or has replaced. It is zero without DestinationProgress.counts.
+	ObjectsToReplace int64 `protobuf:"varint,31,opt,name=objects_to_replace,json=objectsToReplace,proto3" json:"objects_to_replace,omitempty"`
+	// Set only by release b480bf6a: the size of the objects that failed in the listing.
 	BytesFailed   int64 `protobuf:"varint,40,opt,name=bytes_failed,json=bytesFailed,proto3" json:"bytes_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2078,7 +2242,7 @@ type Omissions struct {
 
 func (x *Omissions) Reset() {
 	*x = Omissions{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2254,7 @@ func (x *Omissions) String() string {
 func (*Omissions) ProtoMessage() {}
 
 func (x *Omissions) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2267,7 @@ func (x *Omissions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omissions.ProtoReflect.Descriptor instead.
 func (*Omissions) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{19}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Omissions) GetObjectsOmitted() int64 {
@@ -2148,6 +2312,13 @@ func (x *Omissions) GetObjectsExisting() int64 {
 	return 0
 }
 
+func (x *Omissions) GetObjectsToReplace() int64 {
+	if x != nil {
+		return x.ObjectsToReplace
+	}
+	return 0
+}
+
 func (x *Omissions) GetBytesFailed() int64 {
 	if x != nil {
 		return x.BytesFailed
@@ -2165,7 +2336,7 @@ type ObjectFailure struct {
 
 func (x *ObjectFailure) Reset() {
 	*x = ObjectFailure{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2348,7 @@ func (x *ObjectFailure) String() string {
 func (*ObjectFailure) ProtoMessage() {}
 
 func (x *ObjectFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2361,7 @@ func (x *ObjectFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectFailure.ProtoReflect.Descriptor instead.
 func (*ObjectFailure) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{20}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ObjectFailure) GetKey() []byte {
@@ -2232,7 +2403,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2415,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2428,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{21}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Plan) GetThroughputGbps() float64 {
@@ -2359,7 +2530,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2542,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2555,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{22}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Route) GetGbps() float64 {
@@ -2427,7 +2598,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2610,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2623,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{23}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Link) GetSrc() string {
@@ -2493,7 +2664,7 @@ type Bill struct {
 
 func (x *Bill) Reset() {
 	*x = Bill{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2676,7 @@ func (x *Bill) String() string {
 func (*Bill) ProtoMessage() {}
 
 func (x *Bill) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2689,7 @@ func (x *Bill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bill.ProtoReflect.Descriptor instead.
 func (*Bill) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{24}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Bill) GetLinks() []*LinkCharge {
@@ -2577,7 +2748,7 @@ type LinkCharge struct {
 
 func (x *LinkCharge) Reset() {
 	*x = LinkCharge{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2760,7 @@ func (x *LinkCharge) String() string {
 func (*LinkCharge) ProtoMessage() {}
 
 func (x *LinkCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2773,7 @@ func (x *LinkCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkCharge.ProtoReflect.Descriptor instead.
 func (*LinkCharge) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{25}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LinkCharge) GetLink() *Link {
@@ -2651,7 +2822,7 @@ type VMCharge struct {
 
 func (x *VMCharge) Reset() {
 	*x = VMCharge{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2834,7 @@ func (x *VMCharge) String() string {
 func (*VMCharge) ProtoMessage() {}
 
 func (x *VMCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2847,7 @@ func (x *VMCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMCharge.ProtoReflect.Descriptor instead.
 func (*VMCharge) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{26}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VMCharge) GetRegion() string {
@@ -2713,7 +2884,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2896,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2909,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{27}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -2780,7 +2951,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2963,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2976,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{28}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SubmitJobRequest) GetSpec() *JobSpec {
@@ -2831,7 +3002,7 @@ type JobReference struct {
 
 func (x *JobReference) Reset() {
 	*x = JobReference{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2843,7 +3014,7 @@ func (x *JobReference) String() string {
 func (*JobReference) ProtoMessage() {}
 
 func (x *JobReference) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2856,7 +3027,7 @@ func (x *JobReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobReference.ProtoReflect.Descriptor instead.
 func (*JobReference) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{29}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *JobReference) GetId() string {
@@ -2877,7 +3048,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +3060,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3073,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{30}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -2931,7 +3102,7 @@ type ResumeJobRequest struct {
 
 func (x *ResumeJobRequest) Reset() {
 	*x = ResumeJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3114,7 @@ func (x *ResumeJobRequest) String() string {
 func (*ResumeJobRequest) ProtoMessage() {}
 
 func (x *ResumeJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3127,7 @@ func (x *ResumeJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeJobRequest.ProtoReflect.Descriptor instead.
 func (*ResumeJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{31}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ResumeJobRequest) GetId() string {
@@ -2990,7 +3161,7 @@ type RecordRequiredCostRequest struct {
 
 func (x *RecordRequiredCostRequest) Reset() {
 	*x = RecordRequiredCostRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3173,7 @@ func (x *RecordRequiredCostRequest) String() string {
 func (*RecordRequiredCostRequest) ProtoMessage() {}
 
 func (x *RecordRequiredCostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3186,7 @@ func (x *RecordRequiredCostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequiredCostRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequiredCostRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{32}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecordRequiredCostRequest) GetId() string {
@@ -3040,7 +3211,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3223,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3236,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{33}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{34}
 }
 
 type ListJobsResponse struct {
@@ -3079,7 +3250,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3262,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3275,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{34}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -3129,7 +3300,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3312,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3325,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{35}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{36}
 }
 
 type Cluster struct {
@@ -3166,7 +3337,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3349,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3362,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{36}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Cluster) GetNodes() []*Node {
@@ -3219,7 +3390,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3402,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3415,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{37}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Node) GetId() string {
@@ -3480,7 +3651,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x18\n" +
 	"\aencoder\x18\x02 \x01(\tR\aencoder\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06saving\x18\x04 \x01(\x01R\x06saving\"\xdb\x04\n" +
+	"\x06saving\x18\x04 \x01(\x01R\x06saving\"\x8d\x05\n" +
 	"\x13DestinationProgress\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12)\n" +
 	"\x10objects_verified\x18\x02 \x01(\x03R\x0fobjectsVerified\x12%\n" +
@@ -3491,7 +3662,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\tomissions\x18\x14 \x01(\v2\x15.hopcopy.v1.OmissionsR\tomissions\x12%\n" +
 	"\x0eobjects_reused\x18\x15 \x01(\x03R\robjectsReused\x12!\n" +
 	"\fbytes_reused\x18\x16 \x01(\x03R\vbytesReused\x124\n" +
-	"\awritten\x18\x17 \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\x12\x1f\n" +
+	"\awritten\x18\x17 \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\x120\n" +
+	"\x06counts\x18\x18 \x01(\v2\x18.hopcopy.v1.ObjectCountsR\x06counts\x12\x1f\n" +
 	"\vis_complete\x18\x1e \x01(\bR\n" +
 	"isComplete\x12\x1e\n" +
 	"\n" +
@@ -3505,14 +3677,34 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"objectsNew\x12)\n" +
 	"\x10objects_replaced\x18\x02 \x01(\x03R\x0fobjectsReplaced\x12%\n" +
 	"\x0eobjects_reused\x18\x03 \x01(\x03R\robjectsReused\x12!\n" +
-	"\fbytes_reused\x18\x04 \x01(\x03R\vbytesReused\"\xb0\x02\n" +
+	"\fbytes_reused\x18\x04 \x01(\x03R\vbytesReused\"\x83\x04\n" +
+	"\fObjectCounts\x12\x16\n" +
+	"\x06copied\x18\x01 \x01(\x03R\x06copied\x12\x16\n" +
+	"\x06reused\x18\x02 \x01(\x03R\x06reused\x12\x18\n" +
+	"\aadopted\x18\x03 \x01(\x03R\aadopted\x12\x1c\n" +
+	"\tunchanged\x18\x04 \x01(\x03R\tunchanged\x12\x18\n" +
+	"\apending\x18\x05 \x01(\x03R\apending\x12\x16\n" +
+	"\x06failed\x18\x06 \x01(\x03R\x06failed\x12\x1a\n" +
+	"\bdeferred\x18\a \x01(\x03R\bdeferred\x12*\n" +
+	"\x11removed_at_source\x18\b \x01(\x03R\x0fremovedAtSource\x12\x18\n" +
+	"\adeleted\x18\t \x01(\x03R\adeleted\x12\x1a\n" +
+	"\breplaced\x18\n" +
+	" \x01(\x03R\breplaced\x12!\n" +
+	"\fbytes_copied\x18\v \x01(\x03R\vbytesCopied\x12!\n" +
+	"\fbytes_reused\x18\f \x01(\x03R\vbytesReused\x12$\n" +
+	"\x0ebytes_in_place\x18\r \x01(\x03R\fbytesInPlace\x126\n" +
+	"\x04kept\x18\x0e \x03(\v2\".hopcopy.v1.ObjectCounts.KeptEntryR\x04kept\x1a7\n" +
+	"\tKeptEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xde\x02\n" +
 	"\tOmissions\x12'\n" +
 	"\x0fobjects_omitted\x18\x01 \x01(\x03R\x0eobjectsOmitted\x12#\n" +
 	"\rbytes_omitted\x18\x02 \x01(\x03R\fbytesOmitted\x12)\n" +
 	"\x10objects_deferred\x18\x03 \x01(\x03R\x0fobjectsDeferred\x129\n" +
 	"\x19objects_removed_at_source\x18\x04 \x01(\x03R\x16objectsRemovedAtSource\x12!\n" +
 	"\fremoved_keys\x18\x05 \x03(\fR\vremovedKeys\x12)\n" +
-	"\x10objects_existing\x18\x1e \x01(\x03R\x0fobjectsExisting\x12!\n" +
+	"\x10objects_existing\x18\x1e \x01(\x03R\x0fobjectsExisting\x12,\n" +
+	"\x12objects_to_replace\x18\x1f \x01(\x03R\x10objectsToReplace\x12!\n" +
 	"\fbytes_failed\x18( \x01(\x03R\vbytesFailed\"7\n" +
 	"\rObjectFailure\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -3647,7 +3839,7 @@ func file_hopcopy_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_hopcopy_v1_job_proto_goTypes = []any{
 	(ExistingPolicy)(0),               // 0: hopcopy.v1.ExistingPolicy
 	(JobState)(0),                     // 1: hopcopy.v1.JobState
@@ -3670,31 +3862,33 @@ var file_hopcopy_v1_job_proto_goTypes = []any{
 	(*ContentClass)(nil),              // 18: hopcopy.v1.ContentClass
 	(*DestinationProgress)(nil),       // 19: hopcopy.v1.DestinationProgress
 	(*WrittenObjects)(nil),            // 20: hopcopy.v1.WrittenObjects
-	(*Omissions)(nil),                 // 21: hopcopy.v1.Omissions
-	(*ObjectFailure)(nil),             // 22: hopcopy.v1.ObjectFailure
-	(*Plan)(nil),                      // 23: hopcopy.v1.Plan
-	(*Route)(nil),                     // 24: hopcopy.v1.Route
-	(*Link)(nil),                      // 25: hopcopy.v1.Link
-	(*Bill)(nil),                      // 26: hopcopy.v1.Bill
-	(*LinkCharge)(nil),                // 27: hopcopy.v1.LinkCharge
-	(*VMCharge)(nil),                  // 28: hopcopy.v1.VMCharge
-	(*Event)(nil),                     // 29: hopcopy.v1.Event
-	(*SubmitJobRequest)(nil),          // 30: hopcopy.v1.SubmitJobRequest
-	(*JobReference)(nil),              // 31: hopcopy.v1.JobReference
-	(*GetJobRequest)(nil),             // 32: hopcopy.v1.GetJobRequest
-	(*ResumeJobRequest)(nil),          // 33: hopcopy.v1.ResumeJobRequest
-	(*RecordRequiredCostRequest)(nil), // 34: hopcopy.v1.RecordRequiredCostRequest
-	(*ListJobsRequest)(nil),           // 35: hopcopy.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),          // 36: hopcopy.v1.ListJobsResponse
-	(*GetClusterRequest)(nil),         // 37: hopcopy.v1.GetClusterRequest
-	(*Cluster)(nil),                   // 38: hopcopy.v1.Cluster
-	(*Node)(nil),                      // 39: hopcopy.v1.Node
-	nil,                               // 40: hopcopy.v1.JobSpec.LabelsEntry
-	nil,                               // 41: hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	nil,                               // 42: hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
-	nil,                               // 43: hopcopy.v1.Plan.VmsEntry
-	nil,                               // 44: hopcopy.v1.Plan.VmTypesEntry
-	(*timestamppb.Timestamp)(nil),     // 45: google.protobuf.Timestamp
+	(*ObjectCounts)(nil),              // 21: hopcopy.v1.ObjectCounts
+	(*Omissions)(nil),                 // 22: hopcopy.v1.Omissions
+	(*ObjectFailure)(nil),             // 23: hopcopy.v1.ObjectFailure
+	(*Plan)(nil),                      // 24: hopcopy.v1.Plan
+	(*Route)(nil),                     // 25: hopcopy.v1.Route
+	(*Link)(nil),                      // 26: hopcopy.v1.Link
+	(*Bill)(nil),                      // 27: hopcopy.v1.Bill
+	(*LinkCharge)(nil),                // 28: hopcopy.v1.LinkCharge
+	(*VMCharge)(nil),                  // 29: hopcopy.v1.VMCharge
+	(*Event)(nil),                     // 30: hopcopy.v1.Event
+	(*SubmitJobRequest)(nil),          // 31: hopcopy.v1.SubmitJobRequest
+	(*JobReference)(nil),              // 32: hopcopy.v1.JobReference
+	(*GetJobRequest)(nil),             // 33: hopcopy.v1.GetJobRequest
+	(*ResumeJobRequest)(nil),          // 34: hopcopy.v1.ResumeJobRequest
+	(*RecordRequiredCostRequest)(nil), // 35: hopcopy.v1.RecordRequiredCostRequest
+	(*ListJobsRequest)(nil),           // 36: hopcopy.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),          // 37: hopcopy.v1.ListJobsResponse
+	(*GetClusterRequest)(nil),         // 38: hopcopy.v1.GetClusterRequest
+	(*Cluster)(nil),                   // 39: hopcopy.v1.Cluster
+	(*Node)(nil),                      // 40: hopcopy.v1.Node
+	nil,                               // 41: hopcopy.v1.JobSpec.LabelsEntry
+	nil,                               // 42: hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	nil,                               // 43: hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	nil,                               // 44: hopcopy.v1.ObjectCounts.KeptEntry
+	nil,                               // 45: hopcopy.v1.Plan.VmsEntry
+	nil,                               // 46: hopcopy.v1.Plan.VmTypesEntry
+	(*timestamppb.Timestamp)(nil),     // 47: google.protobuf.Timestamp
 }
 var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Location.options:type_name -> hopcopy.v1.BucketOptions
@@ -3705,7 +3899,7 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	2,  // 5: hopcopy.v1.JobSpec.destinations:type_name -> hopcopy.v1.Location
 	13, // 6: hopcopy.v1.JobSpec.probe:type_name -> hopcopy.v1.LinkProbe
 	7,  // 7: hopcopy.v1.JobSpec.selection:type_name -> hopcopy.v1.Selection
-	40, // 8: hopcopy.v1.JobSpec.labels:type_name -> hopcopy.v1.JobSpec.LabelsEntry
+	41, // 8: hopcopy.v1.JobSpec.labels:type_name -> hopcopy.v1.JobSpec.LabelsEntry
 	9,  // 9: hopcopy.v1.Selection.rules:type_name -> hopcopy.v1.FilterRule
 	10, // 10: hopcopy.v1.Selection.file_list:type_name -> hopcopy.v1.ListReference
 	10, // 11: hopcopy.v1.Selection.checksum_list:type_name -> hopcopy.v1.ListReference
@@ -3713,57 +3907,59 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	10, // 13: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
 	6,  // 14: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
 	1,  // 15: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
-	45, // 16: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	23, // 17: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
-	23, // 18: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
+	47, // 16: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	24, // 17: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
+	24, // 18: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
 	19, // 19: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
-	22, // 20: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
-	26, // 21: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
-	29, // 22: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
+	23, // 20: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
+	27, // 21: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
+	30, // 22: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
 	14, // 23: hopcopy.v1.Job.measurement:type_name -> hopcopy.v1.LinkMeasurement
 	8,  // 24: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
 	17, // 25: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
 	16, // 26: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
-	41, // 27: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	42, // 28: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	42, // 27: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	43, // 28: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
 	18, // 29: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
-	21, // 30: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
+	22, // 30: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
 	20, // 31: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
-	43, // 32: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
-	24, // 33: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
-	44, // 34: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
-	25, // 35: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
-	27, // 36: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
-	28, // 37: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
-	25, // 38: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
-	45, // 39: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
-	6,  // 40: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
-	15, // 41: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
-	15, // 42: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
-	39, // 43: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	30, // 44: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	11, // 45: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	32, // 46: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	35, // 47: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	31, // 48: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	33, // 49: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	31, // 50: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	34, // 51: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	37, // 52: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	15, // 53: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	12, // 54: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	15, // 55: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	36, // 56: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	15, // 57: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	15, // 58: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	15, // 59: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	15, // 60: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	38, // 61: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	53, // [53:62] is the sub-list for method output_type
-	44, // [44:53] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	21, // 32: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
+	44, // 33: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
+	45, // 34: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
+	25, // 35: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
+	46, // 36: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
+	26, // 37: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
+	28, // 38: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
+	29, // 39: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
+	26, // 40: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
+	47, // 41: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 42: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
+	15, // 43: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
+	15, // 44: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
+	40, // 45: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	31, // 46: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	11, // 47: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	33, // 48: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	36, // 49: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	32, // 50: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	34, // 51: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	32, // 52: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	35, // 53: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	38, // 54: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	15, // 55: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	12, // 56: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	15, // 57: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	37, // 58: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	15, // 59: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	15, // 60: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	15, // 61: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	15, // 62: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	39, // 63: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	55, // [55:64] is the sub-list for method output_type
+	46, // [46:55] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }
@@ -3774,14 +3970,14 @@ func file_hopcopy_v1_job_proto_init() {
 	file_hopcopy_v1_job_proto_msgTypes[4].OneofWrappers = []any{}
 	file_hopcopy_v1_job_proto_msgTypes[14].OneofWrappers = []any{}
 	file_hopcopy_v1_job_proto_msgTypes[17].OneofWrappers = []any{}
-	file_hopcopy_v1_job_proto_msgTypes[31].OneofWrappers = []any{}
+	file_hopcopy_v1_job_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_job_proto_rawDesc), len(file_hopcopy_v1_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

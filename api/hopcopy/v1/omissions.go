@@ -14,7 +14,7 @@ func (x *Omissions) AddOmissions(other *Omissions) *Omissions {
 		ObjectsDeferred:        x.GetObjectsDeferred() + other.GetObjectsDeferred(),
 		ObjectsRemovedAtSource: x.GetObjectsRemovedAtSource() + other.GetObjectsRemovedAtSource(),
 		ObjectsExisting:        x.GetObjectsExisting() + other.GetObjectsExisting(),
-		BytesFailed:            x.GetBytesFailed() + other.GetBytesFailed(),
+		ObjectsToReplace:       x.GetObjectsToReplace() + other.GetObjectsToReplace(),
 		RemovedKeys:            keys[:min(len(keys), maxRemovedKeyCount)],
 	}
 }

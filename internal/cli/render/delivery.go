@@ -3,6 +3,8 @@ package render
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -22,6 +24,10 @@ type deliveryDocument struct {
 	ObjectsDeferred        int64          `json:"objects_deferred,omitempty"`
 	ObjectsRemovedAtSource int64          `json:"objects_removed_at_source,omitempty"`
 	RemovedAtSource        []report.Key   `json:"removed_at_source,omitempty"`
+	// Counts has the figures of the job's report. ObjectsRemovedAtSource is the sum of two of them.
+	Counts map[report.Status]int64 `json:"counts,omitempty"`
+	// Kept counts, by reason, the copies that --delete has not deleted.
+	Kept map[string]int64 `json:"kept,omitempty"`
 }
 
 func buildDeliveryDocument(job *hopcopyv1.Job, destinationIndex int) deliveryDocument {
@@ -30,8 +36,12 @@ func buildDeliveryDocument(job *hopcopyv1.Job, destinationIndex int) deliveryDoc
 		ObjectsOmitted: omissions.GetObjectsOmitted(), BytesOmitted: omissions.GetBytesOmitted(),
 		ObjectsDeferred: omissions.GetObjectsDeferred(), ObjectsRemovedAtSource: omissions.GetObjectsRemovedAtSource(),
 	}
+	if counts := job.GetDestinations()[destinationIndex].GetCounts(); counts != nil {
+		document.Counts, document.Kept = report.ListStatusCounts(counts), counts.GetKept()
+	}
 	document.ObjectsExisting = omissions.GetObjectsExisting()
-	if !job.GetSpec().GetSelection().GetExisting().KeepsExisting() {
+	document.ObjectsReplaced = omissions.GetObjectsToReplace()
+	if document.Counts == nil && !job.GetSpec().GetSelection().GetExisting().KeepsExisting() {
 		document.ObjectsReplaced = document.ObjectsExisting
 	}
 	document.ObjectsNew = max(0, job.GetDestinations()[destinationIndex].GetObjectsNeeded()-document.ObjectsReplaced)
@@ -85,19 +95,38 @@ func printDeliveryDetails(output io.Writer, job *hopcopyv1.Job, destinationIndex
 		fmt.Fprintf(output, "  Deferred\t%d objects wait for --min-age, or are skipped as existing or archived\n",
 			document.ObjectsDeferred)
 	}
-	if document.ObjectsRemovedAtSource == 0 {
-		return
+	if failedCount := document.Counts[report.StatusFailed]; failedCount > 0 {
+		fmt.Fprintf(output, "  Failed\t%s\n", FormatObjectCount(failedCount))
 	}
-	treatment := "they stay unless a job has --delete"
-	if job.GetSpec().GetSelection().GetDeleteRemoved() {
-		treatment = "--delete removes those that a job wrote and that are unmodified"
+	if document.ObjectsRemovedAtSource > 0 {
+		printRemovedObjects(output, job, &document)
 	}
-	fmt.Fprintf(output, "  Removed\tthe source no longer has %d delivered objects; %s\n",
+}
+
+func printRemovedObjects(output io.Writer, job *hopcopyv1.Job, document *deliveryDocument) {
+	deletesRemoved := job.GetSpec().GetSelection().GetDeleteRemoved()
+	var treatment string
+	if !deletesRemoved {
+		treatment = "; they stay unless a job has --delete"
+	}
+	fmt.Fprintf(output, "  Removed\tthe source no longer has %d delivered objects%s\n",
 		document.ObjectsRemovedAtSource, treatment)
 	for _, key := range document.RemovedAtSource {
 		fmt.Fprintf(output, "\t%q\n", key.Text)
 	}
 	if otherCount := document.ObjectsRemovedAtSource - int64(len(document.RemovedAtSource)); otherCount > 0 {
 		fmt.Fprintf(output, "\t%d more; 'hopcopy job report %s' lists all\n", otherCount, job.GetId())
+	}
+	if !deletesRemoved || document.Counts == nil {
+		return
+	}
+	fmt.Fprintf(output, "  Deleted\t%d of them\n", document.Counts[report.StatusDeleted])
+	pendingCount := document.Counts[report.StatusRemovedAtSource]
+	for _, reason := range slices.Sorted(maps.Keys(document.Kept)) {
+		fmt.Fprintf(output, "  Kept\t%d of them: %s\n", document.Kept[reason], report.EscapeText(reason))
+		pendingCount -= document.Kept[reason]
+	}
+	if pendingCount > 0 && (job.GetState() != hopcopyv1.JobState_JOB_STATE_DONE || job.GetSpec().GetDryRun()) {
+		fmt.Fprintf(output, "  To delete\t%d of them, unless they are modified\n", pendingCount)
 	}
 }

@@ -7,31 +7,23 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// describeReceipt returns the result that stored proves. earlierStatus applies if another job delivered the object.
-func describeReceipt(jobID string, location *hopcopyv1.Location, stored *receipt.Receipt, earlierStatus Status) Result {
+// describeReceipt returns the result of a key with status, for which stored is the proof.
+func describeReceipt(jobID string, location *hopcopyv1.Location, stored *receipt.Receipt, status Status) Result {
 	result := Result{
 		Key: NewKey(stored.Key), Kind: kindNames[stored.Kind], Size: stored.Size,
-		Region: location.GetRegion(), Destination: location.GetUrl(), Status: StatusCopied,
+		Region: location.GetRegion(), Destination: location.GetUrl(), Status: status,
 	}
-	switch {
-	case stored.DestinationVersion == "" && earlierStatus != StatusRemovedAtSource:
+	if stored.DestinationVersion == "" && status != StatusRemovedAtSource && status != StatusDeleted {
 		result.Status = StatusUnproven
 		result.Cause = "verify found the copy altered"
 		return result
-	case stored.State == receipt.StateDeleted:
-		result.Status = StatusDeleted
-	case stored.JobID != jobID:
-		result.Status = earlierStatus
-	case stored.Flags&receipt.FlagReused != 0:
-		result.Status = StatusReused
-	// A receipt without a source ID has no flags, so only the manifest tells an adoption from a copy.
-	case stored.Flags&receipt.FlagAdopted != 0, stored.SourceID == "" && earlierStatus == StatusAdopted:
-		result.Status = StatusAdopted
 	}
+	result.isDeliveredByJob = stored.JobID == jobID
 	result.version = stored.DestinationVersion
 	result.Checksum = hex.EncodeToString(stored.Checksum[:])
 	if stored.UnixSeconds != 0 {
@@ -53,7 +45,11 @@ func StreamDelivery(
 			isUnrelated := stored.State == receipt.StateExcluded || stored.IsBeingWithdrawn() ||
 				stored.State == receipt.StateDelivered && stored.JobID != delivery.JobID
 			if err == nil && !isUnrelated {
-				err = emit([]Result{describeReceipt(delivery.JobID, location, &stored, StatusRemovedAtSource)})
+				decided := decision.Decision{Action: decision.Keep, Delivery: stored.GetDelivery(delivery.JobID)}
+				if stored.State != receipt.StateDelivered {
+					decided = stored.ApplyRetirement(decision.Decision{Action: decision.Retire, Reason: decision.RemovedAtSource})
+				}
+				err = emit([]Result{describeReceipt(delivery.JobID, location, &stored, decided.GetStatus())})
 			}
 			if err != nil {
 				return err

@@ -81,8 +81,8 @@ func WriteChecksumList(
 	var unverifiedCount int64
 	err = objects(ctx, func(results []Result) (err error) {
 		results = slices.DeleteFunc(results, func(result Result) bool {
-			return result.Status == StatusDeferred || result.Status == StatusRemovedAtSource ||
-				result.Status == StatusDeleted
+			return result.Status == StatusDeferred || result.Status == StatusDeleted ||
+				result.Status == StatusRemovedAtSource && !result.isDeliveredByJob
 		})
 		if len(results) == 0 {
 			return nil

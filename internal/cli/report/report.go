@@ -27,31 +27,23 @@ import (
 const lookupConcurrency = 4
 
 // Status is the result of one object at one destination.
-type Status string
+type Status = decision.Status
 
+// The statuses that follow from a job's decisions and receipts.
 const (
-	// StatusCopied means that the job sent and verified the object.
-	StatusCopied Status = "copied"
-	// StatusReused means that the job copied and verified the content from another key of the destination.
-	StatusReused Status = "reused"
-	// StatusAdopted means that the job found the right content in place, and wrote only a receipt.
-	StatusAdopted Status = "adopted"
-	// StatusUnchanged means that the object has a valid receipt from an earlier job.
-	StatusUnchanged Status = "unchanged"
-	// StatusFailed means that the object cannot be copied.
-	StatusFailed Status = "failed"
-	// StatusPending means that the job has not written the object's receipt.
-	StatusPending Status = "pending"
-	// StatusUnproven means that the object's receipt and delivery record are lost, or that verify found the copy
-	// altered.
-	StatusUnproven Status = "unproven"
-	// StatusDeferred means that the object, or one below the sentinel's directory, was younger than the minimum age.
-	StatusDeferred Status = "deferred"
-	// StatusRemovedAtSource means that an earlier job delivered the object from this source, which no longer has it.
-	StatusRemovedAtSource Status = "removed_at_source"
-	// StatusDeleted means that the job deleted such an object.
-	StatusDeleted Status = "deleted"
+	StatusCopied          = decision.StatusCopied
+	StatusReused          = decision.StatusReused
+	StatusAdopted         = decision.StatusAdopted
+	StatusUnchanged       = decision.StatusUnchanged
+	StatusFailed          = decision.StatusFailed
+	StatusPending         = decision.StatusPending
+	StatusDeferred        = decision.StatusDeferred
+	StatusRemovedAtSource = decision.StatusRemovedAtSource
+	StatusDeleted         = decision.StatusDeleted
 )
+
+// StatusUnproven means that the object's receipt and delivery record are lost, or that verify found the copy altered.
+const StatusUnproven Status = "unproven"
 
 // Statuses lists every Status.
 var Statuses = []Status{
@@ -77,6 +69,8 @@ type Result struct {
 	// ReportedIndex is the index of the destination among the reported ones.
 	ReportedIndex int `json:"-"`
 	version       store.Version
+	// isDeliveredByJob tells the job's own deliveries from the other results with StatusRemovedAtSource.
+	isDeliveredByJob bool
 }
 
 var kindNames = [...]string{store.KindFile: "file", store.KindSymlink: "symlink", store.KindDirectory: "directory"}
@@ -143,7 +137,7 @@ func joinReceipts(
 	passes := migration.OpenManifest(work, job.GetId(), len(job.GetSpec().GetDestinations()))
 	segments := passes.StreamPass(job.GetPass())
 	if job.GetState() != hopcopyv1.JobState_JOB_STATE_DONE {
-		segments = passes.StreamUntilGap(job.GetPass())
+		segments = omitUncounted(job, passes.StreamUntilGap(job.GetPass()))
 	}
 	var objectCount atomic.Int64
 	err := pipeline.Map(
@@ -181,39 +175,66 @@ func joinReceipts(
 
 // appendResults appends the result of entries[i], if it concerns this destination, to objects[i].
 func (d destination) appendResults(ctx context.Context, entries []manifest.Entry, objects [][]Result) error {
+	receipts, err := d.lookupOwnReceipts(ctx, entries)
+	if err != nil {
+		return err
+	}
+	err = cmp.Or(d.applyInvalidations(ctx, receipts), d.addEarlierReceipts(ctx, entries, receipts))
+	for i := range receipts {
+		isReportedLast := receipts[i].State == receipt.StateDeleted && d.reportsDeletionsLast()
+		if d.getPlannedStatus(&entries[i]) != "" && !isReportedLast {
+			result := d.buildResult(&entries[i], &receipts[i])
+			result.ReportedIndex = d.reportedIndex
+			objects[i] = append(objects[i], result)
+		}
+	}
+	return err
+}
+
+// lookupOwnReceipts returns, for each of entries, the job's receipt that proves its outcome, or a zero one.
+func (d destination) lookupOwnReceipts(ctx context.Context, entries []manifest.Entry) ([]receipt.Receipt, error) {
 	keys := make([]string, len(entries))
 	for i := range entries {
 		keys[i] = entries[i].Key
 	}
 	receipts, err := d.own.LookupKeys(ctx, keys)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	var repeatedIndexes []int
+	var repeated []receipt.Receipt
 	for i, stored := range receipts {
+		planned := &entries[i].Decisions[d.index]
+		if planned.Reason == decision.MissingCopy && !hasCounts(d.job) {
+			planned.Delivery = stored.GetDelivery(d.job.GetId())
+		}
 		if entries[i].Role == manifest.RoleAbsent {
 			continue
 		}
-		if stored.State == receipt.StateDeleted && d.getPlannedStatus(&entries[i]) != "" {
+		if stored.State == receipt.StateDeleted && planned.GetStatus() != "" {
 			d.returnedKeys.Store(strings.Clone(stored.Key), true)
 		}
-		if stored.SourceVersion != entries[i].Version || stored.State.IsTombstone() || stored.IsBeingWithdrawn() {
+		switch {
+		case stored.SourceVersion != entries[i].Version, stored.State != receipt.StateDelivered,
+			stored.IsBeingWithdrawn(), stored.JobID != d.job.GetId():
 			receipts[i] = receipt.Receipt{}
+		case d.job.GetPass() > 1 && !d.hasWrittenAllReceipts() && !planned.IsNew && awaitsReceipt(*planned):
+			repeatedIndexes, repeated = append(repeatedIndexes, i), append(repeated, stored)
 		}
 	}
-	err = cmp.Or(d.applyInvalidations(ctx, receipts), d.addEarlierReceipts(ctx, entries, receipts))
-	for i := range receipts {
-		if receipts[i].State == receipt.StateDeleted && d.reportsDeletionsLast() {
-			continue
-		}
-		wasDeliveredEarlier := entries[i].Decisions[d.index].Reason == decision.MissingCopy &&
-			receipts[i].JobID == d.job.GetId()
-		if status := d.getPlannedStatus(&entries[i]); status != "" || wasDeliveredEarlier {
-			result := d.buildResult(&entries[i], status, &receipts[i])
-			result.ReportedIndex = d.reportedIndex
-			objects[i] = append(objects[i], result)
+	// The listing has found that the receipt of an earlier pass no longer suffices for these keys.
+	isOutdated, err := d.current.FindEarlierPasses(ctx, d.job.GetId(), d.job.GetPass(), repeated)
+	for i, entryIndex := range repeatedIndexes {
+		if isOutdated[i] {
+			receipts[entryIndex] = receipt.Receipt{}
 		}
 	}
-	return err
+	return receipts, err
+}
+
+// awaitsReceipt reports whether a receipt replaces planned. It also overrides the failure of an earlier task.
+func awaitsReceipt(planned decision.Decision) bool {
+	return planned.GetStatus() == StatusPending || planned.Reason == decision.TransferFailure
 }
 
 // applyInvalidations clears the version of each of the job's receipts whose copy verify has since found altered.
@@ -236,17 +257,18 @@ func (d destination) applyInvalidations(ctx context.Context, receipts []receipt.
 	return err
 }
 
-// reportsDeletionsLast reports whether the manifest may lack deleted keys, as it does those of earlier passes.
+// reportsDeletionsLast reports whether the manifest may lack the keys that earlier passes have deleted, as those of
+// release b480bf6a do.
 func (d destination) reportsDeletionsLast() bool {
 	selected := d.job.GetSpec().GetSelection()
-	return d.job.GetPass() > 1 && (selected.GetDeleteRemoved() || len(selected.GetPublishLast()) > 0)
+	return d.job.GetPass() > 1 && !hasCounts(d.job) && (selected.GetDeleteRemoved() || len(selected.GetPublishLast()) > 0)
 }
 
 func (d destination) emitDeletions(ctx context.Context, emit func([]Result) error) error {
 	location := d.job.GetSpec().GetDestinations()[d.index]
 	for stored, err := range d.own.Iterate(ctx, "", "") {
 		if err == nil && stored.State == receipt.StateDeleted && !d.hasReturned(stored.Key) {
-			result := describeReceipt(d.job.GetId(), location, &stored, StatusRemovedAtSource)
+			result := describeReceipt(d.job.GetId(), location, &stored, StatusDeleted)
 			result.ReportedIndex = d.reportedIndex
 			err = emit([]Result{result})
 		}
@@ -311,39 +333,41 @@ func (d destination) hasWrittenAllReceipts() bool {
 
 // getPlannedStatus returns "" if the entry does not concern this destination.
 func (d destination) getPlannedStatus(entry *manifest.Entry) Status {
-	switch planned := entry.Decisions[d.index]; {
-	case planned.IsRemovedCopy():
-		return StatusRemovedAtSource
-	case entry.Role == manifest.RoleAbsent || planned.Action == decision.Omit:
-		return ""
-	case planned.Action == decision.Defer:
-		return StatusDeferred
-	case decision.Publishing.Contains(planned.Action), planned.Reason == decision.TransferFailure:
-		return StatusCopied // A receipt overrides the failure of an earlier task.
-	case decision.Recording.Contains(planned.Action), planned.Action == decision.Inspect:
-		return StatusAdopted
-	case planned.Action == decision.Fail:
-		return StatusFailed
-	}
-	return StatusUnchanged
+	return entry.Decisions[d.index].GetStatus()
 }
 
-func (d destination) buildResult(entry *manifest.Entry, planned Status, stored *receipt.Receipt) Result {
+// buildResult gives entry the decision that stored proves, unless stored is zero.
+func (d destination) buildResult(entry *manifest.Entry, stored *receipt.Receipt) Result {
 	location := d.job.GetSpec().GetDestinations()[d.index]
-	if stored.Key != "" && planned != StatusFailed && planned != StatusDeferred {
-		return describeReceipt(d.job.GetId(), location, stored, planned)
+	decided := entry.Decisions[d.index]
+	isProved := stored.Key != ""
+	switch {
+	case !isProved:
+	case entry.Role == manifest.RoleAbsent:
+		decided = stored.ApplyRetirement(decided)
+	case awaitsReceipt(decided) || decided.Action == decision.Keep || decided.Action == decision.Check:
+		delivery := stored.GetDelivery(d.job.GetId())
+		// A receipt without a source ID has no flags, so only the manifest tells an adoption from a copy.
+		if stored.SourceID == "" && (decision.Recording.Contains(decided.Action) || decided.Action == decision.Inspect) {
+			delivery = decision.DeliveredInPlace
+		}
+		decided = decision.Decision{Action: decision.Keep, Delivery: delivery}
+	default:
+		isProved = false
 	}
 	result := Result{
 		Key: NewKey(entry.Key), Kind: kindNames[entry.Kind], Size: entry.Size,
-		Region: location.GetRegion(), Destination: location.GetUrl(), Status: planned,
+		Region: location.GetRegion(), Destination: location.GetUrl(), Status: decided.GetStatus(),
+	}
+	if isProved {
+		result = describeReceipt(d.job.GetId(), location, stored, result.Status)
 	}
 	switch {
-	case planned == StatusDeferred || planned == StatusRemovedAtSource:
-	case entry.Decisions[d.index].Action == decision.Fail:
-		result.Status = StatusFailed
-		result.Cause = entry.Decisions[d.index].DescribeFailure(d.index)
-	case planned != StatusUnchanged && !d.hasWrittenAllReceipts():
-		result.Status = StatusPending
+	case entry.Role == manifest.RoleAbsent:
+		result.Cause = decided.DescribeKeptCopy()
+	case result.Status == StatusFailed:
+		result.Cause = decided.DescribeFailure(d.index)
+	case isProved, result.Status == StatusDeferred, result.Status == StatusPending && !d.hasWrittenAllReceipts():
 	default:
 		result.Status = StatusUnproven
 		result.Cause = "the destination no longer has the receipt"

@@ -66,12 +66,12 @@ func (j *job) repeatPass() {
 	listAgain(j, loss == "")
 }
 
-// listAgain starts the listing of a new pass. If keepsCounts is set, the reported counts do not decrease.
+// listAgain starts the listing of a new pass. If keepsCounts is set, the status shows the last pass until it ends.
 func listAgain(j *job, keepsCounts bool) {
 	previous := status.CopyReportedPass(j.record, j.progress)
 	j.startPass()
 	if keepsCounts {
-		j.pass.InheritCounts(previous)
+		j.progress.PreviousPass = previous
 	}
 	j.setPhase(phaseList)
 }

@@ -212,11 +212,8 @@ func (m *absentMerger) applyPreviousPass(key, nextKey string, records []keyRecor
 	}
 	isSourceLost := m.previousKey == "" && nextKey == "" && m.needed.HasReason(decision.TransferFailure)
 	for index, previous := range m.needed.Decisions {
-		switch record := &records[index]; {
-		case previous.Action == decision.Defer && m.isMatchedSentinel(key) && record.facts == decision.Facts{}:
-			record.facts.Copy = decision.CopyAbsent // The withdrawal of a deferred sentinel has become its deletion.
-		case isSourceLost && !decision.Omitting.Contains(previous.Action),
-			wasNeeded(previous) && !isSameVersion(m.needed.Version, record.sourceVersion):
+		if isSourceLost && !decision.Omitting.Contains(previous.Action) ||
+			wasNeeded(previous) && !isSameVersion(m.needed.Version, records[index].sourceVersion) {
 			vanishedMask |= 1 << index
 		}
 	}

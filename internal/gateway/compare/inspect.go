@@ -244,6 +244,7 @@ func (i *inspection) isSentinelAwaited(ctx context.Context) (bool, error) {
 func (i *inspection) compareSourceVersion() {
 	recorded := getCurrentSourceVersion(&i.stored)
 	i.result.HasSourceVersion = i.hasSizeOfSource() && isSameVersion(i.entry.Version, recorded)
+	i.result.Delivery = uint32(i.stored.GetDelivery(i.policy.JobID))
 	i.result.NeedsReceipt = recorded != i.entry.Version || i.policy.needsModeCheck(&i.stored)
 }
 
@@ -327,5 +328,6 @@ func DecodeFacts(inspected *wire.InspectedObject) decision.Facts {
 	return decision.Facts{
 		Copy: decision.Copy(inspected.Copy), Provenance: decision.Provenance(inspected.Provenance),
 		Version: store.Version(inspected.Version), HasOtherMode: inspected.HasOtherMode,
+		Delivery: decision.Delivery(min(inspected.Delivery, uint32(decision.MaxDelivery))),
 	}
 }

@@ -155,7 +155,7 @@ func (r *InventoryServer) scanPages(
 	if err != nil {
 		return err
 	}
-	nextReceipt, stop := iter.Pull2(table.Iterate(ctx, startAfter, ""))
+	nextReceipt, stop := iter.Pull2(table.IterateForJob(ctx, r.policy.JobID, startAfter, ""))
 	defer stop()
 	builder := &pageBuilder{
 		InventoryServer: r, scan: scan, request: request, nextReceipt: nextReceipt,

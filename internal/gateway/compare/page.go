@@ -25,9 +25,9 @@ type pageBuilder struct {
 	*InventoryServer
 	scan        *inventoryScan
 	request     *wire.ListInventoryRequest
-	nextReceipt func() (receipt.Receipt, error, bool)
+	nextReceipt func() (receipt.JobReceipt, error, bool)
 	// current is the first receipt that no object has passed. Its key is empty after the last one.
-	current receipt.Receipt
+	current receipt.JobReceipt
 	// skipped holds the ranges that concern the job only if its source has a key there.
 	skipped receipt.KeyRanges
 
@@ -42,7 +42,7 @@ type pageBuilder struct {
 func (b *pageBuilder) advanceReceipt() (err error) {
 	b.current, err, _ = b.nextReceipt()
 	if b.policy.ObserveReceipt != nil && !b.current.State.IsTombstone() {
-		b.policy.ObserveReceipt(&b.current)
+		b.policy.ObserveReceipt(&b.current.Receipt)
 	}
 	return err
 }
@@ -55,7 +55,7 @@ func (b *pageBuilder) addObject(ctx context.Context, object *store.Object) error
 		return err
 	}
 	if b.current.MatchesObject(*object) {
-		b.addFingerprint(object, getCurrentSourceVersion(&b.current), b.policy.encodeFlags(&b.current))
+		b.addFingerprint(object, getCurrentSourceVersion(&b.current.Receipt), b.policy.encodeFlags(&b.current))
 	} else {
 		b.addFingerprint(object, "", 0)
 	}
@@ -122,11 +122,11 @@ func (b *pageBuilder) addOrphans(ctx context.Context, next *store.Object) error 
 		// A directory store does not list a directory that is no longer empty, but no file can replace it.
 		isParent := orphan.Kind == store.KindDirectory && next.ParentModes != "" &&
 			strings.HasPrefix(next.Key, orphan.Key)
-		isRelevant := !orphan.State.IsTombstone() || b.policy.countsWithoutObject(&orphan)
+		isRelevant := !orphan.State.IsTombstone() || b.policy.countsWithoutObject(&orphan.Receipt) || b.isJobOutcome(&orphan)
 		if !isParent && isRelevant && b.addOrphan(&orphan) {
 			b.keyCount++
 		}
-		if orphan.State == receipt.StateDelivered && b.policy.countsWithoutObject(&orphan) {
+		if orphan.State == receipt.StateDelivered && b.policy.countsWithoutObject(&orphan.Receipt) {
 			if err := b.addConsumedDirectories(ctx, orphan.Key, next); err != nil {
 				return err
 			}
@@ -138,19 +138,27 @@ func (b *pageBuilder) addOrphans(ctx context.Context, next *store.Object) error 
 	return nil
 }
 
+// isJobOutcome reports whether stored has no object because of this job, or has lost the one that this job delivered.
+// The job's later passes keep such a key, so that the newest manifest has all of its outcomes.
+func (b *pageBuilder) isJobOutcome(stored *receipt.JobReceipt) bool {
+	return stored.IsRetiredByJob && b.policy.encodeJobFlags(stored) != flagRetiredByJob &&
+		b.policy.IsSelected != nil && b.policy.IsSelected(stored.Key)
+}
+
 // addOrphan reports whether the page describes the receipt.
-func (b *pageBuilder) addOrphan(orphan *receipt.Receipt) bool {
+func (b *pageBuilder) addOrphan(stored *receipt.JobReceipt) bool {
+	orphan := &stored.Receipt
 	isDelivered := b.policy.countsWithoutObject(orphan)
 	if isDelivered {
-		flags := b.policy.encodeFlags(orphan)&^flagNeedsReceipt | flagConsumed
+		flags := b.policy.encodeFlags(stored)&^flagNeedsReceipt | flagConsumed
 		b.addFingerprint(new(describeCopy(orphan)), getCurrentSourceVersion(orphan), flags)
 	} else {
 		b.page.HasOrphanReceipts = true
 	}
-	if b.policy.SelectMissingState(orphan) == orphan.State {
+	if b.policy.SelectMissingState(orphan) == orphan.State && !b.isJobOutcome(stored) {
 		return isDelivered
 	}
-	b.missing.addReceipt(orphan, 0, true)
+	b.missing.addReceipt(orphan, b.policy.encodeJobFlags(stored), !orphan.State.IsTombstone() || isDelivered)
 	b.missingBytes += len(orphan.Key) + len(orphan.SourceVersion)
 	if len(b.missing.entries) == maxAbsentCount {
 		b.flushMissing()

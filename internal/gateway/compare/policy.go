@@ -89,9 +89,9 @@ func (p *Policy) needsModeCheck(stored *receipt.Receipt) bool {
 	return stored.Flags&receipt.FlagKeptMode != 0 && !p.IsConditional()
 }
 
-// listSkippedRanges returns the key ranges in which the job has no receipt to retire, and no copy to delete.
+// listSkippedRanges returns the key ranges in which the job has no receipt to retire, and no copy to delete or report.
 func (p *Policy) listSkippedRanges(table *receipt.Table) receipt.KeyRanges {
-	return table.ListRetiredRanges(!p.DeletesRemoved)
+	return table.OmitJobRetirements(table.ListRetiredRanges(!p.DeletesRemoved), p.JobID)
 }
 
 // coversObject reports whether stored is of an object that the job would list if it existed.

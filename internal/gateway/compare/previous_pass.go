@@ -20,9 +20,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// listPreviouslyNeeded streams, in key order, the objects after the checkpoint that the previous pass had to copy,
-// and the deferred sentinels that it may have withdrawn. A pass whose listing was interrupted has copied nothing, so it
-// also has those of the pass before it.
+// listPreviouslyNeeded streams, in key order, the objects after the checkpoint that the previous pass had to copy.
+// A pass whose listing was interrupted has copied nothing, so it also has those of the pass before it.
 func (c *Config) listPreviouslyNeeded(ctx context.Context, emit func(manifest.Entry) error) error {
 	if c.Pass <= 1 {
 		return nil
@@ -93,12 +92,9 @@ func (c *Config) visitPreviousPass(ctx context.Context, pass uint32, visit func(
 	startAfter := string(c.Checkpoint.GetLastKey())
 	segments := migration.OpenManifest(c.Work, c.JobID, len(c.Destinations)).StreamUntilGap(pass)
 	err := segments(ctx, func(segment manifest.Segment) error {
-		isRelevant := func(previous decision.Decision) bool {
-			return wasNeeded(previous) || segment.PublishLast && previous.Action == decision.Defer && !previous.IsNew
-		}
 		segment.Entries = slices.DeleteFunc(segment.Entries, func(entry manifest.Entry) bool {
 			return entry.Key <= startAfter || entry.Role == manifest.RoleRange || entry.Kind == store.KindDirectory ||
-				!slices.ContainsFunc(entry.Decisions, isRelevant)
+				!slices.ContainsFunc(entry.Decisions, wasNeeded)
 		})
 		return visit(segment)
 	})

@@ -15,13 +15,32 @@ const (
 	flagNeedsReceipt
 	flagRetired
 	flagDeletionRefused
+	flagRetiredByJob
+	flagDeletedByJob
+	flagWithdrawnByJob
+	// deliveryUnit is the factor of the receipt's decision.Delivery.
+	deliveryUnit
 
 	provenanceBits = flagConsumed - 1
 )
 
-func (p *Policy) encodeFlags(stored *receipt.Receipt) receiptFlags {
-	flags := receiptFlags(decision.ProvenanceWritten - stored.GetProvenance(p.SourceID))
-	if p.needsModeCheck(stored) {
+// encodeJobFlags returns what the job's earlier passes have done with the key.
+func (p *Policy) encodeJobFlags(stored *receipt.JobReceipt) receiptFlags {
+	flags := receiptFlags(stored.GetDelivery(p.JobID)) * deliveryUnit
+	if stored.IsRetiredByJob {
+		flags |= flagRetiredByJob
+		if stored.State == receipt.StateDeleted {
+			flags |= flagDeletedByJob
+		} else if stored.State == receipt.StateForgotten && stored.Flags&receipt.FlagDeleting != 0 {
+			flags |= flagWithdrawnByJob
+		}
+	}
+	return flags
+}
+
+func (p *Policy) encodeFlags(stored *receipt.JobReceipt) receiptFlags {
+	flags := receiptFlags(decision.ProvenanceWritten-stored.GetProvenance(p.SourceID)) | p.encodeJobFlags(stored)
+	if p.needsModeCheck(&stored.Receipt) {
 		flags |= flagNeedsReceipt
 	}
 	if stored.State == receipt.StateRemovedAtSource && stored.Flags&receipt.FlagDeleting == 0 {
@@ -38,6 +57,8 @@ func (f receiptFlags) decodeFacts() decision.Facts {
 	facts := decision.Facts{
 		Copy: decision.CopyUnmodified, Provenance: decision.ProvenanceWritten - decision.Provenance(f&provenanceBits),
 		IsRetired: f&flagRetired != 0, IsDeletionRefused: f&flagDeletionRefused != 0,
+		IsRetiredByJob: f&flagRetiredByJob != 0, IsDeletedByJob: f&flagDeletedByJob != 0,
+		IsWithdrawnByJob: f&flagWithdrawnByJob != 0, Delivery: decision.Delivery(f / deliveryUnit),
 	}
 	if f&flagConsumed != 0 {
 		facts.Copy = decision.CopyConsumed

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -77,23 +76,21 @@ func (r *InventoryServer) ListRemoved(
 	if err != nil {
 		return nil, err
 	}
-	if jobID := request.GetDeletingJobId(); jobID != "" {
-		return countDeletions(ctx, table.SelectRetirements(jobID))
-	}
 	sourceHashes := slices.Sorted(slices.Values(request.GetKeyHashes()))
 	retired := r.policy.listSkippedRanges(table)
 	response := &wire.ListRemovedResponse{}
 	var removed recordList
-	for stored, err := range table.Iterate(ctx, string(request.GetStartAfter()), string(request.GetLastKey())) {
+	receipts := table.IterateForJob(ctx, r.policy.JobID, string(request.GetStartAfter()), string(request.GetLastKey()))
+	for stored, err := range receipts {
 		if err != nil {
 			return nil, err
 		}
 		_, isListed := slices.BinarySearch(sourceHashes, hashKey(request.GetSalt(), stored.Key))
 		isRequested := stored.IsCopyFrom(r.policy.SourceID) || stored.SourceID == "" && request.GetIncludesUnattributed()
-		if isListed || !isRequested || !r.policy.coversObject(&stored) || retired.ContainsKey(stored.Key) {
+		if isListed || !isRequested || !r.policy.coversObject(&stored.Receipt) || retired.ContainsKey(stored.Key) {
 			continue
 		}
-		removed.addReceipt(&stored, r.policy.encodeFlags(&stored), request.GetIncludesUnattributed())
+		removed.addReceipt(&stored.Receipt, r.policy.encodeFlags(&stored), request.GetIncludesUnattributed())
 		if len(removed.entries) < maxAbsentCount {
 			continue
 		}
@@ -108,19 +105,6 @@ func (r *InventoryServer) ListRemoved(
 		response.MountNames, err = r.ListSourceMounts(ctx)
 	}
 	return response, err
-}
-
-func countDeletions(ctx context.Context, retirements *receipt.Table) (*wire.ListRemovedResponse, error) {
-	deleted := &hopcopyv1.Omissions{}
-	for stored, err := range retirements.Iterate(ctx, "", "") {
-		if err != nil {
-			return nil, err
-		}
-		if stored.State == receipt.StateDeleted {
-			deleted.AddRemovedKey(stored.Key)
-		}
-	}
-	return &wire.ListRemovedResponse{Deleted: deleted}, nil
 }
 
 // receiptedKeys is the keys of one range that have a receipt at one destination, and that the listing may lack.

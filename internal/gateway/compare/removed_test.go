@@ -91,7 +91,9 @@ func TestListingFindsExactlyTheDeliveredKeysThatTheSourceLacks(t *testing.T) {
 }
 
 func TestRetiredReceiptIsRewrittenOnlyAfterACanceledDeletion(t *testing.T) {
-	for flags, action := range map[receipt.Flags]decision.Action{0: decision.Keep, receipt.FlagDeleting: decision.Retire} {
+	for flags, expected := range map[receipt.Flags][]decision.Decision{
+		0: nil, receipt.FlagDeleting: {{Action: decision.Retire, Reason: decision.RemovedAtSource}},
+	} {
 		f := newFixture(t)
 		f.enableRetirement()
 		f.startJob()
@@ -100,7 +102,11 @@ func TestRetiredReceiptIsRewrittenOnlyAfterACanceledDeletion(t *testing.T) {
 			Key: "key", DestinationVersion: destination.PutObject("key", "").Version, SourceID: testSourceID,
 			State: receipt.StateRemovedAtSource, Flags: flags,
 		}}))
-		require.Equal(t, decision.Decision{Action: action, Reason: decision.RemovedAtSource}, f.listJob()[0].Decisions[0])
+		var decisions []decision.Decision
+		for _, entry := range f.listJob() {
+			decisions = append(decisions, entry.Decisions[0])
+		}
+		require.Equal(t, expected, decisions)
 	}
 }
 

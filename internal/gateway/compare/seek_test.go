@@ -181,6 +181,7 @@ func TestComparisonSkipsRetiredWeeksUnlessTheyAreDeletedOrListed(t *testing.T) {
 	require.Equal(t, restored.Key, entries[0].Key)
 	require.EqualValues(t, 0b11, entries[0].SelectMask(decision.Recording))
 
+	f.config.options.DeletesRemoved = true
 	for _, destination := range f.destinations {
 		destination.inventoryServer.policy.DeletesRemoved = true
 	}
@@ -206,8 +207,7 @@ func TestComparisonSkipsConsumedWeeksUnlessTheyAreListed(t *testing.T) {
 	require.EqualValues(t, 0b11, restored.SelectMask(decision.Recording))
 }
 
-// The test passes only while its bug exists. The listing is expected to name each kept copy, and each missing one.
-func TestKnownBug390ListingOmitsALongRangeOfKeysThatLeftTheSourceEarlier(t *testing.T) {
+func TestListingWithoutDeleteOmitsTheKeysThatEarlierJobsFoundRemoved(t *testing.T) {
 	f, newKeys := newYearFixture(t, 51)
 	f.enableRetirement()
 	f.retireWeeks(51, receipt.StateRemovedAtSource)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
@@ -45,6 +46,9 @@ func (d *Destination) executeCall(
 		if err = d.retireReceipts(ctx, target, pass, kind.RetireReceipts); err == nil {
 			reply.ObjectErrors, err = d.findRefusedWithdrawals(ctx, target, pass, kind.RetireReceipts)
 		}
+		if err == nil {
+			reply.Counts, err = d.countRetirements(ctx, target, pass, kind.RetireReceipts)
+		}
 	case *wire.DestinationRequest_RecordExpectations:
 		err = d.recordExpectations(ctx, target, pass, kind.RecordExpectations)
 	case *wire.DestinationRequest_InspectObjects:
@@ -56,7 +60,7 @@ func (d *Destination) executeCall(
 			return writer.AbortUpload(ctx, chunk.DecodeUpload(kind.AbortUpload))
 		})
 	case *wire.DestinationRequest_WriteReceipts:
-		err = d.decodeAndWriteReceipts(ctx, target, pass, kind.WriteReceipts)
+		reply.Counts, err = d.decodeAndWriteReceipts(ctx, target, pass, kind.WriteReceipts)
 	case *wire.DestinationRequest_MatchSizes:
 		reply.MatchingSizes, err = d.getCatalog(target).MatchSizes(ctx, kind.MatchSizes)
 	case *wire.DestinationRequest_MatchSample:
@@ -143,19 +147,26 @@ func decodeReceipts(request *wire.WriteReceiptsRequest) ([]receipt.Receipt, erro
 // decodeAndWriteReceipts waits for memory first, because the requests of all sources may queue at one gateway.
 func (d *Destination) decodeAndWriteReceipts(ctx context.Context, target store.Store, pass *wire.Pass,
 	request *wire.WriteReceiptsRequest,
-) error {
+) (*hopcopyv1.ObjectCounts, error) {
 	// expansionFactor approximates the size of decoded receipts and their checksum list, per encoded byte.
 	const expansionFactor = 16
 	release, err := d.reserveMemory(ctx, expansionFactor*units.Bytes(len(request.GetReceipts())))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer release()
 	receipts, err := decodeReceipts(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return d.writeReceipts(ctx, target, pass, request, receipts)
+	if !request.GetIsPartial() {
+		return nil, d.writeReceipts(ctx, target, pass, request, receipts)
+	}
+	if receipts, err = addEarlierReceipts(ctx, target, d.identifyReceiptFile(pass, request), receipts); err != nil {
+		return nil, err
+	}
+	request.Receipts = receipt.Encode(receipts)
+	return receipt.CountReceipts(receipts), d.writeReceipts(ctx, target, pass, request, receipts)
 }
 
 // writeReceipts stores request.Receipts, which encodes receipts.
@@ -166,12 +177,7 @@ func (d *Destination) writeReceipts(ctx context.Context, target store.Store, pas
 	for i := range receipts {
 		keys[i] = receipts[i].Key
 	}
-	id := receipt.FileID{
-		JobID:        d.config.JobID,
-		Pass:         pass,
-		SegmentIndex: request.GetSegmentIndex(),
-		Run:          receipt.RunSuffix(request.GetRunSuffix()),
-	}
+	id := d.identifyReceiptFile(pass, request)
 	return d.writers.useWriter(ctx, func(writer store.Writer) error {
 		if err := d.checkObjectsAfterLoss(ctx, target, keys); err != nil {
 			return err
@@ -190,4 +196,13 @@ func (d *Destination) writeReceipts(ctx context.Context, target store.Store, pas
 		}
 		return d.checkOldestObjects(ctx, target, pass.GetNumber(), string(request.GetOldestKey()))
 	})
+}
+
+func (d *Destination) identifyReceiptFile(pass *wire.Pass, request *wire.WriteReceiptsRequest) receipt.FileID {
+	return receipt.FileID{
+		JobID:        d.config.JobID,
+		Pass:         pass,
+		SegmentIndex: request.GetSegmentIndex(),
+		Run:          receipt.RunSuffix(request.GetRunSuffix()),
+	}
 }

@@ -38,15 +38,7 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 	if err != nil {
 		return err
 	}
-	id := receipt.FileID{
-		JobID:        d.config.JobID,
-		Pass:         pass,
-		SegmentIndex: request.GetSegmentIndex(),
-		Run:          receipt.RunRetired,
-	}
-	if segment.IsWithdrawal {
-		id.Run = receipt.FormatSentinelRun(segment.Depth, true)
-	}
+	id := d.identifyRetirementFile(pass, request, segment.Stage)
 	return d.useDeletionWriter(ctx, target, pass, id.SegmentIndex, segment.IsWithdrawal, func(writer store.Writer) error {
 		_, isDirectory := storeurl.GetDirectory(d.config.getLocation().GetUrl())
 		r := retirer{
@@ -91,6 +83,21 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 		}
 		return receipt.WriteFile(ctx, r.target, id, dropEmptyReceipts(receipts))
 	})
+}
+
+func (d *Destination) identifyRetirementFile(
+	pass *wire.Pass, request *wire.RetireReceiptsRequest, stage manifest.Stage,
+) receipt.FileID {
+	id := receipt.FileID{
+		JobID:        d.config.JobID,
+		Pass:         pass,
+		SegmentIndex: request.GetSegmentIndex(),
+		Run:          receipt.RunRetired,
+	}
+	if stage.IsWithdrawal {
+		id.Run = receipt.FormatSentinelRun(stage.Depth, true)
+	}
+	return id
 }
 
 func dropEmptyReceipts(receipts []receipt.Receipt) []receipt.Receipt {

@@ -25,12 +25,7 @@ func (s *Source) RunListing(ctx context.Context, pass *wire.Pass, task *wire.Lis
 		return nil, err
 	}
 	ctx = context.WithValue(ctx, unlistedMaskKey{}, task.GetUnlistedMask())
-	config, err := s.buildListingConfig(stores.source, stores.work, pass, task, func(batch *wire.ListBatch) error {
-		if err := s.addEarlierDeletions(ctx, pass, batch); err != nil {
-			return err
-		}
-		return emit(batch)
-	})
+	config, err := s.buildListingConfig(stores.source, stores.work, pass, task, emit)
 	if err != nil {
 		return nil, err
 	}
@@ -74,28 +69,6 @@ func (s *Source) RunListing(ctx context.Context, pass *wire.Pass, task *wire.Lis
 	result.CompressionRatioBound = sampler.computeRatioBound(ctx, stores.source)
 	result.ContentSample = sampler.inspectContent(ctx, stores.source, s.layout, config.IsDryRun)
 	return result, nil
-}
-
-// addEarlierDeletions counts, in the first segment of a pass, the copies that the job's earlier passes have deleted.
-// The listing no longer finds their keys.
-func (s *Source) addEarlierDeletions(ctx context.Context, pass *wire.Pass, batch *wire.ListBatch) error {
-	deletesRemoved := s.config.Assignment.GetSpec().GetSelection().GetDeleteRemoved()
-	if !deletesRemoved || pass.GetNumber() <= 1 || len(batch.Segments) == 0 || batch.Segments[0].Index != 0 {
-		return nil
-	}
-	ctx = attachToken(ctx, s.issueToken(pass))
-	first := batch.Segments[0]
-	for index, destination := range s.destinations {
-		response, err := destination.ListRemoved(ctx, &wire.ListRemovedRequest{DeletingJobId: s.config.JobID})
-		if err != nil {
-			return fmt.Errorf("count the deletions of earlier passes: %w", err)
-		}
-		if index == len(first.Omissions) {
-			first.Omissions = append(first.Omissions, nil)
-		}
-		first.Omissions[index] = response.GetDeleted().AddOmissions(first.Omissions[index])
-	}
-	return nil
 }
 
 func (s *Source) buildListingConfig(

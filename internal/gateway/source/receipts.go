@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -56,31 +55,6 @@ func (b *receiptBuilder) listReceipts(destinationIndex int) []receipt.Receipt {
 		receipts = append(receipts, r)
 	}
 	return receipts
-}
-
-// countWritten counts the objects that a destination lacked in the listing, and now holds.
-func (b *receiptBuilder) countWritten(destinationIndex int) *hopcopyv1.WrittenObjects {
-	b.tracker.mutex.Lock()
-	defer b.tracker.mutex.Unlock()
-	written := &hopcopyv1.WrittenObjects{}
-	for i := range b.tracker.entries {
-		entry := &b.tracker.entries[i]
-		planned := b.tracker.planned[i][destinationIndex]
-		if !decision.Publishing.Contains(planned.Action) ||
-			!decision.Recording.Contains(entry.Decisions[destinationIndex].Action) {
-			continue
-		}
-		if planned.HasOtherContent() {
-			written.ObjectsReplaced++
-		} else {
-			written.ObjectsNew++
-		}
-		if planned.Action == decision.Reuse {
-			written.ObjectsReused++
-			written.BytesReused += int64(entry.Size)
-		}
-	}
-	return written
 }
 
 // buildRequest requires at least one receipt.

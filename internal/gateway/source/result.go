@@ -2,7 +2,6 @@ package source
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -21,7 +20,7 @@ import (
 // recordResult makes the receipts and failures of a segment without pending entries durable.
 func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 	result := &wire.TaskResult{Verified: make([]*wire.Volume, len(t.source.destinations))}
-	result.Written = make([]*hopcopyv1.WrittenObjects, len(t.source.destinations))
+	result.Counts = make([]*hopcopyv1.ObjectCounts, len(t.source.destinations))
 	group, ctx := errgroup.WithContext(ctx)
 	var encoders sync.WaitGroup
 	var requestBytes atomic.Int64
@@ -32,7 +31,7 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 		encoders.Go(func() {
 			receipts := t.receipts.listReceipts(index)
 			result.Verified[index] = sumReceipts(receipts)
-			result.Written[index] = t.receipts.countWritten(index)
+			result.Counts[index] = receipt.CountReceipts(receipts).AddCounts(t.tracker.countFailures(index))
 			if len(receipts) > 0 && !t.completer.hasWrittenReceipts(index) {
 				request := t.receipts.buildRequest(index, receipts)
 				requestBytes.Add(int64(cap(request.Receipts) + len(request.Receipts))) // The call seals a copy.
@@ -55,28 +54,6 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 	t.tracker.entries = nil
 	t.reservation.reduceEntrySlots(requestBytes.Load()/entryBytes + int64(len(failed)+len(t.hashing.entries)))
 	return result, group.Wait()
-}
-
-// writePartialReceipts writes the receipts of the objects that a drained transfer has verified. No operation may be
-// open. It has no timeout of its own, because a late write could replace the file of the segment's next task.
-func (t *Transfer) writePartialReceipts(ctx context.Context) error {
-	// Sentinels, in-place hashes and updates of a mode or time are complete only at the end of the segment.
-	if t.stage.PublishLast || !t.hashing.isEmpty() ||
-		slices.ContainsFunc(
-			t.tracker.entries,
-			func(entry manifest.Entry) bool { return entry.GetMask(decision.SetMode) != 0 },
-		) {
-		return nil
-	}
-	var group errgroup.Group
-	for index, destination := range t.source.destinations {
-		receipts := slices.DeleteFunc(t.receipts.listReceipts(index),
-			func(r receipt.Receipt) bool { return r.DestinationVersion == "" })
-		if len(receipts) > 0 {
-			group.Go(func() error { return destination.writeReceipts(ctx, t.receipts.buildRequest(index, receipts)) })
-		}
-	}
-	return group.Wait()
 }
 
 func sumReceipts(receipts []receipt.Receipt) *wire.Volume {

@@ -51,8 +51,8 @@ func confirmAbsences(ctx context.Context, source store.Store, entries []manifest
 // It precedes the segment's objects, of which one may take the name of a deleted file or directory.
 func retireReceipts(
 	ctx context.Context, destinations []*destinationClient, segmentIndex uint64, segment manifest.Segment,
-) (refusedWithdrawals, error) {
-	refusals := make(refusedWithdrawals, len(destinations))
+) (retirements, error) {
+	retired := make(retirements, len(destinations))
 	shares := make([][]manifest.Entry, len(destinations))
 	for i := range segment.Entries {
 		for index := range bitmask.IterateIndexes(segment.Entries[i].SelectMask(decision.Retiring)) {
@@ -70,26 +70,32 @@ func retireReceipts(
 			reply, err := destinations[index].sendCall(ctx, segmentIndex, &wire.DestinationRequest{
 				Kind: &wire.DestinationRequest_RetireReceipts{RetireReceipts: request},
 			})
+			retired[index].counts = reply.GetCounts()
 			for i := range entries {
 				if cause := destinations[index].decodeError(reply.GetObjectErrors()[uint32(i)]); cause != nil {
-					refusals[index] = append(refusals[index],
+					retired[index].refusals = append(retired[index].refusals,
 						&hopcopyv1.ObjectFailure{Key: []byte(entries[i].Key), Cause: cause.Error()})
 				}
 			}
 			return err
 		})
 	}
-	return refusals, calls.Wait()
+	return retired, calls.Wait()
 }
 
-// refusedWithdrawals holds, by destination index, the sentinels that stay visible over a deferred object.
-type refusedWithdrawals [][]*hopcopyv1.ObjectFailure
+// retirements holds the replies of retireReceipts, by destination index.
+type retirements []struct {
+	counts *hopcopyv1.ObjectCounts
+	// refusals holds the sentinels that stay visible over a deferred object.
+	refusals []*hopcopyv1.ObjectFailure
+}
 
-// addFailures counts each key once as a failed object of result.
-func (r refusedWithdrawals) addFailures(result *wire.TaskResult) {
+// addOutcomes adds the counts to result, and each refused key once as a failed object.
+func (r retirements) addOutcomes(result *wire.TaskResult) {
 	countedKeys := map[string]bool{}
-	for destinationIndex, failures := range r {
-		for _, failure := range failures {
+	for destinationIndex, retired := range r {
+		result.Counts[destinationIndex] = result.Counts[destinationIndex].AddCounts(retired.counts)
+		for _, failure := range retired.refusals {
 			result.UnaffectedMask &^= 1 << destinationIndex
 			if countedKeys[string(failure.GetKey())] {
 				continue

@@ -65,7 +65,8 @@ func (c *destinationClient) copyObject(ctx context.Context, entry *manifest.Entr
 
 // copyFromOrigins has the destinations copy a segment's reused entries from their origins. It returns a result if the
 // coordinator must first plan and pay for sending what was not copied. A completion segment reports that as lost parts.
-func (t *Transfer) copyFromOrigins(ctx context.Context) (*wire.TaskResult, error) {
+// After dispatchCtx ends, it starts no copy.
+func (t *Transfer) copyFromOrigins(ctx, dispatchCtx context.Context) (*wire.TaskResult, error) {
 	if !t.task.GetReusesContent() {
 		return nil, nil
 	}
@@ -73,13 +74,13 @@ func (t *Transfer) copyFromOrigins(ctx context.Context) (*wire.TaskResult, error
 	for i := range planned {
 		planned[i] = planned[i].Clone()
 	}
-	err := pipeline.VisitIndexes(ctx, len(planned), copyConcurrency,
-		func(ctx context.Context, i int) error { return t.copyEntry(ctx, i, &planned[i]) })
+	err := pipeline.VisitIndexes(dispatchCtx, len(planned), copyConcurrency,
+		func(_ context.Context, i int) error { return t.copyEntry(ctx, i, &planned[i]) })
 	if err == nil && len(t.tracker.conflictCounts) > 0 {
-		_, err = t.reconcileEntries(ctx)
+		_, err = t.reconcileEntries(dispatchCtx)
 	}
 	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+		return nil, cmp.Or(context.Cause(dispatchCtx), err)
 	}
 	var cause string
 	for i := range planned {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
@@ -61,7 +62,7 @@ func (t *Transfer) AddDeliveredBytes(totals []int64) []int64 {
 }
 
 // Run transfers the segment. After dispatchCtx, a child of ctx, ends, it starts no chunk, and it
-// succeeds only if the chunks in flight finish the segment.
+// succeeds only if the chunks in flight finish the segment. With an error, the result may still have counts.
 func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResult, err error) {
 	defer t.reservation.releaseBacklogSlot()
 	defer t.reservation.releaseTickets()
@@ -83,19 +84,40 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResul
 	if err := confirmAbsences(dispatchCtx, t.stores.source, segment.Entries); err != nil {
 		return nil, err
 	}
-	refusals, err := retireReceipts(dispatchCtx, t.source.destinations, t.task.GetIndex(), segment)
+	if err := context.Cause(dispatchCtx); err != nil {
+		return nil, err
+	}
+	// A drain waits for the deletions that have begun, so that they get their receipts.
+	retired, err := retireReceipts(ctx, t.source.destinations, t.task.GetIndex(), segment)
 	if err != nil {
 		return nil, err
 	}
 	t.initializeParts(segment, ctx.Done())
 	if result, err := t.sendAndHashEntries(ctx, dispatchCtx); result != nil || err != nil {
-		return result, err
+		return t.recordUnfinished(ctx, result, err, retired)
 	}
-	if err := updateAdoptedCopies(ctx, t.source.destinations, t.task.GetIndex(), t.tracker); err != nil {
-		return nil, err
+	if err = updateAdoptedCopies(ctx, t.source.destinations, t.task.GetIndex(), t.tracker); err == nil {
+		result, err = t.recordResult(ctx)
 	}
-	result, err = t.recordResult(ctx)
-	refusals.addFailures(result)
+	if err != nil {
+		return t.recordUnfinished(ctx, nil, err, retired)
+	}
+	retired.addOutcomes(result)
+	return result, nil
+}
+
+// recordUnfinished returns the result and the error of a task that ends with one of them. A task that is drained or
+// returned writes its receipts first. After any other error, a store may not answer.
+func (t *Transfer) recordUnfinished(ctx context.Context, result *wire.TaskResult, err error, retired retirements,
+) (*wire.TaskResult, error) {
+	isOrderly := errors.Is(err, context.Canceled) || result.GetOutcome() == wire.TaskOutcome_TASK_OUTCOME_RETURNED
+	result = cmp.Or(result, &wire.TaskResult{})
+	for _, destination := range retired {
+		result.Counts = append(result.Counts, &hopcopyv1.ObjectCounts{Deleted: destination.counts.GetDeleted()})
+	}
+	if isOrderly && ctx.Err() == nil && t.tracker.entries != nil {
+		err = cmp.Or(t.writePartialReceipts(ctx, result.Counts), err)
+	}
 	return result, err
 }
 
@@ -119,14 +141,11 @@ func (t *Transfer) initializeParts(segment manifest.Segment, aborted <-chan stru
 
 // sendEntries runs rounds until no entry is pending. It returns a result only if the task ends unfinished.
 func (t *Transfer) sendEntries(ctx, dispatchCtx context.Context) (*wire.TaskResult, error) {
-	if result, err := t.copyFromOrigins(dispatchCtx); result != nil || err != nil {
+	if result, err := t.copyFromOrigins(ctx, dispatchCtx); result != nil || err != nil {
 		return result, err
 	}
 	for round := 0; t.tracker.hasPendingEntries(); round++ {
 		if cause := context.Cause(dispatchCtx); cause != nil {
-			if round > 0 && errors.Is(cause, context.Canceled) && ctx.Err() == nil {
-				return nil, cmp.Or(t.writePartialReceipts(ctx), cause)
-			}
 			return nil, cause
 		}
 		if round == maxRoundCount {

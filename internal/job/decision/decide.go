@@ -47,7 +47,9 @@ func Decide(facts Facts, options Options) Decision {
 	}
 	decided := decideListed(facts, options)
 	decided.IsNew = facts.Copy == CopyAbsent && facts.Provenance == ProvenanceNone
-	if decided.Action != Keep && (facts.Copy.Exists() || decided.Action == Adopt) {
+	if decided.Action == Keep {
+		decided.Delivery = facts.Delivery
+	} else if facts.Copy.Exists() || decided.Action == Adopt {
 		decided.Version = facts.Version
 	}
 	return decided
@@ -134,10 +136,16 @@ func MaySetMode(facts Facts, options Options) bool {
 func decideRemoved(facts Facts, options Options) Decision {
 	decided := Decision{Action: Retire, Reason: RemovedAtSource}
 	switch {
+	case facts.IsDeletedByJob:
+		return Decision{Action: Keep, Reason: DeletedCopy}
+	case facts.IsWithdrawnByJob:
+		return Decision{Action: Retire, Reason: WithdrawnCopy}
 	case facts.Copy == CopyAbsent || facts.Copy == CopyConsumed:
-		return Decision{Action: Retire, Reason: MissingCopy}
+		return Decision{Action: Retire, Reason: MissingCopy, Delivery: facts.Delivery}
 	case facts.Provenance != ProvenanceAdopted && !facts.Provenance.IsWritten():
 		return Decision{Action: Omit}
+	case !options.DeletesRemoved && facts.IsRetired && !facts.IsRetiredByJob:
+		return Decision{Action: Omit} // The job that retired it has reported it, and a listing may skip its range.
 	case !options.DeletesRemoved:
 	case facts.Provenance != ProvenanceWritten:
 		decided.Reason = NotWritten

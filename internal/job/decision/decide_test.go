@@ -23,15 +23,18 @@ func iterateOptions(yield func(Options) bool) {
 	}
 }
 
-// iterateFacts yields every value of Facts, also those that no destination can report.
+// iterateFacts yields every value of Facts, also those that no destination can report. outcome_test.go covers the
+// deliveries and deletions of the job's earlier passes.
 func iterateFacts(yield func(Facts) bool) {
 	for source := range SourceUnknown + 1 {
 		for state := range CopyUnreadable + 1 {
 			for provenance := range ProvenanceWritten + 1 {
 				for content := range ContentRecorded + 1 {
-					for bits := range 1 << 4 {
+					for bits := range 1 << 5 {
 						if !yield(Facts{
-							source, state, provenance, content, copyVersion, bits&1 != 0, bits&2 != 0, bits&4 != 0, bits&8 != 0,
+							Source: source, Copy: state, Provenance: provenance, Content: content, Version: copyVersion,
+							HasOtherMode: bits&1 != 0, IsFromCopy: bits&2 != 0, IsRetired: bits&4 != 0,
+							IsDeletionRefused: bits&8 != 0, IsRetiredByJob: bits&16 != 0,
 						}) {
 							return
 						}
@@ -127,7 +130,29 @@ var invariants = []invariant{
 		func(o outcome) bool { return o.decided.Action == Omit },
 	},
 	{
-		"a removed key whose copy stays is retired once, and is reported in every job",
+		"a removed copy from this source is reported by the job that finds it, and by every job that deletes",
+		func(o outcome) bool {
+			return o.isRemoved() && o.Copy.Exists() && (o.Provenance == ProvenanceAdopted || o.Provenance.IsWritten())
+		},
+		func(o outcome) bool {
+			return (o.decided.GetStatus() == StatusRemovedAtSource) == (o.DeletesRemoved || !o.IsRetired || o.IsRetiredByJob)
+		},
+	},
+	{
+		"a job that deletes says why it keeps a copy",
+		func(o outcome) bool { return o.decided.IsRemovedCopy() && o.decided.Action != Delete },
+		func(o outcome) bool { return (o.decided.DescribeKeptCopy() != "") == o.DeletesRemoved },
+	},
+	{
+		"a listed key has the status of a listed key",
+		outcome.isListed,
+		func(o outcome) bool {
+			status := o.decided.GetStatus()
+			return status == StatusUnchanged || status == StatusPending || status == StatusFailed || status == StatusDeferred
+		},
+	},
+	{
+		"a removed key whose copy stays is retired once",
 		func(o outcome) bool {
 			return o.isRemoved() && o.Copy.Exists() && o.decided.Action != Omit && o.decided.Action != Delete
 		},

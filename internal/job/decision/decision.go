@@ -129,9 +129,13 @@ const (
 	NotWritten
 	// MissingMount is a removed key that may be on a mount that is missing.
 	MissingMount
+	// WithdrawnCopy is a removed key whose copy an earlier pass has withdrawn as a sentinel.
+	WithdrawnCopy
+	// DeletedCopy is a removed key whose copy the job has deleted.
+	DeletedCopy
 
 	// MaxReason is the highest Reason.
-	MaxReason = MissingMount
+	MaxReason = DeletedCopy
 )
 
 // A Decision is the outcome of one key at one destination.
@@ -142,6 +146,8 @@ type Decision struct {
 	IsNew bool
 	// KeepsMode means that the job leaves a permission or the time different from the source's.
 	KeepsMode bool
+	// Delivery is that of the receipt on which a Keep or a Check relies, or of a MissingCopy.
+	Delivery Delivery
 	// Version is that of the object in place: the one to adopt, or the only one that a conditional write may replace.
 	// It is empty if the key has no object, or if that was not inspected.
 	Version store.Version
@@ -186,5 +192,8 @@ func (d Decision) DescribeFailure(destinationIndexes ...int) string {
 // IsRemovedCopy reports whether the destination has a copy from this source of a key that the source lacks.
 func (d Decision) IsRemovedCopy() bool {
 	return d.Action == Delete || d.Action == Retire && d.Reason != MissingCopy ||
-		d.Action == Keep && d.Reason != NoReason && d.Reason != UnattributedCopy
+		d.Action == Keep && d.Reason != NoReason && d.Reason != UnattributedCopy && d.Reason != DeletedCopy
 }
+
+// MayDelete reports whether the task of a removed key may record the deletion of its copy.
+func (d Decision) MayDelete() bool { return d.Action == Delete || d.Reason == WithdrawnCopy }

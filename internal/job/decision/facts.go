@@ -103,6 +103,11 @@ type Facts struct {
 	IsFromCopy bool
 	// IsRetired means that the receipt already states that the source lacks the key.
 	IsRetired bool
+	// IsRetiredByJob means that an earlier pass of this job has retired the receipt. IsDeletedByJob means that it has
+	// deleted the copy, and IsWithdrawnByJob that it has withdrawn it as a sentinel.
+	IsRetiredByJob, IsDeletedByJob, IsWithdrawnByJob bool
+	// Delivery is that of the key's receipt.
+	Delivery Delivery
 	// IsDeletionRefused means that the store has refused an earlier deletion of the copy.
 	IsDeletionRefused bool
 }

@@ -36,6 +36,7 @@ const (
 	decisionKeepsMode
 	decisionHasVersion
 	decisionHasCause
+	decisionHasDelivery
 	reasonUnit
 )
 
@@ -176,7 +177,11 @@ func writeDecision(writer *recordfile.Writer, entry *Entry, index int) {
 	writer.WriteUint(uint64(decided.Action))
 	writer.WriteUint(uint64(decided.Reason)*reasonUnit | selectBit(decided.IsNew, decisionIsNew) |
 		selectBit(decided.KeepsMode, decisionKeepsMode) | selectBit(decided.Version != "", decisionHasVersion) |
-		selectBit(decided.Cause != "", decisionHasCause))
+		selectBit(decided.Cause != "", decisionHasCause) |
+		selectBit(decided.Delivery != decision.NotDelivered, decisionHasDelivery))
+	if decided.Delivery != decision.NotDelivered {
+		writer.WriteUint(uint64(decided.Delivery))
+	}
 	if decided.Version != "" {
 		writer.WriteText(string(decided.Version))
 	}
@@ -195,6 +200,9 @@ func readDecision(reader *recordfile.Reader, entry *Entry, index int) {
 	flags := reader.ReadUint((uint64(decision.MaxReason)+1)*reasonUnit - 1)
 	decided.Reason = decision.Reason(flags / reasonUnit)
 	decided.IsNew, decided.KeepsMode = flags&decisionIsNew != 0, flags&decisionKeepsMode != 0
+	if flags&decisionHasDelivery != 0 {
+		decided.Delivery = decision.Delivery(reader.ReadUint(uint64(decision.MaxDelivery)))
+	}
 	if flags&decisionHasVersion != 0 {
 		decided.Version = store.Version(reader.ReadText())
 	}

@@ -16,6 +16,7 @@ func (o Output) countEntries(summary *wire.Segment) {
 	}
 	for destinationIndex := range o.Entries[0].Decisions {
 		summary.Unchanged = append(summary.Unchanged, &wire.Volume{})
+		summary.Counts = append(summary.Counts, &hopcopyv1.ObjectCounts{})
 		if !o.PublishLast {
 			summary.SampleKeys = append(summary.SampleKeys, []byte(o.selectSampleKey(destinationIndex)))
 		}
@@ -61,21 +62,23 @@ func countDecision(summary *wire.Segment, entry *Entry, destinationIndex int) {
 		return summary.Omissions[destinationIndex]
 	}
 	decided := &entry.Decisions[destinationIndex]
+	decided.AddToCounts(summary.Counts[destinationIndex], entry.Size, 1)
 	switch {
 	case entry.Role == RoleAbsent:
-		if decided.IsRemovedCopy() {
+		if decided.GetStatus() != "" {
 			getOmissions().AddRemovedKey(entry.Key)
 		}
 		return
 	case decided.Action == decision.Keep:
 		addObject(summary.Unchanged[destinationIndex], entry.Size)
-	case decided.Action == decision.Fail:
-		getOmissions().BytesFailed += int64(entry.Size)
 	case decided.Action == decision.Defer:
 		getOmissions().ObjectsDeferred++
 	}
 	if decided.HasOtherContent() {
 		getOmissions().ObjectsExisting++
+		if decision.Publishing.Contains(decided.Action) {
+			getOmissions().ObjectsToReplace++
+		}
 	}
 	if decision.Omitting.Contains(decided.Action) && entry.IsListed() {
 		getOmissions().ObjectsOmitted++

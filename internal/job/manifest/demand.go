@@ -310,6 +310,7 @@ func (d *maskDemand) addFraming(layout Layout) {
 	}
 	if d.hasDeletions {
 		d.addDestinationUsage(deletionFenceUsage)
+		d.addDestinationUsage(store.Usage{Reads: 1}) // The receipts, whose outcomes the task reports.
 	}
 	if d.hasReceipts {
 		d.OverheadBytes += CallFramingBytes

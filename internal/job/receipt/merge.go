@@ -25,17 +25,21 @@ const (
 // An empty lastKey is no bound. It treats a corrupt file as absent. Its memory holds a few files per run.
 func (t *Table) Iterate(ctx context.Context, startAfter, lastKey string) iter.Seq2[Receipt, error] {
 	return pipeline.Stream[Receipt](func(ctx context.Context, emit func(Receipt) error) error {
-		bounded, err := t.dropFilesAfter(ctx, lastKey)
-		if err != nil {
-			return err
-		}
-		return bounded.mergeRuns(startAfter)(ctx, func(located locatedReceipt) error {
-			if lastKey != "" && located.Key > lastKey {
-				return nil
-			}
-			return emit(*located.Receipt)
-		})
+		return t.visitRange(ctx, startAfter, lastKey, func(located locatedReceipt) error { return emit(*located.Receipt) })
 	}).Iterate(ctx)
+}
+
+func (t *Table) visitRange(ctx context.Context, startAfter, lastKey string, visit func(locatedReceipt) error) error {
+	bounded, err := t.dropFilesAfter(ctx, lastKey)
+	if err != nil {
+		return err
+	}
+	return bounded.mergeRuns(startAfter)(ctx, func(located locatedReceipt) error {
+		if lastKey != "" && located.Key > lastKey {
+			return nil
+		}
+		return visit(located)
+	})
 }
 
 // dropFilesAfter returns a table without the files that follow the one with lastKey, so that none of them is

@@ -80,6 +80,8 @@ const (
 	FlagKeptMode
 	// FlagDeletionRefused means that the store has refused to delete the object. A retry is no change of its directory.
 	FlagDeletionRefused
+	// FlagReplaced means that the destination had other content under the key.
+	FlagReplaced
 	// flagCorrupt is stored with a CorruptVersion, which takes the position of the destination version.
 	flagCorrupt
 )
@@ -265,6 +267,9 @@ func SelectFlags(planned, final decision.Decision, isFromCopy bool, options deci
 		flags = FlagAdopted | FlagOwnCopy
 	default:
 		flags = FlagAdopted
+	}
+	if isWritten && planned.HasOtherContent() {
+		flags |= FlagReplaced
 	}
 	if final.KeepsMode || isFromCopy && !planned.IsNew {
 		flags |= FlagKeptMode

@@ -19,7 +19,7 @@ const (
 // A retiredRange has no receipt in force with StateDelivered, or of an unfinished deletion.
 type retiredRange struct {
 	KeyRange
-	// hasCopies means that some may have StateRemovedAtSource, and a copy that a job may delete.
+	// hasCopies means that some may have StateRemovedAtSource, and so a copy that a job with --delete deletes or reports.
 	hasCopies bool
 }
 
@@ -33,7 +33,7 @@ type retiredKeys struct {
 }
 
 // ListRetiredRanges returns long key ranges in which earlier jobs have retired every receipt.
-// Unless includesCopies is set, it omits those in which deletable copies were kept.
+// Unless includesCopies is set, it omits those in which copies were kept.
 func (t *Table) ListRetiredRanges(includesCopies bool) (ranges KeyRanges) {
 	for _, r := range t.retired.ranges {
 		if includesCopies || !r.hasCopies {
@@ -140,7 +140,7 @@ func (k *retiredKeys) searchGap(ctx context.Context, first, end string) error {
 				open = retiredRange{KeyRange: KeyRange{First: stored.Key}}
 			}
 			open.Last = stored.Key
-			open.hasCopies = open.hasCopies || stored.State == StateRemovedAtSource && stored.IsWrittenByJob()
+			open.hasCopies = open.hasCopies || stored.State == StateRemovedAtSource
 			openCount++
 			allowedCount += deliveredPerRetired
 		default:

@@ -98,13 +98,6 @@ func (t *Table) selectJob(jobID string) *Table {
 	return &selected
 }
 
-// SelectRetirements returns a table of the changes of state that jobID wrote, as far as they are not merged.
-func (t *Table) SelectRetirements(jobID string) *Table {
-	selected := t.selectJob(jobID)
-	selected.runs = slices.DeleteFunc(selected.runs, func(r run) bool { return !r.isRetirement() })
-	return selected
-}
-
 // CountFiles returns the number of files in each run, by directory.
 func (t *Table) CountFiles() map[string]int {
 	counts := map[string]int{}

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -195,6 +196,10 @@ func (t *target) predictRemoval() outcomeSet {
 	}
 	if t.findReceipt(copied.Content, isAny) == yes {
 		kept = outcomeKept
+	}
+	// Without --delete, only the job that finds a removal reports it.
+	if !t.job.Deletes && slices.ContainsFunc(t.copy.receipts, func(r *receipt) bool { return r.isSourceGone }) {
+		kept |= outcomeIgnored
 	}
 	return t.isDeletable().chooseOutcomes(outcomeDeleted, kept)
 }

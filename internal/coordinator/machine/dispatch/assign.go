@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
@@ -85,6 +86,10 @@ func AssignFinishTasks(d *Dispatcher, doneMask uint32, kind FinishKind) {
 		total := &wire.Volume{}
 		total.Add(totals.Unchanged)
 		total.Add(totals.Verified)
+		var interruptedIndexes []uint64
+		if kind == CleanUp {
+			interruptedIndexes = slices.Sorted(maps.Keys(totals.InterruptedCounts))
+		}
 		addTask(d, g, &wire.Task{Kind: &wire.Task_Finish{Finish: &wire.FinishTask{
 			DestinationIndex: uint32(index), Complete: kind != CleanUp, CheckOnly: kind == Check || kind == CheckFailedPass,
 			ReceiptFileCount: totals.ReceiptFileCount, Total: total, SampleKey: totals.SampleKey,
@@ -93,6 +98,8 @@ func AssignFinishTasks(d *Dispatcher, doneMask uint32, kind FinishKind) {
 			ReleaseOnly:  kind == CleanUp && (!d.record.IsAdmitted || d.record.CompletedMask&(1<<index) != 0),
 			HasOmissions: totals.Omissions.GetObjectsOmitted()+totals.Omissions.GetObjectsDeferred() > 0,
 			HasDeferrals: totals.Omissions.GetObjectsDeferred() > 0,
+
+			InterruptedSegmentIndexes: interruptedIndexes,
 		}}})
 	}
 }

@@ -220,6 +220,9 @@ func (d *Dispatcher) applyResult(g *fleet.Gateway, result *wire.TaskResult) {
 	markTasksChanged(g)
 	segmentTask := task.GetSegment()
 	d.ramp.recordEnd(task.Id, result.Outcome == wire.TaskOutcome_TASK_OUTCOME_DONE, d.clock.Now())
+	if result.Outcome != wire.TaskOutcome_TASK_OUTCOME_DONE {
+		countInterruptedTask(d.progress.Pass, segmentTask, result)
+	}
 	isCleanup := task.GetFinish() != nil && !task.GetFinish().Complete
 	switch outcome := result.Outcome; {
 	case outcome == wire.TaskOutcome_TASK_OUTCOME_DONE && segmentTask != nil:
@@ -227,6 +230,7 @@ func (d *Dispatcher) applyResult(g *fleet.Gateway, result *wire.TaskResult) {
 	case outcome == wire.TaskOutcome_TASK_OUTCOME_DONE ||
 		isCleanup && outcome != wire.TaskOutcome_TASK_OUTCOME_INTERRUPTED:
 		d.RecordProgress()
+		applyRecount(d.progress.Pass, task.GetFinish(), result)
 		d.owner.CompleteTask(task, result)
 	case outcome == wire.TaskOutcome_TASK_OUTCOME_RETURNED && segmentTask != nil && len(result.FallbackDemands) > 0:
 		applyFallback(d, segmentTask.Index, result)
@@ -304,6 +308,7 @@ func (d *Dispatcher) AbandonTasks(g *fleet.Gateway) {
 	d.keepDeliveredBytes(g, g.Record.Counters)
 	for _, task := range g.Record.Tasks {
 		d.ramp.recordEnd(task.Id, false, d.clock.Now())
+		countInterruptedTask(d.progress.Pass, task.GetSegment(), nil)
 		d.requeueTask(g, task)
 	}
 	d.retainBytes(g.Record.Tasks, g.Record.Counters.GetOpenDeliveredBytes())

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/segments"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -12,7 +13,7 @@ func NewPassProgress(destinationCount int) *wire.PassProgress {
 	pass := &wire.PassProgress{Checkpoint: &wire.ListCheckpoint{}, Listed: &wire.Volume{}}
 	for range destinationCount {
 		pass.Destinations = append(pass.Destinations, &wire.DestinationTotals{
-			Needed: &wire.Volume{}, Unchanged: &wire.Volume{}, Verified: &wire.Volume{},
+			Needed: &wire.Volume{}, Unchanged: &wire.Volume{}, Verified: &wire.Volume{}, Counts: &hopcopyv1.ObjectCounts{},
 		})
 	}
 	return pass
@@ -45,6 +46,9 @@ func countListedSegment(pass *wire.PassProgress, listed *wire.Segment) {
 			totals.Omissions = totals.Omissions.AddOmissions(omissions)
 		}
 		totals.Unchanged.Add(unchanged)
+		counts := GetElement(listed.Counts, index)
+		totals.ListedCounts = totals.ListedCounts.AddCounts(counts)
+		totals.Counts = totals.Counts.AddCounts(counts)
 	}
 }
 
@@ -58,11 +62,12 @@ func countFinishedSegment(pass *wire.PassProgress, segment *wire.Segment, mask u
 		if mask&(1<<index) == 0 {
 			continue
 		}
+		totals.Counts = totals.Counts.ApplyResults(GetElement(result.Counts, index))
+		delete(totals.InterruptedCounts, segment.Index)
 		totals.Unchanged.Add(GetElement(result.Unchanged, index))
 		verified := GetElement(result.Verified, index)
 		if verified.GetObjects() > 0 {
 			totals.Verified.Add(verified)
-			totals.Written = totals.Written.AddWritten(GetElement(result.Written, index))
 			totals.ReceiptFileCount++
 		}
 		switch sentBytes := segment.SumVolumes(1<<index, (*wire.Demand).GetPayload).Bytes; {

@@ -58,16 +58,6 @@ func (p *Pass) Restart(now time.Time) {
 	p.markChanged()
 }
 
-// InheritCounts keeps the reported counts of a restarted pass from falling below those of previous.
-func (p *Pass) InheritCounts(previous *wire.PassProgress) {
-	p.progress.PreviousPass = previous
-	for index, totals := range p.progress.Pass.Destinations {
-		earlier := previous.Destinations[index]
-		totals.Needed.Add(earlier.Needed)
-		totals.EarlierWritten = earlier.EarlierWritten.AddWritten(earlier.Written)
-	}
-}
-
 // RestoreCounts rebuilds the counters of a job from its last status.
 func (p *Pass) RestoreCounts(view *hopcopyv1.Job) {
 	pass := dispatch.NewPassProgress(len(view.Spec.Destinations))
@@ -81,6 +71,7 @@ func (p *Pass) RestoreCounts(view *hopcopyv1.Job) {
 		totals.Reused = &wire.Volume{Objects: destination.GetObjectsReused(), Bytes: destination.GetBytesReused()}
 		totals.Needed.Add(&wire.Volume{Objects: -totals.Reused.Objects, Bytes: -totals.Reused.Bytes})
 		totals.Verified = &wire.Volume{Objects: destination.GetObjectsVerified(), Bytes: destination.GetBytesVerified()}
+		totals.Counts = destination.GetCounts()
 		totals.Written = destination.GetWritten()
 		totals.Omissions = cmp.Or(destination.GetOmissions(), totals.Omissions)
 		if destination.GetIsComplete() {

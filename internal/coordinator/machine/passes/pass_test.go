@@ -44,7 +44,7 @@ func TestRestoredCountsReplaceThoseOfAnInterruptedListing(t *testing.T) {
 	p, _ := newVerifiedPass()
 	previous := p.progress.Pass
 	p.Restart(time.Unix(2, 0))
-	p.InheritCounts(previous)
+	p.progress.PreviousPass = previous
 	p.RestoreCounts(&hopcopyv1.Job{
 		Spec: p.getSpec(), ObjectsTotal: 4, Destinations: []*hopcopyv1.DestinationProgress{{ObjectsVerified: 4}},
 	})

@@ -4,6 +4,7 @@ package status
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +16,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/ledger"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -57,6 +57,7 @@ func (j *Job) BuildView() *hopcopyv1.Job {
 	view.BytesTotal = pass.Listed.Bytes
 	view.ObjectsWithoutProviderChecksum = pass.ObjectsWithoutProviderChecksum
 	view.ObjectsFailed = pass.FailedObjects
+	view.Failures = slices.Clone(listReportedFailures(j.Record, j.Progress))
 	view.HasUncomparedCopies = view.HasUncomparedCopies && (view.State != stateDone || j.Record.Job.Spec.DryRun)
 	view.BytesResent = j.Progress.ResentBytes
 	view.PendingNotificationCount = int32(len(j.Record.PendingNotifications))
@@ -95,61 +96,8 @@ func addNextCoordinator(view *hopcopyv1.Job, rental funding.CoordinatorRental) {
 	}
 }
 
-func (j *Job) listDestinationProgress(pass *wire.PassProgress) []*hopcopyv1.DestinationProgress {
-	var destinations []*hopcopyv1.DestinationProgress
-	for index, totals := range pass.Destinations {
-		verifiedBytes := totals.Unchanged.Bytes + totals.Verified.Bytes
-		deliveredBytes := totals.Unchanged.Bytes + j.CountDeliveredBytes(index, totals)
-		if j.Record.Job.State.IsTerminal() {
-			deliveredBytes = verifiedBytes // Its staged parts are gone.
-		}
-		reusedCount := totals.Reused.GetObjects() + totals.EarlierWritten.GetObjectsReused()
-		reusedBytes := totals.Reused.GetBytes() + totals.EarlierWritten.GetBytesReused()
-		progress := &hopcopyv1.DestinationProgress{
-			Region:          j.Record.Job.Spec.Destinations[index].Region,
-			ObjectsVerified: totals.Unchanged.Objects + totals.Verified.Objects,
-			BytesVerified:   verifiedBytes,
-			BytesDelivered:  policy.Clamp(deliveredBytes, verifiedBytes, pass.Listed.Bytes),
-			ObjectsReused:   min(reusedCount, pass.Listed.Objects),
-			BytesReused:     min(reusedBytes, pass.Listed.Bytes),
-			ObjectsNeeded:   min(totals.Needed.Objects+reusedCount, pass.Listed.Objects),
-			BytesNeeded:     min(totals.Needed.Bytes+reusedBytes, pass.Listed.Bytes),
-			Omissions:       totals.Omissions,
-			IsComplete:      isComplete(j.Record, index, totals),
-			Separation:      formatSeparation(j.Record.Separation, index),
-		}
-		if replacedCount := totals.EarlierWritten.GetObjectsReplaced(); replacedCount > 0 {
-			progress.Omissions = totals.Omissions.AddOmissions(&hopcopyv1.Omissions{ObjectsExisting: replacedCount})
-			progress.Omissions.ObjectsExisting = min(progress.Omissions.ObjectsExisting, pass.Listed.Objects)
-		}
-		if hasEndedIncomplete(j.Record.Job) {
-			progress.Written = totals.Written.AddWritten(totals.EarlierWritten)
-			progress.ObjectsReused = progress.Written.ObjectsReused
-			progress.BytesReused = progress.Written.BytesReused
-		}
-		destinations = append(destinations, progress)
-	}
-	return destinations
-}
-
 func isComplete(record *wire.JobRecord, index int, totals *wire.DestinationTotals) bool {
 	return totals.WasComplete || record.CompletedMask&(1<<index) != 0
-}
-
-// hasEndedIncomplete reports whether job will never write some of the objects that its listing counted.
-func hasEndedIncomplete(job *hopcopyv1.Job) bool {
-	return !job.Spec.DryRun &&
-		(job.State == hopcopyv1.JobState_JOB_STATE_FAILED || job.State == hopcopyv1.JobState_JOB_STATE_CANCELED)
-}
-
-func formatSeparation(separation *wire.Separation, index int) string {
-	switch {
-	case separation.GetDownMask()&(1<<index) != 0:
-		return "down"
-	case separation.GetTrailingMask()&(1<<index) != 0:
-		return "trailing"
-	}
-	return ""
 }
 
 // GetActivityEnd returns now, or the time at which an idle job stopped.
@@ -185,10 +133,19 @@ func GetReportedPassNumber(record *wire.JobRecord, progress *wire.ProgressRecord
 	return record.Job.Pass
 }
 
+// listReportedFailures returns the named failures of the pass that GetReportedPass counts.
+func listReportedFailures(record *wire.JobRecord, progress *wire.ProgressRecord) []*hopcopyv1.ObjectFailure {
+	if previous := progress.PreviousPass; previous != nil && !record.IsListingSealed {
+		return previous.Failures
+	}
+	return record.Job.Failures
+}
+
 // CopyReportedPass returns what clients see of a pass that another one is about to replace.
 func CopyReportedPass(record *wire.JobRecord, progress *wire.ProgressRecord) *wire.PassProgress {
 	pass := proto.CloneOf(GetReportedPass(record, progress))
 	pass.Number = GetReportedPassNumber(record, progress)
+	pass.Failures = listReportedFailures(record, progress)
 	for index, totals := range pass.Destinations {
 		totals.WasComplete = isComplete(record, index, totals)
 	}

@@ -1,32 +1,59 @@
 // The headline figures of a job, and the progress of its destinations.
 import { formatBytes, formatCount, formatDuration, formatMoney, formatRate, formatState, formatTime, parseNumber } from "./format.js";
 
+// The statuses of 'job report' for the keys that the source has, and for those that it no longer has.
+const LISTED_STATUSES = ["copied", "reused", "adopted", "unchanged", "pending", "failed", "deferred"];
+const REMOVED_STATUSES = ["removedAtSource", "deleted"];
+
+// A job of an older release has no counts by status.
+function computeFailedShare(job, { counts }) {
+  if (!counts) return parseNumber(job.objectsFailed) / Math.max(parseNumber(job.objectsTotal), 1);
+  const listedCount = LISTED_STATUSES.reduce((sum, status) => sum + parseNumber(counts[status]), 0);
+  return parseNumber(counts.failed) / Math.max(listedCount, 1);
+}
+
 // Splits what a destination holds into the bytes that the job copied and those that needed no copy.
+// The percentage is that of the needed bytes, but at most that of the objects that have not failed.
 export function computeProgress(job, progress) {
-  const total = parseNumber(job.bytesTotal) - parseNumber(progress.omissions?.bytesOmitted) -
-    parseNumber(progress.omissions?.bytesFailed);
   const delivered = parseNumber(progress.bytesDelivered);
   const needed = parseNumber(progress.bytesNeeded);
-  const unchanged = Math.min(delivered, Math.max(total - needed, 0));
+  const unchanged = progress.counts
+    ? parseNumber(progress.counts.bytesInPlace)
+    : Math.max(parseNumber(progress.bytesVerified) - needed, 0);
   const copied = delivered - unchanged;
-  const percentage = needed ? Math.min(Math.floor((100 * copied) / needed), 100) : formatState(job) === "done" ? 100 : 0;
-  return { needed, copied, unchanged, percentage };
+  const hasEnded = formatState(job) === "done" || (formatState(job) === "failed" && job.objectsFailed);
+  // An object that turns out to be in place was needed, and is not copied.
+  const byteShare = formatState(job) === "done" ? 1 : needed ? copied / needed : Number(Boolean(hasEnded));
+  const share = Math.min(byteShare, 1 - computeFailedShare(job, progress));
+  return { needed, copied, unchanged, percentage: Math.floor(Number((100 * share).toFixed(9))) };
 }
 
 export function findSlowestProgress(job) {
+  // A destination that needs nothing has 0% until the job ends.
+  const isWaiting = ({ needed, percentage }) => !needed && !percentage && !job.objectsFailed;
   return (job.destinations ?? [{}]).map((progress) => computeProgress(job, progress))
-    .sort((a, b) => !a.needed - !b.needed || a.percentage - b.percentage || b.needed - a.needed)[0];
+    .sort((a, b) => isWaiting(a) - isWaiting(b) || a.percentage - b.percentage || b.needed - a.needed)[0];
 }
 
 function describeBytes({ needed, copied, unchanged }) {
   return `${formatBytes(copied)}${copied < needed ? ` of ${formatBytes(needed)}` : ""} copied, ${formatBytes(unchanged)} unchanged`;
 }
 
+// Returns the counts of 'job report' that are not zero, and why --delete has kept copies.
+export function describeOutcomes({ counts, omissions }) {
+  counts ??= { deferred: omissions?.objectsDeferred, removedAtSource: omissions?.objectsRemovedAtSource };
+  const describeStatus = (status) => status.replace(/[A-Z]/g, (letter) => ` ${letter.toLowerCase()}`);
+  return [
+    ...[...LISTED_STATUSES, ...REMOVED_STATUSES].filter((status) => counts[status])
+      .map((status) => `${formatCount(counts[status])} ${describeStatus(status)}`),
+    ...Object.keys(counts.kept ?? {}).sort().map((reason) => `${formatCount(counts.kept[reason])} kept: ${reason}`),
+  ].join(" · ");
+}
+
 export function describeDestination(job, progress) {
   return [
     describeBytes(computeProgress(job, progress)),
     `${formatCount(progress.objectsVerified)} objects verified`,
-    progress.omissions?.objectsDeferred && `${formatCount(progress.omissions.objectsDeferred)} deferred`,
     job.diagnosis && formatRate(progress.throughputGbps),
     progress.remainingSeconds && `ETA ${formatDuration(progress.remainingSeconds)}`,
     progress.separation,
@@ -42,6 +69,12 @@ export function listFigures({ job, nodes }) {
   const capText = job.maxCostNanodollars ? `of a ${formatMoney(job.maxCostNanodollars)} cap` : "";
   const gatewayCount = nodes.filter((node) => node.role === "gateway").length;
   const deferredCount = Math.max(0, ...(job.destinations ?? []).map(({ omissions }) => parseNumber(omissions?.objectsDeferred)));
+  const deletedCount = Math.max(0, ...(job.destinations ?? []).map(({ counts }) => parseNumber(counts?.deleted)));
+  const exceptions = [
+    `${formatCount(job.objectsFailed)} failed`,
+    deferredCount && `${formatCount(deferredCount)} deferred`,
+    deletedCount && `${formatCount(deletedCount)} deleted`,
+  ];
   return [
     ["Delivered", `${progress.percentage}%`, describeBytes(progress)],
     diagnosis
@@ -52,7 +85,7 @@ export function listFigures({ job, nodes }) {
     diagnosis?.remainingSeconds >= 0 &&
       ["Expected end", `in ${formatDuration(diagnosis.remainingSeconds)}`, formatEnd(diagnosis.remainingSeconds)],
     ["Elapsed", formatDuration(elapsedSeconds), diagnosis ? "" : `until ${formatEnd(0)}`],
-    ["Objects", formatCount(job.objectsTotal), `${formatCount(job.objectsFailed)} failed${deferredCount ? `, ${formatCount(deferredCount)} deferred` : ""}`],
+    ["Objects", formatCount(job.objectsTotal), exceptions.filter(Boolean).join(", ")],
     ["Gateways", formatCount(gatewayCount), `${formatBytes(job.bytesResent)} resent`],
   ].filter(Boolean);
 }

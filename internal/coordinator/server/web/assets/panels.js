@@ -2,7 +2,7 @@
 import { createBillTable } from "./bill.js";
 import { drawSpendChart, drawThroughputChart } from "./chart.js";
 import { createCaption, createElement, createTable, setContent } from "./dom.js";
-import { computeProgress, describeDestination, findSlowestProgress, listFigures } from "./figures.js";
+import { computeProgress, describeDestination, describeOutcomes, findSlowestProgress, listFigures } from "./figures.js";
 import {
   escapeText, formatBytes, formatCount, formatDuration, formatKey, formatLocation, formatMoney, formatRate, formatState,
   formatTime, parseNumber,
@@ -87,7 +87,8 @@ function renderDestinations({ job }) {
   setContent("destinations", ...(job.destinations ?? []).map((progress, index) => createElement("div", {},
     createTitleRow(progress.region, createCaption(escapeText(job.spec.destinations[index].url))),
     createProgressBar(job, computeProgress(job, progress)),
-    createCaption(describeDestination(job, progress)))));
+    createCaption(describeDestination(job, progress)),
+    createCaption(describeOutcomes(progress)))));
 }
 
 function renderLinks({ job, activity }) {

@@ -9,10 +9,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 )
 
-// This test passes only while its bug exists. The CLI derives objects_new from ObjectsNeeded.
-func TestKnownBug404CountsOmitTheObjectsThatWereCopiedBeforeAStateLoss(t *testing.T) {
+func TestCountsIncludeTheObjectsThatEarlierPassesCopied(t *testing.T) {
 	const objectCount = 100
-	for name, losesState := range map[string]bool{"control": false, "state loss": true} {
+	for name, losesState := range map[string]bool{"pause": false, "state loss": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := &scenario{simulator: newSimulator(t, 1, buildProfile(nil))}
@@ -24,15 +23,16 @@ func TestKnownBug404CountsOmitTheObjectsThatWereCopiedBeforeAStateLoss(t *testin
 			s.startJob(time.Second)
 			s.RunUntil(func() bool { return s.Jobs[s.id].Destinations[0].ObjectsVerified > 0 })
 			require.NoError(t, s.Machine.PauseJob(s.id))
-			verifiedCount := s.requireEnd(paused).Destinations[0].ObjectsVerified
-			expectedCount := int64(objectCount)
+			s.requireEnd(paused)
 			if losesState {
 				s.RestoreBackup(map[string][]byte{})
 				s.RunUntil(func() bool { return s.CountEvents("recovered") > 0 })
-				expectedCount -= verifiedCount
 			}
 			require.NoError(t, s.Machine.ResumeJob(s.id, nil))
-			require.Equal(t, expectedCount, s.requireEnd(done).Destinations[0].ObjectsNeeded)
+			progress := s.requireEnd(done).Destinations[0]
+			require.EqualValues(t, objectCount, progress.ObjectsNeeded)
+			require.EqualValues(t, objectCount, progress.Counts.Copied)
+			require.Zero(t, progress.Counts.Pending)
 		})
 	}
 }

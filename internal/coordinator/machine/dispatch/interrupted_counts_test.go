@@ -1,0 +1,48 @@
+package dispatch
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+func buildCountedResult(counts ...*hopcopyv1.ObjectCounts) *wire.TaskResult {
+	return &wire.TaskResult{Counts: counts}
+}
+
+func TestLaterTaskOfASegmentReplacesTheCountsOfAnInterruptedOne(t *testing.T) {
+	pass := NewPassProgress(2)
+	listed := &hopcopyv1.ObjectCounts{Pending: 5, RemovedAtSource: 2}
+	segment := &wire.Segment{Index: 3, Counts: []*hopcopyv1.ObjectCounts{listed, listed}}
+	countListedSegment(pass, segment)
+	first, second := pass.Destinations[0], pass.Destinations[1]
+	task := &wire.SegmentTask{Index: 3}
+
+	countInterruptedTask(pass, task, buildCountedResult(&hopcopyv1.ObjectCounts{Copied: 2, Deleted: 2}))
+	countInterruptedTask(pass, task, nil)
+	require.EqualValues(t, 2, first.InterruptedCounts[3].Copied)
+	countInterruptedTask(pass, task, buildCountedResult(&hopcopyv1.ObjectCounts{Copied: 1, Adopted: 2}))
+	require.EqualValues(t, 3, first.InterruptedCounts[3].CountVerified())
+	require.EqualValues(t, 2, first.InterruptedCounts[3].Deleted)
+
+	countFinishedSegment(
+		pass,
+		segment,
+		0b01,
+		buildCountedResult(&hopcopyv1.ObjectCounts{Copied: 4, Failed: 1, Deleted: 2}),
+	)
+	require.Empty(t, first.InterruptedCounts)
+	require.EqualValues(t, 4, first.Counts.Copied)
+	require.Zero(t, first.Counts.Pending)
+	require.Zero(t, first.Counts.RemovedAtSource)
+
+	cleanup := &wire.FinishTask{DestinationIndex: 1, InterruptedSegmentIndexes: []uint64{3}}
+	applyRecount(pass, cleanup, buildCountedResult())
+	require.Contains(t, second.InterruptedCounts, uint64(3))
+	applyRecount(pass, cleanup, buildCountedResult(&hopcopyv1.ObjectCounts{Copied: 3}))
+	require.Empty(t, second.InterruptedCounts)
+	require.EqualValues(t, 2, second.Counts.Pending)
+}
