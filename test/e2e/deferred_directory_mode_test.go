@@ -66,23 +66,22 @@ func TestPrivateDirectoryReachesTheCopyIfAllItsFilesAreAnotherPrograms(t *testin
 	}
 }
 
-func TestCopyBackThatKeepsExistingObjectsRestrictsNoDirectoryOfTheOrigin(t *testing.T) {
-	f := newFixture(t)
-	original, copied := f.copyOriginals()
-	require.NoError(t, os.Chmod(filepath.Join(f.destinations[0], "run"), 0o700))
-	for range 2 { // The second job finds the receipts of the first.
-		f.copyLocations(0, copied, original, "--existing", "skip")
-		requirePermissions(t, 0o755, f.source, "run")
+func TestJobFromACopyRestrictsOnlyTheDirectoriesOfItsOwnFiles(t *testing.T) {
+	for _, flags := range [][]string{{"--existing", "update"}, {"--existing", "skip"}, {"--min-age", "1h"}} {
+		t.Run(flags[1], func(t *testing.T) {
+			f := newFixture(t)
+			f.writeSourceKeys("lane/only")
+			original, copied := f.copyOriginals()
+			third := formatLocation(f.destinations[1])
+			f.copyLocations(0, copied, third)
+			require.NoError(t, os.Chmod(filepath.Join(f.destinations[0], "lane"), 0o700))
+			for range 2 { // The second job finds the receipts of the first.
+				f.copyLocations(0, append([]string{copied, original}, flags...)...)
+				requirePermissions(t, 0o755, f.source, "lane")
+			}
+			f.editCopy("lane/only", "edited")
+			f.copyLocations(0, append([]string{copied, third}, flags...)...)
+			requirePermissions(t, 0o700, f.destinations[1], "lane")
+		})
 	}
-}
-
-func TestPrivateDirectoryReachesTheEndOfAChainIfAllItsKeysAreSkipped(t *testing.T) {
-	f := newFixture(t)
-	f.writeSourceKeys("lane/only")
-	_, copied := f.copyOriginals()
-	f.copyLocations(0, copied, formatLocation(f.destinations[1]))
-	f.editCopy("lane/only", "deferred")
-	require.NoError(t, os.Chmod(filepath.Join(f.destinations[0], "lane"), 0o700))
-	f.copyLocations(0, copied, formatLocation(f.destinations[1]), "--existing", "skip")
-	requirePermissions(t, 0o700, f.destinations[1], "lane")
 }

@@ -147,9 +147,13 @@ func (r *InventoryServer) needsDirectoryUpdate(
 func (r *keyRange) findRestrictedMask(entryIndex int) (mask uint32) {
 	for index := range bitmask.IterateIndexes(r.exposedMasks[entryIndex]) {
 		decided := r.entries[entryIndex].Decisions[index]
+		facts := decision.Facts{IsFromCopy: r.entries[entryIndex].IsFromCopy}
+		if r.writtenMasks[entryIndex]&(1<<index) != 0 {
+			facts.Provenance = decision.ProvenanceWritten
+		}
 		hasRightModes := decided.Action == decision.Keep && !decided.KeepsMode && r.inspectMasks[entryIndex]&(1<<index) != 0
 		if !hasRightModes && decided.Action != decision.SetMode && !decision.Publishing.Contains(decided.Action) &&
-			decision.MayRestrict(decided, r.entries[entryIndex].IsFromCopy, r.copies.options) {
+			decision.MayRestrict(facts, decided) {
 			mask |= 1 << index
 		}
 	}

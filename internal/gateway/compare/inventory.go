@@ -133,6 +133,9 @@ func (r *inventoryReader) matchObject(object *store.Object, source fingerprint,
 	stored := decodeFingerprint(r.page.Fingerprints[r.offset:])
 	flags := getFlags(r.page.FingerprintFlags, r.offset/fingerprintSize)
 	r.offset += fingerprintSize
+	if stored.provenance != 0 {
+		facts.Provenance = flags.decodeFacts().Provenance
+	}
 	// A directory's version covers neither its mode nor its time, which only an inspection compares.
 	if stored == source && stored.provenance != 0 && object.Kind != store.KindDirectory && flags&flagNeedsReceipt == 0 {
 		// Another source's receipt needs a successor, with the checksum that an inspection returns.

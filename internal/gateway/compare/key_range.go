@@ -28,8 +28,8 @@ type keyRange struct {
 	// checked holds the entries whose ListedDigests the listing checks.
 	checked []*manifest.Entry
 	// exposedMasks holds, by entry index, the destinations at which that is the first key below a directory that grants
-	// more than its source, if the job may not update that key.
-	exposedMasks map[int]uint32
+	// more than its source, if the job may not update that key. writtenMasks holds those with a receipt of a write.
+	exposedMasks, writtenMasks map[int]uint32
 	// receiptedKeys is indexed by destination.
 	receiptedKeys []receiptedKeys
 	copies        *copyDetector
@@ -120,6 +120,7 @@ func (m *rangeMatcher) emitRange(
 		entries:      entries[:count],
 		inspectMasks: make([]uint32, count),
 		exposedMasks: map[int]uint32{},
+		writtenMasks: map[int]uint32{},
 		copies:       m.newCopyDetector(lastKey),
 	}
 	if count < len(entries) {
@@ -155,6 +156,9 @@ func (m *rangeMatcher) matchEntries(matched *keyRange) error {
 			}
 			if !setsMode && facts.Copy != decision.CopyAbsent && inventory.isFirstExposed(&entry.Object) {
 				matched.exposedMasks[entryIndex] |= 1 << index
+				if facts.Provenance.IsWritten() {
+					matched.writtenMasks[entryIndex] |= 1 << index
+				}
 			}
 			entry.Decisions[index] = decision.Decide(facts, m.options)
 		}

@@ -1,7 +1,7 @@
 package decision
 
-// MayRestrict reports whether a key with the outcome decided permits a Restrict of its directories. A job from a copy
-// that keeps existing objects changes no directory of an origin, so it needs an object that it is known to have written.
-func MayRestrict(decided Decision, isFromCopy bool, options Options) bool {
-	return !isFromCopy || !options.Existing.KeepsExisting() || decided.Reason == OutdatedCopy || decided.Reason == OwnCopy
+// MayRestrict reports whether a key with facts and the outcome decided permits a Restrict of its directories. From a copy,
+// they may be the origin's, so a job from this source must have written the object.
+func MayRestrict(facts Facts, decided Decision) bool {
+	return !facts.IsFromCopy || facts.Provenance.IsWritten() || decided.Reason == OutdatedCopy
 }
