@@ -32,8 +32,10 @@ func startKeepingJob(t *testing.T, policy hopcopyv1.ExistingPolicy) *testJob {
 }
 
 func TestObjectCreatedAfterTheListingIsKeptAndFailsByName(t *testing.T) {
-	for _, policy := range []hopcopyv1.ExistingPolicy{
-		hopcopyv1.ExistingPolicy_EXISTING_POLICY_SKIP, hopcopyv1.ExistingPolicy_EXISTING_POLICY_FAIL,
+	for policy, expectedCause := range map[hopcopyv1.ExistingPolicy]string{
+		hopcopyv1.ExistingPolicy_EXISTING_POLICY_UPDATE: "destination 2 has an object that",
+		hopcopyv1.ExistingPolicy_EXISTING_POLICY_SKIP:   "destination 2 has other content",
+		hopcopyv1.ExistingPolicy_EXISTING_POLICY_FAIL:   "destination 2 has other content",
 	} {
 		t.Run(policy.String(), func(t *testing.T) {
 			j := startKeepingJob(t, policy)
@@ -53,7 +55,7 @@ func TestObjectCreatedAfterTheListingIsKeptAndFailsByName(t *testing.T) {
 			totals := j.transferSegments(segments, false)
 			require.Equal(t, []string{"fifo", "multipart", "ranges", "small"}, slices.Sorted(maps.Keys(totals.failures)))
 			for key, expected := range existing {
-				require.Contains(t, totals.failures[key], "destination 2 has other content")
+				require.Contains(t, totals.failures[key], expectedCause)
 				content, err := os.ReadFile(filepath.Join(directory, key))
 				require.NoError(t, err)
 				require.True(t, bytes.Equal(expected, content), key)
@@ -61,6 +63,30 @@ func TestObjectCreatedAfterTheListingIsKeptAndFailsByName(t *testing.T) {
 			j.requireReceipts(0, "fifo", "intact", "multipart", "ranges", "small")
 			j.requireReceipts(1, "intact")
 		})
+	}
+}
+
+func TestCopyThatIsEditedAfterTheListingIsNotReplaced(t *testing.T) {
+	j := startKeepingJob(t, hopcopyv1.ExistingPolicy_EXISTING_POLICY_UPDATE)
+	require.Empty(t, j.transferSegments(j.listSegments(), false).failures)
+	keys := slices.Sorted(maps.Keys(j.contents))
+	for _, key := range keys {
+		j.writeSource(key, len(j.contents[key]))
+	}
+	j.startPass(2)
+	segments := j.listSegments()
+	for _, key := range keys {
+		require.NoError(t, os.WriteFile(j.locateCopy(1, key), []byte("new work"), 0o644))
+	}
+
+	failures := j.transferSegments(segments, false).failures
+	for _, key := range keys {
+		require.Contains(t, failures[key], "destination 2 has a copy that was changed after its delivery", key)
+		for index, expected := range [][]byte{j.contents[key], []byte("new work")} {
+			content, err := os.ReadFile(j.locateCopy(index, key))
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(expected, content), "%q at destination %d", key, index)
+		}
 	}
 }
 

@@ -84,17 +84,27 @@ func TestCopyThatDiffersInSegmentTaskIsReplacedAfterItsSentinelIsWithdrawn(t *te
 	require.Zero(t, job.Destinations[0].ObjectsNeeded)
 }
 
-func TestCopyThatDiffersInSegmentTaskIsKeptWithExistingFail(t *testing.T) {
-	f := newFixture(t)
-	f.writeInPlaceFiles(f.destinations...)
-	path := filepath.Join(f.destinations[0], formatInPlaceKey(33))
-	otherContent := make([]byte, inPlaceFileBytes+33)
-	require.NoError(t, os.WriteFile(path, otherContent, 0o644))
+func TestCopyThatDiffersInSegmentTaskIsKeptAndWithholdsItsSentinel(t *testing.T) {
+	for _, existing := range []string{"update", "fail"} {
+		t.Run(existing, func(t *testing.T) {
+			f := newFixture(t)
+			const sentinel = "sample3/done"
+			f.writeSourceFile(sentinel, nil)
+			f.writeInPlaceFiles(f.destinations...)
+			path := filepath.Join(f.destinations[0], formatInPlaceKey(33))
+			otherContent := make([]byte, inPlaceFileBytes+33)
+			require.NoError(t, os.WriteFile(path, otherContent, 0o644))
 
-	require.EqualValues(t, 1, f.runCopy(1, "--max-cost", "1", "--existing", "fail").ObjectsFailed)
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, otherContent, content)
+			job := f.runCopy(1, "--max-cost", "1", "--publish-last", "done", "--existing", existing)
+			require.EqualValues(t, 1, job.ObjectsFailed)
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, otherContent, content)
+			require.NoFileExists(t, filepath.Join(f.destinations[0], sentinel))
+			require.FileExists(t, filepath.Join(f.destinations[1], sentinel))
+			require.Equal(t, "adopted", f.getStatuses(job, 1)[formatInPlaceKey(33)])
+		})
+	}
 }
 
 func TestSegmentTasksCheckUnchangedObjectsAgainstChecksumList(t *testing.T) {
@@ -209,4 +219,23 @@ func TestEqualCopiesAreAdoptedUnderACapBelowTheirReplacement(t *testing.T) {
 	f.requireDone(job)
 	require.Len(t, job.FindEvents("relisting"), 1)
 	require.Zero(t, job.Destinations[0].ObjectsNeeded+job.Destinations[1].ObjectsNeeded)
+}
+
+func TestDefaultAdoptsEqualCopiesUnderACapBelowTheirReplacement(t *testing.T) {
+	f := newFixture(t)
+	f.writeInPlaceFiles(f.destinations...)
+	job := f.runCopy(0, "--max-cost", "0.002", "--compress", "off")
+	f.requireDone(job)
+	require.Zero(t, job.Destinations[0].ObjectsNeeded+job.Destinations[1].ObjectsNeeded)
+}
+
+func TestDefaultWithdrawsAnEqualSentinelOfAnotherToolOverADeferredKey(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("sample/done")
+	require.NoError(t, os.CopyFS(f.destinations[0], os.DirFS(f.source)))
+	require.NoError(t, os.Chtimes(filepath.Join(f.source, "sample/done"), time.Time{}, time.Now().Add(-2*time.Hour)))
+	f.writeSourceKeys("sample/recent")
+	f.runCopy(0, "--max-cost", "1", "--publish-last", "done", "--min-age", "1h")
+	require.NoFileExists(t, filepath.Join(f.destinations[0], "sample/done"))
+	f.requireDone(f.runCopy(0, "--max-cost", "1", "--publish-last", "done"))
 }
