@@ -299,6 +299,9 @@ func TestSwappedJobWithdrawsNoSentinelOfTheOrigin(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(f.source, "run/first")))
 	f.copyLocations(0, copied, original, "--publish-last", "DONE")
 	requireContent(t, "old", f.source, "run/DONE")
+	f.editCopy("run/DONE", "bad")
+	f.copyLocations(1, copied, original, "--publish-last", "DONE")
+	requireContent(t, "old", f.source, "run/DONE")
 
 	f.writeSourceFile("run/DONE", []byte("edited"))
 	require.NoError(t, os.Remove(filepath.Join(f.source, "run/first")))

@@ -221,7 +221,7 @@ func (t *Transfer) readSegment(ctx context.Context) (segment manifest.Segment, e
 func (t *Transfer) inspectDestinations(ctx context.Context, isRetry bool) (staged compare.StagedParts, err error) {
 	startTime := time.Now()
 	// Staged parts outlive a pass, and a listing does not look for them.
-	if isRetry || t.task.GetInspectFirst() ||
+	if isRetry || t.task.GetInspectFirst() || t.stage.PublishLast && slices.ContainsFunc(t.tracker.entries, mayBeKept) ||
 		t.token.GetPass().GetNumber() > 1 && slices.ContainsFunc(t.tracker.entries, t.needsParts) {
 		staged, err = t.reconcileEntries(ctx)
 	}
@@ -230,6 +230,10 @@ func (t *Transfer) inspectDestinations(ctx context.Context, isRetry bool) (stage
 	}
 	return staged, err
 }
+
+// mayBeKept reports whether the withdrawal of sentinel may have left an equal original in place. The intent of a write
+// would make that count as this job's.
+func mayBeKept(sentinel manifest.Entry) bool { return sentinel.IsFromCopy && sentinel.MayReplace() }
 
 func (t *Transfer) needsParts(entry manifest.Entry) bool {
 	return entry.GetNeedMask() != 0 && t.source.layout.IsMultipart(entry.Size)
