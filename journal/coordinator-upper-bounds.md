@@ -19,3 +19,16 @@ My first tests of the fourth row passed without the fix: after an outage of 40 s
 - A required cost applies the profile of the moment of the pause. If prices or links change while a job is paused, its resume pauses
   again before it rents a VM, and states the new amount.
 - The fixed lease of a rented VM does not include the final check. A check that outlasts it starts again on a VM with a longer lease.
+
+## Effect on the main job
+
+`bench/fullsize` with `measured-40`, on equal seeds. "After" also has the changes to [slow links](slow-link-reports.md), [stops](recorded-stops.md) and
+the quote of the final check, so these figures do not separate them. No run paused.
+
+| Cap | Seeds | b480bf6a | After |
+|---|---|---|---|
+| Binding: median, 5th percentile, worst | 13001-13048 | 96.7%, 93.1%, 91.4% | 96.9%, 92.7%, 91.2% |
+| Loose: the same | 13301-13316 | 97.9%, 97.4%, 97.2% | 97.9%, 97.5%, 97.4% |
+| Floor: met for at most 1.005 times the ideal's cost | 12001-12016 | 16 of 16 | 16 of 16 |
+
+The five kinds of random fault schedule kept every promise with `-first-seed 101 -seeds 500`.
