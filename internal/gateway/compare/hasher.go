@@ -57,12 +57,23 @@ func newHasher(objects store.Store, memoryLimit units.Bytes) *hasher {
 // visitObjects is pipeline.VisitIndexes with one limit on the concurrency of all calls.
 func (h *hasher) visitObjects(ctx context.Context, count int, visit func(ctx context.Context, index int) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
+	indexes := make(chan int) // An idle goroutine takes the next one, because growing a new stack costs more than a visit.
 	for index := 0; index < count && h.objectSlots.Acquire(groupCtx, 1) == nil; index++ {
-		group.Go(func() error {
-			defer h.objectSlots.Release(1)
-			return visit(groupCtx, index)
-		})
+		select {
+		case indexes <- index:
+		default:
+			group.Go(func() (err error) {
+				for next, hasNext := index, true; hasNext; next, hasNext = <-indexes {
+					err = visit(groupCtx, next)
+					if h.objectSlots.Release(1); err != nil {
+						break
+					}
+				}
+				return err
+			})
+		}
 	}
+	close(indexes)
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
