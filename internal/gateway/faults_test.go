@@ -21,7 +21,9 @@ type storeCall struct {
 
 // storeFaults injects faults below the retry layer of all stores of a job.
 type storeFaults struct {
-	interceptor atomic.Pointer[func(context.Context, storeCall) error]
+	// hasPlainStores disables the faults, which need a directory.
+	hasPlainStores bool
+	interceptor    atomic.Pointer[func(context.Context, storeCall) error]
 	// writtenBytes is the payload that the destinations together were asked to write.
 	writtenBytes atomic.Int64
 }
@@ -32,6 +34,9 @@ func (f *storeFaults) interceptCalls(interceptor func(context.Context, storeCall
 }
 
 func (f *storeFaults) openStore(ctx context.Context, url string, options store.Options) (store.Store, error) {
+	if f.hasPlainStores {
+		return backend.Open(ctx, url, options)
+	}
 	inner, err := backend.Open(ctx, url, store.Options{})
 	if err != nil {
 		return nil, err

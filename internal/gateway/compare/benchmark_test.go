@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 var (
@@ -28,10 +29,6 @@ type generatedStore struct {
 	*fakestore.Store
 	objectCount    int
 	generateObject func(index int) store.Object
-}
-
-func (generatedStore) ListMetadata(context.Context, string) iter.Seq2[string, error] {
-	return func(func(string, error) bool) {}
 }
 
 func (s generatedStore) List(_ context.Context, startAfter string) iter.Seq2[store.Object, error] {
@@ -70,11 +67,11 @@ func newGeneratedCopy(b *testing.B) generatedStore {
 		object := generateOriginal(index)
 		receipts = append(receipts, receipt.Receipt{
 			Key: object.Key, Size: object.Size, Checksum: checksum.HashObject([]byte(object.Key)),
-			SourceVersion: object.Version, DestinationVersion: object.Version,
+			SourceVersion: object.Version, DestinationVersion: object.Version, SourceID: testSourceID,
 		})
 		if len(receipts) == recordfile.MaxRecords || index == destination.objectCount-1 {
-			require.NoError(b, receipt.WriteFile(b.Context(), destination, receipt.FileID{SegmentIndex: uint64(index)},
-				receipts))
+			id := receipt.FileID{JobID: "earlier", Pass: &wire.Pass{Number: 1, StartUnixNanos: 1}, SegmentIndex: uint64(index)}
+			require.NoError(b, receipt.WriteFile(b.Context(), destination, id, receipts))
 			receipts = receipts[:0]
 		}
 	}
@@ -88,11 +85,14 @@ func BenchmarkRun(b *testing.B) {
 		name        string
 		destination store.Store
 		editPercent int
-	}{{"empty", fakestore.New(), 0}, {"unchanged", fullCopy, 0}, {"edited", fullCopy, 1}} {
+	}{
+		{"empty", fakestore.New(), 0}, {"unchanged", fullCopy, 0}, {"edited", fullCopy, 1},
+		{"unrecorded", generatedStore{fakestore.New(), *benchmarkObjectCount, generateOriginal}, 0},
+	} {
 		b.Run(scenario.name, func(b *testing.B) {
 			f := newFixture(b)
 			f.config.Layout.ChunkBytes = 4 * units.MiB
-			f.config.Source = generatedStore{nil, *benchmarkObjectCount, func(index int) store.Object {
+			f.config.Source = generatedStore{fakestore.New(), *benchmarkObjectCount, func(index int) store.Object {
 				object := generateOriginal(index)
 				if index%100 < scenario.editPercent {
 					object.Version = "edited"
@@ -101,7 +101,7 @@ func BenchmarkRun(b *testing.B) {
 			}}
 			for _, destination := range f.destinations {
 				destination.roundTrip = *benchmarkRoundTrip
-				destination.inventoryServer = NewInventoryServer(scenario.destination, Policy{}, 0, nil)
+				destination.inventoryServer = NewInventoryServer(scenario.destination, Policy{SourceID: testSourceID}, 0, nil)
 				b.Cleanup(destination.inventoryServer.Close)
 			}
 			for b.Loop() {
