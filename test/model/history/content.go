@@ -27,13 +27,16 @@ func parseContent(text string) (Content, error) {
 	return Content(text), nil
 }
 
+// IsMultipart reports whether the content has several parts in a bucket.
+func (c Content) IsMultipart() bool { return strings.HasSuffix(string(c), multipartSuffix) }
+
 // GenerateBytes returns incompressible bytes. Most contents have the same size, so that a size shows no edit.
 func (c Content) GenerateBytes() []byte {
 	size := 1000
 	switch text := string(c); {
 	case c == EmptyContent:
 		size = 0
-	case strings.HasSuffix(text, multipartSuffix):
+	case c.IsMultipart():
 		size += 8 << 20
 	case strings.HasSuffix(text, duplicateSuffix):
 		size = 1 << 20

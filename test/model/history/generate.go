@@ -79,7 +79,7 @@ func Generate(seed uint64) string {
 	g.destinationCount = drawElement(g, 1, 1, 2, 2, 3)
 	g.keys = drawSubset(g, keys, drawElement(g, 2, 2, 3, 3, 4, 6, 8))
 	g.contentSuffixes = []string{"", "", drawElement(g, "", "", "", "", "", "", duplicateSuffix, multipartSuffix)}
-	g.layout = drawElement(g, layoutFixed, layoutFixed, layoutFixed, layoutTwoSources, layoutExchanged, layoutNested)
+	g.layout = drawElement(g, layoutFixed, layoutFixed, layoutTwoSources, layoutExchanged, layoutExchanged, layoutNested)
 	g.faultProbability = drawElement(g, 0, 0.4, 0.8)
 	for _, choice := range flagChoices {
 		g.flags = append(g.flags, g.drawFlag(choice))
@@ -91,7 +91,14 @@ func Generate(seed uint64) string {
 			g.addLine(g.drawPut(source + "/" + key))
 		}
 	}
+	for _, key := range g.keys[:g.IntN(2)*g.IntN(len(g.keys)+1)] {
+		// Another tool has delivered these.
+		g.addLine("put", g.drawDestination()+"/"+key, g.contentsByPath[g.buckets[0]+"/"+key])
+	}
 	for jobIndex := range 2 + g.IntN(4) {
+		if jobIndex > 0 && g.layout == layoutExchanged && g.drawBool(0.5) {
+			g.exchangeRoles()
+		}
 		if jobIndex > 0 && slices.Contains(g.flags, "--delete") && g.drawBool(0.5) {
 			g.addLine("remove", g.buckets[0]+"/"+drawElement(g, g.keys...))
 		}
@@ -148,9 +155,6 @@ func (g *generator) drawRoots() (roots []string) {
 	if g.destinationCount > 1 && g.drawBool(0.2) {
 		buckets = append(buckets[:1], drawSubset(g, buckets[1:], 1+g.IntN(g.destinationCount))...)
 	}
-	if g.layout == layoutExchanged && g.hasLine("cp ") && g.drawBool(0.5) {
-		buckets = drawSubset(g, g.buckets[:1+g.destinationCount], 2+g.IntN(g.destinationCount))
-	}
 	directory := "/"
 	if g.layout == layoutNested && g.drawBool(0.4) {
 		directory = "/run1/"
@@ -159,6 +163,15 @@ func (g *generator) drawRoots() (roots []string) {
 		roots = append(roots, bucket+directory)
 	}
 	return roots
+}
+
+// exchangeRoles makes a destination the usual source. The next jobs then copy back, or onward.
+func (g *generator) exchangeRoles() {
+	index := 1 + g.IntN(g.destinationCount)
+	g.buckets[0], g.buckets[index] = g.buckets[index], g.buckets[0]
+	if last := len(g.buckets) - 1; g.drawBool(0.3) {
+		g.buckets[index], g.buckets[last] = g.buckets[last], g.buckets[index]
+	}
 }
 
 func (g *generator) hasLine(substring string) bool {
@@ -270,7 +283,7 @@ func (g *generator) drawMoment(choices ...Trigger) string {
 
 func (g *generator) addEvents() {
 	changes := []Trigger{TriggerWrite, TriggerWrite, TriggerDelete, TriggerRecord}
-	all := slices.Concat(changes, triggers[:len(triggers)-1], []Trigger{TriggerWritten})
+	all := slices.Concat(changes, triggers[:len(triggers)-1], []Trigger{TriggerWritten, TriggerWritten, TriggerDeleted})
 	if g.drawBool(0.25) {
 		g.addLine(g.drawMoment(all...), g.drawEdit())
 		return
@@ -281,6 +294,9 @@ func (g *generator) addEvents() {
 	}
 	for _, action := range actions {
 		g.addLine(moment, action)
+	}
+	if g.hasLine("--deliver-once") && strings.Contains(moment, string(TriggerWritten)) && g.drawBool(0.7) {
+		g.addLine(moment, "remove", g.drawDestination()+"/") // The partner takes what has no receipt yet.
 	}
 	if slices.Contains(actions, "pause") {
 		for range g.IntN(3) {

@@ -124,10 +124,27 @@ func (t *target) predictConflict() outcomeSet {
 	return t.isReplaceable().chooseOutcomes(outcomeSent, outcomeFailed)
 }
 
+// hasDelivery reports whether --deliver-once has published the present version of the source object.
+func (t *target) hasDelivery() bool {
+	published, source := t.copy.delivery, t.source.object
+	return published != nil && source != nil &&
+		*published == delivery{t.sourcePath, t.root, source.Value, source.Generation}
+}
+
+// mayHaveUnknownWrite reports whether a bucket may be unable to show what became of an unanswered write with
+// --deliver-once. That holds for an upload of several parts, and for the plain write that may follow a deletion.
+func (t *target) mayHaveUnknownWrite() bool {
+	return t.job.DeliversOnce &&
+		(t.copy.hasJobDeletion || t.hasSourceVersion(func(version *Object) bool { return version.Content.IsMultipart() }))
+}
+
 // isConsumed reports whether an absent copy counts as a delivery of value.
 func (t *target) isConsumed(value Value) certainty {
 	if !t.job.DeliversOnce || t.copy.isDeletedByJob {
 		return no
+	}
+	if t.hasDelivery() && t.copy.delivery.Value == value && !t.isSentinel() && !t.mayHaveUnknownWrite() {
+		return yes
 	}
 	consumed := t.findReceipt(value.Content, func(r *receipt) certainty {
 		return min(convertToCertainty(!r.isIntent), max(maybe, hasLabel(value.Label)(r)))

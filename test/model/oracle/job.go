@@ -155,6 +155,9 @@ func (t *target) isContended() bool {
 
 // recordPossibleListing records what the job may do to the receipts if it lists the key in its present state.
 func (t *target) recordPossibleListing() {
+	if !t.job.DeliversOnce || t.isSentinel() || !t.hasDelivery() {
+		t.copy.delivery = nil
+	}
 	t.copy.doubtReceipts(func(r *receipt) bool { return t.copy.object != nil && r.Content != t.copy.object.Content })
 	for _, version := range t.job.listSourceVersions(t.key) {
 		switch copied := t.copy.object; {

@@ -37,6 +37,17 @@ type keyState struct {
 	receipts []*receipt
 	// isDeletedByJob means that the key's last change was a job's deletion.
 	isDeletedByJob bool
+	// hasJobDeletion means that a job has deleted the key at some time.
+	hasJobDeletion bool
+	// delivery is set while the key's last object is one that --deliver-once has published, with or without a receipt.
+	delivery *delivery
+}
+
+// A delivery is the publication of one version of a source object.
+type delivery struct {
+	source, root history.Path
+	Value
+	sourceGeneration int64
 }
 
 // A Violation is a broken promise. Rule names the promise, so that shrinking keeps to one failure.
@@ -100,6 +111,9 @@ func (m *Model) RecordEdit(path history.Path, object *Object) {
 	state.doubtReceipts(func(r *receipt) bool {
 		return state.object != nil && state.object.IsCorrupt || state.object == nil && r.isSourceGone
 	})
+	if object != nil && (object.writtenFrom == "" || object.IsCorrupt) {
+		state.delivery = nil
+	}
 	state.object, state.isDeletedByJob = object, false
 	m.runningJob.recordContention(path)
 }

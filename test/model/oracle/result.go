@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hopcopy/hopcopy/test/model/history"
@@ -114,8 +115,8 @@ func (t *target) checkRow(row Row) outcomeSet {
 	}[row.Status]
 	if outcome == outcomePresent && t.isWritten {
 		outcome = outcomeSent // A later listing has found a write whose receipt was lost.
-	} else if outcome == outcomePresent && t.copy.object == nil {
-		outcome = outcomeConsumed
+	} else if outcome&outcomesDelivered != 0 && t.copy.object == nil && !t.isWritten {
+		outcome = outcomeConsumed // The job may send an object before its writer finds that it was taken.
 	}
 	isTrue := isKnown
 	switch {
@@ -141,6 +142,9 @@ func (t *target) checkOutcome(actual map[*target]outcomeSet, result Result) {
 	expected := t.isRecent(result.EndTime).chooseOutcomes(outcomeDeferred|t.expected&outcomeFailed, t.expected)
 	if t.isSentinel() {
 		expected = t.predictSentinel(expected, actual)
+	}
+	if t.mayHaveUnknownWrite() && strings.Contains(result.RowsByPath[t.path].Cause, "got no reply") {
+		expected |= outcomeFailed
 	}
 	if t.isBelowObstacle() {
 		expected |= convertToCertainty(expected&outcomeSent != 0).chooseOutcomes(outcomeFailed, 0)

@@ -94,8 +94,13 @@ func (t *target) recordWrite(write Write) {
 		t.copy.doubtReceipts(func(*receipt) bool { return true })
 	}
 	t.copy.object, t.copy.isDeletedByJob = write.Object, write.Object == nil
+	t.copy.delivery = nil
+	if source := t.source.object; t.job.DeliversOnce && !t.isSentinel() && !write.IsLate && write.Object != nil &&
+		source != nil && len(t.job.listSourceVersions(t.key)) == 1 {
+		t.copy.delivery = &delivery{t.sourcePath, t.root, source.Value, source.Generation}
+	}
 	if write.Object == nil {
-		t.isDeleted = true
+		t.isDeleted, t.copy.hasJobDeletion = true, true
 	} else {
 		t.isWritten = true
 		write.Object.writtenFrom = t.sourcePath
