@@ -58,7 +58,7 @@ func (d Decision) GetStatus() Status {
 		return StatusDeleted
 	case d.IsRemovedCopy(), d.Reason == MissingCopy && d.Delivery != NotDelivered:
 		return StatusRemovedAtSource
-	case d.Action == Omit, d.Reason == MissingCopy, Retiring.Contains(d.Action):
+	case d.Action == Omit, Retiring.Contains(d.Action):
 		return ""
 	case d.Action == Defer:
 		return StatusDeferred
