@@ -17,6 +17,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/fakestore"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -106,10 +107,14 @@ func TestBlockedEmitBoundsTheListedEntries(t *testing.T) {
 			(segmentWriteConcurrency+2)*recordfile.MaxRecords
 		f := newFixture(t)
 		var listedCount atomic.Int64
-		f.config.Source = generatedStore{objectCount: 100 * maxBufferedCount, generateObject: func(index int) store.Object {
-			listedCount.Add(1)
-			return store.Object{Key: formatKey(index), Version: "v1"}
-		}}
+		f.config.Source = generatedStore{
+			Store:       fakestore.New(),
+			objectCount: 100 * maxBufferedCount,
+			generateObject: func(index int) store.Object {
+				listedCount.Add(1)
+				return store.Object{Key: formatKey(index), Version: "v1"}
+			},
+		}
 		f.config.Emit = func(*wire.ListBatch) error {
 			synctest.Wait()
 			return errInjected
@@ -196,7 +201,7 @@ func TestOverheadOfOneByteObjectsCoversRecordsAndReceipts(t *testing.T) {
 func TestReusedBuffersDoNotAlterEntries(t *testing.T) {
 	const objectCount = 4 * prefetchedBatchCount * batchEntryCount
 	f := newFixture(t)
-	f.config.Source = generatedStore{objectCount: objectCount, generateObject: generateOriginal}
+	f.config.Source = generatedStore{Store: fakestore.New(), objectCount: objectCount, generateObject: generateOriginal}
 	require.NoError(t, Run(t.Context(), f.config))
 
 	entries := f.readEntries()
