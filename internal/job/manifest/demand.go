@@ -230,6 +230,9 @@ func (d *maskDemand) addUploadRequests(layout Layout, entry *Entry, partCount in
 	d.addDestinationUsage(parts)
 	if entry.Role != RoleRange {
 		d.addDestinationUsage(completion)
+		if layout.HasBucket && layout.StagesWholeObjects {
+			d.addDestinationUsage(bucketusage.EstimateStagingUsage(1, 1, false)) // The completion is claimed too.
+		}
 	}
 }
 
