@@ -1,5 +1,7 @@
 # Swapped arguments destroyed originals whenever the origin was not recognized
 
+Closed by [one-decision-per-key.md](one-decision-per-key.md). `TestSwappedJobsKeepTheOriginals` replaces the tests named below.
+
 - **Found by:** A model testing the product.
 - **Symptom:** With a renamed origin, another region or endpoint, a real bucket on a local cluster, the parent of the copies,
   unreadable receipts or a restored copy of c4617ce, a swapped job replaced edits, deleted restored files and was `done`.

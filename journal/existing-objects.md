@@ -1,5 +1,7 @@
 # Objects that appear after the listing
 
+Superseded by [one-decision-per-key.md](one-decision-per-key.md): the default now writes conditionally too, and a failed condition decides the key again.
+
 ## Problem
 
 Only the listing applied `--existing skip` and `--existing fail`. An independent check created a file at the destination

@@ -71,3 +71,67 @@ removes those that this source wrote, and never an adopted original.
 - The first version kept `mayReplace` beside the decision. It could contradict it, like the masks. `Decision.Version` now is the condition of the write.
 - `dispatchOrders` was a table of 2^destinations entries, which no other code needed. It is a map now.
 - A gateway test wrapped the store without its optional interfaces, so the evidence of a lost task's write was missing there. That looked like a bug of the order of evidence for a while.
+
+## Old and new side by side
+
+A model that had not written the decision code compared it with the binary of b480bf6a, through a throw-away driver.
+
+### Method
+
+Each seed builds three locations twice, as directories or as prefixes on versitygw, with 18 keys in five directories. It then draws eight jobs, and
+between them edits, deletions, `chmod`, `touch` and `verify` at any location. A job is forward, swapped, chained or from a second source, has the root or
+a subdirectory, may be canceled in transfer, and draws `--delete`, `--publish-last`, `--deliver-once` and `--existing skip` or `fail`. One set of locations gets the old binary.
+The other gets the new one, in half of the histories only after two or four jobs of the old. A history pairs the two defaults, or the old
+`revert` or default with the new `replace`.
+
+After each job the driver compares the exit code, each key's content, mode and report row, and, until the first difference, the counts. A key is compared until its first
+difference, so that one cause counts once. Rules sorted the differences into kinds; samples of the kinds, and the differences that no rule matched, were read with their histories.
+
+| | Before the fixes | After, on new seeds |
+|---|---|---|
+| Histories, and those with a bucket | 212, 114 | 130, 77 |
+| Jobs of the new binary | 1,384 | 833 |
+| Keys and directories compared after those | 21,573 | 12,634 |
+| Differences | 872 | 580 |
+| Jobs with another exit code, and those without a differing key in their history | 308, 0 | 175, 0 |
+
+### Differences
+
+| The new build | Before | After | Verdict |
+|---|---|---|---|
+| Fails a foreign object | 151 | 96 | Intended |
+| Fails an edited copy | 85 | 52 | Intended |
+| Fails an adopted object, from a copy | 20 | 7 | Intended |
+| Fails a change below a foreign or edited sentinel | 6 | 7 | Intended |
+| Keeps a copy despite `--delete`, because the source is a copy | 19 | 16 | Intended |
+| Keeps the mode or time of an adopted object, or adds no permission from a copy | 40 | 26 | Intended |
+| With `replace`, overwrites, sets a mode or republishes where the old default refused | 88 | 41 | Intended |
+| Replaces, deletes, withdraws or restricts its own delivery, or sets its mode, where the old build did not, mostly across nested roots | 22 | 6 | Intended |
+| Withholds, keeps or publishes a sentinel as a result of these | 30 | 28 | Intended |
+| Reports a withheld sentinel as `deferred`, not `pending` | 29 | 30 | Intended |
+| Reports `adopted` for `unchanged` or the reverse, with equal trees | 284 | 160 | Intended. Which receipts need a successor has changed |
+| Has or lacks a row `removed_at_source`, with equal trees | 15 | 29 | Intended |
+| Copies the mode 0750 as 0700 | 12 | 9 | Another change: a copy lacks the source's group |
+| Differs in a canceled job | 45 | 73 | Not comparable: the two cancels arrive at other points |
+| Records the origin's sentinel as its own write | 9 | 0 | **Bug** |
+| Narrows a directory of the origin | 4 | 0 | **Bug** |
+| Fails the whole job for a foreign or edited sentinel of the root | 10 | 0 | **Bug** with several destinations, which `test/model` also found. No history of the second run reached it |
+| Leaves the sentinels of other directories `pending` beside a locked one | 3 | 0 | The documented reach of a failure in transfer. No history of the second run reached it |
+
+### Bugs
+
+| Bug | Cause | Fix |
+|---|---|---|
+| After a swapped job with `--publish-last` had restored a file, the next one replaced the origin's sentinel | The withdrawal rightly kept the equal sentinel. The publication then wrote an intent, failed its condition, and took that intent as proof of its own write | From a copy, a sentinel task inspects before it sends |
+| A swapped job gave the origin's directories the copy's narrower modes | `Restrict` ignored whose files a directory holds | `MayRestrict`: from a copy, only above an object that this source wrote |
+| A source that is a share of the destination's subdirectory got the advice to use `replace`, not the overlap error | The probe covered only directories that the job writes to, and the key now fails instead | It also covers those of failed keys. An existing test found this |
+
+The first fix of the directory modes applied only to `skip` and `fail`, on the wrong guess that the old default narrowed an origin's directories too. It did so only where it
+restored a file. The price of the rule is that a chain no longer restricts a directory that holds only adopted files.
+
+### What the old build protected and the new one does not
+
+A sentinel that a job from the copy has restored is that job's own. A later swapped job withdraws it if a key of its directory fails, where b480bf6a kept it
+in a recognized origin. The copy still has its content. The destination's facts equal those of a chain, which must withdraw it, so only an inference of the direction could separate the two.
+
+The driver ran no crash, no second destination, no symbolic link and no large object. `test/model` has crashes and several destinations.

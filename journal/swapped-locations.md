@@ -1,5 +1,7 @@
 # Swapped source and destination
 
+Superseded by [one-decision-per-key.md](one-decision-per-key.md), which removed the inference below and `--existing revert`.
+
 A careless `cp COPY ORIGINAL` replaced the files that had been edited since the copy, and ended as `done`. The same command is
 also how one restores lost files, so it cannot simply be forbidden.
 
