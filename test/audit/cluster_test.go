@@ -185,3 +185,23 @@ func isLeader(node harness.Node) bool { return node.Leader }
 func matchRegions(regions ...string) func(harness.Node) bool {
 	return func(node harness.Node) bool { return slices.Contains(regions, node.Region) }
 }
+
+// waitForJobProgress waits until a destination has the given fraction of the bytes that it lacked, or the job has
+// stopped.
+func (c *cluster) waitForJobProgress(jobID string, fraction float64) {
+	harness.WaitUntil(c.ctx, c.t, scanInterval, "the job progresses", func() bool {
+		job := harness.RequireDocument[harness.Job](c.ctx, c.t, c.cli, 0, "job", "status", jobID)
+		return hasProgressed(&job, fraction)
+	})
+}
+
+// listFailedKeys returns the keys that the job's report names as failed in region.
+func (c *cluster) listFailedKeys(jobID, region string) (keys []string) {
+	report := harness.RequireDocument[struct{ Objects []reportRow }](c.ctx, c.t, c.cli, 0, "job", "report", jobID)
+	for _, row := range report.Objects {
+		if row.Region == region && row.Status == "failed" {
+			keys = append(keys, row.Key)
+		}
+	}
+	return keys
+}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -19,7 +20,7 @@ import (
 func TestCopiesWithoutReceiptsAreAdoptedAndKept(t *testing.T) {
 	c := newCluster(t, 2)
 	c.startNodes(1)
-	x := c.newTransfer("adopted", 30e6)
+	x := c.newTransfer("adopted", 30e6, "--existing", "replace")
 	// Another program's copy has no receipts, and other modes and times.
 	// The rename hides its partial files from the scans.
 	require.NoError(t, os.CopyFS(x.getPath("temporary"), os.DirFS(x.source.root)))
@@ -39,6 +40,43 @@ func TestCopiesWithoutReceiptsAreAdoptedAndKept(t *testing.T) {
 	x.completeJob()
 	require.NotEmpty(t, keptFiles)
 	assert.Subset(t, west.scanFiles(t), keptFiles)
+}
+
+// TestDefaultKeepsAndNamesAnotherProgramsFiles has no record, whose checks allow no failure of an unchanged key.
+func TestDefaultKeepsAndNamesAnotherProgramsFiles(t *testing.T) {
+	c := newCluster(t, 2)
+	c.startNodes(1)
+	s := newSource(newRecorder(t, filepath.Join(c.root, "unchecked")), filepath.Join(c.root, "source"), c.random)
+	require.NoError(t, dataset.Generate(s.root,
+		dataset.Spec{Seed: *seed, TotalBytes: 30e6, ObjectCount: 400, Content: dataset.ContentBinary}))
+	s.recordChanges(time.Now())
+	west := &directoryScanner{root: filepath.Join(c.root, westRegion)}
+	eastPath := filepath.Join(c.root, eastRegion)
+	require.NoError(t, os.CopyFS(west.root, os.DirFS(s.root)))
+	foreignFiles := west.scanFiles(t)
+	s.editFiles(0.5)
+
+	job := harness.RequireDocument[harness.Job](c.ctx, t, c.cli, 0, "cp", "--max-cost", "0.1", "--delete", "--detach",
+		sourceRegion+"="+s.root, westRegion+"="+west.root, eastRegion+"="+eastPath)
+	c.waitForJobProgress(job.ID, 0.1+0.4*c.random.Float64())
+	c.signalNode(syscall.SIGKILL, matchRegions(westRegion))
+	c.signalNode(syscall.SIGKILL, matchRegions(sourceRegion))
+	c.runCommand(exitCodeByState["failed"], "job", "wait", job.ID)
+
+	westFiles := west.scanFiles(t)
+	assert.Subset(t, westFiles, foreignFiles)
+	var conflictingKeys []string
+	for key, digest := range s.digests {
+		if _, isForeign := foreignFiles[key]; !isForeign {
+			assert.Equal(t, digest, westFiles[key].Digest, key)
+		} else if foreignFiles[key].Digest != digest {
+			conflictingKeys = append(conflictingKeys, key)
+		}
+	}
+	require.NotEmpty(t, conflictingKeys)
+	assert.ElementsMatch(t, conflictingKeys, c.listFailedKeys(job.ID, westRegion))
+	assert.Empty(t, c.listFailedKeys(job.ID, eastRegion))
+	assert.NoError(t, dataset.CompareTrees(s.root, eastPath))
 }
 
 func TestJobSurvivesLossOfAllCoordinatorState(t *testing.T) {

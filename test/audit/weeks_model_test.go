@@ -46,12 +46,16 @@ type destinationModel struct {
 	authors map[string]fileAuthor
 	// listedFiles is the source of a stopped job.
 	listedFiles map[string]object
+	provenances map[string]provenance
+	// knownDigests holds, by key, each content that a receipt or an intent may name.
+	knownDigests map[string][]string
 }
 
 func newDestinationModel(t *testing.T, root string) *destinationModel {
 	return &destinationModel{
 		directoryScanner: &directoryScanner{root: root}, t: t,
 		states: map[string]copyState{}, authors: map[string]fileAuthor{},
+		provenances: map[string]provenance{}, knownDigests: map[string][]string{},
 	}
 }
 
@@ -63,6 +67,7 @@ func (m *destinationModel) recordEdit(key string) {
 	}
 	m.states[key] = copyEdited
 	m.files = m.scanFiles(m.t)
+	m.provenances[key] = m.classifyEdit(key)
 }
 
 func (m *destinationModel) recordStoppedJob(sourceFiles map[string]object, hasSentinels bool) {
@@ -98,6 +103,8 @@ func (m *destinationModel) checkDoneJob(sourceFiles map[string]object, isSelecte
 				require.Equal(m.t, m.files[key], actual, "%s/%s was right, and was written again", m.root, key)
 			}
 			m.states[key] = copyDelivered
+			m.provenances[key] = provenanceOwn
+			m.knownDigests[key] = []string{actual.Digest}
 			if m.files[key].Digest != actual.Digest || m.authors[key] == authorStoppedJob {
 				m.authors[key] = authorJob
 			}
@@ -114,6 +121,9 @@ func (m *destinationModel) checkDoneJob(sourceFiles map[string]object, isSelecte
 			require.Equal(m.t, m.files[key], actual, "the job changed %s/%s in state %d", m.root, key, m.states[key])
 		}
 		// The evidence of a stopped job ends with the job that completes it.
+		if m.states[key] == copyUncertain && m.provenances[key] == provenanceOwn {
+			m.provenances[key] = provenanceUncertain
+		}
 		if m.authors[key] == authorStoppedJob || (!isInSource || !isSelected(key)) && files[key] != m.files[key] {
 			m.authors[key] = authorUnknown
 		}

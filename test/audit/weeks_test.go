@@ -19,7 +19,7 @@ import (
 	"github.com/hopcopy/hopcopy/test/harness"
 )
 
-var weekCount = flag.Int("weeks", 8, "number of jobs in TestRandomWeeksAgreeWithAModel")
+var weekCount = flag.Int("weeks", 8, "number of jobs in each TestRandomWeeks test")
 
 const (
 	modelSentinelName = "DONE"
@@ -33,6 +33,8 @@ type weeklyRun struct {
 	source   *directoryScanner
 	models   []*destinationModel
 	contents [][]byte
+	// keepsForeignFiles selects the default policy instead of --existing replace.
+	keepsForeignFiles bool
 }
 
 // weeklyOptions are the flags of one job.
@@ -47,12 +49,19 @@ func (o weeklyOptions) isSelected(destinationIndex int, key string) bool {
 	return !isExcluded && !isFiltered
 }
 
-// TestRandomWeeksAgreeWithAModel combines the options of a weekly job with moves, duplicates, damaged copies and
-// interruptions. It has no record, whose checks allow neither deletions nor a key's return to earlier content.
-func TestRandomWeeksAgreeWithAModel(t *testing.T) {
+func TestRandomWeeksAgreeWithAModel(t *testing.T) { (&weeklyRun{}).runWeeks(t) }
+
+func TestRandomWeeksKeepForeignFilesByDefault(t *testing.T) {
+	(&weeklyRun{keepsForeignFiles: true}).runWeeks(t)
+}
+
+// runWeeks combines the options of a weekly job with moves, duplicates, damaged copies and interruptions.
+// It has no record, whose checks allow neither deletions nor a key's return to earlier content.
+func (w *weeklyRun) runWeeks(t *testing.T) {
 	c := newCluster(t, 2)
 	c.startNodes(1)
-	w := &weeklyRun{cluster: c, source: &directoryScanner{root: filepath.Join(c.root, "source")}}
+	w.cluster = c
+	w.source = &directoryScanner{root: filepath.Join(c.root, "source")}
 	for _, size := range []int64{100, 1 << 20, 2_500_000} {
 		w.contents = append(w.contents, c.generateSimilarContents(3, size)...)
 	}
@@ -71,6 +80,7 @@ func TestRandomWeeksAgreeWithAModel(t *testing.T) {
 		w.editSource()
 		w.editDestinations()
 		w.runJob(options)
+		w.checkForeignFiles(options)
 		for index, model := range w.models {
 			isSelected := func(key string) bool { return options.isSelected(index, key) }
 			model.checkDoneJob(w.source.scanFiles(t), isSelected, options.deletes)
@@ -150,6 +160,9 @@ func (w *weeklyRun) buildCopyCommand(options weeklyOptions) []string {
 	for index, region := range destinationRegions {
 		arguments = append(arguments, region+"="+w.models[index].root)
 	}
+	if !w.keepsForeignFiles {
+		arguments = append(arguments, "--existing", "replace")
+	}
 	if options.excludes {
 		arguments = append(arguments, "--exclude", "/"+excludedPrefix)
 	}
@@ -168,11 +181,7 @@ func (w *weeklyRun) buildCopyCommand(options weeklyOptions) []string {
 func (w *weeklyRun) runJob(options weeklyOptions) {
 	arguments := w.buildCopyCommand(options)
 	job := harness.RequireDocument[harness.Job](w.ctx, w.t, w.cli, 0, append(arguments, "--detach")...)
-	fraction := 0.5 * w.random.Float64()
-	harness.WaitUntil(w.ctx, w.t, scanInterval, "the job progresses", func() bool {
-		job = harness.RequireDocument[harness.Job](w.ctx, w.t, w.cli, 0, "job", "status", job.ID)
-		return hasProgressed(&job, fraction)
-	})
+	w.waitForJobProgress(job.ID, 0.5*w.random.Float64())
 	if w.drawBool(3) {
 		w.separateDestination(job.ID)
 	}
@@ -194,8 +203,12 @@ func (w *weeklyRun) runJob(options weeklyOptions) {
 	w.setLink("*", "*", "--heal")
 	result := w.cli.RunCommand(w.ctx, append(arguments, "--json")...)
 	if result.ExitCode != 0 {
-		w.checkFailedKeys(result)
-		w.recordStoppedJob(options)
+		if w.keepsForeignFiles {
+			w.resolveConflicts(result, options)
+		} else {
+			w.checkFailedKeys(result)
+			w.recordStoppedJob(options)
+		}
 		w.runCommand(0, w.buildCopyCommand(options)...)
 	}
 }
@@ -208,6 +221,9 @@ func (w *weeklyRun) separateDestination(jobID string) {
 	harness.WaitUntil(w.ctx, w.t, pollInterval, "the job has completed a destination", func() bool {
 		job := harness.RequireDocument[harness.Job](w.ctx, w.t, w.cli, 0, "job", "status", jobID)
 		require.NotEqual(w.t, "paused", job.State, "no destination is complete: %s", job.Reason)
+		if w.keepsForeignFiles && job.ObjectsFailed > 0 {
+			return true // Neither destination may be able to complete. resolveConflicts checks each failure.
+		}
 		require.Zero(w.t, job.ObjectsFailed)
 		require.Less(w.t, len(job.FindEvents("separated")), 4, "separations during one cut")
 		return job.HasStopped() || len(job.FindEvents("destination_done")) > 0
@@ -215,6 +231,7 @@ func (w *weeklyRun) separateDestination(jobID string) {
 }
 
 func (w *weeklyRun) recordStoppedJob(options weeklyOptions) {
+	w.checkForeignFiles(options)
 	for _, model := range w.models {
 		model.recordStoppedJob(w.source.scanFiles(w.t), options.hasSentinels)
 	}

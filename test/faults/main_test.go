@@ -57,17 +57,23 @@ func runSchedules(t *testing.T, seedsText string, adjustSchedule func(*schedule)
 	seeds, err := harness.ParseSeeds(seedsText)
 	require.NoError(t, err)
 	for _, seed := range seeds {
-		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
-			t.Parallel()
-			s := generateSchedule(seed)
-			adjustSchedule(&s)
-			b := newTestbed(t, s)
-			t.Log(b.schedule)
-			defer b.saveEvidence()
-			for broken, evidence := range checkRecord(b.runSchedule(faultInjectors)) {
-				t.Errorf("violation of %q, %d times, first %s", broken, len(evidence), evidence[0])
-			}
-		})
+		s := generateSchedule(seed)
+		adjustSchedule(&s)
+		t.Run(fmt.Sprint("seed-", seed), s.runAndCheck)
+		if s.PreviousFraction > 0 {
+			s.HasOwnPreviousVersions = true
+			t.Run(fmt.Sprint("seed-", seed, "-own-versions"), s.runAndCheck)
+		}
+	}
+}
+
+func (s schedule) runAndCheck(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t, s)
+	t.Log(b.schedule)
+	defer b.saveEvidence()
+	for broken, evidence := range checkRecord(b.runSchedule(faultInjectors)) {
+		t.Errorf("violation of %q, %d times, first %s", broken, len(evidence), evidence[0])
 	}
 }
 

@@ -26,6 +26,9 @@ const (
 // runSchedule copies the dataset under the schedule's faults, and returns the observer's record.
 func (b *testbed) runSchedule(injectors map[string]injector) *record {
 	b.startNodes()
+	if b.schedule.HasOwnPreviousVersions {
+		b.deliverPreviousVersions()
+	}
 	if b.schedule.IsUpdate {
 		b.deliverEarlierWeek()
 	}
@@ -93,6 +96,11 @@ func (b *testbed) handleInactiveJob(stopFaults func()) bool {
 		b.sampleInvoice(b.ctx)
 		b.waitForReply()
 	default:
+		if job.State == stateFailed && b.checkFailuresAfterLostReceipts(job) {
+			b.replacesForeignObjects = true
+			b.submitJob(b.chooseCap())
+			return false
+		}
 		b.t.Errorf("the job ended as %+v", job)
 	}
 	stopFaults()
@@ -144,6 +152,9 @@ func (b *testbed) runCopy(flags ...string) (harness.Job, error) {
 	}
 	if b.schedule.IsUpdate {
 		arguments = append(arguments, "--delete", "--publish-last", sentinelName)
+	}
+	if b.replacesForeignObjects {
+		arguments = append(arguments, "--existing", "replace")
 	}
 	return harness.FetchDocument[harness.Job](b.ctx, b.cli, append(arguments, flags...)...)
 }

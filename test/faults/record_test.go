@@ -59,6 +59,7 @@ const (
 	stateRunning = "JOB_STATE_RUNNING"
 	statePaused  = "JOB_STATE_PAUSED"
 	stateDone    = "JOB_STATE_DONE"
+	stateFailed  = "JOB_STATE_FAILED"
 	stateRefused = "JOB_STATE_REFUSED"
 )
 

@@ -41,7 +41,10 @@ type schedule struct {
 	Dataset            dataset.Spec
 	// PreviousFraction is the fraction of the keys of which a destination starts with another version.
 	PreviousFraction float64
-	Strategy         string
+	// HasOwnPreviousVersions makes an earlier job deliver those versions, so that the default policy replaces them.
+	// Otherwise another program writes them, and the job has --existing replace.
+	HasOwnPreviousVersions bool
+	Strategy               string
 	// CapFactor is the cap divided by the lowest cap that "hopcopy plan" accepts.
 	CapFactor float64
 	Faults    []fault

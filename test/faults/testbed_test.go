@@ -39,6 +39,8 @@ type testbed struct {
 	schedule       schedule
 	root           string
 	coordinatorIDs []string
+	// replacesForeignObjects gives each cp --existing replace instead of the default.
+	replacesForeignObjects bool
 	// controlMutex serializes the faults and commands that stop or start coordinators or the emulator.
 	// It also guards diskFaultCount.
 	controlMutex   sync.Mutex
@@ -53,6 +55,7 @@ func newTestbed(t *testing.T, s schedule) *testbed {
 	ctx, cancel := context.WithTimeout(context.Background(), s.computeTimeout())
 	t.Cleanup(cancel)
 	b := &testbed{t: t, ctx: ctx, schedule: s, root: root}
+	b.replacesForeignObjects = s.PreviousFraction > 0 && !s.HasOwnPreviousVersions
 	profileDirectory := filepath.Join(root, "profile")
 	b.cli = harness.CLI{
 		Binary: *binaryPath, StateDirectory: filepath.Join(root, "state"), Flags: []string{"--profile", profileDirectory},

@@ -46,19 +46,29 @@ func (b *testbed) deliverEarlierWeek() {
 	b.record.Source = (&scanner{root: b.getSourcePath()}).scanObjects()
 	for index, s := range b.scanners {
 		require.NoError(b.t, os.WriteFile(filepath.Join(s.root, foreignKey), []byte("notes"), 0o644))
-		// The checks attribute every marker to the observed job.
-		require.NoError(b.t, os.Remove(filepath.Join(s.root, metadataDirectory, "complete.json")))
-		maps.Copy(b.record.Destinations[index].Previous, s.scanObjects())
-		_, err := s.scanReceipts()
-		require.NoError(b.t, err)
+		b.recordEarlierDelivery(index)
 	}
+}
+
+// recordEarlierDelivery makes the content of a destination the initial state of the observed job.
+func (b *testbed) recordEarlierDelivery(destinationIndex int) {
+	s := b.scanners[destinationIndex]
+	// The checks attribute every marker to the observed job.
+	require.NoError(b.t, os.Remove(filepath.Join(s.root, metadataDirectory, "complete.json")))
+	maps.Copy(b.record.Destinations[destinationIndex].Previous, s.scanObjects())
+	_, err := s.scanReceipts()
+	require.NoError(b.t, err)
+}
+
+func (r *record) hasLostReceipts(destination *destinationRecord) bool {
+	return slices.ContainsFunc(r.Faults, func(f injection) bool {
+		return f.Kind == "lose-receipts" && strings.Contains(f.Target, destination.Path)
+	})
 }
 
 // checkUpdate replays the scans of a destination. Withdrawals and deletions need the receipts that a fault may destroy.
 func (v violations) checkUpdate(r *record, destination *destinationRecord) {
-	hasLostReceipts := slices.ContainsFunc(r.Faults, func(f injection) bool {
-		return f.Kind == "lose-receipts" && strings.Contains(f.Target, destination.Path)
-	})
+	hasLostReceipts := r.hasLostReceipts(destination)
 	versions := maps.Clone(destination.Previous)
 	// isRepublished is keyed by sentinel.
 	isRepublished := map[string]bool{}
