@@ -11,7 +11,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
-	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -47,7 +46,10 @@ func (c *Config) buildEntries(objects []listedObject, buffers bufferPool[listedO
 		entries[i].Object = objects[i].Object
 		entries[i].Decisions, decisions = decisions[:count:count], decisions[count:]
 		entries[i].ListedDigests = objects[i].digests
-		if objects[i].failure != "" {
+		if objects[i].isUnlisted {
+			clear(entries[i].Decisions)
+			entries[i].ListedDigests = nil
+		} else if objects[i].failure != "" {
 			failSource(&entries[i], objects[i].failure)
 			entries[i].HasUnknownKind = objects[i].hasUnknownKind
 		}
@@ -55,7 +57,7 @@ func (c *Config) buildEntries(objects []listedObject, buffers bufferPool[listedO
 	return entries
 }
 
-// selectEntries streams the source's entries that the job's lists and globs select, in key order.
+// selectEntries streams the source's entries that the job's lists select, in key order.
 // The checksum list is joined first, so that a missing key fails only if it is selected.
 func (c *Config) selectEntries() pipeline.Stream[[]manifest.Entry] {
 	lister := &sourceLister{Config: c}
@@ -71,77 +73,10 @@ func (c *Config) selectEntries() pipeline.Stream[[]manifest.Entry] {
 	buffers := make(bufferPool[listedObject], prefetchedBatchCount)
 	batches := pipeline.BatchWithAllocator(objects, batchEntryCount, batchTextBytes, listedObject.countTextBytes,
 		func(int) []listedObject { return buffers.takeBuffer(batchEntryCount) })
-	if c.MatchCounter != nil {
-		return c.applyGlobs(batches, buffers)
-	}
 	return pipeline.Map(batches, prefetchedBatchCount, func(_ context.Context, batch []listedObject,
 	) ([]manifest.Entry, error) {
 		return c.buildEntries(batch, buffers), nil
 	})
-}
-
-type classifiedBatch struct {
-	entries  []manifest.Entry
-	verdicts []selection.Verdict
-}
-
-func (c *Config) applyGlobs(batches pipeline.Stream[[]listedObject], buffers bufferPool[listedObject],
-) pipeline.Stream[[]manifest.Entry] {
-	// A glob takes microseconds per key, which is longer than listing it, so batches are classified concurrently.
-	classified := pipeline.Map(batches, prefetchedBatchCount, func(_ context.Context, batch []listedObject,
-	) (classifiedBatch, error) {
-		isUnlisted := make([]bool, len(batch))
-		for i := range batch {
-			isUnlisted[i] = batch[i].isUnlisted
-		}
-		entries := c.buildEntries(batch, buffers)
-		verdicts := make([]selection.Verdict, len(entries))
-		for i := range entries {
-			if !isUnlisted[i] {
-				verdicts[i] = classifyEntry(c.MatchCounter, &entries[i], len(entries[i].ListedDigests) > 0)
-			}
-			if !verdicts[i].IsIncluded {
-				clear(entries[i].Decisions)
-				entries[i].ListedDigests = nil
-			}
-		}
-		return classifiedBatch{entries, verdicts}, nil
-	})
-	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
-		return classified(ctx, func(batch classifiedBatch) error {
-			selected := batch.entries[:0]
-			for i, verdict := range batch.verdicts {
-				isKept := verdict.IsIncluded || c.isMatchedSentinel(batch.entries[i].Key)
-				c.MatchCounter.AddVerdict(batch.entries[i].Key, verdict, isKept)
-				if isKept {
-					selected = append(selected, batch.entries[i])
-				}
-			}
-			return emit(selected)
-		})
-	}
-}
-
-// hasSentinelGlobs means that the listing must reach every key, because it withdraws unselected sentinels too.
-func (c *Config) hasSentinelGlobs() bool { return len(c.selection.GetPublishLast()) > 0 }
-
-func (c *Config) isSentinel(key string) bool { return c.PublishLast != nil && c.PublishLast(key) }
-
-func (c *Config) isMatchedSentinel(key string) bool {
-	return c.hasSentinelGlobs() && !strings.HasSuffix(key, "/") && c.matcher.IsPublishedLast(key)
-}
-
-// classifyEntry includes a failed entry that may be a directory if the rules may include a key below it.
-// Those keys would otherwise count as removed.
-func classifyEntry(counter *selection.MatchCounter, entry *manifest.Entry, isChecked bool) selection.Verdict {
-	isFailedDirectory := entry.HasReason(decision.SourceFailure) && strings.HasSuffix(entry.Key, "/")
-	verdict := counter.ClassifyKey(entry.Key, isFailedDirectory, isChecked)
-	if entry.HasUnknownKind && !isFailedDirectory && !verdict.IsIncluded {
-		if subtreeVerdict := counter.ClassifyKey(entry.Key+"/", true, isChecked); subtreeVerdict.IsIncluded {
-			return subtreeVerdict
-		}
-	}
-	return verdict
 }
 
 // listJoin is a merge join of the source's entries with a sorted list. It adds a failed entry for each listed key

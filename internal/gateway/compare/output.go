@@ -110,11 +110,10 @@ func (c *Config) emitBatches(ctx context.Context, segments pipeline.Stream[store
 		if batch.Checkpoint == nil {
 			return nil
 		}
-		var counts []int64
-		for _, counter := range c.listCounters() {
-			counts = append(counts, counter.CountThrough(string(batch.Checkpoint.LastKey))...)
+		for _, rules := range c.ruleSets {
+			counts := rules.CountThrough(string(batch.Checkpoint.LastKey))
+			batch.Checkpoint.SelectionCounts = append(batch.Checkpoint.SelectionCounts, counts...)
 		}
-		batch.Checkpoint.SelectionCounts = counts
 		complete := batch
 		batch = &wire.ListBatch{}
 		return c.Emit(complete)

@@ -2,18 +2,14 @@ package compare
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/extsort"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
-	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/base/varfield"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/migration"
@@ -137,7 +133,8 @@ func (c *Config) listNeededSentinels(ctx context.Context, pass uint32, emit func
 	defer sorter.Close()
 	err := c.visitPreviousPass(ctx, pass, func(segment manifest.Segment) (err error) {
 		for i := 0; segment.PublishLast && i < len(segment.Entries) && err == nil; i++ {
-			err = sorter.AddValue(encodeSortable(&segment.Entries[i]))
+			sortKey := strings.ReplaceAll(segment.Entries[i].Key, "\x00", escapedNUL) + keyTerminator
+			err = sorter.AddValue(sortKey + string(manifest.EncodeEntries(segment.Entries[i:i+1])))
 		}
 		return err
 	})
@@ -147,34 +144,15 @@ func (c *Config) listNeededSentinels(ctx context.Context, pass uint32, emit func
 	if err != nil {
 		return fmt.Errorf("sort the sentinels of pass %d: %w", pass, err)
 	}
-	return sorter.VisitValues(func(value string) error { return emit(decodeSortable(value)) })
+	return sorter.VisitValues(func(value string) error {
+		_, encoded, _ := strings.Cut(value, keyTerminator)
+		segment, err := manifest.DecodeSegment([]byte(encoded))
+		if err != nil {
+			return err
+		}
+		return emit(segment.Entries[0])
+	})
 }
 
 // keyTerminator sorts before every byte of a key, in which escapedNUL replaces a NUL.
-const (
-	keyTerminator = "\x00\x00"
-	escapedNUL    = "\x00\x01"
-)
-
-// encodeSortable returns the fields of a needed entry that an absentMerger uses, in a form that sorts by key.
-func encodeSortable(entry *manifest.Entry) string {
-	encoded := []byte(strings.ReplaceAll(entry.Key, "\x00", escapedNUL) + keyTerminator)
-	encoded = binary.AppendUvarint(varfield.AppendString(encoded, string(entry.Version)), uint64(entry.Size))
-	for _, decided := range entry.Decisions {
-		encoded = append(encoded, byte(decided.Action), byte(decided.Reason))
-	}
-	return string(encoded)
-}
-
-func decodeSortable(value string) (entry manifest.Entry) {
-	key, fields, _ := strings.Cut(value, keyTerminator)
-	decoder := varfield.NewDecoder([]byte(fields))
-	entry.Key = strings.ReplaceAll(key, escapedNUL, "\x00")
-	entry.Version = store.Version(decoder.ReadString())
-	entry.Size = units.Bytes(decoder.ReadInteger(math.MaxInt64))
-	for pair := range slices.Chunk(decoder.ReadBytes(uint64(decoder.CountUnreadBytes())), 2) {
-		entry.Decisions = append(entry.Decisions,
-			decision.Decision{Action: decision.Action(pair[0]), Reason: decision.Reason(pair[1])})
-	}
-	return entry
-}
+const keyTerminator, escapedNUL = "\x00\x00", "\x00\x01"

@@ -53,8 +53,6 @@ type Config struct {
 
 	// FileList and ChecksumList, if set, refer to lists in Work.
 	FileList, ChecksumList *hopcopyv1.ListReference
-	// MatchCounter, if set, applies the job's globs and counts their matches.
-	MatchCounter *selection.MatchCounter
 	// RetiresReceipts is false if the listing does not show which keys the source lacks.
 	RetiresReceipts bool
 	// PublishLast, if set, selects the keys that are held back until all others are verified.
@@ -88,14 +86,14 @@ type Config struct {
 	selection *hopcopyv1.Selection
 	options   decision.Options
 	spec      *hopcopyv1.JobSpec
-	filters   []destinationFilter
+	ruleSets  []ruleSet
 	// Run sets the other fields. knownMounts is nil unless the source is a directory.
 	bucketCopies *bucketCopies
 	mounts       identity.MountTable
 	knownMounts  *knownMounts
 }
 
-// ApplySelection sets the lists, MatchCounter and PublishLast from a job's selection. It requires Checkpoint.
+// ApplySelection sets the lists, the rules and PublishLast from a job's selection. It requires Checkpoint.
 func (c *Config) ApplySelection(spec *hopcopyv1.JobSpec) error {
 	selected := spec.GetSelection()
 	matcher, err := selection.Compile(selected)
@@ -107,9 +105,6 @@ func (c *Config) ApplySelection(spec *hopcopyv1.JobSpec) error {
 	c.spec = spec
 	c.FileList = selected.GetFileList()
 	c.ChecksumList = selected.GetChecksumList()
-	if selection.IsPartial(selected) || c.ChecksumList != nil || len(selected.GetPublishLast()) > 0 {
-		c.MatchCounter = selection.NewMatchCounter(selected, matcher, spec.GetSource().GetUrl())
-	}
 	c.RetiresReceipts = c.FileList == nil
 	// A subdirectory of the source may be another job's destination, whose marker must not precede its objects.
 	c.PublishLast = func(key string) bool {
@@ -119,13 +114,7 @@ func (c *Config) ApplySelection(spec *hopcopyv1.JobSpec) error {
 	if seconds := selected.GetMinAgeSeconds(); seconds > 0 {
 		c.DeferAfter = time.Now().Add(-time.Duration(seconds * float64(time.Second)))
 	}
-	if err := c.compileDestinationRules(spec); err != nil {
-		return err
-	}
-	if c.Checkpoint.GetSegmentCount() > 0 {
-		selection.RestoreCounts(c.listCounters(), c.Checkpoint.GetSelectionCounts())
-	}
-	return nil
+	return c.compileRules()
 }
 
 // Run lists the source from the checkpoint on, compares it with the destinations and writes the segments.
@@ -144,7 +133,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := config.checkResumedDirectories(ctx); err != nil {
 		return err
 	}
-	batches := config.reportOutsideLinks(config.applyDestinationRules(config.selectEntries()))
+	batches := config.reportOutsideLinks(config.applyRules(config.selectEntries()))
 	// With a checksum list, the listing may last until the source has been read.
 	if config.EmitSample != nil && config.Checkpoint.GetSegmentCount() == 0 && config.ChecksumList == nil {
 		batches = config.sampleBatches(batches)

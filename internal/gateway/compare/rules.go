@@ -1,0 +1,163 @@
+package compare
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
+)
+
+// A ruleSet is the globs of the job, or the own rules of one destination.
+type ruleSet struct {
+	*selection.MatchCounter
+	// destinationIndex is allDestinations for the job's globs.
+	destinationIndex int
+}
+
+const allDestinations = -1
+
+// compileRules sets ruleSets, in the order of a checkpoint's counts.
+func (c *Config) compileRules() error {
+	c.ruleSets = nil
+	sourceURL := c.spec.GetSource().GetUrl()
+	if selection.IsPartial(c.selection) || c.ChecksumList != nil || c.hasSentinelGlobs() {
+		c.ruleSets = []ruleSet{{selection.NewMatchCounter(c.selection, new(c.matcher), sourceURL), allDestinations}}
+	}
+	for index, destination := range c.spec.GetDestinations() {
+		if len(destination.GetRules()) == 0 {
+			continue
+		}
+		matcher, err := selection.CompileDestination(destination)
+		if err != nil {
+			return err
+		}
+		own := &hopcopyv1.Selection{Rules: destination.GetRules(), WrittenSourcePath: c.selection.GetWrittenSourcePath()}
+		c.ruleSets = append(c.ruleSets, ruleSet{selection.NewMatchCounter(own, matcher, sourceURL), index})
+	}
+	if c.Checkpoint.GetSegmentCount() > 0 {
+		var counters []*selection.MatchCounter
+		for _, rules := range c.ruleSets {
+			counters = append(counters, rules.MatchCounter)
+		}
+		selection.RestoreCounts(counters, c.Checkpoint.GetSelectionCounts())
+	}
+	return nil
+}
+
+// applyRules omits each entry at the destinations whose rules exclude it. It drops the entries that no destination gets,
+// except for sentinels.
+func (c *Config) applyRules(batches pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry] {
+	if len(c.ruleSets) == 0 {
+		return batches
+	}
+	type classifiedBatch struct {
+		entries []manifest.Entry
+		// verdicts has one element for each entry and rule set, in that order.
+		verdicts []selection.Verdict
+	}
+	// A glob takes microseconds per key, which is longer than listing it, so batches are classified concurrently.
+	classified := pipeline.Map(batches, prefetchedBatchCount, func(_ context.Context, entries []manifest.Entry,
+	) (classifiedBatch, error) {
+		verdicts := make([]selection.Verdict, 0, len(entries)*len(c.ruleSets))
+		for i := range entries {
+			for _, rules := range c.ruleSets {
+				verdicts = append(verdicts, rules.classifyEntry(&entries[i]))
+			}
+		}
+		return classifiedBatch{entries, verdicts}, nil
+	})
+	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
+		err := classified(ctx, func(batch classifiedBatch) error {
+			kept := batch.entries[:0]
+			for i := range batch.entries {
+				entry := &batch.entries[i]
+				isKept := entry.IsSelected() || c.isMatchedSentinel(entry.Key)
+				for j, rules := range c.ruleSets {
+					rules.AddVerdict(entry.Key, batch.verdicts[i*len(c.ruleSets)+j], isKept)
+				}
+				if isKept {
+					kept = append(kept, *entry)
+				}
+			}
+			return emit(kept)
+		})
+		if err != nil {
+			return err
+		}
+		return c.checkDestinationRules()
+	}
+}
+
+// classifyEntry omits entry where the rules exclude it. They include a failed entry that may be a directory if they may
+// include a key below it, because those keys would otherwise count as removed.
+func (r ruleSet) classifyEntry(entry *manifest.Entry) (verdict selection.Verdict) {
+	mask, isChecked := entry.SelectMask(decision.Selecting), len(entry.ListedDigests) > 0
+	if r.destinationIndex != allDestinations {
+		mask, isChecked = mask&(1<<r.destinationIndex), false
+	}
+	if mask == 0 {
+		return verdict
+	}
+	isFailedDirectory := entry.HasReason(decision.SourceFailure) && strings.HasSuffix(entry.Key, "/")
+	verdict = r.ClassifyKey(entry.Key, isFailedDirectory, isChecked)
+	if entry.HasUnknownKind && !isFailedDirectory && !verdict.IsIncluded {
+		if subtreeVerdict := r.ClassifyKey(entry.Key+"/", true, isChecked); subtreeVerdict.IsIncluded {
+			return subtreeVerdict
+		}
+	}
+	if !verdict.IsIncluded {
+		if entry.SetDecisions(mask, decision.Decision{Action: decision.Omit}); r.destinationIndex == allDestinations {
+			entry.ListedDigests = nil
+		}
+	}
+	return verdict
+}
+
+func (c *Config) checkDestinationRules() error {
+	for _, rules := range c.ruleSets {
+		if rules.destinationIndex == allDestinations {
+			continue
+		}
+		isEmpty, err := rules.CheckDestinationRules()
+		if err != nil {
+			return outcome.WithClass(
+				outcome.Fatal,
+				fmt.Errorf("the filter of destination %d: %w", rules.destinationIndex+1, err),
+			)
+		}
+		if isEmpty && c.Warn != nil {
+			c.Warn(fmt.Sprintf("the filter of destination %d selects no key", rules.destinationIndex+1))
+		}
+	}
+	return nil
+}
+
+// BuildSelectionReport follows Run. It returns nil if the job has no selection, or if some keys were not counted.
+func (c *Config) BuildSelectionReport() (report *hopcopyv1.SelectionReport, err error) {
+	for _, rules := range c.ruleSets {
+		if rules.destinationIndex != allDestinations {
+			report = cmp.Or(report, &hopcopyv1.SelectionReport{})
+			report.RuleMatchCounts = slices.Concat(report.RuleMatchCounts, rules.CountRuleMatches())
+		} else if report, err = rules.BuildReport(); report == nil || err != nil {
+			return nil, err
+		}
+	}
+	return report, nil
+}
+
+// hasSentinelGlobs means that the listing must reach every key, because it withdraws unselected sentinels too.
+func (c *Config) hasSentinelGlobs() bool { return len(c.selection.GetPublishLast()) > 0 }
+
+func (c *Config) isSentinel(key string) bool { return c.PublishLast != nil && c.PublishLast(key) }
+
+func (c *Config) isMatchedSentinel(key string) bool {
+	return c.hasSentinelGlobs() && !strings.HasSuffix(key, "/") && c.matcher.IsPublishedLast(key)
+}
