@@ -55,7 +55,8 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 			"Neither a cluster nor the source is needed.\n" +
 			"The exit code is 1 if an object is missing, altered or unreadable, if metadata is corrupt,\n" +
 			"or if the last job has not completed.\n" +
-			"The next cp repairs what verify has found, if the source still has it.",
+			"The next cp sends a missing or corrupt object again. It keeps one that was edited, unless it has\n" +
+			"--existing replace.",
 		Example: "  hopcopy verify /mnt/a\n  hopcopy verify gcp:europe-west1=gs://partner/run42 --sample 1% --json",
 		Args:    requireArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -212,7 +213,8 @@ func convertSummaryToError(summary receipt.Summary) error {
 	}
 	if summary.ObjectsMissing+summary.ObjectsAltered+summary.ObjectsUnreadable > 0 {
 		errs = append(errs, fmt.Errorf(
-			"%d objects are missing, %d altered and %d unreadable; the next cp repairs those that the source still has",
+			"%d objects are missing, %d altered and %d unreadable; the next cp sends those that the source still has, "+
+				"but needs --existing replace for any that was edited",
 			summary.ObjectsMissing,
 			summary.ObjectsAltered,
 			summary.ObjectsUnreadable,
