@@ -24,7 +24,32 @@ A missing mount was still not detected if its mount point had entries or was rem
   After files have moved off a mount for good, `--delete` keeps copies below its path until the user removes the record. Wire version 9.
 - **Test.** `test/e2e/missing_mount_linux_test.go`.
 
-## Given up
+## Fixed: no record at all
 
-Release `36b45491` recorded no mount. If the mount is missing in every job since the upgrade, the source, the receipts and the work store are exactly those of a
-directory whose files were deleted, which `--delete` must remove. No rule satisfies both. `TestKnownBug295DeletionRemovesTheCopiesOfAMountWithoutARecord` shows it.
+Release `36b45491` recorded no mount. If a mount was missing in every job since the upgrade, or if all records were lost, the source and the
+receipts were exactly those of a directory whose files had been deleted. This was first given up, because no rule can delete in one case and keep
+in the other. That assumed that the job must delete. It need not: an absent record means unknown, and the user can say which case it is.
+
+A job writes `job-v1-JOB` beside the mount records before its first receipt. A receipt whose job has no such file gives its absent key
+`SourceUnmounted`. A job with `--confirm-mounts` deletes those keys, and after its listing has recorded the mounts it writes `confirmed-v1`.
+
+| Option (only the chosen ones were built) | Result |
+|---|---|
+| A flag in each new receipt | It survives the loss of `.hopcopy/mounts/`, which is the second half of the bug |
+| One record for each source, written if the destination has no receipt from it | Proving that reads every receipt of the other sources, on each gateway, before its first write. After a loss, new deliveries would stay undeletable too |
+| **One record for each job** | Chosen. It needs no read in a first pass, and is written concurrently with the mount records |
+| Clear it by creating a file at the destination | One step for each destination, with a hash in the path and another tool for each kind of store |
+| **Clear it by a flag** | Chosen. It does not override a recorded mount that is missing, so a flag that stays in a script is no worse than release `b480bf6a` |
+
+Three cases shaped the details:
+
+- A job that an earlier release paused keeps its ID, so its new record would cover its old receipts. After its first pass, a job writes the record only if it has no receipt yet.
+- A job with globs records only the mounts of the keys that it selects, so its confirmation carries its selection's ID.
+- `b480bf6a` recorded mounts, but not which receipts they cover, and its destinations may hold those of `36b45491`. They need the step too.
+
+The rule did not make `known_mounts.go` needless. It answers only whether the records are complete, and they must still be kept and compared.
+
+- **Cost.** For a directory source, one more write by each destination gateway in each pass that delivers, and one empty file for each such job, which is never
+  removed. In a later pass, one listing of the receipt files. Not timed.
+- **Test.** `TestDeletionKeepsCopiesWithoutAMountRecordUntilTheMountsAreConfirmed`, `TestConfirmationOfMountsCoversNeitherADryRunNorAnotherSelection`,
+  `TestDeletionKeepsTheCopiesOfEachReleaseUntilTheMountsAreConfirmed`, `TestJobRecordsItsMountsOnlyBeforeItsFirstReceipts`.

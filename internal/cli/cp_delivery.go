@@ -18,7 +18,7 @@ import (
 type deliveryFlags struct {
 	deliversOnce, deletesRemoved bool
 	minAge                       time.Duration
-	copiesLinks                  bool
+	copiesLinks, confirmsMounts  bool
 	existing, archived           string
 	filters                      []string
 }
@@ -30,6 +30,8 @@ func addDeliveryFlags(command *cobra.Command) *deliveryFlags {
 		"do not send an object again after its recipient has taken it away")
 	flags.BoolVar(&f.deletesRemoved, "delete", false,
 		"delete the unmodified copies that were delivered from this source and that it no longer has")
+	flags.BoolVar(&f.confirmsMounts, "confirm-mounts", false,
+		"with --delete, once, if a warning asks for it: state that every file system of the source is mounted")
 	addDurationFlag(flags, &f.minAge, "min-age",
 		"leave objects modified within this `duration`, and their sentinels, to a later job")
 	flags.StringArrayVar(&f.filters, "destination-filter", nil,
@@ -49,6 +51,7 @@ func addDeliveryFlags(command *cobra.Command) *deliveryFlags {
 func (f *deliveryFlags) applyFlags(ctx context.Context, spec *hopcopyv1.JobSpec) error {
 	spec.Selection.DeliverOnce = f.deliversOnce
 	spec.Selection.DeleteRemoved = f.deletesRemoved
+	spec.Selection.ConfirmMounts = f.confirmsMounts
 	spec.Selection.MinAgeSeconds = f.minAge.Seconds()
 	spec.Selection.CopyLinks = spec.Selection.CopyLinks || f.copiesLinks
 	spec.Selection.SkipArchived = f.archived == "skip"

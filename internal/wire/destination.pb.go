@@ -374,7 +374,7 @@ type DestinationRequest_ProbeDirectories struct {
 }
 
 type DestinationRequest_RecordMount struct {
-	// An element of WriteReceiptsRequest.mount_names that a listing has found. It is stored only under a claim.
+	// A name like those of WriteReceiptsRequest.mount_names, or that of a confirmation. It is stored only under a claim.
 	RecordMount string `protobuf:"bytes,42,opt,name=record_mount,json=recordMount,proto3,oneof"`
 }
 

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -112,17 +113,75 @@ func TestDestinationRecordsAMountWhoseCopiesAreUnchanged(t *testing.T) {
 	})
 }
 
-// Release 36b45491 recorded no mount. Removing the records is also how a user deletes the copies of a former mount.
-func TestKnownBug295DeletionRemovesTheCopiesOfAMountWithoutARecord(t *testing.T) {
+func TestDeletionKeepsCopiesWithoutAMountRecordUntilTheMountsAreConfirmed(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
-		f.writeSourceKeys("kept", "share/first")
+		f.writeSourceKeys("kept", "removed", "removed-later", "share/first")
 		mount := f.moveBehindMount(filepath.Join(f.source, "share"))
 		f.requireDone(f.runCopy(0, "--max-cost", "1"))
 		mount.detach()
-		defer mount.attach()
 		f.removeMountRecords(filepath.Dir(f.source))
-		require.Empty(f.t, f.deleteAndListWarnings())
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "share/first"))
+		f.removeMatches(f.source, "removed")
+		f.writeSourceKeys("added")
+		warnings := f.deleteAndListWarnings()
+		require.Len(f.t, warnings, len(f.destinations))
+		require.Regexp(f.t, `^--delete keeps "removed" .* once with --confirm-mounts$`, warnings[0])
+
+		f.removeMatches(f.source, "added")
+		statuses := f.getStatuses(f.runCopy(0, "--max-cost", "1", "--delete"), 0)
+		require.Equal(f.t, "deleted", statuses["added"], "its job has a record")
+		require.Equal(f.t, "removed_at_source", statuses["share/first"])
+		f.requireCopiesExist("removed", "share/first")
+
+		mount.attach()
+		require.Empty(f.t, f.deleteAndListWarnings("--confirm-mounts"))
+		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "removed"))
+
+		mount.detach()
+		defer mount.attach()
+		f.removeMountRecords(f.cli.StateDirectory)
+		f.removeMatches(f.source, "removed-later")
+		warnings = f.deleteAndListWarnings()
+		require.Len(f.t, warnings, 1)
+		require.Contains(f.t, warnings[0], "which was a mount point")
+		f.requireCopiesExist("share/first")
+		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "removed-later"))
+	})
+}
+
+func TestConfirmationOfMountsCoversNeitherADryRunNorAnotherSelection(t *testing.T) {
+	runInUserNamespace(t, 0, func(f *fixture) {
+		f.writeSourceKeys("kept", "first", "second", "other/third")
+		f.runCopy(0, "--max-cost", "1")
+		f.removeMountRecords(filepath.Dir(f.source))
+		f.removeMatches(f.source, "first")
+		f.removeMatches(f.source, "other/third")
+		require.Empty(f.t, f.deleteAndListWarnings("--confirm-mounts", "--dry-run"))
+		require.Empty(f.t, f.deleteAndListWarnings("--confirm-mounts", "--exclude", "/other/"))
+		f.removeMatches(f.source, "second")
+		require.Empty(f.t, f.deleteAndListWarnings("--exclude", "/other/"))
+		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "second"))
+
+		require.Len(f.t, f.deleteAndListWarnings(), len(f.destinations))
+		f.requireCopiesExist("other/third")
+	})
+}
+
+func TestDeletionKeepsTheCopiesOfEachReleaseUntilTheMountsAreConfirmed(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
+		f.destinations = []string{filepath.Join(f.root, "complete")}
+		f.cli.Flags = []string{"--profile", "testdata/relay"}
+		f.cli.StateDirectory += "-new"
+		f.truncateLargeFiles()
+		f.removeMatches(f.source, "directory/unchanged")
+		warnings := strings.Join(f.deleteAndListWarnings(), "\n")
+		f.requireCopiesExist("directory/unchanged")
+		f.deleteAndListWarnings("--confirm-mounts")
+		if f.commit == "c4617ce" { // Its receipts name no source, so no job deletes their copies.
+			f.requireCopiesExist("directory/unchanged")
+			return
+		}
+		require.Contains(t, warnings, `--delete keeps "directory/unchanged"`)
+		require.NoFileExists(t, filepath.Join(f.destinations[0], "directory/unchanged"))
 	})
 }
 

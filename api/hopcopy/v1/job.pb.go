@@ -723,8 +723,11 @@ type Selection struct {
 	// Copy what the source's symbolic links refer to.
 	CopyLinks bool `protobuf:"varint,30,opt,name=copy_links,json=copyLinks,proto3" json:"copy_links,omitempty"`
 	// Leave archived source objects, and their sentinels, to a later job instead of failing them.
-	SkipArchived  bool           `protobuf:"varint,31,opt,name=skip_archived,json=skipArchived,proto3" json:"skip_archived,omitempty"`
-	Existing      ExistingPolicy `protobuf:"varint,32,opt,name=existing,proto3,enum=hopcopy.v1.ExistingPolicy" json:"existing,omitempty"`
+	SkipArchived bool           `protobuf:"varint,31,opt,name=skip_archived,json=skipArchived,proto3" json:"skip_archived,omitempty"`
+	Existing     ExistingPolicy `protobuf:"varint,32,opt,name=existing,proto3,enum=hopcopy.v1.ExistingPolicy" json:"existing,omitempty"`
+	// With delete_removed: every file system of the source directory is mounted. This job and later ones then also delete
+	// the copies whose jobs have no record of their mounts.
+	ConfirmMounts bool `protobuf:"varint,33,opt,name=confirm_mounts,json=confirmMounts,proto3" json:"confirm_mounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +837,13 @@ func (x *Selection) GetExisting() ExistingPolicy {
 		return x.Existing
 	}
 	return ExistingPolicy_EXISTING_POLICY_UPDATE
+}
+
+func (x *Selection) GetConfirmMounts() bool {
+	if x != nil {
+		return x.ConfirmMounts
+	}
+	return false
 }
 
 // A SelectionReport describes how a Selection applied to a complete listing.
@@ -3542,7 +3552,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x17\n" +
 	"\x15_max_cost_nanodollarsB\x13\n" +
 	"\x11_reserve_fractionB\x14\n" +
-	"\x12_retry_for_seconds\"\xf2\x03\n" +
+	"\x12_retry_for_seconds\"\x99\x04\n" +
 	"\tSelection\x12,\n" +
 	"\x05rules\x18\x01 \x03(\v2\x16.hopcopy.v1.FilterRuleR\x05rules\x126\n" +
 	"\tfile_list\x18\x02 \x01(\v2\x19.hopcopy.v1.ListReferenceR\bfileList\x12>\n" +
@@ -3555,7 +3565,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\n" +
 	"copy_links\x18\x1e \x01(\bR\tcopyLinks\x12#\n" +
 	"\rskip_archived\x18\x1f \x01(\bR\fskipArchived\x126\n" +
-	"\bexisting\x18  \x01(\x0e2\x1a.hopcopy.v1.ExistingPolicyR\bexisting\"\xa1\x01\n" +
+	"\bexisting\x18  \x01(\x0e2\x1a.hopcopy.v1.ExistingPolicyR\bexisting\x12%\n" +
+	"\x0econfirm_mounts\x18! \x01(\bR\rconfirmMounts\"\xa1\x01\n" +
 	"\x0fSelectionReport\x12*\n" +
 	"\x11rule_match_counts\x18\x01 \x03(\x03R\x0fruleMatchCounts\x129\n" +
 	"\x19publish_last_match_counts\x18\x02 \x03(\x03R\x16publishLastMatchCounts\x12'\n" +

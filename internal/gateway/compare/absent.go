@@ -38,6 +38,8 @@ type absentMerger struct {
 	// lastMount caches findFormerMount within one range. missingMountPoints holds those that a warning has named.
 	lastMount          *formerMount
 	missingMountPoints []string
+	// unknownMountMask holds the destinations that reportUnknownMount has named.
+	unknownMountMask uint32
 }
 
 func (c *Config) addAbsentKeys(ranges pipeline.Stream[*keyRange]) pipeline.Stream[[]manifest.Entry] {
@@ -166,19 +168,22 @@ func (m *absentMerger) mergeKey(ctx context.Context, key string, next *manifest.
 func (m *absentMerger) appendAbsent(ctx context.Context, key, nextKey string, records []keyRecord) error {
 	vanishedMask := m.applyPreviousPass(key, nextKey, records)
 	entry := m.buildEntry(key)
-	decideRemoval := func(source decision.Source) {
-		for index := range bitmask.IterateIndexes((1<<len(records) - 1) &^ vanishedMask) {
+	decideRemoval := func(mask uint32, source decision.Source) {
+		for index := range bitmask.IterateIndexes(mask) {
 			facts := records[index].facts
 			facts.Source, facts.IsFromCopy = source, entry.IsFromCopy
 			if facts.Copy == decision.CopyAbsent {
 				facts.Source = decision.SourceAbsent
+			} else if source == decision.SourceUnmounted && strings.HasSuffix(key, "/") {
+				facts.Source = decision.SourceUnknown // With --delete, the retirement of a directory drops its receipt.
 			}
 			entry.Decisions[index] = decision.Decide(facts, m.options)
 		}
 	}
-	decideRemoval(decision.SourceAbsent)
+	removedMask := (1<<len(records) - 1) &^ vanishedMask
+	decideRemoval(removedMask, decision.SourceAbsent)
 	if strings.HasSuffix(key, "/") && (strings.HasPrefix(nextKey, key) || m.mayHaveDirectory(ctx, key)) {
-		decideRemoval(decision.SourceUnknown) // A listing omits a directory that has entries.
+		decideRemoval(removedMask, decision.SourceUnknown) // A listing omits a directory that has entries.
 		m.keptDirectory = key
 	}
 	if entry.GetMask(decision.Delete) != 0 { // Only a deletion justifies the lookups of the remaining facts.
@@ -186,8 +191,14 @@ func (m *absentMerger) appendAbsent(ctx context.Context, key, nextKey string, re
 		if err = cmp.Or(err, m.matched.copies.markEntry(ctx, &entry)); err != nil {
 			return err
 		}
-		decideRemoval(source)
+		decideRemoval(removedMask, source)
 		m.reportKeptOriginal(&entry)
+	}
+	for index := range bitmask.IterateIndexes(entry.GetMask(decision.Delete)) {
+		if records[index].hasUnknownMount {
+			decideRemoval(1<<index, decision.SourceUnmounted)
+			m.reportUnknownMount(key, index)
+		}
 	}
 	if entry.IsSelected() {
 		m.describeKeptDirectories(ctx, &entry, nextKey)

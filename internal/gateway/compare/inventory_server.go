@@ -46,8 +46,8 @@ type InventoryServer struct {
 	// writers caches the result of receipt.ListUnfinishedWriters if hasWriters is set.
 	writers    []receipt.Delivery
 	hasWriters bool
-	// mountNames is nil until ListSourceMounts has read it.
-	mountNames map[string]bool
+	// mountRecords is nil until ListMountRecords has read it.
+	mountRecords MountRecords
 }
 
 // inventoryScan is a running listing of the destination.
@@ -205,7 +205,7 @@ func (r *InventoryServer) SetPass(pass uint32) {
 	r.tableMutex.Lock()
 	defer r.tableMutex.Unlock()
 	if r.pass != pass {
-		r.pass, r.table, r.hasWriters = pass, nil, false
+		r.pass, r.table, r.hasWriters, r.mountRecords = pass, nil, false, nil
 	}
 }
 

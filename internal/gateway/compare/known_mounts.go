@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -42,7 +40,7 @@ type knownMounts struct {
 
 	mutex concurrent.IOMutex
 	// names holds the recorded results of formatName. It is nil until the work store has been read.
-	names map[string]bool
+	names MountRecords
 }
 
 // recordMounts adds the selected mount points below the source to the work store. It returns nil for a bucket.
@@ -86,7 +84,7 @@ func (k *knownMounts) addKeys(ctx context.Context, keys []string) error {
 	return k.addNames(ctx, names)
 }
 
-// addRecordWrites adds, to the demands of a segment, one write for each mount of entries that no other segment has.
+// addRecordWrites adds, to the demands of a segment, the writes of the mount records that no other segment has.
 func (k *knownMounts) addRecordWrites(demands []*wire.Demand, entries []manifest.Entry) {
 	if k == nil || len(demands) == 0 {
 		return
@@ -95,7 +93,7 @@ func (k *knownMounts) addRecordWrites(demands []*wire.Demand, entries []manifest
 	for i := range entries {
 		keys[i] = entries[i].Key
 	}
-	for _, name := range k.listNames(keys) {
+	for _, name := range append(k.listNames(keys), jobRecordPrefix) {
 		if _, isQuoted := k.quotedNames.LoadOrStore(name, nil); !isQuoted {
 			for _, demand := range demands {
 				demand.WriteRequests++
@@ -124,7 +122,7 @@ func (k *knownMounts) addNames(ctx context.Context, names []string) error {
 // loadNames requires mutex.
 func (k *knownMounts) loadNames(ctx context.Context) (err error) {
 	if k.names == nil {
-		k.names, err = listBaseNames(ctx, k.work, k.directory)
+		k.names, err = listMountRecords(ctx, k.work, k.directory)
 	}
 	return err
 }
@@ -210,34 +208,15 @@ func (m *absentMerger) classifyMount(ctx context.Context, key string) (_ decisio
 			"the listing; mount it again or, if it is gone for good, remove %s/%s/%s from the work store and the destinations",
 			key, mount.point, store.MetadataDirectory, m.knownMounts.directory, m.knownMounts.formatName(mount.point)))
 	}
-	if strings.HasSuffix(key, "/") { // With --delete, the retirement of a directory drops its receipt.
-		return decision.SourceUnknown, nil
-	}
 	return decision.SourceUnmounted, nil
 }
 
-// ListSourceMounts returns the names of the mounts from which the job's source has delivered objects.
-func (r *InventoryServer) ListSourceMounts(ctx context.Context) ([]string, error) {
-	r.tableMutex.Lock()
-	defer r.tableMutex.Unlock()
-	if r.mountNames == nil {
-		names, err := listBaseNames(ctx, r.destination, FormatMountDirectory(r.policy.SourceID))
-		if err != nil {
-			return nil, err
-		}
-		r.mountNames = names
+// reportUnknownMount names the first key that a destination keeps only because its mount is unknown.
+func (m *absentMerger) reportUnknownMount(key string, destinationIndex int) {
+	if m.unknownMountMask&(1<<destinationIndex) == 0 && m.Warn != nil {
+		m.unknownMountMask |= 1 << destinationIndex
+		m.Warn(fmt.Sprintf("--delete keeps %q and any other copy at destination %d whose job has no record of the source's "+
+			"mounts there, as after an upgrade, so one may be missing; check that every file system of the source is "+
+			"mounted, and repeat the command once with --confirm-mounts", key, destinationIndex+1))
 	}
-	return slices.Sorted(maps.Keys(r.mountNames)), nil
-}
-
-// listBaseNames returns the last path element of each file in a metadata directory.
-func listBaseNames(ctx context.Context, metadata store.Metadata, directory string) (map[string]bool, error) {
-	names := map[string]bool{}
-	for name, err := range metadata.ListMetadata(ctx, directory) {
-		if err != nil {
-			return nil, fmt.Errorf("list the metadata directory %s: %w", directory, err)
-		}
-		names[path.Base(name)] = true
-	}
-	return names, nil
 }

@@ -26,6 +26,6 @@ func TestDemandsCountTheRecordOfEachMountOnce(t *testing.T) {
 		}
 		return writeCount
 	}
-	// Below "/", the keys of the fake source are on the mount /proc.
-	require.Equal(t, countWrites("s3://bucket")+1, countWrites("/"))
+	// Below "/", the keys of the fake source are on the mount /proc. The job has a record of its own.
+	require.Equal(t, countWrites("s3://bucket")+2, countWrites("/"))
 }

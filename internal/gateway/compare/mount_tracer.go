@@ -17,11 +17,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
-// FormatMountDirectory returns the metadata directory that has an empty file for each mount that a source has used.
-func FormatMountDirectory(sourceID receipt.SourceID) string {
-	return identity.MountDirectory + "/" + string(sourceID)
-}
-
 // A mountTracer maps the key prefixes of a source directory to paths and mount points.
 type mountTracer struct {
 	// root has no symbolic link.
@@ -58,7 +53,7 @@ func (t *mountTracer) formatName(mountPoint string) string {
 		prefix = strings.TrimPrefix(prefix, strings.TrimSuffix(t.root, "/")+"/")
 	}
 	digest := checksum.HashObject([]byte(prefix))
-	return fmt.Sprintf("v1-%x", digest[:16])
+	return fmt.Sprintf("%s%x", mountRecordPrefix, digest[:16])
 }
 
 // resolvePrefix returns the path of the directory at prefix, which need not exist.

@@ -22,6 +22,9 @@ type Policy struct {
 	HasDirectoryModes bool
 	// HasDirectorySource means that the source is a directory, whose mounts the destination records.
 	HasDirectorySource bool
+	// confirmsMounts is that field of the selection, and confirmationName the result of FormatConfirmationName.
+	confirmsMounts   bool
+	confirmationName string
 	// IsSelected applies the globs. It is nil with a file list, because the job then does not show what its source
 	// lacks.
 	IsSelected func(key string) bool
@@ -47,6 +50,7 @@ func NewPolicy(spec *hopcopyv1.JobSpec, destinationIndex int) (Policy, error) {
 	policy := Policy{Options: decision.NewOptions(selected), SourceID: receipt.ComputeSourceID(spec.GetSource())}
 	_, policy.HasDirectoryModes = storeurl.GetDirectory(spec.GetDestinations()[destinationIndex].GetUrl())
 	_, policy.HasDirectorySource = storeurl.GetDirectory(spec.GetSource().GetUrl())
+	policy.confirmsMounts, policy.confirmationName = selected.GetConfirmMounts(), FormatConfirmationName(spec, destinationIndex)
 	jobMatcher, jobErr := selection.Compile(selected)
 	ownMatcher, ownErr := selection.CompileDestination(spec.GetDestinations()[destinationIndex])
 	if selected.GetFileList() == nil {

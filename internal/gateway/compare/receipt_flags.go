@@ -15,6 +15,8 @@ const (
 	flagNeedsReceipt
 	flagRetired
 	flagDeletionRefused
+	// flagUnknownMount means that the source object may have been on a mount that has no record.
+	flagUnknownMount
 	flagRetiredByJob
 	flagDeletedByJob
 	flagWithdrawnByJob

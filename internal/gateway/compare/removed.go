@@ -29,6 +29,8 @@ type keyRecord struct {
 	key           string
 	sourceVersion store.Version
 	facts         decision.Facts
+	// hasUnknownMount is as in flagUnknownMount.
+	hasUnknownMount bool
 }
 
 // A recordList collects the elements of one wire.ReceiptedKeys.
@@ -62,7 +64,8 @@ func decodeRecords(encoded *wire.ReceiptedKeys, state decision.Copy) ([]keyRecor
 	}
 	records := make([]keyRecord, len(segment.Entries))
 	for i := range records {
-		records[i] = keyRecord{segment.Entries[i].Key, segment.Entries[i].Version, getFlags(encoded.Flags, i).decodeFacts()}
+		entry, flags := &segment.Entries[i], getFlags(encoded.Flags, i)
+		records[i] = keyRecord{entry.Key, entry.Version, flags.decodeFacts(), flags&flagUnknownMount != 0}
 		records[i].facts.Copy = state
 	}
 	return records, nil
@@ -80,6 +83,7 @@ func (r *InventoryServer) ListRemoved(
 	retired := r.policy.listSkippedRanges(table)
 	response := &wire.ListRemovedResponse{}
 	var removed recordList
+	var mounts MountRecords
 	receipts := table.IterateForJob(ctx, r.policy.JobID, string(request.GetStartAfter()), string(request.GetLastKey()))
 	for stored, err := range receipts {
 		if err != nil {
@@ -90,7 +94,15 @@ func (r *InventoryServer) ListRemoved(
 		if isListed || !isRequested || !r.policy.coversObject(&stored.Receipt) || retired.ContainsKey(stored.Key) {
 			continue
 		}
-		removed.addReceipt(&stored.Receipt, r.policy.encodeFlags(&stored), request.GetIncludesUnattributed())
+		flags := r.policy.encodeFlags(&stored)
+		if r.policy.DeletesRemoved && r.policy.HasDirectorySource {
+			if mounts, err = r.ListMountRecords(ctx); err != nil {
+				return nil, err
+			} else if !r.policy.isMountKnown(mounts, &stored.Receipt) {
+				flags |= flagUnknownMount
+			}
+		}
+		removed.addReceipt(&stored.Receipt, flags, request.GetIncludesUnattributed())
 		if len(removed.entries) < maxAbsentCount {
 			continue
 		}
@@ -100,11 +112,8 @@ func (r *InventoryServer) ListRemoved(
 			break
 		}
 	}
-	response.Keys = removed.flushInto(response.Keys)
-	if r.policy.DeletesRemoved && r.policy.HasDirectorySource && len(response.Keys) > 0 {
-		response.MountNames, err = r.ListSourceMounts(ctx)
-	}
-	return response, err
+	response.Keys, response.MountNames = removed.flushInto(response.Keys), mounts.listMountNames()
+	return response, nil
 }
 
 // receiptedKeys is the keys of one range that have a receipt at one destination, and that the listing may lack.

@@ -187,7 +187,7 @@ func (d *Destination) writeReceipts(ctx context.Context, target store.Store, pas
 				return err
 			}
 		}
-		if err := d.recordSourceMounts(ctx, writer, pass.GetNumber(), request.GetMountNames()); err != nil {
+		if err := d.recordReceiptMounts(ctx, target, writer, pass.GetNumber(), request.GetMountNames()); err != nil {
 			return err
 		}
 		fenced := store.FenceMetadata(target, writer)

@@ -5,34 +5,55 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// A recordedMount is an element of wire.WriteReceiptsRequest.MountNames that was stored in a pass.
+// A recordedMount is a file of compare.FormatMountDirectory that needs no further write in a pass.
 type recordedMount struct {
 	pass uint32
 	name string
 }
 
-// recordSourceMounts precedes the receipts of the objects on those mounts. See journal/bug-295-remounted-source.md.
-func (d *Destination) recordSourceMounts(ctx context.Context, writer store.Writer, pass uint32, names []string) error {
-	for _, name := range names {
-		if _, isRecorded := d.recordedMounts.Load(recordedMount{pass, name}); isRecorded {
-			continue
+// recordReceiptMounts precedes the receipts of the objects on the mounts with names.
+func (d *Destination) recordReceiptMounts(
+	ctx context.Context, target store.Store, writer store.Writer, pass uint32, names []string,
+) error {
+	jobRecord := recordedMount{pass, compare.FormatJobRecordName(d.config.JobID)}
+	if _, isRecorded := d.recordedMounts.Load(jobRecord); !isRecorded && d.policy.HasDirectorySource {
+		// Only its first receipts may create the job's record. Earlier ones may be of another release, or have lost theirs.
+		if pass > 1 {
+			if hasReceipts, err := receipt.HasDeliveries(ctx, target, d.config.JobID); err != nil {
+				return err
+			} else if hasReceipts {
+				d.recordedMounts.Store(jobRecord, nil)
+			}
 		}
-		if err := writer.WriteMetadata(ctx, compare.FormatMountDirectory(d.policy.SourceID)+"/"+name, nil); err != nil {
-			return err
-		}
-		d.recordedMounts.Store(recordedMount{pass, name}, nil)
+		names = append(slices.Clip(names), jobRecord.name)
 	}
+	return pipeline.VisitIndexes(ctx, len(names), lookupConcurrency,
+		func(ctx context.Context, i int) error {
+			return d.writeMountRecord(ctx, writer, recordedMount{pass, names[i]})
+		})
+}
+
+func (d *Destination) writeMountRecord(ctx context.Context, writer store.Writer, record recordedMount) error {
+	if _, isRecorded := d.recordedMounts.Load(record); isRecorded {
+		return nil
+	}
+	if err := writer.WriteMetadata(ctx, compare.FormatMountDirectory(d.policy.SourceID)+"/"+record.name, nil); err != nil {
+		return err
+	}
+	d.recordedMounts.Store(record, nil)
 	return nil
 }
 
 // recordListedMount covers the unchanged copies, which get no new receipt. A destination without a claim has none.
 func (d *Destination) recordListedMount(ctx context.Context, target store.Store, pass uint32, name string) error {
-	names, err := d.getInventoryServer(target).ListSourceMounts(ctx)
-	if err != nil || slices.Contains(names, name) {
+	records, err := d.getInventoryServer(target).ListMountRecords(ctx)
+	if err != nil || records[name] {
 		return err
 	}
 	write := func() error {
@@ -40,7 +61,7 @@ func (d *Destination) recordListedMount(ctx context.Context, target store.Store,
 		if writer == nil || err != nil {
 			return err
 		}
-		err = d.recordSourceMounts(ctx, writer, pass, []string{name})
+		err = d.writeMountRecord(ctx, writer, recordedMount{pass, name})
 		d.writers.dropFencedWriter(writer, err)
 		return err
 	}

@@ -62,6 +62,9 @@ func (s *Source) RunListing(ctx context.Context, pass *wire.Pass, task *wire.Lis
 	if err := s.checkEnclosingJobs(ctx, stores.work); err != nil {
 		return nil, err
 	}
+	if err := s.confirmMounts(callCtx); err != nil {
+		return nil, err
+	}
 	result := &wire.TaskResult{}
 	if result.SelectionReport, err = config.BuildSelectionReport(); err != nil {
 		return nil, outcome.WithClass(outcome.Fatal, err)
@@ -95,7 +98,9 @@ func (s *Source) buildListingConfig(
 		},
 	}
 	if !config.IsDryRun {
-		config.RecordMount = s.recordMount
+		config.RecordMount = func(ctx context.Context, name string) error {
+			return s.recordMounts(ctx, func(int) string { return name })
+		}
 	}
 	config.GetAncestorStore = s.config.GetAncestorStore
 	config.ReadChecker, _ = source.(store.ReadChecker)
@@ -106,14 +111,23 @@ func (s *Source) buildListingConfig(
 	return config, nil
 }
 
-// recordMount has each destination store the name of a mount of the source.
-func (s *Source) recordMount(ctx context.Context, name string) error {
+// confirmMounts follows a complete listing, which has had the destinations record the mounts of its keys.
+func (s *Source) confirmMounts(ctx context.Context) error {
+	spec := s.config.Assignment.GetSpec()
+	if !spec.GetSelection().GetConfirmMounts() || spec.GetDryRun() {
+		return nil
+	}
+	return s.recordMounts(ctx, func(index int) string { return compare.FormatConfirmationName(spec, index) })
+}
+
+// recordMounts has each destination store a file in the mount directory of the source.
+func (s *Source) recordMounts(ctx context.Context, formatName func(destinationIndex int) string) error {
 	return pipeline.VisitIndexes(ctx, len(s.destinations), len(s.destinations), func(ctx context.Context, i int) error {
 		if s.destinations[i].emptiness.isReportedEmpty() {
 			return nil
 		}
 		_, err := s.destinations[i].sendCall(ctx, 0,
-			&wire.DestinationRequest{Kind: &wire.DestinationRequest_RecordMount{RecordMount: name}})
+			&wire.DestinationRequest{Kind: &wire.DestinationRequest_RecordMount{RecordMount: formatName(i)}})
 		return err
 	})
 }

@@ -98,6 +98,12 @@ func (t *Table) selectJob(jobID string) *Table {
 	return &selected
 }
 
+// HasDeliveries reports whether destination has a run of jobID with other receipts than changes of state.
+func HasDeliveries(ctx context.Context, destination store.Metadata, jobID string) (bool, error) {
+	table, err := openFiles(ctx, destination, ListFiles(destination))
+	return err == nil && slices.ContainsFunc(table.selectJob(jobID).runs, func(r run) bool { return !r.isRetirement() }), err
+}
+
 // CountFiles returns the number of files in each run, by directory.
 func (t *Table) CountFiles() map[string]int {
 	counts := map[string]int{}

@@ -11,6 +11,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 // CompileDestination returns the matcher of a destination's own rules, which apply after those of the job.
@@ -63,6 +64,7 @@ const maxMinAge = 100 * 365 * 24 * time.Hour
 // ValidateDelivery checks the destinations' rules, and the options that decide what a job delivers and deletes.
 func ValidateDelivery(spec *hopcopyv1.JobSpec) error {
 	selected := spec.GetSelection()
+	_, hasDirectorySource := storeurl.GetDirectory(spec.GetSource().GetUrl())
 	switch seconds := selected.GetMinAgeSeconds(); {
 	case len(spec.GetSource().GetRules()) > 0:
 		return errors.New("source.rules is set; only a destination has its own rules")
@@ -70,6 +72,8 @@ func ValidateDelivery(spec *hopcopyv1.JobSpec) error {
 		return fmt.Errorf("--min-age is %v seconds, expected between zero and 100 years", seconds)
 	case selected.GetDeleteRemoved() && selected.GetFileList() != nil:
 		return errors.New("--delete needs a complete listing, and cannot be combined with --files-from")
+	case selected.GetConfirmMounts() && (!selected.GetDeleteRemoved() || !hasDirectorySource):
+		return errors.New("--confirm-mounts needs --delete, and a source that is a directory")
 	}
 	// A filter of the largest size takes about half a second of CPU time.
 	filterErrors := make([]error, len(spec.GetDestinations()))

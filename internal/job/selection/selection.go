@@ -117,6 +117,8 @@ func FindDifference(a, b *hopcopyv1.Selection) string {
 		return "--deliver-once"
 	case a.GetDeleteRemoved() != b.GetDeleteRemoved():
 		return "--delete"
+	case a.GetConfirmMounts() != b.GetConfirmMounts():
+		return "--confirm-mounts"
 	case a.GetMinAgeSeconds() != b.GetMinAgeSeconds():
 		return "--min-age"
 	case a.GetCopyLinks() != b.GetCopyLinks():
