@@ -6,4 +6,4 @@
   that all VMs share its bytes.
 - **Fix:** That attempt is reverted.
 - **Cost:** Siblings in different segments are not checked together, as before.
-- **Test:** `TestKnownBug064LargeSentinelIsNotCheckedWithItsSibling` requires the split.
+- **Test:** `TestSiblingsInSeveralSegmentsAreMarkedAndShareNoneWithOtherDirectories` requires the split.

@@ -125,6 +125,7 @@ type DestinationRequest struct {
 	//	*DestinationRequest_CreateIdentity
 	//	*DestinationRequest_ProbeDirectories
 	//	*DestinationRequest_RecordMount
+	//	*DestinationRequest_WithdrawSiblings
 	Kind          isDestinationRequest_Kind `protobuf_oneof:"kind"`
 	Token         *FencingToken             `protobuf:"bytes,7,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -303,6 +304,15 @@ func (x *DestinationRequest) GetRecordMount() string {
 	return ""
 }
 
+func (x *DestinationRequest) GetWithdrawSiblings() *WithdrawSiblingsRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*DestinationRequest_WithdrawSiblings); ok {
+			return x.WithdrawSiblings
+		}
+	}
+	return nil
+}
+
 func (x *DestinationRequest) GetToken() *FencingToken {
 	if x != nil {
 		return x.Token
@@ -378,6 +388,10 @@ type DestinationRequest_RecordMount struct {
 	RecordMount string `protobuf:"bytes,42,opt,name=record_mount,json=recordMount,proto3,oneof"`
 }
 
+type DestinationRequest_WithdrawSiblings struct {
+	WithdrawSiblings *WithdrawSiblingsRequest `protobuf:"bytes,43,opt,name=withdraw_siblings,json=withdrawSiblings,proto3,oneof"`
+}
+
 func (*DestinationRequest_ListInventory) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_InspectObjects) isDestinationRequest_Kind() {}
@@ -408,6 +422,64 @@ func (*DestinationRequest_ProbeDirectories) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_RecordMount) isDestinationRequest_Kind() {}
 
+func (*DestinationRequest_WithdrawSiblings) isDestinationRequest_Kind() {}
+
+// A WithdrawSiblingsRequest has a destination record the failed sentinels of a task, and withdraw the published ones
+// of each named directory in which any task has failed one. The reply has an object error for each such directory.
+type WithdrawSiblingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the format of a manifest segment: one sentinel of each directory, which is a failed one if the task has any.
+	Segment []byte `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	// The receipts of the sentinels that the task has published, unless it has stored them.
+	Receipts      []byte `protobuf:"bytes,2,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawSiblingsRequest) Reset() {
+	*x = WithdrawSiblingsRequest{}
+	mi := &file_wire_destination_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawSiblingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawSiblingsRequest) ProtoMessage() {}
+
+func (x *WithdrawSiblingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_destination_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawSiblingsRequest.ProtoReflect.Descriptor instead.
+func (*WithdrawSiblingsRequest) Descriptor() ([]byte, []int) {
+	return file_wire_destination_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WithdrawSiblingsRequest) GetSegment() []byte {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
+func (x *WithdrawSiblingsRequest) GetReceipts() []byte {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 // A ProbeDirectoriesRequest has a destination create an empty file in each subdirectory that may be the source or a
 // mount inside it. The source then looks for that file.
 type ProbeDirectoriesRequest struct {
@@ -426,7 +498,7 @@ type ProbeDirectoriesRequest struct {
 
 func (x *ProbeDirectoriesRequest) Reset() {
 	*x = ProbeDirectoriesRequest{}
-	mi := &file_wire_destination_proto_msgTypes[1]
+	mi := &file_wire_destination_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +510,7 @@ func (x *ProbeDirectoriesRequest) String() string {
 func (*ProbeDirectoriesRequest) ProtoMessage() {}
 
 func (x *ProbeDirectoriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[1]
+	mi := &file_wire_destination_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +523,7 @@ func (x *ProbeDirectoriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDirectoriesRequest.ProtoReflect.Descriptor instead.
 func (*ProbeDirectoriesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{1}
+	return file_wire_destination_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ProbeDirectoriesRequest) GetName() string {
@@ -497,7 +569,7 @@ type MountSample struct {
 
 func (x *MountSample) Reset() {
 	*x = MountSample{}
-	mi := &file_wire_destination_proto_msgTypes[2]
+	mi := &file_wire_destination_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +581,7 @@ func (x *MountSample) String() string {
 func (*MountSample) ProtoMessage() {}
 
 func (x *MountSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[2]
+	mi := &file_wire_destination_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +594,7 @@ func (x *MountSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountSample.ProtoReflect.Descriptor instead.
 func (*MountSample) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{2}
+	return file_wire_destination_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MountSample) GetMountPrefix() []byte {
@@ -567,7 +639,7 @@ type RecordExpectationsRequest struct {
 
 func (x *RecordExpectationsRequest) Reset() {
 	*x = RecordExpectationsRequest{}
-	mi := &file_wire_destination_proto_msgTypes[3]
+	mi := &file_wire_destination_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +651,7 @@ func (x *RecordExpectationsRequest) String() string {
 func (*RecordExpectationsRequest) ProtoMessage() {}
 
 func (x *RecordExpectationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[3]
+	mi := &file_wire_destination_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +664,7 @@ func (x *RecordExpectationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordExpectationsRequest.ProtoReflect.Descriptor instead.
 func (*RecordExpectationsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{3}
+	return file_wire_destination_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecordExpectationsRequest) GetSegmentIndex() uint64 {
@@ -628,7 +700,7 @@ type RetireReceiptsRequest struct {
 
 func (x *RetireReceiptsRequest) Reset() {
 	*x = RetireReceiptsRequest{}
-	mi := &file_wire_destination_proto_msgTypes[4]
+	mi := &file_wire_destination_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +712,7 @@ func (x *RetireReceiptsRequest) String() string {
 func (*RetireReceiptsRequest) ProtoMessage() {}
 
 func (x *RetireReceiptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[4]
+	mi := &file_wire_destination_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +725,7 @@ func (x *RetireReceiptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireReceiptsRequest.ProtoReflect.Descriptor instead.
 func (*RetireReceiptsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{4}
+	return file_wire_destination_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RetireReceiptsRequest) GetSegmentIndex() uint64 {
@@ -683,7 +755,7 @@ type CompleteUploadsRequest struct {
 
 func (x *CompleteUploadsRequest) Reset() {
 	*x = CompleteUploadsRequest{}
-	mi := &file_wire_destination_proto_msgTypes[5]
+	mi := &file_wire_destination_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +767,7 @@ func (x *CompleteUploadsRequest) String() string {
 func (*CompleteUploadsRequest) ProtoMessage() {}
 
 func (x *CompleteUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[5]
+	mi := &file_wire_destination_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +780,7 @@ func (x *CompleteUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadsRequest.ProtoReflect.Descriptor instead.
 func (*CompleteUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{5}
+	return file_wire_destination_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CompleteUploadsRequest) GetUploads() []*UploadReference {
@@ -753,7 +825,7 @@ type UploadReference struct {
 
 func (x *UploadReference) Reset() {
 	*x = UploadReference{}
-	mi := &file_wire_destination_proto_msgTypes[6]
+	mi := &file_wire_destination_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +837,7 @@ func (x *UploadReference) String() string {
 func (*UploadReference) ProtoMessage() {}
 
 func (x *UploadReference) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[6]
+	mi := &file_wire_destination_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +850,7 @@ func (x *UploadReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReference.ProtoReflect.Descriptor instead.
 func (*UploadReference) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{6}
+	return file_wire_destination_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UploadReference) GetKey() []byte {
@@ -872,7 +944,7 @@ type WriteReceiptsRequest struct {
 
 func (x *WriteReceiptsRequest) Reset() {
 	*x = WriteReceiptsRequest{}
-	mi := &file_wire_destination_proto_msgTypes[7]
+	mi := &file_wire_destination_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +956,7 @@ func (x *WriteReceiptsRequest) String() string {
 func (*WriteReceiptsRequest) ProtoMessage() {}
 
 func (x *WriteReceiptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[7]
+	mi := &file_wire_destination_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +969,7 @@ func (x *WriteReceiptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReceiptsRequest.ProtoReflect.Descriptor instead.
 func (*WriteReceiptsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{7}
+	return file_wire_destination_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteReceiptsRequest) GetSegmentIndex() uint64 {
@@ -979,7 +1051,7 @@ type DestinationReply struct {
 
 func (x *DestinationReply) Reset() {
 	*x = DestinationReply{}
-	mi := &file_wire_destination_proto_msgTypes[8]
+	mi := &file_wire_destination_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1063,7 @@ func (x *DestinationReply) String() string {
 func (*DestinationReply) ProtoMessage() {}
 
 func (x *DestinationReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[8]
+	mi := &file_wire_destination_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1076,7 @@ func (x *DestinationReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationReply.ProtoReflect.Descriptor instead.
 func (*DestinationReply) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{8}
+	return file_wire_destination_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DestinationReply) GetError() *DestinationError {
@@ -1110,7 +1182,7 @@ type DestinationError struct {
 
 func (x *DestinationError) Reset() {
 	*x = DestinationError{}
-	mi := &file_wire_destination_proto_msgTypes[9]
+	mi := &file_wire_destination_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1194,7 @@ func (x *DestinationError) String() string {
 func (*DestinationError) ProtoMessage() {}
 
 func (x *DestinationError) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[9]
+	mi := &file_wire_destination_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1207,7 @@ func (x *DestinationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationError.ProtoReflect.Descriptor instead.
 func (*DestinationError) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{9}
+	return file_wire_destination_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DestinationError) GetErrorClass() ErrorClass {
@@ -1164,7 +1236,7 @@ var File_wire_destination_proto protoreflect.FileDescriptor
 const file_wire_destination_proto_rawDesc = "" +
 	"\n" +
 	"\x16wire/destination.proto\x12\n" +
-	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\x1a\x12wire/compare.proto\x1a\x12wire/control.proto\x1a\x10wire/reuse.proto\"\xdc\b\n" +
+	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\x1a\x12wire/compare.proto\x1a\x12wire/control.proto\x1a\x10wire/reuse.proto\"\xb0\t\n" +
 	"\x12DestinationRequest\x12I\n" +
 	"\x0elist_inventory\x18\x01 \x01(\v2 .hopcopy.v1.ListInventoryRequestH\x00R\rlistInventory\x12L\n" +
 	"\x0finspect_objects\x18\x02 \x01(\v2!.hopcopy.v1.InspectObjectsRequestH\x00R\x0einspectObjects\x12O\n" +
@@ -1182,9 +1254,13 @@ const file_wire_destination_proto_rawDesc = "" +
 	"copyObject\x12)\n" +
 	"\x0fcreate_identity\x18( \x01(\bH\x00R\x0ecreateIdentity\x12R\n" +
 	"\x11probe_directories\x18) \x01(\v2#.hopcopy.v1.ProbeDirectoriesRequestH\x00R\x10probeDirectories\x12#\n" +
-	"\frecord_mount\x18* \x01(\tH\x00R\vrecordMount\x12.\n" +
+	"\frecord_mount\x18* \x01(\tH\x00R\vrecordMount\x12R\n" +
+	"\x11withdraw_siblings\x18+ \x01(\v2#.hopcopy.v1.WithdrawSiblingsRequestH\x00R\x10withdrawSiblings\x12.\n" +
 	"\x05token\x18\a \x01(\v2\x18.hopcopy.v1.FencingTokenR\x05tokenB\x06\n" +
-	"\x04kindJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0f\"\xa9\x01\n" +
+	"\x04kindJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0f\"O\n" +
+	"\x17WithdrawSiblingsRequest\x12\x18\n" +
+	"\asegment\x18\x01 \x01(\fR\asegment\x12\x1a\n" +
+	"\breceipts\x18\x02 \x01(\fR\breceipts\"\xa9\x01\n" +
 	"\x17ProbeDirectoriesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdirectories\x18\x02 \x03(\fR\vdirectories\x121\n" +
@@ -1282,66 +1358,68 @@ func file_wire_destination_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_destination_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_destination_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_wire_destination_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_wire_destination_proto_goTypes = []any{
 	(ErrorClass)(0),                   // 0: hopcopy.v1.ErrorClass
 	(*DestinationRequest)(nil),        // 1: hopcopy.v1.DestinationRequest
-	(*ProbeDirectoriesRequest)(nil),   // 2: hopcopy.v1.ProbeDirectoriesRequest
-	(*MountSample)(nil),               // 3: hopcopy.v1.MountSample
-	(*RecordExpectationsRequest)(nil), // 4: hopcopy.v1.RecordExpectationsRequest
-	(*RetireReceiptsRequest)(nil),     // 5: hopcopy.v1.RetireReceiptsRequest
-	(*CompleteUploadsRequest)(nil),    // 6: hopcopy.v1.CompleteUploadsRequest
-	(*UploadReference)(nil),           // 7: hopcopy.v1.UploadReference
-	(*WriteReceiptsRequest)(nil),      // 8: hopcopy.v1.WriteReceiptsRequest
-	(*DestinationReply)(nil),          // 9: hopcopy.v1.DestinationReply
-	(*DestinationError)(nil),          // 10: hopcopy.v1.DestinationError
-	nil,                               // 11: hopcopy.v1.DestinationReply.ObjectErrorsEntry
-	(*ListInventoryRequest)(nil),      // 12: hopcopy.v1.ListInventoryRequest
-	(*InspectObjectsRequest)(nil),     // 13: hopcopy.v1.InspectObjectsRequest
-	(*ListRemovedRequest)(nil),        // 14: hopcopy.v1.ListRemovedRequest
-	(*MatchSizesRequest)(nil),         // 15: hopcopy.v1.MatchSizesRequest
-	(*MatchSampleRequest)(nil),        // 16: hopcopy.v1.MatchSampleRequest
-	(*CopyObjectRequest)(nil),         // 17: hopcopy.v1.CopyObjectRequest
-	(*FencingToken)(nil),              // 18: hopcopy.v1.FencingToken
-	(*PublishCondition)(nil),          // 19: hopcopy.v1.PublishCondition
-	(*ListInventoryResponse)(nil),     // 20: hopcopy.v1.ListInventoryResponse
-	(*InspectObjectsResponse)(nil),    // 21: hopcopy.v1.InspectObjectsResponse
-	(*ListRemovedResponse)(nil),       // 22: hopcopy.v1.ListRemovedResponse
-	(*VerifiedObject)(nil),            // 23: hopcopy.v1.VerifiedObject
-	(*v1.ObjectCounts)(nil),           // 24: hopcopy.v1.ObjectCounts
+	(*WithdrawSiblingsRequest)(nil),   // 2: hopcopy.v1.WithdrawSiblingsRequest
+	(*ProbeDirectoriesRequest)(nil),   // 3: hopcopy.v1.ProbeDirectoriesRequest
+	(*MountSample)(nil),               // 4: hopcopy.v1.MountSample
+	(*RecordExpectationsRequest)(nil), // 5: hopcopy.v1.RecordExpectationsRequest
+	(*RetireReceiptsRequest)(nil),     // 6: hopcopy.v1.RetireReceiptsRequest
+	(*CompleteUploadsRequest)(nil),    // 7: hopcopy.v1.CompleteUploadsRequest
+	(*UploadReference)(nil),           // 8: hopcopy.v1.UploadReference
+	(*WriteReceiptsRequest)(nil),      // 9: hopcopy.v1.WriteReceiptsRequest
+	(*DestinationReply)(nil),          // 10: hopcopy.v1.DestinationReply
+	(*DestinationError)(nil),          // 11: hopcopy.v1.DestinationError
+	nil,                               // 12: hopcopy.v1.DestinationReply.ObjectErrorsEntry
+	(*ListInventoryRequest)(nil),      // 13: hopcopy.v1.ListInventoryRequest
+	(*InspectObjectsRequest)(nil),     // 14: hopcopy.v1.InspectObjectsRequest
+	(*ListRemovedRequest)(nil),        // 15: hopcopy.v1.ListRemovedRequest
+	(*MatchSizesRequest)(nil),         // 16: hopcopy.v1.MatchSizesRequest
+	(*MatchSampleRequest)(nil),        // 17: hopcopy.v1.MatchSampleRequest
+	(*CopyObjectRequest)(nil),         // 18: hopcopy.v1.CopyObjectRequest
+	(*FencingToken)(nil),              // 19: hopcopy.v1.FencingToken
+	(*PublishCondition)(nil),          // 20: hopcopy.v1.PublishCondition
+	(*ListInventoryResponse)(nil),     // 21: hopcopy.v1.ListInventoryResponse
+	(*InspectObjectsResponse)(nil),    // 22: hopcopy.v1.InspectObjectsResponse
+	(*ListRemovedResponse)(nil),       // 23: hopcopy.v1.ListRemovedResponse
+	(*VerifiedObject)(nil),            // 24: hopcopy.v1.VerifiedObject
+	(*v1.ObjectCounts)(nil),           // 25: hopcopy.v1.ObjectCounts
 }
 var file_wire_destination_proto_depIdxs = []int32{
-	12, // 0: hopcopy.v1.DestinationRequest.list_inventory:type_name -> hopcopy.v1.ListInventoryRequest
-	13, // 1: hopcopy.v1.DestinationRequest.inspect_objects:type_name -> hopcopy.v1.InspectObjectsRequest
-	6,  // 2: hopcopy.v1.DestinationRequest.complete_uploads:type_name -> hopcopy.v1.CompleteUploadsRequest
-	7,  // 3: hopcopy.v1.DestinationRequest.abort_upload:type_name -> hopcopy.v1.UploadReference
-	8,  // 4: hopcopy.v1.DestinationRequest.write_receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
-	14, // 5: hopcopy.v1.DestinationRequest.list_removed:type_name -> hopcopy.v1.ListRemovedRequest
-	5,  // 6: hopcopy.v1.DestinationRequest.retire_receipts:type_name -> hopcopy.v1.RetireReceiptsRequest
-	4,  // 7: hopcopy.v1.DestinationRequest.record_expectations:type_name -> hopcopy.v1.RecordExpectationsRequest
-	15, // 8: hopcopy.v1.DestinationRequest.match_sizes:type_name -> hopcopy.v1.MatchSizesRequest
-	16, // 9: hopcopy.v1.DestinationRequest.match_sample:type_name -> hopcopy.v1.MatchSampleRequest
-	17, // 10: hopcopy.v1.DestinationRequest.copy_object:type_name -> hopcopy.v1.CopyObjectRequest
-	2,  // 11: hopcopy.v1.DestinationRequest.probe_directories:type_name -> hopcopy.v1.ProbeDirectoriesRequest
-	18, // 12: hopcopy.v1.DestinationRequest.token:type_name -> hopcopy.v1.FencingToken
-	3,  // 13: hopcopy.v1.ProbeDirectoriesRequest.samples:type_name -> hopcopy.v1.MountSample
-	7,  // 14: hopcopy.v1.CompleteUploadsRequest.uploads:type_name -> hopcopy.v1.UploadReference
-	8,  // 15: hopcopy.v1.CompleteUploadsRequest.receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
-	19, // 16: hopcopy.v1.UploadReference.condition:type_name -> hopcopy.v1.PublishCondition
-	10, // 17: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
-	11, // 18: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
-	20, // 19: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
-	21, // 20: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
-	22, // 21: hopcopy.v1.DestinationReply.removed:type_name -> hopcopy.v1.ListRemovedResponse
-	23, // 22: hopcopy.v1.DestinationReply.matching_objects:type_name -> hopcopy.v1.VerifiedObject
-	24, // 23: hopcopy.v1.DestinationReply.counts:type_name -> hopcopy.v1.ObjectCounts
-	0,  // 24: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
-	10, // 25: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 0: hopcopy.v1.DestinationRequest.list_inventory:type_name -> hopcopy.v1.ListInventoryRequest
+	14, // 1: hopcopy.v1.DestinationRequest.inspect_objects:type_name -> hopcopy.v1.InspectObjectsRequest
+	7,  // 2: hopcopy.v1.DestinationRequest.complete_uploads:type_name -> hopcopy.v1.CompleteUploadsRequest
+	8,  // 3: hopcopy.v1.DestinationRequest.abort_upload:type_name -> hopcopy.v1.UploadReference
+	9,  // 4: hopcopy.v1.DestinationRequest.write_receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
+	15, // 5: hopcopy.v1.DestinationRequest.list_removed:type_name -> hopcopy.v1.ListRemovedRequest
+	6,  // 6: hopcopy.v1.DestinationRequest.retire_receipts:type_name -> hopcopy.v1.RetireReceiptsRequest
+	5,  // 7: hopcopy.v1.DestinationRequest.record_expectations:type_name -> hopcopy.v1.RecordExpectationsRequest
+	16, // 8: hopcopy.v1.DestinationRequest.match_sizes:type_name -> hopcopy.v1.MatchSizesRequest
+	17, // 9: hopcopy.v1.DestinationRequest.match_sample:type_name -> hopcopy.v1.MatchSampleRequest
+	18, // 10: hopcopy.v1.DestinationRequest.copy_object:type_name -> hopcopy.v1.CopyObjectRequest
+	3,  // 11: hopcopy.v1.DestinationRequest.probe_directories:type_name -> hopcopy.v1.ProbeDirectoriesRequest
+	2,  // 12: hopcopy.v1.DestinationRequest.withdraw_siblings:type_name -> hopcopy.v1.WithdrawSiblingsRequest
+	19, // 13: hopcopy.v1.DestinationRequest.token:type_name -> hopcopy.v1.FencingToken
+	4,  // 14: hopcopy.v1.ProbeDirectoriesRequest.samples:type_name -> hopcopy.v1.MountSample
+	8,  // 15: hopcopy.v1.CompleteUploadsRequest.uploads:type_name -> hopcopy.v1.UploadReference
+	9,  // 16: hopcopy.v1.CompleteUploadsRequest.receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
+	20, // 17: hopcopy.v1.UploadReference.condition:type_name -> hopcopy.v1.PublishCondition
+	11, // 18: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
+	12, // 19: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
+	21, // 20: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
+	22, // 21: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
+	23, // 22: hopcopy.v1.DestinationReply.removed:type_name -> hopcopy.v1.ListRemovedResponse
+	24, // 23: hopcopy.v1.DestinationReply.matching_objects:type_name -> hopcopy.v1.VerifiedObject
+	25, // 24: hopcopy.v1.DestinationReply.counts:type_name -> hopcopy.v1.ObjectCounts
+	0,  // 25: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
+	11, // 26: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_wire_destination_proto_init() }
@@ -1368,6 +1446,7 @@ func file_wire_destination_proto_init() {
 		(*DestinationRequest_CreateIdentity)(nil),
 		(*DestinationRequest_ProbeDirectories)(nil),
 		(*DestinationRequest_RecordMount)(nil),
+		(*DestinationRequest_WithdrawSiblings)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1375,7 +1454,7 @@ func file_wire_destination_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_destination_proto_rawDesc), len(file_wire_destination_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,6 +49,8 @@ func (d *Destination) executeCall(
 		if err == nil {
 			reply.Counts, err = d.countRetirements(ctx, target, pass, kind.RetireReceipts)
 		}
+	case *wire.DestinationRequest_WithdrawSiblings:
+		reply.ObjectErrors, err = d.withdrawSiblings(ctx, target, pass, kind.WithdrawSiblings)
 	case *wire.DestinationRequest_RecordExpectations:
 		err = d.recordExpectations(ctx, target, pass, kind.RecordExpectations)
 	case *wire.DestinationRequest_InspectObjects:

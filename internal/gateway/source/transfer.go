@@ -13,7 +13,6 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
-	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -34,6 +33,7 @@ type Transfer struct {
 	// Run sets the other fields.
 	stores    *stores
 	stage     manifest.Stage
+	siblings  [][]siblingGroup
 	tracker   *tracker
 	hashing   inPlaceHashing
 	receipts  *receiptBuilder
@@ -93,11 +93,17 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResul
 		return nil, err
 	}
 	t.initializeParts(segment, ctx.Done())
-	if result, err := t.sendAndHashEntries(ctx, dispatchCtx); result != nil || err != nil {
+	result, err = t.sendAndHashEntries(ctx, dispatchCtx)
+	if withdrawalErr := t.withdrawSiblings(ctx, true); withdrawalErr != nil {
+		return t.recordUnfinished(ctx, nil, withdrawalErr, retired)
+	} else if result != nil || err != nil {
 		return t.recordUnfinished(ctx, result, err, retired)
 	}
 	if err = updateAdoptedCopies(ctx, t.source.destinations, t.task.GetIndex(), t.tracker); err == nil {
 		result, err = t.recordResult(ctx)
+	}
+	if err == nil {
+		err = t.confirmSiblings(ctx)
 	}
 	if err != nil {
 		return t.recordUnfinished(ctx, nil, err, retired)
@@ -116,7 +122,7 @@ func (t *Transfer) recordUnfinished(ctx context.Context, result *wire.TaskResult
 		result.Counts = append(result.Counts, &hopcopyv1.ObjectCounts{Deleted: destination.counts.GetDeleted()})
 	}
 	if isOrderly && ctx.Err() == nil && t.tracker.entries != nil {
-		err = cmp.Or(t.writePartialReceipts(ctx, result.Counts), err)
+		err = cmp.Or(t.writePartialReceipts(ctx, result.Counts), t.confirmSiblings(ctx), err)
 	}
 	return result, err
 }
@@ -124,6 +130,7 @@ func (t *Transfer) recordUnfinished(ctx context.Context, result *wire.TaskResult
 // initializeParts creates the parts that depend on the task's segment. aborted ends the open deliveries.
 func (t *Transfer) initializeParts(segment manifest.Segment, aborted <-chan struct{}) {
 	s := t.source
+	t.siblings = groupSiblings(segment.Entries, len(s.destinations))
 	t.tracker = newTracker(segment.Entries, t.task, t.stopDispatch)
 	t.stage = segment.Stage
 	t.hashing = newInPlaceHashing(segment.Entries)
@@ -160,7 +167,7 @@ func (t *Transfer) sendEntries(ctx, dispatchCtx context.Context) (*wire.TaskResu
 			if result := t.reportLostParts(staged); result != nil {
 				return result, nil
 			}
-		} else if err := t.withholdSiblings(dispatchCtx); err != nil {
+		} else if err := t.checkSiblings(dispatchCtx); err != nil {
 			return nil, cmp.Or(context.Cause(dispatchCtx), err)
 		} else if t.reservation.waitForDispatch(dispatchCtx) {
 			return &wire.TaskResult{Outcome: wire.TaskOutcome_TASK_OUTCOME_RETURNED}, nil
@@ -170,23 +177,10 @@ func (t *Transfer) sendEntries(ctx, dispatchCtx context.Context) (*wire.TaskResu
 		}
 		t.finishDispatch()
 		t.sender.waitForOperations()
-		t.completer.completeDeferredUploads(ctx, t.hashing.isEmpty())
+		t.completer.completeDeferredUploads(ctx, t.hashing.isEmpty() && t.siblings == nil)
 	}
 	t.finishDispatch()
 	return nil, nil
-}
-
-// withholdSiblings fails all sentinels of a directory where one of them is known to fail.
-func (t *Transfer) withholdSiblings(ctx context.Context) error {
-	if !t.stage.PublishLast {
-		return nil
-	}
-	failures, err := t.stores.reconciler.CheckSiblings(ctx, manifest.Segment{Stage: t.stage, Entries: t.tracker.entries})
-	for _, failed := range failures {
-		t.tracker.recordError(failed.EntryIndex, failed.Mask,
-			outcome.WithClass(outcome.ObjectFailed, errors.New(failed.Cause)))
-	}
-	return err
 }
 
 // finishDispatch admits the next task. A task that hashes keeps its backlog slot until that is done.

@@ -27,6 +27,7 @@ const (
 	entryIsFromCopy = 1 << iota
 	entryHasChecksum
 	entryHasListedDigests
+	entryHasSiblings
 	entryFlagLimit
 )
 
@@ -109,7 +110,7 @@ func writeEntry(writer *recordfile.Writer, previous, entry *Entry) {
 	writer.WriteUint(uint64(entry.Role))
 	hasChecksum := entry.Checksum != checksum.Digest{}
 	writer.WriteUint(selectBit(entry.IsFromCopy, entryIsFromCopy) | selectBit(hasChecksum, entryHasChecksum) |
-		selectBit(len(entry.ListedDigests) > 0, entryHasListedDigests))
+		selectBit(len(entry.ListedDigests) > 0, entryHasListedDigests) | selectBit(entry.HasSiblings, entryHasSiblings))
 	for index := range entry.Decisions {
 		writeDecision(writer, entry, index)
 	}
@@ -143,7 +144,7 @@ func readEntry(reader *recordfile.Reader, previous, entry *Entry) {
 	entry.ParentModes = store.DirectoryModes(reader.ReadDelta(string(previous.ParentModes)))
 	entry.Role = Role(reader.ReadUint(uint64(RoleAbsent)))
 	flags := reader.ReadUint(entryFlagLimit - 1)
-	entry.IsFromCopy = flags&entryIsFromCopy != 0
+	entry.IsFromCopy, entry.HasSiblings = flags&entryIsFromCopy != 0, flags&entryHasSiblings != 0
 	for index := range entry.Decisions {
 		readDecision(reader, entry, index)
 	}

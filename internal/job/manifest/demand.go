@@ -54,8 +54,8 @@ type maskDemand struct {
 	packedBytes units.Bytes
 	packedCount int64
 	// replacingCount is the number of packed objects that need an intent.
-	replacingCount                                            int64
-	hasReceipts, hasRetirements, hasDeletions, hasWithdrawals bool
+	replacingCount                                                         int64
+	hasReceipts, hasRetirements, hasDeletions, hasWithdrawals, hasSiblings bool
 	// readsLocks means that the demand includes the read of the segment's file of refused sentinels.
 	readsLocks bool
 }
@@ -80,12 +80,10 @@ func (o Output) Summarize(layout Layout) *wire.Segment {
 	var demands demandSet
 	for i := range o.Entries {
 		demands.addEntry(layout, &o.Entries[i], o.IsWithdrawal)
-		summary.DeletesObjects = summary.DeletesObjects || o.Entries[i].GetMask(decision.Delete) != 0 && !o.IsWithdrawal
-	}
-	for _, indexes := range o.GroupSiblings() {
-		for _, index := range indexes {
-			demands.getDemand(o.Entries[index].GetNeedMask()).addSiblingCheck(&o.Entries[index])
+		if entry := &o.Entries[i]; entry.HasSiblings && entry.GetNeedMask() != 0 {
+			demands.getDemand(entry.GetNeedMask()).addSiblingCheck(entry)
 		}
+		summary.DeletesObjects = summary.DeletesObjects || o.Entries[i].GetMask(decision.Delete) != 0 && !o.IsWithdrawal
 	}
 	for _, demand := range demands {
 		demand.addFraming(layout)
@@ -241,13 +239,20 @@ func (d *maskDemand) addDestinationUsage(usage store.Usage) {
 	d.DestinationReadRequests += usage.Reads
 }
 
-// addSiblingCheck adds the read of a sentinel, and the call that checks its name, which precede the first write.
+// addSiblingCheck adds the read of a sentinel, the call that checks its name, and the calls that list the failures of
+// its directory before and after the writes.
 func (d *maskDemand) addSiblingCheck(entry *Entry) {
-	readCount := int64(max(divideRoundingUp(entry.Size, HashRangeBytes), 1))
-	d.ReadRequests += readCount
-	d.RetrievalFee += int64(entry.Class.ComputeRetrievalFee(readCount, entry.Size))
-	d.OverheadBytes += int64(len(entry.Key)+len(entry.Version)+len(entry.ParentModes)) +
-		ObjectHeaderBytes + CallFramingBytes
+	if entry.Role == RoleWhole {
+		readCount := int64(max(divideRoundingUp(entry.Size, HashRangeBytes), 1))
+		d.ReadRequests += readCount
+		d.RetrievalFee += int64(entry.Class.ComputeRetrievalFee(readCount, entry.Size))
+	}
+	d.OverheadBytes += int64(2*len(entry.Key)+len(entry.Version)+len(entry.ParentModes)) + ObjectHeaderBytes
+	if !d.hasSiblings {
+		d.hasSiblings = true
+		d.WriteRequests += 2
+		d.OverheadBytes += 3 * CallFramingBytes
+	}
 }
 
 func (d *maskDemand) addReceipt(entry *Entry) {

@@ -35,6 +35,8 @@ type Entry struct {
 	Role Role
 	// IsFromCopy is as in decision.Facts.
 	IsFromCopy bool
+	// HasSiblings means that the entry is a sentinel, and that its directory may have another one.
+	HasSiblings bool
 	// HasUnknownKind means that the lookup of a failed key has failed, so it may be a directory. It is not stored.
 	HasUnknownKind bool
 	// KeptDepth is as in store.Deletion. If the source has an empty directory at that depth, the entry has its ModTime.

@@ -54,5 +54,7 @@ func (e *Entry) BuildRange(offset, length units.Bytes, needMask uint32) Entry {
 	for index := range bitmask.IterateIndexes(needMask) {
 		decisions[index] = decision.Decision{Action: decision.Send, IsNew: true}
 	}
-	return Entry{Object: e.Object, Role: RoleRange, Offset: offset, Length: length, Decisions: decisions}
+	return Entry{
+		Object: e.Object, Role: RoleRange, HasSiblings: e.HasSiblings, Offset: offset, Length: length, Decisions: decisions,
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 )
 
@@ -69,6 +70,22 @@ func (o *openSentinels) takeRecent(depth int) (taken []Entry) {
 		return isTaken
 	})
 	return taken
+}
+
+// describeDirectory reports whether the directory of depth may have several selected sentinels, and whether they are
+// many or one exceeds minSplitBytes.
+func (o *openSentinels) describeDirectory(depth int, minSplitBytes units.Bytes) (hasSiblings, maySpanSegments bool) {
+	if o.overflowed[depth] != nil {
+		return true, true
+	}
+	selectedCount := 0
+	for i := range o.recent {
+		if s := &o.recent[i]; s.Role != RoleAbsent && s.IsSelected() && computeSentinelDepth(s.Key) == depth {
+			selectedCount++
+			maySpanSegments = maySpanSegments || s.Size > minSplitBytes
+		}
+	}
+	return selectedCount > 1, maySpanSegments
 }
 
 // closeDirectory passes each sentinel of depth to release, in key order, with the state of its siblings.

@@ -101,6 +101,8 @@ func NewSegmenter(layout Layout, emit func(Output) error) *Segmenter {
 	s.demandBytes = map[uint32]int64{}
 	s.sentinels.addEntry = s.addStagedEntry
 	s.sentinels.emitFullSegments = s.emitFullSegments
+	s.sentinels.emitAllSegments = func() error { return s.emitOpenSegments(true) }
+	s.sentinels.minSplitBytes = s.computeSegmentBytes(0)
 	return s
 }
 

@@ -2,9 +2,9 @@ package manifest
 
 import (
 	"bytes"
-	"maps"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -32,25 +32,10 @@ type sentinelTracker struct {
 	open     openSentinels
 	// addEntry receives each sentinel and withdrawal. firstSegment is nil unless a sentinel can precede other segments.
 	addEntry func(entry Entry, stage Stage, firstSegment *uint64)
-	// emitFullSegments bounds the open segments while many sentinels are released.
-	emitFullSegments func() error
-}
-
-// GroupSiblings returns the indexes of the sentinels that the segment sends, by directory, for each directory with
-// several of them.
-func (s Segment) GroupSiblings() map[string][]int {
-	if !s.PublishLast {
-		return nil
-	}
-	groups := map[string][]int{}
-	for i := range s.Entries {
-		if s.Entries[i].GetNeedMask() != 0 {
-			prefix := GetParentPrefix(s.Entries[i].Key)
-			groups[prefix] = append(groups[prefix], i)
-		}
-	}
-	maps.DeleteFunc(groups, func(_ string, indexes []int) bool { return len(indexes) == 1 })
-	return groups
+	// emitFullSegments bounds the open segments while many sentinels are released. emitAllSegments leaves none open.
+	emitFullSegments, emitAllSegments func() error
+	// minSplitBytes is a size up to which no sentinel has its own segments.
+	minSplitBytes units.Bytes
 }
 
 // computeSentinelDepth returns the depth of the directory that a sentinel covers.
@@ -73,8 +58,20 @@ func (t *sentinelTracker) enterDirectories(key string, segmentIndex uint64) {
 // leaveDirectories closes all but the first keptCount directories, and releases their sentinels.
 func (t *sentinelTracker) leaveDirectories(keptCount int) error {
 	for depth := len(t.subtrees) - 1; depth >= keptCount; depth-- {
+		hasSiblings, maySpanSegments := t.open.describeDirectory(depth, t.minSplitBytes)
+		// A failure withholds whole segments. That of a neighbouring directory must not withhold only some siblings.
+		isolate := func() error {
+			if depth == 0 || !hasSiblings || !maySpanSegments {
+				return nil
+			}
+			return t.emitAllSegments()
+		}
+		if err := isolate(); err != nil {
+			return err
+		}
 		closed := t.subtrees[depth]
 		err := t.open.closeDirectory(depth, func(sentinel *Entry, siblings *siblingStates) {
+			sentinel.HasSiblings = hasSiblings
 			t.releaseSentinel(sentinel, depth, siblings)
 			closed.addEntry(sentinel)
 		}, t.emitFullSegments)
@@ -84,6 +81,9 @@ func (t *sentinelTracker) leaveDirectories(keptCount int) error {
 		t.subtrees = t.subtrees[:depth]
 		for index := 0; depth > 0 && index < len(closed.states); index++ {
 			t.subtrees[depth-1].states[index] |= closed.states[index]
+		}
+		if err := isolate(); err != nil {
+			return err
 		}
 	}
 	return nil

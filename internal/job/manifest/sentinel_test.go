@@ -137,16 +137,31 @@ func TestSkippedArchivedSentinelIsWithdrawnAndDeferred(t *testing.T) {
 	require.Equal(t, [3]uint32{1, 1, 0}, masks, "the masks of Withdraw, Defer and Send")
 }
 
-// The test passes only while its bug exists. One task is expected to check both sentinels.
-func TestKnownBug064LargeSentinelIsNotCheckedWithItsSibling(t *testing.T) {
-	outputs := buildOutputs(t, directoryLayout, nil, []Entry{
+func TestSiblingsInSeveralSegmentsAreMarkedAndShareNoneWithOtherDirectories(t *testing.T) {
+	entries := []Entry{
+		buildSizedEntry("before/a", 3, 1),
 		buildSizedEntry("run/a", 3, 1),
 		buildSizedEntry("run/b", 7*units.GiB+3, 1),
-	})
-	require.Greater(t, len(outputs), 1)
-	for _, output := range outputs {
-		require.Empty(t, output.GroupSiblings())
+		buildSizedEntry("run/c", 3, 1),
+		buildSizedEntry("run2/a", 3, 1),
+		buildSizedEntry("run2/data", 7, 1),
 	}
+	var publishedKeys [][]string
+	rangeCount := 0
+	for _, output := range buildOutputs(t, directoryLayout, nil, entries) {
+		var keys []string
+		for _, entry := range output.Entries {
+			require.Equal(t, GetParentPrefix(entry.Key) == "run/", entry.HasSiblings, entry.Key)
+			keys = append(keys, entry.Key)
+		}
+		if output.hasRole(RoleRange) {
+			rangeCount++
+		} else if !output.IsWithdrawal {
+			publishedKeys = append(publishedKeys, keys)
+		}
+	}
+	require.Greater(t, rangeCount, 1, "all gateways share a large sentinel")
+	require.Equal(t, [][]string{{"before/a"}, {"run/a"}, {"run/b"}, {"run/c"}, {"run2/data"}, {"run2/a"}}, publishedKeys)
 }
 
 // The segments of one stage write one run of receipts, whose keys must ascend.

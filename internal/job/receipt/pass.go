@@ -35,7 +35,7 @@ type FileID struct {
 // RunSuffix distinguishes the runs of one pass, whose keys interleave. That of ordinary segments is empty.
 type RunSuffix string
 
-// A withdrawn sentinel's run sorts before the run that publishes it again.
+// A withdrawn sentinel's run sorts before the run that publishes it again, and that before the runs of NewSiblingRun.
 const (
 	// RunRetired holds the receipts whose State a pass has changed.
 	RunRetired RunSuffix = ".retired"
@@ -43,6 +43,7 @@ const (
 	RunReused    RunSuffix = ".reused"
 	runWithdrawn RunSuffix = ".hold"
 	runSentinels RunSuffix = ".last"
+	runSiblings  RunSuffix = ".withheld"
 )
 
 // FormatSentinelRun returns the run of the sentinels with depth directories above them, or of their withdrawals.

@@ -50,7 +50,8 @@ func countFiles(runs []run) (count int) {
 // isRetirement reports whether the run holds only changes of state.
 func (r run) isRetirement() bool {
 	suffix := path.Ext(r.directory)
-	return suffix == string(RunRetired) || strings.HasPrefix(suffix, string(runWithdrawn))
+	return suffix == string(RunRetired) || strings.HasPrefix(suffix, string(runWithdrawn)) ||
+		strings.HasPrefix(suffix, string(runSiblings))
 }
 
 type tableFile struct {
