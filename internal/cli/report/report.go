@@ -154,7 +154,7 @@ func joinReceipts(
 			}
 			objects := make([][]Result, len(segment.Entries))
 			for _, target := range destinations {
-				if err := target.appendResults(ctx, segment.Entries, objects); err != nil {
+				if err := target.appendResults(ctx, segment, objects); err != nil {
 					return nil, err
 				}
 			}
@@ -173,8 +173,9 @@ func joinReceipts(
 	return err
 }
 
-// appendResults appends the result of entries[i], if it concerns this destination, to objects[i].
-func (d destination) appendResults(ctx context.Context, entries []manifest.Entry, objects [][]Result) error {
+// appendResults appends the result of segment.Entries[i], if it concerns this destination, to objects[i].
+func (d destination) appendResults(ctx context.Context, segment manifest.Segment, objects [][]Result) error {
+	entries := segment.Entries
 	receipts, err := d.lookupOwnReceipts(ctx, entries)
 	if err != nil {
 		return err
@@ -184,11 +185,21 @@ func (d destination) appendResults(ctx context.Context, entries []manifest.Entry
 		isReportedLast := receipts[i].State == receipt.StateDeleted && d.reportsDeletionsLast()
 		if d.getPlannedStatus(&entries[i]) != "" && !isReportedLast {
 			result := d.buildResult(&entries[i], &receipts[i])
+			if segment.PublishLast && result.Status == StatusPending && d.hasWithheldRemainder() {
+				result.Status = StatusDeferred
+			}
 			result.ReportedIndex = d.reportedIndex
 			objects[i] = append(objects[i], result)
 		}
 	}
 	return err
+}
+
+// hasWithheldRemainder reports whether the job has failed after all of its work, apart from the withheld sentinels.
+func (d destination) hasWithheldRemainder() bool {
+	progress := d.job.GetDestinations()
+	return d.job.GetState() == hopcopyv1.JobState_JOB_STATE_FAILED && d.index < len(progress) &&
+		progress[d.index].GetCounts() != nil && progress[d.index].GetCounts().GetPending() == 0
 }
 
 // lookupOwnReceipts returns, for each of entries, the job's receipt that proves its outcome, or a zero one.

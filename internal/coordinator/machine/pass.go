@@ -35,6 +35,7 @@ func (j *job) checkCompletion() {
 	case j.progress.Pass.FailedObjects > 0:
 		// A pass that ends with its listing has just compared every object.
 		if j.record.Phase == phaseList || j.finisher.CheckFailedPass() {
+			j.pass.DeferWithheldSentinels()
 			j.end(stateFailed, causeOther, j.pass.DescribeFailures())
 		}
 	default:

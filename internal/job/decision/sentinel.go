@@ -56,7 +56,7 @@ func (s Siblings) GetOthers(own Decision) Directory { return s.twice | s.once&^g
 func DecideSentinel(own Decision, source Source, directory Directory, options Options,
 ) (withdrawal, publication Decision) {
 	if own.Action == Omit {
-		if directory&(HasChange|HasFailure) != 0 && source != SourceVanished {
+		if directory != 0 && source != SourceVanished {
 			withdrawal = Decision{Action: Withdraw, Reason: Unselected}
 		}
 		return withdrawal, own

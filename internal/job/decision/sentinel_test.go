@@ -62,10 +62,10 @@ func TestSentinelKeepsEveryInvariantInEveryDirectoryState(t *testing.T) {
 			isWithdrawn,
 			func(o sentinelOutcome) bool { return !(1<<Keep | Recording).Contains(o.publication.Action) },
 		},
-		"an unselected sentinel is never published, and is withdrawn only for a change or a failure": {
+		"an unselected sentinel is never published, and is withdrawn unless its directory stays complete": {
 			func(o sentinelOutcome) bool { return !isSelected(o) },
 			func(o sentinelOutcome) bool {
-				return o.publication.Action == Omit && isWithdrawn(o) == (o.directory&(HasChange|HasFailure) != 0) &&
+				return o.publication.Action == Omit && isWithdrawn(o) == (o.directory != 0) &&
 					(!isWithdrawn(o) || o.withdrawal.Reason == Unselected)
 			},
 		},

@@ -131,6 +131,12 @@ func (t *target) predictSentinel(expected outcomeSet, actual map[*target]outcome
 	} else if t.isDeleted || t.hasUnsettledDirectory() && expected&outcomeConsumed != 0 {
 		expected |= outcomeSent
 	}
+	// A failure in transfer withholds whole segments, which may hold the sentinels of neighbouring directories.
+	if expected&(outcomeSent|outcomePresent) != 0 && slices.ContainsFunc(t.job.listTargets(t.root), func(other *target) bool {
+		return actual[other] == outcomeFailed && (other.isContended() || other.isBelowObstacle())
+	}) {
+		expected |= outcomeDeferred
+	}
 	for _, other := range t.listCovered() {
 		// Two sentinels of one directory are no reason for each other.
 		hasOwnCause := !t.isSiblingSentinel(other) || other.isContended() || other.expected&outcomesBlocked != 0 ||

@@ -213,6 +213,16 @@ func (p *Pass) CheckReceipts() {
 	}
 }
 
+// DeferWithheldSentinels requires IsQueueFinished, after which only the sentinels that a failure withholds are pending.
+func (p *Pass) DeferWithheldSentinels() {
+	for _, totals := range p.progress.Pass.Destinations {
+		if pendingCount := totals.Counts.GetPending(); pendingCount > 0 {
+			totals.Counts = totals.Counts.ApplyResults(&hopcopyv1.ObjectCounts{Deferred: pendingCount})
+		}
+	}
+	p.markChanged()
+}
+
 // DescribeFailures returns why a pass with failed objects fails its job.
 func (p *Pass) DescribeFailures() string {
 	reason := fmt.Sprintf("%d of %d objects failed", p.progress.Pass.FailedObjects, p.progress.Pass.Listed.Objects)
