@@ -410,14 +410,23 @@ func TestNoRerunDeletesBelowASentinelThatCannotBeWithdrawn(t *testing.T) {
 	j.requireReceipts(0, "run/DONE", "run/kept")
 }
 
-func TestRefusedSentinelOfTheRootPausesTheJob(t *testing.T) {
-	j := startSelectingJob(t, &hopcopyv1.Selection{PublishLast: []string{"DONE"}})
-	j.writeSource("DONE", 10)
-	require.Empty(t, j.copyInOrder())
-	j.writeSource("reads", 10)
-	j.refuseDeletions("DONE")
-	j.startPass(j.pass.GetNumber() + 1)
-	segments := j.listSegments()
-	withdrawal := segments[slices.IndexFunc(segments, (*wire.Segment).GetWithdrawsSentinels)]
-	j.requireOutcome(outcomeUnavailable, j.awaitResult("source", j.startSegment(withdrawal, false, "")))
+func TestSentinelThatStaysInTheRootFailsTheChangesOfOnlyItsDestinationBeforeTheyAreSent(t *testing.T) {
+	for name, keepSentinel := range map[string]func(*testJob){
+		"refused": func(j *testJob) { j.refuseDeletions("DONE") },
+		"edited":  func(j *testJob) { require.NoError(j.t, os.WriteFile(j.locateCopy(0, "DONE"), []byte("edit"), 0o644)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			j := startSelectingJob(t, &hopcopyv1.Selection{PublishLast: []string{"DONE"}})
+			j.writeSource("DONE", 10)
+			require.Empty(t, j.copyInOrder())
+			j.writeSource("lane/reads", 3*chunkBytes)
+			keepSentinel(j)
+			j.writtenBytes.Store(0)
+			require.Contains(t, j.copyInOrder()["lane/reads"], "cannot change")
+			require.FileExists(t, j.locateCopy(0, "DONE"))
+			require.NoFileExists(t, j.locateCopy(0, "lane/reads"))
+			j.requireReceipts(1, "DONE", "lane/reads")
+			require.EqualValues(t, 3*chunkBytes+10, j.writtenBytes.Load(), "only the second destination gets content")
+		})
+	}
 }

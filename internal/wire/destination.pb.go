@@ -126,6 +126,7 @@ type DestinationRequest struct {
 	//	*DestinationRequest_ProbeDirectories
 	//	*DestinationRequest_RecordMount
 	//	*DestinationRequest_WithdrawSiblings
+	//	*DestinationRequest_ListLocks
 	Kind          isDestinationRequest_Kind `protobuf_oneof:"kind"`
 	Token         *FencingToken             `protobuf:"bytes,7,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -313,6 +314,15 @@ func (x *DestinationRequest) GetWithdrawSiblings() *WithdrawSiblingsRequest {
 	return nil
 }
 
+func (x *DestinationRequest) GetListLocks() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*DestinationRequest_ListLocks); ok {
+			return x.ListLocks
+		}
+	}
+	return false
+}
+
 func (x *DestinationRequest) GetToken() *FencingToken {
 	if x != nil {
 		return x.Token
@@ -392,6 +402,11 @@ type DestinationRequest_WithdrawSiblings struct {
 	WithdrawSiblings *WithdrawSiblingsRequest `protobuf:"bytes,43,opt,name=withdraw_siblings,json=withdrawSiblings,proto3,oneof"`
 }
 
+type DestinationRequest_ListLocks struct {
+	// The reply has locked_prefixes, and the error of the keys below them as its first object error.
+	ListLocks bool `protobuf:"varint,44,opt,name=list_locks,json=listLocks,proto3,oneof"`
+}
+
 func (*DestinationRequest_ListInventory) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_InspectObjects) isDestinationRequest_Kind() {}
@@ -423,6 +438,8 @@ func (*DestinationRequest_ProbeDirectories) isDestinationRequest_Kind() {}
 func (*DestinationRequest_RecordMount) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_WithdrawSiblings) isDestinationRequest_Kind() {}
+
+func (*DestinationRequest_ListLocks) isDestinationRequest_Kind() {}
 
 // A WithdrawSiblingsRequest has a destination record the failed sentinels of a task, and withdraw the published ones
 // of each named directory in which any task has failed one. The reply has an object error for each such directory.
@@ -1043,6 +1060,8 @@ type DestinationReply struct {
 	CommitMillis uint32 `protobuf:"varint,120,opt,name=commit_millis,json=commitMillis,proto3" json:"commit_millis,omitempty"`
 	// For a ProbeDirectoriesRequest: the prefixes that have got the file.
 	ProbedDirectories [][]byte `protobuf:"bytes,40,rep,name=probed_directories,json=probedDirectories,proto3" json:"probed_directories,omitempty"`
+	// For list_locks: the outermost directories whose sentinels the pass could not withdraw, up to a size limit.
+	LockedPrefixes [][]byte `protobuf:"bytes,44,rep,name=locked_prefixes,json=lockedPrefixes,proto3" json:"locked_prefixes,omitempty"`
 	// For a RetireReceiptsRequest or a partial WriteReceiptsRequest: the outcomes that its receipt file proves.
 	Counts        *v1.ObjectCounts `protobuf:"bytes,21,opt,name=counts,proto3" json:"counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1163,6 +1182,13 @@ func (x *DestinationReply) GetProbedDirectories() [][]byte {
 	return nil
 }
 
+func (x *DestinationReply) GetLockedPrefixes() [][]byte {
+	if x != nil {
+		return x.LockedPrefixes
+	}
+	return nil
+}
+
 func (x *DestinationReply) GetCounts() *v1.ObjectCounts {
 	if x != nil {
 		return x.Counts
@@ -1236,7 +1262,7 @@ var File_wire_destination_proto protoreflect.FileDescriptor
 const file_wire_destination_proto_rawDesc = "" +
 	"\n" +
 	"\x16wire/destination.proto\x12\n" +
-	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\x1a\x12wire/compare.proto\x1a\x12wire/control.proto\x1a\x10wire/reuse.proto\"\xb0\t\n" +
+	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\x1a\x12wire/compare.proto\x1a\x12wire/control.proto\x1a\x10wire/reuse.proto\"\xd1\t\n" +
 	"\x12DestinationRequest\x12I\n" +
 	"\x0elist_inventory\x18\x01 \x01(\v2 .hopcopy.v1.ListInventoryRequestH\x00R\rlistInventory\x12L\n" +
 	"\x0finspect_objects\x18\x02 \x01(\v2!.hopcopy.v1.InspectObjectsRequestH\x00R\x0einspectObjects\x12O\n" +
@@ -1255,7 +1281,9 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\x0fcreate_identity\x18( \x01(\bH\x00R\x0ecreateIdentity\x12R\n" +
 	"\x11probe_directories\x18) \x01(\v2#.hopcopy.v1.ProbeDirectoriesRequestH\x00R\x10probeDirectories\x12#\n" +
 	"\frecord_mount\x18* \x01(\tH\x00R\vrecordMount\x12R\n" +
-	"\x11withdraw_siblings\x18+ \x01(\v2#.hopcopy.v1.WithdrawSiblingsRequestH\x00R\x10withdrawSiblings\x12.\n" +
+	"\x11withdraw_siblings\x18+ \x01(\v2#.hopcopy.v1.WithdrawSiblingsRequestH\x00R\x10withdrawSiblings\x12\x1f\n" +
+	"\n" +
+	"list_locks\x18, \x01(\bH\x00R\tlistLocks\x12.\n" +
 	"\x05token\x18\a \x01(\v2\x18.hopcopy.v1.FencingTokenR\x05tokenB\x06\n" +
 	"\x04kindJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0f\"O\n" +
 	"\x17WithdrawSiblingsRequest\x12\x18\n" +
@@ -1307,7 +1335,7 @@ const file_wire_destination_proto_rawDesc = "" +
 	" \x03(\tR\n" +
 	"mountNames\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\v \x01(\bR\tisPartialJ\x04\b\a\x10\b\"\xa0\x06\n" +
+	"is_partial\x18\v \x01(\bR\tisPartialJ\x04\b\a\x10\b\"\xc9\x06\n" +
 	"\x10DestinationReply\x122\n" +
 	"\x05error\x18\x01 \x01(\v2\x1c.hopcopy.v1.DestinationErrorR\x05error\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\fR\bversions\x12S\n" +
@@ -1322,7 +1350,8 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\x10matching_objects\x18[ \x03(\v2\x1a.hopcopy.v1.VerifiedObjectR\x0fmatchingObjects\x128\n" +
 	"\x18is_transcoder_backlogged\x18\x0f \x01(\bR\x16isTranscoderBacklogged\x12#\n" +
 	"\rcommit_millis\x18x \x01(\rR\fcommitMillis\x12-\n" +
-	"\x12probed_directories\x18( \x03(\fR\x11probedDirectories\x120\n" +
+	"\x12probed_directories\x18( \x03(\fR\x11probedDirectories\x12'\n" +
+	"\x0flocked_prefixes\x18, \x03(\fR\x0elockedPrefixes\x120\n" +
 	"\x06counts\x18\x15 \x01(\v2\x18.hopcopy.v1.ObjectCountsR\x06counts\x1a]\n" +
 	"\x11ObjectErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
@@ -1447,6 +1476,7 @@ func file_wire_destination_proto_init() {
 		(*DestinationRequest_ProbeDirectories)(nil),
 		(*DestinationRequest_RecordMount)(nil),
 		(*DestinationRequest_WithdrawSiblings)(nil),
+		(*DestinationRequest_ListLocks)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

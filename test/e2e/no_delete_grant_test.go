@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,7 @@ import (
 	"github.com/hopcopy/hopcopy/test/harness"
 )
 
-func TestSentinelThatCannotBeWithdrawnPausesTheJobBeforeAnyPayload(t *testing.T) {
+func TestSentinelThatCannotBeWithdrawnFailsTheChangesBeforeAnyPayload(t *testing.T) {
 	f := newFixture(t)
 	_, bucket := f.startBucketServer("s3", "relay")
 	bucket.SetHandler(func(e *bucketserver.Exchange) {
@@ -25,7 +26,12 @@ func TestSentinelThatCannotBeWithdrawnPausesTheJobBeforeAnyPayload(t *testing.T)
 	f.writeSourceKeys("first", "sentinel")
 	f.copyLocations(0, arguments...)
 	f.writeSourceKeys("second")
-	require.Contains(t, f.copyLocations(harness.ExitPaused, arguments...).Reason, "s3:DeleteObject")
+	job := fetchDocument[struct {
+		Reason   string
+		Warnings []string
+	}](f, 1, append([]string{"cp", "--max-cost", "1"}, arguments...)...)
+	require.Contains(t, job.Reason, `"second"`)
+	require.Contains(t, strings.Join(job.Warnings, "\n"), "s3:DeleteObject")
 	versions, err := bucket.direct.ListVersions(f.ctx)
 	require.NoError(t, err)
 	require.NotContains(t, versions, "copy/second")
@@ -35,7 +41,7 @@ func TestDryRunQuotesTheRestOfAPausedJob(t *testing.T) {
 	f := newFixture(t)
 	_, bucket := f.startBucketServer("s3", "relay")
 	bucket.SetHandler(func(e *bucketserver.Exchange) {
-		if e.Request.Method == http.MethodDelete && e.Request.URL.Path == "/data/copy/sentinel" {
+		if e.Request.Method == http.MethodPut && e.Request.URL.Path == "/data/copy/second" {
 			e.Status = http.StatusForbidden
 		} else {
 			e.ForwardRequest()

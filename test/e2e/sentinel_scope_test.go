@@ -83,3 +83,18 @@ func TestOtherContentOfSentinelsFailsThemAndWithholdsTheirSibling(t *testing.T) 
 	require.Equal(t, map[string]string{"run/a.done": "copied", "run/b.done": "copied", "run/c.done": "copied"},
 		f.getStatuses(job, 1))
 }
+
+func TestEditedSentinelOfTheRootStopsOnlyItsDestination(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("DONE", "run/key")
+	flags := []string{"--max-cost", "1", "--publish-last", "DONE"}
+	f.runCopy(0, flags...)
+	f.editCopy("DONE", "partner")
+	f.writeSourceFile("run/key", []byte("new"))
+	job := f.runCopy(1, flags...)
+	require.Equal(t, map[string]string{"DONE": "failed", "run/key": "failed"}, f.getStatuses(job, 0))
+	requireContent(t, "partner", f.destinations[0], "DONE")
+	requireContent(t, "run/key", f.destinations[0], "run/key")
+	requireContent(t, "new", f.destinations[1], "run/key")
+	requireContent(t, "DONE", f.destinations[1], "DONE")
+}

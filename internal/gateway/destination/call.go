@@ -51,6 +51,8 @@ func (d *Destination) executeCall(
 		}
 	case *wire.DestinationRequest_WithdrawSiblings:
 		reply.ObjectErrors, err = d.withdrawSiblings(ctx, target, pass, kind.WithdrawSiblings)
+	case *wire.DestinationRequest_ListLocks:
+		err = d.listLocks(ctx, target, pass, reply)
 	case *wire.DestinationRequest_RecordExpectations:
 		err = d.recordExpectations(ctx, target, pass, kind.RecordExpectations)
 	case *wire.DestinationRequest_InspectObjects:

@@ -65,6 +65,25 @@ func (d *Destination) checkPublication(ctx context.Context, pass *wire.Pass, key
 	return err
 }
 
+// listLocks lets a source fail the keys that checkPublication would reject, without paying for their transfer.
+func (d *Destination) listLocks(ctx context.Context, target store.Store, pass *wire.Pass, reply *wire.DestinationReply,
+) error {
+	const maxPrefixBytes = 1 << 20
+	locked, err := d.getLockedDirectories(ctx, target, pass, allDepths)
+	prefixBytes := 0
+	for prefix, isReadOnly := range locked {
+		if _, isEnclosed := locked.findLock(prefix); isReadOnly && !isEnclosed && prefixBytes < maxPrefixBytes {
+			reply.LockedPrefixes, prefixBytes = append(reply.LockedPrefixes, []byte(prefix)), prefixBytes+len(prefix)
+		}
+	}
+	if len(reply.LockedPrefixes) > 0 {
+		reply.ObjectErrors = map[uint32]*wire.DestinationError{
+			0: outcome.EncodeError(outcome.WithClass(outcome.ObjectFailed, errSentinelKept)),
+		}
+	}
+	return err
+}
+
 // isLocked reports whether key is below one of lockedDirectories.
 func (r retirer) isLocked(key string) bool {
 	isLocked, _ := r.lockedDirectories.findLock(key)

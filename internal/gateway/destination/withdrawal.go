@@ -3,7 +3,6 @@ package destination
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 
@@ -39,7 +38,7 @@ func (d *Destination) inspectSentinels(ctx context.Context, target store.Store, 
 // retireSentinel returns the version to delete, and sets receipt.FlagDeleting in stored. If the sentinel is absent, it
 // makes stored a tombstone. It clears stored if the sentinel stays, or is not the job's to retire.
 func (r retirer) retireSentinel(entry *manifest.Entry, facts decision.Facts, stored *receipt.Receipt,
-) (_ store.Version, locksDirectory bool, _ error) {
+) (_ store.Version, locksDirectory bool) {
 	reason := entry.Decisions[0].Reason
 	_, isReadOnly := r.lockedDirectories.findLock(entry.Key)
 	switch {
@@ -48,22 +47,17 @@ func (r retirer) retireSentinel(entry *manifest.Entry, facts decision.Facts, sto
 		withdrawal := decision.DecideWithdrawal(reason, facts, r.policy.Options)
 		if withdrawal == decision.RemoveSentinel {
 			stored.Flags = stored.Flags&^receipt.FlagDeletionRefused | receipt.FlagDeleting
-			return facts.Version, false, nil
+			return facts.Version, false
 		}
-		// The root's sentinel would lock every key, so the job fails instead of sending them.
-		if locksDirectory = withdrawal == decision.LockDirectory; locksDirectory &&
-			manifest.GetParentPrefix(entry.Key) == "" {
-			return "", false, outcome.WithClass(outcome.Fatal, fmt.Errorf("the sentinel %q is not an unmodified delivery from "+
-				"this source, and nothing may change below it; remove it, or use --existing replace", entry.Key))
-		}
+		locksDirectory = withdrawal == decision.LockDirectory
 	// The tombstone may be that of an earlier attempt, whose file this one replaces.
 	case reason != decision.Unselected || stored.State == receipt.StateForgotten ||
 		!stored.State.IsTombstone() && stored.GetProvenance(r.policy.SourceID).IsWritten():
 		stored.State = receipt.StateForgotten
-		return "", false, nil
+		return "", false
 	}
 	*stored = receipt.Receipt{}
-	return "", locksDirectory, nil
+	return "", locksDirectory
 }
 
 // deleteSentinels deletes each of entries that has an element of versions, and makes its receipt a tombstone,
@@ -87,8 +81,7 @@ func (r retirer) deleteSentinels(ctx context.Context, id receipt.FileID, entries
 		if errors.Is(err, store.ErrChanged) {
 			return outcome.WithClass(outcome.StateLost, err) // The next pass decides on the new object.
 		}
-		// The root's sentinel would lock every key, so the job pauses instead of sending them.
-		if manifest.GetParentPrefix(entries[i].Key) != "" && store.IsObjectError(err) {
+		if store.IsObjectError(err) {
 			// The store may have applied an attempt whose reply was an error or was lost.
 			refusal := err
 			if _, err = r.target.Stat(ctx, entries[i].Key); !errors.Is(err, store.ErrNotFound) {

@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,9 +16,23 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
+// An unavailableStore fails each deletion without applying it.
+type unavailableStore struct{ store.Store }
+
+func (s unavailableStore) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.Writer, error) {
+	writer, err := s.Store.OpenWriter(ctx, jobID, gatewayID)
+	return unavailableDeleter{writer}, err
+}
+
+type unavailableDeleter struct{ store.Writer }
+
+func (unavailableDeleter) DeleteObject(context.Context, store.Deletion) error {
+	return store.ErrUnavailable
+}
+
 func TestRetryKeepsTheWithdrawalOfAnUnselectedSentinel(t *testing.T) {
 	for name, wrapStore := range map[string]func(store.Store) store.Store{
-		"before the deletion": func(target store.Store) store.Store { return refusingStore{target} },
+		"before the deletion": func(target store.Store) store.Store { return unavailableStore{target} },
 		"after the deletion":  func(target store.Store) store.Store { return interruptedStore{target} },
 	} {
 		t.Run(name, func(t *testing.T) {

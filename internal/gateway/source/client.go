@@ -31,6 +31,7 @@ type destinationClient struct {
 	key       *chunk.Key
 	network   Network
 	emptiness emptinessHint
+	locks     lockCache
 	// newestRunStart is the last value that an inventory page has reported.
 	newestRunStart atomic.Int64
 }

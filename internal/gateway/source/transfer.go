@@ -148,6 +148,9 @@ func (t *Transfer) initializeParts(segment manifest.Segment, aborted <-chan stru
 
 // sendEntries runs rounds until no entry is pending. It returns a result only if the task ends unfinished.
 func (t *Transfer) sendEntries(ctx, dispatchCtx context.Context) (*wire.TaskResult, error) {
+	if err := t.failLockedEntries(dispatchCtx); err != nil {
+		return nil, cmp.Or(context.Cause(dispatchCtx), err)
+	}
 	if result, err := t.copyFromOrigins(ctx, dispatchCtx); result != nil || err != nil {
 		return result, err
 	}

@@ -102,7 +102,8 @@ func (t *Table) selectJob(jobID string) *Table {
 // HasDeliveries reports whether destination has a run of jobID with other receipts than changes of state.
 func HasDeliveries(ctx context.Context, destination store.Metadata, jobID string) (bool, error) {
 	table, err := openFiles(ctx, destination, ListFiles(destination))
-	return err == nil && slices.ContainsFunc(table.selectJob(jobID).runs, func(r run) bool { return !r.isRetirement() }), err
+	return err == nil &&
+		slices.ContainsFunc(table.selectJob(jobID).runs, func(r run) bool { return !r.isRetirement() }), err
 }
 
 // CountFiles returns the number of files in each run, by directory.

@@ -43,7 +43,7 @@ func (j *Job) CheckResult(result Result) {
 		hasFailedKey = hasFailedKey || row.Status == "failed"
 	}
 	isComplete := result.State == StateDone ||
-		result.State == StateFailed && (hasFailedKey || j.namesObstacle(result.Reason))
+		result.State == StateFailed && hasFailedKey
 	switch {
 	case result.State == StateDone && hasFailedKey:
 		m.AddViolation("done with a failed key", "%v", result.RowsByPath)
@@ -158,7 +158,7 @@ func (t *target) checkOutcome(actual map[*target]outcomeSet, result Result) {
 		m.AddViolation("unexpected outcome", "%s is %v, expected %v; its row is %+v",
 			t.path, outcome, expected, result.RowsByPath[t.path])
 	case t.isSentinel() && outcome&outcomesBlocked != 0:
-		if t.copy.object != nil && t.isWithdrawable() == yes && t.hasIncompleteDirectory(actual) {
+		if t.copy.object != nil && t.isWithdrawable() == yes && t.hasIncompleteDirectory(actual) && !t.isBelowObstacle() {
 			m.AddViolation("sentinel over an incomplete directory", "%s stays", t.path)
 		}
 	case t.isWritten && outcome != outcomeSent, t.isDeleted && !t.isSentinel() && outcome != outcomeDeleted:

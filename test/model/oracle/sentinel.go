@@ -3,7 +3,6 @@ package oracle
 import (
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/test/model/history"
@@ -68,16 +67,6 @@ func (t *target) isObstacle() bool {
 	return t.isSentinel() && t.job.Existing == history.PolicyUpdate && (t.isContended() || t.wasForeign)
 }
 
-// namesObstacle reports whether reason names a sentinel that the job may have been unable to withdraw.
-func (j *Job) namesObstacle(reason string) bool {
-	for _, t := range j.targetsByPath {
-		if t.isObstacle() && strings.Contains(reason, strconv.Quote(t.key)) {
-			return true
-		}
-	}
-	return false
-}
-
 // isBelowObstacle reports whether a sentinel of another writer may cover t.
 func (t *target) isBelowObstacle() bool {
 	return slices.ContainsFunc(t.job.listTargets(t.root), func(sentinel *target) bool {
@@ -132,9 +121,10 @@ func (t *target) predictSentinel(expected outcomeSet, actual map[*target]outcome
 		expected |= outcomeSent
 	}
 	// A failure in transfer withholds whole segments, which may hold the sentinels of neighbouring directories.
-	if expected&(outcomeSent|outcomePresent) != 0 && slices.ContainsFunc(t.job.listTargets(t.root), func(other *target) bool {
-		return actual[other] == outcomeFailed && (other.isContended() || other.isBelowObstacle())
-	}) {
+	if expected&(outcomeSent|outcomePresent) != 0 &&
+		slices.ContainsFunc(t.job.listTargets(t.root), func(other *target) bool {
+			return actual[other] == outcomeFailed && (other.isContended() || other.isBelowObstacle())
+		}) {
 		expected |= outcomeDeferred
 	}
 	for _, other := range t.listCovered() {
