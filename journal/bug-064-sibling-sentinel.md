@@ -42,8 +42,10 @@ What failed: the first version named a withdrawn sentinel as its task's oldest o
 - **Cost.** Nothing for a directory with one sentinel. Otherwise two more calls and list requests for each segment and destination. Not timed.
 - **Test.** `internal/gateway/sibling_test.go`, `TestSentinelsOfADirectoryFailTogetherInTransfer`.
 
-## Two related bugs, found by the model test
+## Related bugs, found by the model test
 
 - A deferral withdrew `run1/DONE`, but not an unselected `DONE` above it, which only a change or a failure removed. Now any effect does.
 - A sentinel that the coordinator withheld stayed `pending` after the job had failed. The model's history no longer showed that after the decision rewrite, but a
   failure in transfer did: `TestSentinelsAboveAFailureInTransferAreReportedAsDeferred`. When a pass ends with failures, nothing else is pending, so status and report show it as `deferred`.
+- With `--existing skip`, an outdated sentinel deferred its sibling, and the next listing took the sibling's absence for a change and replaced the outdated one. Sentinels
+  beside an outdated one no longer count as changes. Publishing both was the alternative, but a repeated job would then replace what the first had skipped.

@@ -48,7 +48,14 @@ func getSentinelEffect(own Decision) Directory {
 }
 
 // GetOthers returns the effects of all added sentinels except one, whose decision is own.
-func (s Siblings) GetOthers(own Decision) Directory { return s.twice | s.once&^getSentinelEffect(own) }
+// An outdated sentinel defers its siblings, so their changes do not take place, and are no reason to replace it.
+func (s Siblings) GetOthers(own Decision) Directory {
+	others := s.twice | s.once&^getSentinelEffect(own)
+	if s.once&hasOutdatedSentinel != 0 {
+		others &^= HasChange
+	}
+	return others
+}
 
 // DecideSentinel revises own, the result of Decide for a sentinel whose state at the source is source. directory covers
 // all other keys in and below the sentinel's directory. withdrawal precedes the actions of those keys, and publication

@@ -141,8 +141,39 @@ func TestEachSentinelGetsTheEffectsOfExactlyItsSiblings(t *testing.T) {
 			siblings.AddSentinel(decisions[index])
 		}
 		for i, index := range indexes {
-			require.Equal(t, effects[indexes[(i+1)%3]]|effects[indexes[(i+2)%3]], siblings.GetOthers(decisions[index]),
-				"sentinel %d of %v", i, indexes)
+			expected := effects[indexes[(i+1)%3]] | effects[indexes[(i+2)%3]]
+			if (expected|effects[index])&hasOutdatedSentinel != 0 {
+				expected &^= HasChange
+			}
+			require.Equal(t, expected, siblings.GetOthers(decisions[index]), "sentinel %d of %v", i, indexes)
+		}
+	}
+}
+
+func TestNoSentinelIsPublishedBesideADeferredOrFailedSibling(t *testing.T) {
+	t.Parallel()
+	decisions := []Decision{
+		{Action: Keep}, {Action: Send}, {Action: Fail}, {Action: Defer}, {Action: Defer, Reason: OutdatedCopy},
+	}
+	count := len(decisions)
+	for combination := range count * count * count {
+		owns := []Decision{
+			decisions[combination%count],
+			decisions[combination/count%count],
+			decisions[combination/count/count],
+		}
+		var siblings Siblings
+		for _, own := range owns {
+			siblings.AddSentinel(own)
+		}
+		for directory := range hasOutdatedSentinel {
+			var actions Actions
+			for _, own := range owns {
+				_, publication := DecideSentinel(own, SourcePresent, directory|siblings.GetOthers(own), Options{})
+				actions |= 1 << publication.Action
+			}
+			require.Contains(t, []Actions{1 << Keep, 1 << Send, actions & (1<<Defer | 1<<Fail)}, actions,
+				"%+v in directory %b", owns, directory)
 		}
 	}
 }
