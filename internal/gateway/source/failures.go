@@ -48,7 +48,7 @@ func (t *tracker) reportFailures(result *wire.TaskResult) (failed []manifest.Ent
 // computeAffectedMask returns the destinations whose directories a failed entry leaves incomplete.
 func (t *tracker) computeAffectedMask(entryIndex int) uint32 {
 	entry := &t.entries[entryIndex]
-	mask := entry.GetMask(decision.Fail) | entry.GetMask(decision.Defer)
+	mask := t.getFailedMask(entryIndex) // The listing has applied its own failures and deferrals to the sentinels.
 	switch err := t.sourceErrors[entryIndex]; {
 	case err != nil && entry.Role == manifest.RoleRange: // Its completion segment fails too.
 		mask |= t.getPlannedMask(entryIndex, decision.Send)
