@@ -16,7 +16,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// listPreviouslyNeeded streams, in key order, the objects after the checkpoint that the previous pass had to copy.
+// listPreviouslyNeeded streams, in key order, the objects after the checkpoint that the previous pass had to copy
+// or delete.
 // A pass whose listing was interrupted has copied nothing, so it also has those of the pass before it.
 func (c *Config) listPreviouslyNeeded(ctx context.Context, emit func(manifest.Entry) error) error {
 	if c.Pass <= 1 {
@@ -90,7 +91,8 @@ func (c *Config) visitPreviousPass(ctx context.Context, pass uint32, visit func(
 	err := segments(ctx, func(segment manifest.Segment) error {
 		segment.Entries = slices.DeleteFunc(segment.Entries, func(entry manifest.Entry) bool {
 			return entry.Key <= startAfter || entry.Role == manifest.RoleRange || entry.Kind == store.KindDirectory ||
-				!slices.ContainsFunc(entry.Decisions, wasNeeded)
+				!slices.ContainsFunc(entry.Decisions, wasNeeded) &&
+					!slices.ContainsFunc(entry.Decisions, decision.Decision.MayDelete)
 		})
 		return visit(segment)
 	})

@@ -195,9 +195,12 @@ func (r retirer) retireObject(ctx context.Context, entry *manifest.Entry, stored
 	if stored.Key == "" || stored.State.IsTombstone() {
 		return nil
 	}
-	if planned.Reason == decision.MissingCopy {
+	if planned.Reason == decision.MissingCopy || planned.Reason == decision.WithdrawnCopy {
 		isMissing, err := r.confirmMissing(ctx, stored.Key)
-		if isMissing {
+		mayBeConsumed := r.policy.IsDeliveredOnce(stored) && stored.Flags&receipt.FlagDeleting == 0
+		if isMissing && planned.Reason == decision.WithdrawnCopy && !mayBeConsumed {
+			stored.State, stored.UnixSeconds = receipt.StateDeleted, time.Now().Unix()
+		} else if isMissing {
 			stored.State = r.policy.SelectMissingState(stored)
 		}
 		return err

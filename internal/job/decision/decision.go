@@ -129,7 +129,7 @@ const (
 	NotWritten
 	// MissingMount is a removed key that may be on a mount that is missing.
 	MissingMount
-	// WithdrawnCopy is a removed key whose copy an earlier pass has withdrawn as a sentinel.
+	// WithdrawnCopy is a removed key whose copy an earlier pass has removed without recording a deletion.
 	WithdrawnCopy
 	// DeletedCopy is a removed key whose copy the job has deleted.
 	DeletedCopy

@@ -104,7 +104,8 @@ type Facts struct {
 	// IsRetired means that the receipt already states that the source lacks the key.
 	IsRetired bool
 	// IsRetiredByJob means that an earlier pass of this job has retired the receipt. IsDeletedByJob means that it has
-	// deleted the copy, and IsWithdrawnByJob that it has withdrawn it as a sentinel.
+	// deleted the copy, and IsWithdrawnByJob that it has removed it without recording a deletion: as a sentinel, or in
+	// an interrupted task.
 	IsRetiredByJob, IsDeletedByJob, IsWithdrawnByJob bool
 	// Delivery is that of the key's receipt.
 	Delivery Delivery
