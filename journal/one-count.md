@@ -42,3 +42,18 @@ With every count compared for every ended job, the first 1,200 histories showed 
 The next run showed that a job canceled in its second listing counted the first one's failures without naming them. Both are fixed. Of 6,000 histories, two then still differed.
 Each canceled a job after a loss of the coordinator's state, whose status is that of the last spend mark. It understates the copies, and `docs/jobs.md` says so.
 An exact count would need the listing's counts in each mark, and a read of all receipts of the pass.
+
+The model also showed a deletion without a row, if the coordinator's state was lost between the deletion and its receipt. The next pass now takes the planned
+deletions from the previous manifest, and records those whose copy is missing.
+
+## Cost
+
+`BenchmarkRun/unchanged` (2 million unchanged keys, two destinations, `-benchtime 3x`), alternately on four cores of a shared, loaded AMD EPYC machine:
+
+| Run | Before: keys/s, CPU seconds | After |
+|---|---|---|
+| 1 | 813,000, 19.7 | 750,000, 20.3 |
+| 2 | 882,000, 20.5 | 829,000, 21.2 |
+| 3 | 903,000, 19.2 | 932,000, 19.6 |
+
+That is 2-3% more CPU time in each pair, which I did not profile. The bytes exchanged stay at 12 per key. With an empty destination, the difference was within the noise.
