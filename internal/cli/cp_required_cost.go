@@ -12,6 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/client"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/sizing"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/localcloud"
@@ -78,13 +79,13 @@ func measureFullDemand(ctx context.Context, spec *hopcopyv1.JobSpec) (*wire.Dema
 	comparisons := manifest.NewDemandCounter(layout, len(spec.GetDestinations()))
 	addedCount := 0
 	addObject := func(object store.Object) {
-		counter.AddObject(object)
+		counter.AddObject(object, decision.Send)
 		addedCount++
 	}
 	err = visitObjects(ctx, spec.GetSource().GetUrl(), func(object store.Object) {
 		if matcher.IsIncluded(object.Key, false) {
 			addObject(object)
-			comparisons.AddComparison(object)
+			comparisons.AddObject(object, decision.Inspect)
 		}
 	})
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -33,13 +32,8 @@ type absentMerger struct {
 	// needed is the next entry that the previous pass had to copy. Its key is empty after the last one.
 	needed     manifest.Entry
 	nextNeeded func() (manifest.Entry, error, bool)
-	// hasWarned means that reportKeptOriginal has done so.
-	hasWarned bool
-	// lastMount caches findFormerMount within one range. missingMountPoints holds those that a warning has named.
-	lastMount          *formerMount
-	missingMountPoints []string
-	// unknownMountMask holds the destinations that reportUnknownMount has named.
-	unknownMountMask uint32
+	// lastMount caches findFormerMount within one range.
+	lastMount *formerMount
 }
 
 func (c *Config) addAbsentKeys(ranges pipeline.Stream[*keyRange]) pipeline.Stream[[]manifest.Entry] {
@@ -192,12 +186,17 @@ func (m *absentMerger) appendAbsent(ctx context.Context, key, nextKey string, re
 			return err
 		}
 		decideRemoval(removedMask, source)
-		m.reportKeptOriginal(&entry)
 	}
-	for index := range bitmask.IterateIndexes(entry.GetMask(decision.Delete)) {
-		if records[index].hasUnknownMount {
+	for index, decided := range entry.Decisions {
+		if decided.Reason == decision.PossibleOriginal {
+			m.warnOnce(nil, "--delete keeps objects at destination %d, such as %q, because the source has a %s directory "+
+				"in or above theirs, and so is itself a copy; if they are no originals, add --existing replace",
+				index+1, key, store.MetadataDirectory)
+		} else if decided.Action == decision.Delete && records[index].hasUnknownMount {
 			decideRemoval(1<<index, decision.SourceUnmounted)
-			m.reportUnknownMount(key, index)
+			m.warnOnce(index, "--delete keeps %q and any other copy at destination %d whose job has no record of the "+
+				"source's mounts there, as after an upgrade, so one may be missing; check that every file system of the "+
+				"source is mounted, and repeat the command once with --confirm-mounts", key, index+1)
 		}
 	}
 	if entry.IsSelected() {
@@ -205,11 +204,8 @@ func (m *absentMerger) appendAbsent(ctx context.Context, key, nextKey string, re
 		m.output = append(m.output, entry)
 	}
 	if vanishedMask != 0 {
-		vanished := m.appendEntry(
-			key,
-			vanishedMask,
-			decision.Decide(decision.Facts{Source: decision.SourceVanished}, m.options),
-		)
+		failure := decision.Decide(decision.Facts{Source: decision.SourceVanished}, m.options)
+		vanished := m.appendEntry(key, vanishedMask, failure)
 		vanished.Object, vanished.Role = m.needed.Object, manifest.RoleWhole
 	}
 	return nil
@@ -233,19 +229,6 @@ func (m *absentMerger) applyPreviousPass(key, nextKey string, records []keyRecor
 		}
 	}
 	return vanishedMask
-}
-
-func (m *absentMerger) reportKeptOriginal(entry *manifest.Entry) {
-	index := slices.IndexFunc(
-		entry.Decisions,
-		func(d decision.Decision) bool { return d.Reason == decision.PossibleOriginal },
-	)
-	if index >= 0 && !m.hasWarned && m.Warn != nil {
-		m.hasWarned = true
-		m.Warn(fmt.Sprintf("--delete keeps objects at destination %d, such as %q, because the source has a %s directory "+
-			"in or above theirs, and so is itself a copy; if they are no originals, add --existing replace",
-			index+1, entry.Key, store.MetadataDirectory))
-	}
 }
 
 // mayHaveDirectory reports whether the source may have a directory at key that holds only unselected entries.

@@ -11,13 +11,15 @@ import (
 )
 
 // Destination tells a source gateway what one destination holds.
-// InventoryServer implements it on the destination's store.
+// InventoryServer answers its reads.
 // Calls may be concurrent or repeated, and may reach different inventory servers. ListInventory is fastest when all of
 // its calls reach the same one.
 type Destination interface {
 	ListInventory(ctx context.Context, request *wire.ListInventoryRequest) (*wire.ListInventoryResponse, error)
 	ListRemoved(ctx context.Context, request *wire.ListRemovedRequest) (*wire.ListRemovedResponse, error)
 	InspectObjects(ctx context.Context, request *wire.InspectObjectsRequest) (*wire.InspectObjectsResponse, error)
+	// RecordExpectations stores keys for the check before the marker.
+	RecordExpectations(ctx context.Context, request *wire.RecordExpectationsRequest) error
 }
 
 // Pages grow, so that a small job buys little of a large inventory and a large job needs few round trips.

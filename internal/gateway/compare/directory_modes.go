@@ -47,25 +47,21 @@ func addDirectoryModes(page *wire.ListInventoryResponse, salt uint64, object *st
 	}
 }
 
-// hasOtherDirectoryMode reports whether object, which page lists, is the first updatable object below a directory that
-// has another mode at the destination. previousKey is the previous updatable object, or "".
-func hasOtherDirectoryMode(
-	page *wire.ListInventoryResponse, salt uint64, object *store.Object, previousKey string,
-) bool {
+// needsModeInspection reports whether object, which is unchanged and whose mode the job may set, is the first such
+// object below a directory that has another mode at the destination.
+func (r *inventoryReader) needsModeInspection(object *store.Object) bool {
+	previousKey := r.lastUpdatableKey
+	r.lastUpdatableKey = object.Key
 	parent := object.Key[:strings.LastIndexByte(object.Key, '/')+1]
 	isFirstBelow := func(prefix string) bool { return previousKey == "" || !strings.HasPrefix(previousKey, prefix) }
-	if len(page.DirectoryModes) == 0 || !isFirstBelow(parent) {
-		return false
-	}
-	return matchesAnyDirectory(page, salt, object, func(prefix string, published, source uint32) bool {
-		return published != source && isFirstBelow(prefix)
-	})
+	return len(r.page.DirectoryModes) > 0 && isFirstBelow(parent) && r.matchesAnyDirectory(object,
+		func(prefix string, published, source uint32) bool { return published != source && isFirstBelow(prefix) })
 }
 
 // isFirstExposed reports whether object, which the page lists, is the first to be passed below a directory that has a
 // permission that its source lacks.
 func (r *inventoryReader) isFirstExposed(object *store.Object) bool {
-	isFirst := matchesAnyDirectory(r.page, r.salt, object, func(prefix string, published, source uint32) bool {
+	isFirst := r.matchesAnyDirectory(object, func(prefix string, published, source uint32) bool {
 		return published&^source != 0 && (r.lastExposedKey == "" || !strings.HasPrefix(r.lastExposedKey, prefix))
 	})
 	if isFirst {
@@ -102,13 +98,12 @@ func (b *pageBuilder) addConsumedDirectories(ctx context.Context, key string, ne
 }
 
 // matchesAnyDirectory applies isMatch to the two modes of each directory above object.
-func matchesAnyDirectory(
-	page *wire.ListInventoryResponse, salt uint64, object *store.Object,
+func (r *inventoryReader) matchesAnyDirectory(object *store.Object,
 	isMatch func(prefix string, published, source uint32) bool,
 ) bool {
 	var mode uint32
 	for depth, prefix := range iterateDirectories(object) {
-		if listed, isListed := page.DirectoryModes[hashKey(salt, prefix)]; isListed {
+		if listed, isListed := r.page.DirectoryModes[hashKey(r.salt, prefix)]; isListed {
 			mode = listed
 		}
 		if isMatch(prefix, mode, uint32(object.ParentModes[depth])) {

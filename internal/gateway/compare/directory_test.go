@@ -83,7 +83,7 @@ func TestRerunBetweenDirectoriesFindsOnlyChanges(t *testing.T) {
 	inventoryServer := NewInventoryServer(destination, Policy{SourceID: testSourceID}, 0, nil)
 	defer inventoryServer.Close()
 	f.config.Source = openDirectory(t, sourcePath)
-	f.config.Destinations = []Destination{inventoryServer}
+	f.config.Destinations = []Destination{&testDestination{inventoryServer: inventoryServer}}
 	f.copyWithWriter(destination)
 	writeFile(destinationPath, "empty/older", "old")
 	summary, err := receipt.Verify(t.Context(), destination, receipt.Scope{}, 4, func(receipt.Result) error { return nil })

@@ -123,8 +123,7 @@ func (b *spaceBudget) addEntry(entry *manifest.Entry, destinationIndex int) {
 }
 
 // checkObjects returns the entries that the destination could not publish.
-func (r *InventoryServer) checkObjects(
-	ctx context.Context, entries []manifest.Entry,
+func (r *InventoryServer) checkObjects(ctx context.Context, entries []manifest.Entry,
 ) (*wire.InspectObjectsResponse, error) {
 	response := &wire.InspectObjectsResponse{}
 	if reporter, isLimited := r.destination.(store.SpaceReporter); isLimited {

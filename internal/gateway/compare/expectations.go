@@ -13,29 +13,20 @@ import (
 // A listing tells it the exceptions: the deferred keys, which are not required, and the unchanged keys that this rule
 // does not cover. The listing and the segment tasks also tell it the failed keys.
 
-// A FinalCheckRecorder is a Destination that stores those keys.
-type FinalCheckRecorder interface {
-	RecordExpectations(ctx context.Context, request *wire.RecordExpectationsRequest) error
-}
-
 // recordExpectations sends each destination its exceptions among the entries of output.
 func (c *Config) recordExpectations(ctx context.Context, output manifest.Output) error {
 	if c.IsDryRun || c.options.DeliversOnce {
 		return nil
 	}
 	for index, destination := range c.Destinations {
-		recorder, isRecorder := destination.(FinalCheckRecorder)
-		if !isRecorder {
-			continue
-		}
 		entries, failed := c.selectExpectations(output.Entries, index)
-		if err := RecordFailedKeys(ctx, recorder, failed); err != nil {
+		if err := RecordFailedKeys(ctx, destination, failed); err != nil {
 			return err
 		}
 		if len(entries) == 0 {
 			continue
 		}
-		err := recorder.RecordExpectations(ctx, &wire.RecordExpectationsRequest{
+		err := destination.RecordExpectations(ctx, &wire.RecordExpectationsRequest{
 			SegmentIndex: output.Index, Segment: manifest.EncodeEntries(entries),
 		})
 		if err != nil {
@@ -46,12 +37,9 @@ func (c *Config) recordExpectations(ctx context.Context, output manifest.Output)
 }
 
 // selectExpectations returns the deferred or unchanged keys to record, and the failed ones. It omits their causes.
-func (c *Config) selectExpectations(
-	entries []manifest.Entry,
-	destinationIndex int,
-) (expected, failed []manifest.Entry) {
+func (c *Config) selectExpectations(entries []manifest.Entry, index int) (expected, failed []manifest.Entry) {
 	for i := range entries {
-		decided := entries[i].Decisions[destinationIndex]
+		decided := entries[i].Decisions[index]
 		buildEntry := func() manifest.Entry {
 			return manifest.BuildKeyEntry(entries[i].Key, 0, decision.Decision{Action: decided.Action, Reason: decided.Reason})
 		}
@@ -68,13 +56,13 @@ func (c *Config) selectExpectations(
 	return expected, failed
 }
 
-// RecordFailedKeys tells recorder that the pass does not count the earlier copies of entries.
+// RecordFailedKeys tells destination that the pass does not count the earlier copies of entries.
 // One with decision.SourceFailure also covers the keys below it.
-func RecordFailedKeys(ctx context.Context, recorder FinalCheckRecorder, entries []manifest.Entry) error {
+func RecordFailedKeys(ctx context.Context, destination Destination, entries []manifest.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	err := recorder.RecordExpectations(ctx, &wire.RecordExpectationsRequest{
+	err := destination.RecordExpectations(ctx, &wire.RecordExpectationsRequest{
 		Segment: manifest.EncodeEntries(entries), HasFailedKeys: true,
 	})
 	if err != nil {

@@ -238,3 +238,7 @@ func getKeys(entries []manifest.Entry) (keys []string) {
 	}
 	return keys
 }
+
+func (*testDestination) RecordExpectations(context.Context, *wire.RecordExpectationsRequest) error {
+	return nil
+}

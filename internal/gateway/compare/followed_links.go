@@ -27,12 +27,7 @@ func (c *Config) refuseLinksIntoDestinations(ranges pipeline.Stream[*keyRange]) 
 		return ranges
 	}
 	return pipeline.Map(ranges, prefetchedBatchCount, func(ctx context.Context, matched *keyRange) (*keyRange, error) {
-		checker := linkChecker{
-			root:         root,
-			jobID:        c.JobID,
-			followsLinks: c.selection.GetCopyLinks(),
-			visited:      map[string]bool{},
-		}
+		checker := linkChecker{root: root, Config: c, visited: map[string]bool{}}
 		var selected []string
 		for i := range matched.entries {
 			if !matched.entries[i].IsSelected() {
@@ -47,10 +42,10 @@ func (c *Config) refuseLinksIntoDestinations(ranges pipeline.Stream[*keyRange]) 
 	})
 }
 
-// A linkChecker looks for the owner record of jobID above the resolved paths of keys below root.
+// A linkChecker looks for the owner record of the job above the resolved paths of keys below root.
 type linkChecker struct {
-	root, jobID  string
-	followsLinks bool
+	*Config
+	root string
 	// lastParent is the unresolved directory of the last key that is not a link itself.
 	lastParent string
 	// visited holds the resolved paths that have no such record.
@@ -61,14 +56,14 @@ type linkChecker struct {
 // transfer fails the latter by name.
 func (c *linkChecker) resolveKey(key string) string {
 	unresolved := key
-	if !c.followsLinks || c.isOrdinaryFile(key) {
+	if !c.selection.GetCopyLinks() || c.isOrdinaryFile(key) {
 		if unresolved = path.Dir(key); unresolved == c.lastParent {
 			return ""
 		}
 		c.lastParent = unresolved
 	}
 	resolved := filepath.Join(c.root, unresolved)
-	if c.followsLinks {
+	if c.selection.GetCopyLinks() {
 		resolved, _ = filepath.EvalSymlinks(resolved)
 	}
 	return resolved
@@ -99,7 +94,7 @@ func (c *linkChecker) hasOwnSpendMarks(directory string) bool {
 	if filepath.Base(directory) != store.MetadataDirectory {
 		return false
 	}
-	_, err := os.Lstat(filepath.Join(directory, identity.MarkDirectory, c.jobID))
+	_, err := os.Lstat(filepath.Join(directory, identity.MarkDirectory, c.JobID))
 	return err == nil
 }
 
@@ -113,5 +108,5 @@ func (c *linkChecker) isOwnDestination(ctx context.Context, directory string) bo
 	}
 	defer opened.Close()
 	owner, _ := receipt.ReadOwner(ctx, opened) // The record of this job is intact and readable by all users.
-	return owner != nil && owner.JobID == c.jobID
+	return owner != nil && owner.JobID == c.JobID
 }

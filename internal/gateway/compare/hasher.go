@@ -167,12 +167,8 @@ func (h *hasher) hashObject(ctx context.Context, object store.Object, orderedHas
 	return checksum.CombineParts(digests), nil
 }
 
-func computeRangeSize(object store.Object, offset units.Bytes) units.Bytes {
-	return min(manifest.HashRangeBytes, object.Size-offset)
-}
-
 func (h *hasher) hashRange(ctx context.Context, object store.Object, offset units.Bytes) (hashedRange, error) {
-	content := buffer.Get(int(computeRangeSize(object, offset)))
+	content := buffer.Get(int(min(manifest.HashRangeBytes, object.Size-offset)))
 	if _, err := h.objects.ReadRange(ctx, object, offset, content.Bytes()); err != nil {
 		content.Release()
 		return hashedRange{}, err

@@ -147,14 +147,6 @@ func (r *inventoryReader) matchObject(object *store.Object, source fingerprint,
 	return facts, stored == fingerprint{identity: source.identity}, nil
 }
 
-// needsModeInspection reports whether object, which is unchanged and whose mode the job may set, is the first such
-// object below a directory that has another mode at the destination.
-func (r *inventoryReader) needsModeInspection(object *store.Object) bool {
-	previousKey := r.lastUpdatableKey
-	r.lastUpdatableKey = object.Key
-	return hasOtherDirectoryMode(r.page, r.salt, object, previousKey)
-}
-
 // seekIdentity moves offset to a fingerprint with the given identity, unless the next one has the same key hash.
 func (r *inventoryReader) seekIdentity(identity uint32) bool {
 	encoded := r.page.Fingerprints

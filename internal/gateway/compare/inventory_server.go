@@ -21,7 +21,7 @@ import (
 // ListPartsFunc returns the staged parts of one of the job's uploads, like store.Writer.ListParts.
 type ListPartsFunc func(ctx context.Context, upload store.Upload) ([]store.Part, error)
 
-// InventoryServer implements Destination on a store. It writes nothing, and its state is only a cache.
+// InventoryServer answers the reads of Destination from a store. It writes nothing, and its state is only a cache.
 type InventoryServer struct {
 	destination store.Store
 	policy      Policy

@@ -58,12 +58,7 @@ func (c *Config) matchInventories(batches pipeline.Stream[[]manifest.Entry]) pip
 		}
 		m := &rangeMatcher{Config: guarded, startAfter: string(c.Checkpoint.GetLastKey()), emit: emit}
 		for _, destination := range c.Destinations {
-			fetcher := &pageFetcher{
-				Config:      c,
-				destination: destination,
-				calls:       &fetchers,
-				pages:       make(chan pageResult, 1),
-			}
+			fetcher := &pageFetcher{Config: c, destination: destination, calls: &fetchers, pages: make(chan pageResult, 1)}
 			fetcher.requestPage(ctx, BuildFirstRequest(c.Salt, []byte(max(m.startAfter, findSelectionStart(&c.matcher)))))
 			m.inventories = append(m.inventories, newInventoryReader(c.Salt, fetcher))
 		}

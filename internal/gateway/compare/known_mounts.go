@@ -202,21 +202,10 @@ func (m *absentMerger) classifyMount(ctx context.Context, key string) (_ decisio
 			return decision.SourceAbsent, nil
 		}
 	}
-	if !slices.Contains(m.missingMountPoints, mount.point) && m.Warn != nil {
-		m.missingMountPoints = append(m.missingMountPoints, mount.point)
-		m.Warn(fmt.Sprintf("--delete keeps %q and the other copies from %q, which was a mount point and was none during "+
-			"the listing; mount it again or, if it is gone for good, remove %s/%s/%s from the work store and the destinations",
-			key, mount.point, store.MetadataDirectory, m.knownMounts.directory, m.knownMounts.formatName(mount.point)))
-	}
+	m.warnOnce(mount.point, "--delete keeps %q and the other copies from %q, which was a mount point and was none during "+
+		"the listing; mount it again or, if it is gone for good, remove %s/%s/%s from the work store and the destinations",
+		key, mount.point, store.MetadataDirectory, m.knownMounts.directory, m.knownMounts.formatName(mount.point))
 	return decision.SourceUnmounted, nil
 }
 
 // reportUnknownMount names the first key that a destination keeps only because its mount is unknown.
-func (m *absentMerger) reportUnknownMount(key string, destinationIndex int) {
-	if m.unknownMountMask&(1<<destinationIndex) == 0 && m.Warn != nil {
-		m.unknownMountMask |= 1 << destinationIndex
-		m.Warn(fmt.Sprintf("--delete keeps %q and any other copy at destination %d whose job has no record of the source's "+
-			"mounts there, as after an upgrade, so one may be missing; check that every file system of the source is "+
-			"mounted, and repeat the command once with --confirm-mounts", key, destinationIndex+1))
-	}
-}

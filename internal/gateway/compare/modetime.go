@@ -10,9 +10,7 @@ import (
 // PrepareUpdates returns the mode and time updates of entries, which the destination has adopted.
 // An update changes the version, so a repeated call hashes the copy again and takes its current version.
 // If the content differs, the update keeps the adopted version, and the store rejects it.
-func (r *InventoryServer) PrepareUpdates(
-	ctx context.Context,
-	entries []manifest.Entry,
+func (r *InventoryServer) PrepareUpdates(ctx context.Context, entries []manifest.Entry,
 ) ([]store.ModeTimeUpdate, error) {
 	updates := make([]store.ModeTimeUpdate, len(entries))
 	return updates, r.hasher.visitObjects(ctx, len(entries), func(ctx context.Context, i int) error {

@@ -28,8 +28,8 @@ func isTransientKey(key string) bool {
 
 // reportUnfinishedCopy warns if key is the owner record of a subdirectory.
 func (c *Config) reportUnfinishedCopy(key string) {
-	if directory, isOwnerRecord := strings.CutSuffix(key, "/"+receipt.OwnerPath); isOwnerRecord && c.Warn != nil {
-		c.Warn(fmt.Sprintf("%q in the source is the destination of an unfinished job, so it may be incomplete", directory))
+	if directory, isOwnerRecord := strings.CutSuffix(key, "/"+receipt.OwnerPath); isOwnerRecord {
+		c.warnOnce(key, "%q in the source is the destination of an unfinished job, so it may be incomplete", directory)
 	}
 }
 

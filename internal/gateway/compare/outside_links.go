@@ -2,7 +2,6 @@ package compare
 
 import (
 	"context"
-	"fmt"
 	"path"
 	"path/filepath"
 
@@ -18,7 +17,7 @@ func (c *Config) reportOutsideLinks(batches pipeline.Stream[[]manifest.Entry]) p
 	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
 		warningCount := 0
 		return batches(ctx, func(entries []manifest.Entry) error {
-			for i := 0; i < len(entries) && warningCount < maxLinkWarningCount && c.Warn != nil; i++ {
+			for i := 0; i < len(entries) && warningCount < maxLinkWarningCount; i++ {
 				link := &entries[i]
 				if link.Kind != store.KindSymlink {
 					continue
@@ -28,8 +27,8 @@ func (c *Config) reportOutsideLinks(batches pipeline.Stream[[]manifest.Entry]) p
 				target := string(content)
 				if err == nil && (path.IsAbs(target) || !filepath.IsLocal(path.Join(path.Dir(link.Key), target))) {
 					warningCount++
-					c.Warn(fmt.Sprintf("symbolic link %q leads outside the copy, to %q; --copy-links copies its content",
-						link.Key, target))
+					c.warnOnce(link.Key, "symbolic link %q leads outside the copy, to %q; --copy-links copies its content",
+						link.Key, target)
 				}
 			}
 			return emit(entries)

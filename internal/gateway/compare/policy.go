@@ -50,10 +50,8 @@ func NewPolicy(spec *hopcopyv1.JobSpec, destinationIndex int) (Policy, error) {
 	policy := Policy{Options: decision.NewOptions(selected), SourceID: receipt.ComputeSourceID(spec.GetSource())}
 	_, policy.HasDirectoryModes = storeurl.GetDirectory(spec.GetDestinations()[destinationIndex].GetUrl())
 	_, policy.HasDirectorySource = storeurl.GetDirectory(spec.GetSource().GetUrl())
-	policy.confirmsMounts, policy.confirmationName = selected.GetConfirmMounts(), FormatConfirmationName(
-		spec,
-		destinationIndex,
-	)
+	policy.confirmsMounts = selected.GetConfirmMounts()
+	policy.confirmationName = FormatConfirmationName(spec, destinationIndex)
 	jobMatcher, jobErr := selection.Compile(selected)
 	ownMatcher, ownErr := selection.CompileDestination(spec.GetDestinations()[destinationIndex])
 	if selected.GetFileList() == nil {

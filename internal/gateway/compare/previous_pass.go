@@ -27,55 +27,42 @@ func (c *Config) listPreviouslyNeeded(ctx context.Context, emit func(manifest.En
 	if err != nil {
 		return err
 	}
-	var streams []pipeline.Stream[manifest.Entry]
+	var cursors []*neededCursor
 	for _, pass := range passes {
-		streams = append(streams, func(ctx context.Context, emit func(manifest.Entry) error) error {
-			return c.listNeededObjects(ctx, pass, emit)
-		})
-		if len(c.selection.GetPublishLast()) > 0 {
-			streams = append(streams, func(ctx context.Context, emit func(manifest.Entry) error) error {
-				return c.listNeededSentinels(ctx, pass, emit)
-			})
+		for _, list := range []func(context.Context, uint32, func(manifest.Entry) error) error{
+			c.listNeededObjects, c.listNeededSentinels,
+		} {
+			next, stop := iter.Pull2(pipeline.Stream[manifest.Entry](
+				func(ctx context.Context, emit func(manifest.Entry) error) error { return list(ctx, pass, emit) }).Iterate(ctx))
+			defer stop()
+			cursors = append(cursors, &neededCursor{next: next})
 		}
 	}
-	if len(streams) == 0 {
-		return nil
+	for lastKey := ""; ; {
+		var lowest *manifest.Entry // Of equal keys, that of the newest pass.
+		for _, cursor := range cursors {
+			if cursor.entry.Key == lastKey {
+				if cursor.entry, err, _ = cursor.next(); err != nil {
+					return err
+				}
+			}
+			if cursor.entry.Key != "" && (lowest == nil || cursor.entry.Key < lowest.Key) {
+				lowest = &cursor.entry
+			}
+		}
+		if lowest == nil {
+			return nil
+		} else if err := emit(*lowest); err != nil {
+			return err
+		}
+		lastKey = lowest.Key
 	}
-	merged := streams[0]
-	for _, stream := range streams[1:] {
-		merged = mergeByKey(merged, stream)
-	}
-	return merged(ctx, emit)
 }
 
-// mergeByKey merges two streams in key order. It omits the entries of fallback whose key preferred has.
-func mergeByKey(preferred, fallback pipeline.Stream[manifest.Entry]) pipeline.Stream[manifest.Entry] {
-	return func(ctx context.Context, emit func(manifest.Entry) error) error {
-		nextFallback, stop := iter.Pull2(fallback.Iterate(ctx))
-		defer stop()
-		pending, err, _ := nextFallback()
-		// emitFallback emits the entries that precede key, or all if that is "".
-		emitFallback := func(key string) error {
-			for err == nil && pending.Key != "" && (key == "" || pending.Key <= key) {
-				if pending.Key != key {
-					err = emit(pending)
-				}
-				if err == nil {
-					pending, err, _ = nextFallback()
-				}
-			}
-			return err
-		}
-		if err := preferred(ctx, func(entry manifest.Entry) error {
-			if err := emitFallback(entry.Key); err != nil {
-				return err
-			}
-			return emit(entry)
-		}); err != nil {
-			return err
-		}
-		return emitFallback("")
-	}
+// A neededCursor has an entry without a key before the first one and after the last.
+type neededCursor struct {
+	entry manifest.Entry
+	next  func() (manifest.Entry, error, bool)
 }
 
 // wasNeeded reports whether a pass with this decision had to copy the object.
@@ -131,6 +118,9 @@ func (c *Config) listNeededObjects(ctx context.Context, pass uint32, emit func(m
 
 // listNeededSentinels sorts the sentinels, because the manifest has each one after all keys of its directory.
 func (c *Config) listNeededSentinels(ctx context.Context, pass uint32, emit func(manifest.Entry) error) error {
+	if !c.hasSentinelGlobs() {
+		return nil
+	}
 	sorter := extsort.New(extsort.DefaultRunBytes)
 	defer sorter.Close()
 	err := c.visitPreviousPass(ctx, pass, func(segment manifest.Segment) (err error) {

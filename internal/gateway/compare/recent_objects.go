@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
@@ -29,7 +30,7 @@ func (c *Config) isTooRecent(object *store.Object) bool {
 // after its start, and lack objects that were written before that sentinel. Buckets and some file systems report whole
 // seconds, so the call waits for the next one. It follows ApplySelection.
 func (c *Config) DeferLaterSentinels(ctx context.Context, passStart time.Time) error {
-	if len(c.selection.GetPublishLast()) == 0 {
+	if !c.hasSentinelGlobs() {
 		return nil
 	}
 	start := time.Now()
@@ -37,10 +38,5 @@ func (c *Config) DeferLaterSentinels(ctx context.Context, passStart time.Time) e
 		start = passStart
 	}
 	c.DeferSentinelsFrom = start.Truncate(time.Second).Add(time.Second)
-	select {
-	case <-time.After(time.Until(c.DeferSentinelsFrom) + local.MaxChangeTimeLag):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return concurrent.Sleep(ctx, time.Until(c.DeferSentinelsFrom)+local.MaxChangeTimeLag)
 }

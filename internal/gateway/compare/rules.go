@@ -126,15 +126,11 @@ func (c *Config) checkDestinationRules() error {
 		if rules.destinationIndex == allDestinations {
 			continue
 		}
-		isEmpty, err := rules.CheckDestinationRules()
-		if err != nil {
-			return outcome.WithClass(
-				outcome.Fatal,
-				fmt.Errorf("the filter of destination %d: %w", rules.destinationIndex+1, err),
-			)
-		}
-		if isEmpty && c.Warn != nil {
-			c.Warn(fmt.Sprintf("the filter of destination %d selects no key", rules.destinationIndex+1))
+		number := rules.destinationIndex + 1
+		if isEmpty, err := rules.CheckDestinationRules(); err != nil {
+			return outcome.WithClass(outcome.Fatal, fmt.Errorf("the filter of destination %d: %w", number, err))
+		} else if isEmpty {
+			c.warnOnce(number, "the filter of destination %d selects no key", number)
 		}
 	}
 	return nil

@@ -3,8 +3,10 @@ package compare
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -88,6 +90,8 @@ type Config struct {
 	spec      *hopcopyv1.JobSpec
 	ruleSets  []ruleSet
 	// Run sets the other fields. knownMounts is nil unless the source is a directory.
+	// warnedTopics has a key for each call of warnOnce.
+	warnedTopics *sync.Map
 	bucketCopies *bucketCopies
 	mounts       identity.MountTable
 	knownMounts  *knownMounts
@@ -122,7 +126,7 @@ func (c *Config) ApplySelection(spec *hopcopyv1.JobSpec) error {
 func Run(ctx context.Context, config Config) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	config.Salt = cmp.Or(config.Salt, rand.Uint64())
+	config.Salt, config.warnedTopics = cmp.Or(config.Salt, rand.Uint64()), &sync.Map{}
 	config.bucketCopies = &bucketCopies{
 		isRootInCopy: concurrent.CacheResult(func() (bool, error) { return config.findBucketCopyAtRoot(ctx) }),
 	}
@@ -163,4 +167,11 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	return manifest.RecordListingEnd(ctx, config.Work, config.JobID, config.Pass)
+}
+
+// warnOnce warns of the first occurrence of each format and topic.
+func (c *Config) warnOnce(topic any, format string, arguments ...any) {
+	if _, isRepeated := c.warnedTopics.LoadOrStore([2]any{format, topic}, nil); !isRepeated && c.Warn != nil {
+		c.Warn(fmt.Sprintf(format, arguments...))
+	}
 }

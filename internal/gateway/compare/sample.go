@@ -30,7 +30,7 @@ func (c *Config) sampleBatches(batches pipeline.Stream[[]manifest.Entry]) pipeli
 			for i := 0; i < len(entries) && batchCount <= maxSampledBatchCount; i++ {
 				if entry := &entries[i]; entry.GetMask(decision.Inspect) != 0 {
 					objects = append(objects, buildSampledObject(entry.Size, computeFingerprint(c.Salt, &entry.Object, entry.Version)))
-					counter.AddObject(entry.Object)
+					counter.AddObject(entry.Object, decision.Send)
 				}
 			}
 			return emit(entries)

@@ -131,8 +131,12 @@ func (s *demandSet) getDemand(mask uint32) *maskDemand {
 	return demand
 }
 
+func (e *Entry) countHeaderBytes() int64 {
+	return int64(len(e.Key) + len(e.Version) + len(e.ParentModes) + ObjectHeaderBytes)
+}
+
 func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
-	headerBytes := int64(len(entry.Key) + len(entry.Version) + len(entry.ParentModes) + ObjectHeaderBytes)
+	headerBytes := entry.countHeaderBytes()
 	isMultipart := layout.IsMultipart(entry.Size)
 	requestCount := int64(1)
 	if isMultipart {
@@ -204,8 +208,8 @@ func (d *maskDemand) addReuse(layout Layout, entry *Entry, origin Origin) {
 	default:
 		d.WriteRequests++
 	}
-	d.OverheadBytes += int64(len(entry.Key)+len(entry.Version)+len(entry.ParentModes)+len(origin.Key)) +
-		2*ObjectHeaderBytes + AcknowledgementBytes + CallFramingBytes
+	d.OverheadBytes += entry.countHeaderBytes() + int64(len(origin.Key)) +
+		ObjectHeaderBytes + AcknowledgementBytes + CallFramingBytes
 	d.addReceipt(entry)
 }
 
@@ -247,7 +251,7 @@ func (d *maskDemand) addSiblingCheck(entry *Entry) {
 		d.ReadRequests += readCount
 		d.RetrievalFee += int64(entry.Class.ComputeRetrievalFee(readCount, entry.Size))
 	}
-	d.OverheadBytes += int64(2*len(entry.Key)+len(entry.Version)+len(entry.ParentModes)) + ObjectHeaderBytes
+	d.OverheadBytes += entry.countHeaderBytes() + int64(len(entry.Key))
 	if !d.hasSiblings {
 		d.hasSiblings = true
 		d.WriteRequests += 2
@@ -261,9 +265,7 @@ func (d *maskDemand) addReceipt(entry *Entry) {
 }
 
 func (d *maskDemand) addModeTimeUpdate(entry *Entry) {
-	d.OverheadBytes += int64(
-		len(entry.Key) + len(entry.Version) + len(entry.ParentModes) + ObjectHeaderBytes + 2*AcknowledgementBytes,
-	)
+	d.OverheadBytes += entry.countHeaderBytes() + 2*AcknowledgementBytes
 	d.ReadRequests++
 	d.WriteRequests++
 }

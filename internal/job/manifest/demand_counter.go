@@ -26,13 +26,8 @@ func NewDemandCounter(layout Layout, destinationCount int) DemandCounter {
 	})}
 }
 
-// AddObject adds the next object in key order.
-func (c DemandCounter) AddObject(object store.Object) { c.addEntry(object, decision.Send) }
-
-// AddComparison adds the next object in key order as one that every destination compares with a copy in place.
-func (c DemandCounter) AddComparison(object store.Object) { c.addEntry(object, decision.Inspect) }
-
-func (c DemandCounter) addEntry(object store.Object, action decision.Action) {
+// AddObject adds the next object in key order, with action at every destination.
+func (c DemandCounter) AddObject(object store.Object, action decision.Action) {
 	decisions := slices.Repeat([]decision.Decision{{Action: action}}, bits.Len32(c.total.DestinationMask))
 	_ = c.segmenter.AddEntry(Entry{Object: object, Decisions: decisions}, false) // Only the callback can fail.
 }

@@ -31,8 +31,5 @@ func (n freedNames) addSegment(output *Output) {
 
 // dropPassed forgets the names below which no key can follow lastKey.
 func (n freedNames) dropPassed(lastKey string) {
-	maps.DeleteFunc(
-		n,
-		func(prefix string, _ uint64) bool { return prefix < lastKey && !strings.HasPrefix(lastKey, prefix) },
-	)
+	maps.DeleteFunc(n, func(name string, _ uint64) bool { return name < lastKey && !strings.HasPrefix(lastKey, name) })
 }

@@ -15,8 +15,7 @@ func (s *demandSet) addHashing(entry *Entry) {
 	if mask := entry.GetMask(decision.Check); mask != 0 {
 		demand = s.getDemand(mask)
 		demand.DestinationReadRequests++ // Each destination looks up its copy, and replies with its receipt's checksum.
-		demand.OverheadBytes += int64(len(entry.Key)+len(entry.Version)+len(entry.ParentModes)) +
-			2*ObjectHeaderBytes + AcknowledgementBytes
+		demand.OverheadBytes += entry.countHeaderBytes() + ObjectHeaderBytes + AcknowledgementBytes
 	}
 	readCount := int64(max(divideRoundingUp(entry.Size, HashRangeBytes), 1))
 	if mask := entry.GetMask(decision.Inspect); mask != 0 {
@@ -37,8 +36,7 @@ func (s *demandSet) addHashing(entry *Entry) {
 func (d *maskDemand) addComparison(entry *Entry, readCount int64) {
 	d.ComparedBytes += int64(entry.Size)
 	d.DestinationReadRequests += 1 + readCount
-	d.OverheadBytes += int64(len(entry.Key)+len(entry.Version)+len(entry.ParentModes)) +
-		ObjectHeaderBytes + AcknowledgementBytes
+	d.OverheadBytes += entry.countHeaderBytes() + AcknowledgementBytes
 	d.addReceipt(entry)
 	if entry.Mode != 0 {
 		d.addModeTimeUpdate(entry)

@@ -12,9 +12,6 @@ import (
 // left their directories. It is also the number that are released between two looks for a full segment.
 const maxOpenSentinelCount = 64
 
-// A sentinelBatch holds up to maxOpenSentinelCount sentinels of one directory in little memory.
-type sentinelBatch []byte
-
 // siblingStates summarizes the sentinels of one directory. It is indexed by destination.
 type siblingStates [MaxDestinationCount]decision.Siblings
 
@@ -26,7 +23,8 @@ func (s *siblingStates) addSentinel(sentinel *Entry) {
 
 // overflowedSentinels holds the sentinels of one directory that no checkpoint carries, in key order.
 type overflowedSentinels struct {
-	batches  []sentinelBatch
+	// batches holds encoded segments of up to maxOpenSentinelCount entries, which take little memory.
+	batches  [][]byte
 	siblings siblingStates
 }
 
@@ -54,11 +52,10 @@ func (o *openSentinels) moveToOverflow(depth int) {
 	}
 	directory := o.overflowed[depth]
 	moved := o.takeRecent(depth)
-	batch := sentinelBatch(EncodeEntries(moved))
 	for i := range moved {
 		directory.siblings.addSentinel(&moved[i])
 	}
-	directory.batches = append(directory.batches, batch)
+	directory.batches = append(directory.batches, EncodeEntries(moved))
 }
 
 func (o *openSentinels) takeRecent(depth int) (taken []Entry) {

@@ -2,12 +2,14 @@ package manifest
 
 import (
 	"fmt"
-	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -76,29 +78,24 @@ type Segmenter struct {
 	// staged holds the open segments of sentinels and of their withdrawals.
 	staged    []*openSegment
 	sentinels sentinelTracker
-	private   privateMasks
 	failed    FailedPrefixes
 
 	// endsWithAbsence means that the last entry has RoleAbsent, so the next one may have the same key.
 	endsWithAbsence bool
 
-	lastKey       string
-	segmentCount  uint64
-	neededObjects int64
-	neededBytes   units.Bytes
-	// demandBytes divides neededBytes by send mask.
-	demandBytes   map[uint32]int64
-	maxChunkBytes units.Bytes
-	// hashed counts the entries with a decision.Hashing action.
-	hashed wire.Volume
+	lastKey string
+	// totals holds the counts of the next checkpoint.
+	totals *wire.ListCheckpoint
 }
 
 // NewSegmenter returns a segmenter that passes each finished segment to emit, which takes ownership of the entries.
 func NewSegmenter(layout Layout, emit func(Output) error) *Segmenter {
-	s := &Segmenter{layout: layout, emit: emit, maxChunkBytes: layout.ChunkBytes, origins: originLocator{}}
+	s := &Segmenter{layout: layout, emit: emit, origins: originLocator{}, freed: freedNames{}}
+	s.totals = &wire.ListCheckpoint{
+		SegmentVersion: uint32(segmentFormat.Version), MaxChunkBytes: int64(layout.ChunkBytes),
+		DemandBytes: map[uint32]int64{}, Hashed: &wire.Volume{}, PrivateMasks: &wire.PrivateMasks{},
+	}
 	s.AllocateEntries = func(capacity int) []Entry { return make([]Entry, 0, capacity) }
-	s.freed = freedNames{}
-	s.demandBytes = map[uint32]int64{}
 	s.sentinels.addEntry = s.addStagedEntry
 	s.sentinels.emitFullSegments = s.emitFullSegments
 	s.sentinels.emitAllSegments = func() error { return s.emitOpenSegments(true) }
@@ -111,19 +108,12 @@ func (s *Segmenter) SetOptions(options decision.Options) { s.sentinels.options =
 
 // RestoreCheckpoint makes a new segmenter continue from checkpoint, which may be nil.
 func (s *Segmenter) RestoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
-	if version := checkpoint.GetSegmentVersion(); checkpoint.GetSegmentCount() > 0 &&
-		version != uint32(segmentFormat.Version) {
+	if checkpoint.GetSegmentCount() > 0 && checkpoint.GetSegmentVersion() != s.totals.SegmentVersion {
 		return fmt.Errorf("%w: another release began the listing", ErrSegmentLost)
 	}
-	s.lastKey = string(checkpoint.GetLastKey())
-	s.segmentCount = checkpoint.GetSegmentCount()
-	s.neededObjects = checkpoint.GetNeededObjects()
-	s.neededBytes = units.Bytes(checkpoint.GetNeededBytes())
-	maps.Copy(s.demandBytes, checkpoint.GetDemandBytes())
-	s.maxChunkBytes = max(s.maxChunkBytes, units.Bytes(checkpoint.GetMaxChunkBytes()))
-	s.hashed.Add(checkpoint.GetHashed())
-	s.private.restoreCheckpoint(checkpoint)
-	s.failed = ReadFailedPrefixes(checkpoint)
+	proto.Merge(s.totals, checkpoint)
+	s.totals.OpenDirectories, s.totals.FailedPrefixes, s.totals.SelectionCounts = nil, nil, nil
+	s.lastKey, s.failed = string(checkpoint.GetLastKey()), ReadFailedPrefixes(checkpoint)
 	return s.sentinels.restoreCheckpoint(checkpoint)
 }
 
@@ -151,9 +141,9 @@ func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
 		}
 	}
 	s.lastKey = max(s.lastKey, entry.Key)
-	s.private.addEntry(&entry)
+	s.addPrivateMasks(&entry)
 	s.failed.AddEntry(&entry)
-	s.sentinels.enterDirectories(entry.Key, s.segmentCount)
+	s.sentinels.enterDirectories(entry.Key, s.totals.SegmentCount)
 	if !isSentinel {
 		s.sentinels.subtrees[len(s.sentinels.subtrees)-1].addEntry(&entry)
 	}
@@ -239,9 +229,19 @@ func (s *Segmenter) appendEntry(open *openSegment, entry *Entry) {
 	}
 }
 
+func (s *Segmenter) addPrivateMasks(entry *Entry) {
+	deniedBits := entry.ComputeDeniedBits()
+	if deniedBits&store.GroupBits != 0 {
+		s.totals.PrivateMasks.Group |= entry.SelectMask(^decision.Omitting)
+	}
+	if deniedBits&store.OtherBits != 0 {
+		s.totals.PrivateMasks.Other |= entry.SelectMask(^decision.Omitting)
+	}
+}
+
 func (s *Segmenter) countSentBytes(entry *Entry, size units.Bytes) {
-	s.neededBytes += size
-	s.demandBytes[entry.GetMask(decision.Send)] += int64(size)
+	s.totals.NeededBytes += int64(size)
+	s.totals.DemandBytes[entry.GetMask(decision.Send)] += int64(size)
 }
 
 func (s *Segmenter) isFull(open *openSegment) bool {
@@ -253,14 +253,14 @@ func (s *Segmenter) isFull(open *openSegment) bool {
 		maxEntryCount -= 2 * maxOpenSentinelCount // The next key may release that many before the next check.
 	}
 	targetObjects := max(minSegmentObjects, int64(s.layout.ChunkBytes/chunkBytesPerObject),
-		(s.neededObjects+s.hashed.Objects)/growthDivisor)
+		(s.totals.NeededObjects+s.totals.Hashed.Objects)/growthDivisor)
 	targetBytes := s.computeTargetBytes()
 	if open.IsReuse {
 		targetBytes = max(targetBytes, minReusedSegmentBytes, min(s.reusedBytes/growthDivisor, maxSegmentBytes))
 	}
 	return len(open.Entries) >= maxEntryCount || open.textBytes >= recordfile.TargetTextBytes ||
 		open.neededBytes >= targetBytes || open.neededObjects >= targetObjects ||
-		len(s.demandBytes) > 1 && open.demandLoad >= 1 || open.PublishLast && open.hasRole(RoleCompletion)
+		len(s.totals.DemandBytes) > 1 && open.demandLoad >= 1 || open.PublishLast && open.hasRole(RoleCompletion)
 }
 
 // Flush ends the listing, and emits the remaining segments.
@@ -319,18 +319,17 @@ func (s *Segmenter) emitSegments(outputs []Output, isResumable bool) (err error)
 }
 
 func (s *Segmenter) computeTargetBytes() units.Bytes {
-	return s.computeSegmentBytes(s.neededBytes + units.Bytes(s.hashed.Bytes))
+	return s.computeSegmentBytes(units.Bytes(s.totals.NeededBytes + s.totals.Hashed.Bytes))
 }
 
 // computeDemandTargetBytes returns the target for the entry's send mask. Demands are sent at the same time, each on its
 // own routes, so each must end with small segments.
 func (s *Segmenter) computeDemandTargetBytes(entry *Entry) units.Bytes {
-	if len(s.demandBytes) < 2 {
+	if len(s.totals.DemandBytes) < 2 {
 		return s.computeTargetBytes()
 	}
-	return s.computeSegmentBytes(
-		max(units.Bytes(s.demandBytes[entry.GetMask(decision.Send)]), s.neededBytes/maxDemandDivisor),
-	)
+	demandBytes := s.totals.DemandBytes[entry.GetMask(decision.Send)]
+	return s.computeSegmentBytes(units.Bytes(max(demandBytes, s.totals.NeededBytes/maxDemandDivisor)))
 }
 
 // computeSegmentBytes returns the size of a segment that follows workBytes.
@@ -341,11 +340,11 @@ func (s *Segmenter) computeSegmentBytes(workBytes units.Bytes) units.Bytes {
 
 func (s *Segmenter) countObject(entry *Entry) {
 	if entry.SelectMask(decision.Hashing) != 0 {
-		addObject(&s.hashed, entry.Size)
+		addObject(s.totals.Hashed, entry.Size)
 	}
 	if entry.GetNeedMask() != 0 {
-		s.neededObjects++
-		s.maxChunkBytes = max(s.maxChunkBytes, min(entry.Size, s.layout.PartSize(entry.Size)))
+		s.totals.NeededObjects++
+		s.totals.MaxChunkBytes = max(s.totals.MaxChunkBytes, int64(min(entry.Size, s.layout.PartSize(entry.Size))))
 	}
 }
 
@@ -368,27 +367,16 @@ func (s *Segmenter) emitRanges(completion Segment, maxCount int) (rangeCount uin
 }
 
 func (s *Segmenter) emitSegment(output Output, isResumable bool) error {
-	output.Index = s.segmentCount
-	s.segmentCount++
+	output.Index = s.totals.SegmentCount
+	s.totals.SegmentCount++
 	if !output.isUnrelatedToReuse {
 		s.origins.addSegment(&output)
 	}
 	s.freed.addSegment(&output)
 	if isResumable {
-		output.Checkpoint = &wire.ListCheckpoint{
-			LastKey:        []byte(s.lastKey),
-			SegmentCount:   s.segmentCount,
-			SegmentVersion: uint32(segmentFormat.Version),
-			NeededObjects:  s.neededObjects,
-			NeededBytes:    int64(s.neededBytes),
-			DemandBytes:    maps.Clone(s.demandBytes),
-			MaxChunkBytes:  int64(s.maxChunkBytes),
-		}
-		if s.hashed.Objects > 0 {
-			output.Checkpoint.Hashed = &wire.Volume{Objects: s.hashed.Objects, Bytes: s.hashed.Bytes}
-		}
+		output.Checkpoint = proto.CloneOf(s.totals)
+		output.Checkpoint.LastKey = []byte(s.lastKey)
 		s.sentinels.saveCheckpoint(output.Checkpoint)
-		s.private.saveCheckpoint(output.Checkpoint)
 		s.failed.saveCheckpoint(output.Checkpoint)
 	}
 	return s.emit(output)
