@@ -117,13 +117,14 @@ func (t *target) predictSentinel(expected outcomeSet, actual map[*target]outcome
 	}
 	if t.hasUnsettledDirectory() && t.source.object.IsArchived {
 		expected |= convertToCertainty(t.job.SkipsArchived).chooseOutcomes(outcomeDeferred, outcomeFailed)
-	} else if t.isDeleted || t.hasUnsettledDirectory() && expected&outcomeConsumed != 0 {
+	} else if t.isDeleted || t.hasUnsettledDirectory() && (expected&outcomeConsumed != 0 || t.isBelowObstacle()) {
 		expected |= outcomeSent
 	}
 	// A failure in transfer withholds whole segments, which may hold the sentinels of neighbouring directories.
 	if expected&(outcomeSent|outcomePresent) != 0 &&
 		slices.ContainsFunc(t.job.listTargets(t.root), func(other *target) bool {
-			return actual[other] == outcomeFailed && (other.isContended() || other.isBelowObstacle())
+			isArchivedSentinel := other.isSentinel() && other.source.object != nil && other.source.object.IsArchived
+			return actual[other] == outcomeFailed && (other.isContended() || other.isBelowObstacle() || isArchivedSentinel)
 		}) {
 		expected |= outcomeDeferred
 	}
