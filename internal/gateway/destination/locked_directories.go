@@ -113,8 +113,9 @@ func (r retirer) recordLocks(
 var errSentinelOverDeferredObject = errors.New(
 	"the store has refused to remove this sentinel, so it stays visible although its directory has a deferred object")
 
-// findRefusedWithdrawals returns an error, by entry index, for each sentinel of the finished request that stays in place
-// over a deferred object. It reads the stored locks, because another attempt may have finished request.
+// findRefusedWithdrawals returns an error, by entry index, for each sentinel of the finished request that the store
+// has refused to remove from over a deferred object.
+// It reads the stored locks, because another attempt may have finished request.
 func (d *Destination) findRefusedWithdrawals(ctx context.Context, target store.Metadata, pass *wire.Pass,
 	request *wire.RetireReceiptsRequest,
 ) (map[uint32]*wire.DestinationError, error) {
@@ -138,9 +139,10 @@ func (d *Destination) findRefusedWithdrawals(ctx context.Context, target store.M
 		return objectErrors, nil
 	}
 	for i := range locks.Entries {
-		key := locks.Entries[i].Key
-		if entryIndex, isIncomplete := entryIndexes[key]; isIncomplete {
-			objectErrors[entryIndex] = outcome.EncodeError(&store.ObjectError{Key: key, Err: errSentinelOverDeferredObject})
+		if key := locks.Entries[i].Key; locks.Entries[i].HasReason(decision.DeferredDirectory) {
+			objectErrors[entryIndexes[key]] = outcome.EncodeError(
+				&store.ObjectError{Key: key, Err: errSentinelOverDeferredObject},
+			)
 		}
 	}
 	return objectErrors, err

@@ -49,7 +49,9 @@ func (r retirer) retireSentinel(entry *manifest.Entry, facts decision.Facts, sto
 			stored.Flags = stored.Flags&^receipt.FlagDeletionRefused | receipt.FlagDeleting
 			return facts.Version, false
 		}
-		locksDirectory = withdrawal == decision.LockDirectory
+		if locksDirectory = withdrawal == decision.LockDirectory; locksDirectory {
+			entry.Decisions[0].Reason = decision.ForeignObject // Its lock fails only the changes of the directory.
+		}
 	// The tombstone may be that of an earlier attempt, whose file this one replaces.
 	case reason != decision.Unselected || stored.State == receipt.StateForgotten ||
 		!stored.State.IsTombstone() && stored.GetProvenance(r.policy.SourceID).IsWritten():
