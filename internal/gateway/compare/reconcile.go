@@ -102,8 +102,8 @@ func (r *Reconciler) reconcileEntries(ctx context.Context, entries []manifest.En
 	searchMasks := make([]uint32, len(entries))
 	for i := range entries {
 		for index := range bitmask.IterateIndexes(masks[i] &^ r.directoryMask) {
-			if decided := &entries[i].Decisions[index]; decided.Reason == decision.ForeignObject ||
-				decided.Reason == decision.ModifiedCopy || decided.Reason == decision.UnreadableCopy {
+			switch decided := &entries[i].Decisions[index]; decided.Reason {
+			case decision.ForeignObject, decision.OtherSource, decision.ModifiedCopy, decision.UnreadableCopy:
 				*decided = decision.Decision{Action: decision.Send}
 				searchMasks[i] |= 1 << index
 			}

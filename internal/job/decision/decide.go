@@ -118,6 +118,8 @@ func classifyOtherContent(facts Facts) Reason {
 	switch {
 	case facts.Copy == CopyUnreadable:
 		return UnreadableCopy
+	case facts.Provenance == ProvenanceForeign:
+		return OtherSource
 	case facts.Provenance < ProvenanceAdopted:
 		return ForeignObject
 	case facts.Copy != CopyUnmodified && facts.Copy != CopyCorrupt:

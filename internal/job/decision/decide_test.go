@@ -331,6 +331,7 @@ func TestFailureOfOtherContentNamesItsCauseAndTheOptionThatReplacesIt(t *testing
 	t.Parallel()
 	for expected, facts := range map[string]Facts{
 		"no job from this source wrote": {Copy: CopyUnrecorded, Provenance: ProvenanceNone},
+		"another source was the last":   {Copy: CopyUnmodified, Provenance: ProvenanceForeign},
 		"changed after its delivery":    {Copy: CopyUnrecorded, Provenance: ProvenanceWritten},
 		"cannot be read":                {Copy: CopyUnreadable, Provenance: ProvenanceWritten},
 		"may be the original":           {Copy: CopyUnmodified, Provenance: ProvenanceAdopted, IsFromCopy: true},

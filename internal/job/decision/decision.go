@@ -134,8 +134,11 @@ const (
 	// DeletedCopy is a removed key whose copy the job has deleted.
 	DeletedCopy
 
+	// OtherSource is other content that a job from another source was the last to write or verify.
+	OtherSource
+
 	// MaxReason is the highest Reason.
-	MaxReason = DeletedCopy
+	MaxReason = OtherSource
 )
 
 // A Decision is the outcome of one key at one destination.
@@ -179,6 +182,8 @@ func (d Decision) DescribeFailure(destinationIndexes ...int) string {
 		return "the object disappeared from the source after it was listed, and before a copy had a receipt"
 	case OutdatedCopy, OtherContent:
 		return subject + "other content under this key"
+	case OtherSource:
+		object = "an object that a job from another source was the last to write or verify"
 	case ModifiedCopy:
 		object = "a copy that was changed after its delivery"
 	case UnreadableCopy:
