@@ -116,7 +116,8 @@ func (r *InventoryServer) findPendingIntents(ctx context.Context, keys []string)
 	return r.intents.FindPending(ctx, table, keys)
 }
 
-// applyRecords accepts each record from this source that has the content of the object in place.
+// applyRecords accepts each record from this source that has the content of the object in place, or that names its
+// version as corrupt.
 func (r *InventoryServer) applyRecords(ctx context.Context, inspections []*inspection,
 	findRecords func(ctx context.Context, keys []string) ([][]receipt.Receipt, error),
 ) error {
@@ -130,6 +131,10 @@ func (r *InventoryServer) applyRecords(ctx context.Context, inspections []*inspe
 			provenance := record.GetProvenance(r.policy.SourceID)
 			if record.SourceID != r.policy.SourceID || i.copy == decision.CopyUnmodified && provenance <= i.provenance {
 				continue
+			}
+			if record.CorruptVersion == i.object.Version {
+				i.copy, i.provenance, i.needsEvidence = decision.CopyCorrupt, provenance, false
+				break
 			}
 			if record.MatchesObject(i.object) || i.hasContentOf(ctx, &record) {
 				i.copy, i.provenance, i.needsEvidence = decision.CopyUnmodified, provenance, !provenance.IsWritten()

@@ -355,14 +355,14 @@ func (c *claimant) readAncestorOwner(ctx context.Context, url string) (*receipt.
 // It also accepts a released claim, which cedes nothing.
 func (c *claimant) checkNestedOwner(ctx context.Context, owner *receipt.Owner, recordKey string,
 ) (isCeded bool, _ error) {
-	if c.isOfCluster(owner) || c.isStale(owner) {
-		return true, nil
-	}
 	if nested, err := c.openSubdirectory(ctx, strings.TrimSuffix(recordKey, "/"+receipt.OwnerPath)); err == nil {
 		defer nested.Close()
 		if isEnded, _ := isReleased(ctx, nested, owner); isEnded {
 			return false, nil
 		}
+	}
+	if c.isOfCluster(owner) || c.isStale(owner) {
+		return true, nil
 	}
 	return true, owner.DescribeConflict(strconv.Quote(recordKey))
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
@@ -19,6 +20,8 @@ const (
 	// maxOptionalFileCount bounds the input of a merge that overlapping runs do not require.
 	maxOptionalFileCount = 32
 	mergedLabel          = "merged"
+	// tombstoneLifetime outlasts a delayed request, which can create a file of an older run again after its deletion.
+	tombstoneLifetime = time.Hour
 )
 
 // Compact merges the newest runs that precede those of jobID, if at least maxRunCount are worth merging. It takes
@@ -93,8 +96,11 @@ func (t *Table) writeMergedRun(ctx context.Context, start, end int) (*Table, err
 	if err != nil {
 		return nil, err
 	}
+	isRecent := func(r *Receipt) bool {
+		return min(time.Since(time.Unix(0, startUnixNanos)), time.Since(time.Unix(r.UnixSeconds, 0))) < tombstoneLifetime
+	}
 	receipts := filterReceipts(inputs.mergeRuns(""), func(r *Receipt) bool {
-		return start > 0 || !r.State.IsTombstone() || r.State == StateConsumed
+		return start > 0 || !r.State.IsTombstone() || r.State == StateConsumed || isRecent(r)
 	})
 	directory := formatRunDirectory(startUnixNanos, generation+1, mergedLabel+"."+rand.Text())
 	err = pipeline.RunEach(ctx, groupIntoFiles(receipts, directory), compactWriteConcurrency,
