@@ -40,8 +40,8 @@ type faultInjector struct {
 	latencySeed  int
 	countsByName map[string]int
 	outageEnds   map[*membucket.Bucket]time.Time
-	// unansweredDeletionTime is that of the last deletion of a data object that got no reply.
-	unansweredDeletionTime time.Time
+	// unansweredTime is that of the last change of a data object that got no reply.
+	unansweredTime time.Time
 }
 
 // A heldRequest has been sent, and has not reached the server.
@@ -189,21 +189,23 @@ func (e *exchange) runActions(trigger history.Trigger) (err error) {
 	}
 	if concurrent.Sleep(e.ctx, delay) != nil || e.caller.HasCrashed() {
 		err = errConnectionReset
+	} else if err == nil && e.apply != nil && delay > maxLatency && e.caller.Host.GetRemainingIsolation() > 0 {
+		e.request.IsLate = true // The job has gone on without the sender.
 	}
-	if err != nil && (trigger == history.TriggerDelete || trigger == history.TriggerDeleted) {
+	if err != nil && e.request.Operation >= membucket.OperationPublish && !isMetadata(e.request.Name) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.unansweredDeletionTime = time.Now()
+		f.unansweredTime = time.Now()
 	}
 	return err
 }
 
-// getRemainingDeletionWait returns how long a job may still wait for an unanswered deletion to expire.
-func (f *faultInjector) getRemainingDeletionWait() time.Duration {
-	const deletionLifetime = 21 * time.Minute
+// getRemainingWait returns how long a job may still wait for an unanswered request to expire.
+func (f *faultInjector) getRemainingWait() time.Duration {
+	const maxWait = 21 * time.Minute
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return max(0, time.Until(f.unansweredDeletionTime.Add(deletionLifetime)))
+	return max(0, time.Until(f.unansweredTime.Add(maxWait)))
 }
 
 // runAction runs an action that does not concern a request.

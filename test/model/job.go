@@ -169,7 +169,7 @@ func (j *jobRun) resumeJob(paused *hopcopyv1.Job) {
 	w := j.world
 	w.logger.Info("paused", "reason", paused.GetReason())
 	w.coverage.addCase("job paused")
-	switch wait := w.faults.getRemainingDeletionWait(); {
+	switch wait := w.faults.getRemainingWait(); {
 	case wait > 0 && strings.Contains(paused.GetReason(), "got no reply"):
 		time.Sleep(wait)
 	case !j.isPauseRequested.Load() && j.spec.MaxCostUSD == history.GenerousCostUSD && !j.mayPause():

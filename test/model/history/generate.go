@@ -33,13 +33,53 @@ var flagChoices = []flagChoice{
 
 // faults holds the actions that share one event's trigger.
 var faults = [][]string{
-	{"crash"}, {"crash"}, {"crash-all"}, {"crash-relays"}, {"reject"},
-	{"hold"}, {"hold", "crash"}, {"hold", "crash-all"},
-	{"stall 3s"}, {"outage 10s"},
-	{"isolate 6s"}, {"isolate 30s"}, {"isolate 30s", "stall 20s"}, {"restart 1s"}, {"restart 15s"}, {"lose-state"},
-	{"pause"}, {"pause", "stall 1s"}, {"pause", "crash"}, {"pause", "hold"},
-	{"cancel"}, {"cancel", "stall 1s"}, {"cancel", "crash"}, {"cancel", "hold"}, {"cancel", "hold", "crash"},
+	{"crash"},
+	{"crash"},
+	{"crash-all"},
+	{"crash-relays"},
+	{"reject"},
+	{"hold"},
+	{"hold", "crash"},
+	{"hold", "crash-all"},
+	{"stall 3s"},
+	{"outage 10s"},
+	{"isolate 6s"},
+	{"isolate 30s"},
+	{"isolate 30s", "stall 20s"},
+	{"restart 1s"},
+	{"restart 15s"},
+	{"lose-state"},
+	{"pause"},
+	{"pause", "stall 1s"},
+	{"pause", "crash"},
+	{"pause", "hold"},
+	{
+		"cancel",
+	},
+	{"cancel", "stall 1s"},
+	{"cancel", "crash"},
+	{"cancel", "crash"},
+	{"cancel", "hold"},
+	{"cancel", "hold", "crash"},
 }
+
+// A theme concentrates a history on a few keys. Its flags replace the choices of the same name.
+type theme struct {
+	keys  []string
+	flags []flagChoice
+}
+
+var (
+	publishLast = flagChoice{1, []string{"--publish-last"}}
+	themes      = []theme{
+		{},
+		{},
+		{},
+		{keys: []string{"a", "z"}},
+		{[]string{"run2/DONE", "run2/OK", "run2/a"}, []flagChoice{publishLast, {0.6, []string{"--existing=skip"}}}},
+		{[]string{"DONE", "run1/DONE", "run1/a"}, []flagChoice{publishLast, {0.5, []string{"--rule=-DONE"}}}},
+	}
+)
 
 type layout int
 
@@ -62,9 +102,12 @@ type generator struct {
 	buckets          []string
 	destinationCount int
 	keys             []string
-	flags            []string
-	contentSuffixes  []string
-	faultProbability float64
+	// flags holds the usual draw of each of flagChoices. A job draws one again with redrawProbability.
+	flags             []string
+	flagChoices       []flagChoice
+	redrawProbability float64
+	contentSuffixes   []string
+	faultProbability  float64
 	// layout is how the locations of the jobs differ.
 	layout layout
 	// contents holds every content of the history so far.
@@ -81,7 +124,9 @@ func Generate(seed uint64) string {
 	g.contentSuffixes = []string{"", "", drawElement(g, "", "", "", "", "", "", duplicateSuffix, multipartSuffix)}
 	g.layout = drawElement(g, layoutFixed, layoutFixed, layoutTwoSources, layoutExchanged, layoutExchanged, layoutNested)
 	g.faultProbability = drawElement(g, 0, 0.4, 0.8)
-	for _, choice := range flagChoices {
+	g.redrawProbability = drawElement(g, 0.15, 0.4)
+	g.applyTheme(drawElement(g, themes...))
+	for _, choice := range g.flagChoices {
 		g.flags = append(g.flags, g.drawFlag(choice))
 	}
 	g.addLine("latency", fmt.Sprint(g.IntN(1000)))
@@ -95,7 +140,7 @@ func Generate(seed uint64) string {
 		// Another tool has delivered these.
 		g.addLine("put", g.drawDestination()+"/"+key, g.contentsByPath[g.buckets[0]+"/"+key])
 	}
-	for jobIndex := range 2 + g.IntN(4) {
+	for jobIndex := range 2 + g.IntN(5) {
 		if jobIndex > 0 && g.layout == layoutExchanged && g.drawBool(0.5) {
 			g.exchangeRoles()
 		}
@@ -108,6 +153,19 @@ func Generate(seed uint64) string {
 		g.addCopy()
 	}
 	return strings.Join(g.lines, "\n") + "\n"
+}
+
+func (g *generator) applyTheme(drawn theme) {
+	if drawn.keys != nil {
+		g.keys = drawn.keys
+	}
+	g.flagChoices = slices.Clone(flagChoices)
+	for _, themed := range drawn.flags {
+		index := slices.IndexFunc(flagChoices, func(choice flagChoice) bool {
+			return slices.Contains(choice.alternatives, themed.alternatives[0])
+		})
+		g.flagChoices[index] = themed
+	}
 }
 
 func drawElement[T any](g *generator, choices ...T) T { return choices[g.IntN(len(choices))] }
@@ -219,12 +277,18 @@ func (g *generator) drawEdit() string {
 
 func (g *generator) addStep() {
 	switch draw := g.IntN(100); {
-	case draw < 80:
+	case draw < 65:
 		g.addLine(g.drawEdit())
-	case draw < 85:
+	case draw < 78:
+		g.addLine(g.drawPut(g.drawSource() + "/" + drawElement(g, g.keys...)))
+	case draw < 82:
 		g.addLine(g.drawPut(g.drawPath()), drawElement(g, "red", "blue"))
 	case draw < 88:
-		g.addLine("corrupt", g.drawDestination()+"/"+drawElement(g, g.keys...))
+		path := g.drawDestination() + "/" + drawElement(g, g.keys...)
+		g.addLine("corrupt", path)
+		if g.drawBool(0.3) {
+			g.addLine(g.drawPut(path))
+		}
 	case draw < 93:
 		g.addLine("verify", g.drawDestination()+"/")
 	default:
@@ -236,8 +300,8 @@ func (g *generator) addCopy() {
 	roots := g.drawRoots()
 	words := append([]string{"cp"}, roots...)
 	for index, flag := range g.flags {
-		if g.drawBool(0.2) {
-			flag = g.drawFlag(flagChoices[index])
+		if g.drawBool(g.redrawProbability) {
+			flag = g.drawFlag(g.flagChoices[index])
 		}
 		if strings.HasPrefix(flag, "--min-age") && g.drawBool(0.7) {
 			g.addLine("sleep 11m")
@@ -291,6 +355,8 @@ func (g *generator) addEvents() {
 	actions, moment := drawElement(g, faults...), g.drawMoment(all...)
 	if slices.Contains(actions, "hold") {
 		moment = g.drawMoment(changes...)
+	} else if slices.Contains(actions, "crash") && g.drawBool(0.5) {
+		moment = g.drawMoment(TriggerWritten, TriggerWritten, TriggerDeleted) // The change gets no receipt.
 	}
 	for _, action := range actions {
 		g.addLine(moment, action)

@@ -140,7 +140,7 @@ func (t *target) mayHaveUnknownWrite() bool {
 
 // isConsumed reports whether an absent copy counts as a delivery of value.
 func (t *target) isConsumed(value Value) certainty {
-	if !t.job.DeliversOnce || t.copy.isDeletedByJob {
+	if !t.job.DeliversOnce || t.copy.deletingRoot == t.root {
 		return no
 	}
 	if t.hasDelivery() && t.copy.delivery.Value == value && !t.isSentinel() && !t.mayHaveUnknownWrite() {

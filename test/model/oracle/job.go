@@ -66,9 +66,12 @@ func (m *Model) StartJob(spec *history.Copy, isFromCopy bool, now time.Time) *Jo
 func (j *Job) getTarget(root history.Path, key string) *target {
 	copyPath, sourcePath := root+history.Path(key), j.Source+history.Path(key)
 	if j.targetsByPath[copyPath] == nil {
+		state := j.model.getState(copyPath)
+		state.hasSeveralRoots = state.hasSeveralRoots || state.lastRoot != "" && state.lastRoot != root
+		state.lastRoot = root
 		j.targetsByPath[copyPath] = &target{
 			job: j, root: root, key: key, path: copyPath, sourcePath: sourcePath, expected: outcomeIgnored,
-			source: j.model.getState(sourcePath), copy: j.model.getState(copyPath),
+			source: j.model.getState(sourcePath), copy: state,
 		}
 	}
 	return j.targetsByPath[copyPath]
@@ -163,7 +166,7 @@ func (t *target) recordPossibleListing() {
 		switch copied := t.copy.object; {
 		case !t.isSelected() || version == nil:
 		case copied == nil:
-			if len(t.copy.receipts) > 0 || t.job.DeliversOnce {
+			if len(t.copy.receipts) > 0 || t.job.DeliversOnce || t.isSentinel() || version.Content.IsMultipart() {
 				t.addPossibleIntent(version.Value)
 			}
 		case version.Content == copied.Content:

@@ -26,6 +26,8 @@ type Object struct {
 	IsArchived, IsCorrupt bool
 	// writtenFrom is the source object's path if a job has written this version.
 	writtenFrom history.Path
+	// isLate means that a delayed request has written it.
+	isLate bool
 	// isRewritten means that a fence has changed the version.
 	isRewritten bool
 }
@@ -35,8 +37,11 @@ type keyState struct {
 	// object is nil if the key is absent.
 	object   *Object
 	receipts []*receipt
-	// isDeletedByJob means that the key's last change was a job's deletion.
-	isDeletedByJob bool
+	// deletingRoot is the destination's root if the key's last change was a job's deletion.
+	deletingRoot history.Path
+	// lastRoot is that of the last job whose destination has the key. hasSeveralRoots means that others have differed.
+	lastRoot        history.Path
+	hasSeveralRoots bool
 	// hasJobDeletion means that a job has deleted the key at some time.
 	hasJobDeletion bool
 	// delivery is set while the key's last object is one that --deliver-once has published, with or without a receipt.
@@ -114,7 +119,7 @@ func (m *Model) RecordEdit(path history.Path, object *Object) {
 	if object != nil && (object.writtenFrom == "" || object.IsCorrupt) {
 		state.delivery = nil
 	}
-	state.object, state.isDeletedByJob = object, false
+	state.object, state.deletingRoot = object, ""
 	m.runningJob.recordContention(path)
 }
 

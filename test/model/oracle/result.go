@@ -124,8 +124,13 @@ func (t *target) checkRow(row Row) outcomeSet {
 		isTrue = false
 	case t.isCopyContended:
 	case outcome&outcomesDelivered != 0:
-		isTrue = t.isDelivered() && (outcome != outcomeSent || t.isWritten) &&
-			(t.copy.object == nil || t.copy.object.Content == row.Content)
+		// A job may send a sentinel again, and find that an earlier one from its source has written it.
+		copied := t.copy.object
+		isOwn := t.isWritten || t.isSentinel() && copied != nil && copied.writtenFrom == t.sourcePath
+		isTrue = t.isDelivered() && (outcome != outcomeSent || isOwn) && (copied == nil || copied.Content == row.Content)
+		if outcome == outcomeSent && !t.isWritten {
+			outcome = outcomePresent
+		}
 	case outcome == outcomeDeleted:
 		isTrue = t.isDeleted && t.copy.object == nil
 	case outcome == outcomeFailed:

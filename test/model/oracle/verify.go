@@ -6,48 +6,68 @@ import (
 	"github.com/hopcopy/hopcopy/test/model/history"
 )
 
-// CheckVerification checks the status that verify gives each key below root, and whether it exits with 0.
-func (m *Model) CheckVerification(root history.Path, statusesByKey map[string]string, isComplete bool) {
+// CheckVerification checks the statuses that verify gives each key below root, one for each delivery in or below root
+// that has a receipt of it, and whether verify exits with 0.
+func (m *Model) CheckVerification(root history.Path, statusesByKey map[string][]string, isComplete bool) {
 	hasProblem := m.markerJobs[root] == nil
 	for _, key := range m.listKeys(root) {
-		status := statusesByKey[key]
+		statuses := statusesByKey[key]
 		delete(statusesByKey, key)
-		if expected := m.predictStatuses(root, key); !slices.Contains(expected, status) {
-			m.AddViolation("wrong verify status", "%s%s is %q, expected one of %q", root, key, status, expected)
+		expected, isRequired := m.predictStatuses(root, key)
+		isUnexpected := func(status string) bool { return !slices.Contains(expected, status) }
+		if isRequired && len(statuses) == 0 || slices.ContainsFunc(statuses, isUnexpected) {
+			m.AddViolation("wrong verify status", "%s%s is %q, expected %q", root, key, statuses, expected)
 		}
-		hasProblem = hasProblem || slices.Contains([]string{"missing", "altered", "unreadable"}, status)
+		hasProblem = hasProblem || slices.ContainsFunc(statuses, isProblem)
 	}
 	if len(statusesByKey) > 0 {
 		m.AddViolation("wrong verify status", "%s has unexpected results %v", root, statusesByKey)
 	}
-	if isComplete == hasProblem {
+	if isComplete && hasProblem || !isComplete && !hasProblem && !m.hasUnfinishedNestedRoot(root) {
 		m.AddViolation("wrong verify result", "%s is complete: %v, expected %v", root, isComplete, !hasProblem)
 	}
 }
 
-// predictStatuses includes "" if verify may omit the key.
-func (m *Model) predictStatuses(root history.Path, key string) (statuses []string) {
+func isProblem(status string) bool {
+	return status == "missing" || status == "altered" || status == "unreadable"
+}
+
+func (m *Model) hasUnfinishedNestedRoot(root history.Path) bool {
+	return slices.ContainsFunc(m.jobs, func(job *Job) bool {
+		return slices.ContainsFunc(job.Destinations, func(other history.Path) bool {
+			_, isNested := other.CutPrefix(root)
+			return isNested && m.markerJobs[other] == nil
+		})
+	})
+}
+
+// predictStatuses also reports whether verify must name the key.
+func (m *Model) predictStatuses(root history.Path, key string) (statuses []string, isRequired bool) {
 	state := m.getState(root + history.Path(key))
-	isCertain := func(r *receipt) bool { return r.exists == yes && r.root == root }
-	hasReceipt := slices.ContainsFunc(state.receipts, isCertain)
-	if !hasReceipt {
-		statuses = []string{""}
-	}
-	for _, r := range state.receipts {
-		if !hasReceipt || isCertain(r) || r.isIntent {
-			statuses = append(statuses, m.predictReceiptStatuses(r, state.object)...)
+	certainIndex := slices.IndexFunc(state.receipts, func(r *receipt) bool { return r.exists == yes })
+	for index, r := range state.receipts {
+		_, isInTree := r.root.CutPrefix(root)
+		isSuperseded := certainIndex >= 0 && index != certainIndex && !r.isIntent &&
+			state.receipts[certainIndex].root == r.root
+		if !isInTree || isSuperseded {
+			continue
 		}
+		possible := m.predictReceiptStatuses(r, state.object)
+		// verify does not search a directory to which no job has delivered.
+		isSearched := r.root == root || slices.ContainsFunc(m.jobs, func(job *Job) bool { return job.hasMarker[root] })
+		isRequired = isRequired || isSearched && index == certainIndex && (state.object != nil || !r.isSourceGone)
+		if state.hasSeveralRoots && slices.ContainsFunc(possible, isProblem) {
+			possible = append(possible, "superseded")
+		}
+		statuses = append(statuses, possible...)
 	}
-	return statuses
+	return statuses, isRequired
 }
 
 func (m *Model) predictReceiptStatuses(r *receipt, object *Object) []string {
 	switch {
 	case object == nil:
 		statuses := []string{"missing"}
-		if r.isSourceGone {
-			statuses = append(statuses, "")
-		}
 		for _, job := range m.jobs {
 			if slices.Contains(job.Destinations, r.root) && job.DeliversOnce {
 				statuses = append(statuses, "consumed")

@@ -47,7 +47,7 @@ func (t *target) isPermittedLateWrite(write Write) bool {
 	case t.copy.object.IsArchived && !write.HasReusedTag:
 		return true // No fence can change the version that the job had decided to replace.
 	case write.Object == nil:
-		return write.HasReusedTag && t.copy.object.writtenFrom == ""
+		return write.HasReusedTag && (t.copy.object.writtenFrom == "" || t.copy.object.isLate)
 	}
 	return write.HasReusedTag
 }
@@ -93,17 +93,17 @@ func (t *target) recordWrite(write Write) {
 	if t.copy.object == nil || write.Object == nil {
 		t.copy.doubtReceipts(func(*receipt) bool { return true })
 	}
-	t.copy.object, t.copy.isDeletedByJob = write.Object, write.Object == nil
+	t.copy.object, t.copy.deletingRoot = write.Object, ""
 	t.copy.delivery = nil
 	if source := t.source.object; t.job.DeliversOnce && !t.isSentinel() && !write.IsLate && write.Object != nil &&
 		source != nil && len(t.job.listSourceVersions(t.key)) == 1 {
 		t.copy.delivery = &delivery{t.sourcePath, t.root, source.Value, source.Generation}
 	}
 	if write.Object == nil {
-		t.isDeleted, t.copy.hasJobDeletion = true, true
+		t.isDeleted, t.copy.hasJobDeletion, t.copy.deletingRoot = true, true, t.root
 	} else {
 		t.isWritten = true
-		write.Object.writtenFrom = t.sourcePath
+		write.Object.writtenFrom, write.Object.isLate = t.sourcePath, write.IsLate
 		added := t.addPossibleReceipt(write.Object.Value)
 		added.isWritten = max(maybe, added.isWritten)
 		if t.isSentinel() {
