@@ -263,6 +263,7 @@ func (w *world) observeChange(change membucket.Change) {
 		}
 		w.findJob(caller).CheckWrite(oracle.Write{
 			Path: path, Object: w.convertObject(change.New), IsLate: change.Request.IsLate, IsRetry: change.Request.IsRetry,
+			IsPlainS3Write: change.Bucket.HasContentTags && change.New != nil && change.New.PartCount == 0,
 			HasReusedTag: change.Bucket.HasContentTags && change.Old != nil &&
 				change.Old.Generation > change.Request.LastGeneration,
 		})

@@ -3,6 +3,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -142,6 +143,19 @@ type JobMethod[T any] func(
 	*coordinator.Coordinator, context.Context, *connect.Request[T],
 ) (*connect.Response[hopcopyv1.Job], error)
 
+// extractJob returns the job of a command that is applied but not recorded yet, or nil.
+func extractJob(err error) *hopcopyv1.Job {
+	if failure, isConnectError := errors.AsType[*connect.Error](err); isConnectError {
+		for _, detail := range failure.Details() {
+			value, _ := detail.Value() // An invalid detail is no job.
+			if job, isJob := value.(*hopcopyv1.Job); isJob {
+				return job
+			}
+		}
+	}
+	return nil
+}
+
 // CallJobAPI repeats a call while no coordinator leads, or while its error says to repeat it.
 func CallJobAPI[T any](ctx context.Context, c *Cluster, method JobMethod[T], request *T) (*hopcopyv1.Job, error) {
 	for {
@@ -151,6 +165,9 @@ func CallJobAPI[T any](ctx context.Context, c *Cluster, method JobMethod[T], req
 		response, err := method(service, ctx, connect.NewRequest(request))
 		if err == nil {
 			return response.Msg, nil
+		}
+		if job := extractJob(err); job.GetState().IsTerminal() {
+			return job, nil
 		}
 		code := connect.CodeOf(err)
 		if code != connect.CodeUnavailable && code != connect.CodeAborted || concurrent.Sleep(ctx, retryInterval) != nil {

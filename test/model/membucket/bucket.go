@@ -26,8 +26,10 @@ type Object struct {
 	Generation int64
 	ModTime    time.Time
 	IsArchived bool
-	tag        string
-	crc        uint32
+	// PartCount is 0 for a plain write.
+	PartCount int
+	tag       string
+	crc       uint32
 }
 
 // A Change is the replacement of Old by New. Either may be nil.
@@ -126,8 +128,13 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 func (b *Bucket) newObject(content []byte, attributes store.Attributes, partCount int) *Object {
 	b.service.lastGeneration++
 	object := &Object{
-		Content: content, Attributes: store.Attributes{}, Generation: b.service.lastGeneration, ModTime: time.Now(),
-		tag: strconv.FormatInt(b.service.lastGeneration, 10), crc: crc32.Checksum(content, castagnoliTable),
+		Content:    content,
+		Attributes: store.Attributes{},
+		Generation: b.service.lastGeneration,
+		ModTime:    time.Now(),
+		PartCount:  partCount,
+		tag:        strconv.FormatInt(b.service.lastGeneration, 10),
+		crc:        crc32.Checksum(content, castagnoliTable),
 	}
 	maps.Copy(object.Attributes, attributes)
 	if b.HasContentTags {

@@ -175,7 +175,11 @@ func (t *target) isReplaceable() certainty {
 // or finds other evidence that a job from its source wrote the copy.
 func (t *target) isOwnCopy(condition func(*receipt) certainty) certainty {
 	copied := t.copy.object
-	if copied.writtenFrom == t.sourcePath && !t.hasOtherReceipt(copied.Content) && !copied.IsCorrupt {
+	isWrittenHere := copied.writtenFrom == t.sourcePath && copied.writtenRoot == t.root
+	if isWrittenHere && !t.hasOtherReceipt(copied.Content) && !copied.IsCorrupt {
+		return yes
+	}
+	if copied.writtenFrom == t.sourcePath && !t.hasOtherReceipt(copied.Content) && t.hasReceiptInOtherRoot() {
 		return yes
 	}
 	return t.findReceipt(copied.Content, func(r *receipt) certainty {

@@ -26,6 +26,8 @@ type Object struct {
 	IsArchived, IsCorrupt bool
 	// writtenFrom is the source object's path if a job has written this version.
 	writtenFrom history.Path
+	// writtenRoot is that job's destination.
+	writtenRoot history.Path
 	// isLate means that a delayed request has written it.
 	isLate bool
 	// isRewritten means that a fence has changed the version.
@@ -110,7 +112,7 @@ func (m *Model) listKeys(roots ...history.Path) []string {
 func (m *Model) RecordEdit(path history.Path, object *Object) {
 	state := m.getState(path)
 	if object != nil && state.object != nil && object.Generation == state.object.Generation {
-		object.writtenFrom = state.object.writtenFrom
+		object.writtenFrom, object.writtenRoot = state.object.writtenFrom, state.object.writtenRoot
 	}
 	// verify has invalidated the receipt of a corrupt copy, and that of a key that both sides lacked describes no copy.
 	state.doubtReceipts(func(r *receipt) bool {

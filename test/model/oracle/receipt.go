@@ -112,6 +112,13 @@ func (t *target) hasOtherReceipt(content history.Content) bool {
 	})
 }
 
+// hasReceiptInOtherRoot reports whether a job into a root above or below has certainly verified this version of the copy.
+func (t *target) hasReceiptInOtherRoot() bool {
+	return !t.copy.object.IsCorrupt && slices.ContainsFunc(t.copy.receipts, func(r *receipt) bool {
+		return r.exists == yes && r.source == t.sourcePath && r.root != t.root && r.copyGeneration == t.copy.object.Generation
+	})
+}
+
 func (t *target) hasOtherSource() bool {
 	return slices.ContainsFunc(t.copy.receipts, func(r *receipt) bool { return r.source != t.sourcePath })
 }

@@ -44,6 +44,9 @@ func (j *Job) CheckResult(result Result) {
 	}
 	isComplete := result.State == StateDone ||
 		result.State == StateFailed && hasFailedKey
+	if result.State == StateFailed && j.mayBeEmpty() {
+		isComplete = false // A later listing may have failed the job, after an earlier one had failed a key.
+	}
 	switch {
 	case result.State == StateDone && hasFailedKey:
 		m.AddViolation("done with a failed key", "%v", result.RowsByPath)
@@ -152,7 +155,8 @@ func (t *target) checkOutcome(actual map[*target]outcomeSet, result Result) {
 		expected |= outcomeFailed
 	}
 	if t.isBelowObstacle() {
-		expected |= convertToCertainty(expected&outcomeSent != 0).chooseOutcomes(outcomeFailed, 0)
+		isChange := expected&outcomeSent != 0 || t.isSentinel() && t.source.object != nil && t.hasUnsettledDirectory()
+		expected |= convertToCertainty(isChange).chooseOutcomes(outcomeFailed, 0)
 		expected |= convertToCertainty(expected&outcomeDeleted != 0).chooseOutcomes(outcomeKept, 0)
 	}
 	if expected&(outcomeDeleted|outcomeKept) != 0 && t.job.mayBeEmpty() {
@@ -199,6 +203,7 @@ func (t *target) updateReceipts(outcome outcomeSet) {
 			return !t.job.DeliversOnce || r.source != t.sourcePath || t.isSentinel() && outcome != outcomeConsumed
 		})
 	default:
-		t.copy.doubtReceipts(func(r *receipt) bool { return r.Content != copied.Content })
+		mayBeWithdrawn := t.isSentinel() && t.hasUnsettledDirectory()
+		t.copy.doubtReceipts(func(r *receipt) bool { return r.Content != copied.Content || mayBeWithdrawn })
 	}
 }

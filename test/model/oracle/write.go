@@ -13,6 +13,8 @@ type Write struct {
 	IsLate, IsRetry bool
 	// HasReusedTag means that the precondition holds only because a later write of the key has the same ETag.
 	HasReusedTag bool
+	// IsPlainS3Write means that no fence can discard the request, as it can an upload.
+	IsPlainS3Write bool
 }
 
 // CheckWrite checks and records a change by j, which may have ended.
@@ -43,11 +45,14 @@ func (j *Job) CheckWrite(write Write) {
 func (t *target) isPermittedLateWrite(write Write) bool {
 	switch {
 	case t.copy.object == nil:
-		return !t.job.DeliversOnce && !t.isSentinel()
+		// After an unanswered deletion of an upload, only a plain write gives the key another ETag.
+		return !t.job.DeliversOnce && !t.isSentinel() || write.IsPlainS3Write && t.copy.hasJobDeletion
 	case t.copy.object.IsArchived && !write.HasReusedTag:
 		return true // No fence can change the version that the job had decided to replace.
 	case write.Object == nil:
-		return write.HasReusedTag && (t.copy.object.writtenFrom == "" || t.copy.object.isLate)
+		// Only a job into the same root knows of the deletion, and avoids its ETag. A fence may restore that ETag.
+		deleted := t.copy.object
+		return write.HasReusedTag && (deleted.writtenRoot != t.root || deleted.isLate || deleted.isRewritten)
 	}
 	return write.HasReusedTag
 }
@@ -103,7 +108,7 @@ func (t *target) recordWrite(write Write) {
 		t.isDeleted, t.copy.hasJobDeletion, t.copy.deletingRoot = true, true, t.root
 	} else {
 		t.isWritten = true
-		write.Object.writtenFrom, write.Object.isLate = t.sourcePath, write.IsLate
+		write.Object.writtenFrom, write.Object.writtenRoot, write.Object.isLate = t.sourcePath, t.root, write.IsLate
 		added := t.addPossibleReceipt(write.Object.Value)
 		added.isWritten = max(maybe, added.isWritten)
 		if t.isSentinel() {
