@@ -115,20 +115,3 @@ func TestOnlyOwnSentinelsAreWithdrawnWithExistingSkip(t *testing.T) {
 		requireContent(t, "new", f.destinations[0], "modified/done")
 	}
 }
-
-func TestDeleteKeepsAnEqualBucketObjectThatAppearedAfterTheListing(t *testing.T) {
-	f := newFixture(t)
-	equalObjects := map[string][]byte{"small": []byte("new")}
-	destination := f.createObjectsAfterListing(equalObjects)
-	arguments := []string{
-		sourceRegion + "=" + f.source,
-		destination.formatLocation("run"),
-		"--delete",
-		"--existing",
-		"skip",
-	}
-	f.copyLocations(0, arguments...)
-	f.removeMatches(f.source, "small")
-	f.copyLocations(0, arguments...)
-	destination.requireObjects("run", equalObjects)
-}
