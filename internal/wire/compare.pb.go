@@ -627,8 +627,10 @@ type InspectedObject struct {
 	IsArchivedCopy bool `protobuf:"varint,13,opt,name=is_archived_copy,json=isArchivedCopy,proto3" json:"is_archived_copy,omitempty"`
 	// If the object has the source's content, a job from this source wrote it.
 	IsWrittenIfEqual bool `protobuf:"varint,14,opt,name=is_written_if_equal,json=isWrittenIfEqual,proto3" json:"is_written_if_equal,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The object has another version than its receipt, and the checksum of that receipt, which names the source version.
+	HasSameSource bool `protobuf:"varint,16,opt,name=has_same_source,json=hasSameSource,proto3" json:"has_same_source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectedObject) Reset() {
@@ -762,6 +764,13 @@ func (x *InspectedObject) GetIsArchivedCopy() bool {
 func (x *InspectedObject) GetIsWrittenIfEqual() bool {
 	if x != nil {
 		return x.IsWrittenIfEqual
+	}
+	return false
+}
+
+func (x *InspectedObject) GetHasSameSource() bool {
+	if x != nil {
+		return x.HasSameSource
 	}
 	return false
 }
@@ -932,7 +941,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.hopcopy.v1.InspectedObjectR\aobjects\x12\"\n" +
 	"\n" +
 	"free_bytes\x18\x0f \x01(\x03H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
-	"\v_free_bytes\"\xb0\x05\n" +
+	"\v_free_bytes\"\xd8\x05\n" +
 	"\x0fInspectedObject\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04copy\x18\n" +
@@ -951,7 +960,8 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x0fattributes_hash\x18\t \x01(\x06R\x0eattributesHash\x12d\n" +
 	"\x13optional_attributes\x18\f \x03(\v23.hopcopy.v1.InspectedObject.OptionalAttributesEntryR\x12optionalAttributes\x12(\n" +
 	"\x10is_archived_copy\x18\r \x01(\bR\x0eisArchivedCopy\x12-\n" +
-	"\x13is_written_if_equal\x18\x0e \x01(\bR\x10isWrittenIfEqual\x1aE\n" +
+	"\x13is_written_if_equal\x18\x0e \x01(\bR\x10isWrittenIfEqual\x12&\n" +
+	"\x0fhas_same_source\x18\x10 \x01(\bR\rhasSameSource\x1aE\n" +
 	"\x17OptionalAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe6\x01\n" +

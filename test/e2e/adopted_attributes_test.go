@@ -27,3 +27,24 @@ func TestCopyWithoutAReceiptIsAdoptedOnlyWithEqualMetadata(t *testing.T) {
 		"equal": "unchanged", "rclone": "unchanged", "other": "copied", "missing": "copied", "extra": "copied",
 	}, f.getStatuses(job, 1))
 }
+
+func TestCopyWhoseMetadataWasEditedIsKept(t *testing.T) {
+	f := newFixture(t)
+	source, b := f.startProxiedBucket("s3"), f.startProxiedBucket("az")
+	content := []byte("content")
+	for _, key := range []string{"edited", "rewritten"} {
+		require.NoError(t, source.direct.PutObject(f.ctx, "run/"+key, content, map[string]string{"sample": "B7"}))
+	}
+	requireStatuses := func(expectedExitCode int, expected map[string]string, flags ...string) {
+		job := f.copyLocations(expectedExitCode, append(flags, source.formatLocation("run"), b.formatLocation("copy"))...)
+		require.Equal(t, expected, f.getStatuses(job, 1))
+	}
+	requireStatuses(0, map[string]string{"edited": "copied", "rewritten": "copied"})
+	require.NoError(
+		t,
+		b.direct.PutObject(f.ctx, "copy/edited", content, map[string]string{"sample": "B7", "qc": "passed"}),
+	)
+	require.NoError(t, b.direct.PutObject(f.ctx, "copy/rewritten", content, map[string]string{"sample": "B7"}))
+	requireStatuses(1, map[string]string{"edited": "failed", "rewritten": "adopted"})
+	requireStatuses(0, map[string]string{"edited": "copied", "rewritten": "unchanged"}, "--existing", "replace")
+}

@@ -75,6 +75,9 @@ func (c *comparison) collectFacts(inspected inspectedCopy) (facts decision.Facts
 	if errors.Is(err, bucket.ErrArchived) {
 		return facts, nil
 	}
+	if facts.Content == decision.ContentDifferent && inspected.GetHasSameSource() {
+		facts.Copy = decision.CopyUnrecorded // Only an edit of the copy's attributes explains the difference.
+	}
 	if err != nil || facts.Content != decision.ContentEqual {
 		return facts, err
 	}

@@ -193,7 +193,7 @@ func (i *inspection) applyReceipt(ctx context.Context) error {
 	case ignoreObjectFailure(i.readErr) != nil:
 		return i.readErr
 	case isRecorded:
-		i.copy = decision.CopyUnmodified
+		i.copy, i.result.HasSameSource = decision.CopyUnmodified, i.stored.SourceVersion == i.entry.Version
 	case i.stored.CorruptVersion == i.object.Version:
 		i.copy = decision.CopyCorrupt
 	case i.readErr != nil:
