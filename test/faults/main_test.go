@@ -20,7 +20,7 @@ import (
 var (
 	seedList          = flag.String("seeds", "1-4", "comma-separated seeds and ranges FIRST-LAST of the schedules to run")
 	bootSeedList      = flag.String("boot-seeds", "5-6", "seeds of the schedules with slow boots")
-	updateSeedList    = flag.String("update-seeds", "7-8", "seeds of the schedules with sentinels and --delete")
+	updateSeedList    = flag.String("update-seeds", "7-8,7511", "seeds of the schedules with sentinels and --delete")
 	reuseSeedList     = flag.String("reuse-seeds", "9-10", "seeds of the schedules with duplicates; even ones move files")
 	maxBootTime       = flag.Duration("max-boot", 2500*time.Millisecond, "longest VM boot of those schedules, such as 2m")
 	binaryPath        = flag.String("binary", "", "hopcopy binary to test (default: build it)")

@@ -64,8 +64,8 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 				receipts[i] = receipt.Receipt{} // The receipt stays as it is.
 				return r.restrictDirectories(ctx, entry)
 			case decision.Withdraw:
-				withdrawnVersions[i], isLocking[i] = r.retireSentinel(entry, sentinels[entry.Key], &receipts[i])
-				return nil
+				withdrawnVersions[i], isLocking[i], err = r.retireSentinel(entry, sentinels[entry.Key], &receipts[i])
+				return err
 			default:
 				return r.retireObject(ctx, entry, &receipts[i])
 			}

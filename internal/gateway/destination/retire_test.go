@@ -11,6 +11,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -92,6 +93,30 @@ func TestKeptSentinelWithoutAReceiptIsWithdrawnOnlyWithItsComparedContent(t *tes
 	require.NoError(t, g.retireReceipts(t.Context(), g.target, &wire.Pass{Number: 1}, request))
 	require.FileExists(t, filepath.Join(root, "edited"))
 	require.NoFileExists(t, filepath.Join(root, "equal"))
+}
+
+func TestSentinelWhoseReceiptIsLostAfterTheListingNeedsAnotherPass(t *testing.T) {
+	root := t.TempDir()
+	g := startGateway(t, root, "cluster-1", "gateway")
+	g.policy.Existing = decision.UpdateExisting
+	require.NoError(t, os.WriteFile(filepath.Join(root, "done"), []byte("done"), 0o644))
+	withdraw := func(own decision.Decision, digest checksum.Digest) error {
+		entry := buildAbsentEntry("done", decision.Withdraw, decision.Republished)
+		entry.Decisions[0], _ = decision.DecideSentinel(own, decision.SourcePresent, decision.HasChange, g.policy.Options)
+		entry.Size, entry.Checksum = 4, digest
+		segment := manifest.Segment{
+			Stage: manifest.Stage{PublishLast: true, IsWithdrawal: true}, Entries: []manifest.Entry{entry},
+		}
+		request := &wire.RetireReceiptsRequest{Segment: manifest.EncodeSegment(segment)}
+		return g.retireReceipts(t.Context(), g.target, &wire.Pass{Number: 1}, request)
+	}
+	err := withdraw(decision.Decision{Action: decision.Keep}, checksum.Digest{})
+	require.Equal(t, outcome.StateLost, outcome.ClassifyError(err), err)
+	require.FileExists(t, filepath.Join(root, "done"))
+
+	// The next listing finds no receipt, and hashes the sentinel.
+	require.NoError(t, withdraw(decision.Decision{Action: decision.Adopt}, checksum.HashObject([]byte("done"))))
+	require.NoFileExists(t, filepath.Join(root, "done"))
 }
 
 func TestObjectThatTheInventoryMissedIsNotConsumed(t *testing.T) {

@@ -3,6 +3,7 @@ package destination
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -38,7 +39,7 @@ func (d *Destination) inspectSentinels(ctx context.Context, target store.Store, 
 // retireSentinel returns the version to delete, and sets receipt.FlagDeleting in stored. If the sentinel is absent, it
 // makes stored a tombstone. It clears stored if the sentinel stays, or is not the job's to retire.
 func (r retirer) retireSentinel(entry *manifest.Entry, facts decision.Facts, stored *receipt.Receipt,
-) (_ store.Version, locksDirectory bool) {
+) (_ store.Version, locksDirectory bool, _ error) {
 	reason := entry.Decisions[0].Reason
 	_, isReadOnly := r.lockedDirectories.findLock(entry.Key)
 	switch {
@@ -47,19 +48,23 @@ func (r retirer) retireSentinel(entry *manifest.Entry, facts decision.Facts, sto
 		withdrawal := decision.DecideWithdrawal(reason, facts, r.policy.Options)
 		if withdrawal == decision.RemoveSentinel {
 			stored.Flags = stored.Flags&^receipt.FlagDeletionRefused | receipt.FlagDeleting
-			return facts.Version, false
+			return facts.Version, false, nil
 		}
 		if locksDirectory = withdrawal == decision.LockDirectory; locksDirectory {
+			if entry.Decisions[0].ReliesOnReceipt && stored.Key == "" { // The next listing hashes the sentinel.
+				return "", false, outcome.WithClass(outcome.StateLost,
+					fmt.Errorf("the receipt of the sentinel %q was lost after the listing", entry.Key))
+			}
 			entry.Decisions[0].Reason = decision.ForeignObject // Its lock fails only the changes of the directory.
 		}
 	// The tombstone may be that of an earlier attempt, whose file this one replaces.
 	case reason != decision.Unselected || stored.State == receipt.StateForgotten ||
 		!stored.State.IsTombstone() && stored.GetProvenance(r.policy.SourceID).IsWritten():
 		stored.State = receipt.StateForgotten
-		return "", false
+		return "", false, nil
 	}
 	*stored = receipt.Receipt{}
-	return "", locksDirectory
+	return "", locksDirectory, nil
 }
 
 // deleteSentinels deletes each of entries that has an element of versions, and makes its receipt a tombstone,

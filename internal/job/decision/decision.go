@@ -149,6 +149,8 @@ type Decision struct {
 	IsNew bool
 	// KeepsMode means that the job leaves a permission or the time different from the source's.
 	KeepsMode bool
+	// ReliesOnReceipt means that only a receipt has shown the sentinel of a Withdraw to have the source's content.
+	ReliesOnReceipt bool
 	// Delivery is that of the receipt on which a Keep or a Check relies, or of a MissingCopy.
 	Delivery Delivery
 	// Version is that of the object in place: the one to adopt, or the only one that a conditional write may replace.

@@ -78,7 +78,7 @@ func DecideSentinel(own Decision, source Source, directory Directory, options Op
 		reason = DeferredDirectory
 	}
 	if !own.IsNew {
-		withdrawal = Decision{Action: Withdraw, Reason: reason}
+		withdrawal = Decision{Action: Withdraw, Reason: reason, ReliesOnReceipt: own.Action == Keep}
 	}
 	publication = Decision{Action: Send, IsNew: own.IsNew}
 	if own.HasOtherContent() {

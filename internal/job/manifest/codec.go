@@ -38,6 +38,7 @@ const (
 	decisionHasVersion
 	decisionHasCause
 	decisionHasDelivery
+	decisionReliesOnReceipt
 	reasonUnit
 )
 
@@ -178,7 +179,7 @@ func writeDecision(writer *recordfile.Writer, entry *Entry, index int) {
 	writer.WriteUint(uint64(decided.Action))
 	writer.WriteUint(uint64(decided.Reason)*reasonUnit | selectBit(decided.IsNew, decisionIsNew) |
 		selectBit(decided.KeepsMode, decisionKeepsMode) | selectBit(decided.Version != "", decisionHasVersion) |
-		selectBit(decided.Cause != "", decisionHasCause) |
+		selectBit(decided.Cause != "", decisionHasCause) | selectBit(decided.ReliesOnReceipt, decisionReliesOnReceipt) |
 		selectBit(decided.Delivery != decision.NotDelivered, decisionHasDelivery))
 	if decided.Delivery != decision.NotDelivered {
 		writer.WriteUint(uint64(decided.Delivery))
@@ -201,6 +202,7 @@ func readDecision(reader *recordfile.Reader, entry *Entry, index int) {
 	flags := reader.ReadUint((uint64(decision.MaxReason)+1)*reasonUnit - 1)
 	decided.Reason = decision.Reason(flags / reasonUnit)
 	decided.IsNew, decided.KeepsMode = flags&decisionIsNew != 0, flags&decisionKeepsMode != 0
+	decided.ReliesOnReceipt = flags&decisionReliesOnReceipt != 0
 	if flags&decisionHasDelivery != 0 {
 		decided.Delivery = decision.Delivery(reader.ReadUint(uint64(decision.MaxDelivery)))
 	}

@@ -54,9 +54,9 @@ func drawEntry(t *rapid.T) Entry {
 			Action:    decision.Action(rapid.IntRange(0, int(decision.MaxAction)).Draw(t, "action")),
 			Reason:    decision.Reason(rapid.IntRange(0, int(decision.MaxReason)).Draw(t, "reason")),
 			IsNew:     rapid.Bool().Draw(t, "isNew"),
-			KeepsMode: rapid.Bool().Draw(t, "keepsMode"),
-			Version:   store.Version(text.Draw(t, "copyVersion")),
-			Cause:     string(text.Draw(t, "cause")),
+			KeepsMode: rapid.Bool().Draw(t, "keepsMode"), ReliesOnReceipt: rapid.Bool().Draw(t, "reliesOnReceipt"),
+			Version: store.Version(text.Draw(t, "copyVersion")),
+			Cause:   string(text.Draw(t, "cause")),
 		})
 	}
 	for index := range bitmask.IterateIndexes(entry.GetMask(decision.Reuse)) {
