@@ -120,16 +120,29 @@ func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFu
 			case lacksWorkStore(err) && workStoreDeadline.IsZero():
 				workStoreDeadline = time.Now().Add(workStoreTimeout)
 			case lacksWorkStore(err) && time.Now().After(workStoreDeadline):
-				return nil, err
+				return nil, noteUnknownEffect(request, err)
 			case deadline.IsZero():
 				deadline = time.Now().Add(leaderTimeout)
 			case time.Now().After(deadline):
-				return nil, fmt.Errorf("no leader at %s for %v: %w", strings.Join(c.addresses, ", "), leaderTimeout, err)
+				return nil, noteUnknownEffect(request,
+					fmt.Errorf("no leader at %s for %v: %w", strings.Join(c.addresses, ", "), leaderTimeout, err))
 			}
 			c.failureCount.Add(1)
 			time.Sleep(delays.NextBackOff())
 		}
 	}
+}
+
+// noteUnknownEffect extends the last error of a request that changes a job, because a leader may have committed an
+// earlier attempt before its term ended.
+func noteUnknownEffect(request connect.AnyRequest, err error) error {
+	switch request.Spec().Procedure {
+	case hopcopyv1connect.JobServiceSubmitJobProcedure, hopcopyv1connect.JobServiceResumeJobProcedure,
+		hopcopyv1connect.JobServicePauseJobProcedure, hopcopyv1connect.JobServiceCancelJobProcedure:
+		return fmt.Errorf("%w; the command may still take effect once there is a leader, so check 'hopcopy job list' then",
+			err)
+	}
+	return err
 }
 
 func lacksWorkStore(err error) bool {
