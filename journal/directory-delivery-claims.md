@@ -29,3 +29,9 @@ files of 4 KiB reached 5,553, 6,841 and 5,303 files/s, against 6,316, 11,822 and
 
 Claims were first named by key and source version. An existing test then lost a file: `--delete` had removed its copy, the source
 returned with the same version, and the claim said that it was consumed. Claims are now named by key, and a deletion removes them.
+
+A claim then applied only to a write of the same source version, although a receipt also covers equal content. Weekly histories on real
+processes showed the gap: a job was killed and canceled, the consumer took objects without a receipt, and the source rewrote some with equal content.
+Of about 1,400 keys, 2 arrived twice in a directory, 8 on S3 and 2 on Azure, and none in a control without the rewrite. In directories and buckets, a claim
+now also applies to equal content. A directory keeps every attempt, so a later claim of other content ends the effect of the earlier ones.
+Otherwise a source that returns from B to A would leave the consumer with B.

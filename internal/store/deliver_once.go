@@ -1,7 +1,8 @@
 package store
 
-// With Options.DeliversOnce, the writers of all jobs together publish one version of a source object at most once,
-// unless it is a sentinel. A publication whose object was published and is absent again succeeds with VersionConsumed.
+// With Options.DeliversOnce, the writers of all jobs together do not publish the newest content of a key again,
+// whatever its source version, unless it is a sentinel.
+// A publication whose content was published and is absent again succeeds with VersionConsumed.
 // If the store cannot tell whether it was published, the result is an *ObjectError that wraps ErrUnresolved.
 const (
 	// VersionConsumed is the version of a published object that a consumer has removed. No object has it.

@@ -139,9 +139,11 @@ func (w *writer) findClaims(ctx context.Context) (bool, error) {
 	return *w.hasClaims, nil
 }
 
-// readDelivery returns the earlier attempt to publish source, once that has an outcome.
+// readDelivery returns the earlier attempt to publish the version of source or the content digest, once that has an
+// outcome. digest is zero if it is not known.
 // A claim or an outcome that cannot be decoded, such as an archived one, shows nothing.
-func (w *writer) readDelivery(ctx context.Context, source store.Object) (claimedDelivery, error) {
+func (w *writer) readDelivery(ctx context.Context, source store.Object, digest checksum.Digest,
+) (claimedDelivery, error) {
 	name, sourceHash := formatClaimName(source.Key), hashSourceVersion(source)
 	file, err := w.root.client.StatObject(ctx, w.root.getMetadataPrefix()+name)
 	if err != nil {
@@ -151,7 +153,8 @@ func (w *writer) readDelivery(ctx context.Context, source store.Object) (claimed
 	content, err := w.metadata.ReadMetadata(ctx, name)
 	var claim deliveryClaim
 	if err != nil || json.Unmarshal(content, &claim) != nil || claim.FormatVersion != deliveryFormatVersion ||
-		!strings.HasPrefix(claim.RecordName, replacementsDirectory+"/") || !bytes.Equal(claim.Source, sourceHash[:]) {
+		!strings.HasPrefix(claim.RecordName, replacementsDirectory+"/") ||
+		!bytes.Equal(claim.Source, sourceHash[:]) && !bytes.Equal(claim.Checksum, digest[:]) {
 		return claimed, ignoreNotFound(err)
 	}
 	outcome, err := w.awaitOutcome(ctx, claim.RecordName)

@@ -63,7 +63,7 @@ func (w *writer) CompleteUpload(ctx context.Context, upload store.Upload) (store
 		return version, digest, incompleteErr
 	}
 	// An earlier completion may have consumed the parts, and a consumer its object.
-	previous, err := w.readDelivery(ctx, upload.Source)
+	previous, err := w.readDelivery(ctx, upload.Source, checksum.Digest{})
 	if err != nil || previous.state == "" || previous.state == stateUnpublished {
 		return "", checksum.Digest{}, cmp.Or(err, incompleteErr)
 	}

@@ -273,7 +273,7 @@ func (w *writer) writeGroup(ctx context.Context, pending []*publication) error {
 // observeVersion sets p.observed, or the result of a publication that must not write.
 func (w *writer) observeVersion(ctx context.Context, p *publication) (err error) {
 	if p.needsClaim && len(p.failedVersions) > 0 {
-		if p.previous, err = w.readDelivery(ctx, p.source); err != nil {
+		if p.previous, err = w.readDelivery(ctx, p.source, p.digest); err != nil {
 			return err
 		}
 	}

@@ -79,14 +79,19 @@ func (c *completion) commitInStaging(ctx context.Context) error {
 	})
 }
 
-// claimDelivery returns errClaimed, which is transient, if another completion has just claimed the object.
-func (c *completion) claimDelivery(ctx context.Context) error {
-	d := c.delivery
-	if d == nil {
+// claimDelivery reads the claims again, because only the checksum identifies those of other source versions.
+// It returns errClaimed, which is transient, if another completion has just claimed the object.
+func (c *completion) claimDelivery(ctx context.Context) (err error) {
+	if c.delivery == nil {
 		return nil
 	}
+	c.delivery, err = c.writer.prepareDelivery(ctx, c.upload.Source, checksum.CombineParts(c.digests), outcomeCache{})
+	if err != nil {
+		return err
+	}
+	d := c.delivery
 	directory, name := path.Split(c.stagedPath)
-	d.stagedName, d.digest = name, checksum.CombineParts(c.digests)
+	d.stagedName = name
 	if err := c.writer.claimDeliveries(ctx, path.Clean(directory), []*delivery{d}); err != nil || d.isClaimed {
 		return err
 	}

@@ -143,8 +143,13 @@ func (w *Writer) prepareDelivery(
 func (w *Writer) applyEarlierClaim(ctx context.Context, d *delivery, record *claimRecord, outcomes outcomeCache,
 ) (err error) {
 	claimed := record.Files[d.hash].Checksum
-	if store.Version(record.Files[d.hash].SourceVersion) != d.sourceVersion || len(claimed) != len(d.digest) ||
-		d.digest != (checksum.Digest{}) && d.digest != checksum.Digest(claimed) {
+	if len(claimed) != len(d.digest) {
+		return nil
+	}
+	isSameContent := d.digest == checksum.Digest(claimed) ||
+		d.digest == (checksum.Digest{}) && store.Version(record.Files[d.hash].SourceVersion) == d.sourceVersion
+	if !isSameContent {
+		d.absenceErr = nil // The consumer may have taken this content after that of d.
 		return nil
 	}
 	outcome, isCached := outcomes[record.Directory]

@@ -28,7 +28,7 @@ func RunDeliverOnce(t *testing.T, config Config, removeObject func(t *testing.T,
 				return large.CompleteUpload(t, writer)
 			}
 			first := OpenWriter(t, target, "first")
-			version := publishObject(first)
+			version, firstChecksum := publishObject(first), object.Checksum
 			require.Equal(t, version, RequireObject(t, target, object).Version)
 
 			// A new source version replaces the copy, and is then consumed.
@@ -60,6 +60,14 @@ func RunDeliverOnce(t *testing.T, config Config, removeObject func(t *testing.T,
 			defer next.Close()
 			requireConsumed(next)
 
+			// A source version with the consumed content, as after a touch, is no new delivery.
+			object.Source.Version = "touched-version"
+			requireConsumed(next)
+
+			// Content that a later delivery has superseded is a new delivery.
+			object.Content = corruptContent(object.Content)
+			object.Checksum = NewObject(name, object.Content).Checksum
+			require.Equal(t, firstChecksum, object.Checksum)
 			object.Source.Version = "third-version"
 			require.NoError(t, next.DeleteObject(t.Context(), store.Deletion{Key: name, Version: publishObject(next)}))
 			publishObject(next)
