@@ -32,6 +32,8 @@ func (d Decision) GetEffect() Directory {
 type Siblings struct {
 	// once holds the effects of at least one sentinel, and twice those of at least two.
 	once, twice Directory
+	// HasArchived means that a selected sentinel is archived at the source, so that it cannot be published again.
+	HasArchived bool
 }
 
 // AddSentinel adds the decision that Decide has returned for a sentinel.
@@ -55,6 +57,14 @@ func (s Siblings) GetOthers(own Decision) Directory {
 		others &^= HasChange
 	}
 	return others
+}
+
+// GetArchivalEffect returns HasDeferral if a change defers an archived sentinel. directory omits the sentinels.
+func (s Siblings) GetArchivalEffect(directory Directory, options Options) Directory {
+	if s.HasArchived && options.SkipsArchived && (directory|s.once)&HasChange != 0 {
+		return HasDeferral
+	}
+	return 0
 }
 
 // DecideSentinel revises own, the result of Decide for a sentinel whose state at the source is source. directory covers

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // maxOpenSentinelCount bounds the sentinels that a checkpoint carries. A listing with more cannot resume until it has
@@ -18,6 +19,9 @@ type siblingStates [MaxDestinationCount]decision.Siblings
 func (s *siblingStates) addSentinel(sentinel *Entry) {
 	for index, own := range sentinel.Decisions {
 		s[index].AddSentinel(own)
+		if sentinel.Class == store.ClassOffline && own.Action != decision.Omit {
+			s[index].HasArchived = true
+		}
 	}
 }
 

@@ -107,6 +107,9 @@ func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, siblings *
 	withdrawal.Role, withdrawal.ParentModes, withdrawal.Length = RoleAbsent, "", 0
 	for index, own := range sentinel.Decisions {
 		state := directory.states[index] | siblings[index].GetOthers(own)
+		if source != decision.SourceArchived {
+			state |= siblings[index].GetArchivalEffect(directory.states[index], t.options)
+		}
 		withdrawal.Decisions[index], sentinel.Decisions[index] = decision.DecideSentinel(own, source, state, t.options)
 	}
 	if withdrawal.IsSelected() && sentinel.Kind != store.KindDirectory {

@@ -182,6 +182,9 @@ func (t *target) hasIncompleteDirectory(actual map[*target]outcomeSet) bool {
 }
 
 func (t *target) updateReceipts(outcome outcomeSet) {
+	if copied := t.copy.object; copied != nil && t.wasAbsentAtSource() && t.findReceipt(copied.Content, isAny) != yes {
+		copied.writtenRoot = "" // The evidence of a write without a receipt need not outlast its source object.
+	}
 	for _, r := range t.copy.receipts {
 		r.isSourceGone = r.isSourceGone || r.source == t.sourcePath && t.wasAbsentAtSource()
 	}
