@@ -46,12 +46,25 @@ func (c *clockLag) measureLag(ctx context.Context, client Client) time.Duration 
 const maxRevisionWait = 2 * time.Second
 
 // A serverClock bounds the server's time from below, by the Date header of a response.
-type serverClock struct{ offsetNanos atomic.Int64 }
+type serverClock struct {
+	offsetNanos atomic.Int64
+	// uncachedOffsetNanos ignores the responses of a cache, whose Date may be of any age.
+	uncachedOffsetNanos atomic.Int64
+}
 
 func (c *serverClock) recordResponse(header http.Header) {
 	if date, err := http.ParseTime(header.Get("Date")); err == nil {
-		c.offsetNanos.Store(int64(time.Until(date)))
+		offset := int64(time.Until(date))
+		c.offsetNanos.Store(offset)
+		if header.Get("Age") == "" {
+			c.uncachedOffsetNanos.Store(offset)
+		}
 	}
+}
+
+// EstimateServerTime returns the local time, corrected by the Date header of the server's latest response.
+func (r *Requester) EstimateServerTime() time.Time {
+	return time.Now().Add(time.Duration(r.clock.uncachedOffsetNanos.Load()))
 }
 
 // waitForSecondEnd returns once no write can get the modification time unixSeconds any more.

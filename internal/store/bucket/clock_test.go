@@ -41,3 +41,29 @@ func TestReadFollowsTheEditsOfTheListedSecond(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "other", string(content))
 }
+
+func TestS3SignatureFollowsTheServerClockButNotACache(t *testing.T) {
+	b := openProxiedBucket(t, "s3", store.Options{})
+	require.NoError(t, b.direct.PutObject(t.Context(), "copy/key", []byte("first"), nil))
+	object := storetest.CollectItems(t, b.store.List(t.Context(), ""))[0]
+	serverTime := time.Now().Add(5 * time.Minute).Truncate(time.Second) // The real server still accepts this skew.
+	var isCached atomic.Bool
+	var signedDate atomic.Value
+	b.SetHandler(func(e *bucketserver.Exchange) {
+		signedDate.Store(e.Request.Header.Get("X-Amz-Date"))
+		e.ForwardRequest()
+		e.Header.Set("Date", serverTime.UTC().Format(http.TimeFormat))
+		if isCached.Load() {
+			e.Header.Set("Date", serverTime.Add(-10*time.Minute).UTC().Format(http.TimeFormat))
+			e.Header.Set("Age", "600")
+		}
+	})
+	for readIndex := range 3 {
+		_, err := b.store.ReadRange(t.Context(), object, 0, make([]byte, object.Size))
+		require.NoError(t, err)
+		signingTime, err := time.Parse("20060102T150405Z", signedDate.Load().(string))
+		require.NoError(t, err)
+		require.Equal(t, readIndex == 0, signingTime.Before(serverTime), "read %d is signed at %v", readIndex, signingTime)
+		isCached.Store(true)
+	}
+}

@@ -24,8 +24,8 @@ var preservedHeaderPrefixes = []string{
 	"X-Amz-Object-Lock-",
 }
 
-// readProperties returns the option that gives a new object all headers, tags and grants of object.
-func (c *client) readProperties(ctx context.Context, object store.Object) (func(*s3.Options), error) {
+// readProperties returns the headers that give a new object all headers, tags and grants of object.
+func (c *client) readProperties(ctx context.Context, object store.Object) (map[string]string, error) {
 	header, err := c.readHeaders(ctx, object)
 	if err != nil {
 		return nil, err
@@ -44,7 +44,7 @@ func (c *client) readProperties(ctx context.Context, object store.Object) (func(
 			}
 		}
 	}
-	return setHeaders(properties), nil
+	return properties, nil
 }
 
 // setHeaders omits empty values.

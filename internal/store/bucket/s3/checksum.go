@@ -112,7 +112,7 @@ func (c *client) AcceptsWrongChecksum(ctx context.Context, target bucket.Target)
 		_, err := c.api.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: c.bucketName, Key: &target.Name, Body: strings.NewReader("probe"),
 			ChecksumCRC32C: new(other.FormatChecksum()), ContentMD5: new(base64.StdEncoding.EncodeToString(otherMD5)),
-		}, skipPayloadHash, c.applySettings(target))
+		}, skipPayloadHash, setHeaders(c.formatSettings(target)))
 		isAccepted = err == nil
 		return nil // The expected rejection must not be retried.
 	}) == nil && isAccepted

@@ -6,11 +6,13 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"hash"
 	"net/http"
 	"net/url"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -20,6 +22,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
+	smithytime "github.com/aws/smithy-go/time"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
@@ -31,10 +34,18 @@ type client struct {
 	api        *s3.Client
 	bucketName *string
 	requester  *bucket.Requester
+	// getOperation and putOperation have the region of api.
+	getOperation, putOperation *objectOperation
 	// isAmazon is false for a compatible server.
 	isAmazon bool
 	// ignoresCRC means that the server has answered a write without its CRC32C, so it may not verify one.
 	ignoresCRC atomic.Bool
+}
+
+func (c *client) applyOptions(options s3.Options) {
+	c.api = s3.New(options)
+	c.getOperation = newObjectOperation(c.api, c.bucketName, callGetObject, c.requester.EstimateServerTime)
+	c.putOperation = newObjectOperation(c.api, c.bucketName, callPutObject, c.requester.EstimateServerTime)
 }
 
 // skipPayloadHash omits the SHA-256 of content over HTTP, as the SDK does over HTTPS. The CRC32C header is signed.
@@ -98,7 +109,9 @@ func (c *client) LocateBucket(ctx context.Context) (string, error) {
 			}
 			return "", err
 		})
-	c.api = s3.New(c.api.Options(), func(options *s3.Options) { options.Region = cmp.Or(region, options.Region) })
+	options := c.api.Options()
+	options.Region = cmp.Or(region, options.Region)
+	c.applyOptions(options)
 	if bucket.IsRefusal(err) {
 		return "", nil // A grant for a prefix does not cover the bucket.
 	}
@@ -231,20 +244,22 @@ func (c *client) ReadCRC(ctx context.Context, object store.Object) (checksum.CRC
 
 func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consume func(bucket.Download) error) error {
 	ifMatch, _ := bucket.FormatConditions(request.Version)
-	input := s3.GetObjectInput{
-		Bucket: c.bucketName, Key: &request.Name,
-		IfMatch: bucket.OmitEmpty(ifMatch), Range: bucket.OmitEmpty(request.FormatRange()),
-	}
+	header := http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}
+	setOptionalHeader(header, "If-Match", ifMatch)
+	setOptionalHeader(header, "Range", request.FormatRange())
 	err := c.requester.RunRequest(ctx, request.DescribeRead(), func(ctx context.Context) error {
-		output, err := c.api.GetObject(ctx, &input, requestChecksum)
+		response, err := c.getOperation.sendRequest(ctx, objectRequest{name: request.Name, header: header})
 		if err != nil {
 			return err
 		}
-		defer output.Body.Close()
-		response := getResponse(output.ResultMetadata)
+		defer response.Body.Close()
+		modTime, err := parseModTime(response.Header)
+		if err != nil {
+			return err
+		}
 		download := bucket.Download{
-			Header: response.Header, Body: output.Body, Length: response.ContentLength,
-			Tag: bucket.ParseETag(output.ETag), Revision: bucket.ConvertModTime(output.LastModified),
+			Header: response.Header, Body: response.Body, Length: response.ContentLength,
+			Tag: bucket.ParseETag(new(response.Header.Get("Etag"))), Revision: bucket.ConvertModTime(modTime),
 			Attributes: bucket.ParseAttributes(response.Header, "x-amz-meta-"),
 		}
 		if !request.IsPartial {
@@ -261,40 +276,47 @@ func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consu
 	return c.resolveDenial(ctx, request.Name, err)
 }
 
+// parseModTime returns nil if header has no Last-Modified.
+func parseModTime(header http.Header) (*time.Time, error) {
+	values := header["Last-Modified"]
+	if len(values) == 0 {
+		return nil, nil
+	}
+	modTime, err := smithytime.ParseHTTPDate(values[0])
+	if err != nil {
+		return nil, fmt.Errorf("parse Last-Modified %q: %w", values[0], err)
+	}
+	return &modTime, nil
+}
+
 func (c *client) NewHash() hash.Hash { return checksum.CRC32C.NewHash() }
 
 func (c *client) PutObject(ctx context.Context, target bucket.Target, content []byte) (store.Version, error) {
-	return c.putContent(ctx, target, bucket.HashContent(c, content), c.applySettings(target))
+	return c.putContent(ctx, target, bucket.HashContent(c, content), c.formatSettings(target))
 }
 
 func (c *client) putContent(ctx context.Context, target bucket.Target, content bucket.CheckedContent,
-	option func(*s3.Options),
+	properties map[string]string,
 ) (store.Version, error) {
 	put := func(ctx context.Context, precondition store.Version) (bucket.WriteResponse, error) {
-		var contentMD5 *string
+		header := buildWriteHeader(target, content, properties)
 		if c.ignoresCRC.Load() {
 			sum, err := computeMD5(content)
 			if err != nil {
 				return bucket.WriteResponse{}, err
 			}
-			contentMD5 = new(base64.StdEncoding.EncodeToString(sum))
+			header.Set("Content-Md5", base64.StdEncoding.EncodeToString(sum))
 		}
 		ifMatch, ifNoneMatch := bucket.FormatConditions(precondition)
-		output, err := c.api.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: c.bucketName, Key: &target.Name, Body: content.NewReader(), ChecksumCRC32C: new(content.FormatChecksum()),
-			IfMatch: bucket.OmitEmpty(ifMatch), IfNoneMatch: bucket.OmitEmpty(ifNoneMatch),
-			ContentMD5:         contentMD5,
-			Metadata:           bucket.ExtractUserMetadata(target.Attributes),
-			ContentType:        target.LookupAttribute(bucket.ContentType),
-			ContentEncoding:    target.LookupAttribute(bucket.ContentEncoding),
-			ContentLanguage:    target.LookupAttribute(bucket.ContentLanguage),
-			CacheControl:       target.LookupAttribute(bucket.CacheControl),
-			ContentDisposition: target.LookupAttribute(bucket.ContentDisposition),
-		}, skipPayloadHash, option)
+		setOptionalHeader(header, "If-Match", ifMatch)
+		setOptionalHeader(header, "If-None-Match", ifNoneMatch)
+		response, err := c.putOperation.sendRequest(ctx,
+			objectRequest{name: target.Name, header: header, body: content.NewReader(), length: int64(content.Length)})
 		if err != nil {
 			return bucket.WriteResponse{}, err
 		}
-		return c.describeWrite(getResponse(output.ResultMetadata).Header, content)
+		defer response.Body.Close()
+		return c.describeWrite(response.Header, content)
 	}
 	return c.requester.SendWrite(ctx, content.DescribeWrite(target.Name), target.Precondition, put)
 }

@@ -175,13 +175,13 @@ func newClient(ctx context.Context, bucketName string, initial store.Credential,
 	options.ContinueHeaderThresholdBytes = -1
 	options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 	options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
-	return &client{
-		api: s3.New(options), bucketName: &bucketName, requester: requester, isAmazon: options.BaseEndpoint == nil,
-	}, nil
+	c := &client{bucketName: &bucketName, requester: requester, isAmazon: options.BaseEndpoint == nil}
+	c.applyOptions(options)
+	return c, nil
 }
 
-// applySettings returns the option that gives a new object the configured class, key and tags.
-func (c *client) applySettings(target bucket.Target) func(*s3.Options) {
+// formatSettings returns the headers that give a new object the configured class, key and tags.
+func (c *client) formatSettings(target bucket.Target) map[string]string {
 	settings := c.requester.GetSettings(target)
 	tags := url.Values{}
 	for name, value := range settings.ParseTags() {
@@ -192,5 +192,5 @@ func (c *client) applySettings(target bucket.Target) func(*s3.Options) {
 		headers["X-Amz-Server-Side-Encryption"] = "aws:kms"
 		headers["X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id"] = settings.EncryptionKey
 	}
-	return setHeaders(headers)
+	return headers
 }

@@ -25,7 +25,7 @@ func (c *client) CreateUpload(ctx context.Context, target bucket.Target) (string
 		ContentLanguage:    target.LookupAttribute(bucket.ContentLanguage),
 		CacheControl:       target.LookupAttribute(bucket.CacheControl),
 		ContentDisposition: target.LookupAttribute(bucket.ContentDisposition),
-	}, c.applySettings(target))
+	}, setHeaders(c.formatSettings(target)))
 	if err == nil && isRepeated && target.IsPrivate {
 		c.abortOtherUploads(ctx, target.Name, uploadID)
 	}

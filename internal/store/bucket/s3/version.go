@@ -41,7 +41,7 @@ func (c *client) ChangeVersion(ctx context.Context, object store.Object) (versio
 }
 
 // rewriteObject downloads and uploads the object, because a CopyObject onto itself may keep the ETag.
-func (c *client) rewriteObject(ctx context.Context, object store.Object, properties func(*s3.Options),
+func (c *client) rewriteObject(ctx context.Context, object store.Object, properties map[string]string,
 ) (store.Version, error) {
 	content, err := c.requester.ReadFile(ctx, c, object.Key, 2*minPartSize)
 	if err != nil {
@@ -58,10 +58,10 @@ func (c *client) formatCopySource(name string) *string {
 	return new(*c.bucketName + "/" + strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(name)))
 }
 
-func (c *client) copyInParts(ctx context.Context, object store.Object, partCount int, properties func(*s3.Options),
+func (c *client) copyInParts(ctx context.Context, object store.Object, partCount int, properties map[string]string,
 ) (version store.Version, err error) {
 	upload := bucket.Upload{Target: bucket.Target{Name: object.Key, Precondition: object.Version}}
-	upload.ID, _, err = c.startUpload(ctx, s3.CreateMultipartUploadInput{Key: &object.Key}, properties)
+	upload.ID, _, err = c.startUpload(ctx, s3.CreateMultipartUploadInput{Key: &object.Key}, setHeaders(properties))
 	if err != nil {
 		return "", err
 	}
