@@ -62,6 +62,11 @@ type ImplicitUploader interface {
 	GetDeletionPrice(class store.StorageClass) units.USDPerGB
 }
 
+// PartHasher is implemented by a Client whose PutPart takes another checksum than its other writes.
+type PartHasher interface {
+	NewPartHash() hash.Hash
+}
+
 // ListRequest selects one page of names in byte order.
 type ListRequest struct {
 	Prefix, StartAfter string

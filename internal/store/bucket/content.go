@@ -3,6 +3,7 @@ package bucket
 import (
 	"bytes"
 	"encoding/base64"
+	"hash"
 	"io"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -19,13 +20,24 @@ type CheckedContent struct {
 
 // HashContent computes the checksum that the provider of client expects.
 func HashContent(client Client, content []byte) CheckedContent {
-	providerHash := client.NewHash()
+	return hashContentWith(client.NewHash(), content)
+}
+
+func hashContentWith(providerHash hash.Hash, content []byte) CheckedContent {
 	providerHash.Write(content)
 	return CheckedContent{
 		Length: units.Bytes(len(content)), Checksum: providerHash.Sum(nil), NewReader: func() io.ReadSeeker {
 			return bytes.NewReader(content)
 		},
 	}
+}
+
+// newPartHash returns the hash function of the content of client.PutPart.
+func newPartHash(client Client) hash.Hash {
+	if hasher, isHasher := client.(PartHasher); isHasher {
+		return hasher.NewPartHash()
+	}
+	return client.NewHash()
 }
 
 // DescribeWrite returns the request that writes c to name.

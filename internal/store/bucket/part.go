@@ -59,7 +59,7 @@ func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Pa
 	requestCtx, cancelRequest := context.WithCancel(ctx)
 	defer cancelRequest()
 	body := &partBody{content: partContent, part: part, cancelRequest: cancelRequest}
-	content, err := body.addChecksum(w.root.client.NewHash())
+	content, err := body.addChecksum(newPartHash(w.root.client))
 	if err != nil {
 		return err
 	}

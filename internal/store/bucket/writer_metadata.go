@@ -104,7 +104,7 @@ func (w *writer) publishSinglePart(ctx context.Context, upload Upload, content [
 	client := w.root.client
 	label := PartLabel{Digest: checksum.HashObject(content)}
 	var parts []StagedPart
-	err := client.PutPart(ctx, upload, label, HashContent(client, content))
+	err := client.PutPart(ctx, upload, label, hashContentWith(newPartHash(client), content))
 	if err == nil {
 		parts, err = client.ListParts(ctx, upload)
 	}

@@ -46,7 +46,7 @@ func classifyError(err error) error {
 		return nil
 	}
 	switch bloberror.Code(responseErr.ErrorCode) {
-	case bloberror.MD5Mismatch, bloberror.InternalError:
+	case bloberror.MD5Mismatch, bloberror.CRC64Mismatch, bloberror.InternalError:
 		return nil
 	case bloberror.ServerBusy, bloberror.OperationTimedOut:
 		return bucket.ErrThrottled
@@ -142,7 +142,7 @@ func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consu
 	})
 }
 
-// NewHash returns MD5, which the service also stores with a whole blob. Azurite refuses the faster CRC64.
+// NewHash returns MD5, which the service also stores with a whole blob.
 func (c *client) NewHash() hash.Hash { return md5.New() }
 
 func (c *client) PutObject(ctx context.Context, target bucket.Target, content []byte) (store.Version, error) {

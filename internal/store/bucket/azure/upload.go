@@ -5,8 +5,12 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash"
+	"hash/crc64"
+	"slices"
 	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/streaming"
@@ -14,6 +18,7 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blockblob"
 
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
@@ -50,6 +55,15 @@ func (c *client) AbortUpload(ctx context.Context, upload bucket.Upload) error {
 	return err
 }
 
+// NewPartHash implements bucket.PartHasher. The service's CRC64 takes a sixtieth of the CPU time of MD5. A compatible
+// server gets MD5, because Azurite 3.35 refuses the CRC64 and another server may ignore it.
+func (c *client) NewPartHash() hash.Hash {
+	if c.isAzure {
+		return checksum.CRC64NVME.NewHash()
+	}
+	return c.NewHash()
+}
+
 func (c *client) PutPart(
 	ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content bucket.CheckedContent,
 ) error {
@@ -73,11 +87,15 @@ func formatBlockID(upload bucket.Upload, label bucket.PartLabel) string {
 	return base64.StdEncoding.EncodeToString(append([]byte(upload.ID), label.Encode()...))
 }
 
-// stageBlock calls chooseBlockID for each attempt.
+// stageBlock calls chooseBlockID for each attempt. content.Checksum comes from NewHash or NewPartHash.
 func (c *client) stageBlock(
 	ctx context.Context, upload bucket.Upload, content bucket.CheckedContent, chooseBlockID func() string,
 ) error {
 	options := &blockblob.StageBlockOptions{TransactionalValidation: blob.TransferValidationTypeMD5(content.Checksum)}
+	isCRC64 := len(content.Checksum) == crc64.Size
+	if isCRC64 {
+		options.TransactionalValidation = blob.TransferValidationTypeCRC64(binary.BigEndian.Uint64(content.Checksum))
+	}
 	options.CPKScopeInfo = &c.scope
 	err := c.requester.RunRequest(ctx, content.DescribeWrite(upload.Name), func(ctx context.Context) error {
 		body := streaming.NopCloser(content.NewReader())
@@ -85,7 +103,12 @@ func (c *client) stageBlock(
 		if err != nil || !c.isAzure && response.ContentMD5 == nil {
 			return err // Azurite verifies a block's MD5, but does not return it.
 		}
-		return bucket.WriteResponse{Checksum: response.ContentMD5, ExpectedChecksum: content.Checksum}.ValidateChecksum()
+		returnedChecksum := response.ContentMD5
+		if isCRC64 {
+			returnedChecksum = response.ContentCRC64
+			slices.Reverse(returnedChecksum) // The header is little-endian.
+		}
+		return bucket.WriteResponse{Checksum: returnedChecksum, ExpectedChecksum: content.Checksum}.ValidateChecksum()
 	})
 	if rejection, isRejected := errors.AsType[*store.ObjectError](err); isRejected &&
 		bloberror.HasCode(err, bloberror.InvalidBlobOrBlock) {
