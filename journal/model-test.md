@@ -36,7 +36,7 @@ All on 8 cores of a loaded 32-core machine.
 |---|---|
 | The 1,280 default histories of a 32-core machine | 28 to 125 s, depending on the load; 3 to 4 CPU-minutes |
 | Seeds 30001 to 40000, at 63185acd | 4 failures: 1 bug, which is fixed, and 3 of two limits that the manual now states |
-| Seeds 40001 to 50000, at b08ebb27 | 11 failures of 7 kinds, which became `testdata/known-bugs/` |
+| Seeds 40001 to 50000, at b08ebb27 | 11 failures of 7 kinds, of which 1 is fixed and 6 are in `testdata/known-bugs/` |
 
 Each new range of seeds has found something, at about 1 history in 1,000.
 
@@ -75,6 +75,6 @@ Each of these is documented. The statements of the last four were written becaus
 | The code before `Decide` | Withheld sentinels stayed `pending`. An archived source failed a key at every destination. An edited, archived copy was adopted by its metadata. A crash before the first spend mark forfeited the whole cap |
 | The first `Decide` | A swapped job took an original sentinel for its own, and deleted it later. Nested roots ignored each other's receipts. A foreign root sentinel stopped all destinations. An edit during a withdrawal paused the job. A deferral lost the evidence of a write |
 | Both | A late owner record failed the next job. A late receipt file revived a deleted key after compaction, so tombstones now stay for an hour. An outer sentinel stayed over a withdrawn one |
-| Later | A job into a subdirectory did not repair a corruption that the outer root had recorded. The sibling of a skipped archived sentinel was published |
+| Later | A job into a subdirectory did not repair a corruption that the outer root had recorded. The sibling of a skipped archived sentinel was published. An interrupted deletion counted as a refused one, so its repetition withdrew no sentinel |
 
 For the late receipt file, readers could instead ignore the runs before the newest merged one. That needs a record that the merge is complete, and so a new format.

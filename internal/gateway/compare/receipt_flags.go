@@ -48,7 +48,7 @@ func (p *Policy) encodeFlags(stored *receipt.JobReceipt) receiptFlags {
 	if stored.State == receipt.StateRemovedAtSource && stored.Flags&receipt.FlagDeleting == 0 {
 		flags |= flagRetired
 	}
-	if stored.Flags&(receipt.FlagDeleting|receipt.FlagDeletionRefused) != 0 && !stored.IsBeingWithdrawn() {
+	if stored.Flags&receipt.FlagDeletionRefused != 0 && !stored.IsBeingWithdrawn() {
 		flags |= flagDeletionRefused
 	}
 	return flags
