@@ -7,7 +7,7 @@ took 527 s to surface, because 16 probes each waited out their own retries in a 
 
 ## Throttle
 
-The limit falls only if over 2% of a round is throttled. Its ceiling follows the lowest latency, up to 1,024 requests; a mean would
+[A later design](bucket-throttle-baseline.md) replaces these factors. The limit falls only if over 2% of a round is throttled. Its ceiling follows the lowest latency, up to 1,024 requests; a mean would
 include the queueing that the limit itself causes.
 
 In virtual time, against a limit of 500 requests/s, falling by half the throttled share and growing by 25% got 15.8% of the requests

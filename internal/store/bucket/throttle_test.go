@@ -66,3 +66,62 @@ func TestConcurrencyFallsToOneWhileAllRequestsAreThrottled(t *testing.T) {
 	})
 	require.Less(t, requestCount, maxRequestCount+3*initialRequestCount, "each sender also makes one last request")
 }
+
+func TestErrorsThatAreIndependentOfTheLoadKeepTheRate(t *testing.T) {
+	const millisecond = time.Millisecond
+	for name, scenario := range map[string]loadScenario{
+		"at the ceiling": {latency: 150 * millisecond, errorShare: 0.1, senderCount: maxRequestCount},
+		"few senders":    {latency: 40 * millisecond, errorShare: 0.1, senderCount: 24},
+		"rare errors":    {latency: 300 * millisecond, errorShare: 0.06, senderCount: 200},
+		"quick errors":   {latency: 120 * millisecond, errorLatency: 5 * millisecond, errorShare: 0.2, senderCount: 128},
+	} {
+		t.Run(name, func(t *testing.T) {
+			efficiency, _ := scenario.measureLoad(t)
+			require.Greater(t, efficiency, 0.9)
+		})
+	}
+}
+
+func TestOverloadedBucketThrottlesFewRequests(t *testing.T) {
+	const millisecond = time.Millisecond
+	for name, scenario := range map[string]loadScenario{
+		"one gateway":  {latency: 150 * millisecond, rateLimit: 800, senderCount: 300},
+		"large burst":  {latency: 80 * millisecond, rateLimit: 600, burstSeconds: 1, senderCount: 200},
+		"shared limit": {latency: 150 * millisecond, rateLimit: 2000, senderCount: 200, gatewayCount: 6},
+		"after errors": {
+			latency: 120 * millisecond, rateLimit: 1500, senderCount: 200, gatewayCount: 4, startInterval: 2 * time.Second,
+			errorShare: 0.15, errorDuration: 30 * time.Second, warmupDuration: 100 * time.Second,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			efficiency, throttledShare := scenario.measureLoad(t)
+			require.Greater(t, efficiency, 0.9)
+			require.Less(t, throttledShare, 0.05)
+		})
+	}
+}
+
+func TestRateLimitIsFoundBesideIndependentErrors(t *testing.T) {
+	scenario := loadScenario{latency: 150 * time.Millisecond, errorShare: 0.08, rateLimit: 700, senderCount: 400}
+	efficiency, throttledShare := scenario.measureLoad(t)
+	require.Greater(t, efficiency, 0.9)
+	require.Less(t, throttledShare, scenario.errorShare+0.05)
+}
+
+func TestLimitFollowsResponsesWhileEarlierRequestsStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stalledCount = 8
+		limiter := newThrottle()
+		for range stalledCount {
+			_, err := limiter.acquireSlot(t.Context())
+			require.NoError(t, err)
+		}
+		for index := range 2000 {
+			release, err := limiter.acquireSlot(t.Context())
+			require.NoError(t, err)
+			time.Sleep(time.Millisecond)
+			release(index == 0)
+		}
+		require.GreaterOrEqual(t, limiter.limit, float64(initialRequestCount))
+	})
+}

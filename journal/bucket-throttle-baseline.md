@@ -1,0 +1,69 @@
+# Telling overload from errors that a bucket sends at any load
+
+## Problem
+
+With status 503 on 10% of requests, whatever the load, b480bf6a reached 1-11% of its rate. Its limit fell in every round with over 2% of
+throttled responses, down to one request, and nothing tested whether a decrease had helped. The goal was 90% of the rate, while
+an overloaded bucket still throttles under 5% of the requests.
+
+## Method
+
+`loadScenario` in `internal/store/bucket/throttle_load_test.go` runs real throttles against a token bucket and independent errors for three
+virtual minutes. A cell is the percentage of the possible rate, then the percentage throttled, from one run with one seed. The cells for many
+gateways vary with goroutine order: two runs of D gave 2.4% and 2.7% in the last row.
+
+| Scenario | b480bf6a | A | B | C | D | Chosen |
+|---|---|---|---|---|---|---|
+| 10% errors, 200 ms, 1,024 senders | 0.4, 9.6 | 87.8, 10.1 | 91.3, 10.1 | 97.4, 10.1 | 97.3, 10.1 | 88.1, 10.1 |
+| 10% errors, 100 ms, 16 senders | 8.3, 9.2 | 93.2, 9.8 | 94.8, 9.8 | 93.7, 9.8 | 92.9, 9.8 | 89.7, 9.8 |
+| 10% errors, 1 s, 64 senders | 8.2, 9.3 | 95.1, 9.9 | 95.5, 9.9 | 94.0, 9.9 | 92.5, 9.9 | 92.5, 9.9 |
+| 10% errors answered in 10 ms | 1.5, 9.6 | 98.5, 10.1 | 93.8, 10.1 | 98.4, 10.1 | 98.2, 10.1 | 97.8, 10.1 |
+| 2% errors | 97.2, 2.0 | 99.6, 2.0 | 99.4, 2.0 | 99.4, 2.0 | 98.1, 2.0 | 98.1, 2.0 |
+| 4% errors | 8.4, 4.1 | 98.1, 4.0 | 98.6, 4.0 | 98.4, 4.0 | 98.3, 4.0 | 98.3, 4.0 |
+| 30% errors | 0.8, 30.1 | 90.9, 30.2 | 97.3, 30.1 | 96.9, 30.1 | 96.7, 30.1 | 96.5, 30.1 |
+| Limit of 500/s, 200 ms | 95.2, 4.5 | 99.9, 3.9 | 100.1, 2.9 | 100.1, 2.2 | 100.1, 2.2 | 100.1, 2.2 |
+| The same, rejected in 10 ms | 90.3, 5.8 | 81.0, 9.5 | 98.1, 5.8 | 96.8, 4.5 | 96.8, 4.5 | 96.8, 4.1 |
+| Limit of 100/s, 50 ms | 99.5, 11.2 | 98.8, 6.7 | 98.9, 5.7 | 97.1, 4.5 | 97.1, 4.5 | 97.1, 4.5 |
+| Limit of 1,000/s with a burst of 1 s | 95.0, 6.9 | 61.7, 19.6 | 100.5, 3.5 | 100.5, 2.5 | 100.5, 2.5 | 100.5, 2.5 |
+| 8 gateways share 3,500/s | 99.8, 5.2 | 100.1, 8.6 | 100.1, 4.7 | 100.1, 2.5 | 100.1, 2.4 | 100.1, 2.2 |
+| 32 gateways share 3,500/s | 100.0, 5.7 | 100.0, 47.6 | 100.0, 25.2 | 100.0, 41.8 | 99.9, 15.9 | 99.8, 4.5 |
+| 10% errors and a limit of 500/s | 1.4, 23.2 | 22.6, 11.7 | 97.2, 12.3 | 94.4, 13.1 | 97.0, 12.9 | 91.5, 13.2 |
+| 10% errors, 8 gateways share 2,000/s | 4.3, 10.0 | 99.2, 22.7 | 99.7, 30.7 | 100.0, 28.2 | 99.1, 16.3 | 99.0, 14.9 |
+| 8 gateways share 2,000/s after 20% errors end | 99.9, 5.7 | 99.6, 13.5 | 99.9, 10.1 | 100.0, 23.1 | 100.0, 2.7 | 100.0, 1.5 |
+
+## Options
+
+All of them measure the baseline at half the load once the limit has halved without ending the throttling.
+
+- **A** then restarts at 256 requests, and measures again at each full minute. One false baseline overloads the bucket for the other gateways, which
+  measure false baselines in turn. A baseline of 7% for a true 10% kept the limit falling. Growth that accelerated without a bound drained a large burst, and the limit then fell to 3.
+- **B** restores twice the earlier limit, adds a margin to the baseline, bounds growth at 10% and a decrease at 25%, and ignores responses until three quarters of the requests from before a decrease have ended.
+- **C** also grows more slowly, and measures again after 16, 32 and 64 s on each gateway's own timer. This is the plain "keep a decrease only if the share falls".
+  It fails with a shared limit: one gateway's decrease does not change the share, so each confirms its own false baseline.
+- **D** is C with the probes at multiples of those periods on the wall clock. That alone takes the last row from 23.1% to 2.7%.
+- **Chosen** is D, but restores only the earlier limit. That takes 32 gateways from 15.9% to 4.5%, and costs up to 9 points of rate under independent errors.
+
+## What failed
+
+- Ending a series of decreases after 64 clean responses: 2% errors were never measured, and the rate fell to 61-68%.
+- Probing only after the limit had fallen to a quarter, in a variant between A and B: 37% of the rate with 1,024 senders.
+- Probes by every gateway that has seen throttling, in B: 35% throttled with 32 gateways.
+- A first period of 8 s, in D: 9.3% with 32 gateways, and under 90% of the rate with 20% of quick errors.
+- Waiting only for requests from before a decrease froze the limit if they stalled. Later responses now count a little too. That moved the first row from 94.8% to 88.1%; the cause was not traced.
+- Restoring twice the limit exceeded the capacity of the slot channel and deadlocked. The scenario with 1,024 senders covers the ceiling.
+
+## Limits
+
+The committed tests use other rates and latencies than the table. Two failed at first, at 89.1% and 88.5%, and influenced the choice, so they are not a clean holdout.
+A probe costs about 300 requests, which is why 16 senders stay just under 90%. Clock skew between gateways was not simulated; skew above a probe's duration should behave like C.
+
+## A real job
+
+4,000 objects go to an S3 server with 100 ms of latency, and 10% of the requests get status 503 from 5% of the job on. The plan has 108 objects/s.
+The rate is that of the second half of the faulty period, so it includes catching up. The runs overlapped in time on six cores of a 32-core machine with a load average of 20 to 36.
+
+| Build | Objects/s | Requests in flight |
+|---|---|---|
+| b480bf6a | 1.7, 3.0, 3.0; earlier 2.1, 2.4, 2.5 | 1.4 to 2.3 |
+| Chosen | 113.0, 117.7, 120.0 | 18 to 19 |
+| Chosen, without errors | 110.4 | 16 |
