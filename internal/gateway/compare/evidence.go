@@ -84,7 +84,7 @@ func (i *inspection) applyStoreEvidence(ctx context.Context, writers []receipt.D
 		return nil
 	}
 	if recognizer, isSupported := i.destination.(store.WriteRecognizer); isSupported && len(writers) > 0 &&
-		i.hasSizeOfSource() && err == nil {
+		i.hasSizeOfSource() && i.provenance != decision.ProvenanceForeign && err == nil { // Sources may share versions.
 		i.result.IsWrittenIfEqual, err = recognizer.IsWrittenDuring(ctx, i.object, i.entry.Object, periods)
 	}
 	return err
