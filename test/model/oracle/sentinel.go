@@ -111,7 +111,7 @@ func (t *target) isDelivered() bool {
 }
 
 // predictSentinel revises the expected outcomes of the sentinel t by those that the other keys have had.
-func (t *target) predictSentinel(expected outcomeSet, actual map[*target]outcomeSet) outcomeSet {
+func (t *target) predictSentinel(expected outcomeSet, actual map[*target]outcomeSet, hasJobFailed bool) outcomeSet {
 	if !t.isSelected() || t.source.object == nil {
 		return expected
 	}
@@ -124,7 +124,9 @@ func (t *target) predictSentinel(expected outcomeSet, actual map[*target]outcome
 	if expected&(outcomeSent|outcomePresent) != 0 &&
 		slices.ContainsFunc(t.job.listTargets(t.root), func(other *target) bool {
 			isArchivedSentinel := other.isSentinel() && other.source.object != nil && other.source.object.IsArchived
-			return actual[other] == outcomeFailed && (other.isContended() || other.isBelowObstacle() || isArchivedSentinel)
+			// A source object that fails because it has changed also outdates the copies that needed no transfer.
+			return hasJobFailed && len(t.job.listSourceVersions(other.key)) > 1 ||
+				actual[other] == outcomeFailed && (other.isContended() || other.isBelowObstacle() || isArchivedSentinel)
 		}) {
 		expected |= outcomeDeferred
 	}
