@@ -83,3 +83,12 @@ The rule did not keep the queue from forming on a busy machine. The leader figur
 
 A second attempt made routes pay for their framing, gave no burst to a route that a replan adds, and stopped probing a full VM without TCP signals.
 It resent 3.7 MB against 5.8 MB for `c4617ce`. It was not adopted: its last rule acts only in the emulator, and its change to the estimator failed a control test by 0.2 s.
+
+## `36b45491` against `521e65fb`
+
+The same job, with seeds 731 to 733, ran alternately on release `36b45491` and on `521e65fb`, on one 32-core AMD EPYC VM. Every run was done and verified, with a quote of 178-179 s.
+
+| | `36b45491` | `521e65fb` |
+|---|---|---|
+| Submit to done, s | 189.3, 191.4, 190.2 | 191.1, 190.4, 190.0 |
+| Invoice, $ | 1.3287, 1.3289, 1.3286 | 1.3273, 1.3279, 1.3287 |
