@@ -31,6 +31,27 @@ until they exceeded the interrupted ones.
 A gateway reports one sum for its open tasks, so the bytes are attributed to them in order. A task that failed retains nothing, because it may send
 the same bytes again, and the retries of an outage must not count as progress. After a store outage the count can therefore still lag for about one segment.
 
+## The count froze again: bytes counted twice
+
+After that fix, the same scenario (three clusters a run, 140 s, a limit of 20 s without a change while 2 MB arrive) still failed in three of six
+concurrent runs, each time in one cluster. Samples of the status showed that each freeze began with a jump of 11 to 19 MB within one sample,
+which the link could not have carried. No other cluster rose by more than 3.2 MB in a sample, apart from the first 3 s.
+
+A gateway that is stopped while it holds tasks has them abandoned, which retains their bytes. It then still reports those tasks as interrupted.
+That report raised the lower bound by the open bytes of its previous report, which were already retained. The count overstated the progress,
+and stood still until the data caught up. I first suspected the in-order attribution to segments, but that cannot raise the total in one step.
+
+Open bytes now count only for gateways that hold tasks. `TestFinalReportOfAStoppedGatewayDoesNotCountItsDeliveredBytesTwice` counted 600 bytes
+instead of 300 without the change. The earlier test kills its gateways, so they send no final report.
+
+| Build | Failed runs | Clusters that froze | Longest time without a change | Largest rise in a sample |
+|---|---|---|---|---|
+| e0166cfb | 3 of 6 | 3 of 18 | 21 s, where the run ended | 18.9 MB |
+| With the change | 0 of 6 | 0 of 18 | 5 s | 3.1 MB |
+
+Each build ran once as a batch of six on 32 shared cores, with one source directory for all runs, and the batches partly overlapped. At the old rate, six passes
+have a probability of about 2%. The gateways' stops were not logged, so the link between the jumps and this cause rests on the code, the test and the second batch.
+
 ## Lead
 
 The gateways were released because of a false `vm_slow`. A trial with more receivers compares its windows with one earlier window. At this scale a

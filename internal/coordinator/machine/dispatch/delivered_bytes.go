@@ -13,15 +13,18 @@ func (d *Dispatcher) CountDeliveredBytes(index int, totals *wire.DestinationTota
 }
 
 // sumKnownBytes returns what a destination has from finished, interrupted and open tasks.
-// report replaces the counters of g, which may be nil.
+// report replaces the counters of g, which may be nil. Only gateways that hold tasks count: a stopping gateway still
+// reports the bytes of its abandoned tasks, which are already retained.
 func (d *Dispatcher) sumKnownBytes(
 	index int, totals *wire.DestinationTotals, g *fleet.Gateway, report *wire.Report,
 ) int64 {
-	size := totals.DeliveredBytes + d.Queue.SumRetainedBytes(index) + GetElement(report.GetOpenDeliveredBytes(), index)
-	for other := range d.sentBytes {
-		if other != g {
-			size += GetElement(other.Record.Counters.OpenDeliveredBytes, index)
+	size := totals.DeliveredBytes + d.Queue.SumRetainedBytes(index)
+	for sender := range d.sentBytes {
+		counters := sender.Record.Counters
+		if sender == g {
+			counters = report
 		}
+		size += GetElement(counters.GetOpenDeliveredBytes(), index)
 	}
 	return size
 }

@@ -1,0 +1,42 @@
+package dispatch
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+func TestFinalReportOfAStoppedGatewayDoesNotCountItsDeliveredBytesTwice(t *testing.T) {
+	const segmentBytes, abandonedBytes, additionalBytes = 1000, 300, 10
+	progress := &wire.ProgressRecord{Pass: NewPassProgress(1)}
+	totals := progress.Pass.Destinations[0]
+	totals.Needed.Bytes = segmentBytes
+	d := New(&wire.JobRecord{}, progress, nil, &policy.Clock{}, nil)
+	d.Queue.AddSegment(&wire.Segment{Demands: []*wire.Demand{
+		{DestinationMask: 1, Payload: &wire.Volume{Objects: 1, Bytes: segmentBytes}},
+	}})
+	restoreGateway := func(taskID uint64, deliveredBytes int64) *fleet.Gateway {
+		g := &fleet.Gateway{Record: &wire.GatewayRecord{
+			Tasks:    []*wire.Task{{Id: taskID, Kind: &wire.Task_Segment{Segment: &wire.SegmentTask{DestinationMask: 1}}}},
+			Counters: &wire.Report{OpenDeliveredBytes: []int64{deliveredBytes}},
+		}}
+		require.NoError(t, d.RestoreTasks(g))
+		return g
+	}
+
+	stopped := restoreGateway(1, abandonedBytes)
+	d.AbandonTasks(stopped)
+	require.EqualValues(t, abandonedBytes, d.CountDeliveredBytes(0, totals))
+
+	previous := stopped.Record.Counters
+	stopped.Record.Counters = &wire.Report{}
+	d.ApplyResults(stopped, []*wire.TaskResult{{TaskId: 1, Outcome: wire.TaskOutcome_TASK_OUTCOME_INTERRUPTED}}, previous)
+	require.EqualValues(t, abandonedBytes, d.CountDeliveredBytes(0, totals))
+
+	restoreGateway(2, additionalBytes)
+	require.EqualValues(t, abandonedBytes+additionalBytes, d.CountDeliveredBytes(0, totals))
+}
