@@ -2554,8 +2554,10 @@ type FinishTask struct {
 	HasDeferrals bool `protobuf:"varint,362,opt,name=has_deferrals,json=hasDeferrals,proto3" json:"has_deferrals,omitempty"`
 	// Without complete: the segments whose receipts the task counts, because no finished task has.
 	InterruptedSegmentIndexes []uint64 `protobuf:"varint,23,rep,packed,name=interrupted_segment_indexes,json=interruptedSegmentIndexes,proto3" json:"interrupted_segment_indexes,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Without complete: if not 0, the task instead counts all receipts of this earlier pass, whose counts stem from a mark.
+	RecountedPass uint32 `protobuf:"varint,24,opt,name=recounted_pass,json=recountedPass,proto3" json:"recounted_pass,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishTask) Reset() {
@@ -2672,6 +2674,13 @@ func (x *FinishTask) GetInterruptedSegmentIndexes() []uint64 {
 	return nil
 }
 
+func (x *FinishTask) GetRecountedPass() uint32 {
+	if x != nil {
+		return x.RecountedPass
+	}
+	return 0
+}
+
 // ProbeTask makes the source gateway of a link probe measure the link to the destination's region.
 type ProbeTask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2726,7 +2735,7 @@ type TaskResult struct {
 	// The segment has one receipt file in each destination with a non-zero object count.
 	Verified []*Volume `protobuf:"bytes,4,rep,name=verified,proto3" json:"verified,omitempty"`
 	// Per destination: the outcomes that replace pending and removed ones. Unless outcome is DONE, they are those of the
-	// receipts that the task has written. A FinishTask has one element, for its interrupted_segment_indexes.
+	// receipts that the task has written. A FinishTask has one element, for the receipts that it counts.
 	Counts []*v1.ObjectCounts `protobuf:"bytes,94,rep,name=counts,proto3" json:"counts,omitempty"`
 	// Excludes listing failures. A failed range of a multi-segment object is not counted; it sets range_failure.
 	FailedObjects int64 `protobuf:"varint,5,opt,name=failed_objects,json=failedObjects,proto3" json:"failed_objects,omitempty"`
@@ -3904,7 +3913,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0fmay_send_reused\x18[ \x01(\bR\rmaySendReused\x12#\n" +
 	"\ris_background\x18x \x01(\bR\fisBackground\x12,\n" +
 	"\x12objects_per_second\x18y \x01(\x01R\x10objectsPerSecondB\x12\n" +
-	"\x10_following_bytes\"\xde\x03\n" +
+	"\x10_following_bytes\"\x85\x04\n" +
 	"\n" +
 	"FinishTask\x12+\n" +
 	"\x11destination_index\x18\x01 \x01(\rR\x10destinationIndex\x12\x1a\n" +
@@ -3921,7 +3930,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"keepsClaim\x12\"\n" +
 	"\fhas_failures\x18\xe9\x02 \x01(\bR\vhasFailures\x12$\n" +
 	"\rhas_deferrals\x18\xea\x02 \x01(\bR\fhasDeferrals\x12>\n" +
-	"\x1binterrupted_segment_indexes\x18\x17 \x03(\x04R\x19interruptedSegmentIndexes\":\n" +
+	"\x1binterrupted_segment_indexes\x18\x17 \x03(\x04R\x19interruptedSegmentIndexes\x12%\n" +
+	"\x0erecounted_pass\x18\x18 \x01(\rR\rrecountedPass\":\n" +
 	"\tProbeTask\x12-\n" +
 	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xd7\t\n" +
 	"\n" +

@@ -66,12 +66,14 @@ func addEarlierReceipts(
 func (d *Destination) CountInterruptedSegments(
 	ctx context.Context, pass *wire.Pass, task *wire.FinishTask,
 ) []*hopcopyv1.ObjectCounts {
-	if len(task.GetInterruptedSegmentIndexes()) == 0 {
+	if len(task.GetInterruptedSegmentIndexes()) == 0 && task.GetRecountedPass() == 0 {
 		return nil
 	}
 	var counts *hopcopyv1.ObjectCounts
 	target, err := d.config.GetStore()
-	if err == nil {
+	if err == nil && task.GetRecountedPass() != 0 {
+		counts, err = receipt.CountPass(ctx, target, d.config.JobID, task.GetRecountedPass())
+	} else if err == nil {
 		counts, err = receipt.CountSegments(ctx, target, d.config.JobID, pass, task.GetInterruptedSegmentIndexes())
 	}
 	if err != nil {

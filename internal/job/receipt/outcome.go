@@ -68,10 +68,26 @@ func CountSegments(
 		baseNames[path.Base(formatFileName("", index))] = true
 	}
 	passDirectory := formatPassDirectory(jobID, pass)
-	names := listNames(destination, receiptDirectory, func(name string) bool {
+	return countSelectedFiles(ctx, destination, func(name string) bool {
 		directory := path.Dir(name)
 		return baseNames[path.Base(name)] && (directory == passDirectory || strings.HasPrefix(directory, passDirectory+"."))
 	})
+}
+
+// CountPass is CountSegments for all segments of the pass with passNumber.
+func CountPass(
+	ctx context.Context, destination store.Metadata, jobID string, passNumber uint32,
+) (*hopcopyv1.ObjectCounts, error) {
+	passLabel := fmt.Sprintf("-%s.%d.", jobID, passNumber)
+	return countSelectedFiles(ctx, destination, func(name string) bool {
+		return fileNamePattern.MatchString(name) && strings.Contains(path.Dir(name)+".", passLabel)
+	})
+}
+
+func countSelectedFiles(
+	ctx context.Context, destination store.Metadata, isSelected func(name string) bool,
+) (*hopcopyv1.ObjectCounts, error) {
+	names := listNames(destination, receiptDirectory, isSelected)
 	counts := &hopcopyv1.ObjectCounts{}
 	err := pipeline.Map(names, checkConcurrency, func(ctx context.Context, name string) (*hopcopyv1.ObjectCounts, error) {
 		receipts, err := readFile(ctx, destination, name, Decode)
@@ -84,7 +100,7 @@ func CountSegments(
 		return nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("count the receipts of %d segments: %w", len(segmentIndexes), err)
+		return nil, fmt.Errorf("count receipts: %w", err)
 	}
 	return counts, nil
 }

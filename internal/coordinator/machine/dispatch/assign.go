@@ -87,7 +87,9 @@ func AssignFinishTasks(d *Dispatcher, doneMask uint32, kind FinishKind) {
 		total.Add(totals.Unchanged)
 		total.Add(totals.Verified)
 		var interruptedIndexes []uint64
+		var recountedPass uint32
 		if kind == CleanUp {
+			recountedPass = findRestoredPass(d.record, d.progress, index)
 			interruptedIndexes = slices.Sorted(maps.Keys(totals.InterruptedCounts))
 		}
 		addTask(d, g, &wire.Task{Kind: &wire.Task_Finish{Finish: &wire.FinishTask{
@@ -99,7 +101,7 @@ func AssignFinishTasks(d *Dispatcher, doneMask uint32, kind FinishKind) {
 			HasOmissions: totals.Omissions.GetObjectsOmitted()+totals.Omissions.GetObjectsDeferred() > 0,
 			HasDeferrals: totals.Omissions.GetObjectsDeferred() > 0,
 
-			InterruptedSegmentIndexes: interruptedIndexes,
+			InterruptedSegmentIndexes: interruptedIndexes, RecountedPass: recountedPass,
 		}}})
 	}
 }

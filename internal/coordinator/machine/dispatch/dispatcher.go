@@ -231,6 +231,7 @@ func (d *Dispatcher) applyResult(g *fleet.Gateway, result *wire.TaskResult) {
 		isCleanup && outcome != wire.TaskOutcome_TASK_OUTCOME_INTERRUPTED:
 		d.RecordProgress()
 		applyRecount(d.progress.Pass, task.GetFinish(), result)
+		raiseRestoredCounts(d.progress.PreviousPass, task.GetFinish(), result)
 		d.owner.CompleteTask(task, result)
 	case outcome == wire.TaskOutcome_TASK_OUTCOME_RETURNED && segmentTask != nil && len(result.FallbackDemands) > 0:
 		applyFallback(d, segmentTask.Index, result)

@@ -32,9 +32,43 @@ func countInterruptedTask(pass *wire.PassProgress, task *wire.SegmentTask, resul
 
 // applyRecount replaces the reports of interrupted tasks by the receipts that a cleanup has found, if it could read them.
 func applyRecount(pass *wire.PassProgress, task *wire.FinishTask, result *wire.TaskResult) {
-	if len(task.GetInterruptedSegmentIndexes()) > 0 && len(result.Counts) == 1 {
+	if len(task.GetInterruptedSegmentIndexes()) > 0 && task.RecountedPass == 0 && len(result.Counts) == 1 {
 		totals := pass.Destinations[task.DestinationIndex]
 		totals.Counts = totals.Counts.ApplyResults(result.Counts[0])
 		totals.InterruptedCounts = nil
+	}
+}
+
+// findRestoredPass returns the number of the reported pass if a destination's counts stem from a mark, and otherwise 0.
+// Only such a pass has counts without those of its listing.
+func findRestoredPass(record *wire.JobRecord, progress *wire.ProgressRecord, destinationIndex int) uint32 {
+	totals := GetElement(progress.PreviousPass.GetDestinations(), destinationIndex)
+	if record.IsListingSealed || totals.GetCounts() == nil || totals.GetListedCounts() != nil {
+		return 0
+	}
+	return progress.PreviousPass.Number
+}
+
+// raiseRestoredCounts raises each count of a mark to the number of receipts that a cleanup has found for its pass.
+// Both are lower bounds, and the receipts are exact for a job's first pass.
+func raiseRestoredCounts(restored *wire.PassProgress, task *wire.FinishTask, result *wire.TaskResult) {
+	if restored == nil || task.GetRecountedPass() == 0 || len(result.Counts) != 1 {
+		return
+	}
+	totals := restored.Destinations[task.DestinationIndex]
+	marked, found := totals.Counts, result.Counts[0]
+	raised := marked.ApplyResults(&hopcopyv1.ObjectCounts{
+		Copied:      max(found.GetCopied()-marked.GetCopied(), 0),
+		Reused:      max(found.GetReused()-marked.GetReused(), 0),
+		Adopted:     max(found.GetAdopted()-marked.GetAdopted(), 0),
+		Deleted:     max(found.GetDeleted()-marked.GetDeleted(), 0),
+		Replaced:    max(found.GetReplaced()-marked.GetReplaced(), 0),
+		BytesCopied: max(found.GetBytesCopied()-marked.GetBytesCopied(), 0),
+		BytesReused: max(found.GetBytesReused()-marked.GetBytesReused(), 0),
+		// The mark's sum includes the unchanged objects, which have no receipt of this pass.
+		BytesInPlace: max(found.GetBytesInPlace()-marked.GetBytesInPlace(), 0),
+	})
+	if raised.Pending >= 0 && raised.RemovedAtSource >= 0 {
+		totals.Counts = raised
 	}
 }

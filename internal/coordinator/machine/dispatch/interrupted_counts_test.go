@@ -46,3 +46,15 @@ func TestLaterTaskOfASegmentReplacesTheCountsOfAnInterruptedOne(t *testing.T) {
 	require.Empty(t, second.InterruptedCounts)
 	require.EqualValues(t, 2, second.Counts.Pending)
 }
+
+func TestCleanupRaisesRestoredCountsWithinTheListing(t *testing.T) {
+	restored := NewPassProgress(1)
+	totals := restored.Destinations[0]
+	totals.Counts = &hopcopyv1.ObjectCounts{Copied: 2, Pending: 3}
+	cleanup := &wire.FinishTask{RecountedPass: 1}
+	for _, step := range []struct{ receiptCount, expectedCopied int64 }{{1, 2}, {6, 2}, {4, 4}, {4, 4}} {
+		raiseRestoredCounts(restored, cleanup, buildCountedResult(&hopcopyv1.ObjectCounts{Copied: step.receiptCount}))
+		require.Equal(t, step.expectedCopied, totals.Counts.Copied)
+		require.Equal(t, 5-step.expectedCopied, totals.Counts.Pending)
+	}
+}
