@@ -231,7 +231,9 @@ func (f *finisher) completeDelivery(ctx context.Context) error {
 	if err := steps.Wait(); err != nil {
 		return err
 	}
-	if err := receipt.ResolveIntents(ctx, f.target, f.config.JobID, f.pass); err != nil {
+	if err := receipt.ResolveIntents(ctx, f.target, f.config.JobID, f.pass); errors.Is(err, receipt.ErrDeletionUndone) {
+		return outcome.WithClass(outcome.StateLost, err)
+	} else if err != nil {
 		f.config.Logger.Warn("resolving intents failed; the next job repeats it", "error", f.annotateError(err))
 	}
 	// Each publication has a receipt now, unless an unfinished job has made it.

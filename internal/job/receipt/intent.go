@@ -5,6 +5,7 @@ package receipt
 // See journal/overwrite-intents.md.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -21,6 +22,9 @@ import (
 )
 
 const unconfirmedDirectory = "unconfirmed"
+
+// ErrDeletionUndone means that a key which the job has counted as deleted has an object again. Another pass decides on it.
+var ErrDeletionUndone = errors.New("a delayed write has restored a deleted copy")
 
 // intentNamePattern captures the start time of an intent file's pass.
 var intentNamePattern = regexp.MustCompile(`^` + unconfirmedDirectory + `/(\d{19})-[^/]+$`)
@@ -57,6 +61,7 @@ func readUnconfirmed(destination store.Metadata, isSelected func(name string) bo
 
 // ResolveIntents turns each pending intent whose content was published into the receipt of its key, and then deletes
 // all intents. The owner calls it once completedPass has verified all objects and all writers are fenced.
+// It returns ErrDeletionUndone, after it has stored the receipt, if such content has replaced a copy that jobID deleted.
 func ResolveIntents(ctx context.Context, destination store.Store, jobID string, completedPass *wire.Pass) error {
 	hasFiles := false
 	// Every intent of completedPass has a receipt, so its files need not be read.
@@ -74,7 +79,7 @@ func ResolveIntents(ctx context.Context, destination store.Store, jobID string, 
 				return err
 			}
 		}
-		return resolveFiles(ctx, destination, table, batch)
+		return resolveFiles(ctx, destination, jobID, table, batch)
 	})
 	if err != nil || !hasFiles {
 		return err
@@ -82,7 +87,7 @@ func ResolveIntents(ctx context.Context, destination store.Store, jobID string, 
 	return destination.DeleteMetadata(ctx, unconfirmedDirectory)
 }
 
-func resolveFiles(ctx context.Context, destination store.Store, table *Table, files []fileContent) error {
+func resolveFiles(ctx context.Context, destination store.Store, jobID string, table *Table, files []fileContent) error {
 	var intents []locatedReceipt
 	for _, file := range files {
 		for i := range file.receipts {
@@ -109,6 +114,7 @@ func resolveFiles(ctx context.Context, destination store.Store, table *Table, fi
 		}
 	}
 	rewriter := newRewriter(destination)
+	var undoneErr error
 	err = pipeline.Map(
 		pipeline.StreamSlice(candidates),
 		checkConcurrency,
@@ -120,13 +126,16 @@ func resolveFiles(ctx context.Context, destination store.Store, table *Table, fi
 		ctx,
 		func(candidate replacement) error {
 			if candidate.updated.DestinationVersion != "" {
+				if stored := candidate.stored; stored.State == StateDeleted && strings.Contains(stored.fileName, "-"+jobID+".") {
+					undoneErr = fmt.Errorf("%w: %q", ErrDeletionUndone, stored.Key)
+				}
 				rewriter.addReplacement(ctx, candidate)
 			}
 			return nil
 		},
 	)
 	rewriter.flushPending(ctx)
-	return errors.Join(err, rewriter.err)
+	return cmp.Or(errors.Join(err, rewriter.err), undoneErr)
 }
 
 // findPublishedVersion returns the version of the object if it was replaced by the content of candidate.updated, or "".
