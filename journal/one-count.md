@@ -57,3 +57,15 @@ deletions from the previous manifest, and records those whose copy is missing.
 | 3 | 903,000, 19.2 | 932,000, 19.6 |
 
 That is 2-3% more CPU time in each pair, which I did not profile. The bytes exchanged stay at 12 per key. With an empty destination, the difference was within the noise.
+
+## Three differences from seeds 40001 to 50000
+
+| History | Cause | Rule |
+|---|---|---|
+| `status-counts-receipts-after-a-state-loss` | The job failed before its next listing, so its status stayed that of the spend mark | The cleanup counts all receipts of the reported pass, and raises the mark's counts to them |
+| `deletion-that-a-late-write-undoes-is-repeated` | A delayed write restored a deleted copy, and the completion gave it a receipt after the count | The job lists again, and deletes the copy |
+| `later-job-omits-a-canceled-deletion` | A tombstone inherited `FlagDeleting` from a canceled job, and a repeated task took that for its own withdrawal | The tombstone of a copy that was found missing drops the flag |
+
+The second was first filed as the count of an absent copy; its trace showed that the copy existed. The first rule is exact only for a job's first pass, and otherwise a lower bound,
+because a mark lacks the listing's counts. I rejected counting the receipts of all passes, by reading: keys that the reported manifest lacks would overstate the copies.
+Each history passed 20 runs with the three rules together. I did not repeat the 10,000 seeds.

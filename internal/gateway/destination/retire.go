@@ -202,6 +202,9 @@ func (r retirer) retireObject(ctx context.Context, entry *manifest.Entry, stored
 			stored.State, stored.UnixSeconds = receipt.StateDeleted, time.Now().Unix()
 		} else if isMissing {
 			stored.State = r.policy.SelectMissingState(stored)
+			if stored.State.IsTombstone() { // In a tombstone, the flag attributes the removal to the job that wrote it.
+				stored.Flags &^= receipt.FlagDeleting
+			}
 		}
 		return err
 	}
