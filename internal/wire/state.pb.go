@@ -401,8 +401,11 @@ type JobRecord struct {
 	// The stores may have changed since this pass listed them, so another pass follows it.
 	IsListingStale bool `protobuf:"varint,24,opt,name=is_listing_stale,json=isListingStale,proto3" json:"is_listing_stale,omitempty"`
 	// What a paused job needs beyond its settled spend. While it drains, an amount that was too small.
-	RequiredBudget int64               `protobuf:"varint,20,opt,name=required_budget,json=requiredBudget,proto3" json:"required_budget,omitempty"`
-	History        []*v1.HistorySample `protobuf:"bytes,22,rep,name=history,proto3" json:"history,omitempty"`
+	RequiredBudget int64 `protobuf:"varint,20,opt,name=required_budget,json=requiredBudget,proto3" json:"required_budget,omitempty"`
+	// The cost of waiting again for an outage during which the job released its gateways. The next pause moves it to
+	// required_budget.
+	OutageBudget int64               `protobuf:"varint,154,opt,name=outage_budget,json=outageBudget,proto3" json:"outage_budget,omitempty"`
+	History      []*v1.HistorySample `protobuf:"bytes,22,rep,name=history,proto3" json:"history,omitempty"`
 	// The cost of the work that lost segments described. It applies until the next listing is sealed.
 	UnlistedCost int64 `protobuf:"varint,23,opt,name=unlisted_cost,json=unlistedCost,proto3" json:"unlisted_cost,omitempty"`
 	// The settled spend when the first listing was sealed.
@@ -633,6 +636,13 @@ func (x *JobRecord) GetIsListingStale() bool {
 func (x *JobRecord) GetRequiredBudget() int64 {
 	if x != nil {
 		return x.RequiredBudget
+	}
+	return 0
+}
+
+func (x *JobRecord) GetOutageBudget() int64 {
+	if x != nil {
+		return x.OutageBudget
 	}
 	return 0
 }
@@ -2284,7 +2294,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04mark\x125\n" +
 	"\acontrol\x18\a \x01(\v2\x19.hopcopy.v1.ControlRecordH\x00R\acontrolB\x06\n" +
-	"\x04kind\"\xbe\x0f\n" +
+	"\x04kind\"\xe4\x0f\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -2316,7 +2326,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x10store_identities\x18( \x03(\v2*.hopcopy.v1.JobRecord.StoreIdentitiesEntryR\x0fstoreIdentities\x12,\n" +
 	"\x12has_store_mismatch\x18) \x01(\bR\x10hasStoreMismatch\x12(\n" +
 	"\x10is_listing_stale\x18\x18 \x01(\bR\x0eisListingStale\x12'\n" +
-	"\x0frequired_budget\x18\x14 \x01(\x03R\x0erequiredBudget\x123\n" +
+	"\x0frequired_budget\x18\x14 \x01(\x03R\x0erequiredBudget\x12$\n" +
+	"\routage_budget\x18\x9a\x01 \x01(\x03R\foutageBudget\x123\n" +
 	"\ahistory\x18\x16 \x03(\v2\x19.hopcopy.v1.HistorySampleR\ahistory\x12#\n" +
 	"\runlisted_cost\x18\x17 \x01(\x03R\funlistedCost\x12,\n" +
 	"\x12first_listing_cost\x182 \x01(\x03R\x10firstListingCost\x123\n" +

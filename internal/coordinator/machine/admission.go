@@ -235,7 +235,11 @@ func stopStarvedJob(j *job) {
 		j.AddEvent("replanned", "releasing all gateways to free their prepaid leases")
 		j.end(stateRunning, causeNone, "")
 	default:
-		j.pause(causeCap, fmt.Sprintf("the cap of %v is exhausted", j.cap.GetAmount()))
+		reason := fmt.Sprintf("the cap of %v is exhausted", j.cap.GetAmount())
+		if computeOutageBudget(j) > 0 {
+			reason += " during an outage: " + j.outages.Reason().Text
+		}
+		j.pause(causeCap, reason)
 		j.record.RequiredBudget = int64(j.cap.GetAmount() - j.ledger.Settled())
 	}
 }

@@ -18,6 +18,26 @@ func checkOutage(j *job) {
 	}
 }
 
+// computeOutageBudget returns the VM cost of waiting for the present outage until the retry timeout, or zero without
+// an outage. The planned fleet runs until it counts as idle, and one VM in each region after that.
+func computeOutageBudget(j *job) (budget units.Money) {
+	if !j.outages.IsWaiting() {
+		return 0
+	}
+	waitTime := j.outages.ComputeMaxWaitTime(observeOutage(j))
+	if waitTime == 0 {
+		return 0
+	}
+	plannedVMs := j.record.Job.Plan.CountVMsByRegion()
+	for _, region := range j.cluster.config.Profile.Regions {
+		if vmCount := plannedVMs[region.Name]; vmCount > 0 || j.getSpec().IsEndpointRegion(region.Name) {
+			idleCost := region.ComputeVMCost(j.timers.Persistence + j.timers.Boot + j.terms.Lease)
+			budget = min(budget+region.ComputeVMCost(waitTime)+idleCost.Scale(float64(vmCount)), units.MaxMoney)
+		}
+	}
+	return budget
+}
+
 func observeOutage(j *job) *outage.Observation {
 	c := j.controller
 	o := &outage.Observation{

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 var (
@@ -104,4 +105,16 @@ func TestIdleFleetShrinksWhileADestinationIsCutOff(t *testing.T) {
 			s.requireEnd(done)
 		})
 	}
+}
+
+func TestRequiredCostPaysForTheOutageThatExhaustedTheCap(t *testing.T) {
+	s := newScenario(t, units.GB, 3)
+	s.spec.RetryForSeconds = new(600.0)
+	s.data.SegmentOutcome = wire.TaskOutcome_TASK_OUTCOME_STORE_OUTAGE
+	s.startJob(time.Second)
+	require.NoError(t, s.Machine.ResumeJob(s.id, new(s.requireEnd(paused).RequiredCostNanodollars)))
+	s.RunFor(9 * time.Minute)
+	require.True(t, s.Jobs[s.id].State.IsActive(), s.FormatEvents())
+	s.data.SegmentOutcome = wire.TaskOutcome_TASK_OUTCOME_DONE
+	s.requireEnd(done)
 }

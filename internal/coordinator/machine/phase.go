@@ -181,6 +181,7 @@ func (j *job) activate() {
 
 // end makes the job release its gateways and then enter outcome.
 func (j *job) end(outcome hopcopyv1.JobState, cause wire.StopCause, reason string) {
+	j.record.OutageBudget = max(j.record.OutageBudget, int64(computeOutageBudget(j)))
 	j.record.Outcome = outcome
 	j.record.StopCause = cause
 	j.record.Job.Reason = sanitizeText(reason)

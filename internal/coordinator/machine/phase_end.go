@@ -155,7 +155,8 @@ func (j *job) advanceRelease() {
 	record.Job.State = record.Outcome
 	record.EndUnixNanos = j.cluster.clock.Now().UnixNano()
 	if record.Outcome == statePaused {
-		record.RequiredBudget = int64(computeRequiredBudget(j, units.Money(record.RequiredBudget)))
+		record.RequiredBudget = int64(computeRequiredBudget(j, units.Money(record.RequiredBudget))) + record.OutageBudget
+		record.OutageBudget = 0
 	}
 	if record.Outcome.IsTerminal() {
 		discardSegments(j)

@@ -68,6 +68,15 @@ func (m *Monitor) Reason() Reason { return m.reason }
 // IsWaiting reports whether the job has a Reason.
 func (m *Monitor) IsWaiting() bool { return m.reason.Text != "" }
 
+// ComputeMaxWaitTime returns for how long a waiting job would wait again after a resumption.
+// It is zero if the job waits only for a higher cap or for other jobs.
+func (m *Monitor) ComputeMaxWaitTime(o *Observation) time.Duration {
+	if m.reason.IsCapTooLow || o.IsQueued {
+		return 0
+	}
+	return m.computeRetryTimeout(o)
+}
+
 // ComputeHangTime returns for how long a job without a Reason has started no store request and received no data.
 func (m *Monitor) ComputeHangTime(now time.Time) time.Duration {
 	if m.hang.lastWork.IsZero() {
