@@ -78,3 +78,9 @@ Each of these is documented. The statements of the last four were written becaus
 | Later | A job into a subdirectory did not repair a corruption that the outer root had recorded. The sibling of a skipped archived sentinel was published. An interrupted deletion counted as a refused one, so its repetition withdrew no sentinel |
 
 For the late receipt file, readers could instead ignore the runs before the newest merged one. That needs a record that the merge is complete, and so a new format.
+
+## Seeds 70001 to 80000
+
+On `1fa91280`, 9,994 of these 10,000 new histories passed, in 117 s on 32 shared cores. One had the known bug of the required cost, which is fixed.
+One replaced a partner's object that had the bytes of a deleted copy and other metadata: the intent of a failed job stayed pending behind the
+tombstone of the deletion. A deletion now supersedes older intents. The other four are in `testdata/known-bugs`.

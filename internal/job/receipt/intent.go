@@ -43,7 +43,8 @@ func generateIntentName(passStart int64, jobID string) string {
 func isIntentPending(intent, inForce locatedReceipt) bool {
 	runFields := fileNamePattern.FindStringSubmatch(inForce.fileName)
 	isMerged := strings.Trim(runFields[2], "0") != ""
-	isRetired := strings.HasSuffix(path.Dir(inForce.fileName), string(RunRetired))
+	// A retirement repeats an older receipt, but a deletion has seen that receipt's content in place.
+	isRetired := strings.HasSuffix(path.Dir(inForce.fileName), string(RunRetired)) && inForce.State != StateDeleted
 	return isMerged || isRetired || intentNamePattern.FindStringSubmatch(intent.fileName)[1] > runFields[1]
 }
 
