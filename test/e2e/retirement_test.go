@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -63,6 +64,23 @@ func TestSentinelIsWithheldIfASiblingSentinelFails(t *testing.T) {
 			f.runCopy(1, "--max-cost", "1", "--checksums", listPath, "--publish-last", "*.done")
 			require.FileExists(t, filepath.Join(f.destinations[0], directory, "reads"))
 			require.NoFileExists(t, filepath.Join(f.destinations[0], directory, "a.done"))
+		})
+	}
+}
+
+func TestEarlierSentinelIsWithdrawnWhileItsDirectoryIsIncomplete(t *testing.T) {
+	for expectedExitCode, flags := range [][]string{{"--min-age", "1h"}, {"--existing", "fail"}} {
+		t.Run(flags[0], func(t *testing.T) {
+			f := newSingleDestinationFixture(t)
+			f.writeSourceKeys("run/reads")
+			require.NoError(t, os.Chtimes(f.writeSourceFile("run/DONE", nil), time.Time{}, time.Now().Add(-2*time.Hour)))
+			common := []string{"--max-cost", "1", "--publish-last", "DONE"}
+			f.runCopy(0, common...)
+			f.writeSourceFile("run/reads", []byte("being rewritten"))
+			f.runCopy(expectedExitCode, append(flags, common...)...)
+			require.NoFileExists(t, filepath.Join(f.destinations[0], "run/DONE"))
+			f.runCopy(0, common...)
+			require.FileExists(t, filepath.Join(f.destinations[0], "run/DONE"))
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/stretchr/testify/require"
 )
 
@@ -44,6 +45,30 @@ func TestDeleteKeepsADirectoryThatHoldsOnlyExcludedFiles(t *testing.T) {
 	f.removeMatches(f.source, "run/logs")
 	f.runCopy(0, flags...)
 	require.NoDirExists(t, filepath.Join(f.destinations[0], "run/logs"))
+}
+
+func TestOtherContentFailsAKeyOnlyAtItsDestination(t *testing.T) {
+	f := newFixture(t)
+	f.startCluster()
+	flags := []string{"--max-cost", "1", "--existing", "fail"}
+	f.writeSourceKeys("edited")
+	f.runCopy(0, flags...)
+	f.writeSourceKeys("added")
+	f.writeSourceFile("large", make([]byte, 20*units.MB))
+	keys := []string{"added", "edited", "large"}
+	for _, key := range keys {
+		f.editCopy(key, "partner")
+	}
+
+	job := f.runCopy(1, flags...)
+	statuses := f.getStatuses(job, 0)
+	for _, key := range keys {
+		require.Equal(t, "failed", statuses[key], key)
+		requireContent(t, "partner", f.destinations[0], key)
+	}
+	require.Equal(t, map[string]string{
+		"added": "copied", "edited": "unchanged", "large": "copied",
+	}, f.getStatuses(job, 1))
 }
 
 func TestOtherContentOfSentinelsFailsThemAndWithholdsTheirSibling(t *testing.T) {

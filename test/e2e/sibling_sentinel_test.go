@@ -76,3 +76,10 @@ func TestSentinelsOfADirectoryFailTogetherInTransfer(t *testing.T) {
 		})
 	}
 }
+
+func TestSentinelsAboveAFailureInTransferAreReportedAsDeferred(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("lane/inner.done", "lane/reads", "outer.done")
+	require.Equal(t, map[string]string{"lane/inner.done": "deferred", "lane/reads": "failed", "outer.done": "deferred"},
+		f.copyWithSentinels(f.failKeyOnWrite("lane/reads")))
+}
