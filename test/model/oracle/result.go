@@ -149,7 +149,7 @@ func (t *target) checkOutcome(actual map[*target]outcomeSet, result Result) {
 	m := t.job.model
 	expected := t.isRecent(result.EndTime).chooseOutcomes(outcomeDeferred|t.expected&outcomeFailed, t.expected)
 	if t.isSentinel() {
-		expected = t.predictSentinel(expected, actual, result.State == StateFailed)
+		expected = t.predictSentinel(expected, actual, result)
 	}
 	if t.mayHaveUnknownWrite() && strings.Contains(result.RowsByPath[t.path].Cause, "got no reply") {
 		expected |= outcomeFailed

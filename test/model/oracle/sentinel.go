@@ -110,8 +110,15 @@ func (t *target) isDelivered() bool {
 	return t.hasSourceVersion(func(version *Object) bool { return t.isConsumed(version.Value) != no })
 }
 
+// hasFailedChangedKey reports whether key has changed at the source during the job, and failed at some destination.
+func (j *Job) hasFailedChangedKey(key string, result Result) bool {
+	return len(j.listSourceVersions(key)) > 1 && slices.ContainsFunc(j.Destinations, func(root history.Path) bool {
+		return result.RowsByPath[root+history.Path(key)].Status == "failed"
+	})
+}
+
 // predictSentinel revises the expected outcomes of the sentinel t by those that the other keys have had.
-func (t *target) predictSentinel(expected outcomeSet, actual map[*target]outcomeSet, hasJobFailed bool) outcomeSet {
+func (t *target) predictSentinel(expected outcomeSet, actual map[*target]outcomeSet, result Result) outcomeSet {
 	if !t.isSelected() || t.source.object == nil {
 		return expected
 	}
@@ -125,7 +132,7 @@ func (t *target) predictSentinel(expected outcomeSet, actual map[*target]outcome
 		slices.ContainsFunc(t.job.listTargets(t.root), func(other *target) bool {
 			isArchivedSentinel := other.isSentinel() && other.source.object != nil && other.source.object.IsArchived
 			// A source object that fails because it has changed also outdates the copies that needed no transfer.
-			return hasJobFailed && len(t.job.listSourceVersions(other.key)) > 1 ||
+			return other.isSelected() && t.job.hasFailedChangedKey(other.key, result) ||
 				actual[other] == outcomeFailed && (other.isContended() || other.isBelowObstacle() || isArchivedSentinel)
 		}) {
 		expected |= outcomeDeferred
