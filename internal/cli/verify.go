@@ -70,6 +70,7 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", location.GetUrl(), err)
 			}
+			tree.Ancestors = options.listAncestors(location)
 			printVerification := printVerificationText
 			if options.json {
 				printVerification = printVerificationJSON

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -62,6 +63,31 @@ func (o *globalOptions) prepareVerification(command *cobra.Command, location *ho
 		return nil, err
 	}
 	return tree, o.printReadCost(command, location, target, tree)
+}
+
+// listAncestors returns the directories above location, after it resolves symbolic links. It opens none of them.
+func (o *globalOptions) listAncestors(location *hopcopyv1.Location) (ancestors []receipt.Ancestor) {
+	rootURL := location.GetUrl()
+	if path, isDirectory := storeurl.GetDirectory(rootURL); isDirectory {
+		var err error
+		if rootURL, err = filepath.EvalSymlinks(path); err != nil {
+			return nil
+		}
+	}
+	for _, url := range storeurl.ListAncestors(rootURL) {
+		rootPrefix, _ := storeurl.CutLocation(url, rootURL)
+		open := func(ctx context.Context) (store.Store, error) {
+			ancestor := proto.CloneOf(location)
+			ancestor.Url = url
+			opened, err := o.getRemotes().OpenStore(ctx, ancestor, ancestor.GetRegion())
+			if err == nil {
+				backend.ProbeListingOrder(ctx, opened, url, ancestor.GetEndpoint())
+			}
+			return opened, err
+		}
+		ancestors = append(ancestors, receipt.Ancestor{RootPrefix: rootPrefix, Open: open})
+	}
+	return ancestors
 }
 
 func (o *profileOptions) printReadCost(

@@ -33,14 +33,16 @@ func TestKnownBug461JobAboveOrBelowARestrictedRootNeedsNoFilter(t *testing.T) {
 }
 
 // The expected outcome is exit code 0 for both roots.
-func TestKnownBug462VerificationOfANestedRootIgnoresALaterJobAboveIt(t *testing.T) {
+func TestKnownBug462VerificationOfANestedRootIgnoresADeletionAboveIt(t *testing.T) {
 	f := newFixture(t)
-	f.writeSourceKeys("run/key")
+	f.writeSourceKeys("run/kept", "run/key")
 	f.copyLocations(0, f.formatRootPair("run")...)
 	f.writeSourceFile("run/key", []byte("new"))
 	f.copyLocations(0, f.formatRootPair("")...)
+	require.NoError(t, os.Remove(filepath.Join(f.source, "run/key")))
+	f.copyLocations(0, append(f.formatRootPair(""), "--delete")...)
 	fetchDocument[verification](f, 0, "verify", f.destinations[0])
-	require.Equal(t, []objectStatus{{Key: "key", Status: "altered"}},
+	require.Equal(t, []objectStatus{{Key: "key", Status: "missing"}},
 		fetchDocument[verification](f, 1, "verify", filepath.Join(f.destinations[0], "run")).Problems)
 }
 

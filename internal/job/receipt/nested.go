@@ -19,6 +19,9 @@ type OpenFunc func(ctx context.Context, prefix string) (store.Store, error)
 
 // A Tree is a destination together with its subdirectories that were the destinations of other jobs.
 type Tree struct {
+	// Ancestors are read only if an object differs from its receipt.
+	Ancestors []Ancestor
+
 	root store.Store
 	open OpenFunc
 	// prefixes ascends from "", which stands for root.
@@ -154,6 +157,9 @@ func (t *Tree) Verify(
 			v := newVerifier(destination, scope, readerCount)
 			v.findSuccessors = func(ctx context.Context, outdated []Receipt) ([][]Receipt, error) {
 				return t.findSuccessors(ctx, prefix, outdated)
+			}
+			v.findAncestorReceipts = func(ctx context.Context, mismatches []*verification) [][]Receipt {
+				return t.findAncestorReceipts(ctx, prefix, mismatches)
 			}
 			summary, err := v.verifyDestination(ctx, func(result Result) error {
 				result.Key = prefix + result.Key

@@ -35,6 +35,8 @@ type verifier struct {
 	scope       Scope
 	// findSuccessors is nil unless the destination is part of a Tree.
 	findSuccessors func(ctx context.Context, outdated []Receipt) ([][]Receipt, error)
+	// findAncestorReceipts is nil unless the destination is part of a Tree.
+	findAncestorReceipts func(ctx context.Context, mismatches []*verification) [][]Receipt
 }
 
 func newVerifier(destination store.Store, scope Scope, readerCount int) verifier {
@@ -122,6 +124,9 @@ func (v verifier) verifyObjects(table *Table) pipeline.Stream[verification] {
 				return err
 			}
 			if err := v.acceptSuccessors(ctx, batch); err != nil {
+				return err
+			}
+			if err := v.acceptAncestorWrites(ctx, batch); err != nil {
 				return err
 			}
 			return pipeline.StreamSlice(batch)(ctx, emit)
