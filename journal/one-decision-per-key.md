@@ -68,7 +68,7 @@ removes those that this source wrote, and never an adopted original.
 
 ## What failed
 
-- The provenance of released builds names a source version, but no source. Two buckets can share an ETag, so a sentinel that one had written counted as the other's. A receipt of another source now outweighs it.
+- The provenance of released builds names a source version, but no source. Two buckets can share an ETag, so a sentinel that one had written counted as the other's. The first fix let only another source's receipt outweigh it, and missed an object that this source had adopted. Now any receipt of the object does.
 - Receipts hold no attributes, so a partner's edit of only the metadata passed as an unchanged copy, and was replaced. It is now an edit if the source's version is that of the receipt.
 - Three visits per object, each on a new goroutine, made hashing in place a third dearer in CPU time. With reused goroutines it took 62.0 s against 60.8 s for b480bf6a, in one run each.
 - The first version kept `mayReplace` beside the decision. It could contradict it, like the masks. `Decision.Version` now is the condition of the write.

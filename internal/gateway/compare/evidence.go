@@ -83,8 +83,10 @@ func (i *inspection) applyStoreEvidence(ctx context.Context, writers []receipt.D
 		i.copy, i.provenance, i.needsEvidence = decision.CopyUnmodified, decision.ProvenanceWritten, false
 		return nil
 	}
+	// Sources may share a version, so this evidence does not outweigh a receipt of the object.
+	hasReceipt := i.copy == decision.CopyUnmodified && i.provenance != decision.ProvenanceNone
 	if recognizer, isSupported := i.destination.(store.WriteRecognizer); isSupported && len(writers) > 0 &&
-		i.hasSizeOfSource() && i.provenance != decision.ProvenanceForeign && err == nil { // Sources may share versions.
+		i.hasSizeOfSource() && !hasReceipt && err == nil {
 		i.result.IsWrittenIfEqual, err = recognizer.IsWrittenDuring(ctx, i.object, i.entry.Object, periods)
 	}
 	return err
