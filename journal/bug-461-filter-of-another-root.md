@@ -1,6 +1,6 @@
-# A filter protects only its own root
+# A filter protected only its own root
 
-A destination refuses a job that has lost its `--destination-filter`, but the record of that filter is read only at the job's own root.
+A destination refuses a job that has lost its `--destination-filter`, but the record of that filter was read only at the job's own root.
 On real processes, with directories, both of these sent every key to the restricted partner and exited with 0:
 
 | Job with the filter | Next job, without it |
@@ -10,7 +10,7 @@ On real processes, with directories, both of these sent every key to the restric
 
 Shifts, exchanges and omissions at the same root were refused, also at destinations of `b480bf6a`.
 
-No fix was built. The options:
+The options:
 
 | Option | Gap |
 |---|---|
@@ -19,3 +19,14 @@ No fix was built. The options:
 | Keep the record in the work store, by location prefix | Covers both, but only within one cluster |
 
 None covers a job into a new sibling of the restricted root, such as `partner/run2` after `partner/run1`.
+
+## The fix
+
+It combines the first two options under one rule: a job without a filter is refused if the last job of any directory above or below
+had one. The ancestors are read before the claim. The inventory reports the nested records that it passes, and those of the directories
+in which a scan starts, so there is no second listing. A record with a receipt was copied as data and does not count.
+`+ **` is not remembered for another root, because the records of two roots have no reliable order.
+`TestJobAboveOrBelowARestrictedRootNeedsAFilter` covers both directions. The cost of three more requests per ancestor was not measured.
+
+These gaps remain, by reading: a sibling, a filter exchanged between jobs with different roots, an ancestor that the grant hides, and an
+inventory that ends before a nested `.hopcopy/` because all of the source's names in that directory sort before it.

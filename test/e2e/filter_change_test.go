@@ -33,3 +33,28 @@ func TestShiftedDestinationFiltersSendNoKey(t *testing.T) {
 	require.FileExists(t, filepath.Join(f.destinations[1], "a", "secret"))
 	f.runCopy(0, buildFlags("1="+filterB)...)
 }
+
+func TestJobAboveOrBelowARestrictedRootNeedsAFilter(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		restrictedPrefix, nextPrefix string
+		flags                        []string
+	}{
+		"above":             {"run", "", nil},
+		"above with a seek": {"run", "", []string{"--include", "/run/other/"}},
+		"below":             {"", "run", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.writeSourceKeys("run/own/key", "run/other/key")
+			filter := "1=" + f.writeList("+ own/\n")
+			f.copyLocations(0, append(f.formatRootPair(testCase.restrictedPrefix), "--destination-filter", filter)...)
+			arguments := append(f.formatRootPair(testCase.nextPrefix), testCase.flags...)
+			for range 2 {
+				f.copyLocations(1, arguments...)
+				require.NoDirExists(t, filepath.Join(f.destinations[0], "run/other"))
+			}
+			f.copyLocations(0, append(arguments, "--destination-filter", "1="+f.writeList("+ **\n"))...)
+			require.FileExists(t, filepath.Join(f.destinations[0], "run/other/key"))
+		})
+	}
+}

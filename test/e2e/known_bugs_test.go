@@ -18,18 +18,12 @@ func (f *fixture) formatRootPair(prefix string) []string {
 }
 
 // The expected outcome is that the second job fails in its listing.
-func TestKnownBug461JobAboveOrBelowARestrictedRootNeedsNoFilter(t *testing.T) {
-	for name, prefixes := range map[string][2]string{"above": {"run", ""}, "below": {"", "run"}} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			f.writeSourceKeys("run/own/key", "run/other/key")
-			filter := "1=" + f.writeList("+ own/\n")
-			f.copyLocations(0, append(f.formatRootPair(prefixes[0]), "--destination-filter", filter)...)
-			require.NoDirExists(t, filepath.Join(f.destinations[0], "run/other"))
-			f.copyLocations(0, f.formatRootPair(prefixes[1])...)
-			require.FileExists(t, filepath.Join(f.destinations[0], "run/other/key"))
-		})
-	}
+func TestKnownBug461JobBesideARestrictedRootNeedsNoFilter(t *testing.T) {
+	f := newFixture(t)
+	f.writeSourceKeys("run1/own/key", "run2/other/key")
+	f.copyLocations(0, append(f.formatRootPair("run1"), "--destination-filter", "1="+f.writeList("+ own/\n"))...)
+	f.copyLocations(0, f.formatRootPair("run2")...)
+	require.FileExists(t, filepath.Join(f.destinations[0], "run2/other/key"))
 }
 
 // The expected outcome is exit code 0 for both roots.

@@ -57,6 +57,9 @@ func (b *pageBuilder) addObject(ctx context.Context, object *store.Object) error
 	if b.current.MatchesObject(*object) {
 		b.addFingerprint(object, getCurrentSourceVersion(&b.current.Receipt), b.policy.encodeFlags(&b.current))
 	} else {
+		if err := b.checkNestedFilter(ctx, object.Key); err != nil {
+			return err
+		}
 		b.addFingerprint(object, "", 0)
 	}
 	if b.current.Key == object.Key {
@@ -79,12 +82,20 @@ func getCurrentSourceVersion(stored *receipt.Receipt) store.Version {
 	return stored.SourceVersion
 }
 
-// checkAncestorOwners checks the owner records that precede a scan, of the directories in which it starts.
+// checkAncestorOwners checks the job records that precede a scan, of the directories in which it starts.
 func (b *pageBuilder) checkAncestorOwners(ctx context.Context, startAfter string) error {
 	for end, character := range []byte(startAfter) {
 		key := startAfter[:end+1] + receipt.OwnerPath
-		if character != '/' || key > startAfter {
+		if character != '/' || startAfter[:end+1]+store.MetadataDirectory > startAfter {
 			continue
+		}
+		markerKey := startAfter[:end+1] + receipt.MarkerPath
+		if copied, err := b.LookupReceipts(ctx, []string{markerKey}); err != nil {
+			return err
+		} else if copied[0].Key == "" {
+			if err := b.checkNestedFilter(ctx, markerKey); err != nil {
+				return err
+			}
 		}
 		object, err := b.destination.Stat(ctx, key)
 		if isObjectFailure(err) {
@@ -95,6 +106,14 @@ func (b *pageBuilder) checkAncestorOwners(ctx context.Context, startAfter string
 		if err := b.checkNestedOwner(ctx, &object); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkNestedFilter applies Policy.CheckNestedFilter if key, which was not copied as data, is a nested job record.
+func (b *pageBuilder) checkNestedFilter(ctx context.Context, key string) error {
+	if subdirectory, isRecord := receipt.CutJobRecord(key); isRecord && b.policy.CheckNestedFilter != nil {
+		return b.policy.CheckNestedFilter(ctx, subdirectory)
 	}
 	return nil
 }

@@ -102,6 +102,7 @@ func New(config Config) (*Destination, error) {
 	d.copier = reuse.NewCopier(manifest.NewLayout(config.Assignment), config.MemoryLimit, d.reserveMemory)
 	d.policy.JobID = config.JobID
 	d.policy.CheckNestedOwner = d.resolveNestedOwner
+	d.policy.CheckNestedFilter = d.writers.checkNestedFilter
 	d.policy.FindOtherReceipts = d.findOtherReceipts
 	return d, nil
 }

@@ -2,9 +2,12 @@ package destination
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
@@ -32,5 +35,47 @@ func (c *claimant) checkListingAccess(ctx context.Context, target store.Metadata
 	if err != nil {
 		return nil, outcome.WithClass(outcome.Fatal, err)
 	}
-	return owner, nil
+	if c.hasFilter() {
+		return owner, nil
+	}
+	ancestors := listAncestors(c.config.getLocation().GetUrl())
+	return owner, pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors), func(ctx context.Context, i int) error {
+		return c.checkOtherRootFilter(ctx, ancestors[i], c.config.OpenAncestor)
+	})
+}
+
+func (c *claimant) hasFilter() bool { return len(c.config.getLocation().GetRules()) > 0 }
+
+// checkNestedFilter implements compare.Policy.CheckNestedFilter.
+func (c *claimant) checkNestedFilter(ctx context.Context, subdirectory string) error {
+	if c.hasFilter() {
+		return nil
+	}
+	return c.checkOtherRootFilter(ctx, subdirectory, c.openSubdirectory)
+}
+
+// checkOtherRootFilter refuses a job without a filter if the last job in directory, which is above or below the
+// destination, had one. It ignores unreadable records, because the job's credentials need not grant access to them.
+func (c *claimant) checkOtherRootFilter(
+	ctx context.Context, directory string, openStore func(context.Context, string) (store.Store, error),
+) error {
+	var history receipt.JobHistory
+	var owner *receipt.Owner
+	root, err := openStore(ctx, directory)
+	if err == nil {
+		defer root.Close()
+		var ownerErr error
+		owner, ownerErr = receipt.ReadOwner(ctx, root)
+		history, err = receipt.ReadJobHistory(ctx, root)
+		err = errors.Join(err, ownerErr)
+	}
+	if errors.Is(err, store.ErrOutage) {
+		return fmt.Errorf("read the last job of directory %q: %w", directory, err)
+	}
+	if last := history.FindLastJob(owner); !last.IsUnreadable {
+		if err := selection.CheckFilterChange(last, c.config.Assignment.GetSpec(), c.config.Index); err != nil {
+			return outcome.WithClass(outcome.Fatal, fmt.Errorf("directory %q overlaps the destination: %w", directory, err))
+		}
+	}
+	return ctx.Err()
 }

@@ -57,6 +57,12 @@ func cutProofPrefix(key string) (prefix string, isProof bool) {
 	return directory + "/", name == markerName || isUnfinished || fileNamePattern.MatchString(name)
 }
 
+// CutJobRecord returns the subdirectory whose marker, owner record or unfinished delivery is at key.
+func CutJobRecord(key string) (subdirectory string, isRecord bool) {
+	subdirectory, name, _ := strings.Cut(key, "/"+store.MetadataDirectory+"/")
+	return subdirectory, name == markerName || name == ownerName || strings.HasPrefix(name, unfinishedDirectory+"/")
+}
+
 func (t *Tree) findNested(ctx context.Context) error {
 	// proofKeys holds, by prefix, the newest receipt file, or another file if there is none.
 	proofKeys := map[string]string{}

@@ -13,13 +13,32 @@ func isRestricting(rules []history.Rule) bool {
 // isFilterRefused reports whether root refuses the job, because its filter may have been lost or exchanged.
 // It must precede the job's first request.
 func (j *Job) isFilterRefused(root history.Path) certainty {
+	answer := j.checkLastFilter(root, root)
+	if len(j.Filters[root]) > 0 {
+		return answer
+	}
+	for _, earlier := range j.model.jobs {
+		for _, other := range earlier.Destinations {
+			if _, isAbove := root.CutPrefix(other); isAbove {
+				answer = max(answer, j.checkLastFilter(other, root))
+			} else if _, isBelow := other.CutPrefix(root); isBelow {
+				// The inventory may skip a directory in which the job selects no key.
+				answer = max(answer, min(maybe, j.checkLastFilter(other, root)))
+			}
+		}
+	}
+	return answer
+}
+
+// checkLastFilter reports whether the filter of the last job at root refuses the job's filter for destination.
+func (j *Job) checkLastFilter(root, destination history.Path) certainty {
 	// The last job that wrote to root is the last complete one, or any interrupted one after it.
 	var answers []certainty
 	for _, earlier := range slices.Backward(j.model.jobs) {
 		if earlier == j || !slices.Contains(earlier.Destinations, root) {
 			continue
 		}
-		answers = append(answers, j.compareFilters(earlier, root))
+		answers = append(answers, j.compareFilters(earlier, root, j.Filters[destination]))
 		if earlier.hasMarker[root] {
 			return combineAnswers(answers)
 		}
@@ -34,8 +53,7 @@ func combineAnswers(answers []certainty) certainty {
 	return answers[0]
 }
 
-func (j *Job) compareFilters(earlier *Job, root history.Path) certainty {
-	filter := j.Filters[root]
+func (j *Job) compareFilters(earlier *Job, root history.Path, filter []history.Rule) certainty {
 	switch {
 	case !isRestricting(earlier.Filters[root]) || slices.Equal(filter, earlier.Filters[root]):
 		return no
