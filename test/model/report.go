@@ -108,7 +108,7 @@ func (w *world) compareCounts(job *hopcopyv1.Job, rows []report.Result) {
 		// The status cannot know that a receipt was lost or invalidated after its task.
 		if !maps.Equal(counts, statusCounts) && counts[report.StatusUnproven] == 0 {
 			w.model.AddViolation("status differs from report", "destination %d has %v, but the rows are %v",
-				index+1, progress, counts)
+				index+1, statusCounts, counts)
 		}
 	}
 }
