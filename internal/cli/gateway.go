@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -32,21 +33,25 @@ func newGatewayCommand(options *globalOptions) *cobra.Command {
 			"  hopcopy gateway --launch /run/hopcopy/launch.json --listen :7401 --advertise 203.0.113.7",
 		Args: cobra.NoArgs,
 	}
-	var addresses pool.GatewayAddresses
+	var gatewayOptions pool.GatewayOptions
 	flags := command.Flags()
 	launchPath := flags.String("launch", "", "`file` with a launch description from a coordinator; - is standard input")
-	flags.StringVar(&addresses.Listen, "listen", "127.0.0.1:0", "`address` on which to accept other gateways")
-	flags.StringVar(&addresses.Advertise, "advertise", "",
+	flags.StringVar(&gatewayOptions.Listen, "listen", "127.0.0.1:0", "`address` on which to accept other gateways")
+	flags.StringVar(&gatewayOptions.Advertise, "advertise", "",
 		"`HOST[:PORT]` at which other gateways reach --listen (default: --listen)")
 	// Off because of its CPU cost. Turn it on where a policy or a firewall requires TLS. See journal/hop-encryption.md.
-	hasTLSPayload := flags.Bool("tls-payload", false,
+	flags.BoolVar(&gatewayOptions.TLSPayload, "tls-payload", false,
 		"encrypt sealed chunks again with TLS when sending them, at a higher CPU cost")
-	declareSettings(command, "listen", "advertise", "tls-payload")
+	// Off because its files grow by about 1 kB a second. Turn it on to see where a slow job's time goes.
+	// See journal/where-the-time-goes.md.
+	flags.StringVar(&gatewayOptions.TraceDirectory, "trace-dir", "",
+		"existing `directory` in which each gateway records its counters, task durations and CPU profile")
+	declareSettings(command, "listen", "advertise", "tls-payload", "trace-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *launchPath != "" {
-			return runGateway(command, *launchPath, addresses, *hasTLSPayload)
+			return runGateway(command, *launchPath, gatewayOptions)
 		}
-		return options.runPoolHost(command, addresses, *hasTLSPayload)
+		return options.runPoolHost(command, gatewayOptions)
 	}
 	return command
 }
@@ -62,13 +67,18 @@ func readLaunch(path string, stdin io.Reader) (*wire.Launch, error) {
 	return launch, cmp.Or(err, protojson.Unmarshal(encoded, launch))
 }
 
-func runGateway(
-	command *cobra.Command, launchPath string, addresses pool.GatewayAddresses, hasTLSPayload bool,
-) (err error) {
+func runGateway(command *cobra.Command, launchPath string, options pool.GatewayOptions) (err error) {
 	system.ExitWithParent()
-	config := gateway.Config{OwnsProcess: true, TLSPayload: hasTLSPayload, Logger: newLogger(command)}
+	config := gateway.Config{OwnsProcess: true, TLSPayload: options.TLSPayload, Logger: newLogger(command)}
 	if config.Launch, err = readLaunch(launchPath, command.InOrStdin()); err != nil {
 		return wrapExitCode(exitUsage, fmt.Errorf("read launch description: %w", err))
+	}
+	if options.TraceDirectory != "" {
+		var stopTrace func() error
+		if config.Trace, stopTrace, err = startTrace(options.TraceDirectory, config.Launch.GetGatewayId()); err != nil {
+			return wrapExitCode(exitUsage, fmt.Errorf("--trace-dir: %w", err))
+		}
+		defer func() { err = errors.Join(err, stopTrace()) }()
 	}
 	attachment, err := emulator.AttachFromEnvironment()
 	if err != nil {
@@ -80,31 +90,33 @@ func runGateway(
 		config.AdmitStoreUsage = attachment.AdmitStoreUsage
 		config.FullPoolWindows = attachment.ShouldFillBuffers()
 	}
-	if config.Listener, config.AdvertiseAddress, err = addresses.OpenListener(); err != nil {
+	if config.Listener, config.AdvertiseAddress, err = options.OpenListener(); err != nil {
 		return wrapExitCode(exitUsage, err)
 	}
 	return gateway.Run(command.Context(), config)
 }
 
-func (o *remoteOptions) runPoolHost(command *cobra.Command, addresses pool.GatewayAddresses, hasTLSPayload bool) error {
+func (o *remoteOptions) runPoolHost(command *cobra.Command, options pool.GatewayOptions) error {
 	o.applyDefaultServer()
 	credentials, err := o.readCredentials(pki.RoleHost)
 	if err != nil {
 		return err
 	}
 	// A host that cannot bind its address fails now, and not at each launch.
-	listener, address, err := addresses.OpenListener()
+	listener, address, err := options.OpenListener()
 	if err != nil {
 		return wrapExitCode(exitUsage, err)
 	}
 	listener.Close()
+	if _, err := os.ReadDir(options.TraceDirectory); options.TraceDirectory != "" && err != nil {
+		return wrapExitCode(exitUsage, fmt.Errorf("--trace-dir: %w", err))
+	}
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	process := pool.GatewayProcess{
-		Executable: executable, Addresses: addresses, TLSPayload: hasTLSPayload, Log: command.ErrOrStderr(),
-		HostCtx: command.Context(),
+		Executable: executable, Options: options, Log: command.ErrOrStderr(), HostCtx: command.Context(),
 	}
 	return pool.RunHost(command.Context(), pool.HostConfig{
 		CoordinatorAddresses: o.serverAddresses, Credentials: credentials, Address: address,

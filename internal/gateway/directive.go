@@ -130,6 +130,7 @@ func (g *gateway) applyTopology() {
 func (g *gateway) startTask(task *wire.Task) {
 	execute, transfer := g.prepareTask(task)
 	g.tasks.addTask(task.GetId(), transfer)
+	start := time.Now()
 	g.workers.Go(func() {
 		result, err := execute()
 		if err != nil && g.ctx.Err() != nil {
@@ -143,6 +144,7 @@ func (g *gateway) startTask(task *wire.Task) {
 		} else if result.GetOutcome() == wire.TaskOutcome_TASK_OUTCOME_RETURNED {
 			g.config.Logger.Info("unstarted segment returned", "task", task.GetId())
 		}
+		g.traceTask(task, start)
 		g.tasks.recordResult(task.GetId(), result)
 	})
 }

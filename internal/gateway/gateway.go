@@ -52,11 +52,14 @@ type Config struct {
 	TLSPayload bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+	// Trace, if set, gets the counters of each second and the duration of each task.
+	Trace *slog.Logger
 }
 
 func (c *Config) applyDefaults() {
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.Listener.Addr().String())
 	c.Logger = cmp.Or(c.Logger, slog.Default()).With("gateway", c.Launch.GetGatewayId())
+	c.Trace = cmp.Or(c.Trace, slog.New(slog.DiscardHandler))
 	if c.OpenStore == nil {
 		c.OpenStore = backend.Open
 	}
@@ -141,6 +144,7 @@ func Run(ctx context.Context, config Config) error {
 	defer g.leaseTimer.Stop()
 	var sessionGroup sync.WaitGroup
 	sessionGroup.Go(func() { g.session.Run(sessionCtx) })
+	sessionGroup.Go(func() { g.traceCounters(g.ctx) })
 
 	g.reportLowBalance()
 	g.stopSpending()

@@ -49,12 +49,18 @@ func (a GatewayAddresses) OpenListener() (net.Listener, string, error) {
 	return listener, net.JoinHostPort(host, cmp.Or(port, fmt.Sprint(bound.Port))), nil
 }
 
+// GatewayOptions holds the flags that a pool host passes on to its gateways.
+type GatewayOptions struct {
+	GatewayAddresses
+	TLSPayload     bool
+	TraceDirectory string
+}
+
 // GatewayProcess runs each gateway of a pool host as a child process. A job's keys, memory and stuck system
 // calls then end with its gateway, and the host can kill a frozen one.
 type GatewayProcess struct {
 	Executable string
-	Addresses  GatewayAddresses
-	TLSPayload bool
+	Options    GatewayOptions
 	Log        io.Writer
 	// HostCtx ends when the host stops, which makes the gateway stop in order.
 	HostCtx context.Context
@@ -69,8 +75,8 @@ func (p GatewayProcess) RunGateway(ctx context.Context, launch *wire.Launch) err
 	ctx, kill := context.WithCancel(ctx)
 	defer kill()
 	command := exec.CommandContext(ctx, p.Executable, "gateway",
-		"--launch=-", "--listen="+p.Addresses.Listen, "--advertise="+p.Addresses.Advertise,
-		fmt.Sprint("--tls-payload=", p.TLSPayload))
+		"--launch=-", "--listen="+p.Options.Listen, "--advertise="+p.Options.Advertise,
+		fmt.Sprint("--tls-payload=", p.Options.TLSPayload), "--trace-dir="+p.Options.TraceDirectory)
 	command.Stdin = bytes.NewReader(encoded)
 	command.Stderr = p.Log
 	return system.RunBoundToParent(command, func(process *os.Process) {
