@@ -1,0 +1,95 @@
+#!/bin/bash
+# Runs one machine's part of a job on many machines; see README.md. Start it on all of them at once.
+# Usage: machine.sh BUILD_DIRECTORY PROFILE HOST_PREFIX INDEX LOG_DIRECTORY STATE_DIRECTORY ACTION [ARGUMENT...]
+#   raw                                              iperf3 on the job's traffic pattern
+#   copy RUN BINARY CAP TIMEOUT_SECONDS [FLAG...]    one job; the flags are virtuals3's
+build=$(cd "$1" && pwd) profile=$2 host=$3 index=$4 log_root=$5 state_root=$6 action=$7
+shift 7
+export PATH=$build:$PATH HOPCOPY_SERVER=${host}1:7400,${host}2:7400,${host}3:7400
+export AWS_ENDPOINT_URL=http://127.0.0.1:9000 AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test AWS_REGION=us-east-1
+export AWS_EC2_METADATA_DISABLED=true
+
+# Machines 4 and above are the hosts of the profile's regions, in its order.
+declare -A first_indexes
+region=src next_index=4 relays=()
+while IFS=, read -r name _ host_count _; do
+  first_indexes[$name]=$next_index
+  ((index >= next_index)) && region=$name position=$((index - next_index))
+  ((next_index += host_count))
+  [[ $name =~ ^(src|west|east)$ ]] || relays+=("$name")
+done < <(tail -n +2 "$profile/regions.csv")
+is_relay() { [[ " ${relays[*]} " == *" $region "* ]]; }
+
+# Each pair of regions uses the port of its relay region.
+get_port() { echo $((5300 + ${first_indexes[$1]})); }
+send_raw() { iperf3 -c "$host$((${first_indexes[$1]} + position))" -p "$(get_port "$2")" -P 8 -t 15 -O 5 > /dev/null; }
+receive_raw() { timeout 50 iperf3 -s -1 -f m -p "$(get_port "$1")" | awk '/SUM.*receiver/ {print $6}'; }
+
+measure_raw() {
+  ((index >= 4)) || return 0
+  mkdir -p "$log_root/raw"
+  if is_relay; then
+    receive_raw "$region" > /dev/null &
+    sleep 8
+    for destination in west east; do send_raw $destination "$region" & done
+  elif [ "$region" = src ]; then
+    sleep 8
+    for relay in "${relays[@]}"; do send_raw "$relay" "$relay" & done
+  else
+    for relay in "${relays[@]}"; do receive_raw "$relay" > "$log_root/raw/$region-$relay" & done
+  fi
+  wait
+}
+
+start_processes() {
+  local binary=$1
+  shift
+  is_relay || { virtuals3 -listen :9000 -index "${host}0:9000" "$@" 2> "$state/s3.log" & }
+  fleet sample > "$state/$region.samples" &
+  sleep 3
+  if ((index >= 4)); then
+    HOPCOPY_TRACE_DIR=$state "$binary" gateway --credentials "$build/keys/join-$region.pem" --listen :7401 \
+      --advertise "$host$index" 2> "$state/gateway.log" &
+  elif ((index >= 1)); then
+    "$binary" coordinator --id "$index" --credentials "$build/keys/authority.pem" --listen :7400 --profile "$profile" \
+      --state-dir "$state/coordinator" --work-store "s3://work/$run" --bootstrap 2> "$state/coordinator.log" &
+  fi
+}
+
+run_job() {
+  sleep 20
+  date +%s.%N > "$state/span"
+  timeout "$3" "$1" cp src=s3://source/data west=s3://west/data east=s3://east/data --max-cost "$2" --json \
+    --credentials "$build/keys/client.pem" > "$state/job.json" 2> "$state/cp.log"
+  echo "exit $?"
+  date +%s.%N >> "$state/span"
+  for bucket in west east; do curl -s "127.0.0.1:9000/$bucket?report" > "$state/$bucket.json"; done
+  curl -s -X PUT -d ended 127.0.0.1:9000/runs/ended
+  sleep 8
+}
+
+run_copy() {
+  run=$1 state=$state_root/$1
+  local binary=$2 cap=$3 timeout_seconds=$4
+  shift 4
+  mkdir -p "$state" "$log_root/$run"
+  start_processes "$binary" "$@"
+  if ((index == 0)); then
+    run_job "$binary" "$cap" "$timeout_seconds"
+  else
+    until ((SECONDS > timeout_seconds + 40)) || curl -sf -m 3 -o /dev/null "${host}0:9000/runs/ended"; do sleep 2; done
+  fi
+  is_relay || curl -s '127.0.0.1:9000/?durations' > "$state/durations.json"
+  jobs -p | xargs kill 2> /dev/null
+  wait
+  # One CPU profile per region suffices.
+  ((position == 1)) || rm -f "$state"/*.pprof
+  rm -rf "$state/coordinator"
+  tar -C "$state" -czf "$log_root/$run/machine.tgz" .
+}
+
+case $action in
+  raw) measure_raw ;;
+  copy) run_copy "$@" ;;
+  *) echo "ACTION is \"$action\", expected raw or copy" >&2; exit 2 ;;
+esac
