@@ -124,7 +124,7 @@ func visitObjects(ctx context.Context, url string, visit func(store.Object)) err
 		return err
 	}
 	defer opened.Close()
-	for object, err := range opened.List(ctx, "") {
+	for object, err := range opened.List(ctx, store.KeyRange{}) {
 		if err == nil {
 			visit(object)
 		} else if !store.IsObjectError(err) {

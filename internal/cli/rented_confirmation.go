@@ -68,7 +68,7 @@ func (o *globalOptions) measureSource(ctx context.Context) (objectCount int64, s
 		return 0, 0, err
 	}
 	defer source.Close()
-	for object, err := range source.List(ctx, "") {
+	for object, err := range source.List(ctx, store.KeyRange{}) {
 		if _, isOneObject := errors.AsType[*store.ObjectError](err); err != nil && !isOneObject {
 			return 0, 0, err
 		}

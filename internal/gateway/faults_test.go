@@ -57,9 +57,9 @@ func (s faultyStore) injectFault(ctx context.Context, method, key string, offset
 	return nil
 }
 
-func (s faultyStore) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
+func (s faultyStore) List(ctx context.Context, keys store.KeyRange) iter.Seq2[store.Object, error] {
 	return func(yield func(store.Object, error) bool) {
-		for object, err := range s.Store.List(ctx, startAfter) {
+		for object, err := range s.Store.List(ctx, keys) {
 			if err == nil {
 				err = s.injectFault(ctx, "List", object.Key, 0)
 			}

@@ -194,7 +194,7 @@ func deleteAllMetadata(ctx context.Context, work store.Store) (err error) {
 	for _, directory := range append(coordinator.ListWorkDirectories(), path.Dir(stateName)) {
 		err = errors.Join(err, work.DeleteMetadata(ctx, directory))
 	}
-	for _, listErr := range work.List(ctx, "") {
+	for _, listErr := range work.List(ctx, store.KeyRange{}) {
 		return errors.Join(err, listErr)
 	}
 	for name, listErr := range work.ListMetadata(ctx, "") {

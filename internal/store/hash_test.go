@@ -18,7 +18,7 @@ import (
 func openSingleObject(t *testing.T, size units.Bytes) (store.Store, store.Object) {
 	source, err := synthetic.Open(fmt.Sprintf("synthetic://?objects=1&spread=0&size=%d", size))
 	require.NoError(t, err)
-	return source, storetest.CollectItems(t, source.List(t.Context(), ""))[0]
+	return source, storetest.CollectItems(t, source.List(t.Context(), store.KeyRange{}))[0]
 }
 
 func TestHashObjectMatchesSequentialHash(t *testing.T) {

@@ -54,11 +54,11 @@ type Attributes map[string]string
 
 // Store is a source, a destination or a work store.
 type Store interface {
-	// List yields, in byte order and in bounded memory, the objects whose keys follow startAfter.
+	// List yields, in byte order and in bounded memory, the objects whose keys are in the range.
 	// A key that cannot be listed or copied, such as an unreadable directory or a socket, is yielded in
 	// order with an *ObjectError, and the listing continues. Any other error ends the listing.
 	// A missing root is ErrNotFound.
-	List(ctx context.Context, startAfter string) iter.Seq2[Object, error]
+	List(ctx context.Context, keys KeyRange) iter.Seq2[Object, error]
 	// Stat describes the current version of key.
 	Stat(ctx context.Context, key string) (Object, error)
 	RangeReader

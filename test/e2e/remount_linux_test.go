@@ -64,7 +64,7 @@ func (f *fixture) openStore(root string, followsLinks bool) *local.Store {
 
 // countListedKeys calls afterFirstKey, if it is not nil, during the listing.
 func (f *fixture) countListedKeys(source store.Store, afterFirstKey func()) (keyCount int, _ error) {
-	for _, err := range source.List(f.ctx, "") {
+	for _, err := range source.List(f.ctx, store.KeyRange{}) {
 		if err != nil {
 			return keyCount, err
 		}
@@ -134,7 +134,7 @@ func TestListingContinuesWithoutAMountThatIsExcludedOrBelowADestination(t *testi
 		source.IsExcluded = func(prefix string) bool { return prefix == "usb/" }
 		destination.IsDestination = true
 		listKeys := func(listed store.Store, startAfter string) (keys []string) {
-			for object, err := range listed.List(f.ctx, startAfter) {
+			for object, err := range listed.List(f.ctx, store.KeyRange{StartAfter: startAfter}) {
 				require.Equal(f.t, object.Key == "usb/", store.IsObjectError(err), err)
 				keys = append(keys, object.Key)
 			}
@@ -358,7 +358,7 @@ func TestJobIgnoresADeadMountBelowItsDestination(t *testing.T) {
 		destination.IsDestination = true
 		_, err = f.countListedKeys(destination, nil)
 		require.True(f.t, store.IsObjectError(err), err)
-		for object, err := range destination.List(f.ctx, "nas/") {
+		for object, err := range destination.List(f.ctx, store.KeyRange{StartAfter: "nas/"}) {
 			require.Fail(f.t, "the listing continues after the last key", "key %q, error %v", object.Key, err)
 		}
 		_, err = destination.Stat(f.ctx, "nas/key")

@@ -18,9 +18,9 @@ import (
 // An archivedSource lists each object in the offline storage class.
 type archivedSource struct{ store.Store }
 
-func (s archivedSource) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
+func (s archivedSource) List(ctx context.Context, keys store.KeyRange) iter.Seq2[store.Object, error] {
 	return func(yield func(store.Object, error) bool) {
-		for object, err := range s.Store.List(ctx, startAfter) {
+		for object, err := range s.Store.List(ctx, keys) {
 			if object.Class = store.ClassOffline; !yield(object, err) {
 				return
 			}

@@ -31,10 +31,10 @@ type generatedStore struct {
 	generateObject func(index int) store.Object
 }
 
-func (s generatedStore) List(_ context.Context, startAfter string) iter.Seq2[store.Object, error] {
+func (s generatedStore) List(_ context.Context, keys store.KeyRange) iter.Seq2[store.Object, error] {
 	return func(yield func(store.Object, error) bool) {
 		for index := range s.objectCount {
-			if object := s.generateObject(index); object.Key > startAfter && !yield(object, nil) {
+			if object := s.generateObject(index); keys.Contains(object.Key) && !yield(object, nil) {
 				return
 			}
 		}

@@ -18,7 +18,7 @@ var errEmptySource = outcome.WithClass(outcome.Fatal,
 	errors.New("--delete refuses a source without selected files; check that it is mounted"))
 
 func containsFile(ctx context.Context, source store.Store) (bool, error) {
-	for object, err := range source.List(ctx, "") {
+	for object, err := range source.List(ctx, store.KeyRange{}) {
 		if !store.IsObjectError(err) && (err != nil || object.Kind != store.KindDirectory) {
 			return err == nil, err
 		}

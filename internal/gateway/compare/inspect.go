@@ -228,7 +228,7 @@ func (i *inspection) isSentinelAwaited(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	prefix := manifest.GetParentPrefix(i.entry.Key)
-	for object, err := range i.destination.List(ctx, prefix) {
+	for object, err := range i.destination.List(ctx, store.KeyRange{StartAfter: prefix}) {
 		switch {
 		case isObjectFailure(err):
 		case err != nil || !strings.HasPrefix(object.Key, prefix):

@@ -186,7 +186,7 @@ func (r *InventoryServer) scanPages(
 // so a source object of that key is sent as a new one, and fails by name if it cannot be written as such.
 func (r *InventoryServer) listObjects(startAfter string) pipeline.Stream[store.Object] {
 	return func(ctx context.Context, emit func(store.Object) error) error {
-		for object, err := range r.destination.List(ctx, startAfter) {
+		for object, err := range r.destination.List(ctx, store.KeyRange{StartAfter: startAfter}) {
 			switch {
 			case err == nil:
 				if err := emit(object); err != nil {

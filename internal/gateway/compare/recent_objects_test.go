@@ -22,9 +22,9 @@ type datedSource struct {
 	writeTime time.Time
 }
 
-func (s datedSource) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
+func (s datedSource) List(ctx context.Context, keys store.KeyRange) iter.Seq2[store.Object, error] {
 	return func(yield func(store.Object, error) bool) {
-		for object, err := range s.Store.List(ctx, startAfter) {
+		for object, err := range s.Store.List(ctx, keys) {
 			object.ModTime = s.writeTime.Truncate(time.Second)
 			if object.Key > "late/" {
 				object.ModTime = time.Now().Truncate(time.Second)

@@ -82,7 +82,7 @@ func (l *sourceLister) listObjects(ctx context.Context, emit func(listedObject) 
 func (l *sourceLister) listUntilGap(ctx context.Context, lastKey string, emit func(listedObject) error,
 ) (seekKey string, _ error) {
 	keyCount := 0
-	for object, err := range l.Source.List(ctx, lastKey) {
+	for object, err := range l.Source.List(ctx, store.KeyRange{StartAfter: lastKey}) {
 		listed := listedObject{Object: object}
 		objectErr, isObjectError := errors.AsType[*store.ObjectError](err)
 		switch {

@@ -145,7 +145,7 @@ func (d *copyDetector) hasMetadataKeys(ctx context.Context, prefix string) (bool
 		_, isObserved := d.bucketCopies.prefixes.Load(prefix)
 		return isObserved, nil
 	}
-	for object, err := range d.Source.List(ctx, findPredecessor(metadataPrefix)) {
+	for object, err := range d.Source.List(ctx, store.KeyRange{StartAfter: findPredecessor(metadataPrefix)}) {
 		if objectErr, isObjectError := errors.AsType[*store.ObjectError](err); isObjectError {
 			object.Key, err = objectErr.Key, nil
 		}

@@ -262,7 +262,7 @@ func (c *claimant) checkNesting(ctx context.Context, target store.Store, listsOb
 	if err != nil || !listsObjects {
 		return err
 	}
-	for object, err := range target.List(ctx, "") {
+	for object, err := range target.List(ctx, store.KeyRange{}) {
 		var owner *receipt.Owner
 		if err == nil {
 			owner, err = receipt.ReadNestedOwner(ctx, target, object)

@@ -148,7 +148,7 @@ func (c *objectCheck) compareObjects(ctx context.Context, receipts iter.Seq2[rec
 			}
 			if isFirst {
 				isFirst = false
-				c.nextObject, stopListing = iter.Pull2(c.target.List(ctx, stored.Key))
+				c.nextObject, stopListing = iter.Pull2(c.target.List(ctx, store.KeyRange{StartAfter: stored.Key}))
 			}
 		}
 		return nil

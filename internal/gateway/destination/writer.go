@@ -177,7 +177,8 @@ func (p *writerProvider) prepareListing(ctx context.Context, target store.Store)
 	// The source gateway's checks for an enclosing job, and for an alias of the source, rely on the claim.
 	needsClaim := len(p.config.Assignment.GetEnclosingJobs()) > 0 ||
 		identity.MayAliasSource(p.config.Assignment.GetSpec(), p.config.getLocation())
-	if owner == nil && !needsClaim && isEmpty(target.List(ctx, "")) && isEmpty(receipt.ListFiles(target).Iterate(ctx)) {
+	if owner == nil && !needsClaim && isEmpty(target.List(ctx, store.KeyRange{})) &&
+		isEmpty(receipt.ListFiles(target).Iterate(ctx)) {
 		return nil, nil
 	}
 	return p.claimDestination(ctx, true)

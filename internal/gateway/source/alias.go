@@ -41,7 +41,7 @@ func (s *Source) checkSourceAliases(ctx context.Context, source store.Store) err
 // checkFirstObject fails the job if destination has the source's first object, with its version, where the source would
 // be on its server: below prefix. A copy that this source has delivered there does not count.
 func checkFirstObject(ctx context.Context, source store.Store, destination compare.Destination, prefix string) error {
-	for object, err := range source.List(ctx, "") {
+	for object, err := range source.List(ctx, store.KeyRange{}) {
 		if store.IsObjectError(err) {
 			continue
 		} else if err != nil {

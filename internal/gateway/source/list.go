@@ -138,10 +138,10 @@ type checkedSource struct {
 	location *hopcopyv1.Location
 }
 
-func (s checkedSource) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
+func (s checkedSource) List(ctx context.Context, keys store.KeyRange) iter.Seq2[store.Object, error] {
 	return func(yield func(store.Object, error) bool) {
-		isAtStart := startAfter == ""
-		for object, err := range s.listObjects(ctx, startAfter) {
+		isAtStart := keys.StartAfter == ""
+		for object, err := range s.listObjects(ctx, keys) {
 			if err != nil && !store.IsObjectError(err) {
 				err = fmt.Errorf("%s: %w", s.location.GetUrl(), err)
 				isDenied := errors.Is(err, store.ErrUnavailable) && !errors.Is(err, store.ErrOutage)
@@ -157,13 +157,13 @@ func (s checkedSource) List(ctx context.Context, startAfter string) iter.Seq2[st
 	}
 }
 
-func (s checkedSource) listObjects(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
+func (s checkedSource) listObjects(ctx context.Context, keys store.KeyRange) iter.Seq2[store.Object, error] {
 	key := s.location.GetObjectKey()
 	if key == "" {
-		return s.Store.List(ctx, startAfter)
+		return s.Store.List(ctx, keys)
 	}
 	return func(yield func(store.Object, error) bool) {
-		if key > startAfter {
+		if keys.Contains(key) {
 			yield(s.Stat(ctx, key))
 		}
 	}

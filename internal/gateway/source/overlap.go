@@ -194,7 +194,7 @@ func (c *overlapChecker) findSample(ctx context.Context, root, key string) (stor
 	if object, err := directory.Stat(ctx, key); err == nil {
 		return object, nil
 	}
-	for object, err := range directory.List(ctx, "") {
+	for object, err := range directory.List(ctx, store.KeyRange{}) {
 		if err == nil {
 			return object, nil
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
@@ -24,7 +25,7 @@ func FingerprintSource(ctx context.Context, url string, warn func(message string
 		return 0, err
 	}
 	directory.Warn = warn
-	for object, err := range directory.List(ctx, "") {
+	for object, err := range directory.List(ctx, store.KeyRange{}) {
 		if err == nil {
 			path = filepath.Join(path, object.Key)
 			break

@@ -66,7 +66,7 @@ func CutJobRecord(key string) (subdirectory string, isRecord bool) {
 func (t *Tree) findNested(ctx context.Context) error {
 	// proofKeys holds, by prefix, the newest receipt file, or another file if there is none.
 	proofKeys := map[string]string{}
-	for object, err := range t.root.List(ctx, "") {
+	for object, err := range t.root.List(ctx, store.KeyRange{}) {
 		if failure, isObjectError := errors.AsType[*store.ObjectError](err); isObjectError {
 			object.Key = failure.Key
 			if strings.HasSuffix(object.Key, "/") {

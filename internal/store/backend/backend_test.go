@@ -64,7 +64,7 @@ func TestReadingMissingRootCreatesNothing(t *testing.T) {
 }
 
 func findListError(t *testing.T, source store.Store) error {
-	for _, err := range source.List(t.Context(), "") {
+	for _, err := range source.List(t.Context(), store.KeyRange{}) {
 		if err != nil {
 			return err
 		}
@@ -86,7 +86,7 @@ func newFaultyStore(t *testing.T, outage time.Duration, listLimit int) (*faultyS
 	source, err := synthetic.Open("synthetic://?objects=100&size=10&spread=0")
 	require.NoError(t, err)
 	return &faultyStore{Store: source, recoveryTime: time.Now().Add(outage), listLimit: listLimit},
-		storetest.CollectItems(t, source.List(t.Context(), ""))
+		storetest.CollectItems(t, source.List(t.Context(), store.KeyRange{}))
 }
 
 func (s *faultyStore) ReadRange(
@@ -99,10 +99,10 @@ func (s *faultyStore) ReadRange(
 	return s.Store.ReadRange(ctx, object, offset, buffer)
 }
 
-func (s *faultyStore) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
+func (s *faultyStore) List(ctx context.Context, keys store.KeyRange) iter.Seq2[store.Object, error] {
 	return func(yield func(store.Object, error) bool) {
 		keyCount := 0
-		for object, err := range s.Store.List(ctx, startAfter) {
+		for object, err := range s.Store.List(ctx, keys) {
 			keyCount++
 			if keyCount > s.listLimit {
 				object = store.Object{}
@@ -165,7 +165,8 @@ func TestListableStoreWithoutReadableObjectsIsUnavailable(t *testing.T) {
 func TestInterruptedListingYieldsEachKeyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		faulty, expected := newFaultyStore(t, 0, 7)
-		require.Equal(t, expected, storetest.CollectItems(t, backend.WrapStore(faulty, nil).List(t.Context(), "")))
+		require.Equal(t, expected,
+			storetest.CollectItems(t, backend.WrapStore(faulty, nil).List(t.Context(), store.KeyRange{})))
 	})
 }
 

@@ -22,7 +22,7 @@ func ProbeListingOrder(ctx context.Context, opened store.Store, location, endpoi
 	if provider, _, _ := FindProvider(location); endpoint == provider.DefaultEndpoint {
 		return
 	}
-	for _, err := range opened.List(ctx, "") {
+	for _, err := range opened.List(ctx, store.KeyRange{}) {
 		if err != nil {
 			return
 		}

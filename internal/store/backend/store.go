@@ -42,9 +42,11 @@ func WrapStore(inner store.Store, admit store.AdmitFunc) store.Store {
 }
 
 // List resumes after the last yielded key when it retries.
-func (s *retryingStore) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
-	return retryListing(ctx, s.retrier, startAfter, func(object store.Object) string { return object.Key },
-		func(lastKey string) iter.Seq2[store.Object, error] { return s.inner.List(ctx, lastKey) })
+func (s *retryingStore) List(ctx context.Context, keys store.KeyRange) iter.Seq2[store.Object, error] {
+	return retryListing(ctx, s.retrier, keys.StartAfter, func(object store.Object) string { return object.Key },
+		func(lastKey string) iter.Seq2[store.Object, error] {
+			return s.inner.List(ctx, store.KeyRange{StartAfter: lastKey, LastKey: keys.LastKey})
+		})
 }
 
 func (s *retryingStore) ListMetadata(ctx context.Context, directory string) iter.Seq2[string, error] {
@@ -196,7 +198,7 @@ func (s *retryingStore) isReadable(ctx context.Context, failedKey string) bool {
 	}
 	failureCount := 0
 	keyCount := 0
-	for object, err := range s.inner.List(ctx, "") {
+	for object, err := range s.inner.List(ctx, store.KeyRange{}) {
 		if err != nil && !store.IsObjectError(err) {
 			return false
 		}

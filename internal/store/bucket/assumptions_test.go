@@ -50,7 +50,8 @@ func TestAzureBlockThatIsForgedUnderItsIDIsPublished(t *testing.T) {
 	upload := storetest.SplitObject(object, 1024)
 	upload.PutParts(t, writer, 0, 1)
 	upload.CompleteUpload(t, writer)
-	digest, err := store.HashObject(t.Context(), b.store, storetest.CollectItems(t, b.store.List(t.Context(), ""))[0])
+	listed := storetest.CollectItems(t, b.store.List(t.Context(), store.KeyRange{}))
+	digest, err := store.HashObject(t.Context(), b.store, listed[0])
 	require.NoError(t, err)
 	require.NotEqual(t, object.Checksum, digest)
 }

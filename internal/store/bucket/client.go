@@ -70,6 +70,8 @@ type PartHasher interface {
 // ListRequest selects one page of names in byte order.
 type ListRequest struct {
 	Prefix, StartAfter string
+	// LastName, if not empty, ends a stream of objects at the first name after it, or later. A Client ignores it.
+	LastName string
 	// Token is the NextToken of the previous page with the same Prefix and StartAfter.
 	Token string
 	// MustSeek sends StartAfter even to a server that is not known to apply it.

@@ -37,7 +37,8 @@ func TestReadFollowsTheEditsOfTheListedSecond(t *testing.T) {
 		e.Body = timePattern.ReplaceAll(e.Body, []byte("<LastModified>"+listedSecond.Format(time.RFC3339)))
 	})
 	content := make([]byte, len("first"))
-	_, err := b.store.ReadRange(t.Context(), storetest.CollectItems(t, b.store.List(t.Context(), ""))[0], 0, content)
+	listed := storetest.CollectItems(t, b.store.List(t.Context(), store.KeyRange{}))
+	_, err := b.store.ReadRange(t.Context(), listed[0], 0, content)
 	require.NoError(t, err)
 	require.Equal(t, "other", string(content))
 }
@@ -45,7 +46,7 @@ func TestReadFollowsTheEditsOfTheListedSecond(t *testing.T) {
 func TestS3SignatureFollowsTheServerClockButNotACache(t *testing.T) {
 	b := openProxiedBucket(t, "s3", store.Options{})
 	require.NoError(t, b.direct.PutObject(t.Context(), "copy/key", []byte("first"), nil))
-	object := storetest.CollectItems(t, b.store.List(t.Context(), ""))[0]
+	object := storetest.CollectItems(t, b.store.List(t.Context(), store.KeyRange{}))[0]
 	serverTime := time.Now().Add(5 * time.Minute).Truncate(time.Second) // The real server still accepts this skew.
 	var isCached atomic.Bool
 	var signedDate atomic.Value

@@ -43,7 +43,7 @@ func TestWeakETagIsNoChange(t *testing.T) {
 		e.ForwardRequest()
 		e.Header.Set("ETag", "W/"+e.Header.Get("ETag"))
 	})
-	object := storetest.CollectItems(t, b.store.List(t.Context(), ""))[0]
+	object := storetest.CollectItems(t, b.store.List(t.Context(), store.KeyRange{}))[0]
 	_, err := b.store.ReadRange(t.Context(), object, 0, make([]byte, object.Size))
 	require.NoError(t, err)
 }

@@ -59,7 +59,7 @@ func TestDenialIsFinalAlthoughEachLoadGivesAnotherCredential(t *testing.T) {
 func TestRevokedCredentialWaitsForItsSuccessor(t *testing.T) {
 	b := openProxiedBucket(t, "s3", store.Options{})
 	require.NoError(t, b.direct.PutObject(t.Context(), "copy/key", []byte("content"), nil))
-	object := storetest.CollectItems(t, b.store.List(t.Context(), ""))[0]
+	object := storetest.CollectItems(t, b.store.List(t.Context(), store.KeyRange{}))[0]
 	for name, send := range map[string]func(store.Store) error{
 		"Read": func(opened store.Store) error {
 			_, err := opened.ReadRange(t.Context(), object, 0, nil)

@@ -34,7 +34,7 @@ func TestMD5MismatchFailsUnlessOtherObjectsShowOpaqueETags(t *testing.T) {
 					e.Body[0] ^= 1
 				}
 			})
-			first := storetest.CollectItems(t, b.store.List(t.Context(), ""))[0]
+			first := storetest.CollectItems(t, b.store.List(t.Context(), store.KeyRange{}))[0]
 			_, isChecked, err := b.store.(store.ProviderChecker).ReadObject(t.Context(), first, make([]byte, first.Size))
 			require.False(t, isChecked)
 			if test.hasOpaqueTags {
@@ -85,7 +85,7 @@ func TestObjectsWithACRCShowOpaqueETagsToo(t *testing.T) {
 			e.Body = md5Pattern.ReplaceAll(e.Body, []byte(opaqueTag))
 		}
 	})
-	plain := storetest.CollectItems(t, b.store.List(t.Context(), ""))[1]
+	plain := storetest.CollectItems(t, b.store.List(t.Context(), store.KeyRange{}))[1]
 	_, err := b.store.ReadRange(t.Context(), plain, 0, make([]byte, plain.Size))
 	require.NoError(t, err)
 }

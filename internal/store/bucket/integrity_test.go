@@ -100,7 +100,8 @@ func TestMetadataBytesAndRetrievalFeesAreMetered(t *testing.T) {
 		e.ForwardRequest()
 		e.Body = []byte(strings.ReplaceAll(string(e.Body), ">STANDARD<", ">STANDARD_IA<"))
 	})
-	_, err = b.store.ReadRange(t.Context(), storetest.CollectItems(t, b.store.List(t.Context(), ""))[0], 0, content)
+	listed := storetest.CollectItems(t, b.store.List(t.Context(), store.KeyRange{}))
+	_, err = b.store.ReadRange(t.Context(), listed[0], 0, content)
 	require.NoError(t, err)
 	require.InDelta(t, 10_600, fee.Load(), 1, "nanodollars for 1 MB at $0.01/GB and one request")
 }

@@ -31,18 +31,21 @@ var errLargeMetadata = errors.New("the listing has reached a large metadata dire
 type objectLister struct{ root *root }
 
 // List implements store.Store. A prefix without any object is a missing root.
-func (l *objectLister) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
+func (l *objectLister) List(ctx context.Context, keys store.KeyRange) iter.Seq2[store.Object, error] {
 	return pipeline.Stream[store.Object](func(ctx context.Context, emit func(store.Object) error) error {
 		request := ListRequest{Prefix: l.root.prefix}
 		hasRoot := l.root.prefix == ""
-		if startAfter != "" {
-			request.StartAfter = l.root.prefix + startAfter
+		if keys.StartAfter != "" {
+			request.StartAfter = l.root.prefix + keys.StartAfter
 			hasRoot = true
+		}
+		if keys.LastKey != "" {
+			request.LastName = l.root.prefix + keys.LastKey
 		}
 		err := l.streamAroundMetadata(ctx, request, func(object store.Object) error {
 			object = l.root.convertObject(object)
 			hasRoot = true
-			if !isDataKey(object.Key) {
+			if !isDataKey(object.Key) || keys.EndsBefore(object.Key) {
 				return nil
 			}
 			return emit(object)
@@ -122,6 +125,7 @@ func StreamObjects(client Client, request ListRequest) pipeline.Stream[store.Obj
 	return rangelist.StreamObjects(rangelist.Config{
 		Prefix:      request.Prefix,
 		StartAfter:  request.StartAfter,
+		LastName:    request.LastName,
 		Concurrency: min(maxListConcurrency, listConcurrencyPerCPU*runtime.GOMAXPROCS(0)),
 		CanSplit:    func() bool { return !ignoresStartAfter.Load() && client.SupportsStartAfter(request.Prefix) },
 		OpenRange: func(startAfter string) rangelist.PageReader {

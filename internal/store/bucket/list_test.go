@@ -148,7 +148,7 @@ func TestListingOfDestinationSkipsLargeMetadataDirectory(t *testing.T) {
 	lister := objectLister{&root{sortedLister: sortedLister{client: client}, requester: &Requester{}}}
 	synctest.Test(t, func(t *testing.T) {
 		var keys []string
-		for object, err := range lister.List(t.Context(), "") {
+		for object, err := range lister.List(t.Context(), store.KeyRange{}) {
 			require.NoError(t, err)
 			keys = append(keys, object.Key)
 		}

@@ -37,11 +37,16 @@ func (p *orderProbe) ListPage(ctx context.Context, request ListRequest) (Page, e
 	if err != nil || request.Token != "" || len(page.Objects) == 0 {
 		return page, err
 	}
-	start := request.StartAfter
-	_, err = p.probeStems(ctx, request, func(end int) bool {
-		return strings.HasPrefix(page.Objects[0].Key, start[:end]+"/")
+	return page, p.checkBoundary(ctx, request.Prefix, request.StartAfter, page.Objects[0].Key)
+}
+
+// checkBoundary returns store.ErrUnordered if a name up to boundary may follow nextName, which is the first name after
+// boundary that the server has listed.
+func (p *orderProbe) checkBoundary(ctx context.Context, prefix, boundary, nextName string) error {
+	_, err := p.probeStems(ctx, ListRequest{Prefix: prefix, StartAfter: boundary}, func(end int) bool {
+		return strings.HasPrefix(nextName, boundary[:end]+"/")
 	})
-	return page, err
+	return err
 }
 
 // chooseStart returns a name that precedes all names after request.StartAfter in the server's order too.

@@ -55,14 +55,16 @@ func (c *walkingClient) ListFirstChildren(_ context.Context, prefix string) (chi
 	return children[:min(len(children), 4)], nil
 }
 
-func TestListingInDirectoryOrderOmitsNoKeyFromAnyStart(t *testing.T) {
-	for seed := range uint64(400) {
+func TestListingInDirectoryOrderOmitsNoKeyOfAnyRange(t *testing.T) {
+	for seed := range uint64(1600) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		names := []string{fmt.Sprintf("S%d%s", random.IntN(6), []string{".md5", "-old/x"}[random.IntN(2)])}
 		for index := range 150 {
 			names = append(names, fmt.Sprintf("S%d/r%03d", random.IntN(6), index))
 		}
 		start := []string{"", names[0], names[1], fmt.Sprintf("S%d.a", random.IntN(6))}[random.IntN(4)]
+		lastName := []string{"", names[0], names[2], fmt.Sprintf("S%d.z", random.IntN(6))}[random.IntN(4)]
+		keys := store.KeyRange{StartAfter: start, LastKey: lastName}
 		client := &walkingClient{
 			names: slices.SortedFunc(slices.Values(names), compareComponents), filtersByBytes: seed%2 == 0,
 		}
@@ -70,8 +72,11 @@ func TestListingInDirectoryOrderOmitsNoKeyFromAnyStart(t *testing.T) {
 		var listed []string
 		listNames := func() error {
 			listed = []string{}
-			return lister.streamObjects(ListRequest{StartAfter: start})(t.Context(), func(object store.Object) error {
-				listed = append(listed, object.Key)
+			objects := lister.streamObjects(ListRequest{StartAfter: start, LastName: lastName})
+			return objects(t.Context(), func(object store.Object) error {
+				if !keys.EndsBefore(object.Key) {
+					listed = append(listed, object.Key)
+				}
 				return nil
 			})
 		}
@@ -83,6 +88,7 @@ func TestListingInDirectoryOrderOmitsNoKeyFromAnyStart(t *testing.T) {
 			require.True(t, lister.IsUnordered(), "seed %d: a checkpoint at %q has not seen %q", seed, start, names[0])
 		}
 		slices.Sort(names)
-		require.Equal(t, slices.DeleteFunc(names, func(name string) bool { return name <= start }), listed, "seed %d", seed)
+		require.Equal(t, slices.DeleteFunc(names, func(name string) bool { return !keys.Contains(name) }), listed,
+			"seed %d", seed)
 	}
 }

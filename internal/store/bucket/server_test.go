@@ -58,7 +58,7 @@ func respondWithStatus(status int) interceptor {
 }
 
 func getListingError(t *testing.T, s store.Store) error {
-	for _, err := range s.List(t.Context(), "") {
+	for _, err := range s.List(t.Context(), store.KeyRange{}) {
 		return err
 	}
 	return nil

@@ -57,7 +57,7 @@ func (l *sortedLister) streamObjects(request ListRequest) pipeline.Stream[store.
 	}
 }
 
-// listInRanges is StreamObjects that also detects disorder at the start of each range.
+// listInRanges is StreamObjects that also detects disorder at the start of each range, and at the end of the last.
 func (l *sortedLister) listInRanges(ctx context.Context, request ListRequest, emit func(store.Object) error) error {
 	if l.orderProbe == nil {
 		return StreamObjects(l.client, request)(ctx, emit)
@@ -66,10 +66,15 @@ func (l *sortedLister) listInRanges(ctx context.Context, request ListRequest, em
 	if err != nil {
 		return convertListingError(err)
 	}
-	objects := StreamObjects(l.orderProbe, ListRequest{Prefix: request.Prefix, StartAfter: start})
-	return objects(ctx, func(object store.Object) error {
+	widened := ListRequest{Prefix: request.Prefix, StartAfter: start, LastName: request.LastName}
+	return StreamObjects(l.orderProbe, widened)(ctx, func(object store.Object) error {
 		if object.Key <= request.StartAfter {
 			return nil
+		}
+		if request.LastName != "" && object.Key > request.LastName {
+			if err := l.orderProbe.checkBoundary(ctx, request.Prefix, request.LastName, object.Key); err != nil {
+				return convertListingError(err)
+			}
 		}
 		return emit(object)
 	})

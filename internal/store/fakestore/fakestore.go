@@ -70,11 +70,11 @@ func (s *Store) GetContent(key string) (content string, found bool) {
 }
 
 // List implements store.Store.
-func (s *Store) List(_ context.Context, startAfter string) iter.Seq2[store.Object, error] {
+func (s *Store) List(_ context.Context, keys store.KeyRange) iter.Seq2[store.Object, error] {
 	return func(yield func(store.Object, error) bool) {
 		for _, key := range sortKeys(s, s.objects) {
 			stored, err := lookupValue(s, s.objects, key)
-			if err == nil && key > startAfter && !yield(stored.Object, s.callIntercept("List", key)) {
+			if err == nil && keys.Contains(key) && !yield(stored.Object, s.callIntercept("List", key)) {
 				return
 			}
 		}

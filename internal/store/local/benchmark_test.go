@@ -142,7 +142,7 @@ func BenchmarkList(b *testing.B) {
 			require.NoError(b, err)
 			source.IsSource = true
 			for b.Loop() {
-				for _, err := range source.List(b.Context(), "") {
+				for _, err := range source.List(b.Context(), store.KeyRange{}) {
 					if err != nil {
 						b.Fatal(err)
 					}

@@ -68,7 +68,7 @@ func TestKeysThatAreDeletedDuringAListingAreOmitted(t *testing.T) {
 	writeTestFile(t, s, "y", "")
 	writeTestFile(t, s, "z/nested/file", "")
 	listedCount := 0
-	for _, err := range s.List(t.Context(), "") {
+	for _, err := range s.List(t.Context(), store.KeyRange{}) {
 		require.NoError(t, err)
 		listedCount++
 		if listedCount == 1 {

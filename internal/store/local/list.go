@@ -36,7 +36,7 @@ func allocateEntries() []listEntry { return entryPool.Get().(*[statBatchSize]lis
 
 // List implements store.Store as a pipeline: a walker produces keys in byte order, batches of keys are described
 // in parallel, and the caller's goroutine yields the batches in order.
-func (s *Store) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
+func (s *Store) List(ctx context.Context, keys store.KeyRange) iter.Seq2[store.Object, error] {
 	return func(yield func(store.Object, error) bool) {
 		if err := s.checkDirectory(""); errors.Is(err, fs.ErrNotExist) {
 			yield(store.Object{}, cmp.Or(s.checkParent(), wrapPathError("directory", s.root, store.ErrNotFound)))
@@ -48,9 +48,9 @@ func (s *Store) List(ctx context.Context, startAfter string) iter.Seq2[store.Obj
 		var walkErr error
 		go func() {
 			defer close(batches)
-			walkErr = s.produceBatches(ctx, startAfter, batches)
+			walkErr = s.produceBatches(ctx, keys, batches)
 		}()
-		output := listOutput{startAfter: startAfter, deletions: deletionChecker{tree: &s.directoryTree}, yield: yield}
+		output := listOutput{startAfter: keys.StartAfter, deletions: deletionChecker{tree: &s.directoryTree}, yield: yield}
 		for batch := range batches {
 			if !output.yieldBatch(ctx, batch) {
 				return
@@ -108,7 +108,7 @@ func (o *listOutput) checkMissingKey(ctx context.Context, key string, lookupTime
 	return &store.ObjectError{Key: key, Err: errLookupFailed}
 }
 
-func (s *Store) produceBatches(ctx context.Context, startAfter string, batches chan<- statBatch) error {
+func (s *Store) produceBatches(ctx context.Context, keys store.KeyRange, batches chan<- statBatch) error {
 	entries := allocateEntries()
 	flushEntries := func() error {
 		batch := statBatch{entries: entries, endTime: make(chan time.Time, 1)}
@@ -120,7 +120,7 @@ func (s *Store) produceBatches(ctx context.Context, startAfter string, batches c
 		}
 		return ctx.Err()
 	}
-	err := s.walkKeys(ctx, "", startAfter, func(key string, err error) error {
+	err := s.walkKeys(ctx, "", keys, func(key string, err error) error {
 		entries = append(entries, listEntry{object: store.Object{Key: key}, err: err})
 		if len(entries) < statBatchSize {
 			return nil

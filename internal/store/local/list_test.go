@@ -43,7 +43,7 @@ func statTestKey(t *testing.T, s *Store, key string) store.Object {
 
 // listOutcomes returns each listed key, followed by " failed" if it was yielded with an error.
 func listOutcomes(t *testing.T, s *Store, startAfter string) (outcomes []string) {
-	for object, err := range s.List(t.Context(), startAfter) {
+	for object, err := range s.List(t.Context(), store.KeyRange{StartAfter: startAfter}) {
 		if err != nil {
 			storetest.RequireObjectError(t, err, object.Key)
 			object.Key += " failed"
@@ -88,7 +88,7 @@ func TestListingDoesNotResumeInADanglingLink(t *testing.T) {
 	writeTestFile(t, s, "next", "")
 	require.NoError(t, os.Symlink("missing", s.resolvePath("link")))
 	var listErr error
-	for _, listErr = range s.List(t.Context(), "link/key") {
+	for _, listErr = range s.List(t.Context(), store.KeyRange{StartAfter: "link/key"}) {
 		break
 	}
 	require.ErrorIs(t, listErr, store.ErrLookupFailed)
@@ -113,7 +113,7 @@ func TestDirectoryBeyondPrefetchAndRunLimitsIsListedInOrder(t *testing.T) {
 
 	t.Setenv("TMPDIR", s.resolvePath("missing"))
 	var listErr error
-	for _, err := range s.List(t.Context(), "") {
+	for _, err := range s.List(t.Context(), store.KeyRange{}) {
 		listErr = err
 	}
 	require.ErrorIs(t, listErr, store.ErrUnavailable)

@@ -78,7 +78,7 @@ func TestVersionOnTmpfsHasTheCRCOfTheListedContent(t *testing.T) {
 	s := openSourceStore(t, createTmpfsDirectory(t))
 	mapping := createMappedFile(t, s, int(2*crcRangeBytes+1))
 	mapping[0], mapping[len(mapping)-1] = 1, 2
-	listed := storetest.CollectItems(t, s.List(t.Context(), ""))[0]
+	listed := storetest.CollectItems(t, s.List(t.Context(), store.KeyRange{}))[0]
 	require.Equal(t, listed, statTestKey(t, s, "key"))
 	expected := contentCRCAlgorithm.NewHash()
 	expected.Write(mapping)

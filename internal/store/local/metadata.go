@@ -122,7 +122,7 @@ func (m *metadataFiles) ListMetadata(ctx context.Context, directory string) iter
 			return
 		}
 		if err == nil {
-			err = m.tree.walkKeys(ctx, relativePath+"/", "", func(key string, err error) error {
+			err = m.tree.walkKeys(ctx, relativePath+"/", store.KeyRange{}, func(key string, err error) error {
 				if errors.Is(err, store.ErrNotFound) {
 					return nil // Writers remove their directories concurrently.
 				}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 func TestListingNamesADirectoryThatDoesNotAnswer(t *testing.T) {
@@ -30,7 +32,7 @@ func TestListingNamesADirectoryThatDoesNotAnswer(t *testing.T) {
 			return unix.ReadDirent(fd, buffer)
 		}
 		var keys []string
-		for object, err := range s.List(t.Context(), "") {
+		for object, err := range s.List(t.Context(), store.KeyRange{}) {
 			require.NoError(t, err)
 			keys = append(keys, object.Key)
 		}

@@ -25,28 +25,28 @@ var errEntryLimit = errors.New("directory exceeds the entry limit")
 
 // walker visits keys in byte order. Sorting a subdirectory by its name plus "/" makes depth-first order byte order.
 type walker struct {
-	tree          *directoryTree
-	startAfter    string
+	tree *directoryTree
+	store.KeyRange
 	visitKey      func(key string, err error) error
 	prefetchSlots chan struct{}
 }
 
-// directoryListing holds the names in a directory that follow or contain startAfter.
+// directoryListing holds the names in a directory that are in the range or contain its start.
 type directoryListing struct {
 	names *extsort.Sorter
-	// entryCount includes the names that precede startAfter.
+	// entryCount includes the names outside the range.
 	entryCount int
 	err        error
 }
 
 // walkKeys calls visitKey for each non-directory, empty directory and unreadable directory below prefix whose key
-// follows startAfter. It reads only the directories that can contain such keys. A directory that was listed but is
-// not found is visited with store.ErrNotFound, even if it contains startAfter.
+// is in the range. It reads only the directories that can contain such keys. A directory that was listed but is
+// not found is visited with store.ErrNotFound, even if it contains keys.StartAfter.
 func (t *directoryTree) walkKeys(
-	ctx context.Context, prefix, startAfter string, visitKey func(key string, err error) error,
+	ctx context.Context, prefix string, keys store.KeyRange, visitKey func(key string, err error) error,
 ) error {
 	w := walker{
-		tree: t, startAfter: startAfter, visitKey: visitKey, prefetchSlots: make(chan struct{}, prefetchDirectories),
+		tree: t, KeyRange: keys, visitKey: visitKey, prefetchSlots: make(chan struct{}, prefetchDirectories),
 	}
 	listing := w.readDirectory(ctx, prefix, math.MaxInt)
 	defer listing.names.Close()
@@ -107,15 +107,15 @@ func (w *walker) visitDirectory(ctx context.Context, prefix string, listing *dir
 	case isMissing(err):
 		return w.visitKey(prefix, store.ErrNotFound)
 	case err != nil && w.tree.mayOmitDirectory(prefix, err):
-		if prefix <= w.startAfter {
+		if prefix <= w.StartAfter {
 			return nil
 		}
 		return w.visitKey(prefix, &store.ObjectError{Key: prefix, Err: err})
 	case err != nil && !errors.Is(err, fs.ErrPermission):
 		return err
-	case prefix > w.startAfter:
+	case prefix > w.StartAfter:
 		return w.visitKey(prefix, err)
-	case prefix == w.startAfter:
+	case prefix == w.StartAfter:
 		return nil
 	default:
 		// The walk resumes inside this directory, so a failure cannot be reported in key order.
@@ -147,7 +147,9 @@ func (w *walker) readDirectory(ctx context.Context, prefix string, maxEntries in
 }
 
 func (w *walker) readNames(ctx context.Context, prefix string, maxEntries int, listing *directoryListing) error {
-	startAfter, containsStart := strings.CutPrefix(w.startAfter, prefix)
+	startAfter, containsStart := strings.CutPrefix(w.StartAfter, prefix)
+	lastKey, containsEnd := strings.CutPrefix(w.LastKey, prefix)
+	containsEnd = containsEnd && w.LastKey != ""
 	err := w.tree.visitEntries(ctx, prefix, func(name string) error {
 		listing.entryCount++
 		switch {
@@ -159,7 +161,7 @@ func (w *walker) readNames(ctx context.Context, prefix string, maxEntries int, l
 			!w.tree.mayOmitDirectory(prefix+name+"/", errLookupFailed):
 			// The walk may resume inside this name, as in a link whose target is missing for a while.
 			return wrapPathError("list", prefix+name, errLookupFailed)
-		case containsStart && !hasKeysAfter(name, startAfter):
+		case containsStart && !hasKeysAfter(name, startAfter), containsEnd && name > lastKey:
 			return nil
 		}
 		return wrapSpillError(listing.names.AddValue(name))

@@ -154,7 +154,7 @@ func CollectItems[T any](t testing.TB, listing iter.Seq2[T, error]) []T {
 func ListKeys(t testing.TB, s store.Store, startAfter string) []string {
 	t.Helper()
 	keys := []string{}
-	for _, object := range CollectItems(t, s.List(t.Context(), startAfter)) {
+	for _, object := range CollectItems(t, s.List(t.Context(), store.KeyRange{StartAfter: startAfter})) {
 		keys = append(keys, object.Key)
 	}
 	return keys

@@ -17,13 +17,18 @@ import (
 func testPublishedObjects(t *testing.T, f fixture) {
 	require.Empty(t, ListKeys(t, f.store, ""))
 	results := PutObjects(t, f.writer, f.objects...)
-	listed := CollectItems(t, f.store.List(t.Context(), ""))
+	listed := CollectItems(t, f.store.List(t.Context(), store.KeyRange{}))
 	require.Len(t, listed, len(f.objects))
 	for i, expected := range f.objects {
 		require.Equal(t, expected.Source.Key, listed[i].Key)
 		require.Equal(t, results[i].Version, listed[i].Version)
 		require.Equal(t, results[i].Version, RequireObject(t, f.store, expected).Version)
-		require.Equal(t, listed[i+1:], CollectItems(t, f.store.List(t.Context(), listed[i].Key)))
+		keys := store.KeyRange{StartAfter: listed[i].Key}
+		require.Equal(t, listed[i+1:], CollectItems(t, f.store.List(t.Context(), keys)))
+		keys = store.KeyRange{LastKey: listed[i].Key}
+		require.Equal(t, listed[:i+1], CollectItems(t, f.store.List(t.Context(), keys)))
+		keys = store.KeyRange{StartAfter: listed[0].Key, LastKey: listed[i].Key + " "}
+		require.Equal(t, listed[1:i+1], CollectItems(t, f.store.List(t.Context(), keys)))
 		offset := listed[i].Size / 3
 		content := make([]byte, listed[i].Size/2)
 		_, err := f.store.ReadRange(t.Context(), listed[i], offset, content)

@@ -105,11 +105,15 @@ func (s *Store) appendPresentIndexes(indexes []uint64, start, end uint64) ([]uin
 }
 
 // List implements store.Store.
-func (s *Store) List(ctx context.Context, startAfter string) iter.Seq2[store.Object, error] {
+func (s *Store) List(ctx context.Context, keys store.KeyRange) iter.Seq2[store.Object, error] {
 	return func(yield func(store.Object, error) bool) {
 		scratch := make([]uint64, 0, listBatchSize)
-		for start := s.dataset.findIndexAfter(startAfter); start < s.dataset.objectCount; start += listBatchSize {
-			indexes, err := s.appendPresentIndexes(scratch, start, min(start+listBatchSize, s.dataset.objectCount))
+		end := s.dataset.objectCount
+		if keys.LastKey != "" {
+			end = s.dataset.findIndexAfter(keys.LastKey)
+		}
+		for start := s.dataset.findIndexAfter(keys.StartAfter); start < end; start += listBatchSize {
+			indexes, err := s.appendPresentIndexes(scratch, start, min(start+listBatchSize, end))
 			if err := errors.Join(err, ctx.Err()); err != nil {
 				yield(store.Object{}, err)
 				return

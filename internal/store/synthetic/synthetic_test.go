@@ -22,7 +22,7 @@ func openStore(t testing.TB, location string) store.Store {
 }
 
 func findNextObject(t testing.TB, source store.Store, startAfter string) store.Object {
-	for object, err := range source.List(t.Context(), startAfter) {
+	for object, err := range source.List(t.Context(), store.KeyRange{StartAfter: startAfter}) {
 		require.NoError(t, err)
 		return object
 	}
@@ -40,7 +40,7 @@ func TestConformance(t *testing.T) {
 	const query = "?objects=40&size=64&spread=1&large_objects=1&large_size=8189"
 	source := openStore(t, "synthetic://"+query)
 	var dataset []store.WholeObject
-	for _, object := range storetest.CollectItems(t, source.List(t.Context(), "")) {
+	for _, object := range storetest.CollectItems(t, source.List(t.Context(), store.KeyRange{})) {
 		dataset = append(dataset, readObject(t, source, object))
 	}
 	storetest.RunSuite(t, storetest.Config{PartSize: units.KiB, FixedDataset: dataset,
@@ -53,7 +53,7 @@ func TestKeysAreOrderedAndSizesAreSkewed(t *testing.T) {
 	source := openStore(t, "synthetic://?objects=50000&size=1000&large_objects=3&large_size=1TB")
 	var sizes []units.Bytes
 	previousKey := ""
-	for _, object := range storetest.CollectItems(t, source.List(t.Context(), "")) {
+	for _, object := range storetest.CollectItems(t, source.List(t.Context(), store.KeyRange{})) {
 		require.Less(t, previousKey, object.Key)
 		previousKey = object.Key
 		sizes = append(sizes, object.Size)
@@ -90,7 +90,7 @@ func TestSummaryCombinesWritesOfSeparateMappings(t *testing.T) {
 	directory := t.TempDir()
 	source := openStore(t, "synthetic://"+query)
 	location := "synthetic://" + directory + query
-	objects := storetest.CollectItems(t, source.List(t.Context(), ""))
+	objects := storetest.CollectItems(t, source.List(t.Context(), store.KeyRange{}))
 	reader := openStore(t, location)
 	require.Empty(t, storetest.ListKeys(t, reader, ""))
 	entries, err := os.ReadDir(directory)
@@ -158,7 +158,7 @@ func BenchmarkList(b *testing.B) {
 	source := openStore(b, "synthetic://?objects=1000000")
 	keyCount := 0
 	for b.Loop() {
-		for _, err := range source.List(b.Context(), "") {
+		for _, err := range source.List(b.Context(), store.KeyRange{}) {
 			if err != nil {
 				b.Fatal(err)
 			}

@@ -35,6 +35,8 @@ type Config struct {
 	Prefix string
 	// StartAfter precedes the first name. It may be empty.
 	StartAfter string
+	// LastName, if not empty, ends the listing with the first name after it.
+	LastName string
 	// Concurrency bounds the requests in flight.
 	Concurrency int
 	// CanSplit reports whether the server can start a listing at a name. It is called after the first page.
@@ -93,11 +95,12 @@ func StreamObjects(config Config) pipeline.Stream[store.Object] {
 	return func(ctx context.Context, emit func(store.Object) error) error {
 		l := &lister{Config: config, alphabets: alphabets{}, codec: newPageCodec()}
 		l.results = make(chan pageResult, config.Concurrency)
-		l.ranges = []*keyRange{l.openRange(trimToPlainName(config.StartAfter), config.Prefix+endOfNames)}
+		l.LastName = cmp.Or(config.LastName, config.Prefix+endOfNames)
+		l.ranges = []*keyRange{l.openRange(trimToPlainName(config.StartAfter), l.LastName)}
 		lastName := config.StartAfter
 		return pipeline.Map(l.streamPages, restoreConcurrency, l.codec.restorePage)(ctx, func(objects []store.Object) error {
 			for i := range objects {
-				if objects[i].Key <= lastName {
+				if objects[i].Key <= lastName || lastName > max(l.LastName, config.StartAfter) {
 					continue
 				}
 				lastName = objects[i].Key
@@ -287,6 +290,7 @@ func (l *lister) addPage(result pageResult) error {
 		r.pageStartName = names[0]
 		r.nameHashes = result.nameHashes
 		r.lastName = names[len(names)-1]
+		r.isExhausted = r.isExhausted || r.lastName > l.LastName
 	}
 	isEmpty := r.firstName > r.bound || r.firstName == "" && r.isExhausted
 	if isFirstPage && isEmpty && index > 0 {
