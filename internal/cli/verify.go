@@ -212,13 +212,21 @@ func convertSummaryToError(summary receipt.Summary) error {
 			"no completion marker: the last job has not completed, a job wrote meanwhile, or this is not the root of a copy",
 		))
 	}
-	if summary.ObjectsMissing+summary.ObjectsAltered+summary.ObjectsUnreadable > 0 {
+	alteredCount := summary.ObjectsAltered - summary.ObjectsAlteredWithoutSource
+	if summary.ObjectsMissing+alteredCount+summary.ObjectsUnreadable > 0 {
 		errs = append(errs, fmt.Errorf(
 			"%d objects are missing, %d altered and %d unreadable; the next cp sends those that the source still has, "+
 				"but needs --existing replace for any that was edited",
 			summary.ObjectsMissing,
-			summary.ObjectsAltered,
+			alteredCount,
 			summary.ObjectsUnreadable,
+		))
+	}
+	if summary.ObjectsAlteredWithoutSource > 0 {
+		errs = append(errs, fmt.Errorf(
+			"%d objects are altered, and no cp can restore them because the source no longer has them; restore them from "+
+				"a backup, or move them out of the destination and run cp, which then forgets them",
+			summary.ObjectsAlteredWithoutSource,
 		))
 	}
 	if summary.ReceiptsMissing+summary.CorruptMetadataFiles > 0 {

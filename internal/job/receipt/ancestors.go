@@ -1,8 +1,10 @@
 package receipt
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -15,8 +17,17 @@ type Ancestor struct {
 	Open       func(ctx context.Context) (store.Store, error)
 }
 
-// lookupReceipts returns the receipt in force for each of the outdated receipts of the destination at prefix.
-func (a Ancestor) lookupReceipts(ctx context.Context, prefix string, outdated []*verification) ([]Receipt, error) {
+// convertKeys returns the keys that the objects of mismatches have in the ancestor.
+func (a Ancestor) convertKeys(mismatches []*verification) []string {
+	keys := make([]string, len(mismatches))
+	for i, mismatch := range mismatches {
+		keys[i] = a.RootPrefix + mismatch.Key
+	}
+	return keys
+}
+
+// lookupReceipts returns the ancestor's receipt in force for each of mismatches.
+func (a Ancestor) lookupReceipts(ctx context.Context, mismatches []*verification) ([]Receipt, error) {
 	destination, err := a.Open(ctx)
 	if err != nil {
 		return nil, err
@@ -26,21 +37,60 @@ func (a Ancestor) lookupReceipts(ctx context.Context, prefix string, outdated []
 	if err != nil {
 		return nil, err
 	}
-	keys := make([]string, len(outdated))
-	for i, mismatch := range outdated {
-		keys[i] = a.RootPrefix + prefix + mismatch.Key
-	}
-	return table.LookupKeys(ctx, keys)
+	return table.LookupKeys(ctx, a.convertKeys(mismatches))
 }
 
-// findAncestorReceipts returns, for each mismatch of the destination at prefix, the newest receipts that the ancestors
-// have, unless they are older than the receipt of the mismatch. There are several if their UnixSeconds are equal.
-func (t *Tree) findAncestorReceipts(ctx context.Context, prefix string, mismatches []*verification) [][]Receipt {
-	newest := make([][]Receipt, len(mismatches))
-	for _, ancestor := range t.Ancestors {
-		found, err := ancestor.lookupReceipts(ctx, prefix, mismatches)
+// findDeletions raises each of claimTimes to the claim time of every job of the ancestor that deleted that mismatch's
+// key. It reads the delivery records, because compaction drops a deletion from the table.
+func (a Ancestor) findDeletions(ctx context.Context, mismatches []*verification, claimTimes []time.Time) error {
+	destination, err := a.Open(ctx)
+	if err != nil {
+		return err
+	}
+	defer destination.Close()
+	records, err := openFiles(ctx, destination, listRecordFiles(destination, deliveryDirectory))
+	if err != nil {
+		return err
+	}
+	keys := a.convertKeys(mismatches)
+	readDelivery := cacheDeliveries(ctx, destination)
+	for _, r := range records.runs {
+		jobID := deliveryFilePattern.FindStringSubmatch(r.files[0].name)[1]
+		record := *records
+		record.runs = []run{r}
+		found, err := record.LookupKeys(ctx, keys)
 		if err != nil {
-			continue // The credentials need not grant access above the root. The objects then remain altered.
+			return err
+		}
+		for i := range found {
+			if found[i].State == StateDeleted && readDelivery(jobID).StartTime.After(claimTimes[i]) {
+				claimTimes[i] = readDelivery(jobID).StartTime
+			}
+		}
+	}
+	return nil
+}
+
+// cacheDeliveries returns a function that reads each job's summary once. One that cannot be read is the zero value.
+func cacheDeliveries(ctx context.Context, destination store.Metadata) func(jobID string) Delivery {
+	deliveries := map[string]Delivery{}
+	return func(jobID string) Delivery {
+		if _, isCached := deliveries[jobID]; !isCached {
+			delivery, _ := ReadDelivery(ctx, destination, jobID)
+			deliveries[jobID] = *cmp.Or(delivery, &Delivery{})
+		}
+		return deliveries[jobID]
+	}
+}
+
+// findAncestorReceipts returns, for each of mismatches, the newest receipts that the ancestors have, unless they are
+// older than the receipt of the mismatch. There are several if their UnixSeconds are equal.
+func (v verifier) findAncestorReceipts(ctx context.Context, mismatches []*verification) [][]Receipt {
+	newest := make([][]Receipt, len(mismatches))
+	for _, ancestor := range v.ancestors {
+		found, err := ancestor.lookupReceipts(ctx, mismatches)
+		if err != nil {
+			continue // The credentials need not grant access above the root. The objects then remain problems.
 		}
 		for i, stored := range found {
 			if stored.Key == "" || stored.UnixSeconds < mismatches[i].UnixSeconds ||
@@ -64,7 +114,7 @@ func (v verifier) acceptAncestorWrites(ctx context.Context, batch []verification
 			mismatches = append(mismatches, m)
 		}
 	}
-	if len(mismatches) == 0 || v.findAncestorReceipts == nil {
+	if len(mismatches) == 0 || len(v.ancestors) == 0 {
 		return nil
 	}
 	newest := v.findAncestorReceipts(ctx, mismatches)
@@ -87,4 +137,35 @@ func (v verifier) acceptAncestorWrites(ctx context.Context, batch []verification
 		}
 		return nil
 	})
+}
+
+// acceptAncestorDeletions supersedes the missing objects of batch that a job above the root has deleted. That job must
+// have claimed its destination after the job of the receipt ended, and no ancestor may have delivered the key again.
+// The times of two receipts, in whole seconds, could not show that order.
+func (v verifier) acceptAncestorDeletions(ctx context.Context, batch []verification) {
+	var mismatches []*verification
+	for i := range batch {
+		if batch[i].Status == StatusMissing {
+			mismatches = append(mismatches, &batch[i])
+		}
+	}
+	if len(mismatches) == 0 {
+		return
+	}
+	claimTimes := make([]time.Time, len(mismatches))
+	for _, ancestor := range v.ancestors {
+		_ = ancestor.findDeletions(ctx, mismatches, claimTimes) // After an error, the objects remain missing.
+	}
+	if !slices.ContainsFunc(claimTimes, func(claimTime time.Time) bool { return !claimTime.IsZero() }) {
+		return
+	}
+	newest := v.findAncestorReceipts(ctx, mismatches)
+	readDelivery := cacheDeliveries(ctx, v.destination)
+	for i, mismatch := range mismatches {
+		endTime := readDelivery(mismatch.JobID).EndTime
+		isDeliveredAgain := slices.ContainsFunc(newest[i], func(r Receipt) bool { return !r.State.IsTombstone() })
+		if !endTime.IsZero() && claimTimes[i].After(endTime) && !isDeliveredAgain {
+			mismatch.Status = StatusSuperseded
+		}
+	}
 }

@@ -164,8 +164,8 @@ func (t *Tree) Verify(
 			v.findSuccessors = func(ctx context.Context, outdated []Receipt) ([][]Receipt, error) {
 				return t.findSuccessors(ctx, prefix, outdated)
 			}
-			v.findAncestorReceipts = func(ctx context.Context, mismatches []*verification) [][]Receipt {
-				return t.findAncestorReceipts(ctx, prefix, mismatches)
+			for _, ancestor := range t.Ancestors {
+				v.ancestors = append(v.ancestors, Ancestor{ancestor.RootPrefix + prefix, ancestor.Open})
 			}
 			summary, err := v.verifyDestination(ctx, func(result Result) error {
 				result.Key = prefix + result.Key

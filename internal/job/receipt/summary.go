@@ -54,6 +54,8 @@ type Summary struct {
 	ObjectsMissing    int64       `json:"objects_missing"`
 	ObjectsAltered    int64       `json:"objects_altered"`
 	ObjectsUnreadable int64       `json:"objects_unreadable"`
+	// ObjectsAlteredWithoutSource is the part of ObjectsAltered that no job can restore.
+	ObjectsAlteredWithoutSource int64 `json:"objects_altered_without_source"`
 	// ObjectsRemovedAtSource is a part of ObjectsVerified.
 	ObjectsRemovedAtSource int64 `json:"objects_removed_at_source"`
 	ObjectsConsumed        int64 `json:"objects_consumed"`
@@ -93,6 +95,9 @@ func (s *Summary) countResult(result Result) {
 		s.ObjectsMissing++
 	case StatusAltered:
 		s.ObjectsAltered++
+		if result.State == StateRemovedAtSource {
+			s.ObjectsAlteredWithoutSource++
+		}
 	case StatusUnreadable:
 		s.ObjectsUnreadable++
 	case StatusCorruptMetadata:

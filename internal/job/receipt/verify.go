@@ -35,8 +35,8 @@ type verifier struct {
 	scope       Scope
 	// findSuccessors is nil unless the destination is part of a Tree.
 	findSuccessors func(ctx context.Context, outdated []Receipt) ([][]Receipt, error)
-	// findAncestorReceipts is nil unless the destination is part of a Tree.
-	findAncestorReceipts func(ctx context.Context, mismatches []*verification) [][]Receipt
+	// ancestors are those of the destination's Tree, with the prefixes of the destination's keys in them.
+	ancestors []Ancestor
 }
 
 func newVerifier(destination store.Store, scope Scope, readerCount int) verifier {
@@ -81,6 +81,9 @@ func (v verifier) verifyDestination(ctx context.Context, report func(Result) err
 			deliveredCount++
 		}
 		lacksRetiredCopy = lacksRetiredCopy || verified.Status == StatusMissing && verified.State != StateDelivered
+		if verified.Status == StatusAltered && verified.State == StateRemovedAtSource {
+			verified.Cause += "; the source no longer has the object"
+		}
 		if verified.isSilent {
 			// Without a destination version, the receipt matches no object but still states the expected checksum.
 			invalid := verified.Receipt
@@ -129,6 +132,7 @@ func (v verifier) verifyObjects(table *Table) pipeline.Stream[verification] {
 			if err := v.acceptAncestorWrites(ctx, batch); err != nil {
 				return err
 			}
+			v.acceptAncestorDeletions(ctx, batch)
 			return pipeline.StreamSlice(batch)(ctx, emit)
 		})
 	}
