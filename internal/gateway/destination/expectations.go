@@ -35,7 +35,7 @@ func (d *Destination) recordExpectations(
 	if writer == nil || err != nil {
 		return err
 	}
-	name := fmt.Sprintf("%s/%010d", formatExpectationDirectory(d.config.JobID, pass), request.GetSegmentIndex())
+	name := formatExpectationDirectory(d.config.JobID, pass) + "/" + recordfile.FormatIndex(request.GetSegmentIndex())
 	if request.GetHasFailedKeys() { // The listing and each task of a segment may have their own.
 		name = fmt.Sprintf("%s/%x", formatFailedKeyDirectory(d.config.JobID, pass), sha256.Sum256(request.GetSegment()))
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -28,7 +29,8 @@ func formatLockDirectory(jobID string, pass *wire.Pass) string {
 }
 
 func formatLockName(jobID string, pass *wire.Pass, depth int, segmentIndex uint64) string {
-	return fmt.Sprintf("%s/"+lockDepthFormat+"%010d", formatLockDirectory(jobID, pass), depth, segmentIndex)
+	return fmt.Sprintf("%s/"+lockDepthFormat+"%s", formatLockDirectory(jobID, pass), depth,
+		recordfile.FormatIndex(segmentIndex))
 }
 
 // lockedDirectories holds the directories whose sentinels one pass could not remove. Nothing below

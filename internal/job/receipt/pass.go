@@ -64,7 +64,7 @@ func formatPassDirectory(jobID string, pass *wire.Pass) string {
 }
 
 func formatFileName(runDirectory string, index uint64) string {
-	return fmt.Sprintf("%s/%010d", runDirectory, index)
+	return runDirectory + "/" + recordfile.FormatIndex(index)
 }
 
 func (id FileID) formatName() string {

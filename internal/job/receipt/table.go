@@ -19,7 +19,8 @@ import (
 
 // fileNamePattern captures the start time, generation and job ID of a file's run.
 // It rejects a start time that would overflow, so such a run counts as lost.
-var fileNamePattern = regexp.MustCompile(`^` + receiptDirectory + `/([0-8]\d{18})-(\d{6})-([^/.]+)[^/]*/\d{10}$`)
+var fileNamePattern = regexp.MustCompile(
+	`^` + receiptDirectory + `/([0-8]\d{18})-(\d{6})-([^/.]+)[^/]*/` + recordfile.IndexPattern + `$`)
 
 // Table is a snapshot of the names of a destination's receipt files. It is safe for concurrent use.
 type Table struct {
