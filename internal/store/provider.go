@@ -37,8 +37,9 @@ const (
 	MaxAzurePartCount = 50_000
 )
 
-// MaxRequestConcurrency bounds the concurrent requests of one process to one bucket.
-const MaxRequestConcurrency = 1024
+// MaxRequestConcurrency bounds the concurrent requests of one process to one bucket, and thereby their descriptors
+// and memory, about 100 KiB each. It allows 30,000 requests a second at a latency of 500 ms.
+const MaxRequestConcurrency = 16384
 
 // Binding identifies the service behind a bucket URL, which otherwise depends on the environment of a process.
 type Binding struct {

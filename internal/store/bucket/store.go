@@ -168,7 +168,7 @@ func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.
 	w := &writer{
 		root: s.root, reader: s.objectReader, metadata: s.metadataFiles, uploads: s.uploads, writers: s.writerRegistry,
 		permissions: s.permissions, fence: fence, jobID: jobID, gatewayID: gatewayID, openTime: time.Now(),
-		writeSlots: semaphore.NewWeighted(maxRequestCount), batches: map[string]*partBatch{}, deletions: s.deletions,
+		absence: newAbsenceAssumption(), batches: map[string]*partBatch{}, deletions: s.deletions,
 		faults: keyFaultDetector{timeout: s.faults.timeout}, server: s.server,
 		revocations: revocationLog{s.metadataFiles, jobID}, needsClaim: s.needsClaim,
 	}

@@ -13,7 +13,7 @@ const (
 	initialRequestCount = 256
 	// The ceiling is the concurrency that would reach ceilingRequestRate, per second, at the lowest latency seen.
 	// A mean latency would include the queueing that the concurrency itself causes.
-	ceilingRequestRate = 20_000
+	ceilingRequestRate = 100_000
 	// toleratedExcess is the throttled share above the baseline that does not lower the limit.
 	toleratedExcess = 0.02
 	// An excess above certainExcess is no sampling error, so the unused part of the limit is dropped as well.
@@ -198,7 +198,8 @@ func (t *throttle) finishRound(now time.Time) {
 }
 
 func (t *throttle) raiseLimit() {
-	ceiling := min(max(initialRequestCount, ceilingRequestRate*t.minLatency.Seconds()), maxRequestCount)
+	usedCeiling := max(t.limit, 2*float64(t.round.maxBusyCount)) // An unused limit does not grow.
+	ceiling := max(initialRequestCount, min(ceilingRequestRate*t.minLatency.Seconds(), usedCeiling, maxRequestCount))
 	t.growthShare = max(t.growthShare, min(t.growthShare+growthStep, laterGrowthShare))
 	t.limit = min(t.limit*(1+t.growthShare)+growthIncrement, ceiling)
 	if t.limit >= min(t.sufficientLimit, ceiling) {

@@ -26,13 +26,13 @@ type loadScenario struct {
 	startInterval             time.Duration
 	// A sender pauses for idleTime on average after each success.
 	idleTime time.Duration
-	// Responses are counted for three minutes after warmupDuration.
-	warmupDuration time.Duration
+	// Responses are counted for duration, by default three minutes, after warmupDuration.
+	warmupDuration, duration time.Duration
 }
 
 // measureLoad returns the successes as a share of the most that s allows, and the throttled share of the responses.
 func (s loadScenario) measureLoad(t *testing.T) (efficiency, throttledShare float64) {
-	const duration = 3 * time.Minute
+	duration := cmp.Or(s.duration, 3*time.Minute)
 	gatewayCount, errorLatency := max(1, s.gatewayCount), cmp.Or(s.errorLatency, s.latency)
 	var successCount, throttledCount float64
 	synctest.Test(t, func(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/time/rate"
 )
 
+const loadSenderCount = 1024
+
 // simulateLoad keeps a throttle busy for a minute. It returns the successes per second and the throttled share.
 func simulateLoad(t *testing.T, latency time.Duration, isThrottled func() bool) (successRate, throttledShare float64) {
 	synctest.Test(t, func(t *testing.T) {
@@ -20,7 +22,7 @@ func simulateLoad(t *testing.T, latency time.Duration, isThrottled func() bool) 
 		counts := map[bool]float64{}
 		var mutex sync.Mutex
 		var senders sync.WaitGroup
-		for range maxRequestCount {
+		for range loadSenderCount {
 			senders.Go(func() {
 				for time.Now().Before(endTime) {
 					release, err := limiter.acquireSlot(t.Context())
@@ -64,16 +66,16 @@ func TestConcurrencyFallsToOneWhileAllRequestsAreThrottled(t *testing.T) {
 		requestCount++
 		return true
 	})
-	require.Less(t, requestCount, maxRequestCount+3*initialRequestCount, "each sender also makes one last request")
+	require.Less(t, requestCount, loadSenderCount+3*initialRequestCount, "each sender also makes one last request")
 }
 
 func TestErrorsThatAreIndependentOfTheLoadKeepTheRate(t *testing.T) {
 	const millisecond = time.Millisecond
 	for name, scenario := range map[string]loadScenario{
-		"at the ceiling": {latency: 150 * millisecond, errorShare: 0.1, senderCount: maxRequestCount},
-		"few senders":    {latency: 40 * millisecond, errorShare: 0.1, senderCount: 24},
-		"rare errors":    {latency: 300 * millisecond, errorShare: 0.06, senderCount: 200},
-		"quick errors":   {latency: 120 * millisecond, errorLatency: 5 * millisecond, errorShare: 0.2, senderCount: 128},
+		"many senders": {latency: 150 * millisecond, errorShare: 0.1, senderCount: loadSenderCount},
+		"few senders":  {latency: 40 * millisecond, errorShare: 0.1, senderCount: 24},
+		"rare errors":  {latency: 300 * millisecond, errorShare: 0.06, senderCount: 200},
+		"quick errors": {latency: 120 * millisecond, errorLatency: 5 * millisecond, errorShare: 0.2, senderCount: 128},
 	} {
 		t.Run(name, func(t *testing.T) {
 			efficiency, _ := scenario.measureLoad(t)
@@ -124,4 +126,14 @@ func TestLimitFollowsResponsesWhileEarlierRequestsStall(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, limiter.limit, float64(initialRequestCount))
 	})
+}
+
+func TestLimitFollowsRateAndLatency(t *testing.T) {
+	const requestsPerSecond, latency = 30_000, 200 * time.Millisecond
+	scenario := loadScenario{
+		latency: latency, senderCount: int(requestsPerSecond * latency.Seconds()),
+		warmupDuration: 2 * time.Second, duration: 3 * time.Second,
+	}
+	efficiency, _ := scenario.measureLoad(t)
+	require.Greater(t, efficiency, 0.98)
 }

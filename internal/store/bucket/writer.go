@@ -10,23 +10,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
-	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 )
 
-const (
-	// statFirstCount is the number of consecutive new keys after which a writer again assumes that keys are new.
-	// A wrong assumption wastes at most maxRequestCount writes.
-	statFirstCount = bucketusage.WritesPerWastedWrite * maxRequestCount
-	// maxConflictCount bounds the attempts on a key that other clients keep replacing.
-	maxConflictCount = 16
-)
+// maxConflictCount bounds the attempts on a key that other clients keep replacing.
+const maxConflictCount = 16
 
 type writer struct {
 	root        *root
@@ -51,10 +44,7 @@ type writer struct {
 	jobID, gatewayID string
 	// claimTime is zero if it is unknown.
 	openTime, claimTime time.Time
-	// writeSlots delays the choice of a precondition until the request can be sent.
-	writeSlots *semaphore.Weighted
-	// statFirstRemaining is positive while keys are expected to exist, so that a read saves a failed write.
-	statFirstRemaining atomic.Int64
+	absence             *absenceAssumption
 
 	batchMutex sync.Mutex
 	// batches holds the newest open batch of each upload directory.
@@ -193,7 +183,7 @@ func (w *writer) publishObjects(ctx context.Context, pending []*publication, sta
 		if len(pending) == 0 {
 			return nil
 		}
-		if statFirst || w.statFirstRemaining.Load() > 0 {
+		if statFirst || !w.absence.isActive() {
 			if err := VisitConcurrently(ctx, pending, w.observeVersion); err != nil {
 				return err
 			}
@@ -280,13 +270,13 @@ func (w *writer) observeVersion(ctx context.Context, p *publication) (err error)
 	for range maxConflictCount {
 		existing, err := w.root.client.StatObject(ctx, w.root.prefix+p.key)
 		if errors.Is(err, store.ErrNotFound) {
-			w.statFirstRemaining.Add(-1)
+			w.absence.recordAbsentKey()
 			return p.recordError(p.observeAbsence())
 		} else if err != nil {
 			return p.recordError(err)
 		}
 		existing.Key = p.key
-		w.statFirstRemaining.Store(statFirstCount)
+		w.absence.recordExistingKey()
 		if err := w.inspectExisting(ctx, p, existing); !isConflict(err) {
 			return p.recordError(err)
 		}
@@ -323,11 +313,11 @@ func (w *writer) inspectExisting(ctx context.Context, p *publication, existing s
 
 // writeConditionally leaves p pending if its precondition failed, or is likely to.
 func (w *writer) writeConditionally(ctx context.Context, p *publication, replacementName string) error {
-	if err := w.writeSlots.Acquire(ctx, 1); err != nil {
+	if err := w.absence.acquireSlot(ctx); err != nil {
 		return err
 	}
-	defer w.writeSlots.Release(1)
-	if p.isDone() || p.observed == "" && w.statFirstRemaining.Load() > 0 {
+	defer w.absence.releaseSlot()
+	if p.isDone() || p.observed == "" && !w.absence.isActive() {
 		return nil
 	}
 	precondition := cmp.Or(p.observed, VersionAbsent)
@@ -349,7 +339,7 @@ func (w *writer) writeConditionally(ctx context.Context, p *publication, replace
 		return nil
 	}
 	if errors.Is(err, store.ErrChanged) || errors.Is(err, store.ErrNotFound) && precondition != VersionAbsent {
-		w.statFirstRemaining.Store(statFirstCount)
+		w.absence.recordExistingKey()
 		p.failedVersions = append(p.failedVersions, precondition)
 		return nil
 	}
@@ -359,6 +349,7 @@ func (w *writer) writeConditionally(ctx context.Context, p *publication, replace
 	}
 	if err == nil {
 		p.result.Version = version
+		w.absence.recordWrite()
 	}
 	return p.recordError(err)
 }
