@@ -87,3 +87,12 @@ func (a Attributes) ComputeHash() uint64 {
 	}
 	return sum | 1
 }
+
+// HashForCopy returns the ComputeHash of a copy in a bucket of source, which has these attributes. It returns zero if
+// source is a file, because the attributes of its copy are then no part of the content.
+func (a Attributes) HashForCopy(source Object) uint64 {
+	if source.Mode != 0 {
+		return 0
+	}
+	return a.ComputeHash() | 1
+}

@@ -619,7 +619,7 @@ type InspectedObject struct {
 	HasOtherMode bool `protobuf:"varint,6,opt,name=has_other_mode,json=hasOtherMode,proto3" json:"has_other_mode,omitempty"`
 	// Set only for a check_only request.
 	Failure string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
-	// Set if a bucket's object has no receipt of the source version: its store.Attributes.ComputeHash.
+	// Between buckets: the object's store.Attributes.ComputeHash. With has_source_version, it is that of the receipt.
 	AttributesHash uint64 `protobuf:"fixed64,9,opt,name=attributes_hash,json=attributesHash,proto3" json:"attributes_hash,omitempty"`
 	// Those of its attributes that the source may lack although the copy is right.
 	OptionalAttributes map[string][]byte `protobuf:"bytes,12,rep,name=optional_attributes,json=optionalAttributes,proto3" json:"optional_attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -628,6 +628,7 @@ type InspectedObject struct {
 	// If the object has the source's content, a job from this source wrote it.
 	IsWrittenIfEqual bool `protobuf:"varint,14,opt,name=is_written_if_equal,json=isWrittenIfEqual,proto3" json:"is_written_if_equal,omitempty"`
 	// The object has another version than its receipt, and the checksum of that receipt, which names the source version.
+	// It is set only if that receipt has no hash of the attributes.
 	HasSameSource bool `protobuf:"varint,16,opt,name=has_same_source,json=hasSameSource,proto3" json:"has_same_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -176,11 +177,7 @@ func (w *world) applyEdit(step history.Step) {
 	object := bucket.GetObject(name)
 	switch {
 	case step.Verb == history.VerbPut:
-		attributes := store.Attributes{}
-		if step.Label != "" {
-			attributes[labelAttribute] = step.Label
-		}
-		bucket.PutObject(name, w.getBytes(step.Content), attributes)
+		bucket.PutObject(name, w.getBytes(step.Content), setLabel(nil, step.Label))
 	case step.Verb == history.VerbRemove,
 		step.Verb == history.VerbConsume && bucket.GetObject(name+history.Sentinels[0]) != nil:
 		for _, listed := range bucket.ListNames(name) {
@@ -191,11 +188,23 @@ func (w *world) applyEdit(step history.Step) {
 	case object == nil || object.IsArchived || w.convertObject(object).IsCorrupt:
 	case step.Verb == history.VerbEdit:
 		bucket.PutObject(name, w.getBytes(step.Content), object.Attributes)
+	case step.Verb == history.VerbRelabel:
+		bucket.PutObject(name, object.Content, setLabel(object.Attributes, step.Label))
 	case step.Verb == history.VerbTouch:
 		bucket.PutObject(name, object.Content, object.Attributes)
 	case step.Verb == history.VerbArchive && bucket.HasContentTags:
 		bucket.ArchiveObject(name)
 	}
+}
+
+// setLabel returns a copy of attributes with label, or without one if label is empty.
+func setLabel(attributes store.Attributes, label string) store.Attributes {
+	labeled := store.Attributes{}
+	maps.Copy(labeled, attributes)
+	if labeled[labelAttribute] = label; label == "" {
+		delete(labeled, labelAttribute)
+	}
+	return labeled
 }
 
 // corruptCopy runs verify at once, because no job promises to notice a corruption before that.

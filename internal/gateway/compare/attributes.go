@@ -13,13 +13,15 @@ import (
 // optionalAttributeNames holds the metadata that rclone adds to a copy, and the header that a source may not report.
 var optionalAttributeNames = []string{store.ModTimeAttribute, "-md5chksum", store.CacheControlAttribute}
 
-// hashAttributes describes a copy without a receipt of the source version, unless either is a file, which has none.
+// hashAttributes describes the attributes of a copy, unless it or its source is a file, which has none.
 func (i *inspection) hashAttributes(ctx context.Context) error {
 	_, hasProvider := i.destination.(store.ProviderChecker)
 	// Some servers do not keep the attributes of a directory marker, so a difference is no sign of another writer.
 	isUnrecordedMarker := i.stored.Key == "" && strings.HasSuffix(i.entry.Key, "/")
-	if !hasProvider || i.entry.Mode != 0 || i.result.HasSourceVersion || i.copy == decision.CopyConsumed ||
-		isUnrecordedMarker {
+	if i.result.HasSourceVersion {
+		i.result.AttributesHash = i.stored.AttributesHash
+		return nil
+	} else if !hasProvider || i.entry.Mode != 0 || i.copy == decision.CopyConsumed || isUnrecordedMarker {
 		return nil
 	}
 	attributes, err := i.destination.ReadRange(ctx, i.object, 0, nil)

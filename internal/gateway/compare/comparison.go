@@ -60,6 +60,7 @@ func (c *comparison) decideCopies(ctx context.Context) error {
 		entry.Decisions[index] = decision.Decide(facts, c.options)
 		if decision.Recording.Contains(entry.Decisions[index].Action) {
 			entry.Checksum, _ = c.getChecksum() // The comparison has computed it.
+			entry.Decisions[index].AttributesHash = inspected.GetAttributesHash()
 		}
 	}
 	return nil
@@ -105,7 +106,7 @@ func (c *comparison) compareContent(inspected inspectedCopy) (decision.Content, 
 		return decision.ContentUnknown, err
 	}
 	isEqual := inspected.IsArchivedCopy || slices.Equal(inspected.Checksum, digest[:])
-	if isEqual && inspected.AttributesHash != 0 {
+	if isEqual && inspected.AttributesHash != 0 && !inspected.HasSourceVersion {
 		attributes, err := c.getAttributes()
 		if err != nil {
 			return decision.ContentUnknown, err

@@ -138,7 +138,7 @@ func (r *InventoryServer) applyRecords(ctx context.Context, inspections []*inspe
 				i.copy, i.provenance, i.needsEvidence = decision.CopyCorrupt, provenance, false
 				break
 			}
-			if record.MatchesObject(i.object) || i.hasContentOf(ctx, &record) {
+			if i.hasContentOf(ctx, &record) {
 				i.copy, i.provenance, i.needsEvidence = decision.CopyUnmodified, provenance, !provenance.IsWritten()
 			}
 		}

@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -173,7 +174,7 @@ func (i *inspection) applyReceipt(ctx context.Context) error {
 	if !i.stored.State.IsTombstone() {
 		i.provenance = i.stored.GetProvenance(i.policy.SourceID)
 	}
-	if i.stored.MatchesObject(i.object) {
+	if i.stored.MatchesObject(i.object) && i.hasContentOf(ctx, &i.stored) {
 		i.copy, i.digest = decision.CopyUnmodified, i.stored.Checksum
 		// The job that adopted a sentinel has not searched other roots in a bucket.
 		i.needsEvidence = i.stored.State.IsTombstone() || !i.provenance.IsWritten() && i.policy.isSentinel(i.entry.Key)
@@ -193,7 +194,8 @@ func (i *inspection) applyReceipt(ctx context.Context) error {
 	case ignoreObjectFailure(i.readErr) != nil:
 		return i.readErr
 	case isRecorded:
-		i.copy, i.result.HasSameSource = decision.CopyUnmodified, i.stored.SourceVersion == i.entry.Version
+		i.copy = decision.CopyUnmodified
+		i.result.HasSameSource = i.stored.SourceVersion == i.entry.Version && i.stored.AttributesHash == 0
 	case i.stored.CorruptVersion == i.object.Version:
 		i.copy = decision.CopyCorrupt
 	case i.readErr != nil:
@@ -257,13 +259,20 @@ func (i *inspection) hasSizeOfSource() bool {
 	return i.object.Size == i.entry.Size && i.object.Kind == i.entry.Kind
 }
 
-// hasContentOf reads the object only if record, which may be zero, has its size and kind.
+// hasContentOf includes the attributes. It hashes the object only if record, which may be zero, has its size and kind,
+// but another version.
 func (i *inspection) hasContentOf(ctx context.Context, record *receipt.Receipt) bool {
 	if record.Key == "" || record.Size != i.object.Size || record.Kind != i.object.Kind {
 		return false
 	}
-	digest, err := i.hashObject(ctx)
-	return err == nil && digest == record.Checksum
+	if !record.MatchesObject(i.object) {
+		if digest, err := i.hashObject(ctx); err != nil || digest != record.Checksum {
+			return false
+		}
+	}
+	isEdited, err := record.HasEditedAttributes(ctx, i.destination, i.object)
+	i.readErr = cmp.Or(err, i.readErr)
+	return !isEdited && err == nil
 }
 
 // hashObject reads the object at most once, and updates it to the version that it has read. An object that is visible

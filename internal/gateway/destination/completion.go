@@ -47,7 +47,7 @@ func (d *Destination) completeUploads(ctx context.Context, target store.Store, p
 			}
 			published := publication{&upload.Source, &upload.KeepsExisting, &upload.ReplaceableVersion}
 			if errs[i] = d.applyCondition(ctx, reference.GetCondition(), published); errs[i] == nil {
-				errs[i] = d.completeUpload(ctx, pass, upload, reference.GetChecksum(), request.GetMayReplace(), results[i])
+				errs[i] = d.completeUpload(ctx, pass, upload, reference, request.GetMayReplace(), results[i])
 			}
 		})
 	}
@@ -71,18 +71,19 @@ func (d *Destination) completeUploads(ctx context.Context, target store.Store, p
 	return d.writeReceipts(ctx, target, pass, request.GetReceipts(), receipts)
 }
 
-// completeUpload sets the version and checksum of result. It discards parts that do not combine to expected, if that is
-// set.
-func (d *Destination) completeUpload(ctx context.Context, pass *wire.Pass, upload store.Upload, expected []byte,
-	mayReplace bool, result *receipt.Receipt,
+// completeUpload sets the version and checksum of result. It discards parts that do not combine to the checksum of
+// reference, if that is set.
+func (d *Destination) completeUpload(ctx context.Context, pass *wire.Pass, upload store.Upload,
+	reference *wire.UploadReference, mayReplace bool, result *receipt.Receipt,
 ) error {
+	expected := reference.GetChecksum()
 	return d.writers.useWriter(ctx, func(writer store.Writer) (err error) {
 		if err := d.checkSentinelAfterLoss(upload.Source.Key); err != nil {
 			return err
 		}
 		var intentGuard store.PublishGuard
 		if needsIntent(writer, upload.Source, mayReplace, true) {
-			intentGuard = d.buildUploadGuard(upload.Source, pass.GetStartUnixNanos())
+			intentGuard = d.buildUploadGuard(upload.Source, reference.GetAttributesHash(), pass.GetStartUnixNanos())
 		}
 		upload.Guard = func(ctx context.Context, digest checksum.Digest) error {
 			if len(expected) > 0 && !slices.Equal(expected, digest[:]) {

@@ -10,6 +10,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 func TestUploadWithAnotherChecksumIsDiscardedUnpublished(t *testing.T) {
@@ -19,13 +20,15 @@ func TestUploadWithAnotherChecksumIsDiscardedUnpublished(t *testing.T) {
 	multipart.PutParts(t, writer, 0, 1)
 	otherDigest := checksum.HashObject([]byte("other content"))
 
-	err := g.completeUpload(t.Context(), firstPass, multipart.Upload, otherDigest[:], false, &receipt.Receipt{})
+	err := g.completeUpload(t.Context(), firstPass, multipart.Upload,
+		&wire.UploadReference{Checksum: otherDigest[:]}, false, &receipt.Receipt{})
 	require.ErrorIs(t, err, store.ErrIncomplete)
 	storetest.RequireMissing(t, g.target, "key")
 	require.Empty(t, multipart.ListPartIndexes(t, writer))
 
 	multipart.PutParts(t, writer, 0, 1)
 	require.NoError(t,
-		g.completeUpload(t.Context(), firstPass, multipart.Upload, multipart.Object.Checksum[:], false, &receipt.Receipt{}))
+		g.completeUpload(t.Context(), firstPass, multipart.Upload,
+			&wire.UploadReference{Checksum: multipart.Object.Checksum[:]}, false, &receipt.Receipt{}))
 	storetest.RequireObject(t, g.target, multipart.Object)
 }

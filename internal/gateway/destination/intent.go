@@ -23,7 +23,8 @@ func (d *Destination) guardObjects(writer store.Writer, objects []store.WholeObj
 	guard := func(ctx context.Context, _ checksum.Digest) error { return waitUntilDurable(ctx) }
 	for i := range objects {
 		if needsIntent(writer, objects[i].Source, mayReplace, false) {
-			intents = append(intents, buildIntent(objects[i].Source, objects[i].Checksum))
+			attributesHash := objects[i].Attributes.HashForCopy(objects[i].Source)
+			intents = append(intents, d.buildIntent(objects[i].Source, objects[i].Checksum, attributesHash))
 			objects[i].Guard = guard
 		}
 	}
@@ -33,9 +34,9 @@ func (d *Destination) guardObjects(writer store.Writer, objects []store.WholeObj
 }
 
 // buildUploadGuard returns a guard that writes the intent of source once the store has computed the checksum.
-func (d *Destination) buildUploadGuard(source store.Object, passStart int64) store.PublishGuard {
+func (d *Destination) buildUploadGuard(source store.Object, attributesHash uint64, passStart int64) store.PublishGuard {
 	return func(ctx context.Context, digest checksum.Digest) error {
-		return d.appendIntents(passStart, buildIntent(source, digest))(ctx)
+		return d.appendIntents(passStart, d.buildIntent(source, digest, attributesHash))(ctx)
 	}
 }
 
@@ -47,12 +48,16 @@ func (d *Destination) appendIntents(
 	return d.intents.AppendIntents(passStart, intents...)
 }
 
-func buildIntent(source store.Object, digest checksum.Digest) receipt.Receipt {
+func (d *Destination) buildIntent(source store.Object, digest checksum.Digest, attributesHash uint64) receipt.Receipt {
+	if d.policy.HasDirectoryModes {
+		attributesHash = 0
+	}
 	return receipt.Receipt{
-		Key:           source.Key,
-		Size:          source.Size,
-		Kind:          source.Kind,
-		Checksum:      digest,
-		SourceVersion: source.Version,
+		Key:            source.Key,
+		Size:           source.Size,
+		Kind:           source.Kind,
+		Checksum:       digest,
+		SourceVersion:  source.Version,
+		AttributesHash: attributesHash,
 	}
 }

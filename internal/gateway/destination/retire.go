@@ -265,9 +265,12 @@ func (r retirer) clearCanceledDeletion(ctx context.Context, stored *receipt.Rece
 	return err
 }
 
-// deleteCopy returns store.ErrChanged if the object of stored has other content. A fence, a hard link or a chmod changes
-// only its version.
+// deleteCopy returns store.ErrChanged if the object of stored has other content or attributes. A fence, a hard link or
+// a chmod changes only its version.
 func (r retirer) deleteCopy(ctx context.Context, stored *receipt.Receipt, keptDepth int) error {
+	if err := r.checkAttributes(ctx, stored); err != nil {
+		return err
+	}
 	deletion := store.Deletion{Key: stored.Key, Version: stored.DestinationVersion, KeptDepth: keptDepth}
 	err := r.writer.DeleteObject(ctx, deletion)
 	if !errors.Is(err, store.ErrChanged) || stored.Kind == store.KindDirectory {
@@ -284,6 +287,25 @@ func (r retirer) deleteCopy(ctx context.Context, stored *receipt.Receipt, keptDe
 	}
 	deletion.Version = object.Version
 	return r.writer.DeleteObject(ctx, deletion)
+}
+
+// checkAttributes returns store.ErrChanged if the object of stored has other attributes, which the condition of a
+// deletion does not cover.
+func (r retirer) checkAttributes(ctx context.Context, stored *receipt.Receipt) error {
+	if stored.AttributesHash == 0 {
+		return nil
+	}
+	object, err := r.target.Stat(ctx, stored.Key)
+	isEdited := false
+	if err == nil {
+		isEdited, err = stored.HasEditedAttributes(ctx, r.target, object)
+	}
+	if isEdited {
+		return store.ErrChanged
+	} else if errors.Is(err, store.ErrNotFound) {
+		return nil
+	}
+	return err
 }
 
 // restrictDirectories removes the permissions that entry.ParentModes lacks from the directories above its key.

@@ -41,7 +41,8 @@ func (d *Destination) copyObject(ctx context.Context, target store.Store, pass *
 		}
 		request := request
 		if needsIntent(writer, entry.Object, entry.MayReplace(), false) || needsIntent(writer, entry.Object, false, true) {
-			request.Guard = d.buildUploadGuard(entry.Object, pass.GetStartUnixNanos())
+			attributesHash := request.Attributes.HashForCopy(entry.Object)
+			request.Guard = d.buildUploadGuard(entry.Object, attributesHash, pass.GetStartUnixNanos())
 		}
 		condition := &wire.PublishCondition{
 			IsFromCopy:          entry.IsFromCopy,

@@ -28,7 +28,8 @@ func (d *Destination) inspectSentinels(ctx context.Context, target store.Store, 
 	for i := range inspected {
 		facts := compare.DecodeFacts(inspected[i])
 		facts.IsFromCopy = entries[i].IsFromCopy
-		if inspected[i].GetHasSourceVersion() || slices.Equal(inspected[i].GetChecksum(), entries[i].Checksum[:]) {
+		if inspected[i].GetHasSourceVersion() || slices.Equal(inspected[i].GetChecksum(), entries[i].Checksum[:]) &&
+			inspected[i].GetAttributesHash() == entries[i].Decisions[0].AttributesHash {
 			facts.Content = decision.ContentEqual
 		}
 		sentinels[entries[i].Key] = facts

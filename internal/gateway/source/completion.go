@@ -37,13 +37,14 @@ func (u *upload) startCompletion(ctx context.Context, destinationIndex int) {
 func (u *upload) readAttributes(ctx context.Context, destinationIndex int) error {
 	s := u.sender
 	_, hasAttributes := s.stores.source.(store.ProviderChecker)
-	if _, isDirectory := storeurl.GetDirectory(s.source.destinations[destinationIndex].url); !isDirectory ||
-		!hasAttributes {
+	_, isDirectory := storeurl.GetDirectory(s.source.destinations[destinationIndex].url)
+	if !hasAttributes || !isDirectory && s.tracker.attributeHashes[u.entryIndex].Load() != 0 {
 		return nil
 	}
 	attributes, err := s.stores.source.ReadRange(ctx, u.Source, 0, nil)
 	if err == nil {
 		u.attributes.Store(&attributes)
+		s.tracker.recordAttributes(u.entryIndex, attributes)
 	}
 	return err
 }
@@ -56,6 +57,7 @@ func (u *upload) encodeReference() *wire.UploadReference {
 	}
 	reference := chunk.EncodeUpload(published)
 	tracker := u.sender.tracker
+	reference.AttributesHash = tracker.attributeHashes[u.entryIndex].Load()
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	if pinned := tracker.entries[u.entryIndex].Checksum; pinned != (checksum.Digest{}) {

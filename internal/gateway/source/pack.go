@@ -132,6 +132,7 @@ func (s *chunkSender) readObject(ctx context.Context, entryIndex int, object *st
 	if err != nil {
 		return err
 	}
+	s.tracker.recordAttributes(entryIndex, object.Attributes)
 	object.Attributes.RestoreModTime(&object.Source)
 	object.Checksum = checksum.HashObject(object.Content)
 	return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -35,6 +36,7 @@ func (b *receiptBuilder) listReceipts(destinationIndex int) []receipt.Receipt {
 	b.tracker.mutex.Lock()
 	defer b.tracker.mutex.Unlock()
 	options := decision.NewOptions(b.config.Assignment.GetSpec().GetSelection())
+	_, isDirectory := storeurl.GetDirectory(b.config.Assignment.GetSpec().GetDestinations()[destinationIndex].GetUrl())
 	receipts := make([]receipt.Receipt, 0, len(b.tracker.entries))
 	for i := range b.tracker.entries {
 		entry := &b.tracker.entries[i]
@@ -50,6 +52,9 @@ func (b *receiptBuilder) listReceipts(destinationIndex int) []receipt.Receipt {
 			r.DestinationVersion = decided.Version
 		} else if !decision.Publishing.Contains(decided.Action) {
 			continue
+		}
+		if !isDirectory {
+			r.AttributesHash = cmp.Or(decided.AttributesHash, b.tracker.attributeHashes[i].Load())
 		}
 		r.Flags = receipt.SelectFlags(b.tracker.planned[i][destinationIndex], decided, entry.IsFromCopy, options)
 		receipts = append(receipts, r)

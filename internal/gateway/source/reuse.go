@@ -109,6 +109,7 @@ func (t *Transfer) copyEntry(ctx context.Context, entryIndex int, entry *manifes
 	if err != nil {
 		return t.recordCopyError(entryIndex, entry.GetNeedMask(), err)
 	}
+	t.tracker.recordAttributes(entryIndex, attributes)
 	attributes.RestoreModTime(&entry.Object)
 	destinations := t.source.destinations
 	return pipeline.VisitIndexes(ctx, len(destinations), len(destinations), func(ctx context.Context, index int) error {

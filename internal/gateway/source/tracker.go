@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
@@ -33,6 +34,8 @@ type tracker struct {
 	abortTransfer func(error)
 	// planned holds, by entry index, the decisions of the listing.
 	planned [][]decision.Decision
+	// attributeHashes holds, by entry index, the result of HashForCopy once the source object has been read.
+	attributeHashes []atomic.Uint64
 
 	mutex   sync.Mutex
 	entries []manifest.Entry
@@ -54,6 +57,7 @@ func newTracker(entries []manifest.Entry, task *wire.SegmentTask, abortTransfer 
 	t := &tracker{
 		abortTransfer: abortTransfer, entries: entries, planned: make([][]decision.Decision, len(entries)),
 		sourceErrors: map[int]error{}, conflictCounts: map[[2]int]int{}, oldestKeys: map[int]string{},
+		attributeHashes: make([]atomic.Uint64, len(entries)),
 	}
 	var planned []decision.Decision
 	for index := range entries {
@@ -121,6 +125,11 @@ func (t *tracker) pinDigest(pinned *checksum.Digest, digest checksum.Digest) err
 	}
 	*pinned = digest
 	return nil
+}
+
+// recordAttributes must precede the publication of the entry.
+func (t *tracker) recordAttributes(entryIndex int, attributes store.Attributes) {
+	t.attributeHashes[entryIndex].Store(attributes.HashForCopy(t.entries[entryIndex].Object))
 }
 
 // recordPublished records that a destination has published the content that has the entry's pinned checksum.

@@ -146,6 +146,7 @@ func (u *upload) readPart(
 	if s.source.layout.HasBucket {
 		part.CRC32C = binary.BigEndian.AppendUint32(nil, crc)
 	}
+	s.tracker.recordAttributes(u.entryIndex, part.Upload.Attributes)
 	part.Content = builder.Content()
 	part.Digest = hasher.ComputeDigest()
 	if providerHash != nil {

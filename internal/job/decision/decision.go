@@ -156,6 +156,8 @@ type Decision struct {
 	// Version is that of the object in place: the one to adopt, or the only one that a conditional write may replace.
 	// It is empty if the key has no object, or if that was not inspected.
 	Version store.Version
+	// AttributesHash is the store.Attributes.ComputeHash of an equal object that an inspection has found.
+	AttributesHash uint64
 	// Cause is the error of a failure that its Reason does not describe.
 	Cause string
 }

@@ -89,6 +89,7 @@ func DecideSentinel(own Decision, source Source, directory Directory, options Op
 	}
 	if !own.IsNew {
 		withdrawal = Decision{Action: Withdraw, Reason: reason, ReliesOnReceipt: own.Action == Keep}
+		withdrawal.AttributesHash = own.AttributesHash
 	}
 	publication = Decision{Action: Send, IsNew: own.IsNew}
 	if own.HasOtherContent() {

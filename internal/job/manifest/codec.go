@@ -39,6 +39,7 @@ const (
 	decisionHasCause
 	decisionHasDelivery
 	decisionReliesOnReceipt
+	decisionHasAttributes
 	reasonUnit
 )
 
@@ -180,7 +181,11 @@ func writeDecision(writer *recordfile.Writer, entry *Entry, index int) {
 	writer.WriteUint(uint64(decided.Reason)*reasonUnit | selectBit(decided.IsNew, decisionIsNew) |
 		selectBit(decided.KeepsMode, decisionKeepsMode) | selectBit(decided.Version != "", decisionHasVersion) |
 		selectBit(decided.Cause != "", decisionHasCause) | selectBit(decided.ReliesOnReceipt, decisionReliesOnReceipt) |
-		selectBit(decided.Delivery != decision.NotDelivered, decisionHasDelivery))
+		selectBit(decided.Delivery != decision.NotDelivered, decisionHasDelivery) |
+		selectBit(decided.AttributesHash != 0, decisionHasAttributes))
+	if decided.AttributesHash != 0 {
+		writer.WriteUint(decided.AttributesHash)
+	}
 	if decided.Delivery != decision.NotDelivered {
 		writer.WriteUint(uint64(decided.Delivery))
 	}
@@ -203,6 +208,9 @@ func readDecision(reader *recordfile.Reader, entry *Entry, index int) {
 	decided.Reason = decision.Reason(flags / reasonUnit)
 	decided.IsNew, decided.KeepsMode = flags&decisionIsNew != 0, flags&decisionKeepsMode != 0
 	decided.ReliesOnReceipt = flags&decisionReliesOnReceipt != 0
+	if flags&decisionHasAttributes != 0 {
+		decided.AttributesHash = reader.ReadUint(math.MaxUint64)
+	}
 	if flags&decisionHasDelivery != 0 {
 		decided.Delivery = decision.Delivery(reader.ReadUint(uint64(decision.MaxDelivery)))
 	}

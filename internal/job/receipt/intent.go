@@ -148,6 +148,9 @@ func findPublishedVersion(ctx context.Context, destination store.Store, candidat
 	if err != nil || candidate.stored.MatchesObject(object) {
 		return "", err
 	}
+	if isEdited, err := candidate.updated.HasEditedAttributes(ctx, destination, object); isEdited || err != nil {
+		return "", err
+	}
 	hasher := store.NewHasher(destination, store.HashConcurrency)
 	if difference, err := describeDifference(ctx, hasher, object, &candidate.updated); err != nil || difference != "" {
 		return "", err

@@ -7,6 +7,7 @@ package receipt
 
 import (
 	"cmp"
+	"context"
 	"encoding/hex"
 	"math"
 	"strings"
@@ -84,6 +85,8 @@ const (
 	FlagReplaced
 	// flagCorrupt is stored with a CorruptVersion, which takes the position of the destination version.
 	flagCorrupt
+	// flagAttributes is stored with an AttributesHash.
+	flagAttributes
 )
 
 // SourceID identifies the location of a source. It is empty in a receipt of format version 1.
@@ -104,6 +107,9 @@ type Receipt struct {
 	Kind          store.Kind
 	Checksum      checksum.Digest
 	SourceVersion store.Version
+	// AttributesHash is the copy's store.Attributes.ComputeHash. It is zero unless both objects are in buckets, and before
+	// format version 5.
+	AttributesHash uint64
 	// DestinationVersion is empty after Verify has found that version corrupt, and has moved it to CorruptVersion.
 	DestinationVersion, CorruptVersion store.Version
 	// JobID and SourceID identify the job that delivered the object, and its source.
@@ -165,6 +171,18 @@ func (r *Receipt) MatchesObject(object store.Object) bool {
 		r.Size == object.Size && r.Kind == object.Kind && r.Key == object.Key
 }
 
+// HasEditedAttributes reports whether object has other headers or metadata than the receipt records. Such an edit need
+// not change the version, so it reads them unless object also has a modification time that the receipt covers.
+func (r *Receipt) HasEditedAttributes(ctx context.Context, destination store.Store, object store.Object) (bool, error) {
+	// Some servers do not keep the attributes of a directory marker.
+	if r.AttributesHash == 0 || r.Kind == store.KindDirectory ||
+		r.MatchesObject(object) && object.ModTime.Unix() <= r.UnixSeconds {
+		return false, nil
+	}
+	attributes, err := destination.ReadRange(ctx, object, 0, nil)
+	return err == nil && attributes.ComputeHash() != r.AttributesHash, err
+}
+
 // cloneStrings returns a copy that does not keep the receipt's whole file in memory.
 func (r *Receipt) cloneStrings() Receipt {
 	clone := *r
@@ -202,7 +220,13 @@ func Encode(receipts []Receipt) []byte {
 		if receipt.CorruptVersion != "" {
 			flags |= flagCorrupt
 		}
+		if receipt.AttributesHash != 0 {
+			flags |= flagAttributes
+		}
 		writer.WriteUint(uint64(flags))
+		if receipt.AttributesHash != 0 {
+			writer.WriteUint(receipt.AttributesHash ^ previous.AttributesHash)
+		}
 		previous = receipt
 	}
 	// Checksums are incompressible. In a column of their own, the compressor skips them quickly.
@@ -235,7 +259,11 @@ func Decode(content []byte) ([]Receipt, error) {
 			receipt.SourceID = SourceID(reader.ReadDelta(string(previous.SourceID)))
 			receipt.UnixSeconds = previous.UnixSeconds + reader.ReadInt()
 			receipt.State = State(reader.ReadUint(uint64(StateConsumed)))
-			receipt.Flags = Flags(reader.ReadUint(uint64(flagCorrupt<<1 - 1)))
+			receipt.Flags = Flags(reader.ReadUint(uint64(flagAttributes<<1 - 1)))
+		}
+		if receipt.Flags&flagAttributes != 0 {
+			receipt.Flags &^= flagAttributes
+			receipt.AttributesHash = reader.ReadUint(math.MaxUint64) ^ previous.AttributesHash
 		}
 		if receipt.Flags&flagCorrupt != 0 {
 			receipt.Flags &^= flagCorrupt

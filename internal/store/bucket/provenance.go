@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -45,10 +46,20 @@ func (r *root) formatProvenance(source store.Object) string {
 
 // formatJobSuffix returns the end of a provenance, which no edit, copy or rename of the object keeps valid.
 // It ignores the part of jobID from the first ".", which distinguishes the scopes of one job.
-func (r *root) formatJobSuffix(jobID, key string, content checksum.Digest) string {
+// attributesHash is the result of hashAttributes.
+func (r *root) formatJobSuffix(jobID, key string, content checksum.Digest, attributesHash uint64) string {
 	jobID, _, _ = strings.Cut(jobID, ".")
-	digest := checksum.HashObject(fmt.Appendf(nil, "%x %x %x %x", r.location, key, jobID, content[:]))
+	digest := checksum.HashObject(fmt.Appendf(nil, "%x %x %x %x %x", r.location, key, jobID, content[:], attributesHash))
 	return fmt.Sprintf("%s%x", jobSuffixSeparator, digest[:8])
+}
+
+// hashAttributes returns the hash that a read gives to the copy of source with attributes, or zero if that is no part of
+// its content.
+func (r *root) hashAttributes(source store.Object, attributes store.Attributes) uint64 {
+	if r.mayDropAttributes(source) {
+		return 0
+	}
+	return HideAddedAttributes(maps.Clone(attributes)).HashForCopy(source)
 }
 
 // KeepsProvenance implements store.ProvenanceKeeper. It assumes that the attributes of source leave room for it.
@@ -70,9 +81,16 @@ func (r *objectReader) IsWrittenByJob(
 		return false, err
 	}
 	content, err := hashContent()
-	return err == nil && slices.ContainsFunc(jobIDs, func(jobID string) bool {
-		return strings.HasSuffix(provenance, r.root.formatJobSuffix(jobID, object.Key, content))
-	}), err
+	hasSuffix := func(attributesHash uint64) bool {
+		return slices.ContainsFunc(jobIDs, func(jobID string) bool {
+			return strings.HasSuffix(provenance, r.root.formatJobSuffix(jobID, object.Key, content, attributesHash))
+		})
+	}
+	if err != nil || hasSuffix(0) {
+		return err == nil, err
+	}
+	attributes, err := r.readAttributes(ctx, object)
+	return err == nil && hasSuffix(attributes.ComputeHash()), err
 }
 
 // readProvenance returns "" if copied has none.

@@ -91,7 +91,8 @@ func (r *root) mayDropAttributes(source store.Object) bool {
 func (r *root) buildObjectTarget(jobID string, object *store.WholeObject) Target {
 	provenance := r.formatProvenance(object.Source)
 	if provenance != "" {
-		provenance += r.formatJobSuffix(jobID, object.Source.Key, object.Checksum)
+		provenance += r.formatJobSuffix(jobID, object.Source.Key, object.Checksum,
+			r.hashAttributes(object.Source, object.Attributes))
 	}
 	return r.buildTarget(object.Source.Key, r.convertAttributes(object.Source, object.Attributes, provenance))
 }

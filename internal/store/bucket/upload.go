@@ -94,7 +94,8 @@ func (w *writer) completeParts(ctx context.Context, upload store.Upload) (store.
 	}
 	digest := checksum.CombineParts(digests)
 	if shared.Attributes[provenanceAttribute] != "" && w.KeepsProvenance(upload.Source, true) {
-		shared.Attributes[provenanceAttribute] += w.root.formatJobSuffix(w.jobID, upload.Source.Key, digest)
+		shared.Attributes[provenanceAttribute] += w.root.formatJobSuffix(w.jobID, upload.Source.Key, digest,
+			w.root.hashAttributes(upload.Source, shared.Attributes))
 	}
 	var result store.PutResult
 	isConsumed := true

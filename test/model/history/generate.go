@@ -262,6 +262,8 @@ func (g *generator) drawEdit() string {
 		return g.drawPut(path)
 	case draw < 48:
 		return "edit " + path + " " + g.drawContent(path)
+	case draw < 54:
+		return "relabel " + path + " " + []string{"red", "blue"}[draw%2]
 	case draw < 60:
 		return "touch " + path
 	case draw < 82:

@@ -37,6 +37,7 @@ type Verb string
 const (
 	VerbPut     Verb = "put"
 	VerbEdit    Verb = "edit"
+	VerbRelabel Verb = "relabel"
 	VerbTouch   Verb = "touch"
 	VerbRemove  Verb = "remove"
 	VerbConsume Verb = "consume"
@@ -69,7 +70,7 @@ const (
 // argumentsByVerb has one letter for each argument: a path, a content, a duration, a seed, a word, or an optional label.
 var argumentsByVerb = map[Verb]string{
 	VerbPut: "pcl", VerbEdit: "pc", VerbTouch: "p", VerbRemove: "p", VerbConsume: "p", VerbArchive: "p", VerbRelease: "",
-	VerbCorrupt: "p", VerbLatency: "s", VerbExpect: "pww", VerbSleep: "d", VerbVerify: "p",
+	VerbRelabel: "pl", VerbCorrupt: "p", VerbLatency: "s", VerbExpect: "pww", VerbSleep: "d", VerbVerify: "p",
 	VerbPause: "", VerbCancel: "", VerbCrash: "", VerbCrashAll: "", VerbCrashRelays: "", VerbIsolate: "d",
 	VerbRestart: "d", VerbLoseState: "", VerbStall: "d", VerbReject: "", VerbOutage: "d", VerbHold: "",
 }

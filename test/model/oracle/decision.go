@@ -184,7 +184,9 @@ func (t *target) isOwnCopy(condition func(*receipt) certainty) certainty {
 	}
 	return t.findReceipt(copied.Content, func(r *receipt) certainty {
 		isUnreadable := copied.IsArchived && r.copyGeneration != copied.Generation
-		if isUnreadable || r.Label != copied.Label {
+		if r.Label != copied.Label && copied.isEditedBetweenJobs {
+			return no
+		} else if isUnreadable || r.Label != copied.Label {
 			return min(maybe, condition(r))
 		}
 		return condition(r)

@@ -32,6 +32,8 @@ type Object struct {
 	isLate bool
 	// isRewritten means that a fence has changed the version.
 	isRewritten bool
+	// isEditedBetweenJobs means that another program has written it while no job ran, and so after every receipt of it.
+	isEditedBetweenJobs bool
 }
 
 // A keyState is all that the model knows about one path.
@@ -113,6 +115,9 @@ func (m *Model) RecordEdit(path history.Path, object *Object) {
 	state := m.getState(path)
 	if object != nil && state.object != nil && object.Generation == state.object.Generation {
 		object.writtenFrom, object.writtenRoot = state.object.writtenFrom, state.object.writtenRoot
+		object.isEditedBetweenJobs = state.object.isEditedBetweenJobs
+	} else if object != nil {
+		object.isEditedBetweenJobs = m.runningJob == nil
 	}
 	// verify has invalidated the receipt of a corrupt copy, and that of a key that both sides lacked describes no copy.
 	state.doubtReceipts(func(r *receipt) bool {
