@@ -2556,6 +2556,8 @@ type FinishTask struct {
 	InterruptedSegmentIndexes []uint64 `protobuf:"varint,23,rep,packed,name=interrupted_segment_indexes,json=interruptedSegmentIndexes,proto3" json:"interrupted_segment_indexes,omitempty"`
 	// Without complete: if not 0, the task instead counts all receipts of this earlier pass, whose counts stem from a mark.
 	RecountedPass uint32 `protobuf:"varint,24,opt,name=recounted_pass,json=recountedPass,proto3" json:"recounted_pass,omitempty"`
+	// The part of the work that this task does. Unset means all of it.
+	Scan          *ScanTask `protobuf:"bytes,400,opt,name=scan,proto3" json:"scan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2681,6 +2683,13 @@ func (x *FinishTask) GetRecountedPass() uint32 {
 	return 0
 }
 
+func (x *FinishTask) GetScan() *ScanTask {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
 // ProbeTask makes the source gateway of a link probe measure the link to the destination's region.
 type ProbeTask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2777,8 +2786,10 @@ type TaskResult struct {
 	HasFreedName bool `protobuf:"varint,387,opt,name=has_freed_name,json=hasFreedName,proto3" json:"has_freed_name,omitempty"`
 	// The part of failed_objects that the listing has counted already, because they failed at another destination.
 	RecountedObjects int64 `protobuf:"varint,371,opt,name=recounted_objects,json=recountedObjects,proto3" json:"recounted_objects,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With DONE: the task was part of a scan that continues.
+	Scan          *ScanProgress `protobuf:"bytes,400,opt,name=scan,proto3" json:"scan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -2984,6 +2995,13 @@ func (x *TaskResult) GetRecountedObjects() int64 {
 		return x.RecountedObjects
 	}
 	return 0
+}
+
+func (x *TaskResult) GetScan() *ScanProgress {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
 }
 
 // The counters of a Report are cumulative over the gateway's life.
@@ -3683,7 +3701,7 @@ var File_wire_control_proto protoreflect.FileDescriptor
 const file_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"\x12wire/control.proto\x12\n" +
-	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x14hopcopy/v1/job.proto\x1a\x10wire/reuse.proto\"\x87\x04\n" +
+	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x14hopcopy/v1/job.proto\x1a\x10wire/reuse.proto\x1a\x0fwire/scan.proto\"\x87\x04\n" +
 	"\x06Launch\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\tR\tgatewayId\x12\x15\n" +
@@ -3913,7 +3931,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0fmay_send_reused\x18[ \x01(\bR\rmaySendReused\x12#\n" +
 	"\ris_background\x18x \x01(\bR\fisBackground\x12,\n" +
 	"\x12objects_per_second\x18y \x01(\x01R\x10objectsPerSecondB\x12\n" +
-	"\x10_following_bytes\"\x85\x04\n" +
+	"\x10_following_bytes\"\xb0\x04\n" +
 	"\n" +
 	"FinishTask\x12+\n" +
 	"\x11destination_index\x18\x01 \x01(\rR\x10destinationIndex\x12\x1a\n" +
@@ -3931,9 +3949,11 @@ const file_wire_control_proto_rawDesc = "" +
 	"\fhas_failures\x18\xe9\x02 \x01(\bR\vhasFailures\x12$\n" +
 	"\rhas_deferrals\x18\xea\x02 \x01(\bR\fhasDeferrals\x12>\n" +
 	"\x1binterrupted_segment_indexes\x18\x17 \x03(\x04R\x19interruptedSegmentIndexes\x12%\n" +
-	"\x0erecounted_pass\x18\x18 \x01(\rR\rrecountedPass\":\n" +
+	"\x0erecounted_pass\x18\x18 \x01(\rR\rrecountedPass\x12)\n" +
+	"\x04scan\x18\x90\x03 \x01(\v2\x14.hopcopy.v1.ScanTaskR\x04scan\":\n" +
 	"\tProbeTask\x12-\n" +
-	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xd7\t\n" +
+	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\x86\n" +
+	"\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x121\n" +
@@ -3961,7 +3981,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\x12%\n" +
 	"\x0ehas_taken_name\x18\x8a\x02 \x01(\bR\fhasTakenName\x12%\n" +
 	"\x0ehas_freed_name\x18\x83\x03 \x01(\bR\fhasFreedName\x12,\n" +
-	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjectsJ\x04\b]\x10^\"\xdb\v\n" +
+	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjects\x12-\n" +
+	"\x04scan\x18\x90\x03 \x01(\v2\x18.hopcopy.v1.ScanProgressR\x04scanJ\x04\b]\x10^\"\xdb\v\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -4114,11 +4135,13 @@ var file_wire_control_proto_goTypes = []any{
 	(*v1.ObjectFailure)(nil),   // 40: hopcopy.v1.ObjectFailure
 	(*v1.Omissions)(nil),       // 41: hopcopy.v1.Omissions
 	(*v1.ObjectCounts)(nil),    // 42: hopcopy.v1.ObjectCounts
-	(*v1.LinkProbe)(nil),       // 43: hopcopy.v1.LinkProbe
-	(*v1.ContentSample)(nil),   // 44: hopcopy.v1.ContentSample
-	(*v1.LinkMeasurement)(nil), // 45: hopcopy.v1.LinkMeasurement
-	(*v1.SelectionReport)(nil), // 46: hopcopy.v1.SelectionReport
-	(*emptypb.Empty)(nil),      // 47: google.protobuf.Empty
+	(*ScanTask)(nil),           // 43: hopcopy.v1.ScanTask
+	(*v1.LinkProbe)(nil),       // 44: hopcopy.v1.LinkProbe
+	(*v1.ContentSample)(nil),   // 45: hopcopy.v1.ContentSample
+	(*v1.LinkMeasurement)(nil), // 46: hopcopy.v1.LinkMeasurement
+	(*v1.SelectionReport)(nil), // 47: hopcopy.v1.SelectionReport
+	(*ScanProgress)(nil),       // 48: hopcopy.v1.ScanProgress
+	(*emptypb.Empty)(nil),      // 49: google.protobuf.Empty
 }
 var file_wire_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -4165,35 +4188,37 @@ var file_wire_control_proto_depIdxs = []int32{
 	22, // 41: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
 	21, // 42: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
 	22, // 43: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	43, // 44: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
-	1,  // 45: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	22, // 46: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	42, // 47: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
-	40, // 48: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	44, // 49: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
-	20, // 50: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
-	45, // 51: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	46, // 52: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
-	23, // 53: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
-	22, // 54: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
-	5,  // 55: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	32, // 56: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	27, // 57: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	19, // 58: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	35, // 59: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	30, // 60: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	29, // 61: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
-	23, // 62: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	31, // 63: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	28, // 64: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	47, // 65: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 66: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	47, // 67: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	66, // [66:68] is the sub-list for method output_type
-	64, // [64:66] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	43, // 44: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
+	44, // 45: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 46: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	22, // 47: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	42, // 48: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
+	40, // 49: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	45, // 50: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
+	20, // 51: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	46, // 52: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	47, // 53: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
+	23, // 54: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
+	22, // 55: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
+	48, // 56: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
+	5,  // 57: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	32, // 58: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	27, // 59: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	19, // 60: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	35, // 61: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	30, // 62: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	29, // 63: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
+	23, // 64: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	31, // 65: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	28, // 66: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	49, // 67: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 68: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	49, // 69: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	68, // [68:70] is the sub-list for method output_type
+	66, // [66:68] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_wire_control_proto_init() }
@@ -4202,6 +4227,7 @@ func file_wire_control_proto_init() {
 		return
 	}
 	file_wire_reuse_proto_init()
+	file_wire_scan_proto_init()
 	file_wire_control_proto_msgTypes[10].OneofWrappers = []any{
 		(*Task_List)(nil),
 		(*Task_Segment)(nil),

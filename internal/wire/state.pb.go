@@ -1451,7 +1451,9 @@ type DestinationTotals struct {
 	Written        *v1.WrittenObjects `protobuf:"bytes,91,opt,name=written,proto3" json:"written,omitempty"`
 	EarlierWritten *v1.WrittenObjects `protobuf:"bytes,92,opt,name=earlier_written,json=earlierWritten,proto3" json:"earlier_written,omitempty"`
 	// Set only in ProgressRecord.previous_pass: that pass left a completion marker.
-	WasComplete   bool `protobuf:"varint,8,opt,name=was_complete,json=wasComplete,proto3" json:"was_complete,omitempty"`
+	WasComplete bool `protobuf:"varint,8,opt,name=was_complete,json=wasComplete,proto3" json:"was_complete,omitempty"`
+	// Set from the first result of a FinishTask that continues, until its last.
+	Finish        *FinishScan `protobuf:"bytes,400,opt,name=finish,proto3" json:"finish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1591,6 +1593,67 @@ func (x *DestinationTotals) GetWasComplete() bool {
 	return false
 }
 
+func (x *DestinationTotals) GetFinish() *FinishScan {
+	if x != nil {
+		return x.Finish
+	}
+	return nil
+}
+
+// A FinishScan is the checkpoint of a FinishTask.
+type FinishScan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without FinishTask.scan.
+	Task          *FinishTask `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	Scan          *Scan       `protobuf:"bytes,2,opt,name=scan,proto3" json:"scan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishScan) Reset() {
+	*x = FinishScan{}
+	mi := &file_wire_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishScan) ProtoMessage() {}
+
+func (x *FinishScan) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishScan.ProtoReflect.Descriptor instead.
+func (*FinishScan) Descriptor() ([]byte, []int) {
+	return file_wire_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FinishScan) GetTask() *FinishTask {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+func (x *FinishScan) GetScan() *Scan {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
 type GatewayRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Peer    *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
@@ -1614,7 +1677,7 @@ type GatewayRecord struct {
 
 func (x *GatewayRecord) Reset() {
 	*x = GatewayRecord{}
-	mi := &file_wire_state_proto_msgTypes[10]
+	mi := &file_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1689,7 @@ func (x *GatewayRecord) String() string {
 func (*GatewayRecord) ProtoMessage() {}
 
 func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[10]
+	mi := &file_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1702,7 @@ func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayRecord.ProtoReflect.Descriptor instead.
 func (*GatewayRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GatewayRecord) GetPeer() *Peer {
@@ -1745,7 +1808,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_wire_state_proto_msgTypes[11]
+	mi := &file_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1820,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[11]
+	mi := &file_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1833,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Account) GetStartUnixNanos() int64 {
@@ -1883,7 +1946,7 @@ type VMBilling struct {
 
 func (x *VMBilling) Reset() {
 	*x = VMBilling{}
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1958,7 @@ func (x *VMBilling) String() string {
 func (*VMBilling) ProtoMessage() {}
 
 func (x *VMBilling) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1971,7 @@ func (x *VMBilling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMBilling.ProtoReflect.Descriptor instead.
 func (*VMBilling) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VMBilling) GetUsdPerHour() float64 {
@@ -1959,7 +2022,7 @@ type SegmentRecord struct {
 
 func (x *SegmentRecord) Reset() {
 	*x = SegmentRecord{}
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2034,7 @@ func (x *SegmentRecord) String() string {
 func (*SegmentRecord) ProtoMessage() {}
 
 func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2047,7 @@ func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
 func (*SegmentRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SegmentRecord) GetSegment() *Segment {
@@ -2098,7 +2161,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2173,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2186,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Mark) GetSequence() uint64 {
@@ -2285,7 +2348,7 @@ var File_wire_state_proto protoreflect.FileDescriptor
 const file_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"\x10wire/state.proto\x12\n" +
-	"hopcopy.v1\x1a\x12wire/control.proto\x1a\x14hopcopy/v1/job.proto\x1a\x18hopcopy/v1/monitor.proto\"\xe9\x02\n" +
+	"hopcopy.v1\x1a\x12wire/control.proto\x1a\x0fwire/scan.proto\x1a\x14hopcopy/v1/job.proto\x1a\x18hopcopy/v1/monitor.proto\"\xe9\x02\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x03job\x18\x02 \x01(\v2\x15.hopcopy.v1.JobRecordH\x00R\x03job\x128\n" +
@@ -2432,7 +2495,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\rhas_deletions\x18\x8a\x02 \x01(\bR\fhasDeletions\x12%\n" +
 	"\x0ehas_taken_name\x18\x8b\x02 \x01(\bR\fhasTakenName\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\rR\x06number\x125\n" +
-	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\"\xfc\x06\n" +
+	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\"\xad\a\n" +
 	"\x11DestinationTotals\x12*\n" +
 	"\x06needed\x18\x01 \x01(\v2\x12.hopcopy.v1.VolumeR\x06needed\x120\n" +
 	"\tunchanged\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12.\n" +
@@ -2450,10 +2513,15 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x12interrupted_counts\x18\v \x03(\v24.hopcopy.v1.DestinationTotals.InterruptedCountsEntryR\x11interruptedCounts\x124\n" +
 	"\awritten\x18[ \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\x12C\n" +
 	"\x0fearlier_written\x18\\ \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\x0eearlierWritten\x12!\n" +
-	"\fwas_complete\x18\b \x01(\bR\vwasComplete\x1a^\n" +
+	"\fwas_complete\x18\b \x01(\bR\vwasComplete\x12/\n" +
+	"\x06finish\x18\x90\x03 \x01(\v2\x16.hopcopy.v1.FinishScanR\x06finish\x1a^\n" +
 	"\x16InterruptedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.hopcopy.v1.ObjectCountsR\x05value:\x028\x01\"\xd5\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.hopcopy.v1.ObjectCountsR\x05value:\x028\x01\"^\n" +
+	"\n" +
+	"FinishScan\x12*\n" +
+	"\x04task\x18\x01 \x01(\v2\x16.hopcopy.v1.FinishTaskR\x04task\x12$\n" +
+	"\x04scan\x18\x02 \x01(\v2\x10.hopcopy.v1.ScanR\x04scan\"\xd5\x03\n" +
 	"\rGatewayRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.hopcopy.v1.PeerR\x04peer\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.hopcopy.v1.GatewayStatusR\x06status\x12-\n" +
@@ -2564,7 +2632,7 @@ func file_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_wire_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(StopCause)(0),            // 1: hopcopy.v1.StopCause
@@ -2579,98 +2647,104 @@ var file_wire_state_proto_goTypes = []any{
 	(*TierUsage)(nil),         // 10: hopcopy.v1.TierUsage
 	(*PassProgress)(nil),      // 11: hopcopy.v1.PassProgress
 	(*DestinationTotals)(nil), // 12: hopcopy.v1.DestinationTotals
-	(*GatewayRecord)(nil),     // 13: hopcopy.v1.GatewayRecord
-	(*Account)(nil),           // 14: hopcopy.v1.Account
-	(*VMBilling)(nil),         // 15: hopcopy.v1.VMBilling
-	(*SegmentRecord)(nil),     // 16: hopcopy.v1.SegmentRecord
-	(*Mark)(nil),              // 17: hopcopy.v1.Mark
-	nil,                       // 18: hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	nil,                       // 19: hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	nil,                       // 20: hopcopy.v1.ControlRecord.TargetVmsEntry
-	nil,                       // 21: hopcopy.v1.TierUsage.PoolBytesEntry
-	nil,                       // 22: hopcopy.v1.TierUsage.LinkDiscountsEntry
-	nil,                       // 23: hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	nil,                       // 24: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	nil,                       // 25: hopcopy.v1.Mark.RequestSpecHashesEntry
-	(*v1.Job)(nil),            // 26: hopcopy.v1.Job
-	(v1.JobState)(0),          // 27: hopcopy.v1.JobState
-	(*Pass)(nil),              // 28: hopcopy.v1.Pass
-	(*Peer)(nil),              // 29: hopcopy.v1.Peer
-	(*v1.HistorySample)(nil),  // 30: hopcopy.v1.HistorySample
-	(*v1.Link)(nil),           // 31: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 32: hopcopy.v1.ListCheckpoint
-	(*Volume)(nil),            // 33: hopcopy.v1.Volume
-	(*v1.ObjectFailure)(nil),  // 34: hopcopy.v1.ObjectFailure
-	(*v1.Omissions)(nil),      // 35: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),   // 36: hopcopy.v1.ObjectCounts
-	(*v1.WrittenObjects)(nil), // 37: hopcopy.v1.WrittenObjects
-	(*Task)(nil),              // 38: hopcopy.v1.Task
-	(*Report)(nil),            // 39: hopcopy.v1.Report
-	(*Grant)(nil),             // 40: hopcopy.v1.Grant
-	(*Segment)(nil),           // 41: hopcopy.v1.Segment
+	(*FinishScan)(nil),        // 13: hopcopy.v1.FinishScan
+	(*GatewayRecord)(nil),     // 14: hopcopy.v1.GatewayRecord
+	(*Account)(nil),           // 15: hopcopy.v1.Account
+	(*VMBilling)(nil),         // 16: hopcopy.v1.VMBilling
+	(*SegmentRecord)(nil),     // 17: hopcopy.v1.SegmentRecord
+	(*Mark)(nil),              // 18: hopcopy.v1.Mark
+	nil,                       // 19: hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	nil,                       // 20: hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	nil,                       // 21: hopcopy.v1.ControlRecord.TargetVmsEntry
+	nil,                       // 22: hopcopy.v1.TierUsage.PoolBytesEntry
+	nil,                       // 23: hopcopy.v1.TierUsage.LinkDiscountsEntry
+	nil,                       // 24: hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	nil,                       // 25: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	nil,                       // 26: hopcopy.v1.Mark.RequestSpecHashesEntry
+	(*v1.Job)(nil),            // 27: hopcopy.v1.Job
+	(v1.JobState)(0),          // 28: hopcopy.v1.JobState
+	(*Pass)(nil),              // 29: hopcopy.v1.Pass
+	(*Peer)(nil),              // 30: hopcopy.v1.Peer
+	(*v1.HistorySample)(nil),  // 31: hopcopy.v1.HistorySample
+	(*v1.Link)(nil),           // 32: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 33: hopcopy.v1.ListCheckpoint
+	(*Volume)(nil),            // 34: hopcopy.v1.Volume
+	(*v1.ObjectFailure)(nil),  // 35: hopcopy.v1.ObjectFailure
+	(*v1.Omissions)(nil),      // 36: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),   // 37: hopcopy.v1.ObjectCounts
+	(*v1.WrittenObjects)(nil), // 38: hopcopy.v1.WrittenObjects
+	(*FinishTask)(nil),        // 39: hopcopy.v1.FinishTask
+	(*Scan)(nil),              // 40: hopcopy.v1.Scan
+	(*Task)(nil),              // 41: hopcopy.v1.Task
+	(*Report)(nil),            // 42: hopcopy.v1.Report
+	(*Grant)(nil),             // 43: hopcopy.v1.Grant
+	(*Segment)(nil),           // 44: hopcopy.v1.Segment
 }
 var file_wire_state_proto_depIdxs = []int32{
 	4,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
 	9,  // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
-	13, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
-	16, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
-	17, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
+	14, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
+	17, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
+	18, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
 	6,  // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
-	26, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	27, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
 	0,  // 7: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	27, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	28, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 9: hopcopy.v1.JobRecord.stop_cause:type_name -> hopcopy.v1.StopCause
-	18, // 10: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	28, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	29, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
-	19, // 13: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	30, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	19, // 10: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	29, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	30, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	20, // 13: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	31, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
 	5,  // 15: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
-	27, // 16: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
+	28, // 16: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
 	8,  // 17: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
-	20, // 18: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
+	21, // 18: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
 	7,  // 19: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
-	31, // 20: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	31, // 21: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
+	32, // 20: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	32, // 21: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
 	11, // 22: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
 	10, // 23: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
 	11, // 24: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
-	21, // 25: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
-	22, // 26: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
-	23, // 27: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	32, // 28: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	33, // 29: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	22, // 25: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
+	23, // 26: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
+	24, // 27: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	33, // 28: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	34, // 29: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
 	12, // 30: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	34, // 31: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
-	33, // 32: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	33, // 33: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	33, // 34: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	35, // 35: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	33, // 36: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	36, // 37: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
-	36, // 38: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
-	24, // 39: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	37, // 40: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	37, // 41: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
-	29, // 42: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	2,  // 43: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	14, // 44: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	38, // 45: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	39, // 46: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	40, // 47: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	15, // 48: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	41, // 49: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	26, // 50: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	27, // 51: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 52: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	25, // 53: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	29, // 54: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
-	36, // 55: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	35, // 31: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
+	34, // 32: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	34, // 33: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	34, // 34: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	36, // 35: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	34, // 36: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	37, // 37: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
+	37, // 38: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
+	25, // 39: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	38, // 40: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	38, // 41: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
+	13, // 42: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
+	39, // 43: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
+	40, // 44: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
+	30, // 45: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	2,  // 46: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	15, // 47: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	41, // 48: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	42, // 49: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	43, // 50: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	16, // 51: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	44, // 52: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	27, // 53: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	28, // 54: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 55: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
+	26, // 56: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	30, // 57: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
+	37, // 58: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }
@@ -2679,6 +2753,7 @@ func file_wire_state_proto_init() {
 		return
 	}
 	file_wire_control_proto_init()
+	file_wire_scan_proto_init()
 	file_wire_state_proto_msgTypes[0].OneofWrappers = []any{
 		(*Record_Job)(nil),
 		(*Record_Progress)(nil),
@@ -2687,14 +2762,14 @@ func file_wire_state_proto_init() {
 		(*Record_Mark)(nil),
 		(*Record_Control)(nil),
 	}
-	file_wire_state_proto_msgTypes[14].OneofWrappers = []any{}
+	file_wire_state_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_state_proto_rawDesc), len(file_wire_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 const (
@@ -99,7 +100,7 @@ func (t *Table) writeMergedRun(ctx context.Context, start, end int) (*Table, err
 	isRecent := func(r *Receipt) bool {
 		return min(time.Since(time.Unix(0, startUnixNanos)), time.Since(time.Unix(r.UnixSeconds, 0))) < tombstoneLifetime
 	}
-	receipts := filterReceipts(inputs.mergeRuns(""), func(r *Receipt) bool {
+	receipts := filterReceipts(inputs.mergeRange(store.KeyRange{}, prefetchFileCount), func(r *Receipt) bool {
 		return start > 0 || !r.State.IsTombstone() || r.State == StateConsumed || isRecent(r)
 	})
 	directory := formatRunDirectory(startUnixNanos, generation+1, mergedLabel+"."+rand.Text())

@@ -171,7 +171,7 @@ func (w *recordWriter) findCopy(ctx context.Context, original *tableFile) (*reco
 // writeMergedFiles writes the newest receipts, except those of the files in isCopied.
 func (w *recordWriter) writeMergedFiles(ctx context.Context, isCopied map[string]bool) error {
 	receipts := func(ctx context.Context, emit func(locatedReceipt) error) error {
-		return w.table.mergeWithPrefetch("", checkConcurrency)(ctx, func(r locatedReceipt) error {
+		return w.table.mergeRange(store.KeyRange{}, checkConcurrency)(ctx, func(r locatedReceipt) error {
 			isAbsent := r.State == StateForgotten || r.State == StateConsumed
 			if isCopied[r.fileName] || isAbsent && r.JobID != w.jobID {
 				return nil

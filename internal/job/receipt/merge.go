@@ -13,6 +13,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // All runs of a merge together read ahead prefetchFileCount full files, or smallFileFactor times as many small ones.
@@ -30,37 +31,18 @@ func (t *Table) Iterate(ctx context.Context, startAfter, lastKey string) iter.Se
 }
 
 func (t *Table) visitRange(ctx context.Context, startAfter, lastKey string, visit func(locatedReceipt) error) error {
-	bounded, err := t.dropFilesAfter(ctx, lastKey)
-	if err != nil {
-		return err
-	}
-	return bounded.mergeRuns(startAfter)(ctx, func(located locatedReceipt) error {
-		if lastKey != "" && located.Key > lastKey {
-			return nil
-		}
-		return visit(located)
-	})
+	return t.mergeRange(store.KeyRange{StartAfter: startAfter, LastKey: lastKey}, prefetchFileCount)(ctx, visit)
 }
 
-// dropFilesAfter returns a table without the files that follow the one with lastKey, so that none of them is
-// prefetched.
-func (t *Table) dropFilesAfter(ctx context.Context, lastKey string) (*Table, error) {
-	bounded := &Table{destination: t.destination, handleLoss: t.handleLoss}
-	for _, r := range t.runs {
-		switch {
-		case lastKey == "" || r.keys.isKnown() && r.keys.Last <= lastKey:
-		case r.keys.First > lastKey:
-			continue
-		default:
-			later, err := t.skipFiles(ctx, r.files, lastKey)
-			if err != nil {
-				return nil, err
-			}
-			r.files = r.files[:min(len(r.files)-len(later)+1, len(r.files))]
+// mergeRange streams the newest receipt of each key in keys.
+func (t *Table) mergeRange(keys store.KeyRange, prefetchCount int) pipeline.Stream[locatedReceipt] {
+	return func(ctx context.Context, emit func(locatedReceipt) error) error {
+		selected, err := t.selectRange(ctx, keys)
+		if err != nil {
+			return err
 		}
-		bounded.runs = append(bounded.runs, r)
+		return selected.mergeFiles(keys, prefetchCount)(ctx, emit)
 	}
-	return bounded, nil
 }
 
 // locatedReceipt is a receipt with the name of its file.
@@ -104,10 +86,6 @@ func (c *runCursor) skipThrough(key string) error {
 	}
 }
 
-func (t *Table) mergeRuns(startAfter string) pipeline.Stream[locatedReceipt] {
-	return t.mergeWithPrefetch(startAfter, prefetchFileCount)
-}
-
 // chainRuns divides the indexes of runs into the fewest chains in each of which the keys ascend.
 func chainRuns(runs []run) (chains [][]int) {
 	indexes := make([]int, len(runs))
@@ -128,26 +106,23 @@ func chainRuns(runs []run) (chains [][]int) {
 	return chains
 }
 
-// streamChain streams the files of a chain of runs, from the one with the first key after startAfter.
-// It reads ahead its share of prefetchCount, by its size.
-func (t *Table) streamChain(runs []run, chain []int, startAfter string, prefetchCount int) pipeline.Stream[runFile] {
+// streamChain streams the files of a chain of runs. It reads ahead its share of prefetchCount, by its size.
+func (t *Table) streamChain(chain []int, prefetchCount int) pipeline.Stream[runFile] {
 	fileCount := 0
 	for _, runIndex := range chain {
-		fileCount += len(runs[runIndex].files)
+		fileCount += len(t.runs[runIndex].files)
 	}
-	references := func(ctx context.Context, emit func(fileReference) error) (err error) {
+	references := func(_ context.Context, emit func(fileReference) error) error {
 		for _, runIndex := range chain {
-			files := runs[runIndex].files
-			if startAfter > runs[runIndex].keys.First && err == nil {
-				files, err = t.skipFiles(ctx, files, startAfter)
-			}
-			for i := 0; i < len(files) && err == nil; i++ {
-				err = emit(fileReference{tableFile: files[i], runIndex: runIndex})
+			for _, file := range t.runs[runIndex].files {
+				if err := emit(fileReference{tableFile: file, runIndex: runIndex}); err != nil {
+					return err
+				}
 			}
 		}
-		return err
+		return nil
 	}
-	return t.prefetchFiles(references, max(1, prefetchCount*fileCount/countFiles(runs)))
+	return t.prefetchFiles(references, max(1, prefetchCount*fileCount/countFiles(t.runs)))
 }
 
 type fileReference struct {
@@ -183,36 +158,34 @@ func (t *Table) prefetchFiles(references pipeline.Stream[fileReference], fullFil
 	}
 }
 
-func (t *Table) mergeWithPrefetch(startAfter string, prefetchCount int) pipeline.Stream[locatedReceipt] {
-	runs := slices.DeleteFunc(slices.Clone(t.runs), func(r run) bool {
-		return r.keys.isKnown() && r.keys.Last <= startAfter
-	})
+// mergeFiles is mergeRange without a search, so it may read all files.
+func (t *Table) mergeFiles(keys store.KeyRange, prefetchCount int) pipeline.Stream[locatedReceipt] {
 	return func(ctx context.Context, emit func(locatedReceipt) error) error {
 		var cursors cursorHeap
-		for _, chain := range chainRuns(runs) {
-			nextFile, stop := iter.Pull2(t.streamChain(runs, chain, startAfter, prefetchCount).Iterate(ctx))
+		for _, chain := range chainRuns(t.runs) {
+			nextFile, stop := iter.Pull2(t.streamChain(chain, prefetchCount).Iterate(ctx))
 			defer stop()
 			cursors = append(cursors, &runCursor{nextFile: nextFile})
 		}
 		err := pipeline.VisitIndexes(ctx, len(cursors), checkConcurrency, func(_ context.Context, i int) error {
-			return cursors[i].skipThrough(startAfter)
+			return cursors[i].skipThrough(keys.StartAfter)
 		})
 		if err != nil {
 			return err
 		}
 		cursors = slices.DeleteFunc(cursors, func(cursor *runCursor) bool { return len(cursor.receipts) == 0 })
 		heap.Init(&cursors)
-		return cursors.emitNewest(emit)
+		return cursors.emitNewest(keys, emit)
 	}
 }
 
 // cursorHeap orders cursors by their current key, and for equal keys from the newest run to the oldest.
 type cursorHeap []*runCursor
 
-// emitNewest drains the heap and emits the first receipt of each key.
-func (h *cursorHeap) emitNewest(emit func(locatedReceipt) error) error {
+// emitNewest emits the first receipt of each key, up to the end of keys.
+func (h *cursorHeap) emitNewest(keys store.KeyRange, emit func(locatedReceipt) error) error {
 	lastKey := ""
-	for len(*h) > 0 {
+	for len(*h) > 0 && !keys.EndsBefore((*h)[0].receipts[0].Key) {
 		cursor := (*h)[0]
 		if receipt := &cursor.receipts[0]; receipt.Key != lastKey {
 			lastKey = receipt.Key

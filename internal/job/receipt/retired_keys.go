@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 const (
@@ -176,7 +177,7 @@ func (k *retiredKeys) insertRange(ctx context.Context, added retiredRange, recei
 }
 
 func (k *retiredKeys) findNextKey(ctx context.Context, startAfter string) (string, error) {
-	for located, err := range k.table.mergeWithPrefetch(startAfter, 1).Iterate(ctx) {
+	for located, err := range k.table.mergeRange(store.KeyRange{StartAfter: startAfter}, 1).Iterate(ctx) {
 		if err != nil {
 			return "", err
 		}

@@ -46,5 +46,8 @@ func (v *Volume) addReceipts(ctx context.Context, destination store.Metadata, pr
 }
 
 func streamLiveReceipts(table *Table) pipeline.Stream[locatedReceipt] {
-	return filterReceipts(table.mergeRuns(""), func(r *Receipt) bool { return !r.State.IsTombstone() })
+	return filterReceipts(
+		table.mergeRange(store.KeyRange{}, prefetchFileCount),
+		func(r *Receipt) bool { return !r.State.IsTombstone() },
+	)
 }

@@ -1,0 +1,201 @@
+// Package scan runs the tasks of a scan: a sequence of steps over one store, of which the large ones are divided by key
+// range. Each task ends within seconds, and its result is the checkpoint. A small scan is one task.
+// See journal/sharded-check.md.
+package scan
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+// MaxSliceDuration is when a slice starts no further key. It bounds the work that the loss of a task repeats.
+const MaxSliceDuration = 4500 * time.Millisecond
+
+// A Piece is a part of a key range.
+type Piece struct {
+	Keys              store.KeyRange
+	EstimatedKeyCount int64
+}
+
+// A Space knows approximately how the keys of a step are distributed.
+type Space interface {
+	// SplitRange divides keys into at most count ascending pieces of similar size. It may omit parts that hold no work.
+	SplitRange(ctx context.Context, keys store.KeyRange, count int) ([]Piece, error)
+	// FindLimit returns the last key of a prefix of keys that holds about keyCount keys, or keys.LastKey.
+	FindLimit(ctx context.Context, keys store.KeyRange, keyCount int64) (lastKey string, err error)
+}
+
+// A Step has either Run, or Open and Scan. A task may be repeated after an interruption at any point.
+type Step struct {
+	// Run does a step that is not divided. It may change the scan's state.
+	Run func(ctx context.Context) error
+	// Open returns nil if the step has nothing to do.
+	Open func(ctx context.Context) (Space, error)
+	// Scan processes the keys of a slice in order, until Slice.EndsAfter is true. It only reads the scan's state.
+	Scan func(ctx context.Context, slice *Slice) error
+}
+
+// A Slice is the part of a step that one task processes.
+type Slice struct {
+	Keys store.KeyRange
+	// Found is added to the scan's state if the task succeeds.
+	Found *wire.ScanState
+
+	isOverdue *atomic.Bool
+	keyCount  int64
+	// checkpoint is empty unless the slice has ended early.
+	checkpoint string
+}
+
+// EndsAfter counts keyCount keys up to key as processed. If it returns true, the caller must process no later key.
+func (s *Slice) EndsAfter(key string, keyCount int64) bool {
+	s.keyCount += keyCount
+	if s.isOverdue.Load() {
+		s.checkpoint = key
+	}
+	return s.checkpoint != ""
+}
+
+// Restart forgets the keys that were processed.
+func (s *Slice) Restart() { s.keyCount, s.checkpoint = 0, "" }
+
+// A Task runs one wire.ScanTask.
+type Task struct {
+	// State is what the earlier tasks and steps have found.
+	State *wire.ScanState
+
+	message   *wire.ScanTask
+	isOverdue atomic.Bool
+}
+
+// NewTask returns the task of message. A nil message stands for the whole scan.
+func NewTask(message *wire.ScanTask) *Task {
+	return &Task{State: cmp.Or(proto.CloneOf(message.GetState()), &wire.ScanState{}), message: message}
+}
+
+// HasShard reports whether other tasks of the scan may be running.
+func (t *Task) HasShard() bool { return t.message.GetShard() != nil }
+
+// GetSliceKeyCount returns zero if slices have no limit.
+func (t *Task) GetSliceKeyCount() int64 { return t.message.GetSliceKeyCount() }
+
+// Run runs the task, and returns nil if that has ended the scan. getStep returns nil after the last step.
+func (t *Task) Run(ctx context.Context, getStep func(index uint32) *Step) (*wire.ScanProgress, error) {
+	if t.GetSliceKeyCount() > 0 {
+		defer time.AfterFunc(MaxSliceDuration, func() { t.isOverdue.Store(true) }).Stop()
+	}
+	index := t.message.GetStep()
+	if t.HasShard() {
+		return t.runShard(ctx, getStep(index))
+	}
+	for ; getStep(index) != nil; index++ {
+		remaining, err := t.runStep(ctx, getStep(index))
+		if err != nil {
+			return nil, err
+		}
+		if len(remaining) > 0 || t.isOverdue.Load() && getStep(index+1) != nil {
+			return &wire.ScanProgress{NextStep: index + 1, State: t.State, Remaining: encodePieces(remaining)}, nil
+		}
+	}
+	return nil, nil
+}
+
+// runStep returns what it leaves to tasks with shards.
+func (t *Task) runStep(ctx context.Context, step *Step) (remaining []Piece, _ error) {
+	if step.Run != nil {
+		return nil, step.Run(ctx)
+	}
+	space, err := step.Open(ctx)
+	if space == nil || err != nil {
+		return nil, err
+	}
+	var rest store.KeyRange
+	limit, err := t.findLimit(ctx, space, rest)
+	if err != nil {
+		return nil, err
+	}
+	if limit == "" {
+		slice := t.newSlice(rest)
+		if err := step.Scan(ctx, slice); err != nil {
+			return nil, err
+		}
+		t.State.Add(slice.Found)
+		if rest.StartAfter = slice.checkpoint; rest.StartAfter == "" {
+			return nil, nil
+		}
+	}
+	return space.SplitRange(ctx, rest, max(int(t.message.GetSplitCount()), 1))
+}
+
+func (t *Task) runShard(ctx context.Context, step *Step) (*wire.ScanProgress, error) {
+	startTime := time.Now()
+	shard := t.message.GetShard()
+	keys := store.KeyRange{
+		StartAfter: string(shard.GetKeys().GetStartAfter()),
+		LastKey:    string(shard.GetKeys().GetLastKey()),
+	}
+	space, err := step.Open(ctx)
+	if space == nil || err != nil {
+		return &wire.ScanProgress{}, err
+	}
+	estimate := shard.GetEstimatedKeyCount()
+	if count := int(t.message.GetSplitCount()); count > 1 {
+		pieces, err := space.SplitRange(ctx, keys, count)
+		if len(pieces) != 1 || err != nil {
+			return &wire.ScanProgress{Remaining: encodePieces(pieces)}, err
+		}
+		keys, estimate = pieces[0].Keys, pieces[0].EstimatedKeyCount
+	}
+	limit, err := t.findLimit(ctx, space, keys)
+	if err != nil {
+		return nil, err
+	}
+	slice := t.newSlice(store.KeyRange{StartAfter: keys.StartAfter, LastKey: limit})
+	if err := step.Scan(ctx, slice); err != nil {
+		return nil, err
+	}
+	var remaining []Piece
+	if keys.StartAfter = cmp.Or(slice.checkpoint, limit); keys.StartAfter != keys.LastKey {
+		remaining = []Piece{{keys, estimate - slice.keyCount}}
+		if estimate <= slice.keyCount {
+			remaining, err = space.SplitRange(ctx, keys, 1)
+		}
+	}
+	return &wire.ScanProgress{
+		State: slice.Found, Remaining: encodePieces(remaining),
+		ScannedKeyCount: slice.keyCount, ScanNanos: int64(time.Since(startTime)),
+	}, err
+}
+
+// findLimit bounds a slice in advance, so that no listing prefetches pages beyond it.
+func (t *Task) findLimit(ctx context.Context, space Space, keys store.KeyRange) (string, error) {
+	if t.GetSliceKeyCount() == 0 {
+		return keys.LastKey, nil
+	}
+	return space.FindLimit(ctx, keys, t.GetSliceKeyCount())
+}
+
+func (t *Task) newSlice(keys store.KeyRange) *Slice {
+	return &Slice{Keys: keys, Found: &wire.ScanState{}, isOverdue: &t.isOverdue}
+}
+
+func encodePieces(pieces []Piece) (shards []*wire.Shard) {
+	for _, piece := range pieces {
+		keys := &wire.KeyRange{StartAfter: []byte(piece.Keys.StartAfter), LastKey: []byte(piece.Keys.LastKey)}
+		shards = append(shards, &wire.Shard{Keys: keys, EstimatedKeyCount: piece.EstimatedKeyCount})
+	}
+	return shards
+}
+
+// RunWhole passes all keys to process as one slice without a time limit, and returns what it has found.
+func RunWhole(ctx context.Context, process func(context.Context, *Slice) error) (*wire.ScanState, error) {
+	slice := NewTask(nil).newSlice(store.KeyRange{})
+	return slice.Found, process(ctx, slice)
+}
