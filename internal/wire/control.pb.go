@@ -290,7 +290,11 @@ type Peer struct {
 	Draining bool `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
 	// A suspected gateway is silent but may return. It gets no new chunks or calls, nobody waits for its answers,
 	// and what it holds is resent from other holders.
-	Suspected     bool `protobuf:"varint,5,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	Suspected bool `protobuf:"varint,5,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	// The complement of the gateway's SlotMask, which is therefore zero in a small fleet.
+	UncoveredSlots uint64 `protobuf:"fixed64,6,opt,name=uncovered_slots,json=uncoveredSlots,proto3" json:"uncovered_slots,omitempty"`
+	// The slots that it has lately given up, and for which it may still have chunks or calls.
+	FormerSlots   uint64 `protobuf:"fixed64,7,opt,name=former_slots,json=formerSlots,proto3" json:"former_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,13 +364,29 @@ func (x *Peer) GetSuspected() bool {
 	return false
 }
 
+func (x *Peer) GetUncoveredSlots() uint64 {
+	if x != nil {
+		return x.UncoveredSlots
+	}
+	return 0
+}
+
+func (x *Peer) GetFormerSlots() uint64 {
+	if x != nil {
+		return x.FormerSlots
+	}
+	return 0
+}
+
 type Directive struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	Mode                   GatewayMode            `protobuf:"varint,1,opt,name=mode,proto3,enum=hopcopy.v1.GatewayMode" json:"mode,omitempty"`
 	LeaseDeadlineUnixNanos int64                  `protobuf:"varint,2,opt,name=lease_deadline_unix_nanos,json=leaseDeadlineUnixNanos,proto3" json:"lease_deadline_unix_nanos,omitempty"`
 	Grant                  *Grant                 `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
 	Assignment             *Assignment            `protobuf:"bytes,4,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	Topology               *Topology              `protobuf:"bytes,5,opt,name=topology,proto3" json:"topology,omitempty"`
+	// The first topology of a stream is whole, and each later one is a delta.
+	Topology      *Topology      `protobuf:"bytes,5,opt,name=topology,proto3" json:"topology,omitempty"`
+	TopologyDelta *TopologyDelta `protobuf:"bytes,9,opt,name=topology_delta,json=topologyDelta,proto3" json:"topology_delta,omitempty"`
 	// A task is never revoked from a live gateway. A repeated ID is not run again.
 	Tasks []*Task `protobuf:"bytes,6,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// Tasks whose results are committed, and which the gateway may forget.
@@ -442,6 +462,13 @@ func (x *Directive) GetAssignment() *Assignment {
 func (x *Directive) GetTopology() *Topology {
 	if x != nil {
 		return x.Topology
+	}
+	return nil
+}
+
+func (x *Directive) GetTopologyDelta() *TopologyDelta {
+	if x != nil {
+		return x.TopologyDelta
 	}
 	return nil
 }
@@ -843,8 +870,10 @@ type Topology struct {
 	SourceRegion string                 `protobuf:"bytes,2,opt,name=source_region,json=sourceRegion,proto3" json:"source_region,omitempty"`
 	// Indexed like JobSpec.destinations. Regions may repeat or equal source_region.
 	DestinationRegions []string `protobuf:"bytes,3,rep,name=destination_regions,json=destinationRegions,proto3" json:"destination_regions,omitempty"`
-	// The live gateways of the job. A gateway that leaves this list never returns.
+	// The live gateways that have lately shared a slot with this one, itself included, sorted by ID.
 	Peers []*Peer `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
+	// The active source gateways of the whole job, which share the routes' rates.
+	SourceCount int32 `protobuf:"varint,12,opt,name=source_count,json=sourceCount,proto3" json:"source_count,omitempty"`
 	// Wire rates summed over all source gateways. Only source gateways get routes.
 	Routes []*v1.Route `protobuf:"bytes,5,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Links from relay regions that no route uses, over which their gateways may resend the lost chunks that they retain.
@@ -939,6 +968,13 @@ func (x *Topology) GetPeers() []*Peer {
 		return x.Peers
 	}
 	return nil
+}
+
+func (x *Topology) GetSourceCount() int32 {
+	if x != nil {
+		return x.SourceCount
+	}
+	return 0
 }
 
 func (x *Topology) GetRoutes() []*v1.Route {
@@ -1060,6 +1096,85 @@ func (x *Topology) GetClaimedDestinationMask() uint32 {
 	return 0
 }
 
+// A TopologyDelta is the difference between two consecutive topologies of one control stream.
+type TopologyDelta struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	BaseEpoch uint64                 `protobuf:"varint,1,opt,name=base_epoch,json=baseEpoch,proto3" json:"base_epoch,omitempty"`
+	// The new and the changed peers, and the values of replaced_fields.
+	Values *Topology `protobuf:"bytes,2,opt,name=values,proto3" json:"values,omitempty"`
+	// Field numbers of Topology.
+	ReplacedFields        []int32  `protobuf:"varint,3,rep,packed,name=replaced_fields,json=replacedFields,proto3" json:"replaced_fields,omitempty"`
+	RemovedPeerIds        []string `protobuf:"bytes,4,rep,name=removed_peer_ids,json=removedPeerIds,proto3" json:"removed_peer_ids,omitempty"`
+	AddedFencedGatewayIds []string `protobuf:"bytes,5,rep,name=added_fenced_gateway_ids,json=addedFencedGatewayIds,proto3" json:"added_fenced_gateway_ids,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *TopologyDelta) Reset() {
+	*x = TopologyDelta{}
+	mi := &file_wire_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopologyDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopologyDelta) ProtoMessage() {}
+
+func (x *TopologyDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopologyDelta.ProtoReflect.Descriptor instead.
+func (*TopologyDelta) Descriptor() ([]byte, []int) {
+	return file_wire_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TopologyDelta) GetBaseEpoch() uint64 {
+	if x != nil {
+		return x.BaseEpoch
+	}
+	return 0
+}
+
+func (x *TopologyDelta) GetValues() *Topology {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *TopologyDelta) GetReplacedFields() []int32 {
+	if x != nil {
+		return x.ReplacedFields
+	}
+	return nil
+}
+
+func (x *TopologyDelta) GetRemovedPeerIds() []string {
+	if x != nil {
+		return x.RemovedPeerIds
+	}
+	return nil
+}
+
+func (x *TopologyDelta) GetAddedFencedGatewayIds() []string {
+	if x != nil {
+		return x.AddedFencedGatewayIds
+	}
+	return nil
+}
+
 type OutgoingLink struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Region   string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -1067,11 +1182,11 @@ type OutgoingLink struct {
 	// This gateway's planned rate. Zero on a link that carries only messages.
 	Gbps  float64 `protobuf:"fixed64,3,opt,name=gbps,proto3" json:"gbps,omitempty"`
 	RttMs float64 `protobuf:"fixed64,4,opt,name=rtt_ms,json=rttMs,proto3" json:"rtt_ms,omitempty"`
-	// Parallel connections from this gateway, summed over the region's peers.
+	// Parallel connections from this gateway, summed over its neighbors in the region.
 	ConnectionCount int32 `protobuf:"varint,5,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
 	// What a new session may send to one peer before that peer has granted credit.
 	InitialCreditBytes uint32 `protobuf:"varint,6,opt,name=initial_credit_bytes,json=initialCreditBytes,proto3" json:"initial_credit_bytes,omitempty"`
-	// The planned gateways of the region, of which some may still be starting.
+	// The planned neighbors in the region, of which some may still be starting.
 	ExpectedPeerCount int32 `protobuf:"varint,7,opt,name=expected_peer_count,json=expectedPeerCount,proto3" json:"expected_peer_count,omitempty"`
 	// No route or message path starts on this link, so its connections are dialed only for a large reply.
 	DialsOnDemand bool `protobuf:"varint,8,opt,name=dials_on_demand,json=dialsOnDemand,proto3" json:"dials_on_demand,omitempty"`
@@ -1083,7 +1198,7 @@ type OutgoingLink struct {
 
 func (x *OutgoingLink) Reset() {
 	*x = OutgoingLink{}
-	mi := &file_wire_control_proto_msgTypes[8]
+	mi := &file_wire_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1210,7 @@ func (x *OutgoingLink) String() string {
 func (*OutgoingLink) ProtoMessage() {}
 
 func (x *OutgoingLink) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[8]
+	mi := &file_wire_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1223,7 @@ func (x *OutgoingLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutgoingLink.ProtoReflect.Descriptor instead.
 func (*OutgoingLink) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{8}
+	return file_wire_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OutgoingLink) GetRegion() string {
@@ -1183,7 +1298,7 @@ type RegionPath struct {
 
 func (x *RegionPath) Reset() {
 	*x = RegionPath{}
-	mi := &file_wire_control_proto_msgTypes[9]
+	mi := &file_wire_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1310,7 @@ func (x *RegionPath) String() string {
 func (*RegionPath) ProtoMessage() {}
 
 func (x *RegionPath) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[9]
+	mi := &file_wire_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1323,7 @@ func (x *RegionPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionPath.ProtoReflect.Descriptor instead.
 func (*RegionPath) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{9}
+	return file_wire_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegionPath) GetRegions() []string {
@@ -1235,7 +1350,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_wire_control_proto_msgTypes[10]
+	mi := &file_wire_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1362,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[10]
+	mi := &file_wire_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1375,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{10}
+	return file_wire_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Task) GetId() uint64 {
@@ -1362,7 +1477,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_wire_control_proto_msgTypes[11]
+	mi := &file_wire_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1489,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[11]
+	mi := &file_wire_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1502,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{11}
+	return file_wire_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pass) GetNumber() uint32 {
@@ -1422,7 +1537,7 @@ type PrivateMasks struct {
 
 func (x *PrivateMasks) Reset() {
 	*x = PrivateMasks{}
-	mi := &file_wire_control_proto_msgTypes[12]
+	mi := &file_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1549,7 @@ func (x *PrivateMasks) String() string {
 func (*PrivateMasks) ProtoMessage() {}
 
 func (x *PrivateMasks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[12]
+	mi := &file_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1562,7 @@ func (x *PrivateMasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrivateMasks.ProtoReflect.Descriptor instead.
 func (*PrivateMasks) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{12}
+	return file_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PrivateMasks) GetGroup() uint32 {
@@ -1479,7 +1594,7 @@ type FencingToken struct {
 
 func (x *FencingToken) Reset() {
 	*x = FencingToken{}
-	mi := &file_wire_control_proto_msgTypes[13]
+	mi := &file_wire_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1606,7 @@ func (x *FencingToken) String() string {
 func (*FencingToken) ProtoMessage() {}
 
 func (x *FencingToken) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[13]
+	mi := &file_wire_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1619,7 @@ func (x *FencingToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FencingToken.ProtoReflect.Descriptor instead.
 func (*FencingToken) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{13}
+	return file_wire_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FencingToken) GetJobId() string {
@@ -1555,7 +1670,7 @@ type ListTask struct {
 
 func (x *ListTask) Reset() {
 	*x = ListTask{}
-	mi := &file_wire_control_proto_msgTypes[14]
+	mi := &file_wire_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1682,7 @@ func (x *ListTask) String() string {
 func (*ListTask) ProtoMessage() {}
 
 func (x *ListTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[14]
+	mi := &file_wire_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1695,7 @@ func (x *ListTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTask.ProtoReflect.Descriptor instead.
 func (*ListTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{14}
+	return file_wire_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListTask) GetCheckpoint() *ListCheckpoint {
@@ -1656,7 +1771,7 @@ type ListCheckpoint struct {
 
 func (x *ListCheckpoint) Reset() {
 	*x = ListCheckpoint{}
-	mi := &file_wire_control_proto_msgTypes[15]
+	mi := &file_wire_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1783,7 @@ func (x *ListCheckpoint) String() string {
 func (*ListCheckpoint) ProtoMessage() {}
 
 func (x *ListCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[15]
+	mi := &file_wire_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1796,7 @@ func (x *ListCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpoint.ProtoReflect.Descriptor instead.
 func (*ListCheckpoint) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{15}
+	return file_wire_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListCheckpoint) GetLastKey() []byte {
@@ -1794,7 +1909,7 @@ type OpenDirectory struct {
 
 func (x *OpenDirectory) Reset() {
 	*x = OpenDirectory{}
-	mi := &file_wire_control_proto_msgTypes[16]
+	mi := &file_wire_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1921,7 @@ func (x *OpenDirectory) String() string {
 func (*OpenDirectory) ProtoMessage() {}
 
 func (x *OpenDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[16]
+	mi := &file_wire_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1934,7 @@ func (x *OpenDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDirectory.ProtoReflect.Descriptor instead.
 func (*OpenDirectory) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{16}
+	return file_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OpenDirectory) GetFirstSegment() uint64 {
@@ -1850,7 +1965,7 @@ type ListBatch struct {
 
 func (x *ListBatch) Reset() {
 	*x = ListBatch{}
-	mi := &file_wire_control_proto_msgTypes[17]
+	mi := &file_wire_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1977,7 @@ func (x *ListBatch) String() string {
 func (*ListBatch) ProtoMessage() {}
 
 func (x *ListBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[17]
+	mi := &file_wire_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1990,7 @@ func (x *ListBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatch.ProtoReflect.Descriptor instead.
 func (*ListBatch) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{17}
+	return file_wire_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListBatch) GetTaskId() uint64 {
@@ -1954,7 +2069,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_wire_control_proto_msgTypes[18]
+	mi := &file_wire_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2081,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[18]
+	mi := &file_wire_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2094,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{18}
+	return file_wire_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Segment) GetIndex() uint64 {
@@ -2129,7 +2244,7 @@ type LostRange struct {
 
 func (x *LostRange) Reset() {
 	*x = LostRange{}
-	mi := &file_wire_control_proto_msgTypes[19]
+	mi := &file_wire_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2256,7 @@ func (x *LostRange) String() string {
 func (*LostRange) ProtoMessage() {}
 
 func (x *LostRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[19]
+	mi := &file_wire_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2269,7 @@ func (x *LostRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
 func (*LostRange) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{19}
+	return file_wire_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LostRange) GetCompletionIndex() uint64 {
@@ -2195,7 +2310,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_wire_control_proto_msgTypes[20]
+	mi := &file_wire_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2322,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[20]
+	mi := &file_wire_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2335,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{20}
+	return file_wire_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Volume) GetObjects() int64 {
@@ -2262,7 +2377,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_wire_control_proto_msgTypes[21]
+	mi := &file_wire_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2389,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[21]
+	mi := &file_wire_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2402,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{21}
+	return file_wire_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Demand) GetDestinationMask() uint32 {
@@ -2395,7 +2510,7 @@ type SegmentTask struct {
 
 func (x *SegmentTask) Reset() {
 	*x = SegmentTask{}
-	mi := &file_wire_control_proto_msgTypes[22]
+	mi := &file_wire_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2522,7 @@ func (x *SegmentTask) String() string {
 func (*SegmentTask) ProtoMessage() {}
 
 func (x *SegmentTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[22]
+	mi := &file_wire_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2535,7 @@ func (x *SegmentTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentTask.ProtoReflect.Descriptor instead.
 func (*SegmentTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{22}
+	return file_wire_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SegmentTask) GetIndex() uint64 {
@@ -2564,7 +2679,7 @@ type FinishTask struct {
 
 func (x *FinishTask) Reset() {
 	*x = FinishTask{}
-	mi := &file_wire_control_proto_msgTypes[23]
+	mi := &file_wire_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2691,7 @@ func (x *FinishTask) String() string {
 func (*FinishTask) ProtoMessage() {}
 
 func (x *FinishTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[23]
+	mi := &file_wire_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2704,7 @@ func (x *FinishTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishTask.ProtoReflect.Descriptor instead.
 func (*FinishTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{23}
+	return file_wire_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FinishTask) GetDestinationIndex() uint32 {
@@ -2700,7 +2815,7 @@ type ProbeTask struct {
 
 func (x *ProbeTask) Reset() {
 	*x = ProbeTask{}
-	mi := &file_wire_control_proto_msgTypes[24]
+	mi := &file_wire_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2827,7 @@ func (x *ProbeTask) String() string {
 func (*ProbeTask) ProtoMessage() {}
 
 func (x *ProbeTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[24]
+	mi := &file_wire_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2840,7 @@ func (x *ProbeTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeTask.ProtoReflect.Descriptor instead.
 func (*ProbeTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{24}
+	return file_wire_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProbeTask) GetLimits() *v1.LinkProbe {
@@ -2794,7 +2909,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_wire_control_proto_msgTypes[25]
+	mi := &file_wire_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2921,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[25]
+	mi := &file_wire_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2934,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{25}
+	return file_wire_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TaskResult) GetTaskId() uint64 {
@@ -3074,7 +3189,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_wire_control_proto_msgTypes[26]
+	mi := &file_wire_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3201,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[26]
+	mi := &file_wire_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3214,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{26}
+	return file_wire_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Report) GetAddress() string {
@@ -3370,7 +3485,7 @@ type WaitTimes struct {
 
 func (x *WaitTimes) Reset() {
 	*x = WaitTimes{}
-	mi := &file_wire_control_proto_msgTypes[27]
+	mi := &file_wire_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3497,7 @@ func (x *WaitTimes) String() string {
 func (*WaitTimes) ProtoMessage() {}
 
 func (x *WaitTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[27]
+	mi := &file_wire_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3510,7 @@ func (x *WaitTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTimes.ProtoReflect.Descriptor instead.
 func (*WaitTimes) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{27}
+	return file_wire_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WaitTimes) GetLinkNanos() int64 {
@@ -3449,7 +3564,7 @@ type StoreSample struct {
 
 func (x *StoreSample) Reset() {
 	*x = StoreSample{}
-	mi := &file_wire_control_proto_msgTypes[28]
+	mi := &file_wire_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3461,7 +3576,7 @@ func (x *StoreSample) String() string {
 func (*StoreSample) ProtoMessage() {}
 
 func (x *StoreSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[28]
+	mi := &file_wire_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3474,7 +3589,7 @@ func (x *StoreSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSample.ProtoReflect.Descriptor instead.
 func (*StoreSample) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{28}
+	return file_wire_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoreSample) GetSalt() uint64 {
@@ -3524,7 +3639,7 @@ type SampledObject struct {
 
 func (x *SampledObject) Reset() {
 	*x = SampledObject{}
-	mi := &file_wire_control_proto_msgTypes[29]
+	mi := &file_wire_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3651,7 @@ func (x *SampledObject) String() string {
 func (*SampledObject) ProtoMessage() {}
 
 func (x *SampledObject) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[29]
+	mi := &file_wire_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3664,7 @@ func (x *SampledObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledObject.ProtoReflect.Descriptor instead.
 func (*SampledObject) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{29}
+	return file_wire_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SampledObject) GetIdentity() uint32 {
@@ -3583,7 +3698,7 @@ type LinkReport struct {
 	DeliveredBytes int64 `protobuf:"varint,4,opt,name=delivered_bytes,json=deliveredBytes,proto3" json:"delivered_bytes,omitempty"`
 	// Time in which chunks had credit and money but waited for the network or for the link's pacer.
 	NetworkLimitedNanos int64 `protobuf:"varint,5,opt,name=network_limited_nanos,json=networkLimitedNanos,proto3" json:"network_limited_nanos,omitempty"`
-	// No peer of the region answers. Not cumulative.
+	// No neighbor in the region answers. Not cumulative.
 	Unreachable bool `protobuf:"varint,6,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// The parts of billed_bytes that were packet headers and TCP ACKs, and TCP retransmissions.
 	HeaderBytes        int64 `protobuf:"varint,7,opt,name=header_bytes,json=headerBytes,proto3" json:"header_bytes,omitempty"`
@@ -3598,7 +3713,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_wire_control_proto_msgTypes[30]
+	mi := &file_wire_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3725,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[30]
+	mi := &file_wire_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3738,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{30}
+	return file_wire_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LinkReport) GetRegion() string {
@@ -3716,13 +3831,15 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x12needs_store_access\x18\n" +
 	" \x01(\bR\x10needsStoreAccess\x12#\n" +
 	"\rinstance_type\x18< \x01(\tR\finstanceType\x12#\n" +
-	"\rnetwork_class\x18= \x01(\tR\fnetworkClass\"\x82\x01\n" +
+	"\rnetwork_class\x18= \x01(\tR\fnetworkClass\"\xce\x01\n" +
 	"\x04Peer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x1c\n" +
-	"\tsuspected\x18\x05 \x01(\bR\tsuspected\"\xea\x03\n" +
+	"\tsuspected\x18\x05 \x01(\bR\tsuspected\x12'\n" +
+	"\x0funcovered_slots\x18\x06 \x01(\x06R\x0euncoveredSlots\x12!\n" +
+	"\fformer_slots\x18\a \x01(\x06R\vformerSlots\"\xac\x04\n" +
 	"\tDirective\x12+\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x17.hopcopy.v1.GatewayModeR\x04mode\x129\n" +
 	"\x19lease_deadline_unix_nanos\x18\x02 \x01(\x03R\x16leaseDeadlineUnixNanos\x12'\n" +
@@ -3730,7 +3847,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x04 \x01(\v2\x16.hopcopy.v1.AssignmentR\n" +
 	"assignment\x120\n" +
-	"\btopology\x18\x05 \x01(\v2\x14.hopcopy.v1.TopologyR\btopology\x12&\n" +
+	"\btopology\x18\x05 \x01(\v2\x14.hopcopy.v1.TopologyR\btopology\x12@\n" +
+	"\x0etopology_delta\x18\t \x01(\v2\x19.hopcopy.v1.TopologyDeltaR\rtopologyDelta\x12&\n" +
 	"\x05tasks\x18\x06 \x03(\v2\x10.hopcopy.v1.TaskR\x05tasks\x12(\n" +
 	"\x10settled_task_ids\x18\a \x03(\x04R\x0esettledTaskIds\x126\n" +
 	"\x17committed_segment_count\x18\b \x01(\x04R\x15committedSegmentCount\x12/\n" +
@@ -3765,12 +3883,13 @@ const file_wire_control_proto_rawDesc = "" +
 	"\fEnclosingJob\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\x86\b\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\xa9\b\n" +
 	"\bTopology\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rsource_region\x18\x02 \x01(\tR\fsourceRegion\x12/\n" +
 	"\x13destination_regions\x18\x03 \x03(\tR\x12destinationRegions\x12&\n" +
-	"\x05peers\x18\x04 \x03(\v2\x10.hopcopy.v1.PeerR\x05peers\x12)\n" +
+	"\x05peers\x18\x04 \x03(\v2\x10.hopcopy.v1.PeerR\x05peers\x12!\n" +
+	"\fsource_count\x18\f \x01(\x05R\vsourceCount\x12)\n" +
 	"\x06routes\x18\x05 \x03(\v2\x11.hopcopy.v1.RouteR\x06routes\x124\n" +
 	"\fresend_links\x18\x83\x01 \x03(\v2\x10.hopcopy.v1.LinkR\vresendLinks\x12.\n" +
 	"\x05links\x18\x06 \x03(\v2\x18.hopcopy.v1.OutgoingLinkR\x05links\x12;\n" +
@@ -3792,7 +3911,14 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x18claimed_destination_mask\x18  \x01(\rR\x16claimedDestinationMask\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc9\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xe8\x01\n" +
+	"\rTopologyDelta\x12\x1d\n" +
+	"\n" +
+	"base_epoch\x18\x01 \x01(\x04R\tbaseEpoch\x12,\n" +
+	"\x06values\x18\x02 \x01(\v2\x14.hopcopy.v1.TopologyR\x06values\x12'\n" +
+	"\x0freplaced_fields\x18\x03 \x03(\x05R\x0ereplacedFields\x12(\n" +
+	"\x10removed_peer_ids\x18\x04 \x03(\tR\x0eremovedPeerIds\x127\n" +
+	"\x18added_fenced_gateway_ids\x18\x05 \x03(\tR\x15addedFencedGatewayIds\"\xc9\x02\n" +
 	"\fOutgoingLink\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\n" +
@@ -4090,7 +4216,7 @@ func file_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_wire_control_proto_goTypes = []any{
 	(GatewayMode)(0),           // 0: hopcopy.v1.GatewayMode
 	(TaskOutcome)(0),           // 1: hopcopy.v1.TaskOutcome
@@ -4102,46 +4228,47 @@ var file_wire_control_proto_goTypes = []any{
 	(*RootHistory)(nil),        // 7: hopcopy.v1.RootHistory
 	(*EnclosingJob)(nil),       // 8: hopcopy.v1.EnclosingJob
 	(*Topology)(nil),           // 9: hopcopy.v1.Topology
-	(*OutgoingLink)(nil),       // 10: hopcopy.v1.OutgoingLink
-	(*RegionPath)(nil),         // 11: hopcopy.v1.RegionPath
-	(*Task)(nil),               // 12: hopcopy.v1.Task
-	(*Pass)(nil),               // 13: hopcopy.v1.Pass
-	(*PrivateMasks)(nil),       // 14: hopcopy.v1.PrivateMasks
-	(*FencingToken)(nil),       // 15: hopcopy.v1.FencingToken
-	(*ListTask)(nil),           // 16: hopcopy.v1.ListTask
-	(*ListCheckpoint)(nil),     // 17: hopcopy.v1.ListCheckpoint
-	(*OpenDirectory)(nil),      // 18: hopcopy.v1.OpenDirectory
-	(*ListBatch)(nil),          // 19: hopcopy.v1.ListBatch
-	(*Segment)(nil),            // 20: hopcopy.v1.Segment
-	(*LostRange)(nil),          // 21: hopcopy.v1.LostRange
-	(*Volume)(nil),             // 22: hopcopy.v1.Volume
-	(*Demand)(nil),             // 23: hopcopy.v1.Demand
-	(*SegmentTask)(nil),        // 24: hopcopy.v1.SegmentTask
-	(*FinishTask)(nil),         // 25: hopcopy.v1.FinishTask
-	(*ProbeTask)(nil),          // 26: hopcopy.v1.ProbeTask
-	(*TaskResult)(nil),         // 27: hopcopy.v1.TaskResult
-	(*Report)(nil),             // 28: hopcopy.v1.Report
-	(*WaitTimes)(nil),          // 29: hopcopy.v1.WaitTimes
-	(*StoreSample)(nil),        // 30: hopcopy.v1.StoreSample
-	(*SampledObject)(nil),      // 31: hopcopy.v1.SampledObject
-	(*LinkReport)(nil),         // 32: hopcopy.v1.LinkReport
-	nil,                        // 33: hopcopy.v1.Topology.StoreIdentitiesEntry
-	nil,                        // 34: hopcopy.v1.ListCheckpoint.DemandBytesEntry
-	nil,                        // 35: hopcopy.v1.Report.StoreIdentitiesEntry
-	(*v1.JobSpec)(nil),         // 36: hopcopy.v1.JobSpec
-	(*v1.Route)(nil),           // 37: hopcopy.v1.Route
-	(*v1.Link)(nil),            // 38: hopcopy.v1.Link
-	(*ReuseTerms)(nil),         // 39: hopcopy.v1.ReuseTerms
-	(*v1.ObjectFailure)(nil),   // 40: hopcopy.v1.ObjectFailure
-	(*v1.Omissions)(nil),       // 41: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),    // 42: hopcopy.v1.ObjectCounts
-	(*ScanTask)(nil),           // 43: hopcopy.v1.ScanTask
-	(*v1.LinkProbe)(nil),       // 44: hopcopy.v1.LinkProbe
-	(*v1.ContentSample)(nil),   // 45: hopcopy.v1.ContentSample
-	(*v1.LinkMeasurement)(nil), // 46: hopcopy.v1.LinkMeasurement
-	(*v1.SelectionReport)(nil), // 47: hopcopy.v1.SelectionReport
-	(*ScanProgress)(nil),       // 48: hopcopy.v1.ScanProgress
-	(*emptypb.Empty)(nil),      // 49: google.protobuf.Empty
+	(*TopologyDelta)(nil),      // 10: hopcopy.v1.TopologyDelta
+	(*OutgoingLink)(nil),       // 11: hopcopy.v1.OutgoingLink
+	(*RegionPath)(nil),         // 12: hopcopy.v1.RegionPath
+	(*Task)(nil),               // 13: hopcopy.v1.Task
+	(*Pass)(nil),               // 14: hopcopy.v1.Pass
+	(*PrivateMasks)(nil),       // 15: hopcopy.v1.PrivateMasks
+	(*FencingToken)(nil),       // 16: hopcopy.v1.FencingToken
+	(*ListTask)(nil),           // 17: hopcopy.v1.ListTask
+	(*ListCheckpoint)(nil),     // 18: hopcopy.v1.ListCheckpoint
+	(*OpenDirectory)(nil),      // 19: hopcopy.v1.OpenDirectory
+	(*ListBatch)(nil),          // 20: hopcopy.v1.ListBatch
+	(*Segment)(nil),            // 21: hopcopy.v1.Segment
+	(*LostRange)(nil),          // 22: hopcopy.v1.LostRange
+	(*Volume)(nil),             // 23: hopcopy.v1.Volume
+	(*Demand)(nil),             // 24: hopcopy.v1.Demand
+	(*SegmentTask)(nil),        // 25: hopcopy.v1.SegmentTask
+	(*FinishTask)(nil),         // 26: hopcopy.v1.FinishTask
+	(*ProbeTask)(nil),          // 27: hopcopy.v1.ProbeTask
+	(*TaskResult)(nil),         // 28: hopcopy.v1.TaskResult
+	(*Report)(nil),             // 29: hopcopy.v1.Report
+	(*WaitTimes)(nil),          // 30: hopcopy.v1.WaitTimes
+	(*StoreSample)(nil),        // 31: hopcopy.v1.StoreSample
+	(*SampledObject)(nil),      // 32: hopcopy.v1.SampledObject
+	(*LinkReport)(nil),         // 33: hopcopy.v1.LinkReport
+	nil,                        // 34: hopcopy.v1.Topology.StoreIdentitiesEntry
+	nil,                        // 35: hopcopy.v1.ListCheckpoint.DemandBytesEntry
+	nil,                        // 36: hopcopy.v1.Report.StoreIdentitiesEntry
+	(*v1.JobSpec)(nil),         // 37: hopcopy.v1.JobSpec
+	(*v1.Route)(nil),           // 38: hopcopy.v1.Route
+	(*v1.Link)(nil),            // 39: hopcopy.v1.Link
+	(*ReuseTerms)(nil),         // 40: hopcopy.v1.ReuseTerms
+	(*v1.ObjectFailure)(nil),   // 41: hopcopy.v1.ObjectFailure
+	(*v1.Omissions)(nil),       // 42: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),    // 43: hopcopy.v1.ObjectCounts
+	(*ScanTask)(nil),           // 44: hopcopy.v1.ScanTask
+	(*v1.LinkProbe)(nil),       // 45: hopcopy.v1.LinkProbe
+	(*v1.ContentSample)(nil),   // 46: hopcopy.v1.ContentSample
+	(*v1.LinkMeasurement)(nil), // 47: hopcopy.v1.LinkMeasurement
+	(*v1.SelectionReport)(nil), // 48: hopcopy.v1.SelectionReport
+	(*ScanProgress)(nil),       // 49: hopcopy.v1.ScanProgress
+	(*emptypb.Empty)(nil),      // 50: google.protobuf.Empty
 }
 var file_wire_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -4149,76 +4276,78 @@ var file_wire_control_proto_depIdxs = []int32{
 	5,  // 2: hopcopy.v1.Directive.grant:type_name -> hopcopy.v1.Grant
 	6,  // 3: hopcopy.v1.Directive.assignment:type_name -> hopcopy.v1.Assignment
 	9,  // 4: hopcopy.v1.Directive.topology:type_name -> hopcopy.v1.Topology
-	12, // 5: hopcopy.v1.Directive.tasks:type_name -> hopcopy.v1.Task
-	36, // 6: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
-	8,  // 7: hopcopy.v1.Assignment.enclosing_jobs:type_name -> hopcopy.v1.EnclosingJob
-	7,  // 8: hopcopy.v1.Assignment.root_histories:type_name -> hopcopy.v1.RootHistory
-	3,  // 9: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
-	37, // 10: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
-	38, // 11: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
-	10, // 12: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
-	11, // 13: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
-	33, // 14: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
-	13, // 15: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
-	16, // 16: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
-	24, // 17: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
-	25, // 18: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
-	26, // 19: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
-	14, // 20: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
-	13, // 21: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
-	17, // 22: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	39, // 23: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
-	22, // 24: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
-	18, // 25: hopcopy.v1.ListCheckpoint.open_directories:type_name -> hopcopy.v1.OpenDirectory
-	14, // 26: hopcopy.v1.ListCheckpoint.private_masks:type_name -> hopcopy.v1.PrivateMasks
-	22, // 27: hopcopy.v1.ListCheckpoint.hashed:type_name -> hopcopy.v1.Volume
-	34, // 28: hopcopy.v1.ListCheckpoint.demand_bytes:type_name -> hopcopy.v1.ListCheckpoint.DemandBytesEntry
-	20, // 29: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
-	17, // 30: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	40, // 31: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
-	22, // 32: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
-	22, // 33: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
-	22, // 34: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
-	23, // 35: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
-	21, // 36: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
-	41, // 37: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
-	42, // 38: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
-	22, // 39: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
-	22, // 40: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
-	22, // 41: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
-	21, // 42: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
-	22, // 43: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	43, // 44: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
-	44, // 45: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
-	1,  // 46: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	22, // 47: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	42, // 48: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
-	40, // 49: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	45, // 50: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
-	20, // 51: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
-	46, // 52: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	47, // 53: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
-	23, // 54: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
-	22, // 55: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
-	48, // 56: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
-	5,  // 57: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	32, // 58: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	27, // 59: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	19, // 60: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	35, // 61: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	30, // 62: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	29, // 63: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
-	23, // 64: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	31, // 65: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	28, // 66: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	49, // 67: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 68: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	49, // 69: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	68, // [68:70] is the sub-list for method output_type
-	66, // [66:68] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	10, // 5: hopcopy.v1.Directive.topology_delta:type_name -> hopcopy.v1.TopologyDelta
+	13, // 6: hopcopy.v1.Directive.tasks:type_name -> hopcopy.v1.Task
+	37, // 7: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
+	8,  // 8: hopcopy.v1.Assignment.enclosing_jobs:type_name -> hopcopy.v1.EnclosingJob
+	7,  // 9: hopcopy.v1.Assignment.root_histories:type_name -> hopcopy.v1.RootHistory
+	3,  // 10: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
+	38, // 11: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
+	39, // 12: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
+	11, // 13: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
+	12, // 14: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
+	34, // 15: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
+	9,  // 16: hopcopy.v1.TopologyDelta.values:type_name -> hopcopy.v1.Topology
+	14, // 17: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
+	17, // 18: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
+	25, // 19: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
+	26, // 20: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
+	27, // 21: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
+	15, // 22: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
+	14, // 23: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
+	18, // 24: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	40, // 25: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
+	23, // 26: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
+	19, // 27: hopcopy.v1.ListCheckpoint.open_directories:type_name -> hopcopy.v1.OpenDirectory
+	15, // 28: hopcopy.v1.ListCheckpoint.private_masks:type_name -> hopcopy.v1.PrivateMasks
+	23, // 29: hopcopy.v1.ListCheckpoint.hashed:type_name -> hopcopy.v1.Volume
+	35, // 30: hopcopy.v1.ListCheckpoint.demand_bytes:type_name -> hopcopy.v1.ListCheckpoint.DemandBytesEntry
+	21, // 31: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
+	18, // 32: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	41, // 33: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
+	23, // 34: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
+	23, // 35: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
+	23, // 36: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
+	24, // 37: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
+	22, // 38: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
+	42, // 39: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
+	43, // 40: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
+	23, // 41: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
+	23, // 42: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
+	23, // 43: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
+	22, // 44: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
+	23, // 45: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	44, // 46: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
+	45, // 47: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 48: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	23, // 49: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	43, // 50: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
+	41, // 51: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	46, // 52: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
+	21, // 53: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	47, // 54: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	48, // 55: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
+	24, // 56: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
+	23, // 57: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
+	49, // 58: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
+	5,  // 59: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	33, // 60: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	28, // 61: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	20, // 62: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	36, // 63: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	31, // 64: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	30, // 65: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
+	24, // 66: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	32, // 67: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	29, // 68: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	50, // 69: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 70: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	50, // 71: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	70, // [70:72] is the sub-list for method output_type
+	68, // [68:70] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_wire_control_proto_init() }
@@ -4228,21 +4357,21 @@ func file_wire_control_proto_init() {
 	}
 	file_wire_reuse_proto_init()
 	file_wire_scan_proto_init()
-	file_wire_control_proto_msgTypes[10].OneofWrappers = []any{
+	file_wire_control_proto_msgTypes[11].OneofWrappers = []any{
 		(*Task_List)(nil),
 		(*Task_Segment)(nil),
 		(*Task_Finish)(nil),
 		(*Task_Probe)(nil),
 	}
-	file_wire_control_proto_msgTypes[18].OneofWrappers = []any{}
-	file_wire_control_proto_msgTypes[22].OneofWrappers = []any{}
+	file_wire_control_proto_msgTypes[19].OneofWrappers = []any{}
+	file_wire_control_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_control_proto_rawDesc), len(file_wire_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

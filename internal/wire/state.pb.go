@@ -1670,7 +1670,8 @@ type GatewayRecord struct {
 	AssignedSegmentCount int64 `protobuf:"varint,8,opt,name=assigned_segment_count,json=assignedSegmentCount,proto3" json:"assigned_segment_count,omitempty"`
 	BufferBytes          int64 `protobuf:"varint,9,opt,name=buffer_bytes,json=bufferBytes,proto3" json:"buffer_bytes,omitempty"`
 	// Directives that were billed on an earlier stream, that the gateway may never have read, and that are not charged yet.
-	UnmeteredBytes int64 `protobuf:"varint,10,opt,name=unmetered_bytes,json=unmeteredBytes,proto3" json:"unmetered_bytes,omitempty"`
+	UnmeteredBytes int64         `protobuf:"varint,10,opt,name=unmetered_bytes,json=unmeteredBytes,proto3" json:"unmetered_bytes,omitempty"`
+	RingPosition   *RingPosition `protobuf:"bytes,40,opt,name=ring_position,json=ringPosition,proto3" json:"ring_position,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1775,6 +1776,84 @@ func (x *GatewayRecord) GetUnmeteredBytes() int64 {
 	return 0
 }
 
+func (x *GatewayRecord) GetRingPosition() *RingPosition {
+	if x != nil {
+		return x.RingPosition
+	}
+	return nil
+}
+
+// RingPosition holds a gateway's slots, each set as a SlotMask.
+type RingPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Orders the active gateways of a region on the ring. It is zero until the gateway is active.
+	Rank  uint32 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	Slots uint64 `protobuf:"fixed64,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	// All slots that the gateway has had in the current retention period, and in the previous one.
+	PeriodSlots         uint64 `protobuf:"fixed64,3,opt,name=period_slots,json=periodSlots,proto3" json:"period_slots,omitempty"`
+	PreviousPeriodSlots uint64 `protobuf:"fixed64,4,opt,name=previous_period_slots,json=previousPeriodSlots,proto3" json:"previous_period_slots,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *RingPosition) Reset() {
+	*x = RingPosition{}
+	mi := &file_wire_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RingPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RingPosition) ProtoMessage() {}
+
+func (x *RingPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RingPosition.ProtoReflect.Descriptor instead.
+func (*RingPosition) Descriptor() ([]byte, []int) {
+	return file_wire_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RingPosition) GetRank() uint32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *RingPosition) GetSlots() uint64 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *RingPosition) GetPeriodSlots() uint64 {
+	if x != nil {
+		return x.PeriodSlots
+	}
+	return 0
+}
+
+func (x *RingPosition) GetPreviousPeriodSlots() uint64 {
+	if x != nil {
+		return x.PreviousPeriodSlots
+	}
+	return 0
+}
+
 // Account is one gateway's entry in its job's ledger.
 type Account struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -1808,7 +1887,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1899,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1912,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Account) GetStartUnixNanos() int64 {
@@ -1946,7 +2025,7 @@ type VMBilling struct {
 
 func (x *VMBilling) Reset() {
 	*x = VMBilling{}
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2037,7 @@ func (x *VMBilling) String() string {
 func (*VMBilling) ProtoMessage() {}
 
 func (x *VMBilling) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2050,7 @@ func (x *VMBilling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMBilling.ProtoReflect.Descriptor instead.
 func (*VMBilling) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VMBilling) GetUsdPerHour() float64 {
@@ -2022,7 +2101,7 @@ type SegmentRecord struct {
 
 func (x *SegmentRecord) Reset() {
 	*x = SegmentRecord{}
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2113,7 @@ func (x *SegmentRecord) String() string {
 func (*SegmentRecord) ProtoMessage() {}
 
 func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2126,7 @@ func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
 func (*SegmentRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SegmentRecord) GetSegment() *Segment {
@@ -2161,7 +2240,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_wire_state_proto_msgTypes[15]
+	mi := &file_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2252,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[15]
+	mi := &file_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2265,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Mark) GetSequence() uint64 {
@@ -2521,7 +2600,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"FinishScan\x12*\n" +
 	"\x04task\x18\x01 \x01(\v2\x16.hopcopy.v1.FinishTaskR\x04task\x12$\n" +
-	"\x04scan\x18\x02 \x01(\v2\x10.hopcopy.v1.ScanR\x04scan\"\xd5\x03\n" +
+	"\x04scan\x18\x02 \x01(\v2\x10.hopcopy.v1.ScanR\x04scan\"\x94\x04\n" +
 	"\rGatewayRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.hopcopy.v1.PeerR\x04peer\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.hopcopy.v1.GatewayStatusR\x06status\x12-\n" +
@@ -2533,7 +2612,13 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x16assigned_segment_count\x18\b \x01(\x03R\x14assignedSegmentCount\x12!\n" +
 	"\fbuffer_bytes\x18\t \x01(\x03R\vbufferBytes\x12'\n" +
 	"\x0funmetered_bytes\x18\n" +
-	" \x01(\x03R\x0eunmeteredBytes\"\xdf\x04\n" +
+	" \x01(\x03R\x0eunmeteredBytes\x12=\n" +
+	"\rring_position\x18( \x01(\v2\x18.hopcopy.v1.RingPositionR\fringPosition\"\x8f\x01\n" +
+	"\fRingPosition\x12\x12\n" +
+	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\x06R\x05slots\x12!\n" +
+	"\fperiod_slots\x18\x03 \x01(\x06R\vperiodSlots\x122\n" +
+	"\x15previous_period_slots\x18\x04 \x01(\x06R\x13previousPeriodSlots\"\xdf\x04\n" +
 	"\aAccount\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x129\n" +
 	"\x19lease_deadline_unix_nanos\x18\x02 \x01(\x03R\x16leaseDeadlineUnixNanos\x12,\n" +
@@ -2632,7 +2717,7 @@ func file_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_wire_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(StopCause)(0),            // 1: hopcopy.v1.StopCause
@@ -2649,102 +2734,104 @@ var file_wire_state_proto_goTypes = []any{
 	(*DestinationTotals)(nil), // 12: hopcopy.v1.DestinationTotals
 	(*FinishScan)(nil),        // 13: hopcopy.v1.FinishScan
 	(*GatewayRecord)(nil),     // 14: hopcopy.v1.GatewayRecord
-	(*Account)(nil),           // 15: hopcopy.v1.Account
-	(*VMBilling)(nil),         // 16: hopcopy.v1.VMBilling
-	(*SegmentRecord)(nil),     // 17: hopcopy.v1.SegmentRecord
-	(*Mark)(nil),              // 18: hopcopy.v1.Mark
-	nil,                       // 19: hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	nil,                       // 20: hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	nil,                       // 21: hopcopy.v1.ControlRecord.TargetVmsEntry
-	nil,                       // 22: hopcopy.v1.TierUsage.PoolBytesEntry
-	nil,                       // 23: hopcopy.v1.TierUsage.LinkDiscountsEntry
-	nil,                       // 24: hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	nil,                       // 25: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	nil,                       // 26: hopcopy.v1.Mark.RequestSpecHashesEntry
-	(*v1.Job)(nil),            // 27: hopcopy.v1.Job
-	(v1.JobState)(0),          // 28: hopcopy.v1.JobState
-	(*Pass)(nil),              // 29: hopcopy.v1.Pass
-	(*Peer)(nil),              // 30: hopcopy.v1.Peer
-	(*v1.HistorySample)(nil),  // 31: hopcopy.v1.HistorySample
-	(*v1.Link)(nil),           // 32: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 33: hopcopy.v1.ListCheckpoint
-	(*Volume)(nil),            // 34: hopcopy.v1.Volume
-	(*v1.ObjectFailure)(nil),  // 35: hopcopy.v1.ObjectFailure
-	(*v1.Omissions)(nil),      // 36: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),   // 37: hopcopy.v1.ObjectCounts
-	(*v1.WrittenObjects)(nil), // 38: hopcopy.v1.WrittenObjects
-	(*FinishTask)(nil),        // 39: hopcopy.v1.FinishTask
-	(*Scan)(nil),              // 40: hopcopy.v1.Scan
-	(*Task)(nil),              // 41: hopcopy.v1.Task
-	(*Report)(nil),            // 42: hopcopy.v1.Report
-	(*Grant)(nil),             // 43: hopcopy.v1.Grant
-	(*Segment)(nil),           // 44: hopcopy.v1.Segment
+	(*RingPosition)(nil),      // 15: hopcopy.v1.RingPosition
+	(*Account)(nil),           // 16: hopcopy.v1.Account
+	(*VMBilling)(nil),         // 17: hopcopy.v1.VMBilling
+	(*SegmentRecord)(nil),     // 18: hopcopy.v1.SegmentRecord
+	(*Mark)(nil),              // 19: hopcopy.v1.Mark
+	nil,                       // 20: hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	nil,                       // 21: hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	nil,                       // 22: hopcopy.v1.ControlRecord.TargetVmsEntry
+	nil,                       // 23: hopcopy.v1.TierUsage.PoolBytesEntry
+	nil,                       // 24: hopcopy.v1.TierUsage.LinkDiscountsEntry
+	nil,                       // 25: hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	nil,                       // 26: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	nil,                       // 27: hopcopy.v1.Mark.RequestSpecHashesEntry
+	(*v1.Job)(nil),            // 28: hopcopy.v1.Job
+	(v1.JobState)(0),          // 29: hopcopy.v1.JobState
+	(*Pass)(nil),              // 30: hopcopy.v1.Pass
+	(*Peer)(nil),              // 31: hopcopy.v1.Peer
+	(*v1.HistorySample)(nil),  // 32: hopcopy.v1.HistorySample
+	(*v1.Link)(nil),           // 33: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 34: hopcopy.v1.ListCheckpoint
+	(*Volume)(nil),            // 35: hopcopy.v1.Volume
+	(*v1.ObjectFailure)(nil),  // 36: hopcopy.v1.ObjectFailure
+	(*v1.Omissions)(nil),      // 37: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),   // 38: hopcopy.v1.ObjectCounts
+	(*v1.WrittenObjects)(nil), // 39: hopcopy.v1.WrittenObjects
+	(*FinishTask)(nil),        // 40: hopcopy.v1.FinishTask
+	(*Scan)(nil),              // 41: hopcopy.v1.Scan
+	(*Task)(nil),              // 42: hopcopy.v1.Task
+	(*Report)(nil),            // 43: hopcopy.v1.Report
+	(*Grant)(nil),             // 44: hopcopy.v1.Grant
+	(*Segment)(nil),           // 45: hopcopy.v1.Segment
 }
 var file_wire_state_proto_depIdxs = []int32{
 	4,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
 	9,  // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
 	14, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
-	17, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
-	18, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
+	18, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
+	19, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
 	6,  // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
-	27, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	28, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
 	0,  // 7: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	28, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	29, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 9: hopcopy.v1.JobRecord.stop_cause:type_name -> hopcopy.v1.StopCause
-	19, // 10: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	29, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	30, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
-	20, // 13: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	31, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	20, // 10: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	30, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	31, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	21, // 13: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	32, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
 	5,  // 15: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
-	28, // 16: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
+	29, // 16: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
 	8,  // 17: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
-	21, // 18: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
+	22, // 18: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
 	7,  // 19: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
-	32, // 20: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	32, // 21: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
+	33, // 20: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	33, // 21: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
 	11, // 22: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
 	10, // 23: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
 	11, // 24: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
-	22, // 25: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
-	23, // 26: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
-	24, // 27: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	33, // 28: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	34, // 29: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	23, // 25: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
+	24, // 26: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
+	25, // 27: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	34, // 28: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	35, // 29: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
 	12, // 30: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	35, // 31: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
-	34, // 32: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	34, // 33: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	34, // 34: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	36, // 35: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	34, // 36: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	37, // 37: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
-	37, // 38: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
-	25, // 39: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	38, // 40: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	38, // 41: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
+	36, // 31: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
+	35, // 32: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	35, // 33: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	35, // 34: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	37, // 35: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	35, // 36: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	38, // 37: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
+	38, // 38: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
+	26, // 39: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	39, // 40: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	39, // 41: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
 	13, // 42: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
-	39, // 43: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
-	40, // 44: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
-	30, // 45: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	40, // 43: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
+	41, // 44: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
+	31, // 45: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
 	2,  // 46: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	15, // 47: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	41, // 48: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	42, // 49: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	43, // 50: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	16, // 51: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	44, // 52: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	27, // 53: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	28, // 54: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 55: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	26, // 56: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	30, // 57: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
-	37, // 58: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	16, // 47: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	42, // 48: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	43, // 49: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	15, // 50: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
+	44, // 51: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	17, // 52: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	45, // 53: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	28, // 54: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	29, // 55: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 56: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
+	27, // 57: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	31, // 58: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
+	38, // 59: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }
@@ -2762,14 +2849,14 @@ func file_wire_state_proto_init() {
 		(*Record_Mark)(nil),
 		(*Record_Control)(nil),
 	}
-	file_wire_state_proto_msgTypes[15].OneofWrappers = []any{}
+	file_wire_state_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_state_proto_rawDesc), len(file_wire_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

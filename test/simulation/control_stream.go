@@ -27,7 +27,8 @@ type queuedDirective struct {
 
 // controlStream is a gateway's connection to the leader. Messages arrive in order.
 type controlStream struct {
-	StreamID uint64
+	topologies wire.TopologyDecoder
+	StreamID   uint64
 
 	// leader is nil while the gateway has no stream.
 	leader                  *machine.Machine
@@ -60,6 +61,8 @@ func (g *Gateway) receiveDirectives() {
 		g.directives = slices.Delete(g.directives, 0, 1)
 		cost := units.USDPerGB(g.Launch.ControlReceiveUsdPerGb).ComputeCost(next.size)
 		g.recordSpend(g.GetLink(profile.ControlRegion), next.size, cost)
+		err := g.topologies.ExpandDelta(next.message)
+		g.s.Check(err == nil, "%v", err)
 		g.applyDirective(next.message)
 	}
 }

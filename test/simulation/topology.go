@@ -64,6 +64,34 @@ func newTopologyView(s *Simulator, topology *wire.Topology) *topologyView {
 	return v
 }
 
+// mergeReceivers returns, by region, the neighbors of sources. The first source with a slot decides who covers it.
+func mergeReceivers(sources []*Gateway) map[string][]*Gateway {
+	if first := sources[0]; first.getSlots(first) == wire.AllSlots {
+		return first.view.receivers
+	}
+	merged := map[string][]*Gateway{}
+	isMerged := map[*Gateway]bool{}
+	var coveredSlots wire.SlotMask
+	for _, source := range sources {
+		slots := source.getSlots(source) &^ coveredSlots
+		coveredSlots |= slots
+		for region, receivers := range source.view.receivers {
+			for _, receiver := range receivers {
+				if slots != 0 && !isMerged[receiver] && source.getSlots(receiver).Overlaps(slots) {
+					isMerged[receiver] = true
+					merged[region] = append(merged[region], receiver)
+				}
+			}
+		}
+	}
+	return merged
+}
+
+// getSlots returns the slots of peer in the topology of g.
+func (g *Gateway) getSlots(peer *Gateway) wire.SlotMask {
+	return g.view.FindPeer(peer.Launch.GetGatewayId()).GetSlots()
+}
+
 // resolveProbes sets probes for a gateway in region. Draining and suspected peers answer handshakes too.
 func (v *topologyView) resolveProbes(provider *Provider, region string) {
 	for _, outgoing := range v.Links {
@@ -79,7 +107,7 @@ func (v *topologyView) resolveProbes(provider *Provider, region string) {
 
 // computeSourceShare returns the part of each route's rate that belongs to one source gateway.
 func (v *topologyView) computeSourceShare() float64 {
-	return 1 / float64(max(len(v.receivers[v.SourceRegion]), 1))
+	return 1 / float64(max(v.SourceCount, 1))
 }
 
 // canCall reports whether a call reaches every destination of mask.

@@ -33,12 +33,14 @@ type transfer struct {
 	sources []*Gateway
 	data    *Dataset
 	// view is the newest topology of any source.
-	view     *topologyView
-	pools    []*pool
-	supplies []*supply
-	flows    []*flow
-	host     resource
-	reads    resource
+	view *topologyView
+	// receivers holds, by region, the gateways that the sources can reach.
+	receivers map[string][]*Gateway
+	pools     []*pool
+	supplies  []*supply
+	flows     []*flow
+	host      resource
+	reads     resource
 	// billingFactor is the billed bytes per chunk byte.
 	billingFactor float64
 }
@@ -79,7 +81,10 @@ func (t *transfer) moveChunks() {
 
 func (t *transfer) beginStep() {
 	t.data = t.sources[0].data
-	t.view = slices.MaxFunc(t.sources, func(a, b *Gateway) int { return int(a.view.Epoch) - int(b.view.Epoch) }).view
+	newestFirst := slices.SortedStableFunc(slices.Values(t.sources),
+		func(a, b *Gateway) int { return int(b.view.Epoch) - int(a.view.Epoch) })
+	t.view = newestFirst[0].view
+	t.receivers = mergeReceivers(newestFirst)
 	t.pools = t.pools[:0]
 	t.supplies = t.supplies[:0]
 	t.flows = t.flows[:0]
@@ -170,7 +175,7 @@ func (t *transfer) addFlow(supply *supply, tree *tree) {
 	for _, link := range tree.links {
 		sender := supply.pool
 		if link.Src != t.view.SourceRegion {
-			sender = t.getPool(link.Src, t.view.receivers[link.Src]...)
+			sender = t.getPool(link.Src, t.receivers[link.Src]...)
 		}
 		l := t.getLane(sender, link)
 		f.lanes = append(f.lanes, l)
@@ -186,7 +191,7 @@ func (t *transfer) getStorePool(f *flow, index int) *pool {
 		return f.supply.pool
 	}
 	if region := t.view.DestinationRegions[index-1]; f.tree.mask&(1<<(index-1)) != 0 {
-		return t.getPool(region, t.view.receivers[region]...)
+		return t.getPool(region, t.receivers[region]...)
 	}
 	return nil
 }
@@ -227,7 +232,7 @@ func (t *transfer) getLane(sender *pool, link *link) *lane {
 		}
 	}
 	l := appendReused(&sender.lanes)
-	*l = lane{link: link, sender: sender, receiver: t.getPool(link.Dst, t.view.receivers[link.Dst]...)}
+	*l = lane{link: link, sender: sender, receiver: t.getPool(link.Dst, t.receivers[link.Dst]...)}
 	return l
 }
 

@@ -25,7 +25,7 @@ func (o fleetOwner) FenceGateway(g *fleet.Gateway) {
 func fencePeers(j *job, peers []*wire.Peer) {
 	for _, peer := range peers {
 		if !slices.ContainsFunc(j.record.FencedGateways, func(fenced *wire.Peer) bool { return fenced.Id == peer.Id }) {
-			j.record.FencedGateways = keepLast(append(j.record.FencedGateways, peer), maxFencedCount)
+			j.record.FencedGateways = append(j.record.FencedGateways, peer)
 		}
 	}
 	j.publisher.InvalidateOverlay()

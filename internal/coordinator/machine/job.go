@@ -39,7 +39,6 @@ const (
 
 	maxEventCount   = 64
 	maxFailureCount = 20
-	maxFencedCount  = 256
 )
 
 // job moves one job through its phases. Its parts make all other decisions.

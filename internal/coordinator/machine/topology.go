@@ -16,25 +16,33 @@ import (
 func updateOverlay(j *job) {
 	plan := j.controller.getPlan()
 	j.publisher.UpdateOverlay(j.cluster.clock.Now(), plan, j.fleet, j.controller.estimator,
-		func() topology.Overlay { return startEpoch(j, plan) })
+		func(startsPeriod bool) topology.Overlay { return startEpoch(j, plan, startsPeriod) })
 }
 
 // startEpoch returns the overlay of the next epoch. A job without peers needs no epoch.
-func startEpoch(j *job, plan *replan.Plan) topology.Overlay {
+func startEpoch(j *job, plan *replan.Plan, startsPeriod bool) topology.Overlay {
 	c := j.controller
+	var members []topology.Member
 	var peers []*wire.Peer
 	for _, g := range j.fleet.Gateways() {
 		if g.IsPeer() {
-			peers = append(peers, &wire.Peer{
+			peer := &wire.Peer{
 				Id: g.ID, Region: g.Region, Address: g.Record.Peer.Address, Suspected: g.State() == fleet.Suspected,
 				// While the whole job drains, its gateways must still accept the chunks in flight.
 				Draining: g.State() == fleet.Draining && j.isWorking() && !j.cluster.isSuspended,
-			})
+			}
+			// The position is stored with the gateway's next report. An older one costs only new connections.
+			g.Record.RingPosition = cmp.Or(g.Record.RingPosition, &wire.RingPosition{})
+			members = append(members, topology.Member{Peer: peer, Position: g.Record.RingPosition})
+			peers = append(peers, peer)
 		}
 	}
 	if len(peers) == 0 {
 		return topology.Overlay{}
 	}
+	plan = cmp.Or(plan, &replan.Plan{})
+	topology.PlaceMembers(members, plan.Message.GetVms(), startsPeriod)
+	slices.SortFunc(peers, wire.ComparePeers)
 	j.progress.TopologyEpoch++
 	j.storage.AddChanges(storage.Urgent)
 	sizes := newSizer(j)
@@ -43,7 +51,7 @@ func startEpoch(j *job, plan *replan.Plan) topology.Overlay {
 		Network:            c.describeNetwork(),
 		Estimates:          c.estimates,
 		Spec:               j.getSpec(),
-		Plan:               cmp.Or(plan, &replan.Plan{}),
+		Plan:               plan,
 		Peers:              peers,
 		IsListing:          j.record.Phase == phaseList,
 		HasDelivered:       slices.ContainsFunc(j.progress.Pass.Destinations, hasDelivered),

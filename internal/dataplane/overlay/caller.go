@@ -141,12 +141,13 @@ func (c *caller) advanceCall(call *outgoingCall, now time.Time) error {
 	return nil
 }
 
-// selectCallee picks an active gateway of region by rendezvous hashing, avoiding silent ones.
+// selectCallee picks an active neighbor in region by rendezvous hashing, avoiding silent ones.
 func (c *caller) selectCallee(call *outgoingCall, region string) (key gatewayKey, isFound bool) {
 	if region == c.members.ownRegion {
 		return c.members.ownKey, true
 	}
-	active := c.members.view.activePeersByRegion[region]
+	v := c.members.view
+	active := v.filterPeers(v.activePeersByRegion[region], c.members.getOwnPeer().GetSlots())
 	if len(active) == 0 {
 		return 0, false
 	}

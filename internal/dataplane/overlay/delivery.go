@@ -36,6 +36,8 @@ type delivery struct {
 	missingMask uint32
 	// unsentMask holds the destinations for which the source has yet to load or route the chunk.
 	unsentMask uint32
+	// slots holds those that the source had at each of its transmissions.
+	slots wire.SlotMask
 	// isLoading is true from the reservation of load memory until Load returns.
 	isLoading bool
 	// payload is set while the delivery is in the ready queue.

@@ -40,8 +40,8 @@ func (f relayFaults) listFaultyIDs(v *view) (gatewayIDs []string) {
 func (l loss) listCarriers(v *view, previous map[gatewayKey]holding) (carriers []gatewayKey) {
 	hasReceived := func(key gatewayKey) bool { return l.holdings[key].generation > previous[key].generation }
 	relaysByRegion := map[string][]gatewayKey{}
-	for key, peer := range v.peers {
-		if region := peer.GetRegion(); v.isRelayRegion(region) && l.path.hasRegion(region) {
+	for _, key := range l.candidates {
+		if region := v.peers[key].GetRegion(); v.isRelayRegion(region) && l.path.hasRegion(region) {
 			relaysByRegion[region] = append(relaysByRegion[region], key)
 		}
 	}

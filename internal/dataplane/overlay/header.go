@@ -8,6 +8,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/varfield"
 	"github.com/hopcopy/hopcopy/internal/dataplane/transport"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // maxTreeNodes bounds the regions in one header.
@@ -28,7 +29,7 @@ func hashBytes(data []byte) uint64 {
 
 // A header precedes each chunk. All integers but origin are unsigned varints:
 //
-//	header = (2 * chunkID + hasOrigin) [origin (8 bytes)] (chunkID - watermark) tree
+//	header = (2 * chunkID + hasOrigin) [origin (8 bytes)] (chunkID - watermark) ^slots tree
 //	tree   = localMask childCount {regionLength region tree}
 //
 // The root's region is the receiver's, and is not encoded. Neither is an origin that is the sender.
@@ -37,7 +38,9 @@ type header struct {
 	chunkID uint64
 	// All of the origin's chunks with IDs below watermark are settled. It is at most chunkID.
 	watermark uint64
-	tree      *tree
+	// Each gateway that gets the chunk covers one of slots, and therefore knows its origin.
+	slots wire.SlotMask
+	tree  *tree
 }
 
 func (h header) encode(sender gatewayKey) []byte {
@@ -48,7 +51,7 @@ func (h header) encode(sender gatewayKey) []byte {
 		data = binary.LittleEndian.AppendUint64(binary.AppendUvarint(data, 2*h.chunkID+1), uint64(h.origin))
 	}
 	data = binary.AppendUvarint(data, h.chunkID-h.watermark)
-	return appendTree(data, h.tree)
+	return appendTree(binary.AppendUvarint(data, uint64(^h.slots)), h.tree)
 }
 
 // computeLane returns the flow-control lane of the chunk. Chunks share a lane only if their
@@ -77,6 +80,7 @@ func decodeHeader(data []byte, sender gatewayKey) (header, error) {
 		h.origin = gatewayKey(binary.LittleEndian.Uint64(origin[:]))
 	}
 	h.watermark = h.chunkID - decoder.ReadInteger(h.chunkID)
+	h.slots = ^wire.SlotMask(decoder.ReadInteger(math.MaxUint64))
 	h.tree = &tree{}
 	decoder.readTree(h.tree)
 	if !decoder.IsConsumed() {

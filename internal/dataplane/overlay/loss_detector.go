@@ -55,6 +55,8 @@ type loss struct {
 	holdings              map[gatewayKey]holding
 	// regions lists every region that the chunk has been routed through.
 	regions []string
+	// candidates lists the other gateways that the chunk can have reached.
+	candidates []gatewayKey
 	// path is the last tree that led to lostMask, without its other branches. It is nil if lostMask is zero.
 	path     *tree
 	sendTime time.Time
@@ -92,8 +94,10 @@ type trackedChunk struct {
 	// transmissions also lists the trees of resends.
 	transmissions []*tree
 	// regions lists every region that the chunk has been routed through.
-	regions  []string
-	sendTime time.Time
+	regions []string
+	// slots holds those of all transmissions, the first of which was at firstSendTime.
+	slots                   wire.SlotMask
+	firstSendTime, sendTime time.Time
 	// overdueTime is when the next query starts.
 	overdueTime time.Time
 	query       *statusQuery
@@ -182,13 +186,20 @@ func (d *lossDetector) startQuery(chunk *trackedChunk, now time.Time) {
 	chunk.query = &statusQuery{
 		firstSequence: d.sequence,
 		startTime:     now,
-		unanswered:    []gatewayKey{d.members.ownKey},
+		unanswered:    append(d.listCandidates(chunk), d.members.ownKey),
 		holdings:      map[gatewayKey]holding{},
 	}
+}
+
+// listCandidates returns the other gateways that chunk can have reached.
+func (d *lossDetector) listCandidates(chunk *trackedChunk) (keys []gatewayKey) {
 	v := d.members.view
 	for _, region := range chunk.regions {
-		chunk.query.unanswered = slices.Concat(chunk.query.unanswered, v.peersByRegion[region], v.suspectsByRegion[region])
+		keys = slices.Concat(keys, v.peersByRegion[region], v.suspectsByRegion[region])
 	}
+	return slices.DeleteFunc(keys, func(key gatewayKey) bool {
+		return !d.members.slotHistory.hasCovered(v, key, chunk.slots, chunk.firstSendTime)
+	})
 }
 
 // startOverdueQueries starts queries for the chunks that have been overdue the longest.
@@ -334,7 +345,7 @@ func (d *lossDetector) finishQuery(chunk *trackedChunk, now time.Time) {
 	if isStable && lostMask&^round.previousLostMask == 0 {
 		found := loss{
 			chunkID: chunk.id, lostMask: lostMask &^ round.delayedMask, delayedMask: lostMask & round.delayedMask,
-			holdings: round.holdings, regions: chunk.regions, sendTime: chunk.sendTime,
+			holdings: round.holdings, regions: chunk.regions, candidates: d.listCandidates(chunk), sendTime: chunk.sendTime,
 		}
 		if last := findLastTree(chunk.transmissions, found.lostMask); last != nil {
 			found.path = last.prune(found.lostMask)
@@ -362,12 +373,13 @@ func (d *lossDetector) filterAnsweredDestinations(mask uint32, holdings map[gate
 	return mask
 }
 
-// trackTransmission records that the source or a holder sends a chunk over t, which may be a part of a planned route.
+// trackTransmission records that the source or a holder sends a chunk with h, whose tree may be a part of route.
 // A suspected loss starts no query before resendDelay has passed.
-func (d *lossDetector) trackTransmission(chunkID uint64, t, route *tree, resendDelay time.Duration, now time.Time) {
+func (d *lossDetector) trackTransmission(h header, route *tree, resendDelay time.Duration, now time.Time) {
+	chunkID, t := h.chunkID, h.tree
 	chunk := d.chunks[chunkID]
 	if chunk == nil {
-		chunk = &trackedChunk{id: chunkID}
+		chunk = &trackedChunk{id: chunkID, firstSendTime: now}
 		d.chunks[chunkID] = chunk
 	}
 	// This transmission does not replace the earlier ones to other destinations.
@@ -378,6 +390,8 @@ func (d *lossDetector) trackTransmission(chunkID uint64, t, route *tree, resendD
 		routes:        chunk.routes,
 		transmissions: append(chunk.transmissions, t),
 		regions:       t.appendRegions(chunk.regions),
+		slots:         chunk.slots | h.slots,
+		firstSendTime: chunk.firstSendTime,
 		sendTime:      now,
 		overdueTime:   now.Add(d.latency.computeTimeout()),
 		resendDelay:   resendDelay,

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // A membership is this gateway's identity, its current view, and the gateways that earlier views had.
@@ -18,6 +19,7 @@ type membership struct {
 	viewChanged       concurrent.Signal
 	hasDeparted       map[gatewayKey]bool
 	lastDepartureTime time.Time
+	slotHistory       slotHistory
 }
 
 // setView returns the gateways that have left.
@@ -32,10 +34,14 @@ func (m *membership) setView(v *view, now time.Time) (departedKeys []gatewayKey)
 			departedKeys = append(departedKeys, key)
 		}
 	}
+	m.slotHistory.recordChanges(m.view, v, now)
 	m.view = v
 	m.viewChanged.NotifyAll()
 	return departedKeys
 }
+
+// getOwnPeer returns nil, which has all slots, until a topology lists this gateway.
+func (m *membership) getOwnPeer() *wire.Peer { return m.view.peers[m.ownKey] }
 
 // getRegion returns "" for an unknown gateway.
 func (m *membership) getRegion(key gatewayKey) string {
@@ -73,11 +79,22 @@ func (m *membership) waitForPeer(ctx context.Context, key gatewayKey) *view {
 	return v
 }
 
-// runHandler calls handler once a topology has confirmed that the destination is in this region.
-func (m *membership) runHandler(handler Handler, destinationIndex int, data []byte) ([]byte, error) {
+// waitForOrigin gives the topology that introduces a source gateway topologySkew to arrive.
+func (m *membership) waitForOrigin(origin gatewayKey) {
+	ctx, cancel := context.WithTimeout(m.ctx, topologySkew)
+	defer cancel()
+	m.waitForPeer(ctx, origin)
+}
+
+// runHandler calls handler for a request of origin, once a topology has confirmed that the destination is in this
+// region.
+func (m *membership) runHandler(handler Handler, origin gatewayKey, destinationIndex int, data []byte) ([]byte, error) {
 	v, err := m.waitForView(m.ctx, func() bool { return m.view.topology != nil })
 	if err != nil {
 		return nil, err
+	}
+	if v.peers[origin] == nil {
+		m.waitForOrigin(origin) // The handler would take its fencing token for a revoked one.
 	}
 	if handler == nil || v.getDestinationRegion(destinationIndex) != m.ownRegion {
 		return nil, fmt.Errorf("destination index %d is not served in region %s", destinationIndex, m.ownRegion)

@@ -114,19 +114,37 @@ func (m *messenger) runMessageSend(message *wire.OverlayMessage, isOwn, needsPat
 	}
 }
 
-// popNextHop removes the next region with reachable peers from the path of message, and returns
-// a random one, so that a retransmission is likely to avoid a frozen gateway. It needs no mutex.
+// popNextHop removes the next region with a suitable peer from the path of message, and returns that peer.
+// It needs no mutex.
 func (m *messenger) popNextHop(v *view, message *wire.OverlayMessage) *wire.Peer {
 	for len(message.ViaRegions) > 0 {
-		keys := slices.DeleteFunc(slices.Clone(v.peersByRegion[message.ViaRegions[0]]), func(key gatewayKey) bool {
+		region := message.ViaRegions[0]
+		message.ViaRegions = message.ViaRegions[1:]
+		if forwarder := m.selectForwarder(v, region, message); forwarder != nil {
+			return forwarder
+		}
+	}
+	return v.peers[gatewayKey(message.GetTarget())]
+}
+
+// selectForwarder returns a reachable peer of region that knows both ends of message, or nil. It prefers a neighbor of
+// both, which needs no new session. The choice is random, so that a retransmission is likely to avoid a frozen gateway.
+func (m *messenger) selectForwarder(v *view, region string, message *wire.OverlayMessage) *wire.Peer {
+	sender := v.peers[gatewayKey(message.GetSender())]
+	target := v.peers[gatewayKey(message.GetTarget())]
+	ownSlots := v.peers[m.members.ownKey].GetSlots()
+	sharedSlots := sender.GetRecentSlots() & target.GetRecentSlots()
+	for _, slots := range []wire.SlotMask{
+		sender.GetSlots() & target.GetSlots() & ownSlots, sharedSlots & ownSlots, sharedSlots,
+	} {
+		keys := slices.DeleteFunc(v.filterPeers(v.peersByRegion[region], slots), func(key gatewayKey) bool {
 			return !m.transport.IsReachable(v.peers[key].GetId())
 		})
-		message.ViaRegions = message.ViaRegions[1:]
 		if len(keys) > 0 {
 			return v.peers[keys[rand.IntN(len(keys))]]
 		}
 	}
-	return v.peers[gatewayKey(message.GetTarget())]
+	return nil
 }
 
 func (m *messenger) receiveMessage(fromID string, data []byte) {

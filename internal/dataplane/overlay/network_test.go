@@ -55,7 +55,9 @@ type testNetwork struct {
 
 	hasDefaultWindows bool
 
-	frozenID atomic.Pointer[string]
+	// dialedPairs has the IDs of the two ends of each connection as a key.
+	dialedPairs sync.Map
+	frozenID    atomic.Pointer[string]
 	// stalledPair holds the IDs of a sender and a receiver between which only small writes pass.
 	stalledPair  atomic.Pointer[[]string]
 	wireBytes    atomic.Int64
@@ -126,6 +128,7 @@ func (c testConn) Close() error {
 
 func (w *testNetwork) newDialer(gatewayID string) transport.DialFunc {
 	return func(ctx context.Context, peerID, address string) (net.Conn, error) {
+		w.dialedPairs.Store([2]string{gatewayID, peerID}, true)
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {
 			return nil, err
@@ -239,7 +242,10 @@ func (w *testNetwork) publishRoutes(routes ...*hopcopyv1.Route) {
 			SourceRegion: "source", DestinationRegions: w.destinations, Peers: slices.Clone(w.peers),
 			MessagePaths: w.messagePaths, MaxInFlightBytes: int64(64 * units.MiB), MaxChunkBytes: int64(w.chunkBytes),
 		}
+		topology.Peers = slices.DeleteFunc(topology.Peers,
+			func(other *wire.Peer) bool { return !other.GetRecentSlots().Overlaps(peer.GetRecentSlots()) })
 		if peer.GetRegion() == "source" {
+			topology.SourceCount = int32(w.countPeers("source"))
 			topology.Routes = routes
 			topology.ResendLinks = w.resendLinks
 		}
@@ -259,6 +265,26 @@ func (w *testNetwork) publishRoutes(routes ...*hopcopyv1.Route) {
 		}
 		w.updaters[peer.GetId()](topology)
 	}
+}
+
+func (w *testNetwork) countPeers(region string) (count int) {
+	for _, peer := range w.peers {
+		if peer.GetRegion() == region && peer.IsActive() {
+			count++
+		}
+	}
+	return count
+}
+
+// setSlots gives a gateway slots in the next published topology. It keeps those of earlier calls as former slots.
+func (w *testNetwork) setSlots(gatewayID string, slots wire.SlotMask) {
+	index := slices.IndexFunc(w.peers, func(peer *wire.Peer) bool { return peer.GetId() == gatewayID })
+	peer := proto.CloneOf(w.peers[index])
+	if peer.UncoveredSlots != 0 {
+		peer.FormerSlots = uint64(peer.GetRecentSlots() &^ slots)
+	}
+	peer.UncoveredSlots = uint64(^slots)
+	w.peers[index] = peer
 }
 
 // killGateway closes a gateway, and omits it from the next published topology.

@@ -79,6 +79,15 @@ func (h *nextHop) cancelUnroutableBranches(v *view, region string, now time.Time
 	}
 }
 
+// cancelStrandedBranches fails the queued branches for slots whose gateways this one no longer knows.
+func (h *nextHop) cancelStrandedBranches(knownSlots wire.SlotMask, now time.Time) {
+	for b := range h.branches {
+		if b.isQueued && !b.slots.Overlaps(knownSlots) && now.Sub(b.startTime) >= topologySkew {
+			b.cancel()
+		}
+	}
+}
+
 func (r *relay) ensureNextHop(region string) *nextHop {
 	if r.nextHops[region] == nil {
 		r.nextHops[region] = &nextHop{branches: map[*branch]struct{}{}}
@@ -108,6 +117,7 @@ func (r *relay) inspectBranches(links map[string]transport.LinkStats, now time.T
 			continue
 		}
 		hop.inspectionTime = now
+		hop.cancelStrandedBranches(r.members.getOwnPeer().GetRecentSlots(), now)
 		for key, chunkIDs := range hop.listWaitingChunks(now) {
 			notice := &wire.DelayNotice{ChunkIds: encodeIDs(chunkIDs)}
 			if hop.link.Health != transport.Flowing {

@@ -47,6 +47,7 @@ func NewNode(config Config) (*Node, error) {
 		ownRegion:   config.Region,
 		view:        newView(nil),
 		hasDeparted: map[gatewayKey]bool{},
+		slotHistory: slotHistory{},
 	}
 	n.messenger = newMessenger(config, n.members, n.handleMessage)
 	n.origins = &originTable{members: n.members, messenger: n.messenger, origins: map[gatewayKey]*origin{}}
@@ -122,7 +123,7 @@ func (n *Node) IsCPUSaturated() (isSaturated bool) {
 }
 
 // Call runs HandleCall at a gateway of a destination and returns its reply. Only source gateways
-// may call. Calls with equal affinity reach the same gateway while it stays active.
+// may call. Its calls with equal affinity reach the same gateway while that stays an active neighbor.
 //
 // Call retries through failures until ctx ends. One gateway runs a call at most once, but a call
 // moves to another gateway if the first dies or is unresponsive. The caller must not modify
@@ -146,7 +147,7 @@ func (n *Node) PrepareReply(size int) {
 	n.executor.withLock(func() { v = n.members.view })
 	sourceRegion := v.topology.GetSourceRegion()
 	path := append(v.listMessageRelays(n.config.Region, sourceRegion), sourceRegion)
-	for _, key := range v.peersByRegion[path[0]] {
+	for _, key := range v.filterPeers(v.peersByRegion[path[0]], v.peers[n.members.ownKey].GetSlots()) {
 		n.transport.PrepareMessage(v.peers[key].GetId(), size)
 	}
 }

@@ -51,6 +51,7 @@ type branch struct {
 	hop     *nextHop
 	// mask holds the destinations at and below the next region.
 	mask      uint32
+	slots     wire.SlotMask
 	startTime time.Time
 	cancel    context.CancelFunc
 	payload   *payload
@@ -137,7 +138,7 @@ func (r *relay) distributeChunk(h header, p *payload, first *firstHop) {
 		childHeader.tree = child
 		r.startBranch(record, childHeader, &branch{
 			origin: o, chunkID: h.chunkID, hop: r.ensureNextHop(child.region), mask: child.computeMask(),
-			startTime: time.Now(), payload: p, isQueued: true, firstHop: first,
+			slots: h.slots, startTime: time.Now(), payload: p, isQueued: true, firstHop: first,
 		})
 	}
 	r.repeatAcknowledgements(o, record, h.tree.localMask)
@@ -173,6 +174,8 @@ func (r *relay) runBranch(ctx context.Context, h header, b *branch) error {
 		Header:   h.encode(r.members.ownKey),
 		Payload:  b.payload.buffer,
 		OmitsCRC: b.firstHop != nil && b.firstHop.mayOmitCRC && len(h.tree.children) == 0,
+
+		ExcludedSlots: ^h.slots,
 	}
 	return r.transport.SendChunk(ctx, h.tree.region, outgoing, func() {
 		r.mutex.Lock()
@@ -228,7 +231,7 @@ func (r *relay) startChunkHandler(o *origin, record *chunkRecord, p *payload, re
 	p.holdCount++
 	r.handlerCount++
 	r.workers.Go(func() {
-		reply, err := r.members.runHandler(r.handleChunk, int(result.GetDestinationIndex()), p.buffer.Bytes())
+		reply, err := r.members.runHandler(r.handleChunk, o.key, int(result.GetDestinationIndex()), p.buffer.Bytes())
 		if err != nil && !r.isClosed() {
 			r.logger.Warn("chunk rejected", "destination_index", result.GetDestinationIndex(), "error", err)
 		}

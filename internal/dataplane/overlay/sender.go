@@ -324,8 +324,13 @@ func (s *sender) sendChunk(d *delivery, t, route *tree, hop *firstHop, now time.
 
 // trackTransmission returns the header with which the source or a holder sends d over t.
 func (s *sender) trackTransmission(d *delivery, t, route *tree, now time.Time) header {
-	s.detector.trackTransmission(d.id, t, route, d.resendDelay, now)
-	return header{origin: s.members.ownKey, chunkID: d.id, watermark: s.deliveries.watermark, tree: t}
+	// A holder may cover only the slots of an earlier transmission.
+	if t.region == s.members.ownRegion {
+		d.slots |= s.members.getOwnPeer().GetSlots()
+	}
+	h := header{origin: s.members.ownKey, chunkID: d.id, watermark: s.deliveries.watermark, slots: d.slots, tree: t}
+	s.detector.trackTransmission(h, route, d.resendDelay, now)
+	return h
 }
 
 func (s *sender) newFirstHop(d *delivery, queue *backlog) *firstHop {

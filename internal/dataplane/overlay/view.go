@@ -152,9 +152,16 @@ func (v *view) isRelayRegion(region string) bool {
 		!slices.Contains(v.topology.GetDestinationRegions(), region)
 }
 
+// filterPeers returns those of keys that cover one of slots.
+func (v *view) filterPeers(keys []gatewayKey, slots wire.SlotMask) []gatewayKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(key gatewayKey) bool {
+		return !v.peers[key].GetSlots().Overlaps(slots)
+	})
+}
+
 // countSources returns the number of gateways that share each route's rate.
 func (v *view) countSources() int {
-	return max(len(v.activePeersByRegion[v.topology.GetSourceRegion()]), 1)
+	return max(int(v.topology.GetSourceCount()), 1)
 }
 
 // computeLinkShare returns the bytes per second that one source gateway's routes may send over a link, at least 1.

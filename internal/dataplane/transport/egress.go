@@ -15,10 +15,14 @@ type egress struct {
 	cpu           *cpuMonitor
 	maxChunkBytes units.Bytes
 	sequence      uint64
+	ownSlots      wire.SlotMask
 }
 
 func newEgress(cpu *cpuMonitor) *egress {
-	return &egress{links: map[string]*link{}, queue: egressQueue{timer: time.NewTimer(tickInterval)}, cpu: cpu}
+	return &egress{
+		links: map[string]*link{}, queue: egressQueue{timer: time.NewTimer(tickInterval)}, cpu: cpu,
+		ownSlots: wire.AllSlots,
+	}
 }
 
 // allocateSequence returns a number greater than all that it returned before.

@@ -118,6 +118,9 @@ func (l *link) areSessionsCongested(now time.Time) bool {
 	isStalled := l.drain.assessHealth(l.sumBacklog()) == Stalled
 	var usedCount, congestedCount int
 	for _, s := range l.listReadySessions() {
+		if s.peer.isDraining {
+			continue
+		}
 		if s.inFlightBytes > 0 || now.Sub(s.lastDispatchTime) < laneIdleTimeout {
 			usedCount++
 		}

@@ -80,9 +80,11 @@ type laneQueue struct {
 	idleTime    time.Duration
 }
 
-func (q *laneQueue) popRequest() *chunkRequest {
-	q.queuedBytes -= q.requests[0].bodySize
-	return popFront(&q.requests)
+func (q *laneQueue) removeRequest(index int) *chunkRequest {
+	request := q.requests[index]
+	q.queuedBytes -= request.bodySize
+	q.requests = slices.Delete(q.requests, index, index+1)
+	return request
 }
 
 func (l *link) applyPlan(planned *wire.OutgoingLink) {
@@ -106,8 +108,13 @@ func (l *link) connectPeers(isListing bool) {
 	if l.plannedRate > 0 || len(l.lanes) > 0 {
 		l.requireDataConnections()
 	}
+	for _, queue := range l.lanes {
+		for _, request := range queue.requests {
+			l.connectEligiblePeers(request)
+		}
+	}
 	for _, p := range l.peers {
-		p.needsSession = p.needsSession || l.isPlanned
+		p.needsSession = p.needsSession || l.isPlanned && p.isNeighbor()
 		p.connect()
 		// One data connection, opened during the listing, saves a small job a round trip.
 		if isListing && p.outbound != nil && len(p.outbound.writers) == 0 {
@@ -116,11 +123,11 @@ func (l *link) connectPeers(isListing bool) {
 	}
 }
 
-// countActivePeers returns the number of peers that are not draining, at least 1.
+// countActivePeers returns the number of neighbors that are not draining, at least 1.
 func (l *link) countActivePeers() int {
 	count := 0
 	for _, p := range l.peers {
-		if !p.isDraining {
+		if !p.isDraining && p.isNeighbor() {
 			count++
 		}
 	}
@@ -149,7 +156,7 @@ func (l *link) computeRatePerPeer() float64 {
 
 func (l *link) requireDataConnections() {
 	for _, p := range l.peers {
-		if !p.isDraining {
+		if !p.isDraining && p.isNeighbor() {
 			p.needsDataConnections = true
 			p.connect()
 		}
@@ -159,7 +166,7 @@ func (l *link) requireDataConnections() {
 // listReadySessions returns the sessions that may be given new chunks.
 func (l *link) listReadySessions() (sessions []*outboundSession) {
 	for _, p := range l.peers {
-		if !p.isDraining && p.outbound != nil && p.outbound.canStartTransfer() {
+		if p.outbound != nil && p.outbound.canStartTransfer() {
 			sessions = append(sessions, p.outbound)
 		}
 	}
@@ -173,6 +180,7 @@ func (l *link) enqueueChunk(lane uint32, request *chunkRequest) *laneQueue {
 		l.lanes[lane] = queue
 		l.requireDataConnections()
 	}
+	l.connectEligiblePeers(request)
 	request.sequence = l.egress.allocateSequence()
 	queue.requests = append(queue.requests, request)
 	queue.queuedBytes += request.bodySize
@@ -188,7 +196,7 @@ func (l *link) dispatchChunks() {
 	}
 }
 
-// dispatchOldestChunk reports whether the head of a lane has left its queue. While the pacer is the limit, chunks stay
+// dispatchOldestChunk reports whether a chunk of a lane has left its queue. While the pacer is the limit, chunks stay
 // in their queues, from which they can take another link at no cost.
 func (l *link) dispatchOldestChunk() bool {
 	if l.isWaitingForPacer && !l.admitsParallelChunk() {
@@ -207,13 +215,34 @@ func (l *link) dispatchOldestChunk() bool {
 	slices.SortFunc(queues,
 		func(a, b *laneQueue) int { return cmp.Compare(a.requests[0].sequence, b.requests[0].sequence) })
 	sessions := l.listReadySessions()
-	return slices.ContainsFunc(queues, func(queue *laneQueue) bool { return l.dispatchHead(queue, sessions) })
+	return slices.ContainsFunc(queues, func(queue *laneQueue) bool { return l.dispatchFromLane(queue, sessions) })
 }
 
-// dispatchHead gives the first chunk of queue to the least loaded session with credit, or rejects it
-// if it exceeds every peer's pool. It reports whether the chunk left the queue.
-func (l *link) dispatchHead(queue *laneQueue, sessions []*outboundSession) bool {
-	size := queue.requests[0].bodySize
+// dispatchFromLane offers each session the first chunk of queue for which it is eligible, so a chunk that waits for its
+// target delays none for another peer. It reports whether a chunk left the queue.
+func (l *link) dispatchFromLane(queue *laneQueue, sessions []*outboundSession) bool {
+	sessions = slices.Clone(sessions)
+	// The sessions before offeredCount have been offered a chunk.
+	offeredCount := 0
+	for index := 0; index < len(queue.requests) && offeredCount < len(sessions); index++ {
+		start := offeredCount
+		for sessionIndex := start; sessionIndex < len(sessions); sessionIndex++ {
+			if sessions[sessionIndex].peer.isEligible(queue.requests[index]) {
+				sessions[offeredCount], sessions[sessionIndex] = sessions[sessionIndex], sessions[offeredCount]
+				offeredCount++
+			}
+		}
+		if offeredCount > start && l.dispatchRequest(queue, index, sessions[start:offeredCount]) {
+			return true
+		}
+	}
+	return false
+}
+
+// dispatchRequest gives the chunk at index to the least loaded of sessions with credit, or rejects it
+// if it exceeds the pool of every eligible peer. It reports whether the chunk left the queue.
+func (l *link) dispatchRequest(queue *laneQueue, index int, sessions []*outboundSession) bool {
+	size := queue.requests[index].bodySize
 	var best *outboundSession
 	var undersizedCount int
 	var hasIdleSession bool
@@ -234,9 +263,9 @@ func (l *link) dispatchHead(queue *laneQueue, sessions []*outboundSession) bool 
 	}
 	switch {
 	case best != nil:
-		l.dispatchChunk(best, queue.lane, queue.popRequest())
-	case undersizedCount == l.countActivePeers():
-		queue.popRequest().events <- fmt.Errorf("%w: chunk of %d bytes, buffer of %d bytes in region %s",
+		l.dispatchChunk(best, queue.lane, queue.removeRequest(index))
+	case undersizedCount > 0 && undersizedCount == l.countEligiblePeers(queue.requests[index]):
+		queue.removeRequest(index).events <- fmt.Errorf("%w: chunk of %d bytes, buffer of %d bytes in region %s",
 			ErrTooLarge, size, sessions[0].poolBytes, l.region)
 	default:
 		l.lacksCredit = l.lacksCredit || hasIdleSession
@@ -324,7 +353,8 @@ func (l *link) closeIdleLanes() {
 	}
 }
 
-// isUnreachable reports whether the region has peers and none of them answers.
+// isUnreachable reports whether the region has neighbors and none of them answers.
 func (l *link) isUnreachable() bool {
-	return len(l.peers) > 0 && !slices.ContainsFunc(l.peers, func(p *peer) bool { return !p.isFailing })
+	return slices.ContainsFunc(l.peers, (*peer).isNeighbor) &&
+		!slices.ContainsFunc(l.peers, func(p *peer) bool { return p.isNeighbor() && !p.isFailing })
 }

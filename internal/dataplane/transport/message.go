@@ -55,6 +55,7 @@ func (n *Node) SendMessage(ctx context.Context, peerID string, message []byte) e
 		p.releaseQuota(message)
 		return fmt.Errorf("%w: %s", ErrUnreachable, peerID)
 	}
+	p.idleTime = 0
 	if len(message) > maxInlineMessageBytes {
 		p.largeMessages = append(p.largeMessages, message)
 		p.needsDataConnections = true

@@ -107,6 +107,7 @@ func (p *peer) handleTick(t tick) {
 			s.end(err)
 		}
 	}
+	p.closeIfIdle()
 	p.startProbeIfDue(t.now)
 	p.flushMessages()
 }

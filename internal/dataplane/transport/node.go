@@ -151,7 +151,7 @@ func (n *Node) Close() {
 	n.goroutines.Wait()
 }
 
-// Update applies a topology. It dials the peers of every link that is not dialed on demand, and
+// Update applies a topology. It dials the neighbors on every link that is not dialed on demand, and
 // disconnects and refuses the peers that an earlier topology listed and this one does not.
 func (n *Node) Update(topology *wire.Topology) {
 	n.mutex.Lock()

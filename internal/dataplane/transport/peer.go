@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	"github.com/hopcopy/hopcopy/internal/wire"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -19,6 +20,9 @@ type peer struct {
 	// link is nil until a topology lists the peer.
 	link    *link
 	address string
+	slots   wire.SlotMask
+	// idleTime is how long a peer other than a neighbor has had nothing to be sent.
+	idleTime time.Duration
 	// isDraining is true if the topology allows no new chunks to the peer.
 	isDraining  bool
 	isSuspected bool
@@ -96,9 +100,9 @@ func (p *peer) scheduleRedial(isFailing bool) {
 
 func (p *peer) markFailing() {
 	p.isFailing = true
-	// Only dialing the other peers tells a dead peer from an unreachable region.
+	// Only dialing the other neighbors tells a dead peer from an unreachable region.
 	for _, other := range p.link.peers {
-		other.needsSession = true
+		other.needsSession = other.needsSession || other.isNeighbor()
 	}
 }
 

@@ -49,6 +49,7 @@ func (t *peerTable) updatePeers(listed []*wire.Peer) {
 		}
 		if entry.GetId() == t.ownID {
 			ownIndex = max(siblingCount-1, 0)
+			t.egress.ownSlots = entry.GetSlots()
 			continue
 		}
 		p := t.ensurePeer(entry.GetId())
@@ -56,7 +57,8 @@ func (t *peerTable) updatePeers(listed []*wire.Peer) {
 		p.hasDeparted = false
 		isListed[p] = true
 		p.address = entry.GetAddress()
-		p.isDraining = entry.GetDraining() || entry.GetSuspected()
+		p.slots = entry.GetSlots()
+		p.isDraining = !entry.IsActive()
 		p.isSuspected = entry.GetSuspected()
 		p.link = t.egress.ensureLink(entry.GetRegion())
 		if p.inbound != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/buffer"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // A Chunk is what SendChunk sends.
@@ -18,15 +19,21 @@ type Chunk struct {
 	Payload *buffer.Buffer
 	// OmitsCRC saves both ends a pass over Payload. The receiver's handler may then get a corrupt copy.
 	OmitsCRC bool
+	// The receiver has a slot outside ExcludedSlots, and one of this node's if that is possible.
+	ExcludedSlots wire.SlotMask
+	// TargetID, if not empty, is the only receiver. It may be draining, and need not be a neighbor.
+	TargetID string
 }
 
 // A chunkRequest is one call of SendChunk.
 type chunkRequest struct {
-	payload  *buffer.Buffer
-	suffix   []byte
-	hasCRC   bool
-	bodySize units.Bytes
-	sequence uint64
+	payload       *buffer.Buffer
+	suffix        []byte
+	hasCRC        bool
+	bodySize      units.Bytes
+	sequence      uint64
+	excludedSlots wire.SlotMask
+	targetID      string
 	// transfer is set on dispatch.
 	transfer *transfer
 	// events receives nil on dispatch and then the outcome, or only the error that prevents dispatch.
@@ -34,8 +41,8 @@ type chunkRequest struct {
 }
 
 // SendChunk sends a chunk to one peer of region other than this node, and returns nil when that peer
-// has confirmed receipt. Chunks of one (region, lane) are dispatched in call order, each to a
-// non-draining peer that granted credit; until there is one, the chunk waits. They may arrive in any order.
+// has confirmed receipt. A chunk waits for an eligible peer that has granted credit. Each peer gets the chunks of one
+// lane in call order, but they may arrive in any order.
 //
 // If the chunk is dispatched, onDispatch (which may be nil) runs on the calling goroutine, and any
 // error wraps ErrOutcomeUnknown. When ctx ends, the rest of the chunk is not sent.
@@ -50,6 +57,9 @@ func (n *Node) SendChunk(ctx context.Context, region string, chunk Chunk, onDisp
 		suffix:  encodeChunkSuffix(chunk.Header, chunk.Lane, crc),
 		hasCRC:  !chunk.OmitsCRC,
 		events:  make(chan error, 2),
+
+		excludedSlots: chunk.ExcludedSlots,
+		targetID:      chunk.TargetID,
 	}
 	request.bodySize = units.Bytes(chunk.Payload.Len() + len(request.suffix))
 	switch {
@@ -109,8 +119,7 @@ func (n *Node) withdrawChunk(queue *laneQueue, request *chunkRequest) bool {
 	defer n.mutex.Unlock()
 	index := slices.Index(queue.requests, request)
 	if index >= 0 {
-		queue.requests = slices.Delete(queue.requests, index, index+1)
-		queue.queuedBytes -= request.bodySize
+		queue.removeRequest(index)
 	}
 	return index >= 0
 }

@@ -105,6 +105,7 @@ type stream struct {
 	rpc            *connect.BidiStreamForClient[wire.Report, wire.Directive]
 	firstDirective *wire.Directive
 	sent           sentState
+	topologies     wire.TopologyDecoder
 }
 
 // attachStream opens a stream that lives until ctx ends, and waits for its first directive until attemptCtx ends.
@@ -147,6 +148,8 @@ func (s *stream) receiveDirective() (*wire.Directive, error) {
 	directive, err := s.rpc.Receive()
 	if err != nil && s.ctx.Err() != nil {
 		err = context.Cause(s.ctx)
+	} else if err == nil {
+		err = s.topologies.ExpandDelta(directive)
 	}
 	return directive, err
 }

@@ -1,14 +1,15 @@
 package destination
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"sync/atomic"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -41,20 +42,35 @@ type writerProvider struct {
 type scopedWriter struct {
 	store.Writer
 	scopeID          string
-	fencedIDs        []string
+	isFenced         map[string]bool
 	hasDeletedMarker bool
 }
 
+// fenceConcurrency keeps the loss of many gateways from blocking the survivors' writes for as many store latencies.
+const fenceConcurrency = 32
+
 func (w *scopedWriter) fenceLostGateways(ctx context.Context, target store.Store, topology *wire.Topology) error {
+	var gatewayIDs []string
 	for _, gatewayID := range topology.GetFencedGatewayIds() {
-		if !slices.Contains(w.fencedIDs, gatewayID) {
-			if err := target.FenceWriter(ctx, w.scopeID, gatewayID); err != nil {
-				return err
-			}
-			w.fencedIDs = append(w.fencedIDs, gatewayID)
+		if !w.isFenced[gatewayID] {
+			gatewayIDs = append(gatewayIDs, gatewayID)
 		}
 	}
-	return nil
+	if len(gatewayIDs) == 0 {
+		return nil
+	}
+	errs := make([]error, len(gatewayIDs))
+	err := pipeline.VisitIndexes(ctx, len(gatewayIDs), fenceConcurrency, func(ctx context.Context, index int) error {
+		errs[index] = target.FenceWriter(ctx, w.scopeID, gatewayIDs[index])
+		return nil
+	})
+	if w.isFenced == nil {
+		w.isFenced = map[string]bool{}
+	}
+	for index, gatewayID := range gatewayIDs {
+		w.isFenced[gatewayID] = err == nil && errs[index] == nil
+	}
+	return cmp.Or(err, cmp.Or(errs...))
 }
 
 // FenceLostGateways fences the lost gateways without waiting for the next write, unless this gateway has no writer yet.

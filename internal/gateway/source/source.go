@@ -142,16 +142,10 @@ func (s *Source) UpdateTopology(topology *wire.Topology) {
 		destination.emptiness.setEmpty(topology.GetEmptyDestinationMask()&(1<<index) != 0)
 	}
 	totalRate := 0.0
-	gatewayCount := 0.0
 	for _, route := range topology.GetRoutes() {
 		totalRate += route.GetGbps()
 	}
-	for _, peer := range topology.GetPeers() {
-		if peer.GetRegion() == topology.GetSourceRegion() && !peer.GetDraining() {
-			gatewayCount++
-		}
-	}
-	plannedRate := units.Gbps(totalRate / max(gatewayCount, 1))
+	plannedRate := units.Gbps(totalRate / float64(max(topology.GetSourceCount(), 1)))
 	s.backlog.setPlannedRate(plannedRate)
 	needsSync := func(client *destinationClient) bool { return storeurl.GetFeatures(client.url).NeedsSync }
 	if slices.ContainsFunc(s.destinations, needsSync) {

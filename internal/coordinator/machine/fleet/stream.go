@@ -34,7 +34,7 @@ type Stream struct {
 	lastSend        time.Time
 	mode            wire.GatewayMode
 	grant           *wire.Grant
-	topologyEpoch   uint64
+	topology        *wire.Topology
 	lastTaskID      uint64
 	segmentCount    uint64
 	settledTaskIDs  []uint64
@@ -97,12 +97,12 @@ func selectMode(state State) wire.GatewayMode {
 }
 
 func (s *Stream) needsTopology(job JobState) bool {
-	return job.Topology != nil && job.Topology.Epoch != s.topologyEpoch
+	return job.Topology != nil && job.Topology.Epoch != s.topology.GetEpoch()
 }
 
 func (s *Stream) isDue(g *Gateway, job JobState) bool {
 	tasks := g.Record.Tasks
-	hasTaskNews := len(tasks) > 0 && s.topologyEpoch != 0 &&
+	hasTaskNews := len(tasks) > 0 && s.topology != nil &&
 		(tasks[len(tasks)-1].Id > s.lastTaskID || s.segmentCount != job.SegmentCount)
 	return g.fleet.clock.Since(s.lastSend) >= HeartbeatInterval || s.mode != selectMode(g.state) ||
 		s.grant != g.Account.Grant() || len(s.settledTaskIDs) > 0 || s.needsTopology(job) || hasTaskNews
@@ -128,11 +128,15 @@ func (s *Stream) TakeDirective(g *Gateway, job JobState) *wire.Directive {
 		directive.Grant = g.Account.Grant()
 	}
 	if s.needsTopology(job) {
-		directive.Topology = job.Topology
-		s.topologyEpoch = job.Topology.Epoch
+		if s.topology == nil {
+			directive.Topology = job.Topology
+		} else {
+			directive.TopologyDelta = job.Topology.ComputeDelta(s.topology)
+		}
+		s.topology = job.Topology
 	}
 	for _, task := range g.Record.Tasks {
-		if task.Id > s.lastTaskID && s.topologyEpoch != 0 {
+		if task.Id > s.lastTaskID && s.topology != nil {
 			directive.Tasks = append(directive.Tasks, task)
 			s.lastTaskID = task.Id
 		}

@@ -61,8 +61,8 @@ func buildLink(in *Input, key profile.LinkKey, isDialed, isResendLink bool) *wir
 			outgoing.CapacityGbps = float64(max(in.Estimator.EstimateLinkRate(key), rate))
 		}
 		outgoing.ConnectionCount = countDataConnections(in, key, rate)
-		outgoing.ExpectedPeerCount = vms[key.Dst]
-		outgoing.InitialCreditBytes = computeInitialCredit(in, key.Dst, rate.BytesIn(link.RTT))
+		outgoing.ExpectedPeerCount = countNeighbors(vms, key.Src, key.Dst)
+		outgoing.InitialCreditBytes = computeInitialCredit(in, key, rate.BytesIn(link.RTT))
 	}
 	return outgoing
 }
@@ -105,27 +105,27 @@ func countDataConnections(in *Input, key profile.LinkKey, rate units.Gbps) int32
 		chunkCount = rate.BytesPerSecond() * in.Plan.Message.DurationSeconds / chunkBytes
 	}
 	stripeWidth := math.Ceil(chunkBytes / connectionRate.BytesPerSecond() / maxChunkSendTime.Seconds())
-	latencyCount := stripeWidth * float64(in.Plan.Message.Vms[key.Dst])
+	latencyCount := stripeWidth * float64(countNeighbors(in.Plan.Message.Vms, key.Src, key.Dst))
 	// A link with few chunks can still use a stripe of connections for each.
 	usableCount := max(chunkCount, min(affordableCount, math.Ceil(chunkCount)*stripeWidth))
 	count := min(policy.Clamp(affordableCount, 1.25*requiredCount, max(2*requiredCount, latencyCount)), usableCount)
 	return int32(policy.Clamp(math.Ceil(count), 1, maxConnectionCount))
 }
 
-// computeInitialCredit returns one peer's part of a sender's bandwidth-delay product to region, in whole chunks.
-func computeInitialCredit(in *Input, region string, productBytes units.Bytes) uint32 {
+// computeInitialCredit returns one peer's part of a sender's bandwidth-delay product on link, in whole chunks.
+func computeInitialCredit(in *Input, link profile.LinkKey, productBytes units.Bytes) uint32 {
 	if in.HasDelivered {
 		return 0
 	}
 	vms := in.Plan.Message.Vms
 	var senderCount int32
 	for key := range in.Plan.LinkRates {
-		if key.Dst == region {
-			senderCount += vms[key.Src]
+		if key.Dst == link.Dst {
+			senderCount += countNeighbors(vms, key.Dst, key.Src)
 		}
 	}
 	chunkBytes := float64(in.MaxChunkBytes + buffer.ChunkFramingBytes)
-	limit := min(float64(in.ComputeBufferBytes(region))*initialCreditShare/float64(max(senderCount, 1)), math.MaxUint32)
-	chunkCount := math.Ceil(float64(productBytes) / float64(max(vms[region], 1)) / chunkBytes)
+	limit := min(float64(in.ComputeBufferBytes(link.Dst))*initialCreditShare/float64(max(senderCount, 1)), math.MaxUint32)
+	chunkCount := math.Ceil(float64(productBytes) / float64(max(countNeighbors(vms, link.Src, link.Dst), 1)) / chunkBytes)
 	return uint32(min(chunkCount, math.Floor(limit/chunkBytes)) * chunkBytes)
 }

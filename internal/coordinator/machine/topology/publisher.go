@@ -11,8 +11,13 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
 
-// joinInterval batches the topology updates of a ramp, each of which is billed once per gateway.
-const joinInterval = 50 * time.Millisecond
+// The joins of a ramp are batched, because each update is billed once per gateway and moves its neighbors. A batch
+// lasts joinIntervalPerPeer for each gateway, within the bounds.
+const (
+	minJoinInterval     = 50 * time.Millisecond
+	maxJoinInterval     = time.Second
+	joinIntervalPerPeer = 2 * time.Millisecond
+)
 
 // Publisher holds a job's overlay, and replaces it when the peers, the plan or the usable links change.
 // The zero value has an overlay without gateways.
@@ -20,6 +25,8 @@ type Publisher struct {
 	overlay    Overlay
 	isStale    bool
 	lastUpdate time.Time
+	// periodStart is when the current slotRetention period began.
+	periodStart time.Time
 	// plan, peerChanges and cuts are those that overlay was built from.
 	plan        *replan.Plan
 	peerChanges fleet.PeerChanges
@@ -46,13 +53,24 @@ func (p *Publisher) CheckLinks(spec *hopcopyv1.JobSpec, links *estimator.Estimat
 	}
 }
 
-// UpdateOverlay calls buildOverlay if the overlay is out of date. plan may be nil.
+// UpdateOverlay calls buildOverlay if the overlay is out of date. plan may be nil. See PlaceMembers for startsPeriod.
 func (p *Publisher) UpdateOverlay(
-	now time.Time, plan *replan.Plan, gateways *fleet.Fleet, links *estimator.Estimator, buildOverlay func() Overlay,
+	now time.Time, plan *replan.Plan, gateways *fleet.Fleet, links *estimator.Estimator,
+	buildOverlay func(startsPeriod bool) Overlay,
 ) {
-	if p.isDue(now, plan, gateways) {
-		*p = Publisher{lastUpdate: now, plan: plan, peerChanges: gateways.PeerChanges(), cuts: links.ListCuts()}
-		p.overlay = buildOverlay()
+	if !p.overlay.hasFormerSlots {
+		p.periodStart = now
+	}
+	startsPeriod := now.Sub(p.periodStart) >= slotRetention
+	if startsPeriod {
+		p.periodStart = now
+	}
+	if startsPeriod || p.isDue(now, plan, gateways) {
+		*p = Publisher{
+			lastUpdate: now, periodStart: p.periodStart, plan: plan, peerChanges: gateways.PeerChanges(),
+			cuts: links.ListCuts(),
+		}
+		p.overlay = buildOverlay(startsPeriod)
 	}
 }
 
@@ -61,6 +79,8 @@ func (p *Publisher) isDue(now time.Time, plan *replan.Plan, gateways *fleet.Flee
 	if p.lastUpdate.IsZero() || p.isStale || p.plan != plan || changes.DepartureCount != p.peerChanges.DepartureCount {
 		return true
 	}
+	joinInterval := min(max(joinIntervalPerPeer*time.Duration(len(p.overlay.byGatewayID)), minJoinInterval),
+		maxJoinInterval)
 	return changes != p.peerChanges &&
 		(now.Sub(p.lastUpdate) >= joinInterval || !gateways.Contains((*fleet.Gateway).IsBooting))
 }

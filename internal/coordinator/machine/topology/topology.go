@@ -27,7 +27,8 @@ type Input struct {
 	Estimates *estimator.Estimates
 	Spec      *hopcopyv1.JobSpec
 	// Plan has no routes before a job has one.
-	Plan      *replan.Plan
+	Plan *replan.Plan
+	// Peers is sorted by ID, and has the slots of PlaceMembers.
 	Peers     []*wire.Peer
 	IsListing bool
 	// HasDelivered is set once a segment is done, because the receivers' pools may then be full.
@@ -48,8 +49,9 @@ type Overlay struct {
 	// Routes are those of the plan that gateways may use.
 	Routes []*hopcopyv1.Route
 
-	regions     []string
-	byGatewayID map[string]*wire.Topology
+	regions        []string
+	byGatewayID    map[string]*wire.Topology
+	hasFormerSlots bool
 }
 
 // GetTopology returns the view of a gateway, or nil if it is not a peer.
@@ -124,7 +126,6 @@ func Build(in *Input) Overlay {
 		topology := in.NewTopology(region)
 		topology.SourceRegion = in.SourceRegion
 		topology.DestinationRegions = in.Spec.ListDestinationRegions()
-		topology.Peers = in.Peers
 		topology.MessagePaths = paths
 		topology.MaxChunkBytes = int64(in.MaxChunkBytes)
 		topology.MaxInFlightBytes = int64(computeInFlightLimit(in))
@@ -136,6 +137,7 @@ func Build(in *Input) Overlay {
 		if region == in.SourceRegion {
 			topology.Routes = overlay.Routes
 			topology.ResendLinks = resendLinks
+			topology.SourceCount = countActivePeers(in.Peers, region)
 		}
 		for _, peerRegion := range overlay.regions {
 			key := profile.LinkKey{Src: region, Dst: peerRegion}
@@ -146,9 +148,19 @@ func Build(in *Input) Overlay {
 		byRegion[region] = topology
 	}
 	for _, peer := range in.Peers {
-		overlay.byGatewayID[peer.Id] = byRegion[peer.Region]
+		overlay.byGatewayID[peer.Id] = byRegion[peer.Region].WithPeers(listKnownPeers(in.Peers, peer))
+		overlay.hasFormerSlots = overlay.hasFormerSlots || peer.FormerSlots != 0
 	}
 	return overlay
+}
+
+func countActivePeers(peers []*wire.Peer, region string) (count int32) {
+	for _, peer := range peers {
+		if peer.Region == region && peer.IsActive() {
+			count++
+		}
+	}
+	return count
 }
 
 func listDialedLinks(in *Input, paths []*wire.RegionPath) map[profile.LinkKey]bool {
@@ -176,7 +188,7 @@ func computeInFlightLimit(in *Input) units.Bytes {
 	var rate units.Gbps
 	for _, key := range in.Plan.ListLinks() {
 		if key.Src == in.SourceRegion {
-			peerCount += vms[key.Dst]
+			peerCount += countNeighbors(vms, key.Src, key.Dst)
 			rate += in.Plan.LinkRates[key] / units.Gbps(max(vms[key.Src], 1))
 		}
 	}
