@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/test/harness"
+	"github.com/hopcopy/hopcopy/test/model/cluster"
 	"github.com/hopcopy/hopcopy/test/model/history"
 	"github.com/hopcopy/hopcopy/test/model/membucket"
 	"github.com/hopcopy/hopcopy/test/model/oracle"
@@ -48,7 +49,7 @@ var (
 
 func TestMain(m *testing.M) {
 	membucket.ReplaceProviders()
-	if err := initializeCodecs(); err != nil {
+	if err := cluster.InitializeCodecs(); err != nil {
 		panic(err)
 	}
 	debug.SetGCPercent(400)

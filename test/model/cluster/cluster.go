@@ -32,6 +32,7 @@ const (
 type Config struct {
 	Profile      *profile.Profile
 	Buckets      *membucket.Service
+	Network      memnet.Conditions
 	WorkStoreURL string
 	Logger       *slog.Logger
 }
@@ -74,7 +75,7 @@ func (p *Process) HasCrashed() bool { return p.ctx.Err() != nil }
 func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
 	c := &Cluster{ctx: ctx, config: config, log: newMemoryLog()}
 	c.provisioner = &provisioner{profile: config.Profile, startGateway: c.startGateway, vmsByID: map[string]*vm{}}
-	c.network = memnet.NewNetwork(c.billTraffic)
+	c.network = memnet.NewNetwork(config.Network, c.billTraffic)
 	if c.authority, err = pki.NewAuthority(); err != nil {
 		return nil, err
 	}

@@ -61,6 +61,8 @@ type Bucket struct {
 	service        *Service
 	objects        map[string]*Object
 	uploads        map[string]*upload
+	// sortedNames holds the keys of objects, or is nil after one was added or removed.
+	sortedNames []string
 }
 
 // AddBucket must precede all requests.
@@ -89,13 +91,21 @@ func (b *Bucket) GetObject(name string) *Object { return b.objects[name] }
 
 // ListNames returns the names with prefix, in byte order.
 func (b *Bucket) ListNames(prefix string) []string {
-	var names []string
-	for name := range b.objects {
-		if strings.HasPrefix(name, prefix) {
-			names = append(names, name)
-		}
+	return b.listNamesAfter(prefix, "", len(b.objects))
+}
+
+// listNamesAfter returns the first maxCount names with prefix that follow startAfter.
+func (b *Bucket) listNamesAfter(prefix, startAfter string, maxCount int) (names []string) {
+	if b.sortedNames == nil {
+		b.sortedNames = slices.Sorted(maps.Keys(b.objects))
 	}
-	slices.Sort(names)
+	start, _ := slices.BinarySearch(b.sortedNames, max(prefix, startAfter+"\x00"))
+	for _, name := range b.sortedNames[start:] {
+		if len(names) == maxCount || !strings.HasPrefix(name, prefix) {
+			break
+		}
+		names = append(names, name)
+	}
 	return names
 }
 
@@ -149,6 +159,9 @@ func (b *Bucket) newObject(content []byte, attributes store.Attributes, partCoun
 
 func (b *Bucket) setObject(request *Request, name string, object *Object) {
 	old := b.objects[name]
+	if (old == nil) != (object == nil) {
+		b.sortedNames = nil
+	}
 	if object != nil {
 		b.objects[name] = object
 	} else {

@@ -8,7 +8,6 @@ import (
 	"hash"
 	"maps"
 	"net/http"
-	"slices"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
@@ -48,9 +47,7 @@ func (c *client) ListPage(ctx context.Context, request bucket.ListRequest) (buck
 }
 
 func (b *Bucket) listPage(request bucket.ListRequest) bucket.ListResponse {
-	names := slices.DeleteFunc(b.ListNames(request.Prefix), func(name string) bool {
-		return name <= max(request.StartAfter, request.Token)
-	})
+	names := b.listNamesAfter(request.Prefix, max(request.StartAfter, request.Token), listPageSize+1)
 	response := bucket.ListResponse{IsListing: true, IsTruncated: new(len(names) > listPageSize)}
 	if *response.IsTruncated {
 		names = names[:listPageSize]

@@ -1,7 +1,6 @@
 package memnet
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net"
@@ -9,11 +8,16 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/hopcopy/hopcopy/internal/base/buffer"
+	"github.com/hopcopy/hopcopy/internal/base/units"
 )
 
 // A segment is one write, or the end of the stream if err is set.
 type segment struct {
+	// content is the unread part of memory.
 	content     []byte
+	memory      *buffer.Buffer
 	err         error
 	arrivalTime time.Time
 }
@@ -25,10 +29,11 @@ type connection struct {
 	// wakeup has a value after a change of the fields below.
 	wakeup chan struct{}
 
-	mutex        sync.Mutex
-	received     []segment
-	readDeadline time.Time
-	isClosed     bool
+	mutex           sync.Mutex
+	received        []segment
+	lastArrivalTime time.Time
+	readDeadline    time.Time
+	isClosed        bool
 }
 
 func connectHosts(client, server *Host) (dialed, accepted *connection) {
@@ -54,6 +59,11 @@ func (c *connection) updateState(update func()) {
 func (c *connection) sendSegment(sent segment) {
 	sent.arrivalTime = time.Now().Add(computeDelay(c.host, c.peer.host))
 	c.peer.updateState(func() {
+		if rate := c.host.network.conditions.ConnectionBytesPerSecond; rate > 0 {
+			wait := max(c.peer.lastArrivalTime.Sub(sent.arrivalTime), 0)
+			sent.arrivalTime = sent.arrivalTime.Add(wait + units.ConvertSeconds(float64(len(sent.content))/rate))
+			c.peer.lastArrivalTime = sent.arrivalTime
+		}
 		if !c.peer.isClosed {
 			c.peer.received = append(c.peer.received, sent)
 		}
@@ -68,7 +78,9 @@ func (c *connection) Write(content []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	c.host.network.recordTraffic(c.host, c.peer.host, len(content))
-	c.sendSegment(segment{content: bytes.Clone(content)})
+	memory := buffer.Get(len(content))
+	copy(memory.Bytes(), content)
+	c.sendSegment(segment{content: memory.Bytes(), memory: memory})
 	return len(content), nil
 }
 
@@ -115,7 +127,8 @@ func (c *connection) readArrived(output []byte) (count int, retryTime time.Time,
 	}
 	count = copy(output, first.content)
 	if first.content = first.content[count:]; len(first.content) == 0 {
-		first.content = nil
+		first.memory.Release()
+		*first = segment{}
 		c.received = c.received[1:]
 	}
 	return count, now, nil

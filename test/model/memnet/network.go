@@ -2,6 +2,7 @@
 package memnet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -13,12 +14,21 @@ import (
 )
 
 const (
-	oneWayDelay = 10 * time.Millisecond
-	backlogSize = 1024
+	defaultRoundTripTime = 20 * time.Millisecond
+	backlogSize          = 4096
 )
 
-// A Network connects hosts at an unlimited rate.
+// Conditions apply between all hosts.
+type Conditions struct {
+	// RoundTripTime is defaultRoundTripTime if it is zero.
+	RoundTripTime time.Duration
+	// ConnectionBytesPerSecond limits each direction of a connection. Zero means no limit.
+	ConnectionBytesPerSecond float64
+}
+
+// A Network connects hosts.
 type Network struct {
+	conditions    Conditions
 	recordTraffic func(sender, receiver *Host, byteCount int)
 
 	mutex          sync.Mutex
@@ -26,8 +36,9 @@ type Network struct {
 }
 
 // NewNetwork returns a network that calls recordTraffic for each write.
-func NewNetwork(recordTraffic func(sender, receiver *Host, byteCount int)) *Network {
-	return &Network{recordTraffic: recordTraffic, hostsByAddress: map[string]*Host{}}
+func NewNetwork(conditions Conditions, recordTraffic func(sender, receiver *Host, byteCount int)) *Network {
+	conditions.RoundTripTime = cmp.Or(conditions.RoundTripTime, defaultRoundTripTime)
+	return &Network{conditions: conditions, recordTraffic: recordTraffic, hostsByAddress: map[string]*Host{}}
 }
 
 // A Host is the network stack of one process. It implements net.Listener.
@@ -73,7 +84,7 @@ func (h *Host) GetRemainingIsolation() time.Duration {
 
 // computeDelay returns the time that a packet takes between two hosts.
 func computeDelay(a, b *Host) time.Duration {
-	return max(0, a.GetRemainingIsolation(), b.GetRemainingIsolation()) + oneWayDelay
+	return max(0, a.GetRemainingIsolation(), b.GetRemainingIsolation()) + a.network.conditions.RoundTripTime/2
 }
 
 // Dial implements transport.DialFunc.
@@ -85,7 +96,7 @@ func (h *Host) Dial(ctx context.Context, _, address string) (net.Conn, error) {
 	if server == nil {
 		return nil, refusal
 	}
-	if err := concurrent.Sleep(ctx, computeDelay(h, server)+oneWayDelay); err != nil {
+	if err := concurrent.Sleep(ctx, computeDelay(h, server)+h.network.conditions.RoundTripTime/2); err != nil {
 		return nil, err
 	}
 	if h.ctx.Err() != nil || server.listenerCtx.Err() != nil {

@@ -1,4 +1,4 @@
-package model
+package cluster
 
 import (
 	"github.com/hopcopy/hopcopy/internal/base/recordfile/recordfiletest"
@@ -6,9 +6,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// initializeCodecs uses the process's shared zstd codecs outside any bubble, because they create their channels on
+// InitializeCodecs uses the process's shared zstd codecs outside any bubble, because they create their channels on
 // first use, and a channel of one bubble crashes all others.
-func initializeCodecs() error {
+func InitializeCodecs() error {
 	recordfiletest.InitializeCodecs()
 	key, err := chunk.NewKey(make([]byte, 32))
 	if err != nil {
