@@ -27,6 +27,7 @@ type delivery struct {
 	admitted         chan struct{}
 	loadRequests     chan struct{}
 	loadStartTime    time.Time
+	loadDuration     time.Duration
 	acknowledgements chan *wire.ChunkResult
 	failure          chan error
 

@@ -77,20 +77,20 @@ func TestChunkThatOneDestinationHoldsKeepsTheRoutesOfItsDemand(t *testing.T) {
 }
 
 func TestChunksOfABlockedDemandLeaveLoadCapacityForAnother(t *testing.T) {
-	const chunkCount = 2 * maxLoadAheadCount
+	const chunkCount = 2 * maxBaseLoadAheadCount
 	w := newTestNetwork(t, "east", "west")
 	w.startGateways("source-1", "east-1", "west-1")
 	w.publishRoutes(newRoute(10, 0b01, "source>east"))
 	transfer := &testTransfer{network: w, chunkCount: chunkCount, results: make(chan error, chunkCount)}
-	for index := range maxLoadAheadCount {
+	for index := range maxBaseLoadAheadCount {
 		require.NoError(t, w.nodes["source-1"].StartDelivery(t.Context(), transfer.newDelivery(index, 0b10)))
 	}
 	go func() {
-		for index := maxLoadAheadCount; index < chunkCount; index++ {
+		for index := maxBaseLoadAheadCount; index < chunkCount; index++ {
 			_ = w.nodes["source-1"].StartDelivery(t.Context(), transfer.newDelivery(index, 0b01)) // handledCount shows an error.
 		}
 	}()
-	w.waitUntil("east has its chunks", func() bool { return w.handledCount.Load() == maxLoadAheadCount })
+	w.waitUntil("east has its chunks", func() bool { return w.handledCount.Load() == maxBaseLoadAheadCount })
 	w.publishRoutes(append(w.routes, newRoute(10, 0b10, "source>west"))...)
 	transfer.requireResults(nil)
 	w.waitUntilIdle()

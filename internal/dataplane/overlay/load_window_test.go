@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -12,66 +11,59 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-const simulatedTickCount = 50_000
+const simulatedSendCount = 400_000
 
-// simulateLoads loads each chunk in loadTicks, and sends one chunk every sendTicks.
-func simulateLoads(window loadWindow, size units.Bytes, loadTicks, sendTicks int) (sentCount, peakCount int) {
-	var finishTicks []int
+// simulateLoads loads each chunk in loadTime, and offers to send one chunk in each of simulatedSendCount intervals.
+func simulateLoads(window loadWindow, size units.Bytes, loadTime, sendInterval time.Duration) (sentCount, peakCount int) {
+	// The first readyCount chunks are ready, and the others are loading.
+	var startTimes []time.Time
 	readyCount := 0
-	computeLoadingBytes := func() units.Bytes { return units.Bytes(len(finishTicks)) * size }
-	for tick := range simulatedTickCount {
-		for ; slices.Contains(finishTicks, tick); readyCount++ {
-			finishTicks = finishTicks[1:]
-			window.recordLoad(size, time.Second, computeLoadingBytes(), units.Bytes(readyCount)*size)
+	for index := range simulatedSendCount {
+		now := time.Unix(1e9, 0).Add(time.Duration(index) * sendInterval)
+		for ; readyCount < len(startTimes) && now.Sub(startTimes[readyCount]) >= loadTime; readyCount++ {
+			window.totalLoadedBytes += size
 		}
-		if tick%sendTicks == 0 && readyCount > 0 {
+		if readyCount > 0 {
+			window.RecordChunk(size, startTimes[0], loadTime, now)
+			startTimes = startTimes[1:]
 			readyCount--
 			sentCount++
 		}
-		for len(finishTicks)+readyCount < maxLoadAheadCount &&
-			window.admitsLoad(size, computeLoadingBytes(), units.Bytes(readyCount)*size) {
-			finishTicks = append(finishTicks, tick+loadTicks)
+		for window.admitsLoad(size, units.Bytes(len(startTimes)-readyCount)*size, units.Bytes(readyCount)*size,
+			len(startTimes)) {
+			startTimes = append(startTimes, now)
 		}
-		peakCount = max(peakCount, len(finishTicks)+readyCount)
+		peakCount = max(peakCount, len(startTimes))
 	}
 	return sentCount, peakCount
 }
 
-func TestLoadWindowFollowsTheStoreLatency(t *testing.T) {
-	const sendTicks = 4
-	for _, size := range []units.Bytes{32 * units.MiB, 128 * units.MiB, 512 * units.MiB} {
-		for _, requiredCount := range []int{1, 4, 12, 30} {
-			sentCount, peakCount := simulateLoads(loadWindow{plannedBytes: 50 * units.GB}, size, requiredCount*sendTicks,
-				sendTicks)
-			require.InEpsilon(t, simulatedTickCount/sendTicks, sentCount, 0.03, "%d loads of %v", requiredCount, size)
-			require.LessOrEqual(t, peakCount, 2*requiredCount+10, "%d loads of %v", requiredCount, size)
+func TestLoadWindowFollowsRateTimesDelay(t *testing.T) {
+	const rate = units.Gbps(100)
+	for _, size := range []units.Bytes{4 * units.MB, 32 * units.MiB, 512 * units.MiB} {
+		sendInterval := units.ConvertSeconds(float64(size) / rate.BytesPerSecond())
+		for _, requiredCount := range []int{1, 4, 12, 30, 800} {
+			sentCount, peakCount := simulateLoads(loadWindow{plannedBytes: rate.BytesIn(baseLoadAheadDuration)}, size,
+				time.Duration(requiredCount)*sendInterval, sendInterval)
+			require.LessOrEqual(t, peakCount, max(2*requiredCount+2, min(int(baseLoadAheadBytes/size), maxBaseLoadAheadCount),
+				minBaseLoadAheadCount), "%d loads of %v", requiredCount, size)
+			require.InEpsilon(t, simulatedSendCount, sentCount, 0.03, "%d loads of %v", requiredCount, size)
 		}
 	}
 }
 
 func TestSlowLinkLoadsAheadOnlyForASlowStore(t *testing.T) {
-	const sendTicks = 10
+	const sendInterval = 6 * time.Second
 	var window loadWindow
 	window.applyPlan(&wire.Topology{Routes: []*hopcopyv1.Route{{Gbps: 0.02}}}, 2)
-	for _, loadTicks := range []int{1, 15, 40, 80} {
-		sentCount, peakCount := simulateLoads(window, 8*units.MiB, loadTicks, sendTicks)
-		require.InEpsilon(t, simulatedTickCount/sendTicks, sentCount, 0.03, "loadTicks %d", loadTicks)
-		require.LessOrEqual(t, peakCount, 2*loadTicks/sendTicks+2, "loadTicks %d", loadTicks)
+	for _, loadTime := range []time.Duration{sendInterval / 100, sendInterval / 10, 4 * sendInterval, 8 * sendInterval} {
+		sentCount, peakCount := simulateLoads(window, 8*units.MiB, loadTime, sendInterval)
+		require.LessOrEqual(t, peakCount, int(2*loadTime/sendInterval)+3, "loadTime %v", loadTime)
+		require.InEpsilon(t, simulatedSendCount, sentCount, 0.03, "loadTime %v", loadTime)
 	}
-}
-
-func TestContendedLoadsDoNotGrowTheWindow(t *testing.T) {
-	const size = 32 * units.MiB
-	window := loadWindow{plannedBytes: 50 * units.GB}
-	window.recordLoad(size, time.Second, 0, 0)
-	for range 100 {
-		window.recordLoad(size, 3*time.Second, 8*size, 0)
-	}
-	require.True(t, window.admitsLoad(size, 8*size, 0))
-	require.False(t, window.admitsLoad(size, 9*size, 0))
 }
 
 func TestGatewayWithoutRoutesLoadsFewParts(t *testing.T) {
-	_, peakCount := simulateLoads(loadWindow{}, 8*units.MiB+units.KiB, 1, simulatedTickCount)
-	require.Equal(t, 2, peakCount)
+	_, peakCount := simulateLoads(loadWindow{}, 8*units.MiB+units.KiB, 10*time.Millisecond, time.Minute)
+	require.Equal(t, 1, peakCount)
 }

@@ -161,7 +161,7 @@ func (n *Node) Stats() Stats {
 	return Stats{
 		Links:          transportStats.Links,
 		BufferedBytes:  bufferedBytes,
-		RoutedBytes:    max(n.sender.inFlightBytes-n.sender.loadingBytes-n.sender.sumReadyBytes(), 0),
+		RoutedBytes:    max(n.sender.inFlightBytes-n.sender.loadingBytes-n.sender.readyBytes, 0),
 		PendingBytes:   n.relay.sumPendingBytes(),
 		ReceivedBytes:  transportStats.ReceivedBytes,
 		ResentBytes:    n.sender.resender.resentBytes,

@@ -28,7 +28,7 @@ func newTestView(destinations []string, routes ...*hopcopyv1.Route) *view {
 
 // A bottleneck limits a simulation. Its rates are fractions of the planned rates.
 type bottleneck struct {
-	// loadRate limits the supply of chunks, which arrive in batches of maxLoadAheadCount.
+	// loadRate limits the supply of chunks, which arrive in batches of maxBaseLoadAheadCount.
 	loadRate float64
 	// sharedRate limits all first hops together, which are served in FIFO order.
 	sharedRate float64
@@ -58,7 +58,7 @@ func simulateScheduler(limits bottleneck) []float64 {
 	var routeTokens [3]float64
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += step {
 		now := startTime.Add(elapsed)
-		for assignedCount < int(countChunks(0.1*limits.loadRate, elapsed))/maxLoadAheadCount*maxLoadAheadCount {
+		for assignedCount < int(countChunks(0.1*limits.loadRate, elapsed))/maxBaseLoadAheadCount*maxBaseLoadAheadCount {
 			r, _ := s.assignRoute(routeRequest{demandMask: 1, size: float64(testChunkBytes)}, now)
 			if r == nil {
 				break

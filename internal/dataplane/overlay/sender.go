@@ -15,10 +15,9 @@ import (
 )
 
 const (
-	// maxLoadAheadCount bounds the chunks that are loading or waiting for a route.
-	maxLoadAheadCount = 32
-	// maxReloadCount bounds the resends among them, so a stalled resend does not stop new chunks.
-	maxReloadCount = 8
+	// At most 1/reloadDivisor of the chunks that are loading or waiting for a route are resends, so a stalled resend
+	// does not stop new chunks.
+	reloadDivisor = 4
 	// The store keeps up with the routes while at least 1/minSurplusDivisor of those chunks are ready.
 	minSurplusDivisor = 4
 )
@@ -47,9 +46,9 @@ type sender struct {
 	loadAheadCount    int
 	reloadCount       int
 	loadAheadByDemand map[uint32]int
-	// loadingBytes is the size of the running loads.
-	loadingBytes units.Bytes
-	loadWindow   loadWindow
+	// loadingBytes is the size of the running loads, and readyBytes that of readyQueue.
+	loadingBytes, readyBytes units.Bytes
+	loadWindow               loadWindow
 	// loadedBytes is the memory of chunks from Load until their first hops confirm receipt.
 	loadedBytes units.Bytes
 	// inFlightBytes sums the wire sizes of the open deliveries.
@@ -179,10 +178,10 @@ func (s *sender) selectAdmission() *delivery {
 // mayLoadAhead reports whether d fits the load window. A demand with less than an equal share of the window may exceed
 // it, because the chunks of a slow destination would otherwise fill it and stay.
 func (s *sender) mayLoadAhead(d *delivery) bool {
-	maxCount := s.loadWindow.computeMaxCount()
+	maxCount := s.loadWindow.computeMaxCount(d.Size)
 	ownCount := s.loadAheadByDemand[d.DemandMask]
 	return ownCount*len(s.loadAheadByDemand) < min(s.loadAheadCount, maxCount) ||
-		s.loadAheadCount < maxCount && s.loadWindow.admitsLoad(d.Size, s.loadingBytes, s.sumReadyBytes())
+		s.loadWindow.admitsLoad(d.Size, s.loadingBytes, s.readyBytes, s.loadAheadCount)
 }
 
 // advanceDeliveries moves every delivery as far through the pipeline as the limits allow.
@@ -191,7 +190,7 @@ func (s *sender) advanceDeliveries() {
 		return
 	}
 	s.routeReadyChunks()
-	for len(s.reloadQueue) > 0 && s.reloadCount < maxReloadCount {
+	for len(s.reloadQueue) > 0 && s.reloadCount < s.loadWindow.computeMaxCount(s.reloadQueue[0].Size)/reloadDivisor {
 		d := s.reloadQueue[0]
 		if !hasCapacity(s.loadedBytes, d.Size, s.memoryLimit) {
 			return
@@ -230,13 +229,6 @@ func (s *sender) isSurplus(readyCount int) bool {
 	return minSurplusDivisor*readyCount >= s.loadAheadCount
 }
 
-func (s *sender) sumReadyBytes() (total units.Bytes) {
-	for _, d := range s.readyQueue {
-		total += d.wireSize
-	}
-	return total
-}
-
 func (s *sender) requestLoad(d *delivery) {
 	s.loadAheadCount++
 	s.loadAheadByDemand[d.DemandMask]++
@@ -251,7 +243,9 @@ func (s *sender) finishLoad(d *delivery, loaded *buffer.Buffer) {
 	size := units.Bytes(loaded.Len())
 	s.loadedBytes += size - d.Size
 	s.loadingBytes -= d.Size
-	s.loadWindow.recordLoad(d.Size, time.Since(d.loadStartTime), s.loadingBytes, s.loadedBytes-s.loadingBytes-size)
+	s.readyBytes += size
+	s.loadWindow.totalLoadedBytes += d.Size
+	d.loadDuration = time.Since(d.loadStartTime)
 	s.inFlightBytes += size - d.wireSize
 	d.isLoading = false
 	d.wireSize = size
@@ -299,6 +293,7 @@ func (s *sender) routeReadyChunks() {
 		}
 		if d.unsentMask == 0 {
 			readyCount--
+			s.loadWindow.RecordChunk(d.Size, d.loadStartTime, d.loadDuration, now)
 			s.releaseLoad(d)
 		}
 		return d.unsentMask == 0
@@ -365,6 +360,7 @@ func (s *sender) releaseLoad(d *delivery) {
 		s.loadedBytes -= d.Size
 		s.loadingBytes -= d.Size
 	case d.payload != nil:
+		s.readyBytes -= d.wireSize
 		s.relay.cache.removeUser(d.payload)
 	default:
 		return

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/buffer"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/dataplane/pacing"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -78,8 +79,11 @@ type creditPool struct {
 	waiting      []*account
 	chargedBytes units.Bytes
 	heldBytes    units.Bytes
-	// demandBytes is the sum of the open accounts' unconstrained windows.
-	demandBytes units.Bytes
+	// demandBytes is the sum of the open accounts' unconstrained windows, and drainBytesPerSecond that of their rates.
+	demandBytes         units.Bytes
+	drainBytesPerSecond float64
+	// commits measures all accounts together, because their chunks queue for the same store.
+	commits pacing.Window
 }
 
 func newCreditPool(capacity units.Bytes, fullPoolWindows bool) creditPool {
@@ -192,8 +196,9 @@ func (p *creditPool) holdChunk(key accountKey, size units.Bytes) error {
 	return nil
 }
 
-func (p *creditPool) releaseChunk(key accountKey, size units.Bytes) {
+func (p *creditPool) releaseChunk(key accountKey, size units.Bytes, arrivalTime, now time.Time) {
 	a := p.accounts[key]
+	p.commits.RecordChunk(size, arrivalTime.Add(-a.transitTime), now.Sub(arrivalTime), now)
 	a.heldBytes -= size
 	p.heldBytes -= size
 	a.drainRate.recordBytes(size)

@@ -93,7 +93,7 @@ func (m *poolModel) ReleaseChunk(t *rapid.T) {
 		t.Skip("no chunk is held")
 	}
 	index := rapid.IntRange(0, len(m.held)-1).Draw(t, "index")
-	m.pool.releaseChunk(m.held[index].key, m.held[index].size)
+	m.pool.releaseChunk(m.held[index].key, m.held[index].size, m.now.Add(-time.Second), m.now)
 	m.held = slices.Delete(m.held, index, index+1)
 }
 
@@ -133,7 +133,7 @@ func TestCreditPoolNeverExceedsCapacityOrLeaks(t *testing.T) {
 			m.pool.closeSender(senderID)
 		}
 		for _, chunk := range m.held {
-			m.pool.releaseChunk(chunk.key, chunk.size)
+			m.pool.releaseChunk(chunk.key, chunk.size, m.now, m.now)
 		}
 		require.Zero(t, m.pool.chargedBytes)
 		require.Empty(t, m.pool.accounts)
@@ -151,4 +151,41 @@ func TestWindowQueuesFewChunksOnlyOnAShortPath(t *testing.T) {
 	}
 	require.Less(t, grantWindow(2*time.Millisecond), 20*chunkBytes)
 	require.Equal(t, 650*units.MB+2*chunkBytes, grantWindow(400*time.Millisecond))
+}
+
+func TestDestinationWindowCoversTheMeasuredCommit(t *testing.T) {
+	const chunkBytes, rate, roundTripTime = 4 * units.MiB, units.Gbps(100), 200 * time.Millisecond
+	interval := units.ConvertSeconds(float64(chunkBytes) / rate.BytesPerSecond())
+	for _, commitTime := range []time.Duration{time.Millisecond, 450 * time.Millisecond, 6 * time.Second} {
+		pool := newCreditPool(units.TiB, false)
+		pool.isDestination = true
+		key, sink := accountKey{"a1", 1}, recordingSink{}
+		pool.openLane(key, laneParameters{chunkBytes, rate.BytesPerSecond(), 2*roundTripTime + transitSlack}, sink)
+		// A chunk arrives one round trip after its credit was granted.
+		var arrivalTimes []time.Time
+		var heldCount, releasedCount int
+		var peakBytes units.Bytes
+		stepCount := int((20*time.Second + 10*commitTime) / interval)
+		for step := range 2 * stepCount {
+			now := time.Unix(1e9, 0).Add(time.Duration(step) * interval)
+			if sink[key.lane] >= chunkBytes {
+				sink[key.lane] -= chunkBytes
+				arrivalTimes = append(arrivalTimes, now.Add(roundTripTime))
+			}
+			for ; heldCount < len(arrivalTimes) && !arrivalTimes[heldCount].After(now); heldCount++ {
+				require.NoError(t, pool.holdChunk(key, chunkBytes))
+			}
+			for ; heldCount > 0 && now.Sub(arrivalTimes[0]) >= commitTime; heldCount-- {
+				pool.releaseChunk(key, chunkBytes, arrivalTimes[0], now)
+				arrivalTimes = arrivalTimes[1:]
+				releasedCount += step / stepCount
+			}
+			if step%int(tickInterval/interval) == 0 {
+				pool.rebalanceCredit(now)
+			}
+			peakBytes = max(peakBytes, pool.chargedBytes)
+		}
+		require.InEpsilon(t, stepCount, releasedCount, 0.01, "commitTime %v", commitTime)
+		require.Less(t, peakBytes, rate.BytesIn(5*roundTripTime+commitTime*5/2), "commitTime %v", commitTime)
+	}
 }

@@ -13,7 +13,7 @@ const progressInterval = stallTimeout / 5
 // An inboundSession is the receiving end of a session.
 type inboundSession struct {
 	control
-	readers    map[uint8]*fragmentReader
+	readers    map[uint16]*fragmentReader
 	assemblies map[uint16]*assembly
 	aborts     map[uint16]abort
 	// unusedCredit is summed over lanes. It bounds allocation, because a chunk's lane is known only when it is
@@ -29,7 +29,7 @@ type inboundSession struct {
 func newInboundSession(p *peer) *inboundSession {
 	s := &inboundSession{
 		control:    newControl(p),
-		readers:    map[uint8]*fragmentReader{},
+		readers:    map[uint16]*fragmentReader{},
 		assemblies: map[uint16]*assembly{},
 		aborts:     map[uint16]abort{},
 	}

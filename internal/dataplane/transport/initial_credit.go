@@ -32,7 +32,7 @@ func (p *creditPool) claimInitialCredit(senderID string, size units.Bytes) error
 }
 
 // takeInitialCredit locks the mutex, and returns what the hello of the connection with index claims.
-func (s *outboundSession) takeInitialCredit(index uint8) uint32 {
+func (s *outboundSession) takeInitialCredit(index uint16) uint32 {
 	if index > 0 || s.id > 1 {
 		return 0
 	}

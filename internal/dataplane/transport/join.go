@@ -3,13 +3,14 @@ package transport
 // By default a data connection has no TLS handshake of its own. It joins its session with secrets that are exported
 // from the handshake of the control connection. See journal/ramp-and-tail.md.
 //
-//	join: 0 u8 | connection index u8 | session token (16) | proof (16)
+//	join: 0 u8 | connection index u16 | session token (16) | proof (16)
 //
 // The proof and the record keys are specific to the index, which a session accepts once, so a join cannot be replayed.
 
 import (
 	"context"
 	"crypto/subtle"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
@@ -31,8 +32,8 @@ const (
 type sessionToken [tokenBytes]byte
 
 // exportSecret requires a completed TLS 1.3 handshake.
-func (c *connection) exportSecret(label string, index uint8, size int) []byte {
-	secret, err := c.tlsState.ExportKeyingMaterial(label, []byte{index}, size)
+func (c *connection) exportSecret(label string, index uint16, size int) []byte {
+	secret, err := c.tlsState.ExportKeyingMaterial(label, encodeConnectionIndex(index), size)
 	if err != nil {
 		panic(err) // Only earlier TLS versions can refuse an export.
 	}
@@ -44,7 +45,7 @@ func (c *connection) exportToken() sessionToken {
 }
 
 // deriveDataConnection returns the data connection with index of control connection c, and the proof of its join.
-func (c *connection) deriveDataConnection(stream *socket, index uint8) (data *connection, proof []byte, err error) {
+func (c *connection) deriveDataConnection(stream *socket, index uint16) (data *connection, proof []byte, err error) {
 	secret := c.exportSecret(joinLabel, index, keyBytes+proofBytes)
 	data = &connection{socket: stream, peerID: c.peerID, hello: c.hello}
 	data.hello.connectionIndex = index
@@ -53,25 +54,25 @@ func (c *connection) deriveDataConnection(stream *socket, index uint8) (data *co
 }
 
 // writeJoin makes stream the data connection with index of control connection c.
-func (c *connection) writeJoin(stream *socket, index uint8) (*connection, error) {
+func (c *connection) writeJoin(stream *socket, index uint16) (*connection, error) {
 	data, proof, err := c.deriveDataConnection(stream, index)
 	if err != nil {
 		return nil, err
 	}
 	token := c.exportToken()
-	_, err = stream.Write(slices.Concat([]byte{joinMarker, index}, token[:], proof))
+	_, err = stream.Write(slices.Concat([]byte{joinMarker}, encodeConnectionIndex(index), token[:], proof))
 	return data, err
 }
 
 // acceptJoin authenticates a join whose marker has been read.
 func (c *connector) acceptJoin(ctx context.Context, stream *socket) (*connection, error) {
-	var encoded [1 + tokenBytes + proofBytes]byte
+	var encoded [connectionIndexBytes + tokenBytes + proofBytes]byte
 	if _, err := io.ReadFull(stream, encoded[:]); err != nil {
 		return nil, err
 	}
-	index := encoded[0]
-	token := sessionToken(encoded[1:])
-	proof := encoded[1+tokenBytes:]
+	index := binary.BigEndian.Uint16(encoded[:])
+	token := sessionToken(encoded[connectionIndexBytes:])
+	proof := encoded[connectionIndexBytes+tokenBytes:]
 	control, err := c.joins.awaitControlConnection(ctx, token)
 	if err != nil {
 		return nil, err

@@ -84,7 +84,7 @@ func dialSession(p *peer) *outboundSession {
 // startDial dials in the background, and calls attach with the mutex held. The session's timers bound the dial.
 func (s *outboundSession) startDial(connectionIndex int, attach func(*connection)) {
 	s.peer.goroutines.Go(func() {
-		established, roundTripTime, err := s.dialConnection(uint8(connectionIndex))
+		established, roundTripTime, err := s.dialConnection(uint16(connectionIndex))
 		s.peer.mutex.Lock()
 		defer s.peer.mutex.Unlock()
 		if err != nil {
@@ -101,7 +101,7 @@ func (s *outboundSession) startDial(connectionIndex int, attach func(*connection
 // dialConnection performs I/O. It returns a connection that lasts as long as the session, and a sample of the
 // round-trip time.
 func (s *outboundSession) dialConnection(
-	index uint8,
+	index uint16,
 ) (established *connection, roundTripTime time.Duration, err error) {
 	startTime := time.Now()
 	stream, err := s.peer.connector.dialSocket(s.ctx, s.remote)

@@ -3,11 +3,11 @@ package transport
 // The protocol of one hop. Fixed-width integers are big-endian.
 //
 // A session carries chunks in one direction. The sender dials one control connection (index 0)
-// and up to 192 data connections. The control connection starts with a mutual TLS 1.3 handshake, after
+// and up to 2,048 data connections. The control connection starts with a mutual TLS 1.3 handshake, after
 // which the sender writes a hello. A data connection starts with a join (see join.go), or like the
 // control connection if it uses TLS records. An error on any connection ends the whole session.
 //
-//	hello: version u8 | session ID u32 | connection index u8 | initial credit u32
+//	hello: version u8 | session ID u32 | connection index u16 | initial credit u32
 //
 // A sender's session IDs increase, and a new session replaces the previous one.
 //
@@ -21,7 +21,7 @@ package transport
 // The last fragment takes the remainder of the body, up to 1.5 times that size.
 //
 // The control connection carries frames in both directions: a type byte, then the uvarint
-// fields listed with each frameType. A frameFragment is one byte: fragmentFrameBase plus its field.
+// fields listed with each frameType. A frameFragment is one byte, fragmentFrameBase plus its field, if that fits.
 
 import (
 	"bufio"
@@ -43,9 +43,10 @@ const (
 	// MaxMessageBytes is the largest message.
 	MaxMessageBytes = 16 << 20
 
-	protocolVersion       = wire.Version
-	fragmentFrameBase     = 63
-	maxDataConnections    = math.MaxUint8 - fragmentFrameBase
+	protocolVersion   = wire.Version
+	fragmentFrameBase = 63
+	// maxDataConnections carry 340 Gbps over a round trip of 200 ms with socket buffers of 4 MiB.
+	maxDataConnections    = 2048
 	maxBodyBytes          = math.MaxInt32
 	maxInlineMessageBytes = 4 << 10
 	maxTransitTime        = 10 * time.Second
@@ -54,27 +55,30 @@ const (
 	// laneKeyCount keeps a lane at two bytes where a collision only affects load balancing.
 	laneKeyCount = 1 << 14
 
-	helloBytes          = 10
-	chunkTrailerBytes   = 10
-	maxSuffixBytes      = MaxHeaderBytes + chunkTrailerBytes
-	fragmentHeaderBytes = 8
-	minFragmentBytes    = 8 << 10
-	maxFragmentExponent = 7
-	maxFragmentCount    = 1 << 13
+	connectionIndexBytes = 2
+	helloBytes           = 11
+	chunkTrailerBytes    = 10
+	maxSuffixBytes       = MaxHeaderBytes + chunkTrailerBytes
+	fragmentHeaderBytes  = 8
+	minFragmentBytes     = 8 << 10
+	maxFragmentExponent  = 7
+	maxFragmentCount     = 1 << 13
 )
 
 var errProtocol = errors.New("protocol violation")
 
 type helloMessage struct {
 	sessionID       uint32
-	connectionIndex uint8
+	connectionIndex uint16
 	initialCredit   uint32
 }
 
 func (h helloMessage) encode() []byte {
 	encoded := binary.BigEndian.AppendUint32([]byte{protocolVersion}, h.sessionID)
-	return binary.BigEndian.AppendUint32(append(encoded, h.connectionIndex), h.initialCredit)
+	return binary.BigEndian.AppendUint32(append(encoded, encodeConnectionIndex(h.connectionIndex)...), h.initialCredit)
 }
+
+func encodeConnectionIndex(index uint16) []byte { return binary.BigEndian.AppendUint16(nil, index) }
 
 func readHello(reader io.Reader) (helloMessage, error) {
 	var encoded [helloBytes]byte
@@ -84,7 +88,9 @@ func readHello(reader io.Reader) (helloMessage, error) {
 	if encoded[0] != protocolVersion {
 		return helloMessage{}, fmt.Errorf("%w: version %d, expected %d", errProtocol, encoded[0], protocolVersion)
 	}
-	return helloMessage{binary.BigEndian.Uint32(encoded[1:]), encoded[5], binary.BigEndian.Uint32(encoded[6:])}, nil
+	return helloMessage{
+		binary.BigEndian.Uint32(encoded[1:]), binary.BigEndian.Uint16(encoded[5:]), binary.BigEndian.Uint32(encoded[7:]),
+	}, nil
 }
 
 // A layout is the part of the fragment header that all fragments of a transfer share.
@@ -241,7 +247,7 @@ type frame struct {
 func (f frame) getLane() uint32 { return uint32(f.fields[0]) }
 
 func appendFrame(encoded []byte, kind frameType, fields ...uint64) []byte {
-	if kind == frameFragment {
+	if kind == frameFragment && fields[0] <= math.MaxUint8-fragmentFrameBase {
 		return append(encoded, fragmentFrameBase+byte(fields[0]))
 	}
 	encoded = append(encoded, byte(kind))

@@ -101,3 +101,11 @@ func FuzzDecoders(f *testing.F) {
 		}
 	})
 }
+
+func TestEveryConnectionIndexHasAFragmentFrame(t *testing.T) {
+	for index := range uint64(maxDataConnections + 1) {
+		decoded, err := readFrame(bufio.NewReader(bytes.NewReader(appendFrame(nil, frameFragment, index))))
+		require.NoError(t, err)
+		require.Equal(t, frame{kind: frameFragment, fields: [maxFieldCount]uint64{index}}, decoded)
+	}
+}

@@ -36,7 +36,7 @@ func (a *assembly) verifyCRC(chunk *Received) bool {
 type fragmentReader struct {
 	session    *inboundSession
 	connection *connection
-	index      uint8
+	index      uint16
 
 	hasUnreportedBytes bool
 	unreportedTime     time.Duration
@@ -173,10 +173,11 @@ func (s *inboundSession) acceptChunk(body *buffer.Buffer) (*Received, error) {
 	}
 	expectedCRC := readPayloadCRC(body.Bytes())
 	body.Truncate(payloadSize)
+	arrivalTime := time.Now()
 	releaseCredit := sync.OnceFunc(func() {
 		s.peer.mutex.Lock()
 		defer s.peer.mutex.Unlock()
-		s.peer.ingress.pool.releaseChunk(key, size)
+		s.peer.ingress.pool.releaseChunk(key, size, arrivalTime, time.Now())
 	})
 	reportFinished := sync.OnceFunc(func() {
 		s.peer.mutex.Lock()

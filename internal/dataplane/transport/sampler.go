@@ -13,9 +13,10 @@ import (
 
 const (
 	// A link doubles its connections after wideningSampleCount consecutive samples in which they were its limit,
-	// unless it has maxWidenedConnections.
-	wideningSampleCount   = 4
-	maxWidenedConnections = 128
+	// up to maxWideningFactor times the planned count or to minWideningLimit, whichever is more.
+	wideningSampleCount = 4
+	maxWideningFactor   = 2
+	minWideningLimit    = 128
 	// minBackloggedShare is the part of a sample that a link must be network-limited to count as backlogged.
 	minBackloggedShare = 0.8
 )
@@ -161,6 +162,7 @@ func (l *link) adaptConnectionCount(isConnectionLimited bool) {
 	l.connectionLimitedCount++
 	if l.connectionLimitedCount >= wideningSampleCount {
 		l.connectionLimitedCount = 0
-		l.widenedConnectionCount = min(2*l.countConnectionsPerPeer()*l.countShares(), maxWidenedConnections)
+		l.widenedConnectionCount = min(2*l.countConnectionsPerPeer()*l.countShares(),
+			max(maxWideningFactor*l.connectionCount, minWideningLimit))
 	}
 }

@@ -8,14 +8,15 @@ import (
 
 const (
 	// A window covers the time for which the consumer holds a chunk although nothing is congested:
-	// scheduling jitter at a relay, and a durable commit at a destination.
+	// scheduling jitter at a relay, and a durable commit at a destination. A destination's window also follows the
+	// measured commits, where those need more.
 	relayHoldTime       = 150 * time.Millisecond
 	destinationHoldTime = time.Second
 	// On a short path, these bound the parts of a window that cover jitter and a commit. More chunks only wait for the
 	// consumer, outside the CPU caches and in memory that must first be faulted in. Smaller chunks count as
 	// minQueueChunkBytes, and each bound is at least what drains in minQueueTime. See journal/relay-cpu.md.
 	maxJitterChunks    = 8
-	maxCommitChunks    = 64
+	baseCommitChunks   = 64
 	minQueueChunkBytes = 4 * units.MiB
 	minQueueTime       = 10 * time.Millisecond
 	// maxHeadroomChunks bounds the part of the pool that is kept free for lanes that open later.
@@ -36,17 +37,15 @@ func (p *creditPool) computeDemand(a *account) units.Bytes {
 	if p.fullPoolWindows {
 		return p.capacity
 	}
-	holdTime := relayHoldTime
-	maxQueueChunks := maxJitterChunks
+	demand := a.drainRate.predictTransitBytes(a.chunkBytes)
 	if p.isDestination {
-		holdTime = destinationHoldTime
-		maxQueueChunks = maxCommitChunks
+		share := a.drainRate.bytesPerSecond / max(p.drainBytesPerSecond, a.drainRate.bytesPerSecond, 1)
+		demand = p.commits.ScaleBytes(demand + max(units.Bytes(share*float64(p.commits.PredictBytes())),
+			a.drainRate.predictQueueBytes(destinationHoldTime, baseCommitChunks, a.chunkBytes)))
+	} else {
+		demand += a.drainRate.predictQueueBytes(relayHoldTime, maxJitterChunks, a.chunkBytes)
 	}
-	return min(
-		a.drainRate.predictTransitBytes(a.chunkBytes)+a.drainRate.predictQueueBytes(holdTime, maxQueueChunks, a.chunkBytes)+
-			2*a.chunkBytes,
-		p.capacity,
-	)
+	return min(demand+2*a.chunkBytes, p.capacity)
 }
 
 // getWireTime returns the transit time without its allowance for jitter.
@@ -68,6 +67,12 @@ func (e *rateEstimator) predictQueueBytes(
 }
 
 func (p *creditPool) sumDemand() {
+	p.drainBytesPerSecond = 0
+	for _, a := range p.accounts {
+		if a.sink != nil {
+			p.drainBytesPerSecond += a.drainRate.bytesPerSecond
+		}
+	}
 	p.demandBytes = 0
 	for _, a := range p.accounts {
 		if a.sink != nil {

@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	maxConnectionCount        = 128
+	// A link exceeds maxSpareConnectionCount only by requiredConnectionFactor times the connections that its rate needs.
+	maxSpareConnectionCount   = 128
+	requiredConnectionFactor  = 1.25
 	maxListingConnectionCount = 16
 	// connectionBytes is the handshake and the retransmission exposure of one connection.
 	connectionBytes = 64 * units.KiB
@@ -108,8 +110,8 @@ func countDataConnections(in *Input, key profile.LinkKey, rate units.Gbps) int32
 	latencyCount := stripeWidth * float64(countNeighbors(in.Plan.Message.Vms, key.Src, key.Dst))
 	// A link with few chunks can still use a stripe of connections for each.
 	usableCount := max(chunkCount, min(affordableCount, math.Ceil(chunkCount)*stripeWidth))
-	count := min(policy.Clamp(affordableCount, 1.25*requiredCount, max(2*requiredCount, latencyCount)), usableCount)
-	return int32(policy.Clamp(math.Ceil(count), 1, maxConnectionCount))
+	spareCount := min(affordableCount, max(2*requiredCount, latencyCount), maxSpareConnectionCount)
+	return int32(max(math.Ceil(min(max(spareCount, requiredConnectionFactor*requiredCount), usableCount)), 1))
 }
 
 // computeInitialCredit returns one peer's part of a sender's bandwidth-delay product on link, in whole chunks.
