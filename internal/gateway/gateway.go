@@ -98,6 +98,8 @@ type gateway struct {
 	hasSampled bool
 
 	emptyDestinationMask atomic.Uint32
+	// dialNanos is the duration of the last TCP handshake with a coordinator.
+	dialNanos atomic.Int64
 }
 
 // Run runs a gateway until the leader stops it or ctx ends, and then returns nil after a final report.
@@ -159,7 +161,12 @@ func Run(ctx context.Context, config Config) error {
 
 func (g *gateway) dialCoordinator(ctx context.Context, nodeID, address string) (net.Conn, error) {
 	connection, err := g.meter.Dial(ctx, meter.ControlLink, func(ctx context.Context) (net.Conn, error) {
-		return g.config.Dial(ctx, nodeID, address)
+		startTime := time.Now()
+		connection, err := g.config.Dial(ctx, nodeID, address)
+		if err == nil {
+			g.dialNanos.Store(int64(time.Since(startTime)))
+		}
+		return connection, err
 	})
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
@@ -90,6 +91,7 @@ func (g *gateway) startRoles(assignment *wire.Assignment) (_ *roles, err error) 
 			GetAncestorStore: r.stores.prepareAncestorStores(spec.GetSource()),
 			GetWorkStore:     r.stores.prepareStore(&hopcopyv1.Location{Url: assignment.GetWorkStoreUrl()}),
 			MemoryLimit:      bufferBytes / sourceMemoryDivisor, RequestReport: g.session.RequestReport,
+			LeaderRoundTripTime: time.Duration(g.dialNanos.Load()),
 		})
 	}
 	if g.config.OwnsProcess {

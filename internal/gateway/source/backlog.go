@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// backlogDuration covers a coalesced report, the commit of a task and the read of its segment.
-	backlogDuration = 300 * time.Millisecond
-	// maxInspectLatency bounds what inspection adds to backlogDuration.
-	maxInspectLatency = 2 * time.Second
+	// The backlog covers baseBacklogDuration, for a coalesced report and the commit of a task, and the inspection of a
+	// segment. It also covers supplyLatencyFactor times the round trip to the leader and the read of a segment, so that
+	// the rate can grow. maxStepLatency bounds each of those three.
+	baseBacklogDuration = 300 * time.Millisecond
+	supplyLatencyFactor = 2
+	maxStepLatency      = 2 * time.Second
 	// rateTimeConstant is that of the moving average of the dispatch rate.
 	rateTimeConstant       = time.Second
 	minBacklogSegmentCount = 8
@@ -44,9 +46,9 @@ type backlog struct {
 	mutex sync.Mutex
 	// accepted, dispatched and publishedLimit are cumulative. Work that is returned or needs no chunk counts as
 	// dispatched.
-	accepted, dispatched, publishedLimit workload
-	plannedRate                          units.Gbps
-	inspectLatency                       time.Duration
+	accepted, dispatched, publishedLimit       workload
+	plannedRate                                units.Gbps
+	roundTripTime, readLatency, inspectLatency time.Duration
 	// recentBytes and recentSegments measure the dispatch rate.
 	recentBytes, recentSegments decay.Sum
 	// isBelowPlan is set from the return of a segment until the measured rate reaches half of plannedRate.
@@ -63,7 +65,17 @@ func (b *backlog) setPlannedRate(rate units.Gbps) {
 }
 
 func (b *backlog) setInspectLatency(latency time.Duration) {
-	b.updateState(func() { b.inspectLatency = min(latency, maxInspectLatency) })
+	b.updateState(func() { b.inspectLatency = min(latency, maxStepLatency) })
+}
+
+func (b *backlog) setSupplyLatency(roundTripTime, readLatency time.Duration) {
+	b.updateState(func() {
+		b.roundTripTime, b.readLatency = min(roundTripTime, maxStepLatency), min(readLatency, maxStepLatency)
+	})
+}
+
+func (b *backlog) computeDuration() time.Duration {
+	return baseBacklogDuration + supplyLatencyFactor*(b.roundTripTime+b.readLatency) + b.inspectLatency
 }
 
 func (b *backlog) recordAccepted(work workload) {
@@ -84,7 +96,7 @@ func (b *backlog) recordDispatched(work workload) {
 // queueTimeout at the measured rate. The removal therefore causes no request for another segment.
 func (b *backlog) removeExcessSegment(payloadBytes units.Bytes) (isRemoved bool) {
 	b.updateState(func() {
-		seconds := (backlogDuration + b.inspectLatency + queueTimeout).Seconds()
+		seconds := (b.computeDuration() + queueTimeout).Seconds()
 		retainedBytes := max(units.Bytes(b.recentBytes.ComputePerSecond(time.Now())*seconds), b.chunkBytes)
 		isRemoved = b.accepted.bytes-b.dispatched.bytes-payloadBytes >= retainedBytes
 		if isRemoved {
@@ -116,7 +128,7 @@ func (b *backlog) updateState(change func()) {
 
 func (b *backlog) computeLimit() workload {
 	now := time.Now()
-	seconds := (backlogDuration + b.inspectLatency).Seconds()
+	seconds := b.computeDuration().Seconds()
 	bytesPerSecond := b.recentBytes.ComputePerSecond(now)
 	if !b.isBelowPlan {
 		// The plan stands in for the measured rate at the start. A CPU- or disk-bound gateway may never reach it.

@@ -11,8 +11,10 @@ const (
 	remoteSampleCount = 32
 	remoteReadTime    = 10 * time.Millisecond
 	remoteReaderCount = 256
-	// One chunk runs at most 1/chunkReaderDivisor of the readers.
-	chunkReaderDivisor = 8
+	// One chunk runs at most 1/chunkReaderDivisor of the readers, and at most maxChunkReaderCount, because each new
+	// goroutine must grow its stack. The load window adds chunks instead.
+	chunkReaderDivisor  = 8
+	maxChunkReaderCount = 256
 )
 
 // A readerPool bounds the concurrent reads of the source store.
@@ -37,7 +39,9 @@ func (p *readerPool) getSlots() chan struct{} {
 	return p.usualSlots
 }
 
-func (p *readerPool) countChunkReaders() int { return cap(p.getSlots()) / chunkReaderDivisor }
+func (p *readerPool) countChunkReaders() int {
+	return min(cap(p.getSlots())/chunkReaderDivisor, maxChunkReaderCount)
+}
 
 func (p *readerPool) acquireSlot() (release func()) {
 	slots := p.getSlots()

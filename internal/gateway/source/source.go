@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -30,9 +31,6 @@ const (
 	// maxSegmentEntryCount is the reservation for a segment that has not been read yet.
 	maxSegmentEntryCount = recordfile.MaxRecords
 	minOpenEntryCount    = 4 * maxSegmentEntryCount
-	// maxOpenEntryCount keeps small objects, which are bound by the store and not by the link, from filling a
-	// destination's buffer with chunks that only wait there.
-	maxOpenEntryCount = 16 * maxSegmentEntryCount
 )
 
 // Network is the part of overlay.Node that a source uses.
@@ -56,6 +54,8 @@ type Config struct {
 	MemoryLimit units.Bytes
 	// RequestReport is called when the source needs more segments. It must not block.
 	RequestReport func()
+	// LeaderRoundTripTime is the least time from such a report to the segments.
+	LeaderRoundTripTime time.Duration
 }
 
 // Source runs the list and segment tasks of one gateway. Its methods are safe for concurrent use.
@@ -92,13 +92,12 @@ func New(config Config) *Source {
 	spec := config.Assignment.GetSpec()
 	layout := manifest.NewLayout(config.Assignment)
 	s := &Source{
-		config:  config,
-		layout:  layout,
-		readers: newReaderPool(backend.CountReaders(spec.GetSource().GetUrl())),
-		entrySlots: semaphore.NewWeighted(min(max(int64(config.MemoryLimit/entryBytes), minOpenEntryCount),
-			maxOpenEntryCount)),
-		streams: newStreamPool(),
-		backlog: newBacklog(layout.ChunkBytes, config.RequestReport),
+		config:     config,
+		layout:     layout,
+		readers:    newReaderPool(backend.CountReaders(spec.GetSource().GetUrl())),
+		entrySlots: semaphore.NewWeighted(max(int64(config.MemoryLimit/entryBytes), minOpenEntryCount)),
+		streams:    newStreamPool(),
+		backlog:    newBacklog(layout.ChunkBytes, config.RequestReport),
 	}
 	s.getStores = concurrent.CacheSuccess(s.openStores)
 	if !spec.GetDisableCompression() {

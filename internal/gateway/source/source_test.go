@@ -259,7 +259,7 @@ func TestBacklogFollowsTheDispatchRate(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 			b.recordDispatched(workload{bytes: units.MB})
 		}
-		require.InEpsilon(t, 100e6*backlogDuration.Seconds(), float64(units.GB-b.dispatched.bytes), 0.05)
+		require.InEpsilon(t, 100e6*baseBacklogDuration.Seconds(), float64(units.GB-b.dispatched.bytes), 0.05)
 
 		require.Greater(t, b.publishLimit().bytes, units.GB)
 		b.recordDispatched(workload{bytes: units.MB})

@@ -199,7 +199,9 @@ func (t *Transfer) readSegment(ctx context.Context) (segment manifest.Segment, e
 	if err := t.reservation.acquireEntrySlots(ctx); err != nil {
 		return segment, err
 	}
+	startTime := time.Now()
 	segment, err = t.readTaskEntries(ctx)
+	t.source.backlog.setSupplyLatency(t.source.config.LeaderRoundTripTime, time.Since(startTime))
 	remaining := segment.Entries[:0]
 	for i := range segment.Entries {
 		if segment.Entries[i].RestrictWork(cmp.Or(t.task.GetDestinationMask(), math.MaxUint32)) {

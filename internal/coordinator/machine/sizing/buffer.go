@@ -20,6 +20,10 @@ const (
 	// into three eighths of it, which must cover one round trip and a commit. See journal/flow-control.md.
 	bufferDuration   = time.Second
 	bufferRoundTrips = 3
+	// A bucket's requests add these durations. They cover a latency of 200 ms, of which a commit has two.
+	// See journal/rate-times-delay.md.
+	sourceBucketDuration      = time.Second
+	destinationBucketDuration = 2 * time.Second
 	minBufferBytes   = 64 * units.MiB
 	minBufferChunks  = 4
 	// minBufferParts gives a receive pool of 5 bucket parts at a destination and 7 at a relay. Crossing routes
@@ -88,8 +92,21 @@ func (s Sizer) computePreferredBufferBytes(regionName string) units.Bytes {
 		link, _ := s.Profile.LookupLink(sender.Name, regionName)
 		roundTripTime = max(roundTripTime, link.RTT)
 	}
-	automatic := max(rate.BytesIn(bufferDuration+bufferRoundTrips*roundTripTime), minBufferBytes)
-	return cmp.Or(s.BufferBytes, automatic)
+	duration := bufferDuration + bufferRoundTrips*roundTripTime
+	if isBucketIn(regionName, s.Spec.Source) {
+		duration += sourceBucketDuration
+	}
+	if isBucketIn(regionName, s.Spec.Destinations...) {
+		duration += destinationBucketDuration
+	}
+	return cmp.Or(s.BufferBytes, max(rate.BytesIn(duration), minBufferBytes))
+}
+
+// isBucketIn reports whether one of locations is a bucket in the region.
+func isBucketIn(regionName string, locations ...*hopcopyv1.Location) bool {
+	return slices.ContainsFunc(locations, func(location *hopcopyv1.Location) bool {
+		return location.Region == regionName && storeurl.GetFeatures(location.Url).MaxPartCount > 0
+	})
 }
 
 // ComputeMinBufferBytes returns the least chunk memory with which a gateway can serve the job.
