@@ -14,7 +14,11 @@ import (
 const simulatedSendCount = 400_000
 
 // simulateLoads loads each chunk in loadTime, and offers to send one chunk in each of simulatedSendCount intervals.
-func simulateLoads(window loadWindow, size units.Bytes, loadTime, sendInterval time.Duration) (sentCount, peakCount int) {
+func simulateLoads(
+	window loadWindow,
+	size units.Bytes,
+	loadTime, sendInterval time.Duration,
+) (sentCount, peakCount int) {
 	// The first readyCount chunks are ready, and the others are loading.
 	var startTimes []time.Time
 	readyCount := 0

@@ -24,8 +24,8 @@ const (
 	// See journal/rate-times-delay.md.
 	sourceBucketDuration      = time.Second
 	destinationBucketDuration = 2 * time.Second
-	minBufferBytes   = 64 * units.MiB
-	minBufferChunks  = 4
+	minBufferBytes            = 64 * units.MiB
+	minBufferChunks           = 4
 	// minBufferParts gives a receive pool of 5 bucket parts at a destination and 7 at a relay. Crossing routes
 	// cannot deadlock while a pool holds one part more than the number of links that follow it on a route.
 	minBufferParts = 16
