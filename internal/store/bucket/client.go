@@ -84,6 +84,8 @@ type Page struct {
 	NextToken string
 	// MayLackToken marks the last page of a source if only the absence of NextToken says that it is the last.
 	MayLackToken bool
+	// probeCount is the number of requests that an orderProbe has added.
+	probeCount int
 }
 
 // GetRequest selects the bytes to read.

@@ -121,22 +121,28 @@ func (l *objectLister) IsSingleObject(ctx context.Context) bool {
 
 // StreamObjects returns all objects that request selects, in byte order of their names.
 func StreamObjects(client Client, request ListRequest) pipeline.Stream[store.Object] {
+	return streamRanges(client, request, &rangelist.Budget{})
+}
+
+// streamRanges is StreamObjects for a listing that shares budget with others.
+func streamRanges(client Client, request ListRequest, budget *rangelist.Budget) pipeline.Stream[store.Object] {
 	var ignoresStartAfter atomic.Bool
 	return rangelist.StreamObjects(rangelist.Config{
 		Prefix:      request.Prefix,
 		StartAfter:  request.StartAfter,
 		LastName:    request.LastName,
 		Concurrency: min(maxListConcurrency, listConcurrencyPerCPU*runtime.GOMAXPROCS(0)),
+		Budget:      budget,
 		CanSplit:    func() bool { return !ignoresStartAfter.Load() && client.SupportsStartAfter(request.Prefix) },
 		OpenRange: func(startAfter string) rangelist.PageReader {
 			reader := &pageReader{client: client, request: ListRequest{Prefix: request.Prefix, StartAfter: startAfter}}
-			return func(ctx context.Context) ([]store.Object, bool, error) {
-				objects, isLast, err := reader.readPage(ctx)
+			return func(ctx context.Context) (rangelist.Page, error) {
+				page, err := reader.readPage(ctx)
 				// Each range of such a server lists everything again, and would be split again without end.
-				if len(objects) > 0 && objects[0].Key < startAfter && startAfter > request.StartAfter {
+				if len(page.Objects) > 0 && page.Objects[0].Key < startAfter && startAfter > request.StartAfter {
 					ignoresStartAfter.Store(true)
 				}
-				return objects, isLast, err
+				return page, err
 			}
 		},
 	})
@@ -163,21 +169,21 @@ func convertListingError(err error) error {
 }
 
 // readPage requests an unordered page again, because sorting whole listings is far slower.
-func (r *pageReader) readPage(ctx context.Context) (objects []store.Object, isLast bool, err error) {
+func (r *pageReader) readPage(ctx context.Context) (_ rangelist.Page, err error) {
 	for range agreeingReadCount {
 		var page Page
 		if page, err = fetchPage(ctx, r.client, r.request); err != nil {
-			return nil, false, err
+			return rangelist.Page{}, err
 		}
 		if err = r.acceptPage(page); err == nil {
-			isLast = page.NextToken == ""
+			isLast := page.NextToken == ""
 			if page.MayLackToken && r.lastName != "" {
 				isLast, err = r.confirmEnd(ctx)
 			}
-			return page.Objects, isLast, err
+			return rangelist.Page{Objects: page.Objects, IsLast: isLast, ProbeCount: page.probeCount}, err
 		}
 	}
-	return nil, false, err
+	return rangelist.Page{}, err
 }
 
 // confirmEnd lists the names after the last one. If there are any, a token was lost, and the reader continues there.

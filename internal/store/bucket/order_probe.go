@@ -37,16 +37,21 @@ func (p *orderProbe) ListPage(ctx context.Context, request ListRequest) (Page, e
 	if err != nil || request.Token != "" || len(page.Objects) == 0 {
 		return page, err
 	}
-	return page, p.checkBoundary(ctx, request.Prefix, request.StartAfter, page.Objects[0].Key)
+	page.probeCount, err = p.checkBoundary(ctx, request.Prefix, request.StartAfter, page.Objects[0].Key)
+	return page, err
 }
 
 // checkBoundary returns store.ErrUnordered if a name up to boundary may follow nextName, which is the first name after
 // boundary that the server has listed.
-func (p *orderProbe) checkBoundary(ctx context.Context, prefix, boundary, nextName string) error {
-	_, err := p.probeStems(ctx, ListRequest{Prefix: prefix, StartAfter: boundary}, func(end int) bool {
-		return strings.HasPrefix(nextName, boundary[:end]+"/")
+func (p *orderProbe) checkBoundary(ctx context.Context, prefix, boundary, nextName string) (probeCount int, _ error) {
+	stems, err := p.probeStems(ctx, ListRequest{Prefix: prefix, StartAfter: boundary}, func(end int) bool {
+		if !strings.HasPrefix(nextName, boundary[:end]+"/") {
+			return false
+		}
+		_, isKnown := p.isolatedDirectories.Load(boundary[:end])
+		return !isKnown
 	})
-	return err
+	return len(stems), err
 }
 
 // chooseStart returns a name that precedes all names after request.StartAfter in the server's order too.

@@ -13,6 +13,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucket/rangelist"
 )
 
 const sortRunBytes = 64 * units.MiB
@@ -24,6 +25,7 @@ type sortedLister struct {
 	isUnordered atomic.Bool
 	// orderProbe is nil for a provider's own service, which documents its order.
 	orderProbe *orderProbe
+	budget     rangelist.Budget
 }
 
 // streamObjects is StreamObjects for any server. One that keeps objects in a file system may list "a/b" before "a.md5".
@@ -60,19 +62,19 @@ func (l *sortedLister) streamObjects(request ListRequest) pipeline.Stream[store.
 // listInRanges is StreamObjects that also detects disorder at the start of each range, and at the end of the last.
 func (l *sortedLister) listInRanges(ctx context.Context, request ListRequest, emit func(store.Object) error) error {
 	if l.orderProbe == nil {
-		return StreamObjects(l.client, request)(ctx, emit)
+		return streamRanges(l.client, request, &l.budget)(ctx, emit)
 	}
 	start, err := l.orderProbe.chooseStart(ctx, request)
 	if err != nil {
 		return convertListingError(err)
 	}
 	widened := ListRequest{Prefix: request.Prefix, StartAfter: start, LastName: request.LastName}
-	return StreamObjects(l.orderProbe, widened)(ctx, func(object store.Object) error {
+	return streamRanges(l.orderProbe, widened, &l.budget)(ctx, func(object store.Object) error {
 		if object.Key <= request.StartAfter {
 			return nil
 		}
 		if request.LastName != "" && object.Key > request.LastName {
-			if err := l.orderProbe.checkBoundary(ctx, request.Prefix, request.LastName, object.Key); err != nil {
+			if _, err := l.orderProbe.checkBoundary(ctx, request.Prefix, request.LastName, object.Key); err != nil {
 				return convertListingError(err)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -123,6 +124,15 @@ type ListResponse struct {
 	ObjectCount *int32
 	// Token is the server's copy of ListRequest.Token.
 	Token *string
+}
+
+// AppendListed appends to the objects of a page. It reserves a full page as soon as there are more than a few.
+func AppendListed(objects []Description, described Description) []Description {
+	const smallPageSize, fullPageSize = 8, 1000
+	if len(objects) == cap(objects) && len(objects) >= smallPageSize {
+		objects = slices.Grow(objects, max(fullPageSize-len(objects), 4*len(objects)))
+	}
+	return append(objects, described)
 }
 
 // SendListing sends the request of Client.ListPage. It does not check the order of the names.

@@ -64,7 +64,7 @@ func newClient(_ context.Context, bucketName string, initial store.Credential, r
 	options := &container.ClientOptions{}
 	options.Transport = requester.HTTPClient
 	options.Retry.MaxRetries = -1
-	options.PerCallPolicies = []policy.Policy{startFromPolicy{}}
+	options.PerCallPolicies = []policy.Policy{listPolicy{}}
 	containerName, _, _ := strings.Cut(bucketName, "@")
 	api, err := connectContainer(initial, containerName, options)
 	return &client{

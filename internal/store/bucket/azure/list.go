@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/policy"
+	"github.com/Azure/azure-sdk-for-go/sdk/azcore/runtime"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
 
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -17,14 +18,29 @@ import (
 // listPageSize is the default and the maximum of the service.
 const listPageSize = 5000
 
-// startFromPolicy adds the startFrom parameter, which the SDK's flat pager drops. It is also the value's context key.
-type startFromPolicy struct{}
+// A listCall is the context value, under the key listPolicy, of one List Blobs request.
+type listCall struct {
+	startFrom string
+	page      blobPage
+}
 
-func (p startFromPolicy) Do(request *policy.Request) (*http.Response, error) {
-	if name, _ := request.Raw().Context().Value(p).(string); name != "" {
-		request.Raw().URL.RawQuery += "&startFrom=" + strings.ReplaceAll(url.QueryEscape(name), "+", "%20")
+// listPolicy adds the startFrom parameter, which the SDK's flat pager drops, and decodes the plain blobs.
+type listPolicy struct{}
+
+func (p listPolicy) Do(request *policy.Request) (*http.Response, error) {
+	call, isListing := request.Raw().Context().Value(p).(*listCall)
+	if !isListing {
+		return request.Next()
 	}
-	return request.Next()
+	if call.startFrom != "" {
+		request.Raw().URL.RawQuery += "&startFrom=" + strings.ReplaceAll(url.QueryEscape(call.startFrom), "+", "%20")
+	}
+	runtime.SkipBodyDownload(request)
+	response, err := request.Next()
+	if err == nil {
+		err = call.page.cutPlainBlobs(response)
+	}
+	return response, err
 }
 
 // SupportsStartAfter is true once probeStartFrom has succeeded for prefix.
@@ -76,31 +92,29 @@ func (c *client) fetchPage(ctx context.Context, request bucket.ListRequest, maxR
 	}
 	options.Include.Metadata = c.requester.IsSource()
 	return c.requester.SendListing(ctx, request, func(ctx context.Context) (bucket.ListResponse, error) {
-		ctx = context.WithValue(ctx, startFromPolicy{}, request.StartAfter)
-		listed, err := c.api.NewListBlobsFlatPager(options).NextPage(ctx)
+		page, listed, err := listBlobs(ctx, c.api, options, request.StartAfter)
+		if page.isHierarchical {
+			c.startFromSupport.Store(request.Prefix, false) // A hierarchical namespace lists in directory order.
+		}
+		if page.hasInferredClass {
+			c.requester.SetDefaultClass(page.inferredClass)
+		}
 		// NextMarker is the last element, and is present but empty on the last page.
-		response := bucket.ListResponse{
+		return bucket.ListResponse{
+			Objects: page.objects, IsFull: len(page.objects) >= listPageSize,
 			NextToken: bucket.Dereference(listed.NextMarker), Token: listed.Marker, IsListing: listed.NextMarker != nil,
-		}
-		for _, item := range bucket.Dereference(listed.Segment).BlobItems {
-			properties := bucket.Dereference(item.Properties)
-			if properties.ResourceType != nil {
-				c.startFromSupport.Store(request.Prefix, false) // A hierarchical namespace lists in directory order.
-			}
-			name := bucket.Dereference(item.Name)
-			described := bucket.DescribeObject(name, properties.ContentLength, properties.ETag, properties.LastModified)
-			described.Class = storageClasses[bucket.Dereference(properties.AccessTier)]
-			if bucket.Dereference(properties.AccessTierInferred) {
-				c.requester.SetDefaultClass(described.Class)
-			}
-			described.IsDirectory = isDirectoryMarker(item.Metadata)
-			response.Objects = append(response.Objects, described)
-		}
-		response.IsFull = len(response.Objects) >= listPageSize
-		return response, err
+		}, err
 	})
 }
 
-var storageClasses = map[container.AccessTier]store.StorageClass{
-	"Cool": store.ClassInfrequent, "Cold": store.ClassCold, "Archive": store.ClassOffline,
+// listBlobs sends one request, and returns all blobs of its response in the page.
+func listBlobs(ctx context.Context, api *container.Client, options *container.ListBlobsFlatOptions, startFrom string,
+) (blobPage, container.ListBlobsFlatResponse, error) {
+	call := &listCall{startFrom: startFrom}
+	listed, err := api.NewListBlobsFlatPager(options).NextPage(context.WithValue(ctx, listPolicy{}, call))
+	if err != nil {
+		return blobPage{}, listed, err
+	}
+	call.page.addItems(bucket.Dereference(listed.Segment).BlobItems)
+	return call.page, listed, nil
 }

@@ -39,9 +39,11 @@ func findMetadata(metadata map[string]*string, name string) string {
 	return ""
 }
 
+const directoryMarkerName = "hdi_isfolder"
+
 // isDirectoryMarker recognizes the blobs that AzCopy, BlobFuse and Hadoop create for directories.
 func isDirectoryMarker(metadata map[string]*string) bool {
-	return strings.EqualFold(findMetadata(metadata, "hdi_isfolder"), "true")
+	return strings.EqualFold(findMetadata(metadata, directoryMarkerName), "true")
 }
 
 func encodeMetadata(attributes store.Attributes) map[string]*string {

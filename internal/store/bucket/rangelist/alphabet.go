@@ -1,6 +1,7 @@
 package rangelist
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -63,6 +64,25 @@ func (a alphabets) findMidpoint(low, high string) string {
 		at = at.advance(a[at][index])
 	}
 	return trimInvalidUTF8(string(name))
+}
+
+// measureLogWidth returns the logarithm of the fraction of all possible names that lie between low and high.
+func (a alphabets) measureLogWidth(low, high string) (logWidth float64) {
+	length := countCommonBytes(low, high)
+	var at position
+	for _, character := range []byte(low[:length]) {
+		logWidth -= math.Log(float64(max(len(a[at]), 1)))
+		at = at.advance(character)
+	}
+	const minWidth = 1e-15 // A float64 resolves no less.
+	return logWidth + math.Log(max(a.encodeSuffix(high[length:], at)-a.encodeSuffix(low[length:], at), minWidth))
+}
+
+// estimatePageCount returns the number of pages between low and high, if they are as dense as those that end with the
+// ascending pageEnds.
+func (a alphabets) estimatePageCount(low, high string, pageEnds []string) float64 {
+	count := len(pageEnds) - 1
+	return float64(count) * math.Exp(a.measureLogWidth(low, high)-a.measureLogWidth(pageEnds[0], pageEnds[count]))
 }
 
 // encodeSuffix returns the fraction of the names that continue at a position with less than suffix.

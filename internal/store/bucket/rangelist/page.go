@@ -2,13 +2,18 @@ package rangelist
 
 import (
 	"bytes"
-	"context"
-	"encoding/gob"
+	"encoding/binary"
+	"errors"
+	"math"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/hopcopy/hopcopy/internal/base/buffer"
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/base/varfield"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -42,27 +47,67 @@ type bufferedPage struct {
 	sizeBytes  int
 }
 
-func (c pageCodec) bufferPage(objects []store.Object, compresses bool) (bufferedPage, error) {
-	if !compresses {
-		sizeBytes := len(objects) * int(unsafe.Sizeof(store.Object{}))
-		for i := range objects {
-			sizeBytes += len(objects[i].Key) + len(objects[i].Version)
-		}
-		return bufferedPage{objects: objects, sizeBytes: sizeBytes}, nil
+func (c pageCodec) bufferPage(objects []store.Object, compresses bool) bufferedPage {
+	sizeBytes := len(objects) * int(unsafe.Sizeof(store.Object{}))
+	for i := range objects {
+		sizeBytes += len(objects[i].Key) + len(objects[i].Version)
 	}
-	var encoded bytes.Buffer
-	err := gob.NewEncoder(&encoded).Encode(objects)
-	compressed := bytes.Clone(c.getEncoder().EncodeAll(encoded.Bytes(), nil))
-	return bufferedPage{compressed: compressed, sizeBytes: len(compressed)}, err
+	if !compresses {
+		return bufferedPage{objects: objects, sizeBytes: sizeBytes}
+	}
+	encoded, output := buffer.Get(sizeBytes+binary.MaxVarintLen64), buffer.Get(sizeBytes+binary.MaxVarintLen64)
+	defer encoded.Release()
+	defer output.Release()
+	compressed := c.getEncoder().EncodeAll(appendObjects(encoded.Bytes()[:0], objects), output.Bytes()[:0])
+	return bufferedPage{compressed: bytes.Clone(compressed), sizeBytes: len(compressed)}
 }
 
-func (c pageCodec) restorePage(_ context.Context, page bufferedPage) (objects []store.Object, err error) {
+func (c pageCodec) restorePage(page bufferedPage) ([]store.Object, error) {
 	if page.compressed == nil {
 		return page.objects, nil
 	}
 	encoded, err := c.getDecoder().DecodeAll(page.compressed, nil)
-	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(encoded)).Decode(&objects)
+	if err != nil {
+		return nil, err
 	}
-	return objects, err
+	return decodeObjects(encoded)
+}
+
+// appendObjects encodes the fields that the objects of a bucket have.
+func appendObjects(output []byte, objects []store.Object) []byte {
+	output = binary.AppendUvarint(output, uint64(len(objects)))
+	previous := &store.Object{}
+	for i := range objects {
+		object := &objects[i]
+		output = varfield.AppendDelta(output, previous.Key, object.Key)
+		output = varfield.AppendString(output, string(object.Version))
+		output = binary.AppendUvarint(output, uint64(object.Size))
+		output = binary.AppendUvarint(output, uint64(object.Kind))
+		output = binary.AppendUvarint(output, uint64(object.Class))
+		output = binary.AppendUvarint(output, uint64(object.ModTime.Unix()))
+		output = binary.AppendUvarint(output, uint64(object.ModTime.Nanosecond()))
+		previous = object
+	}
+	return output
+}
+
+func decodeObjects(encoded []byte) ([]store.Object, error) {
+	decoder := varfield.NewDecoder(encoded)
+	objects := make([]store.Object, decoder.ReadCount())
+	previousKey := ""
+	for i := range objects {
+		objects[i] = store.Object{
+			Key:     decoder.ReadDelta(previousKey),
+			Version: store.Version(decoder.ReadString()),
+			Size:    units.Bytes(decoder.ReadInteger(math.MaxUint64)),
+			Kind:    store.Kind(decoder.ReadInteger(math.MaxUint8)),
+			Class:   store.StorageClass(decoder.ReadInteger(math.MaxUint8)),
+			ModTime: time.Unix(int64(decoder.ReadInteger(math.MaxUint64)), int64(decoder.ReadInteger(math.MaxInt64))).UTC(),
+		}
+		previousKey = objects[i].Key
+	}
+	if !decoder.IsConsumed() {
+		return nil, errors.New("a buffered page of the listing is corrupt")
+	}
+	return objects, nil
 }

@@ -1,11 +1,12 @@
 // Package rangelist lists many key ranges of a bucket at once, and returns their objects in order.
-// It needs no knowledge of the names. See journal/parallel-listing.md.
+// It needs no knowledge of the names. See journal/parallel-listing.md and journal/listing-cost.md.
 package rangelist
 
 import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 
@@ -16,17 +17,17 @@ import (
 )
 
 const (
-	// windowBytesPerRequest times the concurrency is the memory of waiting pages beyond which only the ranges near
-	// the consumer continue.
-	windowBytesPerRequest = 680 << 10
-	// nearBytes is the memory of waiting pages before a range within which it is near the consumer.
-	nearBytes = 16 << 20
+	// maxWindowBytesPerRequest times the concurrency bounds the window: the memory of waiting pages beyond which only
+	// the ranges near the consumer continue. A range is near if the pages before it fill less than 1/nearDivisor of that.
+	maxWindowBytesPerRequest = 1360 << 10
+	nearDivisor              = 8
+	// windowGrowthFactor times a page for which the consumer has waited is added to the window.
+	windowGrowthFactor = 2
 	// maxPlainBytes is the memory of waiting pages beyond which further ones are compressed.
-	maxPlainBytes    = 1 << 20
+	maxPlainBytes    = 8 << 20
 	sampledNameCount = 8
 	// endOfNames follows every name, because UTF-8 does not use it.
-	endOfNames         = "\xff"
-	restoreConcurrency = 4
+	endOfNames = "\xff"
 )
 
 // Config describes one listing.
@@ -39,14 +40,25 @@ type Config struct {
 	LastName string
 	// Concurrency bounds the requests in flight.
 	Concurrency int
+	// Budget bounds the splits.
+	Budget *Budget
 	// CanSplit reports whether the server can start a listing at a name. It is called after the first page.
 	CanSplit func() bool
 	// OpenRange returns a reader of the names after startAfter. It may also return earlier names.
 	OpenRange func(startAfter string) PageReader
 }
 
-// A PageReader returns the next objects of a listing in ascending byte order of their names. A page may be empty.
-type PageReader func(ctx context.Context) (objects []store.Object, isLast bool, err error)
+// A PageReader returns the next page of a listing.
+type PageReader func(ctx context.Context) (Page, error)
+
+// Page is the result of one request.
+type Page struct {
+	// Objects ascend in byte order of their names. There may be none.
+	Objects []store.Object
+	IsLast  bool
+	// ProbeCount is the number of further requests that the start of a range has needed.
+	ProbeCount int
+}
 
 // A keyRange is a sequential listing that continues until it has returned the first object of the next range. The
 // ranges therefore leave no gap in the server's own order, even if it starts a listing later than requested.
@@ -58,6 +70,8 @@ type keyRange struct {
 	// bound is the name after which the range is expected to have no objects of its own.
 	bound string
 	pages []bufferedPage
+	// pageCount counts the pages since the range was opened or split.
+	pageCount int
 	// nameHashes describes the last page until that has overlapped the next range, which is then successor.
 	nameHashes []uint64
 	successor  *keyRange
@@ -72,8 +86,11 @@ type pageResult struct {
 	// sampledNames ascend, and include the first and the last name of the page.
 	sampledNames []string
 	nameHashes   []uint64
-	isLast       bool
-	err          error
+	// ownShare is the share of the page's names that do not follow the range's bound.
+	ownShare   float64
+	probeCount int
+	isLast     bool
+	err        error
 }
 
 type lister struct {
@@ -83,11 +100,12 @@ type lister struct {
 	codec         pageCodec
 	bufferedBytes int
 	requestCount  int
-	// splitCredit counts the pages that a sequential listing also requests, less the splits. A split adds at most
-	// one request, so there are at most twice the sequential requests.
-	splitCredit int
-	results     chan pageResult
-	fetchers    sync.WaitGroup
+	// windowBytes grows only while the consumer waits, so a slow consumer keeps it small.
+	windowBytes int
+	// emittedNames holds the last name of each of the latest emitted pages.
+	emittedNames []string
+	results      chan pageResult
+	fetchers     sync.WaitGroup
 }
 
 // StreamObjects returns the objects of a listing in byte order of their names.
@@ -98,7 +116,11 @@ func StreamObjects(config Config) pipeline.Stream[store.Object] {
 		l.LastName = cmp.Or(config.LastName, config.Prefix+endOfNames)
 		l.ranges = []*keyRange{l.openRange(trimToPlainName(config.StartAfter), l.LastName)}
 		lastName := config.StartAfter
-		return pipeline.Map(l.streamPages, restoreConcurrency, l.codec.restorePage)(ctx, func(objects []store.Object) error {
+		return l.streamPages(ctx, func(page bufferedPage) error {
+			objects, err := l.codec.restorePage(page)
+			if err != nil {
+				return err
+			}
 			for i := range objects {
 				if objects[i].Key <= lastName || lastName > max(l.LastName, config.StartAfter) {
 					continue
@@ -108,6 +130,7 @@ func StreamObjects(config Config) pipeline.Stream[store.Object] {
 					return err
 				}
 			}
+			l.emittedNames = append(l.emittedNames[max(0, len(l.emittedNames)-maxHistoryPageCount):], lastName)
 			return nil
 		})
 	}
@@ -137,7 +160,11 @@ func (l *lister) streamPages(ctx context.Context, emit func(bufferedPage) error)
 			l.bufferedBytes -= page.sizeBytes
 			err = emit(page)
 		case head.isFetching || !l.isComplete(0):
-			err = l.addPage(<-l.results)
+			result := <-l.results
+			if len(l.emittedNames) > 0 { // Many consumers need only the first page.
+				l.windowBytes += windowGrowthFactor * result.page.sizeBytes
+			}
+			err = l.addPage(result)
 		case len(l.ranges) == 1:
 			return nil
 		default:
@@ -179,7 +206,8 @@ func (l *lister) mergeNextRange(index int) {
 
 // requestPages gives the free request slots to the incomplete ranges that are nearest to the consumer.
 func (l *lister) requestPages(ctx context.Context) {
-	windowBytes := windowBytesPerRequest * l.Concurrency
+	windowBytes := min(l.windowBytes, maxWindowBytesPerRequest*l.Concurrency)
+	nearBytes := windowBytes / nearDivisor
 	precedingBytes := 0
 	activeCount := 0
 	for index := 0; index < len(l.ranges) && max(l.requestCount, activeCount) < l.Concurrency; index++ {
@@ -187,8 +215,9 @@ func (l *lister) requestPages(ctx context.Context) {
 		for _, page := range r.pages {
 			precedingBytes += page.sizeBytes
 		}
-		if l.bufferedBytes >= windowBytes && precedingBytes >= nearBytes ||
-			l.bufferedBytes >= windowBytes+2*nearBytes && (index > 0 || precedingBytes > 0) {
+		isAwaited := index == 0 && len(r.pages) == 0
+		if !isAwaited &&
+			(l.bufferedBytes >= windowBytes && precedingBytes >= nearBytes || l.bufferedBytes >= windowBytes+2*nearBytes) {
 			return
 		}
 		if !r.isFetching && !l.isComplete(index) && !l.isWaitingForNext(index) {
@@ -213,49 +242,23 @@ func (l *lister) isWaitingForNext(index int) bool {
 		if next.isFetching {
 			return true
 		}
-		l.splitCredit++
+		l.Budget.addWaste(-1)
 		l.mergeNextRange(index)
 	}
 	return false
-}
-
-// splitRange starts a new range in the remainder of a range. It does so even if no request slot is free,
-// which keeps the requests near the consumer.
-func (l *lister) splitRange(index int) {
-	r := l.ranges[index]
-	if r.lastName == "" || l.splitCredit <= 0 || !l.CanSplit() {
-		return
-	}
-	maxLength := countCommonBytes(r.pageStartName, r.lastName)
-	// A range that starts at the end of a prefix has found further names, so a shorter prefix may divide them.
-	if prefix, isPrefixEnd := strings.CutSuffix(r.startAfter, highCharacter); isPrefixEnd {
-		if len(prefix) > countCommonBytes(r.lastName, r.bound) {
-			maxLength = min(maxLength, len(prefix))
-		}
-	}
-	names := []string{l.alphabets.findMidpoint(r.lastName, r.bound), findPrefixEnd(r.lastName, r.bound, maxLength)}
-	if r.prefersPrefixEnd {
-		slices.Reverse(names)
-	}
-	for _, name := range names {
-		if name > r.lastName && name < r.bound && isPlainName(name) {
-			l.ranges = slices.Insert(l.ranges, index+1, l.openRange(name, r.bound))
-			r.bound = name
-			r.prefersPrefixEnd = false
-			l.splitCredit--
-			return
-		}
-	}
 }
 
 func (l *lister) fetchPage(ctx context.Context, r *keyRange) {
 	r.isFetching = true
 	l.requestCount++
 	compresses := l.bufferedBytes > maxPlainBytes
+	bound := r.bound
 	l.fetchers.Go(func() {
-		objects, isLast, err := r.readPage(ctx)
-		result := pageResult{keyRange: r, isLast: isLast, err: err}
-		if err == nil && len(objects) > 0 {
+		page, err := r.readPage(ctx)
+		result := pageResult{keyRange: r, isLast: page.IsLast, probeCount: page.ProbeCount, err: err}
+		if objects := page.Objects; err == nil && len(objects) > 0 {
+			ownCount := sort.Search(len(objects), func(i int) bool { return objects[i].Key > bound })
+			result.ownShare = float64(ownCount) / float64(len(objects))
 			for i := range sampledNameCount {
 				result.sampledNames = append(result.sampledNames, objects[i*(len(objects)-1)/(sampledNameCount-1)].Key)
 			}
@@ -263,7 +266,7 @@ func (l *lister) fetchPage(ctx context.Context, r *keyRange) {
 			for i := range objects {
 				result.nameHashes[i] = xxhash.Sum64String(objects[i].Key)
 			}
-			result.page, result.err = l.codec.bufferPage(objects, compresses)
+			result.page = l.codec.bufferPage(objects, compresses)
 		}
 		l.results <- result
 	})
@@ -276,7 +279,9 @@ func (l *lister) addPage(result pageResult) error {
 	r := result.keyRange
 	r.isFetching = false
 	r.isExhausted = result.isLast
+	r.pageCount++
 	l.requestCount--
+	l.Budget.addWaste(float64(result.probeCount))
 	index := slices.Index(l.ranges, r)
 	if index < 0 {
 		return nil
@@ -298,8 +303,8 @@ func (l *lister) addPage(result pageResult) error {
 		l.ranges = slices.Delete(l.ranges, index, index+1)
 		return nil
 	}
-	if r.lastName <= r.bound && len(result.sampledNames) > 0 {
-		l.splitCredit++
+	if len(result.sampledNames) > 0 {
+		l.settleWaste(isFirstPage && index > 0, result.ownShare)
 	}
 	r.pages = append(r.pages, result.page)
 	l.bufferedBytes += result.page.sizeBytes

@@ -25,7 +25,10 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-var keyCount = flag.Int("keys", 300_000, "the number of keys of each shape; the journal's figures use 90000000")
+var (
+	keyCount = flag.Int("keys", 300_000, "the number of keys of each shape; the journal's figures use up to 90000000")
+	pageSize = flag.Int("page-size", 200, "the number of keys per page; the journal's figures use 1000")
+)
 
 const (
 	pageLatency     = 150 * time.Millisecond
@@ -115,7 +118,7 @@ func (s *fakeServer) openRange(startAfter string) PageReader {
 		index += s.skippedCount
 	}
 	random := rand.New(rand.NewPCG(xxhash.Sum64String(startAfter), 1))
-	return func(ctx context.Context) ([]store.Object, bool, error) {
+	return func(ctx context.Context) (Page, error) {
 		s.requestCount.Add(1)
 		err := concurrent.Sleep(ctx, pageLatency/2+time.Duration(random.Int64N(int64(pageLatency))))
 		objects := make([]store.Object, 0, s.pageSize)
@@ -125,7 +128,7 @@ func (s *fakeServer) openRange(startAfter string) PageReader {
 				ModTime: time.Unix(1.7e9+random.Int64N(1e4), 0).UTC(),
 			})
 		}
-		return objects, index >= s.keys.countKeys(), err
+		return Page{Objects: objects, IsLast: index >= s.keys.countKeys()}, err
 	}
 }
 
@@ -134,7 +137,7 @@ func (s *fakeServer) requireCompleteListing(t *testing.T, concurrency int) (dura
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		index := 0
-		config := Config{Concurrency: concurrency, CanSplit: func() bool { return true }, OpenRange: s.openRange}
+		config := Config{Budget: &Budget{}, Concurrency: concurrency, CanSplit: func() bool { return true }, OpenRange: s.openRange}
 		require.NoError(t, StreamObjects(config)(t.Context(), func(object store.Object) error {
 			if expected := s.keys.getKey(index); object.Key != expected {
 				return fmt.Errorf("key %d is %q, expected %q", index, object.Key, expected)
@@ -148,20 +151,64 @@ func (s *fakeServer) requireCompleteListing(t *testing.T, concurrency int) (dura
 	return duration
 }
 
-func TestListingOfEachShapeIsParallelWithinTwiceTheRequests(t *testing.T) {
+func TestListingOfEachShapeIsParallelWithFewWastedRequests(t *testing.T) {
 	for _, shape := range keyShapes {
 		t.Run(shape.name, func(t *testing.T) {
 			t.Parallel()
-			server := &fakeServer{keys: shape.buildKeys(*keyCount), pageSize: 1000}
+			server := &fakeServer{keys: shape.buildKeys(*keyCount), pageSize: *pageSize}
 			duration := server.requireCompleteListing(t, fullConcurrency)
-			pageCount := math.Ceil(float64(server.keys.countKeys()) / 1000)
+			pageCount := math.Ceil(float64(server.keys.countKeys()) / float64(*pageSize))
 			speedup := pageCount * float64(pageLatency) / float64(duration)
 			requestRatio := float64(server.requestCount.Load()) / pageCount
 			t.Logf("%s: %.0f s, speedup %.1f, request ratio %.2f", shape.name, duration.Seconds(), speedup, requestRatio)
-			require.LessOrEqual(t, requestRatio, 2.0)
+			require.LessOrEqual(t, requestRatio, 1.12)
 			require.Greater(t, speedup, 4.0)
 		})
 	}
+}
+
+// listKeys returns the keys that the listing emits. It stops after maxCount of them.
+func (s *fakeServer) listKeys(t *testing.T, config Config, maxCount int) (keys []string) {
+	config.Budget, config.Concurrency, config.OpenRange = &Budget{}, fullConcurrency, s.openRange
+	config.CanSplit = func() bool { return true }
+	synctest.Test(t, func(t *testing.T) {
+		for object, err := range StreamObjects(config).Iterate(t.Context()) {
+			require.NoError(t, err)
+			if keys = append(keys, object.Key); len(keys) == maxCount {
+				time.Sleep(time.Hour)
+				break
+			}
+		}
+	})
+	return keys
+}
+
+func TestBoundedListingEndsWithTheFirstNameAfterItsRange(t *testing.T) {
+	const pageSize, first, last = 50, 20_000, 50_000
+	for _, shape := range keyShapes {
+		server := &fakeServer{keys: shape.buildKeys(100_000), pageSize: pageSize}
+		keys := server.listKeys(t, Config{StartAfter: server.keys.getKey(first), LastName: server.keys.getKey(last)}, -1)
+		require.Len(t, keys, last-first+1, shape.name)
+		require.Equal(t, server.keys.getKey(last+1), keys[len(keys)-1], shape.name)
+		require.Less(t, float64(server.requestCount.Load()), 1.12*(last-first)/pageSize, shape.name)
+	}
+}
+
+func TestConsumerOfTheFirstPageCausesOneRequest(t *testing.T) {
+	server := &fakeServer{keys: keyShapes[0].buildKeys(10_000), pageSize: 10}
+	require.Len(t, server.listKeys(t, Config{}, server.pageSize), server.pageSize)
+	require.EqualValues(t, 1, server.requestCount.Load())
+}
+
+func TestCompressedPageKeepsItsObjects(t *testing.T) {
+	objects := []store.Object{
+		{Key: "a", Size: 1 << 40, Version: "tag @1", Class: store.ClassOffline, ModTime: time.Unix(1.7e9, 5).UTC()},
+		{Key: "a/", Kind: store.KindDirectory, ModTime: time.Time{}.UTC()},
+	}
+	codec := newPageCodec()
+	restored, err := codec.restorePage(codec.bufferPage(objects, true))
+	require.NoError(t, err)
+	require.Equal(t, objects, restored)
 }
 
 func TestListingIsCompleteIfTheServerStartsRangesLate(t *testing.T) {
@@ -181,19 +228,24 @@ func TestRequestsStopWhileTheConsumerIsBlocked(t *testing.T) {
 		server := &fakeServer{keys: keyShapes[0].buildKeys(100_000), pageSize: 10}
 		openRange := func(startAfter string) PageReader {
 			readPage := server.openRange(startAfter)
-			return func(ctx context.Context) ([]store.Object, bool, error) {
-				objects, isLast, err := readPage(ctx)
-				if len(objects) > 0 {
-					objects[0].Version = store.Version(incompressible)
+			return func(ctx context.Context) (Page, error) {
+				page, err := readPage(ctx)
+				if len(page.Objects) > 0 {
+					page.Objects[0].Version = store.Version(incompressible)
 				}
-				return objects, isLast, err
+				return page, err
 			}
 		}
-		stream := StreamObjects(Config{Concurrency: 8, CanSplit: func() bool { return true }, OpenRange: openRange})
+		stream := StreamObjects(Config{Budget: &Budget{}, Concurrency: 8, CanSplit: func() bool { return true }, OpenRange: openRange})
+		const consumedPageCount = 100
+		objectCount := 0
 		require.ErrorIs(t, stream(t.Context(), func(store.Object) error {
+			if objectCount++; objectCount < consumedPageCount*server.pageSize {
+				return nil
+			}
 			time.Sleep(time.Hour)
 			return io.ErrClosedPipe
 		}), io.ErrClosedPipe)
-		require.Less(t, server.requestCount.Load(), int64(4*nearBytes/pageBytes))
+		require.Less(t, server.requestCount.Load(), int64(consumedPageCount+64))
 	})
 }

@@ -27,7 +27,7 @@ func (c *client) ListFirstChildren(ctx context.Context, prefix string) (names []
 			// The validator requires a size and a version.
 			output.Contents = append(output.Contents, types.Object{Key: directory.Prefix, Size: new(int64), ETag: new("-")})
 		}
-		return convertListing(output)
+		return convertListing(nil, output)
 	}
 	page, err := c.requester.SendListing(ctx, bucket.ListRequest{Prefix: prefix}, list)
 	for _, object := range page.Objects {

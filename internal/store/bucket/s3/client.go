@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"hash"
 	"net/http"
-	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -136,47 +135,8 @@ func (c *client) ListPage(ctx context.Context, request bucket.ListRequest) (buck
 		OptionalObjectAttributes: []types.OptionalObjectAttributes{types.OptionalObjectAttributesRestoreStatus},
 	}
 	return c.requester.SendListing(ctx, request, func(ctx context.Context) (bucket.ListResponse, error) {
-		var plain []types.Object
-		output, err := c.api.ListObjectsV2(ctx, &input, decodePlainContents(&plain))
-		if err != nil {
-			return bucket.ListResponse{}, err
-		}
-		output.Contents = append(plain, output.Contents...)
-		return convertListing(output)
+		return listObjects(ctx, c.api, &input)
 	})
-}
-
-func convertListing(output *s3.ListObjectsV2Output) (response bucket.ListResponse, err error) {
-	response = bucket.ListResponse{
-		NextToken: aws.ToString(output.NextContinuationToken), Token: output.ContinuationToken,
-		IsListing: output.IsTruncated != nil, IsTruncated: output.IsTruncated, ObjectCount: output.KeyCount,
-	}
-	for _, listed := range output.Contents {
-		name := aws.ToString(listed.Key)
-		if output.EncodingType == types.EncodingTypeUrl {
-			if name, err = url.QueryUnescape(name); err != nil {
-				return response, err
-			}
-		}
-		described := bucket.DescribeObject(name, listed.Size, listed.ETag, listed.LastModified)
-		described.Class = convertClass(listed)
-		response.Objects = append(response.Objects, described)
-	}
-	return response, nil
-}
-
-func convertClass(listed types.Object) store.StorageClass {
-	switch listed.StorageClass {
-	case types.ObjectStorageClassStandardIa, types.ObjectStorageClassOnezoneIa:
-		return store.ClassInfrequent
-	case types.ObjectStorageClassGlacierIr:
-		return store.ClassCold
-	case types.ObjectStorageClassGlacier, types.ObjectStorageClassDeepArchive:
-		if bucket.Dereference(listed.RestoreStatus).RestoreExpiryDate == nil {
-			return store.ClassOffline
-		}
-	}
-	return store.ClassStandard
 }
 
 func (c *client) StatObject(ctx context.Context, name string) (object store.Object, err error) {
@@ -195,7 +155,7 @@ func (c *client) describeObject(ctx context.Context, name string) (store.Object,
 		}
 		described := bucket.DescribeObject(name, output.ContentLength, output.ETag, output.LastModified)
 		if !strings.Contains(bucket.Dereference(output.Restore), "expiry-date") { // A restored copy is standard.
-			described.Class = convertClass(types.Object{StorageClass: types.ObjectStorageClass(output.StorageClass)})
+			described.Class = convertClass(types.ObjectStorageClass(output.StorageClass))
 		}
 		return described, nil
 	})

@@ -2,97 +2,109 @@ package s3
 
 import (
 	"context"
-	"io"
+	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
+	"github.com/hopcopy/hopcopy/internal/store/bucket/plainxml"
 )
 
-const contentsTag = "<Contents>"
-
-var quoteUnescaper = strings.NewReplacer("&quot;", `"`, "&#34;", `"`)
-
-// decodePlainContents moves the leading plain objects of a listing's body to objects, and leaves the rest to the SDK,
-// whose decoder would take most of a listing's CPU time. See journal/parallel-listing.md.
-func decodePlainContents(objects *[]types.Object) func(*s3.Options) {
+// listObjects sends one ListObjectsV2 request. The SDK decodes all but the leading plain entries.
+func listObjects(ctx context.Context, api *s3.Client, input *s3.ListObjectsV2Input) (bucket.ListResponse, error) {
+	var plain []bucket.Description
 	decode := func(ctx context.Context, input middleware.DeserializeInput, next middleware.DeserializeHandler,
 	) (middleware.DeserializeOutput, middleware.Metadata, error) {
 		output, metadata, err := next.HandleDeserialize(ctx, input)
 		if response, hasResponse := output.RawResponse.(*smithyhttp.Response); err == nil && hasResponse {
-			var body strings.Builder
-			_, err = io.Copy(&body, response.Body)
-			response.Body.Close()
-			var rest string
-			*objects, rest = cutPlainContents(body.String())
-			response.Body = io.NopCloser(strings.NewReader(rest))
+			err = plainxml.CutEntries(response.Response, "Contents", func(content []byte) bool {
+				described, isPlain := parseEntry(content)
+				if isPlain {
+					plain = bucket.AppendListed(plain, described)
+				}
+				return isPlain
+			})
 		}
 		return output, metadata, err
 	}
-	return s3.WithAPIOptions(func(stack *middleware.Stack) error {
-		return stack.Deserialize.Add(middleware.DeserializeMiddlewareFunc("DecodePlainContents", decode), middleware.After)
-	})
+	output, err := api.ListObjectsV2(ctx, input, s3.WithAPIOptions(func(stack *middleware.Stack) error {
+		return stack.Deserialize.Add(middleware.DeserializeMiddlewareFunc("CutPlainEntries", decode), middleware.After)
+	}))
+	if err != nil {
+		return bucket.ListResponse{}, err
+	}
+	return convertListing(plain, output)
 }
 
-// cutPlainContents removes the first run of Contents elements that parsePlainObject accepts.
-func cutPlainContents(body string) (objects []types.Object, rest string) {
-	start := strings.Index(body, contentsTag)
-	if start < 0 || strings.Contains(body[:start], "<!") {
-		return nil, body
-	}
-	for rest = body[start:]; ; {
-		content, following, isClosed := strings.Cut(rest, "</Contents>")
-		content, isOpened := strings.CutPrefix(content, contentsTag)
-		object, isPlain := parsePlainObject(content)
-		if !isOpened || !isClosed || !isPlain {
-			return objects, body[:start] + rest
-		}
-		objects = append(objects, object)
-		rest = following
-	}
-}
-
-// parsePlainObject accepts known elements without attributes, nesting, padding or entities other than an ETag's quotes.
-func parsePlainObject(content string) (object types.Object, isPlain bool) {
-	for content != "" {
-		openingTag, rest, _ := strings.Cut(content, ">")
-		text, rest, _ := strings.Cut(rest, "</")
-		name, rest, isClosed := strings.Cut(rest, ">")
-		if name == "ETag" {
-			text = quoteUnescaper.Replace(text)
-		}
-		if !isClosed || openingTag != "<"+name || strings.ContainsAny(text, "<&\r") {
-			return object, false
-		}
+// parseEntry accepts the known elements of an object that has no restored copy.
+func parseEntry(content []byte) (described bucket.Description, isPlain bool) {
+	described.Size = -1
+	var scratch [128]byte
+	isPlain = plainxml.VisitChildren(content, func(element plainxml.Element) bool {
+		text, isText := element.GetText(scratch[:])
 		var err error
-		switch name {
+		switch string(element.Name) {
 		case "Key":
-			object.Key = new(strings.Clone(text))
+			described.Name = string(text)
 		case "ETag":
-			object.ETag = new(strings.Clone(text))
+			described.Tag = bucket.ParseETag(new(string(text)))
 		case "Size":
-			object.Size = new(int64)
-			*object.Size, err = strconv.ParseInt(text, 10, 64)
+			var size int64
+			size, err = strconv.ParseInt(string(text), 10, 64)
+			described.Size = units.Bytes(size)
 		case "LastModified":
-			object.LastModified = new(time.Time)
-			*object.LastModified, err = time.Parse(time.RFC3339, text)
+			err = described.ModTime.UnmarshalText(text)
+			described.Revision = bucket.ConvertModTime(&described.ModTime)
 		case "StorageClass":
-			object.StorageClass = types.ObjectStorageClass(text)
-		case "ChecksumAlgorithm":
-			object.ChecksumAlgorithm = append(object.ChecksumAlgorithm, types.ChecksumAlgorithm(text))
-		case "ChecksumType":
-			object.ChecksumType = types.ChecksumType(text)
+			described.Class = convertClass(types.ObjectStorageClass(text))
+		case "ChecksumAlgorithm", "ChecksumType", "Owner":
+			return element.IsWellFormed()
 		default:
-			return object, false
+			return false
 		}
-		if err != nil {
-			return object, false
+		return isText && err == nil
+	})
+	return described, isPlain
+}
+
+// convertListing appends the objects of output to those that have been removed from it.
+func convertListing(objects []bucket.Description, output *s3.ListObjectsV2Output) (_ bucket.ListResponse, err error) {
+	for _, listed := range output.Contents {
+		described := bucket.DescribeObject(aws.ToString(listed.Key), listed.Size, listed.ETag, listed.LastModified)
+		described.Class = convertClass(listed.StorageClass)
+		if described.Class == store.ClassOffline && bucket.Dereference(listed.RestoreStatus).RestoreExpiryDate != nil {
+			described.Class = store.ClassStandard
 		}
-		content = rest
+		objects = append(objects, described)
 	}
-	return object, true
+	for i := 0; i < len(objects) && err == nil && output.EncodingType == types.EncodingTypeUrl; i++ {
+		if name := objects[i].Name; strings.IndexByte(name, '%') >= 0 || strings.IndexByte(name, '+') >= 0 {
+			objects[i].Name, err = url.QueryUnescape(name)
+		}
+	}
+	return bucket.ListResponse{
+		Objects: objects, NextToken: aws.ToString(output.NextContinuationToken), Token: output.ContinuationToken,
+		IsListing: output.IsTruncated != nil, IsTruncated: output.IsTruncated, ObjectCount: output.KeyCount,
+	}, err
+}
+
+// convertClass returns the class of an object without a restored copy.
+func convertClass(class types.ObjectStorageClass) store.StorageClass {
+	switch class {
+	case types.ObjectStorageClassStandardIa, types.ObjectStorageClassOnezoneIa:
+		return store.ClassInfrequent
+	case types.ObjectStorageClassGlacierIr:
+		return store.ClassCold
+	case types.ObjectStorageClassGlacier, types.ObjectStorageClassDeepArchive:
+		return store.ClassOffline
+	}
+	return store.ClassStandard
 }
