@@ -24,7 +24,11 @@ const plainBlob = `<Blob><Name>run/a &amp; b</Name><Properties>` +
 type fixedResponse string
 
 func (r fixedResponse) Do(request *http.Request) (*http.Response, error) {
-	return &http.Response{Request: request, StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(r)))}, nil
+	return &http.Response{
+		Request:    request,
+		StatusCode: http.StatusOK,
+		Body:       io.NopCloser(strings.NewReader(string(r))),
+	}, nil
 }
 
 // decodeBlobs returns the page, and the number of blobs that the SDK has decoded.

@@ -137,7 +137,12 @@ func (s *fakeServer) requireCompleteListing(t *testing.T, concurrency int) (dura
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		index := 0
-		config := Config{Budget: &Budget{}, Concurrency: concurrency, CanSplit: func() bool { return true }, OpenRange: s.openRange}
+		config := Config{
+			Budget:      &Budget{},
+			Concurrency: concurrency,
+			CanSplit:    func() bool { return true },
+			OpenRange:   s.openRange,
+		}
 		require.NoError(t, StreamObjects(config)(t.Context(), func(object store.Object) error {
 			if expected := s.keys.getKey(index); object.Key != expected {
 				return fmt.Errorf("key %d is %q, expected %q", index, object.Key, expected)
@@ -236,7 +241,9 @@ func TestRequestsStopWhileTheConsumerIsBlocked(t *testing.T) {
 				return page, err
 			}
 		}
-		stream := StreamObjects(Config{Budget: &Budget{}, Concurrency: 8, CanSplit: func() bool { return true }, OpenRange: openRange})
+		stream := StreamObjects(
+			Config{Budget: &Budget{}, Concurrency: 8, CanSplit: func() bool { return true }, OpenRange: openRange},
+		)
 		const consumedPageCount = 100
 		objectCount := 0
 		require.ErrorIs(t, stream(t.Context(), func(store.Object) error {
