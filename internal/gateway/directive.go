@@ -194,12 +194,12 @@ func (g *gateway) prepareTask(task *wire.Task) (func() (*wire.TaskResult, error)
 			if !task.GetFinish().GetComplete() && g.checker.wasNeverOpened(assigned.assignment, location) {
 				return &wire.TaskResult{}, nil
 			}
-			result := &wire.TaskResult{}
-			err := finisher.FinishJob(g.ctx, task.GetPass(), task.GetFinish())
-			if err == nil {
-				result.Counts = finisher.CountInterruptedSegments(g.ctx, task.GetPass(), task.GetFinish())
+			progress, err := finisher.RunFinishTask(g.ctx, task.GetPass(), task.GetFinish())
+			if progress != nil || err != nil {
+				return &wire.TaskResult{Scan: progress}, err
 			}
-			if err == nil && task.GetFinish().GetHasFailures() && spec.GetSelection().GetDeleteRemoved() {
+			result := &wire.TaskResult{Counts: finisher.CountInterruptedSegments(g.ctx, task.GetPass(), task.GetFinish())}
+			if task.GetFinish().GetHasFailures() && spec.GetSelection().GetDeleteRemoved() {
 				result.HasFreedName, err = finisher.HasFreedName(g.ctx, task.GetPass())
 			}
 			return result, err

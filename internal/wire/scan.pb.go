@@ -327,7 +327,9 @@ type FinishState struct {
 	// The blocks of the delivery record.
 	Record *BlockPlan `protobuf:"bytes,9,opt,name=record,proto3" json:"record,omitempty"`
 	// Unset if no runs are merged.
-	Compaction    *CompactionPlan `protobuf:"bytes,10,opt,name=compaction,proto3" json:"compaction,omitempty"`
+	Compaction *CompactionPlan `protobuf:"bytes,10,opt,name=compaction,proto3" json:"compaction,omitempty"`
+	// The destination has unfinished deliveries that the job does not cover.
+	HasUnfinished bool `protobuf:"varint,11,opt,name=has_unfinished,json=hasUnfinished,proto3" json:"has_unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +432,13 @@ func (x *FinishState) GetCompaction() *CompactionPlan {
 		return x.Compaction
 	}
 	return nil
+}
+
+func (x *FinishState) GetHasUnfinished() bool {
+	if x != nil {
+		return x.HasUnfinished
+	}
+	return false
 }
 
 type ObjectTally struct {
@@ -556,7 +565,7 @@ type CompactionPlan struct {
 	FirstDirectory  string `protobuf:"bytes,2,opt,name=first_directory,json=firstDirectory,proto3" json:"first_directory,omitempty"`
 	LastDirectory   string `protobuf:"bytes,3,opt,name=last_directory,json=lastDirectory,proto3" json:"last_directory,omitempty"`
 	OutputDirectory string `protobuf:"bytes,4,opt,name=output_directory,json=outputDirectory,proto3" json:"output_directory,omitempty"`
-	// If not zero, no run precedes the inputs, and the tombstones that were old at this time are dropped.
+	// If not zero, no run precedes the inputs, and the tombstones up to this time are dropped.
 	ExpiryUnixNanos int64 `protobuf:"varint,5,opt,name=expiry_unix_nanos,json=expiryUnixNanos,proto3" json:"expiry_unix_nanos,omitempty"`
 	// Why a block has failed. The inputs then stay.
 	Failure       string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -664,7 +673,7 @@ const file_wire_scan_proto_rawDesc = "" +
 	"\n" +
 	"scan_nanos\x18\x05 \x01(\x03R\tscanNanos\"<\n" +
 	"\tScanState\x12/\n" +
-	"\x06finish\x18\x01 \x01(\v2\x17.hopcopy.v1.FinishStateR\x06finish\"\xd9\x03\n" +
+	"\x06finish\x18\x01 \x01(\v2\x17.hopcopy.v1.FinishStateR\x06finish\"\x80\x04\n" +
 	"\vFinishState\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
 	"snapshotId\x12(\n" +
@@ -679,7 +688,8 @@ const file_wire_scan_proto_rawDesc = "" +
 	"\n" +
 	"compaction\x18\n" +
 	" \x01(\v2\x1a.hopcopy.v1.CompactionPlanR\n" +
-	"compaction\"K\n" +
+	"compaction\x12%\n" +
+	"\x0ehas_unfinished\x18\v \x01(\bR\rhasUnfinished\"K\n" +
 	"\vObjectTally\x12!\n" +
 	"\fintact_count\x18\x01 \x01(\x03R\vintactCount\x12\x19\n" +
 	"\blost_key\x18\x02 \x01(\fR\alostKey\"\x8b\x01\n" +

@@ -265,7 +265,9 @@ func (c *controller) updateGoal() {
 func (c *controller) chooseTargets() map[string]int {
 	j := c.job
 	if j.record.Phase == phaseFinish {
-		return chooseFinishTargets(j)
+		targets := chooseFinishTargets(j)
+		raiseTargetsForCheck(j, targets)
+		return targets
 	}
 	spec := j.getSpec()
 	targets := map[string]int{spec.Source.Region: 1}
@@ -275,6 +277,7 @@ func (c *controller) chooseTargets() map[string]int {
 	} else if plan := c.forecast.Plan(); plan != nil {
 		maps.Copy(targets, plan.Message.CountVMsByRegion())
 	}
+	raiseTargetsForCheck(j, targets)
 	// The plan in force may be older than a restriction. The job waits for an endpoint, and then pauses.
 	maps.DeleteFunc(targets, func(region string, _ int) bool {
 		return !spec.IsEndpointRegion(region) && !isRegionAllowed(j, region)

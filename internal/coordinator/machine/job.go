@@ -98,6 +98,7 @@ func newJob(c *cluster, record *wire.JobRecord) *job {
 	j.fleet = fleet.New(c.config.Profile, c.clock, &j.timers, fleetOwner{j})
 	j.fleet.UsesHostPool = c.config.UsesHostPool
 	j.dispatcher = dispatch.New(record, j.progress, j.fleet, c.clock, taskOwner{j})
+	j.dispatcher.Scans.SliceKeyCount = c.config.TinyShardKeyCount
 	j.pass = passes.New(record, j.progress, j.dispatcher, j.markRecordChanged)
 	j.finisher = passes.NewFinisher(j.pass, j.checkpoint, c.clock, &j.timers)
 	j.rollback = rollback.NewDetector(j.fleet, j.ledger, j.checkpoint, func() {

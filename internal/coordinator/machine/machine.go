@@ -47,6 +47,9 @@ type Config struct {
 	ChecksStoreIdentity bool
 	// UsesHostPool is set if gateways run on a pool of hosts instead of rented VMs.
 	UsesHostPool bool
+	// TinyShardKeyCount, if positive, splits every listing into shards of about that many keys. It is off because each
+	// shard costs several round trips. Turn it on to test the bounds of shards. See journal/sharded-listing.md.
+	TinyShardKeyCount int64
 	Supervision
 }
 

@@ -152,6 +152,7 @@ func (j *job) resetObservations() {
 func (j *job) activate() {
 	forgetMismatchedStores(j)
 	j.resetObservations()
+	j.dispatcher.DiscardFinishScans() // Objects may have changed while the job had no gateway.
 	if j.record.Separation != nil {
 		j.controller.separation.RejoinAll()
 	}

@@ -14,6 +14,7 @@ const (
 )
 
 func (j *job) advanceCopy() {
+	j.finisher.ContinueChecks()
 	j.checkCompletion()
 	j.controller.separation.FinishServed()
 	j.controller.updateSeparation()

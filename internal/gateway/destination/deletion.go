@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -17,26 +16,6 @@ func (d *Destination) checkOldestObjects(ctx context.Context, target store.Store
 		keys = append(keys, firstKey.(string))
 	}
 	return d.requireObjects(ctx, target, keys...)
-}
-
-// checkCopy detects a destination that has lost receipts, was changed by another job, or was emptied at any time
-// after the pass wrote its first receipt file.
-func (f *finisher) checkCopy(ctx context.Context) error {
-	objectCount := f.task.GetTotal().GetObjects()
-	if objectCount == 0 {
-		return nil
-	}
-	// The sample key may be one that has failed.
-	if key := string(f.task.GetSampleKey()); key != "" && !f.task.GetHasFailures() {
-		if err := f.requireObjects(ctx, f.target, key); err != nil {
-			return err
-		}
-	}
-	return receipt.CheckPass(ctx, f.target, receipt.PassTotals{
-		JobID: f.config.JobID, Pass: f.pass, FileCount: f.task.GetReceiptFileCount(), ObjectCount: objectCount,
-		WasUnowned:    f.owner.FollowsComparison && f.owner.Pass == f.pass.GetNumber(),
-		RequireObject: func(ctx context.Context, key string) error { return f.requireObjects(ctx, f.target, key) },
-	})
 }
 
 func (d *Destination) requireObjects(ctx context.Context, target store.Store, keys ...string) error {

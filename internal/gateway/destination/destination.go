@@ -57,6 +57,7 @@ type Destination struct {
 	intents           *receipt.IntentLog
 	copier            *reuse.Copier
 	lockedDirectories lockedDirectoryCache
+	snapshot          finishSnapshot
 	// hasKeptCopy means that warnOfKeptCopy has warned.
 	hasKeptCopy atomic.Bool
 	// hasKeptSentinel is set once warnOfKeptSentinel has warned.

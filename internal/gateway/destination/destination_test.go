@@ -10,12 +10,14 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/scan/scantest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
@@ -90,6 +92,15 @@ func (g *testGateway) writeObject(key string) {
 func (g *testGateway) startListing() error {
 	_, err := g.listInventory(g.t.Context(), g.target, compare.BuildFirstRequest(g.topology.Epoch, nil))
 	return err
+}
+
+// FinishJob runs task in slices of one key.
+func (g *testGateway) FinishJob(ctx context.Context, pass *wire.Pass, task *wire.FinishTask) error {
+	return scantest.RunScan(1, false, func(scanTask *wire.ScanTask) (*wire.ScanProgress, error) {
+		part := proto.CloneOf(task)
+		part.Scan = scanTask
+		return g.RunFinishTask(ctx, pass, part)
+	})
 }
 
 func (g *testGateway) completeJob() error {

@@ -10,13 +10,18 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/scan"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
+
+// expectationConcurrency bounds the files of expectations that are read at a time.
+const expectationConcurrency = 8
 
 func formatExpectationDirectory(jobID string, pass *wire.Pass) string {
 	return fmt.Sprintf("%s/%s/%d", receipt.ExpectationDirectory, jobID, pass.GetNumber())
@@ -42,19 +47,17 @@ func (d *Destination) recordExpectations(
 	return writer.WriteMetadata(ctx, name, request.GetSegment())
 }
 
-// iterateExpectations yields the deferred keys, or else the unchanged ones, of each file of the pass.
-func (f *finisher) iterateExpectations(ctx context.Context, isDeferred bool) iter.Seq2[[]string, error] {
-	return func(yield func([]string, error) bool) {
+// listExpectations returns the files of the pass with deferred or unchanged keys.
+func (f *finisher) listExpectations(ctx context.Context) (scan.Names, error) {
+	return f.snapshot.expectationNames.Load(f.state.SnapshotId, func() (names scan.Names, _ error) {
 		for name, err := range f.target.ListMetadata(ctx, formatExpectationDirectory(f.config.JobID, f.pass)) {
-			var keys []string
-			if err == nil {
-				keys, err = readExpectations(ctx, f.target, name, isDeferred)
+			if err != nil {
+				return nil, err
 			}
-			if (len(keys) > 0 || err != nil) && !yield(keys, err) {
-				return
-			}
+			names = append(names, name)
 		}
-	}
+		return names, nil
+	})
 }
 
 // readSegmentFile returns manifest.ErrSegmentLost for a file that is missing, corrupt or of another release.
@@ -81,12 +84,17 @@ func readExpectations(ctx context.Context, target store.Metadata, name string, i
 	return keys, err
 }
 
-// iterateUnchangedReceipts yields the receipts of the unchanged keys that the pass has recorded.
+// iterateUnchangedReceipts yields the receipts of the unchanged keys that the files of names in slice record.
 // Their keys ascend, except for those of sentinels.
-func (f *finisher) iterateUnchangedReceipts(ctx context.Context, table *receipt.Table,
+func (f *finisher) iterateUnchangedReceipts(
+	ctx context.Context,
+	table *receipt.Table,
+	names scan.Names,
+	slice *scan.Slice,
 ) iter.Seq2[receipt.Receipt, error] {
 	return func(yield func(receipt.Receipt, error) bool) {
-		for keys, err := range f.iterateExpectations(ctx, false) {
+		for _, name := range names.SelectRange(slice.Keys) {
+			keys, err := readExpectations(ctx, f.target, name, false)
 			var receipts []receipt.Receipt
 			if err == nil {
 				receipts, err = table.LookupKeys(ctx, keys)
@@ -104,6 +112,9 @@ func (f *finisher) iterateUnchangedReceipts(ctx context.Context, table *receipt.
 					return
 				}
 			}
+			if slice.EndsAfter(name, scan.KeysPerName) {
+				return
+			}
 		}
 	}
 }
@@ -113,13 +124,21 @@ func (f *finisher) readDeferredKeys(ctx context.Context) (isDeferred func(key st
 	var hashes []uint64
 	seed := maphash.MakeSeed()
 	if f.task.GetHasOmissions() {
-		for keys, err := range f.iterateExpectations(ctx, true) {
-			if err != nil {
-				return nil, err
-			}
+		names, err := f.listExpectations(ctx)
+		if err != nil {
+			return nil, err
+		}
+		readKeys := func(ctx context.Context, name string) ([]string, error) {
+			return readExpectations(ctx, f.target, name, true)
+		}
+		err = pipeline.Map(pipeline.StreamSlice(names), expectationConcurrency, readKeys)(ctx, func(keys []string) error {
 			for _, key := range keys {
 				hashes = append(hashes, maphash.String(seed, key))
 			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	slices.Sort(hashes)

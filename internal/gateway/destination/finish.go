@@ -1,36 +1,40 @@
 package destination
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/scan"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/retry"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// FinishJob runs a FinishTask. It may be repeated after an interruption at any step.
-func (d *Destination) FinishJob(ctx context.Context, pass *wire.Pass, task *wire.FinishTask) error {
+// RunFinishTask returns nil progress if the task has ended its scan. It may be repeated after an interruption at any step.
+func (d *Destination) RunFinishTask(ctx context.Context, pass *wire.Pass, task *wire.FinishTask,
+) (*wire.ScanProgress, error) {
 	if d.config.Assignment.GetSpec().GetDryRun() {
-		return nil
+		return nil, nil
 	}
+	f := finisher{Destination: d, pass: pass, task: task, scan: scan.NewTask(task.GetScan())}
+	f.state = cmp.Or(f.scan.State.Finish, &wire.FinishState{})
+	f.scan.State.Finish = f.state
 	target, err := d.config.GetStore()
 	if err == nil {
-		f := finisher{Destination: d, target: target, pass: pass, task: task}
+		f.target = target
 		err = f.runTask(ctx)
 	}
 	if task.GetReleaseOnly() {
 		err = errors.Join(err, d.removeIdentity(ctx, target))
 	}
 	if err != nil {
-		return d.annotateError(err)
+		return nil, d.annotateError(err)
 	}
-	return nil
+	return f.progress, nil
 }
 
 // A finisher ends a job's claim on a destination.
@@ -42,6 +46,11 @@ type finisher struct {
 	task   *wire.FinishTask
 	owner  *receipt.Owner
 	writer *scopedWriter
+
+	scan  *scan.Task
+	state *wire.FinishState
+	// progress is set if later tasks continue the scan.
+	progress *wire.ScanProgress
 }
 
 func (f *finisher) runTask(ctx context.Context) (err error) {
@@ -50,7 +59,7 @@ func (f *finisher) runTask(ctx context.Context) (err error) {
 		return err
 	}
 	isCompleted := marker != nil && marker.JobID == f.config.JobID && marker.Pass == f.pass.GetNumber()
-	if isCompleted && f.task.GetComplete() {
+	if isCompleted && f.task.GetComplete() && !f.scan.HasShard() {
 		if err := f.checkCompletedCopy(ctx, marker); err != nil {
 			return err
 		}
@@ -60,6 +69,10 @@ func (f *finisher) runTask(ctx context.Context) (err error) {
 	}
 	completes := f.task.GetComplete() && !isCompleted
 	f.owner, err = f.writers.readOwner(ctx, f.target, false)
+	if err == nil && f.state.ClaimUnixNanos != 0 && !isCompleted &&
+		(f.owner == nil || f.owner.ClaimTime.UnixNano() != f.state.ClaimUnixNanos) {
+		return describeClaimLoss("during the final check")
+	}
 	if err == nil && f.owner == nil && completes {
 		err = f.claimDestination(ctx)
 	}
@@ -163,25 +176,47 @@ func (f *finisher) useWriter(ctx context.Context, write func() error) error {
 	defer writer.Close()
 	f.writer = &scopedWriter{Writer: writer, scopeID: scopeID}
 	f.target = store.FenceMetadata(f.target, writer)
-	if err := f.writer.fenceLostGateways(ctx, f.target, f.tokens.getTopology()); err != nil {
-		return err
+	// Any gateway writes the same files for a shard, so a lost one can disturb only the steps between the shards.
+	if !f.scan.HasShard() {
+		if err := f.writer.fenceLostGateways(ctx, f.target, f.tokens.getTopology()); err != nil {
+			return err
+		}
 	}
 	return write()
 }
 
+// listSteps returns the steps of a task with Complete. Their indexes are part of a stored checkpoint.
+func (f *finisher) listSteps() []*scan.Step {
+	steps := []*scan.Step{
+		{Run: f.startCheck},
+		f.buildFileStep(true),
+		{Run: f.checkFileCount},
+		f.buildObjectStep(),
+		f.buildFileStep(false),
+		f.buildUnchangedStep(),
+		{Run: f.concludeCheck},
+	}
+	if f.task.GetCheckOnly() {
+		return steps
+	}
+	return append(steps,
+		&scan.Step{Run: f.sealReceipts},
+		f.buildRecordStep(),
+		f.buildCompactionStep(),
+		&scan.Step{Run: f.recordCompletion},
+	)
+}
+
 func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
-	f.removeRecordedProbes(ctx)
-	switch {
-	case f.task.GetHasFailures():
-		if err := f.checkCopy(ctx); err != nil {
+	if completes || f.task.GetCheckOnly() {
+		f.progress, err = f.scan.Run(ctx, f.listSteps())
+		if f.progress != nil || f.task.GetCheckOnly() {
 			return err
 		}
-		return f.checkObjects(ctx)
-	case f.task.GetCheckOnly():
-		return f.checkCopy(ctx)
-	case completes:
-		err = f.completeDelivery(ctx)
-	case !f.task.GetReleaseOnly():
+	} else {
+		f.removeRecordedProbes(ctx)
+	}
+	if !completes && !f.task.GetReleaseOnly() {
 		f.owner.Origin = f.writers.origin // A record of release c4617ce has only the job ID.
 		if err := recordUnfinishedDelivery(ctx, f.target, f.owner); err != nil {
 			f.config.Logger.Warn("the delivery record is left to a later job", "error", f.annotateError(err))
@@ -203,44 +238,4 @@ func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
 		return err
 	}
 	return f.target.FinishJob(ctx, f.writer.scopeID)
-}
-
-// completeDelivery overlaps its independent steps, because their latency adds to the job's.
-func (f *finisher) completeDelivery(ctx context.Context) error {
-	// The checks that follow find the effect of a late request, once there can be no further one.
-	if checker, isChecker := f.writer.Writer.(store.LateRequestChecker); isChecker {
-		if err := checker.CheckLateRequests(ctx); err != nil {
-			return err
-		}
-	}
-	if err := f.checkCopy(ctx); err != nil {
-		return err
-	}
-	if err := f.checkObjects(ctx); err != nil {
-		return err
-	}
-	var unfinished []receipt.Origin
-	var steps errgroup.Group
-	steps.Go(func() error { return f.revokeScopes(ctx, scope.formatDataID) })
-	steps.Go(func() (err error) {
-		if err = receipt.DeleteMarker(ctx, f.writer); err == nil {
-			unfinished, err = receipt.ResolveUnfinished(ctx, f.target, f.writers.origin, f.task.GetHasDeferrals())
-		}
-		return err
-	})
-	if err := steps.Wait(); err != nil {
-		return err
-	}
-	if err := receipt.ResolveIntents(ctx, f.target, f.config.JobID, f.pass); errors.Is(err, receipt.ErrDeletionUndone) {
-		return outcome.WithClass(outcome.StateLost, err)
-	} else if err != nil {
-		f.config.Logger.Warn("resolving intents failed; the next job repeats it", "error", f.annotateError(err))
-	}
-	// Each publication has a receipt now, unless an unfinished job has made it.
-	if f.policy.DeliversOnce && len(unfinished) == 0 {
-		if err := f.target.DeleteMetadata(ctx, store.PublicationDirectory); err != nil {
-			return err
-		}
-	}
-	return f.recordCompletion(ctx, unfinished)
 }

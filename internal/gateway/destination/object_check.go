@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +14,10 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/scan"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 const (
@@ -33,6 +36,8 @@ const (
 // isRequired says so, or if a tally has fewer intact objects than the job has counted.
 type objectCheck struct {
 	*finisher
+	// slice is nil if the receipts are those of the recorded unchanged keys.
+	slice *scan.Slice
 	// isDeferred is nil if every receipt is of an unchanged key of the pass.
 	isDeferred func(key string) bool
 	// isFailed is nil unless the pass has failed objects.
@@ -40,8 +45,8 @@ type objectCheck struct {
 	// nextObject is nil while no listing runs.
 	nextObject func() (store.Object, error, bool)
 	// listed is the first listed object that no receipt has passed.
-	listed       store.Object
-	foreignCount int64
+	listed                     store.Object
+	receiptCount, foreignCount int64
 	// isExhausted means that the listing has no further object.
 	isExhausted bool
 
@@ -58,70 +63,108 @@ type receiptTally struct {
 	lostKey atomic.Pointer[string]
 }
 
-// checkObjects returns an error of class outcome.ObjectsDeleted if the destination has lost an object of the pass.
-// With a file list, only the receipts of the job itself and of the recorded unchanged keys are known to be selected.
-func (f *finisher) checkObjects(ctx context.Context) error {
-	if f.policy.DeliversOnce || f.task.GetTotal().GetObjects() == 0 {
-		return nil
+func newObjectCheck(f *finisher, slice *scan.Slice) *objectCheck {
+	c := &objectCheck{finisher: f, slice: slice}
+	c.all.setLostKey(f.state.GetAll().GetLostKey())
+	c.expected.setLostKey(f.state.GetExpected().GetLostKey())
+	return c
+}
+
+func (t *receiptTally) setLostKey(key []byte) {
+	if len(key) > 0 {
+		t.lostKey.Store(new(string(key)))
 	}
-	matcher, err := selection.Compile(f.config.Assignment.GetSpec().GetSelection())
-	if err != nil {
-		return err
+}
+
+func (t *receiptTally) encode() *wire.ObjectTally {
+	return &wire.ObjectTally{IntactCount: t.intactCount.Load(), LostKey: []byte(*cmp.Or(t.lostKey.Load(), new("")))}
+}
+
+// hasFileList means that only the receipts of the job itself and of the recorded unchanged keys are known to be selected.
+func (f *finisher) hasFileList() bool { return f.policy.IsSelected == nil }
+
+func (f *finisher) comparesObjects() bool {
+	return (!f.task.GetCheckOnly() || f.task.GetHasFailures()) && !f.policy.DeliversOnce &&
+		f.task.GetTotal().GetObjects() > 0
+}
+
+// buildObjectStep returns the step that compares the selected receipts with their objects. It fails with class
+// outcome.ObjectsDeleted if the destination has lost an object of the pass.
+func (f *finisher) buildObjectStep() *scan.Step {
+	var deliveries receipt.Deliveries
+	return &scan.Step{
+		Open: func(ctx context.Context) (scan.Space, error) {
+			if !f.comparesObjects() {
+				return nil, nil
+			}
+			matcher, err := selection.Compile(f.config.Assignment.GetSpec().GetSelection())
+			if err != nil {
+				return nil, err
+			}
+			table, err := f.openTable(ctx)
+			if err != nil {
+				return nil, err
+			}
+			jobID := ""
+			if f.hasFileList() {
+				jobID = f.config.JobID
+			}
+			deliveries = table.SelectDeliveries(jobID, matcher.FindCandidate)
+			return deliveries, nil
+		},
+		Scan: func(ctx context.Context, slice *scan.Slice) error { return f.compareDeliveries(ctx, deliveries, slice) },
 	}
-	table, err := receipt.OpenTable(ctx, f.target)
-	if err != nil {
-		return err
-	}
-	hasFileList := f.policy.IsSelected == nil
-	jobID := ""
-	if hasFileList {
-		jobID = f.config.JobID
-	}
-	isDeferred, err := f.readDeferredKeys(ctx)
-	if err != nil {
-		return err
-	}
+}
+
+func (f *finisher) compareDeliveries(ctx context.Context, deliveries receipt.Deliveries, slice *scan.Slice) error {
+	isDeferred, err := f.snapshot.isDeferred.Load(f.state.SnapshotId,
+		func() (func(string) bool, error) { return f.readDeferredKeys(ctx) })
 	var isFailed func(key string) bool
-	if f.task.GetHasFailures() {
-		if isFailed, err = f.readFailedKeys(ctx); err != nil {
-			return err
-		}
+	if err == nil && f.task.GetHasFailures() {
+		isFailed, err = f.snapshot.isFailed.Load(f.state.SnapshotId,
+			func() (func(string) bool, error) { return f.readFailedKeys(ctx) })
 	}
-	check, err := f.runObjectCheck(ctx, table.IterateDelivered(ctx, jobID, matcher.FindCandidate), isDeferred, isFailed)
 	if err != nil {
 		return err
 	}
-	if check.expected.lostKey.Load() != nil && !hasFileList {
-		// The job's total includes the unchanged keys with another source's receipt, which the second check covers.
-		for keys, err := range f.iterateExpectations(ctx, false) {
+	return slice.RetryIfUnordered(func() error {
+		c := newObjectCheck(f, slice)
+		c.isDeferred, c.isFailed = isDeferred, isFailed
+		err := c.compareObjects(ctx, deliveries.Iterate(ctx, slice.Keys))
+		slice.Found.Finish = &wire.FinishState{
+			All: c.all.encode(), Expected: c.expected.encode(),
+			HasOtherSource: c.hasOtherSource, ComparedReceiptCount: c.receiptCount,
+		}
+		return err
+	})
+}
+
+// buildUnchangedStep returns the step that compares the recorded unchanged keys. Its keys are the names of their files.
+func (f *finisher) buildUnchangedStep() *scan.Step {
+	var names scan.Names
+	return &scan.Step{
+		Open: func(ctx context.Context) (_ scan.Space, err error) {
+			if !f.comparesObjects() ||
+				!f.hasFileList() && !f.state.HasOtherSource && len(f.state.GetExpected().GetLostKey()) == 0 {
+				return nil, nil
+			}
+			names, err = f.listExpectations(ctx)
+			return names, err
+		},
+		Scan: func(ctx context.Context, slice *scan.Slice) error {
+			table, err := f.openTable(ctx)
 			if err != nil {
 				return err
 			}
-			check.expected.intactCount.Add(int64(len(keys)))
-		}
+			return slice.RetryIfUnordered(func() error {
+				c := newObjectCheck(f, nil)
+				err := c.compareObjects(ctx, f.iterateUnchangedReceipts(ctx, table, names, slice))
+				// The job's total includes the unchanged keys with another source's receipt.
+				slice.Found.Finish = &wire.FinishState{Expected: &wire.ObjectTally{IntactCount: c.receiptCount}}
+				return err
+			})
+		},
 	}
-	for _, tally := range []*receiptTally{&check.expected, &check.all} {
-		if lostKey := tally.lostKey.Load(); lostKey != nil && !hasFileList &&
-			tally.intactCount.Load() < f.task.GetTotal().GetObjects() {
-			return describeLoss(*lostKey)
-		}
-	}
-	if hasFileList || check.hasOtherSource {
-		_, err = f.runObjectCheck(ctx, f.iterateUnchangedReceipts(ctx, table), nil, nil)
-	}
-	return err
-}
-
-func (f *finisher) runObjectCheck(
-	ctx context.Context, receipts iter.Seq2[receipt.Receipt, error], isDeferred, isFailed func(key string) bool,
-) (*objectCheck, error) {
-	check := &objectCheck{finisher: f, isDeferred: isDeferred, isFailed: isFailed}
-	err := check.compareObjects(ctx, receipts)
-	if errors.Is(err, store.ErrUnordered) {
-		check = &objectCheck{finisher: f, isDeferred: isDeferred, isFailed: isFailed} // The store sorts its later listings.
-		err = check.compareObjects(ctx, receipts)
-	}
-	return check, err
 }
 
 func describeLoss(key string) error {
@@ -140,20 +183,30 @@ func (c *objectCheck) compareObjects(ctx context.Context, receipts iter.Seq2[rec
 			if err != nil || ctx.Err() != nil {
 				return errors.Join(err, ctx.Err())
 			}
-			if c.policy.IsSelected != nil && !c.policy.IsSelected(stored.Key) {
-				continue
+			c.receiptCount++
+			if c.hasFileList() || c.policy.IsSelected(stored.Key) {
+				if err := c.checkReceipt(ctx, stored, lookups); err != nil {
+					return err
+				}
+				if isFirst {
+					isFirst = false
+					c.nextObject, stopListing = iter.Pull2(c.target.List(ctx, c.selectKeysAfter(stored.Key)))
+				}
 			}
-			if err := c.checkReceipt(ctx, stored, lookups); err != nil {
-				return err
-			}
-			if isFirst {
-				isFirst = false
-				c.nextObject, stopListing = iter.Pull2(c.target.List(ctx, store.KeyRange{StartAfter: stored.Key}))
+			if c.slice != nil && c.slice.EndsAfter(stored.Key, 1) {
+				break
 			}
 		}
 		return nil
 	})
 	return lookups.Wait()
+}
+
+func (c *objectCheck) selectKeysAfter(key string) store.KeyRange {
+	if c.slice == nil {
+		return store.KeyRange{StartAfter: key}
+	}
+	return store.KeyRange{StartAfter: key, LastKey: c.slice.Keys.LastKey}
 }
 
 // checkReceipt starts a lookup unless the listing decides the state of the object.
@@ -191,11 +244,17 @@ func (c *objectCheck) advanceListing(key string) error {
 		if c.listed.Key < key {
 			c.foreignCount++
 		}
-		if c.foreignCount > minForeignCount+foreignPerObject*c.task.GetTotal().GetObjects() {
+		if c.foreignCount > minForeignCount+foreignPerObject*c.boundReceiptCount() {
 			c.nextObject = nil
 		}
 	}
 	return nil
+}
+
+// boundReceiptCount returns about how many receipts of the job's keys the check reads at most.
+func (c *objectCheck) boundReceiptCount() int64 {
+	total := c.task.GetTotal().GetObjects()
+	return min(total, cmp.Or(c.scan.GetSliceKeyCount(), total))
 }
 
 // isRequired reports whether the object of stored was intact in this pass. A pass replaces or retires the receipt of

@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -9,9 +10,12 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/scan"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // describeOrigin returns the description of the job in the documents of its destination.
@@ -26,29 +30,143 @@ func describeOrigin(config Config) receipt.Origin {
 	}
 }
 
-// recordCompletion writes the delivery record, and then the marker that identifies it and the receipts.
-func (f *finisher) recordCompletion(ctx context.Context, unfinished []receipt.Origin) error {
-	table, err := receipt.OpenTable(ctx, f.target)
+// sealReceipts ends all changes of the job's receipts, and plans the steps that copy them. It overlaps its independent
+// requests, because their latency adds to the job's.
+func (f *finisher) sealReceipts(ctx context.Context) error {
+	var unfinished []receipt.Origin
+	var steps errgroup.Group
+	steps.Go(func() error { return f.revokeScopes(ctx, scope.formatDataID) })
+	steps.Go(func() (err error) {
+		if err = receipt.DeleteMarker(ctx, f.writer); err == nil {
+			unfinished, err = receipt.ResolveUnfinished(ctx, f.target, f.writers.origin, f.task.GetHasDeferrals())
+		}
+		return err
+	})
+	if err := steps.Wait(); err != nil {
+		return err
+	}
+	if err := receipt.ResolveIntents(ctx, f.target, f.config.JobID, f.pass); errors.Is(err, receipt.ErrDeletionUndone) {
+		return outcome.WithClass(outcome.StateLost, err)
+	} else if err != nil {
+		f.config.Logger.Warn("resolving intents failed; the next job repeats it", "error", f.annotateError(err))
+	}
+	// Each publication has a receipt now, unless an unfinished job has made it.
+	if f.policy.DeliversOnce && len(unfinished) == 0 {
+		if err := f.target.DeleteMetadata(ctx, store.PublicationDirectory); err != nil {
+			return err
+		}
+	}
+	f.state.HasUnfinished = len(unfinished) > 0
+	f.discardSnapshot()
+	steps.Go(func() error {
+		_, err := f.listRecord(ctx)
+		return err
+	})
+	table, err := f.openTable(ctx)
+	if err := cmp.Or(steps.Wait(), err); err != nil {
+		return err
+	}
+	f.state.Record = table.NewRecordWriter(f.config.JobID).PlanBlocks(f.scan.GetSliceKeyCount())
+	if f.state.Compaction, err = table.PlanCompaction(ctx, f.config.JobID, f.scan.GetSliceKeyCount()); err != nil {
+		f.warnOfCompactionFailure(err)
+	}
+	return nil
+}
+
+func (f *finisher) warnOfCompactionFailure(err error) {
+	f.config.Logger.Warn("receipt compaction failed; the next job repeats it", "error", f.annotateError(err))
+}
+
+func (f *finisher) listRecord(ctx context.Context) (receipt.RecordNames, error) {
+	return f.snapshot.recordNames.Load(f.state.SnapshotId,
+		func() (receipt.RecordNames, error) { return receipt.ListRecord(ctx, f.target, f.config.JobID) })
+}
+
+// buildRecordStep returns the step that writes the receipt files of the delivery record.
+func (f *finisher) buildRecordStep() *scan.Step {
+	var writer receipt.RecordWriter
+	return &scan.Step{
+		Open: func(ctx context.Context) (scan.Space, error) {
+			table, err := f.openTable(ctx)
+			if err != nil {
+				return nil, err
+			}
+			writer = table.NewRecordWriter(f.config.JobID)
+			return writer.Table, nil
+		},
+		Scan: func(ctx context.Context, slice *scan.Slice) error {
+			storedNames, err := f.listRecord(ctx)
+			if err != nil {
+				return err
+			}
+			fileCount, err := writer.WriteSlice(ctx, f.state.Record, storedNames, slice)
+			slice.Found.Finish = &wire.FinishState{Record: &wire.BlockPlan{OutputFileCount: fileCount}}
+			return err
+		},
+	}
+}
+
+// buildCompactionStep returns the step that writes the merged run. Its failure only abandons the compaction.
+func (f *finisher) buildCompactionStep() *scan.Step {
+	var table *receipt.Table
+	return &scan.Step{
+		Open: func(ctx context.Context) (_ scan.Space, err error) {
+			plan := f.state.Compaction
+			if plan == nil || plan.Failure != "" {
+				return nil, nil
+			}
+			if table, err = f.openTable(ctx); err != nil {
+				return nil, err
+			}
+			return table.SelectInputs(plan), nil
+		},
+		Scan: func(ctx context.Context, slice *scan.Slice) error {
+			fileCount, err := table.CompactSlice(ctx, f.state.Compaction, slice)
+			if err != nil && isInterrupted(ctx, err) {
+				return err
+			}
+			found := &wire.CompactionPlan{Blocks: &wire.BlockPlan{OutputFileCount: fileCount}}
+			if err != nil {
+				found.Failure = outcome.EncodeError(err).GetCause()
+			}
+			slice.Found.Finish = &wire.FinishState{Compaction: found}
+			return nil
+		},
+	}
+}
+
+// recordCompletion writes the summary of the delivery record, and then the marker that identifies it and the receipts.
+func (f *finisher) recordCompletion(ctx context.Context) error {
+	if f.state.Compaction != nil {
+		f.discardSnapshot() // An earlier attempt may have deleted inputs.
+	}
+	table, err := f.openTable(ctx)
 	if err != nil {
 		return err
 	}
 	origin := f.writers.origin
+	var unfinished []receipt.Origin
+	if f.state.HasUnfinished {
+		if unfinished, err = receipt.ResolveUnfinished(ctx, f.target, origin, f.task.GetHasDeferrals()); err != nil {
+			return err
+		}
+	}
 	delivery := receipt.Delivery{Origin: origin, StartTime: f.owner.ClaimTime, EndTime: time.Now().UTC()}
 	var search errgroup.Group
 	search.Go(func() error { return table.FindRetiredRanges(ctx) })
-	deliveryErr := table.WriteDelivery(ctx, &delivery)
+	deliveryErr := table.NewRecordWriter(origin.JobID).WriteSummary(ctx, f.state.Record, &delivery)
 	err = search.Wait()
 	if deliveryErr != nil {
 		return deliveryErr
 	}
-	if err == nil {
-		err = table.Compact(ctx, origin.JobID)
+	if err == nil && f.state.Compaction != nil {
+		err = table.FinishCompaction(ctx, f.state.Compaction)
 	}
 	if err == nil {
 		err = table.WriteIndex(ctx)
 	}
 	if err != nil {
-		f.config.Logger.Warn("receipt compaction failed; the next job repeats it", "error", f.annotateError(err))
+		f.warnOfCompactionFailure(err)
 	}
 	return receipt.WriteMarker(ctx, f.writer, receipt.Marker{
 		Origin: origin, Pass: f.pass.GetNumber(),

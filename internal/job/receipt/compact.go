@@ -3,13 +3,16 @@ package receipt
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
-	"github.com/hopcopy/hopcopy/internal/base/recordfile"
-	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/job/scan"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 const (
@@ -25,14 +28,13 @@ const (
 	tombstoneLifetime = time.Hour
 )
 
-// Compact merges the newest runs that precede those of jobID, if at least maxRunCount are worth merging. It takes
-// an older run only if the newer ones together are as large, so a receipt is rewritten a
+// PlanCompaction returns a merge of the newest runs that precede those of jobID, or nil unless at least maxRunCount are
+// worth merging. It takes an older run only if the newer ones together are as large, so a receipt is rewritten a
 // logarithmic number of times.
 //
 // The output sorts directly after the newest input and holds only winning receipts, so any subset of its files
-// leaves the table's content unchanged. The inputs are deleted, oldest first, only after the output is complete.
-// An input that disappears, as under a concurrent compaction, ends the call with ErrLost before any deletion.
-func (t *Table) Compact(ctx context.Context, jobID string) error {
+// leaves the table's content unchanged.
+func (t *Table) PlanCompaction(ctx context.Context, jobID string, sliceKeyCount int64) (*wire.CompactionPlan, error) {
 	end := slices.IndexFunc(t.runs, func(r run) bool { return r.parseJobID() == jobID })
 	if end < 0 {
 		end = len(t.runs)
@@ -41,14 +43,90 @@ func (t *Table) Compact(ctx context.Context, jobID string) error {
 	start := first + findFirstInput(t.runs[first:end])
 	runCount := end - first + min(first, 1) // The runs before first count as one.
 	if runCount < maxRunCount || start == end {
-		return nil
+		return nil, nil
 	}
-	output, err := t.writeMergedRun(ctx, start, end)
+	for _, input := range t.runs[start:end] {
+		if err := t.ensureDelivery(ctx, input.parseJobID()); err != nil {
+			return nil, err
+		}
+	}
+	startUnixNanos, generation, err := t.runs[end-1].parseName()
 	if err != nil {
-		return fmt.Errorf("compact receipts: %w", err)
+		return nil, err
 	}
-	inputs := t.runs[start:end]
-	t.runs = slices.Concat(t.runs[:start], output.runs, t.runs[end:])
+	plan := &wire.CompactionPlan{
+		FirstDirectory: t.runs[start].directory, LastDirectory: t.runs[end-1].directory,
+		OutputDirectory: formatRunDirectory(startUnixNanos, generation+1, mergedLabel+"."+rand.Text()),
+	}
+	plan.Blocks = t.SelectInputs(plan).planBlocks(sliceKeyCount)
+	if expiry := time.Now().Add(-tombstoneLifetime).UnixNano(); start == 0 && startUnixNanos <= expiry {
+		plan.ExpiryUnixNanos = expiry
+	}
+	return plan, nil
+}
+
+// isInput compares directories as prefixes, which is the order of the runs.
+func (r run) isInput(plan *wire.CompactionPlan) bool {
+	return r.directory+"/" >= plan.GetFirstDirectory()+"/" && r.directory+"/" <= plan.GetLastDirectory()+"/"
+}
+
+// SelectInputs returns the runs that plan merges.
+func (t *Table) SelectInputs(plan *wire.CompactionPlan) *Table {
+	return &Table{
+		destination: t.destination, handleLoss: t.handleLoss,
+		runs: slices.DeleteFunc(slices.Clone(t.runs), func(r run) bool { return !r.isInput(plan) }),
+	}
+}
+
+// CompactSlice writes the output of plan for slice, and returns the number of its files. An input that
+// disappears, as under a concurrent compaction, is ErrLost.
+func (t *Table) CompactSlice(ctx context.Context, plan *wire.CompactionPlan, slice *scan.Slice) (int64, error) {
+	isKept := func(r *Receipt) bool {
+		return plan.GetExpiryUnixNanos() == 0 || !r.State.IsTombstone() || r.State == StateConsumed ||
+			time.Unix(r.UnixSeconds, 0).After(time.Unix(0, plan.GetExpiryUnixNanos()))
+	}
+	inputs := t.SelectInputs(plan)
+	inputs.handleLoss = func(_ string, cause error) error { return cause }
+	var fileCount atomic.Int64
+	err := inputs.visitBlocks(ctx, plan.GetBlocks(), slice, func(ctx context.Context, b *block) (int64, error) {
+		var receiptCount atomic.Int64
+		receipts := filterReceipts(b.table.mergeFiles(b.keys, prefetchFileCount), isKept)
+		err := pipeline.RunEach(ctx, b.groupIntoFiles(receipts, plan.GetOutputDirectory()), compactWriteConcurrency,
+			func(ctx context.Context, file fileContent) error {
+				fileCount.Add(1)
+				receiptCount.Add(int64(len(file.receipts)))
+				return writeReceipts(ctx, t.destination, file.name, file.receipts)
+			})
+		return receiptCount.Load(), err
+	})
+	return fileCount.Load(), err
+}
+
+// FinishCompaction replaces the inputs of plan, whose slices have all ended, by its output. It deletes them, oldest
+// first, only if that is complete.
+func (t *Table) FinishCompaction(ctx context.Context, plan *wire.CompactionPlan) error {
+	if plan.GetFailure() != "" {
+		return errors.New(plan.GetFailure())
+	}
+	directory := plan.GetOutputDirectory()
+	output, err := openFiles(ctx, t.destination, listNames(t.destination, directory, fileNamePattern.MatchString))
+	if err != nil {
+		return err
+	}
+	if count, expected := int64(countFiles(output.runs)), plan.GetBlocks().GetOutputFileCount(); count != expected {
+		return fmt.Errorf("%w: %s has %d files, expected %d", ErrLost, directory, count, expected)
+	} else if count > 0 {
+		if err := output.readKeyRange(ctx, &output.runs[0]); err != nil {
+			return err
+		}
+	}
+	inputs := t.SelectInputs(plan).runs
+	kept := slices.DeleteFunc(
+		slices.Clone(t.runs),
+		func(r run) bool { return r.isInput(plan) || r.directory == directory },
+	)
+	t.runs = slices.SortedFunc(slices.Values(append(kept, output.runs...)),
+		func(a, b run) int { return strings.Compare(a.directory+"/", b.directory+"/") })
 	for _, input := range inputs {
 		if err := t.destination.DeleteMetadata(ctx, input.directory); err != nil {
 			return fmt.Errorf("delete compacted run %s: %w", input.directory, err)
@@ -84,40 +162,6 @@ func findFirstInput(runs []run) int {
 	return start
 }
 
-func (t *Table) writeMergedRun(ctx context.Context, start, end int) (*Table, error) {
-	inputs := Table{
-		destination: t.destination, runs: t.runs[start:end], handleLoss: func(_ string, cause error) error { return cause },
-	}
-	for _, input := range inputs.runs {
-		if err := t.ensureDelivery(ctx, input.parseJobID()); err != nil {
-			return nil, err
-		}
-	}
-	startUnixNanos, generation, err := t.runs[end-1].parseName()
-	if err != nil {
-		return nil, err
-	}
-	isRecent := func(r *Receipt) bool {
-		return min(time.Since(time.Unix(0, startUnixNanos)), time.Since(time.Unix(r.UnixSeconds, 0))) < tombstoneLifetime
-	}
-	receipts := filterReceipts(inputs.mergeRange(store.KeyRange{}, prefetchFileCount), func(r *Receipt) bool {
-		return start > 0 || !r.State.IsTombstone() || r.State == StateConsumed || isRecent(r)
-	})
-	directory := formatRunDirectory(startUnixNanos, generation+1, mergedLabel+"."+rand.Text())
-	err = pipeline.RunEach(ctx, groupIntoFiles(receipts, directory), compactWriteConcurrency,
-		func(ctx context.Context, file fileContent) error {
-			return writeReceipts(ctx, t.destination, file.name, file.receipts)
-		})
-	if err != nil {
-		return nil, err
-	}
-	output, err := openFiles(ctx, t.destination, listNames(t.destination, directory, fileNamePattern.MatchString))
-	if err != nil || len(output.runs) == 0 {
-		return output, err
-	}
-	return output, output.readKeyRange(ctx, &output.runs[0])
-}
-
 func filterReceipts(input pipeline.Stream[locatedReceipt], isKept func(*Receipt) bool) pipeline.Stream[locatedReceipt] {
 	return func(ctx context.Context, emit func(locatedReceipt) error) error {
 		return input(ctx, func(located locatedReceipt) error {
@@ -125,21 +169,6 @@ func filterReceipts(input pipeline.Stream[locatedReceipt], isKept func(*Receipt)
 				return nil
 			}
 			return emit(located)
-		})
-	}
-}
-
-func groupIntoFiles(receipts pipeline.Stream[locatedReceipt], runDirectory string) pipeline.Stream[fileContent] {
-	return func(ctx context.Context, emit func(fileContent) error) error {
-		var fileCount uint64
-		batches := pipeline.Batch(receipts, recordfile.MaxRecords, recordfile.TargetTextBytes, locatedReceipt.countTextBytes)
-		return batches(ctx, func(batch []locatedReceipt) error {
-			file := fileContent{formatFileName(runDirectory, fileCount), make([]Receipt, len(batch))}
-			for i := range batch {
-				file.receipts[i] = *batch[i].Receipt
-			}
-			fileCount++
-			return emit(file)
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -40,7 +41,7 @@ func TestDeliveredReceiptsAreIteratedAcrossExcludedRanges(t *testing.T) {
 
 	for jobID, expected := range map[string][]string{"": {"b/1", "d/", "d/1", "d/2"}, "later": {"d/2"}} {
 		var keys []string
-		for delivered, err := range table.IterateDelivered(t.Context(), jobID, findCandidate) {
+		for delivered, err := range table.SelectDeliveries(jobID, findCandidate).Iterate(t.Context(), store.KeyRange{}) {
 			require.NoError(t, err)
 			keys = append(keys, delivered.Key)
 		}

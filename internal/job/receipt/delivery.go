@@ -29,7 +29,7 @@ const (
 
 // deliveryFilePattern captures the job ID of a receipt file in a delivery record.
 var deliveryFilePattern = regexp.MustCompile(
-	`^` + deliveryDirectory + `/([^/]+)/(?:\d{10}|` + segmentCopyDirectory + `/` + recordfile.IndexPattern +
+	`^` + deliveryDirectory + `/([^/]+)/(?:\d{10}|(?:` + segmentCopyDirectory + `/)?` + recordfile.IndexPattern +
 		`-[0-9a-f]{32})$`,
 )
 

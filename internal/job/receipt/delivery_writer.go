@@ -2,27 +2,38 @@ package receipt
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"maps"
 	"path"
 	"slices"
+	"sort"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/job/scan"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // minCopiedReceiptCount is the size from which a segment's receipt file is copied into the delivery record at once,
 // which takes two more requests. Smaller files are merged when the job ends. See journal/delivery-record.md.
 const minCopiedReceiptCount = 2048
 
-// formatCopyName names the copy of a receipt file after its content, because a later task may replace that file.
-func formatCopyName(jobID, fileName string, fileChecksum []byte) string {
-	return fmt.Sprintf("%s-%x", formatCopyPrefix(jobID, fileName), fileChecksum)
+// appendChecksum names a file of a record after its content. A later task may replace the original of a copy, and the
+// record's digest follows from a listing.
+func appendChecksum(name string, fileChecksum []byte) string {
+	return fmt.Sprintf("%s-%x", name, fileChecksum)
+}
+
+// parseChecksum returns nothing for a merged file of release b480bf6a or an earlier one.
+func parseChecksum(name string) []byte {
+	_, text, _ := strings.Cut(path.Base(name), "-")
+	fileChecksum, _ := hex.DecodeString(text) // deliveryFilePattern admits hexadecimal digits only.
+	return fileChecksum
 }
 
 func formatCopyPrefix(jobID, fileName string) string {
@@ -41,27 +52,18 @@ func writeRecordFile(
 	return writes.Wait()
 }
 
-// WriteDelivery completes the record of delivery.JobID from that job's runs, and sets the FileCount and Digest of
-// delivery. The writers of the job's receipts must be revoked.
+// WriteDelivery writes the whole record of delivery.JobID, as a RecordWriter does.
 func (t *Table) WriteDelivery(ctx context.Context, delivery *Delivery) error {
-	jobID := delivery.JobID
-	writer := recordWriter{table: t.selectJob(jobID), jobID: jobID, checksums: map[string][]byte{}}
-	if err := writer.writeFiles(ctx); err != nil {
-		return fmt.Errorf("write the delivery record of job %s: %w", jobID, err)
+	storedNames, err := ListRecord(ctx, t.destination, delivery.JobID)
+	if err != nil {
+		return err
 	}
-	var checksums []byte
-	for _, name := range slices.Sorted(maps.Keys(writer.checksums)) {
-		checksums = append(checksums, writer.checksums[name]...)
+	writer := t.NewRecordWriter(delivery.JobID)
+	plan := writer.PlanBlocks(0)
+	if plan.OutputFileCount, err = writer.WriteSlice(ctx, plan, storedNames, scan.NewWholeSlice()); err != nil {
+		return err
 	}
-	delivery.FormatVersion = documentVersion
-	delivery.FileCount = len(writer.checksums)
-	delivery.Digest = computeRecordDigest(checksums)
-	if delivery.IsUnfinished {
-		if err := writeDocument(ctx, t.destination.WriteMetadata, unfinishedDirectory+"/"+jobID, delivery); err != nil {
-			return err
-		}
-	}
-	return writeDocument(ctx, t.destination.WriteMetadata, formatDeliveryName(jobID), delivery)
+	return writer.WriteSummary(ctx, plan, delivery)
 }
 
 // ensureDelivery writes the record that a job of release c4617ce lacks. It precedes the compaction of that job's runs.
@@ -75,47 +77,155 @@ func (t *Table) ensureDelivery(ctx context.Context, jobID string) error {
 	return t.WriteDelivery(ctx, &Delivery{Origin: Origin{JobID: jobID}})
 }
 
-// A recordWriter makes the files of a delivery record hold the job's newest receipt of each key exactly once.
-type recordWriter struct {
-	// table holds the runs of the job.
-	table *Table
+// A RecordWriter makes the files of a delivery record hold the job's newest receipt of each key exactly once.
+// The writers of the job's receipts must be revoked.
+type RecordWriter struct {
+	// Table holds the runs of the job.
+	Table *Table
 	jobID string
-	// storedNames lists, in order, the files that the record had at the start.
-	storedNames []string
-	// checksums holds the receipt files of the complete record, by name.
-	checksums map[string][]byte
 }
 
-// A recordFile is a receipt file of a delivery record.
-type recordFile struct {
-	name     string
-	checksum []byte
-	// originalName is set if the file is a copy.
-	originalName string
+// NewRecordWriter returns the writer of the record of jobID.
+func (t *Table) NewRecordWriter(jobID string) RecordWriter {
+	return RecordWriter{t.selectJob(jobID), jobID}
 }
 
-func (w *recordWriter) writeFiles(ctx context.Context) (err error) {
-	if w.storedNames, err = collectNames(ctx, w.table.destination, w.jobID, func(name string) bool {
+// PlanBlocks returns the plan for all slices of the record.
+func (w RecordWriter) PlanBlocks(sliceKeyCount int64) *wire.BlockPlan {
+	return w.Table.planBlocks(sliceKeyCount)
+}
+
+// RecordNames holds, in order, the receipt files and checksum lists of a delivery record.
+type RecordNames []string
+
+// ListRecord returns the present files of the record of jobID.
+func ListRecord(ctx context.Context, destination store.Metadata, jobID string) (RecordNames, error) {
+	return collectNames(ctx, destination, jobID, func(name string) bool {
 		return deliveryFilePattern.MatchString(strings.TrimSuffix(name, checksumListSuffix))
-	}); err != nil {
-		return err
+	})
+}
+
+// selectRange returns the names in [first, end).
+func (n RecordNames) selectRange(first, end string) RecordNames {
+	return n[sort.SearchStrings(n, first):sort.SearchStrings(n, end)]
+}
+
+// WriteSlice returns the number of receipt files that the record has for slice. storedNames is a result of ListRecord
+// from after the revocation.
+func (w RecordWriter) WriteSlice(ctx context.Context, plan *wire.BlockPlan, storedNames RecordNames, slice *scan.Slice,
+) (fileCount int64, err error) {
+	err = w.Table.visitBlocks(ctx, plan, slice, func(ctx context.Context, b *block) (int64, error) {
+		writer := blockWriter{RecordWriter: w, block: b, storedNames: storedNames, isCurrent: map[string]bool{}}
+		err := writer.writeFiles(ctx)
+		fileCount += int64(len(writer.isCurrent))
+		return writer.receiptCount, err
+	})
+	if err != nil {
+		return 0, fmt.Errorf("write the delivery record of job %s: %w", w.jobID, err)
 	}
-	lastPass := selectLastPass(w.table.runs)
-	isCopied, err := w.adoptCopies(ctx, lastPass)
+	return fileCount, nil
+}
+
+// WriteSummary completes a record whose slices have all ended, and sets the FileCount and Digest of delivery.
+func (w RecordWriter) WriteSummary(ctx context.Context, plan *wire.BlockPlan, delivery *Delivery) error {
+	destination := w.Table.destination
+	names, err := ListRecord(ctx, destination, w.jobID)
 	if err != nil {
 		return err
 	}
-	// Within one pass, no other run has a key of a copied file. That file then supersedes nothing, and is not decoded.
-	for i := 0; len(lastPass) == len(w.table.runs) && i < len(lastPass); i++ {
-		lastPass[i].files = slices.DeleteFunc(slices.Clone(lastPass[i].files), func(file *tableFile) bool {
-			return isCopied[file.name]
-		})
+	originals := w.findOriginals()
+	var checksums []byte
+	var obsoleteNames []string
+	delivery.FileCount = 0
+	for _, name := range names {
+		// No block has seen a copy whose segment the last pass lacks.
+		index, _, _ := strings.Cut(path.Base(name), "-")
+		_, hasOriginal := slices.BinarySearchFunc(originals.files, index,
+			func(file *tableFile, index string) int { return strings.Compare(path.Base(file.name), index) })
+		if path.Base(path.Dir(name)) == segmentCopyDirectory && !hasOriginal {
+			obsoleteNames = append(obsoleteNames, name)
+		} else if !strings.HasSuffix(name, checksumListSuffix) {
+			checksums = append(checksums, parseChecksum(name)...)
+			delivery.FileCount++
+		}
 	}
-	w.table.runs = slices.DeleteFunc(w.table.runs, func(r run) bool { return len(r.files) == 0 })
+	if err := deleteFiles(ctx, destination, obsoleteNames); err != nil {
+		return err
+	}
+	if int64(delivery.FileCount) != plan.GetOutputFileCount() {
+		return fmt.Errorf("%w: the delivery record of job %s has %d receipt files, expected %d",
+			ErrLost, w.jobID, delivery.FileCount, plan.GetOutputFileCount())
+	}
+	delivery.FormatVersion = documentVersion
+	delivery.Digest = computeRecordDigest(checksums)
+	if delivery.IsUnfinished {
+		if err := writeDocument(ctx, destination.WriteMetadata, unfinishedDirectory+"/"+w.jobID, delivery); err != nil {
+			return err
+		}
+	}
+	return writeDocument(ctx, destination.WriteMetadata, formatDeliveryName(w.jobID), delivery)
+}
+
+// findOriginals returns the only run whose files the record may have copies of, or a zero run.
+func (w RecordWriter) findOriginals() run {
+	for _, r := range selectLastPass(w.Table.runs) {
+		if strings.Count(path.Base(r.directory), ".") == 1 { // It has no RunSuffix.
+			return r
+		}
+	}
+	return run{}
+}
+
+// A blockWriter writes one block of a delivery record.
+type blockWriter struct {
+	RecordWriter
+	*block
+	storedNames RecordNames
+	// isCurrent holds the receipt files that the record has for the block.
+	isCurrent    map[string]bool
+	receiptCount int64
+}
+
+func (w *blockWriter) writeFiles(ctx context.Context) error {
+	directory := formatDeliveryDirectory(w.jobID)
+	// These are what earlier passes and tasks may have left.
+	candidates := slices.DeleteFunc(
+		slices.Clone(
+			w.storedNames.selectRange(formatFileName(directory, w.firstIndex), formatFileName(directory, w.endIndex)),
+		),
+		func(name string) bool { return path.Dir(name) != directory },
+	)
+	isCopied := map[string]bool{}
+	originalDirectory := w.findOriginals().directory
+	if i := slices.IndexFunc(w.table.runs, func(r run) bool { return r.directory == originalDirectory }); i >= 0 {
+		originals := &w.table.runs[i]
+		copyNames, err := w.findCopies(ctx, originals.files)
+		if err != nil {
+			return err
+		}
+		for index, file := range originals.files {
+			isCopied[file.name] = copyNames[index] != ""
+			if index >= len(w.ownedFiles[i]) {
+				continue
+			}
+			candidates = append(candidates, w.listStoredCopies(file)...)
+			if isCopied[file.name] {
+				w.isCurrent[copyNames[index]] = true
+				w.receiptCount += minCopiedReceiptCount
+			}
+		}
+		// Within one pass, no other run has a key of a copied file. That file then supersedes nothing, and is not decoded.
+		if len(selectLastPass(w.Table.runs)) == len(w.Table.runs) {
+			originals.files = slices.DeleteFunc(originals.files, func(file *tableFile) bool { return isCopied[file.name] })
+			w.table.runs = slices.DeleteFunc(w.table.runs, func(r run) bool { return len(r.files) == 0 })
+		}
+	}
 	if err := w.writeMergedFiles(ctx, isCopied); err != nil {
 		return err
 	}
-	return w.deleteObsoleteFiles(ctx)
+	return deleteFiles(ctx, w.table.destination, slices.DeleteFunc(candidates, func(name string) bool {
+		return w.isCurrent[strings.TrimSuffix(name, checksumListSuffix)]
+	}))
 }
 
 // selectLastPass returns the suffix of runs that one pass wrote.
@@ -128,50 +238,36 @@ func selectLastPass(runs []run) []run {
 	return nil
 }
 
-// adoptCopies adds the stored copies of the files of runs to the record, and returns the names of those files.
-func (w *recordWriter) adoptCopies(ctx context.Context, runs []run) (map[string]bool, error) {
-	var files []*tableFile
-	for _, run := range runs {
-		files = append(files, run.files...)
-	}
-	isCopied := map[string]bool{}
-	copies := pipeline.Map(pipeline.StreamSlice(files), checkConcurrency, w.findCopy)
-	return isCopied, copies(ctx, func(file *recordFile) error {
-		if file != nil {
-			isCopied[file.originalName] = true
-			w.checksums[file.name] = file.checksum
+func (w *blockWriter) listStoredCopies(original *tableFile) RecordNames {
+	prefix := formatCopyPrefix(w.jobID, original.name)
+	return w.storedNames.selectRange(prefix+"-", prefix+".")
+}
+
+// findCopies returns, for each of originals, the file of the record that has its current content and a checksum list,
+// or "".
+func (w *blockWriter) findCopies(ctx context.Context, originals []*tableFile) ([]string, error) {
+	names := make([]string, len(originals))
+	return names, pipeline.VisitIndexes(ctx, len(originals), checkConcurrency, func(ctx context.Context, i int) error {
+		stored := w.listStoredCopies(originals[i])
+		if len(stored) == 0 {
+			return nil
 		}
-		return nil
+		fileChecksum, err := readChecksum(ctx, w.table.destination, originals[i].name)
+		if errors.Is(err, ErrLost) {
+			return nil
+		}
+		name := appendChecksum(formatCopyPrefix(w.jobID, originals[i].name), fileChecksum)
+		if slices.Contains(stored, name) && slices.Contains(stored, name+checksumListSuffix) {
+			names[i] = name
+		}
+		return err
 	})
 }
 
-// findCopy returns nil unless the record has the current content of original, and its checksum list.
-func (w *recordWriter) findCopy(ctx context.Context, original *tableFile) (*recordFile, error) {
-	prefix := formatCopyPrefix(w.jobID, original.name)
-	index, _ := slices.BinarySearch(w.storedNames, prefix)
-	if index == len(w.storedNames) || !strings.HasPrefix(w.storedNames[index], prefix) {
-		return nil, nil
-	}
-	fileChecksum, err := readChecksum(ctx, w.table.destination, original.name)
-	if errors.Is(err, ErrLost) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	name := formatCopyName(w.jobID, original.name, fileChecksum)
-	for _, required := range []string{name, name + checksumListSuffix} {
-		if _, isStored := slices.BinarySearch(w.storedNames, required); !isStored {
-			return nil, nil
-		}
-	}
-	return &recordFile{name, fileChecksum, original.name}, nil
-}
-
 // writeMergedFiles writes the newest receipts, except those of the files in isCopied.
-func (w *recordWriter) writeMergedFiles(ctx context.Context, isCopied map[string]bool) error {
+func (w *blockWriter) writeMergedFiles(ctx context.Context, isCopied map[string]bool) error {
 	receipts := func(ctx context.Context, emit func(locatedReceipt) error) error {
-		return w.table.mergeRange(store.KeyRange{}, checkConcurrency)(ctx, func(r locatedReceipt) error {
+		return w.table.mergeFiles(w.keys, checkConcurrency)(ctx, func(r locatedReceipt) error {
 			isAbsent := r.State == StateForgotten || r.State == StateConsumed
 			if isCopied[r.fileName] || isAbsent && r.JobID != w.jobID {
 				return nil
@@ -179,23 +275,19 @@ func (w *recordWriter) writeMergedFiles(ctx context.Context, isCopied map[string
 			return emit(r)
 		})
 	}
-	files := groupIntoFiles(receipts, formatDeliveryDirectory(w.jobID))
-	writeFile := func(ctx context.Context, file fileContent) (recordFile, error) {
+	writeFile := func(ctx context.Context, file fileContent) (fileContent, error) {
 		content := Encode(file.receipts)
-		err := writeRecordFile(ctx, w.table.destination, w.jobID, file, content)
-		return recordFile{name: file.name, checksum: slices.Clone(recordfile.GetChecksum(content))}, err
+		file.name = appendChecksum(file.name, recordfile.GetChecksum(content))
+		return file, writeRecordFile(ctx, w.table.destination, w.jobID, file, content)
 	}
-	written := pipeline.Map(files, deliveryWriteConcurrency, writeFile)
-	return written(ctx, func(file recordFile) error {
-		w.checksums[file.name] = file.checksum
+	files := w.groupIntoFiles(receipts, formatDeliveryDirectory(w.jobID))
+	return pipeline.Map(files, deliveryWriteConcurrency, writeFile)(ctx, func(file fileContent) error {
+		w.isCurrent[file.name] = true
+		w.receiptCount += int64(len(file.receipts))
 		return nil
 	})
 }
 
-// deleteObsoleteFiles deletes what repeated tasks and earlier passes have left in the record.
-func (w *recordWriter) deleteObsoleteFiles(ctx context.Context) error {
-	obsolete := slices.DeleteFunc(w.storedNames, func(name string) bool {
-		return w.checksums[strings.TrimSuffix(name, checksumListSuffix)] != nil
-	})
-	return pipeline.RunEach(ctx, pipeline.StreamSlice(obsolete), checkConcurrency, w.table.destination.DeleteMetadata)
+func deleteFiles(ctx context.Context, destination store.Metadata, names []string) error {
+	return pipeline.RunEach(ctx, pipeline.StreamSlice(names), checkConcurrency, destination.DeleteMetadata)
 }

@@ -93,6 +93,14 @@ func (t *Table) addFile(name string) error {
 	return nil
 }
 
+// BindStore returns a copy of the table that accesses its files through destination.
+func (t *Table) BindStore(destination store.Metadata) *Table {
+	bound := *t
+	bound.destination = destination
+	bound.retired = retiredKeys{&bound, slices.Clone(t.retired.ranges), t.retired.candidates}
+	return &bound
+}
+
 // selectJob returns a table of the runs that jobID wrote, as far as they are not merged.
 func (t *Table) selectJob(jobID string) *Table {
 	selected := *t

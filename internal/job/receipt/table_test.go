@@ -1,10 +1,12 @@
 package receipt
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,6 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/job/scan"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -224,8 +227,32 @@ func TestCompactDeletesNothingWhenAnInputDisappears(t *testing.T) {
 }
 
 func checkPass(ctx context.Context, destination store.Metadata, id FileID, fileCount, objectCount int64) error {
-	return CheckPass(ctx, destination,
-		PassTotals{JobID: id.JobID, Pass: id.Pass, FileCount: fileCount, ObjectCount: objectCount})
+	table, err := OpenTable(ctx, destination)
+	if err != nil {
+		return err
+	}
+	expected := PassTotals{JobID: id.JobID, Pass: id.Pass, FileCount: fileCount, ObjectCount: objectCount}
+	affected, others := table.ListAffectedFiles(id.JobID)
+	counts, err := expected.CheckFiles(ctx, destination, affected, scan.NewWholeSlice(), math.MaxInt64)
+	if err == nil && counts.ReceiptCount < objectCount {
+		var added FileCounts
+		added, err = expected.CheckFiles(ctx, destination, others, scan.NewWholeSlice(), objectCount-counts.ReceiptCount)
+		counts.ReceiptCount += added.ReceiptCount
+	}
+	return cmp.Or(err, expected.CheckRuns(table), expected.CheckFileCount(counts.PassFileCount),
+		expected.CheckReceiptCount(counts.ReceiptCount))
+}
+
+// Compact runs a whole compaction as one slice.
+func (t *Table) Compact(ctx context.Context, jobID string) error {
+	plan, err := t.PlanCompaction(ctx, jobID, 0)
+	if plan == nil {
+		return err
+	}
+	if plan.Blocks.OutputFileCount, err = t.CompactSlice(ctx, plan, scan.NewWholeSlice()); err != nil {
+		return err
+	}
+	return t.FinishCompaction(ctx, plan)
 }
 
 func compactRuns(t *testing.T, destination store.Metadata, jobID string) error {

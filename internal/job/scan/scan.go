@@ -6,6 +6,8 @@ package scan
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -63,8 +65,16 @@ func (s *Slice) EndsAfter(key string, keyCount int64) bool {
 	return s.checkpoint != ""
 }
 
-// Restart forgets the keys that were processed.
-func (s *Slice) Restart() { s.keyCount, s.checkpoint = 0, "" }
+// RetryIfUnordered calls process, which sets Found, again from the first key if a listing has failed with
+// store.ErrUnordered. The store sorts its later listings.
+func (s *Slice) RetryIfUnordered(process func() error) error {
+	err := process()
+	if errors.Is(err, store.ErrUnordered) {
+		s.keyCount, s.checkpoint = 0, ""
+		err = process()
+	}
+	return err
+}
 
 // A Task runs one wire.ScanTask.
 type Task struct {
@@ -86,21 +96,24 @@ func (t *Task) HasShard() bool { return t.message.GetShard() != nil }
 // GetSliceKeyCount returns zero if slices have no limit.
 func (t *Task) GetSliceKeyCount() int64 { return t.message.GetSliceKeyCount() }
 
-// Run runs the task, and returns nil if that has ended the scan. getStep returns nil after the last step.
-func (t *Task) Run(ctx context.Context, getStep func(index uint32) *Step) (*wire.ScanProgress, error) {
+// Run runs the task, and returns nil if that has ended the scan.
+func (t *Task) Run(ctx context.Context, steps []*Step) (*wire.ScanProgress, error) {
 	if t.GetSliceKeyCount() > 0 {
 		defer time.AfterFunc(MaxSliceDuration, func() { t.isOverdue.Store(true) }).Stop()
 	}
 	index := t.message.GetStep()
-	if t.HasShard() {
-		return t.runShard(ctx, getStep(index))
+	if int(index) > len(steps) || t.HasShard() && (int(index) == len(steps) || steps[index].Open == nil) {
+		return nil, fmt.Errorf("the scan has no step %d for task {%v}", index, t.message)
 	}
-	for ; getStep(index) != nil; index++ {
-		remaining, err := t.runStep(ctx, getStep(index))
+	if t.HasShard() {
+		return t.runShard(ctx, steps[index])
+	}
+	for ; int(index) < len(steps); index++ {
+		remaining, err := t.runStep(ctx, steps[index])
 		if err != nil {
 			return nil, err
 		}
-		if len(remaining) > 0 || t.isOverdue.Load() && getStep(index+1) != nil {
+		if len(remaining) > 0 || t.isOverdue.Load() && int(index)+1 < len(steps) {
 			return &wire.ScanProgress{NextStep: index + 1, State: t.State, Remaining: encodePieces(remaining)}, nil
 		}
 	}
@@ -194,8 +207,5 @@ func encodePieces(pieces []Piece) (shards []*wire.Shard) {
 	return shards
 }
 
-// RunWhole passes all keys to process as one slice without a time limit, and returns what it has found.
-func RunWhole(ctx context.Context, process func(context.Context, *Slice) error) (*wire.ScanState, error) {
-	slice := NewTask(nil).newSlice(store.KeyRange{})
-	return slice.Found, process(ctx, slice)
-}
+// NewWholeSlice returns a slice of all keys that never ends early.
+func NewWholeSlice() *Slice { return NewTask(nil).newSlice(store.KeyRange{}) }

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
@@ -47,61 +46,4 @@ func AssignInitialTask(d *Dispatcher, sampleSalt uint64, network *profile.Profil
 	}
 	addTask(d, d.fleet.FindActive(spec.Source.Region), task)
 	d.listing.startTask(task.Id, d.clock.Now())
-}
-
-// FinishKind is what a FinishTask does.
-type FinishKind int
-
-const (
-	// Check confirms a destination's copy.
-	Check FinishKind = iota
-	// CheckFailedPass is Check for a pass that ends with failed objects. It compares each of the others too.
-	CheckFailedPass
-	// Complete also fences its writers, removes staged data and writes the completion marker.
-	Complete
-	// CompleteEarly is Complete for a job that continues, and so keeps its claim.
-	CompleteEarly
-	// CleanUp only fences its writers and removes staged data.
-	CleanUp
-)
-
-// AssignFinishTasks gives one FinishTask to each destination that is not in doneMask.
-func AssignFinishTasks(d *Dispatcher, doneMask uint32, kind FinishKind) {
-	if !mayAssign(d) {
-		return
-	}
-	for _, g := range d.fleet.Gateways() {
-		for _, task := range g.Record.Tasks {
-			if finish := task.GetFinish(); finish != nil {
-				doneMask |= 1 << finish.DestinationIndex
-			}
-		}
-	}
-	for index, region := range d.record.Job.Spec.ListDestinationRegions() {
-		g := d.fleet.FindActive(region)
-		if g == nil || doneMask&(1<<index) != 0 {
-			continue
-		}
-		totals := d.progress.Pass.Destinations[index]
-		total := &wire.Volume{}
-		total.Add(totals.Unchanged)
-		total.Add(totals.Verified)
-		var interruptedIndexes []uint64
-		var recountedPass uint32
-		if kind == CleanUp {
-			recountedPass = findRestoredPass(d.record, d.progress, index)
-			interruptedIndexes = slices.Sorted(maps.Keys(totals.InterruptedCounts))
-		}
-		addTask(d, g, &wire.Task{Kind: &wire.Task_Finish{Finish: &wire.FinishTask{
-			DestinationIndex: uint32(index), Complete: kind != CleanUp, CheckOnly: kind == Check || kind == CheckFailedPass,
-			ReceiptFileCount: totals.ReceiptFileCount, Total: total, SampleKey: totals.SampleKey,
-			HasFailures:  kind == CheckFailedPass,
-			KeepsClaim:   kind == CompleteEarly,
-			ReleaseOnly:  kind == CleanUp && (!d.record.IsAdmitted || d.record.CompletedMask&(1<<index) != 0),
-			HasOmissions: totals.Omissions.GetObjectsOmitted()+totals.Omissions.GetObjectsDeferred() > 0,
-			HasDeferrals: totals.Omissions.GetObjectsDeferred() > 0,
-
-			InterruptedSegmentIndexes: interruptedIndexes, RecountedPass: recountedPass,
-		}}})
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/scans"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/segments"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -40,6 +41,7 @@ type Dispatcher struct {
 	// LastDestinationRequest is when a gateway in a destination's region last reported a new store request.
 	LastDestinationRequest time.Time
 	Retry                  Retry
+	Scans                  scans.Scheduler
 
 	record   *wire.JobRecord
 	progress *wire.ProgressRecord
@@ -58,6 +60,7 @@ func New(
 ) *Dispatcher {
 	return &Dispatcher{
 		Queue: segments.Separate(segments.NewQueue(), record.Separation.GetSeparatedMask()), LastProgress: clock.Now(),
+		Scans:  scans.Scheduler{Fleet: f},
 		record: record, progress: progress, fleet: f, clock: clock, owner: owner, sentBytes: map[*fleet.Gateway]units.Bytes{},
 	}
 }
@@ -227,9 +230,14 @@ func (d *Dispatcher) applyResult(g *fleet.Gateway, result *wire.TaskResult) {
 	switch outcome := result.Outcome; {
 	case outcome == wire.TaskOutcome_TASK_OUTCOME_DONE && segmentTask != nil:
 		d.completeSegment(g, segmentTask, result)
+	case outcome == wire.TaskOutcome_TASK_OUTCOME_DONE && result.Scan != nil && task.GetFinish() != nil:
+		d.applyFinishProgress(task, result.Scan)
 	case outcome == wire.TaskOutcome_TASK_OUTCOME_DONE ||
 		isCleanup && outcome != wire.TaskOutcome_TASK_OUTCOME_INTERRUPTED:
 		d.RecordProgress()
+		if finish := task.GetFinish(); finish != nil {
+			d.progress.Pass.Destinations[finish.DestinationIndex].Finish = nil
+		}
 		applyRecount(d.progress.Pass, task.GetFinish(), result)
 		raiseRestoredCounts(d.progress.PreviousPass, task.GetFinish(), result)
 		d.owner.CompleteTask(task, result)

@@ -54,6 +54,14 @@ func (f *Finisher) ApplyFinishedTask(task *wire.FinishTask) {
 	f.pass.markChanged()
 }
 
+// ContinueChecks assigns the next tasks of the checks and early completions that have begun. It must precede any test
+// for a job without tasks.
+func (f *Finisher) ContinueChecks() {
+	if p := f.pass; !p.NeedsRepeat() {
+		dispatch.ContinueFinishTasks(p.dispatcher, p.record.Separation.GetDownMask())
+	}
+}
+
 // FinishEarly checks each destination that needs only the last sentinels, and completes each that needs nothing,
 // while others are still being copied to. It reports whether it has called ReopenFinished with an effect.
 func (f *Finisher) FinishEarly(remainingTime time.Duration) (hasReopened bool) {
