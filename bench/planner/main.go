@@ -11,7 +11,8 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "planner", Short: "Benchmark the route planner", SilenceUsage: true}
-	root.AddCommand(newCasesCommand(), newRandomCommand(), newModelsCommand(), newTiersCommand(), newWeeklyCommand())
+	root.AddCommand(newCasesCommand(), newRandomCommand(), newModelsCommand(), newTiersCommand(), newWeeklyCommand(),
+		newPartnersCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}

@@ -2371,6 +2371,9 @@ type Demand struct {
 	Hashed *Volume `protobuf:"bytes,91,opt,name=hashed,proto3" json:"hashed,omitempty"`
 	// The part of hashed that each destination of the mask hashes too.
 	ComparedBytes int64 `protobuf:"varint,92,opt,name=compared_bytes,json=comparedBytes,proto3" json:"compared_bytes,omitempty"`
+	// Set if the demand merges several sets of destinations, whose union is the mask. It holds the demand of each
+	// destination alone, in index order. The other fields then count each key once, and apply only to the source.
+	Parts         []*Demand `protobuf:"bytes,93,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2473,6 +2476,13 @@ func (x *Demand) GetComparedBytes() int64 {
 		return x.ComparedBytes
 	}
 	return 0
+}
+
+func (x *Demand) GetParts() []*Demand {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
 }
 
 // SegmentTask assigns a segment to a source gateway.
@@ -4027,7 +4037,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x10destination_mask\x18\x04 \x01(\rR\x0fdestinationMask\"8\n" +
 	"\x06Volume\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\x03R\aobjects\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xb4\x03\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xde\x03\n" +
 	"\x06Demand\x12)\n" +
 	"\x10destination_mask\x18\x01 \x01(\rR\x0fdestinationMask\x12,\n" +
 	"\apayload\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\apayload\x12%\n" +
@@ -4038,7 +4048,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\rretrieval_fee\x182 \x01(\x03R\fretrievalFee\x12*\n" +
 	"\x06reused\x18Z \x01(\v2\x12.hopcopy.v1.VolumeR\x06reused\x12*\n" +
 	"\x06hashed\x18[ \x01(\v2\x12.hopcopy.v1.VolumeR\x06hashed\x12%\n" +
-	"\x0ecompared_bytes\x18\\ \x01(\x03R\rcomparedBytes\"\x84\x05\n" +
+	"\x0ecompared_bytes\x18\\ \x01(\x03R\rcomparedBytes\x12(\n" +
+	"\x05parts\x18] \x03(\v2\x12.hopcopy.v1.DemandR\x05parts\"\x84\x05\n" +
 	"\vSegmentTask\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12#\n" +
@@ -4315,39 +4326,40 @@ var file_wire_control_proto_depIdxs = []int32{
 	23, // 41: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
 	23, // 42: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
 	23, // 43: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
-	22, // 44: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
-	23, // 45: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	44, // 46: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
-	45, // 47: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
-	1,  // 48: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	23, // 49: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	43, // 50: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
-	41, // 51: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	46, // 52: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
-	21, // 53: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
-	47, // 54: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	48, // 55: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
-	24, // 56: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
-	23, // 57: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
-	49, // 58: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
-	5,  // 59: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	33, // 60: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	28, // 61: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	20, // 62: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	36, // 63: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	31, // 64: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	30, // 65: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
-	24, // 66: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	32, // 67: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	29, // 68: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	50, // 69: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 70: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	50, // 71: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	70, // [70:72] is the sub-list for method output_type
-	68, // [68:70] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	24, // 44: hopcopy.v1.Demand.parts:type_name -> hopcopy.v1.Demand
+	22, // 45: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
+	23, // 46: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	44, // 47: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
+	45, // 48: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 49: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	23, // 50: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	43, // 51: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
+	41, // 52: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	46, // 53: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
+	21, // 54: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	47, // 55: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	48, // 56: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
+	24, // 57: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
+	23, // 58: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
+	49, // 59: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
+	5,  // 60: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	33, // 61: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	28, // 62: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	20, // 63: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	36, // 64: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	31, // 65: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	30, // 66: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
+	24, // 67: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	32, // 68: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	29, // 69: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	50, // 70: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 71: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	50, // 72: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	71, // [71:73] is the sub-list for method output_type
+	69, // [69:71] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_wire_control_proto_init() }

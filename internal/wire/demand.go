@@ -7,7 +7,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 )
 
-// AddScaled adds factor times each quantity of other. x must have a Payload.
+// AddScaled adds factor times each quantity of other, without its parts. x must have a Payload.
 func (x *Demand) AddScaled(other *Demand, factor int64) {
 	x.Payload.Objects += factor * other.GetPayload().GetObjects()
 	x.Payload.Bytes += factor * other.GetPayload().GetBytes()
@@ -31,6 +31,10 @@ func addOptionalVolume(total, part *Volume, factor int64) *Volume {
 
 // Scale returns a copy with each quantity multiplied by factor and rounded up.
 func (x *Demand) Scale(factor float64) *Demand {
+	return x.Transform(func(demand *Demand) *Demand { return demand.scaleTotal(factor) })
+}
+
+func (x *Demand) scaleTotal(factor float64) *Demand {
 	scale := func(value int64) int64 { return int64(math.Ceil(float64(value) * factor)) }
 	scaleOptional := func(volume *Volume) *Volume {
 		if volume == nil {
@@ -61,12 +65,12 @@ func (x *Demand) ComputeFees(spec *hopcopyv1.JobSpec) int64 {
 	fees += spec.GetSource().GetInternetAccess().ComputeSurcharge(x.GetReadRequests(), 0, x.SumSourceBytes())
 	fees += x.GetReadRequests() * spec.GetSource().GetFees().GetKeyNanodollars()
 	for index, destination := range spec.GetDestinations() {
-		if x.GetDestinationMask()&(1<<index) != 0 {
+		if part := x.FindPart(index); part != nil {
 			own := destination.GetFees()
-			fees += x.GetDestinationReadRequests() * own.GetReadNanodollars()
-			fees += x.GetWriteRequests() * (own.GetWriteNanodollars() + own.GetKeyNanodollars())
+			fees += part.DestinationReadRequests * own.GetReadNanodollars()
+			fees += part.WriteRequests * (own.GetWriteNanodollars() + own.GetKeyNanodollars())
 			access := destination.GetInternetAccess()
-			fees += access.ComputeSurcharge(x.GetDestinationReadRequests(), x.GetWriteRequests(), x.GetComparedBytes())
+			fees += access.ComputeSurcharge(part.DestinationReadRequests, part.WriteRequests, part.ComparedBytes)
 		}
 	}
 	return fees
@@ -82,9 +86,7 @@ func (x *Volume) Add(other *Volume) {
 func (x *Segment) SumVolumes(mask uint32, getVolume func(*Demand) *Volume) *Volume {
 	total := &Volume{}
 	for _, demand := range x.GetDemands() {
-		if demand.DestinationMask&mask != 0 {
-			total.Add(getVolume(demand))
-		}
+		total.Add(demand.SelectVolume(mask, getVolume))
 	}
 	return total
 }

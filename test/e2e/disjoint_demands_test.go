@@ -20,7 +20,7 @@ func TestDestinationsThatLackDifferentDirectoriesProgressAtOnce(t *testing.T) {
 	mesh := newEndpointMesh()
 	mesh.Names = []string{sourceRegion}
 	mesh.Region.VMIngress = 0.008
-	for index := range solver.MaxDestinations {
+	for index := range solver.MaxExactDestinations {
 		mesh.Names = append(mesh.Names, fmt.Sprint("d", index))
 		spec := dataset.Spec{Seed: uint64(index), TotalBytes: directorySize, ObjectCount: 50, Content: dataset.ContentBinary}
 		require.NoError(t, dataset.Generate(filepath.Join(f.source, mesh.Names[1+index]), spec))

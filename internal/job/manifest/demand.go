@@ -1,6 +1,9 @@
 package manifest
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
@@ -25,6 +28,13 @@ const (
 	CallFramingBytes = 512
 	// conditionFramingBytes covers the field tags of one version that a publication may replace.
 	conditionFramingBytes = 8
+)
+
+const (
+	// MaxExactDemandCount is the number of masks that eight destinations can have.
+	MaxExactDemandCount = 255
+	// largeDemandCount demands of a segment with more masks stay exact.
+	largeDemandCount = 8
 )
 
 // uploadRequestCount is the number of requests that create an upload, list its parts and complete it.
@@ -60,8 +70,12 @@ type maskDemand struct {
 	readsLocks bool
 }
 
-// demandSet holds one demand per mask, in order of first use.
-type demandSet []*maskDemand
+// demandSet holds one demand per mask.
+type demandSet struct {
+	// ordered is in order of first use.
+	ordered []*maskDemand
+	byMask  map[uint32]*maskDemand
+}
 
 // Summarize returns the coordinator's description of the segment, without its digest.
 func (o Output) Summarize(layout Layout) *wire.Segment {
@@ -77,7 +91,7 @@ func (o Output) Summarize(layout Layout) *wire.Segment {
 	}
 	o.countEntries(summary)
 	layout.StagesWholeObjects = layout.StagesWholeObjects || o.PublishLast
-	var demands demandSet
+	demands := demandSet{byMask: map[uint32]*maskDemand{}}
 	for i := range o.Entries {
 		demands.addEntry(layout, &o.Entries[i], o.IsWithdrawal)
 		if entry := &o.Entries[i]; entry.HasSiblings && entry.GetNeedMask() != 0 {
@@ -85,15 +99,44 @@ func (o Output) Summarize(layout Layout) *wire.Segment {
 		}
 		summary.DeletesObjects = summary.DeletesObjects || o.Entries[i].GetMask(decision.Delete) != 0 && !o.IsWithdrawal
 	}
-	for _, demand := range demands {
-		demand.addFraming(layout)
-		summary.Demands = append(summary.Demands, demand.Demand)
-	}
-	summary.HasWork = len(demands) > 0
+	summary.Demands = demands.listDemands(layout)
+	summary.HasWork = len(summary.Demands) > 0
 	if summary.HasWork {
-		demands[0].ReadRequests++ // The segment file itself.
+		summary.Demands[0].ReadRequests++ // The segment file itself.
 	}
 	return summary
+}
+
+// listDemands adds the framing. Of more than MaxExactDemandCount demands, it merges all but the largest few.
+func (s *demandSet) listDemands(layout Layout) (demands []*wire.Demand) {
+	exactCount := len(s.ordered)
+	if exactCount > MaxExactDemandCount {
+		exactCount = largeDemandCount
+		slices.SortStableFunc(s.ordered, func(a, b *maskDemand) int { return cmp.Compare(b.Payload.Bytes, a.Payload.Bytes) })
+	}
+	for _, demand := range s.ordered[:exactCount] {
+		demand.addChunkFraming(layout)
+		demand.addCallFraming(layout)
+		demands = append(demands, demand.Demand)
+	}
+	if exactCount == len(s.ordered) {
+		return demands
+	}
+	merged := wire.NewDemand(0)
+	calls := &maskDemand{Demand: wire.NewDemand(0)}
+	for _, demand := range s.ordered[exactCount:] {
+		demand.addChunkFraming(layout)
+		demand.OverheadBytes = max(demand.OverheadBytes, 1) // Merge drops a part without any.
+		merged.Merge(demand.Demand, 1)
+		calls.DestinationMask |= demand.DestinationMask
+		calls.hasReceipts = calls.hasReceipts || demand.hasReceipts
+		calls.hasRetirements = calls.hasRetirements || demand.hasRetirements
+		calls.hasDeletions = calls.hasDeletions || demand.hasDeletions
+		calls.hasWithdrawals = calls.hasWithdrawals || demand.hasWithdrawals
+	}
+	calls.addCallFraming(layout)
+	merged.Merge(calls.Demand, 1)
+	return append(demands, merged)
 }
 
 func (s *demandSet) addEntry(layout Layout, entry *Entry, isWithdrawal bool) {
@@ -121,13 +164,12 @@ func (s *demandSet) addEntry(layout Layout, entry *Entry, isWithdrawal bool) {
 }
 
 func (s *demandSet) getDemand(mask uint32) *maskDemand {
-	for _, demand := range *s {
-		if demand.DestinationMask == mask {
-			return demand
-		}
+	demand := s.byMask[mask]
+	if demand == nil {
+		demand = &maskDemand{Demand: wire.NewDemand(mask)}
+		s.byMask[mask] = demand
+		s.ordered = append(s.ordered, demand)
 	}
-	demand := &maskDemand{Demand: &wire.Demand{DestinationMask: mask, Payload: &wire.Volume{}}}
-	*s = append(*s, demand)
 	return demand
 }
 
@@ -299,8 +341,8 @@ func (d *maskDemand) addRetirement(layout Layout, entry *Entry, isWithdrawal boo
 	d.hasDeletions = d.hasDeletions || isWithdrawal || isDeletion
 }
 
-// addFraming adds the costs that entries share: packed chunks, their intent files and the receipt file.
-func (d *maskDemand) addFraming(layout Layout) {
+// addChunkFraming adds the costs of packed chunks and their intent files.
+func (d *maskDemand) addChunkFraming(layout Layout) {
 	// Objects are packed in order, so any two consecutive chunks together exceed the chunk size.
 	chunkCount := min(d.packedCount, int64(2*d.packedBytes/layout.ChunkBytes)+1)
 	d.OverheadBytes += chunkCount * ChunkFramingBytes
@@ -311,6 +353,10 @@ func (d *maskDemand) addFraming(layout Layout) {
 	} else {
 		d.WriteRequests += d.packedCount
 	}
+}
+
+// addCallFraming adds the costs that a destination has once per segment, such as the receipt file.
+func (d *maskDemand) addCallFraming(layout Layout) {
 	if d.hasRetirements {
 		d.OverheadBytes += CallFramingBytes
 		d.addDestinationUsage(retirementUsage)

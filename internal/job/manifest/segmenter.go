@@ -241,7 +241,10 @@ func (s *Segmenter) addPrivateMasks(entry *Entry) {
 
 func (s *Segmenter) countSentBytes(entry *Entry, size units.Bytes) {
 	s.totals.NeededBytes += int64(size)
-	s.totals.DemandBytes[entry.GetMask(decision.Send)] += int64(size)
+	mask := entry.GetMask(decision.Send)
+	if _, exists := s.totals.DemandBytes[mask]; exists || len(s.totals.DemandBytes) < MaxExactDemandCount {
+		s.totals.DemandBytes[mask] += int64(size) // Any further mask counts as a small demand.
+	}
 }
 
 func (s *Segmenter) isFull(open *openSegment) bool {

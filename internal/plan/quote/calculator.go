@@ -171,6 +171,7 @@ func (c *calculator) restrictToBootTime(limit time.Duration) (*calculator, error
 			problem.VMLimits[region.Name] = min(c.problem.GetVMLimit(region), c.countCurrentVMs(region.Name))
 		}
 	}
+	problem.InitialRoutes = c.cheapest.Routes
 	restricted := *c
 	return &restricted, restricted.setProblem(&problem)
 }

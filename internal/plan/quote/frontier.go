@@ -32,6 +32,7 @@ func ComputeFrontier(request Request) ([]*Quote, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.solver.SetInitialRoutes(cheapest.Routes)
 	var frontier []*Quote
 	for step := range frontierSteps + 1 {
 		c.startTime = time.Now()
@@ -39,6 +40,7 @@ func ComputeFrontier(request Request) ([]*Quote, error) {
 		if err != nil {
 			return nil, err
 		}
+		c.solver.SetInitialRoutes(plan.Routes)
 		frontier = append(frontier, c.buildQuote(plan))
 	}
 	return removeDominatedQuotes(frontier), nil

@@ -57,6 +57,7 @@ func (c *calculator) findBestRelayProvider(minRate units.Gbps, currentCost units
 		relayed.Spec.RelayProviders = append(relayed.Spec.RelayProviders, provider)
 		problem := relayed.buildProblem()
 		problem.PeriodShares = c.problem.PeriodShares
+		problem.InitialRoutes = c.cheapest.Routes
 		if relayed.setProblem(problem) != nil {
 			continue
 		}

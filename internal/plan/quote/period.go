@@ -44,6 +44,7 @@ func (c *calculator) chooseAcrossPeriods(choosePlan planChooser) (*solver.Plan, 
 	chooseWithSharesOf := func(reference *solver.Plan, tolerance float64) {
 		problem := *c.problem
 		problem.PeriodShares = computePeriodShares(c.Now, c.computeStartDelay(reference), reference.TransferTime)
+		problem.InitialRoutes = first.cheapest.Routes // These do not depend on the cap either.
 		isClose := func(a, b float64) bool { return math.Abs(a-b) <= tolerance }
 		if slices.EqualFunc(problem.PeriodShares, c.problem.PeriodShares, isClose) {
 			return

@@ -22,6 +22,8 @@ type Quote struct {
 	Reserve units.Money
 	// MaxCost is the job's cap: the requested one or, for a floor alone, Request.Spent plus the cost and Reserve.
 	MaxCost units.Money
+	// Routes are those of Plan, for the InitialRoutes of a similar request.
+	Routes []solver.Route
 	// LinkRates holds each link's wire rate, with routes pruned to the destinations that lack the data.
 	LinkRates map[profile.LinkKey]units.Gbps
 	// WireRate is the wire size of all demands divided by the transfer time.
@@ -154,6 +156,7 @@ func (c *calculator) buildQuote(plan *solver.Plan) *Quote {
 		Cost:             plan.Cost,
 		Reserve:          min(maxCost, defaultCap) - c.Spent - plan.Cost.Total(),
 		MaxCost:          maxCost,
+		Routes:           plan.Routes,
 		LinkRates:        c.problem.ComputeLinkRates(plan),
 		WireRate:         plan.Rate,
 		TransferTime:     plan.TransferTime,

@@ -106,6 +106,8 @@ type Request struct {
 	Lease time.Duration
 	// BootCost is what each new VM pays to download the binary.
 	BootCost units.Money
+	// InitialRoutes are as in solver.Problem.
+	InitialRoutes []solver.Route
 	// TimeLimit bounds each solver call. Zero selects solver.DefaultTimeLimit.
 	TimeLimit time.Duration
 	// WorkLimit, if positive, replaces TimeLimit with a deterministic limit such as solver.ControlWorkLimit.
@@ -172,6 +174,7 @@ func (r *Request) buildProblem() *solver.Problem {
 	problem.VMEgress = r.VMEgress
 	problem.VMIngress = r.VMIngress
 	problem.StoreRates = r.StoreRates
+	problem.InitialRoutes = r.InitialRoutes
 	problem.TimeLimit = r.TimeLimit
 	problem.WorkLimit = r.WorkLimit
 	if r.IsAdmitted {
@@ -190,30 +193,36 @@ func (r *Request) buildProblem() *solver.Problem {
 			problem.VMLimits[region.Name] = 0
 		}
 	}
-	ratio := r.getCompressionRatio()
 	for _, demand := range r.Demands {
-		payload := demand.GetPayload().GetBytes()
-		storeSize := units.Bytes(payload + demand.GetReused().GetBytes())
-		problem.Demands = append(problem.Demands, solver.Demand{
-			DestinationMask: demand.GetDestinationMask(),
-			WireSize:        units.Bytes(math.Ceil(float64(payload)*ratio)) + units.Bytes(demand.GetOverheadBytes()),
-			StoreSize:       storeSize,
-			HashedSize:      units.Bytes(demand.GetHashed().GetBytes()),
-			ComparedSize:    units.Bytes(demand.GetComparedBytes()),
-			ReadCount:       demand.GetReadRequests(),
-			WriteCount:      demand.GetWriteRequests(),
-
-			DestinationReadCount: demand.GetDestinationReadRequests(),
-			RetrievalFee:         units.Money(demand.ComputeFees(r.Spec)),
-			CPUSeconds: (cpuSecondsPerGB+r.Transcoding.Share*r.Transcoding.CPUSecondsPerGB)*units.Bytes(payload).Gigabytes() +
-				r.computeCopyCPUSeconds(demand) + r.computeHashingCPUSeconds(demand) +
-				cpuSecondsPerObject*float64(demand.GetPayload().GetObjects()),
-		})
+		problem.Demands = append(problem.Demands, r.convertDemand(demand))
 	}
 	if r.hasAutomaticReserve() {
 		problem.Reserve = r.buildReserve()
 	}
 	return problem
+}
+
+func (r *Request) convertDemand(demand *wire.Demand) solver.Demand {
+	payload := demand.GetPayload().GetBytes()
+	result := solver.Demand{
+		DestinationMask: demand.GetDestinationMask(),
+		WireSize:        units.Bytes(math.Ceil(float64(payload)*r.getCompressionRatio())) + units.Bytes(demand.GetOverheadBytes()),
+		StoreSize:       units.Bytes(payload + demand.GetReused().GetBytes()),
+		HashedSize:      units.Bytes(demand.GetHashed().GetBytes()),
+		ComparedSize:    units.Bytes(demand.GetComparedBytes()),
+		ReadCount:       demand.GetReadRequests(),
+		WriteCount:      demand.GetWriteRequests(),
+
+		DestinationReadCount: demand.GetDestinationReadRequests(),
+		RetrievalFee:         units.Money(demand.ComputeFees(r.Spec)),
+		CPUSeconds: (cpuSecondsPerGB+r.Transcoding.Share*r.Transcoding.CPUSecondsPerGB)*units.Bytes(payload).Gigabytes() +
+			r.computeCopyCPUSeconds(demand) + r.computeHashingCPUSeconds(demand) +
+			cpuSecondsPerObject*float64(demand.GetPayload().GetObjects()),
+	}
+	for _, part := range demand.GetParts() {
+		result.Parts = append(result.Parts, r.convertDemand(part))
+	}
+	return result
 }
 
 func (r *Request) buildReserve() solver.Reserve {

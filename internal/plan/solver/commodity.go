@@ -7,13 +7,13 @@ import (
 	"sort"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
 
 // Gateways reserve memory for each route, so only the largest demands get routes of their own.
-const (
-	maxDedicatedMasks = MaxDestinations
-	minDedicatedShare = 0.01
-)
+const MinDedicatedShare = 0.01
+
+var knobShare, knobDedicated = Knob("SHARE", MinDedicatedShare), int(Knob("DEDICATED", 0))
 
 // commodity is data that shares one mix of routes. Each route is pruned to the destinations that lack a given byte.
 type commodity struct {
@@ -23,19 +23,25 @@ type commodity struct {
 
 // listCommodities returns commodities with distinct masks that together reach every destination.
 func (p *Problem) listCommodities() (commodities []commodity) {
-	shared := p.Demands
 	var reachedMask uint32
-	if p.Strategy != Unicast && p.Strategy != Direct {
+	isMulticast := p.Strategy != Unicast && p.Strategy != Direct
+	if isMulticast {
 		for _, mask := range p.listDedicatedMasks() {
-			hasMask := func(demand Demand) bool { return demand.DestinationMask == mask }
-			dedicated := slices.DeleteFunc(slices.Clone(shared), func(demand Demand) bool { return !hasMask(demand) })
-			commodities = append(commodities, commodity{mask, dedicated})
-			shared = slices.DeleteFunc(slices.Clone(shared), hasMask)
+			commodities = append(commodities, commodity{mask: mask})
 			reachedMask |= mask
 		}
-		if commodities == nil || sumWireSize(shared, p.getFullMask()) > 0 {
-			return append(commodities, commodity{p.getFullMask(), shared})
+	}
+	shared := make([]Demand, 0, len(p.Demands))
+	for _, demand := range p.Demands {
+		index := slices.IndexFunc(commodities, func(c commodity) bool { return c.mask == demand.DestinationMask })
+		if index >= 0 && demand.Parts == nil {
+			commodities[index].demands = append(commodities[index].demands, demand)
+		} else {
+			shared = append(shared, demand)
 		}
+	}
+	if isMulticast && (commodities == nil || sumWireSize(shared, p.getFullMask()) > 0) {
+		return append(commodities, commodity{p.getFullMask(), shared})
 	}
 	for index := range p.Destinations {
 		if reachedMask>>index&1 == 0 {
@@ -49,23 +55,31 @@ func (p *Problem) listCommodities() (commodities []commodity) {
 func (p *Problem) listDedicatedMasks() []uint32 {
 	sizes := map[uint32]units.Bytes{}
 	for _, demand := range p.Demands {
-		sizes[demand.DestinationMask] += demand.WireSize
+		if demand.Parts == nil {
+			sizes[demand.DestinationMask] += demand.WireSize
+		}
 	}
-	masks := slices.DeleteFunc(slices.Sorted(maps.Keys(sizes)), func(mask uint32) bool {
-		return mask == 0 || mask == p.getFullMask() || float64(sizes[mask]) <= minDedicatedShare*float64(p.WireSize())
+	totalSize := p.WireSize()
+	masks := slices.DeleteFunc(slices.Collect(maps.Keys(sizes)), func(mask uint32) bool {
+		return mask == 0 || mask == p.getFullMask() || float64(sizes[mask]) <= knobShare*float64(totalSize)
 	})
-	slices.SortStableFunc(masks, func(a, b uint32) int { return cmp.Compare(sizes[b], sizes[a]) })
-	if len(masks) > 0 && sizes[masks[0]] == p.WireSize() {
+	slices.SortFunc(masks, func(a, b uint32) int { return cmp.Or(cmp.Compare(sizes[b], sizes[a]), cmp.Compare(a, b)) })
+	if len(masks) > 0 && sizes[masks[0]] == totalSize {
 		return nil // The only demand loses nothing by sharing.
 	}
-	return masks[:min(len(masks), maxDedicatedMasks)]
+	return masks[:min(len(masks), max(len(p.Destinations), MaxExactDestinations, knobDedicated))]
 }
 
 // sumWireSize returns the bytes of demands that at least one destination of mask lacks.
+// For a demand with parts that is an upper bound, which is exact for one destination and for all.
 func sumWireSize(demands []Demand, mask uint32) (size units.Bytes) {
-	for _, demand := range demands {
-		if demand.DestinationMask&mask != 0 {
+	for index := range demands {
+		switch demand := &demands[index]; {
+		case demand.DestinationMask&mask == 0:
+		case demand.Parts == nil || demand.DestinationMask&^mask == 0:
 			size += demand.WireSize
+		default:
+			size += min(demand.WireSize, sumWireSize(demand.Parts, mask))
 		}
 	}
 	return size
@@ -95,11 +109,15 @@ func (p *Problem) findMaxSpeedup(plan *Plan, c commodity) units.Gbps {
 	alone.Demands = c.demands
 	routes := slices.DeleteFunc(slices.Clone(plan.Routes),
 		func(route Route) bool { return route.DestinationMask != c.mask })
-	stepCount := sort.Search(1/minDedicatedShare/step, func(index int) bool {
-		faster := Plan{Rate: plan.Rate * (1 + step*units.Gbps(index+1)), VMs: plan.VMs, Routes: routes}
-		linkRates := p.ComputeLinkRates(&faster)
-		faster.Rate *= units.Gbps(alone.getGigabits() / p.getGigabits())
-		return validateCapacities(&alone, &faster, linkRates) != nil
+	ownRates := p.ComputeLinkRates(&Plan{Rate: plan.Rate, Routes: routes})
+	ownRate := plan.Rate * units.Gbps(alone.getGigabits()/p.getGigabits())
+	stepCount := sort.Search(1/MinDedicatedShare/step, func(index int) bool {
+		factor := 1 + step*units.Gbps(index+1)
+		linkRates := make(map[profile.LinkKey]units.Gbps, len(ownRates))
+		for key, rate := range ownRates {
+			linkRates[key] = factor * rate
+		}
+		return validateCapacities(&alone, &Plan{Rate: factor * ownRate, VMs: plan.VMs}, linkRates) != nil
 	})
 	return 1 + step*units.Gbps(stepCount)
 }

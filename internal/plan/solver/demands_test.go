@@ -32,15 +32,15 @@ func newStarProblem(destinationCount int) *Problem {
 }
 
 func TestDisjointDemandsRunAtOnceOnTheirOwnRoutes(t *testing.T) {
-	problem := newStarProblem(MaxDestinations)
-	for index := range MaxDestinations {
+	problem := newStarProblem(MaxExactDestinations)
+	for index := range MaxExactDestinations {
 		problem.Demands = append(problem.Demands, Demand{DestinationMask: 1 << index, WireSize: 100 * units.GB})
 	}
 	problem.Demands[0].WireSize = 200 * units.GB
 	plan := findFastestPlan(t, problem, units.MaxMoney)
 	require.InDelta(t, 1600, plan.TransferTime.Seconds(), 0.01)
 	require.InDelta(t, 90, plan.Cost.Total().USD(), 1e-6)
-	require.Len(t, plan.Routes, MaxDestinations)
+	require.Len(t, plan.Routes, MaxExactDestinations)
 	require.Zero(t, plan.Routes[0].MaxRate)
 	for index, route := range plan.Routes[1:] {
 		require.Equal(t, uint32(2<<index), route.DestinationMask)
@@ -50,7 +50,7 @@ func TestDisjointDemandsRunAtOnceOnTheirOwnRoutes(t *testing.T) {
 }
 
 func TestManySmallDemandsShareRoutesAndPayOnlyForTheirDestinations(t *testing.T) {
-	problem := newStarProblem(MaxDestinations)
+	problem := newStarProblem(MaxExactDestinations)
 	for mask := range problem.getFullMask() {
 		problem.Demands = append(problem.Demands, Demand{DestinationMask: mask + 1, WireSize: units.GB})
 	}

@@ -16,6 +16,18 @@ type subproblem struct {
 	tiers    []tierRange
 	// billingRate, if not zero, replaces rate.upper as the rate at which billing increments are counted.
 	billingRate float64
+	// poolLines, if not nil, replaces the secants of tiers as the cost of each pool.
+	poolLines []tierLine
+}
+
+// listRegions returns the regions that may have a VM.
+func (n *subproblem) listRegions() (regions []int) {
+	for region, bounds := range n.vms {
+		if bounds.upper > 0 {
+			regions = append(regions, region)
+		}
+	}
+	return regions
 }
 
 type interval struct{ lower, upper float64 }
@@ -132,6 +144,9 @@ func (m *master) rebuildProgram(node *subproblem, start *warmStart, maxCost floa
 	spendSlope, idleSpendRate := m.linearizeVMCosts(min(max(start.rate, node.rate.lower), node.rate.upper))
 	for index, pool := range m.model.pools {
 		secant := pool.computeSecant(node.tiers[index])
+		if node.poolLines != nil {
+			secant = node.poolLines[index]
+		}
 		m.poolSlopes[index] = secant.slope
 		spendSlope += secant.intercept
 	}

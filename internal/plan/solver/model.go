@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
@@ -31,10 +30,14 @@ type model struct {
 	destinations []int
 	// pools holds the tier pools, after a free one for the links with a flat price.
 	pools []tierPool
+	// poolRegions holds the sender of each pool.
+	poolRegions []int
+	// initial is nil, or holds the problem's InitialRoutes.
+	initial *relaxation
 	// providerLimits holds the account-wide quotas, after an unlimited one for all other regions.
 	providerLimits []float64
 	// Each of commodities needs routes for the whole rate.
-	commodities []modelCommodity
+	commodities []*modelCommodity
 	rateUnit    units.Gbps
 	costUnit    float64
 	// Every plan can run at minRate or faster, and none can exceed maxRate.
@@ -61,12 +64,6 @@ type modelLink struct {
 	// cost is that of sending all the data over the link, without that of the link's pool.
 	ratePerVM, capacity, cost float64
 	pool                      int
-}
-
-type modelCommodity struct {
-	mask uint32
-	// loadFactors maps a submask to the fraction of all data that crosses a link to those destinations.
-	loadFactors []float64
 }
 
 // getLinkIndex keeps the links into one region adjacent, the order in which pricing reads them.
@@ -104,11 +101,14 @@ func newModel(problem *Problem) (*model, error) {
 		m.destinations = append(m.destinations, indexes[name])
 	}
 	m.setLinks()
-	m.setCommodities()
+	for _, c := range problem.listCommodities() {
+		m.commodities = append(m.commodities, newModelCommodity(c, problem.WireSize()))
+	}
 	if err := cmp.Or(m.setProviderLimits(), m.scaleRates()); err != nil {
 		return nil, err
 	}
 	m.scaleCosts()
+	m.initial = m.convertRoutes(problem.InitialRoutes)
 	return m, nil
 }
 
@@ -119,6 +119,7 @@ func (m *model) setLinks() {
 	billedGigabytes := wireGigabytes * (1 + problem.Reserve.EgressFraction)
 	poolIndexes := map[profile.TierPool]int{}
 	m.pools = []tierPool{{{}}}
+	m.poolRegions = []int{m.source}
 	for src := range m.regions {
 		for dst := range m.regions {
 			link, exists := problem.Profile.LookupLink(m.regions[src].Name, m.regions[dst].Name)
@@ -139,20 +140,10 @@ func (m *model) setLinks() {
 			if poolIndexes[link.GetTierPool()] == 0 {
 				poolIndexes[link.GetTierPool()] = len(m.pools)
 				m.pools = append(m.pools, problem.buildTierPool(link.GetTierPool()))
+				m.poolRegions = append(m.poolRegions, src)
 			}
 			result.pool = poolIndexes[link.GetTierPool()]
 		}
-	}
-}
-
-func (m *model) setCommodities() {
-	size := float64(m.problem.WireSize())
-	for _, c := range m.problem.listCommodities() {
-		loadFactors := slices.Repeat([]float64{1}, int(c.mask)+1)
-		for mask := c.mask; mask > 0 && size > 0; mask = (mask - 1) & c.mask {
-			loadFactors[mask] = max(minLoadFactor, float64(sumWireSize(c.demands, mask))/size)
-		}
-		m.commodities = append(m.commodities, modelCommodity{c.mask, loadFactors})
 	}
 }
 

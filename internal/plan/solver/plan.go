@@ -50,8 +50,9 @@ func (p *Problem) computeLinkVolumes(routes []Route) map[profile.LinkKey]units.B
 // ComputeLinkRates returns the mean rate of each link of plan, summed over the sender's VMs.
 func (p *Problem) ComputeLinkRates(plan *Plan) map[profile.LinkKey]units.Gbps {
 	rates := map[profile.LinkKey]units.Gbps{}
+	totalSize := max(1, p.WireSize())
 	for key, volume := range p.sumLinkVolumes(plan.Routes) {
-		rates[key] = plan.Rate * units.Gbps(volume/float64(max(1, p.WireSize())))
+		rates[key] = plan.Rate * units.Gbps(volume/float64(totalSize))
 	}
 	return rates
 }

@@ -91,8 +91,8 @@ func (m *master) priceTrees(steiner *steinerSolver, regions []int) (trees []*tre
 	return trees, reducedCostBound
 }
 
-func (m *master) hasTree(t *tree) bool {
-	return slices.ContainsFunc(m.trees, func(other *tree) bool {
-		return other.cost == t.cost && other.commodity == t.commodity && slices.Equal(other.edges, t.edges)
-	})
+func (m *master) hasTree(t *tree) bool { return slices.ContainsFunc(m.trees, t.isEqual) }
+
+func (t *tree) isEqual(other *tree) bool {
+	return other.cost == t.cost && other.commodity == t.commodity && slices.Equal(other.edges, t.edges)
 }

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// MaxDestinations bounds the pricing step, whose time grows as 3^destinations.
-	MaxDestinations = 8
+	// MaxDestinations is the number of bits of a destination mask.
+	MaxDestinations = 32
+	// MaxExactDestinations bounds exact pricing, whose time grows as 3^destinations. Larger jobs are priced heuristically.
+	MaxExactDestinations = 8
 	// MaxSize keeps every byte count, and at prices up to $1 per GB every amount of money, within an int64.
 	MaxSize = 100_000 * units.TB
 )
@@ -59,6 +61,22 @@ type Demand struct {
 	RetrievalFee units.Money
 	// CPUSeconds are spent at the source, and again at each destination of the mask.
 	CPUSeconds float64
+	// Parts is set if the demand merges several sets of destinations. It holds what each destination of the mask lacks,
+	// and the other fields then apply only to the source.
+	Parts []Demand
+}
+
+// getPart returns the demand at one destination, or nil.
+func (d *Demand) getPart(destinationIndex int) *Demand {
+	if d.DestinationMask>>destinationIndex&1 == 0 {
+		return nil
+	}
+	for index := range d.Parts {
+		if d.Parts[index].DestinationMask == 1<<destinationIndex {
+			return &d.Parts[index]
+		}
+	}
+	return d
 }
 
 // Reserve is money that the cap must cover beyond the expected bill.
@@ -119,7 +137,10 @@ type Problem struct {
 	// but not the rates that replace them.
 	HeaderFraction float64
 	Reserve        Reserve
-	// TimeLimit bounds each call of a Solver. Zero selects DefaultTimeLimit.
+	// InitialRoutes are those of an earlier plan. A heuristic search starts from them, so that little work finds a plan
+	// that is as good, and similar. Only their masks, rates and links count.
+	InitialRoutes []Route
+	// TimeLimit bounds each call of a Solver with exact pricing. Zero selects DefaultTimeLimit.
 	TimeLimit time.Duration
 	// WorkLimit, if positive, replaces TimeLimit, so that results do not depend on the machine.
 	// A search stops branching after that many operations, of one or two nanoseconds each.
@@ -174,6 +195,8 @@ func (p *Problem) ListEndpoints() []string {
 
 // WireSize returns the bytes that at least one destination lacks.
 func (p *Problem) WireSize() units.Bytes { return sumWireSize(p.Demands, p.getFullMask()) }
+
+func (p *Problem) isExact() bool { return len(p.Destinations) <= MaxExactDestinations }
 
 func (p *Problem) getFullMask() uint32 { return 1<<len(p.Destinations) - 1 }
 

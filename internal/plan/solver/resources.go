@@ -37,8 +37,8 @@ func (p *Problem) listLocationLoads() []locationLoad {
 	for index, name := range p.Destinations {
 		region, _ := p.Profile.LookupRegion(name)
 		load := locationLoad{region: region, access: region.StoreWrite}
-		for _, demand := range p.Demands {
-			if demand.DestinationMask>>index&1 != 0 {
+		for demandIndex := range p.Demands {
+			if demand := p.Demands[demandIndex].getPart(index); demand != nil {
 				load.size += demand.StoreSize
 				load.hashedSize += demand.ComparedSize
 				load.readCount += demand.DestinationReadCount

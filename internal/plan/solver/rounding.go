@@ -57,17 +57,12 @@ func (m *model) roundUp(solution *relaxation) *candidate {
 	}
 	load := m.computeLoad(result.flows)
 	solutionRate := slices.Min(totals)
-	vmsPerRate := make([]float64, len(m.regions))
 	for index, rate := range load.links {
-		src := index % len(m.regions)
-		vmsPerRate[src] = max(vmsPerRate[src], rate/m.links[index].ratePerVM)
 		result.rate = min(result.rate, m.links[index].capacity/rate)
 	}
-	for index := range m.regions {
+	for index, demand := range m.computeVMsPerRate(load) {
 		region := &m.regions[index]
 		result.vms[index] = float64(region.minCount)
-		demand := max(vmsPerRate[index], region.vmsPerRate,
-			region.countSendingVMs(load.egress[index]), load.ingress[index]/region.ingress)
 		if demand > 0 {
 			count := max(1, result.vms[index], math.Ceil(demand*solutionRate-integralityTolerance))
 			result.vms[index] = min(count, float64(region.vmLimit))
@@ -76,6 +71,21 @@ func (m *model) roundUp(solution *relaxation) *candidate {
 	}
 	result.cost += m.computeVMCost(result.vms, result.rate)
 	return result
+}
+
+// computeVMsPerRate returns the VMs that each region needs for load, per unit of a plan's rate.
+func (m *model) computeVMsPerRate(load networkLoad) []float64 {
+	vmsPerRate := make([]float64, len(m.regions))
+	for index := range m.regions {
+		region := &m.regions[index]
+		vmsPerRate[index] = max(region.vmsPerRate,
+			region.countSendingVMs(load.egress[index]), load.ingress[index]/region.ingress)
+	}
+	for index, rate := range load.links {
+		src := index % len(m.regions)
+		vmsPerRate[src] = max(vmsPerRate[src], rate/m.links[index].ratePerVM)
+	}
+	return vmsPerRate
 }
 
 // countSendingVMs returns the VMs per unit of rate that send egressLoad beside the region's store writes.
@@ -140,7 +150,7 @@ func (m *model) buildPlan(c *candidate, minRate units.Gbps) *Plan {
 	}
 	for _, f := range c.flows {
 		mask := m.commodities[f.tree.commodity].mask
-		loadFactor := m.commodities[f.tree.commodity].loadFactors[mask]
+		loadFactor := m.commodities[f.tree.commodity].getLoadFactor(mask)
 		route := Route{DestinationMask: mask, Share: f.rate, Rate: plan.Rate * units.Gbps(f.rate*loadFactor)}
 		for _, e := range f.tree.edges {
 			route.Links = append(route.Links, m.getLinkKey(e.src, e.dst))

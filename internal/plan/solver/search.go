@@ -59,6 +59,12 @@ type search struct {
 	goal    goal
 	master  *master
 	steiner *steinerSolver
+	// pricer is nil if pricing is exact.
+	pricer      *heuristicPricer
+	isQuick     bool
+	isSecondary bool
+	// incumbentStart is nil, or the basis from which a heuristic search last took an incumbent.
+	incumbentStart *warmStart
 	// queue is sorted by descending bound.
 	queue     []*queuedNode
 	incumbent *candidate
@@ -78,7 +84,7 @@ type queuedNode struct {
 }
 
 func newSearch(m *model, g goal, incumbent *candidate) *search {
-	return &search{
+	s := &search{
 		model:          m,
 		goal:           g,
 		master:         newMaster(m),
@@ -88,6 +94,11 @@ func newSearch(m *model, g goal, incumbent *candidate) *search {
 		triedVMVectors: map[string]bool{},
 		triedTiers:     map[string]bool{},
 	}
+	if !m.problem.isExact() {
+		s.isSecondary = incumbent != nil && g.objective == totalCost || g.objective == totalCost && g.rate.lower == m.minRate
+		s.pricer = newHeuristicPricer(s.steiner)
+	}
+	return s
 }
 
 // newRootNode returns the subproblem that holds every fleet.
@@ -133,6 +144,10 @@ func newWarmStart(c *candidate) *warmStart {
 // With no candidate, an infinite bound proves infeasibility.
 func runSearch(m *model, g goal, incumbent *candidate) (best *candidate, bound float64) {
 	s := newSearch(m, g, incumbent)
+	if s.pricer != nil && !knobBranch {
+		bound = s.searchHeuristically()
+		return s.incumbent, bound
+	}
 	start := newWarmStart(incumbent)
 	if incumbent != nil && g.tiers == nil && m.hasTiers() {
 		s.descendTiers(&relaxation{flows: incumbent.flows, rate: 1, start: start})
@@ -270,11 +285,16 @@ func (s *search) countOperations() int64 {
 func (s *search) isExpired() bool { return s.model.problem.isExpired(s.goal.deadline) }
 
 func (p *Problem) isExpired(deadline time.Time) bool {
-	return p.WorkLimit <= 0 && time.Now().After(deadline)
+	return p.WorkLimit <= 0 && p.isExact() && time.Now().After(deadline)
 }
 
 func (s *search) exceedsWorkLimit() bool {
 	limit := s.model.problem.WorkLimit
+	if s.pricer != nil {
+		s.steiner.operationCount += s.innerOperationCount
+		s.innerOperationCount = 0
+		return !s.hasWorkLeft(1) && (s.incumbent != nil || s.goal.objective == negatedRate)
+	}
 	if len(s.triedTiers) > 0 {
 		limit = min(cmp.Or(limit, tierWorkLimit), tierWorkLimit)
 	}

@@ -65,6 +65,9 @@ func NewSolver(problem *Problem) (*Solver, error) {
 	return &Solver{problem: problem, model: m, timeLimit: cmp.Or(problem.TimeLimit, DefaultTimeLimit)}, nil
 }
 
+// SetInitialRoutes replaces the problem's InitialRoutes for the following calls.
+func (s *Solver) SetInitialRoutes(routes []Route) { s.model.initial = s.model.convertRoutes(routes) }
+
 func (m *model) newCostGoal(minRate float64, deadline time.Time) goal {
 	g := goal{
 		rate:     interval{max(m.minRate, min(minRate, m.maxRate)), m.maxRate},

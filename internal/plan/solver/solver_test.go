@@ -130,17 +130,13 @@ func TestPlansAreDeterministicAndHaveNoNegligibleRoute(t *testing.T) {
 
 func TestExpiredTimeLimitStillReturnsValidPlanWithValidGap(t *testing.T) {
 	problem := &Problem{Profile: profiletest.BuildFlatBuiltin(), Source: "aws:us-east-1", TimeLimit: time.Nanosecond}
-	for index := range MaxDestinations {
+	for index := range MaxExactDestinations {
 		problem.Destinations = append(problem.Destinations, problem.Profile.Regions[4+5*index].Name)
 	}
 	problem.Demands = []Demand{{DestinationMask: problem.getFullMask(), WireSize: 100 * units.TB}}
 	plan := findFastestPlan(t, problem, units.MaxMoney)
 	require.NoError(t, Validate(problem, plan))
 	require.InDelta(t, 1-float64(plan.Rate)/80, plan.OptimalityGap, 1e-6)
-
-	problem.Destinations = append(problem.Destinations, "aws:us-east-2")
-	_, err := NewSolver(problem)
-	require.EqualError(t, err, "the job has 9 destinations, expected 1 to 8")
 }
 
 func TestValidateRejectsInvalidPlans(t *testing.T) {

@@ -21,13 +21,29 @@ type edge struct {
 	load float64
 }
 
-// steinerSolver finds minimum directed Steiner trees by dynamic programming over destination subsets
+// newTree returns the tree of commodity with those of edges that lead to one of its destinations, and sets their loads.
+func (m *model) newTree(commodity int, edges []edge) *tree {
+	c := m.commodities[commodity]
+	result := &tree{commodity: commodity}
+	masksBelow := make([]uint32, len(m.regions))
+	for index, e := range slices.Backward(edges) {
+		mask := masksBelow[e.dst] | m.regions[e.dst].destinationMask&c.mask
+		masksBelow[e.src] |= mask
+		edges[index].load = c.getLoadFactor(mask)
+		result.cost += edges[index].load * m.links[m.getLinkIndex(e.src, e.dst)].cost
+	}
+	result.edges = slices.DeleteFunc(edges, func(e edge) bool { return e.load == 0 })
+	return result
+}
+
+// steinerSolver finds directed Steiner trees by dynamic programming over a family of destination subsets
 // (Dreyfus-Wagner, with one Dijkstra pass per subset in place of all-pairs shortest paths).
+// The family is all subsets in findTree, and the intervals of one order in findOrderedTree. Subset 0 is unused.
 type steinerSolver struct {
 	model *model
 	// prices holds the non-negative length of each link, infinite for a missing one.
 	prices []float64
-	// lengths[mask][region] is the length of the best tree from region to the destinations of mask.
+	// lengths[subset][region] is the length of the best tree from region to the destinations of subset.
 	lengths [][]float64
 	steps   [][]steinerStep
 
@@ -35,38 +51,42 @@ type steinerSolver struct {
 	operationCount int64
 }
 
-// steinerStep is the first decision of a subtree: fork into submask and its complement, or else go to nextRegion.
+// steinerStep is the first decision of a subtree: fork into two subsets if left is not zero, or else go to nextRegion.
 type steinerStep struct {
-	submask    uint32
-	nextRegion int32
+	left, right int16
+	nextRegion  int32
 }
 
 func newSteinerSolver(m *model) *steinerSolver {
-	s := &steinerSolver{model: m, prices: make([]float64, len(m.links))}
-	for range m.problem.getFullMask() + 1 {
-		s.lengths = append(s.lengths, make([]float64, len(m.regions)))
-		s.steps = append(s.steps, make([]steinerStep, len(m.regions)))
-	}
-	return s
+	return &steinerSolver{model: m, prices: make([]float64, len(m.links))}
 }
 
 // findTree returns a shortest tree of commodity within regions, or nil, and a lower bound on its length.
+// The job must have at most MaxExactDestinations. A subset's index is its mask.
 //
 // When demands differ between destinations, the dynamic program may enter one region over two links, which no tree
 // can. It is then run again without each of those links in turn, to a depth of maxDepth.
 func (s *steinerSolver) findTree(commodity int, regions []int, maxDepth int) (*tree, float64) {
-	fullMask := s.model.commodities[commodity].mask
-	for mask := uint32(1); mask <= fullMask; mask++ {
-		if mask&^fullMask == 0 {
-			s.mergeSubtrees(mask, regions)
-			s.extendPaths(mask, s.model.commodities[commodity].loadFactors[mask], regions)
+	fullMask := int(s.model.commodities[commodity].mask)
+	for mask := 1; mask <= fullMask; mask++ {
+		if mask&^fullMask != 0 {
+			continue
 		}
+		s.resetSubset(mask, regions)
+		remainder := mask & (mask - 1)
+		if remainder == 0 {
+			s.setTerminal(mask, s.model.destinations[bits.TrailingZeros(uint(mask))])
+		}
+		for submask := remainder; submask > 0; submask = (submask - 1) & remainder {
+			s.mergeSubtrees(mask, mask^submask, submask, regions)
+		}
+		s.extendPaths(mask, s.model.commodities[commodity].getLoadFactor(uint32(mask)), regions)
 	}
 	length := s.lengths[fullMask][s.model.source]
 	if math.IsInf(length, 1) {
 		return nil, length
 	}
-	best, conflictingLinks := s.buildTree(commodity)
+	best, conflictingLinks := s.buildTree(commodity, fullMask)
 	if maxDepth == 0 || conflictingLinks == nil || s.measureTree(best) <= length+reducedCostTolerance {
 		return best, length
 	}
@@ -84,6 +104,35 @@ func (s *steinerSolver) findTree(commodity int, regions []int, maxDepth int) (*t
 	return best, bound
 }
 
+// findOrderedTree returns the shortest tree of commodity whose subtrees each reach an interval of terminals, or nil
+// if no tree exists. terminals holds the commodity's destination regions, at least one.
+// Any tree qualifies for its own depth-first order, so the result is the optimum of a large neighborhood of that tree.
+func (s *steinerSolver) findOrderedTree(commodity int, terminals, regions []int) *tree {
+	c := s.model.commodities[commodity]
+	getSubset := func(first, last int) int { return 1 + last*(last+1)/2 + first }
+	for last := range terminals {
+		var mask uint32
+		for first := last; first >= 0; first-- {
+			subset := getSubset(first, last)
+			s.resetSubset(subset, regions)
+			if first == last {
+				s.setTerminal(subset, terminals[first])
+			}
+			for split := first; split < last; split++ {
+				s.mergeSubtrees(subset, getSubset(first, split), getSubset(split+1, last), regions)
+			}
+			mask |= s.model.regions[terminals[first]].destinationMask & c.mask
+			s.extendPaths(subset, c.getLoadFactor(mask), regions)
+		}
+	}
+	root := getSubset(0, len(terminals)-1)
+	if math.IsInf(s.lengths[root][s.model.source], 1) {
+		return nil
+	}
+	result, _ := s.buildTree(commodity, root)
+	return result
+}
+
 func (s *steinerSolver) measureTree(t *tree) float64 {
 	length := 0.0
 	for _, e := range t.edges {
@@ -92,37 +141,43 @@ func (s *steinerSolver) measureTree(t *tree) float64 {
 	return length
 }
 
-func (s *steinerSolver) mergeSubtrees(mask uint32, regions []int) {
-	lengths := s.lengths[mask]
-	steps := s.steps[mask]
+func (s *steinerSolver) resetSubset(subset int, regions []int) {
+	for len(s.lengths) <= subset {
+		s.lengths = append(s.lengths, make([]float64, len(s.model.regions)))
+		s.steps = append(s.steps, make([]steinerStep, len(s.model.regions)))
+	}
+	lengths := s.lengths[subset]
 	for _, region := range regions {
 		lengths[region] = math.Inf(1)
 	}
-	remainder := mask & (mask - 1)
-	if remainder == 0 {
-		destination := s.model.destinations[bits.TrailingZeros32(mask)]
-		lengths[destination] = 0
-		steps[destination] = steinerStep{nextRegion: -1}
-	}
-	for submask := remainder; submask > 0; submask = (submask - 1) & remainder {
-		left := s.lengths[submask]
-		right := s.lengths[mask^submask]
-		for _, region := range regions {
-			if length := left[region] + right[region]; length < lengths[region] {
-				lengths[region] = length
-				steps[region] = steinerStep{submask: submask}
-			}
+}
+
+func (s *steinerSolver) setTerminal(subset, region int) {
+	s.lengths[subset][region] = 0
+	s.steps[subset][region] = steinerStep{nextRegion: -1}
+}
+
+// mergeSubtrees considers, in each region, the fork of subset into left and right.
+func (s *steinerSolver) mergeSubtrees(subset, left, right int, regions []int) {
+	lengths := s.lengths[subset]
+	steps := s.steps[subset]
+	leftLengths := s.lengths[left]
+	rightLengths := s.lengths[right]
+	for _, region := range regions {
+		if length := leftLengths[region] + rightLengths[region]; length < lengths[region] {
+			lengths[region] = length
+			steps[region] = steinerStep{left: int16(left), right: int16(right)}
 		}
-		s.operationCount += int64(len(regions))
 	}
+	s.operationCount += int64(len(regions))
 }
 
 // extendPaths runs Dijkstra's algorithm on reversed links. It stops at the source, because a subtree that is
 // longer than the source's own can be replaced by it. As the solver's inner loop, it works in place on dense arrays,
 // unlike package shortestpath.
-func (s *steinerSolver) extendPaths(mask uint32, load float64, regions []int) {
-	lengths := s.lengths[mask]
-	steps := s.steps[mask]
+func (s *steinerSolver) extendPaths(subset int, load float64, regions []int) {
+	lengths := s.lengths[subset]
+	steps := s.steps[subset]
 	s.unsettled = append(s.unsettled[:0], regions...)
 	unsettled := s.unsettled
 	nearest := 0
@@ -153,35 +208,26 @@ func (s *steinerSolver) extendPaths(mask uint32, load float64, regions []int) {
 	}
 }
 
-// buildTree follows the recorded steps. A region that two branches enter keeps only its first parent,
+// buildTree follows the recorded steps from subset root. A region that two branches enter keeps only its first parent,
 // and conflictingLinks then holds two links into one such region.
-func (s *steinerSolver) buildTree(commodity int) (result *tree, conflictingLinks []int) {
+func (s *steinerSolver) buildTree(commodity, root int) (result *tree, conflictingLinks []int) {
 	m := s.model
-	result = &tree{commodity: commodity}
-	var visit func(mask uint32, region int)
-	visit = func(mask uint32, region int) {
-		step := s.steps[mask][region]
-		if next := int(step.nextRegion); step.submask != 0 {
-			visit(mask^step.submask, region)
-			visit(step.submask, region)
+	var edges []edge
+	var visit func(subset, region int)
+	visit = func(subset, region int) {
+		step := s.steps[subset][region]
+		if next := int(step.nextRegion); step.left != 0 {
+			visit(int(step.left), region)
+			visit(int(step.right), region)
 		} else if next >= 0 {
-			if index := slices.IndexFunc(result.edges, func(e edge) bool { return e.dst == next }); index < 0 {
-				result.edges = append(result.edges, edge{src: region, dst: next})
-			} else if parent := result.edges[index].src; parent != region {
+			if index := slices.IndexFunc(edges, func(e edge) bool { return e.dst == next }); index < 0 {
+				edges = append(edges, edge{src: region, dst: next})
+			} else if parent := edges[index].src; parent != region {
 				conflictingLinks = []int{m.getLinkIndex(parent, next), m.getLinkIndex(region, next)}
 			}
-			visit(mask, next)
+			visit(subset, next)
 		}
 	}
-	visit(m.commodities[commodity].mask, m.source)
-	masksBelow := make([]uint32, len(m.regions))
-	for index, e := range slices.Backward(result.edges) {
-		if mask := masksBelow[e.dst] | m.regions[e.dst].destinationMask&m.commodities[commodity].mask; mask != 0 {
-			masksBelow[e.src] |= mask
-			result.edges[index].load = m.commodities[commodity].loadFactors[mask]
-			result.cost += result.edges[index].load * m.links[m.getLinkIndex(e.src, e.dst)].cost
-		}
-	}
-	result.edges = slices.DeleteFunc(result.edges, func(e edge) bool { return e.load == 0 })
-	return result, conflictingLinks
+	visit(root, m.source)
+	return m.newTree(commodity, edges), conflictingLinks
 }

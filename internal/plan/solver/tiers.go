@@ -146,6 +146,7 @@ func (s *search) descendTiers(solution *relaxation) {
 		g := s.goal
 		g.tiers = node.tiers
 		inner := newSearch(s.model, g, s.incumbent)
+		inner.isSecondary = true
 		inner.exploreTree(solution.start)
 		s.incumbent = inner.incumbent
 		s.innerOperationCount += inner.countOperations()
@@ -156,8 +157,14 @@ func (s *search) descendTiers(solution *relaxation) {
 // the following search for a cost may have found cheaper tiers, whose savings buy a higher rate.
 func spendTierSavings(m *model, g goal, best *candidate, bound float64) *candidate {
 	s := newSearch(m, g, best)
-	if m.hasTiers() && computeGap(s.getObjective(best), bound) > gapSchedule[len(gapSchedule)-1].rateGap {
-		s.descendTiers(&relaxation{flows: best.flows, rate: 1, start: newWarmStart(best)})
+	if !m.hasTiers() || computeGap(s.getObjective(best), bound) <= gapSchedule[len(gapSchedule)-1].rateGap {
+		return best
+	}
+	seed := &relaxation{flows: best.flows, rate: 1, start: newWarmStart(best)}
+	if s.pricer == nil {
+		s.descendTiers(seed)
+	} else if settled := s.settleTiers(seed); settled != nil {
+		s.offerRoundedFleet(settled)
 	}
 	return s.incumbent
 }

@@ -26,13 +26,13 @@ func ComputeWorkCost(terms *Terms, spec *hopcopyv1.JobSpec, work replan.Work, pr
 	cost := price.ComputeCost(work.SumWireBytes())
 	for _, demand := range work.Demands {
 		sourceBytes := units.Bytes(demand.SumSourceBytes())
-		destinationBytes := units.Bytes(demand.Payload.Bytes + demand.ComparedBytes)
 		cost += terms.GetRegion(spec.Source.Region).ComputeStoreCost(demand.ReadRequests, 0, sourceBytes)
 		cost += units.Money(demand.ComputeFees(spec))
 		for index, destination := range spec.Destinations {
-			if demand.DestinationMask&(1<<index) != 0 {
+			if part := demand.FindPart(index); part != nil {
 				region := terms.GetRegion(destination.Region)
-				cost += region.ComputeStoreCost(demand.DestinationReadRequests, demand.WriteRequests, destinationBytes)
+				destinationBytes := units.Bytes(part.Payload.Bytes + part.ComparedBytes)
+				cost += region.ComputeStoreCost(part.DestinationReadRequests, part.WriteRequests, destinationBytes)
 			}
 		}
 	}

@@ -175,6 +175,7 @@ func findLastingPlan(r *Request) (*quote.Quote, estimator.Capacities, error) {
 func solveAdmission(r *Request) (*quote.Quote, *Target, error) {
 	q, capacities, refusal := findLastingPlan(r)
 	if refusal == nil {
+		r.foundRoutes = q.Routes
 		target := newTarget(r, q, capacities)
 		setBottleneck(target, r.buildQuoteRequest(capacities), q)
 		target.VMs = addSpares(r, target)
@@ -203,6 +204,7 @@ func solveAdmission(r *Request) (*quote.Quote, *Target, error) {
 func solveFleet(r *Request) (*Target, error) {
 	q, capacities, refusal := findLastingPlan(r)
 	if refusal == nil {
+		r.foundRoutes = q.Routes
 		target := chooseTarget(r, q, capacities)
 		setBottleneck(target, r.buildQuoteRequest(capacities), q)
 		detour := findProfitableDetour(r, target)

@@ -50,6 +50,7 @@ func solveForecast(r *Request) (*quote.Quote, error) {
 	if r.maxDemand != nil {
 		request.Demands = []*wire.Demand{r.maxDemand}
 	}
+	request.InitialRoutes = expected.Routes
 	request.Spent += expected.Cost.Total().Scale(2 * earlyFleetCostShare)
 	_, err = quote.Compute(request)
 	return expected, err

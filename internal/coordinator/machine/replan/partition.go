@@ -8,6 +8,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
+	"github.com/hopcopy/hopcopy/internal/plan/solver"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -50,34 +51,64 @@ func selectDestinations(r *Request, mask uint32, expected, optimistic []*wire.De
 	full := r.job.Quote.Spec
 	spec := proto.CloneOf(full)
 	spec.Destinations = nil
-	selected.destinationIndexes = slices.Collect(bitmask.IterateIndexes(mask & full.ComputeFullMask()))
+	mask &= full.ComputeFullMask()
+	selected.destinationIndexes = slices.Collect(bitmask.IterateIndexes(mask))
 	for _, index := range selected.destinationIndexes {
 		spec.Destinations = append(spec.Destinations, full.Destinations[index])
 	}
 	selected.job.Quote.Spec = spec
-	selected.job.Expected.Demands = renumberDemands(expected, selected.destinationIndexes)
-	selected.job.Optimistic.Demands = renumberDemands(optimistic, selected.destinationIndexes)
+	selected.job.Expected.Demands = renumberDemands(expected, mask)
+	selected.job.Optimistic.Demands = renumberDemands(optimistic, mask)
 	return &selected
 }
 
-// renumberDemands returns one demand per mask, in which bit i stands for destinationIndexes[i].
-func renumberDemands(demands []*wire.Demand, destinationIndexes []int) (renumbered []*wire.Demand) {
-	byMask := map[uint32]*wire.Demand{}
-	for _, demand := range demands {
-		var mask uint32
-		for position, index := range destinationIndexes {
-			mask |= demand.DestinationMask >> index & 1 << position
-		}
-		if mask == 0 {
-			continue
-		}
-		if byMask[mask] == nil {
-			byMask[mask] = &wire.Demand{DestinationMask: mask, Payload: &wire.Volume{}}
-			renumbered = append(renumbered, byMask[mask])
-		}
-		byMask[mask].AddScaled(demand, 1)
+// renumberMask returns the mask in which bit i stands for destinationIndexes[i].
+func renumberMask(mask uint32, destinationIndexes []int) (renumbered uint32) {
+	for position, index := range destinationIndexes {
+		renumbered |= mask >> index & 1 << position
 	}
 	return renumbered
+}
+
+// renumberDemands returns the demands of the destinations of mask, which it numbers consecutively.
+// It sums the exact demands that then have the same mask.
+func renumberDemands(demands []*wire.Demand, mask uint32) (renumbered []*wire.Demand) {
+	destinationIndexes := slices.Collect(bitmask.IterateIndexes(mask))
+	byMask := map[uint32]*wire.Demand{}
+	for _, demand := range wire.RestrictDemands(demands, mask) {
+		demand = demand.Transform(func(demand *wire.Demand) *wire.Demand {
+			result := demand.Scale(1)
+			result.DestinationMask = renumberMask(demand.DestinationMask, destinationIndexes)
+			return result
+		})
+		if demand.Parts == nil {
+			if total := byMask[demand.DestinationMask]; total != nil {
+				total.AddScaled(demand, 1)
+				continue
+			}
+			byMask[demand.DestinationMask] = demand
+		}
+		renumbered = append(renumbered, demand)
+	}
+	return renumbered
+}
+
+// listInitialRoutes returns the routes that r has found, or else those of the plan in force, in the numbering of r.
+func (r *Request) listInitialRoutes() (routes []solver.Route) {
+	if r.foundRoutes != nil || r.plan == nil {
+		return r.foundRoutes
+	}
+	for _, planned := range r.plan.Message.Routes {
+		route := solver.Route{DestinationMask: planned.DestinationMask, Rate: units.Gbps(planned.Gbps)}
+		if r.destinationIndexes != nil {
+			route.DestinationMask = renumberMask(route.DestinationMask, r.destinationIndexes)
+		}
+		for _, link := range planned.Links {
+			route.Links = append(route.Links, GetLinkKey(link))
+		}
+		routes = append(routes, route)
+	}
+	return routes
 }
 
 // restoreRouteMasks converts the masks of a plan for r to the job's numbering.

@@ -10,6 +10,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/estimator"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
+	"github.com/hopcopy/hopcopy/internal/plan/solver"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -66,6 +67,8 @@ type Request struct {
 	// target and plan are those in force, or nil.
 	target *Target
 	plan   *Plan
+	// foundRoutes are those of the first plan that the Solve of this request has found.
+	foundRoutes []solver.Route
 	// maxDemand bounds the demands that the listing of a forecast will find.
 	maxDemand *wire.Demand
 	// destinationIndexes is nil, or holds the job's index of each destination that the request is limited to.
@@ -156,6 +159,7 @@ func (r *Request) buildQuoteRequest(capacities estimator.Capacities) quote.Reque
 	request.Demands = r.job.Expected.Demands
 	request.CompressionRatio = r.job.Expected.CompressionRatio
 	request.Transcoding = r.job.Expected.Transcoding
+	request.InitialRoutes = r.listInitialRoutes()
 	request.Spent += r.job.Reserve
 	request.VMLimits = r.vms.Limits
 	request.LiveVMs = r.vms.Serving

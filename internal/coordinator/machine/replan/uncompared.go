@@ -13,7 +13,6 @@ import (
 // uncompared differs, or zero if there is none.
 func computeReplacementCap(r *Request) units.Money {
 	request := r.buildQuoteRequest(r.estimates.FaultFree)
-	isUncompared := func(demand *wire.Demand) bool { return demand.ComparedBytes > 0 }
 	if request.IsAdmitted || !slices.ContainsFunc(request.Demands, isUncompared) {
 		return 0
 	}
@@ -21,20 +20,27 @@ func computeReplacementCap(r *Request) units.Money {
 	request.Transcoding = quote.Transcoding{}
 	request.Demands = nil
 	for _, demand := range r.job.Expected.Demands {
-		replaced := demand.Scale(1)
-		if isUncompared(demand) {
-			objectCount := demand.Hashed.GetObjects()
-			requestCount := objectCount + demand.ComparedBytes/int64(manifest.MinBucketPartSize)
-			replaced.Payload.Add(&wire.Volume{Objects: objectCount, Bytes: demand.ComparedBytes})
-			replaced.ReadRequests += requestCount
-			replaced.WriteRequests += requestCount
-			replaced.OverheadBytes *= 2
-		}
-		request.Demands = append(request.Demands, replaced)
+		request.Demands = append(request.Demands, demand.Transform(replaceUncompared))
 	}
 	cheapest, err := quote.ComputeCheapest(request)
 	if err != nil {
 		return units.MaxMoney
 	}
 	return cheapest.RequiredCost
+}
+
+func isUncompared(demand *wire.Demand) bool { return demand.ComparedBytes > 0 }
+
+// replaceUncompared returns demand with the transfer of all that it compares.
+func replaceUncompared(demand *wire.Demand) *wire.Demand {
+	replaced := demand.Scale(1)
+	if isUncompared(demand) {
+		objectCount := demand.Hashed.GetObjects()
+		requestCount := objectCount + demand.ComparedBytes/int64(manifest.MinBucketPartSize)
+		replaced.Payload.Add(&wire.Volume{Objects: objectCount, Bytes: demand.ComparedBytes})
+		replaced.ReadRequests += requestCount
+		replaced.WriteRequests += requestCount
+		replaced.OverheadBytes *= 2
+	}
+	return replaced
 }

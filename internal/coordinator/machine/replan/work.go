@@ -43,11 +43,13 @@ func (w Work) LimitFraming(framingRatio float64) Work {
 	demands := w.Demands
 	w.Demands = nil
 	for _, demand := range demands {
-		limited := demand.Scale(1)
-		if demand.Hashed.GetObjects() == 0 { // The calls for hashed objects are not the framing of any chunk.
-			limited.OverheadBytes = max(demand.Scale(factor).OverheadBytes, 1)
-		}
-		w.Demands = append(w.Demands, limited)
+		w.Demands = append(w.Demands, demand.Transform(func(demand *wire.Demand) *wire.Demand {
+			limited := demand.Scale(1)
+			if demand.Hashed.GetObjects() == 0 { // The calls for hashed objects are not the framing of any chunk.
+				limited.OverheadBytes = max(demand.Scale(factor).OverheadBytes, 1)
+			}
+			return limited
+		}))
 	}
 	return w
 }

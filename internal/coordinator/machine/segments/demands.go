@@ -1,40 +1,87 @@
 package segments
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// demandTotals sums demands by destination mask.
-type demandTotals map[uint32]*wire.Demand
+// maxExactMaskCount bounds the demands that a plan sees, and so the time of each tick.
+const maxExactMaskCount = 1024
 
-func (totals demandTotals) addDemand(part *wire.Demand, sign int64) {
-	total, exists := totals[part.DestinationMask]
-	if !exists {
-		total = &wire.Demand{DestinationMask: part.DestinationMask, Payload: &wire.Volume{}}
-		totals[part.DestinationMask] = total
-	}
-	total.AddScaled(part, sign)
+// demandTotals sums demands by destination mask. The zero value is empty.
+type demandTotals struct {
+	exact map[uint32]*wire.Demand
+	// overflow merges the masks that found exact full. While it is not nil, exact gains no mask, so none is in both.
+	// merged sums the demands that a listing has merged. Each is nil if it is empty.
+	overflow, merged *wire.Demand
+}
+
+func (t *demandTotals) addDemand(part *wire.Demand, sign int64) {
 	if part.OverheadBytes == 0 {
-		total.OverheadBytes += sign // Only an empty total may have no overhead.
+		part = part.Scale(1)
+		part.OverheadBytes = 1 // Only an empty total may have no overhead.
 	}
-	if total.OverheadBytes == 0 {
-		delete(totals, part.DestinationMask)
+	total, isExact := t.exact[part.DestinationMask]
+	switch {
+	case part.Parts != nil:
+		t.merged = mergeDemand(t.merged, part, sign)
+	case isExact:
+		if total.AddScaled(part, sign); total.OverheadBytes == 0 {
+			delete(t.exact, part.DestinationMask)
+		}
+	case t.overflow != nil || len(t.exact) == maxExactMaskCount:
+		t.overflow = mergeDemand(t.overflow, part, sign)
+	default:
+		if t.exact == nil {
+			t.exact = map[uint32]*wire.Demand{}
+		}
+		t.exact[part.DestinationMask] = wire.NewDemand(part.DestinationMask)
+		t.exact[part.DestinationMask].AddScaled(part, sign)
 	}
 }
 
-// listDemands returns a copy of the demands in mask order, less sentBytes of payload.
-func (totals demandTotals) listDemands(sentBytes units.Bytes) (demands []*wire.Demand) {
+// mergeDemand returns total with part added or subtracted. An empty total is nil.
+func mergeDemand(total, part *wire.Demand, sign int64) *wire.Demand {
+	total = cmp.Or(total, wire.NewDemand(0))
+	if total.Merge(part, sign); total.OverheadBytes == 0 {
+		return nil
+	}
+	return total
+}
+
+func (t *demandTotals) clone() *demandTotals {
+	result := &demandTotals{
+		exact: maps.Clone(t.exact), overflow: proto.CloneOf(t.overflow), merged: proto.CloneOf(t.merged),
+	}
+	for mask, total := range result.exact {
+		result.exact[mask] = total.Scale(1)
+	}
+	return result
+}
+
+// listDemands returns a copy of the demands, less sentBytes of payload. The exact ones come first, in mask order.
+func (t *demandTotals) listDemands(sentBytes units.Bytes) (demands []*wire.Demand) {
+	for _, mask := range slices.Sorted(maps.Keys(t.exact)) {
+		demands = append(demands, t.exact[mask])
+	}
+	for _, total := range []*wire.Demand{t.overflow, t.merged} {
+		if total != nil {
+			demands = append(demands, total)
+		}
+	}
 	var payloadBytes int64
-	for _, demand := range totals {
+	for _, demand := range demands {
 		payloadBytes += demand.Payload.Bytes
 	}
 	fraction := 1 - min(float64(sentBytes)/float64(max(payloadBytes, 1)), maxDeliveredFraction)
-	for _, mask := range slices.Sorted(maps.Keys(totals)) {
-		demands = append(demands, scalePayload(totals[mask], fraction))
+	for index, demand := range demands {
+		demands[index] = demand.Transform(func(total *wire.Demand) *wire.Demand { return scalePayload(total, fraction) })
 	}
 	return demands
 }
@@ -57,10 +104,7 @@ func scalePayload(total *wire.Demand, fraction float64) *wire.Demand {
 
 // ListUnpaidDemands is Backlog.ListDemands, but applies omitPaidWork to the assigned segments among openIndexes.
 func (q *Queue) ListUnpaidDemands(sentBytes units.Bytes, openIndexes []uint64) []*wire.Demand {
-	totals := demandTotals{}
-	for _, total := range q.Backlog.demands {
-		totals.addDemand(total, 1)
-	}
+	totals := q.Backlog.demands.clone()
 	for _, index := range slices.Compact(slices.Sorted(slices.Values(openIndexes))) {
 		s := q.Table.byIndex[index]
 		if s == nil {
@@ -69,7 +113,7 @@ func (q *Queue) ListUnpaidDemands(sentBytes units.Bytes, openIndexes []uint64) [
 		for _, listed := range wire.RestrictDemands(s.record.Segment.Demands, ^s.record.DoneMask) {
 			if listed.DestinationMask&s.assignedMask&^q.separatedMask != 0 {
 				undelivered := listed.Scale(1 - s.record.DeliveredFraction)
-				totals.addDemand(omitPaidWork(undelivered), 1)
+				totals.addDemand(undelivered.Transform(omitPaidWork), 1)
 				totals.addDemand(undelivered, -1)
 			}
 		}

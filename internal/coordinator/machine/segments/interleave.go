@@ -1,11 +1,15 @@
 package segments
 
 import (
+	"cmp"
+	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
+	"github.com/hopcopy/hopcopy/internal/plan/solver"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -14,14 +18,39 @@ const (
 	// one of its segments would fill a gateway's backlog for long, so it is sent by background tasks.
 	minorDivisor         = 4
 	minorTasksPerGateway = 2
+	// Of more than maxOwnGroupCount demands, only the largest are sent at all times, like those that a plan gives routes
+	// of their own. The others share routes, whose links have their planned loads only if the tasks are a fair sample.
+	maxOwnGroupCount      = solver.MaxDestinations
+	minOwnGroupShare      = solver.MinDedicatedShare
+	sharedTasksPerGateway = 16
+	// The groups are classified again after one change per groupsPerChange of them.
+	groupsPerChange = 8
 )
 
 // demandGroups holds the assignable segments by the destination mask of most of their bytes.
-type demandGroups map[uint32]*demandGroup
+type demandGroups struct {
+	// byMask has no empty group.
+	byMask map[uint32]*demandGroup
+	// own holds the groups with payload that were the largest at the last classification, and shared all others.
+	own         []*demandGroup
+	shared      demandGroup
+	changeCount int
+}
 
 type demandGroup struct {
+	mask    uint32
 	indexes roaring64.Bitmap
 	bytes   int64
+	isOwn   bool
+}
+
+func (g *demandGroup) adjustSegment(s *segment, sign int64) {
+	if sign > 0 {
+		g.indexes.Add(s.record.Segment.Index)
+	} else {
+		g.indexes.Remove(s.record.Segment.Index)
+	}
+	g.bytes += sign * s.computePayloadBytes()
 }
 
 // findMainMask returns the destination mask of the largest demand of s, or zero if s has no payload.
@@ -36,86 +65,151 @@ func (s *segment) findMainMask() (mask uint32) {
 	return mask
 }
 
-func (g *demandGroups) addSegment(s *segment) {
+// adjustSegment adds (sign 1) or removes (sign -1) s.
+func (g *demandGroups) adjustSegment(s *segment, sign int64) {
 	mask := s.findMainMask()
-	if *g == nil {
-		*g = demandGroups{}
+	if g.byMask == nil {
+		g.byMask = map[uint32]*demandGroup{}
 	}
-	if (*g)[mask] == nil {
-		(*g)[mask] = &demandGroup{}
+	if g.byMask[mask] == nil {
+		g.byMask[mask] = &demandGroup{mask: mask}
 	}
-	(*g)[mask].indexes.Add(s.record.Segment.Index)
-	(*g)[mask].bytes += s.computePayloadBytes()
+	group := g.byMask[mask]
+	if group.adjustSegment(s, sign); group.indexes.IsEmpty() {
+		delete(g.byMask, mask)
+	}
+	if !group.isOwn && mask != 0 {
+		g.shared.adjustSegment(s, sign)
+	}
+	g.changeCount++
 }
 
-func (g *demandGroups) removeSegment(s *segment) {
-	group := (*g)[s.findMainMask()]
-	group.indexes.Remove(s.record.Segment.Index)
-	group.bytes -= s.computePayloadBytes()
-}
-
-// listConcurrentMasks returns the masks of the demands with payload, if there are several.
-func (o *dispatchOrder) listConcurrentMasks() (masks []uint32) {
-	for mask, group := range o.groups {
-		if group.bytes > 0 {
-			masks = append(masks, mask)
+func (g *demandGroups) classifyGroups() {
+	groups := slices.DeleteFunc(slices.Collect(maps.Values(g.byMask)), func(group *demandGroup) bool { return group.mask == 0 })
+	slices.SortFunc(groups, func(a, b *demandGroup) int {
+		return cmp.Or(cmp.Compare(b.bytes, a.bytes), cmp.Compare(a.mask, b.mask))
+	})
+	var totalBytes int64
+	for _, group := range groups {
+		totalBytes += group.bytes
+	}
+	g.own, g.shared, g.changeCount = nil, demandGroup{}, 0
+	for rank, group := range groups {
+		group.isOwn = len(groups) <= maxOwnGroupCount ||
+			rank < maxOwnGroupCount && float64(group.bytes) > minOwnGroupShare*float64(totalBytes)
+		if group.isOwn {
+			g.own = append(g.own, group)
+		} else {
+			g.shared.indexes.Or(&group.indexes)
+			g.shared.bytes += group.bytes
 		}
 	}
-	if len(masks) < 2 {
+}
+
+// listConcurrent returns the groups with payload that are sent at the same time, or nil if there is only one demand.
+func (g *demandGroups) listConcurrent() []*demandGroup {
+	if g.changeCount > 0 && (len(g.byMask) <= maxOwnGroupCount || g.changeCount*groupsPerChange >= len(g.byMask)) {
+		g.classifyGroups()
+	}
+	groups := slices.DeleteFunc(append(slices.Clone(g.own), &g.shared), func(group *demandGroup) bool {
+		return group.bytes == 0
+	})
+	if len(groups) < 2 && g.shared.bytes == 0 {
 		return nil
 	}
-	return masks
+	return groups
+}
+
+// selectNextIndex returns the highest index of an own group. From the shared group it draws one of the upper half,
+// because neighboring segments tend to have the same demand.
+func (g *demandGroup) selectNextIndex() uint64 {
+	if g.isOwn {
+		return g.indexes.Maximum()
+	}
+	count := g.indexes.GetCardinality()
+	index, _ := g.indexes.Select(count - 1 - rand.NewPCG(count, 0).Uint64()%((count+1)/2))
+	return index
+}
+
+// getMinTaskCount returns how many tasks keep the routes of g busy at one gateway.
+func (g *demandGroup) getMinTaskCount(isMinor bool) int {
+	switch {
+	case !g.isOwn:
+		return sharedTasksPerGateway
+	case isMinor:
+		return minorTasksPerGateway
+	default:
+		return 1
+	}
+}
+
+// groupLoad is the part of a gateway's tasks that serves one group.
+type groupLoad struct {
+	*demandGroup
+	isMinor bool
+	// foregroundCount and foregroundBytes omit background tasks.
+	taskCount, foregroundCount int
+	foregroundBytes            int64
+}
+
+// listGroupLoads returns the load of each concurrent group of order.
+func (r *Ready) listGroupLoads(order *dispatchOrder, tasks []*wire.Task) (loads []groupLoad) {
+	groups := order.groups.listConcurrent()
+	if groups == nil {
+		return nil
+	}
+	largest := slices.MaxFunc(groups, func(a, b *demandGroup) int { return cmp.Compare(a.bytes, b.bytes) })
+	for _, group := range groups {
+		loads = append(loads, groupLoad{demandGroup: group, isMinor: largest.bytes > minorDivisor*group.bytes})
+	}
+	for _, task := range tasks {
+		assigned := task.GetSegment()
+		mask := assigned.GetDemandMask() &^ r.separatedMask
+		// The shared group is last.
+		index := slices.IndexFunc(groups, func(group *demandGroup) bool { return group.mask == mask || !group.isOwn })
+		if index < 0 || mask == 0 {
+			continue
+		}
+		loads[index].taskCount++
+		if !assigned.GetIsBackground() {
+			loads[index].foregroundCount++
+			loads[index].foregroundBytes += assigned.GetPayloadBytes()
+		}
+	}
+	return loads
 }
 
 // FindLaggingSegment returns the next segment of the demand that is least represented in a gateway's tasks, relative
 // to its unassigned bytes. Each demand has its own routes, which idle unless the gateway works on all at once.
-// isIdle is set if no task serves that demand. isFound is false unless destinations lack different data.
+// isIdle is set if too few tasks serve that demand. isFound is false unless destinations lack different data.
 func (r *Ready) FindLaggingSegment(limit SentinelLimit, tasks []*wire.Task) (index uint64, isIdle, isFound bool) {
 	order := r.getCurrentOrder(limit)
-	lowestShare := math.Inf(1)
-	masks := order.listConcurrentMasks()
-	if empty := order.groups[0]; masks != nil && empty != nil && !empty.indexes.IsEmpty() {
+	loads := r.listGroupLoads(order, tasks)
+	if empty := order.groups.byMask[0]; loads != nil && empty != nil {
 		return empty.indexes.Maximum(), false, true // Completions belong to no demand.
 	}
-	for _, mask := range slices.DeleteFunc(masks, order.isMinor) {
-		var openBytes int64
-		for _, task := range tasks {
-			if assigned := task.GetSegment(); assigned.GetDemandMask()&^r.separatedMask == mask && !assigned.GetIsBackground() {
-				openBytes += task.GetSegment().GetPayloadBytes()
-			}
+	lowestShare := math.Inf(1)
+	for _, load := range loads {
+		if load.isMinor {
+			continue
 		}
-		group := order.groups[mask]
-		share := float64(1+openBytes) / float64(group.bytes)
-		if share < lowestShare || share == lowestShare && group.indexes.Maximum() > index {
-			lowestShare = share
-			index = group.indexes.Maximum()
-			isIdle = openBytes == 0
+		lacksTasks := load.foregroundCount < load.getMinTaskCount(false)
+		share := float64(1+load.foregroundBytes) / float64(load.bytes)
+		if isIdle && !lacksTasks {
+			continue
+		}
+		if next := load.selectNextIndex(); lacksTasks && !isIdle || share < lowestShare || share == lowestShare && next > index {
+			lowestShare, index, isIdle = share, next, lacksTasks
 		}
 	}
 	return index, isIdle, !math.IsInf(lowestShare, 1)
 }
 
-func (o *dispatchOrder) isMinor(mask uint32) bool {
-	for _, group := range o.groups {
-		if group.bytes > minorDivisor*o.groups[mask].bytes {
-			return true
-		}
-	}
-	return false
-}
-
 // FindMinorSegment returns the next segment of a minor demand for which a gateway has too few tasks.
 func (r *Ready) FindMinorSegment(limit SentinelLimit, tasks []*wire.Task) (index uint64, isFound bool) {
-	order := r.getCurrentOrder(limit)
-	for _, mask := range order.listConcurrentMasks() {
-		var openCount int
-		for _, task := range tasks {
-			if task.GetSegment().GetDemandMask()&^r.separatedMask == mask {
-				openCount++
-			}
-		}
-		if order.isMinor(mask) && openCount < minorTasksPerGateway {
-			index = max(index, order.groups[mask].indexes.Maximum())
+	for _, load := range r.listGroupLoads(r.getCurrentOrder(limit), tasks) {
+		if load.isMinor && load.taskCount < load.getMinTaskCount(true) {
+			index = max(index, load.selectNextIndex())
 			isFound = true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 const (
@@ -64,9 +65,7 @@ func (o *dispatchOrder) findDominantIndex(minDominantBytes int64) (index uint64,
 // countDenseObjects returns the number of objects to send, or zero if s is not dense.
 func (s *segment) countDenseObjects() (count int64) {
 	for _, demand := range s.record.Segment.Demands {
-		if demand.DestinationMask&s.servedMask != 0 {
-			count += demand.Payload.GetObjects()
-		}
+		count += demand.SelectVolume(s.servedMask, (*wire.Demand).GetPayload).GetObjects()
 	}
 	if !isDense(count, s.computePayloadBytes()) {
 		return 0
@@ -92,7 +91,7 @@ func (o *dispatchOrder) adjustTotals(s *segment, sign int64) *roaring64.Bitmap {
 
 func (o *dispatchOrder) addSegment(s *segment) {
 	o.adjustTotals(s, 1).Add(s.record.Segment.Index)
-	o.groups.addSegment(s)
+	o.groups.adjustSegment(s, 1)
 }
 
 func (o *dispatchOrder) removeSegment(s *segment) {
@@ -105,7 +104,7 @@ func (o *dispatchOrder) removeSegment(s *segment) {
 			float64(max(o.sparseBytes, 1))
 	}
 	o.adjustTotals(s, -1).Remove(s.record.Segment.Index)
-	o.groups.removeSegment(s)
+	o.groups.adjustSegment(s, -1)
 }
 
 func (o *dispatchOrder) sumPayloadBytes() int64 { return o.denseBytes + o.sparseBytes }

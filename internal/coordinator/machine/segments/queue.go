@@ -40,10 +40,8 @@ func NewQueue() *Queue { return newQueue(0) }
 
 func newQueue(separatedMask uint32) *Queue {
 	return &Queue{
-		Table: Table{byIndex: map[uint64]*segment{}, dirty: map[uint64]struct{}{}},
-		Backlog: Backlog{
-			separatedMask: separatedMask, deferred: demandTotals{}, demands: demandTotals{}, maxDemands: demandTotals{},
-		},
+		Table:         Table{byIndex: map[uint64]*segment{}, dirty: map[uint64]struct{}{}},
+		Backlog:       Backlog{separatedMask: separatedMask},
 		Ready:         Ready{separatedMask: separatedMask},
 		separatedMask: separatedMask,
 	}

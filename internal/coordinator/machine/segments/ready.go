@@ -93,7 +93,7 @@ func (r *Ready) isEmpty(limit SentinelLimit) bool {
 // FindLowestNextIndex returns the lowest index among the next count segments that could be assigned.
 func (r *Ready) FindLowestNextIndex(count uint64, minDominantBytes units.Bytes) (index uint64, isFound bool) {
 	_, hasDominantObject := r.ordinary.findDominantIndex(int64(minDominantBytes))
-	if hasDominantObject || r.ordinary.listConcurrentMasks() != nil || r.hashing.count > 0 {
+	if hasDominantObject || r.ordinary.groups.listConcurrent() != nil || r.hashing.count > 0 {
 		return 0, true // The next tasks are not in index order.
 	}
 	heads := r.ordinary.listHeads()

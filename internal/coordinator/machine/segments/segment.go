@@ -39,9 +39,7 @@ func (s *segment) computePendingMask() (mask uint32) {
 // sumPayloadBytes returns the listed payload that at least one destination of mask lacks.
 func (s *segment) sumPayloadBytes(mask uint32) (total int64) {
 	for _, demand := range s.record.Segment.Demands {
-		if demand.DestinationMask&mask != 0 {
-			total += demand.Payload.GetBytes()
-		}
+		total += demand.SelectVolume(mask, (*wire.Demand).GetPayload).GetBytes()
 	}
 	return total
 }

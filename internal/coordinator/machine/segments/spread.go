@@ -33,7 +33,7 @@ func (r *Ready) FindSpreadSegment(kind Kind, demandMask uint32, openIndexes []ui
 		candidates = &r.ordinary.dense
 		stripeBits = denseStripeBits
 	}
-	if group := r.ordinary.groups[demandMask]; demandMask != 0 && group != nil {
+	if group := r.ordinary.groups.byMask[demandMask]; demandMask != 0 && group != nil {
 		candidates = roaring64.And(candidates, &group.indexes)
 	}
 	if r.withdrawalCount > 0 || candidates.IsEmpty() {

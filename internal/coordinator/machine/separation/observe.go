@@ -51,7 +51,7 @@ func (c *Controller) observeDestinations(m Measurements) *Observation {
 		o.ServedBytes += demand.Payload.Bytes
 		if bits.OnesCount32(demand.DestinationMask) > 1 {
 			for index := range bitmask.IterateIndexes(demand.DestinationMask & o.PendingMask) {
-				o.Destinations[index].SharedBytes += demand.Payload.Bytes
+				o.Destinations[index].SharedBytes += demand.FindPart(index).Payload.Bytes
 			}
 		}
 	}

@@ -1,0 +1,130 @@
+package solver
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+)
+
+func Knob(name string, value float64) float64 {
+	if text := os.Getenv(name); text != "" {
+		value, _ = strconv.ParseFloat(text, 64)
+	}
+	return value
+}
+
+var (
+	knobStarts  = int(Knob("STARTS", 1))
+	knobOrdered = int(Knob("ORDERED", 2))
+	knobGreedy  = int(Knob("GREEDY", 1))
+	knobLocal   = Knob("LOCAL", 1) > 0
+	knobAlways  = Knob("ALWAYS", 0) > 0
+	knobColumns = int(Knob("COLUMNS", 4))
+)
+
+// heuristicPricer finds short trees for a job with more than MaxExactDestinations. See journal/many-destinations.md.
+type heuristicPricer struct {
+	*treeEditor
+	// random has a fixed seed, so results are deterministic.
+	random *rand.Rand
+}
+
+func newHeuristicPricer(s *steinerSolver) *heuristicPricer {
+	return &heuristicPricer{newTreeEditor(s), rand.New(rand.NewPCG(1, 1))}
+}
+
+// listTerminals returns the regions of the destinations of mask, without the source.
+func (m *model) listTerminals(mask uint32) (terminals []int) {
+	for index := range m.regions {
+		if m.regions[index].destinationMask&mask != 0 && index != m.source {
+			terminals = append(terminals, index)
+		}
+	}
+	return terminals
+}
+
+// findTrees returns local optima of commodity within regions, shortest first, or nil if no tree exists.
+// It tries larger neighborhoods until one is shorter than targetLength. starts are trees of the commodity.
+func (p *heuristicPricer) findTrees(commodity int, regions []int, starts []*tree, isThorough bool) []*tree {
+	terminals := p.model.listTerminals(p.model.commodities[commodity].mask)
+	var found []*tree
+	addTree := func(start *tree) {
+		if knobLocal {
+			start = p.improveTree(start, regions)
+		}
+		found = append(found, start)
+		slices.SortStableFunc(found, func(a, b *tree) int { return cmp.Compare(p.measureTree(a), p.measureTree(b)) })
+	}
+	for range knobGreedy {
+		shuffle(p.random, terminals)
+		greedy := p.buildGreedyTree(commodity, terminals, regions)
+		if greedy == nil {
+			return nil
+		}
+		addTree(greedy)
+	}
+	shuffle(p.random, starts)
+	for _, start := range starts[:min(len(starts), knobStarts)] {
+		addTree(start)
+	}
+	for attempt := 0; attempt < knobOrdered && len(terminals) > 1 && (knobAlways || isThorough); attempt++ {
+		addTree(p.findOrderedTree(commodity, p.drawTerminalOrder(found[0]), regions))
+	}
+	return found
+}
+
+// drawTerminalOrder returns the terminals of t in a random depth-first order.
+func (p *heuristicPricer) drawTerminalOrder(t *tree) []int {
+	orders := make([][][]int, len(p.model.regions))
+	join := func(region int) []int {
+		if region != p.model.source && p.model.regions[region].destinationMask&p.model.commodities[t.commodity].mask != 0 {
+			orders[region] = append(orders[region], []int{region})
+		}
+		shuffle(p.random, orders[region])
+		return slices.Concat(orders[region]...)
+	}
+	for _, e := range slices.Backward(t.edges) {
+		orders[e.src] = append(orders[e.src], join(e.dst))
+	}
+	return join(p.model.source)
+}
+
+func shuffle[E any](random *rand.Rand, elements []E) {
+	random.Shuffle(len(elements), func(i, j int) { elements[i], elements[j] = elements[j], elements[i] })
+}
+
+// priceTreesHeuristically is priceTrees, but its second result is only an estimate.
+func (m *master) priceTreesHeuristically(p *heuristicPricer, regions []int, isThorough bool) (trees []*tree, reducedCost float64) {
+	m.computeLinkPrices(regions, p.prices)
+	for commodity := range m.model.commodities {
+		var starts []*tree
+		for index, t := range m.trees {
+			if t.commodity == commodity && m.program.Value(m.treeColumns[index]) > 0 {
+				starts = append(starts, t)
+			}
+		}
+		commodityPrice := m.getRowPrice(commodityRow, commodity)
+		found := p.findTrees(commodity, regions, starts, isThorough)
+		if found == nil {
+			return nil, 0
+		}
+		reducedCost += min(0, commodityPrice+p.measureTree(found[0]))
+		for _, t := range found[:min(len(found), knobColumns)] {
+			if commodityPrice+p.measureTree(t) < -reducedCostTolerance && !m.hasTree(t) && !slices.ContainsFunc(trees, t.isEqual) {
+				trees = append(trees, t)
+			}
+		}
+	}
+	return trees, reducedCost
+}
+
+// boundReducedCost returns a lower bound, at most zero, on the change of the solved master's objective per unit of
+// rate. The prices of steiner must be those of that solution.
+func (m *master) boundReducedCost(steiner *steinerSolver, regions []int) (bound float64) {
+	for commodity := range m.model.commodities {
+		bound += min(0, m.getRowPrice(commodityRow, commodity)+steiner.computeLengthBound(commodity, regions))
+	}
+	return bound
+}

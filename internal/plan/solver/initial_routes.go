@@ -1,0 +1,61 @@
+package solver
+
+import (
+	"slices"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
+)
+
+// convertRoutes returns the flows of routes at a rate of 1, or nil if none of them exists in the model.
+// A commodity without routes of its own mask takes those of any larger one.
+func (m *model) convertRoutes(routes []Route) *relaxation {
+	regionIndexes := map[string]int{}
+	for index := range m.regions {
+		regionIndexes[m.regions[index].Name] = index
+	}
+	result := &relaxation{rate: 1, start: &warmStart{}}
+	for commodity, c := range m.commodities {
+		hasOwnRoutes := slices.ContainsFunc(routes, func(route Route) bool { return route.DestinationMask == c.mask })
+		firstIndex := len(result.flows)
+		var totalRate units.Gbps
+		for _, route := range routes {
+			if c.mask&^route.DestinationMask != 0 || hasOwnRoutes && route.DestinationMask != c.mask || !(route.Rate > 0) {
+				continue
+			}
+			if t := m.convertLinks(commodity, route.Links, regionIndexes); t != nil {
+				result.flows = append(result.flows, flow{t, float64(route.Rate)})
+				result.start.trees = append(result.start.trees, t)
+				totalRate += route.Rate
+			}
+		}
+		for index := firstIndex; index < len(result.flows); index++ {
+			result.flows[index].rate /= float64(totalRate)
+		}
+	}
+	if result.flows == nil {
+		return nil
+	}
+	return result
+}
+
+// convertLinks returns the tree of commodity within the available ones of links, or nil if it misses a destination.
+func (m *model) convertLinks(commodity int, links []profile.LinkKey, regionIndexes map[string]int) *tree {
+	isReached := make([]bool, len(m.regions))
+	isReached[m.source] = true
+	reachedMask := m.regions[m.source].destinationMask
+	var edges []edge
+	for _, key := range links {
+		src, hasSrc := regionIndexes[key.Src]
+		dst, hasDst := regionIndexes[key.Dst]
+		if hasSrc && hasDst && isReached[src] && !isReached[dst] && m.links[m.getLinkIndex(src, dst)].ratePerVM > 0 {
+			isReached[dst] = true
+			reachedMask |= m.regions[dst].destinationMask
+			edges = append(edges, edge{src: src, dst: dst})
+		}
+	}
+	if m.commodities[commodity].mask&^reachedMask != 0 {
+		return nil
+	}
+	return m.newTree(commodity, edges)
+}
