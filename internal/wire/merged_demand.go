@@ -73,7 +73,10 @@ func (x *Demand) SelectVolume(mask uint32, getVolume func(*Demand) *Volume) *Vol
 	for _, part := range x.Parts {
 		total.Add(part.SelectVolume(mask, getVolume))
 	}
-	return &Volume{Objects: min(total.Objects, getVolume(x).GetObjects()), Bytes: min(total.Bytes, getVolume(x).GetBytes())}
+	return &Volume{
+		Objects: min(total.Objects, getVolume(x).GetObjects()),
+		Bytes:   min(total.Bytes, getVolume(x).GetBytes()),
+	}
 }
 
 // restrict returns a copy of x for those of its destinations that are in mask.

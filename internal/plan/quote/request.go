@@ -206,12 +206,16 @@ func (r *Request) convertDemand(demand *wire.Demand) solver.Demand {
 	payload := demand.GetPayload().GetBytes()
 	result := solver.Demand{
 		DestinationMask: demand.GetDestinationMask(),
-		WireSize:        units.Bytes(math.Ceil(float64(payload)*r.getCompressionRatio())) + units.Bytes(demand.GetOverheadBytes()),
-		StoreSize:       units.Bytes(payload + demand.GetReused().GetBytes()),
-		HashedSize:      units.Bytes(demand.GetHashed().GetBytes()),
-		ComparedSize:    units.Bytes(demand.GetComparedBytes()),
-		ReadCount:       demand.GetReadRequests(),
-		WriteCount:      demand.GetWriteRequests(),
+		WireSize: units.Bytes(
+			math.Ceil(float64(payload)*r.getCompressionRatio()),
+		) + units.Bytes(
+			demand.GetOverheadBytes(),
+		),
+		StoreSize:    units.Bytes(payload + demand.GetReused().GetBytes()),
+		HashedSize:   units.Bytes(demand.GetHashed().GetBytes()),
+		ComparedSize: units.Bytes(demand.GetComparedBytes()),
+		ReadCount:    demand.GetReadRequests(),
+		WriteCount:   demand.GetWriteRequests(),
 
 		DestinationReadCount: demand.GetDestinationReadRequests(),
 		RetrievalFee:         units.Money(demand.ComputeFees(r.Spec)),

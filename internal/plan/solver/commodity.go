@@ -10,10 +10,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
 
-// Gateways reserve memory for each route, so only the largest demands get routes of their own.
+// MinDedicatedShare is the part of the data that a demand needs for routes of its own. Gateways reserve memory for each
+// route, so only the largest demands get them: one per destination, or MaxExactDestinations if that is more.
 const MinDedicatedShare = 0.01
-
-var knobShare, knobDedicated = Knob("SHARE", MinDedicatedShare), int(Knob("DEDICATED", 0))
 
 // commodity is data that shares one mix of routes. Each route is pruned to the destinations that lack a given byte.
 type commodity struct {
@@ -61,13 +60,13 @@ func (p *Problem) listDedicatedMasks() []uint32 {
 	}
 	totalSize := p.WireSize()
 	masks := slices.DeleteFunc(slices.Collect(maps.Keys(sizes)), func(mask uint32) bool {
-		return mask == 0 || mask == p.getFullMask() || float64(sizes[mask]) <= knobShare*float64(totalSize)
+		return mask == 0 || mask == p.getFullMask() || float64(sizes[mask]) <= MinDedicatedShare*float64(totalSize)
 	})
 	slices.SortFunc(masks, func(a, b uint32) int { return cmp.Or(cmp.Compare(sizes[b], sizes[a]), cmp.Compare(a, b)) })
 	if len(masks) > 0 && sizes[masks[0]] == totalSize {
 		return nil // The only demand loses nothing by sharing.
 	}
-	return masks[:min(len(masks), max(len(p.Destinations), MaxExactDestinations, knobDedicated))]
+	return masks[:min(len(masks), max(len(p.Destinations), MaxExactDestinations))]
 }
 
 // sumWireSize returns the bytes of demands that at least one destination of mask lacks.

@@ -67,8 +67,8 @@ type dualAscent struct {
 // raiseCuts raises at most maxCutCount nested cuts around terminal, by Dijkstra's algorithm on the reversed slacks.
 // isConnected is set once links without slack lead from the source to terminal.
 func (a *dualAscent) raiseCuts(terminal, maxCutCount int) (gain float64, isConnected bool) {
-	order := append(a.unsettled[:0], a.regions...)
-	a.unsettled = order
+	a.unsettled = append(a.unsettled[:0], a.regions...)
+	order := a.unsettled // It begins with the settled regions.
 	for _, region := range order {
 		a.distances[region] = math.Inf(1)
 	}

@@ -147,7 +147,10 @@ func (e *exporter) addLink(src, dst int) {
 	total := e.file.AddConstraint(lpfile.FormatName("total", src, dst), lpfile.Equal, 0).AddTerm(-1, load)
 	for commodity := range e.commodities {
 		for _, mask := range e.listMasks(commodity) {
-			total.AddTerm(e.commodities[commodity].getLoadFactor(uint32(mask)), lpfile.FormatName("flow", commodity, mask, src, dst))
+			total.AddTerm(
+				e.commodities[commodity].getLoadFactor(uint32(mask)),
+				lpfile.FormatName("flow", commodity, mask, src, dst),
+			)
 		}
 	}
 	e.file.AddConstraint(lpfile.FormatName("link", src, dst), lpfile.AtMost, 0).

@@ -3,26 +3,11 @@ package solver
 import (
 	"cmp"
 	"math/rand/v2"
-	"os"
 	"slices"
-	"strconv"
 )
 
-func Knob(name string, value float64) float64 {
-	if text := os.Getenv(name); text != "" {
-		value, _ = strconv.ParseFloat(text, 64)
-	}
-	return value
-}
-
-var (
-	knobStarts  = int(Knob("STARTS", 1))
-	knobOrdered = int(Knob("ORDERED", 2))
-	knobGreedy  = int(Knob("GREEDY", 1))
-	knobLocal   = Knob("LOCAL", 1) > 0
-	knobAlways  = Knob("ALWAYS", 0) > 0
-	knobColumns = int(Knob("COLUMNS", 4))
-)
+// orderedTreeCount is the number of terminal orders that thorough pricing tries.
+const orderedTreeCount = 2
 
 // heuristicPricer finds short trees for a job with more than MaxExactDestinations. See journal/many-destinations.md.
 type heuristicPricer struct {
@@ -46,40 +31,37 @@ func (m *model) listTerminals(mask uint32) (terminals []int) {
 }
 
 // findTrees returns local optima of commodity within regions, shortest first, or nil if no tree exists.
-// It tries larger neighborhoods until one is shorter than targetLength. starts are trees of the commodity.
-func (p *heuristicPricer) findTrees(commodity int, regions []int, starts []*tree, isThorough bool) []*tree {
-	terminals := p.model.listTerminals(p.model.commodities[commodity].mask)
-	var found []*tree
+// It starts from a greedy tree and from one of starts. If isThorough, it also searches the neighborhoods of the best.
+func (p *heuristicPricer) findTrees(commodity int, regions []int, starts []*tree, isThorough bool) (found []*tree) {
 	addTree := func(start *tree) {
-		if knobLocal {
-			start = p.improveTree(start, regions)
-		}
-		found = append(found, start)
+		found = append(found, p.improveTree(start, regions))
 		slices.SortStableFunc(found, func(a, b *tree) int { return cmp.Compare(p.measureTree(a), p.measureTree(b)) })
 	}
-	for range knobGreedy {
-		shuffle(p.random, terminals)
-		greedy := p.buildGreedyTree(commodity, terminals, regions)
-		if greedy == nil {
-			return nil
+	terminals := p.model.listTerminals(p.model.commodities[commodity].mask)
+	shuffle(p.random, terminals)
+	greedy := p.buildGreedyTree(commodity, terminals, regions)
+	if greedy == nil {
+		return nil
+	}
+	addTree(greedy)
+	if len(starts) > 0 {
+		addTree(starts[p.random.IntN(len(starts))])
+	}
+	if isThorough && len(terminals) > 1 {
+		for range orderedTreeCount {
+			addTree(p.findOrderedTree(commodity, p.drawTerminalOrder(found[0]), regions))
 		}
-		addTree(greedy)
-	}
-	shuffle(p.random, starts)
-	for _, start := range starts[:min(len(starts), knobStarts)] {
-		addTree(start)
-	}
-	for attempt := 0; attempt < knobOrdered && len(terminals) > 1 && (knobAlways || isThorough); attempt++ {
-		addTree(p.findOrderedTree(commodity, p.drawTerminalOrder(found[0]), regions))
 	}
 	return found
 }
 
 // drawTerminalOrder returns the terminals of t in a random depth-first order.
 func (p *heuristicPricer) drawTerminalOrder(t *tree) []int {
+	mask := p.model.commodities[t.commodity].mask
 	orders := make([][][]int, len(p.model.regions))
+	// orders[region] holds the order of each subtree of region.
 	join := func(region int) []int {
-		if region != p.model.source && p.model.regions[region].destinationMask&p.model.commodities[t.commodity].mask != 0 {
+		if region != p.model.source && p.model.regions[region].destinationMask&mask != 0 {
 			orders[region] = append(orders[region], []int{region})
 		}
 		shuffle(p.random, orders[region])
@@ -96,8 +78,11 @@ func shuffle[E any](random *rand.Rand, elements []E) {
 }
 
 // priceTreesHeuristically is priceTrees, but its second result is only an estimate.
-func (m *master) priceTreesHeuristically(p *heuristicPricer, regions []int, isThorough bool) (trees []*tree, reducedCost float64) {
+func (m *master) priceTreesHeuristically(p *heuristicPricer, regions []int, isThorough bool,
+) (trees []*tree, reducedCost float64) {
 	m.computeLinkPrices(regions, p.prices)
+	// The simplex counts only its pivots. These terms stand for the prices and for the rest of an iteration.
+	p.operationCount += int64(5*len(regions)*len(regions) + 4*len(m.elements)*len(m.trees))
 	for commodity := range m.model.commodities {
 		var starts []*tree
 		for index, t := range m.trees {
@@ -111,8 +96,9 @@ func (m *master) priceTreesHeuristically(p *heuristicPricer, regions []int, isTh
 			return nil, 0
 		}
 		reducedCost += min(0, commodityPrice+p.measureTree(found[0]))
-		for _, t := range found[:min(len(found), knobColumns)] {
-			if commodityPrice+p.measureTree(t) < -reducedCostTolerance && !m.hasTree(t) && !slices.ContainsFunc(trees, t.isEqual) {
+		for _, t := range found {
+			if commodityPrice+p.measureTree(t) < -reducedCostTolerance &&
+				!m.hasTree(t) && !slices.ContainsFunc(trees, t.isEqual) {
 				trees = append(trees, t)
 			}
 		}

@@ -2,9 +2,7 @@ package solver
 
 import (
 	"errors"
-	"fmt"
 	"math"
-	"time"
 
 	"github.com/hopcopy/hopcopy/internal/plan/solver/lp"
 )
@@ -34,16 +32,11 @@ type flow struct {
 
 // solveNodeRelaxation solves node by column generation. It returns a lower bound on the objective of node,
 // which is at least bound, and a solution unless node is infeasible or the simplex failed.
+// With heuristic pricing the bound is only an estimate.
 func (s *search) solveNodeRelaxation(node *subproblem, start *warmStart, bound float64) (*relaxation, float64) {
 	regions := node.listRegions()
 	s.master.rebuildProgram(node, start, s.goal.maxCost)
 	isFresh := false
-	if knobTrace {
-		iterations, lpOps, priceOps, t0 := DebugIterations, s.master.program.OperationCount(), s.steiner.operationCount, time.Now()
-		defer func() {
-			fmt.Printf("  node goal=%d lines=%v fixed=%v iter=%d lp=%dk price=%dk elements=%d trees=%d rate=%.4f cost=%.5f %v\n", s.goal.objective, node.poolLines != nil, node.billingRate > 0, DebugIterations-iterations, (s.master.program.OperationCount()-lpOps)/1e3, (s.steiner.operationCount-priceOps)/1e3, len(s.master.elements), len(s.master.trees), s.master.getValue(rateColumn, 0), s.master.getCost(), time.Since(t0))
-		}()
-	}
 	rebuildSize := len(s.master.trees) + rebuildInterval
 	rebuildObjective := math.Inf(1)
 	for {
@@ -60,9 +53,7 @@ func (s *search) solveNodeRelaxation(node *subproblem, start *warmStart, bound f
 		trees, reducedCost := s.generateTrees(regions, objective)
 		switch {
 		case err == nil:
-			if len(trees) == 0 || s.pricer == nil {
-				bound = max(bound, s.computeLagrangianBound(objective, reducedCost))
-			}
+			bound = max(bound, s.computeLagrangianBound(objective, reducedCost))
 			if len(trees) == 0 || s.pricer == nil && s.isConverged(objective, bound) {
 				return s.master.extractRelaxation(objective), bound
 			}
@@ -91,37 +82,12 @@ func (s *search) isConverged(objective, bound float64) bool {
 
 // generateTrees returns trees that improve the solved master, and a bound on their reduced cost.
 // objective is infinite if the master is infeasible.
-//
-// Heuristic pricing only estimates that bound. It returns no trees once they promise a negligible gain.
 func (s *search) generateTrees(regions []int, objective float64) (trees []*tree, reducedCost float64) {
 	if s.pricer == nil {
 		return s.master.priceTrees(s.steiner, regions)
 	}
-	DebugIterations++
-	tolerance := knobTol
-	if s.isQuick {
-		tolerance = knobQuickTol
-	}
-	if s.goal.objective != totalCost {
-		tolerance *= 5
-	}
-	s.steiner.operationCount += int64(len(s.master.elements)*len(s.master.trees)*4 + 5*len(regions)*len(regions))
-	for _, isThorough := range []bool{false, true} {
-		if isThorough && (s.isQuick || !math.IsInf(objective, 1) && s.master.node.poolLines == nil && !s.hasWorkLeft(1)) {
-			break
-		}
-		trees, reducedCost = s.master.priceTreesHeuristically(s.pricer, regions, isThorough)
-		if len(trees) > 0 &&
-			(math.IsInf(objective, 1) || computeGap(objective, s.computeLagrangianBound(objective, reducedCost)) > tolerance) {
-			return trees, reducedCost
-		}
-	}
-	return nil, reducedCost
+	return s.generateTreesHeuristically(regions, objective)
 }
-
-var DebugIterations int
-var knobQuickTol = Knob("QTOL", 1e-3)
-var knobTrace = Knob("TRACE", 0) > 0
 
 // solveMaster returns the optimum of the restricted master: the negated rate, or the cost.
 // Cost is the ratio of the spend row to the rate, which Dinkelbach's iteration minimizes.

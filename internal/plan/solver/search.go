@@ -53,18 +53,14 @@ type goal struct {
 	deadline   time.Time
 }
 
-// search is one best-first branch-and-price run.
+// search is one best-first branch-and-price run, or one heuristic search.
 type search struct {
 	model   *model
 	goal    goal
 	master  *master
 	steiner *steinerSolver
-	// pricer is nil if pricing is exact.
-	pricer      *heuristicPricer
-	isQuick     bool
-	isSecondary bool
-	// incumbentStart is nil, or the basis from which a heuristic search last took an incumbent.
-	incumbentStart *warmStart
+	// heuristicState is zero if pricing is exact.
+	heuristicState
 	// queue is sorted by descending bound.
 	queue     []*queuedNode
 	incumbent *candidate
@@ -95,8 +91,7 @@ func newSearch(m *model, g goal, incumbent *candidate) *search {
 		triedTiers:     map[string]bool{},
 	}
 	if !m.problem.isExact() {
-		s.isSecondary = incumbent != nil && g.objective == totalCost || g.objective == totalCost && g.rate.lower == m.minRate
-		s.pricer = newHeuristicPricer(s.steiner)
+		s.heuristicState = heuristicState{pricer: newHeuristicPricer(s.steiner), workLimit: m.chooseWorkLimit(g, incumbent)}
 	}
 	return s
 }
@@ -144,7 +139,7 @@ func newWarmStart(c *candidate) *warmStart {
 // With no candidate, an infinite bound proves infeasibility.
 func runSearch(m *model, g goal, incumbent *candidate) (best *candidate, bound float64) {
 	s := newSearch(m, g, incumbent)
-	if s.pricer != nil && !knobBranch {
+	if s.pricer != nil {
 		bound = s.searchHeuristically()
 		return s.incumbent, bound
 	}
@@ -290,11 +285,6 @@ func (p *Problem) isExpired(deadline time.Time) bool {
 
 func (s *search) exceedsWorkLimit() bool {
 	limit := s.model.problem.WorkLimit
-	if s.pricer != nil {
-		s.steiner.operationCount += s.innerOperationCount
-		s.innerOperationCount = 0
-		return !s.hasWorkLeft(1) && (s.incumbent != nil || s.goal.objective == negatedRate)
-	}
 	if len(s.triedTiers) > 0 {
 		limit = min(cmp.Or(limit, tierWorkLimit), tierWorkLimit)
 	}

@@ -146,7 +146,6 @@ func (s *search) descendTiers(solution *relaxation) {
 		g := s.goal
 		g.tiers = node.tiers
 		inner := newSearch(s.model, g, s.incumbent)
-		inner.isSecondary = true
 		inner.exploreTree(solution.start)
 		s.incumbent = inner.incumbent
 		s.innerOperationCount += inner.countOperations()

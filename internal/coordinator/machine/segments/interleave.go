@@ -85,7 +85,10 @@ func (g *demandGroups) adjustSegment(s *segment, sign int64) {
 }
 
 func (g *demandGroups) classifyGroups() {
-	groups := slices.DeleteFunc(slices.Collect(maps.Values(g.byMask)), func(group *demandGroup) bool { return group.mask == 0 })
+	groups := slices.DeleteFunc(
+		slices.Collect(maps.Values(g.byMask)),
+		func(group *demandGroup) bool { return group.mask == 0 },
+	)
 	slices.SortFunc(groups, func(a, b *demandGroup) int {
 		return cmp.Or(cmp.Compare(b.bytes, a.bytes), cmp.Compare(a.mask, b.mask))
 	})
@@ -198,7 +201,8 @@ func (r *Ready) FindLaggingSegment(limit SentinelLimit, tasks []*wire.Task) (ind
 		if isIdle && !lacksTasks {
 			continue
 		}
-		if next := load.selectNextIndex(); lacksTasks && !isIdle || share < lowestShare || share == lowestShare && next > index {
+		if next := load.selectNextIndex(); lacksTasks && !isIdle || share < lowestShare ||
+			share == lowestShare && next > index {
 			lowestShare, index, isIdle = share, next, lacksTasks
 		}
 	}
