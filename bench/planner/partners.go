@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/localcloud/scenario"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
 	"github.com/hopcopy/hopcopy/internal/plan/solver"
@@ -45,8 +46,10 @@ func drawPartnerCase(seed uint64, index, destinationCount int) partnerCase {
 	}
 	c.request.Spec.ReserveFraction = nil
 	subsetCount := []int{1, 12, 200}[index/2%3]
-	if subsetCount > 1 {
-		c.request.Demands = drawSubsets(random, subsetCount, destinationCount, sizeGB)
+	c.request.Demands = nil
+	for _, demand := range scenario.DrawDemands(random, subsetCount, destinationCount) {
+		payload := &wire.Volume{Bytes: int64(demand.Share * sizeGB * float64(units.GB))}
+		c.request.Demands = append(c.request.Demands, &wire.Demand{DestinationMask: demand.DestinationMask, Payload: payload})
 	}
 	if index/6%2 == 1 {
 		c.request.Spec.RelayProviders = []string{"akamai", "oci"}
@@ -62,29 +65,6 @@ func drawPartnerCase(seed uint64, index, destinationCount int) partnerCase {
 	c.description = fmt.Sprintf("%2d: %4.0f TB, %3d subsets, %d relay providers, %-9s",
 		index, sizeGB/1000, subsetCount, len(c.request.Spec.RelayProviders), constraint)
 	return c
-}
-
-// drawSubsets returns demands whose sizes follow Zipf's law. Each destination takes from 5% to 80% of them.
-func drawSubsets(random *rand.Rand, subsetCount, destinationCount int, sizeGB float64) (demands []*wire.Demand) {
-	shares := make([]float64, destinationCount)
-	for index := range shares {
-		shares[index] = 0.05 + 0.75*math.Pow(random.Float64(), 2)
-	}
-	var totalWeight float64
-	for rank := range subsetCount {
-		totalWeight += 1 / float64(rank+2)
-	}
-	for rank := range subsetCount {
-		mask := uint32(1) << (rank % destinationCount)
-		for index, share := range shares {
-			if random.Float64() < share {
-				mask |= 1 << index
-			}
-		}
-		size := sizeGB * float64(units.GB) / float64(rank+2) / totalWeight
-		demands = append(demands, &wire.Demand{DestinationMask: mask, Payload: &wire.Volume{Bytes: int64(size)}})
-	}
-	return demands
 }
 
 // partnerResult compares the plan of one case with that of a longer search, and with a replan from it.

@@ -2,6 +2,7 @@
 package ideal
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -14,6 +15,12 @@ const CapShare = 0.998
 const secondsPerHour = 3600
 
 func computeWireGB(s *scenario.Scenario) float64 { return s.SizeGB * (1 + s.WireOverhead) }
+
+// needsSchedule reports whether one price per GB cannot describe s, or its instants are too slow to solve one by one.
+func needsSchedule(s *scenario.Scenario) bool {
+	const maxPackedDestinationCount = 3
+	return len(s.Demands) > 0 || len(s.RegionOutages) > 0 || len(s.Destinations) > maxPackedDestinationCount
+}
 
 // Both bounds below are Lagrangian. A policy that sends W GB for C dollars by time T has an integral of
 // price * rate - cost over [0, T] of price * W - C, and a packing bounds that integrand at each instant.
@@ -68,9 +75,13 @@ func searchPrice(s *scenario.Scenario, basePrice float64, evaluate func(price fl
 // ComputeTime returns the seconds that a planner which knows the whole scenario needs with capShare of the cap.
 // It lists in no time, loses no bytes and rents fractional VMs.
 func ComputeTime(s *scenario.Scenario, capShare float64) (float64, error) {
+	budget := s.CapUSD * capShare
+	if needsSchedule(s) {
+		seconds, err := ComputeScheduleBound(s, budget)
+		return max(seconds, computeRequestTime(s)), err
+	}
 	timeline := newTimeline(s)
 	packer := newTreePacker(s)
-	budget := s.CapUSD * capShare
 	wireGB := computeWireGB(s)
 	idealTime := 0.0
 	err := searchPrice(s, budget/wireGB, func(price float64) (integral, error) {
@@ -86,6 +97,9 @@ func ComputeTime(s *scenario.Scenario, capShare float64) (float64, error) {
 
 // ComputeLeastCap returns the lowest cap, in dollars, with CapShare of which the ideal finishes by deadline.
 func ComputeLeastCap(s *scenario.Scenario, deadline float64) (float64, error) {
+	if needsSchedule(s) {
+		return 0, errors.New("the least cap is not defined for subsets, region outages or many destinations")
+	}
 	timeline := newTimeline(s)
 	packer := newTreePacker(s)
 	prices := make([]float64, len(s.Links))

@@ -28,6 +28,9 @@ func buildNominalProblem(s *scenario.Scenario, price float64) packingProblem {
 
 // computeCostRange returns the dollar costs of the cheapest and the fastest nominal plans with whole VMs.
 func computeCostRange(s *scenario.Scenario) (cheapestCost, fastestCost float64, err error) {
+	if needsSchedule(s) {
+		return computeScheduleCostRange(s)
+	}
 	const tolerance, markup = 1e-7, 1e-4
 	packer := newTreePacker(s)
 	// Dinkelbach's iteration converges to the lowest cost per GB.
@@ -80,6 +83,10 @@ func (p *treePacker) solveWithWholeVMs(problem packingProblem) (packing, error) 
 
 // EstimateDuration returns the seconds of the fastest nominal plan under the cap, without boots or faults.
 func EstimateDuration(s *scenario.Scenario) (float64, error) {
+	if needsSchedule(s) {
+		plan, err := solveNominalSchedule(s, s.CapUSD)
+		return plan.seconds, err
+	}
 	packer := newTreePacker(s)
 	wireGB := computeWireGB(s)
 	duration := 0.0

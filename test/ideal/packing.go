@@ -91,8 +91,8 @@ func (p *treePacker) solve(problem packingProblem) (packing, error) {
 
 func computeUSDPerSecond(r scenario.Region) float64 { return float64(r.VMPrice) / secondsPerHour }
 
-func (p *treePacker) addCapacityRow(vms lp.Variable, gbpsPerVM float64) lp.Variable {
-	return p.program.AddRow(math.Inf(-1), 0, lp.Term{Variable: vms, Coefficient: -gbpsPerVM / gbpsPerGBPerSecond})
+func addCapacityRow(program *lp.Program, vms lp.Variable, gbpsPerVM float64) lp.Variable {
+	return program.AddRow(math.Inf(-1), 0, lp.Term{Variable: vms, Coefficient: -gbpsPerVM / gbpsPerGBPerSecond})
 }
 
 func (p *treePacker) getRegion(index int) *regionVariables {
@@ -102,8 +102,8 @@ func (p *treePacker) getRegion(index int) *regionVariables {
 			p.problem.maxVMs[index])
 		p.regions[index] = &regionVariables{
 			vms:     vms,
-			egress:  p.addCapacityRow(vms, float64(region.VMEgress)),
-			ingress: p.addCapacityRow(vms, float64(region.VMIngress)),
+			egress:  addCapacityRow(&p.program, vms, float64(region.VMEgress)),
+			ingress: addCapacityRow(&p.program, vms, float64(region.VMIngress)),
 		}
 	}
 	return p.regions[index]
@@ -116,7 +116,7 @@ func (p *treePacker) addTree(tree []int) {
 		src := p.getRegion(link.Src)
 		dst := p.getRegion(link.Dst)
 		if _, exists := p.linkRows[index]; !exists {
-			p.linkRows[index] = p.addCapacityRow(src.vms, float64(link.RatePerVM)*p.problem.linkFactors[index])
+			p.linkRows[index] = addCapacityRow(&p.program, src.vms, float64(link.RatePerVM)*p.problem.linkFactors[index])
 		}
 		for _, row := range []lp.Variable{src.egress, dst.ingress, p.linkRows[index]} {
 			terms = append(terms, lp.Term{Variable: row, Coefficient: 1})

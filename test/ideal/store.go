@@ -10,8 +10,14 @@ import (
 // computeRequestTime returns the least seconds in which the stores serve the job's requests. These are spread
 // perfectly, so every key range splits as early as it can.
 func computeRequestTime(s *scenario.Scenario) (longest float64) {
-	for _, store := range s.Stores {
-		count := s.SizeGB * (scenario.KeysPerGB + scenario.LargeByteShare/scenario.PartSize.Gigabytes())
+	for index, store := range s.Stores {
+		var share float64
+		for _, demand := range s.ListDemands() {
+			if index == 0 || demand.DestinationMask&(1<<(index-1)) != 0 {
+				share += demand.Share
+			}
+		}
+		count := share * s.SizeGB * (scenario.KeysPerGB + scenario.LargeByteShare/scenario.PartSize.Gigabytes())
 		var seconds float64
 		for rate := store.RequestsPerSecond; rate > 0 && count > 0; rate *= 2 {
 			seconds += min(count/rate, scenario.SplitTime.Seconds())

@@ -35,6 +35,12 @@ type Refusal struct {
 	Region int
 }
 
+// RegionOutage stops all work in a region: no byte enters or leaves it.
+type RegionOutage struct {
+	Interval
+	Region int
+}
+
 // SlotReset kills the VM in a slot, and sets the delays of the slot's next VMs. Every slot has one at time zero.
 type SlotReset struct {
 	Time float64
@@ -89,6 +95,16 @@ func (r *Refusal) MarshalJSON() ([]byte, error) { return json.Marshal(r.listFiel
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (r *Refusal) UnmarshalJSON(content []byte) error { return decodeFields(content, r.listFields()) }
+
+func (o *RegionOutage) listFields() []any { return []any{&o.Start, &o.End, &o.Region} }
+
+// MarshalJSON implements json.Marshaler.
+func (o *RegionOutage) MarshalJSON() ([]byte, error) { return json.Marshal(o.listFields()) }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (o *RegionOutage) UnmarshalJSON(content []byte) error {
+	return decodeFields(content, o.listFields())
+}
 
 func (r *SlotReset) listFields() []any {
 	return []any{&r.Time, &r.Region, &r.Index, &r.BootTimes, &r.StopTime}

@@ -82,6 +82,38 @@ func (s *Scenario) DrawEvents(random *rand.Rand, hourCount int) {
 	}
 }
 
+// DrawMassReset kills the VMs of a share of all slots at time.
+func (s *Scenario) DrawMassReset(random *rand.Rand, time, share float64) {
+	for _, slot := range s.listSlots() {
+		if random.Float64() < share {
+			generator{s, sampler{random}}.addReset(time, slot)
+		}
+	}
+}
+
+// DrawDemands returns subsetCount demands whose shares follow Zipf's law. Each destination takes from 5% to 80% of
+// them, and at least one.
+func DrawDemands(random *rand.Rand, subsetCount, destinationCount int) []Demand {
+	demands := make([]Demand, subsetCount)
+	var totalWeight float64
+	for rank := range demands {
+		demands[rank] = Demand{DestinationMask: 1 << (rank % destinationCount), Share: 1 / float64(rank+2)}
+		totalWeight += demands[rank].Share
+	}
+	for index := range destinationCount {
+		probability := 0.05 + 0.75*math.Pow(random.Float64(), 2)
+		for rank := range demands {
+			if random.Float64() < probability || rank == index%subsetCount {
+				demands[rank].DestinationMask |= 1 << index
+			}
+		}
+	}
+	for rank := range demands {
+		demands[rank].Share /= totalWeight
+	}
+	return demands
+}
+
 // sampler draws from the distributions of the reference conditions.
 type sampler struct{ random *rand.Rand }
 

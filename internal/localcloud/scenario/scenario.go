@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"os"
 	"slices"
 
@@ -26,6 +27,8 @@ type Scenario struct {
 	CapUSD       float64 `json:"cap_usd"`
 	Source       int     `json:"source"`
 	Destinations []int   `json:"destinations"`
+	// Demands is empty if every destination lacks everything.
+	Demands []Demand `json:"demands,omitempty"`
 	// WireOverhead is the framing and headers per payload byte, which are billed and use capacity.
 	WireOverhead float64 `json:"wire_overhead"`
 	// Horizon is the time up to which the scenario is defined.
@@ -43,13 +46,44 @@ type Scenario struct {
 
 // Events are the faults of a scenario, and the delays of its VMs.
 type Events struct {
-	LinkFaults []LinkFault `json:"link_faults"`
-	SlotResets []SlotReset `json:"slot_resets"`
-	Freezes    []Freeze    `json:"vm_freezes"`
-	Refusals   []Refusal   `json:"refusals"`
+	LinkFaults    []LinkFault    `json:"link_faults"`
+	SlotResets    []SlotReset    `json:"slot_resets"`
+	Freezes       []Freeze       `json:"vm_freezes"`
+	Refusals      []Refusal      `json:"refusals"`
+	RegionOutages []RegionOutage `json:"region_outages,omitempty"`
 	// No byte moves during Stalls, and the coordinators are unreachable during Partitions.
 	Stalls     []Interval `json:"stalls"`
 	Partitions []Interval `json:"partitions"`
+}
+
+// Demand is the Share of the job's size that one set of destinations lacks. The shares add up to 1.
+type Demand struct {
+	// Bit i of DestinationMask refers to Scenario.Destinations[i].
+	DestinationMask uint32  `json:"destination_mask"`
+	Share           float64 `json:"share"`
+}
+
+// ListDemands returns at least one demand.
+func (s *Scenario) ListDemands() []Demand {
+	if len(s.Demands) == 0 {
+		return []Demand{{DestinationMask: 1<<len(s.Destinations) - 1, Share: 1}}
+	}
+	return s.Demands
+}
+
+func (s *Scenario) validateDemands() error {
+	const shareTolerance = 1e-6
+	var totalShare float64
+	for _, demand := range s.ListDemands() {
+		if demand.DestinationMask == 0 || bits.Len32(demand.DestinationMask) > len(s.Destinations) || demand.Share <= 0 {
+			return fmt.Errorf("demand %+v needs a positive share, and some of the %d destinations", demand, len(s.Destinations))
+		}
+		totalShare += demand.Share
+	}
+	if math.Abs(totalShare-1) > shareTolerance {
+		return fmt.Errorf("the shares of demands add up to %v, expected 1", totalShare)
+	}
+	return nil
 }
 
 // Region holds the limits and the price of a region's VMs.
@@ -136,10 +170,13 @@ func (s *Scenario) validate() error {
 	for _, refusal := range s.Refusals {
 		regions = append(regions, refusal.Region)
 	}
+	for _, outage := range s.RegionOutages {
+		regions = append(regions, outage.Region)
+	}
 	if lowest, highest := slices.Min(regions), slices.Max(regions); lowest < 0 || highest >= len(s.Regions) {
 		return fmt.Errorf("region indexes range from %d to %d, expected 0 to %d", lowest, highest, len(s.Regions)-1)
 	}
-	return nil
+	return s.validateDemands()
 }
 
 // GetLinkKey returns the names of two regions.
