@@ -16,7 +16,8 @@ func (s regionSet) contains(region int) bool { return s>>region&1 != 0 }
 
 func (s regionSet) iterate() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for rest := uint64(s); rest != 0 && yield(bits.TrailingZeros64(rest)); rest &= rest - 1 {
+		for rest := uint64(s); rest != 0 && yield(bits.TrailingZeros64(rest)); {
+			rest &= rest - 1
 		}
 	}
 }
@@ -92,21 +93,9 @@ func (s *steinerSearch) ascend(terminals, allowed regionSet) (bound float64, arc
 		if cut == 0 {
 			return bound, arcs
 		}
-		tightest, dual := arc{}, math.Inf(1)
-		for dst := range cut.iterate() {
-			for src := range (allowed &^ cut).iterate() {
-				if slack := s.slacks[dst][src]; slack < dual {
-					tightest, dual = arc{src, dst}, slack
-				}
-			}
-		}
+		tightest, dual := s.raiseCut(cut, allowed&^cut)
 		if bound += dual; math.IsInf(dual, 1) {
 			return bound, nil
-		}
-		for dst := range cut.iterate() {
-			for src := range (allowed &^ cut).iterate() {
-				s.slacks[dst][src] -= dual
-			}
 		}
 		arcs = append(arcs, tightest)
 		for region := range allowed.iterate() {
@@ -115,6 +104,25 @@ func (s *steinerSearch) ascend(terminals, allowed regionSet) (bound float64, arc
 			}
 		}
 	}
+}
+
+// raiseCut subtracts the least slack of the arcs from senders into cut from all of them. That dual is infinite if there
+// is no arc, and the slacks are then invalid.
+func (s *steinerSearch) raiseCut(cut, senders regionSet) (tightest arc, dual float64) {
+	dual = math.Inf(1)
+	for dst := range cut.iterate() {
+		for src := range senders.iterate() {
+			if slack := s.slacks[dst][src]; slack < dual {
+				tightest, dual = arc{src, dst}, slack
+			}
+		}
+	}
+	for dst := range cut.iterate() {
+		for src := range senders.iterate() {
+			s.slacks[dst][src] -= dual
+		}
+	}
+	return tightest, dual
 }
 
 // pruneArcs deletes, in reverse order, each arc without which the source still reaches terminals.
