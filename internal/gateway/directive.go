@@ -17,18 +17,13 @@ import (
 // idlePollInterval is how often a draining gateway checks whether it has become idle.
 const idlePollInterval = 20 * time.Millisecond
 
-// applyDirective ignores a lease deadline, grant or topology that is older than the current one,
+// applyDirective ignores a grant or topology that is older than the current one,
 // which a deposed leader may send.
 func (g *gateway) applyDirective(directive *wire.Directive) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.ctx.Err() != nil {
 		return
-	}
-	if deadline := time.Unix(0, directive.GetLeaseDeadlineUnixNanos()); deadline.After(g.leaseDeadline) {
-		g.leaseDeadline = deadline
-		g.meter.SetLeaseDeadline(deadline)
-		g.leaseTimer.Reset(time.Until(deadline))
 	}
 	g.applyGrant(directive.GetGrant())
 	g.tasks.applyCommits(directive.GetSettledTaskIds(), directive.GetCommittedSegmentCount())

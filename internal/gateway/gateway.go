@@ -83,9 +83,11 @@ type gateway struct {
 	// workers counts the goroutines that may access stores, apart from the overlay's handlers.
 	workers sync.WaitGroup
 
-	mutex         sync.Mutex
+	// leaseDeadline belongs to the session's goroutine.
 	leaseDeadline time.Time
 	leaseTimer    *time.Timer
+
+	mutex sync.Mutex
 	// dispatchCtx, a child of ctx, has ended while the gateway drains.
 	dispatchCtx context.Context
 	startDrain  context.CancelFunc
@@ -124,7 +126,7 @@ func Run(ctx context.Context, config Config) error {
 	g.dispatchCtx, g.startDrain = context.WithCancel(g.ctx)
 	g.session = control.New(control.Config{
 		Coordinators: launch.GetCoordinators(), Credentials: credentials, Dial: g.dialCoordinator,
-		BuildReport: g.buildReport, ApplyDirective: g.applyDirective, Logger: config.Logger,
+		BuildReport: g.buildReport, ExtendLease: g.extendLease, ApplyDirective: g.applyDirective, Logger: config.Logger,
 	})
 	g.tasks = newTaskTable(g.session.RequestReport, g.session.RequestUrgentReport)
 	g.identities = newIdentityTable()
@@ -157,6 +159,15 @@ func Run(ctx context.Context, config Config) error {
 		return cause
 	}
 	return nil
+}
+
+// extendLease ignores an earlier deadline, which a deposed leader may send.
+func (g *gateway) extendLease(deadline time.Time) {
+	if g.ctx.Err() == nil && deadline.After(g.leaseDeadline) {
+		g.leaseDeadline = deadline
+		g.leaseTimer.Reset(time.Until(deadline))
+		g.meter.SetLeaseDeadline(deadline)
+	}
 }
 
 func (g *gateway) dialCoordinator(ctx context.Context, nodeID, address string) (net.Conn, error) {

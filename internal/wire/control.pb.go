@@ -3193,6 +3193,8 @@ type Report struct {
 	AbandonedHandshakeCount int64 `protobuf:"varint,87,opt,name=abandoned_handshake_count,json=abandonedHandshakeCount,proto3" json:"abandoned_handshake_count,omitempty"`
 	// The gateway has read its Assignment, so no later stream carries it.
 	HasAssignment bool `protobuf:"varint,88,opt,name=has_assignment,json=hasAssignment,proto3" json:"has_assignment,omitempty"`
+	// The gateway runs, but its next report is late. No other field is set.
+	IsKeepalive   bool `protobuf:"varint,110,opt,name=is_keepalive,json=isKeepalive,proto3" json:"is_keepalive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3475,6 +3477,13 @@ func (x *Report) GetAbandonedHandshakeCount() int64 {
 func (x *Report) GetHasAssignment() bool {
 	if x != nil {
 		return x.HasAssignment
+	}
+	return false
+}
+
+func (x *Report) GetIsKeepalive() bool {
+	if x != nil {
+		return x.IsKeepalive
 	}
 	return false
 }
@@ -4119,7 +4128,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0ehas_taken_name\x18\x8a\x02 \x01(\bR\fhasTakenName\x12%\n" +
 	"\x0ehas_freed_name\x18\x83\x03 \x01(\bR\fhasFreedName\x12,\n" +
 	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjects\x12-\n" +
-	"\x04scan\x18\x90\x03 \x01(\v2\x18.hopcopy.v1.ScanProgressR\x04scanJ\x04\b]\x10^\"\xdb\v\n" +
+	"\x04scan\x18\x90\x03 \x01(\v2\x18.hopcopy.v1.ScanProgressR\x04scanJ\x04\b]\x10^\"\xfe\v\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -4160,7 +4169,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\bwarnings\x18U \x03(\tR\bwarnings\x12(\n" +
 	"\x10faulty_relay_ids\x18V \x03(\tR\x0efaultyRelayIds\x12:\n" +
 	"\x19abandoned_handshake_count\x18W \x01(\x03R\x17abandonedHandshakeCount\x12%\n" +
-	"\x0ehas_assignment\x18X \x01(\bR\rhasAssignment\x1aB\n" +
+	"\x0ehas_assignment\x18X \x01(\bR\rhasAssignment\x12!\n" +
+	"\fis_keepalive\x18n \x01(\bR\visKeepalive\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xac\x01\n" +

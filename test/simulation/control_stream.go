@@ -86,10 +86,13 @@ func (g *Gateway) sendReportIfDue() {
 	}
 	g.invoice.Control += cost
 	g.recordSpend(g.GetLink(profile.ControlRegion), reportBytes, cost)
+	report := &wire.Report{IsKeepalive: true}
 	if g.leader == nil {
 		g.openStream()
+		report = g.buildReport()
+	} else if g.Counters.Final || !s.Now.Before(g.BusyUntil) {
+		report = g.buildReport()
 	}
-	report := g.buildReport()
 	streamID := g.StreamID
 	delay := max(s.roundToSteps(g.oneWayDelay), g.lastArrival.Sub(s.Now))
 	g.lastReport = s.Now

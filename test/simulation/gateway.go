@@ -16,6 +16,8 @@ type Gateway struct {
 	taskTable
 	// FrozenUntil suspends the process, and PartitionedUntil cuts it off from the coordinators.
 	FrozenUntil, PartitionedUntil time.Time
+	// BusyUntil replaces the reports of an open stream with keepalives.
+	BusyUntil time.Time
 	// SpeedFactor scales the VM's egress, ingress and link rates.
 	SpeedFactor float64
 

@@ -25,6 +25,10 @@ func (h *reportHandler) HandleReport(gatewayID string, streamID uint64, report *
 	}
 	g := owned.Gateway
 	j := owned.job
+	if report.IsKeepalive {
+		g.ApplyKeepalive(streamID)
+		return true
+	}
 	if err := describeSender(j, g).SanitizeReport(report); err != nil {
 		g.DeclareLost(err.Error())
 		return false

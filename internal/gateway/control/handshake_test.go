@@ -39,7 +39,7 @@ func TestReportCountsOnlyHandshakesThatAFrozenCoordinatorMayStillAnswer(t *testi
 				Coordinators: []*wire.Peer{{Id: nodeID}}, Credentials: credentials, Dial: dial,
 				BuildReport: func() *wire.Report { return &wire.Report{} }, Logger: slog.New(slog.DiscardHandler),
 			})
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 			defer cancel()
 			s.Run(ctx)
 			require.Equal(t, expectedCount, s.buildReport().AbandonedHandshakeCount, nodeID)

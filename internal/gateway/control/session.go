@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
@@ -34,6 +33,8 @@ const (
 	hedgeDelay       = 250 * time.Millisecond
 	minAttachBackoff = 100 * time.Millisecond
 	maxAttachBackoff = 500 * time.Millisecond
+	// maxQueuedDirectiveCount bounds the directives that are received and not applied.
+	maxQueuedDirectiveCount = 256
 )
 
 // Config configures a Session.
@@ -44,7 +45,9 @@ type Config struct {
 	Dial         func(ctx context.Context, nodeID, address string) (net.Conn, error)
 	// BuildReport returns the gateway's full state in a new message. Calls may be concurrent.
 	BuildReport func() *wire.Report
-	// ApplyDirective must not block. Calls are sequential.
+	// ExtendLease gets each directive's lease deadline ahead of ApplyDirective. It must not block.
+	ExtendLease func(deadline time.Time)
+	// ApplyDirective must not wait for I/O. Calls are sequential.
 	ApplyDirective func(*wire.Directive)
 	Logger         *slog.Logger
 }
@@ -108,7 +111,7 @@ func (s *Session) Run(ctx context.Context) {
 		if leader == nil {
 			return
 		}
-		s.leaderConnection.Store(leader.client.connection)
+		s.leaderConnection.Store(leader.connection)
 		s.sharesCredentials.Store(leader.rpc.ResponseHeader().Get(wire.SharedCredentialsHeader) != "")
 		err := s.serveStream(leader)
 		if err == nil || ctx.Err() != nil {
@@ -135,7 +138,7 @@ func (s *Session) findLeader(ctx context.Context, delay time.Duration) (leader *
 			if index > 0 {
 				<-delayCtx.Done()
 			}
-			delays := backoff.ExponentialBackOff{InitialInterval: minAttachBackoff, MaxInterval: maxAttachBackoff, Multiplier: 2}
+			delays := newAttachBackoff()
 			for isExpectedLeader := delay > 0 && index == 0; searchCtx.Err() == nil; isExpectedLeader = false {
 				candidate, err := s.attachToLeader(ctx, searchCtx, coordinator, isExpectedLeader)
 				if err == nil {
@@ -153,6 +156,10 @@ func (s *Session) findLeader(ctx context.Context, delay time.Duration) (leader *
 	}
 	attempts.Wait()
 	return leader
+}
+
+func newAttachBackoff() backoff.ExponentialBackOff {
+	return backoff.ExponentialBackOff{InitialInterval: minAttachBackoff, MaxInterval: maxAttachBackoff, Multiplier: 2}
 }
 
 // attachToLeader spends a full report only on a coordinator that is expected or confirmed to lead.
@@ -179,9 +186,15 @@ func (s *Session) buildReport() *wire.Report {
 func (s *Session) serveStream(leader *stream) error {
 	finalSent := make(chan bool)
 	go func() { finalSent <- s.sendReports(leader) }()
-	var probes errgroup.Group
-	probes.SetLimit(1)
-	defer func() { _ = probes.Wait() }() // The next search uses the same clients.
+	monitor := startMonitor(s.clients, leader)
+	// ApplyDirective may wait for locks, which must not count as the leader's silence.
+	directives := make(chan *wire.Directive, maxQueuedDirectiveCount)
+	var applier sync.WaitGroup
+	applier.Go(func() {
+		for directive := range directives {
+			s.config.ApplyDirective(directive)
+		}
+	})
 	directive := leader.firstDirective
 	var err error
 	for ; err == nil; directive, err = leader.receiveDirective() {
@@ -190,27 +203,18 @@ func (s *Session) serveStream(leader *stream) error {
 				break
 			}
 		}
-		if directive.GetProbeFollowers() {
-			probes.TryGo(func() error { s.probeFollowers(leader); return nil })
-		}
-		s.config.ApplyDirective(directive)
+		monitor.recordDirective(directive)
+		s.config.ExtendLease(time.Unix(0, directive.GetLeaseDeadlineUnixNanos()))
+		directives <- directive
 	}
+	close(directives)
+	monitor.stop()
 	leader.close(err)
+	applier.Wait()
 	if <-finalSent && errors.Is(err, io.EOF) {
 		return nil
 	}
 	return err
-}
-
-// probeFollowers calls each other coordinator once, which tells the leader that it was reached.
-func (s *Session) probeFollowers(leader *stream) {
-	var calls sync.WaitGroup
-	for _, coordinator := range s.clients {
-		if coordinator != leader.client {
-			calls.Go(func() { _ = coordinator.awaitLeadership(leader.ctx) }) // A follower answers with an error.
-		}
-	}
-	calls.Wait()
 }
 
 // sendReports returns true after it sends a final report, and false when the stream ends first.
@@ -220,12 +224,27 @@ func (s *Session) sendReports(leader *stream) bool {
 		if leader.ctx.Err() != nil {
 			return false
 		}
-		report := s.buildReport()
+		report := s.buildReportWithKeepalives(leader)
 		if leader.sendReport(report) != nil {
 			return false // receiveDirective returns the cause.
 		}
 		if report.GetFinal() {
 			return leader.rpc.CloseRequest() == nil
+		}
+	}
+}
+
+// buildReportWithKeepalives keeps the gateway from appearing dead while BuildReport waits for the locks of a busy
+// data plane.
+func (s *Session) buildReportWithKeepalives(leader *stream) *wire.Report {
+	reports := make(chan *wire.Report, 1)
+	go func() { reports <- s.buildReport() }()
+	for {
+		select {
+		case report := <-reports:
+			return report
+		case <-time.After(heartbeatInterval):
+			_ = leader.rpc.Send(&wire.Report{IsKeepalive: true}) // The report's own Send returns the error again.
 		}
 	}
 }

@@ -19,8 +19,13 @@ import (
 )
 
 const (
-	// directiveTimeout is four of the leader's heartbeat intervals.
-	directiveTimeout = 2 * time.Second
+	// directiveTimeout ends a silent stream even if no coordinator leads, because its reports are billed.
+	directiveTimeout = 10 * time.Second
+	// dialTimeout keeps the kernel's backoff between SYNs from delaying a reconnection.
+	dialTimeout = 2 * time.Second
+	// A handshake needs the CPU of both ends, so its timeout doubles whenever it expires.
+	minHandshakeTimeout = 2 * time.Second
+	maxHandshakeTimeout = 8 * time.Second
 	// leadershipTimeout adds a round trip to the time for which a coordinator holds an AwaitLeadership call.
 	leadershipTimeout = 3 * time.Second
 	maxDirectiveBytes = 16 << 20
@@ -30,9 +35,11 @@ var errDirectiveTimeout = fmt.Errorf("no directive received for %v", directiveTi
 
 // A client holds the connection to one coordinator. It is used by one goroutine at a time.
 type client struct {
-	peer       *wire.Peer
-	transport  *http.Transport
-	connection *http.ClientConn
+	peer      *wire.Peer
+	transport *http.Transport
+	// connection is nil while a stream owns it.
+	connection       *http.ClientConn
+	handshakeTimeout time.Duration
 	// dialCount counts the established TCP connections, and abandonedCount the handshakes that were given up on them.
 	dialCount, abandonedCount atomic.Int64
 }
@@ -40,11 +47,13 @@ type client struct {
 func newClient(config Config, peer *wire.Peer) *client {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
-	c := &client{peer: peer}
+	c := &client{peer: peer, handshakeTimeout: minHandshakeTimeout}
 	c.transport = &http.Transport{
 		Protocols:       &protocols,
 		TLSClientConfig: config.Credentials.ClientConfig(pki.HasRole(pki.RoleCoordinator)),
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+			defer cancel()
 			conn, err := config.Dial(ctx, peer.GetId(), peer.GetAddress())
 			if err == nil {
 				c.dialCount.Add(1)
@@ -56,24 +65,31 @@ func newClient(config Config, peer *wire.Peer) *client {
 }
 
 func (c *client) closeConnection() {
-	if c.connection != nil {
-		go c.connection.Close() // Close blocks while its TLS alert cannot be written.
-		c.connection = nil
+	closeInBackground(c.connection)
+	c.connection = nil
+}
+
+// closeInBackground accepts nil. Close blocks while its TLS alert cannot be written.
+func closeInBackground(connection *http.ClientConn) {
+	if connection != nil {
+		go connection.Close()
 	}
 }
 
 // connectService returns the service on the current connection, or on a new one.
 func (c *client) connectService(ctx context.Context) (service wireconnect.ControlServiceClient, err error) {
 	if c.connection == nil || c.connection.Err() != nil {
-		ctx, cancel := context.WithTimeout(ctx, directiveTimeout)
+		ctx, cancel := context.WithTimeout(ctx, c.handshakeTimeout)
 		defer cancel()
 		dialCount := c.dialCount.Load()
 		if c.connection, err = c.transport.NewClientConn(ctx, "https", net.JoinHostPort(pki.ServerName, "443")); err != nil {
-			if ctx.Err() != nil {
-				c.abandonedCount.Add(c.dialCount.Load() - dialCount)
+			if abandonedCount := c.dialCount.Load() - dialCount; abandonedCount > 0 && ctx.Err() != nil {
+				c.abandonedCount.Add(abandonedCount)
+				c.handshakeTimeout = min(2*c.handshakeTimeout, maxHandshakeTimeout)
 			}
 			return nil, err
 		}
+		c.handshakeTimeout = minHandshakeTimeout
 	}
 	return wireconnect.NewControlServiceClient(&http.Client{Transport: c.connection}, "https://"+pki.ServerName,
 		connect.WithReadMaxBytes(maxDirectiveBytes),
@@ -99,6 +115,7 @@ func (c *client) awaitLeadership(ctx context.Context) error {
 // A stream is one call of Attach.
 type stream struct {
 	client         *client
+	connection     *http.ClientConn
 	ctx            context.Context
 	cancel         context.CancelCauseFunc
 	watchdog       *time.Timer
@@ -126,6 +143,7 @@ func (s *stream) exchangeFirstReport(buildReport func() *wire.Report) (err error
 	if err != nil {
 		return err
 	}
+	s.connection, s.client.connection = s.client.connection, nil
 	s.rpc = service.Attach(s.ctx)
 	wire.SetVersionHeader(s.rpc.RequestHeader())
 	// Send returns io.EOF if the coordinator has already answered with an error, which Receive then returns.
@@ -154,14 +172,16 @@ func (s *stream) receiveDirective() (*wire.Directive, error) {
 	return directive, err
 }
 
-// close ends the stream. The connection is kept only if cause is an error that the coordinator sent,
+// close ends the stream. Its connection returns to the client only if cause is an error that the coordinator sent,
 // which proves that the connection works: polling a follower then costs no further handshake.
 func (s *stream) close(cause error) {
 	s.watchdog.Stop()
 	s.cancel(cause)
 	if connect.IsWireError(cause) {
 		_ = s.rpc.CloseResponse()
-	} else {
 		s.client.closeConnection()
+		s.client.connection = s.connection
+	} else {
+		closeInBackground(s.connection)
 	}
 }

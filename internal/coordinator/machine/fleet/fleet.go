@@ -49,15 +49,17 @@ type Fleet struct {
 	gateways        []*Gateway
 	peerChanges     PeerChanges
 	hasUrgentChange bool
-	// lastReport is that of any gateway. partitionEnd is when all were last silent, which is not their fault.
-	lastReport, partitionEnd time.Time
-	longestExpiredLease      time.Duration
+	// lastMessage is that of any gateway. partitionEnd is when all were last silent, which is not their fault.
+	lastMessage, partitionEnd time.Time
+	longestExpiredLease       time.Duration
+	lateReports               decay.Sum
 }
 
 // New returns an empty fleet. The owner keeps timers up to date.
 func New(network *profile.Profile, clock *policy.Clock, timers *policy.Timers, owner Owner) *Fleet {
-	f := &Fleet{Regions: newRegions(network, clock), clock: clock, timers: timers, owner: owner, lastReport: clock.Now()}
+	f := &Fleet{Regions: newRegions(network, clock), clock: clock, timers: timers, owner: owner, lastMessage: clock.Now()}
 	f.Provider = &Provider{fleet: f}
+	f.lateReports.TimeConstant = lateReportDecayTime
 	return f
 }
 
@@ -74,8 +76,8 @@ func (f *Fleet) HasLease() bool {
 	return f.Contains(func(g *Gateway) bool { return f.clock.Now().Before(g.Account.LeaseDeadline()) })
 }
 
-// ComputeSilence returns the time since any gateway last reported in this term.
-func (f *Fleet) ComputeSilence() time.Duration { return f.clock.Since(f.lastReport) }
+// ComputeSilence returns the time since any gateway last sent a message in this term.
+func (f *Fleet) ComputeSilence() time.Duration { return f.clock.Since(f.lastMessage) }
 
 // CountByRegion returns the number of matching gateways in each region that has one.
 func (f *Fleet) CountByRegion(isMatch func(*Gateway) bool) map[string]int {

@@ -153,3 +153,18 @@ func TestSurplusIsKeptWhileRoutesUseIt(t *testing.T) {
 	f.runFor(surplusDelay+500*time.Millisecond, f.Gateways()...)
 	assert.Equal(t, []State{Active, Draining}, f.listStates())
 }
+
+func TestSilenceIsWaitedOutForLongerOnlyAfterSeveralLateReports(t *testing.T) {
+	for lateReportCount, isGivenUp := range map[int]bool{1: true, 8: false} {
+		f := newFixture(2)
+		gateways := f.Gateways()
+		for range lateReportCount {
+			f.runFor(policy.ResponsiveInterval+time.Second/2, gateways[0])
+			f.runFor(time.Second, gateways...)
+		}
+		f.runFor(f.timers.QuotaRelease+time.Second, gateways[0])
+		assert.Equal(t, isGivenUp, gateways[1].State() == Releasing, "lateReportCount = %d", lateReportCount)
+		f.runFor(f.timers.OverloadGrace, gateways[0])
+		assert.Equal(t, Releasing, gateways[1].State())
+	}
+}

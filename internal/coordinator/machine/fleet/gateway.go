@@ -72,11 +72,12 @@ type Gateway struct {
 	// UnexplainedSpend is what a relay has reported beyond the price of its billed bytes. It is not stored.
 	UnexplainedSpend units.Money
 
-	fleet                 *Fleet
-	state                 State
-	stateTime, lastReport time.Time
-	vm                    rental
-	isDirty               bool
+	fleet *Fleet
+	state State
+	// lastMessage is the time of the last report or keepalive.
+	stateTime, lastReport, lastMessage time.Time
+	vm                                 rental
+	isDirty                            bool
 	// isUnverified is set from a leader change until a report agrees with the restored record.
 	isUnverified bool
 	isStraggler  bool
@@ -104,7 +105,7 @@ func (g *Gateway) IsPeer() bool { return g.state >= Active && g.state <= Drainin
 
 // IsServing reports whether the gateway counts toward its region's target.
 func (g *Gateway) IsServing() bool {
-	return g.state == Booting || g.state == Active || g.state == Suspected && !g.isSilentFor(g.fleet.timers.Replacement)
+	return g.state == Booting || g.state == Active || g.state == Suspected && !g.isPresumedDead(g.fleet.timers.Replacement)
 }
 
 // IsResponsive reports whether the gateway has an open stream and has just reported on it.
@@ -115,10 +116,10 @@ func (g *Gateway) IsResponsive() bool {
 // IsUnverified reports whether the gateway was restored and has not reported since.
 func (g *Gateway) IsUnverified() bool { return g.isUnverified }
 
-// isSilentFor reports whether the gateway has not reported for duration while others have.
+// isSilentFor reports whether the gateway has sent nothing for duration while others have.
 func (g *Gateway) isSilentFor(duration time.Duration) bool {
 	clock := g.fleet.clock
-	return clock.HasElapsed(g.lastReport, duration) && clock.Since(g.fleet.partitionEnd) >= duration
+	return clock.HasElapsed(g.lastMessage, duration) && clock.Since(g.fleet.partitionEnd) >= duration
 }
 
 // ComputeSpendRate returns the gateway's recent spend per second.
@@ -159,11 +160,11 @@ func (g *Gateway) ExtendLease(deadline time.Time) {
 // It removes the messages that are not counters from report.
 func (g *Gateway) ApplyReport(report *wire.Report) (previous *wire.Report) {
 	now := g.fleet.clock.Now()
+	g.fleet.recordReportGap(g)
 	g.lastReport = now
-	g.fleet.lastReport = now
+	g.recordMessage()
 	g.isUnverified = false
 	g.UnmarkedCharge = nil // It gets this term's topology, and then confirms no older records.
-	g.Stream.unansweredBytes = 0
 	if report.HasAssignment {
 		g.Stream.unconfirmedFilterBytes = 0
 	}

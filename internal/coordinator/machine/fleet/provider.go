@@ -119,7 +119,8 @@ func (p *Provider) ApplyListing(requestTime time.Time, isListed map[string]bool)
 // hasExited reports whether both the provider and the gateway's silence say that its VM is gone.
 func (p *Provider) hasExited(g *Gateway) bool {
 	isFinalReportDue := g.state == Stopping && p.fleet.clock.Since(g.vm.absentSince) < exitGracePeriod
-	return g.vm.isAbsent && !g.IsResponsive() && !isFinalReportDue
+	return g.vm.isAbsent && !g.IsResponsive() && !isFinalReportDue &&
+		(!g.Stream.isOpen || !p.fleet.IsOverloaded() || g.isSilentFor(2*p.fleet.timers.Suspicion))
 }
 
 // ExpireStops charges the whole lease of each VM whose stop the provider has not confirmed within timeout.

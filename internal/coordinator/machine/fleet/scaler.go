@@ -179,7 +179,7 @@ func (s *Scaler) releaseUnusable(goal Goal, serving map[string]int) {
 			isReplaced := f.CountByRegion((*Gateway).IsActive)[g.Region] >= target
 			needsQuota := serving[g.Region] < target &&
 				(f.CountRented(g.Region) >= goal.CountAvailable(g.Region) || goal.IsAccountFull(g.Region))
-			if isReplaced || needsQuota && (g.state == Overdue || g.isSilentFor(f.timers.QuotaRelease)) {
+			if isReplaced || needsQuota && (g.state == Overdue || g.isPresumedDead(f.timers.QuotaRelease)) {
 				g.DeclareLost(describeSilence(g))
 			}
 		}

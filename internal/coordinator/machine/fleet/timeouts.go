@@ -20,11 +20,12 @@ func ApplyTimeouts(f *Fleet) {
 	if silence >= policy.ResponsiveInterval && silence < f.timers.Persistence {
 		f.partitionEnd = f.clock.Now()
 	}
+	suspicionTimeout := f.timers.Suspicion + min(f.computeOverloadGrace(), f.timers.Suspicion)
 	for _, g := range f.gateways {
 		switch cause := findLossCause(g); {
 		case cause != "":
 			g.DeclareLost(cause)
-		case g.state == Active && g.isSilentFor(f.timers.Suspicion):
+		case g.state == Active && g.isSilentFor(suspicionTimeout):
 			f.owner.AddEvent("gateway_suspected", "gateway %s in %s is silent", g.ID, g.Region)
 			g.become(Suspected)
 		case g.state == Booting && f.clock.HasElapsed(g.stateTime, f.Regions.computeBootTimeout(g.Region)):
@@ -43,9 +44,9 @@ func findLossCause(g *Gateway) string {
 		return "its VM is no longer running"
 	case g.state == Overdue && f.clock.HasElapsed(g.stateTime, (maxBootTimeouts-1)*f.Regions.computeBootTimeout(g.Region)):
 		return describeSilence(g)
-	case g.state == Stopping && f.clock.HasElapsed(g.stateTime, finalReportTimeout):
-		return fmt.Sprintf("no final report within %v", finalReportTimeout)
-	case g.state == Draining && g.isSilentFor(f.timers.Replacement):
+	case g.state == Stopping && f.clock.HasElapsed(g.stateTime, finalReportTimeout+f.computeOverloadGrace()):
+		return fmt.Sprintf("no final report within %v", g.Age().Truncate(time.Second))
+	case g.state == Draining && g.isPresumedDead(f.timers.Replacement):
 		return describeSilence(g)
 	}
 	return ""

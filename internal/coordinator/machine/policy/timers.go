@@ -20,6 +20,9 @@ type Timers struct {
 	// After Suspicion, a silent gateway is routed around. After Replacement, another VM is requested.
 	// After QuotaRelease, its VM is given up if the region has no room for that replacement.
 	Suspicion, Replacement, QuotaRelease time.Duration
+	// OverloadGrace delays the loss of a silent gateway, and the separation of a slow destination, if overload may
+	// explain them.
+	OverloadGrace time.Duration
 	// Absence is how long provider listings must omit a silent gateway before it counts as dead.
 	// UnconfirmedAbsence applies if they are empty, or if the VM is so new that a stale listing would omit it.
 	Absence, UnconfirmedAbsence time.Duration
@@ -49,6 +52,7 @@ func DeriveTimers(scales TimeScales) Timers {
 		Suspicion:          2*time.Second + 2*scales.RoundTrip,
 		Replacement:        replacement,
 		QuotaRelease:       replacement + boot/2,
+		OverloadGrace:      3 * replacement,
 		Absence:            boot / 40,
 		UnconfirmedAbsence: boot,
 		Stop:               5*time.Second + boot,
