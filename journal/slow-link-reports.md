@@ -56,4 +56,4 @@ have a probability of about 2%. The gateways' stops were not logged, so the link
 
 The gateways were released because of a false `vm_slow`. A trial with more receivers compares its windows with one earlier window. At this scale a
 sender needs over 3 s for a chunk, so that window can be almost empty. The job then kept one of eight source VMs, and ran at a sixth of the link's
-slow rate. That happened in four of eight logged runs. It costs time only, and was not changed.
+slow rate. That happened in four of eight logged runs. It costs time only. [overload.md](overload.md#a-slow-link-mistaken-for-slow-vms) has the fix.

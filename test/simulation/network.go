@@ -13,6 +13,9 @@ const (
 	noiseDuration = 30 * time.Second
 	// A link whose factor falls below failedLinkFactor loses the chunks that are in flight on it.
 	failedLinkFactor = 0.5
+	// At a saturated VM, a link keeps a weight of at least minContentionWeight for a mean of contentionDuration.
+	minContentionWeight = 0.4
+	contentionDuration  = 3 * time.Second
 )
 
 // Network is the true state of the links and hosts.
@@ -28,6 +31,9 @@ type Network struct {
 	GrantedCores float64
 	// HostRate, if positive, is the chunk rate at which each job's source gateways run out of CPU.
 	HostRate units.Gbps
+	// VMTrafficRate, if positive, limits the sum of what each VM sends and receives. Routes then get random shares,
+	// and gateways wait for their links and their CPUs at random, as they do on machines whose kernels are the limit.
+	VMTrafficRate units.Gbps
 	// SourceQueueBytes is the payload that a source gateway reports as sent before it pays for it.
 	SourceQueueBytes int64
 	// RetransmissionRate is a further fraction of chunk bytes that is billed but uses no capacity.
@@ -53,6 +59,19 @@ type link struct {
 	noise         float64
 	noiseExpiry   time.Time
 	lastCarryTime time.Time
+
+	// Under Network.VMTrafficRate, these hold until contentionExpiry.
+	contentionExpiry        time.Time
+	weight, waitProbability float64
+}
+
+// updateContention draws how the link fares at a VM that is at its traffic limit.
+func (l *link) updateContention() {
+	if s := l.network.s; !s.Now.Before(l.contentionExpiry) {
+		l.weight = minContentionWeight + (1-minContentionWeight)*s.Random.Float64()
+		l.waitProbability = s.Random.Float64()
+		l.contentionExpiry = s.Now.Add(s.DrawDuration(2 * contentionDuration))
+	}
 }
 
 func newNetwork(s *Simulator) *Network {

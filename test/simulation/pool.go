@@ -19,10 +19,13 @@ type lane struct {
 	size float64
 	// isBacklogged is set if a flow on the lane is limited on it or after it.
 	isBacklogged bool
+	// waitsForTraffic is set at random while the traffic of a pool at either end is at its limit.
+	waitsForTraffic bool
 }
 
 func (l *lane) isNetworkLimited() bool {
-	return l.isBacklogged && (l.capacity.isLimit || l.sender.egress.isLimit || l.receiver.isIngressLimited())
+	return l.isBacklogged &&
+		(l.capacity.isLimit || l.sender.egress.isLimit || l.receiver.isIngressLimited() || l.waitsForTraffic)
 }
 
 // member is a gateway of a pool.
@@ -39,9 +42,9 @@ type member struct {
 
 // pool is the gateways among which credit spreads chunks: all receivers of a region, or one source gateway.
 type pool struct {
-	members                []member
-	lanes                  []*lane
-	egress, ingress, money resource
+	members                         []member
+	lanes                           []*lane
+	egress, ingress, traffic, money resource
 	// cpu is in nanoseconds, and limits only transcoding.
 	cpu resource
 	// receivedBytes counts chunk bytes. receivedCost and sentCost are those of one hop, in nanodollars.
@@ -90,6 +93,7 @@ func (p *pool) setCapacities(s *Simulator, billingFactor, chunkSize float64) {
 		p.money.remaining += m.balance
 		p.egress.remaining += m.weight * float64(m.Region.VMEgress.BytesIn(s.Conditions.Step))
 		p.ingress.remaining += m.weight * float64(m.Region.VMIngress.BytesIn(s.Conditions.Step))
+		p.traffic.remaining += m.weight * float64(s.Network.VMTrafficRate.BytesIn(s.Conditions.Step))
 		p.cpu.remaining += m.weight * cmp.Or(s.Network.GrantedCores, m.Region.VMCores) * float64(s.Conditions.Step)
 		m.Counters.MeasuredCores = s.Network.GrantedCores
 	}

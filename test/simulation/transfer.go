@@ -181,6 +181,15 @@ func (t *transfer) addFlow(supply *supply, tree *tree) {
 		f.lanes = append(f.lanes, l)
 		f.usages = append(f.usages, usage{&sender.money, float64(link.price) * t.billingFactor},
 			usage{&l.capacity, wireFactor}, usage{&sender.egress, wireFactor}, usage{&l.receiver.ingress, wireFactor})
+		if t.s.Network.VMTrafficRate > 0 {
+			link.updateContention()
+			f.usages = append(f.usages, usage{&sender.traffic, wireFactor}, usage{&l.receiver.traffic, wireFactor})
+		}
+	}
+	if t.s.Network.VMTrafficRate > 0 && len(tree.links) > 0 {
+		yielded := f.demand * (1 - tree.links[0].weight)
+		f.demand -= yielded
+		f.spareDemand = max(f.spareDemand, 0) + yielded
 	}
 	t.addStoreUsages(f)
 }
@@ -272,6 +281,10 @@ func (t *transfer) recordFlow(f *flow) {
 			continue
 		}
 		isLimit := l.capacity.isLimit || l.sender.egress.isLimit || l.sender.money.isLimit || l.receiver.ingress.isLimit
+		if l.sender.traffic.isLimit || l.receiver.traffic.isLimit {
+			isLimit = true
+			l.waitsForTraffic = t.s.Random.Float64() < l.link.waitProbability
+		}
 		l.isBacklogged = l.isBacklogged || isLimit || l.receiver.waitsForStore ||
 			slices.ContainsFunc(f.lanes[:index], func(child *lane) bool {
 				return child.sender == l.receiver && child.isBacklogged

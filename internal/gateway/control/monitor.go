@@ -14,7 +14,7 @@ import (
 // searchDelay is five of the leader's heartbeat intervals.
 const searchDelay = 2 * time.Second
 
-var errStreamSuperseded = fmt.Errorf("no directive received for %v, and a leader answers on a new connection", searchDelay)
+var errStreamSuperseded = fmt.Errorf("no directive received for %v, and a leader answers elsewhere", searchDelay)
 
 // A monitor ends a silent stream only once a new connection has reached a leader. Overload at either end delays
 // a handshake more than a directive, so the stream carries reports meanwhile. See journal/overload.md.

@@ -81,6 +81,8 @@ func (o *Observation) FindBottleneck() (solver.BottleneckKind, string) {
 	case isBelowQuote && cpuBoundRegion != "":
 		// A saturated CPU also slows links at times, and the plans that follow it take it for a VM's egress limit.
 		return describeCPULimit(cpuBoundRegion)
+	case isBelowQuote && o.Estimator.GetScale() < 1:
+		return solver.KindLink, "the VMs and their links, which all carry less than the profile states"
 	case isOnPlan:
 		// The plan in force is solved for a fixed fleet, which it would name.
 		limit := cmp.Or(o.Target.Bottleneck, o.Record.Job.AdmittedPlan.GetBottleneck())

@@ -17,6 +17,8 @@ const (
 	minSettledWeight = 2
 	// A sample that differs from the estimate by stepChange replaces it.
 	stepChange = 0.1
+	// A rate of significantGain times an earlier limit proves that this limit is gone.
+	significantGain = 1.3
 	// driftWindowCount is the time constant with which an unused estimate is forgotten.
 	driftWindowCount = 7200
 )
@@ -27,6 +29,8 @@ type capacity struct {
 	// weight is the confidence: the number of samples at the limit that rate averages.
 	weight   int
 	headroom float64
+	// limitRate is the estimate after the last sample at the limit, or zero.
+	limitRate units.Gbps
 	// lastSample is the previous rate that was recorded.
 	lastSample units.Gbps
 	// fullLoadCount counts the samples since the last limit in which the resource carried about its estimate.
@@ -57,6 +61,7 @@ func (c *capacity) recordLimit(rate units.Gbps) {
 	}
 	c.weight = min(c.weight+1, maxSampleWeight)
 	c.rate += (rate - c.rate) / units.Gbps(c.weight)
+	c.limitRate = c.rate
 	c.bestRate = max(c.bestRate, c.rate)
 	c.headroom = minHeadroom
 	c.fullLoadCount = 0
@@ -76,6 +81,11 @@ func (c *capacity) recordLoad(rate units.Gbps) {
 		c.headroom = min(2*c.headroom, maxHeadroom)
 	}
 	c.rate = rate
+	// A fleet that has shrunk to fit a low limit could prove the rest of a recovery only in many steps.
+	if c.limitRate > 0 && c.limitRate < outageShare*c.prior && rate > significantGain*c.limitRate {
+		c.rate = max(rate, c.prior)
+		c.limitRate = 0
+	}
 	c.weight = 0
 	c.bestRate = max(c.bestRate, rate)
 }

@@ -52,6 +52,13 @@ func HasSlowLinks[V any](e *Estimator, region string, links map[profile.LinkKey]
 		})
 }
 
+// HasFastLink reports whether a link to region has not been slow since it last proved its rate.
+func HasFastLink[V any](e *Estimator, region string, links map[profile.LinkKey]V) bool {
+	return slices.ContainsFunc(sortLinks(links), func(key profile.LinkKey) bool {
+		return key.Dst == region && !e.IsReportedSlow(key)
+	})
+}
+
 // computeProfileShare returns the present capacity of the links to region, as a fraction of the profile's.
 func computeProfileShare[V any](e *Estimator, region string, links map[profile.LinkKey]V) float64 {
 	var capacity, prior units.Gbps

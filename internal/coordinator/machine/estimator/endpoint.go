@@ -68,7 +68,7 @@ func (e *endpoints) computeRate() (units.Gbps, bool) {
 	return sum / rateWindowCount, len(e.recentRates) == rateWindowCount
 }
 
-func (e *endpoints) applyWindow(o *Observation, w *timeWindow, isLinkShort bool) {
+func (e *endpoints) applyWindow(o *Observation, w *timeWindow, isNetworkTheLimit bool) {
 	e.soleBottleneckIndex = e.findSoleBottleneck(w)
 	e.cpuBoundRegion = ""
 	if longest, waitShare := e.findLongestWait(w); longest.IsCPUBound && waitShare >= busyShare {
@@ -92,7 +92,7 @@ func (e *endpoints) applyWindow(o *Observation, w *timeWindow, isLinkShort bool)
 		if e.limit != nil {
 			e.reviseLimit(min(rate, source.payloadRate), w) // The mean may include windows with more VMs.
 		}
-	case isLinkShort || source.moneyWait > busyShare*float64(source.vmCount):
+	case isNetworkTheLimit || source.moneyWait > busyShare*float64(source.vmCount):
 		e.shortfall = nil
 	default:
 		e.extendShortfall(o, w, rate)

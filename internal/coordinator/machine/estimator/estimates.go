@@ -56,6 +56,8 @@ type Probe struct {
 	// Rate is the load per VM that saturates the resource.
 	Rate     units.Gbps
 	Headroom float64
+	// BestRate is the highest estimate so far, and at least the profile's rate. It is zero if it is not known.
+	BestRate units.Gbps
 }
 
 // Estimates is a snapshot of an Estimator, for plans of several horizons.
@@ -68,6 +70,8 @@ type Estimates struct {
 	// SuspectedLinks holds the untested links of the regions that several persistent cuts have in common.
 	SuspectedLinks []profile.LinkKey
 
+	// scale applies to the probes, and through ApplyScale to all capacities but Best.
+	scale      units.Gbps
 	network    *profile.Profile
 	cuts       []profile.LinkKey
 	linkProbes map[profile.LinkKey]Probe
@@ -79,17 +83,53 @@ type Estimates struct {
 // GetLinkProbe returns the present probe of a link.
 func (s *Estimates) GetLinkProbe(key profile.LinkKey) Probe {
 	if probe, isKnown := s.linkProbes[key]; isKnown {
-		return probe
+		return s.scaleProbe(probe)
 	}
-	return Probe{Rate: getLinkPrior(s.network, key), Headroom: initialHeadroom}
+	prior := getLinkPrior(s.network, key)
+	return s.scaleProbe(Probe{Rate: prior, Headroom: initialHeadroom, BestRate: prior})
 }
 
 // GetPortProbe returns the present probe of a VM's egress or ingress.
 func (s *Estimates) GetPortProbe(id Port) Probe {
 	if probe, isKnown := s.portProbes[id]; isKnown {
-		return probe
+		return s.scaleProbe(probe)
 	}
-	return Probe{Rate: getPortPrior(s.network, id), Headroom: minHeadroom}
+	prior := getPortPrior(s.network, id)
+	return s.scaleProbe(Probe{Rate: prior, Headroom: minHeadroom, BestRate: prior})
+}
+
+func (s *Estimates) scaleProbe(probe Probe) Probe {
+	if s.scale < 1 {
+		probe.Rate *= s.scale
+		probe.Headroom = max(probe.Headroom, initialHeadroom)
+	}
+	return probe
+}
+
+// ApplyScale returns the estimates for a plan. While the job's VMs carry only a part of their rates, every link and VM
+// of the profile has that part, so that those which the job has not tried look no better.
+func (s *Estimates) ApplyScale() *Estimates {
+	if s.scale == 1 {
+		return s
+	}
+	scaled := *s
+	for _, capacities := range []*Capacities{&scaled.Present, &scaled.Persistent, &scaled.FaultFree} {
+		all := newCapacities()
+		for _, described := range s.network.Links {
+			rate, isEstimated := capacities.Links[described.LinkKey]
+			if !isEstimated {
+				rate = getLinkPrior(s.network, described.LinkKey)
+			}
+			all.Links[described.LinkKey] = s.scale * rate
+		}
+		for _, region := range s.network.Regions {
+			egress, ingress := Port{Region: region.Name}, Port{Region: region.Name, IsIngress: true}
+			all.setPortRate(egress, s.scale*cmp.Or(capacities.Egress[region.Name], getPortPrior(s.network, egress)))
+			all.setPortRate(ingress, s.scale*cmp.Or(capacities.Ingress[region.Name], getPortPrior(s.network, ingress)))
+		}
+		capacities.Links, capacities.Egress, capacities.Ingress = all.Links, all.Egress, all.Ingress
+	}
+	return &scaled
 }
 
 // RaiseLowerBounds returns a copy in which each link without an outage whose estimate is a lower bound has
@@ -113,8 +153,8 @@ func (s *Estimates) ComputeDrift(earlier *Estimates, getWeight func(profile.Link
 		rate := s.FaultFree.Links[key]
 		drift += computeDeviation(rate, cmp.Or(earlier.FaultFree.Links[key], getLinkPrior(s.network, key))) * getWeight(key)
 	}
-	for id, probe := range s.portProbes {
-		drift = max(drift, computeDeviation(probe.Rate, earlier.GetPortProbe(id).Rate))
+	for id := range s.portProbes {
+		drift = max(drift, computeDeviation(s.GetPortProbe(id).Rate, earlier.GetPortProbe(id).Rate))
 	}
 	return drift
 }
@@ -122,6 +162,7 @@ func (s *Estimates) ComputeDrift(earlier *Estimates, getWeight func(profile.Link
 // BuildEstimates returns a snapshot in which outages of at least persistence are persistent.
 func BuildEstimates(e *Estimator, now time.Time, persistence time.Duration) *Estimates {
 	s := &Estimates{
+		scale:      units.Gbps(e.congestion.scale),
 		network:    e.network,
 		cuts:       e.ListCuts(),
 		FaultFree:  newCapacities(),
@@ -134,14 +175,14 @@ func BuildEstimates(e *Estimator, now time.Time, persistence time.Duration) *Est
 	for key, l := range e.links {
 		s.FaultFree.Links[key] = l.rate
 		s.Best.Links[key] = l.bestRate
-		s.linkProbes[key] = Probe{Rate: l.rate, Headroom: l.headroom}
+		s.linkProbes[key] = Probe{Rate: l.rate, Headroom: l.headroom, BestRate: l.bestRate}
 		if l.fullLoadCount >= lowerBoundWindowCount {
 			s.lowerBoundLinks = append(s.lowerBoundLinks, key)
 		}
 	}
 	for id, p := range e.ports {
 		rate := max(p.rate, min(p.rate*slowVMLoad, p.prior))
-		s.portProbes[id] = Probe{Rate: rate, Headroom: p.headroom}
+		s.portProbes[id] = Probe{Rate: rate, Headroom: p.headroom, BestRate: p.bestRate}
 		s.Best.setPortRate(id, p.bestRate)
 		if p.hasOutage(now, 0) {
 			s.portProbes[id] = Probe{Rate: rate, Headroom: max(float64(p.prior/rate)-1, maxHeadroom)}
@@ -158,7 +199,7 @@ func BuildEstimates(e *Estimator, now time.Time, persistence time.Duration) *Est
 		}
 	}
 	for region, trial := range e.trials {
-		if !trial.isOver() {
+		if trial.needsVMs() {
 			s.TrialVMs[region] = trial.trialVMCount
 		}
 	}
@@ -244,7 +285,9 @@ func ImportLinks(e *Estimator, stored []*wire.LinkEstimate, cutStart, now time.T
 	for _, estimate := range stored {
 		key := profile.LinkKey{Src: estimate.Link.Src, Dst: estimate.Link.Dst}
 		if estimate.GbpsPerVm > 0 {
-			e.getLink(key).rate = units.Gbps(estimate.GbpsPerVm)
+			l := e.getLink(key)
+			l.rate = units.Gbps(estimate.GbpsPerVm)
+			l.limitRate = l.rate
 		} else if !e.reachability.isCut(key) {
 			e.reachability.addCut(key, cutStart, now)
 		}

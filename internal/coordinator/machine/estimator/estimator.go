@@ -75,6 +75,7 @@ type Estimator struct {
 	endpoints    endpoints
 	overhead     overhead
 	stragglers   stragglers
+	congestion   congestion
 	// stallStart is zero unless all links have stopped at once.
 	stallStart time.Time
 	// resumeTime is when windows count again after a stall.
@@ -88,6 +89,7 @@ func New(network *profile.Profile, locationRegions []string) *Estimator {
 		links:        map[profile.LinkKey]*link{},
 		ports:        map[Port]*port{},
 		trials:       map[string]*ingressTrial{},
+		congestion:   congestion{scale: 1},
 		reachability: newReachability(),
 		endpoints:    endpoints{regions: locationRegions},
 	}
@@ -138,10 +140,15 @@ func (e *Estimator) Observe(o *Observation) (findings Findings) {
 			findings.addEvent("link_recovered", "link %v is used again", key)
 		}
 	}
+	if e.congestion.applyWindow(o, w, e.endpoints.regions) {
+		findings.addEvent("vms_saturated", "the VMs carry only %.0f%% of the profile's rates", 100*e.congestion.scale)
+	}
 	ports := e.observePorts(o, w)
 	e.observeLinks(o, w, ports, &findings)
-	e.advanceTrials(o, w, ports, &findings)
-	e.endpoints.applyWindow(o, w, shortLinkCount > 0)
+	if !e.congestion.isActive() {
+		e.advanceTrials(o, w, ports, &findings)
+	}
+	e.endpoints.applyWindow(o, w, shortLinkCount > 0 || e.congestion.isActive() && e.congestion.isLoaded)
 	// Heartbeats and handshakes would dominate while few chunks flow.
 	if deliveredShare >= outageShare {
 		e.overhead.applyWindow(w)
@@ -183,7 +190,7 @@ func (e *Estimator) observePorts(o *Observation, w *timeWindow) map[Port]portEvi
 		}
 	}
 	for id, evidence := range ports {
-		if region := w.regions[id.Region]; region.vmCount > 0 && !region.isUnsettled {
+		if region := w.regions[id.Region]; region.vmCount > 0 && !region.isUnsettled && !e.congestion.isActive() {
 			e.getPort(id).applyEvidence(o.Now, evidence, region.vmCount)
 			if id.IsIngress {
 				e.getPort(id).scaleWithLinks(evidence.links, e.links)
@@ -209,7 +216,7 @@ func (e *Estimator) observeLinks(o *Observation, w *timeWindow, ports map[Port]p
 		wasSlow := l.slowdown != nil
 		if o.PlannedRates[key] > 0 && w.isObservable(key) && !e.IsCut(key) {
 			vmCount := units.Gbps(w.regions[key.Src].vmCount)
-			l.applyEvidence(o.Now, linkEvidence{
+			evidence := linkEvidence{
 				rate:         w.links[key].rate / vmCount,
 				plannedRate:  o.PlannedRates[key] / vmCount,
 				limitedShare: w.computeLimitedShare(key),
@@ -218,7 +225,8 @@ func (e *Estimator) observeLinks(o *Observation, w *timeWindow, ports map[Port]p
 				hasFullVM:    e.hasFullPort(key, w, ports, (*port).computeFullRate),
 				hasVMAtPeak:  e.hasFullPort(key, w, ports, (*port).computePeakThreshold),
 				isStarved:    e.sharesRouteWithOutage(key, o.Routes),
-			})
+			}
+			l.applyEvidence(o.Now, e.congestion.discountEvidence(evidence, l))
 		} else {
 			l.loadedWindowCount = 0
 			l.recordIdleWindow()
@@ -226,17 +234,17 @@ func (e *Estimator) observeLinks(o *Observation, w *timeWindow, ports map[Port]p
 		if l.slowdown != nil && l.slowdown.hasExpired(o.Now, minOutageMemory) {
 			l.slowdown = nil
 		}
-		reportSlowdown(key, l, wasSlow, findings)
+		reportSlowdown(key, l, wasSlow, units.Gbps(e.congestion.scale), findings)
 	}
 }
 
 // reportSlowdown adds the event for a slowdown that has begun, is being tested or has proved to be over.
-func reportSlowdown(key profile.LinkKey, l *link, wasSlow bool, findings *Findings) {
+func reportSlowdown(key profile.LinkKey, l *link, wasSlow bool, scale units.Gbps, findings *Findings) {
 	switch isSlow := l.slowdown != nil; {
 	case isSlow && !wasSlow:
 		// The counters of a slow link equal those of slow senders.
 		findings.addEvent("link_slow", "link %v delivers only %v per VM; the link is slow, or its senders in %s are",
-			key, l.slowdown.rate, key.Src)
+			key, scale*l.slowdown.rate, key.Src)
 	case isSlow || l.recoveryRate == 0:
 	case l.fastWindowCount >= recoveryWindowCount:
 		l.recoveryRate = 0
@@ -265,34 +273,12 @@ func (e *Estimator) hasFullPort(
 	return false
 }
 
-// advanceTrials starts a trial at each destination whose links are all persistently slow, and evaluates it.
-func (e *Estimator) advanceTrials(o *Observation, w *timeWindow, ports map[Port]portEvidence, findings *Findings) {
-	isHealthy := func(key profile.LinkKey) bool { return !e.links[key].isPersistentlySlow(o.Now, o.Timers.Persistence) }
-	for _, region := range e.endpoints.regions[1:] {
-		id := Port{Region: region, IsIngress: true}
-		evidence := ports[id]
-		vmCount := w.regions[region].vmCount
-		p := e.getPort(id)
-		isSlow := p.hasOutage(o.Now, o.Timers.Persistence/unprovenDivisor) || !slices.ContainsFunc(evidence.links, isHealthy)
-		switch trial := e.trials[region]; {
-		case trial == nil && vmCount > 0 && evidence.rate > 0 && isSlow:
-			e.trials[region] = newIngressTrial(o.Now, vmCount, evidence.rate, p.prior*units.Gbps(vmCount))
-		case trial == nil || w.regions[region].isUnsettled:
-		case !trial.isOver() && o.Now.Sub(trial.start) > o.Timers.Persistence+o.Timers.Handshake:
-			trial.windowCount = trialWindowCount // The region has no further VM, or the job cannot afford one.
-		case trial.applyWindow(vmCount, evidence.rate):
-			p.outageStart = time.Time{}
-			p.recordLimit(trial.initialRate / units.Gbps(trial.initialVMCount))
-			for key, l := range e.links {
-				if key.Dst == region {
-					*l = link{capacity: newCapacity(l.bestRate, initialHeadroom), maxPlannedRate: l.maxPlannedRate}
-				}
-			}
-			findings.addEvent("vm_slow", "each VM in %s receives only %v", region, p.rate)
-		case !trial.isOver() && vmCount == trial.initialVMCount && evidence.rate > trialGain*trial.initialRate:
-			delete(e.trials, region)
-		}
-	}
+// GetScale returns the part of all estimates that the job's VMs carry together.
+func (e *Estimator) GetScale() float64 { return e.congestion.scale }
+
+// MayBeCongested reports whether the job's own load may explain slow links.
+func (e *Estimator) MayBeCongested() bool {
+	return e.congestion.isActive() || !e.congestion.hasRampedUp
 }
 
 // IsStalled reports whether all links have stopped at once.

@@ -31,6 +31,8 @@ type fixture struct {
 type traffic struct {
 	rate                     units.Gbps
 	isLimited, isUnreachable bool
+	// isCPUBound applies to the sender.
+	isCPUBound bool
 }
 
 func newFixture() *fixture {
@@ -43,6 +45,7 @@ func newFixture() *fixture {
 		Now:          time.Unix(1e9, 0),
 		Timers:       policy.DeriveTimers(policy.TimeScales{Boot: time.Minute}),
 		PlannedRates: map[profile.LinkKey]units.Gbps{firstHop: profileRate, secondHop: profileRate},
+		Routes:       [][]profile.LinkKey{{firstHop, secondHop}},
 		DialedLinks:  map[profile.LinkKey]bool{firstHop: true, secondHop: true},
 	}}
 	for _, region := range network.Regions {
@@ -59,9 +62,13 @@ func (f *fixture) runWindows(count int, first, second traffic) {
 		for index := range f.observation.Gateways {
 			g := &f.observation.Gateways[index]
 			report := &wire.Report{UptimeNanos: g.Counters.UptimeNanos + int64(WindowDuration)}
+			report.WaitTimes = &wire.WaitTimes{CpuNanos: g.Counters.WaitTimes.GetCpuNanos()}
 			for key, sample := range map[profile.LinkKey]traffic{firstHop: first, secondHop: second} {
 				if key.Src == g.Region {
 					report.Links = append(report.Links, addTraffic(g.Counters.FindLink(key.Dst), key.Dst, sample))
+				}
+				if key.Src == g.Region && sample.isCPUBound {
+					report.WaitTimes.CpuNanos += int64(WindowDuration)
 				}
 			}
 			g.Counters = report
@@ -286,4 +293,49 @@ func TestLinkThatStaysSlowIsNeverReportedAsRecovered(t *testing.T) {
 			assert.True(t, f.IsReportedSlow(firstHop))
 		})
 	}
+}
+
+func TestSendersThatLackCPUTimeLowerNeitherTheirLinkNorAnEndpoint(t *testing.T) {
+	f := newFixture()
+	f.observation.PlannedThroughput = profileRate
+	for _, isLimited := range []bool{true, false} {
+		f.runWindows(2*int(f.observation.Timers.Persistence/WindowDuration), traffic{rate: 2.5, isLimited: isLimited},
+			traffic{rate: 2.5, isLimited: isLimited, isCPUBound: true})
+		assert.InEpsilon(t, 4, float64(f.EstimateLinkRate(secondHop)), 0.01)
+		assert.Nil(t, f.buildEstimates().FaultFree.Endpoint)
+		assert.Less(t, f.GetScale(), 1.0)
+	}
+}
+
+func TestSlowLinkThatConfirmsInBurstsIsNotMistakenForSlowVMs(t *testing.T) {
+	const burstWindowCount, slowRate = 4, profileRate / 20
+	for firstWindow := range burstWindowCount {
+		f := newFixture()
+		f.observation.Timers = policy.DeriveTimers(policy.TimeScales{})
+		f.observation.ChunkBytes = slowRate.BytesIn(burstWindowCount * WindowDuration)
+		wasTried := false
+		for window := firstWindow; window < 120; window++ {
+			sample := traffic{rate: slowRate / 100, isLimited: true}
+			if window%burstWindowCount == 0 {
+				sample.rate = burstWindowCount * slowRate
+			}
+			f.runWindows(1, traffic{rate: sample.rate}, sample)
+			if f.buildEstimates().TrialVMs["east"] > 1 && !wasTried {
+				wasTried = true
+				f.observation.Gateways = append(f.observation.Gateways,
+					Gateway{ID: "added", Region: "east", Counters: &wire.Report{}, IsResponsive: true, Age: time.Hour})
+			}
+		}
+		assert.True(t, wasTried)
+		assert.Empty(t, f.buildEstimates().TrialVMs)
+		assert.NotContains(t, f.eventKinds, "vm_slow", "firstWindow = %d", firstWindow)
+	}
+}
+
+func TestLowEstimateReturnsToTheProfileOnceItsLimitIsGone(t *testing.T) {
+	f := newFixture()
+	f.runWindows(5, traffic{rate: 1.2}, traffic{rate: 1.2, isLimited: true})
+	assert.InEpsilon(t, 1.2, float64(f.EstimateLinkRate(secondHop)), 0.01)
+	f.runWindows(3, traffic{rate: 1.7}, traffic{rate: 1.7})
+	assert.InEpsilon(t, 4, float64(f.EstimateLinkRate(secondHop)), 0.01)
 }

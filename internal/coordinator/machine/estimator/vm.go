@@ -1,7 +1,6 @@
 package estimator
 
 import (
-	"math"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -19,9 +18,6 @@ const (
 	commonShortfallShare = 0.85
 	// If most links to a VM have less than overstatedShare of their profile rates, its own rate is doubted as well.
 	overstatedShare = 0.6
-	// A trial is evaluated trialWindowCount windows after its VMs joined, and succeeds if the rate rose by trialGain.
-	trialWindowCount = 4
-	trialGain        = 1.3
 )
 
 // Port is the egress or the ingress of a region's VMs.
@@ -67,7 +63,7 @@ func (p *port) applyEvidence(now time.Time, e portEvidence, vmCount int) {
 	rate := e.rate / units.Gbps(vmCount)
 	isShort := len(e.links) > 1 && e.shortLinkCount == len(e.links) && rate > 0
 	switch {
-	case !p.outageStart.IsZero() && rate > trialGain*p.rate:
+	case !p.outageStart.IsZero() && rate > significantGain*p.rate:
 		*p = port{capacity: newCapacity(p.prior, minHeadroom)}
 	case isShort && p.wasShort:
 		previousEstimate := p.rate
@@ -104,33 +100,4 @@ func (p *port) scaleWithLinks(keys []profile.LinkKey, links map[profile.LinkKey]
 // hasOutage reports whether the estimate has been in an outage for at least minAge.
 func (p *port) hasOutage(now time.Time, minAge time.Duration) bool {
 	return !p.outageStart.IsZero() && now.Sub(p.outageStart) >= minAge
-}
-
-// ingressTrial tells a slow receiver from slow links, which look alike, by adding receivers.
-type ingressTrial struct {
-	start                        time.Time
-	initialVMCount, trialVMCount int
-	initialRate                  units.Gbps
-	windowCount                  int
-	hasSucceeded                 bool
-}
-
-// newIngressTrial returns a trial with the VMs that would carry expectedRate, if vmCount can only carry rate.
-func newIngressTrial(now time.Time, vmCount int, rate, expectedRate units.Gbps) *ingressTrial {
-	count := math.Ceil(float64(vmCount) * float64(expectedRate/rate))
-	return &ingressTrial{
-		start: now, initialVMCount: vmCount, trialVMCount: int(min(count, math.MaxInt32)), initialRate: rate,
-	}
-}
-
-func (t *ingressTrial) isOver() bool { return t.hasSucceeded || t.windowCount >= trialWindowCount }
-
-// applyWindow reports whether the window proves that the receivers were the limit.
-func (t *ingressTrial) applyWindow(vmCount int, rate units.Gbps) bool {
-	if t.isOver() || vmCount <= t.initialVMCount {
-		return false
-	}
-	t.windowCount++
-	t.hasSucceeded = rate > trialGain*t.initialRate
-	return t.hasSucceeded
 }

@@ -8,8 +8,14 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// settlingTime is how long a new gateway needs to connect to its peers and reach its rate.
-const settlingTime = 1500 * time.Millisecond
+const (
+	// settlingTime is how long a new gateway needs to connect to its peers and reach its rate.
+	settlingTime = 1500 * time.Millisecond
+	// One unmeasured gateway per measuredVMsPerMissingVM changes a region's rates by about as much as noise does.
+	measuredVMsPerMissingVM = 32
+	// A region is CPU-bound if its gateways wait for their CPUs for cpuBoundShare of the time. Its slower half can be.
+	cpuBoundShare = 1.0 / 3
+)
 
 // linkSample sums one window over the gateways that send on a link.
 type linkSample struct {
@@ -22,13 +28,17 @@ type linkSample struct {
 // regionSample sums one window over a region's gateways.
 type regionSample struct {
 	// vmCount counts the gateways that were measured for the whole window.
-	vmCount int
-	// isUnsettled is set if another gateway was silent, new or missing, which may have slowed the region's links.
+	vmCount, unmeasuredVMCount int
+	// idleVMCount counts the measured gateways that had neither a task nor a chunk.
+	idleVMCount int
+	// isUnsettled is set if other gateways were silent, new or missing, which may have slowed the region's links.
 	isUnsettled bool
 	payloadRate units.Gbps
 	// The waits are mean numbers of waiting gateways.
 	storeWait, cpuWait, moneyWait float64
 }
+
+func (r regionSample) isCPUBound() bool { return r.cpuWait > cpuBoundShare*float64(r.vmCount) }
 
 // gatewaySample is one gateway's window.
 type gatewaySample struct {
@@ -63,14 +73,15 @@ func (s *sampler) closeWindow(o *Observation, network *profile.Profile) *timeWin
 		previous := s.previous[g.ID]
 		if previous == nil || !g.IsResponsive || g.Age < settlingTime || g.Counters.UptimeNanos <= previous.UptimeNanos {
 			region := w.regions[g.Region]
-			region.isUnsettled = true
+			region.unmeasuredVMCount++
 			w.regions[g.Region] = region
 			continue
 		}
 		w.addGateway(g, previous, network)
 	}
 	for name, region := range w.regions {
-		region.isUnsettled = region.isUnsettled || region.vmCount < int(o.PlannedVMs[name])
+		missingCount := max(region.unmeasuredVMCount, int(o.PlannedVMs[name])-region.vmCount)
+		region.isUnsettled = missingCount*measuredVMsPerMissingVM > region.vmCount
 		w.regions[name] = region
 	}
 	s.previous = latest
@@ -85,6 +96,9 @@ func (w *timeWindow) addGateway(g Gateway, previous *wire.Report, network *profi
 	}
 	region := w.regions[g.Region]
 	region.vmCount++
+	if current.Idle {
+		region.idleVMCount++
+	}
 	region.payloadRate += units.ComputeRate(units.Bytes(current.PayloadBytes-previous.PayloadBytes), duration)
 	region.storeWait += computeWaitShare((*wire.WaitTimes).GetStoreNanos)
 	region.cpuWait += computeWaitShare((*wire.WaitTimes).GetCpuNanos)

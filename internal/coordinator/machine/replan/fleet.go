@@ -44,7 +44,7 @@ type Prices struct {
 
 // Target is the fleet that a job should have, and the terms of its fault-free plan. It is never modified.
 type Target struct {
-	// VMs includes spares, detours and trials.
+	// VMs includes spares, detours, trials and the VMs that are retained during a shortfall.
 	VMs      map[string]int
 	Prices   Prices
 	WireRate units.Gbps
@@ -67,6 +67,8 @@ type Target struct {
 	isProvisional bool
 	// outageCount is the number of outages that the plan avoids.
 	outageCount int
+
+	shortfall shortfall
 
 	// rates is set if the fleet of a job with a floor was chosen by its profit.
 	rates rateRange
@@ -209,7 +211,9 @@ func solveFleet(r *Request) (*Target, error) {
 		setBottleneck(target, r.buildQuoteRequest(capacities), q)
 		detour := findProfitableDetour(r, target)
 		target.hasProfitableDetour = !isWithin(detour, target.requiredVMs)
-		target.VMs = mergeVMs(addSpares(r, target), findDetour(r, target), detour, listAffordableTrials(r, target))
+		target.shortfall = trackShortfall(r, target)
+		target.VMs = mergeVMs(addSpares(r, target), findDetour(r, target), detour, listAffordableTrials(r, target),
+			listRetainedVMs(r, target))
 		return target, nil
 	}
 	optimistic := r.buildOptimisticRequest()

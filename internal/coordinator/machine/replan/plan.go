@@ -114,7 +114,7 @@ func buildPlan(r *Request, q *quote.Quote, target *Target) *Plan {
 			route.MaxGbps = 0
 		}
 	}
-	addHeadroom(plan, r.estimates)
+	addHeadroom(plan, r.estimates, target.isLoose)
 	work := r.job.Expected
 	plan.Message.TranscodedShare = work.Transcoding.Share
 	budget := target.maxCost - r.job.Quote.Spent - q.Cost.Store
@@ -191,7 +191,8 @@ func (p *Plan) sumPortRates() map[estimator.Port]units.Gbps {
 
 // addHeadroom lets flow control, and not an estimate, limit the routes that cross a saturated link or VM.
 // A route below the mean price may take all of that resource's headroom, because probing then saves money too.
-func addHeadroom(plan *Plan, estimates *estimator.Estimates) {
+// Under a loose cap, it reaches up to the best rate seen, so that an estimate that is too low costs no time.
+func addHeadroom(plan *Plan, estimates *estimator.Estimates, isLoose bool) {
 	portRates := plan.sumPortRates()
 	meanPrice := plan.computeMeanPrice()
 	for _, route := range plan.Message.Routes {
@@ -201,6 +202,9 @@ func addHeadroom(plan *Plan, estimates *estimator.Estimates) {
 			maxLoad = route.Gbps
 		}
 		applyProbe := func(probe estimator.Probe, load units.Gbps, region string) {
+			if isLoose {
+				probe.Headroom = max(probe.Headroom, float64(probe.BestRate/probe.Rate)-1)
+			}
 			if load >= saturationShare*probe.Rate*units.Gbps(plan.Message.Vms[region]) {
 				maxExcess = min(maxExcess, probe.Headroom*min(float64(load), maxLoad))
 			}

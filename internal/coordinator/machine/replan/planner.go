@@ -129,7 +129,7 @@ func (p *Planner) RequestIfDue(now Snapshot, describeJob func() Job) *Request {
 
 func (p *Planner) issueRequest(kind scope, now Snapshot, job Job) *Request {
 	p.pending = &Request{
-		JobID: p.jobID, scope: kind, cause: p.cause, job: job,
+		JobID: p.jobID, scope: kind, now: now.Now, cause: p.cause, job: job,
 		vms: now.VMs, estimates: now.Estimates, timers: now.Timers, target: p.target, plan: p.plan,
 	}
 	p.cause = ""
@@ -153,6 +153,9 @@ func (p *Planner) isFleetDue(now Snapshot) bool {
 		return true
 	}
 	last := p.lastFleet
+	if end := p.target.shortfall.retentionEnd; last.Now.Before(end) && !now.Now.Before(end) {
+		return true
+	}
 	before := last.Estimates
 	after := now.Estimates
 	mayNeedDetour := p.target.isLoose || p.target.costElasticity > 0

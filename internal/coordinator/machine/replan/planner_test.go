@@ -145,7 +145,7 @@ func TestDearRouteGetsOnlyItsShareOfTheHeadroom(t *testing.T) {
 			Routes: []*hopcopyv1.Route{cheap, dear}, Vms: map[string]int32{directLink.Src: 1, directLink.Dst: 1},
 		},
 		LinkRates: map[profile.LinkKey]units.Gbps{directLink: probe.Rate},
-	}, f.snapshot.Estimates)
+	}, f.snapshot.Estimates, false)
 	assert.InEpsilon(t, probe.Headroom*float64(probe.Rate), cheap.MaxGbps-cheap.Gbps, 1e-9)
 	assert.InEpsilon(t, probe.Headroom*dear.Gbps, dear.MaxGbps-dear.Gbps, 1e-9)
 }

@@ -59,6 +59,7 @@ type Request struct {
 	JobID string
 
 	scope     scope
+	now       time.Time
 	cause     string
 	job       Job
 	vms       VMs
@@ -104,6 +105,7 @@ func (r *Request) Solve() Result {
 	if r.canVaryRate() {
 		r.estimates = r.estimates.RaiseLowerBounds()
 	}
+	r.estimates = r.estimates.ApplyScale()
 	r.job.Quote.Spec = r.buildQuoteRequest(r.estimates.FaultFree).SelectLargerReserve().Spec
 	chooseVMTypes(r)
 	chooseTranscoding(r)

@@ -30,6 +30,8 @@ type health struct {
 	reachability, outage, failure, downByFailure, slowdown condition
 	outageCause, failureCause                              string
 	needsOperator, isDown                                  bool
+	// isOverloaded is set if the job's own load may explain the slowdown.
+	isOverloaded bool
 	// wasSlow covers the present sample period.
 	wasSlow bool
 	// retryCount counts the tasks that were offered to the store after a failure.
@@ -70,6 +72,7 @@ func (h *health) applyObservation(o *Observation, destination Destination, isDow
 	// Under a cap that binds, the money for a catch-up would have bought routes around slow links.
 	areLinksLimit := destination.HasSlowLinks && o.IsLoose && !o.IsRamping
 	isLimit := (destination.HasSlowStore || areLinksLimit) && o.Rate < slowShare*o.PlannedRate
+	h.isOverloaded = destination.IsOverloaded && !destination.HasSlowStore
 	if !h.slowdown.isActive() {
 		h.slowdownStartBytes = h.maxDeliveredBytes
 	}
@@ -105,6 +108,9 @@ func (h *health) isPersistentlySlow(o *Observation) bool {
 	timeout := computeSamplePeriod(o.Timers)
 	if !o.IsLoose {
 		timeout = max(timeout, o.Timers.Persistence)
+	}
+	if h.isOverloaded {
+		timeout += 2 * o.Timers.OverloadGrace
 	}
 	return h.slowdown.hasLasted(o.Now, timeout)
 }

@@ -24,13 +24,15 @@ func (c *Controller) observeDestinations(m Measurements) *Observation {
 	}
 	if rate, isKnown := m.Estimator.EstimateThroughput(); isKnown {
 		o.Rate = rate
-		o.PlannedRate = units.Gbps(max(j.Record.Job.Plan.GetThroughputGbps(), j.Record.Job.AdmittedPlan.GetThroughputGbps()))
+		o.PlannedRate = units.Gbps(max(j.Record.Job.Plan.GetThroughputGbps(),
+			m.Estimator.GetScale()*j.Record.Job.AdmittedPlan.GetThroughputGbps()))
 	}
 	reached := estimator.FindReachedRegions(m.Estimator)
 	for index, region := range c.getSpec().ListDestinationRegions() {
 		destination := Destination{
 			HasSlowStore:   estimator.HasSlowStore(m.Estimator, index),
 			HasSlowLinks:   plan != nil && estimator.HasSlowLinks(m.Estimator, region, plan.LinkRates),
+			IsOverloaded:   j.Fleet.IsOverloaded() || m.Estimator.MayBeCongested(),
 			DeliveredBytes: j.Dispatcher.CountDeliveredBytes(index, j.Progress.Pass.Destinations[index]),
 		}
 		switch {
@@ -46,6 +48,16 @@ func (c *Controller) observeDestinations(m Measurements) *Observation {
 			destination.Outage = "no link reaches it"
 		}
 		o.Destinations = append(o.Destinations, destination)
+	}
+	// Links that are slow to all destinations are no fault of one of them.
+	hasFastLinks := false
+	for index := range bitmask.IterateIndexes(o.PendingMask) {
+		region := c.getSpec().Destinations[index].Region
+		hasFastLinks = hasFastLinks || !o.Destinations[index].HasSlowLinks &&
+			(region == c.getSpec().Source.Region || plan != nil && estimator.HasFastLink(m.Estimator, region, plan.LinkRates))
+	}
+	for index := range o.Destinations {
+		o.Destinations[index].HasSlowLinks = o.Destinations[index].HasSlowLinks && hasFastLinks
 	}
 	for _, demand := range queue.Backlog.ListMaxDemands(0) {
 		o.ServedBytes += demand.Payload.Bytes

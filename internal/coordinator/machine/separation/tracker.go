@@ -39,7 +39,9 @@ type Destination struct {
 	Outage      string
 	// HasSlowStore and HasSlowLinks are set if that resource limits what the destination receives.
 	HasSlowStore, HasSlowLinks bool
-	DeliveredBytes             int64
+	// IsOverloaded is set if the job's own load on its gateways may explain the slow links.
+	IsOverloaded   bool
+	DeliveredBytes int64
 	// SharedBytes is what it lacks in common with another destination.
 	SharedBytes int64
 }
