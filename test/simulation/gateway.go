@@ -20,6 +20,8 @@ type Gateway struct {
 	BusyUntil time.Time
 	// SpeedFactor scales the VM's egress, ingress and link rates.
 	SpeedFactor float64
+	// LacksCPU makes the gateway wait for its CPU. Neither it nor its senders then wait for a link.
+	LacksCPU bool
 
 	Mode       wire.GatewayMode
 	Assignment *wire.Assignment

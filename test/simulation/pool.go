@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 )
@@ -67,7 +68,8 @@ func (p *pool) reset(gateways ...*Gateway) {
 
 // isIngressLimited is false if the pool lacks money or gateways, because its senders then wait for credit.
 func (p *pool) isIngressLimited() bool {
-	return p.ingress.isLimit && len(p.members) > 0 && !p.hasBlockedMember
+	return p.ingress.isLimit && len(p.members) > 0 && !p.hasBlockedMember &&
+		!slices.ContainsFunc(p.members, func(m member) bool { return m.LacksCPU })
 }
 
 // setCapacities derives the pool's resources from its members and lanes. A member whose grant does not pay for
@@ -162,7 +164,7 @@ func (p *pool) recordTraffic(s *Simulator, billingFactor float64) {
 			counters.DeliveredBytes += int64(size)
 			counters.HeaderBytes += int64(size * s.Conditions.ComputeHeaderOverhead)
 			counters.RetransmittedBytes += int64(size * s.Network.RetransmissionRate)
-			if !m.isBlocked && l.isNetworkLimited() {
+			if !m.isBlocked && !m.LacksCPU && l.isNetworkLimited() {
 				counters.NetworkLimitedNanos += int64(step)
 			}
 			sentBytes += size
@@ -193,6 +195,8 @@ func (p *pool) selectWaitCounter(m member) *int64 {
 	switch {
 	case m.isBlocked || p.money.isLimit:
 		return &times.MoneyNanos
+	case m.LacksCPU:
+		return &times.CpuNanos
 	case p.waitsForStore:
 		return &times.StoreNanos
 	case p.waitsForHost:

@@ -241,6 +241,7 @@ func (c *controller) updateGoal() {
 		IsCopying:        j.record.Phase == phaseCopy,
 		CountAvailable:   func(region string) int { return countAvailableVMs(j, region) },
 		DescribeShortage: j.cluster.provider.describeShortage,
+		IsRelay:          func(region string) bool { return !j.getSpec().IsEndpointRegion(region) },
 		IsAccountFull:    func(region string) bool { return isAccountFull(j.cluster, region) },
 	}
 	c.spendRates = nil

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/plan/profile/profiletest"
 )
 
 func TestStragglerIsReplacedOnce(t *testing.T) {
@@ -97,5 +98,64 @@ func TestSlowdownBehindSlowSourceVMsNamesThoseVMs(t *testing.T) {
 		if event.Kind == "link_slow" {
 			require.Contains(t, event.Message, "its senders in source")
 		}
+	}
+}
+
+func TestGatewayWithATwentiethOfItsCPUIsReplaced(t *testing.T) {
+	for _, region := range []string{"source", "relay", "east"} {
+		t.Run(region, func(t *testing.T) {
+			s := newRelayedScenario(t, 0.16)
+			s.startJob(10 * time.Second)
+			slow := s.Provider.ListRunning(region)[0]
+			slow.SpeedFactor, slow.LacksCPU = 0.05, true
+			for range 4 { // Its reports are late too.
+				slow.BusyUntil = s.Now.Add(1700 * time.Millisecond)
+				s.RunFor(2200 * time.Millisecond)
+			}
+			assert.Equal(t, 1, s.CountEvents("gateway_slow"))
+			s.requireRateAfter(5*time.Second, relayedRate)
+			assert.NotContains(t, s.Provider.Running, slow)
+		})
+	}
+}
+
+func TestIsolatedRelayRegionIsLeftWithinTwoBootsAndUsedOnceItReturns(t *testing.T) {
+	const relay = "cheap"
+	cutLinks := func(s *scenario) {
+		for _, region := range s.Profile.Regions {
+			s.Network.LinkFactors[profile.LinkKey{Src: relay, Dst: region.Name}] = 0
+		}
+	}
+	cutAll := func(s *scenario) {
+		cutLinks(s)
+		for _, g := range s.Provider.ListRunning(relay) {
+			g.PartitionedUntil = s.Now.Add(time.Second)
+		}
+	}
+	for name, applyFault := range map[string]func(*scenario){"data links": cutLinks, "all traffic": cutAll} {
+		t.Run(name, func(t *testing.T) {
+			s := newCloudScenario(t, 1.15, nil)
+			s.Config.Profile = profiletest.EditLinks(s.Profile, func(link *profile.Link) {
+				if link.Src == "spare" || link.Src == "source" && link.Dst == "spare" {
+					link.RatePerVM, link.Price = 3, 0.046
+				}
+			})
+			s.ElectLeader()
+			s.startSteadyJob()
+			require.Greater(t, len(s.Provider.ListRunning(relay)), 1)
+			start := s.Now
+			runFaultUntil := func(elapsed time.Duration) {
+				s.RunUntil(func() bool { applyFault(s); return s.Now.Sub(start) >= elapsed })
+			}
+			runFaultUntil(2 * slowBoot)
+			s.Check(len(s.Provider.ListRunning(relay)) <= 1, "%s still has VMs", relay)
+			s.Check(s.Jobs[s.id].Plan.Vms[relay] == 0, "the plan is %v", s.Jobs[s.id].Plan)
+			s.Check(s.Jobs[s.id].Plan.ThroughputGbps > 5, "the plan is %v", s.Jobs[s.id].Plan)
+			runFaultUntil(6 * slowBoot)
+			s.Check(s.Jobs[s.id].Reason == "" && s.Jobs[s.id].Plan.Vms[relay] == 0, "the job is %v", s.Jobs[s.id])
+			clear(s.Network.LinkFactors)
+			s.Timeout = 15 * slowBoot
+			s.RunUntil(func() bool { return s.Network.IsCarrying(profile.LinkKey{Src: "source", Dst: relay}) })
+		})
 	}
 }

@@ -185,7 +185,7 @@ func (n *Node) Close() {
 func (n *Node) runMaintenance() {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	for {
+	for lastTick := time.Now(); ; {
 		select {
 		case <-n.executor.ctx.Done():
 			return
@@ -196,7 +196,8 @@ func (n *Node) runMaintenance() {
 		n.executor.withLock(func() {
 			now := time.Now()
 			waitsForStore := n.sender.waitsForLoads() || stats.WithholdsCredit && n.relay.waitsForHandlers()
-			n.waitTimes.addTick(stats, lacksMoney, waitsForStore)
+			n.waitTimes.addTick(now.Sub(lastTick), stats, lacksMoney, waitsForStore)
+			lastTick = now
 			n.relay.inspectBranches(stats.Links, now)
 			n.sender.handleTick(stats, now)
 			n.origins.requestReleases(now)

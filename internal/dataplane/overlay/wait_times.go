@@ -11,8 +11,10 @@ type WaitTimes struct {
 	Link, Credit, Store, CPU, Money time.Duration
 }
 
-// addTick attributes one maintenanceInterval. A cause takes precedence over those that it also produces.
-func (w *WaitTimes) addTick(stats transport.Stats, lacksMoney, waitsForStore bool) {
+// addTick attributes the time since the previous tick. A cause takes precedence over those that it also produces.
+func (w *WaitTimes) addTick(elapsed time.Duration, stats transport.Stats, lacksMoney, waitsForStore bool) {
+	// The ticker drops the ticks in which the process did not run.
+	w.CPU += max(elapsed.Round(maintenanceInterval)-maintenanceInterval, 0)
 	var networkCount, creditCount int
 	var hasStalledLink bool
 	for _, link := range stats.Links {

@@ -227,13 +227,24 @@ func (s *Estimates) addOutages(e *Estimator, now time.Time, minAge time.Duration
 		}
 	}
 	for key, cut := range e.reachability.cuts {
-		if now.Sub(cut.start) >= minAge {
+		age := now.Sub(cut.start)
+		if age >= minAge || age >= minAge/unprovenDivisor && (e.isIsolatedRelay(key.Src) || e.isIsolatedRelay(key.Dst)) {
 			c.Links[key] = 0
 			c.Links[reverseLink(key)] = 0
 			c.OutageCount++
 		}
 	}
 	return c
+}
+
+// isIsolatedRelay reports whether several links of a relay region are cut, and none of the others is known to work.
+func (e *Estimator) isIsolatedRelay(region string) bool {
+	touchesRegion := func(key profile.LinkKey) bool { return key.Src == region || key.Dst == region }
+	cuts := slices.DeleteFunc(e.ListCuts(), func(key profile.LinkKey) bool { return !touchesRegion(key) })
+	return len(cuts) >= commonCutCount && !slices.Contains(e.endpoints.regions, region) &&
+		!slices.ContainsFunc(sortLinks(e.reachability.reachableSince), func(key profile.LinkKey) bool {
+			return touchesRegion(key) && e.reachability.confirmed[key]
+		})
 }
 
 func listSuspectedLinks(e *Estimator, now time.Time) (doubtful []profile.LinkKey) {

@@ -44,8 +44,10 @@ func (r regionSample) isCPUBound() bool { return r.cpuWait > cpuBoundShare*float
 type gatewaySample struct {
 	id, region string
 	// movedBytes is the larger of the chunk bytes that it sent and received.
-	movedBytes         units.Bytes
-	linkWaitShare      float64
+	movedBytes                  units.Bytes
+	linkWaitShare, cpuWaitShare float64
+	// lateness is by how many whole windows the sample is longer than one. movedBytes is scaled to one window.
+	lateness           time.Duration
 	unreachableRegions []string
 }
 
@@ -60,24 +62,26 @@ type timeWindow struct {
 
 // sampler turns cumulative counters into windows.
 type sampler struct {
-	previous map[string]*wire.Report
+	previous map[string]Gateway
 }
 
 func (s *sampler) closeWindow(o *Observation, network *profile.Profile) *timeWindow {
 	w := &timeWindow{links: map[profile.LinkKey]linkSample{}, regions: map[string]regionSample{}}
-	latest := make(map[string]*wire.Report, len(o.Gateways))
+	latest := make(map[string]Gateway, len(o.Gateways))
 	for _, g := range o.Gateways {
-		if g.IsResponsive {
-			latest[g.ID] = g.Counters
+		latest[g.ID] = g
+		previous, isKnown := s.previous[g.ID]
+		hasSample := isKnown && g.Age >= settlingTime && g.Counters.UptimeNanos > previous.Counters.UptimeNanos
+		if hasSample {
+			w.gateways = append(w.gateways, newGatewaySample(g, previous.Counters))
 		}
-		previous := s.previous[g.ID]
-		if previous == nil || !g.IsResponsive || g.Age < settlingTime || g.Counters.UptimeNanos <= previous.UptimeNanos {
+		if !hasSample || !g.IsResponsive || !previous.IsResponsive {
 			region := w.regions[g.Region]
 			region.unmeasuredVMCount++
 			w.regions[g.Region] = region
 			continue
 		}
-		w.addGateway(g, previous, network)
+		w.addGateway(g, previous.Counters, network)
 	}
 	for name, region := range w.regions {
 		missingCount := max(region.unmeasuredVMCount, int(o.PlannedVMs[name])-region.vmCount)
@@ -105,7 +109,6 @@ func (w *timeWindow) addGateway(g Gateway, previous *wire.Report, network *profi
 	region.moneyWait += computeWaitShare((*wire.WaitTimes).GetMoneyNanos)
 	w.regions[g.Region] = region
 
-	sample := gatewaySample{id: g.ID, region: g.Region}
 	for _, report := range current.Links {
 		if report.Region == profile.ControlRegion {
 			continue
@@ -119,17 +122,34 @@ func (w *timeWindow) addGateway(g Gateway, previous *wire.Report, network *profi
 		link.limitedSenders += limitedShare
 		if report.Unreachable {
 			link.unreachableCount++
-			sample.unreachableRegions = append(sample.unreachableRegions, report.Region)
 		}
 		w.links[key] = link
 		w.linkSpend += units.Money(report.Spent - before.GetSpent())
 		written := units.Bytes(report.WrittenBytes - before.GetWrittenBytes())
 		w.chunkCost += network.CeilingPrice(key.Src, key.Dst).ComputeCost(written)
-		sample.movedBytes += delivered
-		sample.linkWaitShare = max(sample.linkWaitShare, limitedShare)
 	}
-	sample.movedBytes = max(sample.movedBytes, units.Bytes(current.ReceivedBytes-previous.ReceivedBytes))
-	w.gateways = append(w.gateways, sample)
+}
+
+func newGatewaySample(g Gateway, previous *wire.Report) gatewaySample {
+	current := g.Counters
+	duration := time.Duration(current.UptimeNanos - previous.UptimeNanos)
+	sample := gatewaySample{
+		id: g.ID, region: g.Region, lateness: max(duration.Round(WindowDuration)-WindowDuration, 0),
+		cpuWaitShare: float64(current.WaitTimes.GetCpuNanos()-previous.WaitTimes.GetCpuNanos()) / float64(duration),
+	}
+	var sentBytes int64
+	for _, report := range current.Links {
+		before := previous.FindLink(report.Region)
+		sentBytes += report.DeliveredBytes - before.GetDeliveredBytes()
+		limitedShare := float64(report.NetworkLimitedNanos-before.GetNetworkLimitedNanos()) / float64(duration)
+		sample.linkWaitShare = max(sample.linkWaitShare, limitedShare)
+		if report.Unreachable {
+			sample.unreachableRegions = append(sample.unreachableRegions, report.Region)
+		}
+	}
+	movedBytes := units.Bytes(max(sentBytes, current.ReceivedBytes-previous.ReceivedBytes))
+	sample.movedBytes = units.ComputeRate(movedBytes, duration).BytesIn(WindowDuration)
+	return sample
 }
 
 // computeLimitedShare returns the part of the window in which the senders of a link waited for it.

@@ -47,7 +47,7 @@ func newFixture(quota int) *fixture {
 	f.scaler = NewScaler(f.Fleet)
 	f.goal = Goal{
 		Targets: map[string]int{region: 2}, CountAvailable: func(string) int { return quota }, IsCopying: true,
-		IsAccountFull: func(string) bool { return false },
+		IsAccountFull: func(string) bool { return false }, IsRelay: func(string) bool { return false },
 	}
 	f.runFor(time.Second)
 	f.runFor(time.Second, f.Gateways()...)

@@ -49,6 +49,8 @@ type regionHealth struct {
 	// shortageStart and lastShortage bound the latest run of refused starts. shortageCause is empty after it.
 	shortageStart, lastShortage time.Time
 	shortageCause               string
+	// hasBooted is set once a gateway has reported. isIsolated lasts until another does.
+	hasBooted, isIsolated bool
 	// vmLimit applies to plans until limitExpiry.
 	vmLimit                                     int
 	nextStart, limitExpiry, nextReplacement     time.Time
@@ -95,6 +97,7 @@ func (r *Regions) recordBoot(g *Gateway) {
 	if health.startFailureCount >= maxLossCount && health.shortageCause == "" {
 		health.limitExpiry = time.Time{} // The limit assumed that no VM starts.
 	}
+	health.hasBooted, health.isIsolated = true, false
 	health.startFailureCount = 0
 	health.startDelay.Reset()
 	r.bootTimes = append(r.bootTimes, r.clock.Since(g.vm.startTime))
@@ -147,7 +150,11 @@ func (r *Regions) limitRegion(health *regionHealth, vmLimit int) {
 
 // LimitVMs returns the part of count VMs that plans may expect from region.
 func (r *Regions) LimitVMs(region string, count int) int {
-	if health := r.byName[region]; health != nil && r.clock.Now().Before(health.limitExpiry) {
+	switch health := r.byName[region]; {
+	case health == nil:
+	case health.isIsolated:
+		return 0
+	case r.clock.Now().Before(health.limitExpiry):
 		return min(count, health.vmLimit)
 	}
 	return count

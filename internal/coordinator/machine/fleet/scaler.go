@@ -30,6 +30,8 @@ type Goal struct {
 	DescribeShortage func(region string) string
 	// IsAccountFull reports whether the account-wide quota of a region's provider has no free VM.
 	IsAccountFull func(region string) bool
+	// IsRelay reports whether a region has no endpoint of the job.
+	IsRelay func(region string) bool
 	// IsCopying is set if gateways may hold chunks, and must be drained before they stop.
 	IsCopying bool
 	// IsWaiting is set while the job waits for a link or a relay, so that a drain may not end by itself.
@@ -79,6 +81,8 @@ func (s *Scaler) ReplaceStraggler(g *Gateway) bool {
 // Reconcile retires the gateways that goal does not need, and returns those that it lacks.
 func (s *Scaler) Reconcile(goal Goal) (orders Orders) {
 	s.retireExpiring(goal)
+	detectIsolatedRelays(s.fleet, goal)
+	goal.Targets = s.fleet.Regions.addProbes(goal)
 	serving := s.fleet.CountByRegion((*Gateway).IsServing)
 	s.releaseUnusable(goal, serving)
 	s.retireSurplus(goal, serving)
@@ -99,7 +103,8 @@ func (s *Scaler) Reconcile(goal Goal) (orders Orders) {
 	startable := map[string]int{}
 	for _, region := range regions {
 		startable[region] = min(s.claims[region]-serving[region], s.countStartable(goal, region))
-		if cause := s.fleet.Regions.describeFailure(region); cause != "" && s.fleet.FindActive(region) == nil {
+		if cause := s.fleet.Regions.describeFailure(region); cause != "" && s.fleet.FindActive(region) == nil &&
+			!s.fleet.Regions.getHealth(region).isIsolated {
 			orders.WaitReason = DescribeWait(region, cause)
 		}
 		if serving[region] == 0 && startable[region] > 0 {

@@ -1,0 +1,47 @@
+package fleet
+
+import "maps"
+
+// minIsolatedCount gateways that fail alike have a common cause. One is just replaced.
+const minIsolatedCount = 2
+
+// detectIsolatedRelays gives up each relay region whose gateways and their replacements are all silent, while those of
+// other regions report. Plans then have no VM there until a probe reports.
+func detectIsolatedRelays(f *Fleet, goal Goal) {
+	isUnreachable := func(g *Gateway) bool { return g.state == Overdue || g.state == Suspected }
+	isExpired := func(g *Gateway) bool {
+		return g.state == Overdue || g.state == Suspected && g.isPresumedDead(f.timers.QuotaRelease)
+	}
+	if !goal.IsCopying || !f.Contains(isExpired) || !f.Contains((*Gateway).IsResponsive) {
+		return
+	}
+	unreachableCounts := f.CountByRegion(isUnreachable)
+	expiredCounts := f.CountByRegion(isExpired)
+	peerCounts := f.CountByRegion(func(g *Gateway) bool { return g.IsPeer() && !isUnreachable(g) })
+	for _, g := range f.gateways {
+		health := f.Regions.getHealth(g.Region)
+		if unreachableCounts[g.Region] < minIsolatedCount || expiredCounts[g.Region] == 0 ||
+			peerCounts[g.Region] > 0 || !goal.IsRelay(g.Region) || !health.hasBooted {
+			continue
+		}
+		if !health.isIsolated {
+			health.isIsolated = true
+			f.owner.AddEvent("region_isolated", "no gateway in %s reports; the job leaves that region", g.Region)
+		}
+		if isUnreachable(g) {
+			g.DeclareLost(describeSilence(g))
+		}
+	}
+}
+
+// addProbes returns the targets of goal with one VM in each isolated region, whose first report ends the isolation.
+func (r *Regions) addProbes(goal Goal) map[string]int {
+	targets := goal.Targets
+	for region, health := range r.byName {
+		if health.isIsolated && goal.IsCopying && goal.CountAvailable(region) > 0 {
+			targets = maps.Clone(targets)
+			targets[region] = 1
+		}
+	}
+	return targets
+}
