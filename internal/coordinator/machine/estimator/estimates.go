@@ -147,6 +147,21 @@ func (s *Estimates) RaiseLowerBounds() *Estimates {
 	return &raised
 }
 
+// IsBelowProfile reports whether a lasting estimate has under share of the profile's rate, or an endpoint limits the job.
+func (s *Estimates) IsBelowProfile(share units.Gbps) bool {
+	for key, rate := range s.Persistent.Links {
+		if rate < share*getLinkPrior(s.network, key) {
+			return true
+		}
+	}
+	for id := range s.portProbes {
+		if s.GetPortProbe(id).Rate < share*getPortPrior(s.network, id) {
+			return true
+		}
+	}
+	return s.Persistent.Endpoint != nil
+}
+
 // ComputeDrift returns the relative change of the fault-free rates since earlier, with links weighted by getWeight.
 func (s *Estimates) ComputeDrift(earlier *Estimates, getWeight func(profile.LinkKey) float64) (drift float64) {
 	for _, key := range sortLinks(s.FaultFree.Links) {

@@ -33,6 +33,8 @@ func trackShortfall(r *Request, target *Target) shortfall {
 	s := r.target.shortfall
 	s.peakRate = max(s.peakRate, r.target.WireRate)
 	switch {
+	case !r.estimates.IsBelowProfile(shortfallRateShare): // Only the cap or the quotas can have lowered the rate.
+		return shortfall{}
 	case target.WireRate >= shortfallRateShare*s.peakRate:
 		return shortfall{peakRate: s.peakRate}
 	case s.retentionEnd.IsZero():
