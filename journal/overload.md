@@ -64,3 +64,13 @@ A fleet that has shrunk to fit low estimates confirms them: its remaining VMs ca
 
 A trial with more receivers compared its best window with one earlier window, which can be almost empty when a chunk takes several seconds. Both rates are now
 means over at least three windows and four chunks per sender. The rules above also end the state that such a mistake left.
+
+## A gateway without CPU time, and an isolated relay region
+
+A gateway at 5% of its CPU was never replaced, for three reasons. Only a gateway that waited for a link counted as needed. Its wait for the CPU was counted in
+ticks, most of which it missed. And each window without its report reset its record. Missed ticks now count as CPU time, a wait far above the region's median
+makes a slow gateway a straggler, and its record outlasts late reports.
+
+Silent relays were replaced in their own region, one at a time and with growing timeouts, until three had failed. Cuts waited four boots, like any link fault.
+A relay region is now left after half a boot if all of its gateways are silent or all of its links are cut, so its successor works within two. A limit of 30 s on its VMs,
+as after failed starts, was not reused: it ends before the successor has booted. One VM stays as a probe instead, and its first report ends the isolation.

@@ -135,7 +135,7 @@ func TestIsolatedRelayRegionIsLeftWithinTwoBootsAndUsedOnceItReturns(t *testing.
 	for name, applyFault := range map[string]func(*scenario){"data links": cutLinks, "all traffic": cutAll} {
 		t.Run(name, func(t *testing.T) {
 			s := newCloudScenario(t, 1.15, nil)
-			s.Config.Profile = profiletest.EditLinks(s.Profile, func(link *profile.Link) {
+			s.Profile = profiletest.EditLinks(s.Profile, func(link *profile.Link) {
 				if link.Src == "spare" || link.Src == "source" && link.Dst == "spare" {
 					link.RatePerVM, link.Price = 3, 0.046
 				}

@@ -2,6 +2,7 @@ package estimator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
@@ -18,6 +19,8 @@ const (
 	minScale         = 0.01
 	// A link stands out of the congestion if it delivers less than outlierShare of what the job's mean would give it.
 	outlierShare = 0.3
+	// maxRampDuration is how long the connections of a plan that has more than doubled may take to settle.
+	maxRampDuration = 40 * time.Second
 )
 
 // congestion attributes a shortfall that is common to all links, and that no saturated link explains, to the job's VMs.
@@ -37,8 +40,8 @@ type congestion struct {
 	shares         []float64
 	// isPlanStale is set for the window after a change of the scale.
 	isPlanStale bool
-	// hasRampedUp is set once the links have delivered outageShare of maxPlannedRate, the highest sum of their plans.
-	hasRampedUp    bool
+	// A ramp lasts until the links deliver outageShare of maxPlannedRate, the highest sum of their plans, or until rampEnd.
+	rampEnd        time.Time
 	maxPlannedRate units.Gbps
 }
 
@@ -61,10 +64,11 @@ func (c *congestion) applyWindow(o *Observation, w *timeWindow, endpointRegions 
 		c.unexplainedCount, c.shares = 0, nil
 		return false
 	}
-	c.recordRamp(planned, delivered)
+	c.recordRamp(o.Now, planned, delivered)
 	hasBusyCPU, hasBusyRelay, hasOtherWait := summarizeWaits(w, endpointRegions)
 	source := w.regions[endpointRegions[0]]
-	c.isLoaded = (hasBusyLink || hasBusyRelay) && !hasOtherWait && source.idleVMCount*measuredVMsPerMissingVM <= source.vmCount
+	hasTasks := source.idleVMCount*measuredVMsPerMissingVM <= source.vmCount
+	c.isLoaded = (hasBusyLink || hasBusyRelay) && !hasOtherWait && hasTasks
 	c.deliveredShare = float64(delivered / planned)
 	isCommon := c.isLoaded && plannedOnShortLinks >= commonPlanShare*planned
 	isExplained := areLinksTheLimit(o, w, endpointRegions[1:], hasBusyCPU)
@@ -84,11 +88,14 @@ func (c *congestion) applyWindow(o *Observation, w *timeWindow, endpointRegions 
 	return c.scale < 1 && !wasScaled
 }
 
-func (c *congestion) recordRamp(planned, delivered units.Gbps) {
-	// A plan that has more than doubled begins another ramp.
-	c.hasRampedUp = c.hasRampedUp && outageShare*planned <= c.maxPlannedRate
+func (c *congestion) recordRamp(now time.Time, planned, delivered units.Gbps) {
+	if outageShare*planned > c.maxPlannedRate {
+		c.rampEnd = now.Add(maxRampDuration)
+	}
 	c.maxPlannedRate = max(c.maxPlannedRate, planned)
-	c.hasRampedUp = c.hasRampedUp || delivered > outageShare*c.maxPlannedRate
+	if delivered > outageShare*c.maxPlannedRate {
+		c.rampEnd = time.Time{}
+	}
 }
 
 func summarizeWaits(w *timeWindow, endpointRegions []string) (hasBusyCPU, hasBusyRelay, hasOtherWait bool) {

@@ -277,8 +277,8 @@ func (e *Estimator) hasFullPort(
 func (e *Estimator) GetScale() float64 { return e.congestion.scale }
 
 // MayBeCongested reports whether the job's own load may explain slow links.
-func (e *Estimator) MayBeCongested() bool {
-	return e.congestion.isActive() || !e.congestion.hasRampedUp
+func (e *Estimator) MayBeCongested(now time.Time) bool {
+	return e.congestion.isActive() || now.Before(e.congestion.rampEnd)
 }
 
 // IsStalled reports whether all links have stopped at once.

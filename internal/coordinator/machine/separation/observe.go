@@ -32,7 +32,7 @@ func (c *Controller) observeDestinations(m Measurements) *Observation {
 		destination := Destination{
 			HasSlowStore:   estimator.HasSlowStore(m.Estimator, index),
 			HasSlowLinks:   plan != nil && estimator.HasSlowLinks(m.Estimator, region, plan.LinkRates),
-			IsOverloaded:   j.Fleet.IsOverloaded() || m.Estimator.MayBeCongested(),
+			IsOverloaded:   j.Fleet.IsOverloaded() || m.Estimator.MayBeCongested(o.Now),
 			DeliveredBytes: j.Dispatcher.CountDeliveredBytes(index, j.Progress.Pass.Destinations[index]),
 		}
 		switch {
