@@ -63,7 +63,7 @@ A fleet that has shrunk to fit low estimates confirms them: its remaining VMs ca
 ## A slow link mistaken for slow VMs
 
 A trial with more receivers compared its best window with one earlier window, which can be almost empty when a chunk takes several seconds. Both rates are now
-means over at least three windows and four chunks per sender. The rules above also end the state that such a mistake left.
+means over at least three windows and four chunks per sender. A simulated ramp showed a second cause: senders that joined with the receivers also raised the rate, so the slow links must also gain per sender. The rules above also end the state that such a mistake left.
 
 ## A gateway without CPU time, and an isolated relay region
 

@@ -23,7 +23,7 @@ type trialOutcome int
 
 const (
 	trialPending trialOutcome = iota
-	// trialObsolete means that the rate has risen without further VMs.
+	// trialObsolete means that the rate has risen for another reason than further receivers.
 	trialObsolete
 	trialFoundSlowVMs
 	trialFoundSlowLinks
@@ -31,45 +31,49 @@ const (
 
 // ingressTrial tells a slow receiver from slow links, which look alike, by adding receivers.
 type ingressTrial struct {
+	// links are those that were slow. Other links and further senders raise the rate whatever its limit is.
+	links []profile.LinkKey
 	// initialRate is zero until it is measured. The trial then needs trialVMCount VMs, until deadline at most.
-	initialRate                  units.Gbps
-	initialVMCount, trialVMCount int
-	deadline                     time.Time
-	outcome                      trialOutcome
-	// rateSum covers the windowCount windows since the last mean, all of which had vmCount VMs.
-	rateSum              units.Gbps
-	windowCount, vmCount int
+	initialRate, initialSenderRate units.Gbps
+	initialVMCount, trialVMCount   int
+	deadline                       time.Time
+	outcome                        trialOutcome
+	// The sums cover the windowCount windows since the last mean, all of which had vmCount VMs.
+	rateSum, senderRateSum units.Gbps
+	windowCount, vmCount   int
 }
 
 // trialEvidence is one window of all links to a destination.
 type trialEvidence struct {
-	// profileRate is that of one receiver.
-	rate, profileRate    units.Gbps
-	vmCount, senderCount int
+	// profileRate is that of one receiver. senderRate sums the rates per sender of the trial's links.
+	rate, profileRate, senderRate units.Gbps
+	vmCount, senderCount          int
 }
 
 func (t *ingressTrial) needsVMs() bool { return t.outcome == trialPending && t.initialRate > 0 }
 
 func (t *ingressTrial) applyWindow(o *Observation, e trialEvidence) {
 	if e.vmCount != t.vmCount {
-		t.rateSum, t.windowCount, t.vmCount = 0, 0, e.vmCount
+		t.rateSum, t.senderRateSum, t.windowCount, t.vmCount = 0, 0, 0, e.vmCount
 	}
 	t.rateSum += e.rate
+	t.senderRateSum += e.senderRate
 	t.windowCount++
 	hasEnoughChunks := t.rateSum.BytesIn(WindowDuration) >= minTrialChunkCount*units.Bytes(e.senderCount)*o.ChunkBytes
 	if t.windowCount < minTrialWindowCount || t.windowCount < maxTrialWindowCount && !hasEnoughChunks {
 		return
 	}
-	rate := t.rateSum / units.Gbps(t.windowCount)
+	rate, senderRate := t.rateSum/units.Gbps(t.windowCount), t.senderRateSum/units.Gbps(t.windowCount)
 	switch {
 	case t.initialRate == 0 && rate == 0:
 		t.outcome = trialObsolete
 	case t.initialRate == 0:
-		t.initialRate, t.initialVMCount = rate, e.vmCount
+		t.initialRate, t.initialSenderRate, t.initialVMCount = rate, senderRate, e.vmCount
 		expectedRate := e.profileRate * units.Gbps(e.vmCount)
 		t.trialVMCount = int(min(math.Ceil(float64(e.vmCount)*float64(expectedRate/rate)), math.MaxInt32))
 		t.deadline = o.Now.Add(o.Timers.Persistence + o.Timers.Handshake + time.Duration(t.windowCount)*WindowDuration)
-	case rate > significantGain*t.initialRate && e.vmCount > t.initialVMCount:
+	case rate > significantGain*t.initialRate && e.vmCount > t.initialVMCount &&
+		senderRate > significantGain*t.initialSenderRate:
 		t.outcome = trialFoundSlowVMs
 	case rate > significantGain*t.initialRate:
 		t.outcome = trialObsolete
@@ -77,7 +81,7 @@ func (t *ingressTrial) applyWindow(o *Observation, e trialEvidence) {
 	case float64(e.vmCount) >= minTrialVMRatio*float64(t.initialVMCount) || o.Now.After(t.deadline):
 		t.outcome = trialFoundSlowLinks
 	}
-	t.rateSum, t.windowCount = 0, 0
+	t.rateSum, t.senderRateSum, t.windowCount = 0, 0, 0
 }
 
 // advanceTrials starts a trial at each destination whose links are all persistently slow, and evaluates it.
@@ -93,11 +97,14 @@ func (e *Estimator) advanceTrials(o *Observation, w *timeWindow, ports map[Port]
 		}
 		isSlow := p.hasOutage(o.Now, o.Timers.Persistence/unprovenDivisor) || !slices.ContainsFunc(links, isHealthy)
 		if e.trials[region] == nil && evidence.vmCount > 0 && evidence.rate > 0 && isSlow {
-			e.trials[region] = &ingressTrial{}
+			e.trials[region] = &ingressTrial{links: links}
 		}
 		trial := e.trials[region]
 		if trial == nil || trial.outcome != trialPending || w.regions[region].isUnsettled {
 			continue
+		}
+		for _, key := range trial.links {
+			evidence.senderRate += w.links[key].rate / units.Gbps(max(w.regions[key.Src].vmCount, 1))
 		}
 		trial.applyWindow(o, evidence)
 		switch {
