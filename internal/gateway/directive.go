@@ -26,7 +26,7 @@ func (g *gateway) applyDirective(directive *wire.Directive) {
 		return
 	}
 	g.applyGrant(directive.GetGrant())
-	g.tasks.applyCommits(directive.GetSettledTaskIds(), directive.GetCommittedSegmentCount())
+	g.tasks.applyDirective(directive)
 	g.applyMode(directive.GetMode())
 	if g.ctx.Err() != nil {
 		return
@@ -169,12 +169,15 @@ func (g *gateway) prepareTask(task *wire.Task) (func() (*wire.TaskResult, error)
 			return transfer.Run(ctx, dispatchCtx)
 		}, transfer
 	case task.GetList() != nil && assigned.source != nil:
-		emit := func(batch *wire.ListBatch) error { return g.tasks.addBatch(dispatchCtx, task.GetId(), batch) }
+		owner := source.ListingOwner{
+			EmitBatch:  func(batch *wire.ListBatch) error { return g.tasks.addBatch(dispatchCtx, task.GetId(), batch) },
+			EmitSample: g.reportSample, Warn: g.warnings.addWarning,
+			GetSplitLimit: func() int { return g.tasks.getSplitLimit(task.GetId()) },
+		}
 		return func() (*wire.TaskResult, error) {
 			dispatchCtx, stop := assigned.source.WatchRevocation(dispatchCtx, task)
 			defer stop()
-			result, err := assigned.source.RunListing(dispatchCtx, task.GetPass(), task.GetList(),
-				emit, g.reportSample, g.warnings.addWarning)
+			result, err := assigned.source.RunListing(dispatchCtx, task.GetPass(), task.GetList(), owner)
 			if err != nil {
 				if explained := assigned.source.ExplainListingFailure(dispatchCtx, task.GetList(), err); explained != nil {
 					return explained, nil

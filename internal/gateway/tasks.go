@@ -26,6 +26,9 @@ type taskTable struct {
 	running map[uint64]*source.Transfer
 	results []*wire.TaskResult
 	batches []*wire.ListBatch
+	// batchCount includes the committed batches.
+	batchCount  uint64
+	splitLimits map[uint64]uint32
 }
 
 func newTaskTable(requestReport, requestUrgentReport func()) *taskTable {
@@ -52,7 +55,7 @@ func (t *taskTable) addTask(taskID uint64, transfer *source.Transfer) {
 
 // addBatch queues a list batch. It blocks while too many are uncommitted.
 func (t *taskTable) addBatch(ctx context.Context, taskID uint64, batch *wire.ListBatch) error {
-	// Nothing waits for a batch before the listing ends, so heartbeats carry batches unless they accumulate.
+	// Nothing waits for segments before the listing ends, so heartbeats carry them unless they accumulate.
 	if !t.segmentSlots.TryAcquire(countSegmentSlots(batch)) {
 		t.requestReport()
 		if err := t.segmentSlots.Acquire(ctx, countSegmentSlots(batch)); err != nil {
@@ -61,9 +64,19 @@ func (t *taskTable) addBatch(ctx context.Context, taskID uint64, batch *wire.Lis
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	batch.TaskId = taskID
+	t.batchCount++
+	batch.TaskId, batch.Sequence = taskID, t.batchCount
 	t.batches = append(t.batches, batch)
+	if batch.Split != nil {
+		t.requestReport()
+	}
 	return nil
+}
+
+func (t *taskTable) getSplitLimit(taskID uint64) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return int(t.splitLimits[taskID])
 }
 
 // countSegmentSlots also weighs the match counters of large filters, so that all uncommitted batches fit one report.
@@ -87,16 +100,17 @@ func (t *taskTable) recordResult(taskID uint64, result *wire.TaskResult) {
 	}
 }
 
-// applyCommits discards the results and batches that the leader has committed.
-func (t *taskTable) applyCommits(settledIDs []uint64, committedSegmentCount uint64) {
+// applyDirective discards the results and batches that the leader has committed, and stores the split limits.
+func (t *taskTable) applyDirective(directive *wire.Directive) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.splitLimits = directive.GetSplitLimits()
 	t.results = slices.DeleteFunc(t.results, func(result *wire.TaskResult) bool {
-		return slices.Contains(settledIDs, result.GetTaskId())
+		return slices.Contains(directive.GetSettledTaskIds(), result.GetTaskId())
 	})
 	t.batches = slices.DeleteFunc(t.batches, func(batch *wire.ListBatch) bool {
-		isCommitted := batch.GetCheckpoint().GetSegmentCount() <= committedSegmentCount ||
-			slices.Contains(settledIDs, batch.GetTaskId())
+		isCommitted := batch.GetSequence() <= directive.GetCommittedBatchSequence() ||
+			slices.Contains(directive.GetSettledTaskIds(), batch.GetTaskId())
 		if isCommitted {
 			t.segmentSlots.Release(countSegmentSlots(batch))
 		}

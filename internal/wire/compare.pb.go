@@ -28,8 +28,10 @@ type ListInventoryRequest struct {
 	StartAfter []byte                 `protobuf:"bytes,1,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
 	// The maximum number of objects in the page.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Random for each listing, so that a hash collision does not recur.
-	Salt          uint64 `protobuf:"fixed64,3,opt,name=salt,proto3" json:"salt,omitempty"`
+	// Random for each list task, so that a hash collision does not recur. It also identifies the task's scan.
+	Salt uint64 `protobuf:"fixed64,3,opt,name=salt,proto3" json:"salt,omitempty"`
+	// The end of the task's shard, or empty for no bound. A later request of the task may lower it.
+	LastKey       []byte `protobuf:"bytes,4,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,13 +87,20 @@ func (x *ListInventoryRequest) GetSalt() uint64 {
 	return 0
 }
 
+func (x *ListInventoryRequest) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
 // A ListInventoryResponse describes all objects whose keys are in (start_after, last_key].
 type ListInventoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 12 little-endian bytes per object, in key order: 32 bits, of which 28 hash the key and 4 the size and kind, then a 64-bit
 	// hash that also covers the source version in the object's receipt. The second is zero if no receipt matches the object.
 	Fingerprints []byte `protobuf:"bytes,1,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
-	// Empty in the last page, which has no upper bound.
+	// Empty in the last page, which extends to the last_key of the request.
 	LastKey []byte `protobuf:"bytes,2,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	// A key in the page's range has a receipt but no object.
 	HasOrphanReceipts bool `protobuf:"varint,3,opt,name=has_orphan_receipts,json=hasOrphanReceipts,proto3" json:"has_orphan_receipts,omitempty"`
@@ -888,12 +897,13 @@ var File_wire_compare_proto protoreflect.FileDescriptor
 const file_wire_compare_proto_rawDesc = "" +
 	"\n" +
 	"\x12wire/compare.proto\x12\n" +
-	"hopcopy.v1\"a\n" +
+	"hopcopy.v1\"|\n" +
 	"\x14ListInventoryRequest\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\fR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04salt\x18\x03 \x01(\x06R\x04salt\"\x95\x04\n" +
+	"\x04salt\x18\x03 \x01(\x06R\x04salt\x12\x19\n" +
+	"\blast_key\x18\x04 \x01(\fR\alastKey\"\x95\x04\n" +
 	"\x15ListInventoryResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x01(\fR\ffingerprints\x12\x19\n" +
 	"\blast_key\x18\x02 \x01(\fR\alastKey\x12.\n" +

@@ -391,8 +391,10 @@ type Directive struct {
 	Tasks []*Task `protobuf:"bytes,6,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// Tasks whose results are committed, and which the gateway may forget.
 	SettledTaskIds []uint64 `protobuf:"varint,7,rep,packed,name=settled_task_ids,json=settledTaskIds,proto3" json:"settled_task_ids,omitempty"`
-	// The number of committed segments of the current listing pass.
-	CommittedSegmentCount uint64 `protobuf:"varint,8,opt,name=committed_segment_count,json=committedSegmentCount,proto3" json:"committed_segment_count,omitempty"`
+	// The sequence of the gateway's last committed ListBatch.
+	CommittedBatchSequence uint64 `protobuf:"varint,8,opt,name=committed_batch_sequence,json=committedBatchSequence,proto3" json:"committed_batch_sequence,omitempty"`
+	// By task ID: the number of split points that a list task may report in all. It is zero for any other task.
+	SplitLimits map[uint64]uint32 `protobuf:"bytes,450,rep,name=split_limits,json=splitLimits,proto3" json:"split_limits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// A DER certificate for the gateway's key, sent when half of the current one's lifetime has passed.
 	RenewedCertificate []byte `protobuf:"bytes,30,opt,name=renewed_certificate,json=renewedCertificate,proto3" json:"renewed_certificate,omitempty"`
 	// Asks for one AwaitLeadership call to each other coordinator, which shows who else this gateway reaches.
@@ -487,11 +489,18 @@ func (x *Directive) GetSettledTaskIds() []uint64 {
 	return nil
 }
 
-func (x *Directive) GetCommittedSegmentCount() uint64 {
+func (x *Directive) GetCommittedBatchSequence() uint64 {
 	if x != nil {
-		return x.CommittedSegmentCount
+		return x.CommittedBatchSequence
 	}
 	return 0
+}
+
+func (x *Directive) GetSplitLimits() map[uint64]uint32 {
+	if x != nil {
+		return x.SplitLimits
+	}
+	return nil
 }
 
 func (x *Directive) GetRenewedCertificate() []byte {
@@ -1526,59 +1535,6 @@ func (x *Pass) GetPrivateMasks() *PrivateMasks {
 	return nil
 }
 
-// PrivateMasks holds the destinations with an object that its group, or other users, cannot list or read at the source.
-type PrivateMasks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Other         uint32                 `protobuf:"varint,2,opt,name=other,proto3" json:"other,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PrivateMasks) Reset() {
-	*x = PrivateMasks{}
-	mi := &file_wire_control_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PrivateMasks) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PrivateMasks) ProtoMessage() {}
-
-func (x *PrivateMasks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PrivateMasks.ProtoReflect.Descriptor instead.
-func (*PrivateMasks) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *PrivateMasks) GetGroup() uint32 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *PrivateMasks) GetOther() uint32 {
-	if x != nil {
-		return x.Other
-	}
-	return 0
-}
-
 // A FencingToken identifies the author of a chunk, a call or a write to a destination.
 // It is revoked when the job starts a later pass, and when the gateway leaves the topology.
 type FencingToken struct {
@@ -1594,7 +1550,7 @@ type FencingToken struct {
 
 func (x *FencingToken) Reset() {
 	*x = FencingToken{}
-	mi := &file_wire_control_proto_msgTypes[14]
+	mi := &file_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1562,7 @@ func (x *FencingToken) String() string {
 func (*FencingToken) ProtoMessage() {}
 
 func (x *FencingToken) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[14]
+	mi := &file_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1575,7 @@ func (x *FencingToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FencingToken.ProtoReflect.Descriptor instead.
 func (*FencingToken) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{14}
+	return file_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FencingToken) GetJobId() string {
@@ -1650,10 +1606,24 @@ func (x *FencingToken) GetTopologyEpoch() uint64 {
 	return 0
 }
 
-// ListTask makes a source gateway list the source, compare it with the destinations and write segments.
+// ListTask makes a source gateway list one shard of the source, compare it with the destinations and write segments.
 type ListTask struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoint *ListCheckpoint        `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset at the start of the shard.
+	Checkpoint *ListCheckpoint `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Keys       *KeyRange       `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	// The shard's segments have indexes from first_index on. The indexes up to index_limit, unless that is zero for no
+	// bound, belong to the shards that the task splits off. See package shard.
+	FirstIndex uint64 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	IndexLimit uint64 `protobuf:"varint,4,opt,name=index_limit,json=indexLimit,proto3" json:"index_limit,omitempty"`
+	// Exceeds that of the job's earlier tasks, whose uncommitted files the task supersedes.
+	Attempt uint64 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Without terms, the task does not split its shard.
+	SplitTerms *SplitTerms `protobuf:"bytes,6,opt,name=split_terms,json=splitTerms,proto3" json:"split_terms,omitempty"`
+	// What the other shards of the pass have found to send or to hash. Segments grow with it.
+	OtherWork *Volume `protobuf:"bytes,7,opt,name=other_work,json=otherWork,proto3" json:"other_work,omitempty"`
+	// All shards are listed. The task lists no key, and completes the listing from their summaries.
+	MergesShards bool `protobuf:"varint,8,opt,name=merges_shards,json=mergesShards,proto3" json:"merges_shards,omitempty"`
 	// If not zero, the listing uses this salt, and reports a StoreSample if it starts at the first key.
 	SampleSalt uint64      `protobuf:"fixed64,10,opt,name=sample_salt,json=sampleSalt,proto3" json:"sample_salt,omitempty"`
 	ReuseTerms *ReuseTerms `protobuf:"bytes,90,opt,name=reuse_terms,json=reuseTerms,proto3" json:"reuse_terms,omitempty"`
@@ -1670,7 +1640,7 @@ type ListTask struct {
 
 func (x *ListTask) Reset() {
 	*x = ListTask{}
-	mi := &file_wire_control_proto_msgTypes[15]
+	mi := &file_wire_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1652,7 @@ func (x *ListTask) String() string {
 func (*ListTask) ProtoMessage() {}
 
 func (x *ListTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[15]
+	mi := &file_wire_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1665,7 @@ func (x *ListTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTask.ProtoReflect.Descriptor instead.
 func (*ListTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{15}
+	return file_wire_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListTask) GetCheckpoint() *ListCheckpoint {
@@ -1703,6 +1673,55 @@ func (x *ListTask) GetCheckpoint() *ListCheckpoint {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *ListTask) GetKeys() *KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ListTask) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *ListTask) GetIndexLimit() uint64 {
+	if x != nil {
+		return x.IndexLimit
+	}
+	return 0
+}
+
+func (x *ListTask) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *ListTask) GetSplitTerms() *SplitTerms {
+	if x != nil {
+		return x.SplitTerms
+	}
+	return nil
+}
+
+func (x *ListTask) GetOtherWork() *Volume {
+	if x != nil {
+		return x.OtherWork
+	}
+	return nil
+}
+
+func (x *ListTask) GetMergesShards() bool {
+	if x != nil {
+		return x.MergesShards
+	}
+	return false
 }
 
 func (x *ListTask) GetSampleSalt() uint64 {
@@ -1740,49 +1759,95 @@ func (x *ListTask) GetComparesAllCopies() bool {
 	return false
 }
 
-type ListCheckpoint struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	LastKey      []byte                 `protobuf:"bytes,1,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
-	SegmentCount uint64                 `protobuf:"varint,2,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
-	// Totals over the objects that at least one destination needs.
-	NeededObjects int64 `protobuf:"varint,3,opt,name=needed_objects,json=neededObjects,proto3" json:"needed_objects,omitempty"`
-	NeededBytes   int64 `protobuf:"varint,4,opt,name=needed_bytes,json=neededBytes,proto3" json:"needed_bytes,omitempty"`
-	MaxChunkBytes int64 `protobuf:"varint,5,opt,name=max_chunk_bytes,json=maxChunkBytes,proto3" json:"max_chunk_bytes,omitempty"`
-	// The largest ListInventoryResponse.newest_run_start of all destinations.
-	NewestRunStart int64 `protobuf:"varint,6,opt,name=newest_run_start,json=newestRunStart,proto3" json:"newest_run_start,omitempty"`
-	// The counters of the job's and then each destination's selection.MatchCounter over the keys up to last_key.
-	SelectionCounts []int64 `protobuf:"varint,7,rep,packed,name=selection_counts,json=selectionCounts,proto3" json:"selection_counts,omitempty"`
-	// The sentinels whose directories extend beyond last_key, in the format of a manifest segment.
-	OpenSentinels []byte `protobuf:"bytes,20,opt,name=open_sentinels,json=openSentinels,proto3" json:"open_sentinels,omitempty"`
-	// The directories above last_key, outermost first.
-	OpenDirectories []*OpenDirectory `protobuf:"bytes,22,rep,name=open_directories,json=openDirectories,proto3" json:"open_directories,omitempty"`
-	// A manifest.FailedPrefixes.
-	FailedPrefixes [][]byte `protobuf:"bytes,23,rep,name=failed_prefixes,json=failedPrefixes,proto3" json:"failed_prefixes,omitempty"`
-	// The format version of the segments. No listing resumes from a checkpoint with another.
-	SegmentVersion uint32        `protobuf:"varint,24,opt,name=segment_version,json=segmentVersion,proto3" json:"segment_version,omitempty"`
-	PrivateMasks   *PrivateMasks `protobuf:"bytes,90,opt,name=private_masks,json=privateMasks,proto3" json:"private_masks,omitempty"`
-	// The total of Demand.hashed.
-	Hashed *Volume `protobuf:"bytes,91,opt,name=hashed,proto3" json:"hashed,omitempty"`
-	// needed_bytes by the mask of the destinations that they are sent to.
-	DemandBytes   map[uint32]int64 `protobuf:"bytes,8,rep,name=demand_bytes,json=demandBytes,proto3" json:"demand_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+type SplitTerms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A task lists this many keys before it splits its shard, and gives each part at least as many.
+	MinKeyCount int64 `protobuf:"varint,1,opt,name=min_key_count,json=minKeyCount,proto3" json:"min_key_count,omitempty"`
+	// A listing with fewer keys remains one shard.
+	MinListingKeyCount int64 `protobuf:"varint,2,opt,name=min_listing_key_count,json=minListingKeyCount,proto3" json:"min_listing_key_count,omitempty"`
+	// The listing waits for each search for split points, so that it cannot end first.
+	AwaitsSearch  bool `protobuf:"varint,3,opt,name=awaits_search,json=awaitsSearch,proto3" json:"awaits_search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListCheckpoint) Reset() {
-	*x = ListCheckpoint{}
+func (x *SplitTerms) Reset() {
+	*x = SplitTerms{}
+	mi := &file_wire_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitTerms) ProtoMessage() {}
+
+func (x *SplitTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitTerms.ProtoReflect.Descriptor instead.
+func (*SplitTerms) Descriptor() ([]byte, []int) {
+	return file_wire_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SplitTerms) GetMinKeyCount() int64 {
+	if x != nil {
+		return x.MinKeyCount
+	}
+	return 0
+}
+
+func (x *SplitTerms) GetMinListingKeyCount() int64 {
+	if x != nil {
+		return x.MinListingKeyCount
+	}
+	return 0
+}
+
+func (x *SplitTerms) GetAwaitsSearch() bool {
+	if x != nil {
+		return x.AwaitsSearch
+	}
+	return false
+}
+
+// A ShardSummary is what the task that merges the shards needs of one. It is stored in the work store.
+type ShardSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  *KeyRange              `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	// The state after the last key, in which open_directories have their sentinels.
+	Checkpoint *ListCheckpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Random positions in the checkpoint's needed_bytes, in the format of a manifest segment.
+	ContentSamples []byte `protobuf:"bytes,3,opt,name=content_samples,json=contentSamples,proto3" json:"content_samples,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ShardSummary) Reset() {
+	*x = ShardSummary{}
 	mi := &file_wire_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListCheckpoint) String() string {
+func (x *ShardSummary) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListCheckpoint) ProtoMessage() {}
+func (*ShardSummary) ProtoMessage() {}
 
-func (x *ListCheckpoint) ProtoReflect() protoreflect.Message {
+func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1794,133 +1859,56 @@ func (x *ListCheckpoint) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListCheckpoint.ProtoReflect.Descriptor instead.
-func (*ListCheckpoint) Descriptor() ([]byte, []int) {
+// Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
+func (*ShardSummary) Descriptor() ([]byte, []int) {
 	return file_wire_control_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *ListCheckpoint) GetLastKey() []byte {
+func (x *ShardSummary) GetKeys() *KeyRange {
 	if x != nil {
-		return x.LastKey
+		return x.Keys
 	}
 	return nil
 }
 
-func (x *ListCheckpoint) GetSegmentCount() uint64 {
+func (x *ShardSummary) GetCheckpoint() *ListCheckpoint {
 	if x != nil {
-		return x.SegmentCount
-	}
-	return 0
-}
-
-func (x *ListCheckpoint) GetNeededObjects() int64 {
-	if x != nil {
-		return x.NeededObjects
-	}
-	return 0
-}
-
-func (x *ListCheckpoint) GetNeededBytes() int64 {
-	if x != nil {
-		return x.NeededBytes
-	}
-	return 0
-}
-
-func (x *ListCheckpoint) GetMaxChunkBytes() int64 {
-	if x != nil {
-		return x.MaxChunkBytes
-	}
-	return 0
-}
-
-func (x *ListCheckpoint) GetNewestRunStart() int64 {
-	if x != nil {
-		return x.NewestRunStart
-	}
-	return 0
-}
-
-func (x *ListCheckpoint) GetSelectionCounts() []int64 {
-	if x != nil {
-		return x.SelectionCounts
+		return x.Checkpoint
 	}
 	return nil
 }
 
-func (x *ListCheckpoint) GetOpenSentinels() []byte {
+func (x *ShardSummary) GetContentSamples() []byte {
 	if x != nil {
-		return x.OpenSentinels
+		return x.ContentSamples
 	}
 	return nil
 }
 
-func (x *ListCheckpoint) GetOpenDirectories() []*OpenDirectory {
-	if x != nil {
-		return x.OpenDirectories
-	}
-	return nil
+// A ShardSplit ends a task's shard at the first point, and leaves the ranges after each point to new shards.
+type ShardSplit struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Points []*SplitPoint          `protobuf:"bytes,1,rep,name=points,proto3" json:"points,omitempty"`
+	// The keys that the task has yet to list.
+	EstimatedKeyCount int64 `protobuf:"varint,2,opt,name=estimated_key_count,json=estimatedKeyCount,proto3" json:"estimated_key_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
-func (x *ListCheckpoint) GetFailedPrefixes() [][]byte {
-	if x != nil {
-		return x.FailedPrefixes
-	}
-	return nil
-}
-
-func (x *ListCheckpoint) GetSegmentVersion() uint32 {
-	if x != nil {
-		return x.SegmentVersion
-	}
-	return 0
-}
-
-func (x *ListCheckpoint) GetPrivateMasks() *PrivateMasks {
-	if x != nil {
-		return x.PrivateMasks
-	}
-	return nil
-}
-
-func (x *ListCheckpoint) GetHashed() *Volume {
-	if x != nil {
-		return x.Hashed
-	}
-	return nil
-}
-
-func (x *ListCheckpoint) GetDemandBytes() map[uint32]int64 {
-	if x != nil {
-		return x.DemandBytes
-	}
-	return nil
-}
-
-type OpenDirectory struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The lowest index of a segment that may hold a key below the directory.
-	FirstSegment uint64 `protobuf:"varint,1,opt,name=first_segment,json=firstSegment,proto3" json:"first_segment,omitempty"`
-	// One decision.Directory for each destination. Trailing zeros are omitted.
-	States        []byte `protobuf:"bytes,2,opt,name=states,proto3" json:"states,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OpenDirectory) Reset() {
-	*x = OpenDirectory{}
+func (x *ShardSplit) Reset() {
+	*x = ShardSplit{}
 	mi := &file_wire_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OpenDirectory) String() string {
+func (x *ShardSplit) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OpenDirectory) ProtoMessage() {}
+func (*ShardSplit) ProtoMessage() {}
 
-func (x *OpenDirectory) ProtoReflect() protoreflect.Message {
+func (x *ShardSplit) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1932,31 +1920,97 @@ func (x *OpenDirectory) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OpenDirectory.ProtoReflect.Descriptor instead.
-func (*OpenDirectory) Descriptor() ([]byte, []int) {
+// Deprecated: Use ShardSplit.ProtoReflect.Descriptor instead.
+func (*ShardSplit) Descriptor() ([]byte, []int) {
 	return file_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *OpenDirectory) GetFirstSegment() uint64 {
+func (x *ShardSplit) GetPoints() []*SplitPoint {
 	if x != nil {
-		return x.FirstSegment
-	}
-	return 0
-}
-
-func (x *OpenDirectory) GetStates() []byte {
-	if x != nil {
-		return x.States
+		return x.Points
 	}
 	return nil
 }
 
-// A ListBatch is committed atomically. Its segments end at index checkpoint.segment_count - 1.
+func (x *ShardSplit) GetEstimatedKeyCount() int64 {
+	if x != nil {
+		return x.EstimatedKeyCount
+	}
+	return 0
+}
+
+type SplitPoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A key of the source, after which the new shard starts.
+	Key               []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	FirstIndex        uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	EstimatedKeyCount int64  `protobuf:"varint,3,opt,name=estimated_key_count,json=estimatedKeyCount,proto3" json:"estimated_key_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SplitPoint) Reset() {
+	*x = SplitPoint{}
+	mi := &file_wire_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitPoint) ProtoMessage() {}
+
+func (x *SplitPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitPoint.ProtoReflect.Descriptor instead.
+func (*SplitPoint) Descriptor() ([]byte, []int) {
+	return file_wire_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SplitPoint) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SplitPoint) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *SplitPoint) GetEstimatedKeyCount() int64 {
+	if x != nil {
+		return x.EstimatedKeyCount
+	}
+	return 0
+}
+
+// A ListBatch is committed atomically. It has either segments and their checkpoint, or a split.
 type ListBatch struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	TaskId     uint64                 `protobuf:"varint,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
-	Segments   []*Segment             `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
-	Checkpoint *ListCheckpoint        `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TaskId uint64                 `protobuf:"varint,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	// Counts the batches of the gateway, from 1.
+	Sequence uint64      `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Split    *ShardSplit `protobuf:"bytes,6,opt,name=split,proto3" json:"split,omitempty"`
+	// The keys that the task has read from the source since its previous batch.
+	KeyCount   int64           `protobuf:"varint,7,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	Segments   []*Segment      `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
+	Checkpoint *ListCheckpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// The first few objects that failed during listing.
 	Failures      []*v1.ObjectFailure `protobuf:"bytes,4,rep,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1965,7 +2019,7 @@ type ListBatch struct {
 
 func (x *ListBatch) Reset() {
 	*x = ListBatch{}
-	mi := &file_wire_control_proto_msgTypes[18]
+	mi := &file_wire_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2031,7 @@ func (x *ListBatch) String() string {
 func (*ListBatch) ProtoMessage() {}
 
 func (x *ListBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[18]
+	mi := &file_wire_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,12 +2044,33 @@ func (x *ListBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatch.ProtoReflect.Descriptor instead.
 func (*ListBatch) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{18}
+	return file_wire_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListBatch) GetTaskId() uint64 {
 	if x != nil {
 		return x.TaskId
+	}
+	return 0
+}
+
+func (x *ListBatch) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ListBatch) GetSplit() *ShardSplit {
+	if x != nil {
+		return x.Split
+	}
+	return nil
+}
+
+func (x *ListBatch) GetKeyCount() int64 {
+	if x != nil {
+		return x.KeyCount
 	}
 	return 0
 }
@@ -2069,7 +2144,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_wire_control_proto_msgTypes[19]
+	mi := &file_wire_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2156,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[19]
+	mi := &file_wire_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2169,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{19}
+	return file_wire_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Segment) GetIndex() uint64 {
@@ -2244,7 +2319,7 @@ type LostRange struct {
 
 func (x *LostRange) Reset() {
 	*x = LostRange{}
-	mi := &file_wire_control_proto_msgTypes[20]
+	mi := &file_wire_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2331,7 @@ func (x *LostRange) String() string {
 func (*LostRange) ProtoMessage() {}
 
 func (x *LostRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[20]
+	mi := &file_wire_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2344,7 @@ func (x *LostRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
 func (*LostRange) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{20}
+	return file_wire_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LostRange) GetCompletionIndex() uint64 {
@@ -2296,58 +2371,6 @@ func (x *LostRange) GetLength() int64 {
 func (x *LostRange) GetDestinationMask() uint32 {
 	if x != nil {
 		return x.DestinationMask
-	}
-	return 0
-}
-
-type Volume struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Objects       int64                  `protobuf:"varint,1,opt,name=objects,proto3" json:"objects,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Volume) Reset() {
-	*x = Volume{}
-	mi := &file_wire_control_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Volume) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Volume) ProtoMessage() {}
-
-func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Volume.ProtoReflect.Descriptor instead.
-func (*Volume) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *Volume) GetObjects() int64 {
-	if x != nil {
-		return x.Objects
-	}
-	return 0
-}
-
-func (x *Volume) GetBytes() int64 {
-	if x != nil {
-		return x.Bytes
 	}
 	return 0
 }
@@ -3835,7 +3858,7 @@ var File_wire_control_proto protoreflect.FileDescriptor
 const file_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"\x12wire/control.proto\x12\n" +
-	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x14hopcopy/v1/job.proto\x1a\x10wire/reuse.proto\x1a\x0fwire/scan.proto\"\x87\x04\n" +
+	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x14hopcopy/v1/job.proto\x1a\x15wire/checkpoint.proto\x1a\x14wire/key_range.proto\x1a\x10wire/reuse.proto\x1a\x0fwire/scan.proto\"\x87\x04\n" +
 	"\x06Launch\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\tR\tgatewayId\x12\x15\n" +
@@ -3858,7 +3881,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x1c\n" +
 	"\tsuspected\x18\x05 \x01(\bR\tsuspected\x12'\n" +
 	"\x0funcovered_slots\x18\x06 \x01(\x06R\x0euncoveredSlots\x12!\n" +
-	"\fformer_slots\x18\a \x01(\x06R\vformerSlots\"\xac\x04\n" +
+	"\fformer_slots\x18\a \x01(\x06R\vformerSlots\"\xba\x05\n" +
 	"\tDirective\x12+\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x17.hopcopy.v1.GatewayModeR\x04mode\x129\n" +
 	"\x19lease_deadline_unix_nanos\x18\x02 \x01(\x03R\x16leaseDeadlineUnixNanos\x12'\n" +
@@ -3869,10 +3892,14 @@ const file_wire_control_proto_rawDesc = "" +
 	"\btopology\x18\x05 \x01(\v2\x14.hopcopy.v1.TopologyR\btopology\x12@\n" +
 	"\x0etopology_delta\x18\t \x01(\v2\x19.hopcopy.v1.TopologyDeltaR\rtopologyDelta\x12&\n" +
 	"\x05tasks\x18\x06 \x03(\v2\x10.hopcopy.v1.TaskR\x05tasks\x12(\n" +
-	"\x10settled_task_ids\x18\a \x03(\x04R\x0esettledTaskIds\x126\n" +
-	"\x17committed_segment_count\x18\b \x01(\x04R\x15committedSegmentCount\x12/\n" +
+	"\x10settled_task_ids\x18\a \x03(\x04R\x0esettledTaskIds\x128\n" +
+	"\x18committed_batch_sequence\x18\b \x01(\x04R\x16committedBatchSequence\x12J\n" +
+	"\fsplit_limits\x18\xc2\x03 \x03(\v2&.hopcopy.v1.Directive.SplitLimitsEntryR\vsplitLimits\x12/\n" +
 	"\x13renewed_certificate\x18\x1e \x01(\fR\x12renewedCertificate\x12'\n" +
-	"\x0fprobe_followers\x18\x1f \x01(\bR\x0eprobeFollowers\"9\n" +
+	"\x0fprobe_followers\x18\x1f \x01(\bR\x0eprobeFollowers\x1a>\n" +
+	"\x10SplitLimitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"9\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\xbc\x06\n" +
@@ -3963,20 +3990,28 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x04Pass\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12(\n" +
 	"\x10start_unix_nanos\x18\x02 \x01(\x03R\x0estartUnixNanos\x12=\n" +
-	"\rprivate_masks\x18\x03 \x01(\v2\x18.hopcopy.v1.PrivateMasksR\fprivateMasks\":\n" +
-	"\fPrivateMasks\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
-	"\x05other\x18\x02 \x01(\rR\x05other\"\x91\x01\n" +
+	"\rprivate_masks\x18\x03 \x01(\v2\x18.hopcopy.v1.PrivateMasksR\fprivateMasks\"\x91\x01\n" +
 	"\fFencingToken\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12$\n" +
 	"\x04pass\x18\x02 \x01(\v2\x10.hopcopy.v1.PassR\x04pass\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x03 \x01(\tR\tgatewayId\x12%\n" +
-	"\x0etopology_epoch\x18\x04 \x01(\x04R\rtopologyEpoch\"\xa8\x02\n" +
+	"\x0etopology_epoch\x18\x04 \x01(\x04R\rtopologyEpoch\"\xbf\x04\n" +
 	"\bListTask\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
-	"checkpoint\x12\x1f\n" +
+	"checkpoint\x12(\n" +
+	"\x04keys\x18\x02 \x01(\v2\x14.hopcopy.v1.KeyRangeR\x04keys\x12\x1f\n" +
+	"\vfirst_index\x18\x03 \x01(\x04R\n" +
+	"firstIndex\x12\x1f\n" +
+	"\vindex_limit\x18\x04 \x01(\x04R\n" +
+	"indexLimit\x12\x18\n" +
+	"\aattempt\x18\x05 \x01(\x04R\aattempt\x127\n" +
+	"\vsplit_terms\x18\x06 \x01(\v2\x16.hopcopy.v1.SplitTermsR\n" +
+	"splitTerms\x121\n" +
+	"\n" +
+	"other_work\x18\a \x01(\v2\x12.hopcopy.v1.VolumeR\totherWork\x12#\n" +
+	"\rmerges_shards\x18\b \x01(\bR\fmergesShards\x12\x1f\n" +
 	"\vsample_salt\x18\n" +
 	" \x01(\x06R\n" +
 	"sampleSalt\x127\n" +
@@ -3985,30 +4020,33 @@ const file_wire_control_proto_rawDesc = "" +
 	"\runlisted_mask\x18x \x01(\rR\funlistedMask\x121\n" +
 	"\n" +
 	"hash_limit\x18[ \x01(\v2\x12.hopcopy.v1.VolumeR\thashLimit\x12.\n" +
-	"\x13compares_all_copies\x18\\ \x01(\bR\x11comparesAllCopies\"\xd7\x05\n" +
-	"\x0eListCheckpoint\x12\x19\n" +
-	"\blast_key\x18\x01 \x01(\fR\alastKey\x12#\n" +
-	"\rsegment_count\x18\x02 \x01(\x04R\fsegmentCount\x12%\n" +
-	"\x0eneeded_objects\x18\x03 \x01(\x03R\rneededObjects\x12!\n" +
-	"\fneeded_bytes\x18\x04 \x01(\x03R\vneededBytes\x12&\n" +
-	"\x0fmax_chunk_bytes\x18\x05 \x01(\x03R\rmaxChunkBytes\x12(\n" +
-	"\x10newest_run_start\x18\x06 \x01(\x03R\x0enewestRunStart\x12)\n" +
-	"\x10selection_counts\x18\a \x03(\x03R\x0fselectionCounts\x12%\n" +
-	"\x0eopen_sentinels\x18\x14 \x01(\fR\ropenSentinels\x12D\n" +
-	"\x10open_directories\x18\x16 \x03(\v2\x19.hopcopy.v1.OpenDirectoryR\x0fopenDirectories\x12'\n" +
-	"\x0ffailed_prefixes\x18\x17 \x03(\fR\x0efailedPrefixes\x12'\n" +
-	"\x0fsegment_version\x18\x18 \x01(\rR\x0esegmentVersion\x12=\n" +
-	"\rprivate_masks\x18Z \x01(\v2\x18.hopcopy.v1.PrivateMasksR\fprivateMasks\x12*\n" +
-	"\x06hashed\x18[ \x01(\v2\x12.hopcopy.v1.VolumeR\x06hashed\x12N\n" +
-	"\fdemand_bytes\x18\b \x03(\v2+.hopcopy.v1.ListCheckpoint.DemandBytesEntryR\vdemandBytes\x1a>\n" +
-	"\x10DemandBytesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x15\x10\x16\"L\n" +
-	"\rOpenDirectory\x12#\n" +
-	"\rfirst_segment\x18\x01 \x01(\x04R\ffirstSegment\x12\x16\n" +
-	"\x06states\x18\x02 \x01(\fR\x06states\"\xc8\x01\n" +
+	"\x13compares_all_copies\x18\\ \x01(\bR\x11comparesAllCopies\"\x88\x01\n" +
+	"\n" +
+	"SplitTerms\x12\"\n" +
+	"\rmin_key_count\x18\x01 \x01(\x03R\vminKeyCount\x121\n" +
+	"\x15min_listing_key_count\x18\x02 \x01(\x03R\x12minListingKeyCount\x12#\n" +
+	"\rawaits_search\x18\x03 \x01(\bR\fawaitsSearch\"\x9d\x01\n" +
+	"\fShardSummary\x12(\n" +
+	"\x04keys\x18\x01 \x01(\v2\x14.hopcopy.v1.KeyRangeR\x04keys\x12:\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
+	"checkpoint\x12'\n" +
+	"\x0fcontent_samples\x18\x03 \x01(\fR\x0econtentSamples\"l\n" +
+	"\n" +
+	"ShardSplit\x12.\n" +
+	"\x06points\x18\x01 \x03(\v2\x16.hopcopy.v1.SplitPointR\x06points\x12.\n" +
+	"\x13estimated_key_count\x18\x02 \x01(\x03R\x11estimatedKeyCount\"o\n" +
+	"\n" +
+	"SplitPoint\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12.\n" +
+	"\x13estimated_key_count\x18\x03 \x01(\x03R\x11estimatedKeyCount\"\xaf\x02\n" +
 	"\tListBatch\x12\x17\n" +
-	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12/\n" +
+	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12,\n" +
+	"\x05split\x18\x06 \x01(\v2\x16.hopcopy.v1.ShardSplitR\x05split\x12\x1b\n" +
+	"\tkey_count\x18\a \x01(\x03R\bkeyCount\x12/\n" +
 	"\bsegments\x18\x02 \x03(\v2\x13.hopcopy.v1.SegmentR\bsegments\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
@@ -4043,10 +4081,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x10completion_index\x18\x01 \x01(\x04R\x0fcompletionIndex\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12)\n" +
-	"\x10destination_mask\x18\x04 \x01(\rR\x0fdestinationMask\"8\n" +
-	"\x06Volume\x12\x18\n" +
-	"\aobjects\x18\x01 \x01(\x03R\aobjects\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xde\x03\n" +
+	"\x10destination_mask\x18\x04 \x01(\rR\x0fdestinationMask\"\xde\x03\n" +
 	"\x06Demand\x12)\n" +
 	"\x10destination_mask\x18\x01 \x01(\rR\x0fdestinationMask\x12,\n" +
 	"\apayload\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\apayload\x12%\n" +
@@ -4254,15 +4289,15 @@ var file_wire_control_proto_goTypes = []any{
 	(*RegionPath)(nil),         // 12: hopcopy.v1.RegionPath
 	(*Task)(nil),               // 13: hopcopy.v1.Task
 	(*Pass)(nil),               // 14: hopcopy.v1.Pass
-	(*PrivateMasks)(nil),       // 15: hopcopy.v1.PrivateMasks
-	(*FencingToken)(nil),       // 16: hopcopy.v1.FencingToken
-	(*ListTask)(nil),           // 17: hopcopy.v1.ListTask
-	(*ListCheckpoint)(nil),     // 18: hopcopy.v1.ListCheckpoint
-	(*OpenDirectory)(nil),      // 19: hopcopy.v1.OpenDirectory
-	(*ListBatch)(nil),          // 20: hopcopy.v1.ListBatch
-	(*Segment)(nil),            // 21: hopcopy.v1.Segment
-	(*LostRange)(nil),          // 22: hopcopy.v1.LostRange
-	(*Volume)(nil),             // 23: hopcopy.v1.Volume
+	(*FencingToken)(nil),       // 15: hopcopy.v1.FencingToken
+	(*ListTask)(nil),           // 16: hopcopy.v1.ListTask
+	(*SplitTerms)(nil),         // 17: hopcopy.v1.SplitTerms
+	(*ShardSummary)(nil),       // 18: hopcopy.v1.ShardSummary
+	(*ShardSplit)(nil),         // 19: hopcopy.v1.ShardSplit
+	(*SplitPoint)(nil),         // 20: hopcopy.v1.SplitPoint
+	(*ListBatch)(nil),          // 21: hopcopy.v1.ListBatch
+	(*Segment)(nil),            // 22: hopcopy.v1.Segment
+	(*LostRange)(nil),          // 23: hopcopy.v1.LostRange
 	(*Demand)(nil),             // 24: hopcopy.v1.Demand
 	(*SegmentTask)(nil),        // 25: hopcopy.v1.SegmentTask
 	(*FinishTask)(nil),         // 26: hopcopy.v1.FinishTask
@@ -4273,23 +4308,27 @@ var file_wire_control_proto_goTypes = []any{
 	(*StoreSample)(nil),        // 31: hopcopy.v1.StoreSample
 	(*SampledObject)(nil),      // 32: hopcopy.v1.SampledObject
 	(*LinkReport)(nil),         // 33: hopcopy.v1.LinkReport
-	nil,                        // 34: hopcopy.v1.Topology.StoreIdentitiesEntry
-	nil,                        // 35: hopcopy.v1.ListCheckpoint.DemandBytesEntry
+	nil,                        // 34: hopcopy.v1.Directive.SplitLimitsEntry
+	nil,                        // 35: hopcopy.v1.Topology.StoreIdentitiesEntry
 	nil,                        // 36: hopcopy.v1.Report.StoreIdentitiesEntry
 	(*v1.JobSpec)(nil),         // 37: hopcopy.v1.JobSpec
 	(*v1.Route)(nil),           // 38: hopcopy.v1.Route
 	(*v1.Link)(nil),            // 39: hopcopy.v1.Link
-	(*ReuseTerms)(nil),         // 40: hopcopy.v1.ReuseTerms
-	(*v1.ObjectFailure)(nil),   // 41: hopcopy.v1.ObjectFailure
-	(*v1.Omissions)(nil),       // 42: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),    // 43: hopcopy.v1.ObjectCounts
-	(*ScanTask)(nil),           // 44: hopcopy.v1.ScanTask
-	(*v1.LinkProbe)(nil),       // 45: hopcopy.v1.LinkProbe
-	(*v1.ContentSample)(nil),   // 46: hopcopy.v1.ContentSample
-	(*v1.LinkMeasurement)(nil), // 47: hopcopy.v1.LinkMeasurement
-	(*v1.SelectionReport)(nil), // 48: hopcopy.v1.SelectionReport
-	(*ScanProgress)(nil),       // 49: hopcopy.v1.ScanProgress
-	(*emptypb.Empty)(nil),      // 50: google.protobuf.Empty
+	(*PrivateMasks)(nil),       // 40: hopcopy.v1.PrivateMasks
+	(*ListCheckpoint)(nil),     // 41: hopcopy.v1.ListCheckpoint
+	(*KeyRange)(nil),           // 42: hopcopy.v1.KeyRange
+	(*Volume)(nil),             // 43: hopcopy.v1.Volume
+	(*ReuseTerms)(nil),         // 44: hopcopy.v1.ReuseTerms
+	(*v1.ObjectFailure)(nil),   // 45: hopcopy.v1.ObjectFailure
+	(*v1.Omissions)(nil),       // 46: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),    // 47: hopcopy.v1.ObjectCounts
+	(*ScanTask)(nil),           // 48: hopcopy.v1.ScanTask
+	(*v1.LinkProbe)(nil),       // 49: hopcopy.v1.LinkProbe
+	(*v1.ContentSample)(nil),   // 50: hopcopy.v1.ContentSample
+	(*v1.LinkMeasurement)(nil), // 51: hopcopy.v1.LinkMeasurement
+	(*v1.SelectionReport)(nil), // 52: hopcopy.v1.SelectionReport
+	(*ScanProgress)(nil),       // 53: hopcopy.v1.ScanProgress
+	(*emptypb.Empty)(nil),      // 54: google.protobuf.Empty
 }
 var file_wire_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -4299,77 +4338,81 @@ var file_wire_control_proto_depIdxs = []int32{
 	9,  // 4: hopcopy.v1.Directive.topology:type_name -> hopcopy.v1.Topology
 	10, // 5: hopcopy.v1.Directive.topology_delta:type_name -> hopcopy.v1.TopologyDelta
 	13, // 6: hopcopy.v1.Directive.tasks:type_name -> hopcopy.v1.Task
-	37, // 7: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
-	8,  // 8: hopcopy.v1.Assignment.enclosing_jobs:type_name -> hopcopy.v1.EnclosingJob
-	7,  // 9: hopcopy.v1.Assignment.root_histories:type_name -> hopcopy.v1.RootHistory
-	3,  // 10: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
-	38, // 11: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
-	39, // 12: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
-	11, // 13: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
-	12, // 14: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
-	34, // 15: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
-	9,  // 16: hopcopy.v1.TopologyDelta.values:type_name -> hopcopy.v1.Topology
-	14, // 17: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
-	17, // 18: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
-	25, // 19: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
-	26, // 20: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
-	27, // 21: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
-	15, // 22: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
-	14, // 23: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
-	18, // 24: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	40, // 25: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
-	23, // 26: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
-	19, // 27: hopcopy.v1.ListCheckpoint.open_directories:type_name -> hopcopy.v1.OpenDirectory
-	15, // 28: hopcopy.v1.ListCheckpoint.private_masks:type_name -> hopcopy.v1.PrivateMasks
-	23, // 29: hopcopy.v1.ListCheckpoint.hashed:type_name -> hopcopy.v1.Volume
-	35, // 30: hopcopy.v1.ListCheckpoint.demand_bytes:type_name -> hopcopy.v1.ListCheckpoint.DemandBytesEntry
-	21, // 31: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
-	18, // 32: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	41, // 33: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
-	23, // 34: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
-	23, // 35: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
-	23, // 36: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
-	24, // 37: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
-	22, // 38: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
-	42, // 39: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
-	43, // 40: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
-	23, // 41: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
-	23, // 42: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
-	23, // 43: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
-	24, // 44: hopcopy.v1.Demand.parts:type_name -> hopcopy.v1.Demand
-	22, // 45: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
-	23, // 46: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	44, // 47: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
-	45, // 48: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
-	1,  // 49: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	23, // 50: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	43, // 51: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
-	41, // 52: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	46, // 53: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
-	21, // 54: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
-	47, // 55: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	48, // 56: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
-	24, // 57: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
-	23, // 58: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
-	49, // 59: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
-	5,  // 60: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	33, // 61: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	28, // 62: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	20, // 63: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	36, // 64: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	31, // 65: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	30, // 66: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
-	24, // 67: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	32, // 68: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	29, // 69: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	50, // 70: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 71: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	50, // 72: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	71, // [71:73] is the sub-list for method output_type
-	69, // [69:71] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	34, // 7: hopcopy.v1.Directive.split_limits:type_name -> hopcopy.v1.Directive.SplitLimitsEntry
+	37, // 8: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
+	8,  // 9: hopcopy.v1.Assignment.enclosing_jobs:type_name -> hopcopy.v1.EnclosingJob
+	7,  // 10: hopcopy.v1.Assignment.root_histories:type_name -> hopcopy.v1.RootHistory
+	3,  // 11: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
+	38, // 12: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
+	39, // 13: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
+	11, // 14: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
+	12, // 15: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
+	35, // 16: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
+	9,  // 17: hopcopy.v1.TopologyDelta.values:type_name -> hopcopy.v1.Topology
+	14, // 18: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
+	16, // 19: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
+	25, // 20: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
+	26, // 21: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
+	27, // 22: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
+	40, // 23: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
+	14, // 24: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
+	41, // 25: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	42, // 26: hopcopy.v1.ListTask.keys:type_name -> hopcopy.v1.KeyRange
+	17, // 27: hopcopy.v1.ListTask.split_terms:type_name -> hopcopy.v1.SplitTerms
+	43, // 28: hopcopy.v1.ListTask.other_work:type_name -> hopcopy.v1.Volume
+	44, // 29: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
+	43, // 30: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
+	42, // 31: hopcopy.v1.ShardSummary.keys:type_name -> hopcopy.v1.KeyRange
+	41, // 32: hopcopy.v1.ShardSummary.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	20, // 33: hopcopy.v1.ShardSplit.points:type_name -> hopcopy.v1.SplitPoint
+	19, // 34: hopcopy.v1.ListBatch.split:type_name -> hopcopy.v1.ShardSplit
+	22, // 35: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
+	41, // 36: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	45, // 37: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
+	43, // 38: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
+	43, // 39: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
+	43, // 40: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
+	24, // 41: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
+	23, // 42: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
+	46, // 43: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
+	47, // 44: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
+	43, // 45: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
+	43, // 46: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
+	43, // 47: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
+	24, // 48: hopcopy.v1.Demand.parts:type_name -> hopcopy.v1.Demand
+	23, // 49: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
+	43, // 50: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	48, // 51: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
+	49, // 52: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 53: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	43, // 54: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	47, // 55: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
+	45, // 56: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	50, // 57: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
+	22, // 58: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	51, // 59: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	52, // 60: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
+	24, // 61: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
+	43, // 62: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
+	53, // 63: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
+	5,  // 64: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	33, // 65: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	28, // 66: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	21, // 67: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	36, // 68: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	31, // 69: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	30, // 70: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
+	24, // 71: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	32, // 72: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	29, // 73: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	54, // 74: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 75: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	54, // 76: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	75, // [75:77] is the sub-list for method output_type
+	73, // [73:75] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_wire_control_proto_init() }
@@ -4377,6 +4420,8 @@ func file_wire_control_proto_init() {
 	if File_wire_control_proto != nil {
 		return
 	}
+	file_wire_checkpoint_proto_init()
+	file_wire_key_range_proto_init()
 	file_wire_reuse_proto_init()
 	file_wire_scan_proto_init()
 	file_wire_control_proto_msgTypes[11].OneofWrappers = []any{
@@ -4385,7 +4430,7 @@ func file_wire_control_proto_init() {
 		(*Task_Finish)(nil),
 		(*Task_Probe)(nil),
 	}
-	file_wire_control_proto_msgTypes[19].OneofWrappers = []any{}
+	file_wire_control_proto_msgTypes[20].OneofWrappers = []any{}
 	file_wire_control_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -127,6 +127,7 @@ type DestinationRequest struct {
 	//	*DestinationRequest_RecordMount
 	//	*DestinationRequest_WithdrawSiblings
 	//	*DestinationRequest_ListLocks
+	//	*DestinationRequest_SplitKeys
 	Kind          isDestinationRequest_Kind `protobuf_oneof:"kind"`
 	Token         *FencingToken             `protobuf:"bytes,7,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -323,6 +324,15 @@ func (x *DestinationRequest) GetListLocks() bool {
 	return false
 }
 
+func (x *DestinationRequest) GetSplitKeys() *SplitKeysRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*DestinationRequest_SplitKeys); ok {
+			return x.SplitKeys
+		}
+	}
+	return nil
+}
+
 func (x *DestinationRequest) GetToken() *FencingToken {
 	if x != nil {
 		return x.Token
@@ -407,6 +417,10 @@ type DestinationRequest_ListLocks struct {
 	ListLocks bool `protobuf:"varint,44,opt,name=list_locks,json=listLocks,proto3,oneof"`
 }
 
+type DestinationRequest_SplitKeys struct {
+	SplitKeys *SplitKeysRequest `protobuf:"bytes,450,opt,name=split_keys,json=splitKeys,proto3,oneof"`
+}
+
 func (*DestinationRequest_ListInventory) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_InspectObjects) isDestinationRequest_Kind() {}
@@ -441,6 +455,114 @@ func (*DestinationRequest_WithdrawSiblings) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_ListLocks) isDestinationRequest_Kind() {}
 
+func (*DestinationRequest_SplitKeys) isDestinationRequest_Kind() {}
+
+// A SplitKeysRequest has a destination divide a key range by its receipts, which show where earlier jobs found keys.
+type SplitKeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          *KeyRange              `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	MaxPieceCount uint32                 `protobuf:"varint,2,opt,name=max_piece_count,json=maxPieceCount,proto3" json:"max_piece_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitKeysRequest) Reset() {
+	*x = SplitKeysRequest{}
+	mi := &file_wire_destination_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitKeysRequest) ProtoMessage() {}
+
+func (x *SplitKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_destination_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitKeysRequest.ProtoReflect.Descriptor instead.
+func (*SplitKeysRequest) Descriptor() ([]byte, []int) {
+	return file_wire_destination_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SplitKeysRequest) GetKeys() *KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *SplitKeysRequest) GetMaxPieceCount() uint32 {
+	if x != nil {
+		return x.MaxPieceCount
+	}
+	return 0
+}
+
+// A KeyPiece is the keys after those of the previous piece.
+type KeyPiece struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	LastKey           []byte                 `protobuf:"bytes,1,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	EstimatedKeyCount int64                  `protobuf:"varint,2,opt,name=estimated_key_count,json=estimatedKeyCount,proto3" json:"estimated_key_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *KeyPiece) Reset() {
+	*x = KeyPiece{}
+	mi := &file_wire_destination_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyPiece) ProtoMessage() {}
+
+func (x *KeyPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_destination_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyPiece.ProtoReflect.Descriptor instead.
+func (*KeyPiece) Descriptor() ([]byte, []int) {
+	return file_wire_destination_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeyPiece) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
+func (x *KeyPiece) GetEstimatedKeyCount() int64 {
+	if x != nil {
+		return x.EstimatedKeyCount
+	}
+	return 0
+}
+
 // A WithdrawSiblingsRequest has a destination record the failed sentinels of a task, and withdraw the published ones
 // of each named directory in which any task has failed one. The reply has an object error for each such directory.
 type WithdrawSiblingsRequest struct {
@@ -455,7 +577,7 @@ type WithdrawSiblingsRequest struct {
 
 func (x *WithdrawSiblingsRequest) Reset() {
 	*x = WithdrawSiblingsRequest{}
-	mi := &file_wire_destination_proto_msgTypes[1]
+	mi := &file_wire_destination_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +589,7 @@ func (x *WithdrawSiblingsRequest) String() string {
 func (*WithdrawSiblingsRequest) ProtoMessage() {}
 
 func (x *WithdrawSiblingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[1]
+	mi := &file_wire_destination_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +602,7 @@ func (x *WithdrawSiblingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawSiblingsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawSiblingsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{1}
+	return file_wire_destination_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WithdrawSiblingsRequest) GetSegment() []byte {
@@ -515,7 +637,7 @@ type ProbeDirectoriesRequest struct {
 
 func (x *ProbeDirectoriesRequest) Reset() {
 	*x = ProbeDirectoriesRequest{}
-	mi := &file_wire_destination_proto_msgTypes[2]
+	mi := &file_wire_destination_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +649,7 @@ func (x *ProbeDirectoriesRequest) String() string {
 func (*ProbeDirectoriesRequest) ProtoMessage() {}
 
 func (x *ProbeDirectoriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[2]
+	mi := &file_wire_destination_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +662,7 @@ func (x *ProbeDirectoriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDirectoriesRequest.ProtoReflect.Descriptor instead.
 func (*ProbeDirectoriesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{2}
+	return file_wire_destination_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProbeDirectoriesRequest) GetName() string {
@@ -586,7 +708,7 @@ type MountSample struct {
 
 func (x *MountSample) Reset() {
 	*x = MountSample{}
-	mi := &file_wire_destination_proto_msgTypes[3]
+	mi := &file_wire_destination_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +720,7 @@ func (x *MountSample) String() string {
 func (*MountSample) ProtoMessage() {}
 
 func (x *MountSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[3]
+	mi := &file_wire_destination_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +733,7 @@ func (x *MountSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountSample.ProtoReflect.Descriptor instead.
 func (*MountSample) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{3}
+	return file_wire_destination_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MountSample) GetMountPrefix() []byte {
@@ -656,7 +778,7 @@ type RecordExpectationsRequest struct {
 
 func (x *RecordExpectationsRequest) Reset() {
 	*x = RecordExpectationsRequest{}
-	mi := &file_wire_destination_proto_msgTypes[4]
+	mi := &file_wire_destination_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +790,7 @@ func (x *RecordExpectationsRequest) String() string {
 func (*RecordExpectationsRequest) ProtoMessage() {}
 
 func (x *RecordExpectationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[4]
+	mi := &file_wire_destination_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +803,7 @@ func (x *RecordExpectationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordExpectationsRequest.ProtoReflect.Descriptor instead.
 func (*RecordExpectationsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{4}
+	return file_wire_destination_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordExpectationsRequest) GetSegmentIndex() uint64 {
@@ -717,7 +839,7 @@ type RetireReceiptsRequest struct {
 
 func (x *RetireReceiptsRequest) Reset() {
 	*x = RetireReceiptsRequest{}
-	mi := &file_wire_destination_proto_msgTypes[5]
+	mi := &file_wire_destination_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +851,7 @@ func (x *RetireReceiptsRequest) String() string {
 func (*RetireReceiptsRequest) ProtoMessage() {}
 
 func (x *RetireReceiptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[5]
+	mi := &file_wire_destination_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +864,7 @@ func (x *RetireReceiptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireReceiptsRequest.ProtoReflect.Descriptor instead.
 func (*RetireReceiptsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{5}
+	return file_wire_destination_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RetireReceiptsRequest) GetSegmentIndex() uint64 {
@@ -772,7 +894,7 @@ type CompleteUploadsRequest struct {
 
 func (x *CompleteUploadsRequest) Reset() {
 	*x = CompleteUploadsRequest{}
-	mi := &file_wire_destination_proto_msgTypes[6]
+	mi := &file_wire_destination_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +906,7 @@ func (x *CompleteUploadsRequest) String() string {
 func (*CompleteUploadsRequest) ProtoMessage() {}
 
 func (x *CompleteUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[6]
+	mi := &file_wire_destination_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +919,7 @@ func (x *CompleteUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadsRequest.ProtoReflect.Descriptor instead.
 func (*CompleteUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{6}
+	return file_wire_destination_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompleteUploadsRequest) GetUploads() []*UploadReference {
@@ -844,7 +966,7 @@ type UploadReference struct {
 
 func (x *UploadReference) Reset() {
 	*x = UploadReference{}
-	mi := &file_wire_destination_proto_msgTypes[7]
+	mi := &file_wire_destination_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +978,7 @@ func (x *UploadReference) String() string {
 func (*UploadReference) ProtoMessage() {}
 
 func (x *UploadReference) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[7]
+	mi := &file_wire_destination_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +991,7 @@ func (x *UploadReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReference.ProtoReflect.Descriptor instead.
 func (*UploadReference) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{7}
+	return file_wire_destination_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UploadReference) GetKey() []byte {
@@ -970,7 +1092,7 @@ type WriteReceiptsRequest struct {
 
 func (x *WriteReceiptsRequest) Reset() {
 	*x = WriteReceiptsRequest{}
-	mi := &file_wire_destination_proto_msgTypes[8]
+	mi := &file_wire_destination_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1104,7 @@ func (x *WriteReceiptsRequest) String() string {
 func (*WriteReceiptsRequest) ProtoMessage() {}
 
 func (x *WriteReceiptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[8]
+	mi := &file_wire_destination_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1117,7 @@ func (x *WriteReceiptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReceiptsRequest.ProtoReflect.Descriptor instead.
 func (*WriteReceiptsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{8}
+	return file_wire_destination_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteReceiptsRequest) GetSegmentIndex() uint64 {
@@ -1049,7 +1171,8 @@ func (x *WriteReceiptsRequest) GetIsPartial() bool {
 
 // A DestinationReply answers a call, or acknowledges a chunk. What it reports as written is durable.
 type DestinationReply struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	KeyPieces []*KeyPiece            `protobuf:"bytes,450,rep,name=key_pieces,json=keyPieces,proto3" json:"key_pieces,omitempty"`
 	// If set, the whole call or chunk failed and no other field is set.
 	Error *DestinationError `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// The published version of each packed object in chunk order, or of each completed upload.
@@ -1079,7 +1202,7 @@ type DestinationReply struct {
 
 func (x *DestinationReply) Reset() {
 	*x = DestinationReply{}
-	mi := &file_wire_destination_proto_msgTypes[9]
+	mi := &file_wire_destination_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1214,7 @@ func (x *DestinationReply) String() string {
 func (*DestinationReply) ProtoMessage() {}
 
 func (x *DestinationReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[9]
+	mi := &file_wire_destination_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1227,14 @@ func (x *DestinationReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationReply.ProtoReflect.Descriptor instead.
 func (*DestinationReply) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{9}
+	return file_wire_destination_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DestinationReply) GetKeyPieces() []*KeyPiece {
+	if x != nil {
+		return x.KeyPieces
+	}
+	return nil
 }
 
 func (x *DestinationReply) GetError() *DestinationError {
@@ -1217,7 +1347,7 @@ type DestinationError struct {
 
 func (x *DestinationError) Reset() {
 	*x = DestinationError{}
-	mi := &file_wire_destination_proto_msgTypes[10]
+	mi := &file_wire_destination_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1359,7 @@ func (x *DestinationError) String() string {
 func (*DestinationError) ProtoMessage() {}
 
 func (x *DestinationError) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_destination_proto_msgTypes[10]
+	mi := &file_wire_destination_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1372,7 @@ func (x *DestinationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationError.ProtoReflect.Descriptor instead.
 func (*DestinationError) Descriptor() ([]byte, []int) {
-	return file_wire_destination_proto_rawDescGZIP(), []int{10}
+	return file_wire_destination_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DestinationError) GetErrorClass() ErrorClass {
@@ -1271,7 +1401,8 @@ var File_wire_destination_proto protoreflect.FileDescriptor
 const file_wire_destination_proto_rawDesc = "" +
 	"\n" +
 	"\x16wire/destination.proto\x12\n" +
-	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\x1a\x12wire/compare.proto\x1a\x12wire/control.proto\x1a\x10wire/reuse.proto\"\xd1\t\n" +
+	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\x1a\x12wire/compare.proto\x1a\x12wire/control.proto\x1a\x14wire/key_range.proto\x1a\x10wire/reuse.proto\"\x91\n" +
+	"\n" +
 	"\x12DestinationRequest\x12I\n" +
 	"\x0elist_inventory\x18\x01 \x01(\v2 .hopcopy.v1.ListInventoryRequestH\x00R\rlistInventory\x12L\n" +
 	"\x0finspect_objects\x18\x02 \x01(\v2!.hopcopy.v1.InspectObjectsRequestH\x00R\x0einspectObjects\x12O\n" +
@@ -1292,9 +1423,17 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\frecord_mount\x18* \x01(\tH\x00R\vrecordMount\x12R\n" +
 	"\x11withdraw_siblings\x18+ \x01(\v2#.hopcopy.v1.WithdrawSiblingsRequestH\x00R\x10withdrawSiblings\x12\x1f\n" +
 	"\n" +
-	"list_locks\x18, \x01(\bH\x00R\tlistLocks\x12.\n" +
+	"list_locks\x18, \x01(\bH\x00R\tlistLocks\x12>\n" +
+	"\n" +
+	"split_keys\x18\xc2\x03 \x01(\v2\x1c.hopcopy.v1.SplitKeysRequestH\x00R\tsplitKeys\x12.\n" +
 	"\x05token\x18\a \x01(\v2\x18.hopcopy.v1.FencingTokenR\x05tokenB\x06\n" +
-	"\x04kindJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0f\"O\n" +
+	"\x04kindJ\x04\b\x03\x10\x04J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0f\"d\n" +
+	"\x10SplitKeysRequest\x12(\n" +
+	"\x04keys\x18\x01 \x01(\v2\x14.hopcopy.v1.KeyRangeR\x04keys\x12&\n" +
+	"\x0fmax_piece_count\x18\x02 \x01(\rR\rmaxPieceCount\"U\n" +
+	"\bKeyPiece\x12\x19\n" +
+	"\blast_key\x18\x01 \x01(\fR\alastKey\x12.\n" +
+	"\x13estimated_key_count\x18\x02 \x01(\x03R\x11estimatedKeyCount\"O\n" +
 	"\x17WithdrawSiblingsRequest\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12\x1a\n" +
 	"\breceipts\x18\x02 \x01(\fR\breceipts\"\xa9\x01\n" +
@@ -1345,8 +1484,10 @@ const file_wire_destination_proto_rawDesc = "" +
 	" \x03(\tR\n" +
 	"mountNames\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\v \x01(\bR\tisPartialJ\x04\b\a\x10\b\"\xc9\x06\n" +
-	"\x10DestinationReply\x122\n" +
+	"is_partial\x18\v \x01(\bR\tisPartialJ\x04\b\a\x10\b\"\xff\x06\n" +
+	"\x10DestinationReply\x124\n" +
+	"\n" +
+	"key_pieces\x18\xc2\x03 \x03(\v2\x14.hopcopy.v1.KeyPieceR\tkeyPieces\x122\n" +
 	"\x05error\x18\x01 \x01(\v2\x1c.hopcopy.v1.DestinationErrorR\x05error\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\fR\bversions\x12S\n" +
 	"\robject_errors\x18\x03 \x03(\v2..hopcopy.v1.DestinationReply.ObjectErrorsEntryR\fobjectErrors\x12\x1a\n" +
@@ -1397,68 +1538,74 @@ func file_wire_destination_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_destination_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_destination_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_wire_destination_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_wire_destination_proto_goTypes = []any{
 	(ErrorClass)(0),                   // 0: hopcopy.v1.ErrorClass
 	(*DestinationRequest)(nil),        // 1: hopcopy.v1.DestinationRequest
-	(*WithdrawSiblingsRequest)(nil),   // 2: hopcopy.v1.WithdrawSiblingsRequest
-	(*ProbeDirectoriesRequest)(nil),   // 3: hopcopy.v1.ProbeDirectoriesRequest
-	(*MountSample)(nil),               // 4: hopcopy.v1.MountSample
-	(*RecordExpectationsRequest)(nil), // 5: hopcopy.v1.RecordExpectationsRequest
-	(*RetireReceiptsRequest)(nil),     // 6: hopcopy.v1.RetireReceiptsRequest
-	(*CompleteUploadsRequest)(nil),    // 7: hopcopy.v1.CompleteUploadsRequest
-	(*UploadReference)(nil),           // 8: hopcopy.v1.UploadReference
-	(*WriteReceiptsRequest)(nil),      // 9: hopcopy.v1.WriteReceiptsRequest
-	(*DestinationReply)(nil),          // 10: hopcopy.v1.DestinationReply
-	(*DestinationError)(nil),          // 11: hopcopy.v1.DestinationError
-	nil,                               // 12: hopcopy.v1.DestinationReply.ObjectErrorsEntry
-	(*ListInventoryRequest)(nil),      // 13: hopcopy.v1.ListInventoryRequest
-	(*InspectObjectsRequest)(nil),     // 14: hopcopy.v1.InspectObjectsRequest
-	(*ListRemovedRequest)(nil),        // 15: hopcopy.v1.ListRemovedRequest
-	(*MatchSizesRequest)(nil),         // 16: hopcopy.v1.MatchSizesRequest
-	(*MatchSampleRequest)(nil),        // 17: hopcopy.v1.MatchSampleRequest
-	(*CopyObjectRequest)(nil),         // 18: hopcopy.v1.CopyObjectRequest
-	(*FencingToken)(nil),              // 19: hopcopy.v1.FencingToken
-	(*PublishCondition)(nil),          // 20: hopcopy.v1.PublishCondition
-	(*ListInventoryResponse)(nil),     // 21: hopcopy.v1.ListInventoryResponse
-	(*InspectObjectsResponse)(nil),    // 22: hopcopy.v1.InspectObjectsResponse
-	(*ListRemovedResponse)(nil),       // 23: hopcopy.v1.ListRemovedResponse
-	(*VerifiedObject)(nil),            // 24: hopcopy.v1.VerifiedObject
-	(*v1.ObjectCounts)(nil),           // 25: hopcopy.v1.ObjectCounts
+	(*SplitKeysRequest)(nil),          // 2: hopcopy.v1.SplitKeysRequest
+	(*KeyPiece)(nil),                  // 3: hopcopy.v1.KeyPiece
+	(*WithdrawSiblingsRequest)(nil),   // 4: hopcopy.v1.WithdrawSiblingsRequest
+	(*ProbeDirectoriesRequest)(nil),   // 5: hopcopy.v1.ProbeDirectoriesRequest
+	(*MountSample)(nil),               // 6: hopcopy.v1.MountSample
+	(*RecordExpectationsRequest)(nil), // 7: hopcopy.v1.RecordExpectationsRequest
+	(*RetireReceiptsRequest)(nil),     // 8: hopcopy.v1.RetireReceiptsRequest
+	(*CompleteUploadsRequest)(nil),    // 9: hopcopy.v1.CompleteUploadsRequest
+	(*UploadReference)(nil),           // 10: hopcopy.v1.UploadReference
+	(*WriteReceiptsRequest)(nil),      // 11: hopcopy.v1.WriteReceiptsRequest
+	(*DestinationReply)(nil),          // 12: hopcopy.v1.DestinationReply
+	(*DestinationError)(nil),          // 13: hopcopy.v1.DestinationError
+	nil,                               // 14: hopcopy.v1.DestinationReply.ObjectErrorsEntry
+	(*ListInventoryRequest)(nil),      // 15: hopcopy.v1.ListInventoryRequest
+	(*InspectObjectsRequest)(nil),     // 16: hopcopy.v1.InspectObjectsRequest
+	(*ListRemovedRequest)(nil),        // 17: hopcopy.v1.ListRemovedRequest
+	(*MatchSizesRequest)(nil),         // 18: hopcopy.v1.MatchSizesRequest
+	(*MatchSampleRequest)(nil),        // 19: hopcopy.v1.MatchSampleRequest
+	(*CopyObjectRequest)(nil),         // 20: hopcopy.v1.CopyObjectRequest
+	(*FencingToken)(nil),              // 21: hopcopy.v1.FencingToken
+	(*KeyRange)(nil),                  // 22: hopcopy.v1.KeyRange
+	(*PublishCondition)(nil),          // 23: hopcopy.v1.PublishCondition
+	(*ListInventoryResponse)(nil),     // 24: hopcopy.v1.ListInventoryResponse
+	(*InspectObjectsResponse)(nil),    // 25: hopcopy.v1.InspectObjectsResponse
+	(*ListRemovedResponse)(nil),       // 26: hopcopy.v1.ListRemovedResponse
+	(*VerifiedObject)(nil),            // 27: hopcopy.v1.VerifiedObject
+	(*v1.ObjectCounts)(nil),           // 28: hopcopy.v1.ObjectCounts
 }
 var file_wire_destination_proto_depIdxs = []int32{
-	13, // 0: hopcopy.v1.DestinationRequest.list_inventory:type_name -> hopcopy.v1.ListInventoryRequest
-	14, // 1: hopcopy.v1.DestinationRequest.inspect_objects:type_name -> hopcopy.v1.InspectObjectsRequest
-	7,  // 2: hopcopy.v1.DestinationRequest.complete_uploads:type_name -> hopcopy.v1.CompleteUploadsRequest
-	8,  // 3: hopcopy.v1.DestinationRequest.abort_upload:type_name -> hopcopy.v1.UploadReference
-	9,  // 4: hopcopy.v1.DestinationRequest.write_receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
-	15, // 5: hopcopy.v1.DestinationRequest.list_removed:type_name -> hopcopy.v1.ListRemovedRequest
-	6,  // 6: hopcopy.v1.DestinationRequest.retire_receipts:type_name -> hopcopy.v1.RetireReceiptsRequest
-	5,  // 7: hopcopy.v1.DestinationRequest.record_expectations:type_name -> hopcopy.v1.RecordExpectationsRequest
-	16, // 8: hopcopy.v1.DestinationRequest.match_sizes:type_name -> hopcopy.v1.MatchSizesRequest
-	17, // 9: hopcopy.v1.DestinationRequest.match_sample:type_name -> hopcopy.v1.MatchSampleRequest
-	18, // 10: hopcopy.v1.DestinationRequest.copy_object:type_name -> hopcopy.v1.CopyObjectRequest
-	3,  // 11: hopcopy.v1.DestinationRequest.probe_directories:type_name -> hopcopy.v1.ProbeDirectoriesRequest
-	2,  // 12: hopcopy.v1.DestinationRequest.withdraw_siblings:type_name -> hopcopy.v1.WithdrawSiblingsRequest
-	19, // 13: hopcopy.v1.DestinationRequest.token:type_name -> hopcopy.v1.FencingToken
-	4,  // 14: hopcopy.v1.ProbeDirectoriesRequest.samples:type_name -> hopcopy.v1.MountSample
-	8,  // 15: hopcopy.v1.CompleteUploadsRequest.uploads:type_name -> hopcopy.v1.UploadReference
-	9,  // 16: hopcopy.v1.CompleteUploadsRequest.receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
-	20, // 17: hopcopy.v1.UploadReference.condition:type_name -> hopcopy.v1.PublishCondition
-	11, // 18: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
-	12, // 19: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
-	21, // 20: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
-	22, // 21: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
-	23, // 22: hopcopy.v1.DestinationReply.removed:type_name -> hopcopy.v1.ListRemovedResponse
-	24, // 23: hopcopy.v1.DestinationReply.matching_objects:type_name -> hopcopy.v1.VerifiedObject
-	25, // 24: hopcopy.v1.DestinationReply.counts:type_name -> hopcopy.v1.ObjectCounts
-	0,  // 25: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
-	11, // 26: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	15, // 0: hopcopy.v1.DestinationRequest.list_inventory:type_name -> hopcopy.v1.ListInventoryRequest
+	16, // 1: hopcopy.v1.DestinationRequest.inspect_objects:type_name -> hopcopy.v1.InspectObjectsRequest
+	9,  // 2: hopcopy.v1.DestinationRequest.complete_uploads:type_name -> hopcopy.v1.CompleteUploadsRequest
+	10, // 3: hopcopy.v1.DestinationRequest.abort_upload:type_name -> hopcopy.v1.UploadReference
+	11, // 4: hopcopy.v1.DestinationRequest.write_receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
+	17, // 5: hopcopy.v1.DestinationRequest.list_removed:type_name -> hopcopy.v1.ListRemovedRequest
+	8,  // 6: hopcopy.v1.DestinationRequest.retire_receipts:type_name -> hopcopy.v1.RetireReceiptsRequest
+	7,  // 7: hopcopy.v1.DestinationRequest.record_expectations:type_name -> hopcopy.v1.RecordExpectationsRequest
+	18, // 8: hopcopy.v1.DestinationRequest.match_sizes:type_name -> hopcopy.v1.MatchSizesRequest
+	19, // 9: hopcopy.v1.DestinationRequest.match_sample:type_name -> hopcopy.v1.MatchSampleRequest
+	20, // 10: hopcopy.v1.DestinationRequest.copy_object:type_name -> hopcopy.v1.CopyObjectRequest
+	5,  // 11: hopcopy.v1.DestinationRequest.probe_directories:type_name -> hopcopy.v1.ProbeDirectoriesRequest
+	4,  // 12: hopcopy.v1.DestinationRequest.withdraw_siblings:type_name -> hopcopy.v1.WithdrawSiblingsRequest
+	2,  // 13: hopcopy.v1.DestinationRequest.split_keys:type_name -> hopcopy.v1.SplitKeysRequest
+	21, // 14: hopcopy.v1.DestinationRequest.token:type_name -> hopcopy.v1.FencingToken
+	22, // 15: hopcopy.v1.SplitKeysRequest.keys:type_name -> hopcopy.v1.KeyRange
+	6,  // 16: hopcopy.v1.ProbeDirectoriesRequest.samples:type_name -> hopcopy.v1.MountSample
+	10, // 17: hopcopy.v1.CompleteUploadsRequest.uploads:type_name -> hopcopy.v1.UploadReference
+	11, // 18: hopcopy.v1.CompleteUploadsRequest.receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
+	23, // 19: hopcopy.v1.UploadReference.condition:type_name -> hopcopy.v1.PublishCondition
+	3,  // 20: hopcopy.v1.DestinationReply.key_pieces:type_name -> hopcopy.v1.KeyPiece
+	13, // 21: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
+	14, // 22: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
+	24, // 23: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
+	25, // 24: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
+	26, // 25: hopcopy.v1.DestinationReply.removed:type_name -> hopcopy.v1.ListRemovedResponse
+	27, // 26: hopcopy.v1.DestinationReply.matching_objects:type_name -> hopcopy.v1.VerifiedObject
+	28, // 27: hopcopy.v1.DestinationReply.counts:type_name -> hopcopy.v1.ObjectCounts
+	0,  // 28: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
+	13, // 29: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_wire_destination_proto_init() }
@@ -1468,6 +1615,7 @@ func file_wire_destination_proto_init() {
 	}
 	file_wire_compare_proto_init()
 	file_wire_control_proto_init()
+	file_wire_key_range_proto_init()
 	file_wire_reuse_proto_init()
 	file_wire_destination_proto_msgTypes[0].OneofWrappers = []any{
 		(*DestinationRequest_ListInventory)(nil),
@@ -1487,6 +1635,7 @@ func file_wire_destination_proto_init() {
 		(*DestinationRequest_RecordMount)(nil),
 		(*DestinationRequest_WithdrawSiblings)(nil),
 		(*DestinationRequest_ListLocks)(nil),
+		(*DestinationRequest_SplitKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1494,7 +1643,7 @@ func file_wire_destination_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_destination_proto_rawDesc), len(file_wire_destination_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -76,8 +76,16 @@ type Shard struct {
 	TaskId uint64 `protobuf:"varint,2,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
 	// The number of keys that remain in the range, or zero if that is unknown.
 	EstimatedKeyCount int64 `protobuf:"varint,3,opt,name=estimated_key_count,json=estimatedKeyCount,proto3" json:"estimated_key_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The fields of a listing. They are as in ListTask.
+	Checkpoint   *ListCheckpoint `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	FirstIndex   uint64          `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	IndexLimit   uint64          `protobuf:"varint,6,opt,name=index_limit,json=indexLimit,proto3" json:"index_limit,omitempty"`
+	MergesShards bool            `protobuf:"varint,7,opt,name=merges_shards,json=mergesShards,proto3" json:"merges_shards,omitempty"`
+	// The split points that the last task has reported, and its element of Directive.split_limits.
+	SplitCount    uint32 `protobuf:"varint,8,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
+	SplitLimit    uint32 `protobuf:"varint,9,opt,name=split_limit,json=splitLimit,proto3" json:"split_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -131,18 +139,72 @@ func (x *Shard) GetEstimatedKeyCount() int64 {
 	return 0
 }
 
+func (x *Shard) GetCheckpoint() *ListCheckpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *Shard) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *Shard) GetIndexLimit() uint64 {
+	if x != nil {
+		return x.IndexLimit
+	}
+	return 0
+}
+
+func (x *Shard) GetMergesShards() bool {
+	if x != nil {
+		return x.MergesShards
+	}
+	return false
+}
+
+func (x *Shard) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
+}
+
+func (x *Shard) GetSplitLimit() uint32 {
+	if x != nil {
+		return x.SplitLimit
+	}
+	return 0
+}
+
 var File_wire_shard_proto protoreflect.FileDescriptor
 
 const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x10wire/shard.proto\x12\n" +
-	"hopcopy.v1\x1a\x14wire/key_range.proto\"5\n" +
+	"hopcopy.v1\x1a\x15wire/checkpoint.proto\x1a\x14wire/key_range.proto\"5\n" +
 	"\bShardSet\x12)\n" +
-	"\x06shards\x18\x01 \x03(\v2\x11.hopcopy.v1.ShardR\x06shards\"z\n" +
+	"\x06shards\x18\x01 \x03(\v2\x11.hopcopy.v1.ShardR\x06shards\"\xdf\x02\n" +
 	"\x05Shard\x12(\n" +
 	"\x04keys\x18\x01 \x01(\v2\x14.hopcopy.v1.KeyRangeR\x04keys\x12\x17\n" +
 	"\atask_id\x18\x02 \x01(\x04R\x06taskId\x12.\n" +
-	"\x13estimated_key_count\x18\x03 \x01(\x03R\x11estimatedKeyCountB*Z(github.com/hopcopy/hopcopy/internal/wireb\x06proto3"
+	"\x13estimated_key_count\x18\x03 \x01(\x03R\x11estimatedKeyCount\x12:\n" +
+	"\n" +
+	"checkpoint\x18\x04 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
+	"checkpoint\x12\x1f\n" +
+	"\vfirst_index\x18\x05 \x01(\x04R\n" +
+	"firstIndex\x12\x1f\n" +
+	"\vindex_limit\x18\x06 \x01(\x04R\n" +
+	"indexLimit\x12#\n" +
+	"\rmerges_shards\x18\a \x01(\bR\fmergesShards\x12\x1f\n" +
+	"\vsplit_count\x18\b \x01(\rR\n" +
+	"splitCount\x12\x1f\n" +
+	"\vsplit_limit\x18\t \x01(\rR\n" +
+	"splitLimitB*Z(github.com/hopcopy/hopcopy/internal/wireb\x06proto3"
 
 var (
 	file_wire_shard_proto_rawDescOnce sync.Once
@@ -158,18 +220,20 @@ func file_wire_shard_proto_rawDescGZIP() []byte {
 
 var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_wire_shard_proto_goTypes = []any{
-	(*ShardSet)(nil), // 0: hopcopy.v1.ShardSet
-	(*Shard)(nil),    // 1: hopcopy.v1.Shard
-	(*KeyRange)(nil), // 2: hopcopy.v1.KeyRange
+	(*ShardSet)(nil),       // 0: hopcopy.v1.ShardSet
+	(*Shard)(nil),          // 1: hopcopy.v1.Shard
+	(*KeyRange)(nil),       // 2: hopcopy.v1.KeyRange
+	(*ListCheckpoint)(nil), // 3: hopcopy.v1.ListCheckpoint
 }
 var file_wire_shard_proto_depIdxs = []int32{
 	1, // 0: hopcopy.v1.ShardSet.shards:type_name -> hopcopy.v1.Shard
 	2, // 1: hopcopy.v1.Shard.keys:type_name -> hopcopy.v1.KeyRange
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: hopcopy.v1.Shard.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
@@ -177,6 +241,7 @@ func file_wire_shard_proto_init() {
 	if File_wire_shard_proto != nil {
 		return
 	}
+	file_wire_checkpoint_proto_init()
 	file_wire_key_range_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

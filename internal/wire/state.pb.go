@@ -1298,12 +1298,16 @@ func (x *TierUsage) GetPriorPoolBytes() map[string]int64 {
 }
 
 type PassProgress struct {
-	state                          protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoint                     *ListCheckpoint        `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Listed                         *Volume                `protobuf:"bytes,2,opt,name=listed,proto3" json:"listed,omitempty"`
-	FailedObjects                  int64                  `protobuf:"varint,3,opt,name=failed_objects,json=failedObjects,proto3" json:"failed_objects,omitempty"`
-	Destinations                   []*DestinationTotals   `protobuf:"bytes,4,rep,name=destinations,proto3" json:"destinations,omitempty"`
-	ObjectsWithoutProviderChecksum int64                  `protobuf:"varint,51,opt,name=objects_without_provider_checksum,json=objectsWithoutProviderChecksum,proto3" json:"objects_without_provider_checksum,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint *ListCheckpoint        `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Unset until the first list task.
+	ListingShards *ShardSet `protobuf:"bytes,450,opt,name=listing_shards,json=listingShards,proto3" json:"listing_shards,omitempty"`
+	// The attempt of the newest list task.
+	LastAttempt                    uint64               `protobuf:"varint,451,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
+	Listed                         *Volume              `protobuf:"bytes,2,opt,name=listed,proto3" json:"listed,omitempty"`
+	FailedObjects                  int64                `protobuf:"varint,3,opt,name=failed_objects,json=failedObjects,proto3" json:"failed_objects,omitempty"`
+	Destinations                   []*DestinationTotals `protobuf:"bytes,4,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	ObjectsWithoutProviderChecksum int64                `protobuf:"varint,51,opt,name=objects_without_provider_checksum,json=objectsWithoutProviderChecksum,proto3" json:"objects_without_provider_checksum,omitempty"`
 	// A path has failed in the listing, so the size of what a later listing finds there is unknown.
 	HasListingFailures bool `protobuf:"varint,82,opt,name=has_listing_failures,json=hasListingFailures,proto3" json:"has_listing_failures,omitempty"`
 	// The destinations that may lack one of failed_objects. Zero means all of them.
@@ -1354,6 +1358,20 @@ func (x *PassProgress) GetCheckpoint() *ListCheckpoint {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *PassProgress) GetListingShards() *ShardSet {
+	if x != nil {
+		return x.ListingShards
+	}
+	return nil
+}
+
+func (x *PassProgress) GetLastAttempt() uint64 {
+	if x != nil {
+		return x.LastAttempt
+	}
+	return 0
 }
 
 func (x *PassProgress) GetListed() *Volume {
@@ -1670,10 +1688,12 @@ type GatewayRecord struct {
 	AssignedSegmentCount int64 `protobuf:"varint,8,opt,name=assigned_segment_count,json=assignedSegmentCount,proto3" json:"assigned_segment_count,omitempty"`
 	BufferBytes          int64 `protobuf:"varint,9,opt,name=buffer_bytes,json=bufferBytes,proto3" json:"buffer_bytes,omitempty"`
 	// Directives that were billed on an earlier stream, that the gateway may never have read, and that are not charged yet.
-	UnmeteredBytes int64         `protobuf:"varint,10,opt,name=unmetered_bytes,json=unmeteredBytes,proto3" json:"unmetered_bytes,omitempty"`
-	RingPosition   *RingPosition `protobuf:"bytes,40,opt,name=ring_position,json=ringPosition,proto3" json:"ring_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	UnmeteredBytes int64 `protobuf:"varint,10,opt,name=unmetered_bytes,json=unmeteredBytes,proto3" json:"unmetered_bytes,omitempty"`
+	// The sequence of the last ListBatch that was applied.
+	BatchSequence uint64        `protobuf:"varint,450,opt,name=batch_sequence,json=batchSequence,proto3" json:"batch_sequence,omitempty"`
+	RingPosition  *RingPosition `protobuf:"bytes,40,opt,name=ring_position,json=ringPosition,proto3" json:"ring_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayRecord) Reset() {
@@ -1772,6 +1792,13 @@ func (x *GatewayRecord) GetBufferBytes() int64 {
 func (x *GatewayRecord) GetUnmeteredBytes() int64 {
 	if x != nil {
 		return x.UnmeteredBytes
+	}
+	return 0
+}
+
+func (x *GatewayRecord) GetBatchSequence() uint64 {
+	if x != nil {
+		return x.BatchSequence
 	}
 	return 0
 }
@@ -2427,7 +2454,7 @@ var File_wire_state_proto protoreflect.FileDescriptor
 const file_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"\x10wire/state.proto\x12\n" +
-	"hopcopy.v1\x1a\x12wire/control.proto\x1a\x0fwire/scan.proto\x1a\x14hopcopy/v1/job.proto\x1a\x18hopcopy/v1/monitor.proto\"\xe9\x02\n" +
+	"hopcopy.v1\x1a\x15wire/checkpoint.proto\x1a\x12wire/control.proto\x1a\x0fwire/scan.proto\x1a\x10wire/shard.proto\x1a\x14hopcopy/v1/job.proto\x1a\x18hopcopy/v1/monitor.proto\"\xe9\x02\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x03job\x18\x02 \x01(\v2\x15.hopcopy.v1.JobRecordH\x00R\x03job\x128\n" +
@@ -2559,11 +2586,13 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +
 	"\x13PriorPoolBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9b\x04\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xfd\x04\n" +
 	"\fPassProgress\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
-	"checkpoint\x12*\n" +
+	"checkpoint\x12<\n" +
+	"\x0elisting_shards\x18\xc2\x03 \x01(\v2\x14.hopcopy.v1.ShardSetR\rlistingShards\x12\"\n" +
+	"\flast_attempt\x18\xc3\x03 \x01(\x04R\vlastAttempt\x12*\n" +
 	"\x06listed\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\x06listed\x12%\n" +
 	"\x0efailed_objects\x18\x03 \x01(\x03R\rfailedObjects\x12A\n" +
 	"\fdestinations\x18\x04 \x03(\v2\x1d.hopcopy.v1.DestinationTotalsR\fdestinations\x12I\n" +
@@ -2600,7 +2629,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"FinishScan\x12*\n" +
 	"\x04task\x18\x01 \x01(\v2\x16.hopcopy.v1.FinishTaskR\x04task\x12$\n" +
-	"\x04scan\x18\x02 \x01(\v2\x10.hopcopy.v1.ScanR\x04scan\"\x94\x04\n" +
+	"\x04scan\x18\x02 \x01(\v2\x10.hopcopy.v1.ScanR\x04scan\"\xbc\x04\n" +
 	"\rGatewayRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.hopcopy.v1.PeerR\x04peer\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.hopcopy.v1.GatewayStatusR\x06status\x12-\n" +
@@ -2612,7 +2641,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x16assigned_segment_count\x18\b \x01(\x03R\x14assignedSegmentCount\x12!\n" +
 	"\fbuffer_bytes\x18\t \x01(\x03R\vbufferBytes\x12'\n" +
 	"\x0funmetered_bytes\x18\n" +
-	" \x01(\x03R\x0eunmeteredBytes\x12=\n" +
+	" \x01(\x03R\x0eunmeteredBytes\x12&\n" +
+	"\x0ebatch_sequence\x18\xc2\x03 \x01(\x04R\rbatchSequence\x12=\n" +
 	"\rring_position\x18( \x01(\v2\x18.hopcopy.v1.RingPositionR\fringPosition\"\x8f\x01\n" +
 	"\fRingPosition\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x14\n" +
@@ -2754,17 +2784,18 @@ var file_wire_state_proto_goTypes = []any{
 	(*v1.HistorySample)(nil),  // 32: hopcopy.v1.HistorySample
 	(*v1.Link)(nil),           // 33: hopcopy.v1.Link
 	(*ListCheckpoint)(nil),    // 34: hopcopy.v1.ListCheckpoint
-	(*Volume)(nil),            // 35: hopcopy.v1.Volume
-	(*v1.ObjectFailure)(nil),  // 36: hopcopy.v1.ObjectFailure
-	(*v1.Omissions)(nil),      // 37: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),   // 38: hopcopy.v1.ObjectCounts
-	(*v1.WrittenObjects)(nil), // 39: hopcopy.v1.WrittenObjects
-	(*FinishTask)(nil),        // 40: hopcopy.v1.FinishTask
-	(*Scan)(nil),              // 41: hopcopy.v1.Scan
-	(*Task)(nil),              // 42: hopcopy.v1.Task
-	(*Report)(nil),            // 43: hopcopy.v1.Report
-	(*Grant)(nil),             // 44: hopcopy.v1.Grant
-	(*Segment)(nil),           // 45: hopcopy.v1.Segment
+	(*ShardSet)(nil),          // 35: hopcopy.v1.ShardSet
+	(*Volume)(nil),            // 36: hopcopy.v1.Volume
+	(*v1.ObjectFailure)(nil),  // 37: hopcopy.v1.ObjectFailure
+	(*v1.Omissions)(nil),      // 38: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),   // 39: hopcopy.v1.ObjectCounts
+	(*v1.WrittenObjects)(nil), // 40: hopcopy.v1.WrittenObjects
+	(*FinishTask)(nil),        // 41: hopcopy.v1.FinishTask
+	(*Scan)(nil),              // 42: hopcopy.v1.Scan
+	(*Task)(nil),              // 43: hopcopy.v1.Task
+	(*Report)(nil),            // 44: hopcopy.v1.Report
+	(*Grant)(nil),             // 45: hopcopy.v1.Grant
+	(*Segment)(nil),           // 46: hopcopy.v1.Segment
 }
 var file_wire_state_proto_depIdxs = []int32{
 	4,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
@@ -2796,42 +2827,43 @@ var file_wire_state_proto_depIdxs = []int32{
 	24, // 26: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
 	25, // 27: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
 	34, // 28: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	35, // 29: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
-	12, // 30: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	36, // 31: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
-	35, // 32: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	35, // 33: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	35, // 34: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	37, // 35: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	35, // 36: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	38, // 37: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
-	38, // 38: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
-	26, // 39: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	39, // 40: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	39, // 41: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
-	13, // 42: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
-	40, // 43: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
-	41, // 44: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
-	31, // 45: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	2,  // 46: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	16, // 47: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	42, // 48: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	43, // 49: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	15, // 50: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
-	44, // 51: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	17, // 52: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	45, // 53: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	28, // 54: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	29, // 55: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 56: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	27, // 57: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	31, // 58: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
-	38, // 59: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	35, // 29: hopcopy.v1.PassProgress.listing_shards:type_name -> hopcopy.v1.ShardSet
+	36, // 30: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	12, // 31: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
+	37, // 32: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
+	36, // 33: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	36, // 34: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	36, // 35: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	38, // 36: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	36, // 37: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	39, // 38: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
+	39, // 39: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
+	26, // 40: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	40, // 41: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	40, // 42: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
+	13, // 43: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
+	41, // 44: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
+	42, // 45: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
+	31, // 46: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	2,  // 47: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	16, // 48: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	43, // 49: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	44, // 50: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	15, // 51: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
+	45, // 52: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	17, // 53: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	46, // 54: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	28, // 55: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	29, // 56: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 57: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
+	27, // 58: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	31, // 59: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
+	39, // 60: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }
@@ -2839,8 +2871,10 @@ func file_wire_state_proto_init() {
 	if File_wire_state_proto != nil {
 		return
 	}
+	file_wire_checkpoint_proto_init()
 	file_wire_control_proto_init()
 	file_wire_scan_proto_init()
+	file_wire_shard_proto_init()
 	file_wire_state_proto_msgTypes[0].OneofWrappers = []any{
 		(*Record_Job)(nil),
 		(*Record_Progress)(nil),

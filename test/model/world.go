@@ -68,8 +68,11 @@ func runHistory(
 		contentsByHash: map[uint64]history.Content{}, contentsByChecksum: map[string]history.Content{},
 		bytesByContent: map[history.Content][]byte{}, isSourceBucket: map[string]bool{},
 	}
+	var shardKeyCount int64
 	for _, step := range steps {
-		if step.Copy != nil {
+		if step.Verb == history.VerbShards {
+			shardKeyCount = int64(step.Seed)
+		} else if step.Copy != nil {
 			w.isSourceBucket[step.Copy.Source.GetBucket()] = true
 		}
 	}
@@ -90,6 +93,7 @@ func runHistory(
 	var err error
 	w.cluster, err = cluster.Start(ctx, cluster.Config{
 		Profile: networkProfile, Buckets: w.buckets, WorkStoreURL: workStoreURL, Logger: w.logger,
+		TinyShardKeyCount: shardKeyCount,
 	})
 	if err != nil {
 		return &oracle.Violation{Rule: "cluster start", Detail: err.Error()}
@@ -151,6 +155,7 @@ func (w *world) runStep(step history.Step) {
 		w.checkVerification(step.Path)
 	case history.VerbLatency:
 		w.faults.setLatencySeed(step.Seed)
+	case history.VerbShards: // It has configured the cluster.
 	case history.VerbExpect:
 		w.checkExpectation(step)
 	case history.VerbSleep:

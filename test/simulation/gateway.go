@@ -188,8 +188,7 @@ func (g *Gateway) applyDirective(directive *wire.Directive) {
 		return isSettled
 	})
 	g.batches = slices.DeleteFunc(g.batches, func(batch *wire.ListBatch) bool {
-		return batch.Checkpoint.SegmentCount <= directive.CommittedSegmentCount ||
-			slices.Contains(directive.SettledTaskIds, batch.TaskId)
+		return batch.Sequence <= directive.CommittedBatchSequence
 	})
 	for _, task := range directive.Tasks {
 		g.acceptTask(task)

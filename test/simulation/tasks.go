@@ -75,6 +75,7 @@ type taskTable struct {
 	lastTaskID uint64
 	results    []*wire.TaskResult
 	batches    []*wire.ListBatch
+	batchCount uint64
 	// acceptedBytes and acceptedCount cover all segment tasks so far.
 	acceptedBytes, acceptedCount int64
 	sendRate                     decay.Sum
@@ -363,6 +364,7 @@ func (g *Gateway) advanceListing(task *Task) *wire.TaskResult {
 	for index := task.checkpoint.GetSegmentCount(); index < checkpoint.SegmentCount; index++ {
 		listed := data.listSegment(g.Launch.JobId, index)
 		batch.Segments = append(batch.Segments, listed)
+		batch.KeyCount += listed.Listed.GetObjects()
 		for _, demand := range listed.Demands {
 			demand.OverheadBytes = g.boundFramingBytes(&wire.Volume{
 				Objects: demand.Payload.Objects + demand.Hashed.GetObjects(), Bytes: demand.Payload.Bytes,
@@ -374,6 +376,8 @@ func (g *Gateway) advanceListing(task *Task) *wire.TaskResult {
 	}
 	if len(batch.Segments) > 0 {
 		task.checkpoint = checkpoint
+		g.batchCount++
+		batch.Sequence = g.batchCount
 		g.batches = append(g.batches, batch)
 		g.hasUnreportedChange = true
 	}

@@ -8,6 +8,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
 )
 
@@ -16,7 +17,7 @@ func TestGapAfterTheCountedSegmentsOfAnInterruptedListingIsNoLoss(t *testing.T) 
 	for index, key := range map[uint64]string{0: "committed", 2: "uncommitted"} {
 		entry := manifest.BuildKeyEntry(key, manifest.RoleWhole, decision.Decision{Action: decision.Keep})
 		segment := manifest.Segment{Entries: []manifest.Entry{entry}}
-		_, err := manifest.WriteSegment(t.Context(), work, "job", 1, index, 1, segment)
+		_, err := manifest.WriteSegment(t.Context(), work, "job", 1, index, shard.Attempt{}.Encode(0), segment)
 		require.NoError(t, err)
 	}
 	runReport := func(state hopcopyv1.JobState, objectCount int64) error {

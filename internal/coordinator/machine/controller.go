@@ -46,6 +46,8 @@ type controller struct {
 	spendRates  map[string]units.SpendRate
 	// isFleetMinimal limits a job whose leases have starved it to one VM per region.
 	isFleetMinimal bool
+	// listingGatewayCount is the last number of source gateways that raiseListingTargets has chosen.
+	listingGatewayCount int
 	// repeatedAdmissionCount counts the results that repeatsAdmission has discarded.
 	repeatedAdmissionCount int
 	// lacksEndpointQuota caches the function of that name, because every other job's share depends on it.
@@ -279,6 +281,7 @@ func (c *controller) chooseTargets() map[string]int {
 		maps.Copy(targets, plan.Message.CountVMsByRegion())
 	}
 	raiseTargetsForCheck(j, targets)
+	raiseListingTargets(j, targets)
 	// The plan in force may be older than a restriction. The job waits for an endpoint, and then pauses.
 	maps.DeleteFunc(targets, func(region string, _ int) bool {
 		return !spec.IsEndpointRegion(region) && !isRegionAllowed(j, region)

@@ -105,7 +105,7 @@ func emitGatewayMessages(j *job) {
 	output.LeaseExtensions = append(output.LeaseExtensions, calls.LeaseExtensions...)
 	output.Stops = append(output.Stops, calls.Stops...)
 	state := fleet.JobState{
-		SegmentCount:    j.progress.Pass.GetCheckpoint().GetSegmentCount(),
+		ListSplitLimits: j.dispatcher.ListSplitLimits,
 		BuildAssignment: func(g *fleet.Gateway) *wire.Assignment { return buildAssignment(j, g) },
 	}
 	for _, g := range j.fleet.Gateways() {

@@ -91,7 +91,11 @@ func (j *job) advancePhase() {
 		j.controller.runLoop()
 		fleet.ReleaseSuspects(j.fleet, holdsTasks)
 		j.controller.updateSeparation()
-		dispatch.AssignInitialTask(j.dispatcher, getSampleSalt(j), j.cluster.config.Profile)
+		dispatch.AssignInitialTasks(j.dispatcher, dispatch.ListingTerms{
+			Network:           j.cluster.config.Profile,
+			SampleSalt:        getSampleSalt(j),
+			TinyShardKeyCount: j.cluster.config.TinyShardKeyCount,
+		})
 		refuseIfNoVMIsFree(j)
 	case phaseAdmit:
 		j.controller.requestPlan()

@@ -12,6 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -38,12 +39,11 @@ type absentMerger struct {
 
 func (c *Config) addAbsentKeys(ranges pipeline.Stream[*keyRange]) pipeline.Stream[[]manifest.Entry] {
 	return func(ctx context.Context, emit func([]manifest.Entry) error) (err error) {
-		nextNeeded, stop := iter.Pull2(pipeline.Stream[manifest.Entry](c.listPreviouslyNeeded).Iterate(ctx))
+		keys := store.KeyRange{StartAfter: string(c.Checkpoint.GetLastKey()), LastKey: c.Cursor.GetLastKey()}
+		nextNeeded, stop := iter.Pull2(c.PreviousPasses.StreamNeeded(keys, c.hasSentinelGlobs()).Iterate(ctx))
 		defer stop()
-		m := &absentMerger{
-			Config: c, emit: emit, nextNeeded: nextNeeded, previousKey: string(c.Checkpoint.GetLastKey()),
-			failedPrefixes: manifest.ReadFailedPrefixes(c.Checkpoint),
-		}
+		m := &absentMerger{Config: c, emit: emit, nextNeeded: nextNeeded, previousKey: keys.StartAfter}
+		m.failedPrefixes = manifest.ReadFailedPrefixes(c.Checkpoint)
 		if m.needed, err, _ = nextNeeded(); err != nil {
 			return err
 		}
@@ -220,7 +220,7 @@ func (m *absentMerger) applyPreviousPass(key, nextKey string, records []keyRecor
 	isSourceLost := m.previousKey == "" && nextKey == "" && m.needed.HasReason(decision.TransferFailure)
 	for index, previous := range m.needed.Decisions {
 		if isSourceLost && !decision.Omitting.Contains(previous.Action) ||
-			wasNeeded(previous) && !isSameVersion(m.needed.Version, records[index].sourceVersion) {
+			shard.WasNeeded(previous) && !isSameVersion(m.needed.Version, records[index].sourceVersion) {
 			vanishedMask |= 1 << index
 		}
 		// A task can end between a deletion and its receipt.

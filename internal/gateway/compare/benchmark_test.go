@@ -107,7 +107,7 @@ func BenchmarkRun(b *testing.B) {
 			for b.Loop() {
 				f.startJob()
 				f.config.Work = fakestore.New()
-				require.NoError(b, Run(b.Context(), f.config))
+				require.NoError(b, runListing(b.Context(), f.config))
 			}
 			objectCount := float64(*benchmarkObjectCount)
 			b.ReportMetric(objectCount*float64(b.N)/b.Elapsed().Seconds(), "keys/s")

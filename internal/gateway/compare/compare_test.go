@@ -152,7 +152,7 @@ func TestComparisonCostsTwelveBytesPerUnchangedObject(t *testing.T) {
 
 	f.startJob()
 	f.config.Checkpoint = &wire.ListCheckpoint{LastKey: []byte(formatKey(objectCount - 11))}
-	require.NoError(t, Run(t.Context(), f.config))
+	require.NoError(t, runListing(t.Context(), f.config))
 	require.InDelta(t, fingerprintSize*10, destination.wireBytes.Load(), 100, "inventory of a resumed listing")
 }
 
@@ -189,7 +189,7 @@ func TestDestinationErrorNeverCountsAsAbsence(t *testing.T) {
 		f.destinations[1].PutObject(formatKey(0), "x")
 		f.destinations[1].Intercept = failOperation(method, "", store.ErrUnavailable)
 		f.startJob()
-		require.ErrorIs(t, Run(t.Context(), f.config), store.ErrUnavailable, method)
+		require.ErrorIs(t, runListing(t.Context(), f.config), store.ErrUnavailable, method)
 		require.Empty(t, f.batches)
 	}
 }

@@ -36,5 +36,7 @@ func buildNextRequest(request *wire.ListInventoryRequest, page *wire.ListInvento
 	if len(page.GetLastKey()) == 0 {
 		return nil
 	}
-	return &wire.ListInventoryRequest{StartAfter: page.LastKey, Limit: growPageLimit(request.Limit), Salt: request.Salt}
+	return &wire.ListInventoryRequest{
+		StartAfter: page.LastKey, LastKey: request.LastKey, Limit: growPageLimit(request.Limit), Salt: request.Salt,
+	}
 }

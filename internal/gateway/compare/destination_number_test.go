@@ -31,7 +31,7 @@ func TestErrorsNumberDestinationsFromOne(t *testing.T) {
 	f.config.Destinations[1] = unreadableDestination{f.destinations[1]}
 
 	f.startJob()
-	require.ErrorContains(t, Run(t.Context(), f.config), "read the inventory of destination 2:")
+	require.ErrorContains(t, runListing(t.Context(), f.config), "read the inventory of destination 2:")
 	_, err := f.newReconciler().Reconcile(t.Context(), entries)
 	require.ErrorContains(t, err, "inspect objects at destination 2:")
 }

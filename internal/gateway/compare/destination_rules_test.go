@@ -21,11 +21,11 @@ func TestResumedListingCountsTheMatchesOfEachDestinationsRules(t *testing.T) {
 		},
 	}
 	require.NoError(t, f.config.ApplySelection(spec))
-	require.NoError(t, Run(t.Context(), f.config))
+	require.NoError(t, runListing(t.Context(), f.config))
 	f.batches = f.batches[:3]
 	f.config.Checkpoint = f.batches[2].Checkpoint
 	require.NoError(t, f.config.ApplySelection(spec))
-	require.NoError(t, Run(t.Context(), f.config))
+	require.NoError(t, runListing(t.Context(), f.config))
 	report, err := f.config.BuildSelectionReport()
 	require.NoError(t, err)
 	require.Equal(t, []int64{1, 0, 2*batchEntryCount + 1, 1, 2 * batchEntryCount}, report.GetRuleMatchCounts())

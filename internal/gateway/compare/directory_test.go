@@ -57,7 +57,7 @@ func TestMissingSourceFailsTheListing(t *testing.T) {
 	f := newFixture(t)
 	sourcePath := filepath.Join(t.TempDir(), "missing")
 	f.config.Source = openDirectory(t, sourcePath)
-	err := Run(t.Context(), f.config)
+	err := runListing(t.Context(), f.config)
 	require.ErrorIs(t, err, store.ErrNotFound)
 	require.ErrorContains(t, err, sourcePath)
 }

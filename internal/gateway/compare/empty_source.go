@@ -3,9 +3,7 @@ package compare
 import (
 	"context"
 	"errors"
-	"slices"
 
-	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -26,28 +24,24 @@ func containsFile(ctx context.Context, source store.Store) (bool, error) {
 	return false, nil
 }
 
-// refuseEmptySource fails a listing with DeletesRemoved that selects no file, or whose source has none when it ends.
-func (c *Config) refuseEmptySource(batches pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry] {
-	if !c.options.DeletesRemoved {
-		return batches
-	}
-	isFile := func(entry manifest.Entry) bool {
-		return entry.Kind != store.KindDirectory && entry.GetMask(decision.Inspect) != 0
-	}
-	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
-		hasFile := c.Checkpoint.GetSegmentCount() > 0
-		err := batches(ctx, func(entries []manifest.Entry) error {
-			hasFile = hasFile || slices.ContainsFunc(entries, isFile)
-			return emit(entries)
-		})
-		if err == nil && hasFile {
-			hasFile, err = containsFile(ctx, c.Source)
-		}
-		if err == nil && !hasFile {
-			return errEmptySource
-		}
+func isSelectedFile(entry manifest.Entry) bool {
+	return entry.Kind != store.KindDirectory && entry.GetMask(decision.Inspect) != 0
+}
+
+// checkWholeListing follows the last key of the last shard. It fails a listing with DeletesRemoved that selects no file,
+// or whose source has none when it ends.
+func (c *Config) checkWholeListing(ctx context.Context) (err error) {
+	if err := c.checkDestinationRules(); err != nil || !c.options.DeletesRemoved {
 		return err
 	}
+	hasFile := c.hasFile.Load()
+	if hasFile {
+		hasFile, err = containsFile(ctx, c.Source)
+	}
+	if err == nil && !hasFile {
+		return errEmptySource
+	}
+	return err
 }
 
 // protectReceipts returns a configuration in which an empty source does not erase the proof of what was delivered once.

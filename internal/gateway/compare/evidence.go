@@ -95,7 +95,7 @@ func (i *inspection) applyStoreEvidence(ctx context.Context, writers []receipt.D
 // hasOwnCopyBelow reports whether a job from this source has written into directory. The deletion of that object would
 // have removed the emptied directory, if the source had lost both at once.
 func (r *InventoryServer) hasOwnCopyBelow(ctx context.Context, directory string) (bool, error) {
-	table, err := r.getTable(ctx)
+	table, err := r.GetTable(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -111,7 +111,7 @@ func (r *InventoryServer) hasOwnCopyBelow(ctx context.Context, directory string)
 }
 
 func (r *InventoryServer) findPendingIntents(ctx context.Context, keys []string) ([][]receipt.Receipt, error) {
-	table, err := r.getTable(ctx)
+	table, err := r.GetTable(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/migration"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -118,7 +120,7 @@ func (f *fixture) newReconciler() *Reconciler {
 }
 
 func (f *fixture) streamPass(pass uint32) pipeline.Stream[manifest.Segment] {
-	return manifest.Reader{Work: f.config.Work, JobID: f.config.JobID, Decode: manifest.DecodeSegment}.StreamPass(pass)
+	return shard.Reader{Work: f.config.Work, JobID: f.config.JobID, Decode: manifest.DecodeSegment}.StreamPass(pass)
 }
 
 // formatKey returns keys that ascend with index. It avoids fmt, which would dominate the benchmark.
@@ -147,7 +149,7 @@ func (f *fixture) startJob() {
 // listJob lists a new job and returns its entries.
 func (f *fixture) listJob() []manifest.Entry {
 	f.startJob()
-	require.NoError(f.t, Run(f.t.Context(), f.config))
+	require.NoError(f.t, runListing(f.t.Context(), f.config))
 	return f.readEntries()
 }
 
@@ -241,4 +243,15 @@ func getKeys(entries []manifest.Entry) (keys []string) {
 
 func (*testDestination) RecordExpectations(context.Context, *wire.RecordExpectationsRequest) error {
 	return nil
+}
+
+// runListing is Run for a listing of one shard, with what the source role adds to it.
+func runListing(ctx context.Context, config Config) error {
+	config.Attempt.Number = uint64(time.Now().UnixNano())
+	config.PreviousPasses = shard.NewPreviousPasses(
+		migration.OpenManifest(config.Work, config.JobID, len(config.Destinations)), config.Pass)
+	if _, err := Run(ctx, config); err != nil {
+		return err
+	}
+	return shard.RecordListingEnd(ctx, config.Work, config.JobID, config.Pass)
 }

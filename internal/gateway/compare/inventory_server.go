@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"iter"
 	"sync"
-
-	"google.golang.org/protobuf/proto"
+	"sync/atomic"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
@@ -33,8 +33,8 @@ type InventoryServer struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 
-	scanMutex concurrent.IOMutex
-	scan      *inventoryScan
+	// scans is keyed by salt.
+	scans *concurrent.IdleTable[uint64, inventoryScan]
 
 	// rootMarkers caches, by name, whether a root marker exists.
 	rootMarkers sync.Map
@@ -50,10 +50,15 @@ type InventoryServer struct {
 	mountRecords MountRecords
 }
 
-// inventoryScan is a running listing of the destination.
+// scanIdleTimeout ends the scan of a task that has finished, has failed or calls another gateway.
+const scanIdleTimeout = 30 * time.Second
+
+// inventoryScan is the listing of the destination for one list task. The zero value is not running.
 type inventoryScan struct {
 	pages chan pageResult
 	stop  func()
+	// lastKey is that of the newest request.
+	lastKey atomic.Pointer[string]
 	// firstSizes holds the object sizes of the first page. It is constant once that page is sent.
 	firstSizes []units.Bytes
 	// nextRequest asks for the page that the scan is preparing.
@@ -71,16 +76,15 @@ func NewInventoryServer(
 	inventoryServer := &InventoryServer{destination: destination, policy: policy, listParts: listParts}
 	inventoryServer.hasher = newHasher(destination, hashMemory)
 	inventoryServer.intents = receipt.NewIntentIndex(destination)
+	inventoryServer.scans = concurrent.NewIdleTable[uint64](scanIdleTimeout, (*inventoryScan).stopScan)
 	inventoryServer.lifetime, inventoryServer.endLifetime = context.WithCancel(context.Background())
 	return inventoryServer
 }
 
-// Close stops the running scan.
+// Close stops the running scans.
 func (r *InventoryServer) Close() {
 	r.endLifetime()
-	r.scanMutex.Lock()
-	defer r.scanMutex.Unlock()
-	r.stopScan()
+	r.scans.Close()
 }
 
 // ListInventory returns a page of fingerprints. The caller must not modify it. A missing root is an empty inventory.
@@ -94,47 +98,50 @@ func (r *InventoryServer) ListInventory(
 	defer cancel()
 	defer context.AfterFunc(r.lifetime, cancel)()
 
-	r.scanMutex.Lock()
-	defer r.scanMutex.Unlock()
-	if r.scan != nil && proto.Equal(request, r.scan.lastRequest) {
-		return r.scan.lastPage, nil
+	scan, release := r.scans.Acquire(request.Salt)
+	defer release()
+	if isSamePage(request, scan.lastRequest) {
+		return scan.lastPage, nil
 	}
-	if r.scan == nil || !proto.Equal(request, r.scan.nextRequest) {
-		r.restartScan(request)
+	if !isSamePage(request, scan.nextRequest) {
+		r.restartScan(scan, request)
 	}
-	page, err := receivePage(ctx, r.scan.pages)
+	scan.lastKey.Store(new(string(request.LastKey)))
+	page, err := receivePage(ctx, scan.pages)
 	if err != nil {
-		r.stopScan()
+		scan.stopScan()
 		return nil, err
 	}
-	r.scan.lastRequest = request
-	r.scan.lastPage = page
-	r.scan.nextRequest = buildNextRequest(request, page)
+	scan.lastRequest, scan.lastPage, scan.nextRequest = request, page, buildNextRequest(request, page)
 	return page, nil
 }
 
-func (r *InventoryServer) stopScan() {
-	if r.scan != nil {
-		r.scan.stop()
-		r.scan = nil
-	}
+// isSamePage reports whether the page for prepared, which may be nil, also answers request.
+func isSamePage(request, prepared *wire.ListInventoryRequest) bool {
+	return prepared != nil && bytes.Equal(request.StartAfter, prepared.StartAfter) && request.Limit == prepared.Limit &&
+		(len(prepared.LastKey) == 0 || len(request.LastKey) > 0 && bytes.Compare(request.LastKey, prepared.LastKey) <= 0)
 }
 
-func (r *InventoryServer) restartScan(request *wire.ListInventoryRequest) {
-	// A listing that seeks forward keeps its table.
-	if r.scan == nil || r.scan.nextRequest.GetSalt() != request.Salt ||
-		bytes.Compare(request.StartAfter, r.scan.nextRequest.GetStartAfter()) <= 0 {
+func (s *inventoryScan) stopScan() {
+	if s.stop != nil {
+		s.stop()
+	}
+	s.stop, s.firstSizes, s.nextRequest, s.lastRequest, s.lastPage = nil, nil, nil, nil, nil
+}
+
+func (r *InventoryServer) restartScan(scan *inventoryScan, request *wire.ListInventoryRequest) {
+	if string(request.StartAfter) <= r.policy.StartAfter { // The other shards, and a seek, keep the listing's table.
 		r.discardTable()
 	}
-	r.stopScan()
+	scan.stopScan()
 	r.rootMarkers.Clear()
 	ctx, cancel := context.WithCancel(r.lifetime)
 	var scanner sync.WaitGroup
-	scan := &inventoryScan{pages: make(chan pageResult), stop: func() {
+	scan.lastKey.Store(new(string(request.LastKey)))
+	scan.pages, scan.stop = make(chan pageResult), func() {
 		cancel()
 		scanner.Wait()
-	}}
-	r.scan = scan
+	}
 	scanner.Go(func() {
 		if err := r.scanPages(ctx, request, scan); err != nil {
 			_ = sendPage(ctx, scan.pages, pageResult{err: err})
@@ -147,7 +154,7 @@ func (r *InventoryServer) scanPages(
 	ctx context.Context, request *wire.ListInventoryRequest, scan *inventoryScan,
 ) error {
 	startAfter := string(request.StartAfter)
-	table, err := r.getTable(ctx)
+	table, err := r.GetTable(ctx)
 	if err != nil {
 		return err
 	}
@@ -155,7 +162,7 @@ func (r *InventoryServer) scanPages(
 	if err != nil {
 		return err
 	}
-	nextReceipt, stop := iter.Pull2(table.IterateForJob(ctx, r.policy.JobID, startAfter, ""))
+	nextReceipt, stop := iter.Pull2(table.IterateForJob(ctx, r.policy.JobID, startAfter, string(request.LastKey)))
 	defer stop()
 	builder := &pageBuilder{
 		InventoryServer: r, scan: scan, request: request, nextReceipt: nextReceipt,
@@ -165,7 +172,8 @@ func (r *InventoryServer) scanPages(
 	if err := cmp.Or(builder.advanceReceipt(), builder.checkAncestorOwners(ctx, startAfter)); err != nil {
 		return err
 	}
-	batches := pipeline.Batch(r.listObjects(startAfter), batchEntryCount, batchTextBytes,
+	var next store.Object
+	batches := pipeline.Batch(r.listObjects(scan, startAfter, &next), batchEntryCount, batchTextBytes,
 		func(o store.Object) int { return len(o.Key) })
 	err = pipeline.Prefetch(batches, prefetchedBatchCount)(ctx, func(objects []store.Object) (err error) {
 		for i := 0; i < len(objects) && err == nil; i++ {
@@ -174,7 +182,7 @@ func (r *InventoryServer) scanPages(
 		return err
 	})
 	if err == nil {
-		err = builder.addOrphans(ctx, &store.Object{})
+		err = builder.addOrphans(ctx, &next)
 	}
 	if err != nil {
 		return err
@@ -184,10 +192,19 @@ func (r *InventoryServer) scanPages(
 
 // listObjects streams the destination's objects. A key that cannot be listed counts as absent,
 // so a source object of that key is sent as a new one, and fails by name if it cannot be written as such.
-func (r *InventoryServer) listObjects(startAfter string) pipeline.Stream[store.Object] {
+// It sets next to an object after the shard, if it reaches one. That shows whether a directory is empty.
+func (r *InventoryServer) listObjects(scan *inventoryScan, startAfter string, next *store.Object,
+) pipeline.Stream[store.Object] {
 	return func(ctx context.Context, emit func(store.Object) error) error {
-		for object, err := range r.destination.List(ctx, store.KeyRange{StartAfter: startAfter}) {
+		keys := store.KeyRange{StartAfter: startAfter}
+		if !r.policy.HasDirectoryModes {
+			keys.LastKey = *scan.lastKey.Load()
+		}
+		for object, err := range r.destination.List(ctx, keys) {
 			switch {
+			case err == nil && store.KeyRange{LastKey: *scan.lastKey.Load()}.EndsBefore(object.Key):
+				*next = object
+				return nil
 			case err == nil:
 				if err := emit(object); err != nil {
 					return err
@@ -211,14 +228,15 @@ func (r *InventoryServer) SetPass(pass uint32) {
 
 // LookupReceipts returns, for each of keys, the receipt that the pass's listing saw or a newer one, or a zero Receipt.
 func (r *InventoryServer) LookupReceipts(ctx context.Context, keys []string) ([]receipt.Receipt, error) {
-	table, err := r.getTable(ctx)
+	table, err := r.GetTable(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return table.LookupKeys(ctx, keys)
 }
 
-func (r *InventoryServer) getTable(ctx context.Context) (table *receipt.Table, err error) {
+// GetTable returns the receipts that the pass's listing has seen.
+func (r *InventoryServer) GetTable(ctx context.Context) (table *receipt.Table, err error) {
 	r.tableMutex.Lock()
 	defer r.tableMutex.Unlock()
 	if r.table == nil {

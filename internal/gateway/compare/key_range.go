@@ -3,6 +3,7 @@ package compare
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sort"
 	"sync"
 
@@ -62,12 +63,16 @@ func (c *Config) matchInventories(batches pipeline.Stream[[]manifest.Entry]) pip
 			fetcher.requestPage(ctx, BuildFirstRequest(c.Salt, []byte(max(m.startAfter, findSelectionStart(&c.matcher)))))
 			m.inventories = append(m.inventories, newInventoryReader(c.Salt, fetcher))
 		}
-		err = c.refuseEmptySource(batches)(ctx, func(entries []manifest.Entry) (err error) {
+		err = batches(ctx, func(entries []manifest.Entry) (err error) {
+			c.hasFile.Store(c.hasFile.Load() || slices.ContainsFunc(entries, isSelectedFile))
 			for len(entries) > 0 && err == nil {
 				entries, err = m.emitRange(ctx, entries, entries[len(entries)-1].Key)
 			}
 			return err
 		})
+		if err == nil && c.Cursor.HasAllKeys() {
+			err = c.checkWholeListing(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -75,21 +80,34 @@ func (c *Config) matchInventories(batches pipeline.Stream[[]manifest.Entry]) pip
 	}
 }
 
-// emitRemainder covers the keys after the source's last one, for as long as a destination may have receipts to retire.
+// emitRemainder covers the rest of the shard, for as long as a destination may have receipts to retire.
 func (m *rangeMatcher) emitRemainder(ctx context.Context) error {
+	end := m.Cursor.GetLastKey()
 	if !m.RetiresReceipts {
-		return m.emit(&keyRange{startAfter: m.startAfter, copies: m.newCopyDetector("")})
+		return m.emit(
+			&keyRange{startAfter: m.startAfter, lastKey: end, nextKey: m.getKeyAfterShard(), copies: m.newCopyDetector(end)},
+		)
 	}
-	for {
+	for isFinished := end != "" && m.startAfter >= end; !isFinished; isFinished = m.startAfter == end {
 		for _, inventory := range m.inventories {
 			if inventory.endsAt(m.startAfter) && inventory.fetcher.findRetirableKey(inventory.page) == "" {
 				inventory.page = &wire.ListInventoryResponse{}
 			}
 		}
-		if _, err := m.emitRange(ctx, nil, ""); err != nil || m.startAfter == "" {
+		if _, err := m.emitRange(ctx, nil, end); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// getKeyAfterShard stands for the source's next key after the last one of a shard, or is "" in the last shard.
+// A shard ends at a key of the source, so the result is in directories that the source has.
+func (c *Config) getKeyAfterShard() string {
+	if end := c.Cursor.GetLastKey(); end != "" {
+		return end + "\x00"
+	}
+	return ""
 }
 
 // emitRange emits the range up to lastKey or to the end of a page, and returns the entries that follow it.
@@ -120,6 +138,8 @@ func (m *rangeMatcher) emitRange(
 	}
 	if count < len(entries) {
 		matched.nextKey = entries[count].Key
+	} else if count == 0 {
+		matched.nextKey = m.getKeyAfterShard()
 	}
 	if err := m.matchEntries(matched); err != nil {
 		return nil, err

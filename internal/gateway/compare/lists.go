@@ -109,8 +109,8 @@ func (j *listJoin) joinObjects(objects pipeline.Stream[listedObject], list *hopc
 		if err == nil {
 			err = objects(ctx, func(object listedObject) error { return j.addObject(ctx, object) })
 		}
-		for err == nil && j.cursor.Key != "" {
-			err = j.skipListedKey(ctx, "")
+		for next := j.config.getKeyAfterShard(); err == nil && j.cursor.Key != "" && (next == "" || j.cursor.Key < next); {
+			err = j.skipListedKey(ctx, next)
 		}
 		if errors.Is(err, errFileListEnded) {
 			return nil

@@ -2,7 +2,6 @@ package compare
 
 import (
 	"context"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -32,38 +31,45 @@ type storedSegment struct {
 	failures   []*hopcopyv1.ObjectFailure
 }
 
-func (c *Config) buildSegments(batches pipeline.Stream[[]manifest.Entry], buffers bufferPool[manifest.Entry],
-) pipeline.Stream[manifest.Output] {
-	return func(ctx context.Context, emit func(manifest.Output) error) error {
-		segmenter := manifest.NewSegmenter(c.Layout, emit)
-		segmenter.AllocateEntries = buffers.takeBuffer
+// storeSegments writes and emits the segments that fill makes a segmenter finish.
+func (c *Config) storeSegments(ctx context.Context, fill func(context.Context, *manifest.Segmenter) error) error {
+	buffers := make(bufferPool[manifest.Entry], spareSegmentCount)
+	return c.emitBatches(ctx, c.writeSegments(func(ctx context.Context, emit func(manifest.Output) error) error {
+		outputCount := uint64(0)
+		segmenter := manifest.NewSegmenter(c.Layout, func(output manifest.Output) error {
+			if outputCount++; outputCount <= c.skippedCount {
+				return nil
+			}
+			return emit(output)
+		})
+		segmenter.AllocateEntries, segmenter.OtherWork = buffers.takeBuffer, c.OtherWork
 		segmenter.SetOptions(c.options)
 		if err := segmenter.RestoreCheckpoint(c.Checkpoint); err != nil {
 			return err
 		}
-		err := batches(ctx, func(entries []manifest.Entry) error {
-			for i := range entries {
-				entry := &entries[i]
-				if entry.GetMask(decision.Send) != 0 && c.ObserveNeeded != nil {
-					c.ObserveNeeded(entry.Object)
-				}
-				if err := segmenter.AddEntry(*entry, c.isSentinel(entry.Key)); err != nil {
-					return err
-				}
+		return fill(ctx, segmenter)
+	}, buffers))
+}
+
+func (c *Config) addEntries(
+	ctx context.Context,
+	batches pipeline.Stream[[]manifest.Entry],
+	to *manifest.Segmenter,
+) error {
+	return batches(ctx, func(entries []manifest.Entry) (err error) {
+		for i := 0; i < len(entries) && err == nil; i++ {
+			if entries[i].GetMask(decision.Send) != 0 && c.ObserveNeeded != nil {
+				c.ObserveNeeded(entries[i].Object)
 			}
-			return nil
-		})
-		if err != nil {
-			return err
+			err = to.AddEntry(entries[i], c.isSentinel(entries[i].Key))
 		}
-		return segmenter.Flush()
-	}
+		return err
+	})
 }
 
 // writeSegments releases the entries of each written segment to buffers.
 func (c *Config) writeSegments(outputs pipeline.Stream[manifest.Output], buffers bufferPool[manifest.Entry],
 ) pipeline.Stream[storedSegment] {
-	attempt := uint64(time.Now().UnixNano())
 	entrySlots := semaphore.NewWeighted(maxWritingEntryCount)
 	countSlots := func(output manifest.Output) int64 { return int64(min(len(output.Entries), recordfile.MaxRecords)) }
 	admittedOutputs := func(ctx context.Context, emit func(manifest.Output) error) error {
@@ -88,8 +94,8 @@ func (c *Config) writeSegments(outputs pipeline.Stream[manifest.Output], buffers
 					stored.failures = append(stored.failures, failure)
 				}
 			}
-			stored.summary.Digest, err = manifest.WriteSegment(ctx, c.Work, c.JobID, c.Pass, output.Index, attempt,
-				output.Segment)
+			stored.summary.Digest, err = manifest.WriteSegment(ctx, c.Work, c.JobID, c.Pass, output.Index,
+				c.Attempt.Encode(output.Index), output.Segment)
 			if err != nil {
 				return stored, err
 			}
@@ -110,12 +116,17 @@ func (c *Config) emitBatches(ctx context.Context, segments pipeline.Stream[store
 		if batch.Checkpoint == nil {
 			return nil
 		}
-		for _, rules := range c.ruleSets {
-			counts := rules.CountThrough(string(batch.Checkpoint.LastKey))
-			batch.Checkpoint.SelectionCounts = append(batch.Checkpoint.SelectionCounts, counts...)
-		}
+		c.addCounts(batch.Checkpoint, string(batch.Checkpoint.LastKey))
 		complete := batch
 		batch = &wire.ListBatch{}
 		return c.Emit(complete)
 	})
+}
+
+// addCounts sets what the stages before the segmenter have counted up to lastKey, or in all if that is "".
+func (c *Config) addCounts(checkpoint *wire.ListCheckpoint, lastKey string) {
+	checkpoint.HasFile = c.hasFile.Load()
+	for _, rules := range c.ruleSets {
+		checkpoint.SelectionCounts = append(checkpoint.SelectionCounts, rules.CountThrough(lastKey)...)
+	}
 }

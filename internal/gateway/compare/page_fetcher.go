@@ -21,7 +21,7 @@ type pageFetcher struct {
 }
 
 func (f *pageFetcher) requestPage(ctx context.Context, request *wire.ListInventoryRequest) {
-	f.request = request
+	f.request, request.LastKey = request, []byte(f.Cursor.GetLastKey())
 	f.calls.Go(func() {
 		page, err := f.destination.ListInventory(ctx, request)
 		if length := len(page.GetFingerprints()); length%fingerprintSize != 0 {

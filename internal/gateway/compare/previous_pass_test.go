@@ -53,7 +53,7 @@ func TestKeyThatLeftTheSourceFailsUnlessItsListedVersionWasCopied(t *testing.T) 
 // listVanishedKeys runs the listing of pass, and returns the keys that it fails because they have left the source.
 func (f *fixture) listVanishedKeys(t *testing.T, pass uint32) (keys []string) {
 	f.config.Pass = pass
-	require.NoError(t, Run(t.Context(), f.config))
+	require.NoError(t, runListing(t.Context(), f.config))
 	for segment, err := range f.streamPass(pass).Iterate(t.Context()) {
 		require.NoError(t, err)
 		for _, entry := range segment.Entries {
@@ -70,7 +70,7 @@ func (f *fixture) interruptListing(t *testing.T, pass uint32) {
 	interrupted := f.config
 	interrupted.Pass = pass
 	interrupted.Emit = func(*wire.ListBatch) error { return context.Canceled }
-	require.ErrorIs(t, Run(t.Context(), interrupted), context.Canceled)
+	require.ErrorIs(t, runListing(t.Context(), interrupted), context.Canceled)
 	directory := manifest.FormatPassDirectory(f.config.JobID, pass)
 	for name, err := range f.config.Work.ListMetadata(t.Context(), directory) {
 		require.NoError(t, err)

@@ -34,7 +34,7 @@ func (c *Config) DeferLaterSentinels(ctx context.Context, passStart time.Time) e
 		return nil
 	}
 	start := time.Now()
-	if len(c.Checkpoint.GetLastKey()) > 0 && passStart.Before(start) {
+	if (len(c.Checkpoint.GetLastKey()) > 0 || !c.Cursor.HasAllKeys()) && passStart.Before(start) {
 		start = passStart
 	}
 	c.DeferSentinelsFrom = start.Truncate(time.Second).Add(time.Second)

@@ -163,7 +163,7 @@ func TestKeysBelowAnUnreadableDirectoryAreNotRemoved(t *testing.T) {
 		f.listJob()
 		f.enableRetirement()
 		f.config.Checkpoint = f.batches[0].Checkpoint
-		require.NoError(t, Run(t.Context(), f.config))
+		require.NoError(t, runListing(t.Context(), f.config))
 		require.ElementsMatch(t, []string{failedKey, "denied.txt", "removed"}, getKeys(f.readEntries()))
 	}
 }
@@ -192,5 +192,5 @@ func TestDeletionRefusesASourceThatIsEmptyWhenTheListingResumes(t *testing.T) {
 	f.source.DeleteObject("listed")
 	f.config.options.DeletesRemoved = true
 	f.config.Checkpoint = f.batches[0].Checkpoint
-	require.ErrorIs(t, Run(t.Context(), f.config), errEmptySource)
+	require.ErrorIs(t, runListing(t.Context(), f.config), errEmptySource)
 }

@@ -28,13 +28,13 @@ func TestListingThatResumesInAMissingMountOrADanglingLinkAsksForANewPass(t *test
 
 	for _, lastKey := range []string{"share/run/key", "link/run/key"} {
 		f.config.Checkpoint = &wire.ListCheckpoint{LastKey: []byte(lastKey)}
-		err := Run(t.Context(), f.config)
+		err := runListing(t.Context(), f.config)
 		require.ErrorContains(t, err, "cannot resume", lastKey)
 		require.Equal(t, outcome.StateLost, outcome.ClassifyError(err))
 	}
 	for _, lastKey := range []string{"share/", "link", "deleted/key"} {
 		f.config.Checkpoint = &wire.ListCheckpoint{LastKey: []byte(lastKey)}
-		require.NoError(t, Run(t.Context(), f.config), lastKey)
+		require.NoError(t, runListing(t.Context(), f.config), lastKey)
 	}
 }
 
@@ -42,7 +42,7 @@ func TestListingThatAnEarlierReleaseBeganAsksForANewPass(t *testing.T) {
 	f := newFixture(t)
 	f.addObjects(1)
 	f.config.Checkpoint = &wire.ListCheckpoint{LastKey: []byte("listed"), SegmentCount: 1}
-	require.ErrorIs(t, Run(t.Context(), f.config), manifest.ErrSegmentLost)
+	require.ErrorIs(t, runListing(t.Context(), f.config), manifest.ErrSegmentLost)
 	require.Empty(t, f.batches)
 }
 
@@ -56,6 +56,6 @@ func TestListingResumesInAFormerMountPointThatHasEntries(t *testing.T) {
 			newMountTracer(f.config.spec).formatName(formerPoint)
 		require.NoError(t, f.config.Work.WriteMetadata(t.Context(), recordName, nil))
 		f.config.Checkpoint = &wire.ListCheckpoint{LastKey: []byte("share/run/key")}
-		require.NoError(t, Run(t.Context(), f.config), formerPoint)
+		require.NoError(t, runListing(t.Context(), f.config), formerPoint)
 	}
 }

@@ -43,13 +43,16 @@ func (c *Config) compileRules() error {
 		c.ruleSets = append(c.ruleSets, ruleSet{selection.NewMatchCounter(own, matcher, sourceURL), index})
 	}
 	if c.Checkpoint.GetSegmentCount() > 0 {
-		var counters []*selection.MatchCounter
-		for _, rules := range c.ruleSets {
-			counters = append(counters, rules.MatchCounter)
-		}
-		selection.RestoreCounts(counters, c.Checkpoint.GetSelectionCounts())
+		selection.AddCounts(c.listCounters(), c.Checkpoint.GetSelectionCounts())
 	}
 	return nil
+}
+
+func (c *Config) listCounters() (counters []*selection.MatchCounter) {
+	for _, rules := range c.ruleSets {
+		counters = append(counters, rules.MatchCounter)
+	}
+	return counters
 }
 
 // applyRules omits each entry at the destinations whose rules exclude it. It drops the entries that no destination gets,
@@ -75,7 +78,7 @@ func (c *Config) applyRules(batches pipeline.Stream[[]manifest.Entry]) pipeline.
 		return classifiedBatch{entries, verdicts}, nil
 	})
 	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
-		err := classified(ctx, func(batch classifiedBatch) error {
+		return classified(ctx, func(batch classifiedBatch) error {
 			kept := batch.entries[:0]
 			for i := range batch.entries {
 				entry := &batch.entries[i]
@@ -89,10 +92,6 @@ func (c *Config) applyRules(batches pipeline.Stream[[]manifest.Entry]) pipeline.
 			}
 			return emit(kept)
 		})
-		if err != nil {
-			return err
-		}
-		return c.checkDestinationRules()
 	}
 }
 
@@ -136,7 +135,7 @@ func (c *Config) checkDestinationRules() error {
 	return nil
 }
 
-// BuildSelectionReport follows Run. It returns nil if the job has no selection, or if some keys were not counted.
+// BuildSelectionReport follows the whole listing. It returns nil if the job has no selection, or if some keys were not counted.
 func (c *Config) BuildSelectionReport() (report *hopcopyv1.SelectionReport, err error) {
 	for _, rules := range c.ruleSets {
 		if rules.destinationIndex != allDestinations {

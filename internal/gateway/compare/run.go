@@ -7,17 +7,20 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/gateway/split"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
+	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -32,7 +35,7 @@ const (
 	maxPendingRangeCount = 48
 )
 
-// Config describes one listing pass.
+// Config describes the listing of one shard of a pass.
 type Config struct {
 	Source store.Store
 	Work   store.Metadata
@@ -48,8 +51,14 @@ type Config struct {
 	// HashLimit and ComparesAllCopies are as in wire.ListTask.
 	HashLimit         *wire.Volume
 	ComparesAllCopies bool
-	// Checkpoint is the last committed checkpoint, or nil to start at the first key.
+	// Checkpoint is the result of shard.GetStartCheckpoint, and Cursor holds the end of the shard.
 	Checkpoint *wire.ListCheckpoint
+	Cursor     *split.Cursor
+	Attempt    shard.Attempt
+	// OtherWork is as in wire.ListTask.
+	OtherWork *wire.Volume
+	// PreviousPasses is nil in the first pass.
+	PreviousPasses *shard.PreviousPasses
 	// Emit receives the batches in order, without a task ID, after their segments are durable. It may block.
 	Emit func(*wire.ListBatch) error
 
@@ -92,7 +101,10 @@ type Config struct {
 	// Run sets the other fields. knownMounts is nil unless the source is a directory.
 	// warnedTopics has a key for each call of warnOnce.
 	warnedTopics *sync.Map
+	hasFile      *atomic.Bool
 	bucketCopies *bucketCopies
+	// skippedCount is the number of first segments that are committed already.
+	skippedCount uint64
 	mounts       identity.MountTable
 	knownMounts  *knownMounts
 }
@@ -121,25 +133,27 @@ func (c *Config) ApplySelection(spec *hopcopyv1.JobSpec) error {
 	return c.compileRules()
 }
 
-// Run lists the source from the checkpoint on, compares it with the destinations and writes the segments.
-// It returns nil only after it has emitted the batch that covers the source's last key.
-func Run(ctx context.Context, config Config) (err error) {
+// Run lists the shard from the checkpoint on, compares it with the destinations and writes the segments. It returns the
+// checkpoint of the shard's summary, after it has emitted the batch that covers the last key.
+func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	config.Salt, config.warnedTopics = cmp.Or(config.Salt, rand.Uint64()), &sync.Map{}
+	config.hasFile = &atomic.Bool{}
+	config.hasFile.Store(config.Checkpoint.GetHasFile())
 	config.bucketCopies = &bucketCopies{
 		isRootInCopy: concurrent.CacheResult(func() (bool, error) { return config.findBucketCopyAtRoot(ctx) }),
 	}
 	config.mounts = identity.ReadMountTable()
 	if config.knownMounts, err = config.recordMounts(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	if err := config.checkResumedDirectories(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	batches := config.reportOutsideLinks(config.applyRules(config.selectEntries()))
 	// With a checksum list, the listing may last until the source has been read.
-	if config.EmitSample != nil && config.Checkpoint.GetSegmentCount() == 0 && config.ChecksumList == nil {
+	if config.EmitSample != nil && len(config.Checkpoint.GetLastKey()) == 0 && config.ChecksumList == nil {
 		batches = config.sampleBatches(batches)
 	}
 	reconciler := NewReconciler(config.spec, config.Source, config.Destinations, config.Layout, config.HashMemory)
@@ -161,12 +175,34 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.FindOrigins != nil {
 		reconciled = config.FindOrigins(reconciled)
 	}
-	buffers := make(bufferPool[manifest.Entry], spareSegmentCount)
-	segments := config.writeSegments(config.buildSegments(reconciled, buffers), buffers)
-	if err := config.emitBatches(ctx, segments); err != nil {
+	err = config.storeSegments(ctx, func(ctx context.Context, segmenter *manifest.Segmenter) (err error) {
+		if err = config.addEntries(ctx, reconciled, segmenter); err == nil {
+			final, err = segmenter.FinishShard(config.Cursor.GetLastKey())
+		}
+		return err
+	})
+	if err == nil {
+		config.addCounts(final, "")
+	}
+	return final, err
+}
+
+// MergeShards completes a listing of several shards from the results of their calls of Run, in key order.
+// Its segments do not depend on the attempt, so it skips those that Checkpoint counts.
+func MergeShards(ctx context.Context, config Config, finals pipeline.Stream[*wire.ListCheckpoint]) error {
+	config.warnedTopics, config.hasFile = &sync.Map{}, &atomic.Bool{}
+	config.skippedCount, config.Checkpoint = config.Checkpoint.GetSegmentCount(), nil
+	err := config.storeSegments(ctx, func(ctx context.Context, segmenter *manifest.Segmenter) error {
+		return finals(ctx, func(final *wire.ListCheckpoint) error {
+			config.hasFile.CompareAndSwap(false, final.HasFile)
+			selection.AddCounts(config.listCounters(), final.SelectionCounts)
+			return segmenter.MergeShard(final)
+		})
+	})
+	if err != nil {
 		return err
 	}
-	return manifest.RecordListingEnd(ctx, config.Work, config.JobID, config.Pass)
+	return config.checkWholeListing(ctx)
 }
 
 // warnOnce warns of the first occurrence of each format and topic.

@@ -34,7 +34,7 @@ func TestStalledListingDoesNotFinish(t *testing.T) {
 			}
 			return nil
 		}
-		go func() { result <- Run(t.Context(), f.config) }()
+		go func() { result <- runListing(t.Context(), f.config) }()
 		synctest.Wait()
 		require.Empty(t, result)
 		require.Len(t, f.readEntries(), objectCount/2)
@@ -48,7 +48,7 @@ func TestListingResumesFromTheCommittedCheckpoint(t *testing.T) {
 	f := newFixture(t)
 	f.addObjects(2 * batchEntryCount)
 	f.source.Intercept = failOperation("List", formatKey(batchEntryCount+1), errInjected)
-	require.ErrorIs(t, Run(t.Context(), f.config), errInjected)
+	require.ErrorIs(t, runListing(t.Context(), f.config), errInjected)
 
 	// Only three batches were committed, and the source changes before the listing resumes.
 	f.batches = f.batches[:3]
@@ -56,7 +56,7 @@ func TestListingResumesFromTheCommittedCheckpoint(t *testing.T) {
 	// The search for a metadata directory beside the checkpoint reads the first key of that directory, and no other.
 	f.source.Intercept = failOperation("List", formatKey(1), errInjected)
 	f.source.DeleteObject(formatKey(1000))
-	require.NoError(t, Run(t.Context(), f.config))
+	require.NoError(t, runListing(t.Context(), f.config))
 
 	keys := getKeys(f.readEntries())
 	require.Len(t, keys, 2*batchEntryCount-1)
@@ -74,7 +74,7 @@ func TestNoBatchIsEmittedBeforeItsSegmentIsDurable(t *testing.T) {
 	f.addObjects(1)
 	f.config.Work = f.source
 	f.source.Intercept = failOperation("WriteMetadata", "", store.ErrUnavailable)
-	require.ErrorIs(t, Run(t.Context(), f.config), store.ErrUnavailable)
+	require.ErrorIs(t, runListing(t.Context(), f.config), store.ErrUnavailable)
 	require.Empty(t, f.batches)
 }
 
@@ -119,7 +119,7 @@ func TestBlockedEmitBoundsTheListedEntries(t *testing.T) {
 			synctest.Wait()
 			return errInjected
 		}
-		require.ErrorIs(t, Run(t.Context(), f.config), errInjected)
+		require.ErrorIs(t, runListing(t.Context(), f.config), errInjected)
 		require.LessOrEqual(t, listedCount.Load(), int64(maxBufferedCount))
 	})
 }
@@ -202,7 +202,7 @@ func TestReusedBuffersDoNotAlterEntries(t *testing.T) {
 	const objectCount = 4 * prefetchedBatchCount * batchEntryCount
 	f := newFixture(t)
 	f.config.Source = generatedStore{Store: fakestore.New(), objectCount: objectCount, generateObject: generateOriginal}
-	require.NoError(t, Run(t.Context(), f.config))
+	require.NoError(t, runListing(t.Context(), f.config))
 
 	entries := f.readEntries()
 	require.Len(t, entries, objectCount)

@@ -35,7 +35,7 @@ func (c *Config) sampleBatches(batches pipeline.Stream[[]manifest.Entry]) pipeli
 			}
 			return emit(entries)
 		})
-		if err == nil && batchCount <= maxSampledBatchCount {
+		if err == nil && batchCount <= maxSampledBatchCount && c.Cursor.HasAllKeys() {
 			sample := forecast.SelectSample(objects)
 			sample.Salt = c.Salt
 			sample.SourceDemand = counter.ComputeTotal()
@@ -50,19 +50,20 @@ func BuildFirstRequest(salt uint64, startAfter []byte) *wire.ListInventoryReques
 	return &wire.ListInventoryRequest{StartAfter: startAfter, Limit: firstPageLimit, Salt: salt}
 }
 
-// GetSample returns a sample of the destination if the last page of ListInventory held all selected keys, and
+// GetSample returns a sample of the destination if the last page of ListInventory for salt held all selected keys, and
 // otherwise nil.
-func (r *InventoryServer) GetSample() *wire.StoreSample {
-	r.scanMutex.Lock()
-	defer r.scanMutex.Unlock()
-	if r.scan == nil || r.scan.nextRequest != nil || string(r.scan.lastRequest.StartAfter) != r.policy.StartAfter {
+func (r *InventoryServer) GetSample(salt uint64) *wire.StoreSample {
+	scan, release := r.scans.Acquire(salt)
+	defer release()
+	if scan.lastPage == nil || scan.nextRequest != nil || string(scan.lastRequest.StartAfter) != r.policy.StartAfter ||
+		len(scan.lastRequest.LastKey) > 0 {
 		return nil
 	}
-	objects := make([]*wire.SampledObject, len(r.scan.firstSizes))
-	for i, size := range r.scan.firstSizes {
-		objects[i] = buildSampledObject(size, decodeFingerprint(r.scan.lastPage.Fingerprints[i*fingerprintSize:]))
+	objects := make([]*wire.SampledObject, len(scan.firstSizes))
+	for i, size := range scan.firstSizes {
+		objects[i] = buildSampledObject(size, decodeFingerprint(scan.lastPage.Fingerprints[i*fingerprintSize:]))
 	}
 	sample := forecast.SelectSample(objects)
-	sample.Salt = r.scan.lastRequest.Salt
+	sample.Salt = salt
 	return sample
 }

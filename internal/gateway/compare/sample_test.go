@@ -40,7 +40,7 @@ func TestSamplesPredictTheComparisonBeforeAnyInventoryArrives(t *testing.T) {
 	}
 	f.listJob()
 	require.EqualValues(t, 12000, sourceSample.SourceDemand.Payload.Bytes)
-	estimate := forecast.CompareSamples(sourceSample, []*wire.StoreSample{f.destinations[0].inventoryServer.GetSample()})
+	estimate := forecast.CompareSamples(sourceSample, []*wire.StoreSample{f.destinations[0].inventoryServer.GetSample(1)})
 	require.InDelta(t, 0.75, estimate.MissingFractions[1], 0.06)
 }
 
@@ -49,6 +49,7 @@ func TestStoresBeyondOnePageHaveNoSample(t *testing.T) {
 	f.addObjects(firstPageLimit + 1)
 	f.config.EmitSample = func(*wire.StoreSample) { t.Error("the source has a sample, expected none") }
 	f.runJob()
+	f.config.Salt = 1
 	f.listJob()
-	require.Nil(t, f.destinations[0].inventoryServer.GetSample())
+	require.Nil(t, f.destinations[0].inventoryServer.GetSample(1))
 }

@@ -82,7 +82,7 @@ func (l *sourceLister) listObjects(ctx context.Context, emit func(listedObject) 
 func (l *sourceLister) listUntilGap(ctx context.Context, lastKey string, emit func(listedObject) error,
 ) (seekKey string, _ error) {
 	keyCount := 0
-	for object, err := range l.Source.List(ctx, store.KeyRange{StartAfter: lastKey}) {
+	for object, err := range l.Source.List(ctx, store.KeyRange{StartAfter: lastKey, LastKey: l.Cursor.GetLastKey()}) {
 		listed := listedObject{Object: object}
 		objectErr, isObjectError := errors.AsType[*store.ObjectError](err)
 		switch {
@@ -96,6 +96,9 @@ func (l *sourceLister) listUntilGap(ctx context.Context, lastKey string, emit fu
 			return "", fmt.Errorf("list the source: key %q follows key %q, expected ascending byte order", object.Key, lastKey)
 		default:
 			lastKey = object.Key
+		}
+		if isInside, err := l.Cursor.Advance(ctx, listed.Key); !isInside || err != nil {
+			return "", err
 		}
 		if err := l.emitObject(ctx, listed, emit); err != nil {
 			return "", err

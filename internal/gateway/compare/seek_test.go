@@ -126,7 +126,7 @@ func TestSeekDoesNotSkipTheOwnerOfAnAncestor(t *testing.T) {
 		return true, nil
 	}
 	f.source.PutObject(formatWeekKey(2, 0), "x")
-	require.ErrorIs(t, Run(t.Context(), f.config), receipt.ErrOwned)
+	require.ErrorIs(t, runListing(t.Context(), f.config), receipt.ErrOwned)
 }
 
 // retireWeeks removes the first weekCount weeks from the source, and records that as a completed job does.

@@ -19,7 +19,7 @@ func TestPublishedKeyWithoutAReceiptFailsOnceItLeavesTheSource(t *testing.T) {
 	f.source.DeleteObject("published")
 
 	f.config.Pass = 2
-	require.NoError(t, Run(t.Context(), f.config))
+	require.NoError(t, runListing(t.Context(), f.config))
 	var decisions []decision.Decision
 	for segment, err := range f.streamPass(f.config.Pass).Iterate(t.Context()) {
 		require.NoError(t, err)

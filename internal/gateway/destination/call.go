@@ -11,6 +11,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -42,6 +43,8 @@ func (d *Destination) executeCall(
 		reply.Inventory, err = d.listInventory(ctx, target, kind.ListInventory)
 	case *wire.DestinationRequest_ListRemoved:
 		reply.Removed, err = d.getInventoryServer(target).ListRemoved(ctx, kind.ListRemoved)
+	case *wire.DestinationRequest_SplitKeys:
+		reply.KeyPieces, err = d.splitKeys(ctx, target, kind.SplitKeys)
 	case *wire.DestinationRequest_RetireReceipts:
 		if err = d.retireReceipts(ctx, target, pass, kind.RetireReceipts); err == nil {
 			reply.ObjectErrors, err = d.findRefusedWithdrawals(ctx, target, pass, kind.RetireReceipts)
@@ -87,14 +90,29 @@ func (d *Destination) executeCall(
 
 func (d *Destination) listInventory(ctx context.Context, target store.Store, request *wire.ListInventoryRequest,
 ) (*wire.ListInventoryResponse, error) {
-	// Each listing has its own salt.
-	if last := d.listingSalt.Load(); last == nil || *last != request.GetSalt() {
+	if _, isPrepared := d.listingSalts.Load(request.GetSalt()); !isPrepared {
 		if err := d.prepareListing(ctx, target); err != nil {
 			return nil, err
 		}
-		d.listingSalt.Store(new(request.GetSalt()))
+		d.listingSalts.Store(request.GetSalt(), nil)
 	}
 	return d.getInventoryServer(target).ListInventory(ctx, request)
+}
+
+func (d *Destination) splitKeys(ctx context.Context, target store.Store, request *wire.SplitKeysRequest,
+) (encoded []*wire.KeyPiece, _ error) {
+	table, err := d.getInventoryServer(target).GetTable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	pieces, err := table.SplitRange(ctx, shard.DecodeRange(request.GetKeys()), int(request.GetMaxPieceCount()))
+	for _, piece := range pieces {
+		encoded = append(
+			encoded,
+			&wire.KeyPiece{LastKey: []byte(piece.Keys.LastKey), EstimatedKeyCount: piece.EstimatedKeyCount},
+		)
+	}
+	return encoded, err
 }
 
 func (d *Destination) inspectObjects(ctx context.Context, target store.Store, request *wire.InspectObjectsRequest,

@@ -70,8 +70,8 @@ type Destination struct {
 	firstKeys sync.Map
 	// recordedMounts has a key for each recordedMount.
 	recordedMounts sync.Map
-	// listingSalt identifies the last listing that this gateway has prepared.
-	listingSalt atomic.Pointer[uint64]
+	// listingSalts has a key for each list task that this gateway has prepared.
+	listingSalts sync.Map
 	// deniedReceiptBits holds the permission bits that this gateway has removed from the receipts.
 	deniedReceiptBits atomic.Uint32
 	// hasRestrictedReceipts means that this gateway has applied the restriction of earlier jobs.

@@ -21,7 +21,7 @@ func (d *Destination) SampleInventory(
 	if err != nil {
 		return nil, nil
 	}
-	sample = d.getInventoryServer(target).GetSample()
+	sample = d.getInventoryServer(target).GetSample(salt)
 	if sample != nil {
 		sample.DestinationIndex = uint32(d.config.Index)
 	}

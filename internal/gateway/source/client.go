@@ -46,13 +46,13 @@ func (c *destinationClient) InspectObjects(ctx context.Context, request *wire.In
 
 func (c *destinationClient) ListRemoved(ctx context.Context, request *wire.ListRemovedRequest,
 ) (*wire.ListRemovedResponse, error) {
-	reply, err := c.sendCall(ctx, 0,
+	reply, err := c.sendCall(ctx, getShardAffinity(ctx),
 		&wire.DestinationRequest{Kind: &wire.DestinationRequest_ListRemoved{ListRemoved: request}})
 	return reply.GetRemoved(), err
 }
 
 func (c *destinationClient) RecordExpectations(ctx context.Context, request *wire.RecordExpectationsRequest) error {
-	_, err := c.sendCall(ctx, 0,
+	_, err := c.sendCall(ctx, getShardAffinity(ctx),
 		&wire.DestinationRequest{Kind: &wire.DestinationRequest_RecordExpectations{RecordExpectations: request}})
 	return err
 }
@@ -106,13 +106,22 @@ func (c *destinationClient) writeReceipts(ctx context.Context, request *wire.Wri
 // computeAffinity sends a repeated call to the gateway that may still be running it.
 func computeAffinity(subject []byte) uint64 { return uint64(crc32.ChecksumIEEE(subject)) }
 
-// unlistedMaskKey is the context key of ListTask.unlisted_mask, whose destinations get no call and hold nothing.
-type unlistedMaskKey struct{}
+// listTaskKey is the context key of a wire.ListTask, whose unlisted destinations get no call and hold nothing.
+type listTaskKey struct{}
+
+// getListTask returns nil outside a listing.
+func getListTask(ctx context.Context) *wire.ListTask {
+	task, _ := ctx.Value(listTaskKey{}).(*wire.ListTask)
+	return task
+}
+
+// getShardAffinity sends the calls of one shard to the gateway that scans its keys.
+func getShardAffinity(ctx context.Context) uint64 { return getListTask(ctx).GetFirstIndex() }
 
 // sendCall returns the destination's reply, and the store error in it with its class.
 func (c *destinationClient) sendCall(ctx context.Context, affinity uint64, request *wire.DestinationRequest,
 ) (*wire.DestinationReply, error) {
-	if mask, _ := ctx.Value(unlistedMaskKey{}).(uint32); mask&(1<<c.index) != 0 {
+	if getListTask(ctx).GetUnlistedMask()&(1<<c.index) != 0 {
 		return &wire.DestinationReply{
 			Inventory: &wire.ListInventoryResponse{}, Removed: &wire.ListRemovedResponse{},
 		}, nil

@@ -91,7 +91,7 @@ func (s *byteSampler) inspectRanges(ctx context.Context, source store.Store, lay
 			size := min(maxSize, layout.PartSize(drawn.object.Size))
 			offset := drawn.offset / size * size
 			content := make([]byte, min(size, drawn.object.Size-offset))
-			if _, err := source.ReadRange(ctx, drawn.object, offset, content); err == nil {
+			if drawn.readRange(ctx, source, offset, content) {
 				ranges[index] = inspectedRange{codec.Inspect(content), drawn.object.Key, len(content)}
 			}
 			return nil

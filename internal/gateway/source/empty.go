@@ -12,16 +12,17 @@ import (
 type emptinessHint struct {
 	mutex   sync.Mutex
 	isEmpty bool
-	// cancelCall interrupts the inventory call in progress, if any. A listing makes one at a time.
-	cancelCall context.CancelFunc
+	// cancelCalls interrupts the inventory calls in progress.
+	cancelCalls map[*wire.ListInventoryRequest]context.CancelFunc
 }
 
 func (h *emptinessHint) setEmpty(isEmpty bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.isEmpty = isEmpty
-	if isEmpty && h.cancelCall != nil {
-		h.cancelCall()
+	if h.isEmpty = isEmpty; isEmpty {
+		for _, cancel := range h.cancelCalls {
+			cancel()
+		}
 	}
 }
 
@@ -31,11 +32,21 @@ func (h *emptinessHint) isReportedEmpty() bool {
 	return h.isEmpty
 }
 
-func (h *emptinessHint) registerCall(cancel context.CancelFunc) (isEmpty bool) {
+func (h *emptinessHint) registerCall(
+	request *wire.ListInventoryRequest,
+	cancel context.CancelFunc,
+) (unregister func()) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.cancelCall = cancel
-	return h.isEmpty
+	if h.cancelCalls == nil {
+		h.cancelCalls = map[*wire.ListInventoryRequest]context.CancelFunc{}
+	}
+	h.cancelCalls[request] = cancel
+	return func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		delete(h.cancelCalls, request)
+	}
 }
 
 // ListInventory returns a page from the destination, or an empty last page as soon as the hint says that it is empty.
@@ -43,13 +54,14 @@ func (c *destinationClient) ListInventory(ctx context.Context, request *wire.Lis
 ) (*wire.ListInventoryResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if c.emptiness.registerCall(cancel) {
+	defer c.emptiness.registerCall(request, cancel)()
+	if c.emptiness.isReportedEmpty() {
 		return &wire.ListInventoryResponse{}, nil
 	}
-	reply, err := c.sendCall(ctx, 0, &wire.DestinationRequest{
+	reply, err := c.sendCall(ctx, getShardAffinity(ctx), &wire.DestinationRequest{
 		Kind: &wire.DestinationRequest_ListInventory{ListInventory: request},
 	})
-	if c.emptiness.registerCall(nil) && errors.Is(err, context.Canceled) {
+	if c.emptiness.isReportedEmpty() && errors.Is(err, context.Canceled) {
 		return &wire.ListInventoryResponse{}, nil
 	}
 	if err == nil {

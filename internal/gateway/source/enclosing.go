@@ -7,6 +7,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/migration"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -14,7 +15,7 @@ import (
 // It follows the listing, and so the claim: a later listing of that job finds the owner record instead.
 func (s *Source) checkEnclosingJobs(ctx context.Context, work store.Metadata) error {
 	for _, enclosing := range s.config.Assignment.GetEnclosingJobs() {
-		listedPass, err := manifest.FindNewestPass(ctx, work, enclosing.GetJobId(), enclosing.GetPass())
+		listedPass, err := shard.FindNewestPass(ctx, work, enclosing.GetJobId(), enclosing.GetPass())
 		if err != nil {
 			return err
 		}

@@ -6,96 +6,222 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/gateway/split"
+	"github.com/hopcopy/hopcopy/internal/job/migration"
+	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// RunListing runs a ListTask, and passes its batches to emit and any sample of the source to emitSample.
-func (s *Source) RunListing(ctx context.Context, pass *wire.Pass, task *wire.ListTask,
-	emit func(*wire.ListBatch) error, emitSample func(*wire.StoreSample), warn func(message string),
+// A ListingOwner connects a list task to the leader.
+type ListingOwner struct {
+	// EmitBatch may block, and may be called concurrently.
+	EmitBatch func(*wire.ListBatch) error
+	// EmitSample receives any sample of the source.
+	EmitSample    func(*wire.StoreSample)
+	Warn          func(message string)
+	GetSplitLimit func() int
+}
+
+// A listing is one run of a list task.
+type listing struct {
+	*Source
+	stores  *stores
+	task    *wire.ListTask
+	config  compare.Config
+	sampler *byteSampler
+}
+
+// RunListing runs a ListTask. Only the result of a task that completes the listing describes the source.
+func (s *Source) RunListing(ctx context.Context, pass *wire.Pass, task *wire.ListTask, owner ListingOwner,
 ) (*wire.TaskResult, error) {
 	stores, err := s.getStores()
 	if err != nil {
 		return nil, err
 	}
-	ctx = context.WithValue(ctx, unlistedMaskKey{}, task.GetUnlistedMask())
-	config, err := s.buildListingConfig(stores.source, stores.work, pass, task, emit)
-	if err != nil {
+	// With fixed seeds, a job of one shard reads the same samples as its dry run.
+	var seed uint64
+	if task.GetMergesShards() {
+		seed = 1
+	}
+	sampler := &byteSampler{drawUniform: rand.New(rand.NewPCG(task.GetFirstIndex(), seed)).Float64}
+	l := &listing{Source: s, stores: stores, task: task, sampler: sampler}
+	if l.config, err = s.buildListingConfig(stores, pass, task, owner); err != nil {
 		return nil, err
 	}
-	if err := config.DeferLaterSentinels(ctx, time.Unix(0, pass.GetStartUnixNanos())); err != nil {
+	ctx = attachToken(context.WithValue(ctx, listTaskKey{}, task), s.issueToken(pass))
+	if task.GetMergesShards() {
+		return l.mergeShards(ctx)
+	}
+	if err := l.config.DeferLaterSentinels(ctx, time.Unix(0, pass.GetStartUnixNanos())); err != nil {
 		return nil, err
 	}
-	config.Warn = warn
-	if config.Salt != 0 {
-		config.EmitSample = emitSample
+	return l.listShard(ctx)
+}
+
+// listShard stores the shard's summary, or completes the listing if it has no other shard.
+func (l *listing) listShard(ctx context.Context) (*wire.TaskResult, error) {
+	config := &l.config
+	if l.compressor != nil {
+		l.sampler.addObject(store.Object{Size: units.Bytes(config.Checkpoint.GetNeededBytes())})
+		config.ObserveNeeded = l.sampler.addObject
 	}
-	// With a fixed seed, a job reads the same samples as its dry run.
-	sampler := &byteSampler{drawUniform: rand.New(rand.NewPCG(0, 0)).Float64}
-	// A sample of a resumed listing would not represent the keys before the checkpoint.
-	if s.compressor != nil && task.GetCheckpoint().GetSegmentCount() == 0 {
-		config.ObserveNeeded = sampler.addObject
-	}
-	callCtx := attachToken(ctx, s.issueToken(pass))
-	if overlaps := s.newOverlapChecker(&config); overlaps != nil {
-		if err := overlaps.createIdentities(callCtx); err != nil {
+	if overlaps := l.newOverlapChecker(config); overlaps != nil {
+		if err := overlaps.createIdentities(ctx); err != nil {
 			return nil, err
 		}
 		config.CheckEntries = overlaps.checkEntries
 	}
-	if err := compare.Run(callCtx, config); err != nil {
+	final, err := compare.Run(ctx, *config)
+	if config.Cursor.Close(); err != nil {
 		return nil, err
 	}
-	order, hasOrder := stores.source.(store.OrderReporter)
-	if hasOrder && order.IsUnordered() && len(task.GetCheckpoint().GetLastKey()) > 0 {
-		return nil, fmt.Errorf("%w, so keys before the checkpoint may be missing", store.ErrUnordered)
+	order, hasOrder := l.stores.source.(store.OrderReporter)
+	if hasOrder && order.IsUnordered() && (len(config.Checkpoint.GetLastKey()) > 0 || !config.Cursor.HasAllKeys()) {
+		return nil, fmt.Errorf("%w, so a listing of a key range may lack keys", store.ErrUnordered)
 	}
-	if err := s.checkSourceAliases(callCtx, stores.source); err != nil {
+	if config.Cursor.HasAllKeys() {
+		return l.completeListing(ctx)
+	}
+	l.raiseRunStart(final)
+	keys := &wire.KeyRange{StartAfter: l.task.GetKeys().GetStartAfter(), LastKey: []byte(config.Cursor.GetLastKey())}
+	return &wire.TaskResult{}, shard.WriteSummary(ctx, l.stores.work, config.JobID, config.Pass, l.task.GetFirstIndex(),
+		config.Attempt, &wire.ShardSummary{Keys: keys, Checkpoint: final, ContentSamples: l.sampler.encodeSamples()})
+}
+
+func (l *listing) mergeShards(ctx context.Context) (*wire.TaskResult, error) {
+	var newestRunStart atomic.Int64
+	config := l.config
+	config.Emit = func(batch *wire.ListBatch) error {
+		batch.Checkpoint.NewestRunStart = newestRunStart.Load()
+		return l.config.Emit(batch)
+	}
+	err := compare.MergeShards(ctx, config, func(ctx context.Context, emit func(*wire.ListCheckpoint) error) error {
+		return shard.StreamSummaries(config.Work, config.JobID, config.Pass)(ctx, func(summary *wire.ShardSummary) error {
+			newestRunStart.Store(max(newestRunStart.Load(), summary.Checkpoint.GetNewestRunStart()))
+			if err := l.sampler.mergeSamples(summary.ContentSamples); err != nil {
+				return err
+			}
+			return emit(summary.Checkpoint)
+		})
+	})
+	if err != nil {
 		return nil, err
 	}
-	if err := s.checkEnclosingJobs(ctx, stores.work); err != nil {
+	return l.completeListing(ctx)
+}
+
+// completeListing makes the checks and the measurements that need all keys.
+func (l *listing) completeListing(ctx context.Context) (_ *wire.TaskResult, err error) {
+	source, work := l.stores.source, l.stores.work
+	if err := shard.RecordListingEnd(ctx, work, l.config.JobID, l.config.Pass); err != nil {
 		return nil, err
 	}
-	if err := s.confirmMounts(callCtx); err != nil {
+	if err := l.checkSourceAliases(ctx, source); err != nil {
+		return nil, err
+	}
+	if err := l.checkEnclosingJobs(ctx, work); err != nil {
+		return nil, err
+	}
+	if err := l.confirmMounts(ctx); err != nil {
 		return nil, err
 	}
 	result := &wire.TaskResult{}
-	if result.SelectionReport, err = config.BuildSelectionReport(); err != nil {
+	if result.SelectionReport, err = l.config.BuildSelectionReport(); err != nil {
 		return nil, outcome.WithClass(outcome.Fatal, err)
 	}
-	result.CompressionRatioBound = sampler.computeRatioBound(ctx, stores.source)
-	result.ContentSample = sampler.inspectContent(ctx, stores.source, s.layout, config.IsDryRun)
+	result.CompressionRatioBound = l.sampler.computeRatioBound(ctx, source)
+	result.ContentSample = l.sampler.inspectContent(ctx, source, l.layout, l.config.IsDryRun)
 	return result, nil
 }
 
-func (s *Source) buildListingConfig(
-	source, work store.Store, pass *wire.Pass, task *wire.ListTask, emit func(*wire.ListBatch) error,
+func (s *Source) raiseRunStart(checkpoint *wire.ListCheckpoint) {
+	for _, destination := range s.destinations {
+		checkpoint.NewestRunStart = max(checkpoint.NewestRunStart, destination.newestRunStart.Load())
+	}
+}
+
+// suggestPieces asks the first destination that has receipts. It ignores an error, which its inventory reports.
+func (s *Source) suggestPieces(ctx context.Context, keys store.KeyRange, count int) (pieces []split.Piece) {
+	index := slices.IndexFunc(s.destinations, func(c *destinationClient) bool { return c.newestRunStart.Load() != 0 })
+	if index < 0 {
+		return nil
+	}
+	request := &wire.SplitKeysRequest{Keys: shard.EncodeRange(keys), MaxPieceCount: uint32(count)}
+	reply, err := s.destinations[index].sendCall(ctx, getShardAffinity(ctx),
+		&wire.DestinationRequest{Kind: &wire.DestinationRequest_SplitKeys{SplitKeys: request}})
+	for i := 0; i < len(reply.GetKeyPieces()) && err == nil; i++ {
+		piece := reply.GetKeyPieces()[i]
+		pieces = append(pieces, split.Piece{LastKey: string(piece.GetLastKey()), KeyCount: piece.GetEstimatedKeyCount()})
+	}
+	return pieces
+}
+
+// getPreviousPasses lists the files of the passes before pass only once for all of its shards.
+func (s *Source) getPreviousPasses(work store.Metadata, pass uint32) *shard.PreviousPasses {
+	passes := s.previousPasses.Load()
+	if !passes.IsBefore(pass) {
+		passes = shard.NewPreviousPasses(migration.OpenManifest(work, s.config.JobID, len(s.destinations)), pass)
+		s.previousPasses.Store(passes)
+	}
+	return passes
+}
+
+func (s *Source) buildListingConfig(stores *stores, pass *wire.Pass, task *wire.ListTask, owner ListingOwner,
 ) (compare.Config, error) {
+	source := stores.source
+	var cursor *split.Cursor
+	var reportedKeyCount atomic.Int64
+	emit := func(batch *wire.ListBatch) error {
+		keyCount := cursor.CountKeys()
+		batch.KeyCount = keyCount - reportedKeyCount.Swap(keyCount)
+		return owner.EmitBatch(batch)
+	}
+	cursor = split.NewCursor(split.Config{
+		Source: source, Task: task, GetSplitLimit: owner.GetSplitLimit, SuggestPieces: s.suggestPieces,
+		Emit: func(split *wire.ShardSplit) error { return emit(&wire.ListBatch{Split: split}) },
+	})
 	config := compare.Config{
-		Source:            checkedSource{source, s.config.Assignment.GetSpec().GetSource()},
-		Work:              work,
-		Destinations:      s.getListingDestinations(),
-		JobID:             s.config.JobID,
-		Pass:              pass.GetNumber(),
-		Layout:            s.layout,
-		HashMemory:        s.config.MemoryLimit,
-		Checkpoint:        task.GetCheckpoint(),
+		Source:       checkedSource{source, s.config.Assignment.GetSpec().GetSource()},
+		Work:         stores.work,
+		Destinations: s.getListingDestinations(),
+		JobID:        s.config.JobID,
+		Pass:         pass.GetNumber(),
+		Layout:       s.layout,
+		HashMemory:   s.config.MemoryLimit,
+		Checkpoint:   shard.GetStartCheckpoint(task),
+		Cursor:       cursor,
+		Attempt: shard.Attempt{
+			Number:       task.GetAttempt(),
+			IndexLimit:   task.GetIndexLimit(),
+			MergesShards: task.GetMergesShards(),
+		},
+		OtherWork:         task.GetOtherWork(),
+		PreviousPasses:    s.getPreviousPasses(stores.work, pass.GetNumber()),
 		IsDryRun:          s.config.Assignment.GetSpec().GetDryRun(),
 		HashLimit:         task.GetHashLimit(),
 		ComparesAllCopies: task.GetComparesAllCopies(),
 		Salt:              task.GetSampleSalt(),
+		Warn:              owner.Warn,
 		Emit: func(batch *wire.ListBatch) error {
-			for _, destination := range s.destinations {
-				batch.Checkpoint.NewestRunStart = max(batch.Checkpoint.NewestRunStart, destination.newestRunStart.Load())
-			}
+			s.raiseRunStart(batch.Checkpoint)
 			return emit(batch)
 		},
+	}
+	if config.Salt != 0 {
+		config.EmitSample = owner.EmitSample
+	}
+	if !cursor.HasAllKeys() {
+		config.HashMemory /= shard.ListTasksPerGateway
 	}
 	if !config.IsDryRun {
 		config.RecordMount = func(ctx context.Context, name string) error {
@@ -107,7 +233,7 @@ func (s *Source) buildListingConfig(
 	if err := config.ApplySelection(s.config.Assignment.GetSpec()); err != nil {
 		return config, outcome.WithClass(outcome.Fatal, err)
 	}
-	config.FindOrigins = s.newFinder(source, task.GetReuseTerms(), config.PublishLast).FindOrigins
+	config.FindOrigins = s.newFinder(source, task.GetReuseTerms(), &config).FindOrigins
 	return config, nil
 }
 

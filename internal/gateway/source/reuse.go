@@ -9,6 +9,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/gateway/reuse"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
@@ -20,9 +21,9 @@ import (
 // copyConcurrency is the number of objects of one segment that a destination copies at a time.
 const copyConcurrency = 16
 
-func (s *Source) newFinder(source store.Store, terms *wire.ReuseTerms, isSentinel func(string) bool) *reuse.Finder {
+func (s *Source) newFinder(source store.Store, terms *wire.ReuseTerms, listing *compare.Config) *reuse.Finder {
 	config := reuse.Config{
-		Source: source, Terms: terms, IsSentinel: isSentinel, MemoryLimit: s.config.MemoryLimit,
+		Source: source, Terms: terms, IsSentinel: listing.PublishLast, MemoryLimit: listing.HashMemory,
 		ReadRequestPrice: units.Money(s.config.Assignment.GetReadRequestPrice()),
 	}
 	for _, client := range s.destinations {
@@ -37,14 +38,14 @@ func (c *destinationClient) MatchSizes(ctx context.Context, request *wire.MatchS
 		return nil, nil
 	}
 	kind := &wire.DestinationRequest_MatchSizes{MatchSizes: request}
-	reply, err := c.sendCall(ctx, 0, &wire.DestinationRequest{Kind: kind})
+	reply, err := c.sendCall(ctx, getShardAffinity(ctx), &wire.DestinationRequest{Kind: kind})
 	return reply.GetMatchingSizes(), err
 }
 
 func (c *destinationClient) MatchSample(ctx context.Context, request *wire.MatchSampleRequest,
 ) ([]*wire.VerifiedObject, error) {
 	kind := &wire.DestinationRequest_MatchSample{MatchSample: request}
-	reply, err := c.sendCall(ctx, 0, &wire.DestinationRequest{Kind: kind})
+	reply, err := c.sendCall(ctx, getShardAffinity(ctx), &wire.DestinationRequest{Kind: kind})
 	return reply.GetMatchingObjects(), err
 }
 

@@ -7,7 +7,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// revocations cancels the tasks that serve a destination which the leader has separated from the others.
+// revocations cancels the tasks that serve a destination which the leader has separated from the others, and the list
+// tasks of an earlier pass.
 type revocations struct {
 	mutex    sync.Mutex
 	topology *wire.Topology
@@ -17,11 +18,14 @@ type revocations struct {
 type revocationWatch struct {
 	taskID          uint64
 	destinationMask uint32
-	cancel          context.CancelFunc
+	// listedPass is zero unless the task is a list task.
+	listedPass uint32
+	cancel     context.CancelFunc
 }
 
 func (w *revocationWatch) applyTopology(topology *wire.Topology) {
-	if w.taskID <= topology.GetLastRevokedTaskId() && w.destinationMask&topology.GetRevokedMask() != 0 {
+	if w.taskID <= topology.GetLastRevokedTaskId() && w.destinationMask&topology.GetRevokedMask() != 0 ||
+		w.listedPass != 0 && w.listedPass < topology.GetPass() {
 		w.cancel()
 	}
 }
@@ -39,7 +43,7 @@ func (r *revocations) applyTopology(topology *wire.Topology) {
 func (s *Source) WatchRevocation(ctx context.Context, task *wire.Task) (_ context.Context, stop func()) {
 	watch := &revocationWatch{taskID: task.GetId(), destinationMask: task.GetSegment().GetDestinationMask()}
 	if list := task.GetList(); list != nil {
-		watch.destinationMask = ^list.GetUnlistedMask()
+		watch.destinationMask, watch.listedPass = ^list.GetUnlistedMask(), task.GetPass().GetNumber()
 	}
 	ctx, watch.cancel = context.WithCancel(ctx)
 	r := &s.revocations

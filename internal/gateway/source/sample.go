@@ -2,6 +2,8 @@ package source
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -39,6 +42,7 @@ type byteSampler struct {
 }
 
 type sample struct {
+	// object has no key if it stands for the objects before a checkpoint, which cannot be read.
 	object store.Object
 	offset units.Bytes
 	// The object that takes totalBytes beyond replacementTotal replaces the sample.
@@ -60,6 +64,40 @@ func (s *byteSampler) addObject(object store.Object) {
 		}
 		s.minReplacementTotal = min(s.minReplacementTotal, s.samples[i].replacementTotal)
 	}
+}
+
+// readRange fills content from the sample's object.
+func (s *sample) readRange(ctx context.Context, source store.Store, offset units.Bytes, content []byte) (isRead bool) {
+	if s.object.Key == "" {
+		return false
+	}
+	_, err := source.ReadRange(ctx, s.object, offset, content)
+	return err == nil
+}
+
+// encodeSamples returns wire.ShardSummary.content_samples: one entry with totalBytes, and one for each sample.
+func (s *byteSampler) encodeSamples() []byte {
+	entries := []manifest.Entry{{Object: store.Object{Size: s.totalBytes}}}
+	for _, drawn := range s.samples {
+		entries = append(entries, manifest.Entry{Object: drawn.object, Role: manifest.RoleRange, Offset: drawn.offset})
+	}
+	return manifest.EncodeEntries(entries)
+}
+
+// mergeSamples adds the objects of another sampler, given its encodeSamples. No addObject may follow.
+func (s *byteSampler) mergeSamples(encoded []byte) error {
+	other, err := manifest.DecodeSegment(encoded)
+	if err != nil || len(other.Entries) != len(s.samples)+1 {
+		return errors.Join(fmt.Errorf("%w: a shard has invalid content samples", manifest.ErrSegmentLost), err)
+	}
+	otherBytes := other.Entries[0].Size
+	s.totalBytes += otherBytes
+	for i, entry := range other.Entries[1:] {
+		if s.drawUniform()*float64(s.totalBytes) < float64(otherBytes) {
+			s.samples[i] = sample{object: entry.Object, offset: entry.Offset}
+		}
+	}
+	return nil
 }
 
 // computeRatioBound returns Hoeffding's upper confidence bound on wire bytes per payload byte, at most 1.
@@ -91,7 +129,7 @@ func measureRatios(ctx context.Context, source store.Store, samples []sample, ra
 		group.Go(func() error {
 			ratios[i] = 1
 			content := make([]byte, min(sampleBytes, drawn.object.Size-drawn.offset))
-			if _, err := source.ReadRange(ctx, drawn.object, drawn.offset, content); err == nil {
+			if drawn.readRange(ctx, source, drawn.offset, content) {
 				ratios[i] = chunk.MeasureCompressionRatio(content)
 			}
 			return nil

@@ -19,6 +19,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/dataplane/overlay"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
@@ -75,6 +76,7 @@ type Source struct {
 	streams                 *streamPool
 	backlog                 *backlog
 	revocations             revocations
+	previousPasses          atomic.Pointer[shard.PreviousPasses]
 	packLatency             latencyEstimate
 	payloadBytes, wireBytes atomic.Int64
 	transcodedBytes         atomic.Int64

@@ -126,7 +126,7 @@ func (f *fixture) acceptSegment(index uint64, objects ...store.Object) *Transfer
 
 func (f *fixture) acceptEntries(index uint64, entries ...manifest.Entry) *Transfer {
 	segment := manifest.Segment{Entries: entries}
-	digest, err := manifest.WriteSegment(f.t.Context(), f.objects, "job", testPass.GetNumber(), index, 0, segment)
+	digest, err := manifest.WriteSegment(f.t.Context(), f.objects, "job", testPass.GetNumber(), index, nil, segment)
 	require.NoError(f.t, err)
 	task := &wire.SegmentTask{Index: index, Digest: digest}
 	if len(entries) == 1 && entries[0].Role == manifest.RoleCompletion {

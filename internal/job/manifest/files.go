@@ -3,9 +3,9 @@ package manifest
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -15,9 +15,10 @@ import (
 // ErrSegmentLost means that a segment file is missing or corrupt. The source must be listed again.
 var ErrSegmentLost = errors.New("manifest segment is missing or corrupt")
 
+// These end the names of the files in a pass directory.
 const (
-	segmentSuffix  = ".segment"
-	failuresSuffix = ".failures"
+	SegmentSuffix  = ".segment"
+	FailuresSuffix = ".failures"
 )
 
 // FormatJobDirectory returns the metadata directory that holds all of a job's manifests.
@@ -29,20 +30,22 @@ func FormatPassDirectory(jobID string, pass uint32) string {
 }
 
 func formatSegmentName(jobID string, pass uint32, index uint64, digest []byte) string {
-	return fmt.Sprintf("%s/%010d-%x%s", FormatPassDirectory(jobID, pass), index, digest, segmentSuffix)
+	return fmt.Sprintf(
+		"%s/%s-%x%s",
+		FormatPassDirectory(jobID, pass),
+		recordfile.FormatIndex(index),
+		digest,
+		SegmentSuffix,
+	)
 }
 
-func formatFailuresName(jobID string, pass uint32, index uint64, destinationMask uint32) string {
-	return fmt.Sprintf("%s/%010d.%08x%s", FormatPassDirectory(jobID, pass), index, destinationMask, failuresSuffix)
-}
-
-// WriteSegment stores a segment and returns its digest: attempt, then the checksum of the file.
-// Each resumption of a listing uses a higher attempt, by which StreamPass recognizes superseded files.
-func WriteSegment(ctx context.Context, work store.Metadata, jobID string, pass uint32, index, attempt uint64,
+// WriteSegment stores a segment and returns its digest: attempt, which identifies the list task, and then the checksum
+// of the file.
+func WriteSegment(ctx context.Context, work store.Metadata, jobID string, pass uint32, index uint64, attempt []byte,
 	segment Segment,
 ) ([]byte, error) {
 	content := EncodeSegment(segment)
-	digest := append(binary.BigEndian.AppendUint64(nil, attempt), recordfile.GetChecksum(content)...)
+	digest := slices.Concat(attempt, recordfile.GetChecksum(content))
 	if err := work.WriteMetadata(ctx, formatSegmentName(jobID, pass, index, digest), content); err != nil {
 		return nil, fmt.Errorf("write segment %d to the work store: %w", index, err)
 	}
@@ -54,16 +57,7 @@ func WriteSegment(ctx context.Context, work store.Metadata, jobID string, pass u
 func ReadSegment(ctx context.Context, work store.Metadata, jobID string, pass uint32, index uint64,
 	digest []byte,
 ) (Segment, error) {
-	return Reader{work, jobID, DecodeSegment}.readSegment(ctx, pass, index, digest)
-}
-
-func (r Reader) readSegment(ctx context.Context, pass uint32, index uint64, digest []byte) (Segment, error) {
-	name := formatSegmentName(r.JobID, pass, index, digest)
-	segment, fileChecksum, err := r.readFile(ctx, name)
-	if err == nil && !bytes.HasSuffix(digest, fileChecksum) {
-		return Segment{}, fmt.Errorf("%w: %s has checksum %x", ErrSegmentLost, name, fileChecksum)
-	}
-	return segment, err
+	return ReadFile(ctx, work, formatSegmentName(jobID, pass, index, digest), digest, DecodeSegment)
 }
 
 // WriteFailures stores the keys and the decisions of the entries that failed in task. It replaces the failures of an
@@ -71,23 +65,30 @@ func (r Reader) readSegment(ctx context.Context, pass uint32, index uint64, dige
 func WriteFailures(ctx context.Context, work store.Metadata, jobID string, pass uint32, task *wire.SegmentTask,
 	failed []Entry,
 ) error {
-	name := formatFailuresName(jobID, pass, task.GetIndex(), task.GetDestinationMask())
+	name := fmt.Sprintf("%s/%s.%08x%s", FormatPassDirectory(jobID, pass), recordfile.FormatIndex(task.GetIndex()),
+		task.GetDestinationMask(), FailuresSuffix)
 	if len(failed) == 0 {
 		return work.DeleteMetadata(ctx, name)
 	}
 	return work.WriteMetadata(ctx, name, EncodeEntries(failed))
 }
 
-func (r Reader) readFile(ctx context.Context, name string) (segment Segment, fileChecksum []byte, err error) {
-	content, err := r.Work.ReadMetadata(ctx, name)
+// ReadFile decodes a record file of the work store. It returns ErrSegmentLost if the file is missing or corrupt, or if
+// digest is not empty and does not end with its checksum.
+func ReadFile[T any](ctx context.Context, work store.Metadata, name string, digest []byte,
+	decode func(content []byte) (T, error),
+) (decoded T, _ error) {
+	content, err := work.ReadMetadata(ctx, name)
 	if errors.Is(err, store.ErrNotFound) {
-		return Segment{}, nil, fmt.Errorf("%w: %s does not exist", ErrSegmentLost, name)
+		return decoded, fmt.Errorf("%w: %s does not exist", ErrSegmentLost, name)
+	} else if err != nil {
+		return decoded, fmt.Errorf("read %s from the work store: %w", name, err)
 	}
-	if err != nil {
-		return Segment{}, nil, fmt.Errorf("read %s from the work store: %w", name, err)
+	if decoded, err = decode(content); err != nil {
+		return decoded, fmt.Errorf("%w: %s: %w", ErrSegmentLost, name, err)
 	}
-	if segment, err = r.Decode(content); err != nil {
-		return Segment{}, nil, fmt.Errorf("%w: %s: %w", ErrSegmentLost, name, err)
+	if fileChecksum := recordfile.GetChecksum(content); len(digest) > 0 && !bytes.HasSuffix(digest, fileChecksum) {
+		return decoded, fmt.Errorf("%w: %s has checksum %x", ErrSegmentLost, name, fileChecksum)
 	}
-	return segment, recordfile.GetChecksum(content), nil
+	return decoded, nil
 }

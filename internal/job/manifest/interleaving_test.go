@@ -1,18 +1,13 @@
 package manifest
 
 import (
-	"fmt"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
-	"github.com/hopcopy/hopcopy/internal/store/fakestore"
 )
 
 // countEntries omits ranges.
@@ -48,36 +43,4 @@ func TestCheckpointNeverSeparatesTwoEntriesOfOneKey(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestSearchFindsKeysAmongReusedAndAbsentEntries(t *testing.T) {
-	const directoryCount = 8
-	rapid.Check(t, func(t *rapid.T) {
-		var entries []Entry
-		for index := range rapid.IntRange(1, 40).Draw(t, "entryCount") {
-			entry := newEntry(index, 7*units.Bytes(rapid.SampledFrom([]int{1, 50_000, 200_000}).Draw(t, "size")), 1)
-			entry.Key = fmt.Sprintf("%d/%s", rapid.IntRange(1, directoryCount).Draw(t, "directory"), entry.Key)
-			switch rapid.SampledFrom([]string{"sent", "reused", "absent"}).Draw(t, "kind") {
-			case "reused":
-				entry.Reuse(0, Origin{Key: "0", IsSent: rapid.Bool().Draw(t, "isSent")})
-			case "absent":
-				entry = BuildKeyEntry(entry.Key, RoleAbsent,
-					decision.Decision{Action: decision.Keep, Reason: decision.RemovedAtSource}, decision.Decision{})
-			}
-			entries = append(entries, entry)
-		}
-		slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
-		work := fakestore.New()
-		for _, output := range buildOutputs(t, directoryLayout, nil, entries) {
-			_, err := WriteSegment(t.Context(), work, "job", 1, output.Index, 0, output.Segment)
-			require.NoError(t, err)
-		}
-		for directory := range directoryCount + 2 {
-			prefix := fmt.Sprintf("%d/", directory)
-			key, err := newReader(work).FindKeyBelow(t.Context(), 1, prefix)
-			require.NoError(t, err)
-			isDelivered := func(entry Entry) bool { return strings.HasPrefix(entry.Key, prefix) && entry.Role != RoleAbsent }
-			require.Equal(t, slices.ContainsFunc(entries, isDelivered), key != "", prefix)
-		}
-	})
 }

@@ -65,6 +65,8 @@ type Segmenter struct {
 	// AllocateEntries returns an empty slice with at least the given capacity. A caller may replace it to reuse the
 	// entries of finished segments.
 	AllocateEntries func(capacity int) []Entry
+	// OtherWork is as in wire.ListTask.
+	OtherWork *wire.Volume
 
 	layout Layout
 	emit   func(Output) error
@@ -99,6 +101,7 @@ func NewSegmenter(layout Layout, emit func(Output) error) *Segmenter {
 	s.sentinels.addEntry = s.addStagedEntry
 	s.sentinels.emitFullSegments = s.emitFullSegments
 	s.sentinels.emitAllSegments = func() error { return s.emitOpenSegments(true) }
+	s.sentinels.reserveIndexes = s.reserveIndexes
 	s.sentinels.minSplitBytes = s.computeSegmentBytes(0)
 	return s
 }
@@ -112,7 +115,8 @@ func (s *Segmenter) RestoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
 		return fmt.Errorf("%w: another release began the listing", ErrSegmentLost)
 	}
 	proto.Merge(s.totals, checkpoint)
-	s.totals.OpenDirectories, s.totals.FailedPrefixes, s.totals.SelectionCounts = nil, nil, nil
+	s.totals.OpenDirectories, s.totals.ClosedDirectories = nil, nil
+	s.totals.FailedPrefixes, s.totals.SelectionCounts = nil, nil
 	s.lastKey, s.failed = string(checkpoint.GetLastKey()), ReadFailedPrefixes(checkpoint)
 	return s.sentinels.restoreCheckpoint(checkpoint)
 }
@@ -143,7 +147,7 @@ func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
 	s.lastKey = max(s.lastKey, entry.Key)
 	s.addPrivateMasks(&entry)
 	s.failed.AddEntry(&entry)
-	s.sentinels.enterDirectories(entry.Key, s.totals.SegmentCount)
+	s.sentinels.enterDirectories(entry.Key, s.totals.NextIndex)
 	if !isSentinel {
 		s.sentinels.subtrees[len(s.sentinels.subtrees)-1].addEntry(&entry)
 	}
@@ -256,7 +260,7 @@ func (s *Segmenter) isFull(open *openSegment) bool {
 		maxEntryCount -= 2 * maxOpenSentinelCount // The next key may release that many before the next check.
 	}
 	targetObjects := max(minSegmentObjects, int64(s.layout.ChunkBytes/chunkBytesPerObject),
-		(s.totals.NeededObjects+s.totals.Hashed.Objects)/growthDivisor)
+		(s.totals.NeededObjects+s.totals.Hashed.Objects+s.OtherWork.GetObjects())/growthDivisor)
 	targetBytes := s.computeTargetBytes()
 	if open.IsReuse {
 		targetBytes = max(targetBytes, minReusedSegmentBytes, min(s.reusedBytes/growthDivisor, maxSegmentBytes))
@@ -267,11 +271,13 @@ func (s *Segmenter) isFull(open *openSegment) bool {
 }
 
 // Flush ends the listing, and emits the remaining segments.
-func (s *Segmenter) Flush() error {
+func (s *Segmenter) Flush() error { return s.flushDirectories(0) }
+
+func (s *Segmenter) flushDirectories(keptCount int) error {
 	if err := s.emitFullSegments(); err != nil {
 		return err
 	}
-	if err := s.sentinels.leaveDirectories(0); err != nil {
+	if err := s.sentinels.leaveDirectories(keptCount); err != nil {
 		return err
 	}
 	return s.emitOpenSegments(true)
@@ -338,7 +344,7 @@ func (s *Segmenter) computeDemandTargetBytes(entry *Entry) units.Bytes {
 // computeSegmentBytes returns the size of a segment that follows workBytes.
 func (s *Segmenter) computeSegmentBytes(workBytes units.Bytes) units.Bytes {
 	minBytes := minSegmentChunks * s.layout.ChunkBytes * max(s.layout.MinPartBytes/MinBucketPartSize, 1)
-	return min(max(workBytes/growthDivisor, minBytes), maxSegmentBytes)
+	return min(max((workBytes+units.Bytes(s.OtherWork.GetBytes()))/growthDivisor, minBytes), maxSegmentBytes)
 }
 
 func (s *Segmenter) countObject(entry *Entry) {
@@ -370,7 +376,8 @@ func (s *Segmenter) emitRanges(completion Segment, maxCount int) (rangeCount uin
 }
 
 func (s *Segmenter) emitSegment(output Output, isResumable bool) error {
-	output.Index = s.totals.SegmentCount
+	output.Index = s.totals.NextIndex
+	s.totals.NextIndex++
 	s.totals.SegmentCount++
 	if !output.isUnrelatedToReuse {
 		s.origins.addSegment(&output)

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -18,6 +19,20 @@ type subtree struct {
 	states [MaxDestinationCount]decision.Directory
 }
 
+func (s *subtree) encodeDirectory() *wire.OpenDirectory {
+	states := make([]byte, len(s.states))
+	for index, state := range s.states {
+		states[index] = byte(state)
+	}
+	return &wire.OpenDirectory{FirstSegment: s.firstSegment, States: bytes.TrimRight(states, "\x00")}
+}
+
+func (s *subtree) addStates(directory *wire.OpenDirectory) {
+	for index, state := range directory.GetStates()[:min(len(directory.GetStates()), len(s.states))] {
+		s.states[index] |= decision.Directory(state)
+	}
+}
+
 func (s *subtree) addEntry(entry *Entry) {
 	for index := range entry.Decisions {
 		s.states[index] |= entry.Decisions[index].GetEffect()
@@ -30,6 +45,10 @@ type sentinelTracker struct {
 	// subtrees has one element for each directory from the root to the parent of the last key.
 	subtrees []subtree
 	open     openSentinels
+	// inheritedCount and closed are as in wire.ListCheckpoint.
+	inheritedCount int
+	closed         []*wire.OpenDirectory
+	reserveIndexes func() (firstIndex uint64)
 	// addEntry receives each sentinel and withdrawal. firstSegment is nil unless a sentinel can precede other segments.
 	addEntry func(entry Entry, stage Stage, firstSegment *uint64)
 	// emitFullSegments bounds the open segments while many sentinels are released. emitAllSegments leaves none open.
@@ -58,6 +77,12 @@ func (t *sentinelTracker) enterDirectories(key string, segmentIndex uint64) {
 // leaveDirectories closes all but the first keptCount directories, and releases their sentinels.
 func (t *sentinelTracker) leaveDirectories(keptCount int) error {
 	for depth := len(t.subtrees) - 1; depth >= keptCount; depth-- {
+		if depth < t.inheritedCount {
+			if err := t.closeInherited(depth); err != nil {
+				return err
+			}
+			continue
+		}
 		hasSiblings, maySpanSegments := t.open.describeDirectory(depth, t.minSplitBytes)
 		// A failure withholds whole segments. That of a neighbouring directory must not withhold only some siblings.
 		isolate := func() error {
@@ -126,23 +151,20 @@ func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, siblings *
 
 func (t *sentinelTracker) saveCheckpoint(checkpoint *wire.ListCheckpoint) {
 	checkpoint.OpenSentinels = t.open.encodeCheckpoint()
-	for _, open := range t.subtrees {
-		states := make([]byte, len(open.states))
-		for index, state := range open.states {
-			states[index] = byte(state)
-		}
-		checkpoint.OpenDirectories = append(checkpoint.OpenDirectories,
-			&wire.OpenDirectory{FirstSegment: open.firstSegment, States: bytes.TrimRight(states, "\x00")})
+	checkpoint.InheritedCount, checkpoint.ClosedDirectories = uint32(t.inheritedCount), slices.Clip(t.closed)
+	if slices.ContainsFunc(t.closed, func(closed *wire.OpenDirectory) bool { return len(closed.Sentinels) > 1 }) {
+		checkpoint.OpenSentinels, checkpoint.ClosedDirectories = []byte(overflowMarker), nil
+	}
+	for i := range t.subtrees {
+		checkpoint.OpenDirectories = append(checkpoint.OpenDirectories, t.subtrees[i].encodeDirectory())
 	}
 }
 
 func (t *sentinelTracker) restoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
-	for _, open := range checkpoint.GetOpenDirectories() {
-		restored := subtree{firstSegment: open.GetFirstSegment()}
-		for index, state := range open.GetStates()[:min(len(open.GetStates()), len(restored.states))] {
-			restored.states[index] = decision.Directory(state)
-		}
-		t.subtrees = append(t.subtrees, restored)
+	t.inheritedCount, t.closed = int(checkpoint.GetInheritedCount()), slices.Clip(checkpoint.GetClosedDirectories())
+	for depth, open := range checkpoint.GetOpenDirectories() {
+		t.subtrees = append(t.subtrees, subtree{firstSegment: open.GetFirstSegment()})
+		t.subtrees[depth].addStates(open)
 	}
 	// A directory that was closed before the checkpoint has no state.
 	t.enterDirectories(string(checkpoint.GetLastKey()), 0)

@@ -13,6 +13,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -32,8 +33,8 @@ const vanishedPrefix = "the object disappeared from the source after it was list
 
 // OpenManifest returns a reader of the passes of a job with destinationCount destinations, whichever release listed them.
 // It serves reports and later listings. No task executes a segment of an earlier release.
-func OpenManifest(work store.Metadata, jobID string, destinationCount int) manifest.Reader {
-	return manifest.Reader{Work: work, JobID: jobID, Decode: func(content []byte) (manifest.Segment, error) {
+func OpenManifest(work store.Metadata, jobID string, destinationCount int) shard.Reader {
+	return shard.Reader{Work: work, JobID: jobID, Decode: func(content []byte) (manifest.Segment, error) {
 		segment, err := manifest.DecodeSegment(content)
 		if errors.Is(err, recordfile.ErrVersion) {
 			return decodeReleasedSegment(content, destinationCount)

@@ -34,7 +34,7 @@ func TestExcludeThatJoinsSeveralGlobsIsRejected(t *testing.T) {
 		counter := NewMatchCounter(selected, matcher, "/data")
 		addKeys(counter, keys...)
 		resumed := NewMatchCounter(selected, matcher, "/data")
-		RestoreCounts([]*MatchCounter{resumed}, counter.CountThrough("z"))
+		AddCounts([]*MatchCounter{resumed}, counter.CountThrough("z"))
 		_, err = counter.BuildReport()
 		_, resumedErr := resumed.CheckDestinationRules()
 		for _, err := range []error{err, resumedErr} {

@@ -100,18 +100,21 @@ func (t *MatchCounter) getPieceCounter(pieceIndex int) int {
 	return t.getCaseCounter(len(t.caseVariants)) + pieceIndex
 }
 
-// RestoreCounts continues counters from their concatenated results of CountThrough. It discards counts of another
-// length, which are those of other rules or of another release.
-func RestoreCounts(counters []*MatchCounter, counts []int64) {
+// AddCounts adds the concatenated results of CountThrough, of a checkpoint or of another shard, to counters. It discards
+// counts of another length, which are those of other rules or of another release.
+func AddCounts(counters []*MatchCounter, counts []int64) {
 	expectedLength := 0
 	for _, counter := range counters {
 		expectedLength += len(counter.counts)
 	}
 	isPartial := len(counts) != expectedLength
 	for _, counter := range counters {
-		if counter.isPartial = isPartial; !isPartial {
-			counts = counts[copy(counter.counts, counts):]
+		counter.mutex.Lock()
+		for index := 0; index < len(counter.counts) && !isPartial; index++ {
+			counter.counts[index], counts = counter.counts[index]+counts[0], counts[1:]
 		}
+		counter.isPartial = counter.isPartial || isPartial
+		counter.mutex.Unlock()
 	}
 }
 
@@ -178,7 +181,11 @@ func (t *MatchCounter) AddVerdict(key string, verdict Verdict, isListed bool) {
 }
 
 // CountThrough returns the counters over the keys up to the selected key lastKey. The keys of successive calls ascend.
+// For "", it returns those over all keys.
 func (t *MatchCounter) CountThrough(lastKey string) []int64 {
+	if lastKey == "" {
+		return t.sumCounts()
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for ; len(t.pending) > 0 && t.pending[0].key <= lastKey; t.pending = t.pending[1:] {

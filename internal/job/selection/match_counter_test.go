@@ -47,7 +47,7 @@ func TestResumedMatchCounterCountsEachKeyOnce(t *testing.T) {
 		interrupted := NewMatchCounter(nil, matcher, "/run")
 		resumed := NewMatchCounter(nil, matcher, "/run")
 		addKeys(interrupted, keys...)
-		RestoreCounts([]*MatchCounter{resumed}, interrupted.CountThrough(keys[checkpointIndex]))
+		AddCounts([]*MatchCounter{resumed}, interrupted.CountThrough(keys[checkpointIndex]))
 		addKeys(resumed, keys[checkpointIndex+1:]...)
 		report, err := resumed.BuildReport()
 		require.NoError(t, err)
@@ -94,7 +94,7 @@ func TestExcludeThatMissesOnlyByCaseIsRejected(t *testing.T) {
 		counter := NewMatchCounter(nil, matcher, "/data")
 		addKeys(counter, keys...)
 		resumed := NewMatchCounter(nil, matcher, "/data")
-		RestoreCounts([]*MatchCounter{resumed}, counter.CountThrough("z.vcf"))
+		AddCounts([]*MatchCounter{resumed}, counter.CountThrough("z.vcf"))
 		_, err := counter.BuildReport()
 		_, resumedErr := resumed.CheckDestinationRules()
 		if expectedSpelling == "" {

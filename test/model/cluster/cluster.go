@@ -35,6 +35,8 @@ type Config struct {
 	Network      memnet.Conditions
 	WorkStoreURL string
 	Logger       *slog.Logger
+	// TinyShardKeyCount is as in machine.Config.
+	TinyShardKeyCount int64
 }
 
 // A Cluster has one coordinator at a time, and is its provisioner.
@@ -103,7 +105,10 @@ func (c *Cluster) startCoordinator() {
 		Coordinators: []*wire.Peer{
 			{Id: coordinatorID, Region: profile.ControlRegion, Address: memnet.FormatAddress(coordinatorID)},
 		},
-		Machine: machine.Config{Profile: c.config.Profile, WorkStoreURL: c.config.WorkStoreURL, ChecksStoreIdentity: true},
+		Machine: machine.Config{
+			Profile: c.config.Profile, WorkStoreURL: c.config.WorkStoreURL, ChecksStoreIdentity: true,
+			TinyShardKeyCount: c.config.TinyShardKeyCount,
+		},
 	})
 	c.process, c.service = process, service
 	_, handler := wireconnect.NewControlServiceHandler(service)

@@ -130,6 +130,9 @@ func Generate(seed uint64) string {
 		g.flags = append(g.flags, g.drawFlag(choice))
 	}
 	g.addLine("latency", fmt.Sprint(g.IntN(1000)))
+	if keyCount := []int{0, 1, 0, 1, 0, 2}[seed%6]; keyCount > 0 {
+		g.addLine("shards", fmt.Sprint(keyCount))
+	}
 	for _, key := range g.keys {
 		g.addLine(g.drawPut(g.buckets[0] + "/" + key))
 		if source := g.drawSource(); source != g.buckets[0] {

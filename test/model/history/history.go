@@ -45,6 +45,7 @@ const (
 	VerbRelease Verb = "release"
 	VerbCorrupt Verb = "corrupt"
 	VerbLatency Verb = "latency"
+	VerbShards  Verb = "shards"
 	VerbExpect  Verb = "expect"
 	VerbSleep   Verb = "sleep"
 	VerbVerify  Verb = "verify"
@@ -67,12 +68,13 @@ const (
 	VerbHold        Verb = "hold"
 )
 
-// argumentsByVerb has one letter for each argument: a path, a content, a duration, a seed, a word, or an optional label.
+// argumentsByVerb has one letter for each argument: a path, a content, a duration, a number, a word, or an optional label.
 var argumentsByVerb = map[Verb]string{
 	VerbPut: "pcl", VerbEdit: "pc", VerbTouch: "p", VerbRemove: "p", VerbConsume: "p", VerbArchive: "p", VerbRelease: "",
 	VerbRelabel: "pl", VerbCorrupt: "p", VerbLatency: "s", VerbExpect: "pww", VerbSleep: "d", VerbVerify: "p",
 	VerbPause: "", VerbCancel: "", VerbCrash: "", VerbCrashAll: "", VerbCrashRelays: "", VerbIsolate: "d",
 	VerbRestart: "d", VerbLoseState: "", VerbStall: "d", VerbReject: "", VerbOutage: "d", VerbHold: "",
+	VerbShards: "s",
 }
 
 // A Step is one line, or the action of an event. Only the fields of its verb are set.

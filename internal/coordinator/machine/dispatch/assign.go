@@ -5,7 +5,6 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
-	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -24,26 +23,20 @@ func addTask(d *Dispatcher, g *fleet.Gateway, task *wire.Task) {
 	markTasksChanged(g)
 }
 
-// AssignInitialTask starts or continues the listing, or the link probe, once every endpoint region has a gateway.
-func AssignInitialTask(d *Dispatcher, sampleSalt uint64, network *profile.Profile) {
+// AssignInitialTasks starts or continues the listing, or the link probe, once every endpoint region has a gateway.
+func AssignInitialTasks(d *Dispatcher, terms ListingTerms) {
 	spec := d.record.Job.Spec
 	lacksGateway := func(region string) bool { return d.fleet.FindActive(region) == nil }
 	regions := []string{spec.Source.Region}
 	for index := range bitmask.IterateIndexes(spec.ComputeFullMask() &^ d.record.Separation.GetUnlistedMask()) {
 		regions = append(regions, spec.Destinations[index].Region)
 	}
-	if d.HasTasks() || !mayAssign(d) || slices.ContainsFunc(regions, lacksGateway) {
-		return
+	switch {
+	case !mayAssign(d) || slices.ContainsFunc(regions, lacksGateway):
+	case spec.Probe == nil:
+		assignListTasks(d, terms)
+	case !d.HasTasks():
+		probe := &wire.Task_Probe{Probe: &wire.ProbeTask{Limits: spec.Probe}}
+		addTask(d, d.fleet.FindActive(spec.Source.Region), &wire.Task{Kind: probe})
 	}
-	list := &wire.ListTask{Checkpoint: d.progress.Pass.Checkpoint, SampleSalt: sampleSalt}
-	list.UnlistedMask = d.record.Separation.GetUnlistedMask()
-	list.HashLimit = computeListingHashLimit(network, spec.Source.Region)
-	list.ComparesAllCopies = d.record.HasDifferingCopies
-	list.ReuseTerms = buildReuseTerms(network, spec)
-	task := &wire.Task{Kind: &wire.Task_List{List: list}}
-	if spec.Probe != nil {
-		task.Kind = &wire.Task_Probe{Probe: &wire.ProbeTask{Limits: spec.Probe}}
-	}
-	addTask(d, d.fleet.FindActive(spec.Source.Region), task)
-	d.listing.startTask(task.Id, d.clock.Now())
 }

@@ -13,12 +13,13 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/scans"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/segments"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/shards"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // Owner is the job, whose phase depends on the results.
 type Owner interface {
-	// CompleteTask applies the result of a finished task that is not a segment.
+	// CompleteTask applies the result of a finished task that is not a segment. Of a listing, it gets the last one.
 	CompleteTask(task *wire.Task, result *wire.TaskResult)
 	// RecordStateLoss schedules another pass. It calls dropTask, which leaves the task's work to that pass.
 	RecordStateLoss(cause string, dropTask func())
@@ -180,37 +181,6 @@ func findTask(g *fleet.Gateway, id uint64) int {
 // markTasksChanged reissues the grant. The gateway echoes its sequence, which reveals a rollback of the change.
 func markTasksChanged(g *fleet.Gateway) { g.IssueGrant(units.Money(g.Account.Grant().GetLimit())) }
 
-// ApplyListBatch adds the segments of batch that are new. It fails if earlier segments are missing.
-func (d *Dispatcher) ApplyListBatch(g *fleet.Gateway, batch *wire.ListBatch) error {
-	pass := d.progress.Pass
-	count := batch.Checkpoint.GetSegmentCount()
-	taskIndex := findTask(g, batch.TaskId)
-	if taskIndex < 0 || g.Record.Tasks[taskIndex].GetList() == nil || count <= pass.Checkpoint.SegmentCount {
-		return nil
-	}
-	newCount := count - pass.Checkpoint.SegmentCount
-	if newCount > uint64(len(batch.Segments)) {
-		return fmt.Errorf("a listing batch of %d segments ends at count %d, but only %d are committed",
-			len(batch.Segments), count, pass.Checkpoint.SegmentCount)
-	}
-	previousKeyCount := pass.Listed.Objects
-	for _, listed := range batch.Segments[len(batch.Segments)-int(newCount):] {
-		countListedSegment(pass, listed)
-		if listed.HasWork {
-			d.Queue.AddSegment(listed)
-		}
-	}
-	pass.Checkpoint = batch.Checkpoint
-	rate, isKnown := d.listing.recordBatch(batch.TaskId, pass.Listed.Objects-previousKeyCount, d.clock.Now())
-	if isKnown && !d.record.HasDifferingCopies { // Such a listing waits for the hashing of all copies.
-		d.record.ListedKeysPerSecond = rate // The end of the listing stores it.
-	}
-	d.owner.AddFailures(batch.Failures)
-	d.RecordProgress()
-	markTasksChanged(g)
-	return nil
-}
-
 // applyResult settles a task. A result for a task that g no longer holds is a repeat.
 func (d *Dispatcher) applyResult(g *fleet.Gateway, result *wire.TaskResult) {
 	g.Stream.SettleTask(result.TaskId)
@@ -228,6 +198,9 @@ func (d *Dispatcher) applyResult(g *fleet.Gateway, result *wire.TaskResult) {
 	}
 	isCleanup := task.GetFinish() != nil && !task.GetFinish().Complete
 	switch outcome := result.Outcome; {
+	case task.GetList() != nil && shards.Find(d.progress.Pass.ListingShards, task.Id) == nil: // Its pass has ended.
+	case outcome == wire.TaskOutcome_TASK_OUTCOME_DONE && task.GetList() != nil:
+		d.completeShard(task, result)
 	case outcome == wire.TaskOutcome_TASK_OUTCOME_DONE && segmentTask != nil:
 		d.completeSegment(g, segmentTask, result)
 	case outcome == wire.TaskOutcome_TASK_OUTCOME_DONE && result.Scan != nil && task.GetFinish() != nil:

@@ -36,7 +36,7 @@ type Stream struct {
 	grant           *wire.Grant
 	topology        *wire.Topology
 	lastTaskID      uint64
-	segmentCount    uint64
+	batchSequence   uint64
 	settledTaskIDs  []uint64
 	unansweredBytes units.Bytes
 	// unconfirmedFilterBytes is the part of the assignment that the filter allowance covers, until a report confirms it.
@@ -49,7 +49,7 @@ type Stream struct {
 type JobState struct {
 	// Topology is nil if the gateway is not in it.
 	Topology        *wire.Topology
-	SegmentCount    uint64
+	ListSplitLimits func(*Gateway) map[uint64]uint32
 	BuildAssignment func(*Gateway) *wire.Assignment
 }
 
@@ -103,7 +103,7 @@ func (s *Stream) needsTopology(job JobState) bool {
 func (s *Stream) isDue(g *Gateway, job JobState) bool {
 	tasks := g.Record.Tasks
 	hasTaskNews := len(tasks) > 0 && s.topology != nil &&
-		(tasks[len(tasks)-1].Id > s.lastTaskID || s.segmentCount != job.SegmentCount)
+		(tasks[len(tasks)-1].Id > s.lastTaskID || s.batchSequence != g.Record.BatchSequence)
 	return g.fleet.clock.Since(s.lastSend) >= HeartbeatInterval || s.mode != selectMode(g.state) ||
 		s.grant != g.Account.Grant() || len(s.settledTaskIDs) > 0 || s.needsTopology(job) || hasTaskNews
 }
@@ -118,7 +118,8 @@ func (s *Stream) TakeDirective(g *Gateway, job JobState) *wire.Directive {
 		Mode:                   selectMode(g.state),
 		LeaseDeadlineUnixNanos: g.Account.LeaseDeadline().UnixNano(),
 		SettledTaskIds:         s.settledTaskIDs,
-		CommittedSegmentCount:  job.SegmentCount,
+		CommittedBatchSequence: g.Record.BatchSequence,
+		SplitLimits:            job.ListSplitLimits(g),
 	}
 	if s.lastSend.IsZero() && !g.Record.Counters.GetHasAssignment() {
 		directive.Assignment = job.BuildAssignment(g)
@@ -144,7 +145,7 @@ func (s *Stream) TakeDirective(g *Gateway, job JobState) *wire.Directive {
 	s.lastSend = g.fleet.clock.Now()
 	s.mode = directive.Mode
 	s.grant = g.Account.Grant()
-	s.segmentCount = job.SegmentCount
+	s.batchSequence = g.Record.BatchSequence
 	s.settledTaskIDs = nil
 	size := proto.Size(directive) - directive.Assignment.GetSpec().ComputeFilterSize() + directiveFramingBytes
 	s.unansweredBytes += units.Bytes(size)

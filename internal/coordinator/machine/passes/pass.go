@@ -5,6 +5,7 @@ package passes
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -102,7 +103,7 @@ func (p *Pass) SealListing(result *wire.TaskResult, settled units.Money) {
 	}
 	record.Pass.PrivateMasks = checkpoint.PrivateMasks
 	if !record.IsAdmitted {
-		record.InspectFromIndex = checkpoint.SegmentCount
+		record.InspectFromIndex = math.MaxUint64
 		record.FirstListingCost = int64(settled)
 	}
 	p.markChanged()

@@ -70,7 +70,7 @@ func (r *Ready) FindHashingSegment(kind Kind, openIndexes []uint64, prefersSmall
 		return 0, false
 	}
 	if kind == Dense {
-		return selectLeastLoaded(&order.dense, openIndexes, r.indexLimit, denseStripeBits), true
+		return selectLeastLoaded(&order.dense, openIndexes, &r.known, denseStripeBits), true
 	}
 	for length := range slices.Backward(order.sparse[:]) {
 		if set := &order.sparse[length]; !set.IsEmpty() {

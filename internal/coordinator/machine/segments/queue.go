@@ -62,13 +62,13 @@ func (q *Queue) AddSegment(listed *wire.Segment) {
 	q.Table.markChanged(listed.Index)
 }
 
-// RestoreSegment adds a stored segment. Segments must be added in index order.
+// RestoreSegment adds a stored segment. It must follow those that it waits for, as in index order.
 func (q *Queue) RestoreSegment(record *wire.SegmentRecord) {
 	s := &segment{record: record}
 	index := record.Segment.Index
 	q.Table.byIndex[index] = s
 	q.retained.addSegment(s)
-	q.Ready.indexLimit = max(q.Ready.indexLimit, index+1)
+	q.Ready.known.Add(index)
 	if record.RangeFailure != "" && record.DoneMask == 0 {
 		record.DoneMask = AllDestinations // Format version 1 has no masks.
 	}

@@ -3,6 +3,7 @@ package segments
 import (
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 )
 
@@ -13,8 +14,8 @@ type Ready struct {
 	withdrawals                               []*withdrawalLevel
 	subtreeSentinels, ordinary, lastSentinels dispatchOrder
 	hashing                                   hashOrder
-	// indexLimit exceeds every index that the queue has held.
-	indexLimit uint64
+	// known holds every index that the queue has held. Indexes are sparse, so distances are those of their ranks.
+	known roaring64.Bitmap
 	// These count unfinished segments, ready or not. ordinaryCount covers all that precede lastSentinels.
 	ordinaryCount, withdrawalCount int
 }
@@ -103,7 +104,12 @@ func (r *Ready) FindLowestNextIndex(count uint64, minDominantBytes units.Bytes) 
 	if len(heads) == 0 {
 		return 0, false
 	}
-	return max(slices.Min(heads), count) - count, true
+	rank := r.known.Rank(slices.Min(heads)) - 1
+	if rank < count {
+		return 0, true
+	}
+	index, _ = r.known.Select(rank - count) // The rank is in range.
+	return index, true
 }
 
 // HasUnassignedPayload reports whether an ordinary segment with payload is ready.

@@ -39,31 +39,45 @@ func (r *Ready) FindSpreadSegment(kind Kind, demandMask uint32, openIndexes []ui
 	if r.withdrawalCount > 0 || candidates.IsEmpty() {
 		return 0, false
 	}
-	return selectLeastLoaded(candidates, openIndexes, r.indexLimit, stripeBits), true
+	return selectLeastLoaded(candidates, openIndexes, &r.known, stripeBits), true
 }
 
-// selectLeastLoaded bisects the indexes below end, toward the half with fewer open segments per candidate.
-func selectLeastLoaded(candidates *roaring64.Bitmap, openIndexes []uint64, end uint64, stripeBits int) uint64 {
-	countBelow := func(limit uint64) (candidateCount, openCount float64) {
-		if limit == 0 {
-			return 0, 0
+// selectLeastLoaded bisects the known indexes, toward the half with fewer open segments per candidate.
+func selectLeastLoaded(
+	candidates *roaring64.Bitmap,
+	openIndexes []uint64,
+	known *roaring64.Bitmap,
+	stripeBits int,
+) uint64 {
+	// A bound counts the segments before one of known.
+	type bound struct{ knownCount, candidateCount, openCount uint64 }
+	findBound := func(knownCount uint64) bound {
+		if knownCount == 0 {
+			return bound{}
 		}
-		position, _ := slices.BinarySearch(openIndexes, limit)
-		return float64(candidates.Rank(limit - 1)), float64(position)
+		last, _ := known.Select(knownCount - 1) // The rank is in range.
+		openCount, _ := slices.BinarySearch(openIndexes, last+1)
+		return bound{knownCount, candidates.Rank(last), uint64(openCount)}
 	}
-	computeLoad := func(start, end uint64) float64 {
-		candidatesBefore, openBefore := countBelow(start)
-		candidateCount, openCount := countBelow(end)
-		return (openCount - openBefore + 0.5) / (candidateCount - candidatesBefore) // +Inf without a candidate.
+	computeLoad := func(start, end bound) float64 { // It is +Inf without a candidate.
+		return (float64(end.openCount-start.openCount) + 0.5) / float64(end.candidateCount-start.candidateCount)
 	}
-	var start uint64
+	start, end := bound{}, findBound(known.GetCardinality())
 	for range stripeBits {
-		if middle := (start + end) / 2; computeLoad(start, middle) < computeLoad(middle, end) {
+		if middle := findBound(
+			(start.knownCount + end.knownCount) / 2,
+		); computeLoad(
+			start,
+			middle,
+		) < computeLoad(
+			middle,
+			end,
+		) {
 			end = middle
 		} else {
 			start = middle
 		}
 	}
-	index, _ := candidates.Select(candidates.Rank(end-1) - 1) // The stripe has a candidate.
+	index, _ := candidates.Select(end.candidateCount - 1) // The stripe has a candidate.
 	return index
 }

@@ -1,15 +1,18 @@
-package manifest
+package shard
 
 import (
 	"context"
 	"fmt"
 
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // Each listing after a job's first records its end in an empty file. A pass without that record is incomplete.
 
-func formatListingDirectory(jobID string) string { return FormatJobDirectory(jobID) + "/listings" }
+func formatListingDirectory(jobID string) string {
+	return manifest.FormatJobDirectory(jobID) + "/listings"
+}
 
 func formatListingName(jobID string, pass uint32) string {
 	return fmt.Sprintf("%s/v1-%d-ended", formatListingDirectory(jobID), pass)

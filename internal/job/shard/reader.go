@@ -1,0 +1,88 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+const readConcurrency = 8
+
+// A Reader reads the passes of one job, using only the work store.
+type Reader struct {
+	Work  store.Metadata
+	JobID string
+	// Decode is manifest.DecodeSegment, or a function that also reads the segments of earlier releases.
+	Decode func(content []byte) (manifest.Segment, error)
+}
+
+// StreamPass streams the segments of a pass in index order, with the failures of their tasks.
+// A gap in the indexes is manifest.ErrSegmentLost. The caller detects missing final segments by the job's totals.
+func (r Reader) StreamPass(pass uint32) pipeline.Stream[manifest.Segment] {
+	return r.streamSegments(pass, false)
+}
+
+// StreamUntilGap is StreamPass for a listing that may have been interrupted. A listing writes its segments
+// concurrently, so a gap may follow the committed ones of each shard.
+func (r Reader) StreamUntilGap(pass uint32) pipeline.Stream[manifest.Segment] {
+	return r.streamSegments(pass, true)
+}
+
+// FindNewestPass returns the highest pass up to maxPass that has a file, or zero.
+// A loss of coordinator state skips pass numbers.
+func FindNewestPass(ctx context.Context, work store.Metadata, jobID string, maxPass uint32) (uint32, error) {
+	for pass := maxPass; pass > 0; pass-- {
+		for _, err := range work.ListMetadata(ctx, manifest.FormatPassDirectory(jobID, pass)) {
+			if err != nil {
+				return 0, fmt.Errorf("list pass %d of job %s in the work store: %w", pass, jobID, err)
+			}
+			return pass, nil
+		}
+	}
+	return 0, nil
+}
+
+func (r Reader) listSegments(ctx context.Context, pass uint32) ([]indexedFiles, error) {
+	return listFiles(ctx, r.Work, manifest.FormatPassDirectory(r.JobID, pass), manifest.SegmentSuffix)
+}
+
+func (r Reader) streamSegments(pass uint32, endsAtGap bool) pipeline.Stream[manifest.Segment] {
+	return func(ctx context.Context, emit func(manifest.Segment) error) error {
+		files, err := r.listSegments(ctx, pass)
+		if err != nil && (!endsAtGap || !errors.Is(err, manifest.ErrSegmentLost)) {
+			return err
+		}
+		return r.streamFiles(files)(ctx, emit)
+	}
+}
+
+func (r Reader) streamFiles(files []indexedFiles) pipeline.Stream[manifest.Segment] {
+	return pipeline.Map(pipeline.StreamSlice(files), readConcurrency, func(ctx context.Context, file indexedFiles,
+	) (manifest.Segment, error) {
+		segment, err := manifest.ReadFile(ctx, r.Work, file.name, file.digest, r.Decode)
+		for i := 0; i < len(file.failureNames) && err == nil; i++ {
+			var failures manifest.Segment
+			failures, err = manifest.ReadFile(ctx, r.Work, file.failureNames[i], nil, r.Decode)
+			mergeFailures(segment.Entries, failures.Entries)
+		}
+		return segment, err
+	})
+}
+
+// mergeFailures fails the work of entries where failed says so. Both are in key order.
+func mergeFailures(entries, failed []manifest.Entry) {
+	for i := 0; i < len(entries) && len(failed) > 0; i++ {
+		if entry := &entries[i]; entry.Key == failed[0].Key && entry.Role != manifest.RoleAbsent {
+			for index := range bitmask.IterateIndexes(failed[0].GetMask(decision.Fail) & entry.SelectMask(decision.Working)) {
+				entry.FailDestinations(1<<index, decision.TransferFailure, failed[0].Decisions[index].DescribeFailure(index))
+			}
+			failed = failed[1:]
+		}
+	}
+}
