@@ -26,14 +26,14 @@ const (
 	provenanceBits = flagConsumed - 1
 )
 
-// encodeJobFlags returns what the job's earlier passes have done with the key.
+// encodeJobFlags returns what the job's earlier passes have done with a key that has no object.
 func (p *Policy) encodeJobFlags(stored *receipt.JobReceipt) receiptFlags {
 	flags := receiptFlags(stored.GetDelivery(p.JobID)) * deliveryUnit
 	if stored.IsRetiredByJob {
 		flags |= flagRetiredByJob
 		if stored.State == receipt.StateDeleted {
 			flags |= flagDeletedByJob
-		} else if stored.State == receipt.StateForgotten && stored.Flags&receipt.FlagDeleting != 0 {
+		} else if stored.Flags&receipt.FlagDeleting != 0 {
 			flags |= flagWithdrawnByJob
 		}
 	}
@@ -41,7 +41,8 @@ func (p *Policy) encodeJobFlags(stored *receipt.JobReceipt) receiptFlags {
 }
 
 func (p *Policy) encodeFlags(stored *receipt.JobReceipt) receiptFlags {
-	flags := receiptFlags(decision.ProvenanceWritten-stored.GetProvenance(p.SourceID)) | p.encodeJobFlags(stored)
+	flags := receiptFlags(decision.ProvenanceWritten - stored.GetProvenance(p.SourceID))
+	flags |= p.encodeJobFlags(stored) &^ flagWithdrawnByJob
 	if p.needsModeCheck(&stored.Receipt) {
 		flags |= flagNeedsReceipt
 	}

@@ -131,15 +131,14 @@ func (d *Destination) warnOfKeptSentinel(err error) {
 	}
 }
 
-// recordDeletions precedes the deletion of objects that were delivered once. It updates their receipts, and stores
-// them, so that an object that the recipient took can be told from one that an interrupted task deleted.
-// The final receipts replace that file.
+// recordDeletions precedes the deletions. It updates their receipts, and stores them, so that an object that an
+// interrupted task deleted can be told from one that was lost or taken. The final receipts replace that file.
 func (r retirer) recordDeletions(
 	ctx context.Context, id receipt.FileID, entries []manifest.Entry, receipts []receipt.Receipt,
 ) error {
 	candidates := map[string]*receipt.Receipt{}
 	for i := range receipts {
-		if r.deletesObject(entries[i].Decisions[0], &receipts[i]) && r.policy.IsDeliveredOnce(&receipts[i]) {
+		if r.deletesObject(entries[i].Decisions[0], &receipts[i]) {
 			candidates[receipts[i].Key] = &receipts[i]
 		}
 	}
@@ -161,11 +160,13 @@ func (r retirer) recordDeletions(
 		if stored == nil || stored.State.IsTombstone() || stored.Flags&receipt.FlagDeleting != 0 {
 			return nil
 		}
-		if _, err := r.target.Stat(ctx, stored.Key); errors.Is(err, store.ErrNotFound) {
-			stored.State = r.policy.SelectMissingState(stored)
-			return nil
-		} else if err != nil {
-			return err
+		if r.policy.IsDeliveredOnce(stored) {
+			if _, err := r.target.Stat(ctx, stored.Key); errors.Is(err, store.ErrNotFound) {
+				stored.State = r.policy.SelectMissingState(stored)
+				return nil
+			} else if err != nil {
+				return err
+			}
 		}
 		stored.State = receipt.StateRemovedAtSource
 		stored.Flags |= receipt.FlagDeleting
