@@ -78,11 +78,12 @@ func (c *claimant) readOwner(ctx context.Context, target store.Metadata, isListi
 	switch isEnded, err := isReleased(ctx, target, owner); {
 	case err != nil:
 		return nil, err
-	case !isEnded:
+	case !isEnded && !c.isStale(owner):
 		return nil, owner.DescribeConflict(receipt.OwnerPath + " in the destination")
 	case !isListing:
 		return nil, outcome.WithClass(outcome.StateLost,
-			fmt.Errorf("a delayed request of job %s has created %s since the listing", owner.JobID, receipt.OwnerPath))
+			fmt.Errorf("%w: a delayed request of job %s has created %s since the listing",
+				receipt.ErrOwned, owner.JobID, receipt.OwnerPath))
 	}
 	return owner, nil
 }

@@ -237,5 +237,6 @@ func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
 	if err != nil {
 		return err
 	}
-	return f.target.FinishJob(ctx, f.writer.scopeID)
+	// A delayed request of an earlier pass may still create its owner record, which must count as released too.
+	return getScope(f.owner).revokeThrough(ctx, f.target, scope.formatFinishID)
 }
