@@ -8,6 +8,16 @@ import (
 // In a bucket, a delayed request can create a metadata file again after its job has deleted it.
 // FinishChecker and MetadataReplacer let a later job recognize and replace such a file.
 
+// RequestLifetime bounds the time from a request to its effect.
+const RequestLifetime = 20 * time.Minute
+
+// WriterIDReader is implemented by a Store in which a delayed request can create an object after the end of its job.
+type WriterIDReader interface {
+	ContentRecognizer
+	// ReadWriterID returns the job that the metadata of object names, or "". Only IsWrittenByJob proves that claim.
+	ReadWriterID(ctx context.Context, object Object) (jobID string, _ error)
+}
+
 // FinishChecker is implemented by a Store whose writers are MetadataReplacers.
 type FinishChecker interface {
 	// IsJobFinished reports whether FinishJob has been called for jobID.

@@ -40,6 +40,22 @@ func (r *InventoryServer) applyEvidence(ctx context.Context, inspections []*insp
 	if err == nil && request.GetSearchesOtherRoots() && r.policy.FindOtherReceipts != nil && hasOpen() {
 		err = r.applyRecords(ctx, open, r.policy.FindOtherReceipts)
 	}
+	if err == nil && request.GetSearchesOtherRoots() && hasOpen() {
+		err = r.visitInspections(ctx, open, (*inspection).applyEndedJob)
+	}
+	return err
+}
+
+// applyEndedJob never outweighs a record of the object.
+func (i *inspection) applyEndedJob(ctx context.Context) error {
+	if i.copy != decision.CopyUnrecorded {
+		return nil
+	}
+	isWritten, err := receipt.IsWrittenByEndedJob(ctx, i.destination, i.object, &i.stored, i.policy.SourceID,
+		func() (checksum.Digest, error) { return i.hashObject(ctx) })
+	if isWritten {
+		i.copy, i.provenance = decision.CopyUnmodified, decision.ProvenanceWritten
+	}
 	return err
 }
 

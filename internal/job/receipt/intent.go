@@ -61,7 +61,8 @@ func readUnconfirmed(destination store.Metadata, isSelected func(name string) bo
 }
 
 // ResolveIntents turns each pending intent whose content was published into the receipt of its key, and then deletes
-// all intents. The owner calls it once completedPass has verified all objects and all writers are fenced.
+// the intents, except for the files that are the only record of an object.
+// The owner calls it once completedPass has verified all objects and all writers are fenced.
 // It returns ErrDeletionUndone, after it has stored the receipt, if such content has replaced a copy that jobID deleted.
 func ResolveIntents(ctx context.Context, destination store.Store, jobID string, completedPass *wire.Pass) error {
 	hasFiles := false
@@ -72,6 +73,7 @@ func ResolveIntents(ctx context.Context, destination store.Store, jobID string, 
 		return intentNamePattern.MatchString(name) && !strings.HasPrefix(name, completedPrefix)
 	})
 	var table *Table
+	isKeptByName := map[string]bool{}
 	batches := pipeline.Batch(files, recordfile.MaxRecords, recordfile.MaxRecords,
 		func(file fileContent) int { return len(file.receipts) })
 	err := batches(ctx, func(batch []fileContent) (err error) {
@@ -80,15 +82,43 @@ func ResolveIntents(ctx context.Context, destination store.Store, jobID string, 
 				return err
 			}
 		}
-		return resolveFiles(ctx, destination, jobID, table, batch)
+		return resolveFiles(ctx, destination, jobID, table, batch, isKeptByName)
 	})
 	if err != nil || !hasFiles {
 		return err
 	}
-	return destination.DeleteMetadata(ctx, unconfirmedDirectory)
+	if len(isKeptByName) == 0 {
+		return destination.DeleteMetadata(ctx, unconfirmedDirectory)
+	}
+	names := listNames(destination, unconfirmedDirectory, func(name string) bool { return !isKeptByName[name] })
+	return pipeline.RunEach(ctx, names, checkConcurrency, destination.DeleteMetadata)
 }
 
-func resolveFiles(ctx context.Context, destination store.Store, jobID string, table *Table, files []fileContent) error {
+// findOnlyRecords adds to isKeptByName the file of each of intents, whose keys have no receipt, that has the size and kind
+// of the object in place. It reads no content, because every completion repeats it.
+func findOnlyRecords(ctx context.Context, destination store.Store, intents []locatedReceipt,
+	isKeptByName map[string]bool,
+) error {
+	isInPlace := make([]bool, len(intents))
+	err := pipeline.VisitIndexes(ctx, len(intents), checkConcurrency, func(ctx context.Context, i int) error {
+		object, err := destination.Stat(ctx, intents[i].Key)
+		isInPlace[i] = err == nil && object.Size == intents[i].Size && object.Kind == intents[i].Kind
+		if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged) || store.IsObjectError(err) {
+			return nil
+		}
+		return err
+	})
+	for i := range intents {
+		if isInPlace[i] {
+			isKeptByName[intents[i].fileName] = true
+		}
+	}
+	return err
+}
+
+func resolveFiles(ctx context.Context, destination store.Store, jobID string, table *Table, files []fileContent,
+	isKeptByName map[string]bool,
+) error {
 	var intents []locatedReceipt
 	for _, file := range files {
 		for i := range file.receipts {
@@ -105,14 +135,20 @@ func resolveFiles(ctx context.Context, destination store.Store, jobID string, ta
 		return err
 	}
 	var candidates []replacement
+	var unreceipted []locatedReceipt
 	for i, intent := range intents {
-		if inForce[i].Receipt != nil && isIntentPending(intent, inForce[i]) {
+		if inForce[i].Receipt == nil {
+			unreceipted = append(unreceipted, intent)
+		} else if isIntentPending(intent, inForce[i]) {
 			updated := *intent.Receipt
 			if inForce[i].State == StateRemovedAtSource {
 				updated.State = StateRemovedAtSource
 			}
 			candidates = append(candidates, replacement{inForce[i], updated})
 		}
+	}
+	if err := findOnlyRecords(ctx, destination, unreceipted, isKeptByName); err != nil {
+		return err
 	}
 	rewriter := newRewriter(destination)
 	var undoneErr error

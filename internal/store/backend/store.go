@@ -294,3 +294,10 @@ func (s *retryingStore) IsWrittenByJob(
 	}
 	return false, nil
 }
+
+func (s *retryingStore) ReadWriterID(ctx context.Context, object store.Object) (string, error) {
+	if inner, isSupported := s.inner.(store.WriterIDReader); isSupported {
+		return inner.ReadWriterID(ctx, object)
+	}
+	return "", nil
+}

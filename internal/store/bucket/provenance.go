@@ -50,7 +50,7 @@ func (r *root) formatProvenance(source store.Object) string {
 func (r *root) formatJobSuffix(jobID, key string, content checksum.Digest, attributesHash uint64) string {
 	jobID, _, _ = strings.Cut(jobID, ".")
 	digest := checksum.HashObject(fmt.Appendf(nil, "%x %x %x %x %x", r.location, key, jobID, content[:], attributesHash))
-	return fmt.Sprintf("%s%x", jobSuffixSeparator, digest[:8])
+	return fmt.Sprintf("%s%s%[1]s%[3]x", jobSuffixSeparator, jobID, digest[:8])
 }
 
 // hashAttributes returns the hash that a read gives to the copy of source with attributes, or zero if that is no part of
@@ -91,6 +91,15 @@ func (r *objectReader) IsWrittenByJob(
 	}
 	attributes, err := r.readAttributes(ctx, object)
 	return err == nil && hasSuffix(attributes.ComputeHash()), err
+}
+
+// ReadWriterID implements store.WriterIDReader.
+func (r *objectReader) ReadWriterID(ctx context.Context, object store.Object) (string, error) {
+	provenance, err := r.readProvenance(ctx, object)
+	if fields := strings.Split(provenance, jobSuffixSeparator); len(fields) == 3 && !strings.Contains(fields[1], "/") {
+		return fields[1], err
+	}
+	return "", err
 }
 
 // readProvenance returns "" if copied has none.

@@ -14,7 +14,7 @@ const (
 	// unrevokedDirectory holds a replacementRecord of the requests that a fence could not revoke.
 	unrevokedDirectory = "unrevoked"
 	// requestLifetime covers the 15 minutes for which S3 accepts a signed request, and the retries of a request.
-	requestLifetime = 20 * time.Minute
+	requestLifetime = store.RequestLifetime
 )
 
 // recordUnrevoked keeps the replacements of the record named recordName until they have expired.

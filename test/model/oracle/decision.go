@@ -175,7 +175,8 @@ func (t *target) isReplaceable() certainty {
 // or finds other evidence that a job from its source wrote the copy.
 func (t *target) isOwnCopy(condition func(*receipt) certainty) certainty {
 	copied := t.copy.object
-	isWrittenHere := copied.writtenFrom == t.sourcePath && copied.writtenRoot == t.root
+	// Only a receipt of its version identifies an archived object.
+	isWrittenHere := copied.writtenFrom == t.sourcePath && copied.writtenRoot == t.root && !copied.IsArchived
 	if isWrittenHere && !t.hasOtherReceipt(copied.Content) && !copied.IsCorrupt {
 		return yes
 	}

@@ -182,11 +182,6 @@ func (t *target) hasIncompleteDirectory(actual map[*target]outcomeSet) bool {
 }
 
 func (t *target) updateReceipts(outcome outcomeSet) {
-	// The evidence of a write without a receipt need not outlast its source object, or the completion of its own job.
-	hasLapsed := t.wasAbsentAtSource() || t.isWritten && t.job.hasMarker[t.root] && outcome == outcomeDeferred
-	if copied := t.copy.object; copied != nil && hasLapsed && t.findReceipt(copied.Content, isAny) != yes {
-		copied.writtenRoot = ""
-	}
 	for _, r := range t.copy.receipts {
 		r.isSourceGone = r.isSourceGone || r.source == t.sourcePath && t.wasAbsentAtSource()
 	}
