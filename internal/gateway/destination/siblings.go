@@ -169,7 +169,7 @@ func (w *siblingWithdrawer) withdrawReceipted(ctx context.Context, depth int) er
 }
 
 // withdrawSentinels deletes the unmodified objects of the receipts that are in a failed directory, and then writes
-// their tombstones. It modifies receipts.
+// their tombstones. As deleteSentinels does, it first stores the receipts with receipt.FlagDeleting. It modifies them.
 func (w *siblingWithdrawer) withdrawSentinels(ctx context.Context, receipts []receipt.Receipt) error {
 	receipts = slices.DeleteFunc(receipts, func(r receipt.Receipt) bool {
 		_, isFailed := w.failures[manifest.GetParentPrefix(r.Key)]
@@ -181,10 +181,17 @@ func (w *siblingWithdrawer) withdrawSentinels(ctx context.Context, receipts []re
 	// No task of this pass publishes these keys again, so only a later pass needs to fence this attempt.
 	return w.useDeletionWriter(ctx, w.target, w.pass, rand.Uint64(), true, func(writer store.Writer) error {
 		r := retirer{target: store.FenceMetadata(w.target, writer), writer: writer}
+		for i := range receipts {
+			receipts[i].Flags |= receipt.FlagDeleting
+		}
+		id := receipt.FileID{JobID: w.config.JobID, Pass: w.pass, Run: receipt.NewSiblingIntentRun()}
+		if err := receipt.WriteFile(ctx, r.target, id, receipts); err != nil {
+			return err
+		}
 		err := pipeline.VisitIndexes(ctx, len(receipts), retireConcurrency, func(ctx context.Context, i int) error {
 			err := r.deleteCopy(ctx, &receipts[i], math.MaxInt)
 			if err == nil {
-				receipts[i].State, receipts[i].Flags = receipt.StateForgotten, receipts[i].Flags|receipt.FlagDeleting
+				receipts[i].State = receipt.StateForgotten
 			} else if store.IsObjectError(err) || errors.Is(err, store.ErrChanged) {
 				w.warnOfKeptSentinel(err)
 				return nil
@@ -198,7 +205,7 @@ func (w *siblingWithdrawer) withdrawSentinels(ctx context.Context, receipts []re
 		if err != nil || len(tombstones) == 0 {
 			return err
 		}
-		return receipt.WriteFile(ctx, r.target,
-			receipt.FileID{JobID: w.config.JobID, Pass: w.pass, Run: receipt.NewSiblingRun()}, tombstones)
+		id.Run = receipt.NewSiblingRun()
+		return receipt.WriteFile(ctx, r.target, id, tombstones)
 	})
 }

@@ -59,7 +59,8 @@ func (r *Receipt) ApplyRetirement(planned decision.Decision) decision.Decision {
 }
 
 // CountSegments counts the deliveries and deletions that the receipt files of some segments of one pass prove.
-// It reads no manifest, so it omits the keys that failed or were kept.
+// It reads no manifest, so it omits the keys that failed or were kept. It subtracts the sentinels of any segment that
+// the pass has withdrawn again.
 func CountSegments(
 	ctx context.Context, destination store.Metadata, jobID string, pass *wire.Pass, segmentIndexes []uint64,
 ) (*hopcopyv1.ObjectCounts, error) {
@@ -68,10 +69,9 @@ func CountSegments(
 		baseNames[path.Base(formatFileName("", index))] = true
 	}
 	passDirectory := formatPassDirectory(jobID, pass)
-	return countSelectedFiles(ctx, destination, func(name string) bool {
-		directory := path.Dir(name)
-		return baseNames[path.Base(name)] && (directory == passDirectory || strings.HasPrefix(directory, passDirectory+"."))
-	})
+	return countSelectedFiles(ctx, destination,
+		func(directory string) bool { return strings.HasPrefix(directory+".", passDirectory+".") },
+		func(baseName string) bool { return baseNames[baseName] })
 }
 
 // CountPass is CountSegments for all segments of the pass with passNumber.
@@ -79,15 +79,17 @@ func CountPass(
 	ctx context.Context, destination store.Metadata, jobID string, passNumber uint32,
 ) (*hopcopyv1.ObjectCounts, error) {
 	passLabel := fmt.Sprintf("-%s.%d.", jobID, passNumber)
-	return countSelectedFiles(ctx, destination, func(name string) bool {
-		return fileNamePattern.MatchString(name) && strings.Contains(path.Dir(name)+".", passLabel)
-	})
+	return countSelectedFiles(ctx, destination,
+		func(directory string) bool { return strings.Contains(directory+".", passLabel) },
+		func(string) bool { return true })
 }
 
 func countSelectedFiles(
-	ctx context.Context, destination store.Metadata, isSelected func(name string) bool,
+	ctx context.Context, destination store.Metadata, isOfPass, isCounted func(string) bool,
 ) (*hopcopyv1.ObjectCounts, error) {
-	names := listNames(destination, receiptDirectory, isSelected)
+	names := listNames(destination, receiptDirectory, func(name string) bool {
+		return fileNamePattern.MatchString(name) && isOfPass(path.Dir(name)) && isCounted(path.Base(name))
+	})
 	counts := &hopcopyv1.ObjectCounts{}
 	err := pipeline.Map(names, checkConcurrency, func(ctx context.Context, name string) (*hopcopyv1.ObjectCounts, error) {
 		receipts, err := readFile(ctx, destination, name, Decode)
@@ -101,6 +103,15 @@ func countSelectedFiles(
 	})
 	if err != nil {
 		return nil, fmt.Errorf("count receipts: %w", err)
+	}
+	withdrawn, err := listWithdrawnSiblings(ctx, destination, isOfPass)
+	if err != nil {
+		return nil, fmt.Errorf("count withdrawn sentinels: %w", err)
+	}
+	for i := range withdrawn {
+		if r := &withdrawn[i]; r.DestinationVersion != "" {
+			decision.Decision{Action: decision.Keep, Delivery: r.Flags.GetDelivery()}.AddToCounts(counts, r.Size, -1)
+		}
 	}
 	return counts, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"iter"
+	"path"
 	"slices"
 	"strings"
 
@@ -13,6 +14,39 @@ import (
 
 // NewSiblingRun returns an unused run for the tombstones of sentinels that a pass has published and withdrawn again.
 func NewSiblingRun() RunSuffix { return runSiblings + RunSuffix(rand.Text()) }
+
+// NewSiblingIntentRun returns an unused run for the receipts that precede those withdrawals. It sorts before every run
+// of NewSiblingRun.
+func NewSiblingIntentRun() RunSuffix { return runSiblings + "-" + RunSuffix(rand.Text()) }
+
+// listWithdrawnSiblings returns the receipts of the runs that isOfPass accepts whose sentinels the pass has withdrawn
+// again, or has begun to.
+func listWithdrawnSiblings(ctx context.Context, destination store.Metadata, isOfPass func(directory string) bool,
+) ([]Receipt, error) {
+	openRuns := func(suffix RunSuffix) (*Table, error) {
+		return openFiles(ctx, destination, listNames(destination, receiptDirectory, func(name string) bool {
+			directory := path.Dir(name)
+			return fileNamePattern.MatchString(name) && isOfPass(directory) &&
+				strings.HasPrefix(path.Ext(directory), string(suffix))
+		}))
+	}
+	withdrawals, err := openRuns(runSiblings)
+	if err != nil || len(withdrawals.runs) == 0 {
+		return nil, err
+	}
+	var keys []string
+	for stored, err := range withdrawals.Iterate(ctx, "", "") {
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, strings.Clone(stored.Key))
+	}
+	publications, err := openRuns(runSentinels)
+	if err != nil {
+		return nil, err
+	}
+	return publications.LookupKeys(ctx, keys)
+}
 
 // IteratePublishedSentinels yields the receipts of the sentinels after startAfter, with depth directories above them,
 // that one pass has written and has not withdrawn.
