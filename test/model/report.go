@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -76,11 +77,6 @@ func (w *world) readMarker(root history.Path, jobID string, isPartialByRoot map[
 
 // compareCounts checks the counts and the named failures of the status against the rows of the report.
 func (w *world) compareCounts(job *hopcopyv1.Job, rows []report.Result) {
-	// The status of such a job may be that of its last spend mark, as docs/jobs.md says.
-	if job.GetState() == hopcopyv1.JobState_JOB_STATE_CANCELED &&
-		slices.ContainsFunc(job.GetEvents(), func(event *hopcopyv1.Event) bool { return event.GetKind() == "recovered" }) {
-		return
-	}
 	failedKeys := map[string]bool{}
 	for _, row := range rows {
 		if row.Status == report.StatusFailed {
@@ -103,14 +99,43 @@ func (w *world) compareCounts(job *hopcopyv1.Job, rows []report.Result) {
 				counts[row.Status]++
 			}
 		}
-		statusCounts := report.ListStatusCounts(progress.GetCounts())
-		maps.DeleteFunc(statusCounts, func(_ report.Status, count int64) bool { return count == 0 })
 		// The status cannot know that a receipt was lost or invalidated after its task.
-		if !maps.Equal(counts, statusCounts) && counts[report.StatusUnproven] == 0 {
-			w.model.AddViolation("status differs from report", "destination %d has %v, but the rows are %v",
-				index+1, statusCounts, counts)
+		if counts[report.StatusUnproven] == 0 {
+			w.compareDestination(job, index, progress, counts)
 		}
 	}
+}
+
+// compareDestination checks the status of one destination against the number of its rows with each status.
+func (w *world) compareDestination(job *hopcopyv1.Job, index int, progress *hopcopyv1.DestinationProgress,
+	rowCounts map[report.Status]int64,
+) {
+	statusCounts := report.ListStatusCounts(progress.GetCounts())
+	maps.DeleteFunc(statusCounts, func(_ report.Status, count int64) bool { return count == 0 })
+	verifiedCount := rowCounts[report.StatusCopied] + rowCounts[report.StatusReused] + rowCounts[report.StatusAdopted] +
+		rowCounts[report.StatusUnchanged]
+	isExact := maps.Equal(rowCounts, statusCounts) && progress.GetObjectsVerified() == verifiedCount &&
+		progress.GetOmissions().GetObjectsDeferred() == rowCounts[report.StatusDeferred]
+	if progress.GetHasInexactCounts() {
+		w.coverage.addCase("inexact counts")
+		// Only the withdrawal of a sentinel takes a receipt back.
+		isExact = mayLackRecount(job) &&
+			(progress.GetObjectsVerified() <= verifiedCount || len(job.GetSpec().GetSelection().GetPublishLast()) > 0)
+	}
+	if !isExact {
+		w.model.AddViolation("status differs from report",
+			"destination %d has %v, %d verified, %d deferred and has_inexact_counts=%v, but the rows are %v", index+1,
+			statusCounts, progress.GetObjectsVerified(), progress.GetOmissions().GetObjectsDeferred(),
+			progress.GetHasInexactCounts(), rowCounts)
+	}
+}
+
+// mayLackRecount reports whether the cleanup of job has failed, or has followed a pass that the status does not show.
+func mayLackRecount(job *hopcopyv1.Job) bool {
+	return strings.Contains(job.GetReason(), "staged data may remain") ||
+		slices.ContainsFunc(job.GetEvents(), func(event *hopcopyv1.Event) bool {
+			return event.GetKind() == "recovered" || event.GetKind() == "relisting"
+		})
 }
 
 // checkExpectation pins one outcome of a saved history, which also tests the model.

@@ -1859,6 +1859,8 @@ type DestinationProgress struct {
 	Written *WrittenObjects `protobuf:"bytes,23,opt,name=written,proto3" json:"written,omitempty"`
 	// Absent for a job that release b480bf6a or an earlier one listed.
 	Counts *ObjectCounts `protobuf:"bytes,24,opt,name=counts,proto3" json:"counts,omitempty"`
+	// The job has ended without counting the receipts of its interrupted work here, so only its report is exact.
+	HasInexactCounts bool `protobuf:"varint,25,opt,name=has_inexact_counts,json=hasInexactCounts,proto3" json:"has_inexact_counts,omitempty"`
 	// The destination has its completion marker.
 	IsComplete bool `protobuf:"varint,30,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// "down" or "trailing" while the other destinations do not wait for this one. Otherwise empty.
@@ -1975,6 +1977,13 @@ func (x *DestinationProgress) GetCounts() *ObjectCounts {
 		return x.Counts
 	}
 	return nil
+}
+
+func (x *DestinationProgress) GetHasInexactCounts() bool {
+	if x != nil {
+		return x.HasInexactCounts
+	}
+	return false
 }
 
 func (x *DestinationProgress) GetIsComplete() bool {
@@ -3662,7 +3671,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x18\n" +
 	"\aencoder\x18\x02 \x01(\tR\aencoder\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06saving\x18\x04 \x01(\x01R\x06saving\"\x8d\x05\n" +
+	"\x06saving\x18\x04 \x01(\x01R\x06saving\"\xbb\x05\n" +
 	"\x13DestinationProgress\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12)\n" +
 	"\x10objects_verified\x18\x02 \x01(\x03R\x0fobjectsVerified\x12%\n" +
@@ -3674,7 +3683,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0eobjects_reused\x18\x15 \x01(\x03R\robjectsReused\x12!\n" +
 	"\fbytes_reused\x18\x16 \x01(\x03R\vbytesReused\x124\n" +
 	"\awritten\x18\x17 \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\x120\n" +
-	"\x06counts\x18\x18 \x01(\v2\x18.hopcopy.v1.ObjectCountsR\x06counts\x12\x1f\n" +
+	"\x06counts\x18\x18 \x01(\v2\x18.hopcopy.v1.ObjectCountsR\x06counts\x12,\n" +
+	"\x12has_inexact_counts\x18\x19 \x01(\bR\x10hasInexactCounts\x12\x1f\n" +
 	"\vis_complete\x18\x1e \x01(\bR\n" +
 	"isComplete\x12\x1e\n" +
 	"\n" +

@@ -26,6 +26,8 @@ type deliveryDocument struct {
 	RemovedAtSource        []report.Key   `json:"removed_at_source,omitempty"`
 	// Counts has the figures of the job's report. ObjectsRemovedAtSource is the sum of two of them.
 	Counts map[report.Status]int64 `json:"counts,omitempty"`
+	// HasInexactCounts means that only the job's report has the exact figures.
+	HasInexactCounts bool `json:"has_inexact_counts,omitempty"`
 	// Kept counts, by reason, the copies that --delete has not deleted.
 	Kept map[string]int64 `json:"kept,omitempty"`
 }
@@ -38,6 +40,7 @@ func buildDeliveryDocument(job *hopcopyv1.Job, destinationIndex int) deliveryDoc
 	}
 	if counts := job.GetDestinations()[destinationIndex].GetCounts(); counts != nil {
 		document.Counts, document.Kept = report.ListStatusCounts(counts), counts.GetKept()
+		document.HasInexactCounts = job.GetDestinations()[destinationIndex].GetHasInexactCounts()
 	}
 	document.ObjectsExisting = omissions.GetObjectsExisting()
 	document.ObjectsReplaced = omissions.GetObjectsToReplace()
@@ -100,6 +103,9 @@ func printDeliveryDetails(output io.Writer, job *hopcopyv1.Job, destinationIndex
 	}
 	if document.ObjectsRemovedAtSource > 0 {
 		printRemovedObjects(output, job, &document)
+	}
+	if document.HasInexactCounts {
+		fmt.Fprintf(output, "  Counts	may omit interrupted work; 'hopcopy job report %s' is exact\n", job.GetId())
 	}
 }
 

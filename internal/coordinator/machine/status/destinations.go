@@ -21,6 +21,9 @@ func (j *Job) listDestinationProgress(pass *wire.PassProgress) []*hopcopyv1.Dest
 		} else {
 			progress.Written = nil
 		}
+		// Only the counts of a mark lack those of their listing.
+		progress.HasInexactCounts = hasEndedIncomplete(j.Record.Job) && totals.Counts != nil &&
+			(len(totals.InterruptedCounts) > 0 || totals.ListedCounts == nil)
 		progress.BytesDelivered = progress.BytesVerified
 		if !j.Record.Job.State.IsTerminal() { // Otherwise its staged parts are gone.
 			progress.BytesDelivered = policy.Clamp(totals.Unchanged.Bytes+j.CountDeliveredBytes(index, totals),
