@@ -1303,9 +1303,11 @@ type PassProgress struct {
 	// Unset until the first list task.
 	ListingShards *ShardSet `protobuf:"bytes,450,opt,name=listing_shards,json=listingShards,proto3" json:"listing_shards,omitempty"`
 	// The attempt of the newest list task.
-	LastAttempt                    uint64               `protobuf:"varint,451,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
-	Listed                         *Volume              `protobuf:"bytes,2,opt,name=listed,proto3" json:"listed,omitempty"`
-	FailedObjects                  int64                `protobuf:"varint,3,opt,name=failed_objects,json=failedObjects,proto3" json:"failed_objects,omitempty"`
+	LastAttempt   uint64  `protobuf:"varint,451,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
+	Listed        *Volume `protobuf:"bytes,2,opt,name=listed,proto3" json:"listed,omitempty"`
+	FailedObjects int64   `protobuf:"varint,3,opt,name=failed_objects,json=failedObjects,proto3" json:"failed_objects,omitempty"`
+	// Those of failed_objects that are sentinels which stay over a deferred object. They have no failed row.
+	RefusedSentinels               int64                `protobuf:"varint,7,opt,name=refused_sentinels,json=refusedSentinels,proto3" json:"refused_sentinels,omitempty"`
 	Destinations                   []*DestinationTotals `protobuf:"bytes,4,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	ObjectsWithoutProviderChecksum int64                `protobuf:"varint,51,opt,name=objects_without_provider_checksum,json=objectsWithoutProviderChecksum,proto3" json:"objects_without_provider_checksum,omitempty"`
 	// A path has failed in the listing, so the size of what a later listing finds there is unknown.
@@ -1384,6 +1386,13 @@ func (x *PassProgress) GetListed() *Volume {
 func (x *PassProgress) GetFailedObjects() int64 {
 	if x != nil {
 		return x.FailedObjects
+	}
+	return 0
+}
+
+func (x *PassProgress) GetRefusedSentinels() int64 {
+	if x != nil {
+		return x.RefusedSentinels
 	}
 	return 0
 }
@@ -2586,7 +2595,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +
 	"\x13PriorPoolBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xfd\x04\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xaa\x05\n" +
 	"\fPassProgress\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
@@ -2594,7 +2603,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0elisting_shards\x18\xc2\x03 \x01(\v2\x14.hopcopy.v1.ShardSetR\rlistingShards\x12\"\n" +
 	"\flast_attempt\x18\xc3\x03 \x01(\x04R\vlastAttempt\x12*\n" +
 	"\x06listed\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\x06listed\x12%\n" +
-	"\x0efailed_objects\x18\x03 \x01(\x03R\rfailedObjects\x12A\n" +
+	"\x0efailed_objects\x18\x03 \x01(\x03R\rfailedObjects\x12+\n" +
+	"\x11refused_sentinels\x18\a \x01(\x03R\x10refusedSentinels\x12A\n" +
 	"\fdestinations\x18\x04 \x03(\v2\x1d.hopcopy.v1.DestinationTotalsR\fdestinations\x12I\n" +
 	"!objects_without_provider_checksum\x183 \x01(\x03R\x1eobjectsWithoutProviderChecksum\x120\n" +
 	"\x14has_listing_failures\x18R \x01(\bR\x12hasListingFailures\x12 \n" +

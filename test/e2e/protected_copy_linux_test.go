@@ -90,8 +90,10 @@ func TestSentinelThatStaysOverADeferredObjectFailsByName(t *testing.T) {
 			job := fetchDocument[struct {
 				State, Reason string
 				Warnings      []string
+				ObjectsFailed int `json:"objects_failed"`
 			}](f, 1, f.buildCopyArguments(jobFlags...)...)
 			require.Equal(f.t, "failed", job.State)
+			require.Zero(f.t, job.ObjectsFailed, "its row is deferred")
 			require.Contains(f.t, job.Reason, `"run/DONE"`)
 			require.Len(f.t, job.Warnings, 1)
 			require.Contains(f.t, job.Warnings[0], "sentinel")

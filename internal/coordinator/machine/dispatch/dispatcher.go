@@ -232,7 +232,11 @@ func (d *Dispatcher) applyResult(g *fleet.Gateway, result *wire.TaskResult) {
 
 func (d *Dispatcher) completeSegment(g *fleet.Gateway, segmentTask *wire.SegmentTask, result *wire.TaskResult) {
 	index := segmentTask.Index
-	d.progress.Pass.FailedObjects += d.Queue.Table.CountNewFailures(index, result.FailedObjects-result.RecountedObjects)
+	failedCount := d.Queue.Table.CountNewFailures(index, result.FailedObjects-result.RecountedObjects)
+	d.progress.Pass.FailedObjects += failedCount
+	if d.Queue.Table.LookupSegment(index).GetWithdrawsSentinels() {
+		d.progress.Pass.RefusedSentinels += failedCount
+	}
 	d.RecordProgress()
 	d.deductSentBytes(g, index)
 	countFinishedSegment(d.progress.Pass, d.Queue.Table.LookupSegment(index), getTaskMask(segmentTask), result)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -226,7 +227,15 @@ func (p *Pass) DeferWithheldSentinels() {
 
 // DescribeFailures returns why a pass with failed objects fails its job.
 func (p *Pass) DescribeFailures() string {
-	reason := fmt.Sprintf("%d of %d objects failed", p.progress.Pass.FailedObjects, p.progress.Pass.Listed.Objects)
+	pass := p.progress.Pass
+	var causes []string
+	if failedCount := pass.FailedObjects - pass.RefusedSentinels; failedCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d of %d objects failed", failedCount, pass.Listed.Objects))
+	}
+	if pass.RefusedSentinels > 0 {
+		causes = append(causes, fmt.Sprintf("%d of the sentinels could not be removed", pass.RefusedSentinels))
+	}
+	reason := strings.Join(causes, ", and ")
 	if failures := p.record.Job.Failures; len(failures) > 0 {
 		reason += fmt.Sprintf("; the first is %q: %s", failures[0].Key, failures[0].Cause)
 	}

@@ -56,7 +56,7 @@ func (j *Job) BuildView() *hopcopyv1.Job {
 	view.ObjectsTotal = pass.Listed.Objects
 	view.BytesTotal = pass.Listed.Bytes
 	view.ObjectsWithoutProviderChecksum = pass.ObjectsWithoutProviderChecksum
-	view.ObjectsFailed = pass.FailedObjects
+	view.ObjectsFailed = pass.FailedObjects - pass.RefusedSentinels
 	view.Failures = slices.Clone(listReportedFailures(j.Record, j.Progress))
 	view.HasUncomparedCopies = view.HasUncomparedCopies && (view.State != stateDone || j.Record.Job.Spec.DryRun)
 	view.BytesResent = j.Progress.ResentBytes
