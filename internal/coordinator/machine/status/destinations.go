@@ -21,9 +21,8 @@ func (j *Job) listDestinationProgress(pass *wire.PassProgress) []*hopcopyv1.Dest
 		} else {
 			progress.Written = nil
 		}
-		// Only the counts of a mark lack those of their listing.
-		progress.HasInexactCounts = hasEndedIncomplete(j.Record.Job) && totals.Counts != nil &&
-			(len(totals.InterruptedCounts) > 0 || totals.ListedCounts == nil)
+		isFromMark := pass == j.Progress.PreviousPass && totals.Counts != nil && totals.ListedCounts == nil
+		progress.HasInexactCounts = hasEndedIncomplete(j.Record.Job) && (len(totals.InterruptedCounts) > 0 || isFromMark)
 		progress.BytesDelivered = progress.BytesVerified
 		if !j.Record.Job.State.IsTerminal() { // Otherwise its staged parts are gone.
 			progress.BytesDelivered = policy.Clamp(totals.Unchanged.Bytes+j.CountDeliveredBytes(index, totals),
@@ -46,6 +45,8 @@ func describeCounts(totals *wire.DestinationTotals) *hopcopyv1.DestinationProgre
 	reusedCount := totals.Reused.GetObjects() + listed.GetReused()
 	reusedBytes := totals.Reused.GetBytes() + listed.GetBytesReused()
 	replaced := &hopcopyv1.Omissions{ObjectsExisting: listed.GetReplaced(), ObjectsToReplace: listed.GetReplaced()}
+	omissions := totals.Omissions.AddOmissions(replaced)
+	omissions.ObjectsDeferred = counts.Deferred // It includes the sentinels that a failed transfer has withheld.
 	return &hopcopyv1.DestinationProgress{
 		Counts:          counts,
 		ObjectsVerified: counts.CountVerified(),
@@ -54,7 +55,7 @@ func describeCounts(totals *wire.DestinationTotals) *hopcopyv1.DestinationProgre
 		BytesNeeded:     totals.Needed.Bytes + listed.GetBytesCopied() + reusedBytes,
 		ObjectsReused:   reusedCount,
 		BytesReused:     reusedBytes,
-		Omissions:       totals.Omissions.AddOmissions(replaced),
+		Omissions:       omissions,
 		Written: &hopcopyv1.WrittenObjects{
 			ObjectsNew: counts.Copied + counts.Reused - counts.Replaced, ObjectsReplaced: counts.Replaced,
 			ObjectsReused: counts.Reused, BytesReused: counts.BytesReused,
