@@ -46,9 +46,13 @@ func (r *InventoryServer) applyEvidence(ctx context.Context, inspections []*insp
 	return err
 }
 
-// applyEndedJob never outweighs a record of the object.
+// hasRecord is false if only a tombstone has the content of the object.
+func (i *inspection) hasRecord() bool {
+	return i.copy == decision.CopyUnmodified && i.provenance != decision.ProvenanceNone
+}
+
 func (i *inspection) applyEndedJob(ctx context.Context) error {
-	if i.copy != decision.CopyUnrecorded {
+	if i.hasRecord() {
 		return nil
 	}
 	isWritten, err := receipt.IsWrittenByEndedJob(ctx, i.destination, i.object, &i.stored, i.policy.SourceID,
@@ -100,9 +104,8 @@ func (i *inspection) applyStoreEvidence(ctx context.Context, writers []receipt.D
 		return nil
 	}
 	// Sources may share a version, so this evidence does not outweigh a receipt of the object.
-	hasReceipt := i.copy == decision.CopyUnmodified && i.provenance != decision.ProvenanceNone
 	if recognizer, isSupported := i.destination.(store.WriteRecognizer); isSupported && len(writers) > 0 &&
-		i.hasSizeOfSource() && !hasReceipt && err == nil {
+		i.hasSizeOfSource() && !i.hasRecord() && err == nil {
 		i.result.IsWrittenIfEqual, err = recognizer.IsWrittenDuring(ctx, i.object, i.entry.Object, periods)
 	}
 	return err
