@@ -42,6 +42,8 @@ const (
 	runWithdrawn RunSuffix = ".hold"
 	runSentinels RunSuffix = ".last"
 	runSiblings  RunSuffix = ".withheld"
+	// runSiblingIntents extends runSiblings by a character that precedes those of rand.Text.
+	runSiblingIntents = runSiblings + "-"
 )
 
 // FormatSentinelRun returns the run of the sentinels with depth directories above them, or of their withdrawals.

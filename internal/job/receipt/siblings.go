@@ -17,7 +17,7 @@ func NewSiblingRun() RunSuffix { return runSiblings + RunSuffix(rand.Text()) }
 
 // NewSiblingIntentRun returns an unused run for the receipts that precede those withdrawals. It sorts before every run
 // of NewSiblingRun.
-func NewSiblingIntentRun() RunSuffix { return runSiblings + "-" + RunSuffix(rand.Text()) }
+func NewSiblingIntentRun() RunSuffix { return runSiblingIntents + RunSuffix(rand.Text()) }
 
 // listWithdrawnSiblings returns the receipts of the runs that isOfPass accepts whose sentinels the pass has withdrawn
 // again, or has begun to.
@@ -62,7 +62,8 @@ func IteratePublishedSentinels(
 		passDirectory := formatPassDirectory(jobID, pass)
 		table.runs = slices.DeleteFunc(table.runs, func(r run) bool {
 			return r.directory != passDirectory+string(FormatSentinelRun(depth, false)) &&
-				!strings.HasPrefix(r.directory, passDirectory+string(runSiblings))
+				!strings.HasPrefix(r.directory, passDirectory+string(runSiblings)) ||
+				strings.HasPrefix(r.directory, passDirectory+string(runSiblingIntents))
 		})
 		for stored, err := range table.Iterate(ctx, startAfter, "") {
 			if (err != nil || stored.State == StateDelivered && stored.IsWrittenByJob()) && !yield(stored, err) {
