@@ -95,7 +95,8 @@ func printDeliveryDetails(output io.Writer, job *hopcopyv1.Job, destinationIndex
 			document.ObjectsExisting, document.ObjectsReplaced, document.ObjectsNew)
 	}
 	if document.ObjectsDeferred > 0 {
-		fmt.Fprintf(output, "  Deferred\t%d objects wait for --min-age or for their directory, or are skipped as existing or archived\n",
+		fmt.Fprintf(output,
+			"  Deferred\t%d objects wait for --min-age or their directory, or are skipped as existing or archived\n",
 			document.ObjectsDeferred)
 	}
 	if failedCount := document.Counts[report.StatusFailed]; failedCount > 0 {
