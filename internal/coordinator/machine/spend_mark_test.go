@@ -149,6 +149,34 @@ func TestCopiedWorkStoreCostsNothingIfTheGatewaysConfirmTheRecords(t *testing.T)
 	require.InEpsilon(t, s.requireEnd(done).SpentNanodollars, s.Provider.ComputeBill(s.id), 0.01)
 }
 
+func TestCancelAfterTheLossOfTheWorkStoreRentsNoVM(t *testing.T) {
+	for name, isPaused := range map[string]bool{"paused": true, "active": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, 100*units.GB, 2)
+			s.startJob(2 * time.Second)
+			if isPaused {
+				require.NoError(t, s.Machine.PauseJob(s.id))
+				s.requireEnd(paused)
+			}
+			for _, region := range s.Profile.Regions {
+				for _, g := range s.Provider.ListRunning(region.Name) {
+					g.Terminate()
+				}
+			}
+			s.RestoreWorkStore(map[string]*wire.Mark{})
+			s.ElectLeader()
+			bill, startCount := s.Provider.ComputeBill(s.id), len(s.Provider.UsedIDs)
+
+			require.NoError(t, s.Machine.CancelJob(s.id))
+			job := s.requireEnd(canceled)
+			require.Contains(t, job.Reason, "staged data may remain")
+			require.Equal(t, job.MaxCostNanodollars, job.SpentNanodollars)
+			require.Len(t, s.Provider.UsedIDs, startCount)
+			require.Equal(t, bill, s.Provider.ComputeBill(s.id))
+		})
+	}
+}
+
 func TestLostWorkStoreForfeitsTheCapOfAPausedJobOnce(t *testing.T) {
 	for name, losesStateAfterwards := range map[string]bool{"new leader": false, "state loss": true} {
 		t.Run(name, func(t *testing.T) {
