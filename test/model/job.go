@@ -40,6 +40,7 @@ const noRemotes remote.File = ""
 func buildSpec(copied *history.Copy) *hopcopyv1.JobSpec {
 	spec := &hopcopyv1.JobSpec{
 		Source: buildLocation(copied.Source), MaxCostNanodollars: new(int64(units.RoundUpUSD(copied.MaxCostUSD))),
+		AssumeCompression: copied.AssumesCompression,
 		Selection: &hopcopyv1.Selection{
 			Rules: convertRules(copied.Rules), Existing: policies[copied.Existing], DeleteRemoved: copied.Deletes,
 			DeliverOnce: copied.DeliversOnce, SkipArchived: copied.SkipsArchived, MinAgeSeconds: copied.MinAge.Seconds(),

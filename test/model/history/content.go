@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -16,9 +17,11 @@ const (
 	// duplicateSuffix gives the smallest size at which a job looks for duplicates.
 	duplicateSuffix = "M"
 	multipartSuffix = "L"
+	// compressibleSuffix gives the smallest size at which a listing samples the compression ratio.
+	compressibleSuffix = "Z"
 )
 
-var contentPattern = regexp.MustCompile(`^[0-9]{1,8}[ML]?$`)
+var contentPattern = regexp.MustCompile(`^[0-9]{1,8}[MLZ]?$`)
 
 func parseContent(text string) (Content, error) {
 	if !contentPattern.MatchString(text) {
@@ -28,14 +31,19 @@ func parseContent(text string) (Content, error) {
 }
 
 // IsMultipart reports whether the content has several parts in a bucket.
-func (c Content) IsMultipart() bool { return strings.HasSuffix(string(c), multipartSuffix) }
+func (c Content) IsMultipart() bool {
+	return strings.HasSuffix(string(c), multipartSuffix) || strings.HasSuffix(string(c), compressibleSuffix)
+}
 
-// GenerateBytes returns incompressible bytes. Most contents have the same size, so that a size shows no edit.
+// GenerateBytes returns incompressible bytes, except with compressibleSuffix. Most contents have the same size, so
+// that a size shows no edit.
 func (c Content) GenerateBytes() []byte {
 	size := 1000
 	switch text := string(c); {
 	case c == EmptyContent:
 		size = 0
+	case strings.HasSuffix(text, compressibleSuffix):
+		return bytes.Repeat([]byte(text), 64<<20/len(text)+1)
 	case c.IsMultipart():
 		size += 8 << 20
 	case strings.HasSuffix(text, duplicateSuffix):

@@ -40,6 +40,7 @@ type Copy struct {
 	// Filters holds the rules of each destination that has any.
 	Filters                                             map[Path][]Rule
 	Deletes, DeliversOnce, PublishesLast, SkipsArchived bool
+	AssumesCompression                                  bool
 	MinAge                                              time.Duration
 	// MaxCostUSD is the first cap. A job that pauses is resumed with the cap that it requires.
 	MaxCostUSD float64
@@ -58,6 +59,7 @@ func parseCopy(arguments []string) (*Copy, error) {
 	flags.BoolVar(&c.DeliversOnce, "deliver-once", false, "")
 	flags.BoolVar(&c.PublishesLast, "publish-last", false, "")
 	flags.BoolVar(&c.SkipsArchived, "skip-archived", false, "")
+	flags.BoolVar(&c.AssumesCompression, "assume-compression", false, "")
 	flags.DurationVar(&c.MinAge, "min-age", 0, "")
 	flags.Float64Var(&c.MaxCostUSD, "max-cost", GenerousCostUSD, "")
 	flags.Func("rule", "", c.addRule)

@@ -29,6 +29,7 @@ var flagChoices = []flagChoice{
 	{0.2, []string{"--rule=-/run1/", "--rule=-a", "--rule=-DONE", "--rule=+/run1/", "--rule=+a"}},
 	{0.2, []string{"--rule=DESTINATION:-/run2/", "--rule=DESTINATION:-DONE", "--rule=DESTINATION:+/run1/"}},
 	{0.08, []string{"--max-cost=0.005", "--max-cost=0.01", "--max-cost=0.02"}},
+	{0.1, []string{"--assume-compression"}},
 }
 
 // faults holds the actions that share one event's trigger.
