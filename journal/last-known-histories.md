@@ -13,6 +13,12 @@ Each was traced with `-trace-history`. They had five causes.
 | A sibling that is withdrawn during a cancel stays `copied` | Its tombstone followed the deletion, and the cleanup's recount ignored it | A flagged receipt precedes the deletion, and the recount subtracts it |
 | The status of a cancel omits a receipt | The cap was exhausted, so no gateway could count the receipts | The coordinator cannot know. The status says so, with `has_inexact_counts` |
 
+## Later seeds
+
+| Seed | Symptom | Rule |
+|---|---|---|
+| 123397 | A crash interrupted a compaction, the marker listed its remaining inputs, and a delayed request deleted one. `verify` reported a loss | A merged run names its oldest input, and the next completion merges what remains |
+
 ## Options for the delayed creation
 
 | Option | Why not |

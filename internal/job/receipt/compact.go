@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"sort"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -28,9 +30,13 @@ const (
 	tombstoneLifetime = time.Hour
 )
 
+// mergedRunPattern captures the start times of the newest and the oldest input of a merged run.
+var mergedRunPattern = regexp.MustCompile(`^` + receiptDirectory + `/(\d{19})-\d{6}-` + mergedLabel + `\.(\d{19})\.`)
+
 // PlanCompaction returns a merge of the newest runs that precede those of jobID, or nil unless at least maxRunCount are
 // worth merging. It takes an older run only if the newer ones together are as large, so a receipt is rewritten a
-// logarithmic number of times.
+// logarithmic number of times. It always repeats an interrupted merge, because a delayed request may still delete one of
+// its inputs, which a completion marker must therefore not list.
 //
 // The output sorts directly after the newest input and holds only winning receipts, so any subset of its files
 // leaves the table's content unchanged.
@@ -42,7 +48,10 @@ func (t *Table) PlanCompaction(ctx context.Context, jobID string, sliceKeyCount 
 	first := findFirstCandidate(t.runs[:end])
 	start := first + findFirstInput(t.runs[first:end])
 	runCount := end - first + min(first, 1) // The runs before first count as one.
-	if runCount < maxRunCount || start == end {
+	if runCount < maxRunCount {
+		start = end
+	}
+	if start = min(start, findLeftoverInput(t.runs[:end])); start == end {
 		return nil, nil
 	}
 	for _, input := range t.runs[start:end] {
@@ -54,9 +63,10 @@ func (t *Table) PlanCompaction(ctx context.Context, jobID string, sliceKeyCount 
 	if err != nil {
 		return nil, err
 	}
+	oldestStart := fileNamePattern.FindStringSubmatch(t.runs[start].files[0].name)[1]
 	plan := &wire.CompactionPlan{
 		FirstDirectory: t.runs[start].directory, LastDirectory: t.runs[end-1].directory,
-		OutputDirectory: formatRunDirectory(startUnixNanos, generation+1, mergedLabel+"."+rand.Text()),
+		OutputDirectory: formatRunDirectory(startUnixNanos, generation+1, mergedLabel+"."+oldestStart+"."+rand.Text()),
 	}
 	plan.Blocks = t.SelectInputs(plan).planBlocks(sliceKeyCount)
 	if expiry := time.Now().Add(-tombstoneLifetime).UnixNano(); start == 0 && startUnixNanos <= expiry {
@@ -133,6 +143,20 @@ func (t *Table) FinishCompaction(ctx context.Context, plan *wire.CompactionPlan)
 		}
 	}
 	return nil
+}
+
+// findLeftoverInput returns the index of the oldest remaining input of an interrupted merge, or len(runs). The input that
+// a merge deletes last has the start time of its output.
+func findLeftoverInput(runs []run) int {
+	first := len(runs)
+	for index := 1; index < len(runs); index++ {
+		fields := mergedRunPattern.FindStringSubmatch(runs[index].directory)
+		if fields != nil && strings.HasPrefix(runs[index-1].directory, receiptDirectory+"/"+fields[1]) {
+			first = min(first, sort.Search(index-1,
+				func(i int) bool { return runs[i].directory >= receiptDirectory+"/"+fields[2] }))
+		}
+	}
+	return first
 }
 
 // findFirstCandidate returns the index from which runs are worth merging. Runs with disjoint keys, such as those of

@@ -210,6 +210,9 @@ func TestCompactPreservesReceiptsAtEveryCrashPoint(t *testing.T) {
 		require.Equal(t, expected, readJobIDs(t, destination, ""))
 		require.NoError(t, compactRuns(t, destination, "next"))
 		require.Equal(t, expected, readJobIDs(t, destination, ""))
+		table, err := OpenTable(t.Context(), destination)
+		require.NoError(t, err)
+		require.Len(t, table.CountFiles(), 1, "an input remains after crash point %d", crashPoint)
 	}
 }
 
