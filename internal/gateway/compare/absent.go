@@ -223,10 +223,6 @@ func (m *absentMerger) applyPreviousPass(key, nextKey string, records []keyRecor
 			shard.WasNeeded(previous) && !isSameVersion(m.needed.Version, records[index].sourceVersion) {
 			vanishedMask |= 1 << index
 		}
-		// A task can end between a deletion and its receipt.
-		if facts := &records[index].facts; previous.MayDelete() && facts.Copy == decision.CopyAbsent {
-			facts.IsWithdrawnByJob = true
-		}
 	}
 	return vanishedMask
 }

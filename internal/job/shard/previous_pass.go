@@ -59,7 +59,7 @@ func ignoreLoss(err error) error {
 	return err
 }
 
-// StreamNeeded streams, in key order, the objects among keys that the previous pass had to copy or delete. It omits the
+// StreamNeeded streams, in key order, the objects among keys that the previous pass had to copy. It omits the
 // sentinels unless hasSentinels is set. A pass whose listing was interrupted has copied nothing, so it also has those of
 // the pass before it. A nil p has no pass.
 func (p *PreviousPasses) StreamNeeded(keys store.KeyRange, hasSentinels bool) pipeline.Stream[manifest.Entry] {
@@ -140,8 +140,7 @@ func (p *PreviousPasses) streamNeeded(files []indexedFiles, keys store.KeyRange)
 		return ignoreLoss(p.reader.streamFiles(files)(ctx, func(segment manifest.Segment) error {
 			segment.Entries = slices.DeleteFunc(segment.Entries, func(entry manifest.Entry) bool {
 				return !keys.Contains(entry.Key) || entry.Role == manifest.RoleRange || entry.Kind == store.KindDirectory ||
-					!slices.ContainsFunc(entry.Decisions, WasNeeded) &&
-						!slices.ContainsFunc(entry.Decisions, decision.Decision.MayDelete)
+					!slices.ContainsFunc(entry.Decisions, WasNeeded)
 			})
 			return emit(segment)
 		}))
