@@ -42,6 +42,7 @@ For the intents I first wanted to keep all files while a job has deferrals. A we
 | The counts of a job that is canceled after a state loss are compared | Stricter | They are exact, or marked inexact and a lower bound |
 | `objects_verified` and `objects_deferred` are compared with the rows | Stricter | That found `objects_deferred` without the sentinels that a failed transfer withholds |
 | An archived object without a receipt need not be recognized | Wider | The table in `docs/selection.md` fails that key, and nothing can show that the object is unedited |
+| A delayed request may apply after a cancel that reports a failed cleanup, until another job changes or completes that destination | Wider | Seed 117. The cap was exhausted, and a fence is a billed request. `docs/guarantees.md` assumes that a sent request may apply |
 
 ## Left as it is
 

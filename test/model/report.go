@@ -20,7 +20,7 @@ import (
 // readResult runs job report for a job that has ended, and compares it with the job's status.
 func (w *world) readResult(job *hopcopyv1.Job, copied *history.Copy) oracle.Result {
 	result := oracle.Result{
-		State: job.GetState().Name(), Reason: job.GetReason(), EndTime: time.Now(),
+		State: job.GetState().Name(), Reason: job.GetReason(), EndTime: time.Now(), HasFailedCleanup: hasFailedCleanup(job),
 		RowsByPath: map[history.Path]oracle.Row{}, IsPartialByRoot: map[history.Path]bool{},
 	}
 	w.logger.Info("ended", "state", result.State, "reason", result.Reason)
@@ -130,9 +130,13 @@ func (w *world) compareDestination(job *hopcopyv1.Job, index int, progress *hopc
 	}
 }
 
+func hasFailedCleanup(job *hopcopyv1.Job) bool {
+	return strings.Contains(job.GetReason(), "staged data may remain")
+}
+
 // mayLackRecount reports whether the cleanup of job has failed, or has followed a pass that the status does not show.
 func mayLackRecount(job *hopcopyv1.Job) bool {
-	return strings.Contains(job.GetReason(), "staged data may remain") ||
+	return hasFailedCleanup(job) ||
 		slices.ContainsFunc(job.GetEvents(), func(event *hopcopyv1.Event) bool {
 			return event.GetKind() == "recovered" || event.GetKind() == "relisting"
 		})

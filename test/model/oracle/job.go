@@ -18,6 +18,8 @@ type Job struct {
 	isFromCopy bool
 	// isRefused means that the job fails before any change, for its options.
 	isRefused certainty
+	// hasFailedCleanup means that the job has ended, and has said that it could not fence its writers.
+	hasFailedCleanup bool
 	// hasMarker holds the roots that the job has completed.
 	hasMarker     map[history.Path]bool
 	targetsByPath map[history.Path]*target

@@ -31,6 +31,8 @@ type Result struct {
 	RowsByPath    map[history.Path]Row
 	// IsCancelRequested means that the coordinator has accepted a cancel.
 	IsCancelRequested bool
+	// HasFailedCleanup means that Reason warns of staged data.
+	HasFailedCleanup bool
 	// IsPartialByRoot has an element for each destination with this job's marker.
 	IsPartialByRoot map[history.Path]bool
 }
@@ -38,6 +40,7 @@ type Result struct {
 // CheckResult checks the end of the job, and records the receipts that its report proves.
 func (j *Job) CheckResult(result Result) {
 	m := j.model
+	j.hasFailedCleanup = result.HasFailedCleanup
 	hasFailedKey := false
 	for _, row := range result.RowsByPath {
 		hasFailedKey = hasFailedKey || row.Status == "failed"

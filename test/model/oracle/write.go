@@ -1,6 +1,8 @@
 package oracle
 
 import (
+	"slices"
+
 	"github.com/hopcopy/hopcopy/test/model/history"
 )
 
@@ -44,6 +46,8 @@ func (j *Job) CheckWrite(write Write) {
 // isPermittedLateWrite is the assumption of docs/guarantees.md about a request that was sent.
 func (t *target) isPermittedLateWrite(write Write) bool {
 	switch {
+	case t.job.isUnfenced(t.root):
+		return true
 	case t.copy.object == nil:
 		// After an unanswered deletion of an upload, only a plain write gives the key another ETag.
 		return !t.job.DeliversOnce && !t.isSentinel() || write.IsPlainS3Write && t.copy.hasJobDeletion
@@ -55,6 +59,15 @@ func (t *target) isPermittedLateWrite(write Write) bool {
 		return write.HasReusedTag && (deleted.writtenRoot != t.root || deleted.isLate || deleted.isRewritten)
 	}
 	return write.HasReusedTag
+}
+
+// isUnfenced reports whether the cleanup of j has failed, and no later job has changed or completed root.
+func (j *Job) isUnfenced(root history.Path) bool {
+	laterJobs := j.model.jobs[slices.Index(j.model.jobs, j)+1:]
+	return j.hasFailedCleanup && !slices.ContainsFunc(laterJobs, func(later *Job) bool {
+		return later.hasMarker[root] || slices.Contains(later.Destinations, root) &&
+			slices.ContainsFunc(later.listTargets(root), func(t *target) bool { return t.isWritten || t.isDeleted })
+	})
 }
 
 func (t *target) checkDirectoryOpen() {
