@@ -186,6 +186,8 @@ func (x *Index) DeleteObject(request Request, _ *Object) error {
 }
 
 // ListObjects returns up to pageSize+1 objects after request.StartAfter whose keys start with request.Key.
+//
+//nolint:unparam // net/rpc requires the error result.
 func (x *Index) ListObjects(request Request, reply *[]Object) error {
 	b := x.lockBucket(request.Bucket)
 	start := max(request.Key, request.StartAfter+"\x00")

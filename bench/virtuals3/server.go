@@ -115,8 +115,10 @@ func (s *Server) routeRequest(w http.ResponseWriter, r *http.Request) error {
 	case r.Method == http.MethodPut:
 		return s.putContent(w, r, request)
 	case r.Method == http.MethodPost && query.Has("uploads"):
-		var result struct{ UploadId string }
-		if err := s.callIndex("CreateUpload", request, &result.UploadId); err != nil {
+		var result struct {
+			UploadID string `xml:"UploadId"`
+		}
+		if err := s.callIndex("CreateUpload", request, &result.UploadID); err != nil {
 			return err
 		}
 		return writeXML(w, "InitiateMultipartUploadResult", result)

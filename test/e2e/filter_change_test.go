@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -34,20 +35,32 @@ func TestShiftedDestinationFiltersSendNoKey(t *testing.T) {
 	f.runCopy(0, buildFlags("1="+filterB)...)
 }
 
-func TestJobAboveOrBelowARestrictedRootNeedsAFilter(t *testing.T) {
+func TestJobAtAnotherRootOfARestrictedPartnerNeedsAFilter(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		restrictedPrefix, nextPrefix string
 		flags                        []string
+		// lostRecord is the record of the filter that is deleted between the jobs.
+		lostRecord string
 	}{
-		"above":             {"run", "", nil},
-		"above with a seek": {"run", "", []string{"--include", "/run/other/"}},
-		"below":             {"", "run", nil},
+		"above":                                  {"run", "", nil, "cluster"},
+		"above without the partner's record":     {"run", "", nil, "partner"},
+		"below without the partner's record":     {"", "run", nil, "partner"},
+		"same root without the partner's record": {"run", "run", nil, "partner"},
+		"beside":                                 {"earlier", "run", nil, ""},
+		"above with a seek":                      {"run", "", []string{"--include", "/run/other/"}, "cluster"},
+		"below":                                  {"", "run", nil, "cluster"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.writeSourceKeys("run/own/key", "run/other/key")
+			f.writeSourceKeys("earlier/own/key", "run/own/key", "run/other/key")
 			filter := "1=" + f.writeList("+ own/\n")
 			f.copyLocations(0, append(f.formatRootPair(testCase.restrictedPrefix), "--destination-filter", filter)...)
+			switch testCase.lostRecord {
+			case "cluster":
+				f.cli.StateDirectory = t.TempDir()
+			case "partner":
+				require.NoError(t, os.RemoveAll(filepath.Join(f.destinations[0], testCase.restrictedPrefix, ".hopcopy")))
+			}
 			arguments := append(f.formatRootPair(testCase.nextPrefix), testCase.flags...)
 			for range 2 {
 				f.copyLocations(1, arguments...)
@@ -56,5 +69,12 @@ func TestJobAboveOrBelowARestrictedRootNeedsAFilter(t *testing.T) {
 			f.copyLocations(0, append(arguments, "--destination-filter", "1="+f.writeList("+ **\n"))...)
 			require.FileExists(t, filepath.Join(f.destinations[0], "run/other/key"))
 		})
+	}
+}
+
+// formatRootPair returns the locations of the directory prefix in the source and in the first destination.
+func (f *fixture) formatRootPair(prefix string) []string {
+	return []string{
+		sourceRegion + "=" + filepath.Join(f.source, prefix), relayRegion + "=" + filepath.Join(f.destinations[0], prefix),
 	}
 }

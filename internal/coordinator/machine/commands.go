@@ -11,6 +11,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/ownership"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -112,6 +113,7 @@ func (c *Commands) findUnfinishedJob(spec *hopcopyv1.JobSpec) (*job, error) {
 }
 
 func (c *Commands) createJob(spec *hopcopyv1.JobSpec) *job {
+	filterErr := ownership.CheckFilters(spec, c.cluster.iterateRecords)
 	j := newJob(c.cluster, &wire.JobRecord{
 		JobKey: c.cluster.ids.generateBytes(jobKeySize),
 		Job: &hopcopyv1.Job{
@@ -131,6 +133,9 @@ func (c *Commands) createJob(spec *hopcopyv1.JobSpec) *job {
 	j.startPass()
 	j.activate()
 	inheritSlowLinks(j)
+	if filterErr != nil {
+		j.end(stateFailed, causeOther, filterErr.Error())
+	}
 	return j
 }
 

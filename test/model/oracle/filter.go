@@ -1,7 +1,9 @@
 package oracle
 
 import (
+	"path"
 	"slices"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/test/model/history"
 )
@@ -13,7 +15,7 @@ func isRestricting(rules []history.Rule) bool {
 // isFilterRefused reports whether root refuses the job, because its filter may have been lost or exchanged.
 // It must precede the job's first request.
 func (j *Job) isFilterRefused(root history.Path) certainty {
-	answer := j.checkLastFilter(root, root)
+	answer := max(j.checkLastFilter(root, root), j.checkLastDelivery(root))
 	if len(j.Filters[root]) > 0 {
 		return answer
 	}
@@ -41,6 +43,32 @@ func (j *Job) checkLastFilter(root, destination history.Path) certainty {
 		answers = append(answers, j.compareFilters(earlier, root, j.Filters[destination]))
 		if earlier.hasMarker[root] {
 			return combineAnswers(answers)
+		}
+	}
+	return combineAnswers(append(answers, no))
+}
+
+// trimCommonDirectories removes the directory names in which both paths end.
+func trimCommonDirectories(source, destination history.Path) [2]string {
+	a, b := path.Clean(string(source)), path.Clean(string(destination))
+	for strings.Contains(a, "/") && strings.Contains(b, "/") && path.Base(a) == path.Base(b) {
+		a, b = path.Dir(a), path.Dir(b)
+	}
+	return [2]string{a, b}
+}
+
+// checkLastDelivery reports whether the last admitted job to root, or between the same two trees, refuses the filter.
+func (j *Job) checkLastDelivery(root history.Path) certainty {
+	var answers []certainty
+	for _, earlier := range slices.Backward(j.model.jobs[:len(j.model.jobs)-1]) {
+		for _, other := range earlier.Destinations {
+			if other != root && trimCommonDirectories(earlier.Source, other) != trimCommonDirectories(j.Source, root) {
+				continue
+			}
+			answers = append(answers, j.compareFilters(earlier, other, j.Filters[root]))
+			if earlier.hasMarker[other] {
+				return combineAnswers(answers)
+			}
 		}
 	}
 	return combineAnswers(append(answers, no))

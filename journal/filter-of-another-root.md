@@ -28,5 +28,21 @@ in which a scan starts, so there is no second listing. A record with a receipt w
 `+ **` is not remembered for another root, because the records of two roots have no reliable order.
 `TestJobAboveOrBelowARestrictedRootNeedsAFilter` covers both directions. The cost of three more requests per ancestor was not measured.
 
-These gaps remain, by reading: a sibling, a filter exchanged between jobs with different roots, an ancestor that the grant hides, and an
-inventory that ends before a nested `.hopcopy/` because all of the source's names in that directory sort before it.
+That left a sibling, a filter exchanged between jobs with different roots, an ancestor that the grant hides, and an inventory that ends before a
+nested `.hopcopy/`. The model test added a job that delivered nothing, and so recorded nothing. The sibling is the weekly pattern: `runs/41`, then `runs/42`.
+
+## The sender remembers
+
+All those gaps have one cause: the record was at the partner's, where a job may be unable to find it.
+
+| Option | Result |
+|---|---|
+| If one destination has a filter, require one for each | Rejected. It needs no history and closes every insertion, but it breaks each released command line that filters only one partner |
+| List the parent directory for restricted siblings | Rejected. It is unbounded, a grant hides it, and siblings are often different partners |
+| A new record in the work store | Rejected. It needs a write, an order among jobs and a format, and lacks the jobs of earlier releases |
+| The coordinator's job records | Chosen. I had first rejected them, because a rented coordinator starts empty. That was wrong: it rebuilds them from the spend marks, which last 13 months |
+
+Two copies count as one partner's if their sources and destinations are equal after the directory names in which both end are removed. So
+`out/alice` and `out/bob` from one source are unrelated. From `lab/alice` and `lab/bob` they are related, and Bob needs `+ **` after Alice had a filter.
+That false refusal costs one flag; the other error discloses data. The check is a pure function at submit, and rents no VM.
+The destination's records stay, for jobs of other clusters.
