@@ -16,7 +16,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hopcopy/hopcopy/internal/localcloud/scenario"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/plan/solver"
 	"github.com/hopcopy/hopcopy/test/harness"
 	"github.com/hopcopy/hopcopy/test/simulation"
 )
@@ -35,6 +37,12 @@ var (
 	capKind          = flag.String("cap", bindingCap,
 		"binding, loose, or floor for 90% of the ideal's rate and no cap")
 	sizeGB           = flag.Float64("size-gb", 100_000, "size of a generated job")
+	destinationCount = flag.Int("destinations", 2, "number of destinations of a generated job")
+	subsetCount      = flag.Int("subsets", 0, "divide the data among this many sets of destinations")
+	maxVMs           = flag.Int("max-vms", 0, "quota of every region (default: the profile's)")
+	keysPerGB        = flag.Float64("keys-per-gb", scenario.KeysPerGB, "objects per GB")
+	hasLargeFaults   = flag.Bool("large-faults", false,
+		"cut off a destination and a relay region, kill a quarter of the VMs at once, and the leader every hour")
 	hasExactListings = flag.Bool("exact-listings", false, "make the provider's listings neither stale nor empty")
 	hasStoreLimits   = flag.Bool("store-limits", false,
 		"apply the providers' request rates, key ranges and listing time")
@@ -78,6 +86,8 @@ func runCommand() error {
 		return fmt.Errorf("--in-place is %q, expected %s or %s", *placement, simulation.Unrecorded, simulation.Unchecked)
 	case len(seeds) > 1 && (*printsTimeline || *scenarioPath != ""):
 		return fmt.Errorf("--seeds names %d runs, but --scenario and --timeline apply to one", len(seeds))
+	case *destinationCount < 1 || *destinationCount > solver.MaxDestinations:
+		return fmt.Errorf("--destinations is %d, expected 1 to %d", *destinationCount, solver.MaxDestinations)
 	case *parallelism < 1 || !(*sizeGB > 0):
 		return fmt.Errorf("--parallel is %d and --size-gb is %v, expected positive values", *parallelism, *sizeGB)
 	}

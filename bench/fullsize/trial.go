@@ -48,10 +48,11 @@ type report struct {
 	ForfeitUSD float64 `json:"forfeit_usd"`
 	UnspentUSD float64 `json:"unspent_usd"`
 
-	VMCount         int     `json:"vm_count"`
-	DeathCount      int     `json:"death_count"`
-	PlanCount       int64   `json:"plan_count"`
-	WritesPerSecond float64 `json:"writes_per_second"`
+	VMCount         int             `json:"vm_count"`
+	DeathCount      int             `json:"death_count"`
+	PlanCount       int64           `json:"plan_count"`
+	WritesPerSecond float64         `json:"writes_per_second"`
+	Load            simulation.Load `json:"coordinator"`
 	// RunSeconds is the real time of the simulation, without the ideal.
 	RunSeconds float64 `json:"run_seconds"`
 }
@@ -69,8 +70,10 @@ func loadScenario(network *profile.Profile, seed uint64) (*scenario.Scenario, er
 	if *scenarioPath != "" {
 		return scenario.Load(*scenarioPath)
 	}
-	return ideal.GenerateScenario(network,
-		ideal.Options{Seed: seed, SizeGB: *sizeGB, HasLooseCap: *capKind == looseCap})
+	return ideal.GenerateScenario(network, ideal.Options{
+		Seed: seed, SizeGB: *sizeGB, HasLooseCap: *capKind == looseCap, DestinationCount: *destinationCount,
+		SubsetCount: *subsetCount, MaxVMs: *maxVMs, HasOutages: *hasLargeFaults,
+	})
 }
 
 func (r *report) simulateJob(network *profile.Profile) error {
@@ -97,6 +100,10 @@ func (r *report) simulateJob(network *profile.Profile) error {
 	}
 	options := simulation.RunOptions{HasExactListings: *hasExactListings, TimelineInterval: *timelineInterval}
 	options.Outage = *outage
+	options.KeysPerGB = *keysPerGB
+	if *hasLargeFaults {
+		options.FailoverInterval = time.Hour
+	}
 	options.Placement = simulation.Placement(*placement)
 	if options.Placement != simulation.Absent {
 		s.LimitDestinationReads()
@@ -152,5 +159,6 @@ func (r *report) setResult(result *simulation.Result) {
 	r.VMCount = result.VMCount
 	r.DeathCount = result.DeathCount
 	r.PlanCount = result.PlanCount
+	r.Load = result.Load
 	r.WritesPerSecond = float64(result.WriteCount) / max(r.ElapsedSeconds, 1)
 }

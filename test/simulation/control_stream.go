@@ -40,13 +40,16 @@ type controlStream struct {
 }
 
 func (g *Gateway) isConnected() bool {
-	return g.s.Machine != nil && !g.s.Now.Before(g.PartitionedUntil) && !g.s.Now.Before(g.s.PartitionedUntil)
+	g.controlLink.updateFault()
+	return g.s.Machine != nil && !g.controlLink.isCut && !g.s.Now.Before(g.PartitionedUntil) &&
+		!g.s.Now.Before(g.s.PartitionedUntil)
 }
 
 // enqueueDirective bills a directive whether or not the gateway ever reads it.
 func (g *Gateway) enqueueDirective(directive *wire.Directive) {
 	size := units.Bytes(proto.Size(directive) + directiveFramingBytes)
 	g.invoice.Control += units.USDPerGB(g.Launch.ControlReceiveUsdPerGb).ComputeCost(size)
+	g.s.Load.DirectiveBytes += size
 	delay := g.s.roundToSteps(g.s.Conditions.CommitTime + g.oneWayDelay)
 	g.directives = append(g.directives, queuedDirective{directive, size, g.s.Now.Add(delay)})
 }

@@ -31,6 +31,7 @@ type Coordinator struct {
 	Commands map[string]machine.CommandStatus
 
 	MarkCount, PlanCount, WriteCount int64
+	Load                             Load
 	// CommitFailureRate is the probability that a commit fails, having taken effect or not.
 	CommitFailureRate   float64
 	IsWorkStoreReadOnly bool
@@ -100,6 +101,7 @@ func (c *Coordinator) ElectLeader() {
 	for index := range seed {
 		seed[index] = byte(c.s.Random.Uint32())
 	}
+	start := time.Now()
 	c.Machine = machine.New(c.Config, seed, c.s.Now)
 	for _, key := range slices.Sorted(maps.Keys(c.Records)) {
 		if strings.HasPrefix(key, storage.KeyPrefix) {
@@ -113,6 +115,7 @@ func (c *Coordinator) ElectLeader() {
 	}
 	c.Machine.FinishRestore(marks)
 	c.Flush()
+	c.Load.recordRestore(time.Since(start), c.Records)
 }
 
 // KillLeader ends the term, and elects the next leader after outage.
@@ -159,7 +162,9 @@ func (c *Coordinator) runEventLoop() {
 // Flush commits the machine's output and starts its effects.
 func (c *Coordinator) Flush() {
 	s := c.s
+	start := time.Now()
 	output := c.Machine.Flush()
+	c.Load.recordFlush(time.Since(start), output.Writes, len(s.Provider.Running))
 	if len(output.Writes) > 0 && c.CommitFailureRate > 0 && s.Random.Float64() < c.CommitFailureRate {
 		if s.Random.IntN(2) == 0 {
 			c.applyWrites(output.Writes)
@@ -186,7 +191,12 @@ func (c *Coordinator) Flush() {
 	for _, request := range output.PlanRequests {
 		c.PlanCount++
 		delay := s.Conditions.SolveTime + s.DrawDuration(2*s.Conditions.Step)
-		c.DeliverEvent(delay, func(m *machine.Machine) { m.HandlePlanResult(request.Solve()) })
+		c.DeliverEvent(delay, func(m *machine.Machine) {
+			start := time.Now()
+			result := request.Solve()
+			c.Load.SolveTime += time.Since(start)
+			m.HandlePlanResult(result)
+		})
 	}
 	for _, mark := range output.Marks {
 		c.writeMark(mark)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -29,6 +30,7 @@ type Gateway struct {
 	Counters   *wire.Report
 
 	s             *Simulator
+	controlLink   *link
 	leaseDeadline time.Time
 	hasExited     bool
 	// isActive is set for a step in which the process runs.
@@ -52,6 +54,7 @@ func newGateway(s *Simulator, vm VM) *Gateway {
 			Address: vm.Launch.GatewayId + ":1", Grant: &wire.Grant{}, WaitTimes: &wire.WaitTimes{},
 		},
 		s:               s,
+		controlLink:     s.Network.getLink(vm.Region.Name, profile.ControlRegion),
 		leaseDeadline:   vm.ProviderDeadline,
 		transitionTimes: map[string]time.Time{},
 	}

@@ -24,6 +24,10 @@ type RunOptions struct {
 	// SlowStoreRate, if positive, limits the store of the last destination.
 	SlowStoreRate units.Gbps
 	Placement     Placement
+	// KeysPerGB, if positive, replaces scenario.KeysPerGB.
+	KeysPerGB float64
+	// FailoverInterval, if positive, is the time between two deaths of the leader.
+	FailoverInterval time.Duration
 	// Timeline, if set, receives the faults, events and plans, and the delivered rate every TimelineInterval.
 	Timeline         io.Writer
 	TimelineInterval time.Duration
@@ -43,6 +47,7 @@ type Result struct {
 	VMCount, DeathCount int
 	// PlanCount counts the solves, and WriteCount the writes to the replicated records.
 	PlanCount, WriteCount int64
+	Load                  Load
 }
 
 // RunScenario simulates the scenario's job under realistic conditions, with the round trips of base.
@@ -64,7 +69,8 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 	s := New(config, conditions, events.Seed, func(err error) { violation = cmp.Or(violation, err) })
 	size := units.Bytes(events.SizeGB * float64(units.GB))
 	data, spec := s.AddDataset(endpoints[0], endpoints[1:]...)
-	data.addWorkload(size, options.Placement, s.Random)
+	data.addWorkload(size, cmp.Or(options.KeysPerGB, scenario.KeysPerGB), options.Placement, s.Random)
+	data.assignDemands(events.ListDemands())
 	stores := events.Stores
 	if options.SlowStoreRate > 0 {
 		stores = make([]scenario.Store, len(endpoints))
@@ -98,6 +104,9 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 	var projections projectionRecorder
 	outage := destinationOutage{region: endpoints[len(endpoints)-1], maxDuration: options.Outage}
 	var firstMarker *hopcopyv1.Job
+	if options.FailoverInterval > 0 {
+		scheduleFailovers(s, options.FailoverInterval)
+	}
 	for violation == nil && s.Jobs[id].State.IsActive() && s.Now.Sub(start).Seconds() < events.Horizon {
 		replay.ApplyUntil(cloud, s.Now.Sub(start))
 		outage.applyStep(s, data, float64(data.SentBytes)/float64(size))
@@ -112,10 +121,18 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 	result := &Result{
 		Job: s.Jobs[id], Elapsed: s.Now.Sub(start), Times: times.summarize(), SentBytes: units.Bytes(data.SentBytes),
 		VMCount: len(s.Provider.gatewaysByID), DeathCount: cloud.deathCount,
-		PlanCount: s.PlanCount, WriteCount: s.WriteCount, FirstMarker: firstMarker,
+		PlanCount: s.PlanCount, WriteCount: s.WriteCount, Load: s.Load, FirstMarker: firstMarker,
 		ProjectionErrors: projections.computeErrors(s.Jobs[id]),
 	}
 	s.RunUntil(func() bool { return violation != nil || result.Job.State.IsActive() || len(s.Provider.Running) == 0 })
 	result.Invoice = s.Provider.ComputeInvoice(id)
 	return result, violation
+}
+
+func scheduleFailovers(s *Simulator, interval time.Duration) {
+	const electionTime = 3 * time.Second
+	s.Schedule(interval, func() {
+		s.KillLeader(electionTime)
+		scheduleFailovers(s, interval)
+	})
 }

@@ -155,7 +155,7 @@ func TestOnlyABusyKeyRangeSplitsAtItsMedian(t *testing.T) {
 func TestWorkloadHasTheSizeAndKeysOfTheMainJob(t *testing.T) {
 	p := newDataPath(t, Conditions{})
 	data, _ := p.AddDataset("source", "destination")
-	data.addWorkload(100*units.TB, Absent, p.Random)
+	data.addWorkload(100*units.TB, scenario.KeysPerGB, Absent, p.Random)
 	var size int64
 	for _, object := range data.Objects {
 		size += object.Size

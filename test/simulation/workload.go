@@ -13,19 +13,21 @@ const (
 	maxSegmentKeyCount = 8192
 	maxSegmentBytes    = 4 * units.GiB
 
-	// A large object's size is log-normal around this part of the job: 12 GB of 100 TB.
-	medianLargeObjectShare = 1.2e-4
+	// A large object's size is log-normal around this part of the job, and at most that of the main job.
+	medianLargeObjectShare    = 1.2e-4
+	maxMedianLargeObjectBytes = 12 * units.GB
 )
 
 // addWorkload fills d with objects in the proportions of the main job. Runs of small objects are evenly spread.
-func (d *Dataset) addWorkload(size units.Bytes, placement Placement, random *rand.Rand) {
+func (d *Dataset) addWorkload(size units.Bytes, keysPerGB float64, placement Placement, random *rand.Rand) {
 	var largeSizes []units.Bytes
 	largeBytes := units.Bytes(float64(size) * scenario.LargeByteShare)
+	medianBytes := min(float64(size)*medianLargeObjectShare, float64(maxMedianLargeObjectBytes))
 	for remaining := largeBytes; remaining > 0; remaining -= largeSizes[len(largeSizes)-1] {
-		drawn := units.Bytes(float64(size) * medianLargeObjectShare * math.Exp(random.NormFloat64()))
+		drawn := units.Bytes(medianBytes * math.Exp(random.NormFloat64()))
 		largeSizes = append(largeSizes, min(drawn+1, remaining))
 	}
-	keyCount := max(int64(size.Gigabytes()*scenario.KeysPerGB)-int64(len(largeSizes)), 1)
+	keyCount := max(int64(size.Gigabytes()*keysPerGB)-int64(len(largeSizes)), 1)
 	remainingKeyCount := keyCount
 	remainingBytes := size - largeBytes
 	for index, largeSize := range largeSizes {
@@ -43,5 +45,22 @@ func (d *Dataset) addWorkload(size units.Bytes, placement Placement, random *ran
 			remainingKeyCount -= count
 			remainingBytes -= groupBytes
 		}
+	}
+}
+
+// assignDemands gives each demand one contiguous part of the listing. The other destinations already have that part.
+func (d *Dataset) assignDemands(demands []scenario.Demand) {
+	var totalBytes, assignedBytes int64
+	for _, object := range d.Objects {
+		totalBytes += object.Size
+	}
+	endShare := demands[0].Share
+	for _, object := range d.Objects {
+		for len(demands) > 1 && float64(assignedBytes) >= endShare*float64(totalBytes) {
+			demands = demands[1:]
+			endShare += demands[0].Share
+		}
+		object.VerifiedMask = d.fullMask &^ demands[0].DestinationMask
+		assignedBytes += object.Size
 	}
 }

@@ -34,12 +34,21 @@ type Replay struct{ actions []action }
 func (s *Scenario) NewReplay() *Replay {
 	r := &Replay{}
 	faultsByLink := map[profile.LinkKey][]LinkFault{}
-	for _, fault := range s.LinkFaults {
-		key := s.GetLinkKey(fault.Src, fault.Dst)
+	addLinkFault := func(key profile.LinkKey, fault LinkFault) {
 		faultsByLink[key] = append(faultsByLink[key], fault)
 		r.addBoundaries(fault.Interval, func(c Cloud, time float64) {
 			c.SetLinkFault(key, ComputeFaultFactor(faultsByLink[key], time))
 		})
+	}
+	for _, fault := range s.LinkFaults {
+		addLinkFault(s.GetLinkKey(fault.Src, fault.Dst), fault)
+	}
+	for _, outage := range s.RegionOutages {
+		name := s.Regions[outage.Region].Name
+		for _, other := range append([]Region{{Name: profile.ControlRegion}}, s.Regions...) {
+			addLinkFault(profile.LinkKey{Src: name, Dst: other.Name}, LinkFault{Interval: outage.Interval})
+			addLinkFault(profile.LinkKey{Src: other.Name, Dst: name}, LinkFault{Interval: outage.Interval})
+		}
 	}
 	for _, refusal := range s.Refusals {
 		r.addBoundaries(refusal.Interval, func(c Cloud, time float64) {
