@@ -61,6 +61,7 @@ var (
 	printsTimeline   = flag.Bool("timeline", false, "print the faults, events, plans and rate of one run to stderr")
 	timelineInterval = flag.Duration("timeline-interval", time.Minute, "time between the timeline's rate samples")
 	parallelism      = flag.Int("parallel", runtime.GOMAXPROCS(0), "number of concurrent runs")
+	stopTime         = flag.Duration("stop-after", 0, "end each run at this virtual time, as for a CPU profile")
 	cpuProfilePath   = flag.String("cpu-profile", "", "file to write a CPU profile to")
 )
 

@@ -122,6 +122,9 @@ func (r *report) simulateJob(network *profile.Profile) error {
 			return err
 		}
 	}
+	if *stopTime > 0 {
+		s.Horizon = min(s.Horizon, stopTime.Seconds())
+	}
 	start := time.Now()
 	result, err := simulation.RunScenario(s, network, options)
 	r.RunSeconds = time.Since(start).Seconds()

@@ -70,8 +70,12 @@ func (c *conditions) getRateFactor(sender, receiver *node) float64 {
 	defer c.mutex.Unlock()
 	key := profile.LinkKey{Src: sender.region.Name, Dst: receiver.region.Name}
 	isControl := sender.isCoordinator() || receiver.isCoordinator()
+	isCutOff := func(n *node) bool {
+		factor, exists := c.linkFactors[profile.LinkKey{Src: n.region.Name, Dst: profile.ControlRegion}]
+		return exists && factor == 0 && !n.isCoordinator()
+	}
 	switch {
-	case sender.isSilent.Load() || receiver.isSilent.Load():
+	case sender.isSilent.Load() || receiver.isSilent.Load() || isControl && (isCutOff(sender) || isCutOff(receiver)):
 		return 0
 	case c.variation == nil || key.Src == key.Dst || isControl && c.partitionCount == 0:
 		return 1
