@@ -62,6 +62,7 @@ var (
 	timelineInterval = flag.Duration("timeline-interval", time.Minute, "time between the timeline's rate samples")
 	parallelism      = flag.Int("parallel", runtime.GOMAXPROCS(0), "number of concurrent runs")
 	stopTime         = flag.Duration("stop-after", 0, "end each run at this virtual time, as for a CPU profile")
+	step             = flag.Duration("step", 100*time.Millisecond, "resolution of virtual time. A longer one is faster, and delays control")
 	cpuProfilePath   = flag.String("cpu-profile", "", "file to write a CPU profile to")
 )
 
@@ -89,6 +90,8 @@ func runCommand() error {
 		return fmt.Errorf("--seeds names %d runs, but --scenario and --timeline apply to one", len(seeds))
 	case *destinationCount < 1 || *destinationCount > solver.MaxDestinations:
 		return fmt.Errorf("--destinations is %d, expected 1 to %d", *destinationCount, solver.MaxDestinations)
+	case *step <= 0 || *step > simulation.MaxStep:
+		return fmt.Errorf("--step is %v, expected a positive duration of at most %v", *step, simulation.MaxStep)
 	case *parallelism < 1 || !(*sizeGB > 0):
 		return fmt.Errorf("--parallel is %d and --size-gb is %v, expected positive values", *parallelism, *sizeGB)
 	}

@@ -100,6 +100,7 @@ func (r *report) simulateJob(network *profile.Profile) error {
 	}
 	options := simulation.RunOptions{HasExactListings: *hasExactListings, TimelineInterval: *timelineInterval}
 	options.Outage = *outage
+	options.Step = *step
 	options.KeysPerGB = *keysPerGB
 	if *hasLargeFaults {
 		options.FailoverInterval = time.Hour

@@ -8,7 +8,6 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
-	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -37,6 +36,8 @@ type controlStream struct {
 	lastReport, lastArrival time.Time
 	hasUnreportedChange     bool
 	carriedResults          map[*wire.TaskResult]bool
+	// carriedLinks is indexed like Counters.Links.
+	carriedLinks []*wire.LinkReport
 }
 
 func (g *Gateway) isConnected() bool {
@@ -63,7 +64,7 @@ func (g *Gateway) receiveDirectives() {
 		next := g.directives[0]
 		g.directives = slices.Delete(g.directives, 0, 1)
 		cost := units.USDPerGB(g.Launch.ControlReceiveUsdPerGb).ComputeCost(next.size)
-		g.recordSpend(g.GetLink(profile.ControlRegion), next.size, cost)
+		g.recordSpend(g.getLinkState(g.controlLink).counters, next.size, cost)
 		err := g.topologies.ExpandDelta(next.message)
 		g.s.Check(err == nil, "%v", err)
 		g.applyDirective(next.message)
@@ -72,6 +73,8 @@ func (g *Gateway) receiveDirectives() {
 
 func (g *Gateway) openStream() {
 	g.s.lastStreamID++
+	delete(g.s.Provider.gatewaysByStream, g.StreamID)
+	g.s.Provider.gatewaysByStream[g.s.lastStreamID] = g
 	link, _ := g.s.Profile.LookupLink(g.s.Conditions.CoordinatorRegion, g.Region.Name)
 	g.controlStream = controlStream{
 		StreamID: g.s.lastStreamID, leader: g.s.Machine, oneWayDelay: link.RTT / 2,
@@ -88,7 +91,7 @@ func (g *Gateway) sendReportIfDue() {
 		return
 	}
 	g.invoice.Control += cost
-	g.recordSpend(g.GetLink(profile.ControlRegion), reportBytes, cost)
+	g.recordSpend(g.getLinkState(g.controlLink).counters, reportBytes, cost)
 	report := &wire.Report{IsKeepalive: true}
 	if g.leader == nil {
 		g.openStream()
@@ -109,9 +112,29 @@ func (g *Gateway) sendReportIfDue() {
 	})
 }
 
+// takeChangedLinks returns copies of the links that the stream has not carried.
+func (g *Gateway) takeChangedLinks() (changed []*wire.LinkReport) {
+	for index, link := range g.Counters.Links {
+		if index == len(g.carriedLinks) {
+			g.carriedLinks = append(g.carriedLinks, nil)
+		}
+		if carried := g.carriedLinks[index]; carried == nil || carried.Spent != link.Spent ||
+			carried.BilledBytes != link.BilledBytes || carried.Unreachable != link.Unreachable ||
+			carried.NetworkLimitedNanos != link.NetworkLimitedNanos {
+			g.carriedLinks[index] = proto.CloneOf(link)
+			changed = append(changed, g.carriedLinks[index])
+		}
+	}
+	return changed
+}
+
 func (g *Gateway) buildReport() *wire.Report {
 	g.Counters.SegmentBytesLimit, g.Counters.SegmentCountLimit = g.computeSegmentLimits()
+	links := g.Counters.Links
+	g.Counters.Links = nil
 	report := proto.CloneOf(g.Counters)
+	g.Counters.Links = links
+	report.Links = g.takeChangedLinks()
 	report.HasAssignment = g.Assignment != nil
 	report.UptimeNanos = int64(g.s.Now.Sub(g.startTime) - g.times.Boot)
 	report.Idle = len(g.Tasks) == 0 && g.computeHeldShare() == 0

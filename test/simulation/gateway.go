@@ -38,8 +38,8 @@ type Gateway struct {
 	// lowBalance is the balance below which the gateway reports ahead of its heartbeat.
 	lowBalance int64
 	view       *topologyView
-	// transitionTimes holds, by region, when a link's reachability began to differ from the reported one.
-	transitionTimes map[string]time.Time
+	// linkStates is indexed by link.index.
+	linkStates []linkState
 	// inFlightCost is what the loss of the gateway at lastCarryTime would have cost to resend.
 	inFlightCost  float64
 	lastCarryTime time.Time
@@ -53,10 +53,9 @@ func newGateway(s *Simulator, vm VM) *Gateway {
 		Counters: &wire.Report{
 			Address: vm.Launch.GatewayId + ":1", Grant: &wire.Grant{}, WaitTimes: &wire.WaitTimes{},
 		},
-		s:               s,
-		controlLink:     s.Network.getLink(vm.Region.Name, profile.ControlRegion),
-		leaseDeadline:   vm.ProviderDeadline,
-		transitionTimes: map[string]time.Time{},
+		s:             s,
+		controlLink:   s.Network.getLink(vm.Region.Name, profile.ControlRegion),
+		leaseDeadline: vm.ProviderDeadline,
 	}
 }
 
@@ -121,6 +120,25 @@ func (g *Gateway) GetLink(region string) *wire.LinkReport {
 	link := &wire.LinkReport{Region: region}
 	g.Counters.Links = append(g.Counters.Links, link)
 	return link
+}
+
+// linkState is what a gateway knows of one outgoing link.
+type linkState struct {
+	counters *wire.LinkReport
+	// transitionTime is when the link's reachability began to differ from the reported one, or zero.
+	transitionTime time.Time
+}
+
+// getLinkState returns a pointer that is valid until the next call.
+func (g *Gateway) getLinkState(l *link) *linkState {
+	if missingCount := l.index + 1 - len(g.linkStates); missingCount > 0 {
+		g.linkStates = append(g.linkStates, make([]linkState, missingCount)...)
+	}
+	state := &g.linkStates[l.index]
+	if state.counters == nil {
+		state.counters = g.GetLink(l.Dst)
+	}
+	return state
 }
 
 func (g *Gateway) recordSpend(link *wire.LinkReport, size units.Bytes, amount units.Money) {
@@ -201,21 +219,22 @@ func (g *Gateway) applyDirective(directive *wire.Directive) {
 // probeLinks tests each link that has connections with a handshake.
 func (g *Gateway) probeLinks() {
 	for index, outgoing := range g.Topology.GetLinks() {
-		link := g.GetLink(outgoing.Region)
-		isUnreachable := !outgoing.DialsOnDemand && !g.view.probes[index].isReachable()
-		if isUnreachable == link.Unreachable {
-			delete(g.transitionTimes, link.Region)
+		probe := &g.view.probes[index]
+		state := g.getLinkState(probe.link)
+		isUnreachable := !outgoing.DialsOnDemand && !probe.isReachable()
+		if isUnreachable == state.counters.Unreachable {
+			state.transitionTime = time.Time{}
 			continue
 		}
-		if g.transitionTimes[link.Region].IsZero() {
-			g.transitionTimes[link.Region] = g.s.Now
+		if state.transitionTime.IsZero() {
+			state.transitionTime = g.s.Now
 		}
 		delay := g.s.Conditions.RecoveryTime
 		if isUnreachable {
 			delay = g.s.Conditions.DetectionTime
 		}
-		if g.s.Now.Sub(g.transitionTimes[link.Region]) >= delay {
-			link.Unreachable = isUnreachable
+		if g.s.Now.Sub(state.transitionTime) >= delay {
+			state.counters.Unreachable = isUnreachable
 		}
 	}
 }

@@ -41,6 +41,8 @@ type Network struct {
 
 	s     *Simulator
 	links map[profile.LinkKey]*link
+	// linkCounts is keyed by the sending region.
+	linkCounts map[string]int
 	// transfers is in order of first use, which keeps the simulation deterministic.
 	transfers []*transfer
 }
@@ -50,6 +52,8 @@ type link struct {
 	profile.Link
 	network *Network
 	price   units.USDPerGB
+	// index is unique among the links of its sending region.
+	index int
 
 	// factor and isCut are valid at updateTime.
 	updateTime time.Time
@@ -80,6 +84,7 @@ func newNetwork(s *Simulator) *Network {
 		GetDrift:    func(profile.LinkKey) float64 { return 1 },
 		s:           s,
 		links:       map[profile.LinkKey]*link{},
+		linkCounts:  map[string]int{},
 	}
 }
 
@@ -94,7 +99,8 @@ func (n *Network) getLink(src, dst string) *link {
 	if n.links[key] == nil {
 		nominal, _ := n.s.Profile.LookupLink(src, dst)
 		nominal.LinkKey = key
-		n.links[key] = &link{Link: nominal, network: n, price: n.s.Profile.CeilingPrice(src, dst)}
+		n.links[key] = &link{Link: nominal, network: n, price: n.s.Profile.CeilingPrice(src, dst), index: n.linkCounts[src]}
+		n.linkCounts[src]++
 	}
 	return n.links[key]
 }

@@ -151,7 +151,7 @@ func (p *pool) recordTraffic(s *Simulator, billingFactor float64) {
 		var sentBytes float64
 		for _, l := range p.lanes {
 			size := l.size * m.share
-			counters := m.GetLink(l.link.Dst)
+			counters := m.getLinkState(l.link).counters
 			billedBytes := units.Bytes(size * billingFactor)
 			cost := l.link.price.ComputeCost(billedBytes)
 			if l.link.TierSchedule == "" {

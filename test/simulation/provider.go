@@ -80,6 +80,8 @@ type Provider struct {
 
 	s            *Simulator
 	gatewaysByID map[string]*Gateway
+	// gatewaysByStream holds the last stream of each running gateway.
+	gatewaysByStream map[uint64]*Gateway
 	// listable holds the VMs that a stale listing may show.
 	listable []*Gateway
 	// invoices omit the VMs that still run.
@@ -89,13 +91,14 @@ type Provider struct {
 
 func newProvider(s *Simulator) *Provider {
 	return &Provider{
-		UsedIDs:      map[string]bool{},
-		StartErrors:  map[string]error{},
-		DrawVMTimes:  func(region profile.Region, _ int) VMTimes { return VMTimes{Boot: region.VMBootTime} },
-		s:            s,
-		gatewaysByID: map[string]*Gateway{},
-		invoices:     map[string]*Invoice{},
-		lastPoll:     s.Now,
+		UsedIDs:          map[string]bool{},
+		StartErrors:      map[string]error{},
+		DrawVMTimes:      func(region profile.Region, _ int) VMTimes { return VMTimes{Boot: region.VMBootTime} },
+		s:                s,
+		gatewaysByID:     map[string]*Gateway{},
+		gatewaysByStream: map[uint64]*Gateway{},
+		invoices:         map[string]*Invoice{},
+		lastPoll:         s.Now,
 	}
 }
 
@@ -128,6 +131,7 @@ func (p *Provider) ListRunning(region string) []*Gateway {
 
 func (p *Provider) terminateVM(g *Gateway) {
 	if index := slices.Index(p.Running, g); index >= 0 {
+		delete(p.gatewaysByStream, g.StreamID)
 		g.endTime = p.s.Now
 		g.addCharges(g.invoice, p.s.Now)
 		p.Running = slices.Concat(p.Running[:index], p.Running[index+1:])
@@ -173,10 +177,8 @@ func (p *Provider) listVMs() {
 
 func (p *Provider) applyOutput(output machine.Output) {
 	for _, directive := range output.Directives {
-		for _, g := range p.Running {
-			if g.StreamID == directive.StreamID {
-				g.enqueueDirective(directive.Message)
-			}
+		if g := p.gatewaysByStream[directive.StreamID]; g != nil {
+			g.enqueueDirective(directive.Message)
 		}
 	}
 	for _, launch := range output.Launches {

@@ -13,6 +13,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
 
+// MaxStep keeps the reports of a healthy gateway from being late.
+const MaxStep = 500 * time.Millisecond
+
 // RunOptions vary how a scenario is run.
 type RunOptions struct {
 	// Floor, if positive, replaces the scenario's cap.
@@ -24,6 +27,8 @@ type RunOptions struct {
 	// SlowStoreRate, if positive, limits the store of the last destination.
 	SlowStoreRate units.Gbps
 	Placement     Placement
+	// Step, if positive, replaces that of the realistic conditions. It must be at most MaxStep.
+	Step time.Duration
 	// KeysPerGB, if positive, replaces scenario.KeysPerGB.
 	KeysPerGB float64
 	// FailoverInterval, if positive, is the time between two deaths of the leader.
@@ -60,6 +65,11 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 	endpoints := events.ListEndpoints()
 	conditions := NewRealisticConditions(endpoints[0])
 	conditions.ComputeHeaderOverhead = events.WireOverhead
+	if options.Step > 0 {
+		// A real source requests work ahead by the latency of its leader, which is up to three steps.
+		conditions.BacklogTime = max(conditions.BacklogTime, 3*options.Step)
+		conditions.Step = options.Step
+	}
 	if options.HasExactListings {
 		conditions.MaxListingAge = 0
 		conditions.EmptyListingRate = 0

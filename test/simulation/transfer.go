@@ -29,6 +29,9 @@ type transfer struct {
 	// poolsByName is keyed by region, or by the ID of a source gateway.
 	poolsByName map[string]*pool
 
+	// mergedViews are those from which receivers was last computed.
+	mergedViews []*topologyView
+
 	// The remaining fields describe one step.
 	sources []*Gateway
 	data    *Dataset
@@ -84,7 +87,13 @@ func (t *transfer) beginStep() {
 	newestFirst := slices.SortedStableFunc(slices.Values(t.sources),
 		func(a, b *Gateway) int { return int(b.view.Epoch) - int(a.view.Epoch) })
 	t.view = newestFirst[0].view
-	t.receivers = mergeReceivers(newestFirst)
+	if !slices.EqualFunc(newestFirst, t.mergedViews, func(g *Gateway, view *topologyView) bool { return g.view == view }) {
+		t.receivers = mergeReceivers(newestFirst)
+		t.mergedViews = t.mergedViews[:0]
+		for _, source := range newestFirst {
+			t.mergedViews = append(t.mergedViews, source.view)
+		}
+	}
 	t.pools = t.pools[:0]
 	t.supplies = t.supplies[:0]
 	t.flows = t.flows[:0]
