@@ -62,8 +62,7 @@ func (s Sender) SanitizeReport(report *wire.Report) error {
 }
 
 func (s Sender) isKnownRegion(name string) bool {
-	return name == profile.ControlRegion ||
-		slices.ContainsFunc(s.Profile.Regions, func(region profile.Region) bool { return region.Name == name })
+	return name == profile.ControlRegion || s.Profile.HasRegion(name)
 }
 
 func (s Sender) computeOwnDestinationMask() (mask uint32) {

@@ -167,6 +167,12 @@ func (p *Profile) LookupRegion(name string) (Region, error) {
 		name, strings.Join(p.suggestRegions(name), ", "))
 }
 
+// HasRegion reports whether LookupRegion succeeds.
+func (p *Profile) HasRegion(name string) bool {
+	_, exists := p.regionIndex[name]
+	return exists
+}
+
 func (p *Profile) suggestRegions(name string) []string {
 	name = strings.ToLower(name)
 	distances := make(map[string]int, len(p.Regions))

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hopcopy/hopcopy/internal/base/decay"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/ledger"
@@ -197,14 +199,15 @@ func (g *Gateway) ApplyReport(report *wire.Report) (previous *wire.Report) {
 	return previous
 }
 
+// mergeLinks omits the links that have never been used, which are most of those in a job of many regions.
 func mergeLinks(known, changed []*wire.LinkReport) []*wire.LinkReport {
 	links := slices.Clone(known)
 	for _, link := range changed {
 		index := slices.IndexFunc(links, func(other *wire.LinkReport) bool { return other.Region == link.Region })
-		if index < 0 {
-			links = append(links, link)
-		} else {
+		if index >= 0 {
 			links[index] = link
+		} else if !proto.Equal(link, &wire.LinkReport{Region: link.Region}) {
+			links = append(links, link)
 		}
 	}
 	return links
