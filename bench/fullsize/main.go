@@ -62,8 +62,9 @@ var (
 	timelineInterval = flag.Duration("timeline-interval", time.Minute, "time between the timeline's rate samples")
 	parallelism      = flag.Int("parallel", runtime.GOMAXPROCS(0), "number of concurrent runs")
 	stopTime         = flag.Duration("stop-after", 0, "end each run at this virtual time, as for a CPU profile")
-	step             = flag.Duration("step", 100*time.Millisecond, "resolution of virtual time. A longer one is faster, and delays control")
-	cpuProfilePath   = flag.String("cpu-profile", "", "file to write a CPU profile to")
+	step             = flag.Duration("step", 100*time.Millisecond,
+		"resolution of virtual time. A longer one is faster, and delays control")
+	cpuProfilePath = flag.String("cpu-profile", "", "file to write a CPU profile to")
 )
 
 func main() {

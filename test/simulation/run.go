@@ -11,7 +11,11 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/localcloud/scenario"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/plan/solver"
 )
+
+// heuristicSolveTime is what a replan of many destinations takes on one core.
+const heuristicSolveTime = 1500 * time.Millisecond
 
 // MaxStep keeps the reports of a healthy gateway from being late.
 const MaxStep = 500 * time.Millisecond
@@ -65,6 +69,9 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 	endpoints := events.ListEndpoints()
 	conditions := NewRealisticConditions(endpoints[0])
 	conditions.ComputeHeaderOverhead = events.WireOverhead
+	if len(events.Destinations) > solver.MaxExactDestinations {
+		conditions.SolveTime = heuristicSolveTime
+	}
 	if options.Step > 0 {
 		// A real source requests work ahead by the latency of its leader, which is up to three steps.
 		conditions.BacklogTime = max(conditions.BacklogTime, 3*options.Step)
