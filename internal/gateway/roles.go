@@ -85,10 +85,11 @@ func (g *gateway) startRoles(assignment *wire.Assignment) (_ *roles, err error) 
 		return nil, err
 	}
 	if isSource {
+		getSourceStore := r.stores.prepareStore(spec.GetSource())
 		r.source = source.New(source.Config{
 			JobID: launch.GetJobId(), GatewayID: launch.GetGatewayId(), Assignment: assignment, Key: key, Network: r.node,
-			GetSourceStore:   r.stores.prepareStore(spec.GetSource()),
-			GetAncestorStore: r.stores.prepareAncestorStores(spec.GetSource()),
+			GetSourceStore:   getSourceStore,
+			GetAncestorStore: r.stores.prepareAncestorStores(spec.GetSource(), getSourceStore),
 			GetWorkStore:     r.stores.prepareStore(&hopcopyv1.Location{Url: assignment.GetWorkStoreUrl()}),
 			MemoryLimit:      bufferBytes / sourceMemoryDivisor, RequestReport: g.session.RequestReport,
 			LeaderRoundTripTime: time.Duration(g.dialNanos.Load()),
@@ -112,12 +113,13 @@ func (g *gateway) createDestinations(r *roles, assignment *wire.Assignment, key 
 	}
 	destinations := map[int]*destination.Destination{}
 	for index, location := range locations {
+		getStore := r.stores.prepareStore(location)
 		destinations[index], err = destination.New(destination.Config{
 			JobID: launch.GetJobId(), GatewayID: launch.GetGatewayId(), Index: index, Assignment: assignment, Key: key,
 			ClusterID: g.computeClusterID(assignment),
-			GetStore:  r.stores.prepareStore(location),
+			GetStore:  getStore,
 			OpenAncestor: func(ctx context.Context, url string) (store.Store, error) {
-				return g.config.OpenStore(ctx, url, r.stores.buildStoreOptions(location))
+				return r.stores.openRelatedStore(ctx, url, location, getStore)
 			},
 			MemoryLimit: units.Bytes(assignment.GetBufferBytes()) / units.Bytes(destinationMemoryDivisor*len(locations)),
 			Logger:      g.config.Logger,

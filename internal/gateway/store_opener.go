@@ -115,11 +115,13 @@ func (o *storeOpener) checkOutsideWorkStore(location *hopcopyv1.Location) error 
 }
 
 // prepareAncestorStores returns a function that opens each directory above location on first use.
-func (o *storeOpener) prepareAncestorStores(location *hopcopyv1.Location) func(url string) (store.Store, error) {
+func (o *storeOpener) prepareAncestorStores(
+	location *hopcopyv1.Location, getStore func() (store.Store, error),
+) func(url string) (store.Store, error) {
 	getters := map[string]func() (store.Store, error){}
 	for _, url := range storeurl.ListAncestors(location.GetUrl()) {
 		getters[url] = concurrent.CacheSuccess(func() (store.Store, error) {
-			opened, err := o.config.OpenStore(o.ctx, url, o.buildStoreOptions(location))
+			opened, err := o.openRelatedStore(o.ctx, url, location, getStore)
 			if err == nil {
 				o.registerStore(opened)
 			}
@@ -127,6 +129,17 @@ func (o *storeOpener) prepareAncestorStores(location *hopcopyv1.Location) func(u
 		})
 	}
 	return func(url string) (store.Store, error) { return getters[url]() }
+}
+
+// openRelatedStore opens url, which is above or below location. getStore returns the store of location.
+func (o *storeOpener) openRelatedStore(
+	ctx context.Context, url string, location *hopcopyv1.Location, getStore func() (store.Store, error),
+) (_ store.Store, err error) {
+	options := o.buildStoreOptions(location)
+	if options.Sibling, err = getStore(); err != nil {
+		return nil, err
+	}
+	return o.config.OpenStore(ctx, url, options)
 }
 
 func (o *storeOpener) registerStore(opened store.Store) {

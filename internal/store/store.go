@@ -200,6 +200,9 @@ func (f AdmitFunc) AdmitUsage(ctx context.Context, usage Usage) error {
 type Options struct {
 	// Region is the declared region of the store, or empty if it is not to be checked.
 	Region string
+	// Sibling, if set, is an open store with the same options and provider. Another prefix of its bucket shares its
+	// connections and its checks, and opens without a request.
+	Sibling Store
 	// Binding is what a bucket URL must resolve to in this process. Any other service is ErrUnavailable.
 	Binding Binding
 	// LoadCredential, if set, replaces the environment as the source of a bucket's endpoint and credentials.

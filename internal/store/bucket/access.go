@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 )
@@ -105,28 +106,37 @@ func (c *accessChecker) addKeyFee(fees store.RequestFees) store.RequestFees {
 func (c *accessChecker) CheckWriteAccess(ctx context.Context, deletesObjects bool) (store.RequestFees, error) {
 	name := joinName(probeDirectory, rand.Text())
 	target := Target{Name: c.root.getMetadataPrefix() + name, IsData: true, IsPrivate: true}
-	if _, err := c.root.client.ListPage(ctx, ListRequest{Prefix: target.Name}); err != nil {
-		return store.RequestFees{}, c.permissions.describeDenial(OperationList, err)
-	}
-	if reporter, isSupported := c.root.client.(NamespaceReporter); isSupported {
-		// The credentials need not allow this request.
-		if isHierarchical, _ := reporter.HasHierarchicalNamespace(ctx); isHierarchical {
-			return store.RequestFees{}, errors.New("an account with a hierarchical namespace cannot be a destination")
-		}
-	}
-	// Deletion is tested first, so that a refused grant leaves no file.
-	if err := c.metadata.deleteFile(ctx, name); err != nil {
-		return store.RequestFees{}, c.permissions.describeDenial(OperationDeleteMetadata, err)
+	// Deletion is tested before the write, so that a refused grant leaves no file.
+	err := pipeline.RunTogether(func() error {
+		_, err := c.root.client.ListPage(ctx, ListRequest{Prefix: target.Name})
+		return c.permissions.describeDenial(OperationList, err)
+	}, func() error {
+		return c.checkNamespace(ctx)
+	}, func() error {
+		return c.permissions.describeDenial(OperationDeleteMetadata, c.metadata.deleteFile(ctx, name))
+	})
+	if err != nil {
+		return store.RequestFees{}, err
 	}
 	if _, err := c.root.client.PutObject(ctx, target, nil); store.IsObjectError(err) {
 		return store.RequestFees{}, fmt.Errorf("the bucket rejects a write with the configured options: %w", err)
 	} else if err != nil {
 		return store.RequestFees{}, c.permissions.describeDenial(OperationWrite, err)
 	}
-	written, statErr := c.root.client.StatObject(ctx, target.Name)
-	_, readErr := c.metadata.ReadMetadata(ctx, name)
-	err := cmp.Or(c.permissions.describeDenial(OperationRead, cmp.Or(readErr, statErr)), c.checkUploadAccess(ctx, target))
-	conditionErr := cmp.Or(c.checkChecksums(ctx, target), c.checkConditions(ctx, target, deletesObjects))
+	var written store.Object
+	var conditionErr error
+	err = pipeline.RunTogether(func() error {
+		// The reads precede the requests that may change the file.
+		err := pipeline.RunTogether(func() error {
+			_, err := c.metadata.ReadMetadata(ctx, name)
+			return err
+		}, func() (err error) {
+			written, err = c.root.client.StatObject(ctx, target.Name)
+			return err
+		})
+		conditionErr = cmp.Or(c.checkChecksums(ctx, target), c.checkConditions(ctx, target, deletesObjects))
+		return c.permissions.describeDenial(OperationRead, err)
+	}, func() error { return c.checkUploadAccess(ctx, target) })
 	deletionErr := c.metadata.deleteFile(context.WithoutCancel(ctx), name)
 	if store.IsObjectError(deletionErr) {
 		return store.RequestFees{}, fmt.Errorf("a job must replace and delete its files below %s/, "+
@@ -143,6 +153,16 @@ func (c *accessChecker) CheckWriteAccess(ctx context.Context, deletesObjects boo
 		err = conditionErr
 	}
 	return c.addKeyFee(written.Class.GetRequestFees()), err
+}
+
+// checkNamespace ignores the error of its request, which the credentials need not allow.
+func (c *accessChecker) checkNamespace(ctx context.Context) error {
+	if reporter, isSupported := c.root.client.(NamespaceReporter); isSupported {
+		if isHierarchical, _ := reporter.HasHierarchicalNamespace(ctx); isHierarchical {
+			return errors.New("an account with a hierarchical namespace cannot be a destination")
+		}
+	}
+	return nil
 }
 
 // checkChecksums refuses a server that would show a damaged write until its retry.

@@ -7,8 +7,7 @@ import (
 	"path"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -44,9 +43,8 @@ type writerRegistry struct {
 	uploads  *uploadRegistry
 }
 
-// admitWriter creates the writer's file before it checks the job,
-// so a concurrent FinishJob either deletes that file or is seen here.
-func (r *writerRegistry) admitWriter(ctx context.Context, jobID, gatewayID string) (*writerFence, error) {
+// createFence must precede checkUnfinished, so a concurrent FinishJob either deletes the writer's file or is seen there.
+func (r *writerRegistry) createFence(ctx context.Context, jobID, gatewayID string) (*writerFence, error) {
 	fence := &writerFence{metadata: r.metadata, name: joinName(writersDirectory, jobID, gatewayID)}
 	err := r.metadata.CreateMetadata(ctx, fence.name, []byte(writerOpen))
 	isNew := err == nil
@@ -57,13 +55,18 @@ func (r *writerRegistry) admitWriter(ctx context.Context, jobID, gatewayID strin
 		return nil, err
 	}
 	r.root.clockLag.setReference(r.root.getMetadataPrefix()+fence.name, isNew)
-	if isFinished, err := r.IsJobFinished(ctx, jobID); err != nil {
-		return nil, err
-	} else if isFinished {
-		fencedErr := fmt.Errorf("job %q has finished: %w", jobID, store.ErrFenced)
-		return nil, errors.Join(fencedErr, r.metadata.deleteFile(ctx, fence.name))
-	}
 	return fence, nil
+}
+
+// checkUnfinished deletes the file of fence if its job has finished.
+func (r *writerRegistry) checkUnfinished(ctx context.Context, jobID string, fence *writerFence) error {
+	if isFinished, err := r.IsJobFinished(ctx, jobID); !isFinished {
+		return err
+	}
+	return errors.Join(
+		fmt.Errorf("job %q has finished: %w", jobID, store.ErrFenced),
+		r.metadata.deleteFile(ctx, fence.name),
+	)
 }
 
 // IsJobFinished implements store.FinishChecker.
@@ -94,12 +97,16 @@ func (r *writerRegistry) FinishJob(ctx context.Context, jobID string) error {
 	if err := r.metadata.deleteDirectory(ctx, joinName(writersDirectory, jobID)); err != nil {
 		return err
 	}
-	var cleanup errgroup.Group
-	cleanup.Go(func() error {
+	var hasStagedFiles bool
+	err := pipeline.RunTogether(func() error {
 		return r.revokeReplacements(ctx, joinName(replacementsDirectory, jobID), r.root.client.ChangeVersion)
+	}, func() (err error) {
+		if hasStagedFiles, err = r.metadata.hasFiles(ctx, stagingDirectory); !hasStagedFiles {
+			return err
+		}
+		return r.uploads.abortOrphanedUploads(ctx, jobID)
 	})
-	cleanup.Go(func() error { return r.uploads.abortOrphanedUploads(ctx, jobID) })
-	if err := cleanup.Wait(); err != nil {
+	if err != nil || !hasStagedFiles {
 		return err
 	}
 	return r.discardAbandonedUploads(ctx)

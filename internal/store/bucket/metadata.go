@@ -116,6 +116,13 @@ func (m *metadataFiles) ListMetadata(ctx context.Context, directory string) iter
 	return m.streamMetadataNames(directory).Iterate(ctx)
 }
 
+func (m *metadataFiles) hasFiles(ctx context.Context, directory string) (bool, error) {
+	for _, err := range m.ListMetadata(ctx, directory) {
+		return err == nil, err
+	}
+	return false, nil
+}
+
 func (m *metadataFiles) streamMetadataNames(directory string) pipeline.Stream[string] {
 	return func(ctx context.Context, emit func(string) error) error {
 		prefix := m.root.getMetadataPrefix()

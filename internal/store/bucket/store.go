@@ -44,6 +44,9 @@ type Store struct {
 	server     *serverCheck
 	// needsDefaultClass is true until a writer has shown the default class of a destination whose fees may omit it.
 	needsDefaultClass atomic.Bool
+	bucketName        string
+	// sharesClient is true if the connections belong to store.Options.Sibling.
+	sharesClient bool
 }
 
 func newStore(r *root, permissions permissionNames) *Store {
@@ -68,6 +71,11 @@ func Open(ctx context.Context, path string, provider Provider, options store.Opt
 	if options.Settings, err = provider.ResolveSettings(options.Settings); err != nil {
 		return nil, err
 	}
+	if sibling, isBucket := options.Sibling.(*Store); isBucket && sibling.bucketName == bucketName {
+		s := newPrefixStore(sibling.root.client, sibling.root.requester, bucketName, prefix, provider, options)
+		s.region, s.sharesClient = sibling.region, true
+		return s, nil
+	}
 	load := options.LoadCredential
 	if load == nil {
 		load = provider.NewLoader(bucketName, options.Settings.IsAnonymous, nil)
@@ -84,20 +92,41 @@ func Open(ctx context.Context, path string, provider Provider, options store.Opt
 	if err != nil {
 		return nil, err
 	}
+	s := newPrefixStore(client, requester, bucketName, prefix, provider, options)
+	requester.statObject = client.StatObject
+	requester.checksPreconditions.Store(s.server.isPending.Load())
+	s.region, err = client.LocateBucket(ctx)
+	// A remote states the region that its credentials cannot show, unless a further permission would show it.
+	isStated := options.LoadCredential != nil && !errors.Is(err, ErrDenied)
+	if errors.Is(err, ErrUnknownRegion) && (options.Region == "" || isStated) {
+		err = nil
+	}
+	if err := cmp.Or(err, s.checkRegion(options.Region)); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// newPrefixStore requires that requester has loaded a credential.
+func newPrefixStore(
+	client Client, requester *Requester, bucketName, prefix string, provider Provider, options store.Options,
+) *Store {
+	endpoint := requester.credentials.current.Load().Endpoint
 	unscopedName, _, _ := strings.Cut(bucketName, "@") // The endpoint names the account.
 	r := &root{
-		location:            strings.Join([]string{provider.RegionPrefix, initial.Endpoint, unscopedName, prefix}, " "),
+		location:            strings.Join([]string{provider.RegionPrefix, endpoint, unscopedName, prefix}, " "),
 		maxFenceCheckAge:    defaultMaxFenceCheckAge,
 		creationGracePeriod: defaultCreationGracePeriod,
 		outcomeTimeout:      defaultOutcomeTimeout,
 		client:              client, requester: requester, prefix: prefix, warn: options.Warn,
 		conventions: provider.Conventions, sortedLister: sortedLister{client: client},
 	}
-	if children, isSupported := client.(ChildLister); isSupported && initial.Endpoint != provider.DefaultEndpoint {
+	if children, isSupported := client.(ChildLister); isSupported && endpoint != provider.DefaultEndpoint {
 		r.isCompatible = true
 		r.orderProbe = &orderProbe{Client: client, children: children}
 	}
 	s := newStore(r, provider.Permissions)
+	s.bucketName = bucketName
 	s.mayBeArchived = options.IsDestination
 	s.faults.timeout = options.OutageTimeout
 	s.isConsumable = options.IsSentinel
@@ -112,23 +141,12 @@ func Open(ctx context.Context, path string, provider Provider, options store.Opt
 		requiresConditions: options.RequiresConditions || options.DeliversOnce,
 	}
 	s.server.isPending.Store(options.IsUnchecked && r.isCompatible)
-	requester.statObject = client.StatObject
-	requester.checksPreconditions.Store(s.server.isPending.Load())
 	mayOmitDefaultClass := options.IsUnchecked || options.Settings.StorageClass != ""
 	s.needsDefaultClass.Store(mayOmitDefaultClass && provider.Conventions.InfersClass)
 	s.deletions = &deletionRegistry{
 		root: r, metadata: s.metadataFiles, isSentinel: options.IsSentinel, deletesObjects: options.DeletesObjects,
 	}
-	s.region, err = client.LocateBucket(ctx)
-	// A remote states the region that its credentials cannot show, unless a further permission would show it.
-	isStated := options.LoadCredential != nil && !errors.Is(err, ErrDenied)
-	if errors.Is(err, ErrUnknownRegion) && (options.Region == "" || isStated) {
-		err = nil
-	}
-	if err := cmp.Or(err, s.checkRegion(options.Region)); err != nil {
-		return nil, errors.Join(err, s.Close())
-	}
-	return s, nil
+	return s
 }
 
 // checkRegion compares the bucket's region with the NAME in a declared PROVIDER:NAME.
@@ -153,14 +171,13 @@ func (s *Store) CheckObject(source store.Object) error { return s.root.CheckObje
 
 // OpenWriter implements store.Store.
 func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.Writer, error) {
-	fence, err := s.admitWriter(ctx, jobID, gatewayID)
+	fence, err := s.createFence(ctx, jobID, gatewayID)
 	if err == nil {
-		err = s.deletions.refreshRecords(ctx, time.Now())
-	}
-	if err == nil && s.needsDefaultClass.Load() {
-		_, err = s.root.client.StatObject(ctx, s.root.getMetadataPrefix()+fence.name)
-		s.needsDefaultClass.Store(err != nil)
-		err = ignoreNotFound(err)
+		err = pipeline.RunTogether(
+			func() error { return s.checkUnfinished(ctx, jobID, fence) },
+			func() error { return s.deletions.refreshRecords(ctx, time.Now()) },
+			func() error { return s.readDefaultClass(ctx, fence) },
+		)
 	}
 	if err != nil {
 		return nil, err
@@ -179,8 +196,21 @@ func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.
 	return w, nil
 }
 
+// readDefaultClass shows the requester the class of a file that was written without one.
+func (s *Store) readDefaultClass(ctx context.Context, fence *writerFence) error {
+	if !s.needsDefaultClass.Load() {
+		return nil
+	}
+	_, err := s.root.client.StatObject(ctx, s.root.getMetadataPrefix()+fence.name)
+	s.needsDefaultClass.Store(err != nil)
+	return ignoreNotFound(err)
+}
+
 // Close implements store.Store.
 func (s *Store) Close() error {
+	if s.sharesClient {
+		return nil
+	}
 	s.root.requester.HTTPClient.CloseIdleConnections()
 	return nil
 }

@@ -6,9 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
-	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -101,22 +100,11 @@ func (w *writer) uploadSinglePart(ctx context.Context, directory string, object 
 }
 
 func (w *writer) publishSinglePart(ctx context.Context, upload Upload, content []byte) error {
-	client := w.root.client
-	label := PartLabel{Digest: checksum.HashObject(content)}
-	var parts []StagedPart
-	err := client.PutPart(ctx, upload, label, hashContentWith(newPartHash(client), content))
-	if err == nil {
-		parts, err = client.ListParts(ctx, upload)
-	}
+	part, err := w.root.client.PutOnlyPart(ctx, upload, HashContent(w.root.client, content))
 	if err = cmp.Or(w.fence.checkOpen(ctx), err); err != nil {
 		return err
 	}
-	parts = slices.DeleteFunc(parts, func(part StagedPart) bool { return part.Digest != label.Digest })
-	if len(parts) != 1 {
-		return fmt.Errorf("%w: %w: %q has %d staged parts, expected 1",
-			store.ErrUnavailable, store.ErrIncomplete, upload.Name, len(parts))
-	}
-	_, err = client.CompleteUpload(ctx, upload, parts)
+	_, err = w.root.client.CompleteUpload(ctx, upload, []StagedPart{part})
 	return err
 }
 
@@ -127,19 +115,28 @@ func (w *writer) DeleteMetadata(ctx context.Context, name string) error {
 		return err
 	}
 	file, statErr := w.root.client.StatObject(ctx, resolved)
-	if err := cmp.Or(ignoreNotFound(statErr), w.fence.checkOpen(ctx)); err != nil {
-		return err
+	if ignoreNotFound(statErr) != nil {
+		return statErr
 	}
 	files := w.root.streamObjects(ListRequest{Prefix: resolved + "/"})
 	if statErr == nil {
 		files = pipeline.StreamSlice([]store.Object{file})
 	}
-	return pipeline.RunEach(ctx, files, callConcurrency, func(ctx context.Context, file store.Object) error {
-		if err := w.deleteVersion(ctx, file); !errors.Is(err, store.ErrChanged) {
-			return err
+	checkFence := concurrent.CacheResult(func() (struct{}, error) { return struct{}{}, w.fence.checkOpen(ctx) })
+	deleteFile := func(ctx context.Context, file store.Object) error {
+		_, err := checkFence()
+		if err == nil {
+			err = w.deleteVersion(ctx, file)
 		}
-		return nil // The deletion is ordered before the concurrent write.
-	})
+		if errors.Is(err, store.ErrChanged) {
+			return nil // The deletion is ordered before the concurrent write.
+		}
+		return err
+	}
+	return pipeline.RunTogether(func() error {
+		_, err := checkFence()
+		return err
+	}, func() error { return pipeline.RunEach(ctx, files, callConcurrency, deleteFile) })
 }
 
 // DeleteObject implements store.Writer. It compares the version itself too, because some servers ignore the condition.
