@@ -40,6 +40,16 @@ func FillBlocks(
 	return nil
 }
 
+// VisitBlocks calls visit for each block of content in order, until that returns an error.
+func VisitBlocks(content []byte, visit func(offset units.Bytes, block []byte) error) error {
+	for offset := units.Bytes(0); offset < units.Bytes(len(content)); offset += BlockBytes {
+		if err := visit(offset, content[offset:min(offset+BlockBytes, units.Bytes(len(content)))]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Content is the bytes of a part, which may be decoded on demand. It can be read repeatedly.
 type Content interface {
 	GetLength() units.Bytes

@@ -98,8 +98,11 @@ var ErrDamaged = errors.New("the stored content does not match the provider's ch
 
 // ProviderChecker is implemented by a Store whose provider computes checksums.
 type ProviderChecker interface {
-	// ReadObject is ReadRange for a whole object. It also reports whether the provider had a checksum to compare.
-	ReadObject(ctx context.Context, object Object, buffer []byte) (_ Attributes, isChecked bool, _ error)
+	// ReadObject is ReadRange for a whole object. It passes each block of buffer to consume, as ReadBlocks does.
+	// It also reports whether the provider had a checksum to compare.
+	ReadObject(
+		ctx context.Context, object Object, buffer []byte, consume func(offset units.Bytes, block []byte),
+	) (_ Attributes, isChecked bool, _ error)
 	CRCReporter
 }
 

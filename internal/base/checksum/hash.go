@@ -37,6 +37,38 @@ func (h *PartHasher) AddBlock(offset units.Bytes, block []byte) {
 // ComputeDigest returns the chaining value of the blocks, of which there must be at least one.
 func (h *PartHasher) ComputeDigest() Digest { return encodeWords(reduceParts(h.digests)) }
 
+// An ObjectHasher computes HashObject one block at a time, while each is in the CPU cache.
+type ObjectHasher struct {
+	// Size is that of the object, and must be set before AddBlock.
+	Size   units.Bytes
+	blocks PartHasher
+	// digest is that of an object of one block.
+	digest Digest
+}
+
+// AddBlock is PartHasher.AddBlock, except that offset 0 starts again.
+func (h *ObjectHasher) AddBlock(offset units.Bytes, block []byte) {
+	if offset == 0 {
+		h.blocks = PartHasher{}
+	}
+	if units.Bytes(len(block)) == h.Size {
+		h.digest = HashObject(block)
+	} else {
+		h.blocks.AddBlock(offset, block)
+	}
+}
+
+// ComputeDigest requires that all blocks were added. An empty object needs none.
+func (h *ObjectHasher) ComputeDigest() Digest {
+	switch {
+	case h.Size == 0:
+		return HashObject(nil)
+	case len(h.blocks.digests) == 0:
+		return h.digest
+	}
+	return CombineParts(h.blocks.digests)
+}
+
 // CombineParts returns the BLAKE3 hash of an object from the HashPart results of all its parts, in offset order.
 // It panics if there are fewer than two parts, because the hash cannot be derived from a single chaining value.
 func CombineParts(parts []Digest) Digest {

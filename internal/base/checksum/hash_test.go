@@ -73,3 +73,16 @@ func BenchmarkHashObject(b *testing.B) {
 		})
 	}
 }
+
+func TestObjectHasherMatchesHashObjectAfterARestart(t *testing.T) {
+	const blockSize = 2048
+	for _, size := range []int{0, 1, blockSize, blockSize + 1, 2 * blockSize, 5*blockSize - 1} {
+		content := generateContent(size)
+		hasher := checksum.ObjectHasher{Size: units.Bytes(size)}
+		hasher.AddBlock(0, make([]byte, min(size, blockSize)))
+		for offset := 0; offset < size; offset += blockSize {
+			hasher.AddBlock(units.Bytes(offset), content[offset:min(offset+blockSize, size)])
+		}
+		require.Equal(t, checksum.HashObject(content), hasher.ComputeDigest(), "size %d", size)
+	}
+}

@@ -122,19 +122,21 @@ func (s *chunkSender) readPack(ctx context.Context, plan chunkPlan, content []by
 }
 
 func (s *chunkSender) readObject(ctx context.Context, entryIndex int, object *store.WholeObject) (err error) {
+	hasher := checksum.ObjectHasher{Size: object.Source.Size}
 	if checker, hasChecksums := s.stores.source.(store.ProviderChecker); hasChecksums {
 		var isChecked bool
-		object.Attributes, isChecked, err = checker.ReadObject(ctx, object.Source, object.Content)
+		object.Attributes, isChecked, err = checker.ReadObject(ctx, object.Source, object.Content, hasher.AddBlock)
 		s.isUnchecked[entryIndex].Store(err == nil && !isChecked)
 	} else {
 		object.Attributes, err = s.stores.source.ReadRange(ctx, object.Source, 0, object.Content)
+		hasher.AddBlock(0, object.Content)
 	}
 	if err != nil {
 		return err
 	}
 	s.tracker.recordAttributes(entryIndex, object.Attributes)
 	object.Attributes.RestoreModTime(&object.Source)
-	object.Checksum = checksum.HashObject(object.Content)
+	object.Checksum = hasher.ComputeDigest()
 	return nil
 }
 

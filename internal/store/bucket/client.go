@@ -130,6 +130,8 @@ type Target struct {
 	IsPrivate bool
 	// Precondition, if not empty, is the only version that may be replaced. Any other gives store.ErrChanged.
 	Precondition store.Version
+	// Checksum is nil, or the result of NewHash for the content of PutObject.
+	Checksum []byte
 }
 
 // FormatConditions returns the If-Match and If-None-Match headers, each "" if it does not apply.

@@ -4,14 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"sync"
 	"time"
-
-	"github.com/hopcopy/hopcopy/internal/base/buffer"
-	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 const (
@@ -25,7 +21,7 @@ var errStalled = errors.New("the server sent and accepted no byte")
 func newHTTPClient(admit func(*http.Request, *attempt) error, clock *serverClock) *http.Client {
 	// With its own DialContext the transport uses HTTP/1.1, so concurrent requests have separate TCP connections.
 	transport := &http.Transport{
-		DialContext: dialServer, TLSHandshakeTimeout: connectTimeout,
+		DialContext: dialServer, DialTLSContext: dialTLSServer, TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: maxRequestCount, IdleConnTimeout: idleTimeout,
 		DisableCompression: true,
 	}
@@ -141,21 +137,4 @@ func (w *watchdog) getLongestWait() time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.longestWait
-}
-
-func dialServer(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return blockConn{conn}, nil
-}
-
-type blockConn struct{ net.Conn }
-
-// ReadFrom sends a request body in larger writes than the 32 KiB of io.Copy.
-func (c blockConn) ReadFrom(body io.Reader) (int64, error) {
-	block := buffer.Get(int(store.BlockBytes))
-	defer block.Release()
-	return io.CopyBuffer(struct{ io.Writer }{c}, body, block.Bytes())
 }

@@ -3,9 +3,11 @@ package bucket
 import (
 	"bytes"
 	"encoding/base64"
+	"fmt"
 	"hash"
 	"io"
 
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -20,16 +22,34 @@ type CheckedContent struct {
 
 // HashContent computes the checksum that the provider of client expects.
 func HashContent(client Client, content []byte) CheckedContent {
-	return hashContentWith(client.NewHash(), content)
+	return Target{}.HashContent(client, content)
 }
 
-func hashContentWith(providerHash hash.Hash, content []byte) CheckedContent {
-	providerHash.Write(content)
-	return CheckedContent{
-		Length: units.Bytes(len(content)), Checksum: providerHash.Sum(nil), NewReader: func() io.ReadSeeker {
-			return bytes.NewReader(content)
-		},
+// HashContent is the function HashContent, unless t has the checksum.
+func (t Target) HashContent(client Client, content []byte) CheckedContent {
+	if t.Checksum == nil {
+		providerHash := client.NewHash()
+		providerHash.Write(content)
+		t.Checksum = providerHash.Sum(nil)
 	}
+	return CheckedContent{
+		Length: units.Bytes(len(content)), Checksum: t.Checksum,
+		NewReader: func() io.ReadSeeker { return bytes.NewReader(content) },
+	}
+}
+
+// verifyObject also returns the provider's checksum, which thus needs no pass over memory of its own.
+func verifyObject(client Client, object *store.WholeObject) (providerChecksum []byte, _ error) {
+	hasher, providerHash := checksum.ObjectHasher{Size: units.Bytes(len(object.Content))}, client.NewHash()
+	err := store.VisitBlocks(object.Content, func(offset units.Bytes, block []byte) error {
+		hasher.AddBlock(offset, block)
+		_, err := providerHash.Write(block)
+		return err
+	})
+	if hasher.Size != object.Source.Size || hasher.ComputeDigest() != object.Checksum {
+		return nil, fmt.Errorf("%q: %w", object.Source.Key, store.ErrCorrupt)
+	}
+	return providerHash.Sum(nil), err
 }
 
 // newPartHash returns the hash function of the content of client.PutPart.

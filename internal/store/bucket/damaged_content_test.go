@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
@@ -35,7 +36,8 @@ func TestMD5MismatchFailsUnlessOtherObjectsShowOpaqueETags(t *testing.T) {
 				}
 			})
 			first := storetest.CollectItems(t, b.store.List(t.Context(), store.KeyRange{}))[0]
-			_, isChecked, err := b.store.(store.ProviderChecker).ReadObject(t.Context(), first, make([]byte, first.Size))
+			_, isChecked, err := b.store.(store.ProviderChecker).ReadObject(t.Context(), first, make([]byte, first.Size),
+				func(units.Bytes, []byte) {})
 			require.False(t, isChecked)
 			if test.hasOpaqueTags {
 				require.NoError(t, err)

@@ -67,9 +67,17 @@ func (r *objectReader) readAttributes(ctx context.Context, object store.Object) 
 
 // ReadObject implements store.ProviderChecker.
 func (r *objectReader) ReadObject(
-	ctx context.Context, object store.Object, content []byte,
+	ctx context.Context, object store.Object, content []byte, consume func(units.Bytes, []byte),
 ) (store.Attributes, bool, error) {
-	return r.readThroughBlock(ctx, object, 0, object.Size, content, nil)
+	return r.readBody(ctx, object, 0, object.Size, func(body io.Reader) error {
+		return store.VisitBlocks(content, func(offset units.Bytes, block []byte) error {
+			_, err := io.ReadFull(body, block)
+			if err == nil {
+				consume(offset, block)
+			}
+			return err
+		})
+	})
 }
 
 // ReadProviderCRC implements store.ProviderChecker.
@@ -97,6 +105,18 @@ func (r *objectReader) ReadBlocks(ctx context.Context, object store.Object, offs
 func (r *objectReader) readThroughBlock(
 	ctx context.Context, object store.Object, offset, length units.Bytes, block []byte, consume func(units.Bytes, []byte),
 ) (attributes store.Attributes, isChecked bool, err error) {
+	return r.readBody(ctx, object, offset, length, func(body io.Reader) error {
+		return store.FillBlocks(offset, length, block, func(block []byte, _ units.Bytes) error {
+			_, err := io.ReadFull(body, block)
+			return err
+		}, consume)
+	})
+}
+
+// readBody downloads a range. consume reads the body of each attempt.
+func (r *objectReader) readBody(
+	ctx context.Context, object store.Object, offset, length units.Bytes, consume func(body io.Reader) error,
+) (attributes store.Attributes, isChecked bool, err error) {
 	if err := object.ValidateRange(offset, int(length)); err != nil {
 		return nil, false, err
 	}
@@ -112,12 +132,7 @@ func (r *objectReader) readThroughBlock(
 		if download.Checksum.IsPresumed && r.tags.skipsComparison() {
 			download.Checksum = ProviderChecksum{}
 		}
-		return check.readBody(download, func(body io.Reader) error {
-			return store.FillBlocks(offset, length, block, func(block []byte, _ units.Bytes) error {
-				_, err := io.ReadFull(body, block)
-				return err
-			}, consume)
-		})
+		return check.readBody(download, consume)
 	}
 	send := func() error { return r.root.client.GetObject(ctx, check.request, readDownload) }
 	err = r.faults.runRequest(object.Key, send, func() error { return r.probeReads(ctx, object.Key) })
@@ -125,7 +140,7 @@ func (r *objectReader) readThroughBlock(
 	if isDirectory && r.root.conventions.HasBareMarkers &&
 		(errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrChanged)) {
 		object.Key = bareKey
-		_, isChecked, err = r.readThroughBlock(ctx, object, offset, length, block, consume)
+		_, isChecked, err = r.readBody(ctx, object, offset, length, consume)
 		return store.Attributes{}, isChecked, err
 	}
 	r.tags.recordMatch(&check)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
-	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -61,6 +60,8 @@ type publication struct {
 	// whole is nil for an upload of several parts. staged is set in a round that publishes whole by a staged write.
 	whole  *store.WholeObject
 	staged *stagedWrite
+	// providerChecksum is Target.Checksum of whole.
+	providerChecksum []byte
 	// shared is nil for a whole object.
 	shared *Upload
 	// needsClaim is the result of writer.needsClaim. previous is read in each round that follows a failed write.
@@ -120,14 +121,13 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 		key := object.Source.Key
 		result := &results[index]
 		result.Err = w.root.CheckObject(object.Source)
-		if result.Err == nil &&
-			(units.Bytes(len(object.Content)) != object.Source.Size || checksum.HashObject(object.Content) != object.Checksum) {
-			result.Err = fmt.Errorf("%q: %w", key, store.ErrCorrupt)
-		}
 		p := &publication{
 			key: key, result: result, whole: &objects[index], guard: object.Guard, digest: object.Checksum,
 			source: object.Source, keepsExisting: object.KeepsExisting, replaceableVersion: object.ReplaceableVersion,
 			needsClaim: w.needsClaim(key),
+		}
+		if result.Err == nil {
+			p.providerChecksum, result.Err = verifyObject(w.root.client, p.whole)
 		}
 		publications[index] = p
 		p.write = func(ctx context.Context, precondition store.Version) (store.Version, error) {
@@ -158,7 +158,7 @@ func (w *writer) writeObject(ctx context.Context, p *publication, precondition s
 		return p.staged.completeUpload(ctx, w.root.client, precondition)
 	}
 	target := w.root.buildObjectTarget(w.jobID, p.whole)
-	target.Precondition = precondition
+	target.Precondition, target.Checksum = precondition, p.providerChecksum
 	if p.needsClaim {
 		// A plain write cannot be revoked, so a second one could deliver the object twice.
 		ctx = withWriteGuard(ctx, func(ctx context.Context) error {

@@ -146,7 +146,7 @@ func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consu
 func (c *client) NewHash() hash.Hash { return md5.New() }
 
 func (c *client) PutObject(ctx context.Context, target bucket.Target, content []byte) (store.Version, error) {
-	checked := bucket.HashContent(c, content)
+	checked := target.HashContent(c, content)
 	settings := c.requester.GetSettings(target)
 	put := func(ctx context.Context, precondition store.Version) (bucket.WriteResponse, error) {
 		body := streaming.NopCloser(checked.NewReader())

@@ -33,7 +33,7 @@ type client struct {
 	httpClient           *http.Client
 	endpoint, bucketName string
 	requester            *bucket.Requester
-	writeOptions         []googleapi.CallOption
+	composeOptions       []googleapi.CallOption
 	// softDeleteRetention and hasUniformAccess, which means that objects have no ACL, are set by LocateBucket.
 	softDeleteRetention time.Duration
 	hasUniformAccess    bool
@@ -250,24 +250,7 @@ func (c *client) convertTarget(target bucket.Target) *storage.Object {
 func (c *client) NewHash() hash.Hash { return checksum.CRC32C.NewHash() }
 
 func (c *client) PutObject(ctx context.Context, target bucket.Target, content []byte) (store.Version, error) {
-	return c.insertObject(ctx, target, bucket.HashContent(c, content))
-}
-
-func (c *client) insertObject(ctx context.Context, target bucket.Target, content bucket.CheckedContent,
-) (store.Version, error) {
-	description := c.convertTarget(target)
-	description.Crc32c = content.FormatChecksum()
-	insert := func(ctx context.Context, precondition store.Version) (bucket.WriteResponse, error) {
-		// A chunk size of 0 sends one request, without a copy of content.
-		call := c.api.Objects.Insert(c.bucketName, description).Fields(objectFields).
-			Media(content.NewReader(), googleapi.ChunkSize(0), googleapi.ContentType(description.ContentType))
-		if precondition != "" {
-			call.IfGenerationMatch(parseGeneration(precondition))
-		}
-		object, err := call.Context(ctx).Do(c.writeOptions...)
-		return describeWrite(object, content.Checksum), err
-	}
-	return c.requester.SendWrite(ctx, content.DescribeWrite(target.Name), target.Precondition, insert)
+	return c.insertObject(ctx, target, target.HashContent(c, content))
 }
 
 func (c *client) DeleteObject(ctx context.Context, name string, precondition store.Version) error {

@@ -127,7 +127,7 @@ func (c *client) composeObject(ctx context.Context, target bucket.Target, source
 		if precondition != "" {
 			call.IfGenerationMatch(parseGeneration(precondition))
 		}
-		object, err := call.Context(ctx).Do(c.writeOptions...)
+		object, err := call.Context(ctx).Do(c.composeOptions...)
 		response := describeWrite(object, bucket.DecodeChecksum(request.Destination.Crc32c))
 		if mismatch := response.ValidateChecksum(); err == nil && len(response.Checksum) > 0 && mismatch != nil {
 			// The same sources would give the same content again.

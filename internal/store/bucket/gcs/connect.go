@@ -142,7 +142,7 @@ func newClient(ctx context.Context, bucketName string, initial store.Credential,
 	settings := requester.GetSettings(bucket.Target{})
 	c.httpClient.Transport = authorizingTransport{c.httpClient.Transport, settings.BillingProject}
 	if settings.EncryptionKey != "" {
-		c.writeOptions = append(c.writeOptions, googleapi.QueryParameter("kmsKeyName", settings.EncryptionKey))
+		c.composeOptions = append(c.composeOptions, googleapi.QueryParameter("kmsKeyName", settings.EncryptionKey))
 	}
 	c.api, err = storage.NewService(ctx, option.WithHTTPClient(c.httpClient),
 		option.WithEndpoint(c.endpoint+"/storage/v1/"))

@@ -252,7 +252,7 @@ func parseModTime(header http.Header) (*time.Time, error) {
 func (c *client) NewHash() hash.Hash { return checksum.CRC32C.NewHash() }
 
 func (c *client) PutObject(ctx context.Context, target bucket.Target, content []byte) (store.Version, error) {
-	return c.putContent(ctx, target, bucket.HashContent(c, content), c.formatSettings(target))
+	return c.putContent(ctx, target, target.HashContent(c, content), c.formatSettings(target))
 }
 
 func (c *client) putContent(ctx context.Context, target bucket.Target, content bucket.CheckedContent,
