@@ -68,12 +68,11 @@ func runText(t *testing.T, text string, coverage *Coverage) *oracle.Violation {
 }
 
 // shrinkFailure returns a shorter history that violates the same rule, and its violation.
-func shrinkFailure(t *testing.T, text string, violation *oracle.Violation, knownBugs []knownBug,
-) (string, *oracle.Violation) {
+func shrinkFailure(t *testing.T, text string, violation *oracle.Violation) (string, *oracle.Violation) {
 	shrunk := history.Shrink(text, func(candidate string) bool {
 		for range attemptCount {
 			found := runText(t, candidate, &Coverage{})
-			if found != nil && found.Rule == violation.Rule && findKnownBug(knownBugs, candidate, found) == "" {
+			if found != nil && found.Rule == violation.Rule {
 				violation = found
 				return true
 			}
@@ -91,7 +90,6 @@ func TestGeneratedHistories(t *testing.T) {
 	}
 	seeds, err := harness.ParseSeeds(seedsText)
 	require.NoError(t, err)
-	knownBugs := readKnownBugs(t)
 	var coverage Coverage
 	var nextIndex, failureCount atomic.Int64
 	var workers sync.WaitGroup
@@ -103,12 +101,8 @@ func TestGeneratedHistories(t *testing.T) {
 				if violation == nil {
 					continue
 				}
-				if name := findKnownBug(knownBugs, text, violation); name != "" {
-					t.Logf("seed %d has the known bug %s", seeds[index], name)
-					continue
-				}
 				if violation.Rule != RuleStoppedClock && failureCount.Add(1) <= *maxShrunkCount {
-					text, violation = shrinkFailure(t, text, violation, knownBugs)
+					text, violation = shrinkFailure(t, text, violation)
 				}
 				t.Errorf("seed %d: %v\n%s", seeds[index], violation, text)
 			}
