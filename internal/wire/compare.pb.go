@@ -628,7 +628,7 @@ type InspectedObject struct {
 	HasOtherMode bool `protobuf:"varint,6,opt,name=has_other_mode,json=hasOtherMode,proto3" json:"has_other_mode,omitempty"`
 	// Set only for a check_only request.
 	Failure string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
-	// Between buckets: the object's store.Attributes.ComputeHash. With has_source_version, it is that of the receipt.
+	// Between buckets: the object's store.Attributes.ComputeHash. With has_source_version or if consumed, the receipt's.
 	AttributesHash uint64 `protobuf:"fixed64,9,opt,name=attributes_hash,json=attributesHash,proto3" json:"attributes_hash,omitempty"`
 	// Those of its attributes that the source may lack although the copy is right.
 	OptionalAttributes map[string][]byte `protobuf:"bytes,12,rep,name=optional_attributes,json=optionalAttributes,proto3" json:"optional_attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

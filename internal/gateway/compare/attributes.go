@@ -18,10 +18,10 @@ func (i *inspection) hashAttributes(ctx context.Context) error {
 	_, hasProvider := i.destination.(store.ProviderChecker)
 	// Some servers do not keep the attributes of a directory marker, so a difference is no sign of another writer.
 	isUnrecordedMarker := i.stored.Key == "" && strings.HasSuffix(i.entry.Key, "/")
-	if i.result.HasSourceVersion {
+	if i.result.HasSourceVersion || i.copy == decision.CopyConsumed {
 		i.result.AttributesHash = i.stored.AttributesHash
 		return nil
-	} else if !hasProvider || i.entry.Mode != 0 || i.copy == decision.CopyConsumed || isUnrecordedMarker {
+	} else if !hasProvider || i.entry.Mode != 0 || isUnrecordedMarker {
 		return nil
 	}
 	attributes, err := i.destination.ReadRange(ctx, i.object, 0, nil)

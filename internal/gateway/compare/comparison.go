@@ -106,7 +106,8 @@ func (c *comparison) compareContent(inspected inspectedCopy) (decision.Content, 
 		return decision.ContentUnknown, err
 	}
 	isEqual := inspected.IsArchivedCopy || slices.Equal(inspected.Checksum, digest[:])
-	if isEqual && inspected.AttributesHash != 0 && !inspected.HasSourceVersion {
+	isFromReceipt := inspected.HasSourceVersion || decision.Copy(inspected.Copy) == decision.CopyConsumed
+	if isEqual && inspected.AttributesHash != 0 && !isFromReceipt {
 		attributes, err := c.getAttributes()
 		if err != nil {
 			return decision.ContentUnknown, err
