@@ -86,6 +86,9 @@ func (r *jobReport) printReport(jobID, destination, format string) error {
 	} else if err != nil {
 		return err
 	}
+	if r.job.GetSpec().GetVerification() != nil {
+		return r.printVerificationReport(destination, format)
+	}
 	indexes, err := r.selectDestinations(destination)
 	if err != nil {
 		return wrapExitCode(exitUsage, err)
@@ -114,6 +117,17 @@ func (r *jobReport) printReport(jobID, destination, format string) error {
 		r.job = report.HideOtherDestinations(r.job, indexes)
 	}
 	return r.printFormat(format)
+}
+
+func (r *jobReport) printVerificationReport(destination, format string) error {
+	switch {
+	case destination != "" || r.addsProviderChecksums || format != "text" && format != "bill":
+		return wrapExitCode(exitUsage,
+			fmt.Errorf("job %s is a verification, whose report takes only --json and --format bill", r.job.GetId()))
+	case format == "bill":
+		return r.printFormat(format)
+	}
+	return r.printFindings(r.command, r.job)
 }
 
 // fetchJob ends its session before any output, so a temporary cluster stops even if the reader closes the pipe.

@@ -101,6 +101,10 @@ func (c clusterConnection) showProgress(ctx context.Context, stderr io.Writer, j
 
 // describeTotals fits on an 80-column line.
 func describeTotals(job *hopcopyv1.Job) string {
+	if progress := job.GetVerification(); progress != nil && job.GetState() == hopcopyv1.JobState_JOB_STATE_RUNNING {
+		return fmt.Sprintf("verifying: %v of %v, spent %s",
+			units.Bytes(progress.GetBytesChecked()), units.Bytes(job.GetBytesTotal()), render.FormatSpend(job))
+	}
 	return fmt.Sprintf(
 		"%s: %s, %v, spent %s",
 		job.GetState().

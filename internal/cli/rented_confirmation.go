@@ -38,8 +38,10 @@ func (o *globalOptions) confirmRental(command *cobra.Command, unfinished *hopcop
 	if unfinished != nil {
 		fmt.Fprintf(output, "This continues job %s, which has spent %v.\n", unfinished.GetId(),
 			units.Money(unfinished.GetSpentNanodollars()))
-	} else if err := o.printSampleQuote(command.Context(), output, request); err != nil {
-		return err
+	} else if request.Spec.GetVerification() == nil {
+		if err := o.printSampleQuote(command.Context(), output, request); err != nil {
+			return err
+		}
 	}
 	limit := "the full listing's quote plus its reserve"
 	if request.MaxCost != nil {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/cli/render"
 	"github.com/hopcopy/hopcopy/internal/cli/report"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -24,6 +24,8 @@ type verifyDocument struct {
 	Nested []nestedDocument `json:"nested_deliveries,omitempty"`
 	// Notices holds the first maxNoticeCount results that are neither problems nor plainly verified.
 	Notices []problemDocument `json:"notices,omitempty"`
+	// Job is set if gateways have run the verification.
+	Job *render.JobDocument `json:"job,omitempty"`
 }
 
 // nestedDocument describes a subdirectory that was the destination of other jobs.
@@ -46,20 +48,30 @@ type problemDocument struct {
 
 func newVerifyCommand(options *globalOptions) *cobra.Command {
 	var scope receipt.Scope
+	var maxCost moneyFlag
+	var detach bool
 	command := &cobra.Command{
 		Use:   "verify DESTINATION",
 		Short: "Read a copy again and check it against its receipts",
 		Long: "Read every object of a copy and check it against the receipts in the copy's .hopcopy directory.\n" +
 			"Subdirectories that were the destinations of other jobs are checked against their own receipts.\n" +
 			"DESTINATION is REGION=PATH, REGION=URL, a path, a URL or REMOTE:BUCKET/PREFIX.\n" +
-			"Neither a cluster nor the source is needed.\n" +
+			"The source is not needed. With --max-cost, a job reads the copy on VMs in its region, and the same command\n" +
+			"resumes that job. Otherwise this machine reads it, and needs no cluster.\n" +
 			"The exit code is 1 if an object is missing, altered or unreadable, if metadata is corrupt,\n" +
 			"or if the last job has not completed.\n" +
 			"The next cp sends a missing or corrupt object again. It keeps one that was edited, unless it has\n" +
 			"--existing replace.",
-		Example: "  hopcopy verify /mnt/a\n  hopcopy verify gcp:europe-west1=gs://partner/run42 --sample 1% --json",
-		Args:    requireArguments(1, 1),
+		Example: "  hopcopy verify /mnt/a\n  hopcopy verify gcp:europe-west1=gs://partner/run42 --sample 1% --json\n" +
+			"  hopcopy verify gcp:europe-west1=gs://partner/run42 --max-cost 50",
+		Args: requireArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if maxCost.nanodollars != nil {
+				return options.runVerificationJob(command, arguments[0], scope, maxCost, detach)
+			}
+			if detach {
+				return wrapExitCode(exitUsage, errors.New("--detach needs --max-cost"))
+			}
 			location, target, err := options.openLocation(command.Context(), arguments[0])
 			if err != nil {
 				return wrapExitCode(exitUsage, err)
@@ -71,40 +83,50 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 				return fmt.Errorf("%s: %w", location.GetUrl(), err)
 			}
 			tree.Ancestors = options.listAncestors(location)
-			printVerification := printVerificationText
-			if options.json {
-				printVerification = printVerificationJSON
-			}
-			document, err := printVerification(
-				command.OutOrStdout(),
-				func(emit func(problemDocument) error) (verifyDocument, error) {
-					return findProblems(command.Context(), tree, scope, backend.CountReaders(location.GetUrl()), emit)
-				},
-			)
-			if err == nil {
-				err = document.convertToError()
-			}
-			if err != nil {
-				return fmt.Errorf("%s: %w", location.GetUrl(), err)
-			}
-			return nil
+			return options.printVerification(command, location, nil,
+				func(report func(receipt.Result) error) (receipt.Summary, []receipt.NestedSummary, error) {
+					return tree.Verify(command.Context(), scope, backend.CountReaders(location.GetUrl()), report)
+				})
 		},
 	}
 	addScopeFlags(command, &scope)
+	command.Flags().Var(&maxCost, "max-cost", "verify as a job, on VMs in the copy's region, for at most this many US dollars")
+	command.Flags().BoolVar(&detach, "detach", false, "with --max-cost, submit the job to a running cluster and return")
+	command.Flags().BoolP("yes", "y", false, "rent VMs without asking first")
 	return command
 }
 
-func findProblems(
-	ctx context.Context, tree *receipt.Tree, scope receipt.Scope, readerCount int, emit func(problemDocument) error,
-) (verifyDocument, error) {
-	root, nested, err := tree.Verify(ctx, scope, readerCount, func(result receipt.Result) error {
-		switch result.Status {
-		case receipt.StatusVerified, receipt.StatusConsumed, receipt.StatusNotSampled, receipt.StatusSuperseded:
-			return nil
-		}
-		return emit(problemDocument{report.NewKey(result.Key), result.Status, result.Cause})
+// printVerification prints the results of readResults, and fails unless the copy is complete. job may be nil.
+func (o *globalOptions) printVerification(command *cobra.Command, location *hopcopyv1.Location, job *hopcopyv1.Job,
+	readResults func(report func(receipt.Result) error) (receipt.Summary, []receipt.NestedSummary, error),
+) error {
+	printDocument := printVerificationText
+	if o.json {
+		printDocument = printVerificationJSON
+	}
+	document, err := printDocument(command.OutOrStdout(), func(emit func(problemDocument) error) (verifyDocument, error) {
+		root, nested, err := readResults(func(result receipt.Result) error {
+			if result.Status.IsRoutine() {
+				return nil
+			}
+			return emit(problemDocument{report.NewKey(result.Key), result.Status, result.Cause})
+		})
+		return buildVerifyDocument(job, root, nested), err
 	})
+	if err == nil {
+		err = document.convertToError()
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", location.GetUrl(), err)
+	}
+	return nil
+}
+
+func buildVerifyDocument(job *hopcopyv1.Job, root receipt.Summary, nested []receipt.NestedSummary) verifyDocument {
 	document := verifyDocument{Complete: root.IsComplete(), Summary: root}
+	if job != nil {
+		document.Job = new(render.BuildJobDocument(job))
+	}
 	for _, summary := range nested {
 		document.Complete = document.Complete && summary.IsComplete()
 		document.Nested = append(
@@ -112,7 +134,7 @@ func findProblems(
 			nestedDocument{report.NewKey(summary.Prefix), summary.IsComplete(), summary},
 		)
 	}
-	return document, err
+	return document
 }
 
 func printVerificationJSON(output io.Writer, verify verifyFunc) (document verifyDocument, err error) {

@@ -13,9 +13,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/cli/render"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/plan/quote"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/store/local"
@@ -37,7 +39,7 @@ func addScopeFlags(command *cobra.Command, scope *receipt.Scope) {
 
 // prepareVerification finds the deliveries in and below location, and prints what a full read of a bucket costs.
 func (o *globalOptions) prepareVerification(command *cobra.Command, location *hopcopyv1.Location, target store.Store,
-) (*receipt.Tree, error) {
+) (*receipt.LocalTree, error) {
 	if path, isDirectory := storeurl.GetDirectory(location.GetUrl()); isDirectory {
 		if _, err := os.Stat(path); err != nil {
 			return nil, errors.Unwrap(err)
@@ -50,23 +52,17 @@ func (o *globalOptions) prepareVerification(command *cobra.Command, location *ho
 		command.Context(),
 		target,
 		func(ctx context.Context, prefix string) (store.Store, error) {
-			nested := proto.CloneOf(location)
-			nested.Url = strings.TrimSuffix(location.GetUrl(), "/") + "/" + strings.TrimSuffix(prefix, "/")
-			opened, err := o.getRemotes().OpenStore(ctx, nested, nested.GetRegion())
-			if err == nil {
-				backend.ProbeListingOrder(ctx, opened, nested.GetUrl(), nested.GetEndpoint())
-			}
-			return opened, err
+			return o.openRelative(ctx, location, strings.TrimSuffix(location.GetUrl(), "/")+"/"+strings.TrimSuffix(prefix, "/"))
 		},
 	)
 	if err != nil {
 		return nil, err
 	}
-	return tree, o.printReadCost(command, location, target, tree)
+	return tree, o.printReadCost(command, location, tree)
 }
 
 // listAncestors returns the directories above location, after it resolves symbolic links. It opens none of them.
-func (o *globalOptions) listAncestors(location *hopcopyv1.Location) (ancestors []receipt.Ancestor) {
+func (o *globalOptions) listAncestors(location *hopcopyv1.Location) []receipt.Ancestor {
 	rootURL := location.GetUrl()
 	if path, isDirectory := storeurl.GetDirectory(rootURL); isDirectory {
 		var err error
@@ -74,24 +70,23 @@ func (o *globalOptions) listAncestors(location *hopcopyv1.Location) (ancestors [
 			return nil
 		}
 	}
-	for _, url := range storeurl.ListAncestors(rootURL) {
-		rootPrefix, _ := storeurl.CutLocation(url, rootURL)
-		open := func(ctx context.Context) (store.Store, error) {
-			ancestor := proto.CloneOf(location)
-			ancestor.Url = url
-			opened, err := o.getRemotes().OpenStore(ctx, ancestor, ancestor.GetRegion())
-			if err == nil {
-				backend.ProbeListingOrder(ctx, opened, url, ancestor.GetEndpoint())
-			}
-			return opened, err
-		}
-		ancestors = append(ancestors, receipt.Ancestor{RootPrefix: rootPrefix, Open: open})
+	return receipt.ListAncestors(rootURL,
+		func(ctx context.Context, url string) (store.Store, error) { return o.openRelative(ctx, location, url) })
+}
+
+// openRelative opens url, which is above or below location, with the access of location.
+func (o *globalOptions) openRelative(ctx context.Context, location *hopcopyv1.Location, url string) (store.Store, error) {
+	relative := proto.CloneOf(location)
+	relative.Url = url
+	opened, err := o.getRemotes().OpenStore(ctx, relative, relative.GetRegion())
+	if err == nil {
+		backend.ProbeListingOrder(ctx, opened, url, relative.GetEndpoint())
 	}
-	return ancestors
+	return opened, err
 }
 
 func (o *profileOptions) printReadCost(
-	command *cobra.Command, location *hopcopyv1.Location, target store.Store, tree *receipt.Tree,
+	command *cobra.Command, location *hopcopyv1.Location, tree *receipt.LocalTree,
 ) error {
 	network, err := o.loadUnscaledProfile()
 	if err != nil {
@@ -105,17 +100,17 @@ func (o *profileOptions) printReadCost(
 			return err
 		}
 	}
-	volume, err := tree.MeasureVolume(command.Context())
-	if err != nil || volume.ObjectCount == 0 {
+	state, err := tree.MeasureVolume(command.Context())
+	total := state.GetTotal()
+	if err != nil || total.GetObjectCount() == 0 {
 		return err
 	}
-	// The verification reports an object that cannot be read.
-	largest, _ := target.Stat(command.Context(), volume.Largest.Key)
-	readCount := 2 * volume.ObjectCount
-	cost := region.ComputeStoreCost(readCount, 0, volume.Bytes) +
-		largest.Class.ComputeRetrievalFee(readCount, volume.Bytes)
+	size := units.Bytes(total.ByteCount)
+	cost := quote.Verification{
+		ObjectCount: total.ObjectCount, RangeCount: total.RangeCount, Size: size, RetrievalFee: units.Money(state.RetrievalFee),
+	}.ComputeStoreCost(region)
 	fmt.Fprintf(command.ErrOrStderr(), "A full read of %s (%v) costs about %v within %s, and %v from outside.\n",
-		render.FormatObjectCount(volume.ObjectCount), volume.Bytes, cost, region.Name,
-		cost+network.HighestPrice(region.Name).ComputeCost(volume.Bytes))
+		render.FormatObjectCount(total.ObjectCount), size, cost, region.Name,
+		cost+network.HighestPrice(region.Name).ComputeCost(size))
 	return nil
 }

@@ -159,6 +159,8 @@ func (g *gateway) prepareTask(task *wire.Task) (func() (*wire.TaskResult, error)
 				units.Bytes(assigned.assignment.GetChunkBytes()))
 			return &wire.TaskResult{Measurement: measurement}, err
 		}, nil
+	case task.GetVerify() != nil && assigned.getVerifier != nil:
+		return func() (*wire.TaskResult, error) { return assigned.runVerifyTask(g.ctx, task) }, nil
 	case task.GetSegment() != nil && assigned.source != nil:
 		transfer := assigned.source.AcceptSegment(task.GetPass(), task.GetSegment())
 		return func() (*wire.TaskResult, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/gateway/destination"
 	"github.com/hopcopy/hopcopy/internal/gateway/probe"
 	"github.com/hopcopy/hopcopy/internal/gateway/source"
+	"github.com/hopcopy/hopcopy/internal/job/verification"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -41,6 +42,8 @@ type roles struct {
 	// destinations holds those of the gateway's region, by destination index.
 	destinations map[int]*destination.Destination
 	stores       *storeOpener
+	// getVerifier is nil unless the job is a verification.
+	getVerifier func() (*verification.Verifier, error)
 }
 
 // startRoles starts the overlay node and the roles that assignment gives to the gateway's region.
@@ -54,7 +57,9 @@ func (g *gateway) startRoles(assignment *wire.Assignment) (_ *roles, err error) 
 	}}
 	overlayBytes := bufferBytes
 	var key *chunk.Key
-	if len(assignment.GetJobKey()) > 0 && spec.GetProbe() == nil {
+	if spec.GetVerification() != nil {
+		r.getVerifier = r.stores.prepareVerifier()
+	} else if len(assignment.GetJobKey()) > 0 && spec.GetProbe() == nil {
 		if key, err = chunk.NewKey(assignment.GetJobKey()); err != nil {
 			return nil, err
 		}

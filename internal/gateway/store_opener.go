@@ -142,7 +142,7 @@ func (o *storeOpener) openRelatedStore(
 	return o.config.OpenStore(ctx, url, options)
 }
 
-func (o *storeOpener) registerStore(opened store.Store) {
+func (o *storeOpener) registerStore(opened io.Closer) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.opened = append(o.opened, opened)
@@ -187,7 +187,8 @@ func (o *storeOpener) buildStoreOptions(location *hopcopyv1.Location) store.Opti
 	spec := o.assignment.GetSpec()
 	options := remote.ExtractOptions(location)
 	options.Region = o.config.Launch.GetRegion()
-	options.IsSource = location == spec.GetSource() && o.assignment.GetHasSourceRevisions()
+	options.IsSource = location == spec.GetSource() && o.assignment.GetHasSourceRevisions() &&
+		spec.GetVerification() == nil
 	options.FollowsLinks = location == spec.GetSource() && spec.GetSelection().GetCopyLinks()
 	options.OutageTimeout = units.ConvertSeconds(spec.GetRetryForSeconds())
 	options.DeletesObjects = spec.GetSelection().GetDeleteRemoved()

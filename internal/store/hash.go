@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/hopcopy/hopcopy/internal/base/buffer"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
@@ -25,11 +27,19 @@ func HashObject(ctx context.Context, source RangeReader, object Object) (checksu
 type Hasher struct {
 	source    RangeReader
 	readSlots chan struct{}
+	// memory is nil unless LimitMemory has set it.
+	memory *semaphore.Weighted
 }
 
 // NewHasher returns a hasher that holds at most readerCount ranges in memory.
 func NewHasher(source RangeReader, readerCount int) Hasher {
-	return Hasher{source, make(chan struct{}, readerCount)}
+	return Hasher{source: source, readSlots: make(chan struct{}, readerCount)}
+}
+
+// LimitMemory returns a hasher whose ranges together have at most limit bytes, or are one range.
+func (h Hasher) LimitMemory(limit units.Bytes) Hasher {
+	h.memory = semaphore.NewWeighted(int64(max(limit, HashRangeBytes)))
+	return h
 }
 
 // HashObject is the function HashObject within the hasher's limit.
@@ -51,7 +61,14 @@ func (h Hasher) HashObject(ctx context.Context, object Object) (checksum.Digest,
 func (h Hasher) hashRange(ctx context.Context, object Object, offset units.Bytes) (checksum.Digest, error) {
 	h.readSlots <- struct{}{}
 	defer func() { <-h.readSlots }()
-	pooled := buffer.Get(int(min(HashRangeBytes, object.Size-offset)))
+	size := min(HashRangeBytes, object.Size-offset)
+	if h.memory != nil {
+		if err := h.memory.Acquire(ctx, int64(size)); err != nil {
+			return checksum.Digest{}, err
+		}
+		defer h.memory.Release(int64(size))
+	}
+	pooled := buffer.Get(int(size))
 	defer pooled.Release()
 	content := pooled.Bytes()
 	if _, err := h.source.ReadRange(ctx, object, offset, content); err != nil {

@@ -1352,6 +1352,7 @@ type Task struct {
 	//	*Task_Segment
 	//	*Task_Finish
 	//	*Task_Probe
+	//	*Task_Verify
 	Kind          isTask_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1444,6 +1445,15 @@ func (x *Task) GetProbe() *ProbeTask {
 	return nil
 }
 
+func (x *Task) GetVerify() *VerifyTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Verify); ok {
+			return x.Verify
+		}
+	}
+	return nil
+}
+
 type isTask_Kind interface {
 	isTask_Kind()
 }
@@ -1464,6 +1474,10 @@ type Task_Probe struct {
 	Probe *ProbeTask `protobuf:"bytes,6,opt,name=probe,proto3,oneof"`
 }
 
+type Task_Verify struct {
+	Verify *VerifyTask `protobuf:"bytes,21,opt,name=verify,proto3,oneof"`
+}
+
 func (*Task_List) isTask_Kind() {}
 
 func (*Task_Segment) isTask_Kind() {}
@@ -1471,6 +1485,8 @@ func (*Task_Segment) isTask_Kind() {}
 func (*Task_Finish) isTask_Kind() {}
 
 func (*Task_Probe) isTask_Kind() {}
+
+func (*Task_Verify) isTask_Kind() {}
 
 // A Pass is one listing of the source. A job starts another when manifests, receipts or staged parts are lost.
 type Pass struct {
@@ -2936,6 +2952,7 @@ type TaskResult struct {
 	RecountedObjects int64 `protobuf:"varint,371,opt,name=recounted_objects,json=recountedObjects,proto3" json:"recounted_objects,omitempty"`
 	// With DONE: the task was part of a scan that continues.
 	Scan          *ScanProgress `protobuf:"bytes,400,opt,name=scan,proto3" json:"scan,omitempty"`
+	Verify        *VerifyResult `protobuf:"bytes,401,opt,name=verify,proto3" json:"verify,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3148,6 +3165,13 @@ func (x *TaskResult) GetRecountedObjects() int64 {
 func (x *TaskResult) GetScan() *ScanProgress {
 	if x != nil {
 		return x.Scan
+	}
+	return nil
+}
+
+func (x *TaskResult) GetVerify() *VerifyResult {
+	if x != nil {
+		return x.Verify
 	}
 	return nil
 }
@@ -3978,14 +4002,15 @@ const file_wire_control_proto_rawDesc = "" +
 	"\rcapacity_gbps\x18\t \x01(\x01R\fcapacityGbps\"&\n" +
 	"\n" +
 	"RegionPath\x12\x18\n" +
-	"\aregions\x18\x01 \x03(\tR\aregions\"\x86\x02\n" +
+	"\aregions\x18\x01 \x03(\tR\aregions\"\xb8\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04pass\x18\x02 \x01(\v2\x10.hopcopy.v1.PassR\x04pass\x12*\n" +
 	"\x04list\x18\x03 \x01(\v2\x14.hopcopy.v1.ListTaskH\x00R\x04list\x123\n" +
 	"\asegment\x18\x04 \x01(\v2\x17.hopcopy.v1.SegmentTaskH\x00R\asegment\x120\n" +
 	"\x06finish\x18\x05 \x01(\v2\x16.hopcopy.v1.FinishTaskH\x00R\x06finish\x12-\n" +
-	"\x05probe\x18\x06 \x01(\v2\x15.hopcopy.v1.ProbeTaskH\x00R\x05probeB\x06\n" +
+	"\x05probe\x18\x06 \x01(\v2\x15.hopcopy.v1.ProbeTaskH\x00R\x05probe\x120\n" +
+	"\x06verify\x18\x15 \x01(\v2\x16.hopcopy.v1.VerifyTaskH\x00R\x06verifyB\x06\n" +
 	"\x04kind\"\x87\x01\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12(\n" +
@@ -4133,7 +4158,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0erecounted_pass\x18\x18 \x01(\rR\rrecountedPass\x12)\n" +
 	"\x04scan\x18\x90\x03 \x01(\v2\x14.hopcopy.v1.ScanTaskR\x04scan\":\n" +
 	"\tProbeTask\x12-\n" +
-	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\x86\n" +
+	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xb9\n" +
 	"\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
@@ -4163,7 +4188,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0ehas_taken_name\x18\x8a\x02 \x01(\bR\fhasTakenName\x12%\n" +
 	"\x0ehas_freed_name\x18\x83\x03 \x01(\bR\fhasFreedName\x12,\n" +
 	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjects\x12-\n" +
-	"\x04scan\x18\x90\x03 \x01(\v2\x18.hopcopy.v1.ScanProgressR\x04scanJ\x04\b]\x10^\"\xfe\v\n" +
+	"\x04scan\x18\x90\x03 \x01(\v2\x18.hopcopy.v1.ScanProgressR\x04scan\x121\n" +
+	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\xfe\v\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -4314,21 +4340,23 @@ var file_wire_control_proto_goTypes = []any{
 	(*v1.JobSpec)(nil),         // 37: hopcopy.v1.JobSpec
 	(*v1.Route)(nil),           // 38: hopcopy.v1.Route
 	(*v1.Link)(nil),            // 39: hopcopy.v1.Link
-	(*PrivateMasks)(nil),       // 40: hopcopy.v1.PrivateMasks
-	(*ListCheckpoint)(nil),     // 41: hopcopy.v1.ListCheckpoint
-	(*KeyRange)(nil),           // 42: hopcopy.v1.KeyRange
-	(*Volume)(nil),             // 43: hopcopy.v1.Volume
-	(*ReuseTerms)(nil),         // 44: hopcopy.v1.ReuseTerms
-	(*v1.ObjectFailure)(nil),   // 45: hopcopy.v1.ObjectFailure
-	(*v1.Omissions)(nil),       // 46: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),    // 47: hopcopy.v1.ObjectCounts
-	(*ScanTask)(nil),           // 48: hopcopy.v1.ScanTask
-	(*v1.LinkProbe)(nil),       // 49: hopcopy.v1.LinkProbe
-	(*v1.ContentSample)(nil),   // 50: hopcopy.v1.ContentSample
-	(*v1.LinkMeasurement)(nil), // 51: hopcopy.v1.LinkMeasurement
-	(*v1.SelectionReport)(nil), // 52: hopcopy.v1.SelectionReport
-	(*ScanProgress)(nil),       // 53: hopcopy.v1.ScanProgress
-	(*emptypb.Empty)(nil),      // 54: google.protobuf.Empty
+	(*VerifyTask)(nil),         // 40: hopcopy.v1.VerifyTask
+	(*PrivateMasks)(nil),       // 41: hopcopy.v1.PrivateMasks
+	(*ListCheckpoint)(nil),     // 42: hopcopy.v1.ListCheckpoint
+	(*KeyRange)(nil),           // 43: hopcopy.v1.KeyRange
+	(*Volume)(nil),             // 44: hopcopy.v1.Volume
+	(*ReuseTerms)(nil),         // 45: hopcopy.v1.ReuseTerms
+	(*v1.ObjectFailure)(nil),   // 46: hopcopy.v1.ObjectFailure
+	(*v1.Omissions)(nil),       // 47: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),    // 48: hopcopy.v1.ObjectCounts
+	(*ScanTask)(nil),           // 49: hopcopy.v1.ScanTask
+	(*v1.LinkProbe)(nil),       // 50: hopcopy.v1.LinkProbe
+	(*v1.ContentSample)(nil),   // 51: hopcopy.v1.ContentSample
+	(*v1.LinkMeasurement)(nil), // 52: hopcopy.v1.LinkMeasurement
+	(*v1.SelectionReport)(nil), // 53: hopcopy.v1.SelectionReport
+	(*ScanProgress)(nil),       // 54: hopcopy.v1.ScanProgress
+	(*VerifyResult)(nil),       // 55: hopcopy.v1.VerifyResult
+	(*emptypb.Empty)(nil),      // 56: google.protobuf.Empty
 }
 var file_wire_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -4354,65 +4382,67 @@ var file_wire_control_proto_depIdxs = []int32{
 	25, // 20: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
 	26, // 21: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
 	27, // 22: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
-	40, // 23: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
-	14, // 24: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
-	41, // 25: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	42, // 26: hopcopy.v1.ListTask.keys:type_name -> hopcopy.v1.KeyRange
-	17, // 27: hopcopy.v1.ListTask.split_terms:type_name -> hopcopy.v1.SplitTerms
-	43, // 28: hopcopy.v1.ListTask.other_work:type_name -> hopcopy.v1.Volume
-	44, // 29: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
-	43, // 30: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
-	42, // 31: hopcopy.v1.ShardSummary.keys:type_name -> hopcopy.v1.KeyRange
-	41, // 32: hopcopy.v1.ShardSummary.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	20, // 33: hopcopy.v1.ShardSplit.points:type_name -> hopcopy.v1.SplitPoint
-	19, // 34: hopcopy.v1.ListBatch.split:type_name -> hopcopy.v1.ShardSplit
-	22, // 35: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
-	41, // 36: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	45, // 37: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
-	43, // 38: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
-	43, // 39: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
-	43, // 40: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
-	24, // 41: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
-	23, // 42: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
-	46, // 43: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
-	47, // 44: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
-	43, // 45: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
-	43, // 46: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
-	43, // 47: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
-	24, // 48: hopcopy.v1.Demand.parts:type_name -> hopcopy.v1.Demand
-	23, // 49: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
-	43, // 50: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	48, // 51: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
-	49, // 52: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
-	1,  // 53: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	43, // 54: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	47, // 55: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
-	45, // 56: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	50, // 57: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
-	22, // 58: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
-	51, // 59: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	52, // 60: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
-	24, // 61: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
-	43, // 62: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
-	53, // 63: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
-	5,  // 64: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	33, // 65: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	28, // 66: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	21, // 67: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	36, // 68: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	31, // 69: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	30, // 70: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
-	24, // 71: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	32, // 72: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	29, // 73: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	54, // 74: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 75: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	54, // 76: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	75, // [75:77] is the sub-list for method output_type
-	73, // [73:75] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	40, // 23: hopcopy.v1.Task.verify:type_name -> hopcopy.v1.VerifyTask
+	41, // 24: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
+	14, // 25: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
+	42, // 26: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	43, // 27: hopcopy.v1.ListTask.keys:type_name -> hopcopy.v1.KeyRange
+	17, // 28: hopcopy.v1.ListTask.split_terms:type_name -> hopcopy.v1.SplitTerms
+	44, // 29: hopcopy.v1.ListTask.other_work:type_name -> hopcopy.v1.Volume
+	45, // 30: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
+	44, // 31: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
+	43, // 32: hopcopy.v1.ShardSummary.keys:type_name -> hopcopy.v1.KeyRange
+	42, // 33: hopcopy.v1.ShardSummary.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	20, // 34: hopcopy.v1.ShardSplit.points:type_name -> hopcopy.v1.SplitPoint
+	19, // 35: hopcopy.v1.ListBatch.split:type_name -> hopcopy.v1.ShardSplit
+	22, // 36: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
+	42, // 37: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	46, // 38: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
+	44, // 39: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
+	44, // 40: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
+	44, // 41: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
+	24, // 42: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
+	23, // 43: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
+	47, // 44: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
+	48, // 45: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
+	44, // 46: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
+	44, // 47: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
+	44, // 48: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
+	24, // 49: hopcopy.v1.Demand.parts:type_name -> hopcopy.v1.Demand
+	23, // 50: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
+	44, // 51: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	49, // 52: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
+	50, // 53: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 54: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	44, // 55: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	48, // 56: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
+	46, // 57: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	51, // 58: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
+	22, // 59: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	52, // 60: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	53, // 61: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
+	24, // 62: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
+	44, // 63: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
+	54, // 64: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
+	55, // 65: hopcopy.v1.TaskResult.verify:type_name -> hopcopy.v1.VerifyResult
+	5,  // 66: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	33, // 67: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	28, // 68: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	21, // 69: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	36, // 70: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	31, // 71: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	30, // 72: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
+	24, // 73: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	32, // 74: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	29, // 75: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	56, // 76: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 77: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	56, // 78: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	77, // [77:79] is the sub-list for method output_type
+	75, // [75:77] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_wire_control_proto_init() }
@@ -4429,6 +4459,7 @@ func file_wire_control_proto_init() {
 		(*Task_Segment)(nil),
 		(*Task_Finish)(nil),
 		(*Task_Probe)(nil),
+		(*Task_Verify)(nil),
 	}
 	file_wire_control_proto_msgTypes[20].OneofWrappers = []any{}
 	file_wire_control_proto_msgTypes[23].OneofWrappers = []any{}

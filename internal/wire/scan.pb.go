@@ -266,6 +266,7 @@ func (x *ScanProgress) GetScanNanos() int64 {
 type ScanState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Finish        *FinishState           `protobuf:"bytes,1,opt,name=finish,proto3" json:"finish,omitempty"`
+	Verify        *VerifyState           `protobuf:"bytes,2,opt,name=verify,proto3" json:"verify,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +304,13 @@ func (*ScanState) Descriptor() ([]byte, []int) {
 func (x *ScanState) GetFinish() *FinishState {
 	if x != nil {
 		return x.Finish
+	}
+	return nil
+}
+
+func (x *ScanState) GetVerify() *VerifyState {
+	if x != nil {
+		return x.Verify
 	}
 	return nil
 }
@@ -645,6 +653,500 @@ func (x *CompactionPlan) GetFailure() string {
 	return ""
 }
 
+// VerifyTask makes a gateway run a part of a verification.
+type VerifyTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Scan  *ScanTask              `protobuf:"bytes,1,opt,name=scan,proto3" json:"scan,omitempty"`
+	// Only without a shard: as in VerifyScan.
+	WriterTaskIds []byte `protobuf:"bytes,2,opt,name=writer_task_ids,json=writerTaskIds,proto3" json:"writer_task_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyTask) Reset() {
+	*x = VerifyTask{}
+	mi := &file_wire_scan_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyTask) ProtoMessage() {}
+
+func (x *VerifyTask) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_scan_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyTask.ProtoReflect.Descriptor instead.
+func (*VerifyTask) Descriptor() ([]byte, []int) {
+	return file_wire_scan_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *VerifyTask) GetScan() *ScanTask {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
+func (x *VerifyTask) GetWriterTaskIds() []byte {
+	if x != nil {
+		return x.WriterTaskIds
+	}
+	return nil
+}
+
+// VerifyResult is the result of a VerifyTask, apart from its ScanProgress.
+type VerifyResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The task has written findings to the work store.
+	HasFindings bool `protobuf:"varint,1,opt,name=has_findings,json=hasFindings,proto3" json:"has_findings,omitempty"`
+	// Of the last task: all deliveries are complete and intact.
+	IsComplete    bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyResult) Reset() {
+	*x = VerifyResult{}
+	mi := &file_wire_scan_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyResult) ProtoMessage() {}
+
+func (x *VerifyResult) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_scan_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyResult.ProtoReflect.Descriptor instead.
+func (*VerifyResult) Descriptor() ([]byte, []int) {
+	return file_wire_scan_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *VerifyResult) GetHasFindings() bool {
+	if x != nil {
+		return x.HasFindings
+	}
+	return false
+}
+
+func (x *VerifyResult) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+// A VerifyScan is the checkpoint of a verification.
+type VerifyScan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Scan  *Scan                  `protobuf:"bytes,1,opt,name=scan,proto3" json:"scan,omitempty"`
+	// A 64-bit Roaring bitmap of the tasks with has_findings whose results are committed. Other tasks' files do not count.
+	WriterTaskIds []byte `protobuf:"bytes,2,opt,name=writer_task_ids,json=writerTaskIds,proto3" json:"writer_task_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyScan) Reset() {
+	*x = VerifyScan{}
+	mi := &file_wire_scan_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyScan) ProtoMessage() {}
+
+func (x *VerifyScan) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_scan_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyScan.ProtoReflect.Descriptor instead.
+func (*VerifyScan) Descriptor() ([]byte, []int) {
+	return file_wire_scan_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *VerifyScan) GetScan() *Scan {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
+func (x *VerifyScan) GetWriterTaskIds() []byte {
+	if x != nil {
+		return x.WriterTaskIds
+	}
+	return nil
+}
+
+// VerifyState is the state of a verification of a destination and its nested deliveries.
+type VerifyState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// While the destination is searched: for each subdirectory, files that may show a delivery there.
+	ProofKeys [][]byte `protobuf:"bytes,1,rep,name=proof_keys,json=proofKeys,proto3" json:"proof_keys,omitempty"`
+	// The prefixes of the nested deliveries, in order.
+	NestedPrefixes [][]byte `protobuf:"bytes,2,rep,name=nested_prefixes,json=nestedPrefixes,proto3" json:"nested_prefixes,omitempty"`
+	// The objects with a receipt in all deliveries, and the surcharge for reading them from their storage classes.
+	Total        *ReadVolume `protobuf:"bytes,3,opt,name=total,proto3" json:"total,omitempty"`
+	RetrievalFee int64       `protobuf:"varint,5,opt,name=retrieval_fee,json=retrievalFee,proto3" json:"retrieval_fee,omitempty"`
+	// Those totals are complete.
+	IsMeasured bool `protobuf:"varint,6,opt,name=is_measured,json=isMeasured,proto3" json:"is_measured,omitempty"`
+	// The part of them that has been verified.
+	Checked *ReadVolume `protobuf:"bytes,7,opt,name=checked,proto3" json:"checked,omitempty"`
+	// Set while the objects of a delivery are verified.
+	Delivery *DeliveryCheck `protobuf:"bytes,9,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	// The findings in the work store.
+	FindingCount  int64 `protobuf:"varint,10,opt,name=finding_count,json=findingCount,proto3" json:"finding_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyState) Reset() {
+	*x = VerifyState{}
+	mi := &file_wire_scan_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyState) ProtoMessage() {}
+
+func (x *VerifyState) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_scan_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyState.ProtoReflect.Descriptor instead.
+func (*VerifyState) Descriptor() ([]byte, []int) {
+	return file_wire_scan_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *VerifyState) GetProofKeys() [][]byte {
+	if x != nil {
+		return x.ProofKeys
+	}
+	return nil
+}
+
+func (x *VerifyState) GetNestedPrefixes() [][]byte {
+	if x != nil {
+		return x.NestedPrefixes
+	}
+	return nil
+}
+
+func (x *VerifyState) GetTotal() *ReadVolume {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *VerifyState) GetRetrievalFee() int64 {
+	if x != nil {
+		return x.RetrievalFee
+	}
+	return 0
+}
+
+func (x *VerifyState) GetIsMeasured() bool {
+	if x != nil {
+		return x.IsMeasured
+	}
+	return false
+}
+
+func (x *VerifyState) GetChecked() *ReadVolume {
+	if x != nil {
+		return x.Checked
+	}
+	return nil
+}
+
+func (x *VerifyState) GetDelivery() *DeliveryCheck {
+	if x != nil {
+		return x.Delivery
+	}
+	return nil
+}
+
+func (x *VerifyState) GetFindingCount() int64 {
+	if x != nil {
+		return x.FindingCount
+	}
+	return 0
+}
+
+type ReadVolume struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ObjectCount int64                  `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	ByteCount   int64                  `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// The requests that read all content.
+	RangeCount    int64 `protobuf:"varint,3,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadVolume) Reset() {
+	*x = ReadVolume{}
+	mi := &file_wire_scan_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadVolume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadVolume) ProtoMessage() {}
+
+func (x *ReadVolume) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_scan_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadVolume.ProtoReflect.Descriptor instead.
+func (*ReadVolume) Descriptor() ([]byte, []int) {
+	return file_wire_scan_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReadVolume) GetObjectCount() int64 {
+	if x != nil {
+		return x.ObjectCount
+	}
+	return 0
+}
+
+func (x *ReadVolume) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *ReadVolume) GetRangeCount() int64 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
+}
+
+// DeliveryCheck holds the totals of one delivery. Those that name objects are as in the JSON summary.
+type DeliveryCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in FinishState.
+	SnapshotId uint64 `protobuf:"fixed64,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// The completion marker that preceded the first listing of the receipts, or empty.
+	MarkerJson                  []byte `protobuf:"bytes,2,opt,name=marker_json,json=markerJson,proto3" json:"marker_json,omitempty"`
+	ObjectsNotSampled           int64  `protobuf:"varint,3,opt,name=objects_not_sampled,json=objectsNotSampled,proto3" json:"objects_not_sampled,omitempty"`
+	ObjectsVerified             int64  `protobuf:"varint,4,opt,name=objects_verified,json=objectsVerified,proto3" json:"objects_verified,omitempty"`
+	BytesVerified               int64  `protobuf:"varint,5,opt,name=bytes_verified,json=bytesVerified,proto3" json:"bytes_verified,omitempty"`
+	ObjectsMissing              int64  `protobuf:"varint,6,opt,name=objects_missing,json=objectsMissing,proto3" json:"objects_missing,omitempty"`
+	ObjectsAltered              int64  `protobuf:"varint,7,opt,name=objects_altered,json=objectsAltered,proto3" json:"objects_altered,omitempty"`
+	ObjectsAlteredWithoutSource int64  `protobuf:"varint,8,opt,name=objects_altered_without_source,json=objectsAlteredWithoutSource,proto3" json:"objects_altered_without_source,omitempty"`
+	ObjectsUnreadable           int64  `protobuf:"varint,9,opt,name=objects_unreadable,json=objectsUnreadable,proto3" json:"objects_unreadable,omitempty"`
+	ObjectsRemovedAtSource      int64  `protobuf:"varint,10,opt,name=objects_removed_at_source,json=objectsRemovedAtSource,proto3" json:"objects_removed_at_source,omitempty"`
+	ObjectsConsumed             int64  `protobuf:"varint,11,opt,name=objects_consumed,json=objectsConsumed,proto3" json:"objects_consumed,omitempty"`
+	ObjectsExcluded             int64  `protobuf:"varint,12,opt,name=objects_excluded,json=objectsExcluded,proto3" json:"objects_excluded,omitempty"`
+	// The receipts that the marker counts.
+	DeliveredCount int64 `protobuf:"varint,13,opt,name=delivered_count,json=deliveredCount,proto3" json:"delivered_count,omitempty"`
+	// A receipt file is corrupt or a retired copy is missing, which the index would make the next job skip.
+	InvalidatesIndex bool `protobuf:"varint,14,opt,name=invalidates_index,json=invalidatesIndex,proto3" json:"invalidates_index,omitempty"`
+	// What is wrong with a file of the marker's delivery record.
+	RecordDamage  []byte `protobuf:"bytes,15,opt,name=record_damage,json=recordDamage,proto3" json:"record_damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliveryCheck) Reset() {
+	*x = DeliveryCheck{}
+	mi := &file_wire_scan_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliveryCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliveryCheck) ProtoMessage() {}
+
+func (x *DeliveryCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_scan_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliveryCheck.ProtoReflect.Descriptor instead.
+func (*DeliveryCheck) Descriptor() ([]byte, []int) {
+	return file_wire_scan_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DeliveryCheck) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
+}
+
+func (x *DeliveryCheck) GetMarkerJson() []byte {
+	if x != nil {
+		return x.MarkerJson
+	}
+	return nil
+}
+
+func (x *DeliveryCheck) GetObjectsNotSampled() int64 {
+	if x != nil {
+		return x.ObjectsNotSampled
+	}
+	return 0
+}
+
+func (x *DeliveryCheck) GetObjectsVerified() int64 {
+	if x != nil {
+		return x.ObjectsVerified
+	}
+	return 0
+}
+
+func (x *DeliveryCheck) GetBytesVerified() int64 {
+	if x != nil {
+		return x.BytesVerified
+	}
+	return 0
+}
+
+func (x *DeliveryCheck) GetObjectsMissing() int64 {
+	if x != nil {
+		return x.ObjectsMissing
+	}
+	return 0
+}
+
+func (x *DeliveryCheck) GetObjectsAltered() int64 {
+	if x != nil {
+		return x.ObjectsAltered
+	}
+	return 0
+}
+
+func (x *DeliveryCheck) GetObjectsAlteredWithoutSource() int64 {
+	if x != nil {
+		return x.ObjectsAlteredWithoutSource
+	}
+	return 0
+}
+
+func (x *DeliveryCheck) GetObjectsUnreadable() int64 {
+	if x != nil {
+		return x.ObjectsUnreadable
+	}
+	return 0
+}
+
+func (x *DeliveryCheck) GetObjectsRemovedAtSource() int64 {
+	if x != nil {
+		return x.ObjectsRemovedAtSource
+	}
+	return 0
+}
+
+func (x *DeliveryCheck) GetObjectsConsumed() int64 {
+	if x != nil {
+		return x.ObjectsConsumed
+	}
+	return 0
+}
+
+func (x *DeliveryCheck) GetObjectsExcluded() int64 {
+	if x != nil {
+		return x.ObjectsExcluded
+	}
+	return 0
+}
+
+func (x *DeliveryCheck) GetDeliveredCount() int64 {
+	if x != nil {
+		return x.DeliveredCount
+	}
+	return 0
+}
+
+func (x *DeliveryCheck) GetInvalidatesIndex() bool {
+	if x != nil {
+		return x.InvalidatesIndex
+	}
+	return false
+}
+
+func (x *DeliveryCheck) GetRecordDamage() []byte {
+	if x != nil {
+		return x.RecordDamage
+	}
+	return nil
+}
+
 var File_wire_scan_proto protoreflect.FileDescriptor
 
 const file_wire_scan_proto_rawDesc = "" +
@@ -671,9 +1173,10 @@ const file_wire_scan_proto_rawDesc = "" +
 	"\tremaining\x18\x03 \x03(\v2\x11.hopcopy.v1.ShardR\tremaining\x12*\n" +
 	"\x11scanned_key_count\x18\x04 \x01(\x03R\x0fscannedKeyCount\x12\x1d\n" +
 	"\n" +
-	"scan_nanos\x18\x05 \x01(\x03R\tscanNanos\"<\n" +
+	"scan_nanos\x18\x05 \x01(\x03R\tscanNanos\"m\n" +
 	"\tScanState\x12/\n" +
-	"\x06finish\x18\x01 \x01(\v2\x17.hopcopy.v1.FinishStateR\x06finish\"\x80\x04\n" +
+	"\x06finish\x18\x01 \x01(\v2\x17.hopcopy.v1.FinishStateR\x06finish\x12/\n" +
+	"\x06verify\x18\x02 \x01(\v2\x17.hopcopy.v1.VerifyStateR\x06verify\"\x80\x04\n" +
 	"\vFinishState\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
 	"snapshotId\x12(\n" +
@@ -703,7 +1206,57 @@ const file_wire_scan_proto_rawDesc = "" +
 	"\x0elast_directory\x18\x03 \x01(\tR\rlastDirectory\x12)\n" +
 	"\x10output_directory\x18\x04 \x01(\tR\x0foutputDirectory\x12*\n" +
 	"\x11expiry_unix_nanos\x18\x05 \x01(\x03R\x0fexpiryUnixNanos\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailureB*Z(github.com/hopcopy/hopcopy/internal/wireb\x06proto3"
+	"\afailure\x18\x06 \x01(\tR\afailure\"^\n" +
+	"\n" +
+	"VerifyTask\x12(\n" +
+	"\x04scan\x18\x01 \x01(\v2\x14.hopcopy.v1.ScanTaskR\x04scan\x12&\n" +
+	"\x0fwriter_task_ids\x18\x02 \x01(\fR\rwriterTaskIds\"R\n" +
+	"\fVerifyResult\x12!\n" +
+	"\fhas_findings\x18\x01 \x01(\bR\vhasFindings\x12\x1f\n" +
+	"\vis_complete\x18\x02 \x01(\bR\n" +
+	"isComplete\"Z\n" +
+	"\n" +
+	"VerifyScan\x12$\n" +
+	"\x04scan\x18\x01 \x01(\v2\x10.hopcopy.v1.ScanR\x04scan\x12&\n" +
+	"\x0fwriter_task_ids\x18\x02 \x01(\fR\rwriterTaskIds\"\xd7\x02\n" +
+	"\vVerifyState\x12\x1d\n" +
+	"\n" +
+	"proof_keys\x18\x01 \x03(\fR\tproofKeys\x12'\n" +
+	"\x0fnested_prefixes\x18\x02 \x03(\fR\x0enestedPrefixes\x12,\n" +
+	"\x05total\x18\x03 \x01(\v2\x16.hopcopy.v1.ReadVolumeR\x05total\x12#\n" +
+	"\rretrieval_fee\x18\x05 \x01(\x03R\fretrievalFee\x12\x1f\n" +
+	"\vis_measured\x18\x06 \x01(\bR\n" +
+	"isMeasured\x120\n" +
+	"\achecked\x18\a \x01(\v2\x16.hopcopy.v1.ReadVolumeR\achecked\x125\n" +
+	"\bdelivery\x18\t \x01(\v2\x19.hopcopy.v1.DeliveryCheckR\bdelivery\x12#\n" +
+	"\rfinding_count\x18\n" +
+	" \x01(\x03R\ffindingCount\"o\n" +
+	"\n" +
+	"ReadVolume\x12!\n" +
+	"\fobject_count\x18\x01 \x01(\x03R\vobjectCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12\x1f\n" +
+	"\vrange_count\x18\x03 \x01(\x03R\n" +
+	"rangeCount\"\xa5\x05\n" +
+	"\rDeliveryCheck\x12\x1f\n" +
+	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
+	"snapshotId\x12\x1f\n" +
+	"\vmarker_json\x18\x02 \x01(\fR\n" +
+	"markerJson\x12.\n" +
+	"\x13objects_not_sampled\x18\x03 \x01(\x03R\x11objectsNotSampled\x12)\n" +
+	"\x10objects_verified\x18\x04 \x01(\x03R\x0fobjectsVerified\x12%\n" +
+	"\x0ebytes_verified\x18\x05 \x01(\x03R\rbytesVerified\x12'\n" +
+	"\x0fobjects_missing\x18\x06 \x01(\x03R\x0eobjectsMissing\x12'\n" +
+	"\x0fobjects_altered\x18\a \x01(\x03R\x0eobjectsAltered\x12C\n" +
+	"\x1eobjects_altered_without_source\x18\b \x01(\x03R\x1bobjectsAlteredWithoutSource\x12-\n" +
+	"\x12objects_unreadable\x18\t \x01(\x03R\x11objectsUnreadable\x129\n" +
+	"\x19objects_removed_at_source\x18\n" +
+	" \x01(\x03R\x16objectsRemovedAtSource\x12)\n" +
+	"\x10objects_consumed\x18\v \x01(\x03R\x0fobjectsConsumed\x12)\n" +
+	"\x10objects_excluded\x18\f \x01(\x03R\x0fobjectsExcluded\x12'\n" +
+	"\x0fdelivered_count\x18\r \x01(\x03R\x0edeliveredCount\x12+\n" +
+	"\x11invalidates_index\x18\x0e \x01(\bR\x10invalidatesIndex\x12#\n" +
+	"\rrecord_damage\x18\x0f \x01(\fR\frecordDamageB*Z(github.com/hopcopy/hopcopy/internal/wireb\x06proto3"
 
 var (
 	file_wire_scan_proto_rawDescOnce sync.Once
@@ -717,7 +1270,7 @@ func file_wire_scan_proto_rawDescGZIP() []byte {
 	return file_wire_scan_proto_rawDescData
 }
 
-var file_wire_scan_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_wire_scan_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_wire_scan_proto_goTypes = []any{
 	(*Scan)(nil),           // 0: hopcopy.v1.Scan
 	(*ScanTask)(nil),       // 1: hopcopy.v1.ScanTask
@@ -727,27 +1280,39 @@ var file_wire_scan_proto_goTypes = []any{
 	(*ObjectTally)(nil),    // 5: hopcopy.v1.ObjectTally
 	(*BlockPlan)(nil),      // 6: hopcopy.v1.BlockPlan
 	(*CompactionPlan)(nil), // 7: hopcopy.v1.CompactionPlan
-	(*ShardSet)(nil),       // 8: hopcopy.v1.ShardSet
-	(*Shard)(nil),          // 9: hopcopy.v1.Shard
+	(*VerifyTask)(nil),     // 8: hopcopy.v1.VerifyTask
+	(*VerifyResult)(nil),   // 9: hopcopy.v1.VerifyResult
+	(*VerifyScan)(nil),     // 10: hopcopy.v1.VerifyScan
+	(*VerifyState)(nil),    // 11: hopcopy.v1.VerifyState
+	(*ReadVolume)(nil),     // 12: hopcopy.v1.ReadVolume
+	(*DeliveryCheck)(nil),  // 13: hopcopy.v1.DeliveryCheck
+	(*ShardSet)(nil),       // 14: hopcopy.v1.ShardSet
+	(*Shard)(nil),          // 15: hopcopy.v1.Shard
 }
 var file_wire_scan_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Scan.state:type_name -> hopcopy.v1.ScanState
-	8,  // 1: hopcopy.v1.Scan.shards:type_name -> hopcopy.v1.ShardSet
+	14, // 1: hopcopy.v1.Scan.shards:type_name -> hopcopy.v1.ShardSet
 	3,  // 2: hopcopy.v1.ScanTask.state:type_name -> hopcopy.v1.ScanState
-	9,  // 3: hopcopy.v1.ScanTask.shard:type_name -> hopcopy.v1.Shard
+	15, // 3: hopcopy.v1.ScanTask.shard:type_name -> hopcopy.v1.Shard
 	3,  // 4: hopcopy.v1.ScanProgress.state:type_name -> hopcopy.v1.ScanState
-	9,  // 5: hopcopy.v1.ScanProgress.remaining:type_name -> hopcopy.v1.Shard
+	15, // 5: hopcopy.v1.ScanProgress.remaining:type_name -> hopcopy.v1.Shard
 	4,  // 6: hopcopy.v1.ScanState.finish:type_name -> hopcopy.v1.FinishState
-	5,  // 7: hopcopy.v1.FinishState.all:type_name -> hopcopy.v1.ObjectTally
-	5,  // 8: hopcopy.v1.FinishState.expected:type_name -> hopcopy.v1.ObjectTally
-	6,  // 9: hopcopy.v1.FinishState.record:type_name -> hopcopy.v1.BlockPlan
-	7,  // 10: hopcopy.v1.FinishState.compaction:type_name -> hopcopy.v1.CompactionPlan
-	6,  // 11: hopcopy.v1.CompactionPlan.blocks:type_name -> hopcopy.v1.BlockPlan
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 7: hopcopy.v1.ScanState.verify:type_name -> hopcopy.v1.VerifyState
+	5,  // 8: hopcopy.v1.FinishState.all:type_name -> hopcopy.v1.ObjectTally
+	5,  // 9: hopcopy.v1.FinishState.expected:type_name -> hopcopy.v1.ObjectTally
+	6,  // 10: hopcopy.v1.FinishState.record:type_name -> hopcopy.v1.BlockPlan
+	7,  // 11: hopcopy.v1.FinishState.compaction:type_name -> hopcopy.v1.CompactionPlan
+	6,  // 12: hopcopy.v1.CompactionPlan.blocks:type_name -> hopcopy.v1.BlockPlan
+	1,  // 13: hopcopy.v1.VerifyTask.scan:type_name -> hopcopy.v1.ScanTask
+	0,  // 14: hopcopy.v1.VerifyScan.scan:type_name -> hopcopy.v1.Scan
+	12, // 15: hopcopy.v1.VerifyState.total:type_name -> hopcopy.v1.ReadVolume
+	12, // 16: hopcopy.v1.VerifyState.checked:type_name -> hopcopy.v1.ReadVolume
+	13, // 17: hopcopy.v1.VerifyState.delivery:type_name -> hopcopy.v1.DeliveryCheck
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_wire_scan_proto_init() }
@@ -762,7 +1327,7 @@ func file_wire_scan_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_scan_proto_rawDesc), len(file_wire_scan_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,8 @@ const (
 	JobPhase_JOB_PHASE_FINISH JobPhase = 5
 	// Gateways stop and their accounts are settled.
 	JobPhase_JOB_PHASE_RELEASE JobPhase = 6
+	// The only working phase of a verification.
+	JobPhase_JOB_PHASE_VERIFY JobPhase = 7
 )
 
 // Enum value maps for JobPhase.
@@ -51,6 +53,7 @@ var (
 		4: "JOB_PHASE_DRAIN",
 		5: "JOB_PHASE_FINISH",
 		6: "JOB_PHASE_RELEASE",
+		7: "JOB_PHASE_VERIFY",
 	}
 	JobPhase_value = map[string]int32{
 		"JOB_PHASE_IDLE":    0,
@@ -60,6 +63,7 @@ var (
 		"JOB_PHASE_DRAIN":   4,
 		"JOB_PHASE_FINISH":  5,
 		"JOB_PHASE_RELEASE": 6,
+		"JOB_PHASE_VERIFY":  7,
 	}
 )
 
@@ -1321,6 +1325,7 @@ type PassProgress struct {
 	Number uint32 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	// Set only in ProgressRecord.previous_pass: the failures that Job named for that pass.
 	Failures      []*v1.ObjectFailure `protobuf:"bytes,6,rep,name=failures,proto3" json:"failures,omitempty"`
+	Verification  *VerifyScan         `protobuf:"bytes,400,opt,name=verification,proto3" json:"verification,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1449,6 +1454,13 @@ func (x *PassProgress) GetNumber() uint32 {
 func (x *PassProgress) GetFailures() []*v1.ObjectFailure {
 	if x != nil {
 		return x.Failures
+	}
+	return nil
+}
+
+func (x *PassProgress) GetVerification() *VerifyScan {
+	if x != nil {
+		return x.Verification
 	}
 	return nil
 }
@@ -2595,7 +2607,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +
 	"\x13PriorPoolBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xaa\x05\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe7\x05\n" +
 	"\fPassProgress\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
@@ -2613,7 +2625,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\rhas_deletions\x18\x8a\x02 \x01(\bR\fhasDeletions\x12%\n" +
 	"\x0ehas_taken_name\x18\x8b\x02 \x01(\bR\fhasTakenName\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\rR\x06number\x125\n" +
-	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\"\xad\a\n" +
+	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\x12;\n" +
+	"\fverification\x18\x90\x03 \x01(\v2\x16.hopcopy.v1.VerifyScanR\fverification\"\xad\a\n" +
 	"\x11DestinationTotals\x12*\n" +
 	"\x06needed\x18\x01 \x01(\v2\x12.hopcopy.v1.VolumeR\x06needed\x120\n" +
 	"\tunchanged\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12.\n" +
@@ -2722,7 +2735,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x15\n" +
-	"\x13_source_fingerprintJ\x04\bR\x10S*\x9d\x01\n" +
+	"\x13_source_fingerprintJ\x04\bR\x10S*\xb3\x01\n" +
 	"\bJobPhase\x12\x12\n" +
 	"\x0eJOB_PHASE_IDLE\x10\x00\x12\x12\n" +
 	"\x0eJOB_PHASE_LIST\x10\x01\x12\x13\n" +
@@ -2730,7 +2743,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0eJOB_PHASE_COPY\x10\x03\x12\x13\n" +
 	"\x0fJOB_PHASE_DRAIN\x10\x04\x12\x14\n" +
 	"\x10JOB_PHASE_FINISH\x10\x05\x12\x15\n" +
-	"\x11JOB_PHASE_RELEASE\x10\x06*\x88\x01\n" +
+	"\x11JOB_PHASE_RELEASE\x10\x06\x12\x14\n" +
+	"\x10JOB_PHASE_VERIFY\x10\a*\x88\x01\n" +
 	"\tStopCause\x12\x1a\n" +
 	"\x16STOP_CAUSE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STOP_CAUSE_OTHER\x10\x01\x12\x16\n" +
@@ -2797,15 +2811,16 @@ var file_wire_state_proto_goTypes = []any{
 	(*ShardSet)(nil),          // 35: hopcopy.v1.ShardSet
 	(*Volume)(nil),            // 36: hopcopy.v1.Volume
 	(*v1.ObjectFailure)(nil),  // 37: hopcopy.v1.ObjectFailure
-	(*v1.Omissions)(nil),      // 38: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),   // 39: hopcopy.v1.ObjectCounts
-	(*v1.WrittenObjects)(nil), // 40: hopcopy.v1.WrittenObjects
-	(*FinishTask)(nil),        // 41: hopcopy.v1.FinishTask
-	(*Scan)(nil),              // 42: hopcopy.v1.Scan
-	(*Task)(nil),              // 43: hopcopy.v1.Task
-	(*Report)(nil),            // 44: hopcopy.v1.Report
-	(*Grant)(nil),             // 45: hopcopy.v1.Grant
-	(*Segment)(nil),           // 46: hopcopy.v1.Segment
+	(*VerifyScan)(nil),        // 38: hopcopy.v1.VerifyScan
+	(*v1.Omissions)(nil),      // 39: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),   // 40: hopcopy.v1.ObjectCounts
+	(*v1.WrittenObjects)(nil), // 41: hopcopy.v1.WrittenObjects
+	(*FinishTask)(nil),        // 42: hopcopy.v1.FinishTask
+	(*Scan)(nil),              // 43: hopcopy.v1.Scan
+	(*Task)(nil),              // 44: hopcopy.v1.Task
+	(*Report)(nil),            // 45: hopcopy.v1.Report
+	(*Grant)(nil),             // 46: hopcopy.v1.Grant
+	(*Segment)(nil),           // 47: hopcopy.v1.Segment
 }
 var file_wire_state_proto_depIdxs = []int32{
 	4,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
@@ -2841,39 +2856,40 @@ var file_wire_state_proto_depIdxs = []int32{
 	36, // 30: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
 	12, // 31: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
 	37, // 32: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
-	36, // 33: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	36, // 34: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	36, // 35: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	38, // 36: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	36, // 37: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	39, // 38: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
-	39, // 39: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
-	26, // 40: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	40, // 41: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	40, // 42: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
-	13, // 43: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
-	41, // 44: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
-	42, // 45: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
-	31, // 46: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	2,  // 47: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	16, // 48: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	43, // 49: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	44, // 50: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	15, // 51: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
-	45, // 52: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	17, // 53: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	46, // 54: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	28, // 55: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	29, // 56: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 57: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	27, // 58: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	31, // 59: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
-	39, // 60: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	38, // 33: hopcopy.v1.PassProgress.verification:type_name -> hopcopy.v1.VerifyScan
+	36, // 34: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	36, // 35: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	36, // 36: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	39, // 37: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	36, // 38: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	40, // 39: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
+	40, // 40: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
+	26, // 41: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	41, // 42: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	41, // 43: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
+	13, // 44: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
+	42, // 45: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
+	43, // 46: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
+	31, // 47: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	2,  // 48: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	16, // 49: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	44, // 50: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	45, // 51: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	15, // 52: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
+	46, // 53: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	17, // 54: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	47, // 55: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	28, // 56: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	29, // 57: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 58: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
+	27, // 59: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	31, // 60: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
+	40, // 61: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }

@@ -531,6 +531,8 @@ type JobSpec struct {
 	DryRun bool `protobuf:"varint,11,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Measure the link to the one destination instead of listing. Requires dry_run; locations have no URL.
 	Probe *LinkProbe `protobuf:"bytes,40,opt,name=probe,proto3" json:"probe,omitempty"`
+	// Verify the copy at source against its receipts. Requires a cap, and excludes destinations and all options of a copy.
+	Verification *Verification `protobuf:"bytes,41,opt,name=verification,proto3" json:"verification,omitempty"`
 	// Fixed for the life of the job. Absent to copy every key.
 	Selection *Selection `protobuf:"bytes,20,opt,name=selection,proto3" json:"selection,omitempty"`
 	// For job lists, spend reports, metrics and notifications. A repeated submit without labels keeps them.
@@ -688,6 +690,13 @@ func (x *JobSpec) GetProbe() *LinkProbe {
 	return nil
 }
 
+func (x *JobSpec) GetVerification() *Verification {
+	if x != nil {
+		return x.Verification
+	}
+	return nil
+}
+
 func (x *JobSpec) GetSelection() *Selection {
 	if x != nil {
 		return x.Selection
@@ -700,6 +709,122 @@ func (x *JobSpec) GetLabels() map[string]string {
 		return x.Labels
 	}
 	return nil
+}
+
+type Verification struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If positive, the probability that an object is checked.
+	SampleFraction float64 `protobuf:"fixed64,1,opt,name=sample_fraction,json=sampleFraction,proto3" json:"sample_fraction,omitempty"`
+	// Compare only each object's kind, size and version.
+	SizesOnly     bool `protobuf:"varint,2,opt,name=sizes_only,json=sizesOnly,proto3" json:"sizes_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verification) Reset() {
+	*x = Verification{}
+	mi := &file_hopcopy_v1_job_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verification) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verification) ProtoMessage() {}
+
+func (x *Verification) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_job_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verification.ProtoReflect.Descriptor instead.
+func (*Verification) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Verification) GetSampleFraction() float64 {
+	if x != nil {
+		return x.SampleFraction
+	}
+	return 0
+}
+
+func (x *Verification) GetSizesOnly() bool {
+	if x != nil {
+		return x.SizesOnly
+	}
+	return false
+}
+
+type VerificationProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The part of Job.objects_total and Job.bytes_total that is checked, or left out of the sample.
+	ObjectsChecked int64 `protobuf:"varint,1,opt,name=objects_checked,json=objectsChecked,proto3" json:"objects_checked,omitempty"`
+	BytesChecked   int64 `protobuf:"varint,2,opt,name=bytes_checked,json=bytesChecked,proto3" json:"bytes_checked,omitempty"`
+	// The work store has all findings. The job is then done if the copy is complete and intact, and otherwise failed.
+	HasFindings   bool `protobuf:"varint,3,opt,name=has_findings,json=hasFindings,proto3" json:"has_findings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerificationProgress) Reset() {
+	*x = VerificationProgress{}
+	mi := &file_hopcopy_v1_job_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerificationProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerificationProgress) ProtoMessage() {}
+
+func (x *VerificationProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_job_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerificationProgress.ProtoReflect.Descriptor instead.
+func (*VerificationProgress) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *VerificationProgress) GetObjectsChecked() int64 {
+	if x != nil {
+		return x.ObjectsChecked
+	}
+	return 0
+}
+
+func (x *VerificationProgress) GetBytesChecked() int64 {
+	if x != nil {
+		return x.BytesChecked
+	}
+	return 0
+}
+
+func (x *VerificationProgress) GetHasFindings() bool {
+	if x != nil {
+		return x.HasFindings
+	}
+	return false
 }
 
 type Selection struct {
@@ -734,7 +859,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[5]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +871,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[5]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +884,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{5}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Selection) GetRules() []*FilterRule {
@@ -861,7 +986,7 @@ type SelectionReport struct {
 
 func (x *SelectionReport) Reset() {
 	*x = SelectionReport{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[6]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +998,7 @@ func (x *SelectionReport) String() string {
 func (*SelectionReport) ProtoMessage() {}
 
 func (x *SelectionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[6]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1011,7 @@ func (x *SelectionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectionReport.ProtoReflect.Descriptor instead.
 func (*SelectionReport) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{6}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SelectionReport) GetRuleMatchCounts() []int64 {
@@ -920,7 +1045,7 @@ type FilterRule struct {
 
 func (x *FilterRule) Reset() {
 	*x = FilterRule{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[7]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1057,7 @@ func (x *FilterRule) String() string {
 func (*FilterRule) ProtoMessage() {}
 
 func (x *FilterRule) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[7]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1070,7 @@ func (x *FilterRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterRule.ProtoReflect.Descriptor instead.
 func (*FilterRule) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{7}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FilterRule) GetGlob() string {
@@ -975,7 +1100,7 @@ type ListReference struct {
 
 func (x *ListReference) Reset() {
 	*x = ListReference{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[8]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1112,7 @@ func (x *ListReference) String() string {
 func (*ListReference) ProtoMessage() {}
 
 func (x *ListReference) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[8]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1125,7 @@ func (x *ListReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReference.ProtoReflect.Descriptor instead.
 func (*ListReference) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{8}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListReference) GetId() []byte {
@@ -1036,7 +1161,7 @@ type ListPiece struct {
 
 func (x *ListPiece) Reset() {
 	*x = ListPiece{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[9]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1173,7 @@ func (x *ListPiece) String() string {
 func (*ListPiece) ProtoMessage() {}
 
 func (x *ListPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[9]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1186,7 @@ func (x *ListPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPiece.ProtoReflect.Descriptor instead.
 func (*ListPiece) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{9}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListPiece) GetList() *ListReference {
@@ -1093,7 +1218,7 @@ type UploadListPieceResponse struct {
 
 func (x *UploadListPieceResponse) Reset() {
 	*x = UploadListPieceResponse{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[10]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1230,7 @@ func (x *UploadListPieceResponse) String() string {
 func (*UploadListPieceResponse) ProtoMessage() {}
 
 func (x *UploadListPieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[10]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1243,7 @@ func (x *UploadListPieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadListPieceResponse.ProtoReflect.Descriptor instead.
 func (*UploadListPieceResponse) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{10}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{12}
 }
 
 // A LinkProbe sends generated bytes until it reaches either limit.
@@ -1132,7 +1257,7 @@ type LinkProbe struct {
 
 func (x *LinkProbe) Reset() {
 	*x = LinkProbe{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[11]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1269,7 @@ func (x *LinkProbe) String() string {
 func (*LinkProbe) ProtoMessage() {}
 
 func (x *LinkProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[11]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1282,7 @@ func (x *LinkProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkProbe.ProtoReflect.Descriptor instead.
 func (*LinkProbe) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{11}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkProbe) GetMaxBytes() int64 {
@@ -1184,7 +1309,7 @@ type LinkMeasurement struct {
 
 func (x *LinkMeasurement) Reset() {
 	*x = LinkMeasurement{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[12]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1321,7 @@ func (x *LinkMeasurement) String() string {
 func (*LinkMeasurement) ProtoMessage() {}
 
 func (x *LinkMeasurement) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[12]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1334,7 @@ func (x *LinkMeasurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkMeasurement.ProtoReflect.Descriptor instead.
 func (*LinkMeasurement) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{12}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkMeasurement) GetGbpsPerVm() float64 {
@@ -1273,6 +1398,8 @@ type Job struct {
 	Pass uint32 `protobuf:"varint,23,opt,name=pass,proto3" json:"pass,omitempty"`
 	// The result of a link probe.
 	Measurement *LinkMeasurement `protobuf:"bytes,40,opt,name=measurement,proto3" json:"measurement,omitempty"`
+	// Set if the spec has a verification.
+	Verification *VerificationProgress `protobuf:"bytes,41,opt,name=verification,proto3" json:"verification,omitempty"`
 	// Absent until the first listing is complete.
 	SelectionReport *SelectionReport `protobuf:"bytes,60,opt,name=selection_report,json=selectionReport,proto3" json:"selection_report,omitempty"`
 	// Absent until the listing is complete, and for a small job or one without compression.
@@ -1304,7 +1431,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[13]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1443,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[13]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1456,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{13}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Job) GetId() string {
@@ -1528,6 +1655,13 @@ func (x *Job) GetMeasurement() *LinkMeasurement {
 	return nil
 }
 
+func (x *Job) GetVerification() *VerificationProgress {
+	if x != nil {
+		return x.Verification
+	}
+	return nil
+}
+
 func (x *Job) GetSelectionReport() *SelectionReport {
 	if x != nil {
 		return x.SelectionReport
@@ -1625,7 +1759,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[14]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1771,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[14]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1784,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{14}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Diagnosis) GetBottleneckKind() string {
@@ -1711,7 +1845,7 @@ type ContentSample struct {
 
 func (x *ContentSample) Reset() {
 	*x = ContentSample{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[15]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1857,7 @@ func (x *ContentSample) String() string {
 func (*ContentSample) ProtoMessage() {}
 
 func (x *ContentSample) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[15]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1870,7 @@ func (x *ContentSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentSample.ProtoReflect.Descriptor instead.
 func (*ContentSample) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{15}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ContentSample) GetRangeCount() int32 {
@@ -1782,7 +1916,7 @@ type ContentClass struct {
 
 func (x *ContentClass) Reset() {
 	*x = ContentClass{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[16]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1928,7 @@ func (x *ContentClass) String() string {
 func (*ContentClass) ProtoMessage() {}
 
 func (x *ContentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[16]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1941,7 @@ func (x *ContentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentClass.ProtoReflect.Descriptor instead.
 func (*ContentClass) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{16}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ContentClass) GetFormat() string {
@@ -1874,7 +2008,7 @@ type DestinationProgress struct {
 
 func (x *DestinationProgress) Reset() {
 	*x = DestinationProgress{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[17]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2020,7 @@ func (x *DestinationProgress) String() string {
 func (*DestinationProgress) ProtoMessage() {}
 
 func (x *DestinationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[17]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2033,7 @@ func (x *DestinationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationProgress.ProtoReflect.Descriptor instead.
 func (*DestinationProgress) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{17}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DestinationProgress) GetRegion() string {
@@ -2028,7 +2162,7 @@ type WrittenObjects struct {
 
 func (x *WrittenObjects) Reset() {
 	*x = WrittenObjects{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2174,7 @@ func (x *WrittenObjects) String() string {
 func (*WrittenObjects) ProtoMessage() {}
 
 func (x *WrittenObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2187,7 @@ func (x *WrittenObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrittenObjects.ProtoReflect.Descriptor instead.
 func (*WrittenObjects) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{18}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WrittenObjects) GetObjectsNew() int64 {
@@ -2110,7 +2244,7 @@ type ObjectCounts struct {
 
 func (x *ObjectCounts) Reset() {
 	*x = ObjectCounts{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2256,7 @@ func (x *ObjectCounts) String() string {
 func (*ObjectCounts) ProtoMessage() {}
 
 func (x *ObjectCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2269,7 @@ func (x *ObjectCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectCounts.ProtoReflect.Descriptor instead.
 func (*ObjectCounts) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{19}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ObjectCounts) GetCopied() int64 {
@@ -2261,7 +2395,7 @@ type Omissions struct {
 
 func (x *Omissions) Reset() {
 	*x = Omissions{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2407,7 @@ func (x *Omissions) String() string {
 func (*Omissions) ProtoMessage() {}
 
 func (x *Omissions) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2420,7 @@ func (x *Omissions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omissions.ProtoReflect.Descriptor instead.
 func (*Omissions) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{20}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Omissions) GetObjectsOmitted() int64 {
@@ -2355,7 +2489,7 @@ type ObjectFailure struct {
 
 func (x *ObjectFailure) Reset() {
 	*x = ObjectFailure{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2501,7 @@ func (x *ObjectFailure) String() string {
 func (*ObjectFailure) ProtoMessage() {}
 
 func (x *ObjectFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2514,7 @@ func (x *ObjectFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectFailure.ProtoReflect.Descriptor instead.
 func (*ObjectFailure) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{21}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ObjectFailure) GetKey() []byte {
@@ -2422,7 +2556,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2568,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2581,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{22}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Plan) GetThroughputGbps() float64 {
@@ -2549,7 +2683,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2695,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2708,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{23}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Route) GetGbps() float64 {
@@ -2617,7 +2751,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2763,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2776,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{24}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Link) GetSrc() string {
@@ -2683,7 +2817,7 @@ type Bill struct {
 
 func (x *Bill) Reset() {
 	*x = Bill{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2829,7 @@ func (x *Bill) String() string {
 func (*Bill) ProtoMessage() {}
 
 func (x *Bill) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2842,7 @@ func (x *Bill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bill.ProtoReflect.Descriptor instead.
 func (*Bill) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{25}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Bill) GetLinks() []*LinkCharge {
@@ -2767,7 +2901,7 @@ type LinkCharge struct {
 
 func (x *LinkCharge) Reset() {
 	*x = LinkCharge{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2913,7 @@ func (x *LinkCharge) String() string {
 func (*LinkCharge) ProtoMessage() {}
 
 func (x *LinkCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2926,7 @@ func (x *LinkCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkCharge.ProtoReflect.Descriptor instead.
 func (*LinkCharge) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{26}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LinkCharge) GetLink() *Link {
@@ -2841,7 +2975,7 @@ type VMCharge struct {
 
 func (x *VMCharge) Reset() {
 	*x = VMCharge{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2987,7 @@ func (x *VMCharge) String() string {
 func (*VMCharge) ProtoMessage() {}
 
 func (x *VMCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +3000,7 @@ func (x *VMCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMCharge.ProtoReflect.Descriptor instead.
 func (*VMCharge) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{27}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VMCharge) GetRegion() string {
@@ -2903,7 +3037,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +3049,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3062,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{28}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -2970,7 +3104,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3116,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3129,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{29}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SubmitJobRequest) GetSpec() *JobSpec {
@@ -3021,7 +3155,7 @@ type JobReference struct {
 
 func (x *JobReference) Reset() {
 	*x = JobReference{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3167,7 @@ func (x *JobReference) String() string {
 func (*JobReference) ProtoMessage() {}
 
 func (x *JobReference) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3180,7 @@ func (x *JobReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobReference.ProtoReflect.Descriptor instead.
 func (*JobReference) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{30}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *JobReference) GetId() string {
@@ -3067,7 +3201,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3213,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3226,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{31}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -3121,7 +3255,7 @@ type ResumeJobRequest struct {
 
 func (x *ResumeJobRequest) Reset() {
 	*x = ResumeJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3267,7 @@ func (x *ResumeJobRequest) String() string {
 func (*ResumeJobRequest) ProtoMessage() {}
 
 func (x *ResumeJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3280,7 @@ func (x *ResumeJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeJobRequest.ProtoReflect.Descriptor instead.
 func (*ResumeJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{32}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ResumeJobRequest) GetId() string {
@@ -3180,7 +3314,7 @@ type RecordRequiredCostRequest struct {
 
 func (x *RecordRequiredCostRequest) Reset() {
 	*x = RecordRequiredCostRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3326,7 @@ func (x *RecordRequiredCostRequest) String() string {
 func (*RecordRequiredCostRequest) ProtoMessage() {}
 
 func (x *RecordRequiredCostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3339,7 @@ func (x *RecordRequiredCostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequiredCostRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequiredCostRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{33}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecordRequiredCostRequest) GetId() string {
@@ -3230,7 +3364,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3376,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3389,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{34}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{36}
 }
 
 type ListJobsResponse struct {
@@ -3269,7 +3403,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3415,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3428,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{35}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -3319,7 +3453,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3465,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3478,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{36}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{38}
 }
 
 type Cluster struct {
@@ -3356,7 +3490,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3502,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3515,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{37}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Cluster) GetNodes() []*Node {
@@ -3409,7 +3543,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[38]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3555,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[38]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3568,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{38}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Node) GetId() string {
@@ -3534,7 +3668,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0fdeclared_region\x18\x01 \x01(\tR\x0edeclaredRegion\x12-\n" +
 	"\x13download_usd_per_gb\x18\x02 \x01(\x01R\x10downloadUsdPerGb\x12<\n" +
 	"\x1aread_surcharge_nanodollars\x18\x03 \x01(\x03R\x18readSurchargeNanodollars\x12>\n" +
-	"\x1bwrite_surcharge_nanodollars\x18\x04 \x01(\x03R\x19writeSurchargeNanodollars\"\xc8\a\n" +
+	"\x1bwrite_surcharge_nanodollars\x18\x04 \x01(\x03R\x19writeSurchargeNanodollars\"\x86\b\n" +
 	"\aJobSpec\x12,\n" +
 	"\x06source\x18\x01 \x01(\v2\x14.hopcopy.v1.LocationR\x06source\x128\n" +
 	"\fdestinations\x18\x02 \x03(\v2\x14.hopcopy.v1.LocationR\fdestinations\x125\n" +
@@ -3553,7 +3687,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x11retry_for_seconds\x18\f \x01(\x01H\x02R\x0fretryForSeconds\x88\x01\x01\x12#\n" +
 	"\rhigh_priority\x18\r \x01(\bR\fhighPriority\x12\x17\n" +
 	"\adry_run\x18\v \x01(\bR\x06dryRun\x12+\n" +
-	"\x05probe\x18( \x01(\v2\x15.hopcopy.v1.LinkProbeR\x05probe\x123\n" +
+	"\x05probe\x18( \x01(\v2\x15.hopcopy.v1.LinkProbeR\x05probe\x12<\n" +
+	"\fverification\x18) \x01(\v2\x18.hopcopy.v1.VerificationR\fverification\x123\n" +
 	"\tselection\x18\x14 \x01(\v2\x15.hopcopy.v1.SelectionR\tselection\x128\n" +
 	"\x06labels\x18\x82\x01 \x03(\v2\x1f.hopcopy.v1.JobSpec.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
@@ -3561,7 +3696,15 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x17\n" +
 	"\x15_max_cost_nanodollarsB\x13\n" +
 	"\x11_reserve_fractionB\x14\n" +
-	"\x12_retry_for_seconds\"\x99\x04\n" +
+	"\x12_retry_for_seconds\"V\n" +
+	"\fVerification\x12'\n" +
+	"\x0fsample_fraction\x18\x01 \x01(\x01R\x0esampleFraction\x12\x1d\n" +
+	"\n" +
+	"sizes_only\x18\x02 \x01(\bR\tsizesOnly\"\x87\x01\n" +
+	"\x14VerificationProgress\x12'\n" +
+	"\x0fobjects_checked\x18\x01 \x01(\x03R\x0eobjectsChecked\x12#\n" +
+	"\rbytes_checked\x18\x02 \x01(\x03R\fbytesChecked\x12!\n" +
+	"\fhas_findings\x18\x03 \x01(\bR\vhasFindings\"\x99\x04\n" +
 	"\tSelection\x12,\n" +
 	"\x05rules\x18\x01 \x03(\v2\x16.hopcopy.v1.FilterRuleR\x05rules\x126\n" +
 	"\tfile_list\x18\x02 \x01(\v2\x19.hopcopy.v1.ListReferenceR\bfileList\x12>\n" +
@@ -3599,7 +3742,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"H\n" +
 	"\x0fLinkMeasurement\x12\x1e\n" +
 	"\vgbps_per_vm\x18\x01 \x01(\x01R\tgbpsPerVm\x12\x15\n" +
-	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xc0\x10\n" +
+	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\x86\x11\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12*\n" +
@@ -3631,7 +3774,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x06events\x18\x15 \x03(\v2\x11.hopcopy.v1.EventR\x06events\x12$\n" +
 	"\x0ework_store_url\x18\x16 \x01(\tR\fworkStoreUrl\x12\x12\n" +
 	"\x04pass\x18\x17 \x01(\rR\x04pass\x12=\n" +
-	"\vmeasurement\x18( \x01(\v2\x1b.hopcopy.v1.LinkMeasurementR\vmeasurement\x12F\n" +
+	"\vmeasurement\x18( \x01(\v2\x1b.hopcopy.v1.LinkMeasurementR\vmeasurement\x12D\n" +
+	"\fverification\x18) \x01(\v2 .hopcopy.v1.VerificationProgressR\fverification\x12F\n" +
 	"\x10selection_report\x18< \x01(\v2\x1b.hopcopy.v1.SelectionReportR\x0fselectionReport\x12@\n" +
 	"\x0econtent_sample\x18n \x01(\v2\x19.hopcopy.v1.ContentSampleR\rcontentSample\x12\x1a\n" +
 	"\bwarnings\x18U \x03(\tR\bwarnings\x124\n" +
@@ -3860,7 +4004,7 @@ func file_hopcopy_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_hopcopy_v1_job_proto_goTypes = []any{
 	(ExistingPolicy)(0),               // 0: hopcopy.v1.ExistingPolicy
 	(JobState)(0),                     // 1: hopcopy.v1.JobState
@@ -3869,118 +4013,122 @@ var file_hopcopy_v1_job_proto_goTypes = []any{
 	(*RequestFees)(nil),               // 4: hopcopy.v1.RequestFees
 	(*InternetAccess)(nil),            // 5: hopcopy.v1.InternetAccess
 	(*JobSpec)(nil),                   // 6: hopcopy.v1.JobSpec
-	(*Selection)(nil),                 // 7: hopcopy.v1.Selection
-	(*SelectionReport)(nil),           // 8: hopcopy.v1.SelectionReport
-	(*FilterRule)(nil),                // 9: hopcopy.v1.FilterRule
-	(*ListReference)(nil),             // 10: hopcopy.v1.ListReference
-	(*ListPiece)(nil),                 // 11: hopcopy.v1.ListPiece
-	(*UploadListPieceResponse)(nil),   // 12: hopcopy.v1.UploadListPieceResponse
-	(*LinkProbe)(nil),                 // 13: hopcopy.v1.LinkProbe
-	(*LinkMeasurement)(nil),           // 14: hopcopy.v1.LinkMeasurement
-	(*Job)(nil),                       // 15: hopcopy.v1.Job
-	(*Diagnosis)(nil),                 // 16: hopcopy.v1.Diagnosis
-	(*ContentSample)(nil),             // 17: hopcopy.v1.ContentSample
-	(*ContentClass)(nil),              // 18: hopcopy.v1.ContentClass
-	(*DestinationProgress)(nil),       // 19: hopcopy.v1.DestinationProgress
-	(*WrittenObjects)(nil),            // 20: hopcopy.v1.WrittenObjects
-	(*ObjectCounts)(nil),              // 21: hopcopy.v1.ObjectCounts
-	(*Omissions)(nil),                 // 22: hopcopy.v1.Omissions
-	(*ObjectFailure)(nil),             // 23: hopcopy.v1.ObjectFailure
-	(*Plan)(nil),                      // 24: hopcopy.v1.Plan
-	(*Route)(nil),                     // 25: hopcopy.v1.Route
-	(*Link)(nil),                      // 26: hopcopy.v1.Link
-	(*Bill)(nil),                      // 27: hopcopy.v1.Bill
-	(*LinkCharge)(nil),                // 28: hopcopy.v1.LinkCharge
-	(*VMCharge)(nil),                  // 29: hopcopy.v1.VMCharge
-	(*Event)(nil),                     // 30: hopcopy.v1.Event
-	(*SubmitJobRequest)(nil),          // 31: hopcopy.v1.SubmitJobRequest
-	(*JobReference)(nil),              // 32: hopcopy.v1.JobReference
-	(*GetJobRequest)(nil),             // 33: hopcopy.v1.GetJobRequest
-	(*ResumeJobRequest)(nil),          // 34: hopcopy.v1.ResumeJobRequest
-	(*RecordRequiredCostRequest)(nil), // 35: hopcopy.v1.RecordRequiredCostRequest
-	(*ListJobsRequest)(nil),           // 36: hopcopy.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),          // 37: hopcopy.v1.ListJobsResponse
-	(*GetClusterRequest)(nil),         // 38: hopcopy.v1.GetClusterRequest
-	(*Cluster)(nil),                   // 39: hopcopy.v1.Cluster
-	(*Node)(nil),                      // 40: hopcopy.v1.Node
-	nil,                               // 41: hopcopy.v1.JobSpec.LabelsEntry
-	nil,                               // 42: hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	nil,                               // 43: hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
-	nil,                               // 44: hopcopy.v1.ObjectCounts.KeptEntry
-	nil,                               // 45: hopcopy.v1.Plan.VmsEntry
-	nil,                               // 46: hopcopy.v1.Plan.VmTypesEntry
-	(*timestamppb.Timestamp)(nil),     // 47: google.protobuf.Timestamp
+	(*Verification)(nil),              // 7: hopcopy.v1.Verification
+	(*VerificationProgress)(nil),      // 8: hopcopy.v1.VerificationProgress
+	(*Selection)(nil),                 // 9: hopcopy.v1.Selection
+	(*SelectionReport)(nil),           // 10: hopcopy.v1.SelectionReport
+	(*FilterRule)(nil),                // 11: hopcopy.v1.FilterRule
+	(*ListReference)(nil),             // 12: hopcopy.v1.ListReference
+	(*ListPiece)(nil),                 // 13: hopcopy.v1.ListPiece
+	(*UploadListPieceResponse)(nil),   // 14: hopcopy.v1.UploadListPieceResponse
+	(*LinkProbe)(nil),                 // 15: hopcopy.v1.LinkProbe
+	(*LinkMeasurement)(nil),           // 16: hopcopy.v1.LinkMeasurement
+	(*Job)(nil),                       // 17: hopcopy.v1.Job
+	(*Diagnosis)(nil),                 // 18: hopcopy.v1.Diagnosis
+	(*ContentSample)(nil),             // 19: hopcopy.v1.ContentSample
+	(*ContentClass)(nil),              // 20: hopcopy.v1.ContentClass
+	(*DestinationProgress)(nil),       // 21: hopcopy.v1.DestinationProgress
+	(*WrittenObjects)(nil),            // 22: hopcopy.v1.WrittenObjects
+	(*ObjectCounts)(nil),              // 23: hopcopy.v1.ObjectCounts
+	(*Omissions)(nil),                 // 24: hopcopy.v1.Omissions
+	(*ObjectFailure)(nil),             // 25: hopcopy.v1.ObjectFailure
+	(*Plan)(nil),                      // 26: hopcopy.v1.Plan
+	(*Route)(nil),                     // 27: hopcopy.v1.Route
+	(*Link)(nil),                      // 28: hopcopy.v1.Link
+	(*Bill)(nil),                      // 29: hopcopy.v1.Bill
+	(*LinkCharge)(nil),                // 30: hopcopy.v1.LinkCharge
+	(*VMCharge)(nil),                  // 31: hopcopy.v1.VMCharge
+	(*Event)(nil),                     // 32: hopcopy.v1.Event
+	(*SubmitJobRequest)(nil),          // 33: hopcopy.v1.SubmitJobRequest
+	(*JobReference)(nil),              // 34: hopcopy.v1.JobReference
+	(*GetJobRequest)(nil),             // 35: hopcopy.v1.GetJobRequest
+	(*ResumeJobRequest)(nil),          // 36: hopcopy.v1.ResumeJobRequest
+	(*RecordRequiredCostRequest)(nil), // 37: hopcopy.v1.RecordRequiredCostRequest
+	(*ListJobsRequest)(nil),           // 38: hopcopy.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),          // 39: hopcopy.v1.ListJobsResponse
+	(*GetClusterRequest)(nil),         // 40: hopcopy.v1.GetClusterRequest
+	(*Cluster)(nil),                   // 41: hopcopy.v1.Cluster
+	(*Node)(nil),                      // 42: hopcopy.v1.Node
+	nil,                               // 43: hopcopy.v1.JobSpec.LabelsEntry
+	nil,                               // 44: hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	nil,                               // 45: hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	nil,                               // 46: hopcopy.v1.ObjectCounts.KeptEntry
+	nil,                               // 47: hopcopy.v1.Plan.VmsEntry
+	nil,                               // 48: hopcopy.v1.Plan.VmTypesEntry
+	(*timestamppb.Timestamp)(nil),     // 49: google.protobuf.Timestamp
 }
 var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Location.options:type_name -> hopcopy.v1.BucketOptions
 	4,  // 1: hopcopy.v1.Location.fees:type_name -> hopcopy.v1.RequestFees
-	9,  // 2: hopcopy.v1.Location.rules:type_name -> hopcopy.v1.FilterRule
+	11, // 2: hopcopy.v1.Location.rules:type_name -> hopcopy.v1.FilterRule
 	5,  // 3: hopcopy.v1.Location.internet_access:type_name -> hopcopy.v1.InternetAccess
 	2,  // 4: hopcopy.v1.JobSpec.source:type_name -> hopcopy.v1.Location
 	2,  // 5: hopcopy.v1.JobSpec.destinations:type_name -> hopcopy.v1.Location
-	13, // 6: hopcopy.v1.JobSpec.probe:type_name -> hopcopy.v1.LinkProbe
-	7,  // 7: hopcopy.v1.JobSpec.selection:type_name -> hopcopy.v1.Selection
-	41, // 8: hopcopy.v1.JobSpec.labels:type_name -> hopcopy.v1.JobSpec.LabelsEntry
-	9,  // 9: hopcopy.v1.Selection.rules:type_name -> hopcopy.v1.FilterRule
-	10, // 10: hopcopy.v1.Selection.file_list:type_name -> hopcopy.v1.ListReference
-	10, // 11: hopcopy.v1.Selection.checksum_list:type_name -> hopcopy.v1.ListReference
-	0,  // 12: hopcopy.v1.Selection.existing:type_name -> hopcopy.v1.ExistingPolicy
-	10, // 13: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
-	6,  // 14: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
-	1,  // 15: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
-	47, // 16: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	24, // 17: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
-	24, // 18: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
-	19, // 19: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
-	23, // 20: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
-	27, // 21: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
-	30, // 22: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
-	14, // 23: hopcopy.v1.Job.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	8,  // 24: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
-	17, // 25: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
-	16, // 26: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
-	42, // 27: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	43, // 28: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
-	18, // 29: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
-	22, // 30: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
-	20, // 31: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
-	21, // 32: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
-	44, // 33: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
-	45, // 34: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
-	25, // 35: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
-	46, // 36: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
-	26, // 37: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
-	28, // 38: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
-	29, // 39: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
-	26, // 40: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
-	47, // 41: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
-	6,  // 42: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
-	15, // 43: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
-	15, // 44: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
-	40, // 45: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	31, // 46: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	11, // 47: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	33, // 48: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	36, // 49: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	32, // 50: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	34, // 51: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	32, // 52: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	35, // 53: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	38, // 54: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	15, // 55: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	12, // 56: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	15, // 57: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	37, // 58: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	15, // 59: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	15, // 60: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	15, // 61: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	15, // 62: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	39, // 63: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	55, // [55:64] is the sub-list for method output_type
-	46, // [46:55] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	15, // 6: hopcopy.v1.JobSpec.probe:type_name -> hopcopy.v1.LinkProbe
+	7,  // 7: hopcopy.v1.JobSpec.verification:type_name -> hopcopy.v1.Verification
+	9,  // 8: hopcopy.v1.JobSpec.selection:type_name -> hopcopy.v1.Selection
+	43, // 9: hopcopy.v1.JobSpec.labels:type_name -> hopcopy.v1.JobSpec.LabelsEntry
+	11, // 10: hopcopy.v1.Selection.rules:type_name -> hopcopy.v1.FilterRule
+	12, // 11: hopcopy.v1.Selection.file_list:type_name -> hopcopy.v1.ListReference
+	12, // 12: hopcopy.v1.Selection.checksum_list:type_name -> hopcopy.v1.ListReference
+	0,  // 13: hopcopy.v1.Selection.existing:type_name -> hopcopy.v1.ExistingPolicy
+	12, // 14: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
+	6,  // 15: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
+	1,  // 16: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
+	49, // 17: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	26, // 18: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
+	26, // 19: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
+	21, // 20: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
+	25, // 21: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
+	29, // 22: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
+	32, // 23: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
+	16, // 24: hopcopy.v1.Job.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	8,  // 25: hopcopy.v1.Job.verification:type_name -> hopcopy.v1.VerificationProgress
+	10, // 26: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
+	19, // 27: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
+	18, // 28: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
+	44, // 29: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	45, // 30: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	20, // 31: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
+	24, // 32: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
+	22, // 33: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
+	23, // 34: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
+	46, // 35: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
+	47, // 36: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
+	27, // 37: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
+	48, // 38: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
+	28, // 39: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
+	30, // 40: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
+	31, // 41: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
+	28, // 42: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
+	49, // 43: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 44: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
+	17, // 45: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
+	17, // 46: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
+	42, // 47: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	33, // 48: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	13, // 49: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	35, // 50: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	38, // 51: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	34, // 52: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	36, // 53: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	34, // 54: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	37, // 55: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	40, // 56: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	17, // 57: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	14, // 58: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	17, // 59: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	39, // 60: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	17, // 61: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	17, // 62: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	17, // 63: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	17, // 64: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	41, // 65: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	57, // [57:66] is the sub-list for method output_type
+	48, // [48:57] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }
@@ -3989,16 +4137,16 @@ func file_hopcopy_v1_job_proto_init() {
 		return
 	}
 	file_hopcopy_v1_job_proto_msgTypes[4].OneofWrappers = []any{}
-	file_hopcopy_v1_job_proto_msgTypes[14].OneofWrappers = []any{}
-	file_hopcopy_v1_job_proto_msgTypes[17].OneofWrappers = []any{}
-	file_hopcopy_v1_job_proto_msgTypes[32].OneofWrappers = []any{}
+	file_hopcopy_v1_job_proto_msgTypes[16].OneofWrappers = []any{}
+	file_hopcopy_v1_job_proto_msgTypes[19].OneofWrappers = []any{}
+	file_hopcopy_v1_job_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_job_proto_rawDesc), len(file_hopcopy_v1_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,7 @@ type JobDocument struct {
 	Warnings         []string              `json:"warnings,omitempty"`
 	Events           []eventDocument       `json:"events,omitempty"`
 	Content          *contentDocument      `json:"content_sample,omitempty"`
+	*verificationDocument
 	*selectionDocument
 	*diagnosisDocument
 	// A refused job also has the fields of a refusal.
@@ -62,6 +63,11 @@ type destinationDocument struct {
 	IsComplete       bool     `json:"is_complete"`
 	Separation       string   `json:"separation,omitempty"`
 	deliveryDocument
+}
+
+type verificationDocument struct {
+	ObjectsChecked int64 `json:"objects_checked"`
+	BytesChecked   int64 `json:"bytes_checked"`
 }
 
 type failureDocument struct {
@@ -104,6 +110,9 @@ func BuildJobDocument(job *hopcopyv1.Job) JobDocument {
 		Warnings:         job.GetWarnings(),
 		Plan:             buildPlanDocument(job.GetPlan()),
 		AdmittedPlan:     buildPlanDocument(job.GetAdmittedPlan()),
+	}
+	if progress := job.GetVerification(); progress != nil {
+		document.verificationDocument = &verificationDocument{progress.GetObjectsChecked(), progress.GetBytesChecked()}
 	}
 	document.Content = buildContentDocument(job.GetContentSample())
 	document.diagnosisDocument = buildDiagnosisDocument(job.GetDiagnosis())
@@ -158,6 +167,10 @@ func PrintJobSummary(output io.Writer, job *hopcopyv1.Job) {
 		FormatLocation(job.GetSpec().GetSource()), FormatObjectCount(job.GetObjectsTotal()), units.Bytes(job.GetBytesTotal()))
 	if labels := job.GetSpec().GetLabels(); len(labels) > 0 {
 		fmt.Fprintf(output, "Labels\t%s\n", FormatLabels(labels))
+	}
+	if progress := job.GetVerification(); progress != nil {
+		fmt.Fprintf(output, "Checked\t%s, %v\n",
+			FormatObjectCount(progress.GetObjectsChecked()), units.Bytes(progress.GetBytesChecked()))
 	}
 	printSelectionReport(output, job)
 	for index, progress := range job.GetDestinations() {
@@ -241,6 +254,8 @@ func PrintJobTable(output io.Writer, jobs []*hopcopyv1.Job) {
 		state := job.GetState().Name()
 		if spec.GetDryRun() {
 			state += " (dry run)"
+		} else if spec.GetVerification() != nil {
+			state += " (verify)"
 		}
 		var destinations []string
 		for _, destination := range spec.GetDestinations() {

@@ -88,16 +88,21 @@ type destination struct {
 	laterJobs *sync.Map
 }
 
+// OpenWorkStore opens the work store of job on this machine.
+func OpenWorkStore(ctx context.Context, job *hopcopyv1.Job, remotes remote.File) (store.Store, error) {
+	location := &hopcopyv1.Location{Url: job.GetWorkStoreUrl()}
+	if err := remotes.ResolveLocation(ctx, location); err != nil {
+		return nil, err
+	}
+	return remotes.OpenStore(ctx, location, "")
+}
+
 // StreamResults streams, for each object of job, its results at the destinations with the given indexes.
 // Keys ascend, except for those that are reused, published last or deleted.
 // It opens the work store and those destinations.
 func StreamResults(job *hopcopyv1.Job, destinationIndexes []int, remotes remote.File) pipeline.Stream[[]Result] {
 	return func(ctx context.Context, emit func([]Result) error) error {
-		workLocation := &hopcopyv1.Location{Url: job.GetWorkStoreUrl()}
-		if err := remotes.ResolveLocation(ctx, workLocation); err != nil {
-			return err
-		}
-		work, err := remotes.OpenStore(ctx, workLocation, "")
+		work, err := OpenWorkStore(ctx, job, remotes)
 		if err != nil {
 			return err
 		}

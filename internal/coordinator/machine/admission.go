@@ -229,7 +229,7 @@ func stopStarvedJob(j *job) {
 	switch {
 	case !j.record.IsAdmitted && !j.isCleaningUp():
 		stopStarvedListing(j)
-	case j.record.Phase == phaseCopy && !j.controller.isFleetMinimal &&
+	case (j.record.Phase == phaseCopy || j.record.Phase == phaseVerify) && !j.controller.isFleetMinimal &&
 		len(j.fleet.Gateways()) > len(j.getSpec().ListEndpointRegions()):
 		j.controller.isFleetMinimal = true
 		j.AddEvent("replanned", "releasing all gateways to free their prepaid leases")

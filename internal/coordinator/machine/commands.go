@@ -98,7 +98,11 @@ func (c *Commands) findUnfinishedJob(spec *hopcopyv1.JobSpec) (*job, error) {
 			continue
 		}
 		if aligned := selection.AlignSource(spec, j.getSpec()); j.getSpec().HasSameLocations(aligned) {
-			if flags := selection.FindDifference(j.getSpec().Selection, aligned.Selection); flags != "" {
+			flags := selection.FindDifference(j.getSpec().Selection, aligned.Selection)
+			if !proto.Equal(j.getSpec().Verification, aligned.Verification) {
+				flags = "--sample or --sizes-only"
+			}
+			if flags != "" {
 				return nil,
 					fmt.Errorf("%w: unfinished job %s has the same locations but a different %s; resume or cancel it first",
 						ErrConflict, j.id, flags)

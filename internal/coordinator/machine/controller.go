@@ -267,6 +267,9 @@ func (c *controller) updateGoal() {
 // chooseTargets returns the number of gateways that the job's phase and plan need in each region.
 func (c *controller) chooseTargets() map[string]int {
 	j := c.job
+	if j.record.Phase == phaseVerify {
+		return chooseVerifyTargets(j)
+	}
 	if j.record.Phase == phaseFinish {
 		targets := chooseFinishTargets(j)
 		raiseTargetsForCheck(j, targets)

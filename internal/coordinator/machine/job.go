@@ -112,7 +112,8 @@ func (j *job) isIdle() bool { return j.record.Phase == phaseIdle }
 
 // isWorking reports whether the job is neither idle nor ending.
 func (j *job) isWorking() bool {
-	return j.record.Phase == phaseList || j.record.Phase == phaseAdmit || j.record.Phase == phaseCopy
+	return j.record.Phase == phaseList || j.record.Phase == phaseAdmit || j.record.Phase == phaseCopy ||
+		j.record.Phase == phaseVerify
 }
 
 // needsGateways reports whether the job's phase cannot end without gateways.
@@ -127,7 +128,7 @@ func (j *job) isCleaningUp() bool {
 // A job that is rebuilt from its mark has forgotten its tasks, and is past its first pass.
 func (j *job) mayHaveClaimed() bool {
 	mayHaveListed := j.progress.LastTaskId > 0 || j.record.Job.Pass > 1
-	return (mayHaveListed || !j.record.DefersClaims) && !j.getSpec().DryRun
+	return (mayHaveListed || !j.record.DefersClaims) && !j.getSpec().DryRun && !j.isVerification()
 }
 
 func (j *job) isInFirstListing() bool { return j.record.Phase == phaseList && !j.record.IsAdmitted }

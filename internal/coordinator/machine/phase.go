@@ -25,6 +25,8 @@ const (
 	phaseDrain   = wire.JobPhase_JOB_PHASE_DRAIN
 	phaseFinish  = wire.JobPhase_JOB_PHASE_FINISH
 	phaseRelease = wire.JobPhase_JOB_PHASE_RELEASE
+	// phaseVerify replaces all phases before phaseDrain in a verification.
+	phaseVerify = wire.JobPhase_JOB_PHASE_VERIFY
 )
 
 // reconcile makes every decision that the job's state calls for. Its cost is linear in the number of gateways.
@@ -101,6 +103,8 @@ func (j *job) advancePhase() {
 		j.controller.requestPlan()
 	case phaseCopy:
 		j.advanceCopy()
+	case phaseVerify:
+		j.advanceVerification()
 	case phaseDrain:
 		j.advanceDrain()
 	case phaseFinish:
@@ -174,6 +178,12 @@ func (j *job) activate() {
 	record.Job.IsRequiredCostPartial = false
 	record.Job.MaxThroughputGbps = 0
 	switch {
+	case j.isVerification():
+		if record.Job.State = stateListing; record.IsAdmitted {
+			record.Job.State = stateRunning
+		}
+		showVerifyProgress(j)
+		j.setPhase(phaseVerify)
 	case j.pass.HasOnlyUnlistedWork():
 		j.controller.separation.StartUnlistedPass()
 	case record.IsListingSealed:

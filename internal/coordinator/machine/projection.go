@@ -110,6 +110,7 @@ func applyMeasuredOverhead(j *job, content replan.Content, described *replan.Job
 var phaseStages = map[wire.JobPhase]funding.Stage{
 	phaseIdle: funding.Idle, phaseList: funding.Preparing, phaseAdmit: funding.Preparing, phaseCopy: funding.Copying,
 	phaseDrain: funding.Stopping, phaseFinish: funding.Finishing, phaseRelease: funding.Stopping,
+	phaseVerify: funding.Preparing,
 }
 
 // assessBudget returns the job's financial position.
@@ -163,6 +164,9 @@ func countListedObjects(j *job) int64 {
 // computeRequiredBudget returns what a paused job needs beyond its spend. It exceeds the budget that was too small.
 func computeRequiredBudget(j *job, insufficientBudget units.Money) units.Money {
 	required := describeRestart(j).ComputeRequiredBudget(j.dispatcher.CountFailedBytes())
+	if j.isVerification() {
+		required = computeVerifyBudget(j)
+	}
 	return max(
 		required,
 		min(insufficientBudget, j.cap.GetAmount()-j.ledger.Settled())+j.terms.ComputeMinBudget(j.getSpec()),

@@ -26,6 +26,8 @@ func (o taskOwner) CompleteTask(task *wire.Task, result *wire.TaskResult) {
 		if o.isWorking() {
 			o.end(stateDone, causeNone, "")
 		}
+	case *wire.Task_Verify:
+		applyVerifyResult(o.job, task, result)
 	case *wire.Task_Finish:
 		o.finisher.ApplyFinishedTask(kind.Finish)
 		if result.HasFreedName && o.progress.Pass.HasDeletions {

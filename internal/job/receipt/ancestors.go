@@ -8,6 +8,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 // An Ancestor is a directory above the root of a Tree, which may have been the destination of other jobs.
@@ -15,6 +16,16 @@ type Ancestor struct {
 	// RootPrefix is the prefix of the root's keys in the ancestor. It ends in "/".
 	RootPrefix string
 	Open       func(ctx context.Context) (store.Store, error)
+}
+
+// ListAncestors returns the directories above rootURL. It opens none of them.
+func ListAncestors(rootURL string, open func(ctx context.Context, url string) (store.Store, error)) (ancestors []Ancestor) {
+	for _, url := range storeurl.ListAncestors(rootURL) {
+		rootPrefix, _ := storeurl.CutLocation(url, rootURL)
+		ancestors = append(ancestors,
+			Ancestor{rootPrefix, func(ctx context.Context) (store.Store, error) { return open(ctx, url) }})
+	}
+	return ancestors
 }
 
 // convertKeys returns the keys that the objects of mismatches have in the ancestor.

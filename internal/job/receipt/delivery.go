@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -14,6 +15,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/job/scan"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -86,13 +88,13 @@ func collectNames(
 }
 
 // listFiles returns the names of the record's receipt files, or ErrLost unless there are FileCount of them.
-func (d *Delivery) listFiles(ctx context.Context, destination store.Metadata) (pipeline.Stream[string], error) {
+func (d *Delivery) listFiles(ctx context.Context, destination store.Metadata) (scan.Names, error) {
 	names, err := collectNames(ctx, destination, d.JobID, deliveryFilePattern.MatchString)
 	if err == nil && len(names) != d.FileCount {
 		err = fmt.Errorf("%w: %s has %d receipt files, expected %d",
 			ErrLost, formatDeliveryDirectory(d.JobID), len(names), d.FileCount)
 	}
-	return pipeline.StreamSlice(names), err
+	return names, err
 }
 
 // listRecordFiles streams the receipt files of the delivery records below directory. It omits the copied files of a
@@ -119,27 +121,50 @@ func readChecksum(ctx context.Context, destination store.Metadata, name string) 
 	})
 }
 
-// checkDelivery returns ErrLost unless the record of jobID is intact and has expectedDigest.
-func checkDelivery(ctx context.Context, destination store.Metadata, jobID, expectedDigest string) error {
+// listRecordedFiles returns the receipt files of the record of jobID, or ErrLost unless they agree with its summary.
+func listRecordedFiles(ctx context.Context, destination store.Metadata, jobID string) (scan.Names, error) {
 	delivery, err := ReadDelivery(ctx, destination, jobID)
 	if delivery == nil && (err == nil || isUndecodable(err)) {
 		err = fmt.Errorf("%w: the delivery record has no valid summary", ErrLost)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	names, err := delivery.listFiles(ctx, destination)
-	if err != nil {
-		return err
+	return delivery.listFiles(ctx, destination)
+}
+
+// checkRecordFiles returns ErrLost unless each of names in slice is intact, and has the checksum in its name.
+func checkRecordFiles(ctx context.Context, destination store.Metadata, names scan.Names, slice *scan.Slice) error {
+	check := func(ctx context.Context, name string) (string, error) {
+		expected := parseChecksum(name)
+		if len(expected) == 0 {
+			return name, nil // checkRecordDigest reads it.
+		}
+		actual, err := readChecksum(ctx, destination, name)
+		if err == nil && !bytes.Equal(actual, expected) {
+			err = fmt.Errorf("%w: %s has the checksum %x", ErrLost, name, actual)
+		}
+		return name, err
 	}
-	var checksums []byte
-	err = pipeline.Map(names, checkConcurrency, func(ctx context.Context, name string) ([]byte, error) {
-		return readChecksum(ctx, destination, name)
-	})(ctx, func(fileChecksum []byte) error {
-		checksums = append(checksums, fileChecksum...)
-		return nil
+	checked := pipeline.Map(pipeline.StreamSlice(names.SelectRange(slice.Keys)), checkConcurrency, check)
+	for name, err := range checked.Iterate(ctx) {
+		if err != nil || slice.EndsAfter(name, scan.KeysPerName) {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRecordDigest returns ErrLost unless names, which have passed checkRecordFiles, have expectedDigest.
+func checkRecordDigest(ctx context.Context, destination store.Metadata, names scan.Names, expectedDigest string) error {
+	checksums := make([][]byte, len(names))
+	err := pipeline.VisitIndexes(ctx, len(names), checkConcurrency, func(ctx context.Context, i int) (err error) {
+		if checksums[i] = parseChecksum(names[i]); len(checksums[i]) == 0 {
+			checksums[i], err = readChecksum(ctx, destination, names[i])
+		}
+		return err
 	})
-	if digest := computeRecordDigest(checksums); err == nil && digest != expectedDigest {
+	if digest := computeRecordDigest(slices.Concat(checksums...)); err == nil && digest != expectedDigest {
 		return fmt.Errorf("%w: the delivery record has digest %s, expected %s", ErrLost, digest, expectedDigest)
 	}
 	return err
@@ -151,7 +176,7 @@ func OpenDelivery(ctx context.Context, destination store.Metadata, delivery *Del
 	if err != nil {
 		return nil, err
 	}
-	table, err := openFiles(ctx, destination, names)
+	table, err := openFiles(ctx, destination, pipeline.StreamSlice(names))
 	if err == nil {
 		table.handleLoss = func(_ string, cause error) error { return cause }
 	}

@@ -1,6 +1,8 @@
 package receipt
 
 import (
+	"cmp"
+	"context"
 	"encoding/hex"
 	"fmt"
 	"maps"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/job/scan"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -118,4 +121,10 @@ func TestDeliveryRecordHoldsTheNewestReceiptOfEachKeyOnce(t *testing.T) {
 			require.ErrorIs(t, checkDelivery(ctx, f.destination, recordJobID, delivery.Digest), ErrLost)
 		})
 	}
+}
+
+func checkDelivery(ctx context.Context, destination store.Metadata, jobID, expectedDigest string) error {
+	names, err := listRecordedFiles(ctx, destination, jobID)
+	return cmp.Or(err, checkRecordFiles(ctx, destination, names, scan.NewWholeSlice()),
+		checkRecordDigest(ctx, destination, names, expectedDigest))
 }

@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,26 +10,13 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/job/scan"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 const unfinishedPath = store.MetadataDirectory + "/" + unfinishedDirectory + "/"
-
-// OpenFunc opens the subdirectory of a destination whose keys start with prefix, which ends in "/".
-type OpenFunc func(ctx context.Context, prefix string) (store.Store, error)
-
-// A Tree is a destination together with its subdirectories that were the destinations of other jobs.
-type Tree struct {
-	// Ancestors are read only if an object differs from its receipt.
-	Ancestors []Ancestor
-
-	root store.Store
-	open OpenFunc
-	// prefixes ascends from "", which stands for root.
-	prefixes []string
-	// unlisted holds the directories that may hide a nested destination.
-	unlisted []Result
-}
 
 // NestedSummary totals the results of one nested destination.
 type NestedSummary struct {
@@ -36,18 +24,6 @@ type NestedSummary struct {
 	Summary
 	// IsSuperseded means that its last job ended unfinished, and that an enclosing destination has completed since.
 	IsSuperseded bool `json:"superseded,omitempty"`
-}
-
-// FindTree lists root to find its nested destinations. It does not list a directory to which no job has delivered.
-func FindTree(ctx context.Context, root store.Store, open OpenFunc) (*Tree, error) {
-	t := &Tree{root: root, open: open, prefixes: []string{""}}
-	for _, err := range root.ListMetadata(ctx, "") {
-		if err == nil {
-			err = t.findNested(ctx)
-		}
-		return t, err
-	}
-	return t, nil
 }
 
 // cutProofPrefix returns the directory of key if key is the marker, a receipt file or an unfinished delivery there.
@@ -63,36 +39,86 @@ func CutJobRecord(key string) (subdirectory string, isRecord bool) {
 	return subdirectory, name == markerName || name == ownerName || strings.HasPrefix(name, unfinishedDirectory+"/")
 }
 
-func (t *Tree) findNested(ctx context.Context) error {
-	// proofKeys holds, by prefix, the newest receipt file, or another file if there is none.
-	proofKeys := map[string]string{}
-	for object, err := range t.root.List(ctx, store.KeyRange{}) {
+// proofKeys holds, by prefix, the newest receipt file, or another file if there is none.
+type proofKeys map[string]string
+
+// addKey must get the keys of one prefix in order.
+func (p proofKeys) addKey(key string) {
+	if prefix, _ := cutProofPrefix(key); p[prefix] == "" || !strings.Contains(key, "/"+unfinishedPath) {
+		p[prefix] = strings.Clone(key)
+	}
+}
+
+// ListSearchSteps returns the steps that list the root to find its nested deliveries. They do not list a directory to
+// which no job has delivered.
+func (r *TreeRun) ListSearchSteps() []*scan.Step {
+	search := &scan.Step{
+		Open: func(ctx context.Context) (scan.Space, error) {
+			for _, err := range r.root.ListMetadata(ctx, "") {
+				if err != nil {
+					return nil, err
+				}
+				return r.openTable(ctx, "")
+			}
+			return nil, nil
+		},
+		Scan: func(ctx context.Context, slice *scan.Slice) error {
+			var unlisted []Finding
+			err := slice.RetryIfUnordered(func() (err error) {
+				unlisted, err = r.searchSlice(ctx, slice)
+				return err
+			})
+			if err != nil {
+				return fmt.Errorf("search for nested deliveries: %w", err)
+			}
+			return pipeline.StreamSlice(unlisted)(ctx, func(finding Finding) error { return r.Report(ctx, finding) })
+		},
+	}
+	return []*scan.Step{search, {Run: r.selectNested, EndsTask: true}}
+}
+
+// searchSlice returns the directories that may hide a nested delivery.
+func (r *TreeRun) searchSlice(ctx context.Context, slice *scan.Slice) (unlisted []Finding, _ error) {
+	proofs := proofKeys{}
+	for object, err := range r.root.List(ctx, slice.Keys) {
 		if failure, isObjectError := errors.AsType[*store.ObjectError](err); isObjectError {
 			object.Key = failure.Key
 			if strings.HasSuffix(object.Key, "/") {
-				t.unlisted = append(t.unlisted, Result{Receipt{Key: object.Key}, StatusNotSearched, failure.Err.Error()})
+				unlisted = append(unlisted, Finding{Result: Result{Receipt{Key: object.Key}, StatusNotSearched, failure.Err.Error()}})
 			}
 		} else if err != nil {
-			return fmt.Errorf("search for nested deliveries: %w", err)
+			return nil, err
 		}
-		prefix, isProof := cutProofPrefix(object.Key)
 		// The verification fails on a metadata directory that cannot be listed.
-		isProof = isProof || err != nil && strings.Contains(object.Key, "/"+store.MetadataDirectory+"/")
-		if isProof && (proofKeys[prefix] == "" || !strings.Contains(object.Key, "/"+unfinishedPath)) {
-			proofKeys[prefix] = strings.Clone(object.Key)
+		if _, isProof := cutProofPrefix(object.Key); isProof ||
+			err != nil && strings.Contains(object.Key, "/"+store.MetadataDirectory+"/") {
+			proofs.addKey(object.Key)
+		}
+		if slice.Keys.Contains(object.Key) && slice.EndsAfter(object.Key, 1) {
+			break
 		}
 	}
-	rootTable, err := OpenTable(ctx, t.root)
-	if err != nil {
-		return err
+	slice.Found.Verify = &wire.VerifyState{}
+	for _, key := range proofs {
+		slice.Found.Verify.ProofKeys = append(slice.Found.Verify.ProofKeys, []byte(key))
 	}
-	for _, prefix := range slices.Sorted(maps.Keys(proofKeys)) {
-		isData, err := t.isDelivered(ctx, proofKeys[prefix], rootTable)
+	return unlisted, nil
+}
+
+// selectNested turns the results of the search into the prefixes of the nested deliveries.
+func (r *TreeRun) selectNested(ctx context.Context) error {
+	proofs := proofKeys{}
+	for _, key := range slices.SortedFunc(slices.Values(r.State.ProofKeys), bytes.Compare) {
+		proofs.addKey(string(key))
+	}
+	r.State.ProofKeys = nil
+	for _, prefix := range slices.Sorted(maps.Keys(proofs)) {
+		isData, err := r.isDelivered(ctx, proofs[prefix])
 		if err != nil {
 			return err
 		}
 		if !isData {
-			t.prefixes = append(t.prefixes, prefix)
+			r.State.NestedPrefixes = append(r.State.NestedPrefixes, []byte(prefix))
 		}
 	}
 	return nil
@@ -100,95 +126,23 @@ func (t *Tree) findNested(ctx context.Context) error {
 
 // isDelivered reports whether a job has copied key from its source. The receipts in such a file describe the source's
 // store, and the file is verified as data.
-func (t *Tree) isDelivered(ctx context.Context, key string, rootTable *Table) (isDelivered bool, _ error) {
-	for _, prefix := range t.prefixes {
+func (r *TreeRun) isDelivered(ctx context.Context, key string) (isDelivered bool, _ error) {
+	for _, prefix := range r.listPrefixes() {
 		relativeKey, isBelow := strings.CutPrefix(key, prefix)
 		if !isBelow || isDelivered {
 			continue
 		}
-		err := t.useStore(ctx, prefix, func(destination store.Store) (err error) {
-			table := rootTable
-			if prefix != "" {
-				if table, err = OpenTable(ctx, destination); err != nil {
-					return err
-				}
-			}
-			found, err := table.LookupKeys(ctx, []string{relativeKey})
-			isDelivered = err == nil && found[0].Key != "" && !found[0].State.IsTombstone()
-			return err
-		})
+		table, err := r.openTable(ctx, prefix)
 		if err != nil {
 			return false, err
 		}
+		found, err := table.LookupKeys(ctx, []string{relativeKey})
+		if err != nil {
+			return false, annotateError(prefix, err)
+		}
+		isDelivered = found[0].Key != "" && !found[0].State.IsTombstone()
 	}
 	return isDelivered, nil
-}
-
-func (t *Tree) useStore(ctx context.Context, prefix string, use func(store.Store) error) error {
-	if prefix == "" {
-		return use(t.root)
-	}
-	nested, err := t.open(ctx, prefix)
-	if err == nil {
-		defer nested.Close()
-		err = use(nested)
-	}
-	if err != nil {
-		return fmt.Errorf("nested delivery %q: %w", prefix, err)
-	}
-	return nil
-}
-
-// MeasureVolume reads the receipts of all destinations, and none of their objects.
-func (t *Tree) MeasureVolume(ctx context.Context) (volume Volume, err error) {
-	for _, prefix := range t.prefixes {
-		err := t.useStore(ctx, prefix, func(destination store.Store) error {
-			return volume.addReceipts(ctx, destination, prefix)
-		})
-		if err != nil {
-			return volume, err
-		}
-	}
-	return volume, nil
-}
-
-// Verify runs the function Verify on each destination, and reports keys relative to the root. A key that the jobs of
-// several destinations have written or deleted must match the newest of their receipts.
-func (t *Tree) Verify(
-	ctx context.Context, scope Scope, readerCount int, report func(Result) error,
-) (root Summary, nested []NestedSummary, err error) {
-	var summaries []NestedSummary
-	for _, prefix := range t.prefixes {
-		err := t.useStore(ctx, prefix, func(destination store.Store) error {
-			v := newVerifier(destination, scope, readerCount)
-			v.findSuccessors = func(ctx context.Context, outdated []Receipt) ([][]Receipt, error) {
-				return t.findSuccessors(ctx, prefix, outdated)
-			}
-			for _, ancestor := range t.Ancestors {
-				v.ancestors = append(v.ancestors, Ancestor{ancestor.RootPrefix + prefix, ancestor.Open})
-			}
-			summary, err := v.verifyDestination(ctx, func(result Result) error {
-				result.Key = prefix + result.Key
-				return report(result)
-			})
-			current := NestedSummary{Prefix: prefix, Summary: summary}
-			if err == nil && summary.Marker == nil && slices.ContainsFunc(summaries, current.precedesCompletion) {
-				owner, ownerErr := readDocument[Owner](ctx, destination, ownerName)
-				current.IsSuperseded = owner == nil && ownerErr == nil
-			}
-			summaries = append(summaries, current)
-			return err
-		})
-		if err != nil {
-			return root, nil, err
-		}
-	}
-	for _, result := range t.unlisted {
-		if err := report(result); err != nil {
-			return root, nil, err
-		}
-	}
-	return summaries[0].Summary, summaries[1:], nil
 }
 
 // precedesCompletion reports whether other encloses s, and has completed after all of its unfinished deliveries.
@@ -202,9 +156,9 @@ func (s *NestedSummary) IsComplete() bool { return (s.Marker != nil || s.IsSuper
 
 // findSuccessors returns, for each of the outdated receipts of the destination at prefix, the receipts and deletions of
 // the same object that the other destinations have and that are not older. The keys of outdated ascend.
-func (t *Tree) findSuccessors(ctx context.Context, prefix string, outdated []Receipt) ([][]Receipt, error) {
+func (r *TreeRun) findSuccessors(ctx context.Context, prefix string, outdated []Receipt) ([][]Receipt, error) {
 	successors := make([][]Receipt, len(outdated))
-	for _, other := range t.prefixes {
+	for _, other := range r.listPrefixes() {
 		if other == prefix || !strings.HasPrefix(other, prefix) && !strings.HasPrefix(prefix, other) {
 			continue
 		}
@@ -216,7 +170,7 @@ func (t *Tree) findSuccessors(ctx context.Context, prefix string, outdated []Rec
 		if len(keys) == 0 {
 			continue
 		}
-		err := t.useStore(ctx, other, func(destination store.Store) error {
+		err := r.useStore(ctx, other, func(destination store.Store) error {
 			// Compaction drops a deletion from the table, and the delivery record keeps it.
 			history, err := OpenHistory(ctx, destination)
 			if err != nil {
@@ -249,7 +203,7 @@ func (v verifier) acceptSuccessors(ctx context.Context, batch []verification) er
 			outdated = append(outdated, m.Receipt)
 		}
 	}
-	if len(mismatches) == 0 || v.findSuccessors == nil {
+	if len(mismatches) == 0 {
 		return nil
 	}
 	successors, err := v.findSuccessors(ctx, outdated)

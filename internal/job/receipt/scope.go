@@ -4,9 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 
-	"github.com/hopcopy/hopcopy/internal/base/pipeline"
-	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/job/scan"
 )
 
 // Scope restricts a verification. The zero value reads all objects.
@@ -21,33 +19,15 @@ func (s Scope) drawSelection() bool {
 	return s.SampleFraction == 0 || rand.Float64() < s.SampleFraction
 }
 
-// Volume describes the objects that have a receipt.
-type Volume struct {
-	ObjectCount int64
-	Bytes       units.Bytes
-	Largest     Receipt
-}
-
-// addReceipts adds the receipts of destination, with prefix before each key.
-func (v *Volume) addReceipts(ctx context.Context, destination store.Metadata, prefix string) error {
-	metadata, err := openMetadataCheck(ctx, destination)
-	if err != nil {
-		return err
-	}
-	return streamLiveReceipts(metadata.table)(ctx, func(located locatedReceipt) error {
-		v.ObjectCount++
-		v.Bytes += located.Size
-		if located.Size >= v.Largest.Size {
-			v.Largest = *located.Receipt
-			v.Largest.Key = prefix + located.Key
+// visitLiveReceipts calls visit for the receipts in force that describe an object, until slice ends.
+func visitLiveReceipts(ctx context.Context, table *Table, slice *scan.Slice, visit func(locatedReceipt) error) error {
+	for located, err := range table.mergeRange(slice.Keys, prefetchFileCount).Iterate(ctx) {
+		if err == nil && !located.State.IsTombstone() {
+			err = visit(located)
 		}
-		return nil
-	})
-}
-
-func streamLiveReceipts(table *Table) pipeline.Stream[locatedReceipt] {
-	return filterReceipts(
-		table.mergeRange(store.KeyRange{}, prefetchFileCount),
-		func(r *Receipt) bool { return !r.State.IsTombstone() },
-	)
+		if err != nil || slice.EndsAfter(located.Key, 1) {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,6 +1,9 @@
 package receipt
 
-import "github.com/hopcopy/hopcopy/internal/base/units"
+import (
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
 
 // Status is the outcome of verifying one object or one metadata file.
 type Status string
@@ -33,6 +36,11 @@ const (
 // IsProblem reports whether the status makes a copy incomplete.
 func (s Status) IsProblem() bool {
 	return s == StatusMissing || s == StatusAltered || s == StatusUnreadable || s == StatusCorruptMetadata
+}
+
+// IsRoutine reports whether the status is neither a problem nor a notice, so that only its count is shown.
+func (s Status) IsRoutine() bool {
+	return s == StatusVerified || s == StatusConsumed || s == StatusNotSampled || s == StatusSuperseded
 }
 
 // Result is the outcome for one receipt. For StatusCorruptMetadata, the receipt has only a Key: the file's path.
@@ -77,30 +85,43 @@ func (s *Summary) isIntact() bool {
 	return s.ObjectsMissing+s.ObjectsAltered+s.ObjectsUnreadable+s.ReceiptsMissing+s.CorruptMetadataFiles == 0
 }
 
-func (s *Summary) countResult(result Result) {
+func countResult(totals *wire.DeliveryCheck, result Result) {
+	if result.State == StateDelivered {
+		totals.DeliveredCount++
+	}
 	switch result.Status {
 	case StatusNotSampled:
-		s.ObjectsNotSampled++
+		totals.ObjectsNotSampled++
 	case StatusConsumed:
-		s.ObjectsConsumed++
+		totals.ObjectsConsumed++
 	case StatusExcluded:
-		s.ObjectsExcluded++
+		totals.ObjectsExcluded++
 	case StatusRemovedAtSource:
-		s.ObjectsRemovedAtSource++
+		totals.ObjectsRemovedAtSource++
 		fallthrough
 	case StatusVerified:
-		s.ObjectsVerified++
-		s.BytesVerified += result.Size
+		totals.ObjectsVerified++
+		totals.BytesVerified += int64(result.Size)
 	case StatusMissing:
-		s.ObjectsMissing++
+		totals.ObjectsMissing++
+		totals.InvalidatesIndex = totals.InvalidatesIndex || result.State != StateDelivered
 	case StatusAltered:
-		s.ObjectsAltered++
+		totals.ObjectsAltered++
 		if result.State == StateRemovedAtSource {
-			s.ObjectsAlteredWithoutSource++
+			totals.ObjectsAlteredWithoutSource++
 		}
 	case StatusUnreadable:
-		s.ObjectsUnreadable++
-	case StatusCorruptMetadata:
-		s.CorruptMetadataFiles++
+		totals.ObjectsUnreadable++
+	}
+}
+
+func summarizeTotals(scope Scope, totals *wire.DeliveryCheck) Summary {
+	return Summary{
+		Scope: scope, ObjectsNotSampled: totals.ObjectsNotSampled,
+		ObjectsVerified: totals.ObjectsVerified, BytesVerified: units.Bytes(totals.BytesVerified),
+		ObjectsMissing: totals.ObjectsMissing, ObjectsUnreadable: totals.ObjectsUnreadable,
+		ObjectsAltered: totals.ObjectsAltered, ObjectsAlteredWithoutSource: totals.ObjectsAlteredWithoutSource,
+		ObjectsRemovedAtSource: totals.ObjectsRemovedAtSource,
+		ObjectsConsumed:        totals.ObjectsConsumed, ObjectsExcluded: totals.ObjectsExcluded,
 	}
 }

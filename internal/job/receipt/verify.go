@@ -7,13 +7,23 @@ import (
 	"io/fs"
 	"syscall"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/job/scan"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// verifyConcurrency is how many objects Verify runs ahead of its output, so a large object does not leave readers idle.
-const verifyConcurrency = 2048
+const (
+	// verifyConcurrency is how many objects a verifier runs ahead of its output, so a large object does not leave readers
+	// idle.
+	verifyConcurrency = 2048
+	// Those objects have at most maxAdmittedBytes, unless they are few, so that a slice ends soon after its time.
+	maxAdmittedBytes = units.GiB
+	minAdmittedCount = 2
+)
 
 // verification is a Result with what is needed to invalidate its receipt.
 type verification struct {
@@ -33,92 +43,34 @@ type verifier struct {
 	hasher      store.Hasher
 	objectSlots chan struct{}
 	scope       Scope
-	// findSuccessors is nil unless the destination is part of a Tree.
+	// findSuccessors returns what the other deliveries of the destination's Tree have.
 	findSuccessors func(ctx context.Context, outdated []Receipt) ([][]Receipt, error)
 	// ancestors are those of the destination's Tree, with the prefixes of the destination's keys in them.
 	ancestors []Ancestor
 }
 
-func newVerifier(destination store.Store, scope Scope, readerCount int) verifier {
-	return verifier{
-		destination: destination, hasher: store.NewHasher(destination, readerCount),
-		objectSlots: make(chan struct{}, readerCount), scope: scope,
-	}
-}
-
-// Verify checks the objects and properties that scope selects against their receipts, with readerCount concurrent
-// reads.
-// It needs neither a cluster nor the source.
-// It calls report for each object in key order, and for each corrupt metadata file; an error from report ends it.
-// It invalidates the receipt of an object whose content changed or became unreadable under the same version, so the
-// next job sends it.
-func Verify(
-	ctx context.Context, destination store.Store, scope Scope, readerCount int, report func(Result) error,
-) (Summary, error) {
-	return newVerifier(destination, scope, readerCount).verifyDestination(ctx, report)
-}
-
-func (v verifier) verifyDestination(ctx context.Context, report func(Result) error) (Summary, error) {
-	destination := v.destination
-	summary := Summary{Scope: v.scope}
-	metadata, err := openMetadataCheck(ctx, destination)
-	if err != nil {
-		return summary, err
-	}
-	recordResult := func(result Result) error {
-		summary.countResult(result)
-		return report(result)
-	}
-	v.marker = metadata.marker
-	invalidator := newRewriter(destination)
-	var deliveredCount int64
-	var lacksRetiredCopy bool
-	err = v.verifyObjects(metadata.table)(ctx, func(verified verification) error {
-		if verified.IsBeingWithdrawn() && (verified.Status == StatusMissing || verified.Status == StatusConsumed) {
-			return nil
+// verifyObjects streams the outcome for each receipt of table in slice, in key order.
+func (v verifier) verifyObjects(table *Table, slice *scan.Slice) pipeline.Stream[verification] {
+	capacity := semaphore.NewWeighted(int64(maxAdmittedBytes))
+	getWeight := func(stored *Receipt) int64 {
+		if v.scope.SkipsContent {
+			return 0
 		}
-		if verified.State == StateDelivered {
-			deliveredCount++
-		}
-		lacksRetiredCopy = lacksRetiredCopy || verified.Status == StatusMissing && verified.State != StateDelivered
-		if verified.Status == StatusAltered && verified.State == StateRemovedAtSource {
-			verified.Cause += "; the source no longer has the object"
-		}
-		if verified.isSilent {
-			// Without a destination version, the receipt matches no object but still states the expected checksum.
-			invalid := verified.Receipt
-			invalid.CorruptVersion, invalid.DestinationVersion = invalid.DestinationVersion, ""
-			invalidator.addReplacement(ctx, replacement{locatedReceipt{new(verified.Receipt), verified.fileName}, invalid})
-		}
-		return recordResult(verified.Result)
-	})
-	invalidator.flushPending(ctx)
-	if metadata.table.needsIndex() && (lacksRetiredCopy || len(metadata.losses) > 0) {
-		// The next job would otherwise skip these keys and files.
-		invalidator.err = errors.Join(invalidator.err, deleteIndex(ctx, destination))
+		return int64(min(stored.Size, maxAdmittedBytes/minAdmittedCount))
 	}
-	if invalidator.err != nil {
-		summary.InvalidationFailure = invalidator.err.Error()
+	receipts := func(ctx context.Context, emit func(locatedReceipt) error) error {
+		return visitLiveReceipts(ctx, table, slice, func(located locatedReceipt) error {
+			if err := capacity.Acquire(ctx, getWeight(located.Receipt)); err != nil {
+				return err
+			}
+			return emit(located)
+		})
 	}
-	if err != nil {
-		return summary, err
+	verify := func(ctx context.Context, located locatedReceipt) (verification, error) {
+		defer capacity.Release(getWeight(located.Receipt))
+		return v.verifyIfSampled(ctx, located)
 	}
-	if summary.Marker, err = metadata.confirmMarker(ctx); err != nil {
-		return summary, err
-	}
-	if summary.Marker != nil {
-		summary.ReceiptsMissing = max(0, summary.Marker.Objects-deliveredCount)
-	}
-	if summary.Unfinished, err = ListUnfinished(ctx, destination); err == nil {
-		err = pipeline.StreamSlice(metadata.losses)(ctx, recordResult)
-	}
-	return summary, err
-}
-
-// verifyObjects streams the outcome for each receipt of table, in key order.
-func (v verifier) verifyObjects(table *Table) pipeline.Stream[verification] {
-	receipts := streamLiveReceipts(table)
-	batches := pipeline.Batch(pipeline.Map(receipts, verifyConcurrency, v.verifyIfSampled),
+	batches := pipeline.Batch(pipeline.Map(receipts, verifyConcurrency, verify),
 		recordfile.MaxRecords, recordfile.TargetTextBytes, func(verified verification) int { return len(verified.Key) })
 	return func(ctx context.Context, emit func(verification) error) error {
 		rechecker := rechecker{verifier: v, intents: NewIntentIndex(v.destination)}

@@ -42,6 +42,8 @@ type Step struct {
 	Open func(ctx context.Context) (Space, error)
 	// Scan processes the keys of a slice in order, until Slice.EndsAfter is true. It only reads the scan's state.
 	Scan func(ctx context.Context, slice *Slice) error
+	// EndsTask gives the leader the scan's state before the next step starts.
+	EndsTask bool
 }
 
 // A Slice is the part of a step that one task processes.
@@ -113,7 +115,7 @@ func (t *Task) Run(ctx context.Context, steps []*Step) (*wire.ScanProgress, erro
 		if err != nil {
 			return nil, err
 		}
-		if len(remaining) > 0 || t.isOverdue.Load() && int(index)+1 < len(steps) {
+		if len(remaining) > 0 || (steps[index].EndsTask || t.isOverdue.Load()) && int(index)+1 < len(steps) {
 			return &wire.ScanProgress{NextStep: index + 1, State: t.State, Remaining: encodePieces(remaining)}, nil
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"google.golang.org/protobuf/proto"
+
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
@@ -23,6 +25,9 @@ func Validate(spec *hopcopyv1.JobSpec, network *profile.Profile, hasSeparateMach
 		if err := validateLocation(location); err != nil {
 			return err
 		}
+	}
+	if spec.GetVerification() != nil {
+		return validateVerification(spec, network)
 	}
 	if err := selection.ValidateObjectKey(spec); err != nil {
 		return err
@@ -91,4 +96,22 @@ func validateProbe(spec *hopcopyv1.JobSpec) error {
 			"max_bytes of at most %v", maxProbeBytes)
 	}
 	return nil
+}
+
+func validateVerification(spec *hopcopyv1.JobSpec, network *profile.Profile) error {
+	source := spec.GetSource()
+	allowed := &hopcopyv1.JobSpec{
+		Source: source, Verification: spec.Verification, MaxCostNanodollars: spec.MaxCostNanodollars,
+		RetryForSeconds: spec.RetryForSeconds, HighPriority: spec.HighPriority, Labels: spec.Labels,
+	}
+	if !proto.Equal(spec, allowed) || spec.MaxCostNanodollars == nil || source.GetObjectKey() != "" ||
+		source.GetInternetAccess() != nil {
+		return errors.New("a verification needs a source and a cap, and takes no destination and no option of a copy")
+	}
+	if fraction := spec.GetVerification().GetSampleFraction(); !(fraction >= 0 && fraction <= 1) {
+		return fmt.Errorf("sample_fraction is %v, expected 0 to 1", fraction)
+	}
+	// Its region and its cap have the limits of a copy within that region.
+	allowed.Destinations = []*hopcopyv1.Location{source}
+	return cmp.Or(quote.ValidateSpec(allowed, network), ValidateLabels(spec.GetLabels()), validatePaths(spec, false))
 }

@@ -29,6 +29,7 @@ var phaseBottlenecks = map[wire.JobPhase]string{
 	wire.JobPhase_JOB_PHASE_DRAIN:   "delivering the chunks in flight",
 	wire.JobPhase_JOB_PHASE_FINISH:  "checking receipts and removing staged data",
 	wire.JobPhase_JOB_PHASE_RELEASE: "releasing VMs",
+	wire.JobPhase_JOB_PHASE_VERIFY:  "reading the copy and its receipts",
 }
 
 // Observation is the state of an active job.

@@ -63,6 +63,14 @@ func describeUserAction(view *hopcopyv1.Job, cause wire.StopCause, needsMoney bo
 		return fmt.Sprintf("Run '%s'.", resumeCommand)
 	case state == statePaused:
 		return fmt.Sprintf("Fix the cause, then run '%s'.", resumeCommand)
+	case view.GetVerification().GetHasFindings() && state == stateFailed:
+		return fmt.Sprintf("'hopcopy job report %s' lists the problems.", view.Id)
+	case view.Spec.GetVerification() != nil && state == stateRefused && needsMoney:
+		return "Run the same verify with a sufficient --max-cost."
+	case view.Spec.GetVerification() != nil && (state == stateFailed || state == stateRefused):
+		return "Fix the cause, then run the same verify."
+	case view.Spec.GetVerification() != nil:
+		return ""
 	case state == stateRefused && view.IsRequiredCostPartial:
 		return "For the full cost, run the same cp with --dry-run, and with --deadline instead of --max-cost."
 	case state == stateRefused && needsMoney:
