@@ -90,7 +90,8 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 		},
 	}
 	addScopeFlags(command, &scope)
-	command.Flags().Var(&maxCost, "max-cost", "verify as a job, on VMs in the copy's region, for at most this many US dollars")
+	command.Flags().
+		Var(&maxCost, "max-cost", "verify as a job, on VMs in the copy's region, for at most this many US dollars")
 	command.Flags().BoolVar(&detach, "detach", false, "with --max-cost, submit the job to a running cluster and return")
 	command.Flags().BoolP("yes", "y", false, "rent VMs without asking first")
 	return command

@@ -75,7 +75,11 @@ func (o *globalOptions) listAncestors(location *hopcopyv1.Location) []receipt.An
 }
 
 // openRelative opens url, which is above or below location, with the access of location.
-func (o *globalOptions) openRelative(ctx context.Context, location *hopcopyv1.Location, url string) (store.Store, error) {
+func (o *globalOptions) openRelative(
+	ctx context.Context,
+	location *hopcopyv1.Location,
+	url string,
+) (store.Store, error) {
 	relative := proto.CloneOf(location)
 	relative.Url = url
 	opened, err := o.getRemotes().OpenStore(ctx, relative, relative.GetRegion())
@@ -107,7 +111,10 @@ func (o *profileOptions) printReadCost(
 	}
 	size := units.Bytes(total.ByteCount)
 	cost := quote.Verification{
-		ObjectCount: total.ObjectCount, RangeCount: total.RangeCount, Size: size, RetrievalFee: units.Money(state.RetrievalFee),
+		ObjectCount:  total.ObjectCount,
+		RangeCount:   total.RangeCount,
+		Size:         size,
+		RetrievalFee: units.Money(state.RetrievalFee),
 	}.ComputeStoreCost(region)
 	fmt.Fprintf(command.ErrOrStderr(), "A full read of %s (%v) costs about %v within %s, and %v from outside.\n",
 		render.FormatObjectCount(total.ObjectCount), size, cost, region.Name,

@@ -88,7 +88,7 @@ func (w *world) runJob(copied *history.Copy) {
 		w.jobsByID[""] = expected
 	})
 	w.faults.setJob(run)
-	job, err := run.submitJob()
+	job, err := run.submitJob(buildSpec(copied))
 	w.buckets.RunLocked(func() { w.jobsByID[run.id] = expected })
 	if err == nil {
 		job, err = run.waitForEnd(job)
@@ -118,9 +118,8 @@ func (w *world) isCopy(root history.Path) bool {
 	return false
 }
 
-func (j *jobRun) submitJob() (*hopcopyv1.Job, error) {
+func (j *jobRun) submitJob(spec *hopcopyv1.JobSpec) (*hopcopyv1.Job, error) {
 	defer close(j.submitted)
-	spec := buildSpec(j.spec)
 	// As in cp, an empty source is not an error of the check.
 	isDestination := func(location *hopcopyv1.Location) bool { return location != spec.GetSource() }
 	if _, err := jobspec.CheckStores(j.ctx, spec, noRemotes, isDestination); err != nil {

@@ -2,7 +2,6 @@ package model
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -11,8 +10,6 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/cli/report"
-	"github.com/hopcopy/hopcopy/internal/job/receipt"
-	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/test/model/history"
 	"github.com/hopcopy/hopcopy/test/model/oracle"
 )
@@ -155,40 +152,4 @@ func (w *world) checkExpectation(step history.Step) {
 			w.model.AddViolation("expectation", "the status and the content are %v", actual)
 		}
 	})
-}
-
-func (w *world) checkVerification(root history.Path) {
-	statusesByKey := map[string][]string{}
-	isComplete, err := w.verifyTree(root, func(result receipt.Result) error {
-		w.logger.Info("verified", "key", result.Key, "status", result.Status, "cause", result.Cause)
-		w.coverage.addCase("verify " + string(result.Status))
-		statusesByKey[result.Key] = append(statusesByKey[result.Key], string(result.Status))
-		return nil
-	})
-	w.buckets.RunLocked(func() {
-		if err != nil {
-			w.model.AddViolation("verify error", "%s: %v", root, err)
-		}
-		w.model.CheckVerification(root, statusesByKey, isComplete)
-	})
-}
-
-// verifyTree does what the verify command does.
-func (w *world) verifyTree(root history.Path, emit func(receipt.Result) error) (isComplete bool, _ error) {
-	const readerCount = 4
-	openBelow := func(ctx context.Context, prefix string) (store.Store, error) {
-		return noRemotes.OpenStore(ctx, buildLocation(root+history.Path(prefix)), "")
-	}
-	opened, err := openBelow(w.ctx, "")
-	if err != nil {
-		return false, err
-	}
-	defer opened.Close()
-	tree, err := receipt.FindTree(w.ctx, opened, openBelow)
-	if err != nil {
-		return false, err
-	}
-	summary, nested, err := tree.Verify(w.ctx, receipt.Scope{}, readerCount, emit)
-	isIncomplete := func(other receipt.NestedSummary) bool { return !other.IsComplete() }
-	return summary.IsComplete() && !slices.ContainsFunc(nested, isIncomplete), err
 }

@@ -153,6 +153,8 @@ func (w *world) runStep(step history.Step) {
 		w.runJob(step.Copy)
 	case history.VerbVerify:
 		w.checkVerification(step.Path)
+	case history.VerbVerifyJob:
+		w.checkVerificationJob(step.Verification)
 	case history.VerbLatency:
 		w.faults.setLatencySeed(step.Seed)
 	case history.VerbShards: // It has configured the cluster.

@@ -19,7 +19,10 @@ type Ancestor struct {
 }
 
 // ListAncestors returns the directories above rootURL. It opens none of them.
-func ListAncestors(rootURL string, open func(ctx context.Context, url string) (store.Store, error)) (ancestors []Ancestor) {
+func ListAncestors(
+	rootURL string,
+	open func(ctx context.Context, url string) (store.Store, error),
+) (ancestors []Ancestor) {
 	for _, url := range storeurl.ListAncestors(rootURL) {
 		rootPrefix, _ := storeurl.CutLocation(url, rootURL)
 		ancestors = append(ancestors,

@@ -84,7 +84,10 @@ func (r *TreeRun) searchSlice(ctx context.Context, slice *scan.Slice) (unlisted 
 		if failure, isObjectError := errors.AsType[*store.ObjectError](err); isObjectError {
 			object.Key = failure.Key
 			if strings.HasSuffix(object.Key, "/") {
-				unlisted = append(unlisted, Finding{Result: Result{Receipt{Key: object.Key}, StatusNotSearched, failure.Err.Error()}})
+				unlisted = append(
+					unlisted,
+					Finding{Result: Result{Receipt{Key: object.Key}, StatusNotSearched, failure.Err.Error()}},
+				)
 			}
 		} else if err != nil {
 			return nil, err

@@ -78,7 +78,9 @@ func decodeFindings(content []byte) (file findingsFile, _ error) {
 	for i := range file.findings {
 		finding := &file.findings[i]
 		finding.Key = reader.ReadDelta(previousKey)
-		finding.Prefix, finding.Status, finding.Cause = reader.ReadText(), receipt.Status(reader.ReadText()), reader.ReadText()
+		finding.Prefix, finding.Status, finding.Cause = reader.ReadText(), receipt.Status(
+			reader.ReadText(),
+		), reader.ReadText()
 		finding.InvalidFileName = reader.ReadText()
 		if err := decodeDetail([]byte(reader.ReadText()), finding); err != nil {
 			reader.Reject("finding %d: %v", i, err)

@@ -84,6 +84,21 @@ func parseCopy(arguments []string) (*Copy, error) {
 	return c, nil
 }
 
+func parseVerification(arguments []string) (c *Copy, err error) {
+	c = &Copy{}
+	flags := pflag.NewFlagSet(string(VerbVerifyJob), pflag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	flags.Float64Var(&c.MaxCostUSD, "max-cost", GenerousCostUSD, "")
+	if err := flags.Parse(arguments); err != nil {
+		return nil, err
+	}
+	if flags.NArg() != 1 || !strings.HasSuffix(flags.Arg(0), "/") {
+		return nil, fmt.Errorf("the roots are %q, expected one BUCKET/ or BUCKET/DIRECTORY/", flags.Args())
+	}
+	c.Source, err = parsePath(flags.Arg(0))
+	return c, err
+}
+
 // addRule parses +GLOB or -GLOB, after an optional destination and a colon.
 func (c *Copy) addRule(text string) error {
 	root, ruleText, isFilter := strings.Cut(text, ":")

@@ -156,6 +156,9 @@ func Generate(seed uint64) string {
 		}
 		g.addCopy()
 	}
+	if g.drawBool(0.3) {
+		g.addVerificationJob()
+	}
 	return strings.Join(g.lines, "\n") + "\n"
 }
 
@@ -333,6 +336,21 @@ func (g *generator) addCopy() {
 	}
 	for eventCount := 0; eventCount < 3 && g.drawBool(g.faultProbability); eventCount++ {
 		g.addEvents()
+	}
+}
+
+// addVerificationJob edits nothing during the job, so that a local verify must have the same findings.
+func (g *generator) addVerificationJob() {
+	for range g.IntN(4) {
+		g.addStep()
+	}
+	g.addLine(string(VerbVerifyJob), g.drawDestination()+"/",
+		drawElement(g, "--max-cost=100", "--max-cost=100", "--max-cost=0.002", "--max-cost=0.003"))
+	for range g.IntN(3) {
+		moment := g.drawMoment(TriggerList, TriggerStat, TriggerRead, TriggerWork)
+		for _, action := range drawElement(g, faults...) {
+			g.addLine(moment, action)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,21 +36,22 @@ type Verb string
 
 // The verbs of steps. Those up to VerbRelease are also actions.
 const (
-	VerbPut     Verb = "put"
-	VerbEdit    Verb = "edit"
-	VerbRelabel Verb = "relabel"
-	VerbTouch   Verb = "touch"
-	VerbRemove  Verb = "remove"
-	VerbConsume Verb = "consume"
-	VerbArchive Verb = "archive"
-	VerbRelease Verb = "release"
-	VerbCorrupt Verb = "corrupt"
-	VerbLatency Verb = "latency"
-	VerbShards  Verb = "shards"
-	VerbExpect  Verb = "expect"
-	VerbSleep   Verb = "sleep"
-	VerbVerify  Verb = "verify"
-	VerbCopy    Verb = "cp"
+	VerbPut       Verb = "put"
+	VerbEdit      Verb = "edit"
+	VerbRelabel   Verb = "relabel"
+	VerbTouch     Verb = "touch"
+	VerbRemove    Verb = "remove"
+	VerbConsume   Verb = "consume"
+	VerbArchive   Verb = "archive"
+	VerbRelease   Verb = "release"
+	VerbCorrupt   Verb = "corrupt"
+	VerbLatency   Verb = "latency"
+	VerbShards    Verb = "shards"
+	VerbExpect    Verb = "expect"
+	VerbSleep     Verb = "sleep"
+	VerbVerify    Verb = "verify"
+	VerbCopy      Verb = "cp"
+	VerbVerifyJob Verb = "verify-job"
 )
 
 // The verbs that are only actions.
@@ -89,6 +91,8 @@ type Step struct {
 	// Expectation holds the status in the last report, and the content.
 	Expectation []string
 	Copy        *Copy
+	// Verification has the root as its Source, and no destination.
+	Verification *Copy
 }
 
 // A Trigger is a kind of moment in a job.
@@ -132,10 +136,10 @@ func Parse(text string) (steps []Step, _ error) {
 			var step Step
 			step, err = parseStep(words)
 			steps = append(steps, step)
-		case len(steps) == 0 || steps[len(steps)-1].Copy == nil:
-			err = errors.New("an event must follow a cp")
+		case len(steps) == 0 || steps[len(steps)-1].getJob() == nil:
+			err = errors.New("an event must follow a cp or a verify-job")
 		default:
-			err = steps[len(steps)-1].Copy.addEvent(words[1:])
+			err = steps[len(steps)-1].getJob().addEvent(words[1:])
 		}
 		if err != nil {
 			return nil, fmt.Errorf("line %q: %w", strings.TrimSpace(line), err)
@@ -143,6 +147,8 @@ func Parse(text string) (steps []Step, _ error) {
 	}
 	return steps, nil
 }
+
+func (s Step) getJob() *Copy { return cmp.Or(s.Copy, s.Verification) }
 
 func (c *Copy) addEvent(words []string) (err error) {
 	if len(words) < 3 || !slices.Contains(triggers, Trigger(words[0])) {
@@ -161,6 +167,10 @@ func parseStep(words []string) (step Step, err error) {
 	arguments := words[1:]
 	if step.Verb == VerbCopy {
 		step.Copy, err = parseCopy(arguments)
+		return step, err
+	}
+	if step.Verb == VerbVerifyJob {
+		step.Verification, err = parseVerification(arguments)
 		return step, err
 	}
 	kinds, isKnown := argumentsByVerb[step.Verb]

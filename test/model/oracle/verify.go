@@ -49,6 +49,10 @@ func (m *Model) predictStatuses(root history.Path, key string) (statuses []strin
 		_, isInTree := r.root.CutPrefix(root)
 		isSuperseded := certainIndex >= 0 && index != certainIndex && !r.isIntent &&
 			state.receipts[certainIndex].root == r.root
+		if _, isAbove := root.CutPrefix(r.root); isAbove && !isInTree && !isSuperseded &&
+			state.object != nil && state.object.Content == r.Content {
+			statuses = append(statuses, "verified", "removed_at_source") // A job above root has replaced the object.
+		}
 		if !isInTree || isSuperseded {
 			continue
 		}
