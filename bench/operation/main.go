@@ -29,6 +29,7 @@ func main() {
 		"slow-store": measureSlowStore,
 		"sentinels":  measureSentinels,
 		"disjoint":   measureDisjointDemands,
+		"partners":   measurePartners,
 		"idle":       measureIdleCluster,
 	}, "cap")
 }

@@ -26,6 +26,8 @@ type Job struct {
 	EarlierCopyGlob string
 	// PrepareCopy, if set, fills the directory of each destination before the job.
 	PrepareCopy func(destinationIndex int, directory string) error
+	// CheckCopy, if set, replaces the comparison of a finished copy with the whole source.
+	CheckCopy func(destinationIndex int, directory string) error
 	// Timeout, if set, limits the time from submit. A job that exceeds it or pauses is then a result, not an error.
 	Timeout time.Duration
 }

@@ -68,21 +68,35 @@ func (r *Run) ListCopyDirectories() (directories []string) {
 	return directories
 }
 
-func (r *Run) submitJob(ctx context.Context) (err error) {
-	if err := r.StartCluster(ctx); err != nil {
-		return err
-	}
+func (r *Run) buildCopyArguments() []string {
 	source := r.Job.Source
 	arguments := []string{"cp", r.Job.Regions[0] + "=" + source.formatURL(source.directory)}
 	for index, directory := range r.ListCopyDirectories() {
 		arguments = append(arguments, r.Job.Regions[index+1]+"="+source.formatURL(directory))
+	}
+	return append(arguments, r.Job.CopyFlags...)
+}
+
+// FindMinCap returns the cap in USD that a dry run of job, which has no constraint, states for its cheapest plan.
+func (b *Testbed) FindMinCap(ctx context.Context, job Job) (float64, error) {
+	r := &Run{Job: job.WithCopyFlags("--dry-run", "--min-gbps=1e-6"), directory: filepath.Join(b.Directory, "dry-run")}
+	defer os.RemoveAll(r.directory)
+	status, err := harness.FetchDocument[harness.Job](ctx, b.NewCLI(job, r.directory), r.buildCopyArguments()...)
+	return status.MaxCostUSD, err
+}
+
+func (r *Run) submitJob(ctx context.Context) (err error) {
+	if err := r.StartCluster(ctx); err != nil {
+		return err
+	}
+	for index, directory := range r.ListCopyDirectories() {
 		if r.Job.PrepareCopy != nil {
 			if err := r.Job.PrepareCopy(index, directory); err != nil {
 				return err
 			}
 		}
 	}
-	arguments = append(arguments, r.Job.CopyFlags...)
+	arguments := r.buildCopyArguments()
 	if r.Job.EarlierCopyGlob != "" {
 		if _, err := harness.FetchDocument[harness.Job](ctx, r.CLI,
 			append(arguments, "--include="+r.Job.EarlierCopyGlob)...); err != nil {
@@ -134,8 +148,12 @@ func (r *Run) checkOutcome(ctx context.Context) (err error) {
 	if r.Status.State != "done" {
 		return errors.Join(err, r.checkUnfinishedOutcome())
 	}
-	for _, directory := range r.ListCopyDirectories() {
-		err = errors.Join(err, r.Job.Source.CheckCopy(directory))
+	for index, directory := range r.ListCopyDirectories() {
+		if r.Job.CheckCopy != nil {
+			err = errors.Join(err, r.Job.CheckCopy(index, directory))
+		} else {
+			err = errors.Join(err, r.Job.Source.CheckCopy(directory))
+		}
 	}
 	return errors.Join(err, r.Status.CheckBill(r.Invoice.TotalUSD))
 }
