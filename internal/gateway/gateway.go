@@ -128,7 +128,7 @@ func Run(ctx context.Context, config Config) error {
 		Coordinators: launch.GetCoordinators(), Credentials: credentials, Dial: g.dialCoordinator,
 		BuildReport: g.buildReport, ExtendLease: g.extendLease, ApplyDirective: g.applyDirective, Logger: config.Logger,
 	})
-	g.tasks = newTaskTable(g.session.RequestReport, g.session.RequestUrgentReport)
+	g.tasks = newTaskTable(g.meter, g.session.RequestReport, g.session.RequestUrgentReport)
 	g.identities = newIdentityTable()
 	g.checker = &identityChecker{
 		ctx: g.ctx, config: config, identities: g.identities, requestReport: g.session.RequestReport,

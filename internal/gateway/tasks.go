@@ -8,6 +8,10 @@ import (
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 	"golang.org/x/sync/semaphore"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/dataplane/meter"
 	"github.com/hopcopy/hopcopy/internal/gateway/source"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -19,20 +23,28 @@ const maxUncommittedSegmentCount = 4096
 type taskTable struct {
 	requestReport, requestUrgentReport func()
 	segmentSlots                       *semaphore.Weighted
+	meter                              *meter.Meter
 
 	mutex      sync.Mutex
 	claimedIDs roaring64.Bitmap
 	// running is keyed by task ID. The value is nil unless the task is a segment task.
 	running map[uint64]*source.Transfer
 	results []*wire.TaskResult
-	batches []*wire.ListBatch
+	batches []queuedBatch
 	// batchCount includes the committed batches.
 	batchCount  uint64
 	splitLimits map[uint64]uint32
 }
 
-func newTaskTable(requestReport, requestUrgentReport func()) *taskTable {
+// A queuedBatch holds its segment slots and the money for its report until it is committed.
+type queuedBatch struct {
+	*wire.ListBatch
+	releaseMoney func()
+}
+
+func newTaskTable(spend *meter.Meter, requestReport, requestUrgentReport func()) *taskTable {
 	return &taskTable{
+		meter:               spend,
 		requestReport:       requestReport,
 		requestUrgentReport: requestUrgentReport,
 		segmentSlots:        semaphore.NewWeighted(maxUncommittedSegmentCount),
@@ -53,7 +65,7 @@ func (t *taskTable) addTask(taskID uint64, transfer *source.Transfer) {
 	t.running[taskID] = transfer
 }
 
-// addBatch queues a list batch. It blocks while too many are uncommitted.
+// addBatch queues a list batch. It blocks while too many are uncommitted, and until the grant pays for its report.
 func (t *taskTable) addBatch(ctx context.Context, taskID uint64, batch *wire.ListBatch) error {
 	// Nothing waits for segments before the listing ends, so heartbeats carry them unless they accumulate.
 	if !t.segmentSlots.TryAcquire(countSegmentSlots(batch)) {
@@ -62,11 +74,16 @@ func (t *taskTable) addBatch(ctx context.Context, taskID uint64, batch *wire.Lis
 			return err
 		}
 	}
+	releaseMoney, err := t.meter.ReserveForControl(ctx, units.Bytes(proto.Size(batch)))
+	if err != nil {
+		t.segmentSlots.Release(countSegmentSlots(batch))
+		return err
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.batchCount++
 	batch.TaskId, batch.Sequence = taskID, t.batchCount
-	t.batches = append(t.batches, batch)
+	t.batches = append(t.batches, queuedBatch{batch, releaseMoney})
 	if batch.Split != nil {
 		t.requestReport()
 	}
@@ -108,11 +125,12 @@ func (t *taskTable) applyDirective(directive *wire.Directive) {
 	t.results = slices.DeleteFunc(t.results, func(result *wire.TaskResult) bool {
 		return slices.Contains(directive.GetSettledTaskIds(), result.GetTaskId())
 	})
-	t.batches = slices.DeleteFunc(t.batches, func(batch *wire.ListBatch) bool {
+	t.batches = slices.DeleteFunc(t.batches, func(batch queuedBatch) bool {
 		isCommitted := batch.GetSequence() <= directive.GetCommittedBatchSequence() ||
 			slices.Contains(directive.GetSettledTaskIds(), batch.GetTaskId())
 		if isCommitted {
-			t.segmentSlots.Release(countSegmentSlots(batch))
+			t.segmentSlots.Release(countSegmentSlots(batch.ListBatch))
+			batch.releaseMoney()
 		}
 		return isCommitted
 	})
@@ -123,7 +141,9 @@ func (t *taskTable) fillReport(report *wire.Report) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	report.Results = slices.Clone(t.results)
-	report.ListBatches = slices.Clone(t.batches)
+	for _, batch := range t.batches {
+		report.ListBatches = append(report.ListBatches, batch.ListBatch)
+	}
 	report.Idle = len(t.running) == 0
 	for _, transfer := range t.running {
 		if transfer != nil {

@@ -39,7 +39,7 @@ func (c *Conn) computeAvailable(isSignalling bool) units.Money {
 	balance := c.meter.computeBalance()
 	switch {
 	case c.control != nil:
-		balance += c.meter.controlAllowance
+		balance += c.meter.controlAllowance + c.meter.controlReserve
 	case isSignalling:
 		balance += c.meter.controlAllowance / 3
 	}

@@ -88,6 +88,7 @@ func (m *Meter) registerConn(conn net.Conn, region string, control *controlAccou
 	m.mutex.Lock()
 	if control != nil {
 		m.highestPrice = max(m.highestPrice, control.sendPrice)
+		m.controlPrice = control.sendPrice
 	}
 	c.setSegmentBytes(defaultSegmentBytes)
 	c.measuredBytes = lifecycleSegments * c.overhead.maxHeaderBytes

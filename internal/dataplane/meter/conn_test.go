@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -131,6 +132,32 @@ func TestEmptyGrantStopsChunksButNotHeartbeatsOrControlTraffic(t *testing.T) {
 		writeUntilBlocked(control, 100)
 		require.InDelta(t, allowance, float64(meter.Snapshot().Spent), 5000)
 		require.LessOrEqual(t, meter.Snapshot().Spent+meter.Snapshot().Held, units.Money(allowance))
+	})
+}
+
+func TestReservedReportLargerThanTheAllowanceIsSentAfterChunksHaveUsedTheGrant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const allowance, reportSize = 20_000, 200_000
+		meter := newFundedMeter(allowance, 0)
+		peer := wrapPeerConn(t, meter, newSink(t))
+		control := meter.WrapControlConn(newSink(t), 1, 1)
+		defer control.Close()
+		go func() {
+			release, err := meter.ReserveForControl(t.Context(), reportSize)
+			assert.NoError(t, err)
+			t.Cleanup(release)
+		}()
+		synctest.Wait()
+		require.Greater(t, meter.Snapshot().Blocked, units.Money(reportSize))
+		meter.ApplyGrant(2, 2*reportSize)
+
+		require.NoError(t, peer.SetWriteDeadline(time.Now().Add(time.Second)))
+		for err := error(nil); err == nil; {
+			err = writeZeros(peer, 16<<10)
+		}
+		require.NoError(t, control.SetWriteDeadline(time.Now().Add(time.Second)))
+		require.NoError(t, writeZeros(control, reportSize))
+		require.LessOrEqual(t, meter.Snapshot().Spent+meter.Snapshot().Held, units.Money(2*reportSize+allowance))
 	})
 }
 

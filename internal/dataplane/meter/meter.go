@@ -79,14 +79,16 @@ type Meter struct {
 	grant         Grant
 	leaseDeadline time.Time
 	spent, held   units.Money
+	// controlReserve is the part of the grant that only control traffic may spend.
+	controlReserve units.Money
 	// lowBalanceThreshold is zero once the signal for the current grant has been sent.
-	lowBalanceThreshold units.Money
-	highestPrice        units.USDPerGB
-	links               map[string]*link
-	requestCount        int64
-	requestSpent        units.Money
-	connections         map[*Conn]struct{}
-	waiters             []*waiter
+	lowBalanceThreshold        units.Money
+	highestPrice, controlPrice units.USDPerGB
+	links                      map[string]*link
+	requestCount               int64
+	requestSpent               units.Money
+	connections                map[*Conn]struct{}
+	waiters                    []*waiter
 	// reconcileScheduled and retryScheduled record which timers are pending.
 	reconcileScheduled, retryScheduled bool
 }
@@ -116,7 +118,7 @@ func (m *Meter) ApplyGrant(sequence uint64, limit units.Money) {
 	if sequence <= m.grant.Sequence {
 		return
 	}
-	m.grant = Grant{Sequence: sequence, Limit: max(limit, min(m.grant.Limit, m.spent+m.held))}
+	m.grant = Grant{Sequence: sequence, Limit: max(limit, min(m.grant.Limit, m.spent+m.held+m.controlReserve))}
 	m.lowBalanceThreshold = max(m.computeBalance()/2, 0)
 	m.retryWaiters()
 }
@@ -180,6 +182,33 @@ func (m *Meter) HoldForRequest(ctx context.Context, maxAmount units.Money) (sett
 	}, nil
 }
 
+// ReserveForControl blocks until the grant covers a message of size to the coordinator, and keeps other spend from that
+// money until release is called, once. A report that exceeded the control allowance could otherwise block halfway, and
+// no later one could ask for more.
+func (m *Meter) ReserveForControl(ctx context.Context, size units.Bytes) (release func(), _ error) {
+	const framingDivisor = 4 // Covers HTTP/2, TLS and packet headers, and the acknowledgements.
+	m.mutex.Lock()
+	amount := m.controlPrice.ComputeCost(size + size/framingDivisor)
+	m.mutex.Unlock()
+	err := m.awaitDebit(ctx, amount, func() (bool, error) {
+		if err := m.checkLease(time.Now()); err != nil || amount > max(m.computeBalance(), 0) {
+			return false, err
+		}
+		m.controlReserve += amount
+		m.checkLowBalance()
+		return true, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.controlReserve -= amount
+		m.retryWaiters()
+	}, nil
+}
+
 // LowBalance is signalled when half of the balance of the last grant is used, and when a call blocks.
 func (m *Meter) LowBalance() <-chan struct{} { return m.lowBalance }
 
@@ -199,6 +228,9 @@ func (m *Meter) Snapshot() Snapshot {
 	for _, waiter := range m.waiters {
 		snapshot.Blocked += waiter.amount
 	}
+	if len(m.waiters) > 0 {
+		snapshot.Blocked += m.controlReserve // The coordinator counts it as part of the balance.
+	}
 	for region, link := range m.links {
 		snapshot.Links[region] = link.usage
 	}
@@ -207,7 +239,9 @@ func (m *Meter) Snapshot() Snapshot {
 
 // The methods below require mutex.
 
-func (m *Meter) computeBalance() units.Money { return m.grant.Limit - m.spent - m.held }
+func (m *Meter) computeBalance() units.Money {
+	return m.grant.Limit - m.spent - m.held - m.controlReserve
+}
 
 func (m *Meter) getLink(region string) *link {
 	if m.links[region] == nil {
