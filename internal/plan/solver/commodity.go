@@ -110,13 +110,14 @@ func (p *Problem) findMaxSpeedup(plan *Plan, c commodity) units.Gbps {
 		func(route Route) bool { return route.DestinationMask != c.mask })
 	ownRates := p.ComputeLinkRates(&Plan{Rate: plan.Rate, Routes: routes})
 	ownRate := plan.Rate * units.Gbps(alone.getGigabits()/p.getGigabits())
+	validator := newCapacityValidator(&alone)
 	stepCount := sort.Search(1/MinDedicatedShare/step, func(index int) bool {
 		factor := 1 + step*units.Gbps(index+1)
 		linkRates := make(map[profile.LinkKey]units.Gbps, len(ownRates))
 		for key, rate := range ownRates {
 			linkRates[key] = factor * rate
 		}
-		return validateCapacities(&alone, &Plan{Rate: factor * ownRate, VMs: plan.VMs}, linkRates) != nil
+		return validator.validate(&Plan{Rate: factor * ownRate, VMs: plan.VMs}, linkRates) != nil
 	})
 	return 1 + step*units.Gbps(stepCount)
 }

@@ -19,7 +19,9 @@ func (s *search) offerRoundedFleet(solution *relaxation) {
 		s.offerCandidate(rounded)
 		vms := s.model.trimToProviderLimits(rounded.vms, solution.vms)
 		if slices.Equal(vms, rounded.vms) {
-			s.offerFleet(vms, rounded, solution.start)
+			if s.incumbent != rounded || computeGap(s.getObjective(rounded), solution.objective) > costTolerance {
+				s.offerFleet(vms, rounded, solution.start)
+			}
 			return
 		}
 		for index, count := range vms {

@@ -6,8 +6,12 @@ import (
 	"slices"
 )
 
-// orderedTreeCount is the number of terminal orders that thorough pricing tries.
-const orderedTreeCount = 2
+const (
+	// orderedTreeCount is the number of terminal orders that thorough pricing tries.
+	orderedTreeCount = 2
+	// Quick pricing builds a greedy tree once in greedyInterval calls, because that takes most of its time.
+	greedyInterval = 4
+)
 
 // heuristicPricer finds short trees for a job with more than MaxExactDestinations. See journal/many-destinations.md.
 type heuristicPricer struct {
@@ -31,19 +35,21 @@ func (m *model) listTerminals(mask uint32) (terminals []int) {
 }
 
 // findTrees returns local optima of commodity within regions, shortest first, or nil if no tree exists.
-// It starts from a greedy tree and from one of starts. If isThorough, it also searches the neighborhoods of the best.
+// It starts from one of starts, or a greedy tree. If isThorough, it also searches the neighborhoods of the best.
 func (p *heuristicPricer) findTrees(commodity int, regions []int, starts []*tree, isThorough bool) (found []*tree) {
 	addTree := func(start *tree) {
 		found = append(found, p.improveTree(start, regions))
 		slices.SortStableFunc(found, func(a, b *tree) int { return cmp.Compare(p.measureTree(a), p.measureTree(b)) })
 	}
 	terminals := p.model.listTerminals(p.model.commodities[commodity].mask)
-	shuffle(p.random, terminals)
-	greedy := p.buildGreedyTree(commodity, terminals, regions)
-	if greedy == nil {
-		return nil
+	if isThorough || len(starts) == 0 || p.random.IntN(greedyInterval) == 0 {
+		shuffle(p.random, terminals)
+		greedy := p.buildGreedyTree(commodity, terminals, regions)
+		if greedy == nil {
+			return nil
+		}
+		addTree(greedy)
 	}
-	addTree(greedy)
 	if len(starts) > 0 {
 		addTree(starts[p.random.IntN(len(starts))])
 	}

@@ -2,6 +2,7 @@ package solver
 
 import (
 	"math"
+	"slices"
 )
 
 const (
@@ -66,8 +67,9 @@ func (s *search) generateTreesHeuristically(regions []int, objective float64) (t
 		return len(trees) > 0 &&
 			(isInfeasible || computeGap(objective, s.computeLagrangianBound(objective, reducedCost)) > tolerance)
 	}
-	isRoot := s.master.node.poolLines != nil
-	if priceTrees(false) || !s.isScreening && (isRoot || isInfeasible || s.hasWorkLeft(1)) && priceTrees(true) {
+	// Only thorough pricing finds a relay that pays off for several destinations together, so a first plan needs it.
+	isFirstRoot := s.master.node.poolLines != nil && s.model.initial == nil
+	if priceTrees(false) || !s.isScreening && (isFirstRoot || isInfeasible || s.hasWorkLeft(1)) && priceTrees(true) {
 		return trees, reducedCost
 	}
 	return nil, reducedCost
@@ -82,13 +84,16 @@ func (s *search) searchHeuristically() (bound float64) {
 		seeds = append(seeds, &relaxation{flows: s.incumbent.flows, rate: 1, start: start})
 	}
 	if s.model.initial != nil {
-		start = s.model.initial.start
+		start = &warmStart{trees: slices.Concat(s.model.initial.start.trees, start.trees), rate: start.rate}
 	}
 	root, bound := s.solveRoot(start)
-	var best *relaxation
-	for _, seed := range append(seeds, root) {
-		if seed != nil {
-			best = chooseBetter(best, s.settleTiers(seed))
+	best := root
+	if s.model.hasTiers() {
+		best = nil
+		for _, seed := range append(seeds, root) {
+			if seed != nil {
+				best = chooseBetter(best, s.settleTiers(seed))
+			}
 		}
 	}
 	if best == nil {
@@ -126,7 +131,9 @@ func (s *search) solveRoot(start *warmStart) (*relaxation, float64) {
 		return nil, math.Inf(1)
 	case s.goal.objective == negatedRate:
 		return nil, -node.rate.upper
+	case s.goal.objective == negatedProfit:
+		return nil, -node.rate.upper * s.goal.revenue
 	default:
-		return nil, math.Inf(-1)
+		return nil, 0
 	}
 }

@@ -13,6 +13,7 @@ func (m *model) computeMarginalPrice(g goal, c *candidate) units.USDPerGB {
 	g.deadline = time.Now().Add(DefaultTimeLimit / 10)
 	g.tiers = m.findTiers(c.flows, 1)
 	s := newSearch(m, g, nil)
+	s.isScreening = true
 	start := newWarmStart(c)
 	for _, node := range []*subproblem{s.newFixedNode(c.vms, c), s.newRootNode()} {
 		solution, _ := s.solveNodeRelaxation(node, start, math.Inf(-1))

@@ -39,7 +39,7 @@ func Validate(problem *Problem, plan *Plan) error {
 	if err := validateFleet(problem, plan); err != nil {
 		return err
 	}
-	if err := validateCapacities(problem, plan, problem.ComputeLinkRates(plan)); err != nil {
+	if err := newCapacityValidator(problem).validate(plan, problem.ComputeLinkRates(plan)); err != nil {
 		return err
 	}
 	if expected := problem.ComputeCost(plan); plan.Cost != expected {
@@ -96,7 +96,22 @@ func validateFleet(problem *Problem, plan *Plan) error {
 	return nil
 }
 
-func validateCapacities(problem *Problem, plan *Plan, linkRates map[profile.LinkKey]units.Gbps) error {
+// capacityValidator holds the work of a problem that no plan changes.
+type capacityValidator struct {
+	problem          *Problem
+	locationLoads    []locationLoad
+	storeLimit       units.Gbps
+	storeDescription string
+}
+
+func newCapacityValidator(problem *Problem) *capacityValidator {
+	v := &capacityValidator{problem: problem, locationLoads: problem.listLocationLoads()}
+	v.storeLimit, v.storeDescription = problem.computeStoreLimit()
+	return v
+}
+
+func (v *capacityValidator) validate(plan *Plan, linkRates map[profile.LinkKey]units.Gbps) error {
+	problem := v.problem
 	exceeds := func(rate, limit units.Gbps) bool { return rate > limit*(1+validationTolerance) }
 	egress := map[string]units.Gbps{}
 	ingress := map[string]units.Gbps{}
@@ -109,7 +124,6 @@ func validateCapacities(problem *Problem, plan *Plan, linkRates map[profile.Link
 		egress[key.Src] += rate
 		ingress[key.Dst] += rate
 	}
-	locationLoads := problem.listLocationLoads()
 	seconds := problem.getGigabits() / float64(plan.Rate)
 	for name, count := range plan.VMs {
 		region, err := problem.Profile.LookupRegion(name)
@@ -117,7 +131,7 @@ func validateCapacities(problem *Problem, plan *Plan, linkRates map[profile.Link
 			return err
 		}
 		region = problem.applyVMRates(region)
-		load := sumVMLoad(locationLoads, &region)
+		load := sumVMLoad(v.locationLoads, &region)
 		vms := units.Gbps(count)
 		writeRate := units.Gbps(load.writtenSize.Gigabytes() * 8 / seconds)
 		switch {
@@ -129,8 +143,8 @@ func validateCapacities(problem *Problem, plan *Plan, linkRates map[profile.Link
 			return fmt.Errorf("rate %v exceeds the %v", plan.Rate, &load.busiest)
 		}
 	}
-	if limit, description := problem.computeStoreLimit(); exceeds(plan.Rate, limit) {
-		return fmt.Errorf("rate %v exceeds the %s", plan.Rate, description)
+	if exceeds(plan.Rate, v.storeLimit) {
+		return fmt.Errorf("rate %v exceeds the %s", plan.Rate, v.storeDescription)
 	}
 	return nil
 }
