@@ -115,10 +115,9 @@ func (c *claimant) openWriter(
 			return nil, nil, err
 		}
 		// The writer precedes the record, so a gateway of a revoked scope claims nothing.
-		next := scope{c.config.JobID, pass}
-		writer, err := target.OpenWriter(ctx, next.formatDataID(), c.config.GatewayID)
+		writer, err := c.openClaimingWriter(ctx, target, pass, owner == nil && !isListing)
 		if err != nil {
-			return nil, nil, c.explainFence(ctx, target, isListing, classifyOpenError(ctx, target, next, err))
+			return nil, nil, c.explainFence(ctx, target, isListing, err)
 		}
 		record := receipt.Owner{
 			Origin:            c.origin,
@@ -139,6 +138,22 @@ func (c *claimant) openWriter(
 			return nil, nil, c.explainFence(ctx, target, isListing, err)
 		}
 	}
+}
+
+// openClaimingWriter also runs checkUncomparedReceipts if checksReceipts is set.
+func (c *claimant) openClaimingWriter(
+	ctx context.Context, target store.Store, pass uint32, checksReceipts bool,
+) (store.Writer, error) {
+	var receiptCheck errgroup.Group
+	if checksReceipts {
+		receiptCheck.Go(func() error { return c.checkUncomparedReceipts(ctx, target) })
+	}
+	next := scope{c.config.JobID, pass}
+	writer, err := target.OpenWriter(ctx, next.formatDataID(), c.config.GatewayID)
+	if receiptErr := receiptCheck.Wait(); err == nil && receiptErr != nil {
+		return nil, errors.Join(receiptErr, writer.Close())
+	}
+	return writer, classifyOpenError(ctx, target, next, err)
 }
 
 // explainFence names the owner instead of err if a concurrent claim has won, and has fenced this one as an orphan.
@@ -202,11 +217,6 @@ func isRevoked(ctx context.Context, target store.Store, claimed scope) bool {
 func (c *claimant) writeClaim(
 	ctx context.Context, target store.Store, writer store.Writer, previous *receipt.Owner, record receipt.Owner,
 ) (err error) {
-	if previous == nil && record.FollowsComparison {
-		if err := c.checkUncomparedReceipts(ctx, target); err != nil {
-			return err
-		}
-	}
 	fenced := store.FenceMetadata(target, writer)
 	if previous == nil {
 		err = receipt.WriteOwner(ctx, fenced.CreateMetadata, record)
@@ -257,12 +267,25 @@ func (c *claimant) endStaleClaim(ctx context.Context, target store.Store, owner 
 // checkNesting returns ErrOwned if a directory above the destination has an owner that has not ceded it, or, with
 // listsObjects, if a job of another cluster owns one below it. Otherwise the inventory finds the owners below.
 func (c *claimant) checkNesting(ctx context.Context, target store.Store, listsObjects bool) error {
-	ancestors := listAncestors(c.config.getLocation().GetUrl())
-	err := pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors),
-		func(ctx context.Context, i int) error { return c.checkAncestorOwner(ctx, ancestors[i]) })
-	if err != nil || !listsObjects {
+	listingCtx, cancelListing := context.WithCancel(ctx)
+	defer cancelListing()
+	return pipeline.RunTogether(func() error {
+		ancestors := listAncestors(c.config.getLocation().GetUrl())
+		err := pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors),
+			func(ctx context.Context, i int) error { return c.checkAncestorOwner(ctx, ancestors[i]) })
+		if err != nil {
+			cancelListing()
+		}
 		return err
-	}
+	}, func() error {
+		if !listsObjects {
+			return nil
+		}
+		return c.checkLateNestedOwners(listingCtx, target)
+	})
+}
+
+func (c *claimant) checkLateNestedOwners(ctx context.Context, target store.Store) error {
 	for object, err := range target.List(ctx, store.KeyRange{}) {
 		var owner *receipt.Owner
 		if err == nil {

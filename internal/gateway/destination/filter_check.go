@@ -4,8 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
@@ -18,13 +17,12 @@ import (
 // filter. A job claims the destination only after this check, so its own claim shows that it has passed.
 func (c *claimant) checkListingAccess(ctx context.Context, target store.Metadata) (*receipt.Owner, error) {
 	var history receipt.JobHistory
-	var historyRead errgroup.Group
-	historyRead.Go(func() (err error) {
-		history, err = receipt.ReadJobHistory(ctx, target)
-		return err
-	})
+	var historyErr, ancestorErr error
+	var reads sync.WaitGroup
+	reads.Go(func() { history, historyErr = receipt.ReadJobHistory(ctx, target) })
+	reads.Go(func() { ancestorErr = c.checkAncestorFilters(ctx) })
 	owner, err := c.readOwner(ctx, target, true)
-	historyErr := historyRead.Wait()
+	reads.Wait()
 	if err != nil || c.isOwn(owner) {
 		return owner, err
 	}
@@ -35,11 +33,15 @@ func (c *claimant) checkListingAccess(ctx context.Context, target store.Metadata
 	if err != nil {
 		return nil, outcome.WithClass(outcome.Fatal, err)
 	}
+	return owner, ancestorErr
+}
+
+func (c *claimant) checkAncestorFilters(ctx context.Context) error {
 	if c.hasFilter() {
-		return owner, nil
+		return nil
 	}
 	ancestors := listAncestors(c.config.getLocation().GetUrl())
-	return owner, pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors), func(ctx context.Context, i int) error {
+	return pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors), func(ctx context.Context, i int) error {
 		return c.checkOtherRootFilter(ctx, ancestors[i], c.config.OpenAncestor)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync"
 	"sync/atomic"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
@@ -193,8 +194,7 @@ func (p *writerProvider) prepareListing(ctx context.Context, target store.Store)
 	// The source gateway's checks for an enclosing job, and for an alias of the source, rely on the claim.
 	needsClaim := len(p.config.Assignment.GetEnclosingJobs()) > 0 ||
 		identity.MayAliasSource(p.config.Assignment.GetSpec(), p.config.getLocation())
-	if owner == nil && !needsClaim && isEmpty(target.List(ctx, store.KeyRange{})) &&
-		isEmpty(receipt.ListFiles(target).Iterate(ctx)) {
+	if owner == nil && !needsClaim && isDestinationEmpty(ctx, target) {
 		return nil, nil
 	}
 	return p.claimDestination(ctx, true)
@@ -211,6 +211,15 @@ func (p *writerProvider) getListingWriter(ctx context.Context, target store.Stor
 	}
 	err := p.prepareWriter(ctx, true)
 	return p.current, err
+}
+
+func isDestinationEmpty(ctx context.Context, target store.Store) bool {
+	var hasNoReceipts bool
+	var listing sync.WaitGroup
+	listing.Go(func() { hasNoReceipts = isEmpty(receipt.ListFiles(target).Iterate(ctx)) })
+	hasNoObjects := isEmpty(target.List(ctx, store.KeyRange{}))
+	listing.Wait()
+	return hasNoObjects && hasNoReceipts
 }
 
 func isEmpty[T any](listing iter.Seq2[T, error]) bool {

@@ -113,8 +113,12 @@ func New(config Config) *Source {
 }
 
 func (s *Source) openStores() (*stores, error) {
+	var work store.Store
+	var workErr error
+	var opening sync.WaitGroup
+	opening.Go(func() { work, workErr = s.config.GetWorkStore() })
 	source, sourceErr := s.config.GetSourceStore()
-	work, workErr := s.config.GetWorkStore()
+	opening.Wait()
 	if err := errors.Join(sourceErr, workErr); err != nil {
 		return nil, err
 	}

@@ -61,11 +61,16 @@ func (u *uploadRegistry) buildImplicitUpload(directory string) (_ Upload, isImpl
 }
 
 // joinUpload returns the shared upload, which it creates if necessary.
-// Of concurrent creators, the first to write the record wins.
 func (u *uploadRegistry) joinUpload(ctx context.Context, directory string, upload store.Upload) (Upload, error) {
 	if shared, err := u.readUpload(ctx, directory); !errors.Is(err, store.ErrNotFound) {
 		return shared, err
 	}
+	return u.createUpload(ctx, directory, upload)
+}
+
+// createUpload is joinUpload for an upload that is unlikely to exist. Of concurrent creators, the first to write the
+// record wins.
+func (u *uploadRegistry) createUpload(ctx context.Context, directory string, upload store.Upload) (Upload, error) {
 	upload.Attributes = u.root.convertAttributes(upload.Source, upload.Attributes, u.root.formatProvenance(upload.Source))
 	uploadID, err := u.root.client.CreateUpload(ctx, u.root.buildTarget(upload.Source.Key, upload.Attributes))
 	if err != nil {

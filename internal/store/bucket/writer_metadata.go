@@ -89,7 +89,11 @@ func (w *writer) WriteRevocableMetadata(ctx context.Context, name string, conten
 
 // uploadSinglePart publishes object through the upload in directory, and then removes that.
 func (w *writer) uploadSinglePart(ctx context.Context, directory string, object store.WholeObject) error {
-	upload, err := w.uploads.joinUpload(ctx, directory, store.Upload{Source: object.Source, Attributes: object.Attributes})
+	upload, err := w.uploads.createUpload(
+		ctx,
+		directory,
+		store.Upload{Source: object.Source, Attributes: object.Attributes},
+	)
 	if err != nil {
 		return err
 	}
