@@ -18,6 +18,7 @@ Each was traced with `-trace-history`. They had five causes.
 | Seed | Symptom | Rule |
 |---|---|---|
 | 123397 | A crash interrupted a compaction, the marker listed its remaining inputs, and a delayed request deleted one. `verify` reported a loss | A merged run names its oldest input, and the next completion merges what remains |
+| 134808 | A partner's object with other metadata had the ETag that `verify` had marked as corrupt, and was repaired | A corrupt version must have the receipt's attributes too |
 | 502461 | The new receipt of a consumed copy had no hash of the attributes, so a later object with other metadata was replaced | It keeps the hash of its predecessor |
 
 ## Options for the delayed creation

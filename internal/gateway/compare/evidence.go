@@ -153,7 +153,7 @@ func (r *InventoryServer) applyRecords(ctx context.Context, inspections []*inspe
 			if record.SourceID != r.policy.SourceID || i.copy == decision.CopyUnmodified && provenance <= i.provenance {
 				continue
 			}
-			if record.CorruptVersion == i.object.Version {
+			if i.isCorruptCopyOf(ctx, &record) {
 				i.copy, i.provenance, i.needsEvidence = decision.CopyCorrupt, provenance, false
 				break
 			}

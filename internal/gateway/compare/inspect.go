@@ -190,13 +190,14 @@ func (i *inspection) applyReceipt(ctx context.Context) error {
 		_, _ = i.hashObject(ctx) // It sets readErr.
 	}
 	isRecorded := i.hasContentOf(ctx, &i.stored)
+	isCorrupt := !isRecorded && i.isCorruptCopyOf(ctx, &i.stored)
 	switch {
 	case ignoreObjectFailure(i.readErr) != nil:
 		return i.readErr
 	case isRecorded:
 		i.copy = decision.CopyUnmodified
 		i.result.HasSameSource = i.stored.SourceVersion == i.entry.Version && i.stored.AttributesHash == 0
-	case i.stored.CorruptVersion == i.object.Version:
+	case isCorrupt:
 		i.copy = decision.CopyCorrupt
 	case i.readErr != nil:
 		i.copy = decision.CopyUnreadable
@@ -273,6 +274,16 @@ func (i *inspection) hasContentOf(ctx context.Context, record *receipt.Receipt) 
 	isEdited, err := record.HasEditedAttributes(ctx, i.destination, i.object)
 	i.readErr = cmp.Or(err, i.readErr)
 	return !isEdited && err == nil
+}
+
+// isCorruptCopyOf also compares the attributes, because another program's write may have the same version.
+func (i *inspection) isCorruptCopyOf(ctx context.Context, record *receipt.Receipt) bool {
+	if record.CorruptVersion != i.object.Version {
+		return false
+	}
+	isEdited, err := record.HasEditedAttributes(ctx, i.destination, i.object)
+	i.readErr = cmp.Or(ignoreObjectFailure(err), i.readErr)
+	return !isEdited
 }
 
 // hashObject reads the object at most once, and updates it to the version that it has read. An object that is visible
