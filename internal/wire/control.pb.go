@@ -894,7 +894,7 @@ type Topology struct {
 	MessagePaths []*RegionPath `protobuf:"bytes,7,rep,name=message_paths,json=messagePaths,proto3" json:"message_paths,omitempty"`
 	// The bound on one source gateway's unacknowledged bytes.
 	MaxInFlightBytes int64 `protobuf:"varint,8,opt,name=max_in_flight_bytes,json=maxInFlightBytes,proto3" json:"max_in_flight_bytes,omitempty"`
-	// The largest chunk of the job: chunk_bytes, or a bucket's part size.
+	// A larger chunk, apart from its framing, travels as pieces of at most this size.
 	MaxChunkBytes int64 `protobuf:"varint,9,opt,name=max_chunk_bytes,json=maxChunkBytes,proto3" json:"max_chunk_bytes,omitempty"`
 	// The estimated egress capacity of this region's VM type. Pacing of all links together starts just below it.
 	VmEgressGbps float64 `protobuf:"fixed64,45,opt,name=vm_egress_gbps,json=vmEgressGbps,proto3" json:"vm_egress_gbps,omitempty"`

@@ -31,6 +31,8 @@ type Buffer struct {
 	referenceCount atomic.Int32
 	// crc is nil until ComputeCRC or SetCRC is called.
 	crc atomic.Pointer[uint32]
+	// parent owns the memory of a slice.
+	parent *Buffer
 }
 
 // Get returns a buffer of length size with one reference. Its contents are unspecified.
@@ -99,6 +101,13 @@ func (b *Buffer) SetCRC(crc uint32) { b.crc.Store(&crc) }
 // ForgetCRC makes the next ComputeCRC read the contents again.
 func (b *Buffer) ForgetCRC() { b.crc.Store(nil) }
 
+// Slice returns the contents from start to end as a buffer with one reference, which holds one to b.
+func (b *Buffer) Slice(start, end int) *Buffer {
+	slice := &Buffer{data: b.data[start:end:end], parent: b.Retain()}
+	slice.referenceCount.Store(1)
+	return slice
+}
+
 // Retain adds a reference and returns b. The caller must already hold one.
 func (b *Buffer) Retain() *Buffer {
 	if b.referenceCount.Add(1) <= 1 {
@@ -110,6 +119,8 @@ func (b *Buffer) Retain() *Buffer {
 // Release drops one reference.
 func (b *Buffer) Release() {
 	switch referenceCount := b.referenceCount.Add(-1); {
+	case referenceCount == 0 && b.parent != nil:
+		b.parent.Release()
 	case referenceCount == 0:
 		pools[b.classIndex].Put(b)
 	case referenceCount < 0:

@@ -17,6 +17,8 @@ type payload struct {
 	// reportFinished, if set, is called when the last user ends.
 	reportFinished func()
 	isCacheable    bool
+	// mayExceedCache is true for a piece that must return its credit although the cache is full.
+	mayExceedCache bool
 	// userCount counts the branches, handlers and deliveries that use the buffer.
 	userCount int
 	// holdCount counts the users that exert backpressure, and so keep the payload in its
@@ -30,7 +32,7 @@ type payload struct {
 }
 
 // A payloadCache bounds the received payloads that hold no receive credit: those being written
-// to a next hop, and those retained for resending. Only the latter can be evicted.
+// to a next hop or assembled, and those retained for resending. Only the latter can be evicted.
 type payloadCache struct {
 	capacity  units.Bytes
 	usedBytes units.Bytes
@@ -68,7 +70,9 @@ func (c *payloadCache) updatePayload(p *payload) {
 func (c *payloadCache) admitPayload(p *payload) {
 	for c.usedBytes+p.size > c.capacity {
 		entry := c.evictionQueue.Back()
-		if entry == nil {
+		if entry == nil && p.mayExceedCache {
+			break
+		} else if entry == nil {
 			return
 		}
 		c.freePayload(c.evictionQueue.Remove(entry).(*payload))

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 	"time"
@@ -41,8 +42,13 @@ type delivery struct {
 	slots wire.SlotMask
 	// isLoading is true from the reservation of load memory until Load returns.
 	isLoading bool
-	// payload is set while the delivery is in the ready queue.
+	// payload is set while the delivery is in the ready queue, and always for a piece.
 	payload *payload
+	layout  pieceLayout
+	// split is nil unless the delivery is a piece, which has neither callbacks nor a goroutine.
+	split *split
+	// failureCount counts a piece's losses since its targets last changed.
+	failureCount int
 	// resendTree, if set, is used instead of a planned route.
 	resendTree *tree
 	// isRepeated is true if resendTree's transmission counts as resent.
@@ -107,26 +113,44 @@ func (d *delivery) endAssignments(mask uint32) {
 	})
 }
 
-func (d *delivery) recordAcknowledgement(result *wire.ChunkResult, now time.Time) {
+// recordLatency updates the route on which d has reached the destination of result.
+func (d *delivery) recordLatency(result *wire.ChunkResult, isSample bool, now time.Time) {
 	destinationMask := uint32(1) << result.GetDestinationIndex()
 	for _, a := range d.assignments {
 		latency := now.Sub(a.sendTime)
-		if a.mask&destinationMask != 0 && !result.GetRetransmitted() {
+		if a.mask&destinationMask != 0 && isSample && !result.GetRetransmitted() {
 			a.route.latency.addSample(latency)
 		}
 		if a.mask == destinationMask {
 			a.route.window.recordAcknowledgement(a.size, a.sendTime, a.route.planned.bytesPerSecond*latency.Seconds())
 		}
 	}
+}
+
+func (d *delivery) recordAcknowledgement(result *wire.ChunkResult, now time.Time) {
+	destinationMask := uint32(1) << result.GetDestinationIndex()
+	d.recordLatency(result, true, now)
 	d.endAssignments(destinationMask)
 	d.missingMask &^= destinationMask
 	d.acknowledgements <- result
 }
 
+// getWhole returns the delivery that d is a piece of, or else d.
+func (d *delivery) getWhole() *delivery {
+	if d.split != nil {
+		return d.split.whole
+	}
+	return d
+}
+
+func describeRejection(result *wire.ChunkResult) error {
+	return fmt.Errorf("%w: destination %d: %s", ErrRejected, result.GetDestinationIndex()+1, result.GetReply())
+}
+
 // recordRejection fails the delivery with err if it has paid for too many useless transmissions.
 func (d *delivery) recordRejection(err error) {
 	d.rejectionCount++
-	if d.rejectionCount >= maxRejectionCount*bits.OnesCount32(d.missingMask) {
+	if d.missingMask != 0 && d.rejectionCount >= maxRejectionCount*bits.OnesCount32(d.missingMask) {
 		d.missingMask = 0
 		d.failure <- err
 	}

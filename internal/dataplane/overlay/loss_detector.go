@@ -98,6 +98,8 @@ type trackedChunk struct {
 	// slots holds those of all transmissions, the first of which was at firstSendTime.
 	slots                   wire.SlotMask
 	firstSendTime, sendTime time.Time
+	// binding is nil unless the chunk is a piece.
+	binding *Binding
 	// overdueTime is when the next query starts.
 	overdueTime time.Time
 	query       *statusQuery
@@ -317,6 +319,9 @@ func (d *lossDetector) handleStatusReport(from gatewayKey, report *wire.StatusRe
 func (d *lossDetector) recordHolding(chunk *trackedChunk, holder gatewayKey, state holding, now time.Time) {
 	chunk.query.holdings[holder] = state
 	chunk.query.unanswered = removeElement(chunk.query.unanswered, holder)
+	if region := d.members.getRegion(holder); chunk.binding.isFormerTarget(region, holder) {
+		state.pendingMask &^= d.members.view.computeRegionMask(region)
+	}
 	chunk.query.foundMask |= state.pendingMask | state.acknowledgedMask
 	chunk.query.delayedMask |= state.delayedMask
 	// A round that has found the chunk does not wait for a frozen gateway, so that the next
@@ -375,11 +380,16 @@ func (d *lossDetector) filterAnsweredDestinations(mask uint32, holdings map[gate
 
 // trackTransmission records that the source or a holder sends a chunk with h, whose tree may be a part of route.
 // A suspected loss starts no query before resendDelay has passed.
-func (d *lossDetector) trackTransmission(h header, route *tree, resendDelay time.Duration, now time.Time) {
+func (d *lossDetector) trackTransmission(
+	h header, route *tree, binding *Binding, resendDelay time.Duration, now time.Time,
+) {
 	chunkID, t := h.chunkID, h.tree
 	chunk := d.chunks[chunkID]
 	if chunk == nil {
 		chunk = &trackedChunk{id: chunkID, firstSendTime: now}
+		if binding != nil {
+			chunk.firstSendTime = binding.bindTime // A target may have given up the slot since.
+		}
 		d.chunks[chunkID] = chunk
 	}
 	// This transmission does not replace the earlier ones to other destinations.
@@ -392,6 +402,7 @@ func (d *lossDetector) trackTransmission(h header, route *tree, resendDelay time
 		regions:       t.appendRegions(chunk.regions),
 		slots:         chunk.slots | h.slots,
 		firstSendTime: chunk.firstSendTime,
+		binding:       binding,
 		sendTime:      now,
 		overdueTime:   now.Add(d.latency.computeTimeout()),
 		resendDelay:   resendDelay,

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -42,6 +43,8 @@ type testNetwork struct {
 	destinations []string
 	chunkBytes   units.Bytes
 	bufferBytes  units.Bytes
+	// pieceBytes is zero if chunks travel whole.
+	pieceBytes units.Bytes
 	// beforeChunk runs at the start of each chunk handler.
 	beforeChunk func(ctx context.Context, gatewayID string) error
 	handleCall  func(ctx context.Context, gatewayID string, request []byte) ([]byte, error)
@@ -240,7 +243,8 @@ func (w *testNetwork) publishRoutes(routes ...*hopcopyv1.Route) {
 	for _, peer := range w.peers {
 		topology := &wire.Topology{
 			SourceRegion: "source", DestinationRegions: w.destinations, Peers: slices.Clone(w.peers),
-			MessagePaths: w.messagePaths, MaxInFlightBytes: int64(64 * units.MiB), MaxChunkBytes: int64(w.chunkBytes),
+			MessagePaths: w.messagePaths, MaxInFlightBytes: int64(64 * units.MiB),
+			MaxChunkBytes: int64(cmp.Or(w.pieceBytes, w.chunkBytes)),
 		}
 		topology.Peers = slices.DeleteFunc(topology.Peers,
 			func(other *wire.Peer) bool { return !other.GetRecentSlots().Overlaps(peer.GetRecentSlots()) })

@@ -79,10 +79,23 @@ func (h *nextHop) cancelUnroutableBranches(v *view, region string, now time.Time
 	}
 }
 
-// cancelStrandedBranches fails the queued branches for slots whose gateways this one no longer knows.
-func (h *nextHop) cancelStrandedBranches(knownSlots wire.SlotMask, now time.Time) {
-	for b := range h.branches {
-		if b.isQueued && !b.slots.Overlaps(knownSlots) && now.Sub(b.startTime) >= topologySkew {
+// isStranded reports whether a queued branch has no gateway that could get it, although its region has others.
+func (r *relay) isStranded(b *branch, now time.Time) bool {
+	target := r.members.view.peers[b.target]
+	age := now.Sub(b.startTime)
+	switch {
+	case b.target == 0:
+		return !b.slots.Overlaps(r.members.getOwnPeer().GetRecentSlots()) && age >= topologySkew
+	case target == nil:
+		return r.members.hasDeparted[b.target] || age >= topologySkew
+	}
+	return target.GetSuspected() || age >= topologyGracePeriod && !b.hop.link.Unreachable && !r.transport.IsReachable(target.GetId())
+}
+
+// cancelStrandedBranches makes the sources of such branches select other gateways.
+func (r *relay) cancelStrandedBranches(hop *nextHop, now time.Time) {
+	for b := range hop.branches {
+		if b.isQueued && r.isStranded(b, now) {
 			b.cancel()
 		}
 	}
@@ -117,7 +130,7 @@ func (r *relay) inspectBranches(links map[string]transport.LinkStats, now time.T
 			continue
 		}
 		hop.inspectionTime = now
-		hop.cancelStrandedBranches(r.members.getOwnPeer().GetRecentSlots(), now)
+		r.cancelStrandedBranches(hop, now)
 		for key, chunkIDs := range hop.listWaitingChunks(now) {
 			notice := &wire.DelayNotice{ChunkIds: encodeIDs(chunkIDs)}
 			if hop.link.Health != transport.Flowing {

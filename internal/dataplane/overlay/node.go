@@ -93,6 +93,9 @@ func (n *Node) Update(topology *wire.Topology) {
 		n.origins.removeOrigin(key)
 		n.caller.forgetPeer(key)
 	}
+	for _, hop := range n.relay.nextHops {
+		n.relay.cancelStrandedBranches(hop, now)
+	}
 	n.sender.applyView(previous, departedKeys, now)
 }
 
@@ -157,11 +160,12 @@ func (n *Node) Stats() Stats {
 	transportStats := n.transport.Stats()
 	n.executor.mutex.Lock()
 	defer n.executor.mutex.Unlock()
-	bufferedBytes := transportStats.BufferedBytes + n.relay.cache.usedBytes + n.sender.loadedBytes
+	bufferedBytes := transportStats.BufferedBytes + n.relay.cache.usedBytes + n.relay.assembler.completeBytes +
+		n.sender.loadedBytes
 	return Stats{
 		Links:          transportStats.Links,
 		BufferedBytes:  bufferedBytes,
-		RoutedBytes:    max(n.sender.inFlightBytes-n.sender.loadingBytes-n.sender.readyBytes, 0),
+		RoutedBytes:    max(n.sender.inFlightBytes-n.sender.loadingBytes-n.sender.readyBytes-n.sender.sumUnroutedPieceBytes(), 0),
 		PendingBytes:   n.relay.sumPendingBytes(),
 		ReceivedBytes:  transportStats.ReceivedBytes,
 		ResentBytes:    n.sender.resender.resentBytes,

@@ -81,6 +81,9 @@ type Delivery struct {
 	OnDone func(err error)
 	// Closing Aborted, which may be nil, ends an admitted delivery with context.Canceled and cancels its branches.
 	Aborted <-chan struct{}
+	// Binding, if set, makes the chunks that share it reach one gateway of each destination while that is alive. Their
+	// handlers may wait for each other, so the caller must limit how many are open.
+	Binding *Binding
 }
 
 // A RemoteError is the error that a destination's HandleCall returned.

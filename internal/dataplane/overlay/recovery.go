@@ -17,7 +17,7 @@ func (s *sender) handleChunkResults(results *wire.ChunkResults) {
 		if d == nil || d.missingMask == 0 {
 			continue
 		}
-		destinationMask := d.missingMask & (1 << result.GetDestinationIndex())
+		destinationMask := d.missingMask & d.getWhole().missingMask & (1 << result.GetDestinationIndex())
 		switch outcome := result.GetOutcome(); {
 		case outcome == wire.ChunkOutcome_CHUNK_OUTCOME_SEND_FAILED:
 			s.detector.suspectChunk(d.id, now)
@@ -26,18 +26,24 @@ func (s *sender) handleChunkResults(results *wire.ChunkResults) {
 			d.refusal = result.GetReply()
 			s.detector.suspectChunk(d.id, now)
 		case destinationMask == 0:
-		case outcome == wire.ChunkOutcome_CHUNK_OUTCOME_REJECTED, outcome == wire.ChunkOutcome_CHUNK_OUTCOME_CORRUPT:
+		case outcome == wire.ChunkOutcome_CHUNK_OUTCOME_ACKNOWLEDGED:
+			whole := d.getWhole()
+			whole.recordAcknowledgement(result, now)
+			s.detector.stopAwaiting(whole.id, destinationMask)
+			if whole.missingMask == 0 && whole.resendDelay == 0 && !result.GetRetransmitted() {
+				s.detector.sampleLatency(whole.id, now)
+			}
+			s.endSplits(whole, destinationMask, result, now)
+		case d.split != nil:
+			s.handleSplitRejection(d.split, result, now)
+		default:
 			d.wasCorrupt = d.wasCorrupt || outcome == wire.ChunkOutcome_CHUNK_OUTCOME_CORRUPT
 			s.detector.suspectChunk(d.id, now)
-			d.recordRejection(fmt.Errorf("%w: destination %d: %s", ErrRejected, result.GetDestinationIndex()+1,
-				result.GetReply()))
-		case outcome == wire.ChunkOutcome_CHUNK_OUTCOME_ACKNOWLEDGED:
-			d.recordAcknowledgement(result, now)
-			s.detector.stopAwaiting(d.id, destinationMask)
-			if d.missingMask == 0 && d.resendDelay == 0 && !result.GetRetransmitted() {
-				s.detector.sampleLatency(d.id, now)
-			}
+			d.recordRejection(describeRejection(result))
 		}
+	}
+	if len(s.splits) > 0 {
+		s.advanceDeliveries() // An acknowledgement by one destination may open a route's window.
 	}
 }
 
@@ -82,7 +88,7 @@ func (s *sender) handleStatusReport(from gatewayKey, report *wire.StatusReport) 
 func (s *sender) recoverChunk(l loss, now time.Time) {
 	d := s.deliveries.entries[l.chunkID]
 	if d.refusal != nil && l.lostMask != 0 && d.missingMask != 0 {
-		d.recordRejection(fmt.Errorf("%w: %.200q", ErrUndeliverable, d.refusal))
+		d.getWhole().recordRejection(fmt.Errorf("%w: %.200q", ErrUndeliverable, d.refusal))
 		d.refusal = nil
 	}
 	if d.wasCorrupt && l.lostMask != 0 {
@@ -91,6 +97,9 @@ func (s *sender) recoverChunk(l loss, now time.Time) {
 	// The departure of the relay starts another query.
 	if d.missingMask == 0 || slices.ContainsFunc(d.carriers, s.isFaultyPeer) {
 		return
+	}
+	if d.split != nil {
+		l = s.recoverPiece(d, l, now)
 	}
 	resends := s.resender.planRecovery(l, d.rejectionCount > 0, now)
 	var resentMask uint32

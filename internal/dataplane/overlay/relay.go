@@ -26,7 +26,10 @@ type relay struct {
 
 	handleChunk Handler
 
-	cache payloadCache
+	cache     payloadCache
+	assembler assembler
+	// elasticBytes is the size of the queued branches that hold no credit.
+	elasticBytes units.Bytes
 	// nextHops is keyed by region.
 	nextHops                  map[string]*nextHop
 	branchCount, handlerCount int
@@ -42,6 +45,8 @@ type chunkRecord struct {
 	acknowledgements []*wire.ChunkResult
 	acknowledgedMask uint32
 	retained         *payload
+	// heldPieces has one element for each local destination whose chunk is incomplete.
+	heldPieces []*heldPiece
 }
 
 // A branch is the transmission of one chunk to one next region.
@@ -52,11 +57,14 @@ type branch struct {
 	// mask holds the destinations at and below the next region.
 	mask      uint32
 	slots     wire.SlotMask
+	target    gatewayKey
 	startTime time.Time
 	cancel    context.CancelFunc
 	payload   *payload
 	// isQueued is true until the transport has dispatched the chunk.
 	isQueued bool
+	// isElastic is true if the branch waits without holding the credit of its payload.
+	isElastic bool
 	// isSuperseded is true if the branch was canceled because nobody needs it.
 	isSuperseded bool
 	firstHop     *firstHop
@@ -82,17 +90,22 @@ func newRelay(config Config, origins *originTable, cacheBytes units.Bytes) *rela
 		logger:      config.Logger,
 		handleChunk: config.HandleChunk,
 		cache:       payloadCache{capacity: cacheBytes},
+		assembler:   assembler{assemblies: map[assemblyKey]assembly{}},
 		nextHops:    map[string]*nextHop{},
 	}
 	origins.onSettle = r.discardChunk
-	origins.onOrphan = r.cache.dropRetention
+	origins.onOrphan = r.orphanChunk
 	return r
 }
 
-func (r *relay) isIdle() bool { return r.branchCount == 0 && r.handlerCount == 0 }
+func (r *relay) isIdle() bool {
+	return r.branchCount == 0 && r.handlerCount == 0 && r.assembler.isIdle()
+}
 
 // waitsForHandlers reports whether more chunks wait for a local destination than for a next hop.
-func (r *relay) waitsForHandlers() bool { return r.handlerCount > r.branchCount }
+func (r *relay) waitsForHandlers() bool {
+	return r.handlerCount+len(r.assembler.waitingPieces) > r.branchCount
+}
 
 func (r *relay) receiveChunk(received *transport.Received) {
 	p := &payload{
@@ -122,6 +135,9 @@ func (r *relay) receiveChunk(received *transport.Received) {
 // distributeChunk starts a branch for each child of h.tree and a handler for each local
 // destination. The caller must be a user of p, or call updatePayload afterwards.
 func (r *relay) distributeChunk(h header, p *payload, first *firstHop) {
+	if !h.isValid() {
+		return
+	}
 	o := r.origins.ensureOrigin(h.origin)
 	record := o.chunks.ensureRecord(h.chunkID)
 	if record == nil {
@@ -138,12 +154,16 @@ func (r *relay) distributeChunk(h header, p *payload, first *firstHop) {
 		childHeader.tree = child
 		r.startBranch(record, childHeader, &branch{
 			origin: o, chunkID: h.chunkID, hop: r.ensureNextHop(child.region), mask: child.computeMask(),
-			slots: h.slots, startTime: time.Now(), payload: p, isQueued: true, firstHop: first,
+			slots: h.slots, target: child.target, startTime: time.Now(), payload: p, isQueued: true, firstHop: first,
 		})
 	}
 	r.repeatAcknowledgements(o, record, h.tree.localMask)
 	for index := range bitmask.IterateIndexes(h.tree.localMask &^ record.handlingMask &^ record.acknowledgedMask) {
-		r.startChunkHandler(o, record, p, &wire.ChunkResult{ChunkId: h.chunkID, DestinationIndex: uint32(index)})
+		if h.pieceCount > 0 {
+			r.receivePiece(&heldPiece{assemblyKey{h.origin, h.pieceRange, index}, h.chunkID, o, record, p})
+		} else {
+			r.startChunkHandler(o, record, p, &wire.ChunkResult{ChunkId: h.chunkID, DestinationIndex: uint32(index)})
+		}
 	}
 }
 
@@ -151,9 +171,15 @@ func (r *relay) startBranch(record *chunkRecord, h header, b *branch) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	b.cancel = cancel
 	b.payload.userCount++
-	b.payload.holdCount++
+	// A piece that waits for its target would otherwise keep its lane from the pieces for all other targets.
+	b.isElastic = b.target != 0 && b.payload.isCacheable && r.elasticBytes+b.payload.size <= r.cache.capacity/2
+	if b.isElastic {
+		r.elasticBytes += b.payload.size
+	} else {
+		b.payload.holdCount++
+	}
 	if b.firstHop != nil {
-		b.firstHop.backlog.addBranch(b.startTime)
+		b.firstHop.backlog.addBranch(b.target, b.startTime)
 	}
 	record.branches = append(record.branches, b)
 	b.hop.branches[b] = struct{}{}
@@ -176,6 +202,13 @@ func (r *relay) runBranch(ctx context.Context, h header, b *branch) error {
 		OmitsCRC: b.firstHop != nil && b.firstHop.mayOmitCRC && len(h.tree.children) == 0,
 
 		ExcludedSlots: ^h.slots,
+	}
+	if b.target != 0 {
+		v := r.members.waitForPeer(ctx, b.target)
+		if v == nil {
+			return transport.ErrUnreachable
+		}
+		outgoing.TargetID = v.peers[b.target].GetId()
 	}
 	return r.transport.SendChunk(ctx, h.tree.region, outgoing, func() {
 		r.mutex.Lock()
@@ -217,48 +250,62 @@ func (r *relay) dequeueBranch(b *branch) {
 	}
 	b.isQueued = false
 	if b.firstHop != nil {
-		b.firstHop.backlog.branchCount--
+		b.firstHop.backlog.removeBranch(b.target)
 	}
-	b.payload.holdCount--
+	if b.isElastic {
+		r.elasticBytes -= b.payload.size
+	} else {
+		b.payload.holdCount--
+	}
 	r.cache.updatePayload(b.payload)
 }
 
-// startChunkHandler runs HandleChunk, and completes and sends result.
 func (r *relay) startChunkHandler(o *origin, record *chunkRecord, p *payload, result *wire.ChunkResult) {
-	destinationMask := uint32(1) << result.GetDestinationIndex()
-	record.handlingMask |= destinationMask
+	record.handlingMask |= 1 << result.GetDestinationIndex()
 	p.userCount++
 	p.holdCount++
 	r.handlerCount++
 	r.workers.Go(func() {
-		reply, err := r.members.runHandler(r.handleChunk, o.key, int(result.GetDestinationIndex()), p.buffer.Bytes())
-		if err != nil && !r.isClosed() {
-			r.logger.Warn("chunk rejected", "destination_index", result.GetDestinationIndex(), "error", err)
-		}
+		r.runChunkHandler(o, []*chunkRecord{record}, p.buffer.Bytes(), result)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		record.handlingMask &^= destinationMask
-		if err == nil {
-			result.Reply = reply
-			record.acknowledgedMask |= destinationMask
-			record.acknowledgements = append(record.acknowledgements, &wire.ChunkResult{
-				ChunkId:          result.GetChunkId(),
-				DestinationIndex: result.GetDestinationIndex(),
-				Reply:            reply,
-				Retransmitted:    true,
-			})
-		} else {
-			result.Outcome = wire.ChunkOutcome_CHUNK_OUTCOME_REJECTED
-			result.Reply = []byte(err.Error())
-		}
-		if errors.Is(err, chunk.ErrInvalid) {
-			result.Outcome = wire.ChunkOutcome_CHUNK_OUTCOME_CORRUPT
-		}
-		r.origins.queueResult(o, result)
 		p.holdCount--
 		r.handlerCount--
 		r.cache.removeUser(p)
 	})
+}
+
+// runChunkHandler runs HandleChunk, and completes and sends result. records are those of the chunk or of its pieces.
+func (r *relay) runChunkHandler(o *origin, records []*chunkRecord, content []byte, result *wire.ChunkResult) {
+	reply, err := r.members.runHandler(r.handleChunk, o.key, int(result.GetDestinationIndex()), content)
+	if err != nil && !r.isClosed() {
+		r.logger.Warn("chunk rejected", "destination_index", result.GetDestinationIndex(), "error", err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	destinationMask := uint32(1) << result.GetDestinationIndex()
+	for _, record := range records {
+		record.handlingMask &^= destinationMask
+		if err == nil {
+			record.acknowledgedMask |= destinationMask
+		}
+	}
+	if err == nil {
+		result.Reply = reply
+		records[0].acknowledgements = append(records[0].acknowledgements, &wire.ChunkResult{
+			ChunkId:          result.GetChunkId(),
+			DestinationIndex: result.GetDestinationIndex(),
+			Reply:            reply,
+			Retransmitted:    true,
+		})
+	} else {
+		result.Outcome = wire.ChunkOutcome_CHUNK_OUTCOME_REJECTED
+		result.Reply = []byte(err.Error())
+	}
+	if errors.Is(err, chunk.ErrInvalid) {
+		result.Outcome = wire.ChunkOutcome_CHUNK_OUTCOME_CORRUPT
+	}
+	r.origins.queueResult(o, result)
 }
 
 func (r *relay) repeatAcknowledgements(o *origin, record *chunkRecord, mask uint32) {
@@ -280,6 +327,15 @@ func (r *relay) discardChunk(record *chunkRecord) {
 		}
 	}
 	r.cache.dropRetention(record)
+	r.dropPieces(record)
+}
+
+// orphanChunk frees what only the departed source of a chunk could use. The other pieces of a chunk may still arrive.
+func (r *relay) orphanChunk(record *chunkRecord) {
+	r.cache.dropRetention(record)
+	if len(record.heldPieces) > 0 {
+		r.startTimer(topologySkew, func() { r.dropPieces(record) })
+	}
 }
 
 // supersedeBranches cancels the branches that lead only to destinations in mask.

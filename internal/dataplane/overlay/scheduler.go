@@ -27,12 +27,29 @@ const (
 // A backlog counts a source's branches that wait for credit on one route's first hops.
 type backlog struct {
 	branchCount int
-	startTime   time.Time
+	// countsByTarget counts the branches that wait for one gateway instead. They block only its other pieces.
+	countsByTarget map[gatewayKey]int
+	startTime      time.Time
 }
 
-func (b *backlog) addBranch(now time.Time) {
-	b.branchCount++
+func (b *backlog) addBranch(target gatewayKey, now time.Time) {
 	b.startTime = now
+	if target == 0 {
+		b.branchCount++
+		return
+	}
+	if b.countsByTarget == nil {
+		b.countsByTarget = map[gatewayKey]int{}
+	}
+	b.countsByTarget[target]++
+}
+
+func (b *backlog) removeBranch(target gatewayKey) {
+	if target == 0 {
+		b.branchCount--
+	} else if b.countsByTarget[target]--; b.countsByTarget[target] == 0 {
+		delete(b.countsByTarget, target)
+	}
 }
 
 // A tokenBucket paces chunks at a rate.
@@ -79,7 +96,7 @@ func (r *route) computeFinishTime(size float64) float64 {
 }
 
 func (r *route) isStalled(now time.Time) bool {
-	return r.backlog.branchCount > 0 && now.Sub(r.backlog.startTime) >= stallTimeout
+	return r.backlog.branchCount+len(r.backlog.countsByTarget) > 0 && now.Sub(r.backlog.startTime) >= stallTimeout
 }
 
 // A scheduler assigns chunks to routes by weighted fair queueing, with a token bucket per route.
@@ -100,7 +117,17 @@ type routeRequest struct {
 	remainingBytes float64
 	// hasSurplus is true if chunks are loaded faster than the planned rates take them.
 	hasSurplus bool
+	// isExcluded, if set, reports the routes that are full for this chunk alone.
+	isExcluded func(*route) bool
+	// continuesChunk is true for a piece without which earlier ones cannot be acknowledged.
+	continuesChunk bool
+	// ignoresWindows is set by assignRoute.
+	ignoresWindows bool
 }
+
+func (q routeRequest) excludes(r *route) bool { return q.isExcluded != nil && q.isExcluded(r) }
+
+func (q routeRequest) fitsWindow(r *route) bool { return q.ignoresWindows || r.window.hasCapacity() }
 
 // A routeKey identifies a route across topologies.
 type routeKey struct {
@@ -113,7 +140,7 @@ type routeKey struct {
 func (s *scheduler) setRoutes(v *view, now time.Time) {
 	previous := map[routeKey]*route{}
 	for _, r := range s.routes {
-		previous[routeKey{r.demandMask, string(appendTree(nil, r.tree))}] = r
+		previous[routeKey{r.demandMask, string(appendTree(nil, r.tree, false))}] = r
 	}
 	sourceCount := v.countSources()
 	s.maxChunkBytes = max(s.maxChunkBytes, float64(v.topology.GetMaxChunkBytes()))
@@ -125,7 +152,7 @@ func (s *scheduler) setRoutes(v *view, now time.Time) {
 		if t == nil || max(planned.GetGbps(), planned.GetMaxGbps()) <= 0 {
 			continue
 		}
-		key := routeKey{planned.GetDestinationMask(), string(appendTree(nil, t))}
+		key := routeKey{planned.GetDestinationMask(), string(appendTree(nil, t, false))}
 		r := previous[key]
 		delete(previous, key)
 		if r == nil {
@@ -207,7 +234,10 @@ func (s *scheduler) assignRoute(request routeRequest, now time.Time) (*route, ti
 	s.maxChunkBytes = max(s.maxChunkBytes, request.size)
 	candidates := removeLateRoutes(s.listCandidates(request), request.remainingBytes, now)
 	planned := slices.DeleteFunc(slices.Clone(candidates), func(r *route) bool { return r.planned.bytesPerSecond == 0 })
-	r, plannedDelay := s.assignPlannedRate(planned, request.size, now)
+	// The earlier pieces of a chunk may fill every window.
+	request.ignoresWindows = request.continuesChunk &&
+		!slices.ContainsFunc(planned, func(r *route) bool { return !r.window.isImpaired })
+	r, plannedDelay := s.assignPlannedRate(planned, request, now)
 	// Spare rates must not take a saturated VM's capacity, or a slow store's chunks, from the planned ones.
 	if r != nil || len(planned) > 0 && (s.isCPUSaturated || s.isEgressSaturated || !request.hasSurplus) {
 		return r, plannedDelay
@@ -217,19 +247,19 @@ func (s *scheduler) assignRoute(request routeRequest, now time.Time) (*route, ti
 		candidates = slices.DeleteFunc(planned,
 			func(r *route) bool { return r.spare.bytesPerSecond > r.planned.bytesPerSecond })
 	}
-	r, spareDelay := s.assignSpareRate(candidates, request.size, now)
+	r, spareDelay := s.assignSpareRate(candidates, request, now)
 	return r, min(plannedDelay, spareDelay)
 }
 
 // assignSpareRate selects the cheapest route whose path drains more than it is owed.
-func (s *scheduler) assignSpareRate(candidates []*route, size float64, now time.Time) (*route, time.Duration) {
+func (s *scheduler) assignSpareRate(candidates []*route, request routeRequest, now time.Time) (*route, time.Duration) {
 	slices.SortStableFunc(candidates, func(a, b *route) int { return cmp.Compare(a.price, b.price) })
 	delay := stallTimeout
 	for _, r := range candidates {
-		if r.spare.bytesPerSecond == 0 || !r.window.hasCapacity() || s.hasBacklogOnFirstHops(r) {
+		if r.spare.bytesPerSecond == 0 || !request.fitsWindow(r) || s.hasBacklogOnFirstHops(r) || request.excludes(r) {
 			continue
 		}
-		delay = min(delay, r.spare.takeTokens(size, s.maxChunkBytes, now))
+		delay = min(delay, r.spare.takeTokens(request.size, s.maxChunkBytes, now))
 		if delay == 0 {
 			return r, 0
 		}
@@ -249,7 +279,8 @@ func (s *scheduler) hasBacklogOnFirstHops(r *route) bool {
 // A backed-up route is skipped. But when most of the planned rate falls behind at a bottleneck
 // that the routes share, such as a CPU or a disk, those priced above the plan's mean slow down
 // with the rest, so the price per byte does not rise.
-func (s *scheduler) assignPlannedRate(candidates []*route, size float64, now time.Time) (*route, time.Duration) {
+func (s *scheduler) assignPlannedRate(candidates []*route, request routeRequest, now time.Time) (*route, time.Duration) {
+	size := request.size
 	var totalRate, totalCostRate float64
 	for _, r := range candidates {
 		totalRate += r.planned.bytesPerSecond
@@ -270,7 +301,7 @@ func (s *scheduler) assignPlannedRate(candidates []*route, size float64, now tim
 	delay := stallTimeout
 	for _, r := range candidates {
 		isAhead := r.computeFinishTime(size) > median+slack
-		isFull := r.backlog.branchCount > 0 || r.window.isImpaired && !r.window.hasCapacity()
+		isFull := r.backlog.branchCount > 0 || r.window.isImpaired && !request.fitsWindow(r) || request.excludes(r)
 		if isFull || isAhead && r.price > priceLimit && s.sharesBottleneck(r, medianRoute) {
 			continue
 		}

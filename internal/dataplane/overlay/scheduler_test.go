@@ -63,7 +63,7 @@ func simulateScheduler(limits bottleneck) []float64 {
 			if r == nil {
 				break
 			}
-			r.backlog.addBranch(now)
+			r.backlog.addBranch(0, now)
 			assignedCount++
 		}
 		sharedTokens = min(sharedTokens+countChunks(0.1*limits.sharedRate, step), 2)

@@ -36,17 +36,21 @@ type sender struct {
 	memoryLimit units.Bytes
 	// hasRelayedRoute is true if a planned route has more than one hop.
 	hasRelayedRoute      atomic.Bool
+	maxChunkBytes        atomic.Int64
 	unreachableLinkCount int
+	neighborCount        int
 
 	deliveries     openTable[*delivery]
 	admissionQueue []*delivery
 	reloadQueue    []*delivery
-	readyQueue     []*delivery
+	// readyQueue also holds the next piece of each split, and the pieces that must get another route.
+	readyQueue []*delivery
+	splits     []*split
 	// loadAheadCount counts the deliveries that are loading or ready, and reloadCount the resends among them.
 	loadAheadCount    int
 	reloadCount       int
 	loadAheadByDemand map[uint32]int
-	// loadingBytes is the size of the running loads, and readyBytes that of readyQueue.
+	// loadingBytes is the size of the running loads, and readyBytes that of readyQueue without its pieces.
 	loadingBytes, readyBytes units.Bytes
 	loadWindow               loadWindow
 	// loadedBytes is the memory of chunks from Load until their first hops confirm receipt.
@@ -88,6 +92,8 @@ func (s *sender) applyView(previous *view, departedKeys []gatewayKey, now time.T
 		s.detector.suspectAll(now)
 	}
 	s.scheduler.setRoutes(v, now)
+	s.maxChunkBytes.Store(v.topology.GetMaxChunkBytes())
+	s.neighborCount = v.countNeighbors(s.members.ownRegion, s.members.getOwnPeer().GetSlots())
 	s.loadWindow.applyPlan(v.topology, v.countSources())
 	s.hasRelayedRoute.Store(
 		slices.ContainsFunc(s.scheduler.routes, func(r *route) bool { return r.tree.computeHeight() > 1 }),
@@ -157,11 +163,8 @@ func (s *sender) runDelivery(d *delivery) error {
 				return err
 			}
 			loaded = compactBuffer(loaded)
-			// The transport reuses the result. Loads run in parallel, but a route dispatches one chunk at a time.
-			if s.hasRelayedRoute.Load() {
-				loaded.ComputeCRC()
-			}
-			s.withLock(func() { s.finishLoad(d, loaded) })
+			layout := planPieces(loaded, int(s.maxChunkBytes.Load()), s.hasRelayedRoute.Load())
+			s.withLock(func() { s.finishLoad(d, loaded, layout) })
 		}
 	}
 	return nil
@@ -239,7 +242,7 @@ func (s *sender) requestLoad(d *delivery) {
 	d.loadRequests <- struct{}{}
 }
 
-func (s *sender) finishLoad(d *delivery, loaded *buffer.Buffer) {
+func (s *sender) finishLoad(d *delivery, loaded *buffer.Buffer, layout pieceLayout) {
 	size := units.Bytes(loaded.Len())
 	s.loadedBytes += size - d.Size
 	s.loadingBytes -= d.Size
@@ -249,61 +252,116 @@ func (s *sender) finishLoad(d *delivery, loaded *buffer.Buffer) {
 	s.inFlightBytes += size - d.wireSize
 	d.isLoading = false
 	d.wireSize = size
+	d.layout = layout
 	d.payload = &payload{buffer: loaded, size: size, userCount: 1, releaseAccount: func() { s.loadedBytes -= size }}
 	s.readyQueue = append(s.readyQueue, d)
 	s.advanceDeliveries()
 }
 
-// routeReadyChunks binds ready chunks to routes, in FIFO order for each demand and destination.
+// A routingRound is the state of one call of routeReadyChunks.
+type routingRound struct {
+	now        time.Time
+	readyCount int
+	// blockedMasks holds, by demand, the destinations for which an earlier chunk has found no route.
+	blockedMasks map[uint32]uint32
+	// nextDelay is when a route may be free, or zero if no chunk waits for one.
+	nextDelay time.Duration
+}
+
+// routeReadyChunks binds ready chunks to routes, in FIFO order for each demand and destination. The next piece of a
+// split joins the end of the queue.
 func (s *sender) routeReadyChunks() {
 	if len(s.readyQueue) == 0 {
 		return
 	}
-	now := time.Now()
-	nextDelay := stallTimeout
-	readyCount := len(s.readyQueue)
-	blockedMasks := map[uint32]uint32{}
-	s.readyQueue = slices.DeleteFunc(s.readyQueue, func(d *delivery) bool {
-		d.unsentMask &= d.missingMask
-		if d.resendTree.computeMask()&d.unsentMask != 0 {
-			if s.resendBacklog.branchCount > 0 {
+	round := routingRound{now: time.Now(), readyCount: len(s.readyQueue), blockedMasks: map[uint32]uint32{}}
+	for hasProgress := true; hasProgress; {
+		hasProgress = false
+		var nextPieces []*delivery
+		s.readyQueue = slices.DeleteFunc(s.readyQueue, func(d *delivery) bool {
+			unsentMask := d.unsentMask
+			nextPiece := s.routeChunk(d, &round)
+			if d.split != nil && d.unsentMask != unsentMask {
+				nextPiece = d.split.takeNextPiece(d)
+				hasProgress = true
+			}
+			if nextPiece != nil {
+				nextPieces = append(nextPieces, nextPiece)
+				round.readyCount++
+				hasProgress = true
+			}
+			if d.unsentMask != 0 {
 				return false
 			}
-			s.sendChunk(d, d.resendTree, nil, s.newResendHop(d, d.resendTree, d.isRepeated), now)
-		}
-		for destinationIndex := range bitmask.IterateIndexes(d.unsentMask &^ blockedMasks[d.DemandMask]) {
-			if d.unsentMask&(1<<destinationIndex) == 0 {
-				continue
+			round.readyCount--
+			if d.split == nil {
+				s.loadWindow.RecordChunk(d.Size, d.loadStartTime, d.loadDuration, round.now)
+				s.releaseLoad(d)
 			}
-			hasSurplus := s.isSurplus(readyCount)
-			request := routeRequest{
-				d.DemandMask,
-				destinationIndex,
-				float64(d.wireSize),
-				d.estimateRemainingWireBytes(),
-				hasSurplus,
-			}
-			if r, delay := s.scheduler.assignRoute(request, now); r != nil {
-				d.addAssignment(r, now)
-				s.sendChunk(d, r.tree, r.tree, s.newFirstHop(d, &r.backlog), now)
-			} else {
-				blockedMasks[d.DemandMask] |= 1 << destinationIndex
-				nextDelay = min(nextDelay, delay)
-			}
-		}
-		if d.unsentMask == 0 {
-			readyCount--
-			s.loadWindow.RecordChunk(d.Size, d.loadStartTime, d.loadDuration, now)
-			s.releaseLoad(d)
-		}
-		return d.unsentMask == 0
-	})
+			return true
+		})
+		s.readyQueue = append(s.readyQueue, nextPieces...)
+	}
 	if s.pacingTimer != nil {
 		s.pacingTimer.Stop()
 	}
-	if len(blockedMasks) > 0 {
-		s.pacingTimer = s.startTimer(nextDelay, s.advanceDeliveries)
+	if round.nextDelay > 0 {
+		s.pacingTimer = s.startTimer(round.nextDelay, s.advanceDeliveries)
 	}
+}
+
+// routeChunk sends d to the unsent destinations that have a free route. If it splits d, it returns the first piece.
+func (s *sender) routeChunk(d *delivery, round *routingRound) (firstPiece *delivery) {
+	d.unsentMask &= d.missingMask
+	if s.needsSplit(d) {
+		if s.mayStartSplit(d) {
+			return s.startSplit(d)
+		}
+		return nil
+	}
+	if d.resendTree.computeMask()&d.unsentMask != 0 {
+		if s.resendBacklog.branchCount > 0 {
+			return nil
+		}
+		s.sendChunk(d, d.resendTree, nil, s.newResendHop(d, d.resendTree, d.isRepeated), round.now)
+	}
+	for destinationIndex := range bitmask.IterateIndexes(d.unsentMask &^ round.blockedMasks[d.DemandMask]) {
+		if d.unsentMask&(1<<destinationIndex) != 0 {
+			s.routeToDestination(d, destinationIndex, round)
+		}
+	}
+	return nil
+}
+
+func (s *sender) routeToDestination(d *delivery, destinationIndex int, round *routingRound) {
+	request := routeRequest{
+		demandMask: d.DemandMask, destinationIndex: destinationIndex, size: float64(d.wireSize),
+		remainingBytes: d.estimateRemainingWireBytes(), hasSurplus: s.isSurplus(round.readyCount),
+	}
+	blocksOthers := true
+	if c := d.split; c != nil {
+		request.continuesChunk = c.startedMask&(1<<destinationIndex) != 0
+		request.isExcluded = func(r *route) bool {
+			isExcluded := s.isRouteExcluded(c, r)
+			blocksOthers = blocksOthers && !isExcluded
+			return isExcluded
+		}
+	}
+	r, delay := s.scheduler.assignRoute(request, round.now)
+	if r == nil {
+		// A full window admits no new chunk, but may admit the pieces of a started one.
+		if blocksOthers && (request.continuesChunk || len(s.splits) == 0 || delay < stallTimeout) {
+			round.blockedMasks[d.DemandMask] |= 1 << destinationIndex
+		}
+		round.nextDelay = min(cmp.Or(round.nextDelay, delay), delay)
+		return
+	}
+	if c := d.split; c != nil && c.isRepeated {
+		c.route = r
+		s.resender.countResend(r.tree.prune(d.unsentMask), d.wireSize)
+	}
+	d.addAssignment(r, round.now)
+	s.sendChunk(d, r.tree, r.tree, s.newFirstHop(d, &r.backlog), round.now)
 }
 
 // sendChunk sends a ready chunk to those of its unsent destinations that t covers.
@@ -319,12 +377,20 @@ func (s *sender) sendChunk(d *delivery, t, route *tree, hop *firstHop, now time.
 
 // trackTransmission returns the header with which the source or a holder sends d over t.
 func (s *sender) trackTransmission(d *delivery, t, route *tree, now time.Time) header {
-	// A holder may cover only the slots of an earlier transmission.
-	if t.region == s.members.ownRegion {
+	h := header{origin: s.members.ownKey, chunkID: d.id, watermark: s.deliveries.watermark, tree: t}
+	var binding *Binding
+	if c := d.split; c != nil {
+		binding = c.binding
+		c.startedMask |= t.computeMask()
+		h.tree = s.bindTree(c, t, now)
+		h.pieceRange = pieceRange{c.pieces[0].id, uint64(len(c.pieces)), c.whole.Binding != nil}
+		d.slots = binding.slot
+	} else if t.region == s.members.ownRegion {
+		// A holder may cover only the slots of an earlier transmission.
 		d.slots |= s.members.getOwnPeer().GetSlots()
 	}
-	h := header{origin: s.members.ownKey, chunkID: d.id, watermark: s.deliveries.watermark, slots: d.slots, tree: t}
-	s.detector.trackTransmission(h, route, d.resendDelay, now)
+	h.slots = d.slots
+	s.detector.trackTransmission(h, route, binding, d.resendDelay, now)
 	return h
 }
 
@@ -332,10 +398,13 @@ func (s *sender) newFirstHop(d *delivery, queue *backlog) *firstHop {
 	return &firstHop{
 		backlog: queue,
 		// A rejected chunk gets a CRC, so that a faulty link cannot use up maxRejectionCount.
-		mayOmitCRC: d.rejectionCount == 0,
+		mayOmitCRC: d.getWhole().rejectionCount == 0,
 		onDispatch: s.advanceDeliveries,
 		onEnd: func(unsentMask uint32) {
 			if unsentMask != 0 && s.deliveries.entries[d.id] == d {
+				if d.split != nil {
+					s.recordPieceFailure(d, unsentMask, time.Now())
+				}
 				s.returnToPipeline(d, unsentMask)
 			}
 			s.advanceDeliveries()
@@ -345,7 +414,9 @@ func (s *sender) newFirstHop(d *delivery, queue *backlog) *firstHop {
 
 // returnToPipeline makes the source load d again, if necessary, and send it to the destinations in mask.
 func (s *sender) returnToPipeline(d *delivery, mask uint32) {
-	if d.unsentMask == 0 {
+	if d.unsentMask == 0 && d.split != nil {
+		s.readyQueue = append(s.readyQueue, d)
+	} else if d.unsentMask == 0 {
 		s.reloadQueue = append(s.reloadQueue, d)
 	}
 	d.unsentMask |= mask
@@ -379,13 +450,19 @@ func (s *sender) releaseLoad(d *delivery) {
 }
 
 func (s *sender) settleDelivery(d *delivery) {
+	s.endSplits(d, d.Mask, nil, time.Now())
 	s.releaseLoad(d)
 	s.reloadQueue = removeElement(s.reloadQueue, d)
-	s.readyQueue = removeElement(s.readyQueue, d)
 	s.inFlightBytes -= d.wireSize
+	s.forgetDelivery(d)
+	s.advanceDeliveries()
+}
+
+// forgetDelivery settles the ID of a chunk or a piece.
+func (s *sender) forgetDelivery(d *delivery) {
+	s.readyQueue = removeElement(s.readyQueue, d)
 	s.deliveries.settleEntry(d.id)
 	d.endAssignments(d.Mask)
 	s.detector.forgetChunk(d.id)
 	s.relay.origins.ensureOrigin(s.members.ownKey).chunks.removeRecord(d.id)
-	s.advanceDeliveries()
 }

@@ -23,7 +23,7 @@ func TestLateRoutesStopBeforeTheEnd(t *testing.T) {
 	unmeasured := &route{tree: &tree{children: []*tree{far.tree}}}
 	require.Equal(t, routes, removeLateRoutes([]*route{far, middle, near, unmeasured}, 801, now))
 
-	near.backlog.addBranch(now.Add(-stallTimeout))
+	near.backlog.addBranch(0, now.Add(-stallTimeout))
 	middle.latency.mean = 0
 	require.Equal(t, routes, removeLateRoutes(routes, 1, now), "a stalled or unmeasured route replaces no other")
 }

@@ -12,7 +12,9 @@ type tree struct {
 	region string
 	// localMask holds the destinations that a gateway of this region delivers to.
 	localMask uint32
-	children  []*tree
+	// target, unless it is zero, is the only gateway of the region that may get the chunk.
+	target   gatewayKey
+	children []*tree
 }
 
 // buildTree converts a planned route to a tree.
@@ -96,9 +98,10 @@ func (t *tree) findRelays(region string) (relays []string, isFound bool) {
 	return nil, false
 }
 
+// hasRegion accepts a nil tree.
 func (t *tree) hasRegion(region string) bool {
-	return t.region == region ||
-		slices.ContainsFunc(t.children, func(child *tree) bool { return child.hasRegion(region) })
+	return t != nil && (t.region == region ||
+		slices.ContainsFunc(t.children, func(child *tree) bool { return child.hasRegion(region) }))
 }
 
 func (t *tree) sharesFirstHop(other *tree) bool {

@@ -94,6 +94,27 @@ func (v *view) getDestinationRegion(destinationIndex int) string {
 	return regions[destinationIndex]
 }
 
+// computeRegionMask returns the destinations in region.
+func (v *view) computeRegionMask(region string) (mask uint32) {
+	for index, other := range v.topology.GetDestinationRegions() {
+		if other == region {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
+
+// countNeighbors returns the largest number of active peers in one other region that cover one of slots, at least 1.
+func (v *view) countNeighbors(ownRegion string, slots wire.SlotMask) int {
+	count := 1
+	for region, keys := range v.activePeersByRegion {
+		if region != ownRegion {
+			count = max(count, len(v.filterPeers(keys, slots)))
+		}
+	}
+	return count
+}
+
 // computeReachableMask returns the destinations that t reaches through regions with active peers.
 func (v *view) computeReachableMask(t *tree) uint32 {
 	mask := t.localMask

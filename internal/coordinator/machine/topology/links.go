@@ -126,7 +126,7 @@ func computeInitialCredit(in *Input, link profile.LinkKey, productBytes units.By
 			senderCount += countNeighbors(vms, key.Dst, key.Src)
 		}
 	}
-	chunkBytes := float64(in.MaxChunkBytes + buffer.ChunkFramingBytes)
+	chunkBytes := float64(in.computePieceBytes() + buffer.ChunkFramingBytes)
 	limit := min(float64(in.ComputeBufferBytes(link.Dst))*initialCreditShare/float64(max(senderCount, 1)), math.MaxUint32)
 	chunkCount := math.Ceil(float64(productBytes) / float64(max(countNeighbors(vms, link.Src, link.Dst), 1)) / chunkBytes)
 	return uint32(min(chunkCount, math.Floor(limit/chunkBytes)) * chunkBytes)

@@ -19,6 +19,8 @@ const (
 	// They may take sessionJobShare of the remaining bytes.
 	inFlightChunksPerPeer = 4
 	sessionJobShare       = 0.005
+	// minPieceBytes keeps the headers and confirmations of pieces under 0.1% of their bytes.
+	minPieceBytes = 256 * units.KiB
 )
 
 // Input is what an overlay is derived from.
@@ -39,6 +41,11 @@ type Input struct {
 	ComputeBufferBytes func(region string) units.Bytes
 	// NewTopology returns a region's topology with the fields that do not describe the network.
 	NewTopology func(region string) *wire.Topology
+}
+
+// computePieceBytes returns the size above which a chunk travels as pieces.
+func (in *Input) computePieceBytes() units.Bytes {
+	return min(in.MaxChunkBytes, max(in.ChunkBytes, minPieceBytes))
 }
 
 // Overlay is the topology of one epoch. The zero value has no gateways.
@@ -127,7 +134,7 @@ func Build(in *Input) Overlay {
 		topology.SourceRegion = in.SourceRegion
 		topology.DestinationRegions = in.Spec.ListDestinationRegions()
 		topology.MessagePaths = paths
-		topology.MaxChunkBytes = int64(in.MaxChunkBytes)
+		topology.MaxChunkBytes = int64(in.computePieceBytes())
 		topology.MaxInFlightBytes = int64(computeInFlightLimit(in))
 		topology.RequireCompression = in.Plan.RequiresCompression
 		topology.TranscodedShare = in.Plan.Message.GetTranscodedShare()

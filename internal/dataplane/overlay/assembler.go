@@ -1,0 +1,142 @@
+package overlay
+
+import (
+	"slices"
+
+	"github.com/hopcopy/hopcopy/internal/base/buffer"
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+// An assemblyKey identifies the pieces of one chunk at one destination.
+type assemblyKey struct {
+	origin gatewayKey
+	pieceRange
+	destinationIndex int
+}
+
+// An assembly holds the pieces that have arrived, by chunk ID.
+type assembly map[uint64]*heldPiece
+
+// A heldPiece is a user of a piece's payload, from its arrival until its chunk is complete.
+type heldPiece struct {
+	key     assemblyKey
+	chunkID uint64
+	origin  *origin
+	record  *chunkRecord
+	payload *payload
+}
+
+// An assembler joins the pieces of a relay's local destinations.
+//
+// A piece in an assembly holds no credit, or the pieces that complete it could never arrive. Backpressure comes from
+// complete chunks instead, which drain whatever else happens: while they fill the cache, new pieces wait with their
+// credit. The sources' limits on started chunks bound the incomplete ones.
+type assembler struct {
+	assemblies    map[assemblyKey]assembly
+	waitingPieces []*heldPiece
+	// completeBytes is the size of the joined chunks whose handlers are running.
+	completeBytes units.Bytes
+}
+
+func (a *assembler) isIdle() bool { return len(a.assemblies) == 0 && len(a.waitingPieces) == 0 }
+
+// receivePiece takes a piece for one local destination.
+func (r *relay) receivePiece(piece *heldPiece) {
+	piece.record.handlingMask |= 1 << piece.key.destinationIndex
+	piece.record.heldPieces = append(piece.record.heldPieces, piece)
+	piece.payload.userCount++
+	piece.payload.holdCount++
+	if piece.key.isStreamed {
+		r.addPiece(piece) // The running handlers may be waiting for this chunk.
+		return
+	}
+	r.assembler.waitingPieces = append(r.assembler.waitingPieces, piece)
+	r.admitPieces()
+}
+
+func (r *relay) admitPieces() {
+	a := &r.assembler
+	for len(a.waitingPieces) > 0 && a.completeBytes < r.cache.capacity {
+		piece := a.waitingPieces[0]
+		a.waitingPieces = slices.Delete(a.waitingPieces, 0, 1)
+		r.addPiece(piece)
+	}
+}
+
+func (r *relay) addPiece(piece *heldPiece) {
+	piece.payload.holdCount--
+	piece.payload.mayExceedCache = true
+	r.cache.updatePayload(piece.payload)
+	pieces := r.assembler.assemblies[piece.key]
+	if pieces == nil {
+		pieces = assembly{}
+		r.assembler.assemblies[piece.key] = pieces
+	}
+	if orphan := pieces[piece.chunkID]; orphan != nil {
+		r.releasePiece(orphan)
+	}
+	pieces[piece.chunkID] = piece
+	if uint64(len(pieces)) == piece.key.pieceCount {
+		delete(r.assembler.assemblies, piece.key)
+		r.startAssemblyHandler(piece.key, pieces)
+	}
+}
+
+func (r *relay) releasePiece(piece *heldPiece) {
+	piece.record.heldPieces = removeElement(piece.record.heldPieces, piece)
+	r.cache.removeUser(piece.payload)
+}
+
+// dropPieces frees the pieces of record whose chunks are incomplete.
+func (r *relay) dropPieces(record *chunkRecord) {
+	a := &r.assembler
+	for _, piece := range slices.Clone(record.heldPieces) {
+		if pieces := a.assemblies[piece.key]; pieces[piece.chunkID] == piece {
+			if delete(pieces, piece.chunkID); len(pieces) == 0 {
+				delete(a.assemblies, piece.key)
+			}
+		} else {
+			a.waitingPieces = removeElement(a.waitingPieces, piece)
+			piece.payload.holdCount--
+		}
+		r.releasePiece(piece)
+	}
+}
+
+// startAssemblyHandler runs HandleChunk on the joined pieces. Its result has the ID of the first piece.
+func (r *relay) startAssemblyHandler(key assemblyKey, complete assembly) {
+	var size units.Bytes
+	var pieces []*heldPiece
+	var records []*chunkRecord
+	for index := range key.pieceCount {
+		piece := complete[key.firstID+index]
+		piece.record.heldPieces = removeElement(piece.record.heldPieces, piece)
+		size += piece.payload.size
+		pieces = append(pieces, piece)
+		records = append(records, piece.record)
+	}
+	r.assembler.completeBytes += size
+	r.handlerCount++
+	o := pieces[0].origin
+	r.workers.Go(func() {
+		joined := buffer.Get(int(size))
+		defer joined.Release()
+		content := joined.Bytes()[:0]
+		for _, piece := range pieces {
+			content = append(content, piece.payload.buffer.Bytes()...)
+		}
+		r.withLock(func() {
+			for _, piece := range pieces {
+				r.cache.removeUser(piece.payload)
+			}
+		})
+		r.runChunkHandler(o, records, content,
+			&wire.ChunkResult{ChunkId: key.firstID, DestinationIndex: uint32(key.destinationIndex)})
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.handlerCount--
+		r.assembler.completeBytes -= size
+		r.admitPieces()
+	})
+}
