@@ -196,16 +196,21 @@ func (r *jobRun) runJob(ctx context.Context) *hopcopyv1.Job {
 		Destinations:       []*hopcopyv1.Location{{Region: destinationRegion, Url: "s3://destination/data"}},
 		MaxCostNanodollars: new(int64(units.RoundUpUSD(1000))),
 	}
-	_, err = jobspec.CheckStores(ctx, spec, "", func(*hopcopyv1.Location) bool { return true })
-	require.NoError(r.t, err)
+	return submitAndWait(ctx, r.t, started, spec)
+}
+
+// submitAndWait fails t unless the job ends as done.
+func submitAndWait(ctx context.Context, t *testing.T, started *cluster.Cluster, spec *hopcopyv1.JobSpec) *hopcopyv1.Job {
+	_, err := jobspec.CheckStores(ctx, spec, "", func(*hopcopyv1.Location) bool { return true })
+	require.NoError(t, err)
 	job, err := cluster.CallJobAPI(ctx, started, (*coordinator.Coordinator).SubmitJob,
 		&hopcopyv1.SubmitJobRequest{Spec: spec, RequestId: "request"})
 	for err == nil && job.GetState().IsActive() {
 		job, err = cluster.CallJobAPI(ctx, started, (*coordinator.Coordinator).GetJob,
 			&hopcopyv1.GetJobRequest{Id: job.GetId(), WaitSeconds: 1})
 	}
-	require.NoError(r.t, err)
-	require.Equal(r.t, hopcopyv1.JobState_JOB_STATE_DONE, job.GetState(), job.GetReason())
+	require.NoError(t, err)
+	require.Equal(t, hopcopyv1.JobState_JOB_STATE_DONE, job.GetState(), job.GetReason())
 	return job
 }
 

@@ -37,6 +37,8 @@ type Config struct {
 	Logger       *slog.Logger
 	// TinyShardKeyCount is as in machine.Config.
 	TinyShardKeyCount int64
+	// PrepareGateway, if set, is called with each gateway before it runs.
+	PrepareGateway func(*Process)
 }
 
 // A Cluster has one coordinator at a time, and is its provisioner.

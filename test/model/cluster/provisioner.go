@@ -39,6 +39,9 @@ func (v *vm) isRunning() bool { return time.Now().Before(v.endTime) }
 
 func (c *Cluster) startGateway(launch *wire.Launch) *Process {
 	process := c.newProcess(launch.GetGatewayId(), proto.CloneOf(launch))
+	if c.config.PrepareGateway != nil {
+		c.config.PrepareGateway(process)
+	}
 	region, _ := c.config.Profile.LookupRegion(launch.GetRegion())
 	go func() {
 		defer process.Crash()

@@ -29,11 +29,12 @@ type connection struct {
 	// wakeup has a value after a change of the fields below.
 	wakeup chan struct{}
 
-	mutex           sync.Mutex
-	received        []segment
-	lastArrivalTime time.Time
-	readDeadline    time.Time
-	isClosed        bool
+	mutex sync.Mutex
+	// unsent waits for the ports of the two hosts.
+	unsent, received []segment
+	lastArrivalTime  time.Time
+	readDeadline     time.Time
+	isClosed         bool
 }
 
 func connectHosts(client, server *Host) (dialed, accepted *connection) {
@@ -56,7 +57,7 @@ func (c *connection) updateState(update func()) {
 	}
 }
 
-func (c *connection) sendSegment(sent segment) {
+func (c *connection) deliverSegment(sent segment) {
 	sent.arrivalTime = time.Now().Add(computeDelay(c.host, c.peer.host))
 	c.peer.updateState(func() {
 		if rate := c.host.network.conditions.ConnectionBytesPerSecond; rate > 0 {

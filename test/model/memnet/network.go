@@ -43,9 +43,10 @@ func NewNetwork(conditions Conditions, recordTraffic func(sender, receiver *Host
 
 // A Host is the network stack of one process. It implements net.Listener.
 type Host struct {
-	Name    string
-	network *Network
-	backlog chan *connection
+	Name            string
+	network         *Network
+	backlog         chan *connection
+	egress, ingress port
 	// listenerCtx ends at Close, and ctx at Crash.
 	ctx, listenerCtx     context.Context
 	crash, closeListener context.CancelFunc
