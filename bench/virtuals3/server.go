@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"crypto/cipher"
@@ -12,7 +13,9 @@ import (
 	"hash/crc32"
 	"io"
 	"net/http"
+	"net/http/httputil"
 	"net/rpc"
+	"net/textproto"
 	"strconv"
 	"strings"
 	"sync"
@@ -209,7 +212,13 @@ func (s *Server) checkContent(body io.Reader, index int, object *Object) error {
 func (s *Server) putContent(w http.ResponseWriter, r *http.Request, request Request) (err error) {
 	request.Size = r.ContentLength
 	checksum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
-	body := io.TeeReader(r.Body, checksum)
+	encoded := bufio.NewReader(r.Body)
+	body := io.TeeReader(encoded, checksum)
+	hasTrailer := r.Header.Get("X-Amz-Trailer") != ""
+	if hasTrailer {
+		request.Size, _ = strconv.ParseInt(r.Header.Get("X-Amz-Decoded-Content-Length"), 10, 64)
+		body = io.TeeReader(httputil.NewChunkedReader(encoded), checksum)
+	}
 	if index := s.data.FindObject(request.Key); index >= 0 {
 		err = s.checkContent(body, index, &request.Object)
 	} else {
@@ -219,7 +228,13 @@ func (s *Server) putContent(w http.ResponseWriter, r *http.Request, request Requ
 		return err
 	}
 	request.Checksum = base64.StdEncoding.EncodeToString(checksum.Sum(nil))
-	if expected := r.Header.Get(checksumHeader); expected != "" && expected != request.Checksum {
+	expected := r.Header.Get(checksumHeader)
+	if hasTrailer {
+		_, _ = io.Copy(io.Discard, body) // It reads the last frame. A missing trailer fails the comparison.
+		trailer, _ := textproto.NewReader(encoded).ReadMIMEHeader()
+		expected = cmp.Or(trailer.Get(checksumHeader), "none")
+	}
+	if expected != "" && expected != request.Checksum {
 		return errors.New("BadDigest")
 	}
 	w.Header().Set(checksumHeader, request.Checksum)

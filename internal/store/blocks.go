@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 )
 
@@ -78,3 +79,20 @@ func (b Bytes) ReadAt(output []byte, offset int64) (int, error) {
 
 // ReadBlocks implements Content.
 func (b Bytes) ReadBlocks(consume func(block []byte) error) error { return consume(b) }
+
+// StreamedContent is the bytes of a part that arrive while it is being written.
+type StreamedContent interface {
+	GetLength() units.Bytes
+	// ReadAt waits for its bytes, and must proceed in order. Only the first few MiB can be read again, and only until a
+	// read has passed them.
+	io.ReaderAt
+	// GetChecksums returns what the source gateway has computed. It requires that all bytes have been read.
+	GetChecksums() (digest checksum.Digest, crc32c []byte)
+}
+
+// A PartStreamer is a Writer that may be able to stage a part without holding it.
+type PartStreamer interface {
+	CanStreamParts() bool
+	// StreamPart is PutPart without part.Digest. It requires CanStreamParts.
+	StreamPart(ctx context.Context, upload Upload, part Part, content StreamedContent) error
+}

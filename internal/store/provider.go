@@ -22,13 +22,16 @@ type Features struct {
 	MaxPartCount int
 	// HasPartRecords means that each part needs a second write.
 	HasPartRecords bool
+	// StreamsParts means that the writer is a PartStreamer that can stream.
+	StreamsParts bool
 	// ReadConcurrency is the useful number of concurrent reads, or zero if each occupies a thread.
 	ReadConcurrency int
 }
 
 const (
-	// MaxPartBytes is the largest power of two that gateways can send as one chunk.
-	MaxPartBytes = units.GiB
+	// MaxPartBytes and MaxAzurePartBytes are the largest powers of two that S3 and Azure accept as a part.
+	MaxPartBytes      = 4 * units.GiB
+	MaxAzurePartBytes = 2 * units.GiB
 	// PortableObjectBytes is the largest size that every store holds. It is the limit of Cloud Storage.
 	PortableObjectBytes = 5 * units.TiB
 	// MaxS3PartCount is the limit of one multipart upload.

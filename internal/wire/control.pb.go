@@ -583,6 +583,8 @@ type Assignment struct {
 	ChunkBytes int64 `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
 	// The smallest part size in a bucket: a power of two, constant for the job. Zero means 8 MiB.
 	MinPartBytes int64 `protobuf:"varint,60,opt,name=min_part_bytes,json=minPartBytes,proto3" json:"min_part_bytes,omitempty"`
+	// As in machine.Config.
+	TinyRangeBytes int64 `protobuf:"varint,62,opt,name=tiny_range_bytes,json=tinyRangeBytes,proto3" json:"tiny_range_bytes,omitempty"`
 	// False for a job of release c4617ce, whose staged parts belong to source versions without a revision.
 	HasSourceRevisions bool `protobuf:"varint,61,opt,name=has_source_revisions,json=hasSourceRevisions,proto3" json:"has_source_revisions,omitempty"`
 	// The bound on chunk memory, retention included.
@@ -677,6 +679,13 @@ func (x *Assignment) GetChunkBytes() int64 {
 func (x *Assignment) GetMinPartBytes() int64 {
 	if x != nil {
 		return x.MinPartBytes
+	}
+	return 0
+}
+
+func (x *Assignment) GetTinyRangeBytes() int64 {
+	if x != nil {
+		return x.TinyRangeBytes
 	}
 	return 0
 }
@@ -3926,7 +3935,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"9\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\xbc\x06\n" +
+	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\xe6\x06\n" +
 	"\n" +
 	"Assignment\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12\x17\n" +
@@ -3935,7 +3944,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x12work_store_service\x18V \x01(\tR\x10workStoreService\x12\x1f\n" +
 	"\vchunk_bytes\x18\x04 \x01(\x03R\n" +
 	"chunkBytes\x12$\n" +
-	"\x0emin_part_bytes\x18< \x01(\x03R\fminPartBytes\x120\n" +
+	"\x0emin_part_bytes\x18< \x01(\x03R\fminPartBytes\x12(\n" +
+	"\x10tiny_range_bytes\x18> \x01(\x03R\x0etinyRangeBytes\x120\n" +
 	"\x14has_source_revisions\x18= \x01(\bR\x12hasSourceRevisions\x12!\n" +
 	"\fbuffer_bytes\x18\x05 \x01(\x03R\vbufferBytes\x12.\n" +
 	"\x13write_request_price\x18\x06 \x01(\x03R\x11writeRequestPrice\x12,\n" +

@@ -228,7 +228,8 @@ func runFleet(t *testing.T, s fleetScenario) (steadyShare float64) {
 			timeline = append(timeline, fmt.Sprintf("%.0f", 100*share))
 		}
 		steadyShare = r.computeSteadyShare()
-		t.Logf("%v, steady %.1f%%, resent %.1f%%, loss after %d s; percent by second: %s",
+		t.Logf("planned %.1f%%, %v, steady %.1f%%, resent %.1f%%, loss after %d s; percent by second: %s",
+			100*job.GetAdmittedPlan().GetThroughputGbps()/float64(r.totalRate),
 			time.Since(startTime).Round(time.Second/10), 100*steadyShare,
 			100*float64(job.GetBytesResent())/float64(r.totalBytes), r.lossIndex, strings.Join(timeline, " "))
 		for _, event := range job.GetEvents() {

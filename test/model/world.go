@@ -17,6 +17,7 @@ import (
 	"lukechampine.com/blake3"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/test/model/cluster"
 	"github.com/hopcopy/hopcopy/test/model/history"
@@ -69,9 +70,12 @@ func runHistory(
 		bytesByContent: map[history.Content][]byte{}, isSourceBucket: map[string]bool{},
 	}
 	var shardKeyCount int64
+	var rangeBytes units.Bytes
 	for _, step := range steps {
 		if step.Verb == history.VerbShards {
 			shardKeyCount = int64(step.Seed)
+		} else if step.Verb == history.VerbStream {
+			rangeBytes = units.MiB
 		} else if step.Copy != nil {
 			w.isSourceBucket[step.Copy.Source.GetBucket()] = true
 		}
@@ -93,7 +97,7 @@ func runHistory(
 	var err error
 	w.cluster, err = cluster.Start(ctx, cluster.Config{
 		Profile: networkProfile, Buckets: w.buckets, WorkStoreURL: workStoreURL, Logger: w.logger,
-		TinyShardKeyCount: shardKeyCount,
+		TinyShardKeyCount: shardKeyCount, TinyRangeBytes: rangeBytes,
 	})
 	if err != nil {
 		return &oracle.Violation{Rule: "cluster start", Detail: err.Error()}
@@ -157,7 +161,7 @@ func (w *world) runStep(step history.Step) {
 		w.checkVerificationJob(step.Verification)
 	case history.VerbLatency:
 		w.faults.setLatencySeed(step.Seed)
-	case history.VerbShards: // It has configured the cluster.
+	case history.VerbShards, history.VerbStream: // They have configured the cluster.
 	case history.VerbExpect:
 		w.checkExpectation(step)
 	case history.VerbSleep:

@@ -35,7 +35,11 @@ func (h *PartHasher) AddBlock(offset units.Bytes, block []byte) {
 }
 
 // ComputeDigest returns the chaining value of the blocks, of which there must be at least one.
-func (h *PartHasher) ComputeDigest() Digest { return encodeWords(reduceParts(h.digests)) }
+func (h *PartHasher) ComputeDigest() Digest { return CombineRanges(h.digests) }
+
+// CombineRanges returns the chaining value of a part from the HashPart results of its ranges, in offset order.
+// The rules for the size of a part apply to them.
+func CombineRanges(ranges []Digest) Digest { return encodeWords(reduceParts(ranges)) }
 
 // An ObjectHasher computes HashObject one block at a time, while each is in the CPU cache.
 type ObjectHasher struct {

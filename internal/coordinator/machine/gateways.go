@@ -120,6 +120,7 @@ func buildAssignment(j *job, g *fleet.Gateway) *wire.Assignment {
 	region := j.terms.GetRegion(g.Region)
 	assignment := &wire.Assignment{
 		ChunkBytes:         j.record.ChunkBytes,
+		TinyRangeBytes:     int64(j.cluster.config.TinyRangeBytes),
 		MinPartBytes:       j.record.MinPartBytes,
 		HasSourceRevisions: j.record.HasSourceRevisions,
 		BufferBytes:        g.Record.BufferBytes,

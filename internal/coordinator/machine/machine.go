@@ -50,6 +50,9 @@ type Config struct {
 	// TinyShardKeyCount, if positive, splits every listing into shards of about that many keys. It is off because each
 	// shard costs several round trips. Turn it on to test the bounds of shards. See journal/sharded-listing.md.
 	TinyShardKeyCount int64
+	// TinyRangeBytes, if positive, streams every part in ranges of that size, a power of two. It is off because a
+	// streamed part cannot be retried. Turn it on to test streams with small objects. See journal/streamed-parts.md.
+	TinyRangeBytes units.Bytes
 	Supervision
 }
 

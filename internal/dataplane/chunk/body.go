@@ -11,6 +11,7 @@ package chunk
 //	        1 | part size | offset | record     one part
 //	        2 | the fields of kind 0            packed objects that may replace keys with receipts
 //	        3 | the fields of kind 1 | CRC32C (4)
+//	        4 | the fields of kind 3 | stream ID | size of the stream's parts      one range of a streamed part
 //	        The records of packed objects may be followed by one wire.PublishCondition (string) for each.
 //	record: length of the prefix shared with the previous key | key suffix | size | version | kind | mode |
 //	        parent modes, encoded like the key | mtime seconds | mtime nanoseconds |
@@ -41,11 +42,12 @@ const (
 	indexKindPart        = 1
 	indexKindIntents     = 2
 	indexKindPartWithCRC = 3
+	indexKindRange       = 4
 	indexLengthSize      = 4
 	// maxTokenSize covers a fencing token with generated job and gateway IDs.
 	maxTokenSize = 86
 	// maxIndexFramingSize bounds the bytes of an index, and of its length, that are outside records.
-	maxIndexFramingSize = maxTokenSize + 1 + 2*binary.MaxVarintLen64 + crc32.Size + indexLengthSize
+	maxIndexFramingSize = maxTokenSize + 1 + 4*binary.MaxVarintLen64 + crc32.Size + indexLengthSize
 	// recordFieldsSize covers the integers and the digest of a record.
 	recordFieldsSize = 32 + len(checksum.Digest{})
 )
@@ -69,6 +71,17 @@ type Part struct {
 	Content []byte
 	// CRC32C is nil, or the big-endian checksum with which a bucket can be sent the part while it is being decrypted.
 	CRC32C []byte
+	// Stream is zero unless this is a range of a larger part. Upload.PartSize is then the size of a range.
+	Stream Stream
+}
+
+// MaxOpenRangeCount bounds the unacknowledged ranges of one stream.
+const MaxOpenRangeCount = 4
+
+// A Stream is one attempt to send a part in ranges. Each of them has a CRC32C.
+type Stream struct {
+	ID       uint64
+	PartSize units.Bytes
 }
 
 // EstimateRecordSize returns the bytes that object adds to a chunk, apart from its content and attributes.
@@ -91,6 +104,10 @@ func appendIndex(output []byte, body Body) []byte {
 		if part.CRC32C != nil {
 			output[kindOffset] = indexKindPartWithCRC
 			output = append(output, part.CRC32C...)
+		}
+		if part.Stream != (Stream{}) {
+			output[kindOffset] = indexKindRange
+			output = binary.AppendUvarint(binary.AppendUvarint(output, part.Stream.ID), uint64(part.Stream.PartSize))
 		}
 	} else {
 		output = append(output, indexKindObjects)
@@ -139,13 +156,16 @@ func decodeBody(encoded []byte, omittedSize units.Bytes) (Body, error) {
 	content := varfield.NewDecoder(encoded[:indexStart])
 	index := varfield.NewDecoder(encoded[indexStart:indexEnd])
 	body := Body{Token: decodeToken(index)}
-	switch index.ReadInteger(indexKindPartWithCRC) {
+	switch kind := index.ReadInteger(indexKindRange); kind {
 	case indexKindPart:
 		body.Part = decodePart(index, content, omittedSize)
-	case indexKindPartWithCRC:
+	case indexKindPartWithCRC, indexKindRange:
 		body.Part = decodePart(index, content, omittedSize)
 		if body.Part != nil {
 			body.Part.CRC32C = index.ReadBytes(crc32.Size)
+		}
+		if body.Part != nil && kind == indexKindRange {
+			body.Part.Stream = decodeStream(index, body.Part.Upload.PartSize)
 		}
 	case indexKindIntents:
 		body.MayReplace = true
@@ -212,6 +232,14 @@ func decodePart(index, content *varfield.Decoder, omittedSize units.Bytes) *Part
 		Upload:  store.Upload{Source: record.Source, Attributes: record.Attributes, PartSize: partSize},
 		Content: content.ReadBytes(uint64(length - omittedSize)),
 	}
+}
+
+func decodeStream(index *varfield.Decoder, rangeSize units.Bytes) Stream {
+	stream := Stream{index.ReadInteger(math.MaxUint64), units.Bytes(index.ReadInteger(uint64(store.MaxPartBytes)))}
+	if stream.PartSize < rangeSize || stream.PartSize&(stream.PartSize-1) != 0 {
+		index.RejectInput()
+	}
+	return stream
 }
 
 func decodeRecord(index *varfield.Decoder, previous *store.Object) store.WholeObject {

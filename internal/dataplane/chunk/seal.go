@@ -18,8 +18,8 @@ const (
 	codecOffset     = prefixSize
 	sizeOffset      = codecOffset + 1
 	chunkHeaderSize = sizeOffset + 4
-	// maxBodySize admits the 1 GiB parts of a 10 TB bucket object.
-	maxBodySize = 1<<30 + 16<<20
+	// maxBodySize admits the largest part that is not streamed, and the index of any pack.
+	maxBodySize = 128 << 20
 )
 
 // FramingSize bounds the bytes of a sealed chunk that are neither content nor records.

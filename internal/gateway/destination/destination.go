@@ -1,6 +1,6 @@
 // Package destination implements a gateway's destination role: it commits chunks, answers the calls of source
-// gateways and finishes a job. It keeps no transfer state, so any gateway of a destination can handle any
-// chunk or call. See journal/stateless-destinations.md.
+// gateways and finishes a job. Apart from streamed parts it keeps no transfer state, so any gateway of a
+// destination can handle any chunk or call. See journal/stateless-destinations.md.
 package destination
 
 import (
@@ -55,6 +55,7 @@ type Destination struct {
 	memory            *semaphore.Weighted
 	writers           *writerProvider
 	intents           *receipt.IntentLog
+	streams           streamTable
 	copier            *reuse.Copier
 	lockedDirectories lockedDirectoryCache
 	snapshot          finishSnapshot
@@ -100,6 +101,7 @@ func New(config Config) (*Destination, error) {
 	d.intents = receipt.NewIntentLog(func(ctx context.Context, name string, content []byte) error {
 		return d.writers.useWriter(ctx, func(writer store.Writer) error { return writer.WriteMetadata(ctx, name, content) })
 	})
+	d.streams.writePart = d.writeStreamedPart
 	d.copier = reuse.NewCopier(manifest.NewLayout(config.Assignment), config.MemoryLimit, d.reserveMemory)
 	d.policy.JobID = config.JobID
 	d.policy.CheckNestedOwner = d.resolveNestedOwner
@@ -125,6 +127,7 @@ func (d *Destination) runRequest(
 
 // Close releases the writer and open listings. No other method may be running.
 func (d *Destination) Close() error {
+	d.streams.workers.Wait()
 	d.intents.Close()
 	if d.inventoryServer != nil {
 		d.inventoryServer.Close()
@@ -151,6 +154,7 @@ func (d *Destination) HandleChunk(ctx context.Context, sealed []byte) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
+	release = sync.OnceFunc(release)
 	defer release()
 	opened, err := d.config.Key.OpenChunk(sealed)
 	if failure, isFailure := errors.AsType[*chunk.TranscodingError](err); isFailure {
@@ -161,7 +165,10 @@ func (d *Destination) HandleChunk(ctx context.Context, sealed []byte) ([]byte, e
 	}
 	defer opened.Release()
 	reply := &wire.DestinationReply{IsTranscoderBacklogged: codec.IsOverloaded()}
-	if part := opened.Part; part != nil {
+	if part := opened.Part; part != nil && part.Stream != (chunk.Stream{}) {
+		release() // The range may wait for an earlier one that needs memory. Its source limits both.
+		err = d.streams.handleRange(ctx, part, opened.GetPartContent())
+	} else if part != nil {
 		// A part publishes nothing, and its identity includes its source version, so it outlives its token.
 		err = d.writers.useWriter(ctx, func(writer store.Writer) error {
 			return writer.PutPart(ctx, part.Upload, part.Part, opened.GetPartContent())

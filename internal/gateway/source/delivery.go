@@ -38,6 +38,12 @@ type delivery struct {
 	// applyReply processes a destination's reply to the body that held entryIndexes. Its error applies to all of them.
 	applyReply func(destinationIndex int, entryIndexes []int, reply *wire.DestinationReply) error
 
+	// These are set for a range of a streamed part. onFailure gets the destinations that will not have the range, and
+	// ended is closed after that.
+	binding   *overlay.Binding
+	onFailure func(mask uint32)
+	ended     chan struct{}
+
 	// loads has one element per transmission. A later one lacks the objects that changed in between,
 	// and each destination may acknowledge any of them.
 	loads []load
@@ -73,12 +79,15 @@ func (s *chunkSender) startDelivery(dispatchCtx context.Context, d *delivery) er
 		OnAcknowledge:  d.handleAcknowledgement,
 		OnDone:         d.handleDone,
 		RemainingBytes: remainingBytes,
+		Binding:        d.binding,
 	})
 	if err != nil {
 		s.operations.Done()
 		return err
 	}
-	s.reservation.recordDispatched(d.contentSize)
+	if d.binding == nil {
+		s.reservation.recordDispatched(d.contentSize)
+	}
 	return nil
 }
 
@@ -115,6 +124,9 @@ func (d *delivery) handleAcknowledgement(destinationIndex int, sealedReply []byt
 		for _, entryIndex := range d.entryIndexes {
 			d.sender.tracker.recordError(entryIndex, 1<<destinationIndex, err)
 		}
+		if d.onFailure != nil {
+			d.onFailure(1 << destinationIndex)
+		}
 	}
 }
 
@@ -145,5 +157,11 @@ func (d *delivery) handleDone(err error) {
 	}
 	if err != nil && !errors.Is(err, errEmptyChunk) {
 		d.sender.stopDispatch(err)
+	}
+	if d.ended != nil {
+		if err != nil {
+			d.onFailure(d.mask)
+		}
+		close(d.ended)
 	}
 }

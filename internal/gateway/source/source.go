@@ -61,6 +61,7 @@ type Config struct {
 
 // Source runs the list and segment tasks of one gateway. Its methods are safe for concurrent use.
 type Source struct {
+	gate         streamGate
 	config       Config
 	layout       manifest.Layout
 	destinations []*destinationClient

@@ -63,7 +63,7 @@ func (s *chunkSender) startUpload(ctx, dispatchCtx context.Context, entryIndex i
 		}
 		readsSource = true
 		u.addOpenCounts(ctx, mask, 1)
-		if err := s.startDelivery(dispatchCtx, u.planPart(ctx, offset, mask, &u.digests[partIndex])); err != nil {
+		if err := u.startPart(ctx, dispatchCtx, offset, mask, &u.digests[partIndex]); err != nil {
 			return err
 		}
 	}
@@ -78,15 +78,35 @@ func (s *chunkSender) startUpload(ctx, dispatchCtx context.Context, entryIndex i
 	return nil
 }
 
+func (u *upload) startPart(ctx, dispatchCtx context.Context, offset units.Bytes, mask uint32, pinned *checksum.Digest,
+) error {
+	if u.sender.source.layout.RangeSize(u.Source.Size) < u.PartSize {
+		return u.startStream(ctx, dispatchCtx, offset, mask, pinned)
+	}
+	return u.sender.startDelivery(dispatchCtx, u.planPart(ctx, offset, mask, pinned))
+}
+
+func (u *upload) planChunk(mask uint32, contentSize units.Bytes) chunkPlan {
+	return chunkPlan{
+		mask: mask, entryIndexes: []int{u.entryIndex},
+		contentSize: contentSize, recordsSize: chunk.EstimateRecordSize(u.Source),
+	}
+}
+
+func (u *upload) describePart(offset, length units.Bytes) *chunk.Part {
+	return &chunk.Part{Part: store.Part{Offset: offset, Length: length}, Upload: u.Upload}
+}
+
 func (u *upload) planPart(ctx context.Context, offset units.Bytes, mask uint32, pinned *checksum.Digest) *delivery {
 	s := u.sender
-	plan := chunkPlan{
-		mask: mask, entryIndexes: []int{u.entryIndex},
-		contentSize: min(u.PartSize, u.Source.Size-offset), recordsSize: chunk.EstimateRecordSize(u.Source),
-	}
+	plan := u.planChunk(mask, min(u.PartSize, u.Source.Size-offset))
 	readPart := func(ctx context.Context, builder *chunk.Builder) (chunk.Body, []int) {
-		part := &chunk.Part{Part: store.Part{Offset: offset, Length: plan.contentSize}, Upload: u.Upload}
-		if err := u.readPart(ctx, builder, part, pinned); err != nil {
+		part := u.describePart(offset, plan.contentSize)
+		providerCRC, err := u.readPart(ctx, builder, part, pinned)
+		if providerCRC.Algorithm != nil {
+			u.check.RecordPart(offset, part.Digest, providerCRC)
+		}
+		if err != nil {
 			s.tracker.recordError(u.entryIndex, mask, err)
 			return chunk.Body{}, nil
 		}
@@ -100,16 +120,16 @@ func (u *upload) planPart(ctx context.Context, offset units.Bytes, mask uint32, 
 	return &delivery{chunkPlan: plan, readBody: readPart, applyReply: applyReply}
 }
 
-// readPart sets the content, attributes and checksums of part.
+// readPart sets the content, attributes and checksums of part. providerCRC is zero if the source has none.
 func (u *upload) readPart(
 	ctx context.Context, builder *chunk.Builder, part *chunk.Part, pinned *checksum.Digest,
-) (err error) {
+) (providerCRC checksum.CRC, err error) {
 	s := u.sender
 	defer s.source.readers.acquireSlot()()
 	var providerHash hash.Hash
 	if u.check != nil {
 		if providerHash, err = u.check.NewHash(); err != nil {
-			return err
+			return providerCRC, err
 		}
 	}
 	var hasher checksum.PartHasher
@@ -141,7 +161,7 @@ func (u *upload) readPart(
 		hashBlock(part.Offset, builder.Content())
 	}
 	if err != nil {
-		return err
+		return providerCRC, err
 	}
 	if s.source.layout.HasBucket {
 		part.CRC32C = binary.BigEndian.AppendUint32(nil, crc)
@@ -149,10 +169,7 @@ func (u *upload) readPart(
 	s.tracker.recordAttributes(u.entryIndex, part.Upload.Attributes)
 	part.Content = builder.Content()
 	part.Digest = hasher.ComputeDigest()
-	if providerHash != nil {
-		u.check.RecordPart(part.Offset, part.Digest, providerHash)
-	}
-	return s.tracker.pinDigest(pinned, part.Digest)
+	return u.check.DecodeHash(providerHash), s.tracker.pinDigest(pinned, part.Digest)
 }
 
 // addOpenCounts adds delta to the counts of mask, and finishes the entry at each destination whose count reaches zero.

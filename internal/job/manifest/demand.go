@@ -182,7 +182,7 @@ func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
 	isMultipart := layout.IsMultipart(entry.Size)
 	requestCount := int64(1)
 	if isMultipart {
-		requestCount = int64(divideRoundingUp(entry.Length, layout.PartSize(entry.Size)))
+		requestCount = int64(divideRoundingUp(entry.Length, layout.RangeSize(entry.Size)))
 		d.OverheadBytes += requestCount * (headerBytes + ChunkFramingBytes)
 	} else {
 		d.packedBytes += entry.Size + units.Bytes(headerBytes)
@@ -195,7 +195,7 @@ func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
 	d.ReadRequests += requestCount
 	d.RetrievalFee += int64(entry.Class.ComputeRetrievalFee(requestCount, entry.Length))
 	if isMultipart {
-		d.addUploadRequests(layout, entry, requestCount)
+		d.addUploadRequests(layout, entry, int64(divideRoundingUp(entry.Length, layout.PartSize(entry.Size))))
 	}
 	if entry.Role == RoleRange {
 		return

@@ -11,5 +11,5 @@ import (
 
 func TestObjectThatIsTooLargeForOneDestinationHasPartsThatReachTheOthers(t *testing.T) {
 	layout := Layout{HasBucket: true, MaxPartCount: store.MaxS3PartCount}
-	require.Equal(t, store.MaxPartBytes, layout.PartSize(12*units.TiB))
+	require.Equal(t, store.MaxPartBytes, layout.PartSize(48*units.TiB))
 }

@@ -353,7 +353,7 @@ func (s *Segmenter) countObject(entry *Entry) {
 	}
 	if entry.GetNeedMask() != 0 {
 		s.totals.NeededObjects++
-		s.totals.MaxChunkBytes = max(s.totals.MaxChunkBytes, int64(min(entry.Size, s.layout.PartSize(entry.Size))))
+		s.totals.MaxChunkBytes = max(s.totals.MaxChunkBytes, int64(s.layout.ComputeHeldBytes(entry.Size)))
 	}
 }
 

@@ -62,6 +62,12 @@ type ImplicitUploader interface {
 	GetDeletionPrice(class store.StorageClass) units.USDPerGB
 }
 
+// PartStreamer is implemented by a Client that needs the checksums of a part only after its content.
+type PartStreamer interface {
+	// StreamPart is PutPart for the part at index.
+	StreamPart(ctx context.Context, upload Upload, index int, content StreamedContent) error
+}
+
 // PartHasher is implemented by a Client whose PutPart takes another checksum than its other writes.
 type PartHasher interface {
 	NewPartHash() hash.Hash

@@ -20,6 +20,16 @@ type CheckedContent struct {
 	NewReader func() io.ReadSeeker
 }
 
+// StreamedContent is the body of a write whose checksums are known only once a reader has reached its end.
+type StreamedContent struct {
+	Length units.Bytes
+	// NewReader returns the body of one attempt.
+	NewReader func() io.ReadSeeker
+	// GetChecksum returns the CRC32C. Both functions return zero before the end.
+	GetChecksum func() []byte
+	GetDigest   func() checksum.Digest
+}
+
 // HashContent computes the checksum that the provider of client expects.
 func HashContent(client Client, content []byte) CheckedContent {
 	return Target{}.HashContent(client, content)

@@ -52,23 +52,53 @@ func (w *writer) leaveBatch(batch *partBatch, isStaged bool) (needsFenceCheck bo
 	return isStaged
 }
 
+// A partSender sends the content of one part to the provider's upload.
+type partSender func(ctx context.Context, shared Upload) error
+
 func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Part, partContent store.Content) error {
 	if err := cmp.Or(upload.ValidatePart(part, partContent.GetLength()), w.root.CheckObject(upload.Source)); err != nil {
 		return err
 	}
-	requestCtx, cancelRequest := context.WithCancel(ctx)
-	defer cancelRequest()
-	body := &partBody{content: partContent, part: part, cancelRequest: cancelRequest}
-	content, err := body.addChecksum(newPartHash(w.root.client))
+	body := &partBody{content: partContent, part: part}
+	content, err := body.addChecksum(partContent, newPartHash(w.root.client))
 	if err != nil {
 		return err
 	}
-	batch := w.enterBatch(w.formatUploadDirectory(upload))
 	label := PartLabel{Index: int(part.Offset / upload.PartSize), Digest: part.Digest}
+	return w.writePart(ctx, upload, body, func(ctx context.Context, shared Upload) error {
+		return w.root.client.PutPart(ctx, shared, label, content)
+	})
+}
+
+// CanStreamParts implements store.PartStreamer.
+func (w *writer) CanStreamParts() bool {
+	_, isStreamer := w.root.client.(PartStreamer)
+	return isStreamer
+}
+
+// StreamPart implements store.PartStreamer.
+func (w *writer) StreamPart(
+	ctx context.Context, upload store.Upload, part store.Part, content store.StreamedContent,
+) error {
+	if err := cmp.Or(upload.ValidatePart(part, content.GetLength()), w.root.CheckObject(upload.Source)); err != nil {
+		return err
+	}
+	body := &partBody{content: content, stream: content, part: part}
+	return w.writePart(ctx, upload, body, func(ctx context.Context, shared Upload) error {
+		return w.root.client.(PartStreamer).StreamPart(ctx, shared, int(part.Offset/upload.PartSize), body.describeStream())
+	})
+}
+
+func (w *writer) writePart(ctx context.Context, upload store.Upload, body *partBody, send partSender) error {
+	requestCtx, cancelRequest := context.WithCancel(ctx)
+	defer cancelRequest()
+	body.cancelRequest = cancelRequest
+	isFirst := body.part.Offset == 0
+	batch := w.enterBatch(w.formatUploadDirectory(upload))
 	var shared *Upload
-	err = w.runKeyRequest(ctx, upload.Source.Key, func() (err error) {
-		if shared, err = w.stagePart(requestCtx, batch, upload, label, content); errors.Is(err, store.ErrNotFound) {
-			shared, err = w.stagePart(requestCtx, batch, upload, label, content)
+	err := w.runKeyRequest(ctx, upload.Source.Key, func() (err error) {
+		if shared, err = w.stagePart(requestCtx, batch, upload, isFirst, send); errors.Is(err, store.ErrNotFound) {
+			shared, err = w.stagePart(requestCtx, batch, upload, isFirst, send)
 		}
 		return err
 	})
@@ -101,10 +131,10 @@ func (w *writer) discardIfFinished(ctx context.Context, directory string, shared
 
 // stagePart returns store.ErrNotFound, and deletes the record, if the provider has completed or expired the upload.
 func (w *writer) stagePart(
-	ctx context.Context, batch *partBatch, upload store.Upload, label PartLabel, content CheckedContent,
+	ctx context.Context, batch *partBatch, upload store.Upload, isFirst bool, send partSender,
 ) (*Upload, error) {
-	if implicit, isImplicit := w.uploads.buildImplicitUpload(batch.directory); isImplicit && label.Index > 0 {
-		return &implicit, w.root.client.PutPart(ctx, implicit, label, content)
+	if implicit, isImplicit := w.uploads.buildImplicitUpload(batch.directory); isImplicit && !isFirst {
+		return &implicit, send(ctx, implicit)
 	}
 	shared, err := shareCall(ctx, &batch.joins, func() (*Upload, error) {
 		if shared := batch.shared.Load(); shared != nil {
@@ -119,7 +149,7 @@ func (w *writer) stagePart(
 	if err != nil {
 		return nil, err
 	}
-	if err = w.root.client.PutPart(ctx, *shared, label, content); errors.Is(err, store.ErrNotFound) {
+	if err = send(ctx, *shared); errors.Is(err, store.ErrNotFound) {
 		if current, _ := w.uploads.readUpload(ctx, batch.directory); current.ID == shared.ID {
 			err = cmp.Or(w.metadata.deleteFile(ctx, joinName(batch.directory, recordName)), err)
 		}

@@ -7,9 +7,9 @@ import (
 	"hash"
 	"io"
 	"io/fs"
-	"sync"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -17,33 +17,51 @@ import (
 // A partBody decodes and verifies a part while it is being sent. It withholds the last bytes unless the digest matches,
 // so a provider never receives a complete request with other content.
 type partBody struct {
-	content store.Content
+	content io.ReaderAt
 	part    store.Part
+	// stream is content if that supplies part.Digest and crc32c at its end, and otherwise nil.
+	stream store.StreamedContent
 	// cancelRequest prevents the retry of content that is corrupt.
 	cancelRequest context.CancelFunc
 
-	mutex       sync.Mutex
+	// mutex is held while a read of a stream waits.
+	mutex       concurrent.IOMutex
 	hasher      checksum.PartHasher
 	hashedBytes units.Bytes
+	crc32c      []byte
 	err         error
 }
 
 // addChecksum reads the content first, unless the source gateway has computed the provider's checksum.
-func (b *partBody) addChecksum(providerHash hash.Hash) (CheckedContent, error) {
-	checked := CheckedContent{
-		Length: b.part.Length, Checksum: b.content.GetCRC32C(), NewReader: func() io.ReadSeeker {
-			return newBlockReader(b, b.part.Length)
-		},
-	}
+func (b *partBody) addChecksum(content store.Content, providerHash hash.Hash) (CheckedContent, error) {
+	checked := CheckedContent{Length: b.part.Length, Checksum: content.GetCRC32C(), NewReader: b.newReader}
 	if _, isCRC32C := providerHash.(hash.Hash32); isCRC32C && checked.Checksum != nil {
 		return checked, nil
 	}
-	err := b.content.ReadBlocks(func(block []byte) error {
+	err := content.ReadBlocks(func(block []byte) error {
 		_, err := providerHash.Write(block)
 		return err
 	})
 	checked.Checksum = providerHash.Sum(nil)
 	return checked, err
+}
+
+func (b *partBody) newReader() io.ReadSeeker { return newBlockReader(b, b.part.Length) }
+
+func (b *partBody) describeStream() StreamedContent {
+	return StreamedContent{
+		Length: b.part.Length, NewReader: b.newReader,
+		GetChecksum: func() []byte {
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			return b.crc32c
+		},
+		GetDigest: func() checksum.Digest {
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			return b.part.Digest
+		},
+	}
 }
 
 func (b *partBody) ReadAt(output []byte, offset int64) (int, error) {
@@ -69,6 +87,9 @@ func (b *partBody) readVerified(output []byte, offset units.Bytes) error {
 		if err := b.readAndHash(make([]byte, b.getNextBlockSize()), b.hashedBytes); err != nil {
 			return err
 		}
+	}
+	if b.stream != nil {
+		b.part.Digest, b.crc32c = b.stream.GetChecksums()
 	}
 	if b.hasher.ComputeDigest() != b.part.Digest {
 		return fmt.Errorf("the part at offset %d: %w", b.part.Offset, store.ErrCorrupt)
@@ -111,7 +132,10 @@ func newBlockReader(source io.ReaderAt, length units.Bytes) io.ReadSeeker {
 	return blockReader{section, bufio.NewReaderSize(section, int(store.BlockBytes))}
 }
 
-func (r blockReader) Read(output []byte) (int, error) { return r.blocks.Read(output) }
+// Read limits output, because a bufio.Reader passes a larger one to its source.
+func (r blockReader) Read(output []byte) (int, error) {
+	return r.blocks.Read(output[:min(len(output), int(store.BlockBytes))])
+}
 
 func (r blockReader) Seek(offset int64, whence int) (int64, error) {
 	if whence == io.SeekCurrent {

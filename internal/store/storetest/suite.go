@@ -77,6 +77,7 @@ func RunSuite(t *testing.T, config Config) {
 		{"PartsFromSeveralWritersAreCombined", testSharedUpload, false},
 		{"DuplicatePartDoesNotReplaceMissingPart", testMissingPart, false},
 		{"CorruptPartIsDiscarded", testCorruptPart, false},
+		{"StreamedPartIsVerified", testStreamedPart, false},
 		{"PartsOfDifferentVersionsAreNotCombined", testUploadIdentity, false},
 		{"MisalignedPartIsRejected", testMisalignedPart, false},
 		{"LatePartDoesNotModifyPublishedObject", testLatePart, false},

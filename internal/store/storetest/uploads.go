@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -49,6 +50,35 @@ func putCorruptPart(t *testing.T, f fixture, index int) {
 func testCorruptPart(t *testing.T, f fixture) {
 	f.large.PutParts(t, f.writer, allParts[1:]...)
 	putCorruptPart(t, f, 0)
+	requireOnlyPartMissing(t, f, 0, allParts[1:])
+}
+
+// streamedBytes implements store.StreamedContent with the digest of part, whatever its bytes are.
+type streamedBytes struct {
+	store.Bytes
+	part store.Part
+}
+
+func (s streamedBytes) GetChecksums() (checksum.Digest, []byte) {
+	crc := checksum.CRC32C.NewHash()
+	crc.Write(s.Bytes)
+	return s.part.Digest, crc.Sum(nil)
+}
+
+func testStreamedPart(t *testing.T, f fixture) {
+	streamer, isStreamer := f.writer.(store.PartStreamer)
+	if !isStreamer || !streamer.CanStreamParts() {
+		return
+	}
+	streamPart := func(part store.Part, content []byte) error {
+		return streamer.StreamPart(t.Context(), f.large.Upload, store.Part{Offset: part.Offset, Length: part.Length},
+			streamedBytes{content, part})
+	}
+	for _, index := range allParts[1:] {
+		require.NoError(t, streamPart(f.large.GetPart(index)))
+	}
+	part, content := f.large.GetPart(0)
+	require.ErrorIs(t, streamPart(part, corruptContent(content)), store.ErrCorrupt)
 	requireOnlyPartMissing(t, f, 0, allParts[1:])
 }
 

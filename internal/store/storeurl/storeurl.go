@@ -35,6 +35,7 @@ func GetFeatures(location string) store.Features {
 	case SchemeS3:
 		features.MaxPartCount = store.MaxS3PartCount
 		features.HasPartRecords = true
+		features.StreamsParts = true
 		features.HasObjectCRCs = true
 	case SchemeAzure:
 		features.MaxPartCount = store.MaxAzurePartCount

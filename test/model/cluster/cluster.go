@@ -13,6 +13,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/pki"
@@ -35,8 +36,9 @@ type Config struct {
 	Network      memnet.Conditions
 	WorkStoreURL string
 	Logger       *slog.Logger
-	// TinyShardKeyCount is as in machine.Config.
+	// TinyShardKeyCount and TinyRangeBytes are as in machine.Config.
 	TinyShardKeyCount int64
+	TinyRangeBytes    units.Bytes
 	// PrepareGateway, if set, is called with each gateway before it runs.
 	PrepareGateway func(*Process)
 }
@@ -109,7 +111,7 @@ func (c *Cluster) startCoordinator() {
 		},
 		Machine: machine.Config{
 			Profile: c.config.Profile, WorkStoreURL: c.config.WorkStoreURL, ChecksStoreIdentity: true,
-			TinyShardKeyCount: c.config.TinyShardKeyCount,
+			TinyShardKeyCount: c.config.TinyShardKeyCount, TinyRangeBytes: c.config.TinyRangeBytes,
 		},
 	})
 	c.process, c.service = process, service

@@ -134,6 +134,9 @@ func Generate(seed uint64) string {
 	if keyCount := []int{0, 1, 0, 1, 0, 2}[seed%6]; keyCount > 0 {
 		g.addLine("shards", fmt.Sprint(keyCount))
 	}
+	if seed%5 < 2 && slices.Contains(g.contentSuffixes, multipartSuffix) {
+		g.addLine("stream")
+	}
 	for _, key := range g.keys {
 		g.addLine(g.drawPut(g.buckets[0] + "/" + key))
 		if source := g.drawSource(); source != g.buckets[0] {

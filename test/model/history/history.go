@@ -47,6 +47,7 @@ const (
 	VerbCorrupt   Verb = "corrupt"
 	VerbLatency   Verb = "latency"
 	VerbShards    Verb = "shards"
+	VerbStream    Verb = "stream"
 	VerbExpect    Verb = "expect"
 	VerbSleep     Verb = "sleep"
 	VerbVerify    Verb = "verify"
@@ -76,7 +77,7 @@ var argumentsByVerb = map[Verb]string{
 	VerbRelabel: "pl", VerbCorrupt: "p", VerbLatency: "s", VerbExpect: "pww", VerbSleep: "d", VerbVerify: "p",
 	VerbPause: "", VerbCancel: "", VerbCrash: "", VerbCrashAll: "", VerbCrashRelays: "", VerbIsolate: "d",
 	VerbRestart: "d", VerbLoseState: "", VerbStall: "d", VerbReject: "", VerbOutage: "d", VerbHold: "",
-	VerbShards: "s",
+	VerbShards: "s", VerbStream: "",
 }
 
 // A Step is one line, or the action of an event. Only the fields of its verb are set.

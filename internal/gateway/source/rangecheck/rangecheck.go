@@ -70,7 +70,7 @@ func New(ctx context.Context, source Source, upload store.Upload, work store.Met
 	return c
 }
 
-// NewHash returns the hash for RecordPart, or nil if the provider has no CRC of the object.
+// NewHash returns the hash for DecodeHash, or nil if the provider has no CRC of the object.
 func (c *Check) NewHash() (hash.Hash, error) {
 	expected, err := c.getExpected()
 	if expected.Algorithm == nil {
@@ -79,12 +79,20 @@ func (c *Check) NewHash() (hash.Hash, error) {
 	return expected.Algorithm.NewHash(), nil
 }
 
-// RecordPart records the checksums of one read of the part at offset.
-func (c *Check) RecordPart(offset units.Bytes, digest checksum.Digest, crc hash.Hash) {
+// DecodeHash returns the CRC of the bytes that a result of NewHash has got. It is zero if state is nil.
+func (c *Check) DecodeHash(state hash.Hash) checksum.CRC {
+	if state == nil {
+		return checksum.CRC{}
+	}
 	expected, _ := c.getExpected() // NewHash has succeeded.
+	return expected.Algorithm.DecodeSum(state.Sum(nil))
+}
+
+// RecordPart records the checksums of one read of the part at offset.
+func (c *Check) RecordPart(offset units.Bytes, digest checksum.Digest, crc checksum.CRC) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.records[offset] = partRecord{offset, digest, expected.Algorithm.DecodeSum(crc.Sum(nil)).Value}
+	c.records[offset] = partRecord{offset, digest, crc.Value}
 }
 
 // SaveRange leaves the records of the range at offset to the gateway that completes the upload.
@@ -194,7 +202,7 @@ func (c *Check) readPart(ctx context.Context, start units.Bytes) error {
 			crc.Write(block)
 		})
 	if err == nil {
-		c.RecordPart(start, hasher.ComputeDigest(), crc)
+		c.RecordPart(start, hasher.ComputeDigest(), c.DecodeHash(crc))
 	}
 	return err
 }

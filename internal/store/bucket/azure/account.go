@@ -31,7 +31,7 @@ var Provider = bucket.Provider{
 	DescribeLeastGrant:    describeLeastGrant,
 	Conventions: bucket.Conventions{
 		HasHeaderMetadata: true, HasBareMarkers: true, RejectsEmptyParts: true, InfersClass: true,
-		MaxObjectBytes: store.MaxAzurePartCount * store.MaxPartBytes, SetsAttributesAtCompletion: true,
+		MaxObjectBytes: store.MaxAzurePartCount * store.MaxAzurePartBytes, SetsAttributesAtCompletion: true,
 		HoldsPartsInObject: true,
 	},
 	MaxPageBytes: bucketusage.MaxAzurePageBytes,

@@ -25,11 +25,18 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
 )
 
 type client struct {
+	// trailerMutex guards hasTrailers, which is nil until acceptsTrailers has asked the server.
+	trailerMutex concurrent.IOMutex
+	hasTrailers  *bool
+	// computesCRC means that the server has returned the CRC32C of the last streamed part.
+	computesCRC atomic.Bool
+
 	api        *s3.Client
 	bucketName *string
 	requester  *bucket.Requester

@@ -55,13 +55,17 @@ func formatPartIdentity(partNumber int32, etag *string) string {
 func (c *client) PutPart(
 	ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content bucket.CheckedContent,
 ) error {
-	partNumber := int32(label.Index + 1)
-	etag, err := c.uploadPart(ctx, upload, partNumber, content)
-	if err == nil {
-		name := upload.StagingPrefix + label.String() + "." + formatPartIdentity(partNumber, &etag) +
-			upload.FormatRecordSuffix()
-		_, err = c.PutObject(ctx, bucket.Target{Name: name}, nil)
+	etag, err := c.uploadPart(ctx, upload, int32(label.Index+1), content)
+	if err != nil {
+		return err
 	}
+	return c.recordPart(ctx, upload, label, etag)
+}
+
+func (c *client) recordPart(ctx context.Context, upload bucket.Upload, label bucket.PartLabel, etag string) error {
+	name := upload.StagingPrefix + label.String() + "." + formatPartIdentity(int32(label.Index+1), &etag) +
+		upload.FormatRecordSuffix()
+	_, err := c.PutObject(ctx, bucket.Target{Name: name}, nil)
 	return err
 }
 

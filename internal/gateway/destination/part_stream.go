@@ -1,0 +1,258 @@
+package destination
+
+// A part that is too large to hold arrives as a stream of ranges, each a chunk of its own. The store reads them in
+// order while later ones are still on their way, and a range is acknowledged once it has been read. Only the
+// acknowledgement of the last one says that the part is durable. See journal/streamed-parts.md.
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/base/buffer"
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// rangeTimeout ends a stream whose next range does not arrive. An ended stream answers late ranges for as long.
+const rangeTimeout = 30 * time.Second
+
+// The source sends the part again after each of these errors.
+var (
+	errRangeTimeout = outcome.WithClass(outcome.Rejected,
+		fmt.Errorf("the next range of a streamed part did not arrive within %v", rangeTimeout))
+	errRangeDiscarded = outcome.WithClass(outcome.Rejected,
+		errors.New("the write of a streamed part failed after its first range"))
+	errStreamMoved = outcome.WithClass(outcome.Rejected, errors.New("another gateway has the start of a streamed part"))
+)
+
+// A partWriter stages a part in the destination's store.
+type partWriter func(ctx context.Context, upload store.Upload, part store.Part, content store.StreamedContent) error
+
+// A streamTable holds a destination's open streams by ID.
+type streamTable struct {
+	writePart partWriter
+	workers   sync.WaitGroup
+
+	mutex   sync.Mutex
+	streams map[uint64]*partStream
+}
+
+// handleRange returns when the store has read a range, or for the last one when the part is durable.
+func (t *streamTable) handleRange(ctx context.Context, described *chunk.Part, content store.Content) error {
+	stream := t.ensureStream(ctx, described)
+	return stream.supplyRange(ctx, int((described.Offset-stream.part.Offset)/stream.rangeSize), described, content)
+}
+
+func (t *streamTable) ensureStream(ctx context.Context, described *chunk.Part) *partStream {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	id := described.Stream.ID
+	if stream := t.streams[id]; stream != nil {
+		return stream
+	}
+	upload := described.Upload
+	upload.PartSize = described.Stream.PartSize
+	offset := described.Offset - described.Offset%upload.PartSize
+	stream := &partStream{
+		ctx: ctx, part: store.Part{Offset: offset, Length: min(upload.PartSize, upload.Source.Size-offset)},
+		rangeSize: described.Upload.PartSize, ranges: map[int]*streamRange{}, crc: checksum.CRC{Algorithm: checksum.CRC32C},
+	}
+	if t.streams == nil {
+		t.streams = map[uint64]*partStream{}
+	}
+	t.streams[id] = stream
+	t.workers.Go(func() {
+		err := stream.waitForFirstRange()
+		if err == nil {
+			err = t.writePart(ctx, upload, stream.part, stream)
+		}
+		stream.end(err)
+		time.AfterFunc(rangeTimeout, func() {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			delete(t.streams, id)
+		})
+	})
+	return stream
+}
+
+// A streamRange is a range whose handler is waiting.
+type streamRange struct {
+	described *chunk.Part
+	content   store.Content
+	// err is set when the range turns out to be altered. The source then sends it again.
+	err error
+}
+
+// A partStream implements store.StreamedContent.
+type partStream struct {
+	ctx       context.Context
+	part      store.Part
+	rangeSize units.Bytes
+
+	// mutex is held during a read of a range, whose memory its handler must keep until then.
+	mutex   sync.Mutex
+	changed concurrent.Signal
+	// ranges holds those from index discardedCount on that have arrived.
+	ranges         map[int]*streamRange
+	discardedCount int
+	// digests and crc cover the ranges that the store has begun to read.
+	digests  []checksum.Digest
+	crc      checksum.CRC
+	hasEnded bool
+	err      error
+}
+
+// waitUntil requires mutex, which it releases while it waits.
+func (s *partStream) waitUntil(ctx context.Context, isReady func() bool) error {
+	for !isReady() {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		changed := s.changed.WatchChange()
+		s.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		s.mutex.Lock()
+	}
+	return nil
+}
+
+func (s *partStream) supplyRange(ctx context.Context, index int, described *chunk.Part, content store.Content) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	supplied := &streamRange{described: described, content: content}
+	if index >= s.discardedCount+chunk.MaxOpenRangeCount && !s.hasEnded {
+		// The source has an acknowledgement that this gateway has not sent.
+		s.hasEnded, s.err = true, errStreamMoved
+	} else if index >= s.discardedCount && s.ranges[index] == nil {
+		s.ranges[index] = supplied
+	}
+	s.changed.NotifyAll()
+	err := s.waitUntil(ctx, func() bool { return s.hasEnded || index < s.discardedCount || supplied.err != nil })
+	if s.ranges[index] == supplied {
+		delete(s.ranges, index)
+	}
+	if index < s.discardedCount {
+		return nil
+	}
+	return cmp.Or(supplied.err, err, s.err)
+}
+
+func (s *partStream) end(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.hasEnded {
+		s.hasEnded, s.err = true, err
+		s.changed.NotifyAll()
+	}
+}
+
+func (s *partStream) waitForFirstRange() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, err := s.advanceToRange(0)
+	return err
+}
+
+// advanceToRange discards the ranges before index, and waits for that one. It requires mutex.
+func (s *partStream) advanceToRange(index int) (*streamRange, error) {
+	if index < s.discardedCount || index > len(s.digests) {
+		return nil, errRangeDiscarded
+	}
+	if index > s.discardedCount {
+		s.discardedCount = index
+		s.changed.NotifyAll()
+	}
+	if s.ranges[index] == nil {
+		ctx, cancel := context.WithTimeoutCause(s.ctx, rangeTimeout, errRangeTimeout)
+		defer cancel()
+		if err := s.waitUntil(ctx, func() bool { return s.hasEnded || s.ranges[index] != nil }); err != nil {
+			return nil, err
+		}
+	}
+	if s.hasEnded {
+		return nil, cmp.Or(s.err, fs.ErrClosed)
+	}
+	current := s.ranges[index]
+	if index == len(s.digests) {
+		s.digests = append(s.digests, current.described.Digest)
+		s.crc.AppendRange(checksum.CRC32C.DecodeSum(current.described.CRC32C).Value, current.described.Length)
+	}
+	return current, nil
+}
+
+func (s *partStream) GetLength() units.Bytes { return s.part.Length }
+
+// ReadAt can read a range again only until it has begun the next one.
+func (s *partStream) ReadAt(output []byte, offset int64) (size int, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for size < len(output) {
+		position := units.Bytes(offset) + units.Bytes(size)
+		if position >= s.part.Length {
+			return size, io.EOF
+		}
+		index := int(position / s.rangeSize)
+		current, err := s.advanceToRange(index)
+		if err != nil {
+			return size, err
+		}
+		position %= s.rangeSize
+		length := min(len(output)-size, int(current.described.Length-position))
+		if _, err := current.content.ReadAt(output[size:size+length], int64(position)); errors.Is(err, chunk.ErrInvalid) {
+			current.err = err
+			delete(s.ranges, index)
+			s.changed.NotifyAll()
+			continue
+		} else if err != nil {
+			return size, err
+		}
+		size += length
+	}
+	return size, nil
+}
+
+func (s *partStream) GetChecksums() (checksum.Digest, []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return checksum.CombineRanges(s.digests), binary.BigEndian.AppendUint32(nil, uint32(s.crc.Value))
+}
+
+// writeStreamedPart holds the whole part in memory for a store that needs its checksums before its content.
+func (d *Destination) writeStreamedPart(
+	ctx context.Context, upload store.Upload, part store.Part, content store.StreamedContent,
+) error {
+	var whole *buffer.Buffer
+	defer func() {
+		if whole != nil {
+			whole.Release()
+		}
+	}()
+	return d.writers.useWriter(ctx, func(writer store.Writer) error {
+		if streamer, isStreamer := writer.(store.PartStreamer); isStreamer && streamer.CanStreamParts() {
+			return streamer.StreamPart(ctx, upload, part, content)
+		}
+		if whole == nil {
+			whole = buffer.Get(int(part.Length))
+			if _, err := content.ReadAt(whole.Bytes(), 0); err != nil {
+				return err
+			}
+		}
+		part.Digest, _ = content.GetChecksums()
+		return writer.PutPart(ctx, upload, part, store.Bytes(whole.Bytes()))
+	})
+}
