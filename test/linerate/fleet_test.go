@@ -233,9 +233,7 @@ func runFleet(t *testing.T, s fleetScenario) (steadyShare float64) {
 			time.Since(startTime).Round(time.Second/10), 100*steadyShare,
 			100*float64(job.GetBytesResent())/float64(r.totalBytes), r.lossIndex, strings.Join(timeline, " "))
 		for _, event := range job.GetEvents() {
-			if *traceFlag {
-				t.Log(event)
-			}
+			t.Logf("%.0f s: %s", event.GetTime().AsTime().Sub(startTime).Seconds(), event.GetMessage())
 		}
 	})
 	return steadyShare
