@@ -37,6 +37,8 @@ const (
 	ChunkOutcome_CHUNK_OUTCOME_UNDELIVERABLE ChunkOutcome = 3
 	// As CHUNK_OUTCOME_REJECTED, for a chunk that was altered after it was sealed.
 	ChunkOutcome_CHUNK_OUTCOME_CORRUPT ChunkOutcome = 4
+	// A piece has reached its target, whose chunk is still incomplete. It only affects the order of later pieces.
+	ChunkOutcome_CHUNK_OUTCOME_RECEIVED ChunkOutcome = 5
 )
 
 // Enum value maps for ChunkOutcome.
@@ -47,6 +49,7 @@ var (
 		2: "CHUNK_OUTCOME_SEND_FAILED",
 		3: "CHUNK_OUTCOME_UNDELIVERABLE",
 		4: "CHUNK_OUTCOME_CORRUPT",
+		5: "CHUNK_OUTCOME_RECEIVED",
 	}
 	ChunkOutcome_value = map[string]int32{
 		"CHUNK_OUTCOME_ACKNOWLEDGED":  0,
@@ -54,6 +57,7 @@ var (
 		"CHUNK_OUTCOME_SEND_FAILED":   2,
 		"CHUNK_OUTCOME_UNDELIVERABLE": 3,
 		"CHUNK_OUTCOME_CORRUPT":       4,
+		"CHUNK_OUTCOME_RECEIVED":      5,
 	}
 )
 
@@ -1293,13 +1297,14 @@ const file_wire_overlay_proto_rawDesc = "" +
 	"\x11OverlayCallStatus\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.hopcopy.v1.OverlayCallStateR\x05state\x12\x16\n" +
-	"\x06result\x18\x03 \x01(\fR\x06result*\xa5\x01\n" +
+	"\x06result\x18\x03 \x01(\fR\x06result*\xc1\x01\n" +
 	"\fChunkOutcome\x12\x1e\n" +
 	"\x1aCHUNK_OUTCOME_ACKNOWLEDGED\x10\x00\x12\x1a\n" +
 	"\x16CHUNK_OUTCOME_REJECTED\x10\x01\x12\x1d\n" +
 	"\x19CHUNK_OUTCOME_SEND_FAILED\x10\x02\x12\x1f\n" +
 	"\x1bCHUNK_OUTCOME_UNDELIVERABLE\x10\x03\x12\x19\n" +
-	"\x15CHUNK_OUTCOME_CORRUPT\x10\x04*\x93\x01\n" +
+	"\x15CHUNK_OUTCOME_CORRUPT\x10\x04\x12\x1a\n" +
+	"\x16CHUNK_OUTCOME_RECEIVED\x10\x05*\x93\x01\n" +
 	"\x10OverlayCallState\x12\x1e\n" +
 	"\x1aOVERLAY_CALL_STATE_UNKNOWN\x10\x00\x12\x1e\n" +
 	"\x1aOVERLAY_CALL_STATE_RUNNING\x10\x01\x12 \n" +

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -26,21 +27,26 @@ func (b *Binding) isFormerTarget(region string, key gatewayKey) bool {
 	return b != nil && b.targets[region] != 0 && b.targets[region] != key
 }
 
-// A targetSelector chooses slots and targets by the bytes that this source awaits from them. A slow gateway
-// acknowledges late, and therefore gets fewer chunks.
+// A targetSelector chooses slots and targets by their load. A target whose chunk has just been routed has the least,
+// so it gets the next one and its flow does not pause, unless it is far behind the others.
 type targetSelector struct {
 	view        *view
 	targetBytes map[gatewayKey]units.Bytes
 	slotBytes   map[wire.SlotMask]units.Bytes
 }
 
-func newTargetSelector(v *view, splits []*split) targetSelector {
-	selector := targetSelector{v, map[gatewayKey]units.Bytes{}, map[wire.SlotMask]units.Bytes{}}
-	for _, open := range splits {
-		selector.slotBytes[open.binding.slot] += open.size
+func (s *sender) newTargetSelector() targetSelector {
+	v := s.members.view
+	selector := targetSelector{v, maps.Clone(s.targetBacklogs), map[wire.SlotMask]units.Bytes{}}
+	for _, open := range s.splits {
+		weight := open.size
+		if open.routedCount == len(open.pieces) {
+			weight /= 2
+		}
+		selector.slotBytes[open.binding.slot] += weight
 		for region, key := range open.binding.targets {
 			if v.isRelayRegion(region) || v.computeRegionMask(region)&open.missingMask != 0 {
-				selector.targetBytes[key] += open.size
+				selector.targetBytes[key] += weight
 			}
 		}
 	}

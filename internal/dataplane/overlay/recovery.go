@@ -12,6 +12,7 @@ import (
 
 func (s *sender) handleChunkResults(results *wire.ChunkResults) {
 	now := time.Now()
+	mayOpenWindow := false
 	for _, result := range results.GetResults() {
 		d := s.deliveries.entries[result.GetChunkId()]
 		if d == nil || d.missingMask == 0 {
@@ -26,6 +27,10 @@ func (s *sender) handleChunkResults(results *wire.ChunkResults) {
 			d.refusal = result.GetReply()
 			s.detector.suspectChunk(d.id, now)
 		case destinationMask == 0:
+		case outcome == wire.ChunkOutcome_CHUNK_OUTCOME_RECEIVED:
+			if d.split != nil {
+				s.addBacklog(d.split, destinationMask, -1)
+			}
 		case outcome == wire.ChunkOutcome_CHUNK_OUTCOME_ACKNOWLEDGED:
 			whole := d.getWhole()
 			whole.recordAcknowledgement(result, now)
@@ -34,6 +39,7 @@ func (s *sender) handleChunkResults(results *wire.ChunkResults) {
 				s.detector.sampleLatency(whole.id, now)
 			}
 			s.endSplits(whole, destinationMask, result, now)
+			mayOpenWindow = len(s.splits) > 0
 		case d.split != nil:
 			s.handleSplitRejection(d.split, result, now)
 		default:
@@ -42,8 +48,8 @@ func (s *sender) handleChunkResults(results *wire.ChunkResults) {
 			d.recordRejection(describeRejection(result))
 		}
 	}
-	if len(s.splits) > 0 {
-		s.advanceDeliveries() // An acknowledgement by one destination may open a route's window.
+	if mayOpenWindow {
+		s.advanceDeliveries()
 	}
 }
 

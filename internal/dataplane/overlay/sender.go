@@ -46,6 +46,9 @@ type sender struct {
 	// readyQueue also holds the next piece of each split, and the pieces that must get another route.
 	readyQueue []*delivery
 	splits     []*split
+	// targetBacklogs sums the splits' backlogCounts in bytes, and pieceSequence counts the pieces that have got a route.
+	targetBacklogs map[gatewayKey]units.Bytes
+	pieceSequence  int64
 	// loadAheadCount counts the deliveries that are loading or ready, and reloadCount the resends among them.
 	loadAheadCount    int
 	reloadCount       int
@@ -70,6 +73,7 @@ func newSender(r *relay, memoryLimit units.Bytes) *sender {
 		relayFaults:       relayFaults{},
 		memoryLimit:       memoryLimit,
 		loadAheadByDemand: map[uint32]int{},
+		targetBacklogs:    map[gatewayKey]units.Bytes{},
 	}
 	s.detector = &lossDetector{
 		members: r.members, messenger: r.messenger, onLoss: s.recoverChunk, chunks: map[uint64]*trackedChunk{},
@@ -269,7 +273,7 @@ type routingRound struct {
 }
 
 // routeReadyChunks binds ready chunks to routes, in FIFO order for each demand and destination. The next piece of a
-// split joins the end of the queue.
+// split joins the end of the queue, and the pieces take their turns by rankSplit.
 func (s *sender) routeReadyChunks() {
 	if len(s.readyQueue) == 0 {
 		return
@@ -277,6 +281,7 @@ func (s *sender) routeReadyChunks() {
 	round := routingRound{now: time.Now(), readyCount: len(s.readyQueue), blockedMasks: map[uint32]uint32{}}
 	for hasProgress := true; hasProgress; {
 		hasProgress = false
+		s.sortReadyPieces()
 		var nextPieces []*delivery
 		s.readyQueue = slices.DeleteFunc(s.readyQueue, func(d *delivery) bool {
 			unsentMask := d.unsentMask
@@ -361,7 +366,13 @@ func (s *sender) routeToDestination(d *delivery, destinationIndex int, round *ro
 		s.resender.countResend(r.tree.prune(d.unsentMask), d.wireSize)
 	}
 	d.addAssignment(r, round.now)
+	sentMask := d.unsentMask & r.mask
 	s.sendChunk(d, r.tree, r.tree, s.newFirstHop(d, &r.backlog), round.now)
+	if c := d.split; c != nil {
+		s.addBacklog(c, sentMask&^s.members.view.computeRegionMask(s.members.ownRegion), 1)
+		s.pieceSequence++
+		c.lastPieceSequence = s.pieceSequence
+	}
 }
 
 // sendChunk sends a ready chunk to those of its unsent destinations that t covers.

@@ -6,6 +6,7 @@ package overlay
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -36,6 +37,10 @@ type split struct {
 	// second alteration identifies its relays.
 	isRepeated bool
 	route      *route
+	// backlogCounts holds, by destination index, the pieces that were sent and that its target has not reported.
+	backlogCounts []int
+	// lastPieceSequence is sender.pieceSequence at the last piece, and rank the last result of rankSplit.
+	lastPieceSequence, rank int64
 }
 
 // A pieceLayout says how a loaded chunk is divided. It has one piece if the chunk is small.
@@ -98,7 +103,8 @@ func (s *sender) mayStartSplit(d *delivery) bool {
 func (s *sender) startSplit(whole *delivery) *delivery {
 	created := &split{
 		whole: whole, size: whole.wireSize, binding: whole.Binding, missingMask: whole.unsentMask,
-		isRepeated: whole.rejectionCount > 0,
+		isRepeated: whole.rejectionCount > 0, backlogCounts: make([]int, bits.Len32(whole.unsentMask)),
+		lastPieceSequence: s.pieceSequence,
 	}
 	if created.binding == nil {
 		created.binding = &Binding{}
@@ -148,7 +154,7 @@ func (s *sender) isRouteExcluded(c *split, r *route) bool {
 // bindTree returns a copy of t with the targets of c, which it selects where they are missing or lost.
 func (s *sender) bindTree(c *split, t *tree, now time.Time) *tree {
 	if b := c.binding; b.targets == nil {
-		b.slot = newTargetSelector(s.members.view, s.splits).selectSlot(s.members.getOwnPeer().GetSlots(), c.missingMask)
+		b.slot = s.newTargetSelector().selectSlot(s.members.getOwnPeer().GetSlots(), c.missingMask)
 		b.bindTime = now
 		b.targets = map[string]gatewayKey{}
 	}
@@ -176,19 +182,23 @@ func (s *sender) isUsableTarget(key gatewayKey) bool {
 func (s *sender) replaceTarget(c *split, region string, now time.Time) {
 	b := c.binding
 	former := b.targets[region]
-	next := newTargetSelector(s.members.view, s.splits).selectTarget(region, b.slot, former)
+	next := s.newTargetSelector().selectTarget(region, b.slot, former)
 	if next == 0 || next == former {
 		return
 	}
-	b.targets[region] = next
 	for _, open := range s.splits {
-		if open.binding == b && former != 0 {
-			for _, piece := range open.pieces {
+		if open.binding != b {
+			continue
+		}
+		s.clearBacklog(open, s.members.view.computeRegionMask(region))
+		for _, piece := range open.pieces {
+			if former != 0 {
 				piece.failureCount = 0
 				s.detector.suspectChunk(piece.id, now)
 			}
 		}
 	}
+	b.targets[region] = next
 }
 
 // recordPieceFailure counts a transmission of piece that did not reach the destinations in mask. The cause may be a
@@ -229,6 +239,7 @@ func (s *sender) endSplits(whole *delivery, mask uint32, result *wire.ChunkResul
 		if c.whole != whole {
 			return false
 		}
+		s.clearBacklog(c, mask)
 		c.missingMask &^= mask
 		isResent := slices.ContainsFunc(c.pieces, func(piece *delivery) bool { return piece.resendDelay > 0 })
 		if c.missingMask == 0 && result != nil && !result.GetRetransmitted() && !isResent {
