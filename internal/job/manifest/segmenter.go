@@ -84,6 +84,8 @@ type Segmenter struct {
 
 	// endsWithAbsence means that the last entry has RoleAbsent, so the next one may have the same key.
 	endsWithAbsence bool
+	// lacksCheckpoint describes the last emitted segment. The coordinator learns of a segment only with a checkpoint.
+	lacksCheckpoint bool
 
 	lastKey string
 	// totals holds the counts of the next checkpoint.
@@ -125,21 +127,23 @@ func (s *Segmenter) RestoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
 // An entry with RoleAbsent may precede the object of the same key. No checkpoint separates the two, because a listing
 // resumes after the checkpoint's key.
 func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
+	isSentinel = isSentinel &&
+		(entry.Role != RoleAbsent || entry.GetMask(decision.Delete)|entry.GetMask(decision.Withdraw) != 0)
 	isResumable := entry.Key != s.lastKey
-	if s.endsWithAbsence && s.hasFullSegment() {
+	// A segment without a checkpoint needs a successor, which a sentinel that no destination selects does not start.
+	mayEndSegment := isResumable || !isSentinel
+	if mayEndSegment && s.endsWithAbsence && s.hasFullSegment() {
 		if err := s.emitOpenSegments(isResumable); err != nil {
 			return err
 		}
 	}
 	s.endsWithAbsence = entry.Role == RoleAbsent
-	isSentinel = isSentinel &&
-		(entry.Role != RoleAbsent || entry.GetMask(decision.Delete)|entry.GetMask(decision.Withdraw) != 0)
 	if err := s.sentinels.leaveDirectories(CountSharedDirectories(s.lastKey, entry.Key) + 1); err != nil {
 		return err
 	}
 	isSplit := !isSentinel && s.spansSegments(&entry)
 	isHashedAlone := entry.SelectMask(decision.Hashing) != 0 && entry.Size > s.computeTargetBytes()
-	if isSplit || isHashedAlone || entry.Origins != nil && !s.reused.acceptsReuse(&entry) {
+	if mayEndSegment && (isSplit || isHashedAlone || entry.Origins != nil && !s.reused.acceptsReuse(&entry)) {
 		if err := s.emitOpenSegments(isResumable); err != nil {
 			return err
 		}
@@ -280,7 +284,10 @@ func (s *Segmenter) flushDirectories(keptCount int) error {
 	if err := s.sentinels.leaveDirectories(keptCount); err != nil {
 		return err
 	}
-	return s.emitOpenSegments(true)
+	if err := s.emitOpenSegments(true); err != nil || !s.lacksCheckpoint {
+		return err
+	}
+	return fmt.Errorf("the listing ends at %q without a checkpoint, so its last segments would not be copied", s.lastKey)
 }
 
 // emitOpenSegments emits a sentinel after all that is below its directory.
@@ -383,7 +390,7 @@ func (s *Segmenter) emitSegment(output Output, isResumable bool) error {
 		s.origins.addSegment(&output)
 	}
 	s.freed.addSegment(&output)
-	if isResumable {
+	if s.lacksCheckpoint = !isResumable; isResumable {
 		output.Checkpoint = proto.CloneOf(s.totals)
 		output.Checkpoint.LastKey = []byte(s.lastKey)
 		s.sentinels.saveCheckpoint(output.Checkpoint)
