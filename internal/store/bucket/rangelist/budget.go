@@ -1,13 +1,18 @@
 package rangelist
 
-import "sync"
+import (
+	"cmp"
+	"sync"
+	"time"
+)
 
 const (
 	// wasteShare bounds the wasted requests per page.
 	wasteShare = 0.1
-	// The first initialWasteCount pages each allow one wasted request, so that concurrency grows early.
-	// The following pages repay them.
-	initialWasteCount = 24
+	// The first pages each allow one wasted request, so that concurrency grows early. The following pages repay them.
+	// They are as many as the latency makes worthwhile, which is about 130 at 150 ms a page.
+	minInitialWaste, maxInitialWaste = 8, 160
+	latencyPerInitialWaste           = 600 * time.Microsecond
 )
 
 // A Budget bounds the requests that the listings of one store make beyond those of sequential listings. The zero value
@@ -18,18 +23,23 @@ type Budget struct {
 	pageCount int
 	// wastedCount includes the expected waste of the open ranges.
 	wastedCount float64
+	minLatency  time.Duration
 }
 
-func (b *Budget) allowsSplit() bool {
+// allowsSplit also reports whether the initial waste covers the split.
+func (b *Budget) allowsSplit() (isAllowed, isInitial bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.wastedCount < max(wasteShare*float64(b.pageCount), min(float64(b.pageCount), initialWasteCount))
+	initialWaste := min(max(minInitialWaste, int(b.minLatency/latencyPerInitialWaste)), maxInitialWaste)
+	isAllowed = b.wastedCount < max(wasteShare*float64(b.pageCount), float64(min(b.pageCount, initialWaste)))
+	return isAllowed, b.pageCount < initialWaste/2
 }
 
-func (b *Budget) addPage() {
+func (b *Budget) addPage(latency time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.pageCount++
+	b.minLatency = min(latency, cmp.Or(b.minLatency, latency))
 }
 
 func (b *Budget) addWaste(requestCount float64) {

@@ -9,6 +9,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -89,6 +90,7 @@ type pageResult struct {
 	// ownShare is the share of the page's names that do not follow the range's bound.
 	ownShare   float64
 	probeCount int
+	latency    time.Duration
 	isLast     bool
 	err        error
 }
@@ -254,8 +256,10 @@ func (l *lister) fetchPage(ctx context.Context, r *keyRange) {
 	compresses := l.bufferedBytes > maxPlainBytes
 	bound := r.bound
 	l.fetchers.Go(func() {
+		startTime := time.Now()
 		page, err := r.readPage(ctx)
 		result := pageResult{keyRange: r, isLast: page.IsLast, probeCount: page.ProbeCount, err: err}
+		result.latency = time.Since(startTime)
 		if objects := page.Objects; err == nil && len(objects) > 0 {
 			ownCount := sort.Search(len(objects), func(i int) bool { return objects[i].Key > bound })
 			result.ownShare = float64(ownCount) / float64(len(objects))
@@ -304,7 +308,7 @@ func (l *lister) addPage(result pageResult) error {
 		return nil
 	}
 	if len(result.sampledNames) > 0 {
-		l.settleWaste(isFirstPage && index > 0, result.ownShare)
+		l.settleWaste(isFirstPage && index > 0, result)
 	}
 	r.pages = append(r.pages, result.page)
 	l.bufferedBytes += result.page.sizeBytes

@@ -189,7 +189,7 @@ func (s *fakeServer) listKeys(t *testing.T, config Config, maxCount int) (keys [
 }
 
 func TestBoundedListingEndsWithTheFirstNameAfterItsRange(t *testing.T) {
-	const pageSize, first, last = 50, 20_000, 50_000
+	const pageSize, first, last = 15, 20_000, 50_000
 	for _, shape := range keyShapes {
 		server := &fakeServer{keys: shape.buildKeys(100_000), pageSize: pageSize}
 		keys := server.listKeys(t, Config{StartAfter: server.keys.getKey(first), LastName: server.keys.getKey(last)}, -1)

@@ -34,7 +34,8 @@ func (l *lister) isWorthSplitting(r *keyRange) bool {
 // which keeps the requests near the consumer. The split counts as one wasted request until settleWaste.
 func (l *lister) splitRange(index int) {
 	r := l.ranges[index]
-	if r.lastName == "" || !l.Budget.allowsSplit() || !l.CanSplit() || !l.isWorthSplitting(r) {
+	isAllowed, isInitial := l.Budget.allowsSplit()
+	if r.lastName == "" || !isAllowed || !l.CanSplit() || !isInitial && !l.isWorthSplitting(r) {
 		return
 	}
 	maxLength := countCommonBytes(r.pageStartName, r.lastName)
@@ -59,15 +60,15 @@ func (l *lister) splitRange(index int) {
 	}
 }
 
-// settleWaste corrects the budget after a page of which ownShare does not follow the bound of its range. A split whose
-// first page has names of its own wastes only the overlap, which the preceding range's last page shows.
-func (l *lister) settleWaste(isFirstOfSplit bool, ownShare float64) {
+// settleWaste corrects the budget after a page. A split whose first page has names of its own wastes only the
+// overlap, which the preceding range's last page shows.
+func (l *lister) settleWaste(isFirstOfSplit bool, result pageResult) {
 	if isFirstOfSplit {
 		l.Budget.addWaste(expectedOverlap - 1)
 	}
-	if ownShare == 1 {
-		l.Budget.addPage()
+	if result.ownShare == 1 {
+		l.Budget.addPage(result.latency)
 	} else {
-		l.Budget.addWaste(1 - ownShare - expectedOverlap)
+		l.Budget.addWaste(1 - result.ownShare - expectedOverlap)
 	}
 }
