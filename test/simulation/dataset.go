@@ -51,8 +51,10 @@ type Dataset struct {
 	Objects []*Object
 	// SegmentsPerStep is the listing rate.
 	SegmentsPerStep float64
-	// CheckedKeysPerSecond is the rate at which the final check lists a destination. Zero is unlimited.
-	CheckedKeysPerSecond float64
+	// CheckedKeysPerSecond is the rate at which one gateway checks a destination, and MaxCheckedKeysPerSecond the rate of
+	// all. Zero is unlimited. CheckedKeyCount includes the keys that were checked again.
+	MaxCheckedKeysPerSecond, CheckedKeyCount float64
+	CheckedKeysPerSecond                     float64
 	// CompressionBound is what the listing estimates, and CompressionRatio what the chunks achieve.
 	CompressionBound, CompressionRatio float64
 	Transcoding                        Transcoding

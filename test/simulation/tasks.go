@@ -35,8 +35,8 @@ type Task struct {
 	// listedCount and checkpoint are the progress of a list task.
 	listedCount float64
 	checkpoint  *wire.ListCheckpoint
-	// uncheckedCount is the number of keys that the final check of a finish task has yet to list.
-	uncheckedCount float64
+	// check is nil unless a finish task has keys to compare.
+	check *checkSlice
 
 	segment segment
 	// mask holds the destinations that a segment task serves.
@@ -104,10 +104,7 @@ func (g *Gateway) acceptTask(message *wire.Task) {
 	if list := message.GetList(); list != nil {
 		task.mask = g.data.fullMask &^ list.UnlistedMask
 	}
-	if finish := message.GetFinish(); (finish.GetHasFailures() || finish.GetComplete() && !finish.GetCheckOnly()) &&
-		g.data.CheckedKeysPerSecond > 0 && !g.Assignment.Spec.GetSelection().GetDeliverOnce() {
-		task.uncheckedCount = float64(g.data.countKeys())
-	}
+	task.check = g.startCheck(message.GetFinish())
 	if segmentTask := message.GetSegment(); segmentTask != nil {
 		task.segment = g.data.segments[segmentTask.Index]
 		task.mask = cmp.Or(segmentTask.DestinationMask, g.data.fullMask) & task.segment.object.neededMask
@@ -286,11 +283,8 @@ func (g *Gateway) isFenced(task *Task) (isFenced bool) {
 // advanceTask returns the task's result, or nil while it runs.
 func (g *Gateway) advanceTask(task *Task) *wire.TaskResult {
 	switch {
-	case task.uncheckedCount > 0:
-		if !g.data.IsStalled {
-			task.uncheckedCount -= g.data.CheckedKeysPerSecond * g.s.Conditions.Step.Seconds()
-		}
-		return nil
+	case task.check != nil:
+		return g.advanceCheck(task)
 	case task.GetFinish() != nil:
 		if !g.payForRequests(g.data.FinishCost) {
 			return nil
@@ -330,7 +324,7 @@ func (g *Gateway) advanceTask(task *Task) *wire.TaskResult {
 }
 
 func (g *Gateway) isChecking() bool {
-	return slices.ContainsFunc(g.Tasks, func(task *Task) bool { return task.uncheckedCount > 0 })
+	return slices.ContainsFunc(g.Tasks, func(task *Task) bool { return task.check != nil })
 }
 
 // payForRequests spends cost and returns true, or reports the gateway as blocked if its balance is below cost.

@@ -7,7 +7,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/scans"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine/shards"
+	"github.com/hopcopy/hopcopy/internal/plan/quote"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -23,30 +23,31 @@ func raiseTargetsForCheck(j *job, targets map[string]int) {
 		switch {
 		case (j.record.FinishedMask|j.record.CompletedMask)&(1<<index) != 0:
 		case totals.Finish != nil || j.record.Phase == phaseFinish:
-			runningTimes[region] += estimateCheckWork(j, totals)
+			runningTimes[region] += estimateCheckWork(j, region, totals)
 		case isEndNear:
-			nextTimes[region] += estimateCheckWork(j, totals)
+			nextTimes[region] += estimateCheckWork(j, region, totals)
 		}
 	}
-	surplus := j.budget.ComputeUnspent() - j.budget.PlannedCost
+	check := describeRestart(j).DescribeFinalCheck()
+	surplus := j.budget.ComputeUnspent() - j.budget.PlannedCost - describeRestart(j).EstimateFinishCost()
 	for _, region := range j.getSpec().ListDestinationRegions() {
 		if targets[region] > 0 && runningTimes[region]+nextTimes[region] > 0 {
-			count := countScanGateways(j, region, runningTimes[region], nextTimes[region],
-				surplus-describeRestart(j).EstimateFinishCost())
-			targets[region] = max(targets[region], count)
+			budget := surplus/2 + check.EstimateCheckOverheadCost(j.terms.GetRegion(region))
+			targets[region] = max(targets[region], countScanGateways(j, region, runningTimes[region], nextTimes[region], budget))
 		}
 	}
 }
 
 // estimateCheckWork returns how long one gateway would take for the final check of a destination. Until that ends, it
 // is the time of all keys, so that no VM stops between two steps.
-func estimateCheckWork(j *job, totals *wire.DestinationTotals) (workTime time.Duration) {
+func estimateCheckWork(j *job, region string, totals *wire.DestinationTotals) (workTime time.Duration) {
 	scheduler := j.dispatcher.Scans
 	keyCount := totals.Verified.GetObjects()
 	if !j.getSpec().GetSelection().GetDeliverOnce() {
 		keyCount = max(keyCount, totals.Needed.GetObjects()) + totals.Unchanged.GetObjects()
 	}
-	workTime = scheduler.EstimateWorkTime(nil, keyCount)
+	workTime = max(scheduler.EstimateWorkTime(nil, keyCount),
+		describeRestart(j).DescribeFinalCheck().EstimateCheckWork(j.terms.GetRegion(region)))
 	// A step that is much slower, as one that hashes the copies, gets VMs once it has lasted as long as their boot.
 	if scan := totals.Finish.GetScan(); time.Duration(scan.GetScanNanos()) > j.timers.Boot {
 		workTime = max(workTime, scheduler.EstimateWorkTime(scan, scans.CountRemainingKeys(scan)))
@@ -55,15 +56,18 @@ func estimateCheckWork(j *job, totals *wire.DestinationTotals) (workTime time.Du
 }
 
 // countScanGateways returns the gateways of region for scans that would take one of them runningTime and nextTime.
-// It rents none for nextTime. Those beyond the first may use half of surplus.
-func countScanGateways(j *job, region string, runningTime, nextTime time.Duration, surplus units.Money) int {
-	if shards.CountGateways(runningTime+nextTime, 0, math.MaxInt) == 1 {
+// It rents none for nextTime. The overhead of those beyond the first may cost budget.
+func countScanGateways(j *job, region string, runningTime, nextTime time.Duration, budget units.Money) int {
+	if quote.CountScanVMs(runningTime+nextTime, 0, math.MaxInt) == 1 {
 		return 1
 	}
 	terms := j.terms.GetRegion(region)
-	overheadCost := j.terms.ComputeOpeningCost(region) + terms.ComputeVMCost(j.timers.Boot)
-	limit := min(computeVMLimits(j, j.cluster.listActiveJobs())[region], 1+int(max(surplus/2, 0)/max(overheadCost, 1)))
+	overhead := max(j.timers.Boot, quote.GetScanOverhead(terms))
+	// A lease is refunded, but the cap must cover it beside the requests of the scan.
+	affordableCount := min(max(budget, 0)/max(terms.VMPrice.ComputeCost(overhead)+j.terms.Allowances.Sum(), 1),
+		j.budget.ComputeUnspent()/2/max(j.terms.ComputeOpeningCost(region), 1))
+	limit := min(computeVMLimits(j, j.cluster.listActiveJobs())[region], 1+int(affordableCount))
 	keptCount := min(j.fleet.CountByRegion((*fleet.Gateway).IsServing)[region],
-		shards.CountGateways(runningTime+nextTime, 0, limit))
-	return max(keptCount, shards.CountGateways(runningTime, max(j.timers.Boot, terms.VMMinimumBilling), limit))
+		quote.CountScanVMs(runningTime+nextTime, 0, limit))
+	return max(keptCount, quote.CountScanVMs(runningTime, overhead, limit))
 }

@@ -104,17 +104,20 @@ func TestShortestAdmittedDeadlineIsMet(t *testing.T) {
 	}
 }
 
-// newSlowListingScenario returns a job of 100 GB whose listing takes 20 s, and its final check twice as long.
+// newSlowListingScenario returns a job of 100 GB whose listing takes 20 s, and its final check twice as long,
+// on any number of gateways. The quote expects one, because the check is too short for two VMs' minimum billing.
 func newSlowListingScenario(t *testing.T, minGbps float64) *scenario {
 	const objectCount, keysPerObject, listingSeconds = 100, 1000, 20.0
 	t.Parallel()
-	s := &scenario{simulator: newSimulator(t, 1, buildProfile(nil))}
+	network := buildProfile(func(region *profile.Region) { region.VMMinimumBilling = 30 * time.Second })
+	s := &scenario{simulator: newSimulator(t, 1, network)}
 	s.data, s.spec = s.AddDataset("source", "east", "west")
 	for range objectCount {
 		s.data.AddObject(units.GB, keysPerObject, 1)
 	}
 	s.data.SegmentsPerStep = objectCount * stepDuration.Seconds() / listingSeconds
 	s.data.CheckedKeysPerSecond = objectCount * keysPerObject / (2 * listingSeconds)
+	s.data.MaxCheckedKeysPerSecond = s.data.CheckedKeysPerSecond
 	s.spec.MinGbps = minGbps
 	return s
 }
@@ -139,7 +142,7 @@ func TestRemainingTimeIncludesTheFinalCheck(t *testing.T) {
 
 func TestFloorThatIsMissedDuringTheFinalCheckIsReported(t *testing.T) {
 	s := newSlowListingScenario(t, 5)
-	s.data.CheckedKeysPerSecond /= 4
+	s.data.MaxCheckedKeysPerSecond /= 4
 	s.startJob(0)
 	s.RunUntil(func() bool { return s.CountEvents("floor_missed") > 0 || !s.Jobs[s.id].State.IsActive() })
 	assert.True(t, s.Jobs[s.id].State.IsActive(), "the miss is reported before the job ends")

@@ -3,7 +3,7 @@ package machine
 import (
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine/shards"
+	"github.com/hopcopy/hopcopy/internal/plan/quote"
 )
 
 // maxListingLeaseShare is the part of the unspent cap that the first leases of a listing's further VMs may take.
@@ -34,7 +34,7 @@ func raiseListingTargets(j *job, targets map[string]int) {
 	if leaseCost > 0 {
 		maxCount = min(maxCount, 1+maxListingLeaseShare*float64(j.budget.ComputeUnspent())/leaseCost)
 	}
-	count := shards.CountGateways(j.dispatcher.EstimateListingTime(), j.timers.Boot, int(maxCount))
+	count := quote.CountScanVMs(j.dispatcher.EstimateListingTime(), j.timers.Boot, int(maxCount))
 	if j.cluster.config.TinyShardKeyCount > 0 {
 		count = min(len(j.progress.Pass.GetListingShards().GetShards()), int(maxCount))
 	}

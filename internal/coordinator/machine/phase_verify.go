@@ -87,7 +87,7 @@ func admitVerification(j *job) {
 // chooseVerifyTargets stops no gateway while a step has shards, because each may hold a task.
 func chooseVerifyTargets(j *job) map[string]int {
 	region := j.getSpec().Source.Region
-	count := countScanGateways(j, region, estimateVerifyWork(j), 0, j.budget.ComputeUnspent()-estimateVerifyCost(j))
+	count := countScanGateways(j, region, estimateVerifyWork(j), 0, (j.budget.ComputeUnspent()-estimateVerifyCost(j))/2)
 	if scan := j.getVerifyScan(); len(scan.GetShards().GetShards()) > 0 || !scan.GetState().GetVerify().GetIsMeasured() {
 		limit := computeVMLimits(j, j.cluster.listActiveJobs())[region]
 		count = max(count, min(j.fleet.CountByRegion((*fleet.Gateway).IsServing)[region], limit))

@@ -1,9 +1,11 @@
 package quote
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
 
 // These bound the requests of one destination's claim, delivery record and completion marker, and those of its
@@ -31,13 +33,22 @@ func (r *Request) countCheckedObjects() int64 {
 	return r.TotalObjects
 }
 
+// EstimateCheckWork returns how long one VM takes for the final check of a destination in region. It is the longer that
+// ListedKeysPerSecond and the rate in the profile give, and zero without any.
+func (r *Request) EstimateCheckWork(region profile.Region) time.Duration {
+	return max(computeListingTime(r.countCheckedObjects(), r.ListedKeysPerSecond/maxCheckToListingRatio),
+		computeListingTime(r.countCheckedObjects(), region.StoreKeysPerSecond))
+}
+
 // EstimateCheckTime returns the duration of the final check, which lists all destinations at once after the transfer.
-// It is the longest that ListedKeysPerSecond and the destinations' rates in the profile give, and zero without any.
-func (r *Request) EstimateCheckTime() time.Duration {
-	longest := computeListingTime(r.countCheckedObjects(), r.ListedKeysPerSecond/maxCheckToListingRatio)
-	for _, name := range r.Spec.ListDestinationRegions() {
+func (r *Request) EstimateCheckTime() (longest time.Duration) {
+	regions := r.Spec.ListDestinationRegions()
+	for _, name := range regions {
 		region, _ := r.Profile.LookupRegion(name)
-		longest = max(longest, computeListingTime(r.countCheckedObjects(), region.StoreKeysPerSecond))
+		// The destinations of one region share its VMs.
+		sharerCount := len(slices.DeleteFunc(slices.Clone(regions), func(other string) bool { return other != name }))
+		region.MaxVMs /= sharerCount
+		longest = max(longest, EstimateScanTime(r.EstimateCheckWork(region), r.countCheckedObjects(), region))
 	}
 	return longest
 }
@@ -61,14 +72,22 @@ func (r *Request) CountFinishRequests() (readCount, writeCount int64) {
 	return readCount, FinishWriteCount + checkedCount/objectsPerListRequest
 }
 
-// EstimateFinishCost returns the price of those requests at all destinations, and of one VM for each during the check.
+// EstimateFinishCost returns the price of those requests at all destinations, and of the VMs of their checks.
 // Compute does not add it.
 func (r *Request) EstimateFinishCost() (cost units.Money) {
 	readCount, writeCount := r.CountFinishRequests()
-	checkTime := max(r.EstimateCheckTime(), time.Duration(r.countCheckedObjects())*minCheckTimePerObject)
 	for _, name := range r.Spec.ListDestinationRegions() {
 		region, _ := r.Profile.LookupRegion(name)
-		cost += region.ComputeStoreCost(readCount, writeCount, 0) + region.VMPrice.ComputeCost(checkTime)
+		workTime := max(r.EstimateCheckWork(region), time.Duration(r.countCheckedObjects())*minCheckTimePerObject)
+		cost += region.ComputeStoreCost(readCount, writeCount, 0) + region.VMPrice.ComputeCost(workTime) +
+			r.EstimateCheckOverheadCost(region)
 	}
 	return cost
+}
+
+// EstimateCheckOverheadCost returns what the further VMs for the check of a destination in region add to its cost.
+func (r *Request) EstimateCheckOverheadCost(region profile.Region) units.Money {
+	overhead := GetScanOverhead(region)
+	furtherCount := CountScanVMs(r.EstimateCheckWork(region), overhead, region.MaxVMs) - 1
+	return region.VMPrice.ComputeCost(time.Duration(furtherCount) * overhead)
 }

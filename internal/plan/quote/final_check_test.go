@@ -12,11 +12,13 @@ import (
 )
 
 // newCheckedRequest returns a job that transfers for 100 s, and whose slower destination is checked in another 100 s.
+// That is too short for the minimum billing of two VMs.
 func newCheckedRequest() Request {
 	request := newRequest(units.TB)
 	request.TotalObjects = 1_000_000
 	request.Profile = builtin.EditRegions(func(region *profile.Region) {
 		region.StoreKeysPerSecond = map[string]float64{europeRegion: 50_000, koreaRegion: 10_000}[region.Name]
+		region.VMMinimumBilling = time.Minute
 	})
 	return request
 }
@@ -30,7 +32,8 @@ func TestDurationIncludesTheSlowestFinalCheck(t *testing.T) {
 	require.Equal(t, 100*time.Second, request.EstimateCheckTime())
 	profileCost := request.EstimateFinishCost()
 	request.ListedKeysPerSecond = 1000
-	require.Equal(t, 2000*time.Second, request.EstimateCheckTime())
+	// Eight VMs share 2,000 s of work.
+	require.InDelta(t, 2000/(8*scanEfficiency), request.EstimateCheckTime().Seconds(), 1e-6)
 	require.Greater(t, request.EstimateFinishCost(), profileCost)
 
 	request.Spec.Selection = &hopcopyv1.Selection{DeliverOnce: true}

@@ -88,7 +88,8 @@ func (r Restart) EstimateListingCost() units.Money {
 	return cost
 }
 
-func (r Restart) describeFinalCheck() *quote.Request {
+// DescribeFinalCheck returns a request that quotes only the final check.
+func (r Restart) DescribeFinalCheck() *quote.Request {
 	return &quote.Request{
 		Profile: r.Terms.network, Spec: r.Record.Job.Spec,
 		TotalObjects: r.ListedObjectCount, ListedKeysPerSecond: r.Record.ListedKeysPerSecond,
@@ -96,12 +97,12 @@ func (r Restart) describeFinalCheck() *quote.Request {
 }
 
 // EstimateCheckTime returns the duration of the final check.
-func (r Restart) EstimateCheckTime() time.Duration { return r.describeFinalCheck().EstimateCheckTime() }
+func (r Restart) EstimateCheckTime() time.Duration { return r.DescribeFinalCheck().EstimateCheckTime() }
 
 // EstimateFinishCost returns the cost of ending a pass at all destinations, which no demand includes.
 func (r Restart) EstimateFinishCost() units.Money {
 	spec := r.Record.Job.Spec
-	cost := r.describeFinalCheck().EstimateFinishCost()
+	cost := r.DescribeFinalCheck().EstimateFinishCost()
 	// A gateway reserves the price of a full page before each listing request to a bucket outside its region.
 	for _, location := range spec.ListLocations() {
 		cost += units.Money(location.GetInternetAccess().ComputeSurcharge(0, 0, int64(bucketusage.MaxAzurePageBytes)))

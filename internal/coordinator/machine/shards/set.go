@@ -7,14 +7,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
-
-// minWorkPerGateway is the least work for which a VM is rented, however fast it boots.
-const minWorkPerGateway = 2 * time.Second
 
 // NewSet returns a set with one shard of all keys.
 func NewSet() *wire.ShardSet { return &wire.ShardSet{Shards: []*wire.Shard{{Keys: &wire.KeyRange{}}}} }
@@ -112,10 +108,4 @@ func Assign(set *wire.ShardSet, f *fleet.Fleet, region string, tasksPerGateway i
 		}
 	}
 	return idleCount
-}
-
-// CountGateways returns the number of gateways, from 1 to maxCount, for a scan that would take one of them workTime.
-// Each then works for at least as long as it boots, so their VM time is at most twice that of a single gateway.
-func CountGateways(workTime, bootTime time.Duration, maxCount int) int {
-	return max(min(int(workTime/max(bootTime, minWorkPerGateway)), maxCount), 1)
 }
