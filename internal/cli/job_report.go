@@ -209,7 +209,12 @@ func (r *jobReport) printObjects(format string, document any, printText func(*bu
 	switch {
 	case r.json:
 		err = render.StreamDocument(output, "objects", func(emit func(any) error) (any, error) {
-			return document, report.VisitResults(ctx, r.objects, func(result report.Result) error { return emit(result) })
+			return document, report.StreamJSONLines(
+				r.objects,
+			)(
+				ctx,
+				func(lines []byte) error { return emit(render.JSONLines(lines)) },
+			)
 		})
 	case format == "jsonl":
 		err = report.WriteJSONLines(ctx, output, r.objects)

@@ -2,6 +2,7 @@ package render
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -20,6 +21,9 @@ func StreamDocument(
 	separator := ""
 	fmt.Fprintf(output, "{\n  %q: [", arrayName)
 	fields, err := produce(func(element any) error {
+		if lines, isEncoded := element.(JSONLines); isEncoded {
+			return lines.writeElements(output, &separator)
+		}
 		encoded, err := json.Marshal(element)
 		if err == nil {
 			_, err = fmt.Fprintf(output, "%s\n    %s", separator, report.EscapeJSON(encoded))
@@ -36,4 +40,16 @@ func StreamDocument(
 	}
 	fmt.Fprintf(output, "\n  ],%s\n", report.EscapeJSON(encoded[len("{"):]))
 	return cmp.Or(err, output.Flush())
+}
+
+// JSONLines stands, in StreamDocument, for one element on each of its lines. They are encoded and escaped.
+type JSONLines []byte
+
+func (l JSONLines) writeElements(output *bufio.Writer, separator *string) (err error) {
+	for line := range bytes.Lines(l) {
+		_, _ = output.WriteString(*separator + "\n    ") // The writer repeats its first error.
+		_, err = output.Write(bytes.TrimSuffix(line, []byte("\n")))
+		*separator = ","
+	}
+	return err
 }

@@ -25,7 +25,14 @@ func (d destination) findNewestMatches(
 			supersededKeys = append(supersededKeys, keys[i])
 		}
 	}
-	_, err = d.history.LookupMatches(ctx, supersededKeys, func(i int, stored *receipt.Receipt) bool {
+	if len(supersededKeys) == 0 {
+		return newest, nil
+	}
+	history, err := d.getHistory()
+	if err != nil {
+		return nil, err
+	}
+	_, err = history.LookupMatches(ctx, supersededKeys, func(i int, stored *receipt.Receipt) bool {
 		best := &newest[indexes[i]]
 		if (best.Key == "" || stored.UnixSeconds > best.UnixSeconds) && isMatch(indexes[i], stored) {
 			*best = *stored

@@ -14,6 +14,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/base/system"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -23,8 +24,12 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// lookupConcurrency is the number of segments whose receipts are looked up concurrently.
-const lookupConcurrency = 4
+// maxLookupCount bounds the pairs of a segment and a destination whose results are in memory. Each lookup waits for a few
+// reads in turn, so there are several for each core.
+const (
+	maxLookupCount = 64
+	lookupsPerCore = 4
+)
 
 // Status is the result of one object at one destination.
 type Status = decision.Status
@@ -79,8 +84,10 @@ var kindNames = [...]string{store.KindFile: "file", store.KindSymlink: "symlink"
 type destination struct {
 	job                  *hopcopyv1.Job
 	index, reportedIndex int
-	// own holds the receipts that the job wrote, history those of all jobs, and current the newest ones.
-	own, history, current *receipt.Table
+	// own holds the receipts that the job wrote, and current the newest ones.
+	own, current *receipt.Table
+	// getHistory returns those of all jobs. Only a superseded receipt needs their names.
+	getHistory func() (*receipt.Table, error)
 	// returnedKeys holds the keys that the job has deleted, and that its last listing has again.
 	returnedKeys *sync.Map
 	metadata     store.Metadata
@@ -117,13 +124,13 @@ func StreamResults(job *hopcopyv1.Job, destinationIndexes []int, remotes remote.
 			}
 			defer target.Close()
 			own, ownErr := receipt.OpenJobReceipts(ctx, target, job.GetId())
-			history, historyErr := receipt.OpenHistory(ctx, target)
+			getHistory := sync.OnceValues(func() (*receipt.Table, error) { return receipt.OpenHistory(ctx, target) })
 			current, currentErr := receipt.OpenTable(ctx, target)
-			if err := cmp.Or(ownErr, historyErr, currentErr); err != nil {
+			if err := cmp.Or(ownErr, currentErr); err != nil {
 				return fmt.Errorf("destination %s: %w", url, err)
 			}
 			destinations = append(destinations, destination{
-				job, index, reportedIndex, own, history, current, &sync.Map{}, target, &sync.Map{},
+				job, index, reportedIndex, own, current, getHistory, &sync.Map{}, target, &sync.Map{},
 			})
 		}
 		err = joinReceipts(ctx, job, work, destinations, emit)
@@ -147,7 +154,7 @@ func joinReceipts(
 	var objectCount atomic.Int64
 	err := pipeline.Map(
 		segments,
-		lookupConcurrency,
+		max(min(maxLookupCount, lookupsPerCore*system.CountCores())/max(len(destinations), 1), 2),
 		func(ctx context.Context, segment manifest.Segment) ([][]Result, error) {
 			if len(segment.Entries) == 1 && segment.Entries[0].Role == manifest.RoleRange {
 				return nil, nil
@@ -158,6 +165,10 @@ func joinReceipts(
 				}
 			}
 			objects := make([][]Result, len(segment.Entries))
+			results := make([]Result, len(objects)*len(destinations))
+			for i := range objects {
+				objects[i] = results[i*len(destinations):][:0:len(destinations)]
+			}
 			for _, target := range destinations {
 				if err := target.appendResults(ctx, segment, objects); err != nil {
 					return nil, err

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -28,6 +29,9 @@ func NewKey(key string) Key {
 // EscapeJSON returns an equivalent JSON text without the control and formatting characters that JSON permits
 // in strings, such as U+009B, which starts a terminal escape sequence.
 func EscapeJSON(encoded []byte) []byte {
+	if !slices.ContainsFunc(encoded, func(character byte) bool { return character >= unicode.MaxASCII }) {
+		return encoded
+	}
 	escaped := make([]byte, 0, len(encoded)+1)
 	for _, character := range string(encoded) {
 		if character < unicode.MaxASCII || unicode.IsGraphic(character) {
@@ -44,6 +48,9 @@ func EscapeJSON(encoded []byte) []byte {
 // EscapeCell returns text as the value of a CSV cell. Text with control characters or invalid UTF-8 gets Go's string
 // escapes, and text that a spreadsheet would evaluate gets a leading apostrophe.
 func EscapeCell(text string) string {
+	if isPlainCell(text) {
+		return text
+	}
 	if !utf8.ValidString(text) ||
 		strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsGraphic(character) }) {
 		quoted := strconv.QuoteToGraphic(text)
@@ -53,6 +60,16 @@ func EscapeCell(text string) string {
 		return "'" + text
 	}
 	return text
+}
+
+// isPlainCell reports whether text is printable ASCII whose first character starts no formula.
+func isPlainCell(text string) bool {
+	for index := range len(text) {
+		if text[index] < ' ' || text[index] > '~' {
+			return false
+		}
+	}
+	return text == "" || text[0] >= 'A' || text[0] >= '/' && text[0] <= '9'
 }
 
 // EscapeText replaces characters that a terminal would interpret, other than newline and tab, with Go escapes.

@@ -77,7 +77,13 @@ func findEarlierReceipts(t *testing.T, target store.Metadata, keys ...string) []
 	current, err := receipt.OpenTable(t.Context(), target)
 	require.NoError(t, err)
 	job := &hopcopyv1.Job{SubmitTime: &timestamppb.Timestamp{Seconds: 200, Nanos: 5e8}}
-	d := destination{job: job, history: history, current: current, metadata: target, laterJobs: &sync.Map{}}
+	d := destination{
+		job:        job,
+		getHistory: func() (*receipt.Table, error) { return history, nil },
+		current:    current,
+		metadata:   target,
+		laterJobs:  &sync.Map{},
+	}
 	entries := make([]manifest.Entry, len(keys))
 	for i, key := range keys {
 		entries[i] = manifest.BuildKeyEntry(key, manifest.RoleWhole, decision.Decision{Action: decision.Keep})

@@ -57,10 +57,21 @@ func (l keyLookup) matchFile(ctx context.Context, file *tableFile, start, end in
 		return KeyRange{}, err
 	}
 	keys := KeyRange{strings.Clone(receipts[0].Key), strings.Clone(receipts[len(receipts)-1].Key)}
-	for i := start + sort.SearchStrings(l.keys[start:end], keys.First); i < end && l.keys[i] <= keys.Last; i++ {
-		receipts = skipReceipts(receipts, l.keys[i])
-		if l.results[i].Receipt == nil && receipts[0].Key == l.keys[i] && l.isMatch(i, &receipts[0]) {
-			l.results[i] = locatedReceipt{new(receipts[0].cloneStrings()), file.name}
+	first := start + sort.SearchStrings(l.keys[start:end], keys.First)
+	end = first + sort.SearchStrings(l.keys[first:end], keys.Last+"\x00")
+	// A result keeps its whole file in memory unless it is cloned, which is needless if most of the file is looked up.
+	isDense := 2*(end-first) > len(receipts)
+	for i := first; i < end; i++ {
+		if len(receipts) > 1 && receipts[1].Key == l.keys[i] {
+			receipts = receipts[1:]
+		} else {
+			receipts = skipReceipts(receipts, l.keys[i])
+		}
+		if l.results[i].Receipt != nil || receipts[0].Key != l.keys[i] || !l.isMatch(i, &receipts[0]) {
+			continue
+		}
+		if l.results[i] = (locatedReceipt{&receipts[0], file.name}); !isDense {
+			l.results[i].Receipt = new(receipts[0].cloneStrings())
 		}
 	}
 	return keys, nil

@@ -69,7 +69,7 @@ func (t *Table) SplitRange(ctx context.Context, keys store.KeyRange, count int) 
 	var samples []sample
 	totalCount := countFiles(selected.runs)
 	for _, r := range selected.runs {
-		sampleCount := min(len(r.files), 1+samplesPerPiece*count*len(r.files)/totalCount)
+		sampleCount := min(len(r.files), (samplesPerPiece*count*len(r.files)+totalCount-1)/totalCount)
 		for i := range sampleCount {
 			file := r.files[(2*i+1)*len(r.files)/(2*sampleCount)]
 			samples = append(samples, sample{file, float64(len(r.files)) / float64(sampleCount)})
