@@ -41,7 +41,7 @@ type JobDocument struct {
 	Warnings         []string              `json:"warnings,omitempty"`
 	Events           []eventDocument       `json:"events,omitempty"`
 	Content          *contentDocument      `json:"content_sample,omitempty"`
-	*verificationDocument
+	Verification     *verificationDocument `json:"verification,omitempty"`
 	*selectionDocument
 	*diagnosisDocument
 	// A refused job also has the fields of a refusal.
@@ -112,7 +112,7 @@ func BuildJobDocument(job *hopcopyv1.Job) JobDocument {
 		AdmittedPlan:     buildPlanDocument(job.GetAdmittedPlan()),
 	}
 	if progress := job.GetVerification(); progress != nil {
-		document.verificationDocument = &verificationDocument{progress.GetObjectsChecked(), progress.GetBytesChecked()}
+		document.Verification = &verificationDocument{progress.GetObjectsChecked(), progress.GetBytesChecked()}
 	}
 	document.Content = buildContentDocument(job.GetContentSample())
 	document.diagnosisDocument = buildDiagnosisDocument(job.GetDiagnosis())

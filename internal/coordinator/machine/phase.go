@@ -182,6 +182,7 @@ func (j *job) activate() {
 		if record.Job.State = stateListing; record.IsAdmitted {
 			record.Job.State = stateRunning
 		}
+		j.progress.PreviousPass = nil // Clients read the findings of the pass that the status names.
 		showVerifyProgress(j)
 		j.setPhase(phaseVerify)
 	case j.pass.HasOnlyUnlistedWork():
