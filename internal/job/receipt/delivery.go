@@ -31,8 +31,7 @@ const (
 
 // deliveryFilePattern captures the job ID of a receipt file in a delivery record.
 var deliveryFilePattern = regexp.MustCompile(
-	`^` + deliveryDirectory + `/([^/]+)/(?:\d{10}|(?:` + segmentCopyDirectory + `/)?` + recordfile.IndexPattern +
-		`-[0-9a-f]{32})$`,
+	`^` + deliveryDirectory + `/([^/]+)/(?:` + segmentCopyDirectory + `/)?` + recordfile.IndexPattern + `(?:-[0-9a-f]{32})?$`,
 )
 
 // Origin describes a job in the documents of a destination. Only JobID is known for a job of release c4617ce.

@@ -40,6 +40,15 @@ func formatCopyPrefix(jobID, fileName string) string {
 	return path.Join(formatDeliveryDirectory(jobID), segmentCopyDirectory, path.Base(fileName))
 }
 
+// formatListName returns the checksum list of a receipt file. That of a merged file has a name that a recipient can predict.
+func formatListName(fileName string) string {
+	if directory, name := path.Split(fileName); path.Base(directory) != segmentCopyDirectory {
+		index, _, _ := strings.Cut(name, "-")
+		fileName = directory + index
+	}
+	return fileName + checksumListSuffix
+}
+
 // writeRecordFile writes content, which encodes file.receipts, and their checksum list.
 func writeRecordFile(
 	ctx context.Context, destination store.Metadata, jobID string, file fileContent, content []byte,
@@ -47,7 +56,7 @@ func writeRecordFile(
 	var writes errgroup.Group
 	writes.Go(func() error { return writeContent(ctx, destination, file.name, content) })
 	writes.Go(func() error {
-		return writeContent(ctx, destination, file.name+checksumListSuffix, formatChecksumList(file.receipts, jobID))
+		return writeContent(ctx, destination, formatListName(file.name), formatChecksumList(file.receipts, jobID))
 	})
 	return writes.Wait()
 }
@@ -117,7 +126,7 @@ func (w RecordWriter) WriteSlice(ctx context.Context, plan *wire.BlockPlan, stor
 	err = w.Table.visitBlocks(ctx, plan, slice, func(ctx context.Context, b *block) (int64, error) {
 		writer := blockWriter{RecordWriter: w, block: b, storedNames: storedNames, isCurrent: map[string]bool{}}
 		err := writer.writeFiles(ctx)
-		fileCount += int64(len(writer.isCurrent))
+		fileCount += writer.fileCount
 		return writer.receiptCount, err
 	})
 	if err != nil {
@@ -181,9 +190,15 @@ type blockWriter struct {
 	RecordWriter
 	*block
 	storedNames RecordNames
-	// isCurrent holds the receipt files that the record has for the block.
-	isCurrent    map[string]bool
-	receiptCount int64
+	// isCurrent holds the files that the record has for the block.
+	isCurrent               map[string]bool
+	fileCount, receiptCount int64
+}
+
+func (w *blockWriter) addFile(name string, receiptCount int) {
+	w.isCurrent[name], w.isCurrent[formatListName(name)] = true, true
+	w.fileCount++
+	w.receiptCount += int64(receiptCount)
 }
 
 func (w *blockWriter) writeFiles(ctx context.Context) error {
@@ -210,8 +225,7 @@ func (w *blockWriter) writeFiles(ctx context.Context) error {
 			}
 			candidates = append(candidates, w.listStoredCopies(file)...)
 			if isCopied[file.name] {
-				w.isCurrent[copyNames[index]] = true
-				w.receiptCount += minCopiedReceiptCount
+				w.addFile(copyNames[index], minCopiedReceiptCount)
 			}
 		}
 		// Within one pass, no other run has a key of a copied file. That file then supersedes nothing, and is not decoded.
@@ -223,9 +237,11 @@ func (w *blockWriter) writeFiles(ctx context.Context) error {
 	if err := w.writeMergedFiles(ctx, isCopied); err != nil {
 		return err
 	}
-	return deleteFiles(ctx, w.table.destination, slices.DeleteFunc(candidates, func(name string) bool {
-		return w.isCurrent[strings.TrimSuffix(name, checksumListSuffix)]
-	}))
+	return deleteFiles(
+		ctx,
+		w.table.destination,
+		slices.DeleteFunc(candidates, func(name string) bool { return w.isCurrent[name] }),
+	)
 }
 
 // selectLastPass returns the suffix of runs that one pass wrote.
@@ -257,7 +273,7 @@ func (w *blockWriter) findCopies(ctx context.Context, originals []*tableFile) ([
 			return nil
 		}
 		name := appendChecksum(formatCopyPrefix(w.jobID, originals[i].name), fileChecksum)
-		if slices.Contains(stored, name) && slices.Contains(stored, name+checksumListSuffix) {
+		if slices.Contains(stored, name) && slices.Contains(stored, formatListName(name)) {
 			names[i] = name
 		}
 		return err
@@ -282,8 +298,7 @@ func (w *blockWriter) writeMergedFiles(ctx context.Context, isCopied map[string]
 	}
 	files := w.groupIntoFiles(receipts, formatDeliveryDirectory(w.jobID))
 	return pipeline.Map(files, deliveryWriteConcurrency, writeFile)(ctx, func(file fileContent) error {
-		w.isCurrent[file.name] = true
-		w.receiptCount += int64(len(file.receipts))
+		w.addFile(file.name, len(file.receipts))
 		return nil
 	})
 }
