@@ -23,9 +23,13 @@ import (
 
 var (
 	partnerCount = flag.Int("partners", 24, "partners: number of destinations")
-	subsetCount  = flag.Int("subsets", 40, "partners: number of key ranges with their own destinations; 0 draws them per key")
-	capFactor    = flag.Float64("cap-factor", 1.2, "partners: the cap, as a multiple of the lowest accepted one")
-	hasFaults    = flag.Bool("faults", true, "partners: kill gateways, and cut and slow links")
+	subsetCount  = flag.Int(
+		"subsets",
+		40,
+		"partners: number of key ranges with their own destinations; 0 draws them per key",
+	)
+	capFactor = flag.Float64("cap-factor", 1.2, "partners: the cap, as a multiple of the lowest accepted one")
+	hasFaults = flag.Bool("faults", true, "partners: kill gateways, and cut and slow links")
 )
 
 // measurePartners times a job whose destinations get uneven subsets, against its admitted plan.

@@ -150,6 +150,8 @@ func assumeDataset(request *quote.Request, objectCount int64, size units.Bytes) 
 }
 
 func (o *planOptions) computeReport(request quote.Request) (*render.PlanReport, error) {
+	vmTypes := quote.ChooseVMTypes(request)
+	request.SelectVMTypes(vmTypes)
 	if o.lpPath != "" {
 		model, err := quote.ExportModel(request)
 		if err == nil {
@@ -163,6 +165,7 @@ func (o *planOptions) computeReport(request quote.Request) (*render.PlanReport, 
 	if err != nil {
 		return nil, err
 	}
+	chosen.Plan.VmTypes = vmTypes
 	report := &render.PlanReport{Chosen: chosen, PriceBasis: o.describePriceBasis(request, chosen)}
 	if o.showFrontier {
 		if report.Frontier, err = quote.ComputeFrontier(request); err != nil {

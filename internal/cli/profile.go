@@ -70,15 +70,27 @@ func newProfileValidateCommand(options *globalOptions) *cobra.Command {
 }
 
 func newProfileExportCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:     "export DIRECTORY",
-		Short:   "Write the profile in use to a new directory, with every optional column, for editing",
-		Example: "  hopcopy profile export ./my-profile",
-		Args:    requireArguments(1, 1),
+	var vmQuotas, egressQuotas []string
+	command := &cobra.Command{
+		Use:   "export DIRECTORY",
+		Short: "Write the profile in use to a new directory, with every optional column, for editing",
+		Example: "  hopcopy profile export ./my-profile\n" +
+			"  hopcopy profile export ./raised --max-vms 'aws:*=64' --max-vms aws:us-east-1/c6in.32xlarge=8",
+		Args: requireArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			network, err := options.loadProfile()
 			if err != nil {
 				return err
+			}
+			for _, setting := range vmQuotas {
+				if network, err = network.SetVMQuota(setting); err != nil {
+					return wrapExitCode(exitUsage, fmt.Errorf("--max-vms: %w", err))
+				}
+			}
+			for _, setting := range egressQuotas {
+				if network, err = network.SetEgressQuota(setting); err != nil {
+					return wrapExitCode(exitUsage, fmt.Errorf("--egress-quota: %w", err))
+				}
 			}
 			if err := os.Mkdir(arguments[0], 0o755); err != nil {
 				return wrapExitCode(exitUsage, err)
@@ -89,6 +101,11 @@ func newProfileExportCommand(options *globalOptions) *cobra.Command {
 			return options.printProfileSummary(command, network)
 		},
 	}
+	command.Flags().StringArrayVar(&vmQuotas, "max-vms", nil,
+		"VM quota as `REGION[/TYPE]=COUNT`, where REGION may be a glob (repeatable)")
+	command.Flags().StringArrayVar(&egressQuotas, "egress-quota", nil,
+		"limit on what all VMs of a region send, as `REGION=GBPS` (repeatable)")
+	return command
 }
 
 func (o *outputOptions) printProfileSummary(command *cobra.Command, network *profile.Profile) error {

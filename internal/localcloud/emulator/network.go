@@ -137,6 +137,7 @@ func (n *network) describeLink(sender, receiver *node) profile.Link {
 	src := sender.region.Name
 	dst := receiver.region.Name
 	if link, ok := n.profile.LookupLink(src, dst); ok {
+		link.RatePerVM *= sender.region.GetLinkFactor()
 		return link
 	}
 	link, ok := n.profile.LookupLink(dst, src)

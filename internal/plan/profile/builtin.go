@@ -2,6 +2,7 @@ package profile
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -67,8 +68,17 @@ func (m *providerModel) buildRegion(location site) Region {
 	if m.classSchedules[location.continent] == "" {
 		region.NetworkClass = ""
 	}
+	convertPrice := func(price units.USDPerHour) units.USDPerHour {
+		return units.USDPerHour(roundUp(float64(price)*continentPriceFactors[location.continent], 3))
+	}
 	if !region.IsRelayOnly || location.continent == southAmerica {
-		region.VMPrice = units.USDPerHour(roundUp(float64(region.VMPrice)*continentPriceFactors[location.continent], 3))
+		region.VMPrice = convertPrice(region.VMPrice)
+	}
+	region.OtherVMTypes = slices.Clone(region.OtherVMTypes)
+	for index := range region.OtherVMTypes {
+		other := &region.OtherVMTypes[index]
+		other.Price = convertPrice(other.Price)
+		other.LinkFactor = other.Cores / region.VMCores // A core fills a link no faster than one of the default type.
 	}
 	if !region.IsRelayOnly {
 		region.VMRequestsPerSecond = builtinVMRequestsPerSecond

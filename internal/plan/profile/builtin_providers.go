@@ -17,7 +17,8 @@ const (
 // providerModel holds a provider's list prices and limits. Arrays are indexed by the sender's continent.
 // journal/built-in-prices.md has the source of each figure.
 type providerModel struct {
-	// region is the template of the provider's regions, with the VM price of North America.
+	// region is the template of the provider's regions, with the VM prices of North America.
+	// Its OtherVMTypes have no quota, because an account has to ask for one.
 	region Region
 	// defaultSchedules price internet egress on the default network, and classSchedules on region.NetworkClass.
 	defaultSchedules, classSchedules [continentCount]string
@@ -42,6 +43,11 @@ var providerModels = map[string]providerModel{
 			InstanceType: "c6in.8xlarge", VMPrice: 1.82, VMCores: 32, VMEgress: 10,
 			StoreRead: StoreAccess{RequestsPerSecond: 5500}, StoreWrite: StoreAccess{RequestsPerSecond: 3500},
 			StoreDoublingTime: 20 * time.Minute,
+			OtherVMTypes: []VMType{
+				{Name: "c6in.16xlarge", Cores: 64, Price: 3.63, Egress: 50, Ingress: 50},
+				{Name: "c6in.32xlarge", Cores: 128, Price: 7.26, Egress: 100, Ingress: 100},
+				{Name: "c8gn.48xlarge", Cores: 192, Price: 11.38, Egress: 300, Ingress: 300},
+			},
 		},
 		defaultSchedules:       [...]string{"aws", "aws", "aws-asia", "aws-oceania", "aws-south-america", "aws-africa"},
 		sameContinentPrices:    [...]units.USDPerGB{0.02, 0.02, 0.09, 0.098, 0.138, 0.147},
@@ -52,7 +58,9 @@ var providerModels = map[string]providerModel{
 			// The price includes Tier_1 networking, without which a VM sends at most 7 Gbps to the internet.
 			InstanceType: "n2-standard-32", VMPrice: 2.03, VMCores: 32, VMEgress: 10, NetworkClass: GCPStandardTier,
 			StoreRead: StoreAccess{RequestsPerSecond: 5000}, StoreWrite: StoreAccess{RequestsPerSecond: 1000},
-			StoreDoublingTime: 20 * time.Minute,
+			StoreDoublingTime: 20 * time.Minute, EgressQuota: 75,
+			// A VM receives 1.8 million packets a second from outside, which is 21 Gbps.
+			OtherVMTypes: []VMType{{Name: "n2-standard-80", Cores: 80, Price: 5.08, Egress: 25, Ingress: 21}},
 		},
 		defaultSchedules: [...]string{
 			"gcp-north-america", "gcp-europe", "gcp-asia", "gcp-oceania", "gcp-south-america", "gcp-africa",
@@ -74,6 +82,11 @@ var providerModels = map[string]providerModel{
 			NetworkClass: AzureInternetRouting,
 			StoreRead:    StoreAccess{RequestsPerSecond: 20_000},
 			StoreWrite:   StoreAccess{RequestsPerSecond: 20_000, Bandwidth: 60},
+			OtherVMTypes: []VMType{
+				{Name: "Standard_D64s_v6", Cores: 64, Price: 3.23, Egress: 30, Ingress: 30, TotalEgress: 30},
+				{Name: "Standard_D128s_v6", Cores: 128, Price: 6.46, Egress: 54, Ingress: 54, TotalEgress: 54},
+				{Name: "Standard_D192s_v6", Cores: 192, Price: 9.68, Egress: 82, Ingress: 82, TotalEgress: 82},
+			},
 		},
 		defaultSchedules:       [...]string{"azure", "azure", "azure-asia", "azure-asia", "azure-south", "azure-south"},
 		classSchedules:         [continentCount]string{"azure-internet", "azure-internet", "azure-internet-asia"},

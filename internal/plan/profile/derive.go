@@ -16,6 +16,7 @@ func (p *Profile) Scale(factor float64) *Profile {
 		region.VMEgress *= rateFactor
 		region.VMIngress *= rateFactor
 		region.VMTotalEgress *= rateFactor
+		region.EgressQuota *= rateFactor
 		region.VMRequestsPerSecond *= factor
 		region.VMCores *= factor
 		region.OtherVMTypes = scaleVMTypes(region.OtherVMTypes, factor)
@@ -42,7 +43,7 @@ func (p *Profile) EditRegions(edit func(*Region)) *Profile {
 	return New(regions, p.Links, p.Tariff)
 }
 
-// StripDelays returns a copy without boot times, minimum billing, billing increments, and the limits
+// StripDelays returns a copy without boot times, minimum billing, billing increments, egress quotas, and the limits
 // of stores and of a VM's access to them.
 func (p *Profile) StripDelays() *Profile {
 	return p.EditRegions(func(region *Region) {
@@ -50,6 +51,7 @@ func (p *Profile) StripDelays() *Profile {
 		region.VMMinimumBilling = 0
 		region.VMBillingIncrement = 0
 		region.VMTotalEgress = 0
+		region.EgressQuota = 0
 		region.VMRequestsPerSecond = 0
 		region.VMCores = 0
 		region.StoreDoublingTime = 0

@@ -60,6 +60,8 @@ type Region struct {
 	IsRelayOnly bool
 	// ProviderMaxVMs is the account's quota over all regions of the provider.
 	ProviderMaxVMs int
+	// EgressQuota limits the sum of the link traffic of all VMs of the region.
+	EgressQuota units.Gbps
 	// VMTotalEgress limits the sum of a VM's link traffic and its store writes.
 	VMTotalEgress units.Gbps
 	// VMRequestsPerSecond limits a VM's store requests, and VMCores its CPU-seconds per second.

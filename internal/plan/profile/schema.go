@@ -49,6 +49,7 @@ func (r *regionRow) bindColumns() []column {
 		{"network_class", optional, bindName(&r.NetworkClass)},
 		{"relay_only", optional, bindBoolean(&r.IsRelayOnly)},
 		{"provider_max_vms", optional, bindQuantity(&r.ProviderMaxVMs, 1, maxVMCount)},
+		{"egress_quota_gbps", optional, bindNumber(&r.EgressQuota, minRate, maxRate)},
 		{"vm_total_egress_gbps", optional, bindNumber(&r.VMTotalEgress, minRate, maxRate)},
 		{"vm_requests_per_second", optional, bindNumber(&r.VMRequestsPerSecond, minRate, maxRate)},
 		{"vm_cores", optional, bindNumber(&r.VMCores, minRate, maxRate)},

@@ -14,11 +14,23 @@ const maxVMTypeCount = 8
 // VMType is an alternative to a region's VM type, for a source or a destination. A zero rate selects the region's.
 type VMType struct {
 	Name string
-	// MaxVMs is the quota of this type. The region's limit also applies.
+	// MaxVMs is the quota of this type, without which no plan uses it. The region's limit also applies.
 	MaxVMs                       int
 	Cores                        float64
 	Price                        units.USDPerHour
 	Egress, Ingress, TotalEgress units.Gbps
+	// LinkFactor, unless it is zero, multiplies the rate per VM of the links that leave the region.
+	LinkFactor float64
+}
+
+// GetLinkFactor returns the factor on the rates of the links that leave the region, for the type that it has selected.
+func (r Region) GetLinkFactor() units.Gbps {
+	for _, t := range r.OtherVMTypes {
+		if t.Name == r.InstanceType && t.LinkFactor > 0 {
+			return units.Gbps(t.LinkFactor)
+		}
+	}
+	return 1
 }
 
 // SelectVMType returns the region with the values of one of its OtherVMTypes. Any other name changes nothing.
@@ -36,12 +48,19 @@ func (r Region) SelectVMType(name string) Region {
 	return r
 }
 
-// SelectVMTypes applies SelectVMType to each region that is a key of names.
+// SelectVMTypes applies SelectVMType to each region that is a key of names, and scales its links.
 func (p *Profile) SelectVMTypes(names map[string]string) *Profile {
 	if len(names) == 0 {
 		return p
 	}
-	return p.EditRegions(func(region *Region) { *region = region.SelectVMType(names[region.Name]) })
+	selected := p.EditRegions(func(region *Region) { *region = region.SelectVMType(names[region.Name]) })
+	for index := range selected.Links {
+		if link := &selected.Links[index]; names[link.Src] != "" {
+			src := p.regionIndex[link.Src]
+			link.RatePerVM *= selected.Regions[src].GetLinkFactor() / p.Regions[src].GetLinkFactor()
+		}
+	}
+	return selected
 }
 
 func scaleVMTypes(types []VMType, factor float64) (scaled []VMType) {
@@ -71,6 +90,7 @@ func (r *vmTypeRow) bindColumns() []column {
 		{"vm_egress_gbps", optional, bindNumber(&r.Egress, minRate, maxRate)},
 		{"vm_ingress_gbps", optional, bindNumber(&r.Ingress, minRate, maxRate)},
 		{"vm_total_egress_gbps", optional, bindNumber(&r.TotalEgress, minRate, maxRate)},
+		{"link_rate_factor", optional, bindNumber(&r.LinkFactor, minRate, maxRate)},
 	}
 }
 

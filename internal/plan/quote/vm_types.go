@@ -5,6 +5,10 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/plan/solver"
 )
 
 // ChooseVMTypes returns the endpoint regions that should not use their default VM type, with the type of each.
@@ -17,9 +21,11 @@ func ChooseVMTypes(request Request) (chosen map[string]string) {
 		region, _ := request.Profile.LookupRegion(name)
 		typeNames[name] = []string{""}
 		for _, other := range region.OtherVMTypes {
-			typeNames[name] = append(typeNames[name], other.Name)
+			if other.MaxVMs > 0 {
+				typeNames[name] = append(typeNames[name], other.Name)
+			}
 		}
-		sizeCount = max(sizeCount, len(region.OtherVMTypes))
+		sizeCount = max(sizeCount, len(typeNames[name])-1)
 	}
 	if sizeCount == 0 {
 		return nil
@@ -27,6 +33,7 @@ func ChooseVMTypes(request Request) (chosen map[string]string) {
 	optimistic := request
 	optimistic.Spec = proto.CloneOf(request.Spec)
 	optimistic.Spec.AssumeCompression = true
+	optimistic.Spec.DryRun = false // A trial needs no notes.
 	isAccepted := func(next trial) bool {
 		next.Spec = request.Spec
 		return !next.hasUncertainSaving() || runTrial(next.Request, next.Transcoding.Share).quote != nil
@@ -39,6 +46,9 @@ func ChooseVMTypes(request Request) (chosen map[string]string) {
 		}
 		changed := optimistic
 		changed.SelectVMTypes(types)
+		if best.quote != nil {
+			changed.InitialRoutes = best.quote.Routes
+		}
 		if next := findBestShare(changed); (next.isBetterThan(best) || next.isFasterThan(best)) && isAccepted(next) {
 			best = next
 			chosen = types
@@ -52,7 +62,12 @@ func ChooseVMTypes(request Request) (chosen map[string]string) {
 		}
 		tryTypes(candidate)
 	}
-	for _, name := range slices.Sorted(maps.Keys(typeNames)) {
+	names := slices.Sorted(maps.Keys(typeNames))
+	if len(request.Spec.GetDestinations()) > solver.MaxExactDestinations {
+		// A trial for each destination would take too long, and the source's type matters most.
+		names = []string{request.Spec.GetSource().GetRegion()}
+	}
+	for _, name := range names {
 		for _, typeName := range typeNames[name] {
 			candidate := map[string]string{}
 			maps.Copy(candidate, chosen)
@@ -72,6 +87,11 @@ func (t trial) isFasterThan(other trial) bool {
 // SelectVMTypes changes the VM type of the regions that types names. Their live VMs must be replaced.
 func (r *Request) SelectVMTypes(types map[string]string) {
 	r.Profile = r.Profile.SelectVMTypes(types)
+	r.LinkRates = maps.Clone(r.LinkRates)
+	maps.DeleteFunc(r.LinkRates, func(key profile.LinkKey, rate units.Gbps) bool {
+		region, _ := r.Profile.LookupRegion(key.Src)
+		return types[key.Src] != "" && region.GetLinkFactor() != 1 && rate > 0 // It was estimated for the default type.
+	})
 	r.LiveVMs = omitRegions(r.LiveVMs, types)
 	r.VMEgress = omitRegions(r.VMEgress, types)
 	r.VMIngress = omitRegions(r.VMIngress, types)

@@ -30,6 +30,8 @@ func (m *model) describeBottleneck(c *candidate) string {
 		sender := &m.regions[src]
 		receiver := &m.regions[dst]
 		switch rate := c.rate / saturationThreshold; {
+		case rate*load.egress[src] >= sender.egressQuota:
+			return "egress quota of " + sender.Name
 		case rate*max(sender.countSendingVMs(load.egress[src]), sender.vmsPerRate) >= float64(sender.vmLimit):
 			return fmt.Sprintf("egress of %s at its limit of %d VMs", sender.Name, sender.vmLimit)
 		case rate*load.ingress[dst] >= receiver.ingress*float64(receiver.vmLimit):

@@ -130,8 +130,15 @@ func (e *exporter) addRegion(index int) {
 		totalEgress = e.file.AddConstraint(lpfile.FormatName("sent_and_written", index), lpfile.AtMost, 0).
 			AddTerm(region.writeLoad, rateVariable).AddTerm(-float64(region.VMTotalEgress), vms)
 	}
+	quota := &lpfile.Expression{}
+	if !math.IsInf(region.egressQuota, 1) {
+		// The rate's term keeps the row from being empty.
+		quota = e.file.AddConstraint(lpfile.FormatName("egress_quota", index), lpfile.AtMost, float64(region.EgressQuota)).
+			AddTerm(0, rateVariable)
+	}
 	for other := range e.regions {
 		if e.hasLink(index, other) {
+			quota.AddTerm(1, lpfile.FormatName("load", index, other))
 			egress.AddTerm(1, lpfile.FormatName("load", index, other))
 			totalEgress.AddTerm(1, lpfile.FormatName("load", index, other))
 		}

@@ -54,6 +54,7 @@ const (
 	commodityRow
 	egressRow
 	totalEgressRow
+	egressQuotaRow
 	ingressRow
 	linkRateRow
 	linkCapacityRow
@@ -279,6 +280,10 @@ func (m *master) addTree(t *tree) {
 		addVMLoad(ingressRow, e.dst, e.dst, e.load/m.model.regions[e.dst].ingress)
 		if totalEgress := m.model.regions[e.src].totalEgress; totalEgress > 0 {
 			addVMLoad(totalEgressRow, e.src, e.src, e.load/totalEgress)
+		}
+		if quota := m.model.regions[e.src].egressQuota; !math.IsInf(quota, 1) {
+			m.ensureRow(egressQuotaRow, e.src, 1)
+			m.terms = append(m.terms, m.makeTerm(egressQuotaRow, e.src, e.load/quota))
 		}
 		if link.ratePerVM < egress {
 			addVMLoad(linkRateRow, index, e.src, e.load/link.ratePerVM)

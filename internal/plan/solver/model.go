@@ -57,7 +57,9 @@ type modelRegion struct {
 	// vmsPerRate is what the region's stores, and a copy inside the source region, need whatever the routes.
 	vmsPerRate      float64
 	egress, ingress float64
-	costs           [vmClassCount]vmCost
+	// egressQuota limits the egress of all VMs together. It is infinite if the VMs cannot reach the region's quota.
+	egressQuota float64
+	costs       [vmClassCount]vmCost
 }
 
 type modelLink struct {
@@ -87,8 +89,11 @@ func newModel(problem *Problem) (*model, error) {
 			m.regions = append(m.regions, modelRegion{
 				Region: region, minCount: problem.getMinVMCount(region), vmLimit: limit,
 				liveCount: problem.LiveVMs[region.Name], destinationMask: problem.getRegionMask(region.Name),
-				egress: float64(region.VMEgress), ingress: float64(region.VMIngress),
+				egress: float64(region.VMEgress), ingress: float64(region.VMIngress), egressQuota: math.Inf(1),
 			})
+			if region.EgressQuota > 0 && region.EgressQuota < region.VMEgress*units.Gbps(limit) {
+				m.regions[len(m.regions)-1].egressQuota = float64(region.EgressQuota)
+			}
 		}
 	}
 	for _, name := range problem.ListEndpoints() {
@@ -215,7 +220,7 @@ func (m *model) findWidestPaths(getWidth func(src, dst int) float64) []float64 {
 // getSingleVMRate returns the rate of a link with one VM at each end.
 func (m *model) getSingleVMRate(src, dst int) float64 {
 	link := &m.links[m.getLinkIndex(src, dst)]
-	return min(link.ratePerVM, link.capacity, m.regions[src].egress, m.regions[dst].ingress)
+	return min(link.ratePerVM, link.capacity, m.regions[src].egress, m.regions[src].egressQuota, m.regions[dst].ingress)
 }
 
 func (m *model) scaleRates() error {
@@ -234,6 +239,7 @@ func (m *model) scaleRates() error {
 	for index := range m.regions {
 		m.regions[index].egress /= unit
 		m.regions[index].ingress /= unit
+		m.regions[index].egressQuota /= unit
 	}
 	slowestRate := 1.0
 	for index := range m.links {

@@ -24,6 +24,7 @@ func (m *master) computeLinkPrices(regions []int, prices []float64) {
 	egressPrices := make([]float64, len(m.model.regions))
 	for _, src := range regions {
 		egressPrices[src] = (m.getCapacityPrice(egressRow, src) + m.getUnusedVMPrice(src)) / m.model.regions[src].egress
+		egressPrices[src] += m.getCapacityPrice(egressQuotaRow, src) / m.model.regions[src].egressQuota
 		if totalEgress := m.model.regions[src].totalEgress; totalEgress > 0 {
 			egressPrices[src] += m.getCapacityPrice(totalEgressRow, src) / totalEgress
 		}

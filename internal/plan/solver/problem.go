@@ -241,6 +241,7 @@ func (p *Problem) getMinVMCount(region profile.Region) int {
 func (p *Problem) applyVMRates(region profile.Region) profile.Region {
 	region.VMEgress = cmp.Or(p.VMEgress[region.Name], p.removeHeaders(region.VMEgress))
 	region.VMIngress = cmp.Or(p.VMIngress[region.Name], p.removeHeaders(region.VMIngress))
+	region.EgressQuota = p.removeHeaders(region.EgressQuota)
 	if region.VMTotalEgress > 0 {
 		region.VMTotalEgress = p.removeHeaders(region.VMTotalEgress)
 		region.VMEgress = min(region.VMEgress, region.VMTotalEgress)

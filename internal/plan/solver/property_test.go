@@ -154,6 +154,20 @@ func TestSolverAgreesWithCBCOnExportedModel(t *testing.T) {
 	})
 }
 
+func TestSolverAgreesWithCBCUnderEgressQuotas(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		unlimited, _ := drawFeasibleSolver(t, random, false)
+		problem := *unlimited.problem
+		problem.Profile = problem.Profile.EditRegions(func(region *profile.Region) {
+			region.EgressQuota = drawValue[units.Gbps](random, 0, 1.5, 6)
+		})
+		solver := newTestSolver(t, &problem)
+		cheapest, err := solver.FindCheapest(0)
+		require.NoError(t, err)
+		checkAgainstCBC(t, random, solver, cheapest)
+	})
+}
+
 func checkAgainstCBC(t *testing.T, random *rand.Rand, solver *Solver, cheapest *Plan) {
 	if !cbc.IsInstalled() {
 		t.Skip("cbc is not installed")

@@ -63,6 +63,7 @@ func (m *model) roundUp(solution *relaxation) *candidate {
 	for index, demand := range m.computeVMsPerRate(load) {
 		region := &m.regions[index]
 		result.vms[index] = float64(region.minCount)
+		result.rate = min(result.rate, region.egressQuota/load.egress[index])
 		if demand > 0 {
 			count := max(1, result.vms[index], math.Ceil(demand*solutionRate-integralityTolerance))
 			result.vms[index] = min(count, float64(region.vmLimit))

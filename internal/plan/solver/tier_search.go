@@ -18,7 +18,10 @@ const (
 // getMaxPoolLoad returns the highest load that the VMs of a pool's region can send at minRate or faster.
 func (m *model) getMaxPoolLoad(pool int, minRate float64) float64 {
 	region := &m.regions[m.poolRegions[pool]]
-	return min(m.pools[pool][len(m.pools[pool])-1].end, region.egress*float64(region.vmLimit)/minRate)
+	return min(
+		m.pools[pool][len(m.pools[pool])-1].end,
+		min(region.egress*float64(region.vmLimit), region.egressQuota)/minRate,
+	)
 }
 
 // listPoolSecants returns lines that underestimate the cost of each pool at minRate or faster.

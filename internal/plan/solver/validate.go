@@ -137,6 +137,8 @@ func (v *capacityValidator) validate(plan *Plan, linkRates map[profile.LinkKey]u
 		switch {
 		case exceeds(egress[name], region.VMEgress*vms), exceeds(ingress[name], region.VMIngress*vms):
 			return fmt.Errorf("%d VMs in %s cannot send %v and receive %v", count, name, egress[name], ingress[name])
+		case region.EgressQuota > 0 && exceeds(egress[name], region.EgressQuota):
+			return fmt.Errorf("%v exceeds the egress quota of %s", egress[name], name)
 		case region.VMTotalEgress > 0 && exceeds(egress[name]+writeRate, region.VMTotalEgress*vms):
 			return fmt.Errorf("%d VMs in %s cannot send %v and write %v", count, name, egress[name], writeRate)
 		case load.busiest.seconds > seconds*float64(count)*(1+validationTolerance):
