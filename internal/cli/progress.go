@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -134,11 +136,26 @@ func (d *lineDisplay) showJob(job *hopcopyv1.Job) {
 		(job.GetState() != d.lastJob.GetState() || time.Since(d.lastPrintTime) >= progressLineInterval) {
 		d.lastPrintTime = time.Now()
 		fmt.Fprintln(d, job.GetId(), describeTotals(job))
-		for _, destination := range job.GetDestinations() {
-			fmt.Fprintf(d, "%s %s: %s\n", job.GetId(), destination.GetRegion(), render.DescribeProgress(destination))
-		}
+		d.showDestinations(job)
 	}
 	d.lastJob = job
+}
+
+// showDestinations prints each destination, or of many only those that lack the most bytes.
+func (d *lineDisplay) showDestinations(job *hopcopyv1.Job) {
+	const maxDestinationCount, laggingCount = 8, 3
+	shown := job.GetDestinations()
+	if len(shown) > maxDestinationCount {
+		shown = slices.SortedStableFunc(slices.Values(shown), func(a, b *hopcopyv1.DestinationProgress) int {
+			return cmp.Compare(b.GetBytesNeeded()-b.GetBytesDelivered(), a.GetBytesNeeded()-a.GetBytesDelivered())
+		})[:laggingCount]
+	}
+	for _, destination := range shown {
+		fmt.Fprintf(d, "%s %s: %s\n", job.GetId(), destination.GetRegion(), render.DescribeProgress(destination))
+	}
+	if omittedCount := len(job.GetDestinations()) - len(shown); omittedCount > 0 {
+		fmt.Fprintf(d, "%s: the other %d destinations lack no more than these\n", job.GetId(), omittedCount)
+	}
 }
 
 func (d *lineDisplay) close() {}

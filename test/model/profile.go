@@ -5,6 +5,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/test/model/history"
 )
 
 const (
@@ -14,8 +15,14 @@ const (
 )
 
 // regionsByBucket gives B and C one region, so that one gateway has several roles.
-var regionsByBucket = map[string]string{
-	"A": "aws:east", "B": "aws:west", "C": "aws:west", "G": "gcp:north", "H": "gcp:south",
+var regionsByBucket = assignRegions()
+
+func assignRegions() map[string]string {
+	regions := map[string]string{"A": "aws:east", "B": "aws:west", "C": "aws:west", "G": "gcp:north", "H": "gcp:south"}
+	for index, name := range history.PartnerBuckets {
+		regions[name] = regions[[]string{"G", "H"}[index%2]]
+	}
+	return regions
 }
 
 // networkProfile reaches the region of H only through a relay.

@@ -1,8 +1,10 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -80,15 +82,34 @@ func BuildBillDocument(job *hopcopyv1.Job) BillDocument {
 	return document
 }
 
+// printLinkCharges prints each link, or of many the most expensive ones and the sum of the others.
+func printLinkCharges(output io.Writer, charges []*hopcopyv1.LinkCharge) {
+	const maxLinkCount = 50
+	if len(charges) > maxLinkCount {
+		charges = slices.SortedStableFunc(slices.Values(charges), func(a, b *hopcopyv1.LinkCharge) int {
+			return cmp.Compare(b.GetNanodollars(), a.GetNanodollars())
+		})
+	}
+	var otherBytes units.Bytes
+	var otherCost units.Money
+	for index, charge := range charges {
+		size, cost := units.Bytes(charge.GetBytes()), units.Money(charge.GetNanodollars())
+		if index < maxLinkCount {
+			fmt.Fprintf(output, "Link %s -> %s\t%v\t%v\n", charge.GetLink().GetSrc(), charge.GetLink().GetDst(), size, cost)
+		} else {
+			otherBytes, otherCost = otherBytes+size, otherCost+cost
+		}
+	}
+	if otherCount := len(charges) - maxLinkCount; otherCount > 0 {
+		fmt.Fprintf(output, "Other links (%d; see --json)\t%v\t%v\n", otherCount, otherBytes, otherCost)
+	}
+}
+
 // PrintBill prints the itemized bill of job.
 func PrintBill(output io.Writer, job *hopcopyv1.Job) {
 	bill := job.GetBill()
 	fmt.Fprintln(output, "ITEM\tQUANTITY\tCOST")
-	for _, charge := range bill.GetLinks() {
-		link := charge.GetLink()
-		fmt.Fprintf(output, "Link %s -> %s\t%v\t%v\n",
-			link.GetSrc(), link.GetDst(), units.Bytes(charge.GetBytes()), units.Money(charge.GetNanodollars()))
-	}
+	printLinkCharges(output, bill.GetLinks())
 	for _, charge := range bill.GetVms() {
 		if strings.HasPrefix(charge.GetRegion(), "coordinator-") {
 			fmt.Fprintf(output, "Rented %s\tprepaid\t%v\n", charge.GetRegion(), units.Money(charge.GetNanodollars()))

@@ -3,7 +3,6 @@ package render
 import (
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -263,7 +262,7 @@ func PrintJobTable(output io.Writer, jobs []*hopcopyv1.Job) {
 		}
 		fmt.Fprintf(output, "%s\t%s\t%v\t%v\t%v\t%s\t%s\t%s\t%s\n", job.GetId(), state, units.Bytes(job.GetBytesTotal()),
 			units.Money(job.GetSpentNanodollars()), units.Money(job.GetMaxCostNanodollars()),
-			FormatLocation(spec.GetSource()), strings.Join(destinations, " "),
+			FormatLocation(spec.GetSource()), abbreviateList(destinations, " "),
 			formatLocalTime(job.GetSubmitTime().AsTime()), FormatLabels(spec.GetLabels()))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -100,15 +101,51 @@ func buildQuoteDocument(q *quote.Quote) *QuoteDocument {
 
 // PrintRoutes prints the routes and the VM counts of plan.
 func PrintRoutes(output io.Writer, plan *hopcopyv1.Plan) {
-	fmt.Fprintln(output, "Routes")
+	const maxBranchCount = 60
+	var branchCount int
 	for _, route := range plan.GetRoutes() {
-		fmt.Fprintf(output, "  %v\t%s\n", units.Gbps(route.GetGbps()), strings.Join(listBranches(route), "\n\t"))
+		branchCount += len(listBranches(route))
+	}
+	isAbbreviated := branchCount > maxBranchCount
+	if isAbbreviated {
+		fmt.Fprintln(output, "Routes, of which --json has all links")
+	} else {
+		fmt.Fprintln(output, "Routes")
+	}
+	for _, route := range plan.GetRoutes() {
+		description := strings.Join(listBranches(route), "\n\t")
+		if isAbbreviated && len(route.GetLinks()) > 1 {
+			description = summarizeRoute(route)
+		}
+		fmt.Fprintf(output, "  %v\t%s\n", units.Gbps(route.GetGbps()), description)
 	}
 	fmt.Fprintln(output, "\nVMs")
 	for _, region := range slices.Sorted(maps.Keys(plan.GetVms())) {
 		vms := fmt.Sprint(plan.GetVms()[region], " ", plan.GetVmTypes()[region])
 		fmt.Fprintf(output, "  %s\t%s\n", region, strings.TrimSpace(vms))
 	}
+}
+
+// summarizeRoute names the links that leave the source, and counts the others.
+func summarizeRoute(route *hopcopyv1.Route) string {
+	source := route.GetLinks()[0].GetSrc()
+	var firstHops []string
+	for _, link := range route.GetLinks() {
+		if link.GetSrc() == source {
+			firstHops = append(firstHops, link.GetDst())
+		}
+	}
+	return fmt.Sprintf("%s -> %s (links: %d, destinations: %d)", source, abbreviateList(firstHops, ", "),
+		len(route.GetLinks()), bits.OnesCount32(route.GetDestinationMask()))
+}
+
+// abbreviateList joins up to three items, or else two and the number of the others.
+func abbreviateList(items []string, separator string) string {
+	const maxItemCount = 3
+	if len(items) <= maxItemCount {
+		return strings.Join(items, separator)
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(items[:maxItemCount-1], separator), len(items)-maxItemCount+1)
 }
 
 // listBranches returns a route's tree as paths, each of which starts in a region that an earlier path reached.

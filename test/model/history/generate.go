@@ -102,6 +102,7 @@ type generator struct {
 	// buckets starts with the usual source, which its destinations follow.
 	buckets          []string
 	destinationCount int
+	partners         []partner
 	keys             []string
 	// flags holds the usual draw of each of flagChoices. A job draws one again with redrawProbability.
 	flags             []string
@@ -129,6 +130,9 @@ func Generate(seed uint64) string {
 	g.applyTheme(drawElement(g, themes...))
 	for _, choice := range g.flagChoices {
 		g.flags = append(g.flags, g.drawFlag(choice))
+	}
+	if seed%partnerSeedInterval == partnerSeedInterval-1 {
+		g.drawPartners()
 	}
 	g.addLine("latency", fmt.Sprint(g.IntN(1000)))
 	if keyCount := []int{0, 1, 0, 1, 0, 2}[seed%6]; keyCount > 0 {
@@ -310,7 +314,8 @@ func (g *generator) addStep() {
 
 func (g *generator) addCopy() {
 	roots := g.drawRoots()
-	words := append([]string{"cp"}, roots...)
+	partnerRoots, partnerRules := g.listPartners(roots[0])
+	words := slices.Concat([]string{"cp", roots[0]}, partnerRoots, roots[1:], partnerRules)
 	for index, flag := range g.flags {
 		if g.drawBool(g.redrawProbability) {
 			flag = g.drawFlag(g.flagChoices[index])

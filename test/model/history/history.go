@@ -201,7 +201,7 @@ func parseStep(words []string) (step Step, err error) {
 }
 
 func parsePath(text string) (Path, error) {
-	if !strings.Contains(text, "/") || !slices.Contains(Buckets, Path(text).GetBucket()) {
+	if !strings.Contains(text, "/") || !slices.Contains(slices.Concat(Buckets, PartnerBuckets), Path(text).GetBucket()) {
 		return "", fmt.Errorf("the path is %q, expected BUCKET/KEY with a bucket of %v", text, Buckets)
 	}
 	return Path(text), nil
