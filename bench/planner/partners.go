@@ -93,10 +93,12 @@ func (c partnerCase) measure(workFactor float64) (result partnerResult, err erro
 	if err != nil {
 		return result, err
 	}
-	longer.WorkLimit = int64(workFactor * solver.HeuristicWorkLimit)
-	reference, err := quote.Compute(longer)
-	if err != nil {
-		return result, err
+	reference := planned
+	if workFactor > 1 {
+		longer.WorkLimit = int64(workFactor * solver.HeuristicWorkLimit)
+		if reference, err = quote.Compute(longer); err != nil {
+			return result, err
+		}
 	}
 	computeLoss := func(q, reference *quote.Quote) float64 {
 		if c.margin > 0 {

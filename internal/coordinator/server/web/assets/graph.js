@@ -5,7 +5,7 @@ import { computeLayout } from "./layout.js";
 
 const ROW_GAP = 14, NODE_HEIGHT = 54, CHARACTER_WIDTH = 7.6, MIN_NODE_WIDTH = 120;
 const LABEL_WIDTH = 88, LABEL_HEIGHT = 34, MIN_COLUMN_GAP = 36, PREFERRED_WIDTH = 1080;
-const MAX_STROKE_WIDTH = 8, ARROW_LENGTH = 9, MIN_SCALE = 0.92;
+const MAX_STROKE_WIDTH = 8, ARROW_LENGTH = 9, MIN_SCALE = 0.92, MAX_LINK_COUNT = 40;
 
 // Sets x, y and width on each vertex, and returns the size of the drawing.
 function assignCoordinates(columns) {
@@ -80,9 +80,15 @@ function drawRegion(vertex, spec, nodes) {
     createShape("text", { y: 15 }, vmCount === 1 ? "1 VM" : `${vmCount} VMs`));
 }
 
+// Of more than MAX_LINK_COUNT links, keeps the degraded ones and the first into each region. The table lists all.
+function selectLinks(links) {
+  if (links.length <= MAX_LINK_COUNT) return links;
+  return links.filter((link) => getLinkTone(link) === "degraded" || link === links.find((other) => other.link.dst === link.link.dst));
+}
+
 export function drawRouteGraph({ job, activity, nodes }) {
-  const links = (activity.links ?? []).filter(({ link }) => link.src !== link.dst)
-    .sort((a, b) => parseNumber(b.plannedGbps) - parseNumber(a.plannedGbps));
+  const links = selectLinks((activity.links ?? []).filter(({ link }) => link.src !== link.dst)
+    .sort((a, b) => parseNumber(b.plannedGbps) - parseNumber(a.plannedGbps)));
   if (links.length === 0) return createCaption("No route between regions is in use.");
   const regions = [...new Set(links.flatMap(({ link }) => [link.src, link.dst]))].sort();
   const { columns, vertices, paths } = computeLayout(regions, links.map(({ link }) => link));

@@ -9,6 +9,8 @@ import {
 } from "./format.js";
 import { drawRouteGraph } from "./graph.js";
 
+const MAX_LISTED_DESTINATIONS = 4;
+
 // Events of other kinds are warnings. Warnings and failures are marked on the charts.
 const EVENT_TONES = {
   submitted: "planned", planned: "running", resumed: "running", done: "done",
@@ -51,7 +53,9 @@ function renderJobList(jobs, selectedId, omittedCount) {
       createTitleRow(job.id, createStateBadge(job)),
       createCaption(describeSubmission(job)),
       createCaption(escapeText(job.spec.source.url)),
-      ...job.spec.destinations.map((destination) => createCaption(`→\u00a0${formatLocation(destination)}`)),
+      ...(job.spec.destinations.length > MAX_LISTED_DESTINATIONS
+        ? [`${job.spec.destinations.length} destinations`] : job.spec.destinations.map(formatLocation))
+        .map((text) => createCaption(`→\u00a0${text}`)),
       createProgressBar(job, progress),
       createCaption(totals.join(" · ")));
   }));
