@@ -109,14 +109,21 @@ func newMaskSource(random *rand.Rand) func(fraction float64) uint32 {
 
 // injectPartnerFaults kills a source gateway and three others, and cuts and slows a link of the plan for 5 s each.
 func injectPartnerFaults(ctx context.Context, run *testbed.Run, random *rand.Rand) error {
+	isKilled := map[string]bool{}
 	killGateway := func(isSource bool) error {
 		nodes, err := run.CLI.FindNodes(ctx, func(node harness.Node) bool {
-			return node.Role == "gateway" && (node.Region == run.Job.Regions[0]) == isSource
+			return node.Role == "gateway" && (node.Region == run.Job.Regions[0]) == isSource && !isKilled[node.ID]
 		})
 		if err != nil {
 			return err
 		}
-		return testbed.KillNodes(nodes[random.IntN(len(nodes))])
+		for _, index := range random.Perm(len(nodes)) {
+			isKilled[nodes[index].ID] = true
+			if err = testbed.KillNodes(nodes[index]); !errors.Is(err, syscall.ESRCH) {
+				break // A gateway may have been released since the listing.
+			}
+		}
+		return err
 	}
 	impairLink := func(flag string) error {
 		routes := run.Status.AdmittedPlan.Routes

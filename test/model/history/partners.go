@@ -37,8 +37,9 @@ func (g *generator) drawPartners() {
 
 // listPartners returns the partners' roots and their flags, for a job from sourceRoot.
 func (g *generator) listPartners(sourceRoot string) (roots, flags []string) {
+	_, directory, _ := strings.Cut(sourceRoot, "/")
 	for _, p := range g.partners {
-		root := p.bucket + sourceRoot[strings.Index(sourceRoot, "/"):]
+		root := p.bucket + "/" + directory
 		roots = append(roots, root)
 		if p.rule != "" {
 			flags = append(flags, "--rule="+root+":"+p.rule)
