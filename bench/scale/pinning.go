@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -59,6 +60,9 @@ func (b *benchmark) pinGateways(ctx context.Context, cores []int) {
 			}
 			if slot >= 0 {
 				slots[slot] = node.ID
+				if strings.HasSuffix(node.Region, "source") { // One gateway in each region then share no core.
+					slot = len(slots) - 1 - slot
+				}
 				pinThreads(node.PID, cores[slot**gatewayCoreCount:][:*gatewayCoreCount])
 			}
 		}

@@ -66,7 +66,8 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 	if err := cmp.Or(steps.Wait(), err); err != nil {
 		return err
 	}
-	f.state.Record = table.NewRecordWriter(f.config.JobID).PlanBlocks(f.scan.GetSliceKeyCount())
+	f.state.Record = table.NewRecordWriter(f.config.JobID).PlanBlocks(f.scan.GetSliceKeyCount(),
+		f.state.FileReceiptCount/max(f.state.PassFileCount, 1))
 	if f.state.Compaction, err = table.PlanCompaction(ctx, f.config.JobID, f.scan.GetSliceKeyCount()); err != nil {
 		f.warnOfCompactionFailure(err)
 	}

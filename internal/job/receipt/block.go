@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -14,8 +15,10 @@ import (
 )
 
 const (
-	// maxBlockFileCount makes the files that two blocks read a small part of each.
-	maxBlockFileCount = 64
+	// maxBlockReceiptCount makes the search for the bounds of a block a small part of its time.
+	maxBlockReceiptCount = 1 << 19
+	// minReceiptsPerFile take as long as the read of a file.
+	minReceiptsPerFile = 512
 	// maxOutputsPerInput allows for an input file with more text than recordfile.TargetTextBytes.
 	maxOutputsPerInput = 32
 )
@@ -32,13 +35,14 @@ type block struct {
 	firstIndex, endIndex uint64
 }
 
-// planBlocks returns a plan for the runs of t whose blocks fit in slices of sliceKeyCount keys, unless that is zero.
-func (t *Table) planBlocks(sliceKeyCount int64) *wire.BlockPlan {
-	plan := &wire.BlockPlan{InputFileCount: int64(countFiles(t.runs)), BlockFileCount: maxBlockFileCount}
-	if sliceKeyCount > 0 {
-		plan.BlockFileCount = min(1+sliceKeyCount/recordfile.MaxRecords, maxBlockFileCount)
+// planBlocks returns a plan for the runs of t, whose files have about receiptsPerFile receipts. Its blocks fit in slices of
+// sliceKeyCount keys, unless that is zero.
+func (t *Table) planBlocks(sliceKeyCount, receiptsPerFile int64) *wire.BlockPlan {
+	receiptsPerFile = min(max(receiptsPerFile, minReceiptsPerFile), recordfile.MaxRecords)
+	return &wire.BlockPlan{
+		InputFileCount: int64(countFiles(t.runs)),
+		BlockFileCount: 1 + min(cmp.Or(sliceKeyCount, maxBlockReceiptCount), maxBlockReceiptCount)/receiptsPerFile,
 	}
-	return plan
 }
 
 // A blockBound is a position in the keys of a table.

@@ -85,7 +85,7 @@ func TestSlicesOfARecordHoldEachKeyOnceWhateverTheirBounds(t *testing.T) {
 			table, err := OpenTable(ctx, destination)
 			require.NoError(t, err)
 			writer := table.NewRecordWriter(recordJobID)
-			plan := writer.PlanBlocks(0)
+			plan := writer.PlanBlocks(0, 0)
 			runBlockStep(t, writer.Table, plan, func(slice *scan.Slice) (int64, error) {
 				storedNames, err := ListRecord(ctx, destination, recordJobID)
 				require.NoError(t, err)
@@ -110,7 +110,7 @@ func TestSlicesOfACompactionHoldEachKeyOnceWhateverTheirBounds(t *testing.T) {
 		table, err := OpenTable(ctx, destination)
 		require.NoError(t, err)
 		plan := &wire.CompactionPlan{
-			Blocks: table.planBlocks(0), FirstDirectory: table.runs[0].directory, LastDirectory: table.runs[2].directory,
+			Blocks: table.planBlocks(0, 0), FirstDirectory: table.runs[0].directory, LastDirectory: table.runs[2].directory,
 			OutputDirectory: formatRunDirectory(3, 1, mergedLabel+".A"),
 		}
 		runBlockStep(t, table, plan.Blocks,

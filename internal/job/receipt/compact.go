@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/job/scan"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -68,7 +69,7 @@ func (t *Table) PlanCompaction(ctx context.Context, jobID string, sliceKeyCount 
 		FirstDirectory: t.runs[start].directory, LastDirectory: t.runs[end-1].directory,
 		OutputDirectory: formatRunDirectory(startUnixNanos, generation+1, mergedLabel+"."+oldestStart+"."+rand.Text()),
 	}
-	plan.Blocks = t.SelectInputs(plan).planBlocks(sliceKeyCount)
+	plan.Blocks = t.SelectInputs(plan).planBlocks(sliceKeyCount, recordfile.MaxRecords)
 	if expiry := time.Now().Add(-tombstoneLifetime).UnixNano(); start == 0 && startUnixNanos <= expiry {
 		plan.ExpiryUnixNanos = expiry
 	}

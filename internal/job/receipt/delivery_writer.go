@@ -68,7 +68,7 @@ func (t *Table) WriteDelivery(ctx context.Context, delivery *Delivery) error {
 		return err
 	}
 	writer := t.NewRecordWriter(delivery.JobID)
-	plan := writer.PlanBlocks(0)
+	plan := writer.PlanBlocks(0, recordfile.MaxRecords)
 	if plan.OutputFileCount, err = writer.WriteSlice(ctx, plan, storedNames, scan.NewWholeSlice()); err != nil {
 		return err
 	}
@@ -99,9 +99,9 @@ func (t *Table) NewRecordWriter(jobID string) RecordWriter {
 	return RecordWriter{t.selectJob(jobID), jobID}
 }
 
-// PlanBlocks returns the plan for all slices of the record.
-func (w RecordWriter) PlanBlocks(sliceKeyCount int64) *wire.BlockPlan {
-	return w.Table.planBlocks(sliceKeyCount)
+// PlanBlocks returns the plan for all slices of the record. receiptsPerFile is an estimate for the job's files.
+func (w RecordWriter) PlanBlocks(sliceKeyCount, receiptsPerFile int64) *wire.BlockPlan {
+	return w.Table.planBlocks(sliceKeyCount, receiptsPerFile)
 }
 
 // RecordNames holds, in order, the receipt files and checksum lists of a delivery record.
