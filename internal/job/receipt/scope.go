@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 
@@ -15,6 +16,16 @@ type Scope struct {
 	SkipsContent bool `json:"sizes_only,omitempty"`
 }
 
+// computeKeysPerByte returns Table.keysPerByte for the verification of objects.
+func (s Scope) computeKeysPerByte() float64 {
+	// bytesPerKey take as long to read as a listing takes for one key.
+	const bytesPerKey = 2048
+	if s.SkipsContent {
+		return 0
+	}
+	return cmp.Or(s.SampleFraction, 1) / bytesPerKey
+}
+
 func (s Scope) drawSelection() bool {
 	return s.SampleFraction == 0 || rand.Float64() < s.SampleFraction
 }
@@ -25,7 +36,7 @@ func visitLiveReceipts(ctx context.Context, table *Table, slice *scan.Slice, vis
 		if err == nil && !located.State.IsTombstone() {
 			err = visit(located)
 		}
-		if err != nil || slice.EndsAfter(located.Key, 1) {
+		if err != nil || slice.EndsAfter(located.Key, table.getWeight(located.Receipt)) {
 			return err
 		}
 	}

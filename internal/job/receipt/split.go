@@ -49,6 +49,21 @@ func (t *Table) selectFiles(ctx context.Context, r *run, keys store.KeyRange) (f
 	return files[:max(len(files)-max(len(later)-1, 0), 0)], err
 }
 
+// getWeight returns the work of stored in a scan, as a number of keys.
+func (t *Table) getWeight(stored *Receipt) int64 {
+	if stored.State.IsTombstone() {
+		return 1
+	}
+	return 1 + int64(t.keysPerByte*float64(stored.Size))
+}
+
+func (t *Table) sumWeights(receipts []Receipt) (total int64) {
+	for i := range receipts {
+		total += t.getWeight(&receipts[i])
+	}
+	return total
+}
+
 // selectReceipts returns those of a file's receipts that are in keys.
 func selectReceipts(receipts []Receipt, keys store.KeyRange) []Receipt {
 	receipts = skipReceipts(receipts, keys.StartAfter+"\x00")
@@ -78,10 +93,13 @@ func (t *Table) SplitRange(ctx context.Context, keys store.KeyRange, count int) 
 	readPoints := func(ctx context.Context, s sample) (points []scan.Point, _ error) {
 		receipts, err := t.loadFile(ctx, s.file)
 		receipts = selectReceipts(receipts, keys)
-		pointCount := min(len(receipts), 1+pointsPerPiece*count/len(samples))
-		for i := range pointCount {
-			key := strings.Clone(receipts[(i+1)*len(receipts)/pointCount-1].Key)
-			points = append(points, scan.Point{Key: key, Weight: s.fileCount * float64(len(receipts)) / float64(pointCount)})
+		minWeight := t.sumWeights(receipts) / int64(1+pointsPerPiece*count/len(samples))
+		var weight int64
+		for i := range receipts {
+			if weight += t.getWeight(&receipts[i]); weight >= minWeight || i == len(receipts)-1 {
+				points = append(points, scan.Point{Key: strings.Clone(receipts[i].Key), Weight: s.fileCount * float64(weight)})
+				weight = 0
+			}
 		}
 		return points, err
 	}
@@ -116,23 +134,26 @@ func (t *Table) FindLimit(ctx context.Context, keys store.KeyRange, keyCount int
 // findRunLimit returns "" if files have about keyCount receipts in keys, or fewer.
 func (t *Table) findRunLimit(ctx context.Context, files []*tableFile, keys store.KeyRange, keyCount int64,
 ) (string, error) {
-	if int64(len(files))*recordfile.MaxRecords <= keyCount {
+	if t.keysPerByte == 0 && int64(len(files))*recordfile.MaxRecords <= keyCount {
 		return "", nil
 	}
 	// The first file may have only keys before the range.
 	var receipts []Receipt
-	fileReceiptCount := 1
+	fileWeight := int64(1)
 	for ; len(files) > 0 && len(receipts) == 0; files = files[1:] {
 		loaded, err := t.loadFile(ctx, files[0])
 		if err != nil {
 			return "", err
 		}
-		receipts, fileReceiptCount = selectReceipts(loaded, keys), max(fileReceiptCount, len(loaded))
+		receipts, fileWeight = selectReceipts(loaded, keys), max(fileWeight, t.sumWeights(loaded))
 	}
-	if count := int64(len(receipts)); count > keyCount || count == keyCount && len(files) > 0 {
-		return strings.Clone(receipts[keyCount-1].Key), nil
+	var weight int64
+	for i := range receipts {
+		if weight += t.getWeight(&receipts[i]); weight >= keyCount && (i+1 < len(receipts) || len(files) > 0) {
+			return strings.Clone(receipts[i].Key), nil
+		}
 	}
-	if fileCount := max(int(keyCount)/fileReceiptCount, 1); fileCount < len(files) {
+	if fileCount := max(int(keyCount/fileWeight), 1); fileCount < len(files) {
 		return t.findLastKey(ctx, files[:fileCount])
 	}
 	return "", nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
 )
@@ -71,4 +72,26 @@ func TestSlicesUpToEachLimitCoverAllKeysOnce(t *testing.T) {
 		}
 		require.Equal(t, 10_000, totalCount)
 	}
+}
+
+func TestFewLargeObjectsAreSplitByTheirSizes(t *testing.T) {
+	destination := fakestore.New()
+	receipts := []Receipt{{Key: "a", Size: units.TB}, {Key: "b", Size: units.TB}, {Key: "c", Size: units.TB}}
+	for index := range 1000 {
+		receipts = append(receipts, Receipt{Key: fmt.Sprint("d", index), Size: units.GB})
+	}
+	require.NoError(t, WriteFile(t.Context(), destination, newFileID(1, 0), receipts))
+	table, err := OpenTable(t.Context(), destination)
+	require.NoError(t, err)
+	table.keysPerByte = Scope{}.computeKeysPerByte()
+	limit, err := table.FindLimit(t.Context(), store.KeyRange{}, 1_000_000)
+	require.NoError(t, err)
+	require.Equal(t, "a", limit)
+	pieces, err := table.SplitRange(t.Context(), store.KeyRange{}, 4)
+	require.NoError(t, err)
+	var lastKeys []string
+	for _, piece := range pieces {
+		lastKeys = append(lastKeys, piece.Keys.LastKey)
+	}
+	require.Equal(t, []string{"a", "b", "c", ""}, lastKeys)
 }

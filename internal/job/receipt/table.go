@@ -30,6 +30,8 @@ type Table struct {
 	// handleLoss decides whether a missing or corrupt file ends a read. If it returns nil, the file counts as empty.
 	handleLoss func(name string, cause error) error
 	retired    retiredKeys
+	// keysPerByte is what each byte of an object adds to the work of its key in a scan.
+	keysPerByte float64
 }
 
 // run is a sequence of files with ascending keys.

@@ -21,7 +21,7 @@ import (
 // They follow those of ListSearchSteps.
 func (r *TreeRun) ListMeasureSteps() (steps []*scan.Step) {
 	for _, prefix := range r.listPrefixes() {
-		steps = append(steps, deliveryCheck{r, prefix}.buildTableStep(deliveryCheck.measureSlice))
+		steps = append(steps, deliveryCheck{r, prefix}.buildTableStep(0, deliveryCheck.measureSlice))
 	}
 	return append(steps, &scan.Step{EndsTask: true, Run: func(context.Context) error {
 		r.State.IsMeasured = true
@@ -34,8 +34,15 @@ func (r *TreeRun) ListMeasureSteps() (steps []*scan.Step) {
 func (r *TreeRun) ListVerifySteps() (steps []*scan.Step) {
 	for _, prefix := range r.listPrefixes() {
 		c := deliveryCheck{r, prefix}
-		steps = append(steps,
-			c.buildStep(c.readMarker), c.buildTableStep(deliveryCheck.verifySlice), c.buildRecordStep(), c.buildStep(c.conclude))
+		steps = append(
+			steps,
+			c.buildStep(
+				c.readMarker,
+			),
+			c.buildTableStep(r.Scope.computeKeysPerByte(), deliveryCheck.verifySlice),
+			c.buildRecordStep(),
+			c.buildStep(c.conclude),
+		)
 	}
 	return steps
 }
@@ -62,13 +69,17 @@ func (c deliveryCheck) buildStep(run func(context.Context, *openDelivery) error)
 
 // buildTableStep returns a step whose keys are those of the delivery's receipts.
 func (c deliveryCheck) buildTableStep(
-	process func(deliveryCheck, context.Context, *openDelivery, *Table, *scan.Slice) error,
+	keysPerByte float64, process func(deliveryCheck, context.Context, *openDelivery, *Table, *scan.Slice) error,
 ) *scan.Step {
 	var table *Table
 	return &scan.Step{
 		Open: func(ctx context.Context) (_ scan.Space, err error) {
-			table, err = c.openTable(ctx, c.prefix)
-			return table, err
+			if table, err = c.openTable(ctx, c.prefix); err != nil {
+				return nil, err
+			}
+			table = table.BindStore(table.destination)
+			table.keysPerByte = keysPerByte
+			return table, nil
 		},
 		Scan: func(ctx context.Context, slice *scan.Slice) error {
 			return c.useDelivery(ctx, func(d *openDelivery) error { return process(c, ctx, d, table, slice) })

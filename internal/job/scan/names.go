@@ -53,7 +53,7 @@ func SplitAtPoints(keys store.KeyRange, points []Point, count int) (pieces []Pie
 		weight += point.Weight
 		isBoundary := i+1 < len(points) && points[i+1].Key != point.Key
 		if remainingCount := count - len(pieces); isBoundary && remainingCount > 1 &&
-			weight >= remainingWeight/float64(remainingCount) {
+			weight+points[i+1].Weight/2 >= remainingWeight/float64(remainingCount) {
 			pieces = append(pieces, Piece{store.KeyRange{StartAfter: keys.StartAfter, LastKey: point.Key}, int64(weight)})
 			keys.StartAfter = point.Key
 			remainingWeight, weight = remainingWeight-weight, 0
