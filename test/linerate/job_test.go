@@ -2,6 +2,7 @@ package linerate
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -44,6 +45,8 @@ type scenario struct {
 	objectBytes                 units.Bytes
 	// connectionRate follows from roundTripTime if it is zero.
 	connectionRate units.Gbps
+	// injectFault, if set, precedes each request of the job. Its error is the response.
+	injectFault func(context.Context, *membucket.Request) error
 }
 
 type result struct {
@@ -125,14 +128,21 @@ func (r *jobRun) checkCopy(change membucket.Change) {
 func (r *jobRun) delayRequest(ctx context.Context, request *membucket.Request, apply func() error) error {
 	startTime := time.Now()
 	size := request.Usage.BytesRead + request.Usage.BytesWritten
-	err := concurrent.Sleep(ctx, r.storeLatency+units.ConvertSeconds(float64(size)/requestBytesPerSecond))
+	var faultErr error
+	if r.injectFault != nil && !r.startTime.IsZero() {
+		faultErr = r.injectFault(ctx, request)
+	}
+	err := cmp.Or(
+		concurrent.Sleep(ctx, r.storeLatency+units.ConvertSeconds(float64(size)/requestBytesPerSecond)),
+		faultErr,
+	)
 	if err == nil {
 		err = apply()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.requestCount++
-	if request.Usage.BytesWritten > 0 && strings.HasPrefix(request.Name, keyPrefix) {
+	if err == nil && request.Usage.BytesWritten > 0 && strings.HasPrefix(request.Name, keyPrefix) {
 		r.writes = append(r.writes, write{time.Now(), request.Usage.BytesWritten})
 	}
 	if *traceFlag {
@@ -200,7 +210,12 @@ func (r *jobRun) runJob(ctx context.Context) *hopcopyv1.Job {
 }
 
 // submitAndWait fails t unless the job ends as done.
-func submitAndWait(ctx context.Context, t *testing.T, started *cluster.Cluster, spec *hopcopyv1.JobSpec) *hopcopyv1.Job {
+func submitAndWait(
+	ctx context.Context,
+	t *testing.T,
+	started *cluster.Cluster,
+	spec *hopcopyv1.JobSpec,
+) *hopcopyv1.Job {
 	_, err := jobspec.CheckStores(ctx, spec, "", func(*hopcopyv1.Location) bool { return true })
 	require.NoError(t, err)
 	job, err := cluster.CallJobAPI(ctx, started, (*coordinator.Coordinator).SubmitJob,

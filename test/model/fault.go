@@ -13,6 +13,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/wire"
 	"github.com/hopcopy/hopcopy/test/model/cluster"
 	"github.com/hopcopy/hopcopy/test/model/history"
@@ -40,6 +41,8 @@ type faultInjector struct {
 	latencySeed  int
 	countsByName map[string]int
 	outageEnds   map[*membucket.Bucket]time.Time
+	// readStalls holds the delay of some of a bucket's reads until the job ends.
+	readStalls map[*membucket.Bucket]time.Duration
 	// unansweredTime is that of the last change of a data object that got no reply.
 	unansweredTime time.Time
 }
@@ -57,7 +60,7 @@ func newFaultInjector(w *world) *faultInjector {
 func (f *faultInjector) setJob(job *jobRun) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.job, f.countsByTrigger = job, map[history.Trigger]int{}
+	f.job, f.countsByTrigger, f.readStalls = job, map[history.Trigger]int{}, map[*membucket.Bucket]time.Duration{}
 }
 
 func (f *faultInjector) setLatencySeed(seed int) {
@@ -135,6 +138,9 @@ func (f *faultInjector) interceptRequest(ctx context.Context, request *membucket
 	if f.hasOutage(request.Bucket) {
 		return membucket.StatusError(http.StatusServiceUnavailable)
 	}
+	if err := f.stallRead(ctx, request); err != nil {
+		return err
+	}
 	exchange := exchange{ctx: ctx, injector: f, caller: caller, request: request, apply: apply}
 	if err := exchange.runActions(before); err != nil {
 		return err
@@ -145,6 +151,22 @@ func (f *faultInjector) interceptRequest(ctx context.Context, request *membucket
 		return replyErr
 	}
 	return err
+}
+
+// stallRead delays one in readsPerStall of the first attempts of reads and listings, after the action stall-reads.
+func (f *faultInjector) stallRead(ctx context.Context, request *membucket.Request) error {
+	const readsPerStall = 8
+	f.mutex.Lock()
+	delay := f.readStalls[request.Bucket]
+	f.mutex.Unlock()
+	if delay == 0 || request.Operation > membucket.OperationRead || request.IsRetry ||
+		f.drawLatency(request)%readsPerStall != 0 || concurrent.Sleep(ctx, delay) == nil {
+		return nil
+	}
+	if errors.Is(context.Cause(ctx), bucket.ErrHedged) {
+		f.world.coverage.addCase("hedged read")
+	}
+	return errConnectionReset
 }
 
 // An exchange is one request of a process. apply is nil once the server has applied it.
@@ -168,6 +190,10 @@ func (e *exchange) runActions(trigger history.Trigger) (err error) {
 		switch action.Verb {
 		case history.VerbStall:
 			delay += action.Duration
+		case history.VerbStallReads:
+			f.mutex.Lock()
+			f.readStalls[e.request.Bucket] = action.Duration
+			f.mutex.Unlock()
 		case history.VerbReject:
 			err = membucket.StatusError(http.StatusInternalServerError)
 		case history.VerbHold:
@@ -189,6 +215,10 @@ func (e *exchange) runActions(trigger history.Trigger) (err error) {
 	}
 	if concurrent.Sleep(e.ctx, delay) != nil || e.caller.HasCrashed() {
 		err = errConnectionReset
+		if errors.Is(context.Cause(e.ctx), bucket.ErrHedged) && e.request.Operation >= membucket.OperationPublish {
+			f.world.coverage.addCase("hedged write")
+			f.holdRequest(e.request, e.apply)
+		}
 	} else if err == nil && e.apply != nil && delay > maxLatency && e.caller.Host.GetRemainingIsolation() > 0 {
 		e.request.IsLate = true // The job has gone on without the sender.
 	}

@@ -33,7 +33,7 @@ const (
 var requiredCases = []string{
 	"job done", "job failed", "job paused", "job canceled", "row copied", "row unchanged", "row adopted", "row failed",
 	"row deferred", "row deleted", "row removed_at_source", "action crash", "action hold", "action restart",
-	"verify verified", "verification done", "verification failed",
+	"hedged read", "verify verified", "verification done", "verification failed",
 }
 
 var (

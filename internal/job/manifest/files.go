@@ -46,6 +46,7 @@ func WriteSegment(ctx context.Context, work store.Metadata, jobID string, pass u
 ) ([]byte, error) {
 	content := EncodeSegment(segment)
 	digest := slices.Concat(attempt, recordfile.GetChecksum(content))
+	ctx = store.WithRepeatableWrites(ctx) // The name determines the content.
 	if err := work.WriteMetadata(ctx, formatSegmentName(jobID, pass, index, digest), content); err != nil {
 		return nil, fmt.Errorf("write segment %d to the work store: %w", index, err)
 	}

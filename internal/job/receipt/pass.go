@@ -98,12 +98,17 @@ func WriteFile(ctx context.Context, destination store.Metadata, id FileID, recei
 func WriteEncodedFile(ctx context.Context, destination store.Metadata, id FileID, receipts []Receipt, content []byte,
 ) error {
 	name := id.formatName()
-	if id.Run != "" || len(receipts) < minCopiedReceiptCount {
+	if id.Run != "" {
 		return writeContent(ctx, destination, name, content)
+	}
+	// A job's writer replaces only the version that it has seen, and a reader ignores a file of a compacted run.
+	repeatableCtx := store.WithRepeatableWrites(ctx)
+	if len(receipts) < minCopiedReceiptCount {
+		return writeContent(repeatableCtx, destination, name, content)
 	}
 	copied := fileContent{appendChecksum(formatCopyPrefix(id.JobID, name), recordfile.GetChecksum(content)), receipts}
 	var writes errgroup.Group
-	writes.Go(func() error { return writeContent(ctx, destination, name, content) })
+	writes.Go(func() error { return writeContent(repeatableCtx, destination, name, content) })
 	writes.Go(func() error { return writeRecordFile(ctx, destination, id.JobID, copied, content) })
 	return writes.Wait()
 }

@@ -2,23 +2,26 @@ package bucket
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 )
 
 const (
 	initialWriteSlotCount = 1024
-	// writesPerAddedSlot makes the slots grow by an eighth per round trip, up to maxRequestCount.
+	// writesPerAddedSlot makes the slots grow by an eighth per round trip, up to store.MaxRequestConcurrency.
 	writesPerAddedSlot = 8
 )
 
 // An absenceAssumption decides whether a writer takes a key for new without reading it. A wrong assumption wastes at
 // most one write per slot, and is not made again for bucketusage.WritesPerWastedWrite new keys per slot.
 type absenceAssumption struct {
-	// slots delays the choice of a precondition until the request can be sent.
+	// slots bounds the writes in flight.
 	slots      *semaphore.Weighted
 	writeCount atomic.Int64
 	// remainingReadCount is positive while keys are expected to exist, so that a read saves a failed write.
@@ -26,18 +29,30 @@ type absenceAssumption struct {
 }
 
 func newAbsenceAssumption() *absenceAssumption {
-	a := &absenceAssumption{slots: semaphore.NewWeighted(maxRequestCount)}
-	a.slots.TryAcquire(maxRequestCount - initialWriteSlotCount)
+	a := &absenceAssumption{slots: semaphore.NewWeighted(store.MaxRequestConcurrency)}
+	a.slots.TryAcquire(store.MaxRequestConcurrency - initialWriteSlotCount)
 	return a
 }
 
 func countWriteSlots(writeCount int64) int64 {
-	return min(initialWriteSlotCount+writeCount/writesPerAddedSlot, maxRequestCount)
+	return min(initialWriteSlotCount+writeCount/writesPerAddedSlot, store.MaxRequestConcurrency)
 }
 
-func (a *absenceAssumption) acquireSlot(ctx context.Context) error { return a.slots.Acquire(ctx, 1) }
-
-func (a *absenceAssumption) releaseSlot() { a.slots.Release(1) }
+// runWrite is the gate of a write that assumes its key to be absent.
+func (a *absenceAssumption) runWrite(ctx context.Context, send func() error) error {
+	if err := a.slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer a.slots.Release(1)
+	if !a.isActive() {
+		return fmt.Errorf("%w: other keys have existed", store.ErrChanged)
+	}
+	err := send()
+	if errors.Is(err, store.ErrChanged) {
+		a.recordExistingKey()
+	}
+	return err
+}
 
 func (a *absenceAssumption) isActive() bool { return a.remainingReadCount.Load() <= 0 }
 

@@ -13,7 +13,7 @@ func (r *Requester) RunExchange(ctx context.Context, method string, exchange fun
 		return err
 	}
 	current.watchdog.startWait()
-	defer current.watchdog.endWait()
+	defer current.watchdog.endRequest()
 	current.status, err = exchange()
 	return err
 }

@@ -91,10 +91,12 @@ func (r *writerRegistry) FenceWriter(ctx context.Context, jobID, gatewayID strin
 
 // FinishJob implements store.Store.
 func (r *writerRegistry) FinishJob(ctx context.Context, jobID string) error {
-	if err := r.metadata.WriteMetadata(ctx, joinName(finishedDirectory, jobID), nil); err != nil {
+	// The first file is never deleted, and the others are void once it exists.
+	repeatableCtx := store.WithRepeatableWrites(ctx)
+	if err := r.metadata.WriteMetadata(repeatableCtx, joinName(finishedDirectory, jobID), nil); err != nil {
 		return err
 	}
-	if err := r.metadata.deleteDirectory(ctx, joinName(writersDirectory, jobID)); err != nil {
+	if err := r.metadata.deleteDirectory(repeatableCtx, joinName(writersDirectory, jobID)); err != nil {
 		return err
 	}
 	var hasStagedFiles bool

@@ -21,6 +21,7 @@ type health struct {
 	mutex sync.Mutex
 	// longestAnsweredWait is longestWait without the effect of stalls.
 	longestWait, longestAnsweredWait time.Duration
+	lastResponseTime                 time.Time
 	// The failure times are those since the last response. firstFailureTime is zero if there is none.
 	firstFailureTime, lastFailureTime time.Time
 }
@@ -39,11 +40,14 @@ func (h *health) getAnsweredTimeout() time.Duration {
 	return min(stallFactor*h.longestAnsweredWait, maxStallTimeout)
 }
 
-// recordStall doubles the timeout that has expired, so that a server that is merely slow gets to answer.
+// recordStall doubles the timeout that has expired for all requests, so that a server that is merely slow gets to
+// answer. One that has answered others meanwhile is not slow, and a longer timeout would only prolong its stalls.
 func (h *health) recordStall(timeout time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.longestWait = max(h.longestWait, 2*timeout/stallFactor)
+	if time.Since(h.lastResponseTime) >= timeout {
+		h.longestWait = max(h.longestWait, 2*timeout/stallFactor)
+	}
 }
 
 // recordResponse records a success or a permanent error.
@@ -52,7 +56,7 @@ func (h *health) recordResponse(longestWait time.Duration) {
 	defer h.mutex.Unlock()
 	h.longestWait = max(longestWait, h.longestWait-h.longestWait/waitMemory)
 	h.longestAnsweredWait = max(longestWait, h.longestAnsweredWait-h.longestAnsweredWait/waitMemory)
-	h.firstFailureTime = time.Time{}
+	h.firstFailureTime, h.lastResponseTime = time.Time{}, time.Now()
 }
 
 // recordFailure records a transient error, and reports whether all requests have failed for outageTimeout.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucket/throttle"
 	"github.com/hopcopy/hopcopy/internal/store/retry"
 )
 
@@ -47,19 +48,21 @@ type Requester struct {
 	// ClassifyError is set by the Client. It returns the result of ClassifyStatus, or a more exact one, for an SDK error.
 	ClassifyError func(error) error
 
-	admit                     store.AdmitFunc
-	payForListing             func(context.Context, units.Bytes) (func(units.Bytes), error)
-	maxPageBytes              units.Bytes
-	throttle                  *throttle
-	retryTimeout              time.Duration
-	readHealth, writeHealth   health
-	validator                 validator
-	credentials               credentialCache
-	settings                  store.Settings
-	fees                      store.RequestFees
-	defaultClass              defaultClassFees
-	clock                     serverClock
-	isKeyBilled, hasSucceeded atomic.Bool
+	admit                                  store.AdmitFunc
+	payForListing                          func(context.Context, units.Bytes) (func(units.Bytes), error)
+	maxPageBytes                           units.Bytes
+	throttle                               *throttle.Throttle
+	retryTimeout                           time.Duration
+	readHealth, writeHealth                health
+	stalls                                 stallHistory
+	readHedges, listingHedges, writeHedges hedgePolicy
+	validator                              validator
+	credentials                            credentialCache
+	settings                               store.Settings
+	fees                                   store.RequestFees
+	defaultClass                           defaultClassFees
+	clock                                  serverClock
+	isKeyBilled, hasSucceeded              atomic.Bool
 	// checksPreconditions is true unless the server is known to apply the precondition of a write.
 	checksPreconditions atomic.Bool
 	statObject          func(ctx context.Context, name string) (store.Object, error)
@@ -80,6 +83,24 @@ func getWriteGuard(ctx context.Context) func(context.Context) error {
 	return guard
 }
 
+type gateKey struct{}
+
+// A gate runs one attempt by calling send, or returns a permanent error instead.
+type gate func(ctx context.Context, send func() error) error
+
+// withGate makes each attempt under the result pass g once it has the slot of its key range.
+func withGate(ctx context.Context, g gate) context.Context {
+	return context.WithValue(ctx, gateKey{}, g)
+}
+
+// passGate ignores the gate for the request of a write guard, whose write has passed it.
+func passGate(ctx context.Context, send func() error) error {
+	if g, hasGate := ctx.Value(gateKey{}).(gate); hasGate && ctx.Value(attemptKey{}) == nil {
+		return g(ctx, send)
+	}
+	return send()
+}
+
 type unansweredKey struct{}
 
 // withReplyTracking makes each write or deletion under the result that gets no final reply set isUnanswered.
@@ -93,9 +114,10 @@ func (a *attempt) mayTakeEffect(err error) bool {
 	apiErr, hasCode := errors.AsType[smithy.APIError](err)
 	isThrottled := a.status == http.StatusTooManyRequests || a.azureCode == "ServerBusy" ||
 		hasCode && apiErr.ErrorCode() == "SlowDown"
-	return retry.IsTransient(err) && !isThrottled && a.method != "" && a.method != http.MethodGet &&
-		a.method != http.MethodHead
+	return retry.IsTransient(err) && !isThrottled && a.method != "" && !a.isReadOnly()
 }
+
+func (a *attempt) isReadOnly() bool { return a.method == http.MethodGet || a.method == http.MethodHead }
 
 // attempt connects one SDK call to the HTTP requests that it causes.
 type attempt struct {
@@ -109,12 +131,15 @@ type attempt struct {
 	// method is that of the last HTTP request that was admitted, and azureCode is the error code of its response.
 	method, azureCode string
 	admissionErr      error
-	watchdog          watchdog
+	// hedgeCount is the number of earlier attempts that were abandoned.
+	hedgeCount int
+	watchdog   watchdog
 }
 
 func newRequester(options store.Options) *Requester {
-	r := &Requester{admit: options.Admit, throttle: newThrottle(), settings: options.Settings, fees: options.Fees}
+	r := &Requester{admit: options.Admit, throttle: throttle.New(), settings: options.Settings, fees: options.Fees}
 	r.retryTimeout = outageTimeout
+	r.readHedges.stalls, r.listingHedges.stalls, r.writeHedges.stalls = &r.stalls, &r.stalls, &r.stalls
 	r.isKeyBilled.Store(options.Fees.Key > 0)
 	r.validator.isSource = options.IsSource
 	r.HTTPClient = newHTTPClient(r.admitRequest, &r.clock)
@@ -128,18 +153,35 @@ func (r *Requester) admitRequest(request *http.Request, current *attempt) error 
 	if current.admissionErr == nil && guard != nil && (current.request.Usage.Writes > 0 || isDeletion) {
 		current.admissionErr = guard(current.ctx)
 	}
-	if current.admissionErr == nil {
-		current.method = request.Method
+	if current.admissionErr != nil {
+		return current.admissionErr
 	}
-	return current.admissionErr
+	current.method = request.Method
+	if policy := r.selectHedgePolicy(current); policy != nil {
+		current.watchdog.allowHedge(policy, current.hedgeCount)
+	}
+	return nil
+}
+
+// selectHedgePolicy returns nil if the attempt may not be hedged.
+func (r *Requester) selectHedgePolicy(current *attempt) *hedgePolicy {
+	switch {
+	case current.isReadOnly() && current.request.Usage.Writes > 0:
+		return &r.listingHedges
+	case current.isReadOnly():
+		return &r.readHedges
+	case store.HasRepeatableWrites(current.ctx) && !current.request.IsSlow:
+		return &r.writeHedges
+	}
+	return nil
 }
 
 // acquireSlot lets the request of a write guard use the slot of the write that waits for it.
-func (r *Requester) acquireSlot(ctx context.Context) (release func(isThrottled bool), err error) {
+func (r *Requester) acquireSlot(ctx context.Context, name string, isRetry bool) (throttle.Slot, error) {
 	if ctx.Value(attemptKey{}) != nil {
-		return func(bool) {}, nil
+		return throttle.Slot{}, nil
 	}
-	return r.throttle.acquireSlot(ctx)
+	return r.throttle.AcquireSlot(ctx, name, isRetry)
 }
 
 // SendRequest is RunRequest for a call with a result.
@@ -154,22 +196,32 @@ func SendRequest[T any](ctx context.Context, r *Requester, request Request, send
 
 // RunRequest runs send, which makes one SDK call with the given context, until it succeeds or fails permanently.
 func (r *Requester) RunRequest(ctx context.Context, request Request, send func(context.Context) error) error {
-	var previousErr error
-	var denials denialHistory
+	var history attemptHistory
 	return retry.RunAttempts(ctx, r.retryTimeout, func() error {
-		admissionErr, err := r.runAttempt(ctx, request, &denials, send)
-		if admissionErr != nil && previousErr != nil {
-			return backoff.Permanent(fmt.Errorf("%w after: %w", admissionErr, previousErr))
+		admissionErr, err := r.runAttempt(ctx, request, &history, send)
+		if admissionErr != nil && history.lastErr != nil {
+			return backoff.Permanent(fmt.Errorf("%w after: %w", admissionErr, history.lastErr))
 		} else if admissionErr != nil {
 			return backoff.Permanent(admissionErr)
 		}
-		previousErr = err
+		if history.lastErr = err; errors.Is(err, ErrHedged) {
+			history.hedgeCount++
+		}
 		return err
 	})
 }
 
+// An attemptHistory describes the failed attempts of one request.
+type attemptHistory struct {
+	lastErr error
+	denials denialHistory
+	// stallTimeout is the last one that has expired.
+	stallTimeout time.Duration
+	hedgeCount   int
+}
+
 func (r *Requester) runAttempt(
-	ctx context.Context, request Request, denials *denialHistory, send func(context.Context) error,
+	ctx context.Context, request Request, history *attemptHistory, send func(context.Context) error,
 ) (admissionErr, err error) {
 	var credential *store.Credential
 	if r.credentials.load != nil {
@@ -177,7 +229,7 @@ func (r *Requester) runAttempt(
 			return nil, err
 		}
 	}
-	release, err := r.acquireSlot(ctx)
+	slot, err := r.acquireSlot(ctx, request.Name, history.lastErr != nil)
 	if err != nil {
 		return nil, err
 	}
@@ -186,39 +238,69 @@ func (r *Requester) runAttempt(
 		health = &r.writeHealth
 	}
 	current := &attempt{
-		request: request, credential: credential, watchdog: watchdog{timeout: maxStallTimeout, health: health},
+		request: request, credential: credential, hedgeCount: history.hedgeCount,
+		watchdog: watchdog{timeout: maxStallTimeout, health: health},
 	}
 	if !request.IsSlow {
-		current.watchdog.timeout = health.getStallTimeout()
+		current.watchdog.timeout = min(max(health.getStallTimeout(), 2*history.stallTimeout), maxStallTimeout)
 	}
 	current.ctx, current.watchdog.cancel = context.WithCancelCause(context.WithValue(ctx, attemptKey{}, current))
 	defer current.watchdog.cancel(nil)
-	if err = send(current.ctx); err != nil && errors.Is(context.Cause(current.ctx), errStalled) {
-		health.recordStall(current.watchdog.getTimeout())
-		err = fmt.Errorf("%q: %w for %v", request.Name, errStalled, current.watchdog.getTimeout())
-	} else if err != nil {
-		class := r.ClassifyError(err)
-		if class == nil && current.status == http.StatusInternalServerError {
-			class = errInternal
+	err = passGate(ctx, func() error {
+		if err := send(current.ctx); err != nil {
+			return r.describeFailure(current, err)
 		}
-		err = convertError(request.Name, class, err)
+		return nil
+	})
+	if errors.Is(err, errStalled) {
+		history.stallTimeout = current.watchdog.getTimeout()
 	}
 	if isUnanswered, isTracked := ctx.Value(unansweredKey{}).(*atomic.Bool); isTracked && current.mayTakeEffect(err) {
 		isUnanswered.Store(true)
 	}
-	release(errors.Is(err, ErrThrottled))
+	slot.Release(errors.Is(err, ErrThrottled))
 	current.admissionErr = cmp.Or(current.admissionErr, r.settleKeyFee(ctx, current), r.settleClassFees(ctx))
-	if err = r.reviseDenial(ctx, credential, denials, err); err == nil {
+	if err = r.reviseDenial(ctx, credential, &history.denials, err); err == nil {
 		r.hasSucceeded.Store(true)
 	}
 	switch {
 	case ctx.Err() != nil, current.admissionErr != nil:
 	case !retry.IsTransient(err):
 		if !request.IsSlow {
-			health.recordResponse(current.watchdog.getLongestWait())
+			r.recordResponse(current)
 		}
 	case health.recordFailure():
 		err = &retry.TimeoutError{Cause: fmt.Errorf("all requests failed for %v: %w", outageTimeout, err)}
 	}
 	return current.admissionErr, err
+}
+
+// describeFailure gives its class to the error with which the SDK's call has ended.
+func (r *Requester) describeFailure(current *attempt, err error) error {
+	name, w := current.request.Name, &current.watchdog
+	switch cause := context.Cause(current.ctx); {
+	case errors.Is(cause, ErrHedged):
+		return fmt.Errorf("%q: %w", name, ErrHedged)
+	case errors.Is(cause, errStalled):
+		w.health.recordStall(w.getTimeout())
+		r.stalls.recordStall()
+		return fmt.Errorf("%q: %w for %v", name, errStalled, w.getTimeout())
+	}
+	class := r.ClassifyError(err)
+	if class == nil && current.status == http.StatusInternalServerError {
+		class = errInternal
+	}
+	return convertError(name, class, err)
+}
+
+// recordResponse records a success or a permanent error.
+func (r *Requester) recordResponse(current *attempt) {
+	wait := current.watchdog.getLongestWait()
+	current.watchdog.health.recordResponse(wait)
+	if wait >= minStallTimeout {
+		r.stalls.recordStall()
+	}
+	if policy := r.selectHedgePolicy(current); policy != nil {
+		policy.recordResponse(wait)
+	}
 }

@@ -313,10 +313,6 @@ func (w *writer) inspectExisting(ctx context.Context, p *publication, existing s
 
 // writeConditionally leaves p pending if its precondition failed, or is likely to.
 func (w *writer) writeConditionally(ctx context.Context, p *publication, replacementName string) error {
-	if err := w.absence.acquireSlot(ctx); err != nil {
-		return err
-	}
-	defer w.absence.releaseSlot()
 	if p.isDone() || p.observed == "" && !w.absence.isActive() {
 		return nil
 	}
@@ -331,7 +327,11 @@ func (w *writer) writeConditionally(ctx context.Context, p *publication, replace
 		}
 	}
 	err := w.runKeyRequest(ctx, p.key, func() (err error) {
-		version, err = p.write(withReplyTracking(ctx, &p.isUnanswered), precondition)
+		writeCtx := withReplyTracking(ctx, &p.isUnanswered)
+		if p.observed == "" {
+			writeCtx = withGate(writeCtx, w.absence.runWrite)
+		}
+		version, err = p.write(writeCtx, precondition)
 		return err
 	})
 	if p.needsClaim && errors.Is(err, store.ErrIncomplete) {

@@ -43,6 +43,7 @@ var faults = [][]string{
 	{"hold", "crash"},
 	{"hold", "crash-all"},
 	{"stall 3s"},
+	{"stall-reads 10s"},
 	{"outage 10s"},
 	{"isolate 6s"},
 	{"isolate 30s"},

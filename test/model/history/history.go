@@ -66,6 +66,7 @@ const (
 	VerbRestart     Verb = "restart"
 	VerbLoseState   Verb = "lose-state"
 	VerbStall       Verb = "stall"
+	VerbStallReads  Verb = "stall-reads"
 	VerbReject      Verb = "reject"
 	VerbOutage      Verb = "outage"
 	VerbHold        Verb = "hold"
@@ -77,7 +78,8 @@ var argumentsByVerb = map[Verb]string{
 	VerbRelabel: "pl", VerbCorrupt: "p", VerbLatency: "s", VerbExpect: "pww", VerbSleep: "d", VerbVerify: "p",
 	VerbPause: "", VerbCancel: "", VerbCrash: "", VerbCrashAll: "", VerbCrashRelays: "", VerbIsolate: "d",
 	VerbRestart: "d", VerbLoseState: "", VerbStall: "d", VerbReject: "", VerbOutage: "d", VerbHold: "",
-	VerbShards: "s", VerbStream: "",
+	VerbStallReads: "d",
+	VerbShards:     "s", VerbStream: "",
 }
 
 // A Step is one line, or the action of an event. Only the fields of its verb are set.

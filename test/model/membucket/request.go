@@ -78,7 +78,10 @@ func sendAttempt[T any](ctx context.Context, c *call, serve func(*Request) (T, e
 	}
 	c.isRetry = true
 	method := http.MethodPost
-	if c.operation == OperationDelete {
+	switch c.operation {
+	case OperationStat, OperationList, OperationRead:
+		method = http.MethodGet
+	case OperationDelete:
 		method = http.MethodDelete
 	}
 	service := request.Bucket.service

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -41,6 +42,16 @@ func FindRangeLimit(network *profile.Profile, spec *hopcopyv1.JobSpec, pass *wir
 		}
 	}
 	return perSecond
+}
+
+// SpreadsSegments reports whether the dense segments of a job without a range limit are spread over the key space too.
+// In key order they would load one key range at a time. A job with sentinels keeps that order, in which its
+// directories are published one after another.
+func SpreadsSegments(spec *hopcopyv1.JobSpec) bool {
+	return len(spec.GetSelection().GetPublishLast()) == 0 &&
+		slices.ContainsFunc(spec.ListLocations(), func(location *hopcopyv1.Location) bool {
+			return storeurl.GetFeatures(location.Url).BillsRequests
+		})
 }
 
 // ramp sets the number of paced tasks, each of which sends a dense segment at a part of one key range's limit.

@@ -22,6 +22,8 @@ type SegmentTerms struct {
 	TailBytes units.Bytes
 	// RangeLimit is the result of FindRangeLimit.
 	RangeLimit float64
+	// SpreadsDense is the result of SpreadsSegments.
+	SpreadsDense bool
 	// SourceIngress is that of one source gateway.
 	SourceIngress units.Gbps
 	// CheckedMask holds the destinations that may get the last sentinels before the others.
@@ -89,14 +91,20 @@ func (a segmentAssigner) balanceChoice(g *fleet.Gateway, index uint64) (_ uint64
 		index = lagging
 		demandMask = a.Queue.Table.FindDemandMask(index)
 	}
-	if listed := a.Queue.Table.LookupSegment(
-		index,
-	); a.RangeLimit > 0 && !listed.PublishLast &&
-		!listed.WithdrawsSentinels {
+	if listed := a.Queue.Table.LookupSegment(index); listed.PublishLast || listed.WithdrawsSentinels {
+		return index, true
+	}
+	if a.RangeLimit > 0 {
 		openIndexes := a.listOpenIndexes(func(task *wire.SegmentTask) bool { return !isPaced(task) })
-		index, isFound = a.Queue.Ready.FindSpreadSegment(segments.Sparse, demandMask, openIndexes)
-		if !isFound {
-			return a.Queue.Ready.FindSpreadSegment(segments.Sparse, 0, openIndexes)
+		if index, isFound = a.Queue.Ready.FindSpreadSegment(segments.Sparse, demandMask, openIndexes); isFound {
+			return index, true
+		}
+		return a.Queue.Ready.FindSpreadSegment(segments.Sparse, 0, openIndexes)
+	}
+	if a.SpreadsDense && a.Queue.Table.CountDenseObjects(index) > 0 {
+		openIndexes := a.listOpenIndexes(func(*wire.SegmentTask) bool { return true })
+		if spread, isFound := a.Queue.Ready.FindSpreadSegment(segments.Dense, demandMask, openIndexes); isFound {
+			return spread, true
 		}
 	}
 	return index, true

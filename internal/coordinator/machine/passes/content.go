@@ -57,7 +57,8 @@ func (p *Pass) InspectUnrecordedSegments(network *profile.Profile) {
 	if isFound {
 		p.record.InspectFromIndex = min(p.record.InspectFromIndex, index)
 	}
-	if p.record.IsListingSealed && dispatch.FindRangeLimit(network, p.getSpec(), p.progress.Pass) > 0 {
+	if p.record.IsListingSealed &&
+		(dispatch.SpreadsSegments(p.getSpec()) || dispatch.FindRangeLimit(network, p.getSpec(), p.progress.Pass) > 0) {
 		p.record.InspectFromIndex = 0 // The tasks are spread over all indexes.
 	}
 	p.markChanged()

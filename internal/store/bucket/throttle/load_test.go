@@ -1,4 +1,4 @@
-package bucket
+package throttle
 
 import (
 	"cmp"
@@ -24,10 +24,27 @@ type loadScenario struct {
 	// gatewayCount gateways, by default one, start at intervals of startInterval, with senderCount senders each.
 	gatewayCount, senderCount int
 	startInterval             time.Duration
-	// A sender pauses for idleTime on average after each success.
-	idleTime time.Duration
 	// Responses are counted for duration, by default three minutes, after warmupDuration.
 	warmupDuration, duration time.Duration
+	seed                     uint64
+}
+
+// A sender draws its own random numbers, and wakes at instants that no other sender has. The order of goroutines
+// therefore affects no result.
+type sender struct {
+	index  int
+	random *rand.Rand
+}
+
+func newSender(seed uint64, index int) sender {
+	return sender{index, rand.New(rand.NewPCG(seed, uint64(index)))}
+}
+
+// sleepAbout sleeps for half to one and a half times mean.
+func (s sender) sleepAbout(mean time.Duration) {
+	const period = 1 << 16 * time.Nanosecond
+	endTime := time.Now().Add(time.Duration((0.5 + s.random.Float64()) * float64(mean)))
+	time.Sleep(time.Until(endTime.Truncate(period).Add(period + time.Duration(s.index))))
 }
 
 // measureLoad returns the successes as a share of the most that s allows, and the throttled share of the responses.
@@ -36,52 +53,48 @@ func (s loadScenario) measureLoad(t *testing.T) (efficiency, throttledShare floa
 	gatewayCount, errorLatency := max(1, s.gatewayCount), cmp.Or(s.errorLatency, s.latency)
 	var successCount, throttledCount float64
 	synctest.Test(t, func(t *testing.T) {
-		random := rand.New(rand.NewPCG(1, 2))
 		limiter := rate.NewLimiter(rate.Limit(s.rateLimit), int(s.rateLimit*cmp.Or(s.burstSeconds, 0.2)))
 		startTime := time.Now()
 		var mutex sync.Mutex
-		sendRequest := func() (isThrottled bool, idleTime time.Duration) {
+		sendRequest := func(sender sender) (isThrottled bool) {
 			mutex.Lock()
-			elapsed, latency := time.Since(startTime), s.latency
-			isThrottled = random.Float64() < s.errorShare && (s.errorDuration == 0 || elapsed < s.errorDuration) ||
+			defer mutex.Unlock()
+			elapsed := time.Since(startTime)
+			isThrottled = sender.random.Float64() < s.errorShare && (s.errorDuration == 0 || elapsed < s.errorDuration) ||
 				s.rateLimit > 0 && !limiter.Allow()
 			count := &successCount
 			if isThrottled {
-				count, latency = &throttledCount, errorLatency
-			} else {
-				idleTime = time.Duration(2 * random.Float64() * float64(s.idleTime))
+				count = &throttledCount
 			}
 			if elapsed >= s.warmupDuration && elapsed < s.warmupDuration+duration {
 				*count++
 			}
-			latency = time.Duration((0.5 + random.Float64()) * float64(latency))
-			mutex.Unlock()
-			time.Sleep(latency)
-			return isThrottled, idleTime
+			return isThrottled
+		}
+		runSender := func(gateway *Throttle, sender sender) {
+			for sender.sleepAbout(0); time.Since(startTime) < s.warmupDuration+duration; {
+				slot, err := gateway.AcquireSlot(t.Context(), "name", false)
+				assert.NoError(t, err)
+				sender.sleepAbout(0)
+				isThrottled, latency := sendRequest(sender), s.latency
+				if isThrottled {
+					latency = errorLatency
+				}
+				sender.sleepAbout(latency)
+				slot.Release(isThrottled)
+			}
 		}
 		var senders sync.WaitGroup
-		for range gatewayCount {
-			gateway := newThrottle()
-			for range s.senderCount {
-				senders.Go(func() {
-					for {
-						release, err := gateway.acquireSlot(t.Context())
-						assert.NoError(t, err)
-						if time.Since(startTime) >= s.warmupDuration+duration {
-							release(false)
-							return
-						}
-						isThrottled, idleTime := sendRequest()
-						release(isThrottled)
-						time.Sleep(idleTime)
-					}
-				})
+		for gatewayIndex := range gatewayCount {
+			gateway := New()
+			for index := range s.senderCount {
+				senders.Go(func() { runSender(gateway, newSender(s.seed, gatewayIndex*s.senderCount+index)) })
 			}
 			time.Sleep(s.startInterval)
 		}
 		senders.Wait()
 	})
-	secondsPerSuccess := (s.latency + s.idleTime).Seconds()
+	secondsPerSuccess := s.latency.Seconds()
 	if s.errorDuration == 0 {
 		secondsPerSuccess += errorLatency.Seconds() * s.errorShare / (1 - s.errorShare)
 	}

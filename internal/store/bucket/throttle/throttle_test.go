@@ -1,4 +1,4 @@
-package bucket
+package throttle
 
 import (
 	"math/rand/v2"
@@ -17,7 +17,7 @@ const loadSenderCount = 1024
 // simulateLoad keeps a throttle busy for a minute. It returns the successes per second and the throttled share.
 func simulateLoad(t *testing.T, latency time.Duration, isThrottled func() bool) (successRate, throttledShare float64) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := newThrottle()
+		limiter := New()
 		endTime := time.Now().Add(time.Minute)
 		counts := map[bool]float64{}
 		var mutex sync.Mutex
@@ -25,7 +25,7 @@ func simulateLoad(t *testing.T, latency time.Duration, isThrottled func() bool) 
 		for range loadSenderCount {
 			senders.Go(func() {
 				for time.Now().Before(endTime) {
-					release, err := limiter.acquireSlot(t.Context())
+					slot, err := limiter.AcquireSlot(t.Context(), "name", false)
 					assert.NoError(t, err)
 					time.Sleep(latency)
 					mutex.Lock()
@@ -34,7 +34,7 @@ func simulateLoad(t *testing.T, latency time.Duration, isThrottled func() bool) 
 						counts[result]++
 					}
 					mutex.Unlock()
-					release(result)
+					slot.Release(result)
 				}
 			})
 		}
@@ -113,18 +113,20 @@ func TestRateLimitIsFoundBesideIndependentErrors(t *testing.T) {
 func TestLimitFollowsResponsesWhileEarlierRequestsStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stalledCount = 8
-		limiter := newThrottle()
+		throttle := New()
 		for range stalledCount {
-			_, err := limiter.acquireSlot(t.Context())
+			_, err := throttle.AcquireSlot(t.Context(), "name", false)
 			require.NoError(t, err)
 		}
+		limiter := throttle.ranges[0].limiter
+		limiter.limit = stalledCount + 2
 		for index := range 2000 {
-			release, err := limiter.acquireSlot(t.Context())
+			slot, err := throttle.AcquireSlot(t.Context(), "name", false)
 			require.NoError(t, err)
 			time.Sleep(time.Millisecond)
-			release(index == 0)
+			slot.Release(index == 0)
 		}
-		require.GreaterOrEqual(t, limiter.limit, float64(initialRequestCount))
+		require.GreaterOrEqual(t, limiter.limit, 2.0*(stalledCount+1), "the limit grows to twice its use")
 	})
 }
 
