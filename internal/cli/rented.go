@@ -38,7 +38,9 @@ var rentedCommandPattern = regexp.MustCompile(`^hopcopy (cp|job \w+|cluster (spe
 // selectRentedCluster sets o.rented for a command that names no other cluster, if 'hopcopy init' has run.
 func (o *globalOptions) selectRentedCluster(command *cobra.Command) (err error) {
 	isRealQuote := command.CommandPath() == "hopcopy plan" && o.scale == 1
-	if !isRealQuote && !rentedCommandPattern.MatchString(command.CommandPath()) || o.isRemote() || o.stateDirectory != "" {
+	isVerificationJob := command.CommandPath() == "hopcopy verify" && command.Flags().Changed("max-cost")
+	if !isRealQuote && !isVerificationJob && !rentedCommandPattern.MatchString(command.CommandPath()) || o.isRemote() ||
+		o.stateDirectory != "" {
 		return nil
 	}
 	switch o.rented, err = rentedcluster.Open(o.configPath, command.ErrOrStderr()); {

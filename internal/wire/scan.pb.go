@@ -766,7 +766,7 @@ func (x *VerifyResult) GetIsComplete() bool {
 type VerifyScan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Scan  *Scan                  `protobuf:"bytes,1,opt,name=scan,proto3" json:"scan,omitempty"`
-	// A 64-bit Roaring bitmap of the tasks with has_findings whose results are committed. Other tasks' files do not count.
+	// A 64-bit Roaring bitmap of Task.GetWriterID of the committed tasks with has_findings. Other tasks' files do not count.
 	WriterTaskIds []byte `protobuf:"bytes,2,opt,name=writer_task_ids,json=writerTaskIds,proto3" json:"writer_task_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

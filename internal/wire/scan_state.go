@@ -27,3 +27,6 @@ func addFields(total, added protoreflect.Message) {
 		}
 	}
 }
+
+// GetWriterID identifies a task among those of all passes, whose IDs start again after a loss of state.
+func (t *Task) GetWriterID() uint64 { return uint64(t.GetPass().GetNumber())<<40 | t.GetId() }

@@ -2282,8 +2282,10 @@ type Mark struct {
 	SourceFingerprint *uint64 `protobuf:"fixed64,81,opt,name=source_fingerprint,json=sourceFingerprint,proto3,oneof" json:"source_fingerprint,omitempty"`
 	// As in ProgressRecord.
 	WorkStoreLossUnixNanos int64 `protobuf:"varint,83,opt,name=work_store_loss_unix_nanos,json=workStoreLossUnixNanos,proto3" json:"work_store_loss_unix_nanos,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// As in PassProgress, unless the job has ended. A rented cluster has no other state when it resumes a job.
+	Verification  *VerifyScan `protobuf:"bytes,400,opt,name=verification,proto3" json:"verification,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
@@ -2468,6 +2470,13 @@ func (x *Mark) GetWorkStoreLossUnixNanos() int64 {
 		return x.WorkStoreLossUnixNanos
 	}
 	return 0
+}
+
+func (x *Mark) GetVerification() *VerifyScan {
+	if x != nil {
+		return x.Verification
+	}
+	return nil
 }
 
 var File_wire_state_proto protoreflect.FileDescriptor
@@ -2703,7 +2712,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\tdone_mask\x18x \x01(\rR\bdoneMask\x12%\n" +
 	"\x0efailed_objects\x18y \x01(\x03R\rfailedObjects\x12(\n" +
 	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\x12&\n" +
-	"\x0eretained_bytes\x18\x8c\x01 \x03(\x03R\rretainedBytes\"\xba\b\n" +
+	"\x0eretained_bytes\x18\x8c\x01 \x03(\x03R\rretainedBytes\"\xf7\b\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
@@ -2731,7 +2740,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\fstaged_bytes\x18\x11 \x01(\x03R\vstagedBytes\x12C\n" +
 	"\x14destination_gateways\x18P \x03(\v2\x10.hopcopy.v1.PeerR\x13destinationGateways\x122\n" +
 	"\x12source_fingerprint\x18Q \x01(\x06H\x00R\x11sourceFingerprint\x88\x01\x01\x12:\n" +
-	"\x1awork_store_loss_unix_nanos\x18S \x01(\x03R\x16workStoreLossUnixNanos\x1aD\n" +
+	"\x1awork_store_loss_unix_nanos\x18S \x01(\x03R\x16workStoreLossUnixNanos\x12;\n" +
+	"\fverification\x18\x90\x03 \x01(\v2\x16.hopcopy.v1.VerifyScanR\fverification\x1aD\n" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x15\n" +
@@ -2884,12 +2894,13 @@ var file_wire_state_proto_depIdxs = []int32{
 	1,  // 58: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
 	27, // 59: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
 	31, // 60: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
-	40, // 61: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	38, // 61: hopcopy.v1.Mark.verification:type_name -> hopcopy.v1.VerifyScan
+	40, // 62: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }

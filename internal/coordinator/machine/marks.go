@@ -103,6 +103,7 @@ func buildMark(j *job, sequence uint64, amount units.Money, view *hopcopyv1.Job)
 		UnloweredMaxCost:       record.UnloweredMaxCost,
 		CommandCount:           record.CommandCount,
 		PendingNotifications:   record.PendingNotifications, // The slice is never edited.
+		Verification:           copyVerification(j),
 		RequestIds:             slices.Clone(record.RequestIds),
 		RequestSpecHashes:      record.RequestSpecHashes, // The record's map is replaced, never edited.
 	}

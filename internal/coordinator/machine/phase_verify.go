@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/dispatch"
@@ -22,6 +24,14 @@ const requiredCostMargin = 1.25
 func (j *job) isVerification() bool { return j.getSpec().Verification != nil }
 
 func (j *job) getVerifyScan() *wire.Scan { return j.progress.Pass.GetVerification().GetScan() }
+
+// copyVerification returns the checkpoint for a mark, or nil.
+func copyVerification(j *job) *wire.VerifyScan {
+	if j.record.Job.State.IsTerminal() {
+		return nil
+	}
+	return proto.CloneOf(j.progress.Pass.GetVerification())
+}
 
 func (j *job) advanceVerification() {
 	if j.getVerifyScan().GetState().GetVerify().GetIsMeasured() && !j.record.IsAdmitted {

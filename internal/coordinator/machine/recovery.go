@@ -8,6 +8,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/dispatch"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/passes"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/replan"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/status"
@@ -137,6 +138,7 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	view.Pass += passes.MaxRepeatCount // Passes may have started after the mark.
 	j.startPass()
 	j.progress.EarlierStagedBytes = mark.StagedBytes
+	dispatch.RestoreVerification(j.dispatcher, mark.Verification)
 	if record.IsAdmitted || !wasActive {
 		j.progress.PreviousPass = markedCounts
 	}

@@ -18,15 +18,15 @@ import (
 // findingsFormat is specified in docs/formats.md.
 var findingsFormat = recordfile.Format{Magic: "HCVF", Version: 1}
 
-func formatFindingsDirectory(jobID string, pass uint32) string {
-	return fmt.Sprintf("%s/%d-findings", manifest.FormatJobDirectory(jobID), pass)
+func formatFindingsDirectory(jobID string) string {
+	return manifest.FormatJobDirectory(jobID) + "/findings"
 }
 
-// parseTaskID returns zero for a file that no findingsWriter has named.
-func parseTaskID(name string) uint64 {
+// parseWriterID returns zero for a file that no findingsWriter has named.
+func parseWriterID(name string) uint64 {
 	text, _, _ := strings.Cut(path.Base(name), "-")
-	taskID, _ := strconv.ParseUint(text, 10, 64)
-	return taskID
+	writerID, _ := strconv.ParseUint(text, 10, 64)
+	return writerID
 }
 
 // A position orders the slices of all steps.
@@ -119,7 +119,7 @@ func readFindings(ctx context.Context, work store.Metadata, name string) (file f
 type findingsWriter struct {
 	work      store.Metadata
 	directory string
-	taskID    uint64
+	writerID  uint64
 	fileCount uint64
 	// findingCount includes those of pending.
 	findingCount int64
@@ -148,7 +148,7 @@ func (w *findingsWriter) flush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	name := fmt.Sprintf("%s/%d-%s", w.directory, w.taskID, recordfile.FormatIndex(w.fileCount))
+	name := fmt.Sprintf("%s/%d-%s", w.directory, w.writerID, recordfile.FormatIndex(w.fileCount))
 	w.fileCount++
 	w.pending.findings, w.pendingBytes = nil, 0
 	return w.work.WriteMetadata(ctx, name, content)

@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	resultName    = "result.json"
 	resultVersion = 1
 	// readConcurrency bounds the files of findings in memory.
 	readConcurrency = 16
@@ -30,9 +29,14 @@ type result struct {
 	InvalidationFailures []string `json:"invalidation_failures"`
 }
 
+// formatResultName names the pass, because a task from before a loss of state may still write its own result.
+func formatResultName(jobID string, pass uint32) string {
+	return fmt.Sprintf("%s/result-%d.json", formatFindingsDirectory(jobID), pass)
+}
+
 // sortFiles returns the names of the files in directory that the tasks of isCommitted have written, in the order of
 // their findings. It fails unless they hold findingCount findings.
-func sortFiles(ctx context.Context, work store.Metadata, directory string, isCommitted func(taskID uint64) bool,
+func sortFiles(ctx context.Context, work store.Metadata, directory string, isCommitted func(writerID uint64) bool,
 	findingCount int64,
 ) ([]string, error) {
 	type namedFile struct {
@@ -45,7 +49,7 @@ func sortFiles(ctx context.Context, work store.Metadata, directory string, isCom
 		if err != nil {
 			return nil, err
 		}
-		if isCommitted(parseTaskID(name)) {
+		if isCommitted(parseWriterID(name)) {
 			files = append(files, namedFile{name: name})
 		}
 	}
@@ -84,9 +88,9 @@ func visitFindings(ctx context.Context, work store.Metadata, directory string, n
 // ReadResult is receipt.LocalTree.Verify for a job that has its findings. It omits the routine results.
 func ReadResult(ctx context.Context, work store.Metadata, jobID string, pass uint32, report func(receipt.Result) error,
 ) (root receipt.Summary, nested []receipt.NestedSummary, _ error) {
-	directory := formatFindingsDirectory(jobID, pass)
+	directory := formatFindingsDirectory(jobID)
 	var stored result
-	content, err := work.ReadMetadata(ctx, directory+"/"+resultName)
+	content, err := work.ReadMetadata(ctx, formatResultName(jobID, pass))
 	if err == nil {
 		err = json.Unmarshal(content, &stored)
 	}
@@ -94,7 +98,7 @@ func ReadResult(ctx context.Context, work store.Metadata, jobID string, pass uin
 		err = fmt.Errorf("%w %d, expected %d", recordfile.ErrVersion, stored.FormatVersion, resultVersion)
 	}
 	if err != nil {
-		return root, nil, fmt.Errorf("read %s/%s: %w", directory, resultName, err)
+		return root, nil, fmt.Errorf("read %s: %w", formatResultName(jobID, pass), err)
 	}
 	collector := receipt.Collector{Report: report}
 	err = visitFindings(ctx, work, directory, stored.FileNames,

@@ -41,7 +41,7 @@ type Verifier struct {
 func (v *Verifier) RunTask(ctx context.Context, message *wire.Task) (*wire.TaskResult, error) {
 	task := scan.NewTask(message.GetVerify().GetScan())
 	writer := &findingsWriter{
-		work: v.Work, directory: formatFindingsDirectory(v.JobID, message.GetPass().GetNumber()), taskID: message.GetId(),
+		work: v.Work, directory: formatFindingsDirectory(v.JobID), writerID: message.GetWriterID(),
 	}
 	run := v.Tree.NewRun(task)
 	if len(run.State.NestedPrefixes) > maxNestedCount {
@@ -96,7 +96,7 @@ func (v *Verifier) writeResult(ctx context.Context, message *wire.Task, director
 	if encoded := message.GetVerify().GetWriterTaskIds(); len(encoded) > 0 {
 		err = writerIDs.UnmarshalBinary(encoded)
 	}
-	writerIDs.Add(message.GetId())
+	writerIDs.Add(message.GetWriterID())
 	stored := result{FormatVersion: resultVersion}
 	if err == nil {
 		stored.FileNames, err = sortFiles(ctx, v.Work, directory, writerIDs.Contains, findingCount)
@@ -119,5 +119,9 @@ func (v *Verifier) writeResult(ctx context.Context, message *wire.Task, director
 	if err != nil {
 		return false, err
 	}
-	return collector.IsComplete(), v.Work.WriteMetadata(ctx, directory+"/"+resultName, content)
+	return collector.IsComplete(), v.Work.WriteMetadata(
+		ctx,
+		formatResultName(v.JobID, message.GetPass().GetNumber()),
+		content,
+	)
 }

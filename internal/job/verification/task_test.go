@@ -109,7 +109,7 @@ func TestJobHasTheFindingsAndTheInvalidationsOfALocalVerification(t *testing.T) 
 func TestJobFailsIfTheWorkStoreLosesFindings(t *testing.T) {
 	work := fakestore.New()
 	err := runJob(t, newDamagedCopy(t), work, 3, func() {
-		require.NoError(t, work.DeleteMetadata(t.Context(), formatFindingsDirectory("job", 0)))
+		require.NoError(t, work.DeleteMetadata(t.Context(), formatFindingsDirectory("job")))
 	})
 	require.ErrorIs(t, err, recordfile.ErrCorrupt)
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/scans"
@@ -31,17 +32,33 @@ func ApplyVerifyProgress(d *Dispatcher, task *wire.Task, result *wire.TaskResult
 	pass := d.progress.Pass
 	next := &wire.VerifyScan{WriterTaskIds: pass.Verification.GetWriterTaskIds()}
 	if result.GetVerify().GetHasFindings() {
-		if next.WriterTaskIds, err = addTaskID(next.WriterTaskIds, task.Id); err != nil {
+		if next.WriterTaskIds, err = addTaskID(next.WriterTaskIds, task.GetWriterID()); err != nil {
 			return err
 		}
 	}
 	next.Scan, err = scans.ApplyProgress(pass.Verification.GetScan(), task.Id, task.GetVerify().Scan, result.Scan)
 	if err == nil {
-		pass.Verification = next
-		total := next.Scan.GetState().GetVerify().GetTotal()
-		pass.Listed = &wire.Volume{Objects: total.GetObjectCount(), Bytes: total.GetByteCount()}
+		setVerification(pass, next)
 	}
 	return err
+}
+
+// RestoreVerification continues, in a new pass, from the checkpoint of a mark, which may be nil.
+func RestoreVerification(d *Dispatcher, marked *wire.VerifyScan) {
+	if marked == nil {
+		return
+	}
+	restored := proto.CloneOf(marked)
+	for _, shard := range restored.GetScan().GetShards().GetShards() {
+		shard.TaskId = 0
+	}
+	setVerification(d.progress.Pass, restored)
+}
+
+func setVerification(pass *wire.PassProgress, checkpoint *wire.VerifyScan) {
+	total := checkpoint.GetScan().GetState().GetVerify().GetTotal()
+	pass.Verification = checkpoint
+	pass.Listed = &wire.Volume{Objects: total.GetObjectCount(), Bytes: total.GetByteCount()}
 }
 
 func addTaskID(encoded []byte, taskID uint64) ([]byte, error) {
