@@ -116,6 +116,7 @@ func (c *controller) observeGateways() {
 	if plan := j.publisher.Plan(); plan != nil && j.record.Phase == phaseCopy {
 		observation.PlannedRates = plan.LinkRates
 		observation.PlannedVMs = plan.Message.Vms
+		observation.HasSubsets = plan.HasSubsets()
 		observation.Routes = plan.ListRouteLinks()
 		if len(overlay.Routes) == len(plan.Message.Routes) {
 			observation.PlannedThroughput = units.Gbps(plan.Message.ThroughputGbps)

@@ -44,6 +44,8 @@ type Observation struct {
 	PlannedThroughput units.Gbps
 	PlannedVMs        map[string]int32
 	Routes            [][]profile.LinkKey
+	// HasSubsets means that the routes serve several sets of destinations in turns, so a link's plan is only a mean.
+	HasSubsets bool
 	// DialedLinks holds the links on which gateways keep a connection.
 	DialedLinks map[profile.LinkKey]bool
 	ChunkBytes  units.Bytes
@@ -225,6 +227,11 @@ func (e *Estimator) observeLinks(o *Observation, w *timeWindow, ports map[Port]p
 				hasFullVM:    e.hasFullPort(key, w, ports, (*port).computeFullRate),
 				hasVMAtPeak:  e.hasFullPort(key, w, ports, (*port).computePeakThreshold),
 				isStarved:    e.sharesRouteWithOutage(key, o.Routes),
+			}
+			if o.HasSubsets {
+				evidence.hasSubsets = true
+				evidence.hasFullVM = e.hasFullPort(key, w, ports, (*port).computeIntermittentFullRate)
+				evidence.hasVMAtPeak = evidence.hasFullVM
 			}
 			l.applyEvidence(o.Now, e.congestion.discountEvidence(evidence, l))
 		} else {

@@ -72,12 +72,18 @@ type linkEvidence struct {
 	hasFullVM, isStarved bool
 	// hasVMAtPeak is set if such a VM also carries about the most that it has shown.
 	hasVMAtPeak bool
+	// hasSubsets is as in Observation.
+	hasSubsets bool
 }
 
 // isLimit reports whether the link was what limited its rate.
 func (e linkEvidence) isLimit() bool {
 	// Links share a full VM about evenly, so it cannot explain why one of them is far below its plan.
-	isFarBelowPlan := e.rate < commonShortfallShare*e.plannedRate && !e.isStarved
+	minShare := units.Gbps(commonShortfallShare)
+	if e.hasSubsets {
+		minShare = outlierShare
+	}
+	isFarBelowPlan := e.rate < minShare*e.plannedRate && !e.isStarved
 	return e.isSettled && e.limitedShare >= saturatedShare && (!e.hasFullVM || isFarBelowPlan)
 }
 

@@ -11,6 +11,8 @@ const (
 	// A VM that carries fullShare of its estimate explains the waits of its links. Paced senders that share
 	// a receiver stay several percent below its limit while they ramp up. See journal/pacing.md.
 	fullShare = 0.9
+	// In a job with subsets, some VMs of a region are full while others have no chunk for their free links.
+	intermittentFullShare = 0.7
 	// Below peakShare of a rate that it has carried before, a VM explains them for only maxRampWindowCount windows.
 	peakShare          = 0.98
 	maxRampWindowCount = 10
@@ -53,6 +55,8 @@ type port struct {
 }
 
 func (p *port) computeFullRate() units.Gbps { return fullShare * p.rate }
+
+func (p *port) computeIntermittentFullRate() units.Gbps { return intermittentFullShare * p.rate }
 
 func (p *port) computePeakThreshold() units.Gbps {
 	return max(p.computeFullRate(), peakShare*min(p.peakRate, p.rate))

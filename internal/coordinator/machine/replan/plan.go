@@ -52,6 +52,9 @@ func (p *Plan) ListRouteLinks() [][]profile.LinkKey {
 	return routes
 }
 
+// HasSubsets reports whether the routes serve more sets of destinations than a separation of two makes.
+func (p *Plan) HasSubsets() bool { return len(p.sumRatesByMask()) > 3 }
+
 func sortLinks(rates map[profile.LinkKey]units.Gbps) []profile.LinkKey {
 	return slices.SortedFunc(maps.Keys(rates), profile.LinkKey.Compare)
 }
