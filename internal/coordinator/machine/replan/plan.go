@@ -153,7 +153,7 @@ func isEquallyGood(r *Request, previous, next *Plan) bool {
 		}
 	}
 	isClose := func(a, b float64) bool { return math.Abs(a-b) <= tolerance*a }
-	return isClose(float64(previous.computeMeanPrice()), float64(next.computeMeanPrice())) &&
+	return isClose(float64(computeMeanPrice(previous.Message.Routes)), float64(computeMeanPrice(next.Message.Routes))) &&
 		maps.EqualFunc(previous.sumRatesByMask(), next.sumRatesByMask(), isClose)
 }
 
@@ -165,10 +165,10 @@ func (p *Plan) sumRatesByMask() map[uint32]float64 {
 	return rates
 }
 
-// computeMeanPrice returns zero for a plan without routes.
-func (p *Plan) computeMeanPrice() units.USDPerGB {
+// computeMeanPrice returns zero without routes.
+func computeMeanPrice(routes []*hopcopyv1.Route) units.USDPerGB {
 	var totalRate, cost float64
-	for _, route := range p.Message.GetRoutes() {
+	for _, route := range routes {
 		totalRate += route.Gbps
 		cost += route.Gbps * float64(computeRoutePrice(route))
 	}
@@ -193,15 +193,22 @@ func (p *Plan) sumPortRates() map[estimator.Port]units.Gbps {
 }
 
 // addHeadroom lets flow control, and not an estimate, limit the routes that cross a saturated link or VM.
-// A route below the mean price may take all of that resource's headroom, because probing then saves money too.
+// A route below the mean price of its destinations may take all of that resource's headroom, because probing then saves money too.
 // Under a loose cap, it reaches up to the best rate seen, so that an estimate that is too low costs no time.
 func addHeadroom(plan *Plan, estimates *estimator.Estimates, isLoose bool) {
 	portRates := plan.sumPortRates()
-	meanPrice := plan.computeMeanPrice()
+	hasSubsets := plan.HasSubsets()
 	for _, route := range plan.Message.Routes {
 		maxExcess := math.Inf(1)
 		maxLoad := math.Inf(1)
-		if computeRoutePrice(route) > (1+rateTolerance)*meanPrice {
+		alternatives := slices.DeleteFunc(slices.Clone(plan.Message.Routes), func(other *hopcopyv1.Route) bool {
+			return other.DestinationMask != route.DestinationMask
+		})
+		if computeRoutePrice(route) > (1+rateTolerance)*computeMeanPrice(alternatives) {
+			if hasSubsets && !isLoose {
+				route.MaxGbps = 0 // Other subsets often leave it room, which it would fill at the cost of the slack.
+				continue
+			}
 			maxLoad = route.Gbps
 		}
 		applyProbe := func(probe estimator.Probe, load units.Gbps, region string) {

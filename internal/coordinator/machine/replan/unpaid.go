@@ -36,7 +36,7 @@ func (p *Plan) computeUnpaidShare(next profile.LinkKey) float64 {
 			matchingRate += route.Gbps
 		}
 	}
-	meanPrice := float64(p.computeMeanPrice())
+	meanPrice := float64(computeMeanPrice(p.Message.GetRoutes()))
 	if matchingRate == 0 || meanPrice == 0 {
 		return 1
 	}
