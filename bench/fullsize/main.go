@@ -42,7 +42,7 @@ var (
 	maxVMs           = flag.Int("max-vms", 0, "quota of every region (default: the profile's)")
 	keysPerGB        = flag.Float64("keys-per-gb", scenario.KeysPerGB, "objects per GB")
 	hasLargeFaults   = flag.Bool("large-faults", false,
-		"cut off a destination and a relay region, kill a quarter of the VMs at once, and the leader every hour")
+		"cut off a destination and a relay region, kill a quarter of the VMs at once, and the leader three times")
 	hasExactListings = flag.Bool("exact-listings", false, "make the provider's listings neither stale nor empty")
 	hasStoreLimits   = flag.Bool("store-limits", false,
 		"apply the providers' request rates, key ranges and listing time")

@@ -13,8 +13,12 @@ import (
 	"github.com/hopcopy/hopcopy/test/simulation"
 )
 
-// floorShare is the floor of --cap floor as a part of the ideal's rate.
-const floorShare = 0.9
+const (
+	// floorShare is the floor of --cap floor as a part of the ideal's rate.
+	floorShare = 0.9
+	// With --large-faults, the leader dies after each failoverShare of the ideal time.
+	failoverShare = 0.3
+)
 
 // report is the outcome of one run.
 type report struct {
@@ -103,7 +107,7 @@ func (r *report) simulateJob(network *profile.Profile) error {
 	options.Step = *step
 	options.KeysPerGB = *keysPerGB
 	if *hasLargeFaults {
-		options.FailoverInterval = time.Hour
+		options.FailoverInterval = units.ConvertSeconds(failoverShare * r.IdealSeconds)
 	}
 	options.Placement = simulation.Placement(*placement)
 	if options.Placement != simulation.Absent {
