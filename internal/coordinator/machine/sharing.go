@@ -102,8 +102,8 @@ func computeExclusiveVMLimits(j *job) map[string]int {
 	admittedVMs := j.record.Job.AdmittedPlan.CountVMsByRegion()
 	for _, vms := range []map[string]int{j.controller.planner.Target().GetRequiredVMs(), admittedVMs} {
 		for region, count := range vms {
-			if limits[region] == 0 && isRegionAllowed(j, region) {
-				limits[region] = min(count, j.terms.GetRegion(region).MaxVMs)
+			if isRegionAllowed(j, region) {
+				limits[region] = max(limits[region], min(count, j.terms.GetRegion(region).MaxVMs))
 			}
 		}
 	}
