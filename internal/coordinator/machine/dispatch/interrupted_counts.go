@@ -16,8 +16,12 @@ func countInterruptedTask(pass *wire.PassProgress, task *wire.SegmentTask, resul
 		if task == nil || getTaskMask(task)&(1<<index) == 0 {
 			continue
 		}
-		earlier := cmp.Or(totals.InterruptedCounts[task.Index], &hopcopyv1.ObjectCounts{})
 		reported := GetElement(result.GetCounts(), index)
+		isReturned := result.GetOutcome() == wire.TaskOutcome_TASK_OUTCOME_RETURNED
+		if isReturned && reported.CountVerified() == 0 && reported.GetDeleted() == 0 {
+			continue // A returned task reports all its receipts, and most have none.
+		}
+		earlier := cmp.Or(totals.InterruptedCounts[task.Index], &hopcopyv1.ObjectCounts{})
 		merged := earlier
 		if reported.CountVerified() > 0 {
 			merged = proto.CloneOf(reported)

@@ -47,6 +47,17 @@ func TestLaterTaskOfASegmentReplacesTheCountsOfAnInterruptedOne(t *testing.T) {
 	require.EqualValues(t, 2, second.Counts.Pending)
 }
 
+func TestReturnedTaskLeavesCountsOnlyWhereItHasReceipts(t *testing.T) {
+	pass := NewPassProgress(3)
+	countInterruptedTask(pass, &wire.SegmentTask{Index: 3}, &wire.TaskResult{
+		Outcome: wire.TaskOutcome_TASK_OUTCOME_RETURNED,
+		Counts:  []*hopcopyv1.ObjectCounts{{Reused: 1}, {Deleted: 1}, {}},
+	})
+	require.Len(t, pass.Destinations[0].InterruptedCounts, 1)
+	require.Len(t, pass.Destinations[1].InterruptedCounts, 1)
+	require.Empty(t, pass.Destinations[2].InterruptedCounts)
+}
+
 func TestCleanupRaisesRestoredCountsWithinTheListing(t *testing.T) {
 	restored := NewPassProgress(1)
 	totals := restored.Destinations[0]
