@@ -155,7 +155,7 @@ func (e *Estimator) Observe(o *Observation) (findings Findings) {
 	if deliveredShare >= outageShare {
 		e.overhead.applyWindow(w)
 	}
-	findings.Stragglers = e.stragglers.applyWindow(o, w)
+	findings.Stragglers = e.stragglers.applyWindow(o, w, e.congestion.isActive())
 	return findings
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
@@ -220,9 +221,22 @@ func TestBurstsDoNotClearAStraggler(t *testing.T) {
 		if index%6 == 5 {
 			slow.movedBytes = 100
 		}
-		found = s.applyWindow(o, &timeWindow{gateways: []gatewaySample{slow, {id: "fast", movedBytes: 100}}})
+		found = s.applyWindow(o, &timeWindow{gateways: []gatewaySample{slow, {id: "fast", movedBytes: 100}}}, false)
 	}
 	assert.Equal(t, []Straggler{{GatewayID: "slow"}}, found)
+}
+
+func TestStragglerOfACongestedFleetIsReplacedLater(t *testing.T) {
+	o := &Observation{Timers: policy.DeriveTimers(policy.TimeScales{}), ChunkBytes: 1}
+	w := &timeWindow{gateways: []gatewaySample{{id: "slow", linkWaitShare: 1}, {id: "fast", movedBytes: 100}}}
+	countWindows := func(isCongested bool) (count int) {
+		var s stragglers
+		for count = 1; s.applyWindow(o, w, isCongested) == nil; count++ {
+			require.Less(t, count, 100)
+		}
+		return count
+	}
+	assert.Equal(t, congestedTimeoutFactor*countWindows(false), countWindows(true))
 }
 
 func TestVMBelowItsPeakExplainsTheWaitsOfALinkOnlyDuringARamp(t *testing.T) {

@@ -16,6 +16,8 @@ const (
 	healthyWindowWeight = 2
 	// A gateway lacks CPU time if it waits for it for cpuWaitExcess more of a window than the region's median does.
 	cpuWaitExcess = 0.3
+	// congestedTimeoutFactor extends the timeout while the whole fleet is saturated, and its gateways are slow in turn.
+	congestedTimeoutFactor = 4
 )
 
 // Straggler is a gateway that is far slower than the others of its region, or that alone cannot reach another region.
@@ -30,7 +32,7 @@ type Straggler struct {
 type stragglers map[string]time.Duration
 
 // applyWindow returns the gateways that have been stragglers for long enough to be replaced.
-func (s *stragglers) applyWindow(o *Observation, w *timeWindow) (found []Straggler) {
+func (s *stragglers) applyWindow(o *Observation, w *timeWindow, isCongested bool) (found []Straggler) {
 	durations := stragglers{}
 	for _, g := range o.Gateways {
 		if duration := (*s)[g.ID]; duration > 0 {
@@ -45,6 +47,9 @@ func (s *stragglers) applyWindow(o *Observation, w *timeWindow) (found []Straggl
 		straggler := Straggler{GatewayID: g.id, UnreachableRegion: findIsolation(g, o, w)}
 		duration := (*s)[g.id]
 		timeout := o.Timers.Straggling
+		if isCongested {
+			timeout *= congestedTimeoutFactor
+		}
 		switch {
 		case straggler.UnreachableRegion != "":
 			duration += WindowDuration
