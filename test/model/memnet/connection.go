@@ -57,8 +57,8 @@ func (c *connection) updateState(update func()) {
 	}
 }
 
-func (c *connection) deliverSegment(sent segment) {
-	sent.arrivalTime = time.Now().Add(computeDelay(c.host, c.peer.host))
+func (c *connection) deliverSegment(sent segment, departureTime time.Time) {
+	sent.arrivalTime = departureTime.Add(computeDelay(c.host, c.peer.host))
 	c.peer.updateState(func() {
 		if rate := c.host.network.conditions.ConnectionBytesPerSecond; rate > 0 {
 			wait := max(c.peer.lastArrivalTime.Sub(sent.arrivalTime), 0)

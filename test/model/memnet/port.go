@@ -7,7 +7,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 )
 
-// A port is one direction of a host's interface. It loses nothing, and its connections take turns by writes.
+// A port is one direction of a host's interface. Its queue has no limit. At the egress, connections take
+// turns by writes.
 type port struct {
 	mutex sync.Mutex
 	// rate is zero if it is unlimited.
@@ -44,7 +45,7 @@ func (p *port) reserveTime(size int) time.Time {
 // sendSegment passes sent through the ports of both hosts, if one of them has a rate.
 func (c *connection) sendSegment(sent segment) {
 	if c.host.egress.rate == 0 && c.peer.host.ingress.rate == 0 {
-		c.deliverSegment(sent)
+		c.deliverSegment(sent, time.Now())
 		return
 	}
 	c.mutex.Lock()
@@ -61,8 +62,8 @@ func (c *connection) drainSegments() {
 		next := c.unsent[0]
 		c.mutex.Unlock()
 		size := len(next.content)
-		time.Sleep(max(time.Until(c.host.egress.reserveTime(size)), time.Until(c.peer.host.ingress.reserveTime(size))))
-		c.deliverSegment(next)
+		time.Sleep(time.Until(c.host.egress.reserveTime(size)))
+		c.deliverSegment(next, c.peer.host.ingress.reserveTime(size))
 		c.mutex.Lock()
 		c.unsent[0] = segment{}
 	}
