@@ -34,7 +34,7 @@ func TestBucketPartsGrowWithTheBuffersAndTheCap(t *testing.T) {
 		scale              float64
 		jobBytes, expected units.Bytes
 	}{
-		{10, 1, units.TB, 8 * units.MiB}, {10, 4, units.TB, 16 * units.MiB}, {10, 40, units.TB, 32 * units.MiB},
+		{10, 1, units.TB, 8 * units.MiB}, {10, 4, units.TB, 16 * units.MiB}, {10, 40, units.TB, 64 * units.MiB},
 		{400, 1, units.TB, 8 * units.MiB}, {10, 40, 5 * units.GB, 8 * units.MiB},
 		{10, 1, 100 * units.TB, 16 * units.MiB},
 	} {

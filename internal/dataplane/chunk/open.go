@@ -42,8 +42,8 @@ func decodeHeader(sealed []byte) (bodySize, leadingSize int, err error) {
 
 // ReadOpenedSize returns the memory that the result of OpenChunk may occupy. The value is not yet authenticated.
 func ReadOpenedSize(sealed []byte) (units.Bytes, error) {
-	bodySize, _, err := decodeHeader(sealed)
-	return units.Bytes(bodySize), err
+	bodySize, leadingSize, err := decodeHeader(sealed)
+	return units.Bytes(bodySize - leadingSize/sealedBlockSize*blockSize), err // Leading blocks stay in sealed.
 }
 
 // OpenChunk authenticates, decompresses and decodes sealed into pooled memory. It does not modify sealed.

@@ -37,6 +37,7 @@ var serverTests = []struct {
 	{"NewObjectNeedsOneRequest", testPutUsage},
 	{"EstimateCoversUploadRequests", testUploadUsage},
 	{"OverlappingPartsShareReadsAndCleanup", testOverlappingParts},
+	{"OverlappingPartsAreAllRecorded", testSharedRecord},
 	{"RefusedRequestIsNotSent", testRefusedAdmission},
 	{"FailedRequestsAreRepeatedAndMetered", testTransientFailures},
 	{"ContentCorruptedInTransitIsSentAgain", testProviderChecksum},
@@ -168,6 +169,27 @@ func testUploadUsage(t *testing.T, f *fixture) {
 	upload := bucketusage.EstimateUploadUsage(partCount)
 	require.LessOrEqual(t, actual.Writes, parts.Writes+upload.Writes)
 	require.LessOrEqual(t, actual.Reads, parts.Reads+upload.Reads)
+	storetest.RequireObject(t, f.store, large.Object)
+	require.Empty(t, storetest.CollectItems(t, f.store.ListMetadata(t.Context(), "staging")))
+}
+
+// testSharedRecord writes parts while another one is open, so S3 may record them together.
+func testSharedRecord(t *testing.T, f *fixture) {
+	writer := storetest.OpenWriter(t, f.store, "gateway")
+	large := f.generateMultipart()
+	large.PutParts(t, writer, 0)
+	putPart := func(index int) error {
+		part, content := large.GetPart(index)
+		return writer.PutPart(t.Context(), large.Upload, part, store.Bytes(content))
+	}
+	require.NoError(t, f.freezeWrite(isWrite, func() error { return putPart(0) }, func() {
+		var group errgroup.Group
+		for index := range large.Upload.CountParts() {
+			group.Go(func() error { return putPart(index) })
+		}
+		require.NoError(t, group.Wait())
+	}))
+	large.CompleteUpload(t, storetest.OpenWriter(t, f.store, "other"))
 	storetest.RequireObject(t, f.store, large.Object)
 	require.Empty(t, storetest.CollectItems(t, f.store.ListMetadata(t.Context(), "staging")))
 }

@@ -24,10 +24,12 @@ const (
 	// See journal/rate-times-delay.md.
 	sourceBucketDuration      = time.Second
 	destinationBucketDuration = 2 * time.Second
-	minBufferBytes            = 64 * units.MiB
-	minBufferChunks           = 4
-	// minBufferParts gives a receive pool of 5 bucket parts at a destination and 7 at a relay. Crossing routes
-	// cannot deadlock while a pool holds one part more than the number of links that follow it on a route.
+	// A source keeps a bucket's part until it is durable. Parts above 32 MiB take longer to read and to write.
+	heldPartDuration  = time.Second
+	largePartDuration = time.Second
+	minBufferBytes    = 64 * units.MiB
+	minBufferChunks   = 4
+	// minBufferParts lets a source load, send and await several parts each.
 	minBufferParts = 16
 	// Every session has one chunk in transit, one being consumed and credit for the next. These are the chunks of buffer
 	// that this takes at a destination and elsewhere. The sum is at most maxSessionBufferBytes, and the VM's traffic of
@@ -36,6 +38,8 @@ const (
 	chunksPerSession            = 5
 	maxSessionBufferDuration    = 32 * time.Second
 	maxSessionBufferBytes       = 8 * units.GiB
+	// maxSessionCount is the number of neighbors in a region of equal size.
+	maxSessionCount = 8
 )
 
 // Sizer holds what the sizes depend on.
@@ -56,7 +60,7 @@ func (s Sizer) ComputeBufferBytes(regionName string) units.Bytes {
 		s.ComputeMinBufferBytes())
 }
 
-// computeSessionBufferBytes covers a session with every gateway of as many regions as it takes to fill a VM, and one
+// computeSessionBufferBytes covers a session with every neighbor in as many regions as it takes to fill a VM, and one
 // more.
 func (s Sizer) computeSessionBufferBytes(regionName string) units.Bytes {
 	region := s.Terms.GetRegion(regionName)
@@ -76,7 +80,8 @@ func (s Sizer) computeSessionBufferBytes(regionName string) units.Bytes {
 	if s.Spec.IsDestinationRegion(regionName) {
 		chunkCount = destinationChunksPerSession
 	}
-	size := units.Bytes(int(regionCount)*source.MaxVMs*chunkCount) * max(s.MaxChunkBytes, s.MinPartBytes)
+	sessionCount := int(regionCount) * min(source.MaxVMs, maxSessionCount)
+	size := units.Bytes(sessionCount*chunkCount) * max(s.MaxChunkBytes, s.MinPartBytes)
 	return min(size, max(region.VMEgress, region.VMIngress).BytesIn(maxSessionBufferDuration), maxSessionBufferBytes)
 }
 
@@ -98,6 +103,12 @@ func (s Sizer) computePreferredBufferBytes(regionName string) units.Bytes {
 	}
 	if isBucketIn(regionName, s.Spec.Destinations...) {
 		duration += destinationBucketDuration
+	}
+	if regionName == s.Spec.Source.Region && HasBucketDestination(s.Spec) {
+		duration += heldPartDuration
+	}
+	if s.Spec.IsEndpointRegion(regionName) && max(s.MaxChunkBytes, s.MinPartBytes) >= maxMinPartBytes {
+		duration += largePartDuration
 	}
 	return cmp.Or(s.BufferBytes, max(rate.BytesIn(duration), minBufferBytes))
 }

@@ -23,7 +23,7 @@ const (
 	// Larger bucket parts need fewer requests, but each request holds its memory for longer. For speed, parts grow while
 	// every endpoint's buffer holds partsPerBuffer of them, and the source's fastest link sends one in chunkDuration.
 	// To save fees, they grow while it holds minPartsPerBuffer. See journal/bucket-requests.md.
-	maxMinPartBytes   = 32 * units.MiB
+	maxMinPartBytes   = manifest.MaxWholePartBytes
 	partsPerBuffer    = 256
 	minPartsPerBuffer = 64
 	// lostPartCount is the assumed number of parts that faults make a job send twice.

@@ -36,6 +36,7 @@ type client struct {
 	hasTrailers  *bool
 	// computesCRC means that the server has returned the CRC32C of the last streamed part.
 	computesCRC atomic.Bool
+	records     recordTable
 
 	api        *s3.Client
 	bucketName *string

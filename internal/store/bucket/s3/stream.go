@@ -152,7 +152,7 @@ func (c *client) StreamPart(
 	if err != nil {
 		return err
 	}
-	return c.recordPart(ctx, upload, bucket.PartLabel{Index: index, Digest: content.GetDigest()}, string(etag))
+	return c.writeRecord(ctx, upload, formatEntry(bucket.PartLabel{Index: index, Digest: content.GetDigest()}, string(etag)))
 }
 
 // describeStreamedWrite compares the server's CRC32C or, if it returns none, its ETag with md5State, which may be nil.

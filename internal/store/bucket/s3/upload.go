@@ -3,8 +3,6 @@ package s3
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -45,28 +43,17 @@ func (c *client) startUpload(ctx context.Context, input s3.CreateMultipartUpload
 	return aws.ToString(bucket.Dereference(output).UploadId), attemptCount > 1, err
 }
 
-// formatPartIdentity returns the suffix that ties a part record to one content of one part.
-func formatPartIdentity(partNumber int32, etag *string) string {
-	return fmt.Sprintf("%d-%x", partNumber, bucket.ParseETag(etag))
-}
-
-// PutPart also writes a part record, an empty object named LABEL.IDENTITY.UPLOAD, because an S3 part cannot carry a
-// label.
+// PutPart also records the part's label.
 func (c *client) PutPart(
 	ctx context.Context, upload bucket.Upload, label bucket.PartLabel, content bucket.CheckedContent,
 ) error {
-	etag, err := c.uploadPart(ctx, upload, int32(label.Index+1), content)
-	if err != nil {
-		return err
-	}
-	return c.recordPart(ctx, upload, label, etag)
-}
-
-func (c *client) recordPart(ctx context.Context, upload bucket.Upload, label bucket.PartLabel, etag string) error {
-	name := upload.StagingPrefix + label.String() + "." + formatPartIdentity(int32(label.Index+1), &etag) +
-		upload.FormatRecordSuffix()
-	_, err := c.PutObject(ctx, bucket.Target{Name: name}, nil)
-	return err
+	return c.stageAndRecord(ctx, upload, func() (string, error) {
+		etag, err := c.uploadPart(ctx, upload, int32(label.Index+1), content)
+		if err != nil {
+			return "", err
+		}
+		return formatEntry(label, etag), nil
+	})
 }
 
 func (c *client) PutOnlyPart(ctx context.Context, upload bucket.Upload, content bucket.CheckedContent,
@@ -100,22 +87,14 @@ func (c *client) uploadPart(ctx context.Context, upload bucket.Upload, partNumbe
 // ListParts returns the parts that S3 holds and that have a part record, of which an upload without a
 // StagingPrefix has none.
 func (c *client) ListParts(ctx context.Context, upload bucket.Upload) (parts []bucket.StagedPart, err error) {
-	labelByIdentity := map[string]bucket.PartLabel{}
+	var labelByIdentity map[string]bucket.PartLabel
 	var listing errgroup.Group
-	listing.Go(func() error {
-		if upload.StagingPrefix == "" {
-			return nil
-		}
-		return bucket.StreamObjects(c, bucket.ListRequest{Prefix: upload.StagingPrefix})(ctx,
-			func(record store.Object) error {
-				text, identity, _ := strings.Cut(strings.TrimPrefix(record.Key, upload.StagingPrefix), ".")
-				identity, _, _ = strings.Cut(identity, ".")
-				if label, isValid := bucket.ParsePartLabel(text); isValid {
-					labelByIdentity[identity] = label
-				}
-				return nil
-			})
-	})
+	if upload.StagingPrefix != "" {
+		listing.Go(func() (err error) {
+			labelByIdentity, err = c.readLabels(ctx, upload)
+			return err
+		})
+	}
 	heldParts, err := c.listHeldParts(ctx, upload)
 	if err := cmp.Or(listing.Wait(), err); err != nil {
 		return nil, err
