@@ -30,7 +30,7 @@ func hashBytes(data []byte) uint64 {
 
 // A header precedes each chunk. All integers but gateway keys are unsigned varints:
 //
-//	header = (2 * chunkID + hasOrigin) [origin (8 bytes)] (chunkID - watermark) ^slots pieces tree
+//	header = (2 * chunkID + hasOrigin) [origin (8 bytes)] (chunkID - watermark) ^slots pieces laneGroup tree
 //	pieces = (2 * pieceCount + isStreamed) [firstID - watermark]
 //	tree   = (2 * localMask + hasTarget) [target (8 bytes)] childCount {regionLength region tree}
 //
@@ -43,7 +43,9 @@ type header struct {
 	// Each gateway that gets the chunk covers one of slots, and therefore knows its origin.
 	slots wire.SlotMask
 	pieceRange
-	tree *tree
+	// laneGroup is zero, or identifies a route that is pruned for each of many demands.
+	laneGroup uint16
+	tree      *tree
 }
 
 // A pieceRange holds the IDs of the pieces of one chunk. It is zero for a chunk that travels whole.
@@ -80,7 +82,7 @@ func (h header) encode(sender gatewayKey) []byte {
 	if data = appendFlagged(data, h.pieceCount, h.isStreamed); h.pieceCount > 0 {
 		data = binary.AppendUvarint(data, h.firstID-h.watermark)
 	}
-	return appendTree(data, h.tree, true)
+	return appendTree(binary.AppendUvarint(data, uint64(h.laneGroup)), h.tree, true)
 }
 
 // isValid reports whether a piece has an ID of its range.
@@ -89,7 +91,13 @@ func (h header) isValid() bool { return h.pieceCount == 0 || h.chunkID-h.firstID
 // computeLane returns the flow-control lane of the chunk. Chunks share a lane only if their
 // remaining trees are equal, so a stalled branch blocks no other route. A lane waits only for
 // lanes with lower trees, so routes that cross cannot deadlock.
+//
+// A new lane waits a round trip for credit. The demands of a shared route may have a new tree for each chunk, so they
+// have one lane per height.
 func (h header) computeLane() uint32 {
+	if h.laneGroup != 0 {
+		return transport.ComposeLane(uint8(h.tree.computeHeight()), uint32(h.laneGroup))
+	}
 	return transport.ComposeLane(uint8(h.tree.computeHeight()), uint32(hashBytes(appendTree(nil, h.tree, false))))
 }
 
@@ -115,6 +123,7 @@ func decodeHeader(data []byte, sender gatewayKey) (header, error) {
 	if field := decoder.ReadInteger(2*maxPieceCount + 1); field > 1 {
 		h.pieceRange = pieceRange{h.watermark + decoder.ReadInteger(math.MaxUint64/4), field / 2, field%2 == 1}
 	}
+	h.laneGroup = uint16(decoder.ReadInteger(math.MaxUint16))
 	h.tree = &tree{}
 	decoder.readTree(h.tree)
 	if !decoder.IsConsumed() {

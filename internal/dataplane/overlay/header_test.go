@@ -12,7 +12,7 @@ func newTestHeader() header {
 	root := &tree{localMask: 0b001}
 	root.addChild("gcp:europe-west1").localMask = 0b010
 	root.addChild("aws:ap-northeast-2").addChild("azure:koreacentral").localMask = 0b100
-	return header{origin: computeGatewayKey("source-1"), chunkID: 1000, watermark: 990, tree: root}
+	return header{origin: computeGatewayKey("source-1"), chunkID: 1000, watermark: 990, laneGroup: 40_001, tree: root}
 }
 
 func TestHeaderDecoderAcceptsOnlyWholeHeaders(t *testing.T) {
@@ -41,6 +41,16 @@ func TestHeaderOmitsAnOriginThatIsTheSender(t *testing.T) {
 	decoded, err := decodeHeader(h.encode(h.origin), h.origin)
 	require.NoError(t, err)
 	require.Equal(t, h, decoded)
+}
+
+func TestPrunedTreesOfOneHeightShareTheLaneOfTheirGroup(t *testing.T) {
+	computeLane := func(laneGroup uint16, mask uint32) uint32 {
+		return header{laneGroup: laneGroup, tree: newTestHeader().tree.prune(mask)}.computeLane()
+	}
+	require.Equal(t, computeLane(1, 0b100), computeLane(1, 0b111))
+	require.Less(t, computeLane(1, 0b011), computeLane(1, 0b100))
+	require.NotEqual(t, computeLane(1, 0b100), computeLane(3, 0b100))
+	require.NotEqual(t, computeLane(0, 0b100), computeLane(0, 0b111))
 }
 
 func FuzzDecodeHeader(f *testing.F) {

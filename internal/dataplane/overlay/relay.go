@@ -73,6 +73,8 @@ type branch struct {
 // A firstHop is the source's interest in the branches that leave it.
 type firstHop struct {
 	backlog *backlog
+	// laneGroup is as in header.
+	laneGroup uint16
 	// mayOmitCRC allows a hop to a leaf without a CRC. HandleChunk then rejects a corrupt copy, and the resend costs
 	// the same.
 	mayOmitCRC bool

@@ -81,6 +81,8 @@ type route struct {
 	// demandMask holds the route's destinations in the plan, and mask those that have gateways on their paths.
 	demandMask, mask uint32
 	price            units.USDPerGB
+	// laneGroup is that of the chunks of other demands. It is not zero.
+	laneGroup uint16
 	// planned paces the rate that the route is owed, and spare what it may carry beyond that.
 	planned, spare tokenBucket
 	window         routeWindow
@@ -157,6 +159,7 @@ func (s *scheduler) setRoutes(v *view, now time.Time) {
 		delete(previous, key)
 		if r == nil {
 			r = &route{tree: t, demandMask: key.demandMask, mask: t.computeMask()}
+			r.laneGroup = uint16(hashBytes([]byte(key.tree))) | 1
 			r.planned.refillTime = now
 			r.spare.refillTime = now
 		}

@@ -367,7 +367,11 @@ func (s *sender) routeToDestination(d *delivery, destinationIndex int, round *ro
 	}
 	d.addAssignment(r, round.now)
 	sentMask := d.unsentMask & r.mask
-	s.sendChunk(d, r.tree, r.tree, s.newFirstHop(d, &r.backlog), round.now)
+	hop := s.newFirstHop(d, &r.backlog)
+	if d.DemandMask != r.demandMask {
+		hop.laneGroup = r.laneGroup
+	}
+	s.sendChunk(d, r.tree, r.tree, hop, round.now)
 	if c := d.split; c != nil {
 		s.addBacklog(c, sentMask&^s.members.view.computeRegionMask(s.members.ownRegion), 1)
 		s.pieceSequence++
@@ -379,7 +383,9 @@ func (s *sender) routeToDestination(d *delivery, destinationIndex int, round *ro
 func (s *sender) sendChunk(d *delivery, t, route *tree, hop *firstHop, now time.Time) {
 	t = t.prune(d.unsentMask)
 	d.unsentMask &^= t.computeMask()
-	s.relay.distributeChunk(s.trackTransmission(d, t, route, now), d.payload, hop)
+	h := s.trackTransmission(d, t, route, now)
+	h.laneGroup = hop.laneGroup
+	s.relay.distributeChunk(h, d.payload, hop)
 	if d.hasDeferredResend {
 		d.hasDeferredResend = false
 		s.detector.suspectChunk(d.id, now)

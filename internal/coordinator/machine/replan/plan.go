@@ -25,6 +25,9 @@ const (
 	inFlightSlackShare  = 0.5
 	minInFlightDuration = 750 * time.Millisecond
 	inFlightRoundTrips  = 2
+	// That duration covers the queues of inFlightHopCount hops. The trees of many destinations are higher.
+	inFlightHopCount    = 3
+	inFlightHopDuration = 400 * time.Millisecond
 )
 
 // Plan is a set of routes and the VMs that carry them.
@@ -87,6 +90,18 @@ func (p *Plan) ComputeLongestRoundTrip(network *profile.Profile) (longest time.D
 	return longest
 }
 
+// computeHeight returns the most links on a path of the routes.
+func (p *Plan) computeHeight() (height int) {
+	for _, route := range p.Message.Routes {
+		depths := map[string]int{}
+		for _, hop := range route.Links {
+			depths[hop.Dst] = depths[hop.Src] + 1
+			height = max(height, depths[hop.Dst])
+		}
+	}
+	return height
+}
+
 // isEquivalent reports whether gateways would behave alike under both plans.
 func (p *Plan) isEquivalent(other *Plan) bool {
 	tolerance := rateTolerance * p.Message.ThroughputGbps
@@ -127,7 +142,8 @@ func buildPlan(r *Request, q *quote.Quote, target *Target) *Plan {
 
 	slack := ComputeSlack(budget, target.Prices.Cheapest.ComputeCost(work.SumWireBytes()))
 	affordableBytes := float64(slack) * inFlightSlackShare / max(float64(target.Prices.Planned), 1e-9)
-	latency := minInFlightDuration + inFlightRoundTrips*plan.ComputeLongestRoundTrip(r.job.Quote.Profile)
+	latency := minInFlightDuration + inFlightRoundTrips*plan.ComputeLongestRoundTrip(r.job.Quote.Profile) +
+		time.Duration(max(plan.computeHeight()-inFlightHopCount, 0))*inFlightHopDuration
 	totalBytes := max(affordableBytes, float64(max(q.WireRate, target.WireRate).BytesIn(latency)))
 	sourceCount := max(q.Plan.Vms[r.job.Quote.Spec.Source.Region], 1)
 	plan.MaxInFlightBytes = units.Bytes(min(totalBytes/float64(sourceCount), float64(units.TiB)))
