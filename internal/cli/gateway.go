@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/pprof"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -79,6 +80,7 @@ func runGateway(command *cobra.Command, launchPath string, options pool.GatewayO
 			return wrapExitCode(exitUsage, fmt.Errorf("--trace-dir: %w", err))
 		}
 		defer func() { err = errors.Join(err, stopTrace()) }()
+		config.BeforeFinalReport = pprof.StopCPUProfile
 	}
 	attachment, err := emulator.AttachFromEnvironment()
 	if err != nil {

@@ -54,6 +54,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Trace, if set, gets the counters of each second and the duration of each task.
 	Trace *slog.Logger
+	// BeforeFinalReport, if set, is called when the gateway stops. After that report its process may be killed.
+	BeforeFinalReport func()
 }
 
 func (c *Config) applyDefaults() {
@@ -151,6 +153,9 @@ func Run(ctx context.Context, config Config) error {
 	sessionGroup.Go(func() { g.traceCounters(g.ctx) })
 
 	g.reportLowBalance()
+	if config.BeforeFinalReport != nil {
+		config.BeforeFinalReport()
+	}
 	g.stopSpending()
 	g.session.RequestUrgentReport()
 	defer time.AfterFunc(finalReportTimeout, endSession).Stop()
