@@ -12,6 +12,8 @@ const (
 	tickInterval = 50 * time.Millisecond
 	// maxTickLatency is the scheduling delay above which a tick counts as a sample of CPU saturation.
 	maxTickLatency = 5 * time.Millisecond
+	// minBusyShare is the part of its cores that a process uses when it saturates them by itself.
+	minBusyShare = 0.5
 	// saturationSmoothing is the weight of one sample in the moving average of CPU saturation.
 	saturationSmoothing = 0.1
 	// Each change of state costs a frame to every peer, so the thresholds have hysteresis.
@@ -78,9 +80,17 @@ func (m *cpuMonitor) recordSample(isBusy bool) {
 	m.isSaturated = m.busyFraction > saturationOnFraction || m.isSaturated && m.busyFraction > saturationOffFraction
 }
 
-// areProcessorsBusy reports whether goroutines are waiting for a processor of this process.
-// Contention with other processes shows as tick latency instead.
-func areProcessorsBusy() bool {
+// A processorProbe observes this process. Contention with other processes shows as tick latency instead.
+type processorProbe struct{ cpuTime time.Duration }
+
+// areProcessorsBusy is called at every tick, and reports whether goroutines are waiting for a processor. Those of other
+// timers that fire with the tick wait too, although only briefly, so the process must also have used minBusyShare.
+func (p *processorProbe) areProcessorsBusy() bool {
+	previousTime := p.cpuTime
+	p.cpuTime = system.ReadCPUTime()
+	if (p.cpuTime - previousTime).Seconds() < minBusyShare*float64(system.CountCores())*tickInterval.Seconds() {
+		return false
+	}
 	samples := []metrics.Sample{
 		{Name: "/sched/goroutines/runnable:goroutines"},
 		{Name: "/sched/goroutines/running:goroutines"},

@@ -131,7 +131,7 @@ func NewNode(config Config) *Node {
 		components: c, ownID: config.Credentials.Identity().Name, ownRegion: config.Region, byID: map[string]*peer{},
 	}
 	if config.areProcessorsBusy == nil {
-		config.areProcessorsBusy = areProcessorsBusy
+		config.areProcessorsBusy = new(processorProbe).areProcessorsBusy
 	}
 	c.goroutines.Go(acceptor{c, peers, config.Listener}.acceptConnections)
 	c.goroutines.Go(monitor{c, peers, config.Meter, config.areProcessorsBusy}.runTicks)
