@@ -11,3 +11,6 @@ On one machine all gateways share 32 cores and one loopback, so a run there cann
 3. Does a job reach the first target's 80 Gbps, and what stops it if not?
 
 `bench/fleet` runs the job and makes the tables.
+
+A fourth followed from the second: with 63 gateways per region the rate stayed at 73% while the processors were half idle. Is that the pacer's reaction
+to delays between separate machines? Loopback has none. Sixteen single-core gateways per region are the fewest that are not a full mesh.
