@@ -907,6 +907,8 @@ type Topology struct {
 	MaxChunkBytes int64 `protobuf:"varint,9,opt,name=max_chunk_bytes,json=maxChunkBytes,proto3" json:"max_chunk_bytes,omitempty"`
 	// The estimated egress capacity of this region's VM type. Pacing of all links together starts just below it.
 	VmEgressGbps float64 `protobuf:"fixed64,45,opt,name=vm_egress_gbps,json=vmEgressGbps,proto3" json:"vm_egress_gbps,omitempty"`
+	// Its estimated ingress capacity, which a gateway divides among its senders.
+	VmIngressGbps float64 `protobuf:"fixed64,46,opt,name=vm_ingress_gbps,json=vmIngressGbps,proto3" json:"vm_ingress_gbps,omitempty"`
 	// Lost gateways of this region, which must be fenced in the destination stores.
 	FencedGatewayIds []string `protobuf:"bytes,10,rep,name=fenced_gateway_ids,json=fencedGatewayIds,proto3" json:"fenced_gateway_ids,omitempty"`
 	// The remaining budget does not cover uncompressed chunks, so a CPU-bound source must still compress.
@@ -1040,6 +1042,13 @@ func (x *Topology) GetMaxChunkBytes() int64 {
 func (x *Topology) GetVmEgressGbps() float64 {
 	if x != nil {
 		return x.VmEgressGbps
+	}
+	return 0
+}
+
+func (x *Topology) GetVmIngressGbps() float64 {
+	if x != nil {
+		return x.VmIngressGbps
 	}
 	return 0
 }
@@ -3963,7 +3972,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\fEnclosingJob\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\xa9\b\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\xd1\b\n" +
 	"\bTopology\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rsource_region\x18\x02 \x01(\tR\fsourceRegion\x12/\n" +
@@ -3976,7 +3985,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\rmessage_paths\x18\a \x03(\v2\x16.hopcopy.v1.RegionPathR\fmessagePaths\x12-\n" +
 	"\x13max_in_flight_bytes\x18\b \x01(\x03R\x10maxInFlightBytes\x12&\n" +
 	"\x0fmax_chunk_bytes\x18\t \x01(\x03R\rmaxChunkBytes\x12$\n" +
-	"\x0evm_egress_gbps\x18- \x01(\x01R\fvmEgressGbps\x12,\n" +
+	"\x0evm_egress_gbps\x18- \x01(\x01R\fvmEgressGbps\x12&\n" +
+	"\x0fvm_ingress_gbps\x18. \x01(\x01R\rvmIngressGbps\x12,\n" +
 	"\x12fenced_gateway_ids\x18\n" +
 	" \x03(\tR\x10fencedGatewayIds\x12/\n" +
 	"\x13require_compression\x18\v \x01(\bR\x12requireCompression\x12)\n" +

@@ -10,6 +10,7 @@ import (
 const (
 	// Loss is congestion if it exceeds the background plus negligibleLoss, by more than chance.
 	negligibleLoss = 0.001
+	lightLoss      = 0.02
 	// maxQueueDelay is the delay above the background that is congestion. A shaper shows it before it drops a packet.
 	maxQueueDelay = 20 * time.Millisecond
 	// These are the weights of the earlier samples in the background, and in the recent signals.
@@ -52,8 +53,8 @@ type congestionDetector struct {
 	recent, longTerm, unanswered Signals
 }
 
-// detectCongestion records signals.
-func (d *congestionDetector) detectCongestion(signals Signals) bool {
+// detectCongestion records signals. Light loss that it tolerates becomes the background.
+func (d *congestionDetector) detectCongestion(signals Signals, toleratesLightLoss bool) bool {
 	d.recent.addCounts(signals, recentDecay)
 	d.longTerm.addCounts(signals, backgroundDecay)
 	d.unanswered.addCounts(signals, recentDecay)
@@ -62,7 +63,12 @@ func (d *congestionDetector) detectCongestion(signals Signals) bool {
 		computeMaxCount(d.longTerm.RetransmissionCount)/max(d.longTerm.SegmentCount, 1))
 	d.backgroundDelay -= time.Duration((1 - backgroundDecay) * float64(max(d.backgroundDelay-signals.QueueDelay, 0)))
 
-	expectedCount := d.unanswered.SegmentCount * (d.backgroundLoss + negligibleLoss)
+	toleratedLoss := d.backgroundLoss + negligibleLoss
+	if toleratesLightLoss {
+		d.backgroundLoss = max(d.backgroundLoss, min(d.longTerm.ComputeLoss(), lightLoss))
+		toleratedLoss = max(toleratedLoss, lightLoss)
+	}
+	expectedCount := d.unanswered.SegmentCount * toleratedLoss
 	if d.unanswered.RetransmissionCount <= computeMaxCount(expectedCount) &&
 		d.computeExcessDelay(signals) <= maxQueueDelay {
 		return false

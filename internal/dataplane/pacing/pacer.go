@@ -39,6 +39,9 @@ const (
 	quietSampleCount = 20
 	// The rate stays above minExpectedShare of the expected one, from which probes recover within seconds.
 	minExpectedShare = 0.25
+	// Within the estimated capacity, delay and light loss come from busy hosts, and a lower rate is no remedy for them.
+	// They count again once heavy loss has forced the rate below refutationShare of the estimate.
+	refutationShare = 0.7
 	// These halve a rate in about ten minutes, and in half a minute.
 	foundRateDecay     = 0.9995
 	suggestedRateDecay = 0.99
@@ -50,6 +53,10 @@ type Pacer struct {
 	rate float64
 	// foundRate is the highest recent capacity. suggestedRate decays much faster once the pacer has seen congestion.
 	foundRate, suggestedRate float64
+	// estimatedRate follows the latest estimate of the capacity, also downward.
+	estimatedRate float64
+	// isEstimateRefuted is true after losses have forced the rate far below estimatedRate, until it is near it again.
+	isEstimateRefuted bool
 	Schedule
 
 	detector          congestionDetector
@@ -68,8 +75,9 @@ type Pacer struct {
 
 // SuggestCapacity raises the rate to just below capacity, unless the pacer has found the capacity by itself.
 func (p *Pacer) SuggestCapacity(capacity units.Gbps) {
+	p.estimatedRate = capacityShare * capacity.BytesPerSecond()
 	if !p.hasSeenCongestion {
-		p.suggestedRate = max(p.suggestedRate, capacityShare*capacity.BytesPerSecond())
+		p.suggestedRate = max(p.suggestedRate, p.estimatedRate)
 		p.rate = max(p.rate, p.suggestedRate)
 	}
 }
@@ -99,8 +107,17 @@ func (p *Pacer) ApplySample(sample Sample, now time.Time) (isConnectionLimited b
 		p.isSettling = false
 		return false
 	}
-	if p.detector.detectCongestion(sample.Signals) {
+	p.isEstimateRefuted = p.rate < refutationShare*p.estimatedRate || p.isEstimateRefuted && p.rate < p.estimatedRate
+	isWithinEstimate := p.rate <= p.estimatedRate && !p.isEstimateRefuted
+	if isWithinEstimate {
+		sample.QueueDelay = 0
+	}
+	if p.detector.detectCongestion(sample.Signals, isWithinEstimate) {
+		previousRate := p.rate
 		p.reduceRate(sample, sentRate, now)
+		if previousRate > p.estimatedRate {
+			p.rate = max(p.rate, p.estimatedRate) // The signals of a probe do not refute the estimate.
+		}
 		return false
 	}
 	p.quietCount++

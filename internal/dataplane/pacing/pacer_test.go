@@ -124,17 +124,28 @@ func TestOneCongestedLinkSaysNothingAboutItsVM(t *testing.T) {
 	require.Equal(t, Signals{2000, 200, time.Second}, CombineSamples([]Sample{congested, congested, {}}).Signals)
 }
 
-func TestSharesEmptyTheQueueAtAnOverloadedPeer(t *testing.T) {
-	var share Share
-	var delay time.Duration
-	for index := range 100 {
-		// All senders together offer the peer a tenth more than it takes.
-		delay = max(delay+time.Duration((1.1*min(maxShare-share.decrease, 1)-1)*float64(SampleInterval)), 0)
-		share.ApplyDelay(delay, 0)
-		if index > 50 {
-			require.Less(t, delay, 50*time.Millisecond)
-			require.Less(t, share.decrease, maxShare-0.8)
+func TestPacerKeepsItsEstimateOnABusyHost(t *testing.T) {
+	var pacer Pacer
+	pacer.SuggestCapacity(testCapacity)
+	for index := range 200 {
+		signals := Signals{SegmentCount: 200, QueueDelay: time.Duration(index%7) * 10 * time.Millisecond}
+		if index%4 == 0 {
+			signals.RetransmissionCount = 8
 		}
+		sentBytes := units.Bytes(0.9 * pacer.GetBytesPerSecond() * SampleInterval.Seconds())
+		pacer.ApplySample(Sample{SampleInterval, sentBytes, true, false, signals}, time.Unix(int64(index), 0))
+		require.GreaterOrEqual(t, pacer.GetBytesPerSecond(), capacityShare*testCapacity.BytesPerSecond(), index)
+	}
+}
+
+func TestPacerBoundsItsLossUnderASlightlyHighEstimate(t *testing.T) {
+	for _, profileFactor := range []float64{1.05, 1.2, 1.4} {
+		p := newTestPath(50*time.Millisecond, 1448, 0, profileFactor)
+		p.simulateDuration(10 * time.Second)
+		utilization, loss := p.simulateDuration(2 * time.Minute)
+		t.Logf("estimate %.2f: utilization %.3f, loss %.4f", profileFactor, utilization, loss)
+		require.Greater(t, utilization, 0.96)
+		require.Less(t, loss, lightLoss)
 	}
 }
 

@@ -3,7 +3,7 @@ package pacing
 import "time"
 
 // burstDuration is the lateness that a sender may make up.
-const burstDuration = 10 * time.Millisecond
+const burstDuration = 25 * time.Millisecond
 
 // A Schedule holds the time of a sender's next write.
 type Schedule struct{ nextSendTime time.Time }

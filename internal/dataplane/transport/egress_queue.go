@@ -81,7 +81,7 @@ func (q *egressQueue) assignFragment(t *transfer, now time.Time) (isAssigned boo
 	if w == nil {
 		return false, 0
 	}
-	if delay := max(l.smoothing.ComputeDelay(now), t.session.share.ComputeDelay(now)); delay > 0 {
+	if delay := max(l.smoothing.ComputeDelay(now), t.session.limitSchedule.ComputeDelay(now)); delay > 0 {
 		return false, delay
 	}
 	if linkDelay, vmDelay := l.pacer.ComputeDelay(now), q.pacer.ComputeDelay(now); linkDelay > 0 || vmDelay > 0 {

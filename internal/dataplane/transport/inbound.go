@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/dataplane/pacing"
 )
 
 // progressInterval is how long a data connection may receive part of a fragment before the sender is told.
@@ -24,6 +25,11 @@ type inboundSession struct {
 	confirmDelay        time.Duration
 	// flushTime is when the last timer of sendFrameSoon fires.
 	flushTime time.Time
+
+	// crossesNetwork is true once a data connection was TCP over a network. The sender then gets limits.
+	crossesNetwork bool
+	sender         pacing.Sender
+	sentLimit      float64
 }
 
 func newInboundSession(p *peer) *inboundSession {
@@ -51,6 +57,7 @@ func (s *inboundSession) attachConnection(accepted *connection) error {
 		s.start(accepted, s.handleFrame, s.end)
 	case index > 0 && index <= maxDataConnections && s.readers[index] == nil:
 		s.readers[index] = &fragmentReader{session: s, connection: accepted, index: index}
+		s.crossesNetwork = s.crossesNetwork || accepted.socket.CrossesNetwork()
 		s.peer.startTask(s.readers[index].readFragments, s.end)
 	default:
 		return fmt.Errorf("%w: connection index %d is repeated or out of range", errProtocol, index)

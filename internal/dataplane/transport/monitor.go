@@ -63,6 +63,7 @@ func (m monitor) handleTick(scheduledTime time.Time) {
 		p.handleTick(t)
 	}
 	m.egress.handleTick(t)
+	m.ingress.limitSenders(m.peers, t.now)
 	m.ingress.pool.rebalanceCredit(t.now)
 }
 

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/buffer"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -109,6 +110,8 @@ type components struct {
 type ingress struct {
 	pool          creditPool
 	receivedBytes units.Bytes
+	capacity      pacing.Ingress
+	divisionTime  time.Time
 	handleChunk   func(*Received)
 	handleMessage func(fromID string, message []byte)
 }
@@ -161,6 +164,7 @@ func (n *Node) Update(topology *wire.Topology) {
 	}
 	n.ingress.pool.isDestination = slices.Contains(topology.GetDestinationRegions(), n.peers.ownRegion)
 	n.ingress.pool.applyTopology(topology)
+	n.ingress.capacity.SetCapacity(units.Gbps(topology.GetVmIngressGbps()))
 	n.egress.applyPlan(topology)
 	n.peers.updatePeers(topology.GetPeers())
 	isListing := n.peers.ownRegion == topology.GetSourceRegion() && len(topology.GetRoutes()) == 0

@@ -35,7 +35,9 @@ type outboundSession struct {
 	// assigningCount is the number of transfers in the egressQueue.
 	assigningCount int
 	lastAssignTime time.Time
-	share          pacing.Share
+	// limitBytesPerSecond is zero until the receiver has set it. limitSchedule paces the chunks at it.
+	limitBytesPerSecond float64
+	limitSchedule       pacing.Schedule
 
 	// lanes holds the open lanes.
 	lanes map[uint32]*laneCredit
@@ -188,6 +190,8 @@ func (s *outboundSession) handleFrame(f frame) error {
 		}
 	case frameRelease:
 		s.addUnreleasedBytes(uint32(f.fields[1]), -units.Bytes(f.fields[0]))
+	case frameRateLimit:
+		s.limitBytesPerSecond = float64(f.fields[0])
 	case frameRecall:
 		s.closeLane(f.getLane())
 	case frameFragment, frameProgress:

@@ -215,6 +215,7 @@ const (
 	frameProgress  // connection index: bytes arrived, but no whole fragment
 	frameConfirm   // transfer ID: the whole body arrived, or all that preceded its frameAbort
 	frameRelease   // bytes, lane modulo laneKeyCount: the receiver has finished a chunk
+	frameRateLimit // bytes per second of chunks that the receiver's ingress has room for
 	frameTypeCount // not a frame
 	maxFieldCount  = 4
 )
@@ -234,6 +235,7 @@ var fieldLimits = [frameTypeCount][]uint64{
 	frameFragment:  {maxDataConnections},
 	frameProgress:  {maxDataConnections},
 	frameRelease:   {maxQuantity, laneKeyCount - 1},
+	frameRateLimit: {maxQuantity},
 	frameConfirm:   {math.MaxUint16},
 }
 

@@ -92,6 +92,7 @@ func (r *fragmentReader) readFragment() error {
 		a.prefixCRC ^= crcTerm
 		a.missingCount--
 		s.peer.ingress.receivedBytes += l.countChunkBytes(index)
+		s.sender.ReceivedBytes += l.countChunkBytes(index)
 		isComplete = a.missingCount == 0
 		if !isComplete {
 			return s.discardIfAborted(l.transferID)

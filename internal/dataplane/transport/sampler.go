@@ -19,6 +19,8 @@ const (
 	minWideningLimit    = 128
 	// minBackloggedShare is the part of a sample that a link must be network-limited to count as backlogged.
 	minBackloggedShare = 0.8
+	// A peer has a queue of its own if its delay exceeds that of the link's other peers by minPeerDelay.
+	minPeerDelay = 12 * time.Millisecond
 )
 
 // An observationTable sums the counts of each session's connections, and keeps their least delay.
@@ -142,7 +144,7 @@ func (l *link) takeSample(observations observationTable, duration time.Duration)
 		observation := observations[s]
 		sample.SentBytes += observation.SentBytes
 		// The losses of a peer with a queue of its own say nothing about the link.
-		if !s.share.ApplyDelay(observation.QueueDelay, sample.QueueDelay) {
+		if observation.QueueDelay-sample.QueueDelay < minPeerDelay {
 			sample.SegmentCount += float64(observation.SegmentCount)
 			sample.RetransmissionCount += float64(observation.RetransmissionCount)
 		}

@@ -1,7 +1,7 @@
 package transport
 
 // Senders that each give a whole link to one peer at a time collide at the ingress of those peers. A paced link
-// over a network therefore sends to all of its peers at once, each at its share. See journal/pacing.md.
+// over a network therefore sends to all of its peers at once, each at the rate that it allows. See journal/pacing.md.
 
 import (
 	"cmp"
@@ -25,7 +25,7 @@ func (l *link) isSmoothed() bool {
 	return l.crossesNetwork && l.pacer.GetBytesPerSecond() > 0
 }
 
-// recordSmoothedWrite limits each sending session to its share of the demand, unless chunks are queued.
+// recordSmoothedWrite paces s at its limit, and the link at its demand unless chunks are queued.
 func (l *link) recordSmoothedWrite(s *outboundSession, size units.Bytes, now time.Time) {
 	rate := l.pacer.GetBytesPerSecond()
 	sessionCount := max(l.countSendingSessions(), 1)
@@ -37,7 +37,9 @@ func (l *link) recordSmoothedWrite(s *outboundSession, size units.Bytes, now tim
 			l.smoothing.PostponeWrites(units.ConvertSeconds(float64(size)/rate), now)
 		}
 	}
-	s.share.RecordWrite(size, rate/sessionCount, now)
+	// Until its receiver has set a limit, a session gets an equal share.
+	limit := cmp.Or(s.limitBytesPerSecond, rate/sessionCount)
+	s.limitSchedule.PostponeWrites(units.ConvertSeconds(float64(size)/limit), now)
 }
 
 // estimateDemand returns the planned bytes per second, corrected by what the link has recently sent.

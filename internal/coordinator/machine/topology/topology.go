@@ -140,6 +140,7 @@ func Build(in *Input) Overlay {
 		topology.TranscodedShare = in.Plan.Message.GetTranscodedShare()
 		if in.Spec.Probe == nil {
 			topology.VmEgressGbps = float64(in.Estimates.GetPortProbe(estimator.Port{Region: region}).Rate)
+			topology.VmIngressGbps = float64(in.Estimates.GetPortProbe(estimator.Port{Region: region, IsIngress: true}).Rate)
 		}
 		if region == in.SourceRegion {
 			topology.Routes = overlay.Routes
