@@ -53,8 +53,8 @@ type congestionDetector struct {
 	recent, longTerm, unanswered Signals
 }
 
-// detectCongestion records signals. Light loss that it tolerates becomes the background.
-func (d *congestionDetector) detectCongestion(signals Signals, toleratesLightLoss bool) bool {
+// detectCongestion records signals. If isTolerant is set, it ignores delay, and light loss becomes the background.
+func (d *congestionDetector) detectCongestion(signals Signals, isTolerant bool) bool {
 	d.recent.addCounts(signals, recentDecay)
 	d.longTerm.addCounts(signals, backgroundDecay)
 	d.unanswered.addCounts(signals, recentDecay)
@@ -64,9 +64,12 @@ func (d *congestionDetector) detectCongestion(signals Signals, toleratesLightLos
 	d.backgroundDelay -= time.Duration((1 - backgroundDecay) * float64(max(d.backgroundDelay-signals.QueueDelay, 0)))
 
 	toleratedLoss := d.backgroundLoss + negligibleLoss
-	if toleratesLightLoss {
-		d.backgroundLoss = max(d.backgroundLoss, min(d.longTerm.ComputeLoss(), lightLoss))
+	if isTolerant {
+		if loss := d.longTerm.ComputeLoss(); loss <= lightLoss {
+			d.backgroundLoss = max(d.backgroundLoss, loss)
+		}
 		toleratedLoss = max(toleratedLoss, lightLoss)
+		signals.QueueDelay = 0
 	}
 	expectedCount := d.unanswered.SegmentCount * toleratedLoss
 	if d.unanswered.RetransmissionCount <= computeMaxCount(expectedCount) &&

@@ -10,21 +10,30 @@ import (
 const (
 	// IngressInterval is the time between two divisions of an ingress.
 	IngressInterval = 100 * time.Millisecond
-	// senderRateWeight is the weight of one interval in a sender's rate. The total's average is slower.
+	// senderRateWeight is the weight of one interval in a sender's rate.
 	senderRateWeight = 0.35
-	totalRateWeight  = 0.2
+	// ingressShare leaves room for the other traffic of a VM, and for senders that exceed their limits briefly.
+	ingressShare = 0.965
 	// senderGrowth is the room of a sender to grow, which the others may use meanwhile.
 	senderGrowth = 1.1
 	// minFairShare is the part of an equal share with which an idle sender may start.
 	minFairShare = 0.5
-	// capacityGrowth lets an ingress find a capacity above the estimated one.
-	capacityGrowth = 1.04
+	// A full ingress allows ingressProbeGain for one round, and keeps the higher rate if half of that gain arrives.
+	ingressRound     = time.Second
+	ingressProbeGain = 0.08
+	ingressHoldCount = 8
 )
 
 // An Ingress divides a VM's ingress among its senders. Each of them paces its own link, but together they would
 // overflow one receiver, which only that receiver can see in time. See journal/receiver-assigned-rates.md.
 // The rates are in bytes per second.
-type Ingress struct{ estimatedCapacity, totalRate float64 }
+type Ingress struct {
+	estimatedCapacity, foundCapacity float64
+	roundBytes                       units.Bytes
+	roundTime                        time.Duration
+	isProbing                        bool
+	remainingHoldCount               int
+}
 
 // A Sender is one peer of an Ingress.
 type Sender struct {
@@ -37,26 +46,30 @@ type Sender struct {
 
 // SetCapacity sets the estimated capacity. Without one, limits stay zero, which means none.
 func (i *Ingress) SetCapacity(capacity units.Gbps) {
-	i.estimatedCapacity = capacityShare * capacity.BytesPerSecond()
+	i.estimatedCapacity = ingressShare * capacity.BytesPerSecond()
 }
 
 // DivideCapacity sets max-min fair limits. elapsed is the time since its last call.
 func (i *Ingress) DivideCapacity(senders []*Sender, elapsed time.Duration) {
-	var receivedRate, usedRate float64
+	var usedRate float64
 	rates := make([]float64, len(senders))
 	for index, s := range senders {
-		sample := float64(s.ReceivedBytes) / elapsed.Seconds()
+		s.rate += senderRateWeight * (float64(s.ReceivedBytes)/elapsed.Seconds() - s.rate)
+		i.roundBytes += s.ReceivedBytes
 		s.ReceivedBytes = 0
-		s.rate += senderRateWeight * (sample - s.rate)
 		rates[index] = s.rate
-		receivedRate += sample
 		usedRate += s.rate
 	}
-	i.totalRate += totalRateWeight * (receivedRate - i.totalRate)
+	if i.roundTime += elapsed; i.roundTime >= ingressRound {
+		i.finishRound()
+	}
 	if i.estimatedCapacity == 0 {
 		return
 	}
-	capacity := max(i.estimatedCapacity, capacityGrowth*i.totalRate)
+	capacity := max(i.estimatedCapacity, i.foundCapacity)
+	if i.isProbing {
+		capacity *= 1 + ingressProbeGain
+	}
 	level := computeFairLevel(capacity, rates)
 	count := float64(len(senders))
 	spareRate := max(capacity-usedRate, 0) / count
@@ -65,6 +78,21 @@ func (i *Ingress) DivideCapacity(senders []*Sender, elapsed time.Duration) {
 		if spareRate > 0 {
 			s.Limit = max(s.Limit, s.rate+spareRate)
 		}
+	}
+}
+
+func (i *Ingress) finishRound() {
+	rate, capacity := float64(i.roundBytes)/i.roundTime.Seconds(), max(i.estimatedCapacity, i.foundCapacity)
+	i.roundBytes, i.roundTime = 0, 0
+	switch {
+	case i.isProbing && rate >= (1+ingressProbeGain/2)*capacity:
+		i.foundCapacity = rate
+	case i.isProbing:
+		i.isProbing, i.remainingHoldCount = false, ingressHoldCount
+		i.foundCapacity = min(i.foundCapacity, ingressShare*rate)
+	default:
+		i.remainingHoldCount--
+		i.isProbing = i.remainingHoldCount < 0 && rate >= probeUtilization*capacity
 	}
 }
 

@@ -42,7 +42,7 @@ func TestIngressFindsACapacityAboveItsEstimate(t *testing.T) {
 	var ingress Ingress
 	ingress.SetCapacity(testCapacity / 2)
 	require.InDeltaSlice(t, []float64{0.5, 0.5},
-		simulateSenders(&ingress, []*Sender{{}, {}}, []float64{1, 1}, 15*time.Second), 0.025)
+		simulateSenders(&ingress, []*Sender{{}, {}}, []float64{1, 1}, 20*time.Second), 0.025)
 }
 
 func TestIngressWithoutAnEstimateSetsNoLimit(t *testing.T) {

@@ -53,7 +53,7 @@ type Pacer struct {
 	rate float64
 	// foundRate is the highest recent capacity. suggestedRate decays much faster once the pacer has seen congestion.
 	foundRate, suggestedRate float64
-	// estimatedRate follows the latest estimate of the capacity, also downward.
+	// estimatedRate follows the highest estimate of the capacity. A lower one may only reflect this pacer's own rate.
 	estimatedRate float64
 	// isEstimateRefuted is true after losses have forced the rate far below estimatedRate, until it is near it again.
 	isEstimateRefuted bool
@@ -75,7 +75,7 @@ type Pacer struct {
 
 // SuggestCapacity raises the rate to just below capacity, unless the pacer has found the capacity by itself.
 func (p *Pacer) SuggestCapacity(capacity units.Gbps) {
-	p.estimatedRate = capacityShare * capacity.BytesPerSecond()
+	p.estimatedRate = max(p.estimatedRate, capacityShare*capacity.BytesPerSecond())
 	if !p.hasSeenCongestion {
 		p.suggestedRate = max(p.suggestedRate, p.estimatedRate)
 		p.rate = max(p.rate, p.suggestedRate)
@@ -109,9 +109,6 @@ func (p *Pacer) ApplySample(sample Sample, now time.Time) (isConnectionLimited b
 	}
 	p.isEstimateRefuted = p.rate < refutationShare*p.estimatedRate || p.isEstimateRefuted && p.rate < p.estimatedRate
 	isWithinEstimate := p.rate <= p.estimatedRate && !p.isEstimateRefuted
-	if isWithinEstimate {
-		sample.QueueDelay = 0
-	}
 	if p.detector.detectCongestion(sample.Signals, isWithinEstimate) {
 		previousRate := p.rate
 		p.reduceRate(sample, sentRate, now)
