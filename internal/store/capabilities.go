@@ -79,3 +79,9 @@ func IsInPeriods(instant time.Time, periods []Period, tolerance time.Duration) b
 		return !p.Start.IsZero() && !instant.Before(p.Start.Add(-tolerance)) && !instant.After(p.End.Add(tolerance))
 	})
 }
+
+// ListingSeeker is implemented by a Store whose listings wait for one page after the other.
+type ListingSeeker interface {
+	// CanSeek reports whether a listing can start at any key without reading the keys before it.
+	CanSeek() bool
+}

@@ -23,6 +23,21 @@ func StreamSlice[T any](values []T) Stream[T] {
 	}
 }
 
+// StreamIterator returns a stream of values, which ends at their first error.
+func StreamIterator[T any](values iter.Seq2[T, error]) Stream[T] {
+	return func(_ context.Context, emit func(T) error) error {
+		for value, err := range values {
+			if err == nil {
+				err = emit(value)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
 // Batch groups consecutive values. A batch ends when it has maxCount values or their total size reaches targetSize.
 func Batch[T any](input Stream[T], maxCount, targetSize int, getSize func(T) int) Stream[[]T] {
 	return BatchWithAllocator(input, maxCount, targetSize, getSize, func(count int) []T { return make([]T, 0, count) })

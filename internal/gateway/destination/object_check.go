@@ -23,10 +23,6 @@ import (
 const (
 	// lookupConcurrency bounds the objects that are looked up or hashed at a time.
 	lookupConcurrency = 64
-	// The listing ends once it has passed minForeignCount keys that are not the job's, plus foreignPerObject for each
-	// that is. Direct lookups of the remaining keys then cost less.
-	minForeignCount  = 1000
-	foreignPerObject = 16
 )
 
 // An objectCheck compares a destination's objects with their receipts, to find those that another program has deleted
@@ -41,14 +37,8 @@ type objectCheck struct {
 	// isDeferred is nil if every receipt is of an unchanged key of the pass.
 	isDeferred func(key string) bool
 	// isFailed is nil unless the pass has failed objects.
-	isFailed func(key string) bool
-	// nextObject is nil while no listing runs.
-	nextObject func() (store.Object, error, bool)
-	// listed is the first listed object that no receipt has passed.
-	listed                     store.Object
-	receiptCount, foreignCount int64
-	// isExhausted means that the listing has no further object.
-	isExhausted bool
+	isFailed     func(key string) bool
+	receiptCount int64
 
 	// hasOtherSource means that a receipt that is of no copy from the job's source may not match its object.
 	hasOtherSource bool
@@ -173,88 +163,50 @@ func describeLoss(key string) error {
 }
 
 func (c *objectCheck) compareObjects(ctx context.Context, receipts iter.Seq2[receipt.Receipt, error]) error {
+	target, err := c.config.GetStore() // The fence of c.target hides the store's optional interfaces.
+	if err != nil {
+		return err
+	}
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(lookupConcurrency + 1)
-	lookups.Go(func() error {
-		stopListing := func() {}
-		defer func() { stopListing() }()
-		isFirst := true
-		for stored, err := range receipts {
-			if err != nil || ctx.Err() != nil {
-				return errors.Join(err, ctx.Err())
-			}
-			c.receiptCount++
-			if c.hasFileList() || c.policy.IsSelected(stored.Key) {
-				if err := c.checkReceipt(ctx, stored, lookups); err != nil {
-					return err
-				}
-				if isFirst {
-					isFirst = false
-					c.nextObject, stopListing = iter.Pull2(c.target.List(ctx, c.selectKeysAfter(stored.Key)))
-				}
-			}
-			if c.slice != nil && c.slice.EndsAfter(stored.Key, 1) {
-				break
-			}
+	visit := func(stored *receipt.Receipt, state listingState) (isLast bool) {
+		c.receiptCount++
+		if state != unselected {
+			c.checkReceipt(ctx, stored, state, lookups)
 		}
-		return nil
+		return c.slice != nil && c.slice.EndsAfter(stored.Key, 1)
+	}
+	total := c.task.GetTotal().GetObjects()
+	join := listingJoin{
+		target: target, isSelected: c.policy.IsSelected,
+		receiptCount: min(total, cmp.Or(c.scan.GetSliceKeyCount(), total)),
+	}
+	lookups.Go(func() error {
+		if c.slice == nil { // The keys of sentinels do not ascend.
+			return join.visitInOneListing(ctx, receipts, "", visit)
+		}
+		return join.visitReceipts(ctx, receipts, c.slice.Keys.LastKey, visit)
 	})
 	return lookups.Wait()
 }
 
-func (c *objectCheck) selectKeysAfter(key string) store.KeyRange {
-	if c.slice == nil {
-		return store.KeyRange{StartAfter: key}
-	}
-	return store.KeyRange{StartAfter: key, LastKey: c.slice.Keys.LastKey}
-}
-
 // checkReceipt starts a lookup unless the listing decides the state of the object.
-func (c *objectCheck) checkReceipt(ctx context.Context, stored receipt.Receipt, lookups *errgroup.Group) error {
-	if err := c.advanceListing(stored.Key); err != nil {
-		return err
-	}
-	if c.listed.Key == stored.Key && stored.MatchesObject(c.listed) {
-		c.countIntact(&stored)
-		return nil
+func (c *objectCheck) checkReceipt(
+	ctx context.Context, stored *receipt.Receipt, state listingState, lookups *errgroup.Group,
+) {
+	if state == listedIntact {
+		c.countIntact(stored)
+		return
 	}
 	c.hasOtherSource = c.hasOtherSource || !stored.IsCopyFrom(c.policy.SourceID)
 	// One confirmed loss suffices to trust the listing, which spares an emptied destination a lookup of every key.
 	// A listing omits a directory that has entries.
-	isMissing := c.nextObject != nil && c.listed.Key != stored.Key && stored.Kind != store.KindDirectory
-	if !isMissing || c.all.lostKey.Load() == nil || c.isRequired(&stored) ||
-		c.expected.lostKey.Load() == nil && c.isExpected(&stored) {
-		copied := stored // Only this copy escapes to the heap.
+	isMissing := state == notListed && stored.Kind != store.KindDirectory
+	if !isMissing || c.all.lostKey.Load() == nil || c.isRequired(stored) ||
+		c.expected.lostKey.Load() == nil && c.isExpected(stored) {
+		copied := *stored
 		lookups.Go(func() error { return c.lookUpObject(ctx, &copied) })
 	}
-	return nil
-}
-
-// advanceListing moves to the first object from key on, or ends the listing.
-func (c *objectCheck) advanceListing(key string) error {
-	for c.nextObject != nil && !c.isExhausted && c.listed.Key < key {
-		object, err, exists := c.nextObject()
-		if err != nil && !store.IsObjectError(err) && !errors.Is(err, store.ErrNotFound) {
-			return err
-		}
-		c.isExhausted = !exists
-		if exists && err == nil {
-			c.listed = object
-		}
-		if c.listed.Key < key {
-			c.foreignCount++
-		}
-		if c.foreignCount > minForeignCount+foreignPerObject*c.boundReceiptCount() {
-			c.nextObject = nil
-		}
-	}
-	return nil
-}
-
-// boundReceiptCount returns about how many receipts of the job's keys the check reads at most.
-func (c *objectCheck) boundReceiptCount() int64 {
-	total := c.task.GetTotal().GetObjects()
-	return min(total, cmp.Or(c.scan.GetSliceKeyCount(), total))
 }
 
 // isRequired reports whether the object of stored was intact in this pass. A pass replaces or retires the receipt of

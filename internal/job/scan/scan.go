@@ -145,6 +145,11 @@ func (t *Task) runStep(ctx context.Context, step *Step) (remaining []Piece, _ er
 		if rest.StartAfter = slice.checkpoint; rest.StartAfter == "" {
 			return nil, nil
 		}
+		// A task costs several round trips, so a small rest is not worth many.
+		if remaining, err = space.SplitRange(ctx, rest, 1); len(remaining) != 1 || err != nil ||
+			remaining[0].EstimatedKeyCount < slice.keyCount {
+			return remaining, err
+		}
 	}
 	return space.SplitRange(ctx, rest, max(int(t.message.GetSplitCount()), 1))
 }

@@ -217,3 +217,8 @@ func (r *pageReader) acceptPage(page Page) error {
 	r.request.Token = page.NextToken
 	return nil
 }
+
+// CanSeek implements store.ListingSeeker.
+func (l *objectLister) CanSeek() bool {
+	return l.root.client.SupportsStartAfter(l.root.prefix) && !l.root.IsUnordered()
+}
