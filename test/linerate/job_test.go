@@ -193,6 +193,7 @@ func (r *jobRun) runJob(ctx context.Context) *hopcopyv1.Job {
 	network := r.buildProfile()
 	started, err := cluster.Start(ctx, cluster.Config{
 		Profile: network, Buckets: r.buckets, WorkStoreURL: "s3://work/cluster", Logger: slog.New(slog.DiscardHandler),
+		PrepareGateway: func(process *cluster.Process) { process.Host.LimitRates(r.vmRate, r.vmRate) },
 		Network: memnet.Conditions{
 			RoundTripTime:            r.roundTripTime,
 			ConnectionBytesPerSecond: network.ConnectionRate(sourceRegion, destinationRegion).BytesPerSecond(),

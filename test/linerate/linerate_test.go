@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/test/model/cluster"
 	"github.com/hopcopy/hopcopy/test/model/membucket"
@@ -38,4 +40,14 @@ func TestChosenJob(t *testing.T) {
 		vmRate: units.Gbps(*rateFlag), storeLatency: *latencyFlag, roundTripTime: *roundTripFlag,
 		objectCount: *countFlag, objectBytes: units.Bytes(*sizeFlag),
 	})
+}
+
+// The VM needs 50 loads and 100 commits of its chunks at once, 250 connections, and 0.6 s of segments ahead.
+func TestSlowStoresAndSlowConnectionsKeepTheVMRate(t *testing.T) {
+	const vmRate = 0.2
+	measured := runScenario(t, scenario{
+		vmRate: vmRate, storeLatency: 400 * time.Millisecond, roundTripTime: 200 * time.Millisecond,
+		objectCount: 3000, objectBytes: 200 * units.KB, connectionRate: vmRate / 250,
+	})
+	require.Greater(t, measured.steadyRate, units.Gbps(0.8*vmRate))
 }
