@@ -10,6 +10,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/system"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/dataplane/overlay"
@@ -46,11 +47,17 @@ type roles struct {
 	getVerifier func() (*verification.Verifier, error)
 }
 
+// computeBufferBytes leaves half of the machine's memory to the kernel's buffers and to garbage. The leader knows only
+// the VM's rate.
+func computeBufferBytes(assignment *wire.Assignment) units.Bytes {
+	return min(units.Bytes(assignment.GetBufferBytes()), system.ReadMemoryLimit()/2)
+}
+
 // startRoles starts the overlay node and the roles that assignment gives to the gateway's region.
 func (g *gateway) startRoles(assignment *wire.Assignment) (_ *roles, err error) {
 	launch := g.config.Launch
 	spec := assignment.GetSpec()
-	bufferBytes := units.Bytes(assignment.GetBufferBytes())
+	bufferBytes := computeBufferBytes(assignment)
 	r := &roles{assignment: assignment, stores: &storeOpener{
 		ctx: g.ctx, config: g.config, assignment: assignment, meter: g.meter, session: g.session,
 		checker: g.checker, warnings: &g.warnings,
@@ -126,7 +133,7 @@ func (g *gateway) createDestinations(r *roles, assignment *wire.Assignment, key 
 			OpenAncestor: func(ctx context.Context, url string) (store.Store, error) {
 				return r.stores.openRelatedStore(ctx, url, location, getStore)
 			},
-			MemoryLimit: units.Bytes(assignment.GetBufferBytes()) / units.Bytes(destinationMemoryDivisor*len(locations)),
+			MemoryLimit: computeBufferBytes(assignment) / units.Bytes(destinationMemoryDivisor*len(locations)),
 			Logger:      g.config.Logger,
 			Warn:        g.warnings.addWarning,
 		})

@@ -8,7 +8,6 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
-	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/verification"
@@ -42,7 +41,7 @@ func (o *storeOpener) prepareVerifier() func() (*verification.Verifier, error) {
 		o.registerStore(tree)
 		return &verification.Verifier{
 			JobID: o.config.Launch.GetJobId(), Spec: spec.GetVerification(), Tree: tree, Work: work,
-			ReaderCount: backend.CountReaders(location.GetUrl()), MemoryLimit: units.Bytes(o.assignment.GetBufferBytes()) / 2,
+			ReaderCount: backend.CountReaders(location.GetUrl()), MemoryLimit: computeBufferBytes(o.assignment) / 2,
 		}, nil
 	})
 }
