@@ -81,8 +81,13 @@ func (g *gateway) startRoles(assignment *wire.Assignment) (_ *roles, err error) 
 	if len(r.destinations) > 0 {
 		overlayBytes -= bufferBytes / destinationMemoryDivisor
 	}
-	handleChunk := r.routeRequests((*destination.Destination).HandleChunk)
-	handleCall := r.routeRequests((*destination.Destination).HandleCall)
+	handleChunk := routeRequests(
+		r,
+		func(d *destination.Destination, ctx context.Context, pieces [][]byte) ([]byte, error) {
+			return d.HandleChunk(ctx, pieces...)
+		},
+	)
+	handleCall := routeRequests(r, (*destination.Destination).HandleCall)
 	if spec.GetProbe() != nil {
 		handleChunk = probe.DiscardPayload
 		handleCall = probe.DiscardPayload
@@ -153,10 +158,10 @@ func (g *gateway) computeClusterID(assignment *wire.Assignment) string {
 }
 
 // routeRequests returns a handler that calls method on the addressed destination.
-func (r *roles) routeRequests(
-	method func(*destination.Destination, context.Context, []byte) ([]byte, error),
-) overlay.Handler {
-	return func(ctx context.Context, destinationIndex int, payload []byte) ([]byte, error) {
+func routeRequests[Payload any](
+	r *roles, method func(*destination.Destination, context.Context, Payload) ([]byte, error),
+) func(context.Context, int, Payload) ([]byte, error) {
+	return func(ctx context.Context, destinationIndex int, payload Payload) ([]byte, error) {
 		target := r.destinations[destinationIndex]
 		if target == nil {
 			return nil, fmt.Errorf("the gateway does not serve destination index %d", destinationIndex)

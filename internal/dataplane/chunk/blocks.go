@@ -49,10 +49,23 @@ func (l *leadingBlocks) appendBlock(block []byte) {
 	l.sealed = l.aead.Seal(l.sealed, computeBlockNonce(l.countBlocks()), block, nil)
 }
 
+// sealedBlocks reads the count leading blocks of a frame.
+type sealedBlocks struct {
+	aead  cipher.AEAD
+	frame splitFrame
+	count int
+}
+
 // openBlock decrypts one block into the start of output.
-func (l leadingBlocks) openBlock(output []byte, blockIndex int) ([]byte, error) {
-	block, err := l.aead.Open(output[:0], computeBlockNonce(blockIndex),
-		l.sealed[blockIndex*sealedBlockSize:][:sealedBlockSize], nil)
+func (l sealedBlocks) openBlock(output []byte, blockIndex int) (block []byte, _ error) {
+	err := l.frame.visitRange(
+		chunkHeaderSize+blockIndex*sealedBlockSize,
+		sealedBlockSize,
+		func(sealed []byte) (err error) {
+			block, err = l.aead.Open(output[:0], computeBlockNonce(blockIndex), sealed, nil)
+			return err
+		},
+	)
 	if err != nil {
 		return nil, fmt.Errorf("%w: block %d: %w", ErrInvalid, blockIndex, store.ErrCorrupt)
 	}
@@ -60,10 +73,10 @@ func (l leadingBlocks) openBlock(output []byte, blockIndex int) ([]byte, error) 
 }
 
 // openBlocks passes only authenticated blocks to consume, which may overwrite the ciphertext up to their end.
-func (l leadingBlocks) openBlocks(consume func(block []byte) error) error {
-	memory := buffer.Get(min(blockSize, len(l.sealed)))
+func (l sealedBlocks) openBlocks(consume func(block []byte) error) error {
+	memory := buffer.Get(min(l.count, 1) * blockSize)
 	defer memory.Release()
-	for blockIndex := range l.countBlocks() {
+	for blockIndex := range l.count {
 		block, err := l.openBlock(memory.Bytes(), blockIndex)
 		if err != nil {
 			return err
@@ -93,7 +106,8 @@ func (b *Builder) AddBlock(position units.Bytes, block []byte) {
 	case !isAllSealed:
 	case b.isTranscoded || b.compressor != nil && isCompressible(block):
 		// Compression needs the whole body, so the earlier blocks are decrypted again.
-		if err := b.leading.openBlocks(copyBlocks(getFrameBody(b.frame))); err != nil {
+		sealed := sealedBlocks{b.leading.aead, splitFrame{b.frame.Bytes()}, b.leading.countBlocks()}
+		if err := sealed.openBlocks(copyBlocks(getFrameBody(b.frame))); err != nil {
 			panic(err) // This builder sealed the blocks.
 		}
 		b.leading = leadingBlocks{}
@@ -110,7 +124,7 @@ func (b *Builder) AddBlock(position units.Bytes, block []byte) {
 
 // partContent implements store.Content for an opened part.
 type partContent struct {
-	leading leadingBlocks
+	leading sealedBlocks
 	tail    []byte
 	crc32c  []byte
 }
@@ -118,7 +132,7 @@ type partContent struct {
 func (c *partContent) GetCRC32C() []byte { return c.crc32c }
 
 func (c *partContent) GetLength() units.Bytes {
-	return units.Bytes(c.leading.countBlocks()*blockSize + len(c.tail))
+	return units.Bytes(c.leading.count*blockSize + len(c.tail))
 }
 
 func (c *partContent) ReadBlocks(consume func(block []byte) error) error {
@@ -129,7 +143,7 @@ func (c *partContent) ReadBlocks(consume func(block []byte) error) error {
 }
 
 func (c *partContent) ReadAt(output []byte, offset int64) (size int, err error) {
-	tailOffset := c.leading.countBlocks() * blockSize
+	tailOffset := c.leading.count * blockSize
 	for err == nil && size < len(output) {
 		var count int
 		if position := int(offset) + size; position < tailOffset {
@@ -143,7 +157,7 @@ func (c *partContent) ReadAt(output []byte, offset int64) (size int, err error) 
 }
 
 // readWithinBlock fills output from position, but not beyond the end of that block.
-func (l leadingBlocks) readWithinBlock(output []byte, position int) (int, error) {
+func (l sealedBlocks) readWithinBlock(output []byte, position int) (int, error) {
 	if position%blockSize == 0 && len(output) >= blockSize {
 		block, err := l.openBlock(output, position/blockSize)
 		return len(block), err

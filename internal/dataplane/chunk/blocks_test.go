@@ -18,8 +18,8 @@ func addBlocks(builder *Builder, content []byte) {
 }
 
 // readPart returns the blocks that the chunk yields before its first error.
-func readPart(sealed []byte) (content []byte, err error) {
-	opened, err := testKey.OpenChunk(sealed)
+func readPart(pieces ...[]byte) (content []byte, err error) {
+	opened, err := testKey.OpenChunk(pieces...)
 	if err != nil {
 		return nil, err
 	}
@@ -106,4 +106,25 @@ func FuzzOpenChunk(f *testing.F) {
 			require.Equal(t, content, blocks)
 		}
 	})
+}
+
+func TestChunkOpensFromAnyPieces(t *testing.T) {
+	for _, content := range [][]byte{generateRandom(100), generateRandom(3*blockSize + 1), generateFASTQ(2 * blockSize)} {
+		sealed := sealPart(content, createFixedCompressor(CodecS2))
+		rapid.Check(t, func(t *rapid.T) {
+			offsets := rapid.SliceOfN(rapid.IntRange(0, len(sealed)), 1, 6).Draw(t, "offsets")
+			offsets = slices.Sorted(slices.Values(append(offsets, 0, len(sealed))))
+			var pieces [][]byte
+			for index, end := range offsets[1:] {
+				pieces = append(pieces, sealed[offsets[index]:end])
+			}
+			actual, err := readPart(pieces...)
+			require.NoError(t, err)
+			require.True(t, slices.Equal(content, actual))
+			if last := pieces[len(pieces)-1]; len(last) > 0 {
+				_, err = readPart(pieces[:len(pieces)-1]...)
+				require.ErrorIs(t, err, ErrInvalid)
+			}
+		})
+	}
 }

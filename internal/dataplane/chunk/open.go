@@ -23,44 +23,62 @@ func (o *Opened) GetPartContent() store.Content { return &o.partContent }
 // Release returns the chunk's memory to the pool.
 func (o *Opened) Release() { o.memory.Release() }
 
-// decodeHeader returns the size of the uncompressed body, and that of the sealed leading blocks.
-func decodeHeader(sealed []byte) (bodySize, leadingSize int, err error) {
-	if err := checkEnvelope(sealed, chunkHeaderSize); err != nil {
-		return 0, 0, err
+// A frameHeader is not authenticated until the tail has been opened.
+type frameHeader struct {
+	encoded [chunkHeaderSize]byte
+	// blockCount is the number of sealed leading blocks. tailSize is that of the rest of the body, uncompressed.
+	blockCount, tailSize  int
+	tailOffset, frameSize int
+}
+
+func decodeHeader(frame splitFrame) (h frameHeader, _ error) {
+	if h.frameSize = frame.sumLengths(); h.frameSize < chunkHeaderSize+tagSize {
+		return h, fmt.Errorf("%w: %d bytes, expected at least %d", ErrInvalid, h.frameSize, chunkHeaderSize+tagSize)
 	}
-	bodySize = int(binary.BigEndian.Uint32(sealed[sizeOffset:]))
-	if Codec(sealed[codecOffset]) == codecBlocks {
-		blockCount := bodySize
-		bodySize = len(sealed) - chunkHeaderSize - (blockCount+1)*tagSize
-		leadingSize = blockCount * sealedBlockSize
+	err := frame.visitRange(0, chunkHeaderSize+tagSize, func(start []byte) error {
+		copy(h.encoded[:], start)
+		return checkEnvelope(start, chunkHeaderSize)
+	})
+	if err != nil {
+		return h, err
 	}
-	if bodySize > maxBodySize {
-		return 0, 0, fmt.Errorf("%w: body of %d bytes exceeds the limit of %d", ErrInvalid, bodySize, maxBodySize)
+	h.tailOffset, h.tailSize = chunkHeaderSize, int(binary.BigEndian.Uint32(h.encoded[sizeOffset:]))
+	if Codec(h.encoded[codecOffset]) == codecBlocks {
+		h.blockCount = h.tailSize
+		h.tailOffset += h.blockCount * sealedBlockSize
+		h.tailSize = h.frameSize - h.tailOffset - tagSize
 	}
-	return bodySize, leadingSize, checkEnvelope(sealed, chunkHeaderSize+leadingSize)
+	if bodySize := h.blockCount*blockSize + h.tailSize; h.tailSize < 0 {
+		return h, fmt.Errorf("%w: %d bytes cannot hold %d blocks", ErrInvalid, h.frameSize, h.blockCount)
+	} else if bodySize > maxBodySize {
+		return h, fmt.Errorf("%w: body of %d bytes exceeds the limit of %d", ErrInvalid, bodySize, maxBodySize)
+	}
+	return h, nil
 }
 
 // ReadOpenedSize returns the memory that the result of OpenChunk may occupy. The value is not yet authenticated.
-func ReadOpenedSize(sealed []byte) (units.Bytes, error) {
-	bodySize, leadingSize, err := decodeHeader(sealed)
-	return units.Bytes(bodySize - leadingSize/sealedBlockSize*blockSize), err // Leading blocks stay in sealed.
+func ReadOpenedSize(pieces ...[]byte) (units.Bytes, error) {
+	header, err := decodeHeader(pieces)
+	return units.Bytes(header.tailSize), err // Leading blocks stay in pieces.
 }
 
-// OpenChunk authenticates, decompresses and decodes sealed into pooled memory. It does not modify sealed.
-func (k *Key) OpenChunk(sealed []byte) (*Opened, error) {
-	bodySize, leadingSize, err := decodeHeader(sealed)
+// OpenChunk authenticates, decompresses and decodes the concatenation of pieces into pooled memory.
+// It does not modify them.
+func (k *Key) OpenChunk(pieces ...[]byte) (*Opened, error) {
+	header, err := decodeHeader(pieces)
 	if err != nil {
 		return nil, err
 	}
-	leading := leadingBlocks{
-		k.deriveCipher(binding{purpose: purposeChunk}, readID(sealed)), sealed[chunkHeaderSize:][:leadingSize],
-	}
-	tail := sealed[chunkHeaderSize+leadingSize:]
-	opened := &Opened{ID: readID(sealed), memory: buffer.Get(len(tail) - tagSize)}
-	_, err = appendPlaintext(leading.aead, opened.memory.Bytes()[:0], sealed[:chunkHeaderSize], tail)
-	if codec := Codec(sealed[codecOffset]); err == nil && codec != CodecNone && codec != codecBlocks {
+	id, sealedTailSize := readID(header.encoded[:]), header.frameSize-header.tailOffset
+	leading := sealedBlocks{k.deriveCipher(binding{purpose: purposeChunk}, id), pieces, header.blockCount}
+	opened := &Opened{ID: id, memory: buffer.Get(sealedTailSize - tagSize)}
+	err = leading.frame.visitRange(header.tailOffset, sealedTailSize, func(tail []byte) error {
+		_, err := appendPlaintext(leading.aead, opened.memory.Bytes()[:0], header.encoded[:], tail)
+		return err
+	})
+	if codec := Codec(header.encoded[codecOffset]); err == nil && codec != CodecNone && codec != codecBlocks {
 		compressed := opened.memory
-		opened.memory = buffer.Get(bodySize)
+		opened.memory = buffer.Get(header.tailSize)
 		err = codec.decompress(opened.memory.Bytes(), compressed.Bytes())
 		compressed.Release()
 		if err != nil && codec == CodecTranscode {
@@ -68,7 +86,7 @@ func (k *Key) OpenChunk(sealed []byte) (*Opened, error) {
 		}
 	}
 	if err == nil {
-		opened.Body, err = decodeBody(opened.memory.Bytes(), units.Bytes(leading.countBlocks()*blockSize))
+		opened.Body, err = decodeBody(opened.memory.Bytes(), units.Bytes(leading.count*blockSize))
 	}
 	if err != nil {
 		opened.Release()

@@ -2,10 +2,18 @@ package overlay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/buffer"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/dataplane/pacing"
 	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+// The window of complete chunks is at least baseCommitBytes, and baseCommitCount of them.
+const (
+	baseCommitBytes = 256 * units.MiB
+	baseCommitCount = 8
 )
 
 // An assemblyKey identifies the pieces of one chunk at one destination.
@@ -30,13 +38,40 @@ type heldPiece struct {
 // An assembler joins the pieces of a relay's local destinations.
 //
 // A piece in an assembly holds no credit, or the pieces that complete it could never arrive. Backpressure comes from
-// complete chunks instead, which drain whatever else happens: while they fill the cache, new pieces wait with their
+// complete chunks instead, which drain whatever else happens: while they fill their window or the cache, new pieces wait with their
 // credit. The sources' limits on started chunks bound the incomplete ones.
 type assembler struct {
 	assemblies    map[assemblyKey]assembly
 	waitingPieces []*heldPiece
-	// completeBytes is the size of the joined chunks whose handlers are running.
+	// completeBytes is the size of the complete chunks whose handlers are running.
 	completeBytes units.Bytes
+	// commitBytes is its part that commits bounds. A streamed chunk is not in it, because its handler may wait for pieces
+	// that are behind those with credit. largestBytes is the largest such chunk so far.
+	commitBytes, largestBytes units.Bytes
+	commits                   pacing.Window
+}
+
+// hasFullWindow reports whether further chunks would only queue for the store.
+func (a *assembler) hasFullWindow() bool {
+	return a.commitBytes >= a.commits.ScaleBytes(
+		max(a.commits.PredictBytes(), baseCommitBytes, baseCommitCount*a.largestBytes),
+	)
+}
+
+// startChunk counts a complete chunk until the result is called.
+func (a *assembler) startChunk(size units.Bytes, isStreamed bool) (finish func()) {
+	a.completeBytes += size
+	if isStreamed {
+		return func() { a.completeBytes -= size }
+	}
+	a.commitBytes += size
+	a.largestBytes = max(a.largestBytes, size)
+	startTime := time.Now()
+	return func() {
+		a.completeBytes -= size
+		a.commitBytes -= size
+		a.commits.RecordChunk(size, startTime, time.Since(startTime), time.Now())
+	}
 }
 
 func (a *assembler) isIdle() bool { return len(a.assemblies) == 0 && len(a.waitingPieces) == 0 }
@@ -57,7 +92,7 @@ func (r *relay) receivePiece(piece *heldPiece) {
 
 func (r *relay) admitPieces() {
 	a := &r.assembler
-	for len(a.waitingPieces) > 0 && a.completeBytes < r.cache.capacity {
+	for len(a.waitingPieces) > 0 && a.completeBytes < r.cache.capacity && !a.hasFullWindow() {
 		piece := a.waitingPieces[0]
 		a.waitingPieces = slices.Delete(a.waitingPieces, 0, 1)
 		r.addPiece(piece)
@@ -109,7 +144,7 @@ func (r *relay) dropPieces(record *chunkRecord) {
 	}
 }
 
-// startAssemblyHandler runs HandleChunk on the joined pieces. Its result has the ID of the first piece.
+// startAssemblyHandler runs HandleChunk on the pieces, whose memory completeBytes takes over. Its result has the ID of the first piece.
 func (r *relay) startAssemblyHandler(key assemblyKey, complete assembly) {
 	var size units.Bytes
 	var pieces []*heldPiece
@@ -121,27 +156,26 @@ func (r *relay) startAssemblyHandler(key assemblyKey, complete assembly) {
 		pieces = append(pieces, piece)
 		records = append(records, piece.record)
 	}
-	r.assembler.completeBytes += size
+	finishChunk := r.assembler.startChunk(size, key.isStreamed)
 	r.handlerCount++
 	o := pieces[0].origin
+	var buffers []*buffer.Buffer
+	var contents [][]byte
+	for _, piece := range pieces {
+		buffers = append(buffers, piece.payload.buffer.Retain())
+		contents = append(contents, piece.payload.buffer.Bytes())
+		r.cache.removeUser(piece.payload)
+	}
 	r.workers.Go(func() {
-		joined := buffer.Get(int(size))
-		defer joined.Release()
-		content := joined.Bytes()[:0]
-		for _, piece := range pieces {
-			content = append(content, piece.payload.buffer.Bytes()...)
-		}
-		r.withLock(func() {
-			for _, piece := range pieces {
-				r.cache.removeUser(piece.payload)
-			}
-		})
-		r.runChunkHandler(o, records, content,
+		r.runChunkHandler(o, records, contents,
 			&wire.ChunkResult{ChunkId: key.firstID, DestinationIndex: uint32(key.destinationIndex)})
+		for _, content := range buffers {
+			content.Release()
+		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.handlerCount--
-		r.assembler.completeBytes -= size
+		finishChunk()
 		r.admitPieces()
 	})
 }

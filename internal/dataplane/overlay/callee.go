@@ -39,7 +39,7 @@ func (c *callee) handleCall(from gatewayKey, call *wire.OverlayCall) {
 	record.state = wire.OverlayCallState_OVERLAY_CALL_STATE_RUNNING
 	c.runningCount++
 	c.workers.Go(func() {
-		reply, err := c.members.runHandler(c.handler, from, int(call.GetDestinationIndex()), call.GetRequest())
+		reply, err := runHandler(c.members, c.handler, from, int(call.GetDestinationIndex()), call.GetRequest())
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.runningCount--

@@ -88,7 +88,10 @@ func (m *membership) waitForOrigin(origin gatewayKey) {
 
 // runHandler calls handler for a request of origin, once a topology has confirmed that the destination is in this
 // region.
-func (m *membership) runHandler(handler Handler, origin gatewayKey, destinationIndex int, data []byte) ([]byte, error) {
+func runHandler[Payload any](
+	m *membership, handler func(context.Context, int, Payload) ([]byte, error), origin gatewayKey, destinationIndex int,
+	data Payload,
+) ([]byte, error) {
 	v, err := m.waitForView(m.ctx, func() bool { return m.view.topology != nil })
 	if err != nil {
 		return nil, err

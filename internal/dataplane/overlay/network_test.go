@@ -173,7 +173,8 @@ func (w *testNetwork) startGateways(gatewayIDs ...string) {
 			Logger:          base.Logger,
 			FullPoolWindows: !w.hasDefaultWindows,
 			JobKey:          jobKey,
-			HandleChunk: func(ctx context.Context, _ int, payload []byte) ([]byte, error) {
+			HandleChunk: func(ctx context.Context, _ int, pieces [][]byte) ([]byte, error) {
+				payload := bytes.Join(pieces, nil)
 				if err := w.beforeChunk(ctx, gatewayID); err != nil {
 					return nil, err
 				}

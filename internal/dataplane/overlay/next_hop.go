@@ -89,7 +89,8 @@ func (r *relay) isStranded(b *branch, now time.Time) bool {
 	case target == nil:
 		return r.members.hasDeparted[b.target] || age >= topologySkew
 	}
-	return target.GetSuspected() || age >= topologyGracePeriod && !b.hop.link.Unreachable && !r.transport.IsReachable(target.GetId())
+	return target.GetSuspected() ||
+		age >= topologyGracePeriod && !b.hop.link.Unreachable && !r.transport.IsReachable(target.GetId())
 }
 
 // cancelStrandedBranches makes the sources of such branches select other gateways.

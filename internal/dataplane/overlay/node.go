@@ -163,9 +163,12 @@ func (n *Node) Stats() Stats {
 	bufferedBytes := transportStats.BufferedBytes + n.relay.cache.usedBytes + n.relay.assembler.completeBytes +
 		n.sender.loadedBytes
 	return Stats{
-		Links:          transportStats.Links,
-		BufferedBytes:  bufferedBytes,
-		RoutedBytes:    max(n.sender.inFlightBytes-n.sender.loadingBytes-n.sender.readyBytes-n.sender.sumUnroutedPieceBytes(), 0),
+		Links:         transportStats.Links,
+		BufferedBytes: bufferedBytes,
+		RoutedBytes: max(
+			n.sender.inFlightBytes-n.sender.loadingBytes-n.sender.readyBytes-n.sender.sumUnroutedPieceBytes(),
+			0,
+		),
 		PendingBytes:   n.relay.sumPendingBytes(),
 		ReceivedBytes:  transportStats.ReceivedBytes,
 		ResentBytes:    n.sender.resender.resentBytes,

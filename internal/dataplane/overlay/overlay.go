@@ -34,6 +34,9 @@ var ErrUndeliverable = errors.New("chunk is undeliverable")
 // the handler returns.
 type Handler func(ctx context.Context, destinationIndex int, payload []byte) (reply []byte, err error)
 
+// A ChunkHandler is a Handler whose payload is the concatenation of pieces.
+type ChunkHandler func(ctx context.Context, destinationIndex int, pieces [][]byte) (reply []byte, err error)
+
 // Config configures a Node.
 type Config struct {
 	// Credentials identify the gateway; the identity's name is the gateway ID.
@@ -51,7 +54,7 @@ type Config struct {
 	// HandleChunk returns the reply that Delivery.OnAcknowledge receives. An error means that
 	// the chunk was not processed: the source loads and sends it again. After a failure one
 	// chunk may be handled by more than one gateway of a destination. The handler must authenticate the payload.
-	HandleChunk Handler
+	HandleChunk ChunkHandler
 	// HandleCall returns the reply of Node.Call. An error reaches the caller as a *RemoteError.
 	HandleCall Handler
 	// Logger defaults to slog.Default.

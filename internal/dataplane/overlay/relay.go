@@ -24,7 +24,7 @@ type relay struct {
 	transport *transport.Node
 	logger    *slog.Logger
 
-	handleChunk Handler
+	handleChunk ChunkHandler
 
 	cache     payloadCache
 	assembler assembler
@@ -268,7 +268,7 @@ func (r *relay) startChunkHandler(o *origin, record *chunkRecord, p *payload, re
 	p.holdCount++
 	r.handlerCount++
 	r.workers.Go(func() {
-		r.runChunkHandler(o, []*chunkRecord{record}, p.buffer.Bytes(), result)
+		r.runChunkHandler(o, []*chunkRecord{record}, [][]byte{p.buffer.Bytes()}, result)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		p.holdCount--
@@ -278,8 +278,8 @@ func (r *relay) startChunkHandler(o *origin, record *chunkRecord, p *payload, re
 }
 
 // runChunkHandler runs HandleChunk, and completes and sends result. records are those of the chunk or of its pieces.
-func (r *relay) runChunkHandler(o *origin, records []*chunkRecord, content []byte, result *wire.ChunkResult) {
-	reply, err := r.members.runHandler(r.handleChunk, o.key, int(result.GetDestinationIndex()), content)
+func (r *relay) runChunkHandler(o *origin, records []*chunkRecord, pieces [][]byte, result *wire.ChunkResult) {
+	reply, err := runHandler(r.members, r.handleChunk, o.key, int(result.GetDestinationIndex()), pieces)
 	if err != nil && !r.isClosed() {
 		r.logger.Warn("chunk rejected", "destination_index", result.GetDestinationIndex(), "error", err)
 	}

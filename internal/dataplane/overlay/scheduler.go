@@ -282,7 +282,11 @@ func (s *scheduler) hasBacklogOnFirstHops(r *route) bool {
 // A backed-up route is skipped. But when most of the planned rate falls behind at a bottleneck
 // that the routes share, such as a CPU or a disk, those priced above the plan's mean slow down
 // with the rest, so the price per byte does not rise.
-func (s *scheduler) assignPlannedRate(candidates []*route, request routeRequest, now time.Time) (*route, time.Duration) {
+func (s *scheduler) assignPlannedRate(
+	candidates []*route,
+	request routeRequest,
+	now time.Time,
+) (*route, time.Duration) {
 	size := request.size
 	var totalRate, totalCostRate float64
 	for _, r := range candidates {

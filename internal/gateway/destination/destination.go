@@ -142,11 +142,11 @@ func (d *Destination) reserveMemory(ctx context.Context, size units.Bytes) (rele
 	return func() { d.memory.Release(weight) }, d.memory.Acquire(ctx, weight)
 }
 
-// HandleChunk commits a sealed chunk and returns its sealed acknowledgement.
+// HandleChunk commits the sealed chunk in pieces, and returns its sealed acknowledgement.
 // An error means that the chunk must be delivered again; store errors are part of the acknowledgement.
-func (d *Destination) HandleChunk(ctx context.Context, sealed []byte) ([]byte, error) {
+func (d *Destination) HandleChunk(ctx context.Context, pieces ...[]byte) ([]byte, error) {
 	arrivalTime := time.Now()
-	size, err := chunk.ReadOpenedSize(sealed)
+	size, err := chunk.ReadOpenedSize(pieces...)
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +156,7 @@ func (d *Destination) HandleChunk(ctx context.Context, sealed []byte) ([]byte, e
 	}
 	release = sync.OnceFunc(release)
 	defer release()
-	opened, err := d.config.Key.OpenChunk(sealed)
+	opened, err := d.config.Key.OpenChunk(pieces...)
 	if failure, isFailure := errors.AsType[*chunk.TranscodingError](err); isFailure {
 		return d.sealReply(ctx, failure.ChunkID, nil, err)
 	}

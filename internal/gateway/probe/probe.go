@@ -26,7 +26,7 @@ const (
 )
 
 // DiscardPayload is the receiving gateway's handler of chunks and calls.
-func DiscardPayload(context.Context, int, []byte) ([]byte, error) { return nil, nil }
+func DiscardPayload[Payload any](context.Context, int, Payload) ([]byte, error) { return nil, nil }
 
 // MeasureLink times calls on the idle link, then fills it with random chunks until a limit of spec is reached.
 func MeasureLink(
