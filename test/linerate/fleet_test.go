@@ -20,7 +20,6 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine/topology"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/test/model/cluster"
 	"github.com/hopcopy/hopcopy/test/model/membucket"
@@ -35,8 +34,6 @@ var (
 	seedFlag     = flag.Uint64("fleet-seed", 1, "seed of the object sizes, VM rates and losses in TestChosenFleet")
 	fleetRegions = []string{"aws:source", "aws:relay", "aws:west", "aws:east"}
 )
-
-var selectionFlag = flag.String("selection", "arcs3", "key of topology.Selections")
 
 const recoveryTime = 12 * time.Second
 
@@ -260,7 +257,6 @@ func (r *fleetRun) runJob(ctx context.Context, started *cluster.Cluster) *hopcop
 }
 
 func TestChosenFleet(t *testing.T) {
-	topology.SelectionName = *selectionFlag
 	if *fleetFlag == "" {
 		t.Skip("-vms is not set")
 	}

@@ -71,7 +71,7 @@ func PlaceMembers(members []Member, plannedCounts map[string]int32, startsPeriod
 		for index, member := range active {
 			member.Position.Slots = uint64(wire.AllSlots)
 			if !coversRing {
-				member.Position.Slots = uint64(Selections[SelectionName](active, index))
+				member.Position.Slots = uint64(computeArc(index, len(active), gatewaysPerSlot))
 			}
 		}
 	}
