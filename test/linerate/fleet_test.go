@@ -268,3 +268,18 @@ func TestChosenFleet(t *testing.T) {
 	require.NoError(t, err, "-vms must have three counts")
 	runFleet(t, s)
 }
+
+// More than 8 VMs in a region make the gateways divide the ring.
+func TestRingDeliversEveryObject(t *testing.T) {
+	for name, s := range map[string]fleetScenario{
+		"uneven VMs and losses": {sourceCount: 9, relayCount: 9, destinationCount: 9, rateSpread: 2, lostShare: 0.25},
+		"uneven counts":         {sourceCount: 1, relayCount: 10, destinationCount: 2, rateSpread: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s.totalRate = 0.1
+			s.duration = 8 * time.Second
+			s.objectBytes = units.MiB
+			runFleet(t, s)
+		})
+	}
+}
