@@ -16,8 +16,9 @@ import (
 // A Binding makes pieces meet at one gateway of each destination, their target. All of them travel through the
 // gateways of one slot, each of which is a neighbor of every target. The zero value is bound by its first piece.
 type Binding struct {
-	slot     wire.SlotMask
-	bindTime time.Time
+	slot wire.SlotMask
+	// lastSendTime is when the latest piece was first sent. No earlier piece can be acknowledged without it.
+	bindTime, lastSendTime time.Time
 	// targets is keyed by region.
 	targets map[string]gatewayKey
 }

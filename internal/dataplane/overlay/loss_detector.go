@@ -204,6 +204,11 @@ func (d *lossDetector) listCandidates(chunk *trackedChunk) (keys []gatewayKey) {
 	})
 }
 
+// awaitsLaterPieces reports whether chunk is an unsuspected piece whose timeout a later piece has restarted.
+func (d *lossDetector) awaitsLaterPieces(chunk *trackedChunk, now time.Time) bool {
+	return chunk.binding != nil && !chunk.isSuspected && now.Sub(chunk.binding.lastSendTime) < d.latency.computeTimeout()
+}
+
 // startOverdueQueries starts queries for the chunks that have been overdue the longest.
 func (d *lossDetector) startOverdueQueries(now time.Time) {
 	var overdue []*trackedChunk
@@ -216,7 +221,7 @@ func (d *lossDetector) startOverdueQueries(now time.Time) {
 		case chunk.query != nil:
 			freeCount--
 			continue
-		case !now.Before(chunk.overdueTime):
+		case !now.Before(chunk.overdueTime) && !d.awaitsLaterPieces(chunk, now):
 			overdue = append(overdue, chunk)
 		}
 		if chunk.wasQueried {
@@ -389,6 +394,7 @@ func (d *lossDetector) trackTransmission(
 		chunk = &trackedChunk{id: chunkID, firstSendTime: now}
 		if binding != nil {
 			chunk.firstSendTime = binding.bindTime // A target may have given up the slot since.
+			binding.lastSendTime = now
 		}
 		d.chunks[chunkID] = chunk
 	}

@@ -243,7 +243,7 @@ func (s *sender) endSplits(whole *delivery, mask uint32, result *wire.ChunkResul
 		c.missingMask &^= mask
 		isResent := slices.ContainsFunc(c.pieces, func(piece *delivery) bool { return piece.resendDelay > 0 })
 		if c.missingMask == 0 && result != nil && !result.GetRetransmitted() && !isResent {
-			s.detector.sampleLatency(c.pieces[0].id, now)
+			s.detector.sampleLatency(c.pieces[len(c.pieces)-1].id, now)
 		}
 		for index, piece := range c.pieces {
 			if result != nil {
