@@ -37,7 +37,7 @@ const (
 	ChunkOutcome_CHUNK_OUTCOME_UNDELIVERABLE ChunkOutcome = 3
 	// As CHUNK_OUTCOME_REJECTED, for a chunk that was altered after it was sealed.
 	ChunkOutcome_CHUNK_OUTCOME_CORRUPT ChunkOutcome = 4
-	// A piece has reached its target, whose chunk is still incomplete. It only affects the order of later pieces.
+	// Two more pieces have reached their target, whose chunk is incomplete. It only affects the order of later pieces.
 	ChunkOutcome_CHUNK_OUTCOME_RECEIVED ChunkOutcome = 5
 )
 

@@ -27,7 +27,11 @@ import (
 )
 
 var (
-	fleetFlag    = flag.String("vms", "", "VMs in the source, relay and two destination regions of TestChosenFleet: 24,24,24")
+	fleetFlag = flag.String(
+		"vms",
+		"",
+		"VMs in the source, relay and two destination regions of TestChosenFleet: 24,24,24",
+	)
 	spreadFlag   = flag.Float64("spread", 1, "ratio of the highest to the lowest VM rate of a region in TestChosenFleet")
 	lossFlag     = flag.Float64("lost", 0, "share of the gateways that fall silent in TestChosenFleet")
 	secondsFlag  = flag.Float64("seconds", 30, "duration of the copy of TestChosenFleet at its planned rate")

@@ -115,7 +115,8 @@ func (r *relay) addPiece(piece *heldPiece) {
 	if uint64(len(pieces)) == piece.key.pieceCount {
 		delete(r.assembler.assemblies, piece.key)
 		r.startAssemblyHandler(piece.key, pieces)
-	} else if len(r.members.view.activePeersByRegion[r.members.ownRegion]) > 1 && piece.key.origin != r.members.ownKey {
+	} else if len(pieces)%piecesPerReport == 0 && piece.key.origin != r.members.ownKey &&
+		len(r.members.view.activePeersByRegion[r.members.ownRegion]) > 1 {
 		r.origins.queueResult(piece.origin, &wire.ChunkResult{
 			ChunkId: piece.chunkID, DestinationIndex: uint32(piece.key.destinationIndex),
 			Outcome: wire.ChunkOutcome_CHUNK_OUTCOME_RECEIVED,

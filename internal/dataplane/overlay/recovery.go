@@ -29,7 +29,7 @@ func (s *sender) handleChunkResults(results *wire.ChunkResults) {
 		case destinationMask == 0:
 		case outcome == wire.ChunkOutcome_CHUNK_OUTCOME_RECEIVED:
 			if d.split != nil {
-				s.addBacklog(d.split, destinationMask, -1)
+				s.addBacklog(d.split, destinationMask, -piecesPerReport)
 			}
 		case outcome == wire.ChunkOutcome_CHUNK_OUTCOME_ACKNOWLEDGED:
 			whole := d.getWhole()

@@ -1,6 +1,6 @@
 package overlay
 
-// A target reports each piece that it receives, so a source knows how much of its traffic is on the way to each one.
+// A target reports the pieces that it receives, so a source knows how much of its traffic is on the way to each one.
 // It sends the next piece where that is least. Every target then has a queue, and a slow one gets a smaller share
 // within a round trip. See journal/pieces.md.
 
@@ -12,8 +12,12 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 )
 
-// maxSkippedRounds is the number of turns that a split may miss, so that lost reports do not stop it.
-const maxSkippedRounds = 4
+const (
+	// piecesPerReport is the number of pieces that one CHUNK_OUTCOME_RECEIVED stands for.
+	piecesPerReport = 2
+	// maxSkippedRounds is the number of turns that a split may miss, so that lost reports do not stop it.
+	maxSkippedRounds = 4
+)
 
 // addBacklog adds pieceCount pieces of c to the backlogs of the destinations in mask.
 func (s *sender) addBacklog(c *split, mask uint32, pieceCount int) {
