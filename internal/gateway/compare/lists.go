@@ -144,7 +144,8 @@ func (j *listJoin) openCursor(ctx context.Context, list *hopcopyv1.ListReference
 }
 
 func (j *listJoin) addObject(ctx context.Context, object listedObject) error {
-	if j.isFileList && j.cursor.Key == "" && len(j.directoryKeys) == 0 && j.config.maySkipAfter(object.Key) {
+	if j.isFileList && j.cursor.Key == "" && len(j.directoryKeys) == 0 && maySkipAfter(object.Key) &&
+		!j.config.hasSentinelGlobs() {
 		return errFileListEnded
 	}
 	for j.cursor.Key != "" && j.cursor.Key < object.Key {

@@ -148,7 +148,7 @@ func (c *Config) BuildSelectionReport() (report *hopcopyv1.SelectionReport, err 
 	return report, nil
 }
 
-// hasSentinelGlobs means that the listing must reach every key, because it withdraws unselected sentinels too.
+// hasSentinelGlobs means that the listing must reach unselected keys too, which may be sentinels to withdraw.
 func (c *Config) hasSentinelGlobs() bool { return len(c.selection.GetPublishLast()) > 0 }
 
 func (c *Config) isSentinel(key string) bool { return c.PublishLast != nil && c.PublishLast(key) }

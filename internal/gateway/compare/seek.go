@@ -6,19 +6,23 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 const (
 	// seekCheckInterval is the number of source keys between two looks for a gap. It is one page of a bucket.
 	seekCheckInterval = 1000
 	// maxSeekThreshold is about the number of keys that a running listing passes while a new one reaches its full rate.
-	maxSeekThreshold = 2 << 20
+	maxSeekThreshold    = 2 << 20
+	freeSourceSeekCount = 256
 )
 
-// A seekPolicy decides when a listing starts again beyond a gap of useless keys. The threshold doubles with each seek,
-// so a few long gaps are skipped at once, and many short ones are listed. See journal/parallel-listing.md.
-type seekPolicy struct{ uselessCount, threshold int }
+// A seekPolicy decides when a listing starts again beyond a gap of useless keys. After freeCount seeks the threshold
+// doubles with each, so a few long gaps are skipped at once, and many short ones are listed.
+// See journal/parallel-listing.md.
+type seekPolicy struct{ freeCount, uselessCount, threshold int }
 
 // addUseless reports whether the listing should seek after keyCount more useless keys.
 func (p *seekPolicy) addUseless(keyCount int) bool {
@@ -26,7 +30,9 @@ func (p *seekPolicy) addUseless(keyCount int) bool {
 	if p.uselessCount < p.threshold {
 		return false
 	}
-	p.threshold = min(2*p.uselessCount, maxSeekThreshold)
+	if p.freeCount--; p.freeCount < 0 {
+		p.threshold = min(2*p.uselessCount, maxSeekThreshold)
+	}
 	p.uselessCount = 0
 	return true
 }
@@ -71,6 +77,11 @@ type sourceLister struct {
 
 // listObjects streams the keys of the source, including those that failed.
 func (l *sourceLister) listObjects(ctx context.Context, emit func(listedObject) error) error {
+	if l.FileList != nil && l.FileList.RecordCount <= keylist.MaxLookupCount && !l.hasSentinelGlobs() &&
+		storeurl.GetFeatures(l.spec.GetSource().GetUrl()).BillsRequests && l.spec.GetSource().GetObjectKey() == "" {
+		return l.lookupObjects(ctx, emit)
+	}
+	l.policy.freeCount = freeSourceSeekCount
 	seekKey, err := l.listUntilGap(ctx, string(l.Checkpoint.GetLastKey()), emit)
 	for err == nil && seekKey != "" {
 		seekKey, err = l.listUntilGap(ctx, seekKey, emit)
@@ -78,11 +89,30 @@ func (l *sourceLister) listObjects(ctx context.Context, emit func(listedObject) 
 	return err
 }
 
+// lookupObjects is listObjects for a short file list.
+func (l *sourceLister) lookupObjects(ctx context.Context, emit func(listedObject) error) error {
+	// A listed name before the checkpoint may stand for a directory after it.
+	cursor, err := keylist.OpenCursor(ctx, l.Work, l.FileList, "")
+	if err != nil {
+		return err
+	}
+	keys := store.KeyRange{StartAfter: string(l.Checkpoint.GetLastKey()), LastKey: l.Cursor.GetLastKey()}
+	objects, err := cursor.LookupKeys(ctx, l.Source, keys)
+	if err != nil {
+		return fmt.Errorf("look up the file list's keys in the source: %w", err)
+	}
+	for i := 0; i < len(objects) && err == nil; i++ {
+		err = l.emitObject(ctx, listedObject{Object: objects[i]}, emit)
+	}
+	return err
+}
+
 // listUntilGap lists the keys after lastKey. It returns the key after which to continue, or "" at the end.
 func (l *sourceLister) listUntilGap(ctx context.Context, lastKey string, emit func(listedObject) error,
 ) (seekKey string, _ error) {
-	keyCount := 0
-	for object, err := range l.Source.List(ctx, store.KeyRange{StartAfter: lastKey, LastKey: l.Cursor.GetLastKey()}) {
+	keyCount, prefixEnd := 0, l.findPrefixEnd(lastKey)
+	keys := store.KeyRange{StartAfter: lastKey, LastKey: selectLowerKey(prefixEnd, l.Cursor.GetLastKey())}
+	for object, err := range l.Source.List(ctx, keys) {
 		listed := listedObject{Object: object}
 		objectErr, isObjectError := errors.AsType[*store.ObjectError](err)
 		switch {
@@ -109,9 +139,26 @@ func (l *sourceLister) listUntilGap(ctx context.Context, lastKey string, emit fu
 		}
 		if seekKey, isGap := l.findGapEnd(listed.Key); isGap {
 			return seekKey, nil
+		} else if prefixEnd == "" && !isObjectError && l.findPrefixEnd(listed.Key) != "" {
+			return listed.Key, nil
 		}
 	}
-	return "", ctx.Err()
+	if end := l.Cursor.GetLastKey(); prefixEnd == "" || end != "" && prefixEnd >= end {
+		return "", ctx.Err()
+	} else if seekKey, isGap := l.findGapEnd(prefixEnd); isGap {
+		return seekKey, ctx.Err()
+	}
+	return prefixEnd, ctx.Err()
+}
+
+// findPrefixEnd returns a key after the listed prefix that key has, or "". It bounds what a listing reads ahead.
+func (l *sourceLister) findPrefixEnd(key string) string {
+	prefix, _ := l.matcher.FindListedPrefix(key)
+	if last := len(prefix) - 1; last >= 0 && prefix[last] < '~' && strings.HasPrefix(key, prefix) &&
+		l.policy.freeCount > 0 {
+		return prefix[:last] + string(rune(prefix[last]+1))
+	}
+	return ""
 }
 
 func (l *sourceLister) emitObject(ctx context.Context, listed listedObject, emit func(listedObject) error) error {
@@ -128,24 +175,25 @@ func (l *sourceLister) emitObject(ctx context.Context, listed listedObject, emit
 
 // maySkipAfter reports whether the listing may skip the unselected keys after key. It must reach the metadata directory
 // of each subdirectory above key, which shows that the keys before it are a copy.
-func (c *Config) maySkipAfter(key string) bool {
+func maySkipAfter(key string) bool {
 	for end := range len(key) {
 		if key[end] == '/' && key[end+1:] < store.MetadataDirectory+"/" {
 			return false
 		}
 	}
-	return !c.hasSentinelGlobs()
+	return true
 }
 
 func (l *sourceLister) findGapEnd(key string) (seekKey string, isGap bool) {
-	if !l.maySkipAfter(key) {
+	if !maySkipAfter(key) {
 		return "", false
 	}
-	candidate, exists := l.matcher.FindCandidate(key)
+	prefix, exists := l.matcher.FindListedPrefix(key)
 	if !exists {
 		return "", true
 	}
-	if l.getNextListedKey != nil {
+	candidate := max(key, prefix)
+	if l.getNextListedKey != nil && !l.hasSentinelGlobs() {
 		candidate = max(candidate, l.getNextListedKey())
 	}
 	if candidate != l.candidate {

@@ -68,6 +68,66 @@ func TestAnchoredGlobSeeksInAllStores(t *testing.T) {
 	f.requireSeekingJobs(newKeys)
 }
 
+// countListedKeys returns the number of source keys that one listing passes, and the keys that it selects.
+func (f *fixture) countListedKeys(selection *hopcopyv1.Selection, lines ...string) (int64, []string) {
+	spec := &hopcopyv1.JobSpec{Source: &hopcopyv1.Location{Url: "s3://source"}, Selection: selection}
+	require.NoError(f.t, f.config.ApplySelection(spec))
+	if lines != nil {
+		f.setFileList(lines)
+	}
+	var listedCount atomic.Int64
+	f.source.Intercept = func(method, _ string) error {
+		if method == "List" {
+			listedCount.Add(1)
+		}
+		return nil
+	}
+	keys := getKeys(f.listJob())
+	return listedCount.Load(), keys
+}
+
+func newWeeksFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := newFixture(t)
+	for index := range 30 * keysPerWeek {
+		f.source.PutObject(formatWeekKey(index/keysPerWeek, index), "x")
+	}
+	return f
+}
+
+func TestAlternativesListOnlyTheirPrefixes(t *testing.T) {
+	listedCount, keys := newWeeksFixture(t).countListedKeys(
+		&hopcopyv1.Selection{Rules: []*hopcopyv1.FilterRule{{Glob: "/runs/week{03,09,15,21,27}/"}}})
+	require.Len(t, keys, 5*keysPerWeek)
+	require.LessOrEqual(t, listedCount, int64(len(keys)+seekCheckInterval))
+}
+
+func TestAnchoredGlobListsOnlyTheSentinelsAboveIt(t *testing.T) {
+	f := newWeeksFixture(t)
+	sentinels := []string{"runs/week20/zDONE", "runs/zDONE", "zDONE"}
+	for _, key := range append(sentinels, "runs/week10/zDONE") {
+		f.source.PutObject(key, "x")
+	}
+	listedCount, keys := f.countListedKeys(&hopcopyv1.Selection{
+		Rules: []*hopcopyv1.FilterRule{{Glob: "/runs/week20/"}}, PublishLast: []string{"zDONE"},
+	})
+	require.Subset(t, keys, sentinels)
+	require.LessOrEqual(t, listedCount, int64(keysPerWeek+seekCheckInterval+len(sentinels)))
+}
+
+func TestShortFileListOfABucketIsLookedUp(t *testing.T) {
+	f := newWeeksFixture(t)
+	f.source.PutObject("runs/week29/"+receipt.MarkerPath, "x")
+	present, missing := []string{formatWeekKey(4, 4*keysPerWeek), formatWeekKey(29, 29*keysPerWeek)}, "runs/week05/x"
+	listedCount, keys := f.countListedKeys(nil, present[0], present[1], missing, "runs", "runs/week07/")
+	require.Equal(t, []string{present[0], missing, present[1]}, keys)
+	require.LessOrEqual(t, listedCount, int64(5), "one key of each listed directory and of each metadata directory")
+	for _, entry := range f.readEntries() {
+		require.Equal(t, entry.Key == present[1], entry.IsFromCopy, entry.Key)
+		require.Equal(t, entry.Key == missing, entry.GetMask(decision.Fail) != 0, entry.Key)
+	}
+}
+
 func TestFileListSeeksInAllStores(t *testing.T) {
 	f, newKeys := newYearFixture(t, 50)
 	f.setFileList(newKeys)

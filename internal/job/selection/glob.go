@@ -79,32 +79,50 @@ func (g glob) matchesKey(key string) bool {
 // expandBraces appends a pattern for each alternative of the braces that contain "/" or "**", whose meaning depends on
 // their position in the whole pattern. It stops once expanded exceeds maxAlternativeCount.
 func expandBraces(expanded [][]string, tokens []string) [][]string {
-	// delimiters holds the indexes of the outermost open brace and of its commas.
-	var delimiters []int
-	depth := 0
-	for i, token := range tokens {
-		switch {
-		case token == "{":
-			depth++
-			if depth == 1 {
-				delimiters = []int{i}
-			}
-		case token == "," && depth == 1:
-			delimiters = append(delimiters, i)
-		case token == "}" && depth > 0:
-			depth--
-			if depth > 0 || !slices.ContainsFunc(tokens[delimiters[0]:i], func(t string) bool { return t == "/" || t == "**" }) {
-				continue
-			}
-			delimiters = append(delimiters, i)
-			for j := 1; j < len(delimiters) && len(expanded) <= maxAlternativeCount; j++ {
-				expanded = expandBraces(expanded,
-					slices.Concat(tokens[:delimiters[0]], tokens[delimiters[j-1]+1:delimiters[j]], tokens[i+1:]))
-			}
-			return expanded
+	for start := 0; start < len(tokens); start++ {
+		if tokens[start] != "{" {
+			continue
 		}
+		delimiters := findBraceDelimiters(tokens, start)
+		if delimiters == nil {
+			break
+		}
+		end := delimiters[len(delimiters)-1]
+		if !slices.ContainsFunc(tokens[start:end], func(t string) bool { return t == "/" || t == "**" }) {
+			start = end
+			continue
+		}
+		for i := 1; i < len(delimiters) && len(expanded) <= maxAlternativeCount; i++ {
+			expanded = expandBraces(expanded, selectBranch(tokens, delimiters, i))
+		}
+		return expanded
 	}
 	return append(expanded, tokens)
+}
+
+// findBraceDelimiters returns the indexes of the open brace at start, of its commas and of its closing brace, or nil if
+// it is not closed.
+func findBraceDelimiters(tokens []string, start int) []int {
+	delimiters, depth := []int{start}, 0
+	for i := start; i < len(tokens); i++ {
+		switch token := tokens[i]; {
+		case token == "{":
+			depth++
+		case token == "," && depth == 1:
+			delimiters = append(delimiters, i)
+		case token == "}":
+			if depth--; depth == 0 {
+				return append(delimiters, i)
+			}
+		}
+	}
+	return nil
+}
+
+// selectBranch replaces the braces at delimiters by their alternative that ends at delimiters[index].
+func selectBranch(tokens []string, delimiters []int, index int) []string {
+	return slices.Concat(tokens[:delimiters[0]], tokens[delimiters[index-1]+1:delimiters[index]],
+		tokens[delimiters[len(delimiters)-1]+1:])
 }
 
 func parseAlternatives(pattern string, alwaysCoversSubtree bool) (alternatives []alternative, err error) {

@@ -17,6 +17,8 @@ type Matcher struct {
 	rules       []rule
 	index       *literalIndex
 	publishLast []glob
+	// The sets are nil only in the zero Matcher, which includes all keys.
+	includedPrefixes, listedPrefixes prefixSet
 }
 
 type rule struct {
@@ -42,6 +44,8 @@ func Compile(selection *hopcopyv1.Selection) (*Matcher, error) {
 		}
 		matcher.publishLast = append(matcher.publishLast, compiled)
 	}
+	matcher.includedPrefixes = newPrefixSet(matcher.listIncludedPrefixes())
+	matcher.listedPrefixes = newPrefixSet(append(matcher.listSentinelPrefixes(), matcher.includedPrefixes...))
 	return matcher, nil
 }
 

@@ -72,11 +72,30 @@ func TestUnreadableDirectoryMattersOnlyIfItCouldHoldASelectedKey(t *testing.T) {
 func TestOnlyAnchoredIncludesBoundTheSelectedKeys(t *testing.T) {
 	for rules, expected := range map[string]string{
 		"": "m/a", "-/z": "m/a", "+*.bam": "m/a", "+/m/**": "m/a", "+{/a,/z,/y}/**": "y/", "+/z -*": "z", "-x +/a/**": "",
-		"+/zü": "z", "+/zu\u0308": "z",
+		"+/zü": "z", "+/zu\u0308": "z", "+/{a,n,z}/": "n/", "+/{a,b{1,2}}/": "", "+/{a,p}{1,2}*/x": "p1", "+/{a,m}/": "m/a",
+		"+/{a,*x}/": "m/a", "-*": "",
 	} {
 		candidate, exists := compileRules(t, rules).FindCandidate("m/a")
 		assert.Equal(t, expected, candidate, rules)
 		assert.Equal(t, expected != "", exists, rules)
+	}
+}
+
+func TestListedPrefixesHoldTheSentinelsAboveTheIncludedKeys(t *testing.T) {
+	for sentinelGlob, expected := range map[string][]string{
+		"DONE":             {"DONE", "runs/DONE", "runs/w1/", "runs/w2/"},
+		"run*/{OK,end}.*":  {"OK.", "end.", "runs/OK.", "runs/end.", "runs/w1/", "runs/w2/"},
+		"/**/index/":       {"index", "runs/index", "runs/w1/", "runs/w2/"},
+		"r":                {"r"},
+		"*.done":           {""},
+		"meta/**":          {""},
+		"meta[/_]DONE.txt": {""},
+	} {
+		matcher, err := Compile(&hopcopyv1.Selection{
+			Rules: []*hopcopyv1.FilterRule{{Glob: "/runs/w{1,2}/"}}, PublishLast: []string{sentinelGlob},
+		})
+		require.NoError(t, err)
+		assert.Equal(t, prefixSet(expected), matcher.listedPrefixes, sentinelGlob)
 	}
 }
 
