@@ -12,7 +12,10 @@ import (
 
 const (
 	connectTimeout = 10 * time.Second
-	idleTimeout    = 15 * time.Second
+	// MaxBufferedBodyBytes fit the write buffer beside the headers, so sending them does not wait for the server.
+	MaxBufferedBodyBytes = 12 << 10
+	writeBufferBytes     = 16 << 10
+	idleTimeout          = 15 * time.Second
 )
 
 // newHTTPClient returns a client for requests whose context has an attempt. It calls admit before it sends each.
@@ -21,7 +24,7 @@ func newHTTPClient(admit func(*http.Request, *attempt) error, clock *serverClock
 	transport := &http.Transport{
 		DialContext: dialServer, DialTLSContext: dialTLSServer, TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: store.MaxRequestConcurrency, IdleConnTimeout: idleTimeout,
-		DisableCompression: true,
+		DisableCompression: true, WriteBufferSize: writeBufferBytes,
 	}
 	// Unlike a RoundTripper, Proxy also runs when the transport itself repeats a request on another connection.
 	transport.Proxy = func(request *http.Request) (*url.URL, error) {
@@ -50,7 +53,8 @@ func (t watchedTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		return nil, errors.New("the request has no declared usage")
 	}
 	w := &current.watchdog
-	if request.Body != nil && request.Body != http.NoBody {
+	if request.Body != nil && request.Body != http.NoBody &&
+		(request.ContentLength <= 0 || request.ContentLength > MaxBufferedBodyBytes) {
 		request = new(*request)
 		request.Body = watchedBody{ReadCloser: request.Body, beforeRead: w.endWait, afterRead: w.startWait}
 	}

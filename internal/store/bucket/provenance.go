@@ -40,8 +40,7 @@ func (r *root) formatProvenance(source store.Object) string {
 	if source.Version == "" {
 		return ""
 	}
-	digest := checksum.HashObject([]byte(r.location))
-	return fmt.Sprintf("%s%x", formatProvenancePrefix(source), digest[:4])
+	return formatProvenancePrefix(source) + r.locationTag
 }
 
 // formatJobSuffix returns the end of a provenance, which no edit, copy or rename of the object keeps valid.

@@ -20,7 +20,9 @@ type root struct {
 	// prefix is empty or ends in "/".
 	prefix string
 	// location distinguishes this root from those of other providers, servers, buckets and prefixes.
-	location    string
+	location string
+	// locationTag is the start of its hash.
+	locationTag string
 	conventions Conventions
 	// isCompatible marks an S3-compatible server other than Amazon's.
 	isCompatible bool

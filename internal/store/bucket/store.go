@@ -3,6 +3,7 @@ package bucket
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
@@ -121,6 +123,8 @@ func newPrefixStore(
 		client:              client, requester: requester, prefix: prefix, warn: options.Warn,
 		conventions: provider.Conventions, sortedLister: sortedLister{client: client},
 	}
+	locationDigest := checksum.HashObject([]byte(r.location))
+	r.locationTag = hex.EncodeToString(locationDigest[:4])
 	if children, isSupported := client.(ChildLister); isSupported && endpoint != provider.DefaultEndpoint {
 		r.isCompatible = true
 		r.orderProbe = &orderProbe{Client: client, children: children}

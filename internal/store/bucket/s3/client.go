@@ -212,10 +212,11 @@ func (c *client) ReadCRC(ctx context.Context, object store.Object) (checksum.CRC
 
 func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consume func(bucket.Download) error) error {
 	ifMatch, _ := bucket.FormatConditions(request.Version)
-	header := http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}
-	setOptionalHeader(header, "If-Match", ifMatch)
-	setOptionalHeader(header, "Range", request.FormatRange())
 	err := c.requester.RunRequest(ctx, request.DescribeRead(), func(ctx context.Context) error {
+		header := make(http.Header, usualHeaderCount)
+		header.Set("X-Amz-Checksum-Mode", "ENABLED")
+		setOptionalHeader(header, "If-Match", ifMatch)
+		setOptionalHeader(header, "Range", request.FormatRange())
 		response, err := c.getOperation.sendRequest(ctx, objectRequest{name: request.Name, header: header})
 		if err != nil {
 			return err

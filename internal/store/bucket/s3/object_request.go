@@ -1,10 +1,10 @@
 package s3
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -26,10 +26,13 @@ import (
 // and PutObject therefore fill in a request that the SDK has built once, and sign it with the SDK's signer. The SDK
 // still decodes each failure. See journal/s3-request-templates.md.
 
+// usualHeaderCount leaves room for the headers of the template and of the signature.
+const usualHeaderCount = 14
+
 // An objectRequest is one attempt of GetObject or PutObject.
 type objectRequest struct {
 	name string
-	// header has canonical names.
+	// header has canonical names. sendRequest adds to it.
 	header http.Header
 	// body is nil for GetObject.
 	body   io.Reader
@@ -96,6 +99,9 @@ func newObjectOperation(api *s3.Client, bucketName *string, call sdkCall, estima
 	o := &objectOperation{
 		api: api, bucketName: bucketName, call: call, httpClient: options.HTTPClient, signer: options.HTTPSignerV4,
 		getSigningTime: estimateServerTime,
+	}
+	if client, isPlain := o.httpClient.(*http.Client); isPlain && client.Transport != nil {
+		o.httpClient = smithyhttp.ClientDoFunc(client.Transport.RoundTrip) // Do would copy the headers for a redirect.
 	}
 	if options.Credentials != nil {
 		o.getKeys = options.Credentials.Retrieve
@@ -180,20 +186,32 @@ func (o *objectOperation) sendRequest(ctx context.Context, request objectRequest
 	})
 }
 
-// buildRequest returns a signed request whose body cannot be read after its Close.
+// buildRequest returns a signed request that does not read request.body after the Close of its own body.
 func (o *objectOperation) buildRequest(ctx context.Context, template *requestTemplate, request objectRequest,
 ) (*http.Request, error) {
 	target := template.url
 	target.Path += request.name
 	target.RawPath += httpbinding.EscapePath(request.name, false)
-	const signatureHeaderCount = 3
-	header := make(http.Header, len(template.header)+len(request.header)+signatureHeaderCount)
-	maps.Copy(header, template.header)
-	maps.Copy(header, request.header)
+	header := request.header
+	if header == nil {
+		header = http.Header{}
+	}
+	for name, values := range template.header {
+		if _, isSet := header[name]; !isSet {
+			header[name] = values
+		}
+	}
 	built := (&http.Request{Method: template.method, URL: &target, Header: header, ContentLength: request.length}).
 		WithContext(ctx)
-	if request.length > 0 {
+	if request.length > bucket.MaxBufferedBodyBytes {
 		built.Body = &closableBody{reader: request.body}
+	} else if request.length > 0 {
+		// Package http sends only a body of this type in the same write as the headers.
+		content := make([]byte, request.length)
+		if _, err := io.ReadFull(request.body, content); err != nil {
+			return nil, err
+		}
+		built.Body = io.NopCloser(bytes.NewReader(content))
 	}
 	if template.signingRegion == "" {
 		return built, nil
@@ -238,7 +256,8 @@ func setOptionalHeader(header http.Header, name, value string) {
 
 // buildWriteHeader returns the headers of a write of content to target. Those in properties take precedence.
 func buildWriteHeader(target bucket.Target, content bucket.CheckedContent, properties map[string]string) http.Header {
-	header := http.Header{"X-Amz-Checksum-Crc32c": {content.FormatChecksum()}}
+	header := make(http.Header, usualHeaderCount)
+	header["X-Amz-Checksum-Crc32c"] = []string{content.FormatChecksum()}
 	for name, value := range bucket.ExtractUserMetadata(target.Attributes) {
 		header.Set("X-Amz-Meta-"+strings.TrimSpace(name), value)
 	}
