@@ -58,3 +58,21 @@ func TestBucketPartsGrowWithTheBuffersAndTheCap(t *testing.T) {
 		require.Positive(t, checkedCount)
 	}
 }
+
+func TestSourceBufferHoldsPartsForEveryTargetThatItsRateNeeds(t *testing.T) {
+	const targetCount = 30
+	s := newSimulator(t, 1, buildProfile(func(region *profile.Region) {
+		region.MaxVMs = targetCount
+		region.VMIngress = 0.02
+		if region.Name == "source" {
+			region.MaxVMs = 1
+			region.VMEgress = targetCount * 0.02
+		}
+	}))
+	_, spec := s.addDataset(100*units.GB, 200, computeCap(100*units.GB, 100))
+	spec.Destinations[0].Url = "s3://copy"
+	s.submitJob(spec)
+	s.RunFor(time.Second)
+	assignment := s.Provider.ListRunning("source")[0].Assignment
+	require.GreaterOrEqual(t, assignment.BufferBytes, 4*targetCount*assignment.MinPartBytes)
+}

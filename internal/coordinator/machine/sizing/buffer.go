@@ -81,8 +81,22 @@ func (s Sizer) computeSessionBufferBytes(regionName string) units.Bytes {
 		chunkCount = destinationChunksPerSession
 	}
 	sessionCount := int(regionCount) * min(source.MaxVMs, maxSessionCount)
+	if regionName == source.Name {
+		sessionCount = max(sessionCount, s.countTargets())
+	}
 	size := units.Bytes(sessionCount*chunkCount) * max(s.MaxChunkBytes, s.MinPartBytes)
 	return min(size, max(region.VMEgress, region.VMIngress).BytesIn(maxSessionBufferDuration), maxSessionBufferBytes)
+}
+
+// countTargets returns the most gateways of one destination that it takes to receive one source VM's egress. Each of
+// them needs a part of its own.
+func (s Sizer) countTargets() (count int) {
+	egress := s.Terms.GetRegion(s.Spec.Source.Region).VMEgress
+	for _, destination := range s.Spec.Destinations {
+		region := s.Terms.GetRegion(destination.Region)
+		count = max(count, int(min(math.Ceil(float64(egress/region.VMIngress)), float64(region.MaxVMs))))
+	}
+	return count
 }
 
 func (s Sizer) computePreferredBufferBytes(regionName string) units.Bytes {
