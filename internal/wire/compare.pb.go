@@ -634,6 +634,8 @@ type InspectedObject struct {
 	OptionalAttributes map[string][]byte `protobuf:"bytes,12,rep,name=optional_attributes,json=optionalAttributes,proto3" json:"optional_attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The object is archived and has no receipt, but its metadata says that it is a copy of the source version.
 	IsArchivedCopy bool `protobuf:"varint,13,opt,name=is_archived_copy,json=isArchivedCopy,proto3" json:"is_archived_copy,omitempty"`
+	// With is_archived_copy: the result of store.DescribeProviderCRC, because an edit may have kept that metadata.
+	ArchivedCrc string `protobuf:"bytes,17,opt,name=archived_crc,json=archivedCrc,proto3" json:"archived_crc,omitempty"`
 	// If the object has the source's content, a job from this source wrote it.
 	IsWrittenIfEqual bool `protobuf:"varint,14,opt,name=is_written_if_equal,json=isWrittenIfEqual,proto3" json:"is_written_if_equal,omitempty"`
 	// The object has another version than its receipt, and the checksum of that receipt, which names the source version.
@@ -769,6 +771,13 @@ func (x *InspectedObject) GetIsArchivedCopy() bool {
 		return x.IsArchivedCopy
 	}
 	return false
+}
+
+func (x *InspectedObject) GetArchivedCrc() string {
+	if x != nil {
+		return x.ArchivedCrc
+	}
+	return ""
 }
 
 func (x *InspectedObject) GetIsWrittenIfEqual() bool {
@@ -952,7 +961,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.hopcopy.v1.InspectedObjectR\aobjects\x12\"\n" +
 	"\n" +
 	"free_bytes\x18\x0f \x01(\x03H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
-	"\v_free_bytes\"\xd8\x05\n" +
+	"\v_free_bytes\"\xfb\x05\n" +
 	"\x0fInspectedObject\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04copy\x18\n" +
@@ -970,7 +979,8 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\afailure\x18\a \x01(\tR\afailure\x12'\n" +
 	"\x0fattributes_hash\x18\t \x01(\x06R\x0eattributesHash\x12d\n" +
 	"\x13optional_attributes\x18\f \x03(\v23.hopcopy.v1.InspectedObject.OptionalAttributesEntryR\x12optionalAttributes\x12(\n" +
-	"\x10is_archived_copy\x18\r \x01(\bR\x0eisArchivedCopy\x12-\n" +
+	"\x10is_archived_copy\x18\r \x01(\bR\x0eisArchivedCopy\x12!\n" +
+	"\farchived_crc\x18\x11 \x01(\tR\varchivedCrc\x12-\n" +
 	"\x13is_written_if_equal\x18\x0e \x01(\bR\x10isWrittenIfEqual\x12&\n" +
 	"\x0fhas_same_source\x18\x10 \x01(\bR\rhasSameSource\x1aE\n" +
 	"\x17OptionalAttributesEntry\x12\x10\n" +

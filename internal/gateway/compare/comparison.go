@@ -30,6 +30,7 @@ type comparison struct {
 
 	getChecksum   func() (checksum.Digest, error)
 	getAttributes func() (store.Attributes, error)
+	hasCRC        func(expected string) (bool, error)
 }
 
 // decideCopies fails only the destinations whose comparison needs a source object that cannot be read.
@@ -41,6 +42,9 @@ func (c *comparison) decideCopies(ctx context.Context) error {
 		attributes.RestoreModTime(&entry.Object)
 		return attributes, err
 	})
+	c.hasCRC = func(expected string) (bool, error) {
+		return store.HasCRC(ctx, c.hasher.objects, entry.Object, expected)
+	}
 	for _, inspected := range c.copies {
 		index := inspected.destinationIndex
 		if entry.Role == manifest.RoleRange { // Its completion decides on the key.
@@ -106,6 +110,11 @@ func (c *comparison) compareContent(inspected inspectedCopy) (decision.Content, 
 		return decision.ContentUnknown, err
 	}
 	isEqual := inspected.IsArchivedCopy || slices.Equal(inspected.Checksum, digest[:])
+	if inspected.ArchivedCrc != "" {
+		if isEqual, err = c.hasCRC(inspected.ArchivedCrc); err != nil {
+			return decision.ContentUnknown, err
+		}
+	}
 	isFromReceipt := inspected.HasSourceVersion || decision.Copy(inspected.Copy) == decision.CopyConsumed
 	if isEqual && inspected.AttributesHash != 0 && !isFromReceipt {
 		attributes, err := c.getAttributes()

@@ -176,5 +176,9 @@ func (i *inspection) recognizeArchivedCopy(ctx context.Context) (err error) {
 	if err == nil && i.result.IsArchivedCopy {
 		i.result.IsWrittenIfEqual, err = recognizer.IsOwnCopyOf(ctx, i.object, i.entry.Object)
 	}
+	if err == nil && i.result.IsArchivedCopy {
+		i.result.ArchivedCrc, err = store.DescribeProviderCRC(ctx, i.destination, i.object)
+	}
+	i.result.IsArchivedCopy = i.result.IsArchivedCopy && err == nil
 	return err
 }
