@@ -21,6 +21,7 @@ Each was traced with `-trace-history`. They had five causes.
 | 134808 | A partner's object with other metadata had the ETag that `verify` had marked as corrupt, and was repaired | A corrupt version must have the receipt's attributes too |
 | 148441 | **A job was done without its last segments.** They had ended between the retirement of a key and its listed entry, where no checkpoint may stand. That entry was an excluded sentinel, so no segment followed, and the last batch was never reported | Such a sentinel ends no segment, and a listing that ends without a checkpoint is an error |
 | 159706 | An archived object without a receipt was adopted by its metadata, which an edit had kept | It must also have the provider's CRC of the source's content. Without such a CRC, the metadata still decides, because a job into an archive class could otherwise not continue after a crash |
+| 150922 | A task that returned a failed reuse dropped the destinations at which a lock had failed the key, which then stayed `pending` | The returned demands include them |
 | 502461 | The new receipt of a consumed copy had no hash of the attributes, so a later object with other metadata was replaced | It keeps the hash of its predecessor |
 
 ## Options for the delayed creation

@@ -74,6 +74,10 @@ func (t *Transfer) copyFromOrigins(ctx, dispatchCtx context.Context) (*wire.Task
 	planned := slices.Clone(t.tracker.entries)
 	for i := range planned {
 		planned[i] = planned[i].Clone()
+		// A returned task records no failure, so the next one must meet it again.
+		for index := range bitmask.IterateIndexes(t.tracker.getFailedMask(i)) {
+			planned[i].Decisions[index] = t.tracker.planned[i][index]
+		}
 	}
 	err := pipeline.VisitIndexes(dispatchCtx, len(planned), copyConcurrency,
 		func(_ context.Context, i int) error { return t.copyEntry(ctx, i, &planned[i]) })
@@ -101,7 +105,7 @@ func (t *Transfer) copyFromOrigins(ctx, dispatchCtx context.Context) (*wire.Task
 
 // copyEntry takes a copy of the entry at entryIndex, as it was listed.
 func (t *Transfer) copyEntry(ctx context.Context, entryIndex int, entry *manifest.Entry) error {
-	mask := entry.GetMask(decision.Reuse)
+	mask := entry.GetMask(decision.Reuse) & t.tracker.getPendingMask(entryIndex)
 	if mask == 0 {
 		return nil
 	}
