@@ -18,10 +18,10 @@ import (
 )
 
 // recordResult makes the receipts and failures of a segment without pending entries durable.
-func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
+func (t *Transfer) recordResult(taskCtx context.Context) (*wire.TaskResult, error) {
 	result := &wire.TaskResult{Verified: make([]*wire.Volume, len(t.source.destinations))}
 	result.Counts = make([]*hopcopyv1.ObjectCounts, len(t.source.destinations))
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(taskCtx)
 	var encoders sync.WaitGroup
 	var requestBytes atomic.Int64
 	for index, destination := range t.source.destinations {
@@ -43,17 +43,21 @@ func (t *Transfer) recordResult(ctx context.Context) (*wire.TaskResult, error) {
 	result.ObjectsWithoutProviderChecksum = t.sender.countUncheckedObjects()
 	result.Unchanged = t.hashing.countUnchanged(t.tracker)
 	failed := t.tracker.reportFailures(result)
-	if len(failed) > 0 || t.task.GetInspectFirst() {
-		group.Go(func() error {
-			return manifest.WriteFailures(ctx, t.stores.work, t.source.config.JobID, t.token.GetPass().GetNumber(), t.task,
-				failed)
-		})
+	writeFailures := func(ctx context.Context) error {
+		return manifest.WriteFailures(ctx, t.stores.work, t.source.config.JobID, t.token.GetPass().GetNumber(), t.task,
+			failed)
+	}
+	if len(failed) == 0 && t.task.GetInspectFirst() {
+		group.Go(func() error { return writeFailures(ctx) })
 	}
 	t.abortFailedUploads(ctx)
 	// The receipts take a round trip, during which the entries' memory can serve another segment.
 	t.tracker.entries = nil
 	t.reservation.reduceEntrySlots(requestBytes.Load()/entryBytes + int64(len(failed)+len(t.hashing.entries)))
-	return result, group.Wait()
+	if err := group.Wait(); err != nil || len(failed) == 0 {
+		return result, err
+	}
+	return result, writeFailures(taskCtx) // Only a finished task counts them, so they are its last write.
 }
 
 func sumReceipts(receipts []receipt.Receipt) *wire.Volume {
