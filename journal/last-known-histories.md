@@ -49,6 +49,7 @@ For the intents I first wanted to keep all files while a job has deferrals. A we
 | `objects_verified` and `objects_deferred` are compared with the rows | Stricter | That found `objects_deferred` without the sentinels that a failed transfer withholds |
 | An archived object without a receipt need not be recognized | Wider | The table in `docs/selection.md` fails that key, and nothing can show that the object is unedited |
 | A delayed request may apply after a cancel that reports a failed cleanup, until another job changes or completes that destination | Wider | Seed 117. The cap was exhausted, and a fence is a billed request. `docs/guarantees.md` assumes that a sent request may apply |
+| `--delete` may keep a copy whose metadata an earlier `--delete` has found edited, although the edit was undone | Wider | Seed 150728. The oracle already allowed that for edited bytes |
 
 ## Left as it is
 

@@ -163,7 +163,11 @@ func (t *target) recordPossibleListing() {
 	if !t.job.DeliversOnce || t.isSentinel() || !t.hasDelivery() {
 		t.copy.delivery = nil
 	}
-	t.copy.doubtReceipts(func(r *receipt) bool { return t.copy.object != nil && r.Content != t.copy.object.Content })
+	t.copy.doubtReceipts(func(r *receipt) bool {
+		// A copy that --delete has found edited, also in its metadata, no longer counts as written.
+		copied := t.copy.object
+		return copied != nil && (r.Content != copied.Content || t.job.Deletes && t.wasAbsentAtSource() && r.Label != copied.Label)
+	})
 	for _, version := range t.job.listSourceVersions(t.key) {
 		switch copied := t.copy.object; {
 		case !t.isSelected() || version == nil:
