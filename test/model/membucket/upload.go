@@ -61,13 +61,20 @@ func (c *client) PutPart(
 
 // StreamPart implements bucket.PartStreamer. It reads the content before its request, which a fault can therefore
 // delay or repeat like any other.
-func (c *client) StreamPart(ctx context.Context, target bucket.Upload, index int, content bucket.StreamedContent) error {
+func (c *client) StreamPart(
+	ctx context.Context,
+	target bucket.Upload,
+	index int,
+	content bucket.StreamedContent,
+) error {
 	body, err := io.ReadAll(content.NewReader())
 	if err != nil {
 		return err
 	}
 	return c.PutPart(ctx, target, bucket.PartLabel{Index: index, Digest: content.GetDigest()}, bucket.CheckedContent{
-		Length: content.Length, Checksum: content.GetChecksum(), NewReader: func() io.ReadSeeker { return bytes.NewReader(body) },
+		Length:    content.Length,
+		Checksum:  content.GetChecksum(),
+		NewReader: func() io.ReadSeeker { return bytes.NewReader(body) },
 	})
 }
 

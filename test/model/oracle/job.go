@@ -166,7 +166,8 @@ func (t *target) recordPossibleListing() {
 	t.copy.doubtReceipts(func(r *receipt) bool {
 		// A copy that --delete has found edited, also in its metadata, no longer counts as written.
 		copied := t.copy.object
-		return copied != nil && (r.Content != copied.Content || t.job.Deletes && t.wasAbsentAtSource() && r.Label != copied.Label)
+		return copied != nil &&
+			(r.Content != copied.Content || t.job.Deletes && t.wasAbsentAtSource() && r.Label != copied.Label)
 	})
 	for _, version := range t.job.listSourceVersions(t.key) {
 		switch copied := t.copy.object; {
