@@ -203,8 +203,8 @@ func (r *fleetRun) computeSteadyShare() float64 {
 	return sum / count / (1 - r.lostShare)
 }
 
-// runFleet returns the steady share of the surviving rate, and fails t unless every copy equals its source.
-func runFleet(t *testing.T, s fleetScenario) (steadyShare float64) {
+// runFleet logs the steady share of the surviving rate, and fails t unless every copy equals its source.
+func runFleet(t *testing.T, s fleetScenario) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &fleetRun{
 			fleetScenario: s, t: t, random: rand.New(rand.NewPCG(s.seed, 0)), rateFactors: map[string][]float64{},
@@ -231,16 +231,14 @@ func runFleet(t *testing.T, s fleetScenario) (steadyShare float64) {
 		for _, share := range r.shares {
 			timeline = append(timeline, fmt.Sprintf("%.0f", 100*share))
 		}
-		steadyShare = r.computeSteadyShare()
 		t.Logf("planned %.1f%%, %v, steady %.1f%%, resent %.1f%%, loss after %d s; percent by second: %s",
 			100*job.GetAdmittedPlan().GetThroughputGbps()/float64(r.totalRate),
-			time.Since(startTime).Round(time.Second/10), 100*steadyShare,
+			time.Since(startTime).Round(time.Second/10), 100*r.computeSteadyShare(),
 			100*float64(job.GetBytesResent())/float64(r.totalBytes), r.lossIndex, strings.Join(timeline, " "))
 		for _, event := range job.GetEvents() {
 			t.Logf("%.0f s: %s", event.GetTime().AsTime().Sub(startTime).Seconds(), event.GetMessage())
 		}
 	})
-	return steadyShare
 }
 
 func (r *fleetRun) runJob(ctx context.Context, started *cluster.Cluster) *hopcopyv1.Job {

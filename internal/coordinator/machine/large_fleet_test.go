@@ -52,7 +52,7 @@ func TestEveryLostGatewayStaysFenced(t *testing.T) {
 				g.Terminate()
 			}
 		}
-		s.waitForTopology("east")
+		s.waitForTopology()
 	}
 	s.RunFor(time.Second)
 	require.Subset(t, s.Provider.ListRunning("east")[0].Topology.FencedGatewayIds, lostIDs)

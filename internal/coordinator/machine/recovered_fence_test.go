@@ -11,14 +11,14 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// waitForTopology returns the topology of a gateway in region that starts after this call.
-func (s *scenario) waitForTopology(region string) (topology *wire.Topology) {
+// waitForTopology returns the topology of a gateway in "east" that starts after this call.
+func (s *scenario) waitForTopology() (topology *wire.Topology) {
 	isOld := map[string]bool{}
-	for _, g := range s.Provider.ListRunning(region) {
+	for _, g := range s.Provider.ListRunning("east") {
 		isOld[g.Launch.GatewayId] = true
 	}
 	s.RunUntil(func() bool {
-		for _, g := range s.Provider.ListRunning(region) {
+		for _, g := range s.Provider.ListRunning("east") {
 			if !isOld[g.Launch.GatewayId] && g.Topology != nil {
 				topology = g.Topology
 			}
@@ -33,11 +33,11 @@ func TestRebuiltJobFencesItsLostAndItsRentedDestinationGateways(t *testing.T) {
 	s.startJob(2 * time.Second)
 	lost := s.Provider.ListRunning("east")[0]
 	lost.Terminate()
-	s.waitForTopology("east")
+	s.waitForTopology()
 	expectedIDs := []string{lost.Launch.GatewayId, s.Provider.ListRunning("east")[0].Launch.GatewayId}
 	for range 2 {
 		s.RestoreBackup(map[string][]byte{})
-		require.ElementsMatch(t, expectedIDs, s.waitForTopology("east").FencedGatewayIds)
+		require.ElementsMatch(t, expectedIDs, s.waitForTopology().FencedGatewayIds)
 		expectedIDs = append(expectedIDs, s.Provider.ListRunning("east")[0].Launch.GatewayId)
 	}
 }
@@ -53,5 +53,5 @@ func TestCleanupOfARebuiltJobGetsTheSourceFingerprint(t *testing.T) {
 	s.RestoreBackup(map[string][]byte{})
 	s.RunUntil(func() bool { return s.CountEvents("recovered") > 0 })
 	require.NoError(t, s.Machine.CancelJob(s.id))
-	require.Equal(t, pins, s.waitForTopology("east").StoreIdentities)
+	require.Equal(t, pins, s.waitForTopology().StoreIdentities)
 }

@@ -131,3 +131,30 @@ func TestServerThatIgnoresAllChecksumsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestServerWithoutTrailersNeverRecordsADamagedStreamedPart(t *testing.T) {
+	b := openProxiedBucket(t, "s3", store.Options{})
+	var partRequestCount atomic.Int64
+	b.SetHandler(func(e *bucketserver.Exchange) {
+		if e.Request.Header.Get("X-Amz-Trailer") != "" {
+			e.Status = http.StatusBadRequest
+			return
+		}
+		if e.Request.URL.Query().Has("partNumber") && partRequestCount.Add(1) == 1 {
+			e.RequestBody[0] ^= 1
+		}
+		e.Request.Header.Del("X-Amz-Checksum-Algorithm")
+		e.Request.Header.Del("X-Amz-Checksum-Type")
+		e.ForwardRequest()
+	})
+	writer := storetest.OpenWriter(t, b.store, "gateway")
+	partSize := getMinPartSize("s3")
+	large := storetest.SplitObject(storetest.GenerateObject("key", partSize+100), partSize)
+	_, first := large.GetPart(0)
+	_, last := large.GetPart(1)
+	require.NoError(t, large.StreamPart(t, writer, 0, first))
+	require.EqualValues(t, 2, partRequestCount.Load())
+	require.NoError(t, large.StreamPart(t, writer, 1, last))
+	large.CompleteUpload(t, writer)
+	storetest.RequireObject(t, b.store, large.Object)
+}

@@ -65,20 +65,23 @@ func (s streamedBytes) GetChecksums() (checksum.Digest, []byte) {
 	return s.part.Digest, crc.Sum(nil)
 }
 
+// StreamPart streams content as the part at index. writer must be a store.PartStreamer.
+func (m Multipart) StreamPart(t testing.TB, writer store.Writer, index int, content []byte) error {
+	part, _ := m.GetPart(index)
+	return writer.(store.PartStreamer).StreamPart(t.Context(), m.Upload,
+		store.Part{Offset: part.Offset, Length: part.Length}, streamedBytes{content, part})
+}
+
 func testStreamedPart(t *testing.T, f fixture) {
-	streamer, isStreamer := f.writer.(store.PartStreamer)
-	if !isStreamer || !streamer.CanStreamParts() {
+	if streamer, isStreamer := f.writer.(store.PartStreamer); !isStreamer || !streamer.CanStreamParts() {
 		return
 	}
-	streamPart := func(part store.Part, content []byte) error {
-		return streamer.StreamPart(t.Context(), f.large.Upload, store.Part{Offset: part.Offset, Length: part.Length},
-			streamedBytes{content, part})
-	}
 	for _, index := range allParts[1:] {
-		require.NoError(t, streamPart(f.large.GetPart(index)))
+		_, content := f.large.GetPart(index)
+		require.NoError(t, f.large.StreamPart(t, f.writer, index, content))
 	}
-	part, content := f.large.GetPart(0)
-	require.ErrorIs(t, streamPart(part, corruptContent(content)), store.ErrCorrupt)
+	_, content := f.large.GetPart(0)
+	require.ErrorIs(t, f.large.StreamPart(t, f.writer, 0, corruptContent(content)), store.ErrCorrupt)
 	requireOnlyPartMissing(t, f, 0, allParts[1:])
 }
 
