@@ -92,7 +92,7 @@ func (p *Pacer) RecordWrite(size units.Bytes, now time.Time) {
 	}
 }
 
-// ApplySample adapts the rate. It reports whether the sender's connections were the limit: they had a backlog, and
+// ApplySample adapts the rate. It reports whether the sender's connections were the limit: they waited for TCP, and
 // stayed well below the rate without congestion.
 func (p *Pacer) ApplySample(sample Sample, now time.Time) (isConnectionLimited bool) {
 	if p.rate == 0 || sample.SentBytes == 0 {
@@ -129,7 +129,7 @@ func (p *Pacer) ApplySample(sample Sample, now time.Time) (isConnectionLimited b
 	default:
 		p.probeStep = 0
 	}
-	return sample.IsBacklogged && sentRate < maxLimitedUtilization*p.rate
+	return sample.IsBacklogged && sample.IsBlocked && sentRate < maxLimitedUtilization*p.rate
 }
 
 func (p *Pacer) getExpectedRate() float64 { return max(p.foundRate, p.suggestedRate) }

@@ -188,3 +188,12 @@ func TestJitterIsIgnoredOnlyWhileNoPacketIsLost(t *testing.T) {
 	filter.ApplyCounts(Signals{SegmentCount: 1000, RetransmissionCount: 30})
 	require.Equal(t, delay, filter.FilterDelay(delay))
 }
+
+func TestOnlyASenderThatWaitsForTCPIsLimitedByItsConnections(t *testing.T) {
+	for _, isBlocked := range []bool{false, true} {
+		var pacer Pacer
+		pacer.SuggestCapacity(testCapacity)
+		sample := Sample{SampleInterval, testCapacity.BytesIn(SampleInterval / 2), true, isBlocked, Signals{}}
+		require.Equal(t, isBlocked, pacer.ApplySample(sample, time.Unix(0, 0)))
+	}
+}
