@@ -28,13 +28,14 @@ var (
 		40,
 		"partners: number of key ranges with their own destinations; 0 draws them per key",
 	)
-	capFactor = flag.Float64("cap-factor", 1.2, "partners: the cap, as a multiple of the lowest accepted one")
-	hasFaults = flag.Bool("faults", true, "partners: kill gateways, and cut and slow links")
+	objectCount = flag.Int("objects", 6000, "partners: number of objects")
+	capFactor   = flag.Float64("cap-factor", 1.2, "partners: the cap, as a multiple of the lowest accepted one")
+	hasFaults   = flag.Bool("faults", true, "partners: kill gateways, and cut and slow links")
 )
 
 // measurePartners times a job whose destinations get uneven subsets, against its admitted plan.
 func measurePartners(ctx context.Context, bed *testbed.Testbed) (err error) {
-	const meanObjectSize, vmsPerRegion = 100 * units.KB, 3
+	const vmsPerRegion = 3
 	random := rand.New(rand.NewPCG(bed.Seed, 0))
 	network := profiletest.BuildFlatBuiltin().EditRegions(func(region *profile.Region) {
 		region.MaxVMs, region.VMBootTime, region.VMMinimumBilling = vmsPerRegion, *bootTime, 0
@@ -46,7 +47,7 @@ func measurePartners(ctx context.Context, bed *testbed.Testbed) (err error) {
 	}
 	size := selectSize(600 * units.MB)
 	subsets, err := dataset.GenerateSubsets(filepath.Join(bed.Directory, "source"),
-		dataset.Spec{Seed: bed.Seed, TotalBytes: size, ObjectCount: int(size / meanObjectSize)},
+		dataset.Spec{Seed: bed.Seed, TotalBytes: size, ObjectCount: *objectCount},
 		*partnerCount, newMaskSource(random))
 	if err != nil {
 		return err
@@ -73,6 +74,12 @@ func measurePartners(ctx context.Context, bed *testbed.Testbed) (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	for index, destination := range run.Status.Destinations {
+		if count, size := subsets.SumFiles(1 << index); destination.ObjectsNeeded != count ||
+			destination.ObjectsVerified != count || destination.BytesVerified != int64(size) {
+			return fmt.Errorf("destination %d reports %+v, expected %d objects of %v", index+1, destination, count, size)
+		}
 	}
 	plan := run.Status.AdmittedPlan
 	var sourceBytes units.Bytes

@@ -32,7 +32,7 @@ func drawPartnerCase(seed uint64, index, destinationCount int) partnerCase {
 	if index%2 == 1 {
 		sizeGB = 2_000_000
 		network = network.EditRegions(func(region *profile.Region) {
-			region.MaxVMs, region.ProviderMaxVMs, region.StoreWrite.Bandwidth = 64, 0, 0
+			region.MaxVMs, region.ProviderMaxVMs, region.StoreWrite.Bandwidth, region.EgressQuota = 64, 0, 0, 0
 		})
 	}
 	var names []string
