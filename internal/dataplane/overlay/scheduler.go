@@ -201,6 +201,23 @@ func (s *scheduler) resetShares() {
 	}
 }
 
+// findRouteMask returns the mask of the shared routes if the demand of demandMask uses them, and otherwise demandMask.
+// Demands with equal results have the same candidates for a destination that the shared routes reach.
+func (s *scheduler) findRouteMask(demandMask uint32) uint32 {
+	var unionMask, largestMask uint32
+	for _, r := range s.routes {
+		if r.demandMask == demandMask {
+			return demandMask
+		}
+		unionMask |= r.demandMask
+		largestMask = max(largestMask, r.demandMask)
+	}
+	if largestMask == unionMask && demandMask&^unionMask == 0 {
+		return unionMask
+	}
+	return demandMask
+}
+
 // listCandidates returns the routes of the chunk's own demand, or else those that all other demands share in the plan,
 // or else those that serve a part of it, or else any.
 func (s *scheduler) listCandidates(request routeRequest) (candidates []*route) {

@@ -266,7 +266,7 @@ func (s *sender) finishLoad(d *delivery, loaded *buffer.Buffer, layout pieceLayo
 type routingRound struct {
 	now        time.Time
 	readyCount int
-	// blockedMasks holds, by demand, the destinations for which an earlier chunk has found no route.
+	// blockedMasks holds, by findRouteMask, the destinations for which an earlier chunk has found no route.
 	blockedMasks map[uint32]uint32
 	// nextDelay is when a route may be free, or zero if no chunk waits for one.
 	nextDelay time.Duration
@@ -330,7 +330,8 @@ func (s *sender) routeChunk(d *delivery, round *routingRound) (firstPiece *deliv
 		}
 		s.sendChunk(d, d.resendTree, nil, s.newResendHop(d, d.resendTree, d.isRepeated), round.now)
 	}
-	for destinationIndex := range bitmask.IterateIndexes(d.unsentMask &^ round.blockedMasks[d.DemandMask]) {
+	blockedMask := round.blockedMasks[s.scheduler.findRouteMask(d.DemandMask)]
+	for destinationIndex := range bitmask.IterateIndexes(d.unsentMask &^ blockedMask) {
 		if d.unsentMask&(1<<destinationIndex) != 0 {
 			s.routeToDestination(d, destinationIndex, round)
 		}
@@ -356,7 +357,7 @@ func (s *sender) routeToDestination(d *delivery, destinationIndex int, round *ro
 	if r == nil {
 		// A full window admits no new chunk, but may admit the pieces of a started one.
 		if blocksOthers && (request.continuesChunk || len(s.splits) == 0 || delay < stallTimeout) {
-			round.blockedMasks[d.DemandMask] |= 1 << destinationIndex
+			round.blockedMasks[s.scheduler.findRouteMask(d.DemandMask)] |= 1 << destinationIndex
 		}
 		round.nextDelay = min(cmp.Or(round.nextDelay, delay), delay)
 		return
