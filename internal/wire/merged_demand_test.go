@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
+
+	_ "github.com/hopcopy/hopcopy/internal/base/rapidseed"
 )
 
 func drawDemands(t *rapid.T) (demands []*Demand) {
