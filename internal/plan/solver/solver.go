@@ -51,6 +51,33 @@ type Solver struct {
 	// cheapest caches the cheapest candidate at any rate, and cheapestBound the bound on its cost.
 	cheapest      *candidate
 	cheapestBound float64
+	// answers holds earlier results, because a refusal asks several questions twice.
+	answers map[question]answer
+}
+
+// A question holds the arguments of FindCheapest, or of FindFastest if isFastest is set.
+type question struct {
+	isFastest  bool
+	rate       units.Gbps
+	maxCeiling units.Money
+}
+
+type answer struct {
+	plan *Plan
+	err  error
+}
+
+// findAnswer returns a shallow copy of the result of solve, which it calls once for each question.
+func (s *Solver) findAnswer(asked question, solve func() (*Plan, error)) (*Plan, error) {
+	known, exists := s.answers[asked]
+	if !exists {
+		known.plan, known.err = solve()
+		s.answers[asked] = known
+	}
+	if known.err != nil {
+		return nil, known.err
+	}
+	return new(*known.plan), nil
 }
 
 // NewSolver returns a solver, or an *InfeasibleError if a destination cannot be reached at any cost.
@@ -62,7 +89,9 @@ func NewSolver(problem *Problem) (*Solver, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Solver{problem: problem, model: m, timeLimit: cmp.Or(problem.TimeLimit, DefaultTimeLimit)}, nil
+	return &Solver{
+		problem: problem, model: m, timeLimit: cmp.Or(problem.TimeLimit, DefaultTimeLimit), answers: map[question]answer{},
+	}, nil
 }
 
 // SetInitialRoutes replaces the problem's InitialRoutes for the following calls.
@@ -103,6 +132,10 @@ func (s *Solver) findCheapestCandidate() (*candidate, float64) {
 
 // FindCheapest returns the cheapest plan whose rate is at least minRate, which may be zero.
 func (s *Solver) FindCheapest(minRate units.Gbps) (*Plan, error) {
+	return s.findAnswer(question{rate: minRate}, func() (*Plan, error) { return s.solveCheapest(minRate) })
+}
+
+func (s *Solver) solveCheapest(minRate units.Gbps) (*Plan, error) {
 	deadline := time.Now().Add(s.timeLimit)
 	var best *candidate
 	var bound float64
@@ -125,6 +158,11 @@ func (s *Solver) FindCheapest(minRate units.Gbps) (*Plan, error) {
 // FindFastest returns the fastest plan whose Cost.Ceiling is at most maxCeiling, and the cheapest one at that rate.
 // It pays for no speed above sufficientRate, which may be infinite.
 func (s *Solver) FindFastest(maxCeiling units.Money, sufficientRate units.Gbps) (*Plan, error) {
+	return s.findAnswer(question{true, sufficientRate, maxCeiling},
+		func() (*Plan, error) { return s.solveFastest(maxCeiling, sufficientRate) })
+}
+
+func (s *Solver) solveFastest(maxCeiling units.Money, sufficientRate units.Gbps) (*Plan, error) {
 	m := s.model
 	start := time.Now()
 	g := goal{
