@@ -72,12 +72,12 @@ A connection index has 16 bits, and a session up to 2,048 connections. A link ha
 | Stores at 200 ms and 87 MB/s a request | 11.60 | 10.10 | 11.51 |
 | The same with `b480bf6a` | 3.86 | 3.83 | 3.86 |
 
-| In virtual time, one run each | Steady rate |
+| In virtual time, one run unless stated | Steady rate |
 |---|---|
 | 25 Gbps VMs, 4 MB objects | 24.9 Gbps |
 | 10 Gbps VMs, 500,000 objects of 4 KiB | 41,351 objects/s |
 | 10 Gbps VMs, 240,000 objects of 40 kB, which is 8 s of the rate | 8.7 Gbps |
-| 200 Mbit/s VMs, 400 ms, and connections that each carry 1/250 of the rate | 97-100%. This is a test |
+| 200 Mbit/s VMs, 400 ms, and connections that each carry 1/250 of the rate | 94-100% in 21 runs. This is a test |
 | 2 Gbps VMs without a limit on the interface: objects of 0.4, 12, 40 and 300 MB | 148%, 94%, 95% and 114% |
 
 The two dips were parts, which a destination charged in full against its memory for decrypted chunks. It now charges only what it decrypts; they were not timed again.
