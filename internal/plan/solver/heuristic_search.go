@@ -79,7 +79,10 @@ func (s *search) generateTreesHeuristically(regions []int, objective float64) (t
 // tiers with fractional VM counts, and then over VM counts. It returns a proved bound on the objective.
 func (s *search) searchHeuristically() (bound float64) {
 	start := newWarmStart(s.incumbent)
-	seeds := []*relaxation{s.model.initial}
+	var seeds []*relaxation
+	if s.model.initial != nil {
+		seeds = append(seeds, &s.model.initial.relaxation)
+	}
 	if s.incumbent != nil {
 		seeds = append(seeds, &relaxation{flows: s.incumbent.flows, rate: 1, start: start})
 	}
@@ -87,6 +90,7 @@ func (s *search) searchHeuristically() (bound float64) {
 		start = &warmStart{trees: slices.Concat(s.model.initial.start.trees, start.trees), rate: start.rate}
 	}
 	root, bound := s.solveRoot(start)
+	s.offerInitialFleet()
 	best := root
 	if s.model.hasTiers() {
 		best = nil

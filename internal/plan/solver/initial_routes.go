@@ -1,20 +1,45 @@
 package solver
 
 import (
+	"math"
 	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
 
-// convertRoutes returns the flows of routes at a rate of 1, or nil if none of them exists in the model.
+// initialPlan holds the flows of InitialRoutes at a rate of 1.
+type initialPlan struct {
+	relaxation
+	// plannedRate is the highest rate that the routes of every commodity had. It is zero if one has none.
+	plannedRate float64
+}
+
+// offerInitialFleet offers the fleet that the initial routes need at their rate. Rounding a relaxation may need much
+// work to find one as good.
+func (s *search) offerInitialFleet() {
+	initial := s.model.initial
+	if initial == nil || initial.plannedRate == 0 {
+		return
+	}
+	flows := slices.Clone(initial.flows)
+	for index := range flows {
+		flows[index].rate *= min(initial.plannedRate, s.model.maxRate) * (1 - costMargin)
+	}
+	c := s.model.roundUp(&relaxation{flows: flows})
+	if s.offerCandidate(c); s.incumbent != c {
+		s.offerFleet(s.model.trimToProviderLimits(c.vms, c.vms), c, newWarmStart(c))
+	}
+}
+
+// convertRoutes returns the plan of routes, or nil if none of them exists in the model.
 // A commodity without routes of its own mask takes those of any larger one.
-func (m *model) convertRoutes(routes []Route) *relaxation {
+func (m *model) convertRoutes(routes []Route) *initialPlan {
 	regionIndexes := map[string]int{}
 	for index := range m.regions {
 		regionIndexes[m.regions[index].Name] = index
 	}
-	result := &relaxation{rate: 1, start: &warmStart{}}
+	result := &initialPlan{relaxation{rate: 1, start: &warmStart{}}, math.Inf(1)}
 	for commodity, c := range m.commodities {
 		hasOwnRoutes := slices.ContainsFunc(routes, func(route Route) bool { return route.DestinationMask == c.mask })
 		firstIndex := len(result.flows)
@@ -29,6 +54,7 @@ func (m *model) convertRoutes(routes []Route) *relaxation {
 				totalRate += route.Rate
 			}
 		}
+		result.plannedRate = min(result.plannedRate, float64(totalRate/m.rateUnit)/c.getLoadFactor(c.mask))
 		for index := firstIndex; index < len(result.flows); index++ {
 			result.flows[index].rate /= float64(totalRate)
 		}

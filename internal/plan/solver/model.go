@@ -33,7 +33,7 @@ type model struct {
 	// poolRegions holds the sender of each pool.
 	poolRegions []int
 	// initial is nil, or holds the problem's InitialRoutes.
-	initial *relaxation
+	initial *initialPlan
 	// providerLimits holds the account-wide quotas, after an unlimited one for all other regions.
 	providerLimits []float64
 	// Each of commodities needs routes for the whole rate.
