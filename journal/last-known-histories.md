@@ -25,6 +25,16 @@ Each was traced with `-trace-history`. They had five causes.
 | 151132 | A canceled job's report had a failure that its status lacked, because the task had stored it and then lost a destination | Failures are a task's last write. A source gateway that is lost between that write and its report, in a job that is then canceled, still leaves the difference |
 | 502461 | The new receipt of a consumed copy had no hash of the attributes, so a later object with other metadata was replaced | It keeps the hash of its predecessor |
 
+Each range ran once, on the code of its time. No whole range of 10,000 has passed yet.
+
+| Seeds | Failures |
+|---|---|
+| 100001 to 110000 | 4 |
+| 120001 to 124000 | 1 |
+| 130001 to 140000 | 1 |
+| 140001 to 150000 | 9, of which 8 were one bug of the new verification job |
+| 150001 to 160000 | 6, of which 2 were one bug of the sharded listing's report |
+
 ## Options for the delayed creation
 
 | Option | Why not |
