@@ -95,12 +95,12 @@ func (l *leader) writeSpendMark(ctx context.Context, mark *wire.Mark) error {
 	ctx = withMarkAllowance(ctx)
 	previous, _ := l.soleMarkNames.LoadAndDelete(mark.Job.Id)
 	previousName, _ := previous.(string)
-	err := l.writeConfirmedMark(ctx, mark)
-	l.postEvent(func() { l.machine.HandleMarkResult(mark, err) })
-	if err != nil {
-		return err
+	writeErr := l.writeConfirmedMark(ctx, mark)
+	l.postEvent(func() { l.machine.HandleMarkResult(mark, writeErr) })
+	if writeErr != nil {
+		return writeErr
 	}
-	err = l.deleteEarlierMarks(ctx, mark, previousName)
+	err := l.deleteEarlierMarks(ctx, mark, previousName)
 	if errors.Is(err, errNotPrepaid) {
 		return nil // The next mark continues the deletion.
 	}
