@@ -55,4 +55,8 @@ No piece can be acknowledged before its part is complete, so the first ones were
 
 ## What remains
 
+With 12 even VMs of 100 Mbit/s per region and objects of 30 MB, `TestChosenFleet` falls from 99% to 70% for five seconds, after about eight.
+The coordinator lowers the route's rate without an event, and raises it again. The suspect is the source's load rate, which the estimator samples:
+parts that take turns finish together, so it arrives in bursts. To see it: `-vms 12,12,12 -gbps 1.2 -bytes 30000000 -seconds 16`.
+
 A target copies the pieces into one buffer, for about 0.1 CPU-s/GB. Opening a chunk from separate pieces would avoid that.

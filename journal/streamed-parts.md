@@ -26,11 +26,17 @@ and its response is compared with the content before the part is recorded. An un
 
 ## Result
 
-One VM pair, 87 MB/s per request, a store that discards the content, on 12 cores.
+One VM pair, 87 MB/s per request, a store that discards the content, on 12 cores. Each figure is one run of 25 to 40 s, none to the object's end.
+Except at 1 TB, the earlier figures come from separate runs.
 
 | Object | Gbps of 10, before | After | Largest gateway |
 |---|---|---|---|
+| 300 GB, in whole parts of 32 or 64 MiB | 5.2 | 10.19 | 2,682 MiB |
+| 1 TB | 1.67 | 9.95 | 2,001 MiB |
 | 5 TB | 1.8-1.9 | 9.83 | 2.5 GB |
+| 40 TB | Paused | 10.05 | 2,163 MiB |
+
+Nothing shapes the loopback interface, so a short window can exceed the plan.
 
 ## Failures on the way
 
