@@ -7,6 +7,8 @@ because many BBR connections overflow a shaper's queue. The profile cannot be tr
 
 ## Design
 
+[Receivers now assign each peer its rate](receiver-assigned-rates.md), and a link tolerates more within its estimate. The trials below preceded that.
+
 Every 400 ms a link's pacer reads retransmissions and round-trip times from its sockets. Loss, or 20 ms of queue, lowers the rate to 98.5% of what was sent.
 Probes start at 0.5% after 2 to 6 s. Signals that outlast a conclusive reduction become the background. A VM has the same pacer, with
 the signals that all of its busy links share.
