@@ -1,8 +1,11 @@
 package dispatch
 
 import (
+	"math/bits"
 	"slices"
 
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -27,6 +30,24 @@ func (d *Dispatcher) sumKnownBytes(
 		size += GetElement(counters.GetOpenDeliveredBytes(), index)
 	}
 	return size
+}
+
+// estimateSubsetDeliveries divides what the open tasks of g have delivered to the destinations of servedMask by their
+// mean number of destinations. hasSubsets is false if every task serves all of servedMask.
+func estimateSubsetDeliveries(g *fleet.Gateway, servedMask uint32) (size units.Bytes, hasSubsets bool) {
+	var payloadBytes, neededBytes, deliveredBytes int64
+	for _, task := range g.Record.Tasks {
+		segmentTask := task.GetSegment()
+		if mask := segmentTask.GetDemandMask() & servedMask; mask != 0 {
+			hasSubsets = hasSubsets || mask != servedMask
+			payloadBytes += segmentTask.PayloadBytes
+			neededBytes += segmentTask.PayloadBytes * int64(bits.OnesCount32(mask))
+		}
+	}
+	for index := range bitmask.IterateIndexes(servedMask) {
+		deliveredBytes += GetElement(g.Record.Counters.OpenDeliveredBytes, index)
+	}
+	return units.Bytes(float64(deliveredBytes) * float64(payloadBytes) / float64(max(neededBytes, 1))), hasSubsets
 }
 
 // keepDeliveredBytes keeps CountDeliveredBytes from falling below its value at report, when tasks of g end.

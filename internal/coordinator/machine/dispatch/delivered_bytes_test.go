@@ -40,3 +40,21 @@ func TestFinalReportOfAStoppedGatewayDoesNotCountItsDeliveredBytesTwice(t *testi
 	restoreGateway(2, additionalBytes)
 	require.EqualValues(t, abandonedBytes+additionalBytes, d.CountDeliveredBytes(0, totals))
 }
+
+func TestOpenTasksOfDisjointSubsetsCountAsDelivered(t *testing.T) {
+	progress := &wire.ProgressRecord{Pass: NewPassProgress(4)}
+	d := New(&wire.JobRecord{}, progress, nil, &policy.Clock{}, nil)
+	counters := &wire.Report{OpenDeliveredBytes: []int64{500, 500, 400, 400}}
+	g := &fleet.Gateway{Record: &wire.GatewayRecord{Counters: counters}}
+	for index, mask := range []uint32{0b0011, 0b1100} {
+		progress.Pass.Destinations[2*index].Needed.Bytes = 1000
+		d.Queue.AddSegment(&wire.Segment{Index: uint64(index), Demands: []*wire.Demand{
+			{DestinationMask: mask, Payload: &wire.Volume{Objects: 1, Bytes: 1000}},
+		}})
+		g.Record.Tasks = append(g.Record.Tasks, &wire.Task{Kind: &wire.Task_Segment{
+			Segment: &wire.SegmentTask{Index: uint64(index), DemandMask: mask, PayloadBytes: 1000},
+		}})
+	}
+	d.sentBytes[g] = 1200
+	require.EqualValues(t, 900, d.sumDeliveredBytes())
+}

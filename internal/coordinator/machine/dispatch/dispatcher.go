@@ -140,6 +140,10 @@ func (d *Dispatcher) sumSentBytes() (sentBytes units.Bytes) {
 func (d *Dispatcher) sumDeliveredBytes() (deliveredBytes units.Bytes) {
 	servedMask := d.Queue.Backlog.ComputePendingMask() &^ d.record.Separation.GetSeparatedMask()
 	for g, size := range d.sentBytes {
+		if estimate, hasSubsets := estimateSubsetDeliveries(g, servedMask); hasSubsets {
+			deliveredBytes += min(size, estimate)
+			continue
+		}
 		for index, totals := range d.progress.Pass.Destinations {
 			if totals.Needed.Bytes > 0 && servedMask&(1<<index) != 0 {
 				size = min(size, units.Bytes(GetElement(g.Record.Counters.OpenDeliveredBytes, index)))
