@@ -353,3 +353,18 @@ func TestLowEstimateReturnsToTheProfileOnceItsLimitIsGone(t *testing.T) {
 	f.runWindows(3, traffic{rate: 1.7}, traffic{rate: 1.7})
 	assert.InEpsilon(t, 4, float64(f.EstimateLinkRate(secondHop)), 0.01)
 }
+
+// A quota of 5 ms per 100 ms makes a gateway miss every second tick, which it reports as a CPU wait of one half.
+func TestGatewayUnderACPUQuotaIsAStraggler(t *testing.T) {
+	o := &Observation{Timers: policy.DeriveTimers(policy.TimeScales{}), ChunkBytes: 100}
+	for cpuWaitShare, isStraggler := range map[float64]bool{0.5: true, 0.2: false} {
+		slow := gatewaySample{id: "slow", movedBytes: 10, cpuWaitShare: cpuWaitShare}
+		w := &timeWindow{gateways: []gatewaySample{slow, {id: "fast", movedBytes: 100}}}
+		var s stragglers
+		var found []Straggler
+		for range o.Timers.Straggling / WindowDuration {
+			found = s.applyWindow(o, w, false)
+		}
+		assert.Equal(t, isStraggler, found != nil, "cpuWaitShare %v", cpuWaitShare)
+	}
+}

@@ -57,7 +57,7 @@ func (s *stragglers) applyWindow(o *Observation, w *timeWindow, isCongested bool
 		case float64(g.movedBytes) >= stragglerRateShare*float64(median.movedBytes):
 			duration = min(duration, timeout) - healthyWindowWeight*WindowDuration
 		case median.movedBytes >= minStragglerChunkCount*o.ChunkBytes && isNeeded(g, o, w),
-			g.cpuWaitShare >= max(saturatedShare, median.cpuWaitShare+cpuWaitExcess):
+			g.cpuWaitShare >= median.cpuWaitShare+cpuWaitExcess:
 			duration += sampleDuration
 		default:
 			duration = min(duration, timeout-WindowDuration)
