@@ -65,9 +65,11 @@ that the copy does not need. A VM that already runs is kept for a check that fol
 | 16 M | 14.4, 11.7 | 3.8, 3.9 | 3.8, 3.0 |
 | 24 M | 24.8 | 5.4 | 4.6 |
 | 32 M | 33.7, 28.5 | 7.9 | 3.6-4.3 |
+| 48 M, with concurrent pages | 39.7 | 7.8 | 5.1 |
 
 A trace of the 24 M run shows 0.4 s for the first split, 2.5 s with all gateways busy, 2 s in which the last tasks end, and
-0.5 s to release the destination and report that. Only the second part grows with the keys.
+0.5 s to release the destination and report that. Only the second part grows with the keys. The goal of six times is met only in
+the simulator, for 200 M keys.
 
 ## Still serial
 
