@@ -23,8 +23,10 @@ const maxStagingAttempts = 3
 type objectBatch struct {
 	writer    *Writer
 	directory string
-	objects   []store.WholeObject
-	results   []store.PutResult
+	// directoryFD is open during processPending.
+	directoryFD int
+	objects     []store.WholeObject
+	results     []store.PutResult
 	// deliveries is indexed like objects, and describes the current attempt.
 	deliveries []*delivery
 }
@@ -149,6 +151,12 @@ func (b *objectBatch) processPending(ctx context.Context, step func(parents *par
 		parents := parentCache{store: b.writer.store}
 		defer parents.close()
 		mountID := b.writer.store.mounts.getRootMountID()
+		staged, err := b.writer.store.confinePath(b.locateStaged(0))
+		if err != nil {
+			return wrapPathError("write", b.directory, err)
+		}
+		defer staged.close()
+		b.directoryFD = staged.parentFD
 		for _, index := range b.listPending() {
 			if err := ctx.Err(); err != nil {
 				return err
@@ -182,6 +190,11 @@ func (b *objectBatch) discardStaged(index int) {
 
 func (b *objectBatch) locateStaged(index int) string { return b.directory + "/" + strconv.Itoa(index) }
 
+// confineStaged looks up the batch's directory by its path too, so that the rename of a fence stops the batch.
+func (b *objectBatch) confineStaged(index int) (confinedPath, error) {
+	return confinedPath{b.directoryFD, strconv.Itoa(index)}, unix.Faccessat(unix.AT_FDCWD, b.directory, unix.F_OK, 0)
+}
+
 func (b *objectBatch) stageObject(_ *parentCache, index int) error {
 	object := &b.objects[index]
 	switch {
@@ -192,11 +205,10 @@ func (b *objectBatch) stageObject(_ *parentCache, index int) error {
 	case strings.HasSuffix(object.Source.Key, "/"):
 		return b.writer.store.writeFile(b.locateStaged(index), nil, stagingMode) // It stands for the directory.
 	}
-	path, err := b.writer.store.confinePath(b.locateStaged(index))
+	path, err := b.confineStaged(index)
 	if err != nil {
 		return err
 	}
-	defer path.close()
 	switch {
 	case object.Source.Kind != store.KindSymlink:
 		err = b.createFile(path, object)
@@ -237,11 +249,10 @@ func (b *objectBatch) publishObject(parents *parentCache, index int) error {
 		}
 		return nil
 	}
-	path, err := b.writer.store.confinePath(b.locateStaged(index))
+	path, err := b.confineStaged(index)
 	if err != nil {
 		return err
 	}
-	defer path.close()
 	var status unix.Stat_t
 	if isIntact, err := verifyStaged(path, object, &status); err != nil {
 		return err
