@@ -79,7 +79,8 @@ type validator struct {
 func (v *validator) buildObject(described Description) (store.Object, error) {
 	version := described.Tag
 	if described.Revision > 0 && (v.isSource || described.Tag == "") {
-		version += store.RevisionSeparator + strconv.FormatInt(described.Revision, revisionBase)
+		var digits [16]byte
+		version = version + store.RevisionSeparator + string(strconv.AppendInt(digits[:0], described.Revision, revisionBase))
 	}
 	if version == "" || described.Size < 0 {
 		return store.Object{}, rejectResponse("%q lacks a size, or both an ETag and a modification time", described.Name)

@@ -84,8 +84,7 @@ func (p *blobPage) cutPlainBlobs(response *http.Response) error {
 }
 
 func (p *blobPage) parseProperty(blob *listedBlob, property plainxml.Element) bool {
-	var scratch [128]byte
-	text, isText := property.GetText(scratch[:])
+	text, isText := property.GetText(nil)
 	var err error
 	switch string(property.Name) {
 	case "Etag":

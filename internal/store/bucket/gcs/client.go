@@ -126,11 +126,12 @@ func (c *client) SupportsStartAfter(string) bool { return true }
 
 // ListPage includes request.StartAfter itself, which the caller skips.
 func (c *client) ListPage(ctx context.Context, request bucket.ListRequest) (bucket.Page, error) {
-	page, _, err := c.fetchPage(ctx, request)
+	page, _, err := c.fetchPage(ctx, request, false)
 	return page, err
 }
 
-func (c *client) fetchPage(ctx context.Context, request bucket.ListRequest,
+// fetchPage may omit objects unless needsObjects is set.
+func (c *client) fetchPage(ctx context.Context, request bucket.ListRequest, needsObjects bool,
 ) (page bucket.Page, objects []*storage.Object, err error) {
 	call := c.api.Objects.List(c.bucketName).Prefix(request.Prefix).MaxResults(listPageSize).
 		Fields("kind", "nextPageToken", "items("+objectFields+")")
@@ -141,16 +142,23 @@ func (c *client) fetchPage(ctx context.Context, request bucket.ListRequest,
 		call.PageToken(request.Token)
 	}
 	page, err = c.requester.SendListing(ctx, request, func(ctx context.Context) (bucket.ListResponse, error) {
+		var plain plainListing
+		if !needsObjects {
+			ctx = withPlainListing(ctx, &plain)
+		}
 		listed, err := call.Context(ctx).Do()
 		if err != nil {
 			return bucket.ListResponse{}, err
 		}
 		objects = listed.Items
-		response := bucket.ListResponse{NextToken: listed.NextPageToken, IsListing: listed.Kind == "storage#objects"}
-		response.IsFull = len(objects) >= listPageSize
+		response := bucket.ListResponse{
+			Objects: plain.objects, NextToken: cmp.Or(plain.nextToken, listed.NextPageToken),
+			IsListing: cmp.Or(plain.kind, listed.Kind) == "storage#objects",
+		}
 		for _, object := range objects {
 			response.Objects = append(response.Objects, describeObject(object))
 		}
+		response.IsFull = len(response.Objects) >= listPageSize
 		return response, nil
 	})
 	return page, objects, err

@@ -140,7 +140,7 @@ func newClient(ctx context.Context, bucketName string, initial store.Credential,
 		httpClient: new(*requester.HTTPClient), endpoint: initial.Endpoint, bucketName: bucketName, requester: requester,
 	}
 	settings := requester.GetSettings(bucket.Target{})
-	c.httpClient.Transport = authorizingTransport{c.httpClient.Transport, settings.BillingProject}
+	c.httpClient.Transport = authorizingTransport{plainListingTransport{c.httpClient.Transport}, settings.BillingProject}
 	if settings.EncryptionKey != "" {
 		c.composeOptions = append(c.composeOptions, googleapi.QueryParameter("kmsKeyName", settings.EncryptionKey))
 	}

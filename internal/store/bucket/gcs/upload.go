@@ -139,7 +139,7 @@ func describeStaged(object *storage.Object) bucket.StagedPart {
 
 func (c *client) visitObjects(ctx context.Context, prefix string, visit func(*storage.Object)) error {
 	for request := (bucket.ListRequest{Prefix: prefix}); ; {
-		page, objects, err := c.fetchPage(ctx, request)
+		page, objects, err := c.fetchPage(ctx, request, true)
 		if err != nil {
 			return err
 		}

@@ -22,18 +22,35 @@ func CutEntries(response *http.Response, name string, parseEntry func(content []
 	_, err := buffer.ReadFrom(response.Body)
 	response.Body.Close()
 	body := buffer.Bytes()
-	start := max(0, bytes.Index(body, []byte("<"+name+">")))
+	openingTag, closingTag := []byte("<"+name+">"), []byte("</"+name+">")
+	start := max(0, bytes.Index(body, openingTag))
 	rest := body[start:]
 	isPlain := err == nil && start > 0 && !bytes.Contains(body[:start], []byte("</"+name)) && !hasMarkup(body, '!') &&
 		!hasMarkup(rest, '?') && bytes.IndexByte(rest, '\r') < 0
 	for isPlain {
-		element, following, isElement := cutElement(rest)
-		if isPlain = isElement && string(element.Name) == name && parseEntry(element.Content); isPlain {
+		content, isOpened := bytes.CutPrefix(rest, openingTag)
+		content, following, isClosed := cutAtClosingTag(content, closingTag)
+		if isPlain = isOpened && isClosed && parseEntry(content); isPlain {
 			rest = following
 		}
 	}
 	response.Body = io.NopCloser(strings.NewReader(string(body[:start]) + string(rest)))
 	return err
+}
+
+// cutAtClosingTag searches for the name in tag, whose first byte is far rarer than "<".
+func cutAtClosingTag(input, tag []byte) (content, rest []byte, isFound bool) {
+	const nameOffset = len("</")
+	for offset := 0; ; {
+		index := bytes.Index(input[offset:], tag[nameOffset:])
+		if index < 0 {
+			return nil, nil, false
+		}
+		offset += index + len(tag) - nameOffset
+		if content, isFound = bytes.CutSuffix(input[:offset], tag); isFound {
+			return content, input[offset:], true
+		}
+	}
 }
 
 // hasMarkup reports whether a tag starts with marker, which is far rarer than "<".

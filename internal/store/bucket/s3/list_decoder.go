@@ -21,12 +21,13 @@ import (
 // listObjects sends one ListObjectsV2 request. The SDK decodes all but the leading plain entries.
 func listObjects(ctx context.Context, api *s3.Client, input *s3.ListObjectsV2Input) (bucket.ListResponse, error) {
 	var plain []bucket.Description
+	scratch := make([]byte, 0, 128)
 	decode := func(ctx context.Context, input middleware.DeserializeInput, next middleware.DeserializeHandler,
 	) (middleware.DeserializeOutput, middleware.Metadata, error) {
 		output, metadata, err := next.HandleDeserialize(ctx, input)
 		if response, hasResponse := output.RawResponse.(*smithyhttp.Response); err == nil && hasResponse {
 			err = plainxml.CutEntries(response.Response, "Contents", func(content []byte) bool {
-				described, isPlain := parseEntry(content)
+				described, isPlain := parseEntry(content, scratch)
 				if isPlain {
 					plain = bucket.AppendListed(plain, described)
 				}
@@ -45,11 +46,10 @@ func listObjects(ctx context.Context, api *s3.Client, input *s3.ListObjectsV2Inp
 }
 
 // parseEntry accepts the known elements of an object that has no restored copy.
-func parseEntry(content []byte) (described bucket.Description, isPlain bool) {
+func parseEntry(content, scratch []byte) (described bucket.Description, isPlain bool) {
 	described.Size = -1
-	var scratch [128]byte
 	isPlain = plainxml.VisitChildren(content, func(element plainxml.Element) bool {
-		text, isText := element.GetText(scratch[:])
+		text, isText := element.GetText(scratch)
 		var err error
 		switch string(element.Name) {
 		case "Key":
