@@ -8,7 +8,7 @@ an overloaded bucket still throttles under 5% of the requests.
 
 ## Method
 
-`loadScenario` in `internal/store/bucket/throttle_load_test.go` runs real throttles against a token bucket and independent errors for three
+`loadScenario` in `internal/store/bucket/throttle/load_test.go` runs real throttles against a token bucket and independent errors for three
 virtual minutes. A cell is the percentage of the possible rate, then the percentage throttled, from one run with one seed. The cells for many
 gateways vary with goroutine order: two runs of D gave 2.4% and 2.7% in the last row.
 
@@ -60,10 +60,29 @@ A probe costs about 300 requests, which is why 16 senders stay just under 90%. C
 ## A real job
 
 4,000 objects go to an S3 server with 100 ms of latency, and 10% of the requests get status 503 from 5% of the job on. The plan has 108 objects/s.
-The rate is that of the second half of the faulty period, so it includes catching up. The runs overlapped in time on six cores of a 32-core machine with a load average of 20 to 36.
+The rate is that of the second half of the faulty period, so it includes catching up. The builds ran alternately on a loaded 32-vCPU guest.
 
-| Build | Objects/s | Requests in flight |
-|---|---|---|
-| b480bf6a | 1.7, 3.0, 3.0; earlier 2.1, 2.4, 2.5 | 1.4 to 2.3 |
-| Chosen | 113.0, 117.7, 120.0 | 18 to 19 |
-| Chosen, without errors | 110.4 | 16 |
+| Build | Objects/s | Share of the plan | b480bf6a in the same runs |
+|---|---|---|---|
+| Chosen | 97.1, 87.1, 100.1 | 90, 81, 93% | 2.7, 2.3, 2.6 |
+| With the later changes below | 118.3, 105.7, 106.3 | 110, 98, 98% | 3.6, 1.7, 2.3 |
+
+An earlier figure of 113-120 objects/s for the chosen build came from runs that overlapped, and were not alternated.
+
+## Later changes
+
+Percentages of the possible rate under 10% errors, and throttled by an overloaded bucket, over six to eight seeds:
+
+| Change | 16 senders, 3 min | The same, 35 s | 32 gateways share a limit |
+|---|---|---|---|
+| Chosen, one seed | 90 | 66 | 1.4 |
+| Probes at 75% of the load; no further halving for the first | 92-99 | 72-96 | 1.1-4.7 |
+| Also the first probe at 75%, restoring the earlier limit (rejected) | 96-98 | 91-96 | 6-10 |
+| **The first at 60%, a tolerance of one sampling error, and halving from 50% throttled** | 96-98 | 82-96 | 1.1-4.7 |
+
+- Ending a probe after 12 throttled responses let gateways confirm each other's false baseline: 12% throttled in one seed.
+- Growing within a long round made an overloaded bucket throttle 13-39%.
+- Errors from the start of a job met its sequential requests, and left the limit at 1 when the data came: a job of 29 s took 8, 46 and 127 s more. Nearly
+  sequential requests now lower no limit, and it takes 4-17 s more. Part of that is the retries themselves.
+- **Open:** a probe that underestimates the baseline slows growth for a minute. One of eight seeds with 1,024 senders got 63%, and the others 93-94%.
+  Two gateways that share only 50 requests/s are throttled 6%.

@@ -1,5 +1,7 @@
 # Listing a bucket in parallel
 
+The split rate and the window are now as in [The cost of a listing](listing-cost.md).
+
 ## Problem
 
 A page has 1,000 keys and takes 150 ms, so 90 M keys take 225 minutes in sequence, and no byte moves before the listing

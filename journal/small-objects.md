@@ -111,3 +111,13 @@ order old, new, new, old, six runs each took 2.90-3.31 s against 2.93-3.39 s for
 
 Those runs reached 0.89 to 1.03 of the roofline, but the benchmark then prefaulted memory for every tool except the roofline. With
 that corrected, the ratios were 1.00, 0.80 and 0.82. Both were slower than before, possibly because many files had just been deleted.
+
+## System calls since 36b45491
+
+A traced job of 2,000 files made about 44 calls on files per object, against 24 for 36b45491. Ten of the 20 resolved the staging directory twice, each time by
+opening the root, reading its mount ID, `openat2` and two closes. A batch now opens it once per step, and each file looks up its path once, which still
+stops at a fence's rename. That saves eight. The others are fixes: the mount check and the lease of a read, the ACL and the second status of a
+listing, the writer's mark, and the final check.
+
+Single runs of 60,000 files at a load of 300 took 72 and 65 CPU-s/GB, against 78 before and 61 for 36b45491. Their rates, 3,300-8,900 files/s, say nothing. **The goal of
+36b45491's rate is not shown**, and other sizes were not timed.

@@ -38,7 +38,7 @@ func listWithSDK(ctx context.Context, api *s3.Client, input *s3.ListObjectsV2Inp
 
 func TestUsualEntriesArePlain(t *testing.T) {
 	content := strings.TrimSuffix(strings.TrimPrefix(plainObject, "<Contents>"), "</Contents>")
-	described, isPlain := parseEntry([]byte(content + "<Owner><ID>1</ID><DisplayName/></Owner>"), nil)
+	described, isPlain := parseEntry([]byte(content+"<Owner><ID>1</ID><DisplayName/></Owner>"), nil)
 	require.True(t, isPlain)
 	require.Equal(t, "9b2cf535f27731c974343645a3985328", described.Tag)
 }

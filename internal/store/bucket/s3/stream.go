@@ -96,7 +96,10 @@ func (c *client) acceptsTrailers(ctx context.Context, upload bucket.Upload) (boo
 		return *c.hasTrailers, nil
 	}
 	probe := bucket.HashContent(c, []byte("trailer"))
-	input := s3.PutObjectInput{Bucket: c.bucketName, Key: new(upload.StagingPrefix + "probe" + upload.FormatRecordSuffix())}
+	input := s3.PutObjectInput{
+		Bucket: c.bucketName,
+		Key:    new(upload.StagingPrefix + "probe" + upload.FormatRecordSuffix()),
+	}
 	output, err := bucket.SendRequest(ctx, c.requester, probe.DescribeWrite(*input.Key),
 		func(ctx context.Context) (*s3.PutObjectOutput, error) {
 			input.Body, input.ContentLength = encodeWithTrailer(bucket.StreamedContent{
@@ -152,7 +155,11 @@ func (c *client) StreamPart(
 	if err != nil {
 		return err
 	}
-	return c.writeRecord(ctx, upload, formatEntry(bucket.PartLabel{Index: index, Digest: content.GetDigest()}, string(etag)))
+	return c.writeRecord(
+		ctx,
+		upload,
+		formatEntry(bucket.PartLabel{Index: index, Digest: content.GetDigest()}, string(etag)),
+	)
 }
 
 // describeStreamedWrite compares the server's CRC32C or, if it returns none, its ETag with md5State, which may be nil.
