@@ -29,8 +29,8 @@ type Features struct {
 }
 
 const (
-	// MaxPartBytes and MaxAzurePartBytes are the largest powers of two that S3 and Azure accept as a part.
-	MaxPartBytes      = 4 * units.GiB
+	// MaxPartBytes is the largest power of two that S3 accepts as a part.
+	MaxPartBytes = 4 * units.GiB
 	// MaxAzurePartBytes is the largest power of two that Azure accepts as one block.
 	MaxAzurePartBytes = 2 * units.GiB
 	// PortableObjectBytes is the largest size that every store holds. It is the limit of Cloud Storage.
