@@ -26,13 +26,12 @@ type Budget struct {
 	minLatency  time.Duration
 }
 
-// allowsSplit also reports whether the initial waste covers the split.
-func (b *Budget) allowsSplit() (isAllowed, isInitial bool) {
+// measureUse returns the wasted requests as a multiple of the budget.
+func (b *Budget) measureUse() float64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	initialWaste := min(max(minInitialWaste, int(b.minLatency/latencyPerInitialWaste)), maxInitialWaste)
-	isAllowed = b.wastedCount < max(wasteShare*float64(b.pageCount), float64(min(b.pageCount, initialWaste)))
-	return isAllowed, b.pageCount < initialWaste/2
+	return b.wastedCount / max(wasteShare*float64(b.pageCount), float64(min(b.pageCount, initialWaste)), 1)
 }
 
 func (b *Budget) addPage(latency time.Duration) {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"slices"
 	"sort"
-	"strings"
 	"sync"
 	"time"
 
@@ -25,8 +24,7 @@ const (
 	// windowGrowthFactor times a page for which the consumer has waited is added to the window.
 	windowGrowthFactor = 2
 	// maxPlainBytes is the memory of waiting pages beyond which further ones are compressed.
-	maxPlainBytes    = 8 << 20
-	sampledNameCount = 8
+	maxPlainBytes = 8 << 20
 	// endOfNames follows every name, because UTF-8 does not use it.
 	endOfNames = "\xff"
 )
@@ -66,27 +64,25 @@ type Page struct {
 type keyRange struct {
 	readPage   PageReader
 	startAfter string
-	// firstName and lastName are empty until the range has an object. pageStartName is the first of the last page.
-	firstName, pageStartName, lastName string
+	// firstName and lastName are empty until the range has an object.
+	firstName, lastName string
 	// bound is the name after which the range is expected to have no objects of its own.
 	bound string
 	pages []bufferedPage
 	// pageCount counts the pages since the range was opened or split.
 	pageCount int
 	// nameHashes describes the last page until that has overlapped the next range, which is then successor.
-	nameHashes []uint64
-	successor  *keyRange
-	// prefersPrefixEnd means that the alphabets do not describe the remainder: it is unexplored, or a split was empty.
-	prefersPrefixEnd        bool
+	nameHashes              []uint64
+	successor               *keyRange
 	isFetching, isExhausted bool
 }
 
 type pageResult struct {
 	keyRange *keyRange
 	page     bufferedPage
-	// sampledNames ascend, and include the first and the last name of the page.
-	sampledNames []string
-	nameHashes   []uint64
+	// firstName and lastName are empty for an empty page.
+	firstName, lastName string
+	nameHashes          []uint64
 	// ownShare is the share of the page's names that do not follow the range's bound.
 	ownShare   float64
 	probeCount int
@@ -98,7 +94,6 @@ type pageResult struct {
 type lister struct {
 	Config
 	ranges        []*keyRange
-	alphabets     alphabets
 	codec         pageCodec
 	bufferedBytes int
 	requestCount  int
@@ -106,14 +101,17 @@ type lister struct {
 	windowBytes int
 	// emittedNames holds the last name of each of the latest emitted pages.
 	emittedNames []string
-	results      chan pageResult
-	fetchers     sync.WaitGroup
+	// stride is that of rangePageCount pages. It is zero until two pages are emitted.
+	stride         stride
+	rangePageCount int
+	results        chan pageResult
+	fetchers       sync.WaitGroup
 }
 
 // StreamObjects returns the objects of a listing in byte order of their names.
 func StreamObjects(config Config) pipeline.Stream[store.Object] {
 	return func(ctx context.Context, emit func(store.Object) error) error {
-		l := &lister{Config: config, alphabets: alphabets{}, codec: newPageCodec()}
+		l := &lister{Config: config, codec: newPageCodec()}
 		l.results = make(chan pageResult, config.Concurrency)
 		l.LastName = cmp.Or(config.LastName, config.Prefix+endOfNames)
 		l.ranges = []*keyRange{l.openRange(trimToPlainName(config.StartAfter), l.LastName)}
@@ -132,17 +130,14 @@ func StreamObjects(config Config) pipeline.Stream[store.Object] {
 					return err
 				}
 			}
-			l.emittedNames = append(l.emittedNames[max(0, len(l.emittedNames)-maxHistoryPageCount):], lastName)
+			l.recordPageEnd(lastName)
 			return nil
 		})
 	}
 }
 
 func (l *lister) openRange(startAfter, bound string) *keyRange {
-	isUnexplored := strings.HasSuffix(bound, highCharacter) || strings.HasSuffix(bound, endOfNames)
-	return &keyRange{
-		readPage: l.OpenRange(startAfter), startAfter: startAfter, bound: bound, prefersPrefixEnd: isUnexplored,
-	}
+	return &keyRange{readPage: l.OpenRange(startAfter), startAfter: startAfter, bound: bound}
 }
 
 // streamPages emits the pages of all ranges in order. Those of adjacent ranges overlap.
@@ -263,9 +258,7 @@ func (l *lister) fetchPage(ctx context.Context, r *keyRange) {
 		if objects := page.Objects; err == nil && len(objects) > 0 {
 			ownCount := sort.Search(len(objects), func(i int) bool { return objects[i].Key > bound })
 			result.ownShare = float64(ownCount) / float64(len(objects))
-			for i := range sampledNameCount {
-				result.sampledNames = append(result.sampledNames, objects[i*(len(objects)-1)/(sampledNameCount-1)].Key)
-			}
+			result.firstName, result.lastName = objects[0].Key, objects[len(objects)-1].Key
 			result.nameHashes = make([]uint64, len(objects))
 			for i := range objects {
 				result.nameHashes[i] = xxhash.Sum64String(objects[i].Key)
@@ -291,23 +284,18 @@ func (l *lister) addPage(result pageResult) error {
 		return nil
 	}
 	isFirstPage := r.firstName == ""
-	if names := result.sampledNames; len(names) > 0 {
-		for _, name := range names {
-			l.alphabets.addName(name)
-		}
-		r.firstName = cmp.Or(r.firstName, names[0])
-		r.pageStartName = names[0]
+	if result.firstName != "" {
+		r.firstName = cmp.Or(r.firstName, result.firstName)
 		r.nameHashes = result.nameHashes
-		r.lastName = names[len(names)-1]
+		r.lastName = result.lastName
 		r.isExhausted = r.isExhausted || r.lastName > l.LastName
 	}
 	isEmpty := r.firstName > r.bound || r.firstName == "" && r.isExhausted
 	if isFirstPage && isEmpty && index > 0 {
-		l.ranges[index-1].prefersPrefixEnd = true
 		l.ranges = slices.Delete(l.ranges, index, index+1)
 		return nil
 	}
-	if len(result.sampledNames) > 0 {
+	if result.firstName != "" {
 		l.settleWaste(isFirstPage && index > 0, result)
 	}
 	r.pages = append(r.pages, result.page)

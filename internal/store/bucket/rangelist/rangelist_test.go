@@ -109,6 +109,8 @@ type fakeServer struct {
 	pageSize int
 	// skippedCount is the number of keys by which a listing with a start name begins late.
 	skippedCount int
+	// probeCount is the Page.ProbeCount of the first page of each range.
+	probeCount   int
 	requestCount atomic.Int64
 }
 
@@ -118,7 +120,9 @@ func (s *fakeServer) openRange(startAfter string) PageReader {
 		index += s.skippedCount
 	}
 	random := rand.New(rand.NewPCG(xxhash.Sum64String(startAfter), 1))
+	probeCount := s.probeCount
 	return func(ctx context.Context) (Page, error) {
+		defer func() { probeCount = 0 }()
 		s.requestCount.Add(1)
 		err := concurrent.Sleep(ctx, pageLatency/2+time.Duration(random.Int64N(int64(pageLatency))))
 		objects := make([]store.Object, 0, s.pageSize)
@@ -128,7 +132,7 @@ func (s *fakeServer) openRange(startAfter string) PageReader {
 				ModTime: time.Unix(1.7e9+random.Int64N(1e4), 0).UTC(),
 			})
 		}
-		return Page{Objects: objects, IsLast: index >= s.keys.countKeys()}, err
+		return Page{Objects: objects, IsLast: index >= s.keys.countKeys(), ProbeCount: probeCount}, err
 	}
 }
 

@@ -2,61 +2,65 @@ package rangelist
 
 import (
 	"slices"
-	"strings"
 )
 
 const (
-	// A range is split only if the density of its last page implies minLocalPageCount more pages.
-	minLocalPageCount = 8
-	// One page within a small directory overstates that density. So the density of the latest emitted pages must also
-	// imply minHistoricPageCount, unless the range has returned splitInterval pages since its last split.
-	minHistoricPageCount = 16
-	splitInterval        = 8
-	minHistoryPageCount  = 4
-	maxHistoryPageCount  = 256
+	// A range is meant to have 1/historyDivisor of the pages that the listing has emitted, and at least
+	// minRangePageCount. Each round trip opens up to maxSplitCount ranges, and each has one request in flight.
+	historyDivisor      = 8
+	minRangePageCount   = 12
+	maxSplitCount       = 4
+	maxHistoryPageCount = 512
+	// Each range opens the next, so a listing that refused splits would fall to one request in flight. Its ranges instead
+	// grow overdrawnFactor times as long once the budget is used, and it refuses them only at maxBudgetUse.
+	overdrawnFactor = 4
+	maxBudgetUse    = 2
+	// A split that follows no listed name is a guess, and needs a budget of which less than maxGuessBudgetUse is used.
+	maxGuessBudgetUse = 0.5
 	// expectedOverlap is the mean part of a range's last page that the next range also returns.
 	expectedOverlap = 0.5
 )
 
-// isWorthSplitting reports whether the remainder of r is expected to have many pages.
-func (l *lister) isWorthSplitting(r *keyRange) bool {
-	switch {
-	case strings.HasSuffix(r.bound, endOfNames):
-		return true
-	case l.alphabets.estimatePageCount(r.lastName, r.bound, []string{r.pageStartName, r.lastName}) < minLocalPageCount:
-		return false
-	}
-	return r.pageCount >= splitInterval || len(l.emittedNames) <= minHistoryPageCount ||
-		l.alphabets.estimatePageCount(r.lastName, r.bound, l.emittedNames) >= minHistoricPageCount
-}
-
-// splitRange starts a new range in the remainder of a range. It does so even if no request slot is free,
-// which keeps the requests near the consumer. The split counts as one wasted request until settleWaste.
+// splitRange starts new ranges at intervals of one stride in the remainder of a range. The requests so stay just ahead
+// of the consumer, which may end the listing at any name. A split counts as one wasted request until settleWaste.
 func (l *lister) splitRange(index int) {
 	r := l.ranges[index]
-	isAllowed, isInitial := l.Budget.allowsSplit()
-	if r.lastName == "" || !isAllowed || !l.CanSplit() || !isInitial && !l.isWorthSplitting(r) {
+	if r.lastName == "" || l.stride.count == 0 || !l.CanSplit() {
 		return
 	}
-	maxLength := countCommonBytes(r.pageStartName, r.lastName)
-	// A range that starts at the end of a prefix has found further names, so a shorter prefix may divide them.
-	if prefix, isPrefixEnd := strings.CutSuffix(r.startAfter, highCharacter); isPrefixEnd {
-		if len(prefix) > countCommonBytes(r.lastName, r.bound) {
-			maxLength = min(maxLength, len(prefix))
-		}
-	}
-	names := []string{l.alphabets.findMidpoint(r.lastName, r.bound), findPrefixEnd(r.lastName, r.bound, maxLength)}
-	if r.prefersPrefixEnd {
-		slices.Reverse(names)
-	}
-	for _, name := range names {
-		if name > r.lastName && name < r.bound && isPlainName(name) {
-			l.ranges = slices.Insert(l.ranges, index+1, l.openRange(name, r.bound))
-			r.bound = name
-			r.prefersPrefixEnd, r.pageCount = false, 0
-			l.Budget.addWaste(1)
+	// A range that outlasts its stride is denser than the emitted pages.
+	isDense := r.pageCount >= l.rangePageCount
+	for previous, count := r.lastName, 0; count < maxSplitCount; count++ {
+		name, hasSibling := l.stride.advanceName(previous)
+		following, _ := l.stride.advanceName(name)
+		if name <= previous || name >= r.bound || following > r.bound && !isDense || !isPlainName(name) {
 			return
 		}
+		if use := l.Budget.measureUse(); use >= maxBudgetUse || count > 0 && use >= maxGuessBudgetUse {
+			return
+		}
+		next := l.openRange(name, r.bound)
+		r.bound, r.pageCount = name, 0
+		l.ranges = slices.Insert(l.ranges, index+count+1, next)
+		l.Budget.addWaste(1)
+		if r, previous, isDense = next, name, false; !hasSibling {
+			return
+		}
+	}
+}
+
+// recordPageEnd takes the last name of each emitted page.
+func (l *lister) recordPageEnd(name string) {
+	if count := len(l.emittedNames); count > 0 && l.emittedNames[count-1] == name {
+		return
+	}
+	l.emittedNames = append(l.emittedNames[max(0, len(l.emittedNames)-maxHistoryPageCount):], name)
+	l.rangePageCount = max(min(len(l.emittedNames)/historyDivisor, l.Concurrency), minRangePageCount)
+	if l.Budget.measureUse() >= 1 {
+		l.rangePageCount *= overdrawnFactor
+	}
+	if len(l.emittedNames) > 1 {
+		l.stride = measureStride(l.emittedNames, l.rangePageCount)
 	}
 }
 
