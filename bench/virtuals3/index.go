@@ -70,7 +70,7 @@ func (x *Index) lockBucket(name string) *bucket {
 	if x.buckets[name] == nil {
 		var writeTime uint32
 		if name == sourceBucket {
-			writeTime = 1_700_000_000
+			writeTime = sourceWriteTime
 		}
 		x.buckets[name] = &bucket{
 			report:     Report{ExpectedObjects: x.data.CountObjects(), BytesByUnixSecond: map[int64]int64{}},

@@ -262,6 +262,9 @@ func (s *Server) completeUpload(w http.ResponseWriter, r *http.Request, request 
 }
 
 func (s *Server) listObjects(w http.ResponseWriter, request Request, delimiter string, maxKeys int) error {
+	if isSourceListing(request) {
+		return s.listSource(w, request, delimiter, maxKeys)
+	}
 	type content struct {
 		Key, ETag    string
 		Size         int64
