@@ -27,6 +27,13 @@ type SpaceReporter interface {
 	ReadFreeBytes() (freeBytes units.Bytes, isKnown bool)
 }
 
+// KeyProber is implemented by a Store in which the start of a listing costs several requests.
+type KeyProber interface {
+	// ProbeKeys returns up to about count objects that follow startAfter, with one request. They need not be the first.
+	// It returns none if the server cannot start a listing there.
+	ProbeKeys(ctx context.Context, startAfter string, count int) ([]Object, error)
+}
+
 // OrderReporter is implemented by a Store that can return ErrUnordered.
 type OrderReporter interface {
 	// IsUnordered reports whether the server has shown that it does not list in byte order.

@@ -3258,6 +3258,8 @@ type Report struct {
 	AbandonedHandshakeCount int64 `protobuf:"varint,87,opt,name=abandoned_handshake_count,json=abandonedHandshakeCount,proto3" json:"abandoned_handshake_count,omitempty"`
 	// The gateway has read its Assignment, so no later stream carries it.
 	HasAssignment bool `protobuf:"varint,88,opt,name=has_assignment,json=hasAssignment,proto3" json:"has_assignment,omitempty"`
+	// The list tasks that a source gateway can run at once. Zero means one.
+	ListTaskLimit uint32 `protobuf:"varint,450,opt,name=list_task_limit,json=listTaskLimit,proto3" json:"list_task_limit,omitempty"`
 	// The gateway runs, but its next report is late. No other field is set.
 	IsKeepalive   bool `protobuf:"varint,110,opt,name=is_keepalive,json=isKeepalive,proto3" json:"is_keepalive,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3544,6 +3546,13 @@ func (x *Report) GetHasAssignment() bool {
 		return x.HasAssignment
 	}
 	return false
+}
+
+func (x *Report) GetListTaskLimit() uint32 {
+	if x != nil {
+		return x.ListTaskLimit
+	}
+	return 0
 }
 
 func (x *Report) GetIsKeepalive() bool {
@@ -4209,7 +4218,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0ehas_freed_name\x18\x83\x03 \x01(\bR\fhasFreedName\x12,\n" +
 	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjects\x12-\n" +
 	"\x04scan\x18\x90\x03 \x01(\v2\x18.hopcopy.v1.ScanProgressR\x04scan\x121\n" +
-	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\xfe\v\n" +
+	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\xa7\f\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -4250,7 +4259,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\bwarnings\x18U \x03(\tR\bwarnings\x12(\n" +
 	"\x10faulty_relay_ids\x18V \x03(\tR\x0efaultyRelayIds\x12:\n" +
 	"\x19abandoned_handshake_count\x18W \x01(\x03R\x17abandonedHandshakeCount\x12%\n" +
-	"\x0ehas_assignment\x18X \x01(\bR\rhasAssignment\x12!\n" +
+	"\x0ehas_assignment\x18X \x01(\bR\rhasAssignment\x12'\n" +
+	"\x0flist_task_limit\x18\xc2\x03 \x01(\rR\rlistTaskLimit\x12!\n" +
 	"\fis_keepalive\x18n \x01(\bR\visKeepalive\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +

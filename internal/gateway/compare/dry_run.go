@@ -17,11 +17,11 @@ import (
 
 // failRejectedKeys fails the needed entries that a destination could not publish, or that source, which may be nil,
 // could not read. A transfer would find them by trying.
-func (r *Reconciler) failRejectedKeys(batches pipeline.Stream[[]manifest.Entry], source store.ReadChecker,
+func (r *Reconciler) failRejectedKeys(batches pipeline.Stream[[]manifest.Entry], source store.ReadChecker, window int,
 ) pipeline.Stream[[]manifest.Entry] {
 	// Small batches are joined, so that the source's last key meets the deletions that follow it.
 	joined := pipeline.Batch(batches, batchEntryCount, batchEntryCount, func(b []manifest.Entry) int { return len(b) })
-	checked := pipeline.Map(joined, maxPendingRangeCount, func(ctx context.Context, group [][]manifest.Entry,
+	checked := pipeline.Map(joined, window, func(ctx context.Context, group [][]manifest.Entry,
 	) ([]manifest.Entry, error) {
 		entries := slices.Concat(group...)
 		// Versions, times and exact sizes do not affect the check, and would be most of the billed bytes.

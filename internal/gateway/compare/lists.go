@@ -70,10 +70,10 @@ func (c *Config) selectEntries() pipeline.Stream[[]manifest.Entry] {
 		lister.getNextListedKey = join.getNextKey
 		objects = join.joinObjects(objects, c.FileList)
 	}
-	buffers := make(bufferPool[listedObject], prefetchedBatchCount)
+	buffers := make(bufferPool[listedObject], c.scaleWindow(prefetchedBatchCount))
 	batches := pipeline.BatchWithAllocator(objects, batchEntryCount, batchTextBytes, listedObject.countTextBytes,
 		func(int) []listedObject { return buffers.takeBuffer(batchEntryCount) })
-	return pipeline.Map(batches, prefetchedBatchCount, func(_ context.Context, batch []listedObject,
+	return pipeline.Map(batches, c.scaleWindow(prefetchedBatchCount), func(_ context.Context, batch []listedObject,
 	) ([]manifest.Entry, error) {
 		return c.buildEntries(batch, buffers), nil
 	})

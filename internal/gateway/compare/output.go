@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// Up to segmentWriteConcurrency segments, with maxWritingEntryCount entries together, are encoded and written
+	// Up to segmentWriteConcurrency segments, with the entries of maxWritingFullCount full ones together, are encoded and written
 	// concurrently. A large object has up to thousands of segments of one entry. See journal/fixed-costs.md.
 	segmentWriteConcurrency = 128
-	maxWritingEntryCount    = 16 * recordfile.MaxRecords
+	maxWritingFullCount     = 16
 	// spareSegmentCount is the number of written segments whose memory is kept for later ones.
 	spareSegmentCount = 8
 	// maxReportedFailures is the number of failures that one run names in its batches. The manifest holds all.
@@ -33,7 +33,7 @@ type storedSegment struct {
 
 // storeSegments writes and emits the segments that fill makes a segmenter finish.
 func (c *Config) storeSegments(ctx context.Context, fill func(context.Context, *manifest.Segmenter) error) error {
-	buffers := make(bufferPool[manifest.Entry], spareSegmentCount)
+	buffers := make(bufferPool[manifest.Entry], c.scaleWindow(spareSegmentCount))
 	return c.emitBatches(ctx, c.writeSegments(func(ctx context.Context, emit func(manifest.Output) error) error {
 		outputCount := uint64(0)
 		segmenter := manifest.NewSegmenter(c.Layout, func(output manifest.Output) error {
@@ -70,7 +70,7 @@ func (c *Config) addEntries(
 // writeSegments releases the entries of each written segment to buffers.
 func (c *Config) writeSegments(outputs pipeline.Stream[manifest.Output], buffers bufferPool[manifest.Entry],
 ) pipeline.Stream[storedSegment] {
-	entrySlots := semaphore.NewWeighted(maxWritingEntryCount)
+	entrySlots := semaphore.NewWeighted(int64(c.scaleWindow(maxWritingFullCount)) * recordfile.MaxRecords)
 	countSlots := func(output manifest.Output) int64 { return int64(min(len(output.Entries), recordfile.MaxRecords)) }
 	admittedOutputs := func(ctx context.Context, emit func(manifest.Output) error) error {
 		return outputs(ctx, func(output manifest.Output) error {

@@ -67,7 +67,7 @@ func (c *Config) applyRules(batches pipeline.Stream[[]manifest.Entry]) pipeline.
 		verdicts []selection.Verdict
 	}
 	// A glob takes microseconds per key, which is longer than listing it, so batches are classified concurrently.
-	classified := pipeline.Map(batches, prefetchedBatchCount, func(_ context.Context, entries []manifest.Entry,
+	classified := pipeline.Map(batches, c.scaleWindow(prefetchedBatchCount), func(_ context.Context, entries []manifest.Entry,
 	) (classifiedBatch, error) {
 		verdicts := make([]selection.Verdict, 0, len(entries)*len(c.ruleSets))
 		for i := range entries {

@@ -48,6 +48,8 @@ type Config struct {
 	Layout       manifest.Layout
 	// HashMemory bounds the buffers of the source objects that are being hashed.
 	HashMemory units.Bytes
+	// WindowDivisor, if above 1, shrinks the windows of the stages, because other shards share the gateway.
+	WindowDivisor int
 	// HashLimit and ComparesAllCopies are as in wire.ListTask.
 	HashLimit         *wire.Volume
 	ComparesAllCopies bool
@@ -158,7 +160,7 @@ func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err er
 	}
 	reconciler := NewReconciler(config.spec, config.Source, config.Destinations, config.Layout, config.HashMemory)
 	matched := config.refuseLinksIntoDestinations(config.matchInventories(batches))
-	ranges := pipeline.Map(matched, maxPendingRangeCount,
+	ranges := pipeline.Map(matched, config.scaleWindow(maxPendingRangeCount),
 		func(ctx context.Context, matched *keyRange) (_ *keyRange, err error) {
 			if err = config.reconcileRange(ctx, reconciler, matched); err == nil {
 				err = reconciler.failOversizeObjects(ctx, matched.entries)
@@ -170,7 +172,7 @@ func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err er
 		})
 	reconciled := config.addAbsentKeys(ranges)
 	if config.IsDryRun {
-		reconciled = reconciler.failRejectedKeys(reconciled, config.ReadChecker)
+		reconciled = reconciler.failRejectedKeys(reconciled, config.ReadChecker, config.scaleWindow(maxPendingRangeCount))
 	}
 	if config.FindOrigins != nil {
 		reconciled = config.FindOrigins(reconciled)
@@ -204,6 +206,8 @@ func MergeShards(ctx context.Context, config Config, finals pipeline.Stream[*wir
 	}
 	return config.checkWholeListing(ctx)
 }
+
+func (c *Config) scaleWindow(count int) int { return max(count/max(c.WindowDivisor, 1), 2) }
 
 // warnOnce warns of the first occurrence of each format and topic.
 func (c *Config) warnOnce(topic any, format string, arguments ...any) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,8 +20,31 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/migration"
 	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
+
+const (
+	// With minListTaskCount tasks, one uses the cores while another starts or ends.
+	minListTaskCount, maxListTaskCount = 2, 32
+	// The stages of one task keep coresPerListTask cores busy, unless it waits for the pages of a bucket. A bucket gives
+	// a task few pages at once, because each guess at a further key range may waste a request.
+	coresPerListTask       = 4
+	bucketListTasksPerCore = 4
+	// listTaskMemory is the part of Config.MemoryLimit for which a gateway runs one task.
+	listTaskMemory = 16 * units.MiB
+)
+
+// computeListTaskLimit returns wire.Report.list_task_limit.
+func (s *Source) computeListTaskLimit() int {
+	count := runtime.GOMAXPROCS(0) / coresPerListTask
+	if slices.ContainsFunc(s.config.Assignment.GetSpec().ListLocations(), func(location *hopcopyv1.Location) bool {
+		return storeurl.GetFeatures(location.GetUrl()).MaxPartCount > 0
+	}) {
+		count = runtime.GOMAXPROCS(0) * bucketListTasksPerCore
+	}
+	return max(min(count, int(s.config.MemoryLimit/listTaskMemory), maxListTaskCount), minListTaskCount)
+}
 
 // A ListingOwner connects a list task to the leader.
 type ListingOwner struct {
@@ -221,7 +245,8 @@ func (s *Source) buildListingConfig(stores *stores, pass *wire.Pass, task *wire.
 		config.EmitSample = owner.EmitSample
 	}
 	if !cursor.HasAllKeys() {
-		config.HashMemory /= shard.ListTasksPerGateway
+		config.HashMemory /= units.Bytes(s.computeListTaskLimit())
+		config.WindowDivisor = s.computeListTaskLimit() / minListTaskCount
 	}
 	if !config.IsDryRun {
 		config.RecordMount = func(ctx context.Context, name string) error {

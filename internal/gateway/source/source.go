@@ -168,4 +168,5 @@ func (s *Source) FillReport(report *wire.Report) {
 	limit := s.backlog.publishLimit()
 	report.SegmentBytesLimit = int64(limit.bytes)
 	report.SegmentCountLimit = limit.segmentCount
+	report.ListTaskLimit = uint32(s.computeListTaskLimit())
 }

@@ -95,16 +95,29 @@ func (s *search) alignPieces(ctx context.Context, pieces []Piece) (aligned []Pie
 
 // probeKey returns one of the first of keys that can bound a shard, or "". It ignores errors, which the listing reports.
 func (s *search) probeKey(ctx context.Context, keys store.KeyRange) string {
+	objects := s.listFirstObjects(ctx, keys)
+	index := slices.IndexFunc(objects, func(o store.Object) bool { return keys.Contains(o.Key) && canBoundShard(o) })
+	if index < 0 {
+		return ""
+	}
+	return objects[index].Key
+}
+
+func (s *search) listFirstObjects(ctx context.Context, keys store.KeyRange) (objects []store.Object) {
+	if prober, isProber := s.Source.(store.KeyProber); isProber {
+		objects, _ = prober.ProbeKeys(ctx, keys.StartAfter, maxProbedKeyCount)
+		return objects
+	}
 	keyCount := 0
 	for object, err := range s.Source.List(ctx, keys) {
-		if err == nil && canBoundShard(object) && s.keys.Contains(object.Key) {
-			return object.Key
+		if err == nil {
+			objects = append(objects, object)
 		}
-		if keyCount++; keyCount == maxProbedKeyCount {
+		if keyCount++; keyCount == maxProbedKeyCount || err == nil && canBoundShard(object) {
 			break
 		}
 	}
-	return ""
+	return objects
 }
 
 // canBoundShard rejects a key after which some server cannot start a listing, and a directory, whose failure must cover

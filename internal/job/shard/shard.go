@@ -17,8 +17,6 @@ import (
 const (
 	// MaxSplitDepth bounds the directories above a split point. The end of each takes two blocks of the next shard.
 	MaxSplitDepth = 24
-	// ListTasksPerGateway tasks share a gateway, so that one uses its cores while another starts or ends.
-	ListTasksPerGateway = 2
 	// IndexSpan is the number of indexes that one shard can use itself.
 	IndexSpan = 64 * manifest.BlockSize
 )

@@ -82,6 +82,8 @@ type ListRequest struct {
 	Token string
 	// MustSeek sends StartAfter even to a server that is not known to apply it.
 	MustSeek bool
+	// MaxCount, if positive, asks for a page of fewer objects than usual.
+	MaxCount int32
 }
 
 // Page is a part of a listing. It may be empty, and is the last one if NextToken is empty.
@@ -178,8 +180,8 @@ type StagedPart struct {
 }
 
 // OmitEmpty returns an optional SDK parameter, which is nil for an empty value.
-func OmitEmpty[T ~string](value T) *T {
-	if value == "" {
+func OmitEmpty[T comparable](value T) *T {
+	if value == *new(T) {
 		return nil
 	}
 	return &value

@@ -57,6 +57,21 @@ func (l *objectLister) List(ctx context.Context, keys store.KeyRange) iter.Seq2[
 	}).Iterate(ctx)
 }
 
+// ProbeKeys implements store.KeyProber.
+func (l *objectLister) ProbeKeys(ctx context.Context, startAfter string, count int) (objects []store.Object, _ error) {
+	if !l.root.client.SupportsStartAfter(l.root.prefix) {
+		return nil, nil
+	}
+	page, err := fetchPage(ctx, l.root.client,
+		ListRequest{Prefix: l.root.prefix, StartAfter: l.root.prefix + startAfter, MaxCount: int32(count)})
+	for _, object := range page.Objects {
+		if object = l.root.convertObject(object); object.Key > startAfter && isDataKey(object.Key) {
+			objects = append(objects, object)
+		}
+	}
+	return objects, err
+}
+
 // streamAroundMetadata is streamDataObjects that starts again after a large metadata directory, which grows with every
 // job. A source is listed in one piece, because only that shows whether its server keeps the byte order.
 func (l *objectLister) streamAroundMetadata(ctx context.Context, request ListRequest, emit func(store.Object) error,

@@ -11,7 +11,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/shards"
-	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -60,7 +59,8 @@ func assignListTasks(d *Dispatcher, terms ListingTerms) {
 		}
 	}
 	d.listing.countGateways(d.countListingGateways(), d.clock.Now())
-	idleCount := shards.Assign(pass.ListingShards, d.fleet, region, shard.ListTasksPerGateway,
+	taskLimit := max(int(d.fleet.FindActive(region).Record.Counters.GetListTaskLimit()), 1)
+	idleCount := shards.Assign(pass.ListingShards, d.fleet, region, taskLimit,
 		func(g *fleet.Gateway, s *wire.Shard) (taskID uint64) {
 			if !mayAssign(d) {
 				return 0
@@ -71,7 +71,7 @@ func assignListTasks(d *Dispatcher, terms ListingTerms) {
 			return task.Id
 		})
 	d.listing.countGateways(d.countListingGateways(), d.clock.Now())
-	idleCount += shard.ListTasksPerGateway * d.fleet.CountByRegion((*fleet.Gateway).IsBooting)[region]
+	idleCount += taskLimit * d.fleet.CountByRegion((*fleet.Gateway).IsBooting)[region]
 	// Twice as many let the first gateway that finishes its shard continue at once.
 	pointCount := 2 * max(idleCount-shards.CountWaiting(pass.ListingShards, d.fleet), 0)
 	if terms.TinyShardKeyCount > 0 {

@@ -52,7 +52,7 @@ func (c *client) SupportsStartAfter(prefix string) bool {
 // ListPage may include request.StartAfter and earlier names, which the caller skips.
 func (c *client) ListPage(ctx context.Context, request bucket.ListRequest) (bucket.Page, error) {
 	if request.Token == "" && (request.MustSeek || c.SupportsStartAfter(request.Prefix)) {
-		return c.fetchPage(ctx, request, nil)
+		return c.fetchPage(ctx, request, bucket.OmitEmpty(request.MaxCount))
 	}
 	page, err := c.fetchPage(ctx, bucket.ListRequest{Prefix: request.Prefix, Token: request.Token}, nil)
 	if _, isProbed := c.startFromSupport.Load(request.Prefix); err != nil || isProbed || page.NextToken == "" ||

@@ -133,7 +133,8 @@ func (c *client) ListPage(ctx context.Context, request bucket.ListRequest) (buck
 // fetchPage may omit objects unless needsObjects is set.
 func (c *client) fetchPage(ctx context.Context, request bucket.ListRequest, needsObjects bool,
 ) (page bucket.Page, objects []*storage.Object, err error) {
-	call := c.api.Objects.List(c.bucketName).Prefix(request.Prefix).MaxResults(listPageSize).
+	call := c.api.Objects.List(c.bucketName).Prefix(request.Prefix).
+		MaxResults(cmp.Or(int64(request.MaxCount), listPageSize)).
 		Fields("kind", "nextPageToken", "items("+objectFields+")")
 	if request.StartAfter != "" {
 		call.StartOffset(request.StartAfter)

@@ -139,6 +139,7 @@ func (c *client) ListPage(ctx context.Context, request bucket.ListRequest) (buck
 	input := s3.ListObjectsV2Input{
 		Bucket: c.bucketName, Prefix: &request.Prefix, StartAfter: bucket.OmitEmpty(request.StartAfter),
 		ContinuationToken:        bucket.OmitEmpty(request.Token),
+		MaxKeys:                  bucket.OmitEmpty(request.MaxCount),
 		EncodingType:             types.EncodingTypeUrl, // XML cannot carry control characters.
 		OptionalObjectAttributes: []types.OptionalObjectAttributes{types.OptionalObjectAttributesRestoreStatus},
 	}
