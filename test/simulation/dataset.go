@@ -15,6 +15,8 @@ import (
 // Object is one large object, or all small objects of a segment, and what the destinations hold of it.
 type Object struct {
 	Size, KeyCount int64
+	// UnchangedKeyCount further keys of no size are in the object's segment, and at all destinations.
+	UnchangedKeyCount int64
 	// DeliveredBytes is indexed by range, then by destination.
 	DeliveredBytes [][]int64
 	// VerifiedMask holds the destinations that have a receipt.
@@ -51,6 +53,12 @@ type Dataset struct {
 	Objects []*Object
 	// SegmentsPerStep is the listing rate.
 	SegmentsPerStep float64
+	// ListedKeysPerSecond, if positive, replaces it by the rate of one gateway, and lets the listing split into shards.
+	// MaxListedKeysPerSecond is that of the store, or zero. ListedKeyCount includes the keys that were listed again.
+	ListedKeysPerSecond, MaxListedKeysPerSecond float64
+	ListedKeyCount                              int64
+	// HasFixedStoreRates keeps the key ranges of the stores from splitting. It must precede SetStoreLimits.
+	HasFixedStoreRates bool
 	// CheckedKeysPerSecond is the rate at which one gateway checks a destination, and MaxCheckedKeysPerSecond the rate of
 	// all. Zero is unlimited. CheckedKeyCount includes the keys that were checked again.
 	MaxCheckedKeysPerSecond, CheckedKeyCount float64
@@ -81,7 +89,8 @@ type Dataset struct {
 	// CleanedMask holds the destinations to which a cleanup has written fences, which creates a missing root.
 	CleanedMask uint32
 
-	segments []segment
+	segments    []segment
+	listingLoad listingLoad
 	// stores is empty, or holds the source and then each destination.
 	stores   []*store
 	fullMask uint32
@@ -125,7 +134,7 @@ func (d *Dataset) countDestinations() int { return bits.Len32(d.fullMask) }
 
 func (d *Dataset) countKeys() (count int64) {
 	for _, object := range d.Objects {
-		count += object.KeyCount
+		count += object.KeyCount + object.UnchangedKeyCount
 	}
 	return count
 }
@@ -203,7 +212,7 @@ func (s segment) countRequests() int64 {
 }
 
 func (d *Dataset) listSegment(jobID string, index uint64) *wire.Segment {
-	s := d.segments[index]
+	s := d.getSegment(index)
 	object := s.object
 	object.neededMask = d.fullMask &^ object.VerifiedMask
 	listed := &wire.Segment{
@@ -217,6 +226,11 @@ func (d *Dataset) listSegment(jobID string, index uint64) *wire.Segment {
 		listed.Counts = d.countOutcomes(object, d.fullMask)
 		listed.Listed = &wire.Volume{Objects: object.KeyCount, Bytes: object.Size}
 		listed.Unchanged = d.listVolumes(object, object.VerifiedMask)
+		listed.Listed.Objects += object.UnchangedKeyCount
+		for index, counts := range listed.Counts {
+			counts.Unchanged += object.UnchangedKeyCount
+			listed.Unchanged[index].Objects += object.UnchangedKeyCount
+		}
 	}
 	if s.rangeIndex < 0 {
 		listed.DependencyCount = uint32(len(object.DeliveredBytes))
@@ -230,7 +244,7 @@ func (d *Dataset) listSegment(jobID string, index uint64) *wire.Segment {
 	default:
 		listed.Demands = []*wire.Demand{{
 			DestinationMask: object.neededMask,
-			Payload:         &wire.Volume{Objects: listed.Listed.GetObjects(), Bytes: s.getSize()},
+			Payload:         &wire.Volume{Objects: min(listed.Listed.GetObjects(), object.KeyCount), Bytes: s.getSize()},
 			ReadRequests:    s.countRequests(),
 			WriteRequests:   s.countRequests(),
 		}}
@@ -288,7 +302,7 @@ func (d *Dataset) completeSegment(s *Simulator, task *Task) *wire.TaskResult {
 	}
 	var lostRanges []*wire.Segment
 	for index := segmentTask.Index - uint64(segmentTask.DependencyCount); index < segmentTask.Index; index++ {
-		if _, size := d.segments[index].findMissingBytes(task.mask); size > 0 {
+		if _, size := d.getSegment(index).findMissingBytes(task.mask); size > 0 {
 			lostRanges = append(lostRanges, &wire.Segment{
 				Index: index, LostRange: &wire.LostRange{CompletionIndex: segmentTask.Index, DestinationMask: task.mask},
 				Demands: []*wire.Demand{{DestinationMask: task.mask, Payload: &wire.Volume{Bytes: size}}},

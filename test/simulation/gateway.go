@@ -208,6 +208,7 @@ func (g *Gateway) applyDirective(directive *wire.Directive) {
 		}
 		return isSettled
 	})
+	g.splitLimits = directive.SplitLimits
 	g.batches = slices.DeleteFunc(g.batches, func(batch *wire.ListBatch) bool {
 		return batch.Sequence <= directive.CommittedBatchSequence
 	})

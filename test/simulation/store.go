@@ -34,8 +34,9 @@ type keyRange struct {
 // back the task's result and, through the buffers, the source gateway.
 type store struct {
 	scenario.Store
-	ranges     []*keyRange
-	windowTime time.Duration
+	ranges       []*keyRange
+	windowTime   time.Duration
+	hasFixedRate bool
 	// bandwidth and isBacklogged describe one step.
 	bandwidth    resource
 	isBacklogged bool
@@ -44,7 +45,9 @@ type store struct {
 // SetStoreLimits limits the source, and then each destination.
 func (d *Dataset) SetStoreLimits(limits []scenario.Store) {
 	for _, limit := range limits {
-		d.stores = append(d.stores, &store{Store: limit, ranges: []*keyRange{{countsByIndex: map[uint64]float64{}}}})
+		d.stores = append(d.stores, &store{
+			Store: limit, hasFixedRate: d.HasFixedStoreRates, ranges: []*keyRange{{countsByIndex: map[uint64]float64{}}},
+		})
 	}
 }
 
@@ -88,7 +91,7 @@ func (s *store) serveRequests(storeIndex int, tasks []*Task, step time.Duration)
 func (s *store) splitBusyRanges() {
 	var ranges []*keyRange
 	for _, r := range s.ranges {
-		isBusy := s.RequestsPerSecond > 0 &&
+		isBusy := s.RequestsPerSecond > 0 && !s.hasFixedRate &&
 			r.windowCount > scenario.SplitUtilization*s.RequestsPerSecond*s.windowTime.Seconds()
 		r.windowCount = 0
 		r.busyTime += s.windowTime

@@ -32,9 +32,8 @@ type Task struct {
 	// readyTime is zero until the task starts, and then follows the inspection, if any.
 	readyTime time.Time
 
-	// listedCount and checkpoint are the progress of a list task.
-	listedCount float64
-	checkpoint  *wire.ListCheckpoint
+	// listing is nil unless the task is a list task.
+	listing *listedShard
 	// check is nil unless a finish task has keys to compare.
 	check *checkSlice
 
@@ -71,11 +70,12 @@ func (t *Task) receiveAcknowledgements(now time.Time) {
 type taskTable struct {
 	Tasks []*Task
 
-	data       *Dataset
-	lastTaskID uint64
-	results    []*wire.TaskResult
-	batches    []*wire.ListBatch
-	batchCount uint64
+	data        *Dataset
+	lastTaskID  uint64
+	results     []*wire.TaskResult
+	batches     []*wire.ListBatch
+	batchCount  uint64
+	splitLimits map[uint64]uint32
 	// acceptedBytes and acceptedCount cover all segment tasks so far.
 	acceptedBytes, acceptedCount int64
 	sendRate                     decay.Sum
@@ -99,14 +99,13 @@ func (g *Gateway) acceptTask(message *wire.Task) {
 	}
 	g.lastTaskID = message.Id
 	g.data = g.s.Datasets[g.Assignment.Spec.Source.Url]
-	checkpoint := message.GetList().GetCheckpoint()
-	task := &Task{Task: message, checkpoint: checkpoint, listedCount: float64(checkpoint.GetSegmentCount())}
+	task := &Task{Task: message}
 	if list := message.GetList(); list != nil {
-		task.mask = g.data.fullMask &^ list.UnlistedMask
+		task.mask, task.listing = g.data.fullMask&^list.UnlistedMask, g.startListing(list)
 	}
 	task.check = g.startCheck(message.GetFinish())
 	if segmentTask := message.GetSegment(); segmentTask != nil {
-		task.segment = g.data.segments[segmentTask.Index]
+		task.segment = g.data.getSegment(segmentTask.Index)
 		task.mask = cmp.Or(segmentTask.DestinationMask, g.data.fullMask) & task.segment.object.neededMask
 		task.acknowledgedBytes = make([]int64, g.data.countDestinations())
 		task.pendingRequests = make([]float64, len(g.data.stores))
@@ -338,49 +337,6 @@ func (g *Gateway) payForRequests(cost units.Money) bool {
 	return true
 }
 
-func (g *Gateway) advanceListing(task *Task) *wire.TaskResult {
-	data := g.data
-	freeCount := maxUncommittedSegmentCount
-	if data.IsStalled || !g.payForRequests(data.ListingStepCost) {
-		return nil
-	}
-	for _, batch := range g.batches {
-		freeCount -= len(batch.Segments)
-	}
-	task.listedCount = min(task.listedCount+min(data.SegmentsPerStep, float64(freeCount)), float64(len(data.segments)))
-	checkpoint := &wire.ListCheckpoint{
-		SegmentCount: uint64(task.listedCount), MaxChunkBytes: data.MaxChunkBytes,
-		NeededBytes: task.checkpoint.GetNeededBytes(), NeededObjects: task.checkpoint.GetNeededObjects(),
-		Hashed: &wire.Volume{},
-	}
-	checkpoint.Hashed.Add(task.checkpoint.GetHashed())
-	batch := &wire.ListBatch{TaskId: task.Id, Checkpoint: checkpoint}
-	for index := task.checkpoint.GetSegmentCount(); index < checkpoint.SegmentCount; index++ {
-		listed := data.listSegment(g.Launch.JobId, index)
-		batch.Segments = append(batch.Segments, listed)
-		batch.KeyCount += listed.Listed.GetObjects()
-		for _, demand := range listed.Demands {
-			demand.OverheadBytes = g.boundFramingBytes(&wire.Volume{
-				Objects: demand.Payload.Objects + demand.Hashed.GetObjects(), Bytes: demand.Payload.Bytes,
-			})
-			checkpoint.Hashed.Add(demand.Hashed)
-			checkpoint.NeededBytes += demand.Payload.Bytes
-			checkpoint.NeededObjects += demand.Payload.Objects
-		}
-	}
-	if len(batch.Segments) > 0 {
-		task.checkpoint = checkpoint
-		g.batchCount++
-		batch.Sequence = g.batchCount
-		g.batches = append(g.batches, batch)
-		g.hasUnreportedChange = true
-	}
-	if int(task.listedCount) < len(data.segments) {
-		return nil
-	}
-	return &wire.TaskResult{CompressionRatioBound: data.CompressionBound, ContentSample: data.Transcoding.buildSample()}
-}
-
 // boundFramingBytes returns about what a real listing reports. The true framing is part of ComputeHeaderOverhead.
 func (g *Gateway) boundFramingBytes(payload *wire.Volume) int64 {
 	const (
@@ -399,6 +355,9 @@ func (g *Gateway) addTaskProgress(report *wire.Report) {
 		return
 	}
 	report.OpenDeliveredBytes = make([]int64, g.data.countDestinations())
+	if g.data.ListedKeysPerSecond > 0 {
+		report.ListTaskLimit = listTaskLimit
+	}
 	for _, task := range g.Tasks {
 		for index, size := range task.acknowledgedBytes {
 			report.OpenDeliveredBytes[index] += size

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
@@ -27,6 +28,8 @@ type bucketCopies struct {
 	isRootInCopy func() (bool, error)
 	// prefixes has a key for each subdirectory in which the listing has passed a metadata directory.
 	prefixes sync.Map
+	// startLookups holds a cached lookup for each directory above the first key of the listing.
+	startLookups sync.Map
 }
 
 // observeKey receives each key of the listing.
@@ -141,11 +144,19 @@ func (d *copyDetector) isPathInCopy(path string) bool {
 // hasMetadataKeys makes a request only if the metadata directory of prefix lies outside the part that is listed.
 func (d *copyDetector) hasMetadataKeys(ctx context.Context, prefix string) (bool, error) {
 	metadataPrefix := prefix + store.MetadataDirectory + "/"
-	if string(d.Checkpoint.GetLastKey()) < metadataPrefix && (d.lastKey == "" || metadataPrefix < d.lastKey) {
-		_, isObserved := d.bucketCopies.prefixes.Load(prefix)
-		return isObserved, nil
+	lookUp := func() (bool, error) { return d.hasKeyBelow(ctx, metadataPrefix) }
+	if metadataPrefix <= string(d.Checkpoint.GetLastKey()) {
+		cached, _ := d.bucketCopies.startLookups.LoadOrStore(prefix, concurrent.CacheResult(lookUp))
+		return cached.(func() (bool, error))()
+	} else if d.lastKey != "" && metadataPrefix >= d.lastKey {
+		return lookUp()
 	}
-	for object, err := range d.Source.List(ctx, store.KeyRange{StartAfter: findPredecessor(metadataPrefix)}) {
+	_, isObserved := d.bucketCopies.prefixes.Load(prefix)
+	return isObserved, nil
+}
+
+func (c *Config) hasKeyBelow(ctx context.Context, metadataPrefix string) (bool, error) {
+	for object, err := range c.Source.List(ctx, store.KeyRange{StartAfter: findPredecessor(metadataPrefix)}) {
 		if objectErr, isObjectError := errors.AsType[*store.ObjectError](err); isObjectError {
 			object.Key, err = objectErr.Key, nil
 		}

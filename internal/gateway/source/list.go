@@ -30,7 +30,7 @@ const (
 	// The stages of one task keep coresPerListTask cores busy, unless it waits for the pages of a bucket. A bucket gives
 	// a task few pages at once, because each guess at a further key range may waste a request.
 	coresPerListTask       = 4
-	bucketListTasksPerCore = 4
+	bucketListTasksPerCore = 8
 	// listTaskMemory is the part of Config.MemoryLimit for which a gateway runs one task.
 	listTaskMemory = 16 * units.MiB
 )

@@ -72,7 +72,7 @@ func (m *timeModel) computeBootTime(plan *solver.Plan) time.Duration {
 
 func (m *timeModel) computeListingTime() time.Duration {
 	source, _ := m.Profile.LookupRegion(m.problem.Source)
-	return computeListingTime(m.UnlistedObjects, source.StoreKeysPerSecond)
+	return EstimateScanTime(computeListingTime(m.UnlistedObjects, source.StoreKeysPerSecond), m.UnlistedObjects, source)
 }
 
 // computeFleetWait returns the time from the end of the listing, during which they boot, until plan has all its VMs.

@@ -13,7 +13,7 @@ const (
 	maxHistoryPageCount = 512
 	// Each range opens the next, so a listing that refused splits would fall to one request in flight. Its ranges instead
 	// grow overdrawnFactor times as long once the budget is used, and it refuses them only at maxBudgetUse.
-	overdrawnFactor = 4
+	overdrawnFactor = 2
 	maxBudgetUse    = 2
 	// A split that follows no listed name is a guess, and needs a budget of which less than maxGuessBudgetUse is used.
 	maxGuessBudgetUse = 0.5
@@ -28,11 +28,14 @@ func (l *lister) splitRange(index int) {
 	if r.lastName == "" || l.stride.count == 0 || !l.CanSplit() {
 		return
 	}
-	// A range that outlasts its stride is denser than the emitted pages.
-	isDense := r.pageCount >= l.rangePageCount
+	// A range that keeps the consumer waiting for long is divided more finely than the emitted pages suggest.
+	stride, isDense := l.stride, r.pageCount >= l.rangePageCount
+	if index == 0 && r.pageCount >= minRangePageCount/2 && len(r.pages) <= 1 {
+		stride, isDense = measureStride(l.emittedNames, minRangePageCount/2), false
+	}
 	for previous, count := r.lastName, 0; count < maxSplitCount; count++ {
-		name, hasSibling := l.stride.advanceName(previous)
-		following, _ := l.stride.advanceName(name)
+		name, hasSibling := stride.advanceName(previous)
+		following, _ := stride.advanceName(name)
 		if name <= previous || name >= r.bound || following > r.bound && !isDense || !isPlainName(name) {
 			return
 		}
