@@ -765,6 +765,68 @@ func (x *Verification) GetSizesOnly() bool {
 	return false
 }
 
+// A SegmentRange holds the segment indexes from first on, below limit unless that is zero.
+type SegmentRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Limit uint64                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// It holds only the sentinels of the directories that span shards.
+	HasOnlyMergedSegments bool `protobuf:"varint,3,opt,name=has_only_merged_segments,json=hasOnlyMergedSegments,proto3" json:"has_only_merged_segments,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *SegmentRange) Reset() {
+	*x = SegmentRange{}
+	mi := &file_hopcopy_v1_job_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentRange) ProtoMessage() {}
+
+func (x *SegmentRange) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_job_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentRange.ProtoReflect.Descriptor instead.
+func (*SegmentRange) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SegmentRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SegmentRange) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *SegmentRange) GetHasOnlyMergedSegments() bool {
+	if x != nil {
+		return x.HasOnlyMergedSegments
+	}
+	return false
+}
+
 type VerificationProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The part of Job.objects_total and Job.bytes_total that is checked, or left out of the sample.
@@ -778,7 +840,7 @@ type VerificationProgress struct {
 
 func (x *VerificationProgress) Reset() {
 	*x = VerificationProgress{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[6]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +852,7 @@ func (x *VerificationProgress) String() string {
 func (*VerificationProgress) ProtoMessage() {}
 
 func (x *VerificationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[6]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +865,7 @@ func (x *VerificationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationProgress.ProtoReflect.Descriptor instead.
 func (*VerificationProgress) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{6}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VerificationProgress) GetObjectsChecked() int64 {
@@ -859,7 +921,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[7]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +933,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[7]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +946,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{7}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Selection) GetRules() []*FilterRule {
@@ -986,7 +1048,7 @@ type SelectionReport struct {
 
 func (x *SelectionReport) Reset() {
 	*x = SelectionReport{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[8]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1060,7 @@ func (x *SelectionReport) String() string {
 func (*SelectionReport) ProtoMessage() {}
 
 func (x *SelectionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[8]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1073,7 @@ func (x *SelectionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectionReport.ProtoReflect.Descriptor instead.
 func (*SelectionReport) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{8}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SelectionReport) GetRuleMatchCounts() []int64 {
@@ -1045,7 +1107,7 @@ type FilterRule struct {
 
 func (x *FilterRule) Reset() {
 	*x = FilterRule{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[9]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1119,7 @@ func (x *FilterRule) String() string {
 func (*FilterRule) ProtoMessage() {}
 
 func (x *FilterRule) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[9]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1132,7 @@ func (x *FilterRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterRule.ProtoReflect.Descriptor instead.
 func (*FilterRule) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{9}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FilterRule) GetGlob() string {
@@ -1100,7 +1162,7 @@ type ListReference struct {
 
 func (x *ListReference) Reset() {
 	*x = ListReference{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[10]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1174,7 @@ func (x *ListReference) String() string {
 func (*ListReference) ProtoMessage() {}
 
 func (x *ListReference) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[10]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1187,7 @@ func (x *ListReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReference.ProtoReflect.Descriptor instead.
 func (*ListReference) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{10}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListReference) GetId() []byte {
@@ -1161,7 +1223,7 @@ type ListPiece struct {
 
 func (x *ListPiece) Reset() {
 	*x = ListPiece{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[11]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1235,7 @@ func (x *ListPiece) String() string {
 func (*ListPiece) ProtoMessage() {}
 
 func (x *ListPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[11]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1248,7 @@ func (x *ListPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPiece.ProtoReflect.Descriptor instead.
 func (*ListPiece) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{11}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPiece) GetList() *ListReference {
@@ -1218,7 +1280,7 @@ type UploadListPieceResponse struct {
 
 func (x *UploadListPieceResponse) Reset() {
 	*x = UploadListPieceResponse{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[12]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1292,7 @@ func (x *UploadListPieceResponse) String() string {
 func (*UploadListPieceResponse) ProtoMessage() {}
 
 func (x *UploadListPieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[12]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1305,7 @@ func (x *UploadListPieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadListPieceResponse.ProtoReflect.Descriptor instead.
 func (*UploadListPieceResponse) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{12}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{13}
 }
 
 // A LinkProbe sends generated bytes until it reaches either limit.
@@ -1257,7 +1319,7 @@ type LinkProbe struct {
 
 func (x *LinkProbe) Reset() {
 	*x = LinkProbe{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[13]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1331,7 @@ func (x *LinkProbe) String() string {
 func (*LinkProbe) ProtoMessage() {}
 
 func (x *LinkProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[13]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1344,7 @@ func (x *LinkProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkProbe.ProtoReflect.Descriptor instead.
 func (*LinkProbe) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{13}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkProbe) GetMaxBytes() int64 {
@@ -1309,7 +1371,7 @@ type LinkMeasurement struct {
 
 func (x *LinkMeasurement) Reset() {
 	*x = LinkMeasurement{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[14]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1383,7 @@ func (x *LinkMeasurement) String() string {
 func (*LinkMeasurement) ProtoMessage() {}
 
 func (x *LinkMeasurement) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[14]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1396,7 @@ func (x *LinkMeasurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkMeasurement.ProtoReflect.Descriptor instead.
 func (*LinkMeasurement) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{14}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LinkMeasurement) GetGbpsPerVm() float64 {
@@ -1380,9 +1442,11 @@ type Job struct {
 	SubmitTime        *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=submit_time,json=submitTime,proto3" json:"submit_time,omitempty"`
 	ElapsedSeconds    float64                `protobuf:"fixed64,11,opt,name=elapsed_seconds,json=elapsedSeconds,proto3" json:"elapsed_seconds,omitempty"`
 	ObjectsTotal      int64                  `protobuf:"varint,12,opt,name=objects_total,json=objectsTotal,proto3" json:"objects_total,omitempty"`
-	ObjectsFailed     int64                  `protobuf:"varint,13,opt,name=objects_failed,json=objectsFailed,proto3" json:"objects_failed,omitempty"`
-	BytesTotal        int64                  `protobuf:"varint,14,opt,name=bytes_total,json=bytesTotal,proto3" json:"bytes_total,omitempty"`
-	BytesResent       int64                  `protobuf:"varint,15,opt,name=bytes_resent,json=bytesResent,proto3" json:"bytes_resent,omitempty"`
+	// While a listing of several shards is incomplete: the manifest files that no count includes.
+	UncountedSegments []*SegmentRange `protobuf:"bytes,450,rep,name=uncounted_segments,json=uncountedSegments,proto3" json:"uncounted_segments,omitempty"`
+	ObjectsFailed     int64           `protobuf:"varint,13,opt,name=objects_failed,json=objectsFailed,proto3" json:"objects_failed,omitempty"`
+	BytesTotal        int64           `protobuf:"varint,14,opt,name=bytes_total,json=bytesTotal,proto3" json:"bytes_total,omitempty"`
+	BytesResent       int64           `protobuf:"varint,15,opt,name=bytes_resent,json=bytesResent,proto3" json:"bytes_resent,omitempty"`
 	// The plan in force.
 	Plan *Plan `protobuf:"bytes,16,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The plan on which the job was admitted.
@@ -1431,7 +1495,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[15]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1507,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[15]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1520,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{15}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Job) GetId() string {
@@ -1569,6 +1633,13 @@ func (x *Job) GetObjectsTotal() int64 {
 		return x.ObjectsTotal
 	}
 	return 0
+}
+
+func (x *Job) GetUncountedSegments() []*SegmentRange {
+	if x != nil {
+		return x.UncountedSegments
+	}
+	return nil
 }
 
 func (x *Job) GetObjectsFailed() int64 {
@@ -1759,7 +1830,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[16]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1842,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[16]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1855,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{16}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Diagnosis) GetBottleneckKind() string {
@@ -1845,7 +1916,7 @@ type ContentSample struct {
 
 func (x *ContentSample) Reset() {
 	*x = ContentSample{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[17]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1928,7 @@ func (x *ContentSample) String() string {
 func (*ContentSample) ProtoMessage() {}
 
 func (x *ContentSample) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[17]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1941,7 @@ func (x *ContentSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentSample.ProtoReflect.Descriptor instead.
 func (*ContentSample) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{17}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ContentSample) GetRangeCount() int32 {
@@ -1916,7 +1987,7 @@ type ContentClass struct {
 
 func (x *ContentClass) Reset() {
 	*x = ContentClass{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +1999,7 @@ func (x *ContentClass) String() string {
 func (*ContentClass) ProtoMessage() {}
 
 func (x *ContentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[18]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2012,7 @@ func (x *ContentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentClass.ProtoReflect.Descriptor instead.
 func (*ContentClass) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{18}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ContentClass) GetFormat() string {
@@ -2008,7 +2079,7 @@ type DestinationProgress struct {
 
 func (x *DestinationProgress) Reset() {
 	*x = DestinationProgress{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2091,7 @@ func (x *DestinationProgress) String() string {
 func (*DestinationProgress) ProtoMessage() {}
 
 func (x *DestinationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[19]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2104,7 @@ func (x *DestinationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationProgress.ProtoReflect.Descriptor instead.
 func (*DestinationProgress) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{19}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DestinationProgress) GetRegion() string {
@@ -2162,7 +2233,7 @@ type WrittenObjects struct {
 
 func (x *WrittenObjects) Reset() {
 	*x = WrittenObjects{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2245,7 @@ func (x *WrittenObjects) String() string {
 func (*WrittenObjects) ProtoMessage() {}
 
 func (x *WrittenObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[20]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2258,7 @@ func (x *WrittenObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrittenObjects.ProtoReflect.Descriptor instead.
 func (*WrittenObjects) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{20}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WrittenObjects) GetObjectsNew() int64 {
@@ -2244,7 +2315,7 @@ type ObjectCounts struct {
 
 func (x *ObjectCounts) Reset() {
 	*x = ObjectCounts{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2327,7 @@ func (x *ObjectCounts) String() string {
 func (*ObjectCounts) ProtoMessage() {}
 
 func (x *ObjectCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[21]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2340,7 @@ func (x *ObjectCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectCounts.ProtoReflect.Descriptor instead.
 func (*ObjectCounts) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{21}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ObjectCounts) GetCopied() int64 {
@@ -2395,7 +2466,7 @@ type Omissions struct {
 
 func (x *Omissions) Reset() {
 	*x = Omissions{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2478,7 @@ func (x *Omissions) String() string {
 func (*Omissions) ProtoMessage() {}
 
 func (x *Omissions) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[22]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2491,7 @@ func (x *Omissions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omissions.ProtoReflect.Descriptor instead.
 func (*Omissions) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{22}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Omissions) GetObjectsOmitted() int64 {
@@ -2489,7 +2560,7 @@ type ObjectFailure struct {
 
 func (x *ObjectFailure) Reset() {
 	*x = ObjectFailure{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2572,7 @@ func (x *ObjectFailure) String() string {
 func (*ObjectFailure) ProtoMessage() {}
 
 func (x *ObjectFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[23]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2585,7 @@ func (x *ObjectFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectFailure.ProtoReflect.Descriptor instead.
 func (*ObjectFailure) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{23}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ObjectFailure) GetKey() []byte {
@@ -2556,7 +2627,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2639,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[24]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2652,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{24}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Plan) GetThroughputGbps() float64 {
@@ -2683,7 +2754,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2766,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[25]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2779,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{25}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Route) GetGbps() float64 {
@@ -2751,7 +2822,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2834,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[26]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2847,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{26}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Link) GetSrc() string {
@@ -2817,7 +2888,7 @@ type Bill struct {
 
 func (x *Bill) Reset() {
 	*x = Bill{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2900,7 @@ func (x *Bill) String() string {
 func (*Bill) ProtoMessage() {}
 
 func (x *Bill) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[27]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2913,7 @@ func (x *Bill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bill.ProtoReflect.Descriptor instead.
 func (*Bill) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{27}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Bill) GetLinks() []*LinkCharge {
@@ -2901,7 +2972,7 @@ type LinkCharge struct {
 
 func (x *LinkCharge) Reset() {
 	*x = LinkCharge{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +2984,7 @@ func (x *LinkCharge) String() string {
 func (*LinkCharge) ProtoMessage() {}
 
 func (x *LinkCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[28]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +2997,7 @@ func (x *LinkCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkCharge.ProtoReflect.Descriptor instead.
 func (*LinkCharge) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{28}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LinkCharge) GetLink() *Link {
@@ -2975,7 +3046,7 @@ type VMCharge struct {
 
 func (x *VMCharge) Reset() {
 	*x = VMCharge{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3058,7 @@ func (x *VMCharge) String() string {
 func (*VMCharge) ProtoMessage() {}
 
 func (x *VMCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[29]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3071,7 @@ func (x *VMCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMCharge.ProtoReflect.Descriptor instead.
 func (*VMCharge) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{29}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VMCharge) GetRegion() string {
@@ -3037,7 +3108,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3120,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[30]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3133,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{30}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -3104,7 +3175,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3116,7 +3187,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[31]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3129,7 +3200,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{31}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SubmitJobRequest) GetSpec() *JobSpec {
@@ -3155,7 +3226,7 @@ type JobReference struct {
 
 func (x *JobReference) Reset() {
 	*x = JobReference{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3238,7 @@ func (x *JobReference) String() string {
 func (*JobReference) ProtoMessage() {}
 
 func (x *JobReference) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[32]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3251,7 @@ func (x *JobReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobReference.ProtoReflect.Descriptor instead.
 func (*JobReference) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{32}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *JobReference) GetId() string {
@@ -3201,7 +3272,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3284,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[33]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3297,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{33}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -3255,7 +3326,7 @@ type ResumeJobRequest struct {
 
 func (x *ResumeJobRequest) Reset() {
 	*x = ResumeJobRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3338,7 @@ func (x *ResumeJobRequest) String() string {
 func (*ResumeJobRequest) ProtoMessage() {}
 
 func (x *ResumeJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[34]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3351,7 @@ func (x *ResumeJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeJobRequest.ProtoReflect.Descriptor instead.
 func (*ResumeJobRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{34}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ResumeJobRequest) GetId() string {
@@ -3314,7 +3385,7 @@ type RecordRequiredCostRequest struct {
 
 func (x *RecordRequiredCostRequest) Reset() {
 	*x = RecordRequiredCostRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3397,7 @@ func (x *RecordRequiredCostRequest) String() string {
 func (*RecordRequiredCostRequest) ProtoMessage() {}
 
 func (x *RecordRequiredCostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[35]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3410,7 @@ func (x *RecordRequiredCostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequiredCostRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequiredCostRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{35}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RecordRequiredCostRequest) GetId() string {
@@ -3364,7 +3435,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3447,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[36]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3460,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{36}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{37}
 }
 
 type ListJobsResponse struct {
@@ -3403,7 +3474,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3486,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[37]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3499,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{37}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -3453,7 +3524,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[38]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3536,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[38]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3549,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{38}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{39}
 }
 
 type Cluster struct {
@@ -3490,7 +3561,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[39]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3502,7 +3573,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[39]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3515,7 +3586,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{39}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Cluster) GetNodes() []*Node {
@@ -3543,7 +3614,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[40]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3626,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[40]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3639,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{40}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Node) GetId() string {
@@ -3700,7 +3771,11 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\fVerification\x12'\n" +
 	"\x0fsample_fraction\x18\x01 \x01(\x01R\x0esampleFraction\x12\x1d\n" +
 	"\n" +
-	"sizes_only\x18\x02 \x01(\bR\tsizesOnly\"\x87\x01\n" +
+	"sizes_only\x18\x02 \x01(\bR\tsizesOnly\"s\n" +
+	"\fSegmentRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\x127\n" +
+	"\x18has_only_merged_segments\x18\x03 \x01(\bR\x15hasOnlyMergedSegments\"\x87\x01\n" +
 	"\x14VerificationProgress\x12'\n" +
 	"\x0fobjects_checked\x18\x01 \x01(\x03R\x0eobjectsChecked\x12#\n" +
 	"\rbytes_checked\x18\x02 \x01(\x03R\fbytesChecked\x12!\n" +
@@ -3742,7 +3817,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"H\n" +
 	"\x0fLinkMeasurement\x12\x1e\n" +
 	"\vgbps_per_vm\x18\x01 \x01(\x01R\tgbpsPerVm\x12\x15\n" +
-	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\x86\x11\n" +
+	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xd0\x11\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12*\n" +
@@ -3761,7 +3836,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"submitTime\x12'\n" +
 	"\x0felapsed_seconds\x18\v \x01(\x01R\x0eelapsedSeconds\x12#\n" +
-	"\robjects_total\x18\f \x01(\x03R\fobjectsTotal\x12%\n" +
+	"\robjects_total\x18\f \x01(\x03R\fobjectsTotal\x12H\n" +
+	"\x12uncounted_segments\x18\xc2\x03 \x03(\v2\x18.hopcopy.v1.SegmentRangeR\x11uncountedSegments\x12%\n" +
 	"\x0eobjects_failed\x18\r \x01(\x03R\robjectsFailed\x12\x1f\n" +
 	"\vbytes_total\x18\x0e \x01(\x03R\n" +
 	"bytesTotal\x12!\n" +
@@ -4004,7 +4080,7 @@ func file_hopcopy_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_hopcopy_v1_job_proto_goTypes = []any{
 	(ExistingPolicy)(0),               // 0: hopcopy.v1.ExistingPolicy
 	(JobState)(0),                     // 1: hopcopy.v1.JobState
@@ -4014,121 +4090,123 @@ var file_hopcopy_v1_job_proto_goTypes = []any{
 	(*InternetAccess)(nil),            // 5: hopcopy.v1.InternetAccess
 	(*JobSpec)(nil),                   // 6: hopcopy.v1.JobSpec
 	(*Verification)(nil),              // 7: hopcopy.v1.Verification
-	(*VerificationProgress)(nil),      // 8: hopcopy.v1.VerificationProgress
-	(*Selection)(nil),                 // 9: hopcopy.v1.Selection
-	(*SelectionReport)(nil),           // 10: hopcopy.v1.SelectionReport
-	(*FilterRule)(nil),                // 11: hopcopy.v1.FilterRule
-	(*ListReference)(nil),             // 12: hopcopy.v1.ListReference
-	(*ListPiece)(nil),                 // 13: hopcopy.v1.ListPiece
-	(*UploadListPieceResponse)(nil),   // 14: hopcopy.v1.UploadListPieceResponse
-	(*LinkProbe)(nil),                 // 15: hopcopy.v1.LinkProbe
-	(*LinkMeasurement)(nil),           // 16: hopcopy.v1.LinkMeasurement
-	(*Job)(nil),                       // 17: hopcopy.v1.Job
-	(*Diagnosis)(nil),                 // 18: hopcopy.v1.Diagnosis
-	(*ContentSample)(nil),             // 19: hopcopy.v1.ContentSample
-	(*ContentClass)(nil),              // 20: hopcopy.v1.ContentClass
-	(*DestinationProgress)(nil),       // 21: hopcopy.v1.DestinationProgress
-	(*WrittenObjects)(nil),            // 22: hopcopy.v1.WrittenObjects
-	(*ObjectCounts)(nil),              // 23: hopcopy.v1.ObjectCounts
-	(*Omissions)(nil),                 // 24: hopcopy.v1.Omissions
-	(*ObjectFailure)(nil),             // 25: hopcopy.v1.ObjectFailure
-	(*Plan)(nil),                      // 26: hopcopy.v1.Plan
-	(*Route)(nil),                     // 27: hopcopy.v1.Route
-	(*Link)(nil),                      // 28: hopcopy.v1.Link
-	(*Bill)(nil),                      // 29: hopcopy.v1.Bill
-	(*LinkCharge)(nil),                // 30: hopcopy.v1.LinkCharge
-	(*VMCharge)(nil),                  // 31: hopcopy.v1.VMCharge
-	(*Event)(nil),                     // 32: hopcopy.v1.Event
-	(*SubmitJobRequest)(nil),          // 33: hopcopy.v1.SubmitJobRequest
-	(*JobReference)(nil),              // 34: hopcopy.v1.JobReference
-	(*GetJobRequest)(nil),             // 35: hopcopy.v1.GetJobRequest
-	(*ResumeJobRequest)(nil),          // 36: hopcopy.v1.ResumeJobRequest
-	(*RecordRequiredCostRequest)(nil), // 37: hopcopy.v1.RecordRequiredCostRequest
-	(*ListJobsRequest)(nil),           // 38: hopcopy.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),          // 39: hopcopy.v1.ListJobsResponse
-	(*GetClusterRequest)(nil),         // 40: hopcopy.v1.GetClusterRequest
-	(*Cluster)(nil),                   // 41: hopcopy.v1.Cluster
-	(*Node)(nil),                      // 42: hopcopy.v1.Node
-	nil,                               // 43: hopcopy.v1.JobSpec.LabelsEntry
-	nil,                               // 44: hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	nil,                               // 45: hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
-	nil,                               // 46: hopcopy.v1.ObjectCounts.KeptEntry
-	nil,                               // 47: hopcopy.v1.Plan.VmsEntry
-	nil,                               // 48: hopcopy.v1.Plan.VmTypesEntry
-	(*timestamppb.Timestamp)(nil),     // 49: google.protobuf.Timestamp
+	(*SegmentRange)(nil),              // 8: hopcopy.v1.SegmentRange
+	(*VerificationProgress)(nil),      // 9: hopcopy.v1.VerificationProgress
+	(*Selection)(nil),                 // 10: hopcopy.v1.Selection
+	(*SelectionReport)(nil),           // 11: hopcopy.v1.SelectionReport
+	(*FilterRule)(nil),                // 12: hopcopy.v1.FilterRule
+	(*ListReference)(nil),             // 13: hopcopy.v1.ListReference
+	(*ListPiece)(nil),                 // 14: hopcopy.v1.ListPiece
+	(*UploadListPieceResponse)(nil),   // 15: hopcopy.v1.UploadListPieceResponse
+	(*LinkProbe)(nil),                 // 16: hopcopy.v1.LinkProbe
+	(*LinkMeasurement)(nil),           // 17: hopcopy.v1.LinkMeasurement
+	(*Job)(nil),                       // 18: hopcopy.v1.Job
+	(*Diagnosis)(nil),                 // 19: hopcopy.v1.Diagnosis
+	(*ContentSample)(nil),             // 20: hopcopy.v1.ContentSample
+	(*ContentClass)(nil),              // 21: hopcopy.v1.ContentClass
+	(*DestinationProgress)(nil),       // 22: hopcopy.v1.DestinationProgress
+	(*WrittenObjects)(nil),            // 23: hopcopy.v1.WrittenObjects
+	(*ObjectCounts)(nil),              // 24: hopcopy.v1.ObjectCounts
+	(*Omissions)(nil),                 // 25: hopcopy.v1.Omissions
+	(*ObjectFailure)(nil),             // 26: hopcopy.v1.ObjectFailure
+	(*Plan)(nil),                      // 27: hopcopy.v1.Plan
+	(*Route)(nil),                     // 28: hopcopy.v1.Route
+	(*Link)(nil),                      // 29: hopcopy.v1.Link
+	(*Bill)(nil),                      // 30: hopcopy.v1.Bill
+	(*LinkCharge)(nil),                // 31: hopcopy.v1.LinkCharge
+	(*VMCharge)(nil),                  // 32: hopcopy.v1.VMCharge
+	(*Event)(nil),                     // 33: hopcopy.v1.Event
+	(*SubmitJobRequest)(nil),          // 34: hopcopy.v1.SubmitJobRequest
+	(*JobReference)(nil),              // 35: hopcopy.v1.JobReference
+	(*GetJobRequest)(nil),             // 36: hopcopy.v1.GetJobRequest
+	(*ResumeJobRequest)(nil),          // 37: hopcopy.v1.ResumeJobRequest
+	(*RecordRequiredCostRequest)(nil), // 38: hopcopy.v1.RecordRequiredCostRequest
+	(*ListJobsRequest)(nil),           // 39: hopcopy.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),          // 40: hopcopy.v1.ListJobsResponse
+	(*GetClusterRequest)(nil),         // 41: hopcopy.v1.GetClusterRequest
+	(*Cluster)(nil),                   // 42: hopcopy.v1.Cluster
+	(*Node)(nil),                      // 43: hopcopy.v1.Node
+	nil,                               // 44: hopcopy.v1.JobSpec.LabelsEntry
+	nil,                               // 45: hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	nil,                               // 46: hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	nil,                               // 47: hopcopy.v1.ObjectCounts.KeptEntry
+	nil,                               // 48: hopcopy.v1.Plan.VmsEntry
+	nil,                               // 49: hopcopy.v1.Plan.VmTypesEntry
+	(*timestamppb.Timestamp)(nil),     // 50: google.protobuf.Timestamp
 }
 var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Location.options:type_name -> hopcopy.v1.BucketOptions
 	4,  // 1: hopcopy.v1.Location.fees:type_name -> hopcopy.v1.RequestFees
-	11, // 2: hopcopy.v1.Location.rules:type_name -> hopcopy.v1.FilterRule
+	12, // 2: hopcopy.v1.Location.rules:type_name -> hopcopy.v1.FilterRule
 	5,  // 3: hopcopy.v1.Location.internet_access:type_name -> hopcopy.v1.InternetAccess
 	2,  // 4: hopcopy.v1.JobSpec.source:type_name -> hopcopy.v1.Location
 	2,  // 5: hopcopy.v1.JobSpec.destinations:type_name -> hopcopy.v1.Location
-	15, // 6: hopcopy.v1.JobSpec.probe:type_name -> hopcopy.v1.LinkProbe
+	16, // 6: hopcopy.v1.JobSpec.probe:type_name -> hopcopy.v1.LinkProbe
 	7,  // 7: hopcopy.v1.JobSpec.verification:type_name -> hopcopy.v1.Verification
-	9,  // 8: hopcopy.v1.JobSpec.selection:type_name -> hopcopy.v1.Selection
-	43, // 9: hopcopy.v1.JobSpec.labels:type_name -> hopcopy.v1.JobSpec.LabelsEntry
-	11, // 10: hopcopy.v1.Selection.rules:type_name -> hopcopy.v1.FilterRule
-	12, // 11: hopcopy.v1.Selection.file_list:type_name -> hopcopy.v1.ListReference
-	12, // 12: hopcopy.v1.Selection.checksum_list:type_name -> hopcopy.v1.ListReference
+	10, // 8: hopcopy.v1.JobSpec.selection:type_name -> hopcopy.v1.Selection
+	44, // 9: hopcopy.v1.JobSpec.labels:type_name -> hopcopy.v1.JobSpec.LabelsEntry
+	12, // 10: hopcopy.v1.Selection.rules:type_name -> hopcopy.v1.FilterRule
+	13, // 11: hopcopy.v1.Selection.file_list:type_name -> hopcopy.v1.ListReference
+	13, // 12: hopcopy.v1.Selection.checksum_list:type_name -> hopcopy.v1.ListReference
 	0,  // 13: hopcopy.v1.Selection.existing:type_name -> hopcopy.v1.ExistingPolicy
-	12, // 14: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
+	13, // 14: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
 	6,  // 15: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
 	1,  // 16: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
-	49, // 17: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	26, // 18: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
-	26, // 19: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
-	21, // 20: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
-	25, // 21: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
-	29, // 22: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
-	32, // 23: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
-	16, // 24: hopcopy.v1.Job.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	8,  // 25: hopcopy.v1.Job.verification:type_name -> hopcopy.v1.VerificationProgress
-	10, // 26: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
-	19, // 27: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
-	18, // 28: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
-	44, // 29: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	45, // 30: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
-	20, // 31: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
-	24, // 32: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
-	22, // 33: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
-	23, // 34: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
-	46, // 35: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
-	47, // 36: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
-	27, // 37: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
-	48, // 38: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
-	28, // 39: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
-	30, // 40: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
-	31, // 41: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
-	28, // 42: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
-	49, // 43: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
-	6,  // 44: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
-	17, // 45: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
-	17, // 46: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
-	42, // 47: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	33, // 48: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	13, // 49: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	35, // 50: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	38, // 51: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	34, // 52: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	36, // 53: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	34, // 54: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	37, // 55: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	40, // 56: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	17, // 57: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	14, // 58: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	17, // 59: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	39, // 60: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	17, // 61: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	17, // 62: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	17, // 63: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	17, // 64: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	41, // 65: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	57, // [57:66] is the sub-list for method output_type
-	48, // [48:57] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	50, // 17: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	8,  // 18: hopcopy.v1.Job.uncounted_segments:type_name -> hopcopy.v1.SegmentRange
+	27, // 19: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
+	27, // 20: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
+	22, // 21: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
+	26, // 22: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
+	30, // 23: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
+	33, // 24: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
+	17, // 25: hopcopy.v1.Job.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	9,  // 26: hopcopy.v1.Job.verification:type_name -> hopcopy.v1.VerificationProgress
+	11, // 27: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
+	20, // 28: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
+	19, // 29: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
+	45, // 30: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	46, // 31: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	21, // 32: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
+	25, // 33: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
+	23, // 34: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
+	24, // 35: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
+	47, // 36: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
+	48, // 37: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
+	28, // 38: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
+	49, // 39: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
+	29, // 40: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
+	31, // 41: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
+	32, // 42: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
+	29, // 43: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
+	50, // 44: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 45: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
+	18, // 46: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
+	18, // 47: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
+	43, // 48: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	34, // 49: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	14, // 50: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	36, // 51: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	39, // 52: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	35, // 53: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	37, // 54: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	35, // 55: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	38, // 56: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	41, // 57: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	18, // 58: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	15, // 59: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	18, // 60: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	40, // 61: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	18, // 62: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	18, // 63: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	18, // 64: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	18, // 65: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	42, // 66: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	58, // [58:67] is the sub-list for method output_type
+	49, // [49:58] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }
@@ -4137,16 +4215,16 @@ func file_hopcopy_v1_job_proto_init() {
 		return
 	}
 	file_hopcopy_v1_job_proto_msgTypes[4].OneofWrappers = []any{}
-	file_hopcopy_v1_job_proto_msgTypes[16].OneofWrappers = []any{}
-	file_hopcopy_v1_job_proto_msgTypes[19].OneofWrappers = []any{}
-	file_hopcopy_v1_job_proto_msgTypes[34].OneofWrappers = []any{}
+	file_hopcopy_v1_job_proto_msgTypes[17].OneofWrappers = []any{}
+	file_hopcopy_v1_job_proto_msgTypes[20].OneofWrappers = []any{}
+	file_hopcopy_v1_job_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_job_proto_rawDesc), len(file_hopcopy_v1_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,7 +40,7 @@ func raiseListingTargets(j *job, targets map[string]int) {
 	}
 	// A gateway that is released would abandon its shards, so the count falls only if a gateway is lost.
 	servingCount := j.fleet.CountByRegion((*fleet.Gateway).IsServing)[spec.Source.Region]
-	c.listingGatewayCount = max(count, min(c.listingGatewayCount, servingCount))
+	c.listingGatewayCount = max(count, min(max(c.listingGatewayCount, j.dispatcher.CountListingGateways()), servingCount))
 	for region, factor := range counts {
 		if c.listingGatewayCount > 1 {
 			targets[region] = max(targets[region], min(factor*c.listingGatewayCount, limits[region]))

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
@@ -20,6 +22,8 @@ type Reader struct {
 	JobID string
 	// Decode is manifest.DecodeSegment, or a function that also reads the segments of earlier releases.
 	Decode func(content []byte) (manifest.Segment, error)
+	// Uncounted is Job.uncounted_segments. The streams omit them.
+	Uncounted []*hopcopyv1.SegmentRange
 }
 
 // StreamPass streams the segments of a pass in index order, with the failures of their tasks.
@@ -58,8 +62,15 @@ func (r Reader) streamSegments(pass uint32, endsAtGap bool) pipeline.Stream[mani
 		if err != nil && (!endsAtGap || !errors.Is(err, manifest.ErrSegmentLost)) {
 			return err
 		}
-		return r.streamFiles(files)(ctx, emit)
+		return r.streamFiles(slices.DeleteFunc(files, r.isUncounted))(ctx, emit)
 	}
+}
+
+func (r Reader) isUncounted(file indexedFiles) bool {
+	return slices.ContainsFunc(r.Uncounted, func(uncounted *hopcopyv1.SegmentRange) bool {
+		return file.index >= uncounted.First && (uncounted.Limit == 0 || file.index < uncounted.Limit) &&
+			(!uncounted.HasOnlyMergedSegments || isMerged(file.index))
+	})
 }
 
 func (r Reader) streamFiles(files []indexedFiles) pipeline.Stream[manifest.Segment] {

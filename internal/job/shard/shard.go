@@ -62,3 +62,7 @@ func GetStartCheckpoint(task *wire.ListTask) *wire.ListCheckpoint {
 		InheritedCount: uint32(strings.Count(string(startAfter), "/")) + 1,
 	}
 }
+
+// isMerged reports whether index is in a block that a shard has reserved for the task that merges the shards. Those
+// blocks are odd, unless a shard fills a block.
+func isMerged(index uint64) bool { return index/manifest.BlockSize%2 == 1 }

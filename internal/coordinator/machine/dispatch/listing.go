@@ -58,7 +58,7 @@ func assignListTasks(d *Dispatcher, terms ListingTerms) {
 			pass.ListingShards.Shards[0].Checkpoint = proto.CloneOf(pass.Checkpoint)
 		}
 	}
-	d.listing.countGateways(d.countListingGateways(), d.clock.Now())
+	d.listing.countGateways(d.CountListingGateways(), d.clock.Now())
 	taskLimit := max(int(d.fleet.FindActive(region).Record.Counters.GetListTaskLimit()), 1)
 	idleCount := shards.Assign(pass.ListingShards, d.fleet, region, taskLimit,
 		func(g *fleet.Gateway, s *wire.Shard) (taskID uint64) {
@@ -70,7 +70,7 @@ func assignListTasks(d *Dispatcher, terms ListingTerms) {
 			s.SplitCount, s.SplitLimit = 0, 0
 			return task.Id
 		})
-	d.listing.countGateways(d.countListingGateways(), d.clock.Now())
+	d.listing.countGateways(d.CountListingGateways(), d.clock.Now())
 	idleCount += taskLimit * d.fleet.CountByRegion((*fleet.Gateway).IsBooting)[region]
 	// Twice as many let the first gateway that finishes its shard continue at once.
 	pointCount := 2 * max(idleCount-shards.CountWaiting(pass.ListingShards, d.fleet), 0)
@@ -106,7 +106,8 @@ func buildListTask(d *Dispatcher, s *wire.Shard, terms ListingTerms) *wire.ListT
 	return task
 }
 
-func (d *Dispatcher) countListingGateways() (count int) {
+// CountListingGateways returns the number of gateways that hold a list task.
+func (d *Dispatcher) CountListingGateways() (count int) {
 	for _, g := range d.fleet.Gateways() {
 		if slices.ContainsFunc(g.Record.Tasks, func(task *wire.Task) bool { return task.GetList() != nil }) {
 			count++

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -106,4 +107,16 @@ func ApplyCheckpoint(s *wire.Shard, checkpoint, totals *wire.ListCheckpoint) err
 		}
 	}
 	return nil
+}
+
+// ListUncountedSegments returns the indexes after the checkpoint of each unfinished shard, if there are several shards.
+func ListUncountedSegments(set *wire.ShardSet) (ranges []*hopcopyv1.SegmentRange) {
+	for _, s := range set.GetShards() {
+		if s.FirstIndex != 0 || s.IndexLimit != 0 || s.MergesShards {
+			ranges = append(ranges, &hopcopyv1.SegmentRange{
+				First: max(s.FirstIndex, s.Checkpoint.GetNextIndex()), Limit: s.IndexLimit, HasOnlyMergedSegments: s.MergesShards,
+			})
+		}
+	}
+	return ranges
 }

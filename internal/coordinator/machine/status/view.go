@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/ledger"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/shards"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -54,6 +55,7 @@ func (j *Job) BuildView() *hopcopyv1.Job {
 	view.CommittedNanodollars = int64(j.Committed)
 	view.UnloweredMaxCostNanodollars = j.Record.UnloweredMaxCost
 	view.ObjectsTotal = pass.Listed.Objects
+	view.UncountedSegments = shards.ListUncountedSegments(pass.ListingShards)
 	view.BytesTotal = pass.Listed.Bytes
 	view.ObjectsWithoutProviderChecksum = pass.ObjectsWithoutProviderChecksum
 	view.ObjectsFailed = pass.FailedObjects - pass.RefusedSentinels
