@@ -37,8 +37,8 @@ func (o listedObject) countTextBytes() int {
 }
 
 // buildEntries releases objects to buffers. Until the inventories are read, each decision is decision.Inspect.
-func (c *Config) buildEntries(objects []listedObject, buffers bufferPool[listedObject]) []manifest.Entry {
-	defer buffers.releaseBuffer(objects)
+func (c *Config) buildEntries(objects []listedObject, buffers pipeline.BufferPool[listedObject]) []manifest.Entry {
+	defer buffers.ReleaseBuffer(objects)
 	entries := make([]manifest.Entry, len(objects))
 	count := len(c.Destinations)
 	decisions := slices.Repeat([]decision.Decision{{Action: decision.Inspect}}, count*len(objects))
@@ -70,9 +70,9 @@ func (c *Config) selectEntries() pipeline.Stream[[]manifest.Entry] {
 		lister.getNextListedKey = join.getNextKey
 		objects = join.joinObjects(objects, c.FileList)
 	}
-	buffers := make(bufferPool[listedObject], c.scaleWindow(prefetchedBatchCount))
+	buffers := make(pipeline.BufferPool[listedObject], c.scaleWindow(prefetchedBatchCount))
 	batches := pipeline.BatchWithAllocator(objects, batchEntryCount, batchTextBytes, listedObject.countTextBytes,
-		func(int) []listedObject { return buffers.takeBuffer(batchEntryCount) })
+		func(int) []listedObject { return buffers.TakeBuffer(batchEntryCount) })
 	return pipeline.Map(batches, c.scaleWindow(prefetchedBatchCount), func(_ context.Context, batch []listedObject,
 	) ([]manifest.Entry, error) {
 		return c.buildEntries(batch, buffers), nil

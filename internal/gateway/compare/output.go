@@ -33,7 +33,7 @@ type storedSegment struct {
 
 // storeSegments writes and emits the segments that fill makes a segmenter finish.
 func (c *Config) storeSegments(ctx context.Context, fill func(context.Context, *manifest.Segmenter) error) error {
-	buffers := make(bufferPool[manifest.Entry], c.scaleWindow(spareSegmentCount))
+	buffers := make(pipeline.BufferPool[manifest.Entry], c.scaleWindow(spareSegmentCount))
 	return c.emitBatches(ctx, c.writeSegments(func(ctx context.Context, emit func(manifest.Output) error) error {
 		outputCount := uint64(0)
 		segmenter := manifest.NewSegmenter(c.Layout, func(output manifest.Output) error {
@@ -42,7 +42,7 @@ func (c *Config) storeSegments(ctx context.Context, fill func(context.Context, *
 			}
 			return emit(output)
 		})
-		segmenter.AllocateEntries, segmenter.OtherWork = buffers.takeBuffer, c.OtherWork
+		segmenter.AllocateEntries, segmenter.OtherWork = buffers.TakeBuffer, c.OtherWork
 		segmenter.SetOptions(c.options)
 		if err := segmenter.RestoreCheckpoint(c.Checkpoint); err != nil {
 			return err
@@ -68,7 +68,7 @@ func (c *Config) addEntries(
 }
 
 // writeSegments releases the entries of each written segment to buffers.
-func (c *Config) writeSegments(outputs pipeline.Stream[manifest.Output], buffers bufferPool[manifest.Entry],
+func (c *Config) writeSegments(outputs pipeline.Stream[manifest.Output], buffers pipeline.BufferPool[manifest.Entry],
 ) pipeline.Stream[storedSegment] {
 	entrySlots := semaphore.NewWeighted(int64(c.scaleWindow(maxWritingFullCount)) * recordfile.MaxRecords)
 	countSlots := func(output manifest.Output) int64 { return int64(min(len(output.Entries), recordfile.MaxRecords)) }
@@ -83,7 +83,7 @@ func (c *Config) writeSegments(outputs pipeline.Stream[manifest.Output], buffers
 	return pipeline.Map(admittedOutputs, segmentWriteConcurrency,
 		func(ctx context.Context, output manifest.Output) (stored storedSegment, err error) {
 			defer entrySlots.Release(countSlots(output))
-			defer buffers.releaseBuffer(output.Entries)
+			defer buffers.ReleaseBuffer(output.Entries)
 			stored = storedSegment{summary: output.Summarize(c.Layout), checkpoint: output.Checkpoint}
 			c.knownMounts.addRecordWrites(stored.summary.Demands, output.Entries)
 			failureCount := min(int(stored.summary.Failed.Objects), maxReportedFailures)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/hopcopy/hopcopy/internal/gateway/split"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -41,10 +42,10 @@ func (f *pageFetcher) takePage(ctx context.Context, nextKey string) (*wire.ListI
 	switch neededKey := selectLowerKey(nextKey, f.findRetirableKey(page)); {
 	case neededKey == "":
 		return page, nil
-	case findPredecessor(neededKey) <= string(page.LastKey):
+	case split.FindPredecessor(neededKey) <= string(page.LastKey):
 		f.policy.endGap()
 	case f.policy.addUseless(int(f.request.Limit)):
-		request = BuildFirstRequest(f.Salt, []byte(findPredecessor(neededKey)))
+		request = BuildFirstRequest(f.Salt, []byte(split.FindPredecessor(neededKey)))
 	}
 	f.requestPage(ctx, request)
 	return page, nil

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/gateway/split"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
@@ -135,5 +136,5 @@ func findSelectionStart(matcher *selection.Matcher) string {
 	if candidate == "" {
 		return ""
 	}
-	return findPredecessor(candidate)
+	return split.FindPredecessor(candidate)
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/gateway/split"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -33,27 +34,7 @@ func (c *Config) checkResumedDirectories(ctx context.Context) error {
 				"whose mount or link target is missing", strings.TrimSuffix(prefix, "/")))
 		}
 	}
-	return c.findFailedPrefixes(ctx)
-}
-
-// findFailedPrefixes gives a new shard the failed keys before its start that may be directories with keys after it,
-// such as "a" for a start at "a-b". The shard must not take those keys for removed.
-func (c *Config) findFailedPrefixes(ctx context.Context) error {
-	start := string(c.Checkpoint.GetLastKey())
-	for length := 1; length <= len(start) && c.Checkpoint.GetSegmentCount() == 0; length++ {
-		name := start[:length]
-		if name+"/" <= start || strings.HasSuffix(name, "/") {
-			continue
-		}
-		for _, err := range c.Source.List(ctx, store.KeyRange{StartAfter: findPredecessor(name), LastKey: name}) {
-			if failure, isFailure := errors.AsType[*store.ObjectError](err); isFailure && failure.Key == name {
-				c.Checkpoint.FailedPrefixes = append(c.Checkpoint.FailedPrefixes, []byte(name+"/"))
-			} else if err != nil && !isFailure {
-				return fmt.Errorf("list the source: %w", err)
-			}
-		}
-	}
-	return nil
+	return split.AddFailedPrefixes(ctx, c.Source, c.Checkpoint)
 }
 
 func isDanglingLink(path string) bool {

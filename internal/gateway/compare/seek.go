@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/gateway/split"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
@@ -39,16 +40,6 @@ func (p *seekPolicy) addUseless(keyCount int) bool {
 
 func (p *seekPolicy) endGap() { p.uselessCount = 0 }
 
-// findPredecessor returns a string shortly before key, which is not empty.
-func findPredecessor(key string) string {
-	prefix := key[:len(key)-1]
-	last := key[len(key)-1]
-	if last <= ' ' || last > '~' {
-		return prefix
-	}
-	return prefix + string(rune(last-1)) + "~"
-}
-
 // findSeekKey returns the key after which a listing at key continues toward candidate. It enters no directory,
 // because the listing must report one that it cannot read. It also precedes the directory's name without the "/",
 // which is the key of a link whose lookup fails.
@@ -57,12 +48,12 @@ func findSeekKey(key, candidate string) string {
 		switch {
 		case character != '/' || strings.HasPrefix(key, candidate[:end+1]):
 		case key < candidate[:end]:
-			return findPredecessor(candidate[:end])
+			return split.FindPredecessor(candidate[:end])
 		default:
-			return findPredecessor(candidate[:end+1])
+			return split.FindPredecessor(candidate[:end+1])
 		}
 	}
-	return findPredecessor(candidate)
+	return split.FindPredecessor(candidate)
 }
 
 // A sourceLister lists the source, except for long gaps in which the job selects nothing.

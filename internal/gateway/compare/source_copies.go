@@ -13,6 +13,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/gateway/split"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -156,7 +157,7 @@ func (d *copyDetector) hasMetadataKeys(ctx context.Context, prefix string) (bool
 }
 
 func (c *Config) hasKeyBelow(ctx context.Context, metadataPrefix string) (bool, error) {
-	for object, err := range c.Source.List(ctx, store.KeyRange{StartAfter: findPredecessor(metadataPrefix)}) {
+	for object, err := range c.Source.List(ctx, store.KeyRange{StartAfter: split.FindPredecessor(metadataPrefix)}) {
 		if objectErr, isObjectError := errors.AsType[*store.ObjectError](err); isObjectError {
 			object.Key, err = objectErr.Key, nil
 		}
