@@ -1,6 +1,6 @@
 # Listing a bucket in parallel
 
-The split rate and the window are now as in [The cost of a listing](listing-cost.md).
+[The cost of a listing](listing-cost.md) has since changed the window, and [Listing in shards](sharded-listing.md) has replaced the bisection.
 
 ## Problem
 

@@ -1,0 +1,81 @@
+# Listing in shards
+
+## Problem
+
+One gateway listed and compared the whole source in one ordered stream. Its CPU bounded a bucket at 14 CPU-seconds per
+million keys, so 6 billion keys needed half a day on two cores, and no byte moves before the listing ends. Segments,
+receipts, sentinels and deletions all assumed that one order.
+
+## Design
+
+A *shard* is a key range with its own checkpoint. A pass starts as one shard, so a small job takes the same code path.
+`machine/shards` assigns, splits and reassigns shards, for the listing and for [the final check](sharded-check.md).
+
+| Question | Choice | Not built |
+|---|---|---|
+| Segment indexes | Sparse and in key order: a split divides the rest of its shard's index range. Receipt files stay one sorted run | Renumbering at the end renames every file. A run per shard multiplies the runs that every later job merges |
+| Uneven prefixes | An idle gateway makes a running task lower its own bound, to a key that it has not yet passed | Tasks that end after a fixed time discard their read-ahead each time |
+| Split points | The previous job's receipts if there are any, and otherwise single-key probes of the source | Arithmetic midpoints mostly hit empty space |
+| Bounds | Always a file of the source, so a deletion at a bound knows which directories remain | With arbitrary strings, that needs the neighbor's first key |
+| Sentinels whose directory spans shards | Each shard exports its open directories. A merge task joins them, and writes into reserved index blocks | Bounds only outside such directories: one root sentinel would forbid every split |
+| Refusals that need the whole listing: an empty source, filters that match nothing, aliases, mounts | The merge task, from the shards' summaries | In the coordinator, whose records would grow with the sentinels |
+| VMs | Rented while the remaining work exceeds their boot time. The first leases take at most 5% of the unspent cap | |
+
+A listing of under about a million keys is not split, and no shard is planned below 65,536 keys.
+
+## What failed
+
+- **The merge task superseded later shards.** An attempt used to supersede all files from its first index onward. The model
+  test found the lost segments. A digest now has the attempt's index limit.
+- **Eight gateways listed only 131,000 keys/s** in the first real run, 18 M keys in 137 s. There were four causes:
+  - The [bisection within a task](parallel-listing.md) spent its requests on far ranges, which the next split gave away.
+    65,000 keys took 10 s, at three times the requests.
+  - A probe for a split point went through the ordinary listing, with a whole page and the probes of its order.
+  - Each batch looked for `.hopcopy` in every ancestor of the shard's start.
+  - The test server needed 10 ms of CPU time for a page.
+- **A new leader released the listing's gateways**, because it had no rates yet. The simulation listed 14.25 M keys again,
+  and now at most 0.5 M.
+- **The report of a canceled job counted uncommitted segments** of all shards but the last. The model test found it.
+
+## Ranges within a task
+
+A task now starts its ranges just ahead of the consumer, at the stride of its last pages. Speed against a sequential
+listing, in virtual time, over eight shapes of names:
+
+| Policy | Shard of 600,000 keys | Unbounded, 5 M keys | Requests against sequential |
+|---|---|---|---|
+| Bisection, a split per page (`b480bf6a`) | | 66-92 | 1.4-2.0 |
+| [Bisection with a budget of requests](listing-cost.md) | 3.6-9 | 23-102 | At most 1.1 |
+| The same, with the shard's bound in the alphabets | 3.4-13 | | |
+| **Stride** ("store/bucket: split a listing just ahead of its consumer") | 5-10 | 26-45 | 1.01-1.09 |
+
+Longer ranges gain more: 18 to 21 times for a shard of 8,333 pages, and 66 to 104 times for 25,000 pages without a bound.
+Refusing the splits above the budget broke the chain of ranges, and made the listing sequential. A short stream is slower than
+with bisection, so a gateway runs up to eight tasks per core. A listing that is never split does not gain from those.
+
+## Results
+
+| Goal | Result |
+|---|---|
+| Eight gateways list a bucket 6 times as fast as one | Met in the simulation (`TestListingOnEightGatewaysIsSixTimesAsFast`). Not measured on real processes with cores of their own |
+| An unchanged rerun in a quarter of the time of `b480bf6a` | **Missed: 0.43.** See below |
+| A loss repeats at most 10 s of one shard | Met in the simulation, for a gateway and for the leader |
+| 1% of 6 billion keys in 75 minutes | `TestWeeklyRun -weekly-keys 6000000000`, once: admitted after 1,197 s on 400 VMs, and copied after 3,185 s. That run ended before the final check did. The heap, with the simulator's, peaks at 1.2 GB, a commit at 537 kB, and the job's records at 87 MB, which a new leader restores in 13 s on a loaded host |
+| A billion objects on real processes | Not run. The largest job had 50 M |
+
+50 M synthetic objects of 128 B on an idle 32-core AMD EPYC VM, with up to four gateways per region, alternately:
+
+| Build | First copy, once | Unchanged reruns | Their listings | Their CPU-seconds | Largest gateway; coordinator |
+|---|---|---|---|---|---|
+| `b480bf6a` | 72.7 s | 44.2, 45.8, 46.0 s | 20.7, 21.1, 21.2 s | 211, 222, 224 | 379; 89 MiB |
+| With both shardings | 43.6 s | 19.5, 17.4, 24.1 s | 13.3, 12.0, 16.9 s | 414, 377, 521 | 570; 98 MiB |
+
+The rerun takes 1.9 times the CPU time, which alone is 13 s of 32 cores. The cause has not been profiled.
+
+## Limits
+
+- Duplicates within a job are found only within a shard, so content that two shards share is sent twice.
+- The limit on hashing during the listing applies to each shard.
+- A deletion that frees a name for a key of another shard takes another pass.
+- A shard has no checkpoint while it holds more than 64 sentinels of a directory that began before it.
+- A dry run to a directory is one shard.
