@@ -67,16 +67,20 @@ func (c *Config) applyRules(batches pipeline.Stream[[]manifest.Entry]) pipeline.
 		verdicts []selection.Verdict
 	}
 	// A glob takes microseconds per key, which is longer than listing it, so batches are classified concurrently.
-	classified := pipeline.Map(batches, c.scaleWindow(prefetchedBatchCount), func(_ context.Context, entries []manifest.Entry,
-	) (classifiedBatch, error) {
-		verdicts := make([]selection.Verdict, 0, len(entries)*len(c.ruleSets))
-		for i := range entries {
-			for _, rules := range c.ruleSets {
-				verdicts = append(verdicts, rules.classifyEntry(&entries[i]))
+	classified := pipeline.Map(
+		batches,
+		c.scaleWindow(prefetchedBatchCount),
+		func(_ context.Context, entries []manifest.Entry,
+		) (classifiedBatch, error) {
+			verdicts := make([]selection.Verdict, 0, len(entries)*len(c.ruleSets))
+			for i := range entries {
+				for _, rules := range c.ruleSets {
+					verdicts = append(verdicts, rules.classifyEntry(&entries[i]))
+				}
 			}
-		}
-		return classifiedBatch{entries, verdicts}, nil
-	})
+			return classifiedBatch{entries, verdicts}, nil
+		},
+	)
 	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
 		return classified(ctx, func(batch classifiedBatch) error {
 			kept := batch.entries[:0]
