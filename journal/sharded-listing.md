@@ -57,11 +57,21 @@ with bisection, so a gateway runs up to eight tasks per core. A listing that is 
 
 | Goal | Result |
 |---|---|
-| Eight gateways list a bucket 6 times as fast as one | Met in the simulation (`TestListingOnEightGatewaysIsSixTimesAsFast`). Not measured on real processes with cores of their own |
+| Eight gateways list a bucket 6 times as fast as one | **Missed: 3.3 times**, although the simulation meets it. See below |
 | An unchanged rerun in a quarter of the time of `b480bf6a` | **Missed: 0.43.** See below |
 | A loss repeats at most 10 s of one shard | Met in the simulation, for a gateway and for the leader |
-| 1% of 6 billion keys in 75 minutes | `TestWeeklyRun -weekly-keys 6000000000`, once: admitted after 1,197 s on 400 VMs, and copied after 3,185 s. That run ended before the final check did. The heap, with the simulator's, peaks at 1.2 GB, a commit at 537 kB, and the job's records at 87 MB, which a new leader restores in 13 s on a loaded host |
+| 1% of 6 billion keys in 75 minutes | `TestWeeklyRun -weekly-keys 6000000000`, once: admitted after 1,197 s on 400 VMs, and copied after 3,185 s. It was stopped during the final check, so the total is unknown. The heap, with the simulator's, peaks at 1.2 GB, a commit at 537 kB, and the job's records at 87 MB, which a new leader restores in 13 s on a loaded host |
 | A billion objects on real processes | Not run. The largest job had 50 M |
+
+A dry run of 27 M keys from `bench/virtuals3`, with one core per source gateway and four for everything else, once each:
+
+| Gateways | Keys/s | Use of their cores | Largest gateway |
+|---|---|---|---|
+| 1, stopped at 25.6 M keys | 108,700 | 79% | 3.7 GiB |
+| 8 | 360,900 | 37% | 3.3 GiB |
+
+Eight gateways listed 1.6 M keys in the first 16 s, and then about 500,000 a second. What they waited for has not been
+established: the server, the destination's gateways and the coordinator shared the four cores. Nor has the memory been profiled.
 
 50 M synthetic objects of 128 B on an idle 32-core AMD EPYC VM, with up to four gateways per region, alternately:
 
