@@ -72,11 +72,12 @@ func runHistory(
 	var shardKeyCount int64
 	var rangeBytes units.Bytes
 	for _, step := range steps {
-		if step.Verb == history.VerbShards {
+		switch {
+		case step.Verb == history.VerbShards:
 			shardKeyCount = int64(step.Seed)
-		} else if step.Verb == history.VerbStream {
+		case step.Verb == history.VerbStream:
 			rangeBytes = units.MiB
-		} else if step.Copy != nil {
+		case step.Copy != nil:
 			w.isSourceBucket[step.Copy.Source.GetBucket()] = true
 		}
 	}
