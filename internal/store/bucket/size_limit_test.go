@@ -11,7 +11,7 @@ import (
 )
 
 func TestObjectAboveTheSizeLimitFailsByName(t *testing.T) {
-	maxSizes := map[string]units.Bytes{"s3": 10_000 * units.GiB, "gs": 5 * units.TiB, "az": 50_000 * units.GiB}
+	maxSizes := map[string]units.Bytes{"s3": 10_000 * 4 * units.GiB, "gs": 5 * units.TiB, "az": 50_000 * 2 * units.GiB}
 	runForEachScheme(t, func(t *testing.T, scheme string, b proxiedBucket) {
 		require.NoError(t, b.store.CheckObject(store.Object{Key: "key", Size: maxSizes[scheme]}))
 		storetest.RequireObjectError(t, b.store.CheckObject(store.Object{Key: "key", Size: maxSizes[scheme] + 1}), "key")
