@@ -44,7 +44,7 @@ func simulateLoads(
 
 func TestLoadWindowFollowsRateTimesDelay(t *testing.T) {
 	const rate = units.Gbps(100)
-	for _, size := range []units.Bytes{4 * units.MB, 32 * units.MiB, 512 * units.MiB} {
+	for _, size := range []units.Bytes{4 * units.MB, 32 * units.MiB, 128 * units.MiB, 512 * units.MiB} {
 		sendInterval := units.ConvertSeconds(float64(size) / rate.BytesPerSecond())
 		for _, requiredCount := range []int{1, 4, 12, 30, 800} {
 			sentCount, peakCount := simulateLoads(loadWindow{plannedBytes: rate.BytesIn(baseLoadAheadDuration)}, size,
@@ -60,9 +60,11 @@ func TestSlowLinkLoadsAheadOnlyForASlowStore(t *testing.T) {
 	const sendInterval = 6 * time.Second
 	var window loadWindow
 	window.applyPlan(&wire.Topology{Routes: []*hopcopyv1.Route{{Gbps: 0.02}}}, 2)
-	for _, loadTime := range []time.Duration{sendInterval / 100, sendInterval / 10, 4 * sendInterval, 8 * sendInterval} {
+	for loadTime, maxPeakCount := range map[time.Duration]int{
+		sendInterval / 100: 2, sendInterval / 10: 3, 3 * sendInterval / 2: 5, 4 * sendInterval: 10, 8 * sendInterval: 18,
+	} {
 		sentCount, peakCount := simulateLoads(window, 8*units.MiB, loadTime, sendInterval)
-		require.LessOrEqual(t, peakCount, int(2*loadTime/sendInterval)+3, "loadTime %v", loadTime)
+		require.LessOrEqual(t, peakCount, maxPeakCount, "loadTime %v", loadTime)
 		require.InEpsilon(t, simulatedSendCount, sentCount, 0.03, "loadTime %v", loadTime)
 	}
 }

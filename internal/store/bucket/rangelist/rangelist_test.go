@@ -161,16 +161,25 @@ func (s *fakeServer) requireCompleteListing(t *testing.T, concurrency int) (dura
 }
 
 func TestListingOfEachShapeIsParallelWithFewWastedRequests(t *testing.T) {
+	requireParallelListings(t, *keyCount, *pageSize, 1.12)
+}
+
+// The initial waste is a larger share of a listing of 300 pages.
+func TestShortListingIsParallel(t *testing.T) {
+	requireParallelListings(t, 300_000, 1000, 1.25)
+}
+
+func requireParallelListings(t *testing.T, keyCount, pageSize int, maxRequestRatio float64) {
 	for _, shape := range keyShapes {
 		t.Run(shape.name, func(t *testing.T) {
 			t.Parallel()
-			server := &fakeServer{keys: shape.buildKeys(*keyCount), pageSize: *pageSize}
+			server := &fakeServer{keys: shape.buildKeys(keyCount), pageSize: pageSize}
 			duration := server.requireCompleteListing(t, fullConcurrency)
-			pageCount := math.Ceil(float64(server.keys.countKeys()) / float64(*pageSize))
+			pageCount := math.Ceil(float64(server.keys.countKeys()) / float64(pageSize))
 			speedup := pageCount * float64(pageLatency) / float64(duration)
 			requestRatio := float64(server.requestCount.Load()) / pageCount
 			t.Logf("%s: %.0f s, speedup %.1f, request ratio %.2f", shape.name, duration.Seconds(), speedup, requestRatio)
-			require.LessOrEqual(t, requestRatio, 1.12)
+			require.LessOrEqual(t, requestRatio, maxRequestRatio)
 			require.Greater(t, speedup, 4.0)
 		})
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
+	"github.com/hopcopy/hopcopy/internal/store/bucket/plainxml"
 )
 
 const plainObject = `<Contents><Key>run/a%20b</Key><LastModified>2026-01-02T03:04:05.000Z</LastModified>` +
@@ -37,10 +38,18 @@ func listWithSDK(ctx context.Context, api *s3.Client, input *s3.ListObjectsV2Inp
 }
 
 func TestUsualEntriesArePlain(t *testing.T) {
-	content := strings.TrimSuffix(strings.TrimPrefix(plainObject, "<Contents>"), "</Contents>")
-	described, isPlain := parseEntry([]byte(content+"<Owner><ID>1</ID><DisplayName/></Owner>"), nil)
-	require.True(t, isPlain)
-	require.Equal(t, "9b2cf535f27731c974343645a3985328", described.Tag)
+	ownedObject := strings.Replace(plainObject, "</Contents>", "<Owner><ID>1</ID><DisplayName/></Owner></Contents>", 1)
+	body := "<ListBucketResult><IsTruncated>false</IsTruncated>" + plainObject + ownedObject + "</ListBucketResult>"
+	response := &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(body))}
+	plainCount := 0
+	require.NoError(t, plainxml.CutEntries(response, "Contents", func(content []byte) bool {
+		described, isPlain := parseEntry(content, nil)
+		require.True(t, isPlain)
+		require.Equal(t, "9b2cf535f27731c974343645a3985328", described.Tag)
+		plainCount++
+		return true
+	}))
+	require.Equal(t, 2, plainCount)
 }
 
 func FuzzPlainDecoderAgreesWithTheSDK(f *testing.F) {
