@@ -60,6 +60,7 @@ For the intents I first wanted to keep all files while a job has deferrals. A we
 | An archived object without a receipt need not be recognized | Wider | The table in `docs/selection.md` fails that key, and nothing can show that the object is unedited |
 | A delayed request may apply after a cancel that reports a failed cleanup, until another job changes or completes that destination | Wider | Seed 117. The cap was exhausted, and a fence is a billed request. `docs/guarantees.md` assumes that a sent request may apply |
 | `--delete` may keep a copy whose metadata an earlier `--delete` has found edited, although the edit was undone | Wider | Seed 150728. The oracle already allowed that for edited bytes |
+| `verify` may accept content that a job above its root wrote | Wider | [Ancestors' receipts](bug-462-false-altered.md). The oracle does not require that receipt to be the newest; `TestVerificationOfANestedRootAcceptsOnlyTheNewestWriteAboveIt` does |
 
 ## Left as it is
 
