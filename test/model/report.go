@@ -76,7 +76,9 @@ func (w *world) readMarker(root history.Path, jobID string, isPartialByRoot map[
 func (w *world) compareCounts(job *hopcopyv1.Job, rows []report.Result) {
 	failedKeys := map[string]bool{}
 	for _, row := range rows {
-		if row.Status == report.StatusFailed {
+		// Without a cleanup, the status lacks the failures of interrupted tasks, and must have has_inexact_counts.
+		mayBeUncounted := job.GetDestinations()[row.ReportedIndex].GetHasInexactCounts() && hasFailedCleanup(job)
+		if row.Status == report.StatusFailed && (!mayBeUncounted || hasNamedFailure(job, row.Text)) {
 			failedKeys[row.Text] = true
 		}
 	}
@@ -85,7 +87,7 @@ func (w *world) compareCounts(job *hopcopyv1.Job, rows []report.Result) {
 			job.GetObjectsFailed(), failedKeys)
 	}
 	for key := range failedKeys {
-		if !slices.ContainsFunc(job.GetFailures(), func(f *hopcopyv1.ObjectFailure) bool { return string(f.Key) == key }) {
+		if !hasNamedFailure(job, key) {
 			w.model.AddViolation("status differs from report", "the status does not name the failed key %q", key)
 		}
 	}
@@ -125,6 +127,10 @@ func (w *world) compareDestination(job *hopcopyv1.Job, index int, progress *hopc
 			statusCounts, progress.GetObjectsVerified(), progress.GetOmissions().GetObjectsDeferred(),
 			progress.GetHasInexactCounts(), rowCounts)
 	}
+}
+
+func hasNamedFailure(job *hopcopyv1.Job, key string) bool {
+	return slices.ContainsFunc(job.GetFailures(), func(f *hopcopyv1.ObjectFailure) bool { return string(f.Key) == key })
 }
 
 func hasFailedCleanup(job *hopcopyv1.Job) bool {
