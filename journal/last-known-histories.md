@@ -22,7 +22,7 @@ Each was traced with `-trace-history`. They had five causes.
 | 148441 | **A job was done without its last segments.** They had ended between the retirement of a key and its listed entry, where no checkpoint may stand. That entry was an excluded sentinel, so no segment followed, and the last batch was never reported | Such a sentinel ends no segment, and a listing that ends without a checkpoint is an error |
 | 159706 | An archived object without a receipt was adopted by its metadata, which an edit had kept | It must also have the provider's CRC of the source's content. Without such a CRC, the metadata still decides, because a job into an archive class could otherwise not continue after a crash |
 | 150922 | A task that returned a failed reuse dropped the destinations at which a lock had failed the key, which then stayed `pending` | The returned demands include them |
-| 151132 | A canceled job's report had a failure that its status lacked, because the task had stored it and then lost a destination | Failures are a task's last write. A source gateway that is lost between that write and its report, in a job that is then canceled, still leaves the difference |
+| 151132 | A canceled job's report had a failure that its status lacked, because the task had stored it and then lost a destination | Failures are a task's last write. A source gateway that is lost between that write and its report, in a job that is then canceled, still leaves the difference: [bug 463](bug-463-canceled-job-omits-a-failure.md) |
 | 502461 | The new receipt of a consumed copy had no hash of the attributes, so a later object with other metadata was replaced | It keeps the hash of its predecessor |
 
 Each range ran once, on the code of its time. No whole range of 10,000 has passed yet.
