@@ -71,7 +71,7 @@ A dry run of 27 M keys from `bench/virtuals3`, with one core per source gateway 
 | 8 | 360,900 | 37% | 3.3 GiB |
 
 Eight gateways listed 1.6 M keys in the first 16 s, and then about 500,000 a second. What they waited for has not been
-established: the server, the destination's gateways and the coordinator shared the four cores. Nor has the memory been profiled.
+established: the server, the destination's gateways and the coordinator shared the four cores.
 
 50 M synthetic objects of 128 B on an idle 32-core AMD EPYC VM, with up to four gateways per region, alternately:
 
@@ -81,6 +81,30 @@ established: the server, the destination's gateways and the coordinator shared t
 | With both shardings | 43.6 s | 19.5, 17.4, 24.1 s | 13.3, 12.0, 16.9 s | 414, 377, 521 | 570; 98 MiB |
 
 The rerun takes 1.9 times the CPU time, which alone is 13 s of 32 cores. The cause has not been profiled.
+
+## Memory
+
+The 3.7 GiB above is mostly garbage. With eight tasks on one core, a heap profile showed 507 MB live, and the collector's
+target implied up to 720 MiB: 65 to 90 MiB a task. The rest is `gcPercent` 400, under a limit of the buffer plus 64 MiB. The
+buffer is about 3.6 GiB for 10 Gbps between buckets, and at most half of the machine's memory. The guess that a small VM needs
+3.7 GiB too was wrong. Of the live heap, the pages of `rangelist` are 34%, and two kinds of buffers of `manifest.Entry` 31%.
+
+The profile did show a defect: `listTaskMemory` allowed a task 64 MiB of the buffer, which is less than it uses. With a buffer
+of 512 MiB the heap stayed at the limit, and the collector ran continuously. A task now needs 128 MiB.
+
+The first 30 to 35 s of a dry run of 9 M keys, with one core for the gateway. Each pair ran at the same time on an AMD EPYC VM
+with a load average above 60, so only the ratios of CPU time are meaningful:
+
+| Buffer | Tasks, before; after | Peak RSS in MiB, before | After | CPU-seconds per million keys, before | After |
+|---|---|---|---|---|---|
+| 512 MiB, three pairs | 8; 4 | 607, 695, 604 | 608, 607, 606 | 26.1, 35.5, 26.5 | 17.8, 25.7, 12.9 |
+| 256 MiB, one pair | 4; 2 | 353 | 353 | 21.2 | 12.9 |
+| 128 MiB, once | 2; 2 | 225 | | | |
+| Default, once each, not a pair | 8; 8 | 2,617 | 2,357 | | |
+| Default, with 1 GiB as `MemTotal`, once | 8; 4 | | 609 | | |
+
+Not changed: a large machine still fills its buffer with garbage, and a gateway always runs two tasks, so 128 MiB is exceeded
+by about 100 MiB. Not measured: what fewer tasks cost a small gateway at 150 ms a page, and buffers under 128 MiB.
 
 ## Limits
 

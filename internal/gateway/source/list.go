@@ -31,8 +31,10 @@ const (
 	// a task few pages at once, because each guess at a further key range may waste a request.
 	coresPerListTask       = 4
 	bucketListTasksPerCore = 8
-	// listTaskMemory is the part of Config.MemoryLimit for which a gateway runs one task.
-	listTaskMemory = 16 * units.MiB
+	// listTaskMemory is the part of Config.MemoryLimit for which a gateway runs one task. That limit is a quarter of
+	// the gateway's buffer, and a task on a bucket has up to 90 MiB of live heap. All tasks must fit in the buffer with
+	// room for garbage, or the collector runs continuously. See journal/sharded-listing.md.
+	listTaskMemory = 32 * units.MiB
 )
 
 // computeListTaskLimit returns wire.Report.list_task_limit.
