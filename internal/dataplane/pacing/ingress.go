@@ -44,9 +44,10 @@ type Sender struct {
 	rate  float64
 }
 
-// SetCapacity sets the estimated capacity. Without one, limits stay zero, which means none.
+// SetCapacity raises the estimated capacity, because a lower estimate may only reflect these limits.
+// Without an estimate, limits stay zero, which means none.
 func (i *Ingress) SetCapacity(capacity units.Gbps) {
-	i.estimatedCapacity = ingressShare * capacity.BytesPerSecond()
+	i.estimatedCapacity = max(i.estimatedCapacity, ingressShare*capacity.BytesPerSecond())
 }
 
 // DivideCapacity sets max-min fair limits. elapsed is the time since its last call.

@@ -19,6 +19,8 @@ const (
 
 	// The rate is probed upward while the sender uses at least probeUtilization of it.
 	probeUtilization = 0.93
+	// Below the estimated capacity less suffices, because the sources adapt to a slow link and then never fill it.
+	recoveryUtilization = 0.7
 	// A backlogged sender below maxLimitedUtilization is limited by its connections.
 	maxLimitedUtilization = 0.85
 	// A probe's step doubles with each sample without congestion. Signals lag by two samples, so it stays at
@@ -124,7 +126,7 @@ func (p *Pacer) ApplySample(sample Sample, now time.Time) (isConnectionLimited b
 	switch {
 	case p.remainingHoldCount > 0:
 		p.remainingHoldCount--
-	case sentRate >= probeUtilization*p.rate:
+	case sentRate >= probeUtilization*p.rate, p.rate < p.estimatedRate && sentRate >= recoveryUtilization*p.rate:
 		p.raiseRate(sample.Signals)
 	default:
 		p.probeStep = 0

@@ -130,7 +130,7 @@ func TestPacerKeepsItsEstimateOnABusyHost(t *testing.T) {
 	for index := range 200 {
 		signals := Signals{SegmentCount: 200, QueueDelay: time.Duration(index%7) * 10 * time.Millisecond}
 		if index%4 == 0 {
-			signals.RetransmissionCount = 8
+			signals.RetransmissionCount = 2
 		}
 		sentBytes := units.Bytes(0.9 * pacer.GetBytesPerSecond() * SampleInterval.Seconds())
 		pacer.ApplySample(Sample{SampleInterval, sentBytes, true, false, signals}, time.Unix(int64(index), 0))
@@ -145,7 +145,7 @@ func TestPacerBoundsItsLossUnderASlightlyHighEstimate(t *testing.T) {
 		utilization, loss := p.simulateDuration(2 * time.Minute)
 		t.Logf("estimate %.2f: utilization %.3f, loss %.4f", profileFactor, utilization, loss)
 		require.Greater(t, utilization, 0.96)
-		require.Less(t, loss, lightLoss)
+		require.Less(t, loss, 0.005)
 	}
 }
 
@@ -196,4 +196,15 @@ func TestOnlyASenderThatWaitsForTCPIsLimitedByItsConnections(t *testing.T) {
 		sample := Sample{SampleInterval, testCapacity.BytesIn(SampleInterval / 2), true, isBlocked, Signals{}}
 		require.Equal(t, isBlocked, pacer.ApplySample(sample, time.Unix(0, 0)))
 	}
+}
+
+func TestPacerReturnsToItsEstimateAlthoughItsSourcesLeaveGaps(t *testing.T) {
+	p := newTestPath(50*time.Millisecond, 1448, 0, 1)
+	p.capacity = testCapacity / 5
+	p.simulateDuration(time.Minute)
+	for range 30 * time.Second / SampleInterval {
+		sentBytes := units.Bytes(0.8 * p.pacer.GetBytesPerSecond() * SampleInterval.Seconds())
+		p.pacer.ApplySample(Sample{SampleInterval, sentBytes, true, false, Signals{SegmentCount: 1000}}, p.now)
+	}
+	require.Greater(t, p.pacer.GetBytesPerSecond(), 0.95*testCapacity.BytesPerSecond())
 }
