@@ -38,20 +38,25 @@ func countWriteSlots(writeCount int64) int64 {
 	return min(initialWriteSlotCount+writeCount/writesPerAddedSlot, store.MaxRequestConcurrency)
 }
 
-// runWrite is the gate of a write that assumes its key to be absent.
-func (a *absenceAssumption) runWrite(ctx context.Context, send func() error) error {
-	if err := a.slots.Acquire(ctx, 1); err != nil {
+// newGate returns the gate of one write that assumes its key to be absent. It refuses only the first attempt, because
+// a later one may have to replace the damaged object that an earlier one has stored.
+func (a *absenceAssumption) newGate() gate {
+	var wasSent atomic.Bool
+	return func(ctx context.Context, send func() error) error {
+		if err := a.slots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer a.slots.Release(1)
+		if !wasSent.Load() && !a.isActive() {
+			return fmt.Errorf("%w: other keys have existed", store.ErrChanged)
+		}
+		wasSent.Store(true)
+		err := send()
+		if errors.Is(err, store.ErrChanged) {
+			a.recordExistingKey()
+		}
 		return err
 	}
-	defer a.slots.Release(1)
-	if !a.isActive() {
-		return fmt.Errorf("%w: other keys have existed", store.ErrChanged)
-	}
-	err := send()
-	if errors.Is(err, store.ErrChanged) {
-		a.recordExistingKey()
-	}
-	return err
 }
 
 func (a *absenceAssumption) isActive() bool { return a.remainingReadCount.Load() <= 0 }

@@ -329,7 +329,7 @@ func (w *writer) writeConditionally(ctx context.Context, p *publication, replace
 	err := w.runKeyRequest(ctx, p.key, func() (err error) {
 		writeCtx := withReplyTracking(ctx, &p.isUnanswered)
 		if p.observed == "" {
-			writeCtx = withGate(writeCtx, w.absence.runWrite)
+			writeCtx = withGate(writeCtx, w.absence.newGate())
 		}
 		version, err = p.write(writeCtx, precondition)
 		return err
