@@ -25,7 +25,7 @@ Each was traced with `-trace-history`. They had five causes.
 | 151132 | A canceled job's report had a failure that its status lacked, because the task had stored it and then lost a destination | Failures are a task's last write. A source gateway that is lost between that write and its report, in a job that is then canceled, still leaves the difference: [bug 463](bug-463-canceled-job-omits-a-failure.md) |
 | 502461 | The new receipt of a consumed copy had no hash of the attributes, so a later object with other metadata was replaced | It keeps the hash of its predecessor |
 
-Each range ran once, on the code of its time. No whole range of 10,000 has passed yet.
+Each range ran once, on the code of its time.
 
 | Seeds | Failures |
 |---|---|
@@ -34,6 +34,7 @@ Each range ran once, on the code of its time. No whole range of 10,000 has passe
 | 130001 to 140000 | 1 |
 | 140001 to 150000 | 9, of which 8 were one bug of the new verification job |
 | 150001 to 160000 | 6, of which 2 were one bug of the sharded listing's report |
+| 800001 to 810000 | 0, at "docs: state which new destinations the filter check cannot cover" |
 
 ## Options for the delayed creation
 
