@@ -10,7 +10,7 @@ import (
 const (
 	// Loss is congestion if it exceeds the background plus negligibleLoss, by more than chance.
 	negligibleLoss = 0.001
-	lightLoss      = 0.003
+	lightLoss      = 0.02
 	// maxQueueDelay is the delay above the background that is congestion. A shaper shows it before it drops a packet.
 	maxQueueDelay = 20 * time.Millisecond
 	// These are the weights of the earlier samples in the background, and in the recent signals.

@@ -41,9 +41,10 @@ const (
 	quietSampleCount = 20
 	// The rate stays above minExpectedShare of the expected one, from which probes recover within seconds.
 	minExpectedShare = 0.25
-	// Within the estimated capacity, delay and light loss come from busy hosts, and a lower rate is no remedy for them.
+	// A busy host causes delay and light loss within the estimated capacity, and a lower rate is no remedy for them.
 	// They count again once heavy loss has forced the rate below refutationShare of the estimate.
-	refutationShare = 0.7
+	refutationShare  = 0.7
+	busyHostDuration = 10 * time.Second
 	// These halve a rate in about ten minutes, and in half a minute.
 	foundRateDecay     = 0.9995
 	suggestedRateDecay = 0.99
@@ -59,6 +60,8 @@ type Pacer struct {
 	estimatedRate float64
 	// isEstimateRefuted is true after losses have forced the rate far below estimatedRate, until it is near it again.
 	isEstimateRefuted bool
+	// busyTime is when the host was last busy.
+	busyTime time.Time
 	Schedule
 
 	detector          congestionDetector
@@ -83,6 +86,9 @@ func (p *Pacer) SuggestCapacity(capacity units.Gbps) {
 		p.rate = max(p.rate, p.suggestedRate)
 	}
 }
+
+// RecordBusyHost records that this host runs its timers late, and so sends and acknowledges in bursts.
+func (p *Pacer) RecordBusyHost(now time.Time) { p.busyTime = now }
 
 // GetBytesPerSecond returns the rate, or zero if there is no limit.
 func (p *Pacer) GetBytesPerSecond() float64 { return p.rate }
@@ -110,11 +116,12 @@ func (p *Pacer) ApplySample(sample Sample, now time.Time) (isConnectionLimited b
 		return false
 	}
 	p.isEstimateRefuted = p.rate < refutationShare*p.estimatedRate || p.isEstimateRefuted && p.rate < p.estimatedRate
-	isWithinEstimate := p.rate <= p.estimatedRate && !p.isEstimateRefuted
-	if p.detector.detectCongestion(sample.Signals, isWithinEstimate) {
+	isHostBusy := now.Sub(p.busyTime) < busyHostDuration
+	isTolerant := isHostBusy && p.rate <= p.estimatedRate && !p.isEstimateRefuted
+	if p.detector.detectCongestion(sample.Signals, isTolerant) {
 		previousRate := p.rate
 		p.reduceRate(sample, sentRate, now)
-		if previousRate > p.estimatedRate {
+		if isHostBusy && previousRate > p.estimatedRate {
 			p.rate = max(p.rate, p.estimatedRate) // The signals of a probe do not refute the estimate.
 		}
 		return false

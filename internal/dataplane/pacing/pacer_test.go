@@ -130,22 +130,24 @@ func TestPacerKeepsItsEstimateOnABusyHost(t *testing.T) {
 	for index := range 200 {
 		signals := Signals{SegmentCount: 200, QueueDelay: time.Duration(index%7) * 10 * time.Millisecond}
 		if index%4 == 0 {
-			signals.RetransmissionCount = 2
+			signals.RetransmissionCount = 8
 		}
+		pacer.RecordBusyHost(time.Unix(int64(index), 0))
 		sentBytes := units.Bytes(0.9 * pacer.GetBytesPerSecond() * SampleInterval.Seconds())
 		pacer.ApplySample(Sample{SampleInterval, sentBytes, true, false, signals}, time.Unix(int64(index), 0))
 		require.GreaterOrEqual(t, pacer.GetBytesPerSecond(), capacityShare*testCapacity.BytesPerSecond(), index)
 	}
 }
 
-func TestPacerBoundsItsLossUnderASlightlyHighEstimate(t *testing.T) {
+func TestBusyHostBoundsItsLossUnderASlightlyHighEstimate(t *testing.T) {
 	for _, profileFactor := range []float64{1.05, 1.2, 1.4} {
 		p := newTestPath(50*time.Millisecond, 1448, 0, profileFactor)
+		p.pacer.RecordBusyHost(p.now.Add(time.Hour))
 		p.simulateDuration(10 * time.Second)
 		utilization, loss := p.simulateDuration(2 * time.Minute)
 		t.Logf("estimate %.2f: utilization %.3f, loss %.4f", profileFactor, utilization, loss)
 		require.Greater(t, utilization, 0.96)
-		require.Less(t, loss, 0.005)
+		require.Less(t, loss, lightLoss)
 	}
 }
 

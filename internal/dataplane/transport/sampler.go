@@ -19,6 +19,8 @@ const (
 	minWideningLimit    = 128
 	// minBackloggedShare is the part of a sample that a link must be network-limited to count as backlogged.
 	minBackloggedShare = 0.8
+	// A host is busy if busyHostFraction of its ticks wait for a processor.
+	busyHostFraction = 0.2
 	// A peer has a queue of its own if its delay exceeds that of the link's other peers by minPeerDelay.
 	minPeerDelay = 12 * time.Millisecond
 )
@@ -95,6 +97,12 @@ func (s sampler) listDataConnections() map[*outboundSession][]*meter.Conn {
 func (s sampler) applyObservations(observations observationTable, duration time.Duration, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.cpu.busyFraction > busyHostFraction {
+		s.egress.queue.pacer.RecordBusyHost(now)
+		for _, l := range s.egress.links {
+			l.pacer.RecordBusyHost(now)
+		}
+	}
 	var samples []pacing.Sample
 	for _, l := range s.egress.links {
 		sample := l.takeSample(observations, duration)
