@@ -80,3 +80,28 @@ The target is 0.5%.
 
 - That rule took 30 s for one destination and 60 s for the other. A plan may release VMs before then, and nothing undoes that.
 - While a slow destination VM holds the job back, relays collect queues and the estimator lowers their links. After the VM had recovered, a job stayed at 95%, with direct routes and about five times the retransmissions.
+
+## Release b480bf6a on 62 machines
+
+`hopcopy cp` from one bucket to two, through four relay regions, on 62 VMs [deployed as a pool](../docs/deployment.md): eight gateways per region, with 4 cores
+at the endpoints and 2 at the relays. The tunnelled network (MTU 60,000) gives each VM 1 Gbps and each relay link 280 Mbit/s per VM, with round trips of
+20-180 ms. `iperf3` carries 8.03 Gbps on the same pattern. Requests take 50 ms, and the bucket server checked every copy. Processor speed may differ between
+VMs by a factor of two, and some VMs waited for their hosts for 10-48% of the time. Each row is one run; * marks an earlier pacer on other hosts. Spend is without packet headers, over the quote without them.
+
+| Run | Data | Submit to done, of `iperf3` | Steady | Retransmitted | Spend |
+|---|---|---|---|---|---|
+| System default BBR | 300 GB, 270,060 objects | 89.5% | 96.7% | 0.10% | 1.002 |
+| The same, with one destination VM at 65% for 140 s | 392 GB | 90.2% | 95.1% | 0.23% | 1.010 |
+| System default CUBIC, with slow destination VMs at times | 301 GB | 89.1% | 94.8% | 0.26% | 1.009 |
+| Profile at half the truth* | 99 GB | 75% | 94% after 60 s | 0.27% | |
+| Profile at twice the truth | 170 GB | 83% | 93% after 60 s | 0.89% | |
+| 0.5% packet loss* | 109 GB | 80% | 95% after 60 s | 0.63% | |
+| A relay, a source and a destination VM destroyed, then the leader's power cut* | 879 GB | 83% | 97% of the surviving 7 Gbps | 0.24% | 1.009 |
+
+About 20 s of each job are [listing, filling the path and finishing](fixed-costs.md). On three links, `hopcopy profile measure` read 0.94-1.02 times the rate of `iperf3`.
+rclone with `--transfers 32` on one VM fills the direct links, at 94 and 47 Mbit/s; eight VMs would therefore reach the slower destination at 0.38 Gbps.
+
+Without rate limits, with 16 gateways per region of twice as many cores, 487 GB moved at 26.0 Gbps steady and 22.2 Gbps from submit to done (2,600 objects/s).
+That is 78% and 67% of the 33.4 Gbps that `iperf3` carried, so this network cannot show 80 Gbps. The leader used 0.4 cores and 140 MB, and no VM more than 63% of its cores.
+The job resent 2.5 GB.
+

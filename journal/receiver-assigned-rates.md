@@ -36,8 +36,8 @@ Neither half suffices. Assigned rates alone gave 73%, and a link that never slow
 Ten times a second, a receiver divides 96.5% of its estimated ingress max-min fairly by the rates that it measures, and tells each sender a changed limit.
 It alone sees the sum in time: the shapers hold about 50 ms, and a sender's sample takes 400. A full receiver allows 8% more for one second, and keeps what arrives, so a low estimate costs about 15 s.
 
-Up to the highest estimate of its capacity, a link ignores delay and less than 2% loss. Above it, every signal counts as before. Heavy loss that forces it below 70%
-of the estimate ends the tolerance. The price is in the fluid model: a link that is overstated by 5 to 40% retransmits 0.6 to 1.0% while it is saturated.
+While a fifth of its timers run late, and up to the highest estimate of its capacity, a link ignores delay and less than 2% loss. Above it, every signal counts as before. Heavy loss that forces it below 70%
+of the estimate ends the tolerance. The price is in the fluid model: on such a host, a link that is overstated by 5 to 40% retransmits 0.6 to 1.0% while it is saturated.
 
 Rejected by reasoning: a window per session needs the depth of the provider's buffer, and a rate per peer from the sender's own samples is eight times too slow.
 The least loss among peers misses a full link, because 8 peers of a 280 Mbit/s link send only 30 of these segments per sample.
@@ -48,9 +48,15 @@ The least loss among peers misses a full link, because 8 peers of a 280 Mbit/s l
 - That the coordinator's estimate is a safe floor. It is measured from the paced rate, so a link that had slowed once was told that this was its capacity.
 - That a receiver can always allow 4% above what it measures. One that is really full then loses 4% for good.
 - That a floor under the probes is harmless. With 0.5% random loss the pacer could no longer run the experiment that identifies it, and stayed at half of the link.
+- That the tolerance is harmless on idle hosts. On the main job's 56 gateways, whose destinations have 30 senders each, it retransmitted 1.96% and raised the bill by 1.7%.
+  In runs of 100 s, tolerating 0.3% instead of 2% gave 0.83%, and tolerating only on a busy host, which is the present rule, 0.75%.
+- That an ingress may follow a falling estimate, and that a link need only probe when it is 93% full. With a profile three times too high, the job sank to a third of `iperf3` and stayed there.
 - That a backlogged link below its rate lacks connections. On 252 machines, relays that lacked CPU time went from 60 to 300 descriptors, and the job from 92% to 76%.
   A link now widens only while it waits for TCP.
 
 ## What stands in the way
 
-The relays' single core. At 86%, the gateway takes 14% of it, the kernel and the tunnel 51%, and the host withholds 17%.
+The main job's fleet still retransmits 0.75% of its bytes, where the release had 0.1-0.3%, and pays for them. The cause is not the tolerance, and is not known.
+The losses were on the links into the full destinations. The suspects are the 10% by which the limits of 30 senders may add up to more than the ingress, its probe, and the 25 ms that a late sender makes up.
+
+On large fleets, the relays' single core. At 86%, the gateway takes 14% of it, the kernel and the tunnel 51%, and the host withholds 17%.

@@ -14,3 +14,58 @@ On one machine all gateways share 32 cores and one loopback, so a run there cann
 
 A fourth followed from the second: with 63 gateways per region the rate stayed at 73% while the processors were half idle. Is that the pacer's reaction
 to delays between separate machines? Loopback has none. Sixteen single-core gateways per region are the fewest that are not a full mesh.
+
+## Method
+
+The main job has 100 TB and takes 2.8 h at 80 Gbps. These machines tunnel their traffic, and `iperf3` carries only 20-25 Gbps between 56 of them. The full job would
+take about 1,600 core-hours here, and 1,000 were available. **So these runs have the full fleet, a tenth of the rates, and 0.4% of the bytes:** 392 GB in 270,060 objects.
+The third question stays unanswered. Pool hosts need no boot, and the cap was loose. Each column is one run, and processors differ by up to a factor of two between machines.
+
+The limit is the bytes divided by what `iperf3` carried on the same pattern just before. It ignores the listing, and `iperf3` may retransmit freely.
+Shares of cores come from `/proc`, and waits from the gateways' own counters. Times are seconds after the submit: when half of the machines, 90% and the last had finished.
+
+| | 56 gateways, before | 56 gateways, after | 252 gateways, a few peers only | 252 gateways, after |
+|---|---|---|---|---|
+| Fault | One relay's power cut | The same | None | None |
+| **Time; limit** | **436; 388** | **430; 387** | Stopped at 240, with 78% of the bytes; 201 | **305; 201** |
+| Steady rate, of `iperf3` | 96% | 96% | 73% | 76% |
+| Listing, on one machine | 8.4 | 8.7 | 18.7 | 9.8 |
+| First chunk at a destination | 11.9, 12.6, 12.9 | 11.0, 11.0, 11.0 | 22.9, 23.1, 23.1 | 12.2, 13.0, 13.1 |
+| Last chunk at a source | 413.9, 414.8, 417.9 | 409.9, 410.9, 410.9 | | 275.9, 277.0, 278.1 |
+| Last chunk at the slower destination | 418.8, 418.9, 420.9 | 416.6, 418.0, 418.0 | | 277.0, 278.1, 280.0 |
+| Last receipt | 418.5, 420.9, 422.2 | 417.4, 418.8, 418.8 | | 278.0, 280.2, 282.8 |
+| Final check and marker | 435.2 | 428.6 | | 297.3, 298.4, 304.2 |
+| Source's cores: gateway, bucket server, kernel and tunnel, stolen | 14, 4, 18, 2% | 15, 5, 17, 3% | 11, 3, 24, 1% | 14, 4, 26, 3% |
+| Relay's cores | 9, 0, 31, 2% | 10, 0, 34, 2% | 10, 0, 50, 11% | 13, 0, 55, 20% |
+| Destination's cores | 10, 6, 24, 0% | 11, 6, 26, 2% | 10, 4, 31, 3% | 13, 5, 38, 4% |
+| Disk | 0% | 0% | 0% | 0% |
+| A source waits for | Its link 97% | Its link 89%, the store 8% | Misreported | Its link 8%, its CPU 3%; otherwise for its window |
+| A relay waits for | Its link 82-92% | Its link 99% | Misreported | Its CPU 62%, its link 42% (medians) |
+| Small GET; small PUT, median and p99, ms | 71, 157; 60, 103 | 76, 151; 65, 263 | 57, 158; 58, 129 | 60, 259; 68, 192 |
+| Part GET; part PUT | 157, 247; 153, 197 | 158, 198; 155, 416 | 148, 1,094; 150, 310 | 148, 942; 156, 397 |
+| Listing page | 166, 243 | 178, 443 | 155, 245 | 169, 325 |
+
+"Before" is the code of this round's bug fixes. The two "after" columns predate the last changes of [the pacer](receiver-assigned-rates.md), and the last also the concurrent pages of the final check.
+
+**Why the last were last.** The copy has no long tail: the last machine ends within 3 s of 90%. With 56 gateways the last had the same bytes as the others, and the last source before had lost 18% of its cores to its host.
+With 252, the last relay had lost 23%, and the last gateway of East had the highest CPU time per byte. The tail is the finish: 10 to 22 s, whose end is a chain of about 38 dependent requests on one gateway per destination.
+
+## Past the limit
+
+Without rate limits, the profile says 10 Gbps per VM and the machines carry about 3. One run each, stopped after 300, 300 and 85 s:
+
+| Code | Steady Gbps | `iperf3` | What happened |
+|---|---|---|---|
+| Before | 9.8 and 7.8 | 22-25 | It began at 21. Then came 83 replans, 36 slow links and 6 separations |
+| The controller scales the whole profile | 6.9 | 20-23 | 4 replans. Relays stayed paced at 90 Mbit/s, with idle processors |
+| Pacers also recover below full use, and an ingress keeps its highest estimate | 19.4 | 20-23 | One replan. The two changes were not measured apart |
+
+## A quarter lost, then the leader
+
+On 252 gateways, 64 machines were destroyed at once, and the leader's 50 s later. The rate was 12.4 Gbps before, 6.3-7.5 for 10 s, and 8.2-9.2 in the next 10 s.
+That is 89-99% of the survivors' earlier rate, and 71-79% of their `iperf3`. The leader's loss did not show in the rate. 2.7 of 263 GB were sent again, and every copy was right.
+
+## What stands in the way
+
+- With 56 gateways the job is within 1.11 times the limit, and its machines wait for their links. The rest is fixed time: 11 s before the first chunk, and 11 s after the last.
+- With 252 it is within 1.52 times. The relays' one core is 88% busy, and 13 points of that are hopcopy's. Fewer packets per byte would help more than faster code.
