@@ -50,6 +50,10 @@ Shares of cores come from `/proc`, and waits from the gateways' own counters. Ti
 **Why the last were last.** The copy has no long tail: the last machine ends within 3 s of 90%. With 56 gateways the last had the same bytes as the others, and the last source before had lost 18% of its cores to its host.
 With 252, the last relay had lost 23%, and the last gateway of East had the highest CPU time per byte. The tail is the finish: 10 to 22 s, whose end is a chain of about 38 dependent requests on one gateway per destination.
 
+With those changes, 252 other machines took **281 s against a limit of 201**, at 84% of `iperf3` once steady, with 0.06% retransmitted and no gateway lost. The listing ended at 10.9 s,
+the first chunks arrived at 13.6, 13.8 and 13.9, the last at 255.8, 256.7 and 256.9, and the finish ended at 271.8, 272.7 and 280.1. A relay kept 64 descriptors instead of 302.
+Its core was 12% gateway, 54% kernel and tunnel, and 15% stolen, and it waited for its link 83% of the time. The finish stayed at 21 s, although 6 s were predicted for 30,000 keys; the reason is not known.
+
 ## Past the limit
 
 Without rate limits, the profile says 10 Gbps per VM and the machines carry about 3. One run each, stopped after 300, 300 and 85 s:
@@ -68,4 +72,5 @@ That is 89-99% of the survivors' earlier rate, and 71-79% of their `iperf3`. The
 ## What stands in the way
 
 - With 56 gateways the job is within 1.11 times the limit, and its machines wait for their links. The rest is fixed time: 11 s before the first chunk, and 11 s after the last.
-- With 252 it is within 1.52 times. The relays' one core is 88% busy, and 13 points of that are hopcopy's. Fewer packets per byte would help more than faster code.
+- With 252 it is within 1.40 times. Of the 80 s above the limit, 38 pass before the first chunk and after the last. The rest is the relays' one core, which is 81% busy,
+  with 12 points for hopcopy. Fewer packets per byte would help more than faster code.
