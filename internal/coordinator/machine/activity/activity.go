@@ -98,13 +98,17 @@ func countRemainingBytes(view *hopcopyv1.Job, destination *hopcopyv1.Destination
 }
 
 // computeDestinationRate returns the rate at which the destination at index receives payload.
+// Its delivered bytes fall when tasks are canceled, as at a separation, which must not hide what has arrived.
 func (m *Meter) computeDestinationRate(index int) units.Gbps {
-	first, last, duration := m.getSpan()
+	_, _, duration := m.getSpan()
 	if duration == 0 {
 		return 0
 	}
-	increase := last.destinations[index].BytesDelivered - first.destinations[index].BytesDelivered
-	return units.ComputeRate(units.Bytes(max(increase, 0)), duration)
+	var increase int64
+	for i, later := range m.readings[1:] {
+		increase += max(later.destinations[index].BytesDelivered-m.readings[i].destinations[index].BytesDelivered, 0)
+	}
+	return units.ComputeRate(units.Bytes(increase), duration)
 }
 
 // FindLaggingDestination returns the index of the destination that has most left to get if its rate is below minRate,
