@@ -163,6 +163,8 @@ type Location struct {
 	ObjectKey string `protobuf:"bytes,8,opt,name=object_key,json=objectKey,proto3" json:"object_key,omitempty"`
 	// For a destination: restricts the job's selection further, with the meaning of Selection.rules.
 	Rules []*FilterRule `protobuf:"bytes,20,rep,name=rules,proto3" json:"rules,omitempty"`
+	// For a destination: the name of its recipient, which is unique within the job. It may be empty.
+	Partner string `protobuf:"bytes,600,opt,name=partner,proto3" json:"partner,omitempty"`
 	// Internal to a cluster. Clients neither set nor receive it.
 	InternetAccess *InternetAccess `protobuf:"bytes,30,opt,name=internet_access,json=internetAccess,proto3" json:"internet_access,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -260,6 +262,13 @@ func (x *Location) GetRules() []*FilterRule {
 		return x.Rules
 	}
 	return nil
+}
+
+func (x *Location) GetPartner() string {
+	if x != nil {
+		return x.Partner
+	}
+	return ""
 }
 
 func (x *Location) GetInternetAccess() *InternetAccess {
@@ -2046,6 +2055,8 @@ func (x *ContentClass) GetSaving() float64 {
 type DestinationProgress struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// As in the destination's Location.
+	Partner string `protobuf:"bytes,600,opt,name=partner,proto3" json:"partner,omitempty"`
 	// Objects with a durable receipt, including those that needed no copy.
 	ObjectsVerified int64 `protobuf:"varint,2,opt,name=objects_verified,json=objectsVerified,proto3" json:"objects_verified,omitempty"`
 	BytesVerified   int64 `protobuf:"varint,3,opt,name=bytes_verified,json=bytesVerified,proto3" json:"bytes_verified,omitempty"`
@@ -2110,6 +2121,13 @@ func (*DestinationProgress) Descriptor() ([]byte, []int) {
 func (x *DestinationProgress) GetRegion() string {
 	if x != nil {
 		return x.Region
+	}
+	return ""
+}
+
+func (x *DestinationProgress) GetPartner() string {
+	if x != nil {
+		return x.Partner
 	}
 	return ""
 }
@@ -3710,7 +3728,7 @@ var File_hopcopy_v1_job_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\n" +
 	"\x14hopcopy/v1/job.proto\x12\n" +
-	"hopcopy.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf6\x02\n" +
+	"hopcopy.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x91\x03\n" +
 	"\bLocation\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1a\n" +
@@ -3721,7 +3739,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x04fees\x18\a \x01(\v2\x17.hopcopy.v1.RequestFeesR\x04fees\x12\x1d\n" +
 	"\n" +
 	"object_key\x18\b \x01(\tR\tobjectKey\x12,\n" +
-	"\x05rules\x18\x14 \x03(\v2\x16.hopcopy.v1.FilterRuleR\x05rules\x12C\n" +
+	"\x05rules\x18\x14 \x03(\v2\x16.hopcopy.v1.FilterRuleR\x05rules\x12\x19\n" +
+	"\apartner\x18\xd8\x04 \x01(\tR\apartner\x12C\n" +
 	"\x0finternet_access\x18\x1e \x01(\v2\x1a.hopcopy.v1.InternetAccessR\x0einternetAccess\"\xdd\x01\n" +
 	"\rBucketOptions\x12#\n" +
 	"\rstorage_class\x18\x01 \x01(\tR\fstorageClass\x12%\n" +
@@ -3891,9 +3910,10 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x18\n" +
 	"\aencoder\x18\x02 \x01(\tR\aencoder\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06saving\x18\x04 \x01(\x01R\x06saving\"\xbb\x05\n" +
+	"\x06saving\x18\x04 \x01(\x01R\x06saving\"\xd6\x05\n" +
 	"\x13DestinationProgress\x12\x16\n" +
-	"\x06region\x18\x01 \x01(\tR\x06region\x12)\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x19\n" +
+	"\apartner\x18\xd8\x04 \x01(\tR\apartner\x12)\n" +
 	"\x10objects_verified\x18\x02 \x01(\x03R\x0fobjectsVerified\x12%\n" +
 	"\x0ebytes_verified\x18\x03 \x01(\x03R\rbytesVerified\x12'\n" +
 	"\x0fbytes_delivered\x18\x04 \x01(\x03R\x0ebytesDelivered\x12%\n" +

@@ -66,13 +66,14 @@ func (x *JobSpec) ListEndpointRegions() []string {
 	return slices.Compact(slices.Sorted(slices.Values(x.ListLocationRegions())))
 }
 
-// isSameLocation lets a location without an endpoint match any service. It ignores the fees.
+// isSameLocation lets a location without an endpoint match any service. It ignores the fees and the partner.
 func (x *Location) isSameLocation(other *Location) bool {
 	other = proto.CloneOf(other)
 	if other == nil {
 		return x == nil
 	}
 	other.Fees = x.GetFees()
+	other.Partner = x.GetPartner()
 	if x.GetEndpoint() == "" || other.GetEndpoint() == "" {
 		other.Endpoint = x.GetEndpoint()
 		if x.GetAccount() == "" || other.Account == "" {

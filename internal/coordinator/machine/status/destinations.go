@@ -29,6 +29,7 @@ func (j *Job) listDestinationProgress(pass *wire.PassProgress) []*hopcopyv1.Dest
 				progress.BytesVerified, pass.Listed.Bytes)
 		}
 		progress.Region = j.Record.Job.Spec.Destinations[index].Region
+		progress.Partner = j.Record.Job.Spec.Destinations[index].Partner
 		progress.IsComplete = isComplete(j.Record, index, totals)
 		progress.Separation = formatSeparation(j.Record.Separation, index)
 		destinations = append(destinations, progress)
