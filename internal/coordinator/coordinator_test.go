@@ -127,7 +127,7 @@ func TestHandlersAreUnavailableOutsideATerm(t *testing.T) {
 	_, err := f.submitJob("/source")
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 	require.ErrorIs(t, f.startTerm()(), context.Canceled)
-	_, err = f.ListJobs(t.Context(), nil)
+	_, err = f.ListJobs(t.Context(), connect.NewRequest(&hopcopyv1.ListJobsRequest{}))
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 }
 

@@ -215,23 +215,22 @@ func (l *leader) waitForStatus(ctx context.Context, timeout time.Duration, isRea
 	return nil
 }
 
-// ListJobs returns all retained jobs in submit order.
+// ListJobs returns one page of the retained jobs.
 func (c *Coordinator) ListJobs(
-	ctx context.Context, _ *connect.Request[hopcopyv1.ListJobsRequest],
+	ctx context.Context, request *connect.Request[hopcopyv1.ListJobsRequest],
 ) (*connect.Response[hopcopyv1.ListJobsResponse], error) {
+	page, err := hopcopyv1.NewJobPage(request.Msg)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	snapshots, err := c.ListSnapshots(ctx)
 	if err != nil {
 		return nil, err
 	}
-	response := &hopcopyv1.ListJobsResponse{}
 	for _, snapshot := range snapshots {
-		if snapshot.Job.GetSpec().GetProbe() == nil {
-			response.Jobs = append(response.Jobs, snapshot.Job)
-		} else {
-			response.Probes = append(response.Probes, snapshot.Job)
-		}
+		page.AddJobs(snapshot.Job)
 	}
-	return connect.NewResponse(response), nil
+	return connect.NewResponse(page.BuildResponse()), nil
 }
 
 // GetCluster returns the coordinators and every gateway whose account is open.

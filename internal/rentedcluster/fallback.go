@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -31,7 +32,7 @@ type fallbackJobService struct {
 
 func (s fallbackJobService) ListJobs(ctx context.Context, request *connect.Request[hopcopyv1.ListJobsRequest],
 ) (*connect.Response[hopcopyv1.ListJobsResponse], error) {
-	response, err := s.JobServiceClient.ListJobs(ctx, request)
+	response, err := s.JobServiceClient.ListJobs(ctx, connect.NewRequest(&hopcopyv1.ListJobsRequest{}))
 	if err != nil {
 		return nil, err
 	}
@@ -39,10 +40,8 @@ func (s fallbackJobService) ListJobs(ctx context.Context, request *connect.Reque
 	if err != nil {
 		return nil, err
 	}
-	jobs = append(jobs, response.Msg.GetJobs()...)
-	jobs.sortBySubmitTime()
-	response.Msg.Jobs = jobs
-	return response, nil
+	jobs = slices.Concat(jobs, response.Msg.GetJobs(), response.Msg.GetProbes())
+	return savedJobService{jobs: jobs}.ListJobs(ctx, request)
 }
 
 // retryOnSavedJobs returns response and err, unless the coordinator does not have the job.

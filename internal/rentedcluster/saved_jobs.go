@@ -174,9 +174,14 @@ func (s savedJobService) findJob(id string) (jobResponse, error) {
 	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("the work store has no job %q", id))
 }
 
-func (s savedJobService) ListJobs(context.Context, *connect.Request[hopcopyv1.ListJobsRequest],
+func (s savedJobService) ListJobs(_ context.Context, request *connect.Request[hopcopyv1.ListJobsRequest],
 ) (*connect.Response[hopcopyv1.ListJobsResponse], error) {
-	return connect.NewResponse(&hopcopyv1.ListJobsResponse{Jobs: s.jobs}), nil
+	page, err := hopcopyv1.NewJobPage(request.Msg)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	page.AddJobs(s.jobs...)
+	return connect.NewResponse(page.BuildResponse()), nil
 }
 
 func (s savedJobService) GetJob(

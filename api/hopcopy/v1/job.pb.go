@@ -3445,8 +3445,21 @@ func (x *RecordRequiredCostRequest) GetRequiredCostNanodollars() int64 {
 	return 0
 }
 
+// A job is listed if it matches every field that is set.
 type ListJobsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The job has one of these states.
+	States []JobState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=hopcopy.v1.JobState" json:"states,omitempty"`
+	// The job was submitted at or after this time.
+	Since *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
+	// The job's ID, or the region, URL or partner of its source or of a destination, contains this text, ignoring case.
+	Search string `protobuf:"bytes,3,opt,name=search,proto3" json:"search,omitempty"`
+	// The job has all of these labels.
+	Labels map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A page holds the newest matching jobs, at most this many. Zero returns all.
+	PageSize int32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// The next_page_token of the previous page.
+	PageToken     string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3481,11 +3494,56 @@ func (*ListJobsRequest) Descriptor() ([]byte, []int) {
 	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{37}
 }
 
+func (x *ListJobsRequest) GetStates() []JobState {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *ListJobsRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *ListJobsRequest) GetSearch() string {
+	if x != nil {
+		return x.Search
+	}
+	return ""
+}
+
+func (x *ListJobsRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *ListJobsRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListJobsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ListJobsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	// The link probes of "profile measure". Their spend counts toward the monthly budget too.
-	Probes        []*Job `protobuf:"bytes,2,rep,name=probes,proto3" json:"probes,omitempty"`
+	// In submit order.
+	Jobs []*Job `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// Without a page_token: all matching link probes of "profile measure". They count toward the monthly budget too.
+	Probes []*Job `protobuf:"bytes,2,rep,name=probes,proto3" json:"probes,omitempty"`
+	// Selects the page of the next older jobs. Empty if there are none.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3532,6 +3590,13 @@ func (x *ListJobsResponse) GetProbes() []*Job {
 		return x.Probes
 	}
 	return nil
+}
+
+func (x *ListJobsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 type GetClusterRequest struct {
@@ -4041,11 +4106,22 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x15_max_cost_nanodollars\"g\n" +
 	"\x19RecordRequiredCostRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12:\n" +
-	"\x19required_cost_nanodollars\x18\x02 \x01(\x03R\x17requiredCostNanodollars\"\x11\n" +
-	"\x0fListJobsRequest\"`\n" +
+	"\x19required_cost_nanodollars\x18\x02 \x01(\x03R\x17requiredCostNanodollars\"\xc1\x02\n" +
+	"\x0fListJobsRequest\x12,\n" +
+	"\x06states\x18\x01 \x03(\x0e2\x14.hopcopy.v1.JobStateR\x06states\x120\n" +
+	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x16\n" +
+	"\x06search\x18\x03 \x01(\tR\x06search\x12?\n" +
+	"\x06labels\x18\x04 \x03(\v2'.hopcopy.v1.ListJobsRequest.LabelsEntryR\x06labels\x12\x1b\n" +
+	"\tpage_size\x18\x05 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x01\n" +
 	"\x10ListJobsResponse\x12#\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x0f.hopcopy.v1.JobR\x04jobs\x12'\n" +
-	"\x06probes\x18\x02 \x03(\v2\x0f.hopcopy.v1.JobR\x06probes\"\x13\n" +
+	"\x06probes\x18\x02 \x03(\v2\x0f.hopcopy.v1.JobR\x06probes\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x13\n" +
 	"\x11GetClusterRequest\"1\n" +
 	"\aCluster\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.hopcopy.v1.NodeR\x05nodes\"\xe3\x01\n" +
@@ -4100,7 +4176,7 @@ func file_hopcopy_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_hopcopy_v1_job_proto_goTypes = []any{
 	(ExistingPolicy)(0),               // 0: hopcopy.v1.ExistingPolicy
 	(JobState)(0),                     // 1: hopcopy.v1.JobState
@@ -4152,7 +4228,8 @@ var file_hopcopy_v1_job_proto_goTypes = []any{
 	nil,                               // 47: hopcopy.v1.ObjectCounts.KeptEntry
 	nil,                               // 48: hopcopy.v1.Plan.VmsEntry
 	nil,                               // 49: hopcopy.v1.Plan.VmTypesEntry
-	(*timestamppb.Timestamp)(nil),     // 50: google.protobuf.Timestamp
+	nil,                               // 50: hopcopy.v1.ListJobsRequest.LabelsEntry
+	(*timestamppb.Timestamp)(nil),     // 51: google.protobuf.Timestamp
 }
 var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Location.options:type_name -> hopcopy.v1.BucketOptions
@@ -4172,7 +4249,7 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	13, // 14: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
 	6,  // 15: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
 	1,  // 16: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
-	50, // 17: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	51, // 17: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
 	8,  // 18: hopcopy.v1.Job.uncounted_segments:type_name -> hopcopy.v1.SegmentRange
 	27, // 19: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
 	27, // 20: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
@@ -4199,34 +4276,37 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	31, // 41: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
 	32, // 42: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
 	29, // 43: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
-	50, // 44: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
+	51, // 44: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
 	6,  // 45: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
-	18, // 46: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
-	18, // 47: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
-	43, // 48: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	34, // 49: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	14, // 50: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	36, // 51: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	39, // 52: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	35, // 53: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	37, // 54: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	35, // 55: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	38, // 56: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	41, // 57: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	18, // 58: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	15, // 59: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	18, // 60: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	40, // 61: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	18, // 62: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	18, // 63: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	18, // 64: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	18, // 65: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	42, // 66: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	58, // [58:67] is the sub-list for method output_type
-	49, // [49:58] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	1,  // 46: hopcopy.v1.ListJobsRequest.states:type_name -> hopcopy.v1.JobState
+	51, // 47: hopcopy.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
+	50, // 48: hopcopy.v1.ListJobsRequest.labels:type_name -> hopcopy.v1.ListJobsRequest.LabelsEntry
+	18, // 49: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
+	18, // 50: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
+	43, // 51: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	34, // 52: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	14, // 53: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	36, // 54: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	39, // 55: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	35, // 56: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	37, // 57: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	35, // 58: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	38, // 59: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	41, // 60: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	18, // 61: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	15, // 62: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	18, // 63: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	40, // 64: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	18, // 65: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	18, // 66: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	18, // 67: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	18, // 68: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	42, // 69: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	61, // [61:70] is the sub-list for method output_type
+	52, // [52:61] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }
@@ -4244,7 +4324,7 @@ func file_hopcopy_v1_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_job_proto_rawDesc), len(file_hopcopy_v1_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
