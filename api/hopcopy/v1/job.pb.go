@@ -924,6 +924,9 @@ type Selection struct {
 	// With delete_removed: every file system of the source directory is mounted. This job and later ones then also delete
 	// the copies whose jobs have no record of their mounts.
 	ConfirmMounts bool `protobuf:"varint,33,opt,name=confirm_mounts,json=confirmMounts,proto3" json:"confirm_mounts,omitempty"`
+	// If set, the job lists, owns and changes only the keys below these directories, so jobs with disjoint ones share
+	// their destinations. Each is relative to the source and ends in "/". They ascend, and none is inside another.
+	Directories   []string `protobuf:"bytes,700,rep,name=directories,proto3" json:"directories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1043,13 @@ func (x *Selection) GetConfirmMounts() bool {
 		return x.ConfirmMounts
 	}
 	return false
+}
+
+func (x *Selection) GetDirectories() []string {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
 }
 
 // A SelectionReport describes how a Selection applied to a complete listing.
@@ -3863,7 +3873,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x14VerificationProgress\x12'\n" +
 	"\x0fobjects_checked\x18\x01 \x01(\x03R\x0eobjectsChecked\x12#\n" +
 	"\rbytes_checked\x18\x02 \x01(\x03R\fbytesChecked\x12!\n" +
-	"\fhas_findings\x18\x03 \x01(\bR\vhasFindings\"\x99\x04\n" +
+	"\fhas_findings\x18\x03 \x01(\bR\vhasFindings\"\xbc\x04\n" +
 	"\tSelection\x12,\n" +
 	"\x05rules\x18\x01 \x03(\v2\x16.hopcopy.v1.FilterRuleR\x05rules\x126\n" +
 	"\tfile_list\x18\x02 \x01(\v2\x19.hopcopy.v1.ListReferenceR\bfileList\x12>\n" +
@@ -3877,7 +3887,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"copy_links\x18\x1e \x01(\bR\tcopyLinks\x12#\n" +
 	"\rskip_archived\x18\x1f \x01(\bR\fskipArchived\x126\n" +
 	"\bexisting\x18  \x01(\x0e2\x1a.hopcopy.v1.ExistingPolicyR\bexisting\x12%\n" +
-	"\x0econfirm_mounts\x18! \x01(\bR\rconfirmMounts\"\xa1\x01\n" +
+	"\x0econfirm_mounts\x18! \x01(\bR\rconfirmMounts\x12!\n" +
+	"\vdirectories\x18\xbc\x05 \x03(\tR\vdirectories\"\xa1\x01\n" +
 	"\x0fSelectionReport\x12*\n" +
 	"\x11rule_match_counts\x18\x01 \x03(\x03R\x0fruleMatchCounts\x129\n" +
 	"\x19publish_last_match_counts\x18\x02 \x03(\x03R\x16publishLastMatchCounts\x12'\n" +

@@ -46,14 +46,15 @@ func (x *JobSpec) IsEndpointRegion(region string) bool {
 // HasFloor reports whether the job has a minimum throughput or a deadline.
 func (x *JobSpec) HasFloor() bool { return x.GetMinGbps() != 0 || x.GetDeadlineSeconds() != 0 }
 
-// HasSameLocations reports whether other has the same source, and the same destinations in any order.
+// HasSameLocations reports whether other has the same source and directories, and the same destinations in any order.
 func (x *JobSpec) HasSameLocations(other *JobSpec) bool {
 	for _, destination := range x.GetDestinations() {
 		if !slices.ContainsFunc(other.GetDestinations(), destination.isSameLocation) {
 			return false
 		}
 	}
-	return x.GetSource().isSameLocation(other.GetSource()) && len(x.GetDestinations()) == len(other.GetDestinations())
+	return x.GetSource().isSameLocation(other.GetSource()) && len(x.GetDestinations()) == len(other.GetDestinations()) &&
+		slices.Equal(x.GetSelection().GetDirectories(), other.GetSelection().GetDirectories())
 }
 
 // ListLocationRegions returns the region of the source, and then that of each destination.

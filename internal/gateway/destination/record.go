@@ -172,7 +172,8 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 	return receipt.WriteMarker(ctx, f.writer, receipt.Marker{
 		Origin: origin, Pass: f.pass.GetNumber(),
 		Objects: f.task.GetTotal().GetObjects(), Bytes: units.Bytes(f.task.GetTotal().GetBytes()),
-		IsPartial: origin.SelectionID != "" || f.task.GetHasOmissions(), DeliversOnce: f.policy.DeliversOnce,
+		IsPartial: origin.SelectionID != "" || selection.IsPartial(f.config.Assignment.GetSpec().GetSelection()) ||
+			f.task.GetHasOmissions(), DeliversOnce: f.policy.DeliversOnce,
 		DeliveryDigest: delivery.Digest, ReceiptFileCounts: table.CountFiles(), Unfinished: unfinished,
 	})
 }

@@ -21,7 +21,7 @@ func CompileDestination(destination *hopcopyv1.Location) (*Matcher, error) {
 
 // ComputeID returns a hash of the rules and the file list that apply to destination, or "" if there are none.
 func ComputeID(selection *hopcopyv1.Selection, destination *hopcopyv1.Location) string {
-	if !IsPartial(selection) && len(destination.GetRules()) == 0 {
+	if !hasKeyFilter(selection) && len(destination.GetRules()) == 0 {
 		return ""
 	}
 	text := fmt.Appendf(nil, "%x", selection.GetFileList().GetId())

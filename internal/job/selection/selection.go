@@ -17,6 +17,7 @@ type Matcher struct {
 	rules       []rule
 	index       *literalIndex
 	publishLast []glob
+	directories Directories
 	// The sets are nil only in the zero Matcher, which includes all keys.
 	includedPrefixes, listedPrefixes prefixSet
 }
@@ -28,7 +29,7 @@ type rule struct {
 
 // Compile returns the matcher of selection, which may be nil.
 func Compile(selection *hopcopyv1.Selection) (*Matcher, error) {
-	matcher := &Matcher{}
+	matcher := &Matcher{directories: GetDirectories(selection)}
 	for _, filter := range selection.GetRules() {
 		compiled, err := compileGlob(filter.GetGlob(), FormatRule(filter), filter.GetExclude())
 		if err != nil {
@@ -44,10 +45,13 @@ func Compile(selection *hopcopyv1.Selection) (*Matcher, error) {
 		}
 		matcher.publishLast = append(matcher.publishLast, compiled)
 	}
-	matcher.includedPrefixes = newPrefixSet(matcher.listIncludedPrefixes())
+	matcher.includedPrefixes = matcher.directories.restrictPrefixes(newPrefixSet(matcher.listIncludedPrefixes()))
 	matcher.listedPrefixes = newPrefixSet(append(matcher.listSentinelPrefixes(), matcher.includedPrefixes...))
 	return matcher, nil
 }
+
+// GetDirectories returns the job's range. No rule includes or excludes a key outside it.
+func (m *Matcher) GetDirectories() Directories { return m.directories }
 
 // IsIncluded applies the first rule that matches key. A key that matches none is included unless the last rule
 // is an include rule. If isSubtree is set, it reports whether any key below the directory key could be included.
@@ -65,6 +69,9 @@ func (m *Matcher) IsExcludedByRule(key string) bool {
 // applyRules is IsIncluded that also returns the index of the rule that applies, or -1.
 // candidates is the result of listCandidates for key.
 func (m *Matcher) applyRules(key string, isSubtree bool, candidates []int) (ruleIndex int, isIncluded bool) {
+	if !m.directories.ContainsKey(key) && (!isSubtree || !m.directories.OverlapsPrefix(key)) {
+		return -1, false
+	}
 	ruleIndex = len(m.rules)
 	if found := slices.IndexFunc(candidates, func(index int) bool { return m.rules[index].matchesKey(key) }); found >= 0 {
 		ruleIndex = candidates[found]
@@ -102,7 +109,7 @@ func Validate(selection *hopcopyv1.Selection) error {
 			return err
 		}
 	}
-	return errors.Join(matcher.validateOrder(),
+	return errors.Join(matcher.validateOrder(), validateDirectories(selection),
 		keylist.ValidateReference(selection.GetFileList()), keylist.ValidateReference(selection.GetChecksumList()))
 }
 
@@ -137,5 +144,10 @@ func FindDifference(a, b *hopcopyv1.Selection) string {
 
 // IsPartial reports whether selection can omit keys of the source.
 func IsPartial(selection *hopcopyv1.Selection) bool {
+	return hasKeyFilter(selection) || len(selection.GetDirectories()) > 0
+}
+
+// hasKeyFilter reports whether selection can omit keys of its directories.
+func hasKeyFilter(selection *hopcopyv1.Selection) bool {
 	return len(selection.GetRules()) > 0 || selection.GetFileList() != nil
 }

@@ -68,7 +68,7 @@ func ValidateObjectKey(spec *hopcopyv1.JobSpec) error {
 	}
 	rules := spec.GetSelection().GetRules()
 	if key != "" && (len(rules) != 1 || rules[0].GetExclude() || rules[0].GetGlob() != formatObjectGlob(key) ||
-		spec.GetSelection().GetFileList() != nil) {
+		spec.GetSelection().GetFileList() != nil || len(spec.GetSelection().GetDirectories()) > 0) {
 		return fmt.Errorf("the source is the one object %q, so its only filter is to include %q", key, formatObjectGlob(key))
 	}
 	if key != "" && len(spec.GetSelection().GetPublishLast()) > 0 {
