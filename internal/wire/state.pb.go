@@ -1486,6 +1486,8 @@ type DestinationTotals struct {
 	Counts       *v1.ObjectCounts `protobuf:"bytes,10,opt,name=counts,proto3" json:"counts,omitempty"`
 	// By segment index: what the interrupted tasks of a segment have reported, until one finishes it.
 	InterruptedCounts map[uint64]*v1.ObjectCounts `protobuf:"bytes,11,rep,name=interrupted_counts,json=interruptedCounts,proto3" json:"interrupted_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The former keys of interrupted_counts, once counts includes their receipts.
+	RecountedSegments []uint64 `protobuf:"varint,800,rep,packed,name=recounted_segments,json=recountedSegments,proto3" json:"recounted_segments,omitempty"`
 	// Instead of counts, in the passes of release b480bf6a: what this pass and the earlier ones have written.
 	Written        *v1.WrittenObjects `protobuf:"bytes,91,opt,name=written,proto3" json:"written,omitempty"`
 	EarlierWritten *v1.WrittenObjects `protobuf:"bytes,92,opt,name=earlier_written,json=earlierWritten,proto3" json:"earlier_written,omitempty"`
@@ -1607,6 +1609,13 @@ func (x *DestinationTotals) GetCounts() *v1.ObjectCounts {
 func (x *DestinationTotals) GetInterruptedCounts() map[uint64]*v1.ObjectCounts {
 	if x != nil {
 		return x.InterruptedCounts
+	}
+	return nil
+}
+
+func (x *DestinationTotals) GetRecountedSegments() []uint64 {
+	if x != nil {
+		return x.RecountedSegments
 	}
 	return nil
 }
@@ -2635,7 +2644,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0ehas_taken_name\x18\x8b\x02 \x01(\bR\fhasTakenName\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\rR\x06number\x125\n" +
 	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\x12;\n" +
-	"\fverification\x18\x90\x03 \x01(\v2\x16.hopcopy.v1.VerifyScanR\fverification\"\xad\a\n" +
+	"\fverification\x18\x90\x03 \x01(\v2\x16.hopcopy.v1.VerifyScanR\fverification\"\xdd\a\n" +
 	"\x11DestinationTotals\x12*\n" +
 	"\x06needed\x18\x01 \x01(\v2\x12.hopcopy.v1.VolumeR\x06needed\x120\n" +
 	"\tunchanged\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12.\n" +
@@ -2650,7 +2659,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\rlisted_counts\x18\t \x01(\v2\x18.hopcopy.v1.ObjectCountsR\flistedCounts\x120\n" +
 	"\x06counts\x18\n" +
 	" \x01(\v2\x18.hopcopy.v1.ObjectCountsR\x06counts\x12c\n" +
-	"\x12interrupted_counts\x18\v \x03(\v24.hopcopy.v1.DestinationTotals.InterruptedCountsEntryR\x11interruptedCounts\x124\n" +
+	"\x12interrupted_counts\x18\v \x03(\v24.hopcopy.v1.DestinationTotals.InterruptedCountsEntryR\x11interruptedCounts\x12.\n" +
+	"\x12recounted_segments\x18\xa0\x06 \x03(\x04R\x11recountedSegments\x124\n" +
 	"\awritten\x18[ \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\x12C\n" +
 	"\x0fearlier_written\x18\\ \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\x0eearlierWritten\x12!\n" +
 	"\fwas_complete\x18\b \x01(\bR\vwasComplete\x12/\n" +

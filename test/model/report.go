@@ -76,9 +76,7 @@ func (w *world) readMarker(root history.Path, jobID string, isPartialByRoot map[
 func (w *world) compareCounts(job *hopcopyv1.Job, rows []report.Result) {
 	failedKeys := map[string]bool{}
 	for _, row := range rows {
-		// Without a cleanup, the status lacks the failures of interrupted tasks, and must have has_inexact_counts.
-		mayBeUncounted := job.GetDestinations()[row.ReportedIndex].GetHasInexactCounts() && hasFailedCleanup(job)
-		if row.Status == report.StatusFailed && (!mayBeUncounted || hasNamedFailure(job, row.Text)) {
+		if row.Status == report.StatusFailed {
 			failedKeys[row.Text] = true
 		}
 	}

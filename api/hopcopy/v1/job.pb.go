@@ -2087,6 +2087,8 @@ type DestinationProgress struct {
 	Counts *ObjectCounts `protobuf:"bytes,24,opt,name=counts,proto3" json:"counts,omitempty"`
 	// The job has ended without counting the receipts of its interrupted work here, so only its report is exact.
 	HasInexactCounts bool `protobuf:"varint,25,opt,name=has_inexact_counts,json=hasInexactCounts,proto3" json:"has_inexact_counts,omitempty"`
+	// The job has ended without the result of a task of these segments. The failures that it stored do not count.
+	InterruptedSegments []uint64 `protobuf:"varint,800,rep,packed,name=interrupted_segments,json=interruptedSegments,proto3" json:"interrupted_segments,omitempty"`
 	// The destination has its completion marker.
 	IsComplete bool `protobuf:"varint,30,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// "down" or "trailing" while the other destinations do not wait for this one. Otherwise empty.
@@ -2217,6 +2219,13 @@ func (x *DestinationProgress) GetHasInexactCounts() bool {
 		return x.HasInexactCounts
 	}
 	return false
+}
+
+func (x *DestinationProgress) GetInterruptedSegments() []uint64 {
+	if x != nil {
+		return x.InterruptedSegments
+	}
+	return nil
 }
 
 func (x *DestinationProgress) GetIsComplete() bool {
@@ -3986,7 +3995,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x18\n" +
 	"\aencoder\x18\x02 \x01(\tR\aencoder\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06saving\x18\x04 \x01(\x01R\x06saving\"\xd6\x05\n" +
+	"\x06saving\x18\x04 \x01(\x01R\x06saving\"\x8a\x06\n" +
 	"\x13DestinationProgress\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x19\n" +
 	"\apartner\x18\xd8\x04 \x01(\tR\apartner\x12)\n" +
@@ -4000,7 +4009,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\fbytes_reused\x18\x16 \x01(\x03R\vbytesReused\x124\n" +
 	"\awritten\x18\x17 \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\x120\n" +
 	"\x06counts\x18\x18 \x01(\v2\x18.hopcopy.v1.ObjectCountsR\x06counts\x12,\n" +
-	"\x12has_inexact_counts\x18\x19 \x01(\bR\x10hasInexactCounts\x12\x1f\n" +
+	"\x12has_inexact_counts\x18\x19 \x01(\bR\x10hasInexactCounts\x122\n" +
+	"\x14interrupted_segments\x18\xa0\x06 \x03(\x04R\x13interruptedSegments\x12\x1f\n" +
 	"\vis_complete\x18\x1e \x01(\bR\n" +
 	"isComplete\x12\x1e\n" +
 	"\n" +

@@ -147,7 +147,7 @@ func joinReceipts(
 	ctx context.Context, job *hopcopyv1.Job, work store.Metadata, destinations []destination, emit func([]Result) error,
 ) error {
 	passes := migration.OpenManifest(work, job.GetId(), len(job.GetSpec().GetDestinations()))
-	passes.Uncounted = job.GetUncountedSegments()
+	passes.Uncounted, passes.Destinations = job.GetUncountedSegments(), job.GetDestinations()
 	segments := passes.StreamPass(job.GetPass())
 	if job.GetState() != hopcopyv1.JobState_JOB_STATE_DONE {
 		segments = omitUncounted(job, passes.StreamUntilGap(job.GetPass()))

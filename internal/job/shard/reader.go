@@ -24,6 +24,8 @@ type Reader struct {
 	Decode func(content []byte) (manifest.Segment, error)
 	// Uncounted is Job.uncounted_segments. The streams omit them.
 	Uncounted []*hopcopyv1.SegmentRange
+	// Destinations is Job.destinations. The streams omit the failures of their interrupted segments.
+	Destinations []*hopcopyv1.DestinationProgress
 }
 
 // StreamPass streams the segments of a pass in index order, with the failures of their tasks.
@@ -80,17 +82,28 @@ func (r Reader) streamFiles(files []indexedFiles) pipeline.Stream[manifest.Segme
 		for i := 0; i < len(file.failureNames) && err == nil; i++ {
 			var failures manifest.Segment
 			failures, err = manifest.ReadFile(ctx, r.Work, file.failureNames[i], nil, r.Decode)
-			mergeFailures(segment.Entries, failures.Entries)
+			mergeFailures(segment.Entries, failures.Entries, r.getInterruptedMask(file.index))
 		}
 		return segment, err
 	})
 }
 
-// mergeFailures fails the work of entries where failed says so. Both are in key order.
-func mergeFailures(entries, failed []manifest.Entry) {
+// getInterruptedMask returns the destinations at which the job has ended without a result of the segment.
+func (r Reader) getInterruptedMask(segmentIndex uint64) (mask uint32) {
+	for index, progress := range r.Destinations {
+		if _, isInterrupted := slices.BinarySearch(progress.GetInterruptedSegments(), segmentIndex); isInterrupted {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
+
+// mergeFailures fails the work of entries where failed says so, except in ignoredMask. Both are in key order.
+func mergeFailures(entries, failed []manifest.Entry, ignoredMask uint32) {
 	for i := 0; i < len(entries) && len(failed) > 0; i++ {
 		if entry := &entries[i]; entry.Key == failed[0].Key && entry.Role != manifest.RoleAbsent {
-			for index := range bitmask.IterateIndexes(failed[0].GetMask(decision.Fail) & entry.SelectMask(decision.Working)) {
+			mask := failed[0].GetMask(decision.Fail) & entry.SelectMask(decision.Working) &^ ignoredMask
+			for index := range bitmask.IterateIndexes(mask) {
 				entry.FailDestinations(1<<index, decision.TransferFailure, failed[0].Decisions[index].DescribeFailure(index))
 			}
 			failed = failed[1:]

@@ -40,6 +40,7 @@ func applyRecount(pass *wire.PassProgress, task *wire.FinishTask, result *wire.T
 		totals := pass.Destinations[task.DestinationIndex]
 		totals.Counts = totals.Counts.ApplyResults(result.Counts[0])
 		totals.InterruptedCounts = nil
+		totals.RecountedSegments = append(totals.RecountedSegments, task.InterruptedSegmentIndexes...)
 	}
 }
 

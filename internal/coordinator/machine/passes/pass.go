@@ -74,8 +74,9 @@ func (p *Pass) RestoreCounts(view *hopcopyv1.Job) {
 		totals.Needed.Add(&wire.Volume{Objects: -totals.Reused.Objects, Bytes: -totals.Reused.Bytes})
 		totals.Verified = &wire.Volume{Objects: destination.GetObjectsVerified(), Bytes: destination.GetBytesVerified()}
 		totals.Counts = destination.GetCounts()
-		if destination.GetHasInexactCounts() { // The status does not say which segments were interrupted.
-			totals.InterruptedCounts = map[uint64]*hopcopyv1.ObjectCounts{0: {}}
+		totals.RecountedSegments = destination.GetInterruptedSegments()
+		if destination.GetHasInexactCounts() { // No segment has this index, so a recount adds no receipt twice.
+			totals.InterruptedCounts = map[uint64]*hopcopyv1.ObjectCounts{math.MaxInt64: {}}
 		}
 		totals.Written = destination.GetWritten()
 		totals.Omissions = cmp.Or(destination.GetOmissions(), totals.Omissions)

@@ -1,6 +1,9 @@
 package status
 
 import (
+	"maps"
+	"slices"
+
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -22,7 +25,12 @@ func (j *Job) listDestinationProgress(pass *wire.PassProgress) []*hopcopyv1.Dest
 			progress.Written = nil
 		}
 		isFromMark := pass == j.Progress.PreviousPass && totals.Counts != nil && totals.ListedCounts == nil
-		progress.HasInexactCounts = hasEndedIncomplete(j.Record.Job) && (len(totals.InterruptedCounts) > 0 || isFromMark)
+		if hasEndedIncomplete(j.Record.Job) {
+			progress.HasInexactCounts = len(totals.InterruptedCounts) > 0 || isFromMark
+			indexes := slices.AppendSeq(slices.Clone(totals.RecountedSegments), maps.Keys(totals.InterruptedCounts))
+			slices.Sort(indexes)
+			progress.InterruptedSegments = slices.Compact(indexes)
+		}
 		progress.BytesDelivered = progress.BytesVerified
 		if !j.Record.Job.State.IsTerminal() { // Otherwise its staged parts are gone.
 			progress.BytesDelivered = policy.Clamp(totals.Unchanged.Bytes+j.CountDeliveredBytes(index, totals),
