@@ -38,14 +38,15 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 			"  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a --max-cost 20 --exclude tmp/ --include " +
 			"'*.{bam,bai}'\n" +
 			"  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a --max-cost 20 --checksums MD5SUMS --publish-last " +
-			"CopyComplete.txt",
-		Args:              requireArguments(2, unlimitedArguments),
+			"CopyComplete.txt\n" +
+			"  hopcopy cp --delivery partners.toml",
 		ValidArgsFunction: options.completeLocation,
 	}
 	constraints := addConstraintFlags(command)
 	selected := addSelectionFlags(command)
 	scheduling := addSchedulingFlags(command)
 	delivery := addDeliveryFlags(command)
+	deliveryFile := addDeliveryFileFlag(command)
 	detach := command.Flags().Bool("detach", false, "submit the job to a running cluster and return")
 	command.Flags().BoolP("yes", "y", false, "rent VMs without asking first")
 	dryRun := command.Flags().Bool("dry-run", false, "list, compare and quote without copying")
@@ -61,9 +62,15 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 		spec.DryRun = *dryRun
 		spec.AssumeCompression = *assumeCompression
 		spec.Selection = &selected.selection
-		if err := options.resolveLocations(command.Context(), spec, arguments, access); err != nil {
+		if err := options.resolveLocations(
+			command.Context(),
+			spec,
+			deliveryFile.listLocations(arguments),
+			access,
+		); err != nil {
 			return wrapExitCode(exitUsage, err)
 		}
+		deliveryFile.applyPartners(spec)
 		if err := delivery.applyFlags(command.Context(), spec); err != nil {
 			return wrapExitCode(exitUsage, err)
 		}

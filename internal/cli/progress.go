@@ -117,6 +117,10 @@ func describeTotals(job *hopcopyv1.Job) string {
 	)
 }
 
+func getDisplayName(destination *hopcopyv1.DestinationProgress) string {
+	return cmp.Or(destination.GetPartner(), destination.GetRegion())
+}
+
 type progressDisplay interface {
 	// Write prints lines without disturbing the progress display.
 	io.Writer
@@ -151,7 +155,7 @@ func (d *lineDisplay) showDestinations(job *hopcopyv1.Job) {
 		})[:laggingCount]
 	}
 	for _, destination := range shown {
-		fmt.Fprintf(d, "%s %s: %s\n", job.GetId(), destination.GetRegion(), render.DescribeProgress(destination))
+		fmt.Fprintf(d, "%s %s: %s\n", job.GetId(), getDisplayName(destination), render.DescribeProgress(destination))
 	}
 	if omittedCount := len(job.GetDestinations()) - len(shown); omittedCount > 0 {
 		fmt.Fprintf(d, "%s: the other %d destinations lack no more than these\n", job.GetId(), omittedCount)
@@ -176,19 +180,19 @@ func (d *barDisplay) showJob(job *hopcopyv1.Job) {
 	}
 	for index, destination := range job.GetDestinations() {
 		if index == len(d.bars) {
-			d.addDestinationBar(index, destination.GetRegion())
+			d.addDestinationBar(index, getDisplayName(destination))
 		}
 		d.bars[index].SetTotal(job.GetBytesTotal(), false)
 		d.bars[index].SetCurrent(destination.GetBytesDelivered())
 	}
 }
 
-func (d *barDisplay) addDestinationBar(index int, region string) {
+func (d *barDisplay) addDestinationBar(index int, name string) {
 	describeDestination := func(decor.Statistics) string {
 		return render.DescribeProgress(d.job.Load().Destinations[index])
 	}
 	d.bars = append(d.bars, d.AddBar(0,
-		mpb.PrependDecorators(decor.Name(region, decor.WCSyncWidthR)),
+		mpb.PrependDecorators(decor.Name(name, decor.WCSyncWidthR)),
 		mpb.AppendDecorators(decor.Any(describeDestination, decor.WCSyncWidthR))))
 }
 

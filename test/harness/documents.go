@@ -68,6 +68,7 @@ type JobList struct {
 
 // Destination is a job's progress at one destination.
 type Destination struct {
+	Partner         string `json:"partner"`
 	Region          string `json:"region"`
 	ObjectsVerified int64  `json:"objects_verified"`
 	BytesVerified   int64  `json:"bytes_verified"`

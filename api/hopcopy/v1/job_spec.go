@@ -2,6 +2,7 @@ package hopcopyv1
 
 import (
 	"slices"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -9,6 +10,14 @@ import (
 // ListLocations returns the source, and then the destinations.
 func (x *JobSpec) ListLocations() []*Location {
 	return append([]*Location{x.GetSource()}, x.GetDestinations()...)
+}
+
+// FormatDestination names the destination at index in a message: by its partner, or else by its number from 1.
+func (x *JobSpec) FormatDestination(index int) string {
+	if destinations := x.GetDestinations(); index < len(destinations) && destinations[index].GetPartner() != "" {
+		return "partner " + destinations[index].GetPartner()
+	}
+	return "destination " + strconv.Itoa(index+1)
 }
 
 // ComputeFullMask returns the destination mask that selects all destinations.

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -48,6 +49,7 @@ type JobDocument struct {
 }
 
 type destinationDocument struct {
+	Partner          string   `json:"partner,omitempty"`
 	Region           string   `json:"region"`
 	ObjectsVerified  int64    `json:"objects_verified"`
 	BytesVerified    int64    `json:"bytes_verified"`
@@ -138,6 +140,7 @@ func BuildJobDocument(job *hopcopyv1.Job) JobDocument {
 func buildDestinationDocument(job *hopcopyv1.Job, index int) destinationDocument {
 	progress := job.GetDestinations()[index]
 	return destinationDocument{
+		Partner:          progress.GetPartner(),
 		Region:           progress.GetRegion(),
 		ObjectsVerified:  progress.GetObjectsVerified(),
 		BytesVerified:    progress.GetBytesVerified(),
@@ -258,7 +261,7 @@ func PrintJobTable(output io.Writer, jobs []*hopcopyv1.Job) {
 		}
 		var destinations []string
 		for _, destination := range spec.GetDestinations() {
-			destinations = append(destinations, FormatLocation(destination))
+			destinations = append(destinations, cmp.Or(destination.GetPartner(), FormatLocation(destination)))
 		}
 		fmt.Fprintf(output, "%s\t%s\t%v\t%v\t%v\t%s\t%s\t%s\t%s\n", job.GetId(), state, units.Bytes(job.GetBytesTotal()),
 			units.Money(job.GetSpentNanodollars()), units.Money(job.GetMaxCostNanodollars()),

@@ -27,7 +27,11 @@ func FormatSpend(job *hopcopyv1.Job) string {
 
 // FormatLocation returns REGION=URL, escaped for a terminal.
 func FormatLocation(location *hopcopyv1.Location) string {
-	return report.EscapeText(location.GetRegion() + "=" + location.GetUrl())
+	text := location.GetRegion() + "=" + location.GetUrl()
+	if location.GetPartner() != "" {
+		text = location.GetPartner() + " (" + text + ")"
+	}
+	return report.EscapeText(text)
 }
 
 // FormatLabels returns NAME=VALUE pairs in name order.

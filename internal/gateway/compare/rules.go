@@ -129,11 +129,11 @@ func (c *Config) checkDestinationRules() error {
 		if rules.destinationIndex == allDestinations {
 			continue
 		}
-		number := rules.destinationIndex + 1
+		name := c.spec.FormatDestination(rules.destinationIndex)
 		if isEmpty, err := rules.CheckDestinationRules(); err != nil {
-			return outcome.WithClass(outcome.Fatal, fmt.Errorf("the filter of destination %d: %w", number, err))
+			return outcome.WithClass(outcome.Fatal, fmt.Errorf("the filter of %s: %w", name, err))
 		} else if isEmpty {
-			c.warnOnce(number, "the filter of destination %d selects no key", number)
+			c.warnOnce(name, "the filter of %s selects no key", name)
 		}
 	}
 	return nil

@@ -80,8 +80,8 @@ func ValidateDelivery(spec *hopcopyv1.JobSpec) error {
 	var validations sync.WaitGroup
 	for index, destination := range spec.GetDestinations() {
 		validations.Go(func() {
-			if err := validateFilter(destination.GetRules()); err != nil {
-				filterErrors[index] = fmt.Errorf("the filter of destination %d: %w", index+1, err)
+			if err := ValidateFilter(destination.GetRules()); err != nil {
+				filterErrors[index] = fmt.Errorf("the filter of %s: %w", spec.FormatDestination(index), err)
 			}
 		})
 	}
@@ -89,8 +89,8 @@ func ValidateDelivery(spec *hopcopyv1.JobSpec) error {
 	return cmp.Or(filterErrors...)
 }
 
-// validateFilter checks the size of rules, as that of their shortest file, before it compiles them.
-func validateFilter(rules []*hopcopyv1.FilterRule) error {
+// ValidateFilter checks the size of rules, as that of their shortest file, before it compiles them.
+func ValidateFilter(rules []*hopcopyv1.FilterRule) error {
 	size := -len("\n")
 	for _, rule := range rules {
 		size += len("+ \n") + len(rule.GetGlob())

@@ -33,21 +33,27 @@ func ParseFilterFile(input io.Reader) (*hopcopyv1.Selection, error) {
 	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)), "\n") {
 		// Each of several concatenated files may start with a byte-order mark.
 		line = strings.TrimSpace(strings.TrimPrefix(line, "\ufeff"))
-		switch {
-		case line == "" || line[0] == '#' || line[0] == ';':
-		case len(line) > 2 && (line[0] == '+' || line[0] == '-') && (line[1] == ' ' || line[1] == '\t') &&
-			utf8.ValidString(line):
-			pattern := strings.TrimSpace(line[2:])
-			if err := checkAmbiguity(pattern, true); err != nil {
-				return nil, fmt.Errorf("line %d: %w", index+1, err)
-			}
-			parsed.Rules = append(parsed.Rules, &hopcopyv1.FilterRule{Glob: pattern, Exclude: line[0] == '-'})
-		default:
-			return nil, fmt.Errorf(`line %d is %.80q, expected "+ GLOB" or "- GLOB" in UTF-8`, index+1, line)
+		if line == "" || line[0] == '#' || line[0] == ';' {
+			continue
 		}
+		rule, err := ParseFilterRule(line)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", index+1, err)
+		}
+		parsed.Rules = append(parsed.Rules, rule)
 	}
 	if len(parsed.Rules) == 0 {
 		return nil, errors.New("the file has no rules")
 	}
 	return parsed, nil
+}
+
+// ParseFilterRule parses "+ GLOB" or "- GLOB". It ignores the spaces around the glob.
+func ParseFilterRule(text string) (*hopcopyv1.FilterRule, error) {
+	text = strings.TrimSpace(text)
+	if len(text) <= 2 || text[0] != '+' && text[0] != '-' || text[1] != ' ' && text[1] != '\t' || !utf8.ValidString(text) {
+		return nil, fmt.Errorf(`found %.80q, expected "+ GLOB" or "- GLOB" in UTF-8`, text)
+	}
+	pattern := strings.TrimSpace(text[2:])
+	return &hopcopyv1.FilterRule{Glob: pattern, Exclude: text[0] == '-'}, checkAmbiguity(pattern, true)
 }

@@ -23,6 +23,8 @@ const (
 // Filters describes the destination filters of a job, as seen from one destination.
 type Filters struct {
 	Own FilterID `json:"own"`
+	// Partner is the destination's own.
+	Partner string `json:"partner,omitempty"`
 	// Others is sorted, and omits the destinations without a filter.
 	Others []FilterID `json:"others,omitempty"`
 }
@@ -43,7 +45,7 @@ func DescribeFilters(spec *hopcopyv1.JobSpec, destinationIndex int) *Filters {
 	filters := &Filters{}
 	for index, destination := range spec.GetDestinations() {
 		if id := computeFilterID(destination.GetRules()); index == destinationIndex {
-			filters.Own = id
+			filters.Own, filters.Partner = id, destination.GetPartner()
 		} else if id != noFilterID {
 			filters.Others = append(filters.Others, id)
 		}
@@ -68,6 +70,8 @@ type LastJob struct {
 	// SelectionID is the result of ComputeID.
 	SelectionID  string
 	IsUnreadable bool
+	// IsOtherLocation means that the job had the destination's partner, but wrote elsewhere.
+	IsOtherLocation bool
 }
 
 // CheckFilterChange returns a MistakeError if the destination at destinationIndex was restricted in last, and its
@@ -94,10 +98,14 @@ func CheckFilterChange(last LastJob, spec *hopcopyv1.JobSpec, destinationIndex i
 		isMisassigned = current.Own != allKeysFilterID && slices.ContainsFunc(spec.GetDestinations(), isLastSelection)
 	case previous.Own == noFilterID || previous.Own == allKeysFilterID || previous.Own == current.Own:
 		return nil
+	case previous.Partner != "" && current.Partner != "" && !isMissing:
+		return wrapMistake(checkNamedFilterChange(last, current))
 	default:
 		isMisassigned = current.countOthers(current.Own) < previous.countOthers(current.Own)
 	}
 	switch number := destinationIndex + 1; {
+	case isMisassigned && current.Partner != "":
+		return wrapMistake(newMovedFilterError(current.Partner))
 	case isMissing:
 		return wrapMistake(fmt.Errorf("%s, and this job has no --destination-filter %d=FILE; "+
 			"check each INDEX against the order of the destinations, or pass a FILE with the rule '+ **' to send every key",
@@ -108,4 +116,26 @@ func CheckFilterChange(last LastJob, spec *hopcopyv1.JobSpec, destinationIndex i
 			"or confirm it by making '- /.hopcopy/' the first rule of FILE", restriction, number))
 	}
 	return nil
+}
+
+// checkNamedFilterChange lets a restricted partner change its filter, unless its name or its destination changes in the
+// same job, or it exchanges its filter with another partner.
+func checkNamedFilterChange(last LastJob, current *Filters) error {
+	switch previous := last.Filters; {
+	case last.IsOtherLocation:
+		return fmt.Errorf("partner %s has another destination and another filter than in its last job; "+
+			"if that is intended, give it a new name", current.Partner)
+	case previous.Partner != current.Partner:
+		return fmt.Errorf("partner %s has the destination that partner %s had, and another filter; "+
+			"if that is intended, keep the name %[2]s for one job", current.Partner, previous.Partner)
+	case current.countOthers(current.Own) < previous.countOthers(current.Own) &&
+		current.countOthers(previous.Own) > previous.countOthers(previous.Own):
+		return newMovedFilterError(current.Partner)
+	}
+	return nil
+}
+
+func newMovedFilterError(partner string) error {
+	return fmt.Errorf("partner %s has the filter that another destination had in its last job; "+
+		"if that is intended, make '- /.hopcopy/' its first rule", partner)
 }

@@ -41,6 +41,8 @@ func CheckStores(ctx context.Context, spec *hopcopyv1.JobSpec, remotes remote.Fi
 			case err == nil, errors.Is(err, bucket.ErrInconclusive):
 			case location == spec.GetSource():
 				errs[index] = fmt.Errorf("source: %w", SuggestSourceOptions(location, err))
+			case location.GetPartner() != "":
+				errs[index] = fmt.Errorf("partner %s: %w", location.GetPartner(), err)
 			default:
 				errs[index] = fmt.Errorf("destination: %w", err)
 			}

@@ -35,7 +35,7 @@ func Validate(spec *hopcopyv1.JobSpec, network *profile.Profile, hasSeparateMach
 	if err := errors.Join(quote.ValidateSpec(spec, network), selection.Validate(spec.GetSelection())); err != nil {
 		return err
 	}
-	if err := cmp.Or(validateDelivery(spec), ValidateLabels(spec.GetLabels())); err != nil {
+	if err := cmp.Or(validatePartners(spec), validateDelivery(spec), ValidateLabels(spec.GetLabels())); err != nil {
 		return err
 	}
 	for _, location := range spec.ListLocations() {

@@ -41,6 +41,27 @@ type requestBody struct {
 	SpentUSD      float64           `json:"spent_usd"`
 	MaxCostUSD    float64           `json:"max_cost_usd"`
 	ObjectsFailed int64             `json:"objects_failed"`
+	Directories   []string          `json:"directories,omitempty"`
+	Partners      []partnerBody     `json:"partners,omitempty"`
+}
+
+type partnerBody struct {
+	Name            string `json:"name"`
+	IsComplete      bool   `json:"is_complete"`
+	ObjectsVerified int64  `json:"objects_verified"`
+	ObjectsFailed   int64  `json:"objects_failed"`
+}
+
+// listPartners omits the destinations without a name, because a URL does not belong in a chat message.
+func listPartners(view *hopcopyv1.Job) (partners []partnerBody) {
+	for _, progress := range view.Destinations {
+		if progress.Partner != "" {
+			partners = append(partners, partnerBody{
+				progress.Partner, progress.IsComplete, progress.ObjectsVerified, progress.Counts.GetFailed(),
+			})
+		}
+	}
+	return partners
 }
 
 // Outbox sends the notifications of one job in order, one at a time.
@@ -64,6 +85,7 @@ func (o *Outbox) AddNotification(id string, event *hopcopyv1.Event, view *hopcop
 		Text:   fmt.Sprintf("hopcopy %s: %s, %v spent", view.Id, name, spent),
 		Reason: view.Reason, NextStep: view.NextStep, ObjectsFailed: view.ObjectsFailed,
 		SpentUSD: spent.USD(), MaxCostUSD: units.Money(view.MaxCostNanodollars).USD(),
+		Directories: view.Spec.Selection.GetDirectories(), Partners: listPartners(view),
 	})
 	pending := o.record.PendingNotifications
 	index := len(pending) - heldCount

@@ -35,15 +35,17 @@ func (m mapping) containsCopy(sourceURL, destinationURL string) bool {
 }
 
 // CheckFilters returns a selection.MistakeError if a destination of spec has lost or exchanged the filter of the last
-// job with its location or its mapping. records are in submit order. Unlike the destination's own record of its
-// filter, they cover new directories, and depend on nothing that the partner can hide or delete.
+// job with its location, its mapping or its partner. records are in submit order. Unlike the destination's own record of
+// its filter, they cover new directories, and depend on nothing that the partner can hide or delete.
 func CheckFilters(spec *hopcopyv1.JobSpec, records iter.Seq[*wire.JobRecord]) error {
 	for index, destination := range spec.GetDestinations() {
-		lastJob, lastIndex := findLastDelivery(spec.GetSource().GetUrl(), destination, records)
+		lastJob, lastIndex, isOtherLocation := findLastDelivery(spec.GetSource().GetUrl(), destination, records)
 		if lastJob == nil {
 			continue
 		}
-		last := selection.LastJob{Filters: selection.DescribeFilters(lastJob.GetSpec(), lastIndex)}
+		last := selection.LastJob{
+			Filters: selection.DescribeFilters(lastJob.GetSpec(), lastIndex), IsOtherLocation: isOtherLocation,
+		}
 		if err := selection.CheckFilterChange(last, spec, index); err != nil {
 			return fmt.Errorf("destination %q follows job %s to %q: %w",
 				destination.GetUrl(), lastJob.GetId(), lastJob.GetSpec().GetDestinations()[lastIndex].GetUrl(), err)
@@ -52,9 +54,11 @@ func CheckFilters(spec *hopcopyv1.JobSpec, records iter.Seq[*wire.JobRecord]) er
 	return nil
 }
 
+// findLastDelivery returns the last job with the location or the mapping of destination. If there is none, it returns
+// the last one from the same source with its partner, and isOtherLocation.
 func findLastDelivery(
 	sourceURL string, destination *hopcopyv1.Location, records iter.Seq[*wire.JobRecord],
-) (lastJob *hopcopyv1.Job, lastIndex int) {
+) (lastJob *hopcopyv1.Job, lastIndex int, isOtherLocation bool) {
 	m := findMapping(sourceURL, destination.GetUrl())
 	for record := range records {
 		if !mayDeliver(record) {
@@ -62,13 +66,17 @@ func findLastDelivery(
 		}
 		spec := record.GetJob().GetSpec()
 		for index, other := range spec.GetDestinations() {
-			if other.GetRegion() == destination.GetRegion() && (m.containsCopy(spec.GetSource().GetUrl(), other.GetUrl()) ||
-				storeurl.IsSameLocation(other.GetUrl(), destination.GetUrl())) {
-				lastJob, lastIndex = record.GetJob(), index
+			switch {
+			case other.GetRegion() == destination.GetRegion() && (m.containsCopy(spec.GetSource().GetUrl(), other.GetUrl()) ||
+				storeurl.IsSameLocation(other.GetUrl(), destination.GetUrl())):
+				lastJob, lastIndex, isOtherLocation = record.GetJob(), index, false
+			case (lastJob == nil || isOtherLocation) && other.GetPartner() != "" &&
+				other.GetPartner() == destination.GetPartner() && storeurl.IsSameLocation(spec.GetSource().GetUrl(), sourceURL):
+				lastJob, lastIndex, isOtherLocation = record.GetJob(), index, true
 			}
 		}
 	}
-	return lastJob, lastIndex
+	return lastJob, lastIndex, isOtherLocation
 }
 
 // mayDeliver excludes dry runs and the jobs that have ended before their admission, as one with a wrong filter does.

@@ -244,7 +244,7 @@ func (c *Controller) RaiseTargets(
 
 // DescribeDestination names the destination at index in an event.
 func DescribeDestination(spec *hopcopyv1.JobSpec, index int) string {
-	return fmt.Sprintf("destination %d in %s", index+1, spec.Destinations[index].Region)
+	return spec.FormatDestination(index) + " in " + spec.Destinations[index].Region
 }
 
 // DescribeRequiredCap adds a margin for what the job spends until its cap is raised.

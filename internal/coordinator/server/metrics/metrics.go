@@ -93,6 +93,9 @@ func emitProgress(e emitter, job *hopcopyv1.Job) {
 	}
 	for index, progress := range job.GetDestinations() {
 		e := e.addLabel("destination", strconv.Itoa(index)).addLabel("region", progress.GetRegion())
+		if partner := progress.GetPartner(); partner != "" {
+			e = e.addLabel("partner", partner)
+		}
 		e.emitRate("destination_bytes_per_second", "Recent rate of delivered bytes.", progress.GetThroughputGbps())
 		if seconds := progress.RemainingSeconds; seconds != nil {
 			e.emitGauge("destination_remaining_seconds", "Projected time until all bytes are delivered.", *seconds)
